@@ -1,0 +1,49 @@
+package registrar
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/shelf"
+)
+
+// signer is the part of a Registrar that gives each entry its position in a log.
+type signer struct {
+	signing sync.Mutex
+	// next is where the next entry of files, and of chunks, goes. They have a
+	// log each, so that a chunk's entry never waits behind a heap of files.
+	next [2]catalogue.Position
+}
+
+// sign returns the entry for these files, durable in the origin's own catalogue.
+func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalogue.Signed, error) {
+	r.signing.Lock()
+	defer r.signing.Unlock()
+	sameShelf := func(a, b catalogue.Shelf) bool { return a.ID == b.ID && a.Size == b.Size }
+	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, sameShelf) {
+		return signed, nil
+	}
+	for i := range e.Shelves {
+		e.Shelves[i].Holders = asHolders(holders[i])
+	}
+	// A position must never be signed twice. So each start begins a log under a
+	// random name, and so does any doubt about what the last one holds.
+	next := &r.next[0]
+	if e.Telescope == catalogue.Stream {
+		next = &r.next[1]
+	}
+	if next.Run == 0 || r.Catalogue.Heads()[next.Run] != next.Index {
+		*next = catalogue.Position{Run: r.Env.Rand().Uint64()}
+	}
+	signed := catalogue.Sign(r.Key, *next, e)
+	// If this fails the entry has reached nobody, so its position is still free.
+	added, err := r.Catalogue.Append([]catalogue.Signed{signed})
+	if err != nil || len(added) == 0 {
+		return nil, fmt.Errorf("%w: %v", shelf.ErrDisk, err)
+	}
+	next.Index++
+	return signed, nil
+}
