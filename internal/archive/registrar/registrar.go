@@ -1,6 +1,7 @@
 // Package registrar is the origin's part in the archive. It stores none of it.
 // It collects the keepers' acks, signs an entry once three hosts have the
-// bytes, and calls the items archived once three of them have the entry too.
+// bytes, and calls the items archived once three holders of every shelf have the
+// entry too.
 package registrar
 
 import (
@@ -179,8 +180,7 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 		if err != nil {
 			return reply, err
 		}
-		// The entry goes to the first shelf's holders, so it is as durable as that shelf.
-		if holders[0] = r.lodgeFiles(ctx, holders[0], signed); quorate(holders) {
+		if holders = r.replicateEntry(ctx, holders, signed); quorate(holders) {
 			reply.Entry = signed
 			r.announce(e, holders)
 		}

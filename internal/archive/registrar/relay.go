@@ -57,6 +57,26 @@ func (r *Registrar) unsent(last catalogue.Position) bool {
 	return size > gossip.SmallLodge
 }
 
+// replicateEntry sends an entry to the holders of all its shelves, once to
+// each keeper. It returns, for each shelf, the holders that now have it durably.
+func (r *Registrar) replicateEntry(ctx context.Context, holders [][]*place.Keeper, entry catalogue.Signed) [][]*place.Keeper {
+	var keepers []*place.Keeper
+	hasEntry := map[rpc.Contact]bool{}
+	for _, k := range slices.Concat(holders...) {
+		if _, seen := hasEntry[rpc.To(k)]; !seen {
+			keepers, hasEntry[rpc.To(k)] = append(keepers, k), false
+		}
+	}
+	for _, k := range r.lodgeFiles(ctx, keepers, entry) {
+		hasEntry[rpc.To(k)] = true
+	}
+	counted := make([][]*place.Keeper, len(holders))
+	for i := range holders {
+		counted[i] = place.Only(holders[i], func(k *place.Keeper) bool { return hasEntry[rpc.To(k)] })
+	}
+	return counted
+}
+
 // lodgeFiles returns those of the keepers on which the entry is now durable.
 func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*place.Keeper, entry catalogue.Signed) []*place.Keeper {
 	at := entry.Position()
@@ -82,6 +102,7 @@ func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*place.Keeper, ent
 		<-r.relay.turn
 	}
 	group := task.NewGroup(ctx)
+	group.SetLimit(maxAsking)
 	for i, k := range keepers {
 		group.Go(func() {
 			if lodge(rpc.To(k)) == nil {
