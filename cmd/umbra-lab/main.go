@@ -22,16 +22,19 @@ const (
 	exitUnplayable = 2
 )
 
-// errViolation ends a command whose run broke a promise. Any other error means
-// that the scenario could not be played.
-var errViolation = errors.New("a promise was broken")
+// These end a command whose run failed. Any other error means that the
+// scenario could not be played.
+var (
+	errViolation = errors.New("a promise was broken")
+	errMissed    = errors.New("a limit in the scenario's expect was missed")
+)
 
 // root gets its commands from the init functions of the files beside this one,
 // as some exist on Linux only.
 var root = &cobra.Command{
 	Use:           "umbra-lab",
 	Short:         "Play scenarios against umbra and check its promises from outside",
-	Long:          "Plays scenarios against umbra and checks its promises from outside.\nExits 1 on any violation, and 2 on a scenario that it cannot play.",
+	Long:          "Plays scenarios against umbra and checks its promises from outside.\nExits 1 on any violation or missed limit, and 2 on a scenario that it cannot play.",
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
@@ -44,7 +47,7 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, "umbra-lab:", err)
-	if errors.Is(err, errViolation) {
+	if errors.Is(err, errViolation) || errors.Is(err, errMissed) {
 		os.Exit(exitViolation)
 	}
 	os.Exit(exitUnplayable)
@@ -104,7 +107,7 @@ func (p *playFlags) prepare(s *scenario.Scenario) error {
 	return nil
 }
 
-// finish prints and writes a report, and returns errViolation if it has any.
+// finish prints and writes a report, and returns an error if it has a violation or a miss.
 func (p *playFlags) finish(r *report.Report) error {
 	out := p.cmd.OutOrStdout()
 	if p.timeline {
@@ -119,6 +122,9 @@ func (p *playFlags) finish(r *report.Report) error {
 	}
 	if r.ViolationCount > 0 {
 		return errViolation
+	}
+	if len(r.Missed) > 0 {
+		return errMissed
 	}
 	return nil
 }

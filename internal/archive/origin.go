@@ -32,6 +32,8 @@ type Event struct {
 	Seq     *uint64    `json:"seq,omitempty"`
 	Holders []Holder   `json:"holders"` // of any of its shelves
 	Shelves []shelf.ID `json:"shelves"`
+	// ShelfHolders has each shelf's own holders, if there are several shelves.
+	ShelfHolders [][]Holder `json:"shelf_holders,omitempty"`
 }
 
 // Holder is a keeper in JSON.
@@ -100,8 +102,11 @@ func (o *Origin) Run(ctx context.Context) error {
 
 func (o *Origin) announce(a registrar.Archived) {
 	event := Event{Event: "archived", Holders: Holders(slices.Concat(a.Holders...))}
-	for _, s := range a.Entry.Shelves {
+	for i, s := range a.Entry.Shelves {
 		event.Shelves = append(event.Shelves, s.ID)
+		if len(a.Entry.Shelves) > 1 {
+			event.ShelfHolders = append(event.ShelfHolders, Holders(a.Holders[i]))
+		}
 	}
 	for _, it := range a.Entry.Items() {
 		event.Item, event.SHA256, event.Size = it.Path(), hex.EncodeToString(it.Hash[:]), it.Size

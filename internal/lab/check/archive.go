@@ -1,10 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"umbra/internal/lab/report"
 )
 
 // Item is a stream chunk or a raw frame that the world handed to the product.
@@ -18,11 +17,13 @@ type Item struct {
 
 // Claim is the origin's word that an item is archived.
 type Claim struct {
-	At      time.Duration
-	Name    string // what a fetch asks for
-	Seq     uint64 // a chunk's number
-	SHA256  string
-	Holders []PeerID // the peers that it names; the world leaves out any that it does not know
+	At     time.Duration
+	Name   string // what a fetch asks for
+	Seq    uint64 // a chunk's number
+	SHA256 string
+	// Holders has the peers that it names for each of the item's shelves. The
+	// world leaves out any that it does not know.
+	Holders [][]PeerID
 }
 
 // Fetch is one client's try at one archived item.
@@ -39,10 +40,13 @@ type archive struct {
 	claims  []Claim
 	fetches []Fetch
 	harmed  map[PeerID][]time.Duration
+	// handingOver has when each peer was first told to retire, or given another pledge.
+	handingOver map[PeerID]time.Duration
+	keepers     []PeerID
 }
 
 func newArchive() archive {
-	return archive{items: map[string]Item{}, harmed: map[PeerID][]time.Duration{}}
+	return archive{items: map[string]Item{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
 }
 
 // Added records an item. A world with no archive calls none of this file.
@@ -57,6 +61,30 @@ func (c *Checker) Fetched(f Fetch) { c.archive.fetches = append(c.archive.fetche
 // Claims lists the claims so far. The caller must not change it.
 func (c *Checker) Claims() []Claim { return c.archive.claims }
 
+// FilesBySize names the archived files, largest first. Chunks are not files.
+func (c *Checker) FilesBySize() (names []string) {
+	sizes := map[string]int64{}
+	for _, claim := range c.archive.claims {
+		_, listed := sizes[claim.Name]
+		if item, known := c.archive.items[claim.SHA256]; known && !item.IsChunk && !listed {
+			sizes[claim.Name], names = item.Size, append(names, claim.Name)
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(sizes[b], sizes[a]) })
+	return names
+}
+
+// Keeps records that a peer pledges disk.
+func (c *Checker) Keeps(peer PeerID) { c.archive.keepers = append(c.archive.keepers, peer) }
+
+// HandOver records that a keeper's owner retired it or changed its pledge, so
+// that it may pass its copies on to other keepers.
+func (c *Checker) HandOver(at time.Duration, peer PeerID) {
+	if _, earlier := c.archive.handingOver[peer]; !earlier {
+		c.archive.handingOver[peer] = at
+	}
+}
+
 // Harm records that the scenario destroyed archive data on a peer's disk.
 func (c *Checker) Harm(at time.Duration, peer PeerID) {
 	c.archive.harmed[peer] = append(c.archive.harmed[peer], at)
@@ -64,103 +92,3 @@ func (c *Checker) Harm(at time.Duration, peer PeerID) {
 
 // HostOf is the host that a peer lives on.
 func (c *Checker) HostOf(peer PeerID) HostID { return c.procs[c.peers[peer][0]].host }
-
-// holderHosts lists the distinct hosts of the holders that pass a test, less the origin's.
-func (c *Checker) holderHosts(claim Claim, pass func(PeerID) bool) []HostID {
-	var hosts []HostID
-	for _, peer := range claim.Holders {
-		if host := c.HostOf(peer); host != OriginHost && pass(peer) && !slices.Contains(hosts, host) {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
-}
-
-func anyPeer(PeerID) bool { return true }
-
-// unsettled is how long before the origin's end an item is too young to count.
-const unsettled = 5 * time.Second
-
-func (c *Checker) reportArchive(r *report.Report, totals Totals) {
-	a := &c.archive
-	if len(a.items)+len(a.claims) == 0 {
-		return
-	}
-	out := &report.Archive{}
-	r.Archive = out
-	byName, archivedAt := map[string]Claim{}, map[string]time.Duration{}
-	for _, claim := range a.claims {
-		if _, ok := a.items[claim.SHA256]; !ok {
-			c.Violate(FalseArchived, 0, claim.At, "%s has the hash %s, which no source sent", claim.Name, claim.SHA256)
-			continue
-		}
-		if n := len(c.holderHosts(claim, anyPeer)); n < neededCopies {
-			c.Violate(FalseArchived, 0, claim.At, "%s has holders on %d hosts: peers %v", claim.Name, n, claim.Holders)
-		}
-		if first, ok := byName[claim.Name]; !ok {
-			byName[claim.Name] = claim
-		} else if first.SHA256 != claim.SHA256 {
-			c.Violate(TwoContents, 0, claim.At, "%s was archived as %s and as %s", claim.Name, first.SHA256, claim.SHA256)
-		}
-		if _, ok := archivedAt[claim.SHA256]; !ok {
-			archivedAt[claim.SHA256] = claim.At
-			if n := totals.Copies[claim.SHA256]; len(archivedAt) == 1 || n < out.LeastCopiesAtEnd {
-				out.LeastCopiesAtEnd = n
-			}
-		}
-	}
-
-	var lastMoments spans
-	for _, stop := range union(c.down(OriginPeer), spans{{c.end, forever}}) {
-		lastMoments = lastMoments.add(stop.from-unsettled, stop.from+1)
-	}
-	var delays []float64
-	var added int64
-	for sum, item := range a.items {
-		if !item.IsChunk { // keepers have those from the tree
-			added += item.Size
-		}
-		if item.At > c.end || lastMoments.overlaps(span{item.At, item.At + 1}) {
-			continue
-		}
-		out.Items++
-		if at, ok := archivedAt[sum]; ok {
-			out.Archived++
-			if item.IsChunk && c.measured(item.At) {
-				delays = append(delays, (at - item.At).Seconds())
-			}
-		}
-	}
-	out.ChunkArchivedS = report.Delay{P50: Quantile(delays, 0.5), P99: Quantile(delays, 0.99)}
-	out.SourceCopies = ratio(totals.SourceBytes, added)
-
-	for _, f := range a.fetches {
-		claim := byName[f.Name]
-		if f.Error == "" && f.SHA256 == claim.SHA256 {
-			out.Fetched++
-			continue
-		}
-		out.FetchFailed++
-		if f.Error == "" {
-			c.Violate(WrongBytes, 0, f.End, "%s came back with the hash %s, not %s", f.Name, f.SHA256, claim.SHA256)
-		} else if down := c.holdersDown(claim, f); down < neededCopies {
-			c.Violate(FetchFailed, 0, f.End, "%s, with %d of its holders %v down: %s", f.Name, down, claim.Holders, f.Error)
-		}
-	}
-}
-
-// holdersDown counts the hosts of a claim that could not serve all through a fetch.
-func (c *Checker) holdersDown(claim Claim, f Fetch) int {
-	during := span{f.Began, f.End + 1}
-	up := c.holderHosts(claim, func(peer PeerID) bool {
-		harmed := slices.ContainsFunc(c.archive.harmed[peer], func(at time.Duration) bool {
-			// An ack is taken to be recent, unless the peer has been down since the harm.
-			return at <= f.End && (at >= claim.At-unsettled || len(spans{{at, claim.At - unsettled}}.minus(c.down(peer))) == 0)
-		})
-		dishonest := slices.ContainsFunc(c.peers[peer], func(id ProcID) bool {
-			return c.procs[id].dishonest.overlaps(span{claim.At - unsettled, during.to})
-		})
-		return !harmed && !dishonest && !c.down(peer).overlaps(during) && !c.noPath(c.HostOf(peer), f.Client).overlaps(during)
-	})
-	return len(c.holderHosts(claim, anyPeer)) - len(up)
-}

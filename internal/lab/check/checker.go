@@ -7,8 +7,8 @@
 // of two bytes a chunk. Observations may therefore arrive late, as long as each
 // process's records from /played keep their order.
 //
-// A Checker has no lock. Observe may run concurrently for different processes;
-// every other call needs the Checker to itself.
+// A Checker has no lock. Observe and SawStream may run concurrently for different
+// processes; every other call needs the Checker to itself.
 package check
 
 import (
@@ -44,6 +44,7 @@ const (
 	joinLimit    = 5 * time.Second // to be owed, and to be told of being left out
 	settle       = 5 * time.Second // not owed after a suspension
 	queueLimit   = 10 * time.Second
+	neverPlayed  = 10 * time.Second // a viewer that runs this long should have played
 	safeSlotMbps = 2.5
 	bestSlotMbps = 3
 	neededCopies = 3
@@ -51,17 +52,19 @@ const (
 
 // The kinds of violation.
 const (
-	WrongBytes    = "wrong-bytes"
-	NotRising     = "number-does-not-rise"
-	SilentSkip    = "skip-without-gap"
-	FalseGap      = "false-gap"
-	TwoContents   = "two-contents-under-one-number"
-	SilentBehind  = "behind-unreported"
-	StaleReport   = "report-stands-too-long"
-	JoinerUntold  = "joiner-not-told"
-	FalseArchived = "false-archived"
-	FetchFailed   = "promised-fetch-failed"
-	SelfExit      = "process-exited"
+	WrongBytes      = "wrong-bytes"
+	NotRising       = "number-does-not-rise"
+	SilentSkip      = "skip-without-gap"
+	FalseGap        = "false-gap"
+	TwoContents     = "two-contents-under-one-number"
+	SilentBehind    = "behind-unreported"
+	StaleReport     = "report-stands-too-long"
+	JoinerUntold    = "joiner-not-told"
+	FalseArchived   = "false-archived"
+	FetchFailed     = "promised-fetch-failed"
+	ItemLost        = "archived-item-lost"
+	TreeMisreported = "tree-misreported"
+	SelfExit        = "process-exited"
 )
 
 // Checker gathers one run's record.

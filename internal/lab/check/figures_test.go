@@ -78,7 +78,7 @@ func TestJoinsAndTheQueue(t *testing.T) {
 		r.Observe(Observation{Kind: SawRefusals, Proc: 1, Size: 2 * watching})
 		got := r.finish()
 		equal(t, "wrongly_queued", got.WronglyQueued, wrongly)
-		equal(t, "join_s", got.JoinS, report.Join{P50: 1.5, P99: 40, Max: 40})
+		equal(t, "join_s", got.JoinS, report.Wait{P50: 1.5, P99: 40, Max: 40})
 		equal(t, "refusals_per_join", got.RefusalsPerJoin, 2)
 		equal(t, "waiting_at_end", got.Recovery.WaitingAtEnd, 1)
 	}
@@ -116,7 +116,8 @@ func TestArchiveFigures(t *testing.T) {
 	r.Stop(at(50), 0)
 	got := r.Finish(Totals{SourceBytes: 45, Copies: map[string]int{"aa": 4}})
 	equal(t, "archive", *got.Archive, report.Archive{
-		Items: 3, Archived: 1, Fetched: 1, ChunkArchivedS: report.Delay{P50: 2, P99: 2}, SourceCopies: 1.5, LeastCopiesAtEnd: 4,
+		Items: 3, Archived: 1, Unarchived: 50, Fetched: 1, FetchS: report.Wait{P50: 5, P99: 5, Max: 5},
+		ChunkArchivedS: report.Delay{P50: 2, P99: 2}, SourceCopies: 1.5, LeastCopiesAtEnd: 4,
 	})
 }
 

@@ -58,6 +58,7 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 	c.reportRecovery(r, viewers)
 	c.reportTraffic(r, totals.Traffic)
 	c.reportTree(r)
+	c.reportMoves(r, viewers)
 	c.reportArchive(r, totals)
 	c.reportViolations(r)
 	return r
@@ -87,6 +88,7 @@ func (c *Checker) reportChunks(r *report.Report, t *tally) {
 		r.LostShareWorst10s = max(r.LostShareWorst10s, ratio(lost, owed))
 	}
 	r.LostShare, r.LostAdmitted, r.LostOutside = ratio(r.Lost, r.Owed), t.lostAdmitted, t.lostOutside
+	r.LostAdmittedShare = ratio(r.LostAdmitted, r.Owed)
 	r.CleanShare = 1 - ratio(len(t.losses), t.owedViewers)
 
 	slices.SortFunc(t.losses, func(a, b report.Loss) int { return cmp.Or(b.Lost-a.Lost, a.Process-b.Process) })
@@ -128,6 +130,12 @@ func (c *Checker) reportCrowd(r *report.Report, t *tally, viewers []viewer) {
 		if _, ok := v.waiting().minus(full).longerThan(queueLimit - 1); ok {
 			r.WronglyQueued++
 		}
+		if v.firstPlay == forever && v.alive.length() >= neverPlayed {
+			r.NeverPlayed++
+		}
+	}
+	for i, f := range r.Faults {
+		r.Faults[i].DescendantShare = ratio(f.Descendants, r.ViewersPeak)
 	}
 }
 
@@ -143,8 +151,12 @@ func (c *Checker) reportJoins(r *report.Report, viewers []viewer) {
 			joins = append(joins, (min(v.firstPlay, v.alive.to) - v.alive.from).Seconds())
 		}
 	}
-	r.JoinS = report.Join{P50: Quantile(joins, 0.5), P99: Quantile(joins, 0.99), Max: Quantile(joins, 1)}
+	r.JoinS = waitOf(joins)
 	r.RefusalsPerJoin = ratio(refusals, admitted)
+}
+
+func waitOf(seconds []float64) report.Wait {
+	return report.Wait{P50: Quantile(seconds, 0.5), P99: Quantile(seconds, 0.99), Max: Quantile(seconds, 1)}
 }
 
 func (c *Checker) reportRecovery(r *report.Report, viewers []viewer) {

@@ -50,12 +50,13 @@ const maxPerProcess = 4
 
 // record is what was seen of one process.
 type record struct {
-	admitted  time.Duration // forever until then
-	firstPlay time.Duration // likewise
-	states    []stateChange
-	parents   []parentChange
-	refusals  int
-	played    int64 // bytes, from measure_from_s
+	admitted    time.Duration // forever until then
+	firstPlay   time.Duration // likewise
+	states      []stateChange
+	parents     []parentChange
+	refusals    int
+	misreported int   // seconds on end in which too little came from the named parent
+	played      int64 // bytes, from measure_from_s
 
 	// lags[i] is the lag of chunk firstIndex+i in ms, rounded up: 0 if it was
 	// not played, and longLag if it is in longLags.
@@ -116,6 +117,7 @@ func (c *Checker) Observe(o Observation) {
 	case SawParent:
 		if o.Parent != p.parent() {
 			p.parents = append(p.parents, parentChange{o.At, o.Parent})
+			p.misreported = 0
 		}
 	case SawRefusals:
 		p.refusals = o.Size

@@ -126,7 +126,38 @@ func (c *Checker) reportTree(r *report.Report) {
 		}
 	}
 	r.Depth.Mean, r.Depth.BestMean = ratio(total.sum, total.viewers), ratio(total.bestSum, total.viewers)
+	r.Depth.OverBest, r.Depth.OverBestGrowth = r.Depth.Mean-r.Depth.BestMean, depthGrowth(r.Timeline)
 	r.MovesPerDeparture = ratio(moves, orphans)
+}
+
+// depthGrowth is how much further from the best tree the last ten minutes were
+// than minutes 5 to 15, or nil if the run is too short to have both.
+func depthGrowth(timeline []report.Second) *float64 {
+	const settled, window = 300, 600
+	if len(timeline) < settled+2*window {
+		return nil
+	}
+	overBest := func(from int) (mean float64) {
+		for _, s := range timeline[from:][:window] {
+			mean += (s.Depth - s.BestDepth) / window
+		}
+		return mean
+	}
+	return new(overBest(len(timeline)-window) - overBest(settled))
+}
+
+// reportMoves needs the timeline's moves. A viewer watches from its first chunk until it stops.
+func (c *Checker) reportMoves(r *report.Report, viewers []viewer) {
+	var moves, minutes float64
+	for _, row := range r.Timeline {
+		if c.measured(Due(row.AtS)) {
+			moves += float64(row.Moves)
+		}
+	}
+	for _, v := range viewers {
+		minutes += max(0, v.alive.to-max(v.firstPlay, c.scenario.MeasureFrom.D())).Minutes()
+	}
+	r.MovesPerViewerMin = ratio(moves, minutes)
 }
 
 // movesBelow counts the new parents that root's descendants took in a window.

@@ -74,12 +74,12 @@ var records = []struct {
 	}},
 	{"archived under a strange hash", FalseArchived, func(r run) {
 		r.keepers()
-		r.Archived(Claim{Name: "item", SHA256: "bb", Holders: []PeerID{1, 2, 3}})
+		r.Archived(Claim{Name: "item", SHA256: "bb", Holders: [][]PeerID{{1, 2, 3}}})
 	}},
 	{"archived under a number that was played with other bytes", TwoContents, func(r run) {
 		r.keepers()
 		r.Added(Item{SHA256: "bb", IsChunk: true, Index: 20})
-		r.Archived(Claim{Name: "another run's", Seq: firstSeq + 9, SHA256: "bb", Holders: []PeerID{1, 2, 3}})
+		r.Archived(Claim{Name: "another run's", Seq: firstSeq + 9, SHA256: "bb", Holders: [][]PeerID{{1, 2, 3}}})
 	}},
 	{"a fetch of other bytes", WrongBytes, func(r run) { fetch(r, Fetch{SHA256: "bb"}) }},
 	{"a fetch that fails with two holders down", FetchFailed, func(r run) { fetch(r, Fetch{Error: "none"}, 1, 2) }},
@@ -91,7 +91,7 @@ var records = []struct {
 func wipedBeforeTheClaim(r run, back float64) {
 	fetch(r, Fetch{Error: "none"}, 1, 2)
 	wiped := r.start(0, 10)
-	r.archive.claims[0].Holders[2] = PeerID(wiped)
+	r.archive.claims[0].Holders[0][2] = PeerID(wiped)
 	r.Harm(at(3), PeerID(wiped))
 	r.Stop(at(3), wiped)
 	r.state(r.Start(at(back), PeerID(wiped), r.HostOf(PeerID(wiped)), false), back, "queued")

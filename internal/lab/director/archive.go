@@ -67,26 +67,45 @@ func (d *Director) planIngest(index int, rng *rand.Rand) {
 
 func (d *Director) planFetch(f scenario.Fetch, rng *rand.Rand) {
 	d.at(drawTime(f.At, rng), func() {
-		claims := d.checker.Claims()
-		if len(claims) == 0 {
-			d.checker.Note("at %.1f s nothing was archived, so nothing was fetched", d.now.Seconds())
+		wanted := d.wanted(f, rng)
+		if wanted == nil {
+			d.checker.Note("at %.1f s nothing that the clients want was archived, so nothing was fetched", d.now.Seconds())
 			return
 		}
-		// The item of popularity rank r has the weight 1 / r^zipf.
-		ranked := rng.Perm(len(claims))
-		upTo, total := make([]float64, len(claims)), 0.0
-		for r := range upTo {
-			total += math.Pow(float64(r+1), -f.Zipf)
-			upTo[r] = total
-		}
 		for range f.Clients {
-			names := make([]string, f.Count)
-			for i := range names {
-				r, _ := slices.BinarySearch(upTo, rng.Float64()*total)
-				names[i] = claims[ranked[r]].Name
-			}
+			names := wanted()
 			client := d.addHost(Host{UploadMbps: clientUploadMbps, DownloadMbps: clientDownloadMbps, RTT: d.drawRTT(rng)})
 			d.world.Fetch(client.ID, names)
 		}
 	})
+}
+
+// wanted returns a function that gives one client's names, or nil if there is nothing to ask for.
+func (d *Director) wanted(f scenario.Fetch, rng *rand.Rand) func() []string {
+	if f.Of == scenario.OfLargest {
+		files := d.checker.FilesBySize()
+		if len(files) == 0 {
+			return nil
+		}
+		return func() []string { return files[:min(f.Count, len(files))] }
+	}
+	claims := d.checker.Claims()
+	if len(claims) == 0 {
+		return nil
+	}
+	// The item of popularity rank r has the weight 1 / r^zipf.
+	ranked := rng.Perm(len(claims))
+	upTo, total := make([]float64, len(claims)), 0.0
+	for r := range upTo {
+		total += math.Pow(float64(r+1), -f.Zipf)
+		upTo[r] = total
+	}
+	return func() []string {
+		names := make([]string, f.Count)
+		for i := range names {
+			r, _ := slices.BinarySearch(upTo, rng.Float64()*total)
+			names[i] = claims[ranked[r]].Name
+		}
+		return names
+	}
 }

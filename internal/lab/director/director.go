@@ -55,7 +55,9 @@ type peer struct {
 	started         time.Duration
 	running, paused bool
 	fills           int
-	churnIndex      int // in Director.churning, or -1
+	pledges         []int64 // of the retire and pledge faults that stand, oldest first
+	pledgePending   bool    // they changed while it was down
+	churnIndex      int     // in Director.churning, or -1
 }
 
 // New plans a run. It fails, naming each feature, if the world cannot play it.
@@ -85,8 +87,11 @@ func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 		d.planIngest(i, draws(s, drawIngest, i))
 	}
 	for i := range s.Faults {
-		rng := draws(s, drawFault, i)
-		d.planFault(&s.Faults[i], drawTime(s.Faults[i].At, rng), rng)
+		if f, rng := &s.Faults[i], draws(s, drawFault, i); f.On == scenario.OnLargeFile {
+			d.planOnLargeFile(f, rng)
+		} else {
+			d.planFault(f, drawTime(f.At, rng), rng)
+		}
 	}
 	for i := range s.Fetches {
 		d.planFetch(s.Fetches[i], draws(s, drawFetch, i))
@@ -102,6 +107,9 @@ func features(s *scenario.Scenario) []string {
 	if slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Unreachable > 0 }) {
 		list = append(list, FeatureNAT)
 	}
+	if slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Steady }) {
+		list = append(list, FeatureSteady)
+	}
 	if len(s.Ingests) > 0 {
 		list = append(list, FeatureIngest)
 	}
@@ -115,14 +123,11 @@ func features(s *scenario.Scenario) []string {
 // OriginLead is how long before the first chunk the origin counts as started.
 const OriginLead = 2 * time.Second
 
-// originDownloadMbps is wide enough never to matter.
-const originDownloadMbps = 1000
-
 // StartOrigin adds the origin's host and starts it. It comes before any Step.
 func (d *Director) StartOrigin() {
 	d.now = -OriginLead
 	rng := draws(d.scenario, drawOrigin, 0)
-	h := d.addHost(Host{UploadMbps: d.scenario.Origin.UploadMbps, DownloadMbps: originDownloadMbps, RTT: d.drawRTT(rng)})
+	h := d.addHost(Host{UploadMbps: d.scenario.Origin.UploadMbps, DownloadMbps: *d.scenario.Origin.DownloadMbps, RTT: d.drawRTT(rng)})
 	d.start(d.addPeer(h, nil), false)
 }
 
@@ -211,7 +216,10 @@ const bytesPerMB = 1e6
 func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
 	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
 	if crowd != nil {
-		p.KeepBytes = int64(crowd.KeepMB * bytesPerMB)
+		p.KeepBytes, p.Steady = int64(crowd.KeepMB*bytesPerMB), crowd.Steady
+	}
+	if p.KeepBytes > 0 {
+		d.checker.Keeps(p.Peer)
 	}
 	h.peers = append(h.peers, p)
 	d.peers = append(d.peers, p)
@@ -227,6 +235,9 @@ func (d *Director) start(p *peer, sameDisk bool) {
 	d.checker.Misbehave(d.now, p.ID, len(p.Misbehaviours) > 0)
 	d.updateChurning(p)
 	d.world.Start(p.Process)
+	if p.pledgePending {
+		d.setPledges(p, p.pledges)
+	}
 }
 
 func (d *Director) stop(p *peer, how scenario.Action) {

@@ -48,6 +48,7 @@ func (w *diary) Stop(p Process, how scenario.Action)    { w.note(how, p.Peer) }
 func (w *diary) Pause(p Process, on bool)               { w.note("pause", p.Peer, on) }
 func (w *diary) Alter(p Process)                        { w.note("alter", p.Peer, p.Traits) }
 func (w *diary) Rot(p Process)                          { w.note("rot", p.Peer) }
+func (w *diary) Pledge(p Process, bytes int64)          { w.note("pledge", p.Peer, bytes) }
 func (w *diary) Partition(id int, hosts []check.HostID) { w.note("partition", id, hosts) }
 func (w *diary) Enclose(id int, h check.HostID)         { w.note("enclose", id, h) }
 func (w *diary) Place(check.HostID) (int, string)       { return 0, "" }
@@ -58,7 +59,7 @@ func (w *diary) Readdress(h check.HostID)               { w.note("readdress", h)
 func (w *diary) Fetch(h check.HostID, names []string)   { w.note("fetch", h, names) }
 func (w *diary) Ingest(h check.HostID, files []File) {
 	w.note("ingest", h, len(files), files[0].Size)
-	w.checker.Archived(check.Claim{Name: files[0].Name, Holders: []check.PeerID{2}})
+	w.checker.Archived(check.Claim{Name: files[0].Name, Holders: [][]check.PeerID{{2}}})
 }
 
 const network = "duration_s = 60\nstream = { mbps = 2, size_jitter = 0.2 }\norigin.upload_mbps = 8\nnetwork.rtt_ms = [20, 160]\n"

@@ -18,33 +18,58 @@ func (d *Director) planFault(f *scenario.Fault, when time.Duration, rng *rand.Ra
 		if f.Every != (scenario.Range{}) {
 			d.planFault(f, when+drawTime(f.Every, rng), rng)
 		}
-		shape := d.checker.Shape()
-		victims := d.choose(f, shape, rng)
-		if len(victims) == 0 {
-			d.checker.Note("at %.1f s no peer matched %q, so %s hit nobody", d.now.Seconds(), f.Who, f.Do)
-			return
-		}
-		mark := report.Fault{AtS: d.now.Seconds(), Do: string(f.Do), Who: string(f.Who), Victims: len(victims)}
-		ids := make([]check.ProcID, len(victims))
-		for i, p := range victims {
-			ids[i] = p.ID
-			if i < namedVictims {
-				mark.Processes = append(mark.Processes, int(p.ID))
+		d.playFault(f, when, nil, rng)
+	})
+}
+
+// claimsTick is how often a fault that waits for a large file looks at the origin's claims.
+const claimsTick = 20 * time.Millisecond
+
+// planOnLargeFile plays a fault once for each claim of a file of several shelves.
+func (d *Director) planOnLargeFile(f *scenario.Fault, rng *rand.Rand) {
+	var when time.Duration
+	var seen int
+	var tick func()
+	tick = func() {
+		for claims := d.checker.Claims(); seen < len(claims); seen++ {
+			if len(claims[seen].Holders) > 1 {
+				d.playFault(f, when, &claims[seen], rng)
 			}
 		}
-		mark.Descendants = d.checker.Shake(d.now, shape, ids)
-		d.checker.Fault(mark)
-		undo := d.inflict(f, victims, rng)
-		if f.For != (scenario.Range{}) {
-			d.at(when+drawTime(f.For, rng), func() {
-				mark.AtS, mark.Undo = d.now.Seconds(), true
-				d.checker.Fault(mark)
-				for _, u := range undo {
-					u()
-				}
-			})
+		when += claimsTick
+		d.at(when, tick)
+	}
+	d.at(when, tick)
+}
+
+// playFault picks the victims and plans the undoing. cause is the claim that set the fault off, if any did.
+func (d *Director) playFault(f *scenario.Fault, when time.Duration, cause *check.Claim, rng *rand.Rand) {
+	shape := d.checker.Shape()
+	victims := d.choose(f, shape, cause, rng)
+	if len(victims) == 0 {
+		d.checker.Note("at %.1f s no peer matched %q, so %s hit nobody", d.now.Seconds(), f.Who, f.Do)
+		return
+	}
+	mark := report.Fault{AtS: d.now.Seconds(), Do: string(f.Do), Who: string(f.Who), Victims: len(victims)}
+	ids := make([]check.ProcID, len(victims))
+	for i, p := range victims {
+		ids[i] = p.ID
+		if i < namedVictims {
+			mark.Processes = append(mark.Processes, int(p.ID))
 		}
-	})
+	}
+	mark.Descendants = d.checker.Shake(d.now, shape, ids)
+	d.checker.Fault(mark)
+	undo := d.inflict(f, victims, rng)
+	if f.For != (scenario.Range{}) {
+		d.at(when+drawTime(f.For, rng), func() {
+			mark.AtS, mark.Undo = d.now.Seconds(), true
+			d.checker.Fault(mark)
+			for _, u := range undo {
+				u()
+			}
+		})
+	}
 }
 
 // inflict plays a fault on its victims, and returns the steps that undo it.
@@ -158,6 +183,11 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		offset := drawTime(f.Offset, rng)
 		d.alter(p, func() { p.Skew += offset })
 		return func() { d.alter(p, func() { p.Skew -= offset }) }
+	case scenario.Retire, scenario.Pledge:
+		bytes := int64(f.MB.Draw(rng) * bytesPerMB)
+		d.checker.HandOver(d.now, p.Peer)
+		d.setPledges(p, append(p.pledges, bytes))
+		return func() { d.setPledges(p, withoutOne(p.pledges, bytes)) }
 	case scenario.Fill:
 		d.alter(p, func() { p.fills++ })
 		return func() { d.alter(p, func() { p.fills-- }) }
@@ -165,6 +195,19 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		d.alter(p, func() { p.Misbehaviours = append(slices.Clip(p.Misbehaviours), f.Do) })
 		return func() { d.alter(p, func() { p.Misbehaviours = withoutOne(p.Misbehaviours, f.Do) }) }
 	}
+}
+
+// setPledges gives the keeper the latest pledge that stands, or its crowd's if
+// none does. One that is down gets it after its next start.
+func (d *Director) setPledges(p *peer, pledges []int64) {
+	if p.pledges, p.pledgePending = pledges, !p.running; p.pledgePending {
+		return
+	}
+	bytes := p.KeepBytes
+	if len(pledges) > 0 {
+		bytes = pledges[len(pledges)-1]
+	}
+	d.world.Pledge(p.Process, bytes)
 }
 
 func (d *Director) pause(p *peer, on bool) {

@@ -11,9 +11,13 @@ import (
 )
 
 // choose picks a fault's victims among the running peers.
-func (d *Director) choose(f *scenario.Fault, shape check.Shape, rng *rand.Rand) []*peer {
+func (d *Director) choose(f *scenario.Fault, shape check.Shape, cause *check.Claim, rng *rand.Rand) []*peer {
 	if f.Who == scenario.WhoHolders {
-		return d.chooseHolders(f, rng)
+		if cause == nil {
+			return d.peersOn(f, d.drawHolders(f, rng))
+		}
+		// These are not shuffled, so that all faults which one claim sets off hit the same hosts.
+		return d.peersOn(f, d.openHosts(f, cause.Holders[len(cause.Holders)-1]))
 	}
 	kind, depth, crowd := f.Who.Kind(), int32(f.Who.Depth()), f.Who.Crowd()
 	var matches []*peer
@@ -48,24 +52,20 @@ func (d *Director) placedAt(host check.HostID, who scenario.Who) bool {
 }
 
 // open reports whether an action can be done to the peer now. A frozen process
-// cannot be frozen again, and would not heed a request to quit.
+// cannot be frozen again, and would not heed a request to quit. Only a keeper has a pledge.
 func (p *peer) open(do scenario.Action) bool {
+	if p.KeepBytes == 0 && slices.Contains(scenario.Controls, do) {
+		return false
+	}
 	return p.running && !(p.paused && (do == scenario.Pause || do == scenario.Quit))
 }
 
-// chooseHolders draws an archived item that has a holder running, and takes
-// every peer on some of the hosts that acknowledged it.
-func (d *Director) chooseHolders(f *scenario.Fault, rng *rand.Rand) []*peer {
+// drawHolders draws an archived item that has a holder running, and returns
+// the hosts that acknowledged it, in random order.
+func (d *Director) drawHolders(f *scenario.Fault, rng *rand.Rand) (hosts []check.HostID) {
 	claims := d.checker.Claims()
-	var hosts []check.HostID
 	for _, i := range rng.Perm(len(claims)) {
-		var holders []*peer
-		for _, id := range claims[i].Holders {
-			if p := d.peers[id]; p.open(f.Do) {
-				holders = append(holders, p)
-			}
-		}
-		if found := hostsOf(holders); len(found) > len(hosts) {
+		if found := d.openHosts(f, slices.Concat(claims[i].Holders...)); len(found) > len(hosts) {
 			hosts = found
 		}
 		if len(hosts) >= max(1, f.Count) {
@@ -73,6 +73,22 @@ func (d *Director) chooseHolders(f *scenario.Fault, rng *rand.Rand) []*peer {
 		}
 	}
 	shuffle(hosts, rng)
+	return hosts
+}
+
+// openHosts lists the hosts of those holders that the fault can be done to.
+func (d *Director) openHosts(f *scenario.Fault, holders []check.PeerID) []check.HostID {
+	var open []*peer
+	for _, id := range holders {
+		if p := d.peers[id]; p.open(f.Do) {
+			open = append(open, p)
+		}
+	}
+	return hostsOf(open)
+}
+
+// peersOn takes every peer on the fault's portion of the hosts.
+func (d *Director) peersOn(f *scenario.Fault, hosts []check.HostID) []*peer {
 	var victims []*peer
 	for _, id := range portion(f, hosts) {
 		for _, p := range d.hosts[id].peers {

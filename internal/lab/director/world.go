@@ -29,6 +29,8 @@ type World interface {
 	Alter(p Process)
 	// Rot flips bytes in the archive data of p's folder.
 	Rot(p Process)
+	// Pledge changes a running keeper's pledge as its owner would. Zero retires it.
+	Pledge(p Process, bytes int64)
 
 	// Partition lets hosts reach each other and nobody else, until Heal. Several
 	// can stand at once, and two hosts talk only if none parts them.
@@ -56,6 +58,7 @@ type Lab interface {
 // The features of a scenario besides its faults.
 const (
 	FeatureNAT    = "unreachable"
+	FeatureSteady = "steady"
 	FeatureIngest = "ingest"
 	FeatureFetch  = "fetch"
 )
@@ -84,8 +87,9 @@ type Process struct {
 	ID        check.ProcID
 	Peer      check.PeerID
 	Host      check.HostID
-	Seat      int // which of its host's peers this is, from 0
-	KeepBytes int64
+	Seat      int   // which of its host's peers this is, from 0
+	KeepBytes int64 // on its command line, which no fault changes
+	Steady    bool  // its computer has been on through a night
 	Traits
 }
 

@@ -42,6 +42,8 @@ type process struct {
 
 	// traits holds the newest change that the process has not been told of.
 	traits chan director.Traits
+	// pledges is the same for its pledge.
+	pledges chan int64
 	// api is nil until the process is ready.
 	api atomic.Pointer[api]
 	// meter belongs to Part.measure.
@@ -70,7 +72,7 @@ func (o Start) start(h *host) error {
 		return err
 	}
 
-	pr := &process{Process: o.Process, part: p, net: h.net, disk: pe.disk, traits: make(chan director.Traits, 1)}
+	pr := &process{Process: o.Process, part: p, net: h.net, disk: pe.disk, traits: make(chan director.Traits, 1), pledges: make(chan int64, 1)}
 	pr.ctx, pr.kill = context.WithCancel(p.ctx)
 	pe.process = pr
 	stdout, err := pr.launch(o.arguments(p.setup, h.line.Address, pe.disk.dir))
@@ -99,13 +101,16 @@ func (o Start) arguments(s Setup, address fabric.Address, data string) []string 
 	}
 	args := append([]string{"watch"}, common...)
 	if o.KeepBytes > 0 {
-		args = append(args, "--keep", fmt.Sprintf("%gMB", float64(o.KeepBytes)/1e6))
+		args = append(args, "--keep", sizeOf(o.KeepBytes))
 	}
 	if s.MaxUploadMbps > 0 {
 		args = append(args, "--max-upload", rate(s.MaxUploadMbps))
 	}
 	return append(args, "--", o.Link)
 }
+
+// sizeOf spells a size as umbra takes it.
+func sizeOf(bytes int64) string { return fmt.Sprintf("%fMB", float64(bytes)/1e6) }
 
 // command prepares a run of umbra on a host. It can write only to the lab's
 // own folders.
@@ -229,15 +234,27 @@ func (o Pause) carryOut(p *Part) {
 
 func (o Alter) carryOut(p *Part) {
 	p.onProcess(o.Process, func(pr *process) error {
-		select {
-		case <-pr.traits:
-		default:
-		}
 		if p.Umbra.Switches {
-			pr.traits <- o.Traits
+			replace(pr.traits, o.Traits)
 		}
 		return pr.disk.setFull(o.DiskFull)
 	})
+}
+
+func (o Pledge) carryOut(p *Part) {
+	p.onProcess(o.Process, func(pr *process) error {
+		replace(pr.pledges, o.Bytes)
+		return nil
+	})
+}
+
+// replace puts a value in a channel of one, in place of any that was not taken.
+func replace[T any](newest chan T, value T) {
+	select {
+	case <-newest:
+	default:
+	}
+	newest <- value
 }
 
 func (o Rot) carryOut(p *Part) {

@@ -70,6 +70,12 @@ type Alter struct{ director.Process }
 // Rot flips bytes in a peer's archive data.
 type Rot struct{ director.Process }
 
+// Pledge changes a keeper's pledge through its HTTP controls. Zero retires it.
+type Pledge struct {
+	director.Process
+	Bytes int64
+}
+
 // Authorise has the origin's operator make a key for a station. The part
 // answers with the same Ingest, key filled in.
 type Authorise struct {
@@ -161,9 +167,14 @@ type Archived struct {
 	Item    string
 	Seq     uint64
 	SHA256  string
-	Holders []struct{ Peer string }
+	Holders []Holder
 	Shelves []string
+	// ShelfHolders is nil for an item of one shelf.
+	ShelfHolders [][]Holder `json:"shelf_holders"`
 }
+
+// Holder is a keeper that acknowledged a shelf.
+type Holder struct{ Peer string }
 
 // Ingested ends an Ingest.
 type Ingested struct{ Host check.HostID }
@@ -206,7 +217,7 @@ type Final struct {
 
 func init() {
 	for _, message := range []any{
-		Setup{}, Pong{}, Begin{}, SetLine{}, Start{}, Stop{}, Pause{}, Alter{}, Rot{}, Authorise{}, Ingest{}, Fetch{}, Finish{},
+		Setup{}, Pong{}, Begin{}, SetLine{}, Start{}, Stop{}, Pause{}, Alter{}, Rot{}, Pledge{}, Authorise{}, Ingest{}, Fetch{}, Finish{},
 		Ping{}, Ready{}, Failure{}, Remark{}, OriginUp{}, Status{}, Added{}, Archived{}, Ingested{}, Fetched{}, Second{}, Final{}, check.Observation{},
 	} {
 		gob.Register(message)

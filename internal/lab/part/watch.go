@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -15,7 +16,6 @@ import (
 	"time"
 
 	"umbra/internal/lab/check"
-	"umbra/internal/lab/director"
 	"umbra/internal/player/record"
 )
 
@@ -113,7 +113,7 @@ func (pr *process) readPlayed(played io.Reader) error {
 	}
 }
 
-// pollStatus reads /status each second, and passes on changes of traits.
+// pollStatus reads /status each second, and passes on changes of traits and pledge.
 func (pr *process) pollStatus(a *api) {
 	defer a.client.CloseIdleConnections()
 	tick := time.NewTicker(statusEvery)
@@ -125,7 +125,13 @@ func (pr *process) pollStatus(a *api) {
 		select {
 		case <-tick.C:
 		case t := <-pr.traits:
-			pr.tell(a, t)
+			pr.tell(a, "/lab", switchesOf(t))
+		case size := <-pr.pledges:
+			if size == 0 {
+				pr.tell(a, "/control/retire", []byte("{}"))
+			} else {
+				pr.tell(a, "/control/keep", fmt.Appendf(nil, `{"size":%q}`, sizeOf(size)))
+			}
 		case <-pr.ctx.Done():
 			return
 		}
@@ -158,11 +164,11 @@ func (pr *process) readStatus(a *api) {
 }
 
 // tell waits for a frozen process: the request is answered when it wakes.
-func (pr *process) tell(a *api, t director.Traits) {
-	answer, err := a.open(pr.ctx, http.MethodPost, "/lab", bytes.NewReader(switchesOf(t)))
+func (pr *process) tell(a *api, path string, body []byte) {
+	answer, err := a.open(pr.ctx, http.MethodPost, path, bytes.NewReader(body))
 	if err == nil {
 		answer.Close()
 	} else if !errors.Is(err, context.Canceled) && !pr.stopped.Load() {
-		pr.part.remark("process %d did not take its switches: %v", pr.ID, err)
+		pr.part.remark("process %d did not take a change: %v", pr.ID, err)
 	}
 }

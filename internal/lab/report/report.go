@@ -18,23 +18,27 @@ type Report struct {
 
 	Violations     []Violation `json:"violations"`      // the earliest, if there are very many
 	ViolationCount int         `json:"violation_count"` // all
+	Missed         []string    `json:"missed"`          // the limits of the scenario's expect that were not met
 	Overloaded     bool        `json:"overloaded"`
 	Notes          []string    `json:"notes"`
 
 	ViewersTried      int      `json:"viewers_tried"`
 	ViewersPeak       int      `json:"viewers_peak"`
+	NeverPlayed       int      `json:"never_played"`
 	Owed              int64    `json:"owed"`
 	Lost              int64    `json:"lost"`
 	LostShare         float64  `json:"lost_share"`
 	LostShareWorst10s float64  `json:"lost_share_worst_10s"`
 	CleanShare        float64  `json:"clean_share"`
 	LostAdmitted      int64    `json:"lost_admitted"`
+	LostAdmittedShare float64  `json:"lost_admitted_share"`
 	LostOutside       int64    `json:"lost_outside"` // of those, by viewers with no recent fault at or above them
 	LagS              Lag      `json:"lag_s"`
-	JoinS             Join     `json:"join_s"`
+	JoinS             Wait     `json:"join_s"`
 	WronglyQueued     int      `json:"wrongly_queued"`
 	Depth             Depth    `json:"depth"`
 	MovesPerDeparture float64  `json:"moves_per_departure"`
+	MovesPerViewerMin float64  `json:"moves_per_viewer_min"`
 	RefusalsPerJoin   float64  `json:"refusals_per_join"`
 	OriginMbps        Origin   `json:"origin_mbps"`
 	Overhead          float64  `json:"overhead"`
@@ -73,8 +77,8 @@ type Lag struct {
 	Max  float64 `json:"max"`
 }
 
-// Join is from a process's start to its first played chunk.
-type Join struct {
+// Wait is how long joiners or fetch clients took.
+type Wait struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
 	Max float64 `json:"max"`
@@ -85,6 +89,10 @@ type Depth struct {
 	Mean     float64 `json:"mean"`
 	Max      int     `json:"max"`
 	BestMean float64 `json:"best_mean"`
+	OverBest float64 `json:"over_best"`
+	// OverBestGrowth compares the last 10 minutes with minutes 5 to 15. A run
+	// of under 25 minutes has none.
+	OverBestGrowth *float64 `json:"over_best_growth,omitempty"`
 }
 
 // Origin is the origin's uplink in its busiest second.
@@ -103,8 +111,10 @@ type Memory struct {
 type Archive struct {
 	Items            int     `json:"items"`
 	Archived         int     `json:"archived"`
+	Unarchived       int     `json:"unarchived"`
 	Fetched          int     `json:"fetched"`
 	FetchFailed      int     `json:"fetch_failed"`
+	FetchS           Wait    `json:"fetch_s"`
 	ChunkArchivedS   Delay   `json:"chunk_archived_s"`
 	SourceCopies     float64 `json:"source_copies"`
 	LeastCopiesAtEnd int     `json:"least_copies_at_end"`
@@ -140,6 +150,8 @@ type Fault struct {
 	Victims     int     `json:"victims"`
 	Processes   []int   `json:"processes,omitempty"` // the first few
 	Descendants int     `json:"descendants,omitempty"`
+	// DescendantShare is Descendants over the report's ViewersPeak.
+	DescendantShare float64 `json:"descendant_share"`
 }
 
 // Loss is one viewer's lost chunks.

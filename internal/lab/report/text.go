@@ -20,6 +20,9 @@ func (r *Report) WriteSummary(w io.Writer) {
 	for _, v := range r.Violations[:min(len(r.Violations), shownViolations)] {
 		fmt.Fprintf(w, "  VIOLATION %s\n", v)
 	}
+	for _, miss := range r.Missed {
+		fmt.Fprintf(w, "  MISSED    %s\n", miss)
+	}
 }
 
 func (v Violation) String() string {
@@ -36,12 +39,13 @@ func (r *Report) figures() []figure {
 	if r.Overloaded {
 		add("overload", "the machine could not keep up, so timings count for nothing")
 	}
-	add("viewers", "%d tried, %d at the peak, %d wrongly queued", r.ViewersTried, r.ViewersPeak, r.WronglyQueued)
+	add("viewers", "%d tried, %d at the peak, %d wrongly queued, %d never played", r.ViewersTried, r.ViewersPeak, r.WronglyQueued, r.NeverPlayed)
 	add("lost", "%d of %d owed (%.2g), %d after admission, %d outside the faults' subtrees; worst 10 s %.2g; clean share %.5f",
 		r.Lost, r.Owed, r.LostShare, r.LostAdmitted, r.LostOutside, r.LostShareWorst10s, r.CleanShare)
 	add("lag", "p50 %.3f s, p99 %.3f s, p99.9 %.3f s, max %.3f s", r.LagS.P50, r.LagS.P99, r.LagS.P999, r.LagS.Max)
 	add("join", "p50 %.2f s, p99 %.2f s, max %.2f s; %.2f refusals a join", r.JoinS.P50, r.JoinS.P99, r.JoinS.Max, r.RefusalsPerJoin)
-	add("tree", "depth mean %.2f (best %.2f), max %d; %.2f moves a departure", r.Depth.Mean, r.Depth.BestMean, r.Depth.Max, r.MovesPerDeparture)
+	add("tree", "depth mean %.2f (best %.2f), max %d; %.2f moves a departure, %.2f a minute watched",
+		r.Depth.Mean, r.Depth.BestMean, r.Depth.Max, r.MovesPerDeparture, r.MovesPerViewerMin)
 	add("traffic", "origin peak %.1f Mbps, control peak %.2f Mbps; overhead %.1f%%", r.OriginMbps.Peak, r.OriginMbps.ControlPeak, 100*r.Overhead)
 	rec := r.Recovery
 	add("recovery", "%.1f s after the last fault; %d behind and %d waiting at the end; last slow join at %.0f s",
@@ -50,8 +54,8 @@ func (r *Report) figures() []figure {
 		add("cost", "%.1f cores; a peer's memory p50 %.1f MB, max %.1f MB", r.CPUCores, r.RSSMB.P50, r.RSSMB.Max)
 	}
 	if a := r.Archive; a != nil {
-		add("archive", "%d of %d items, chunk p99 %.2f s; %d fetched, %d failed; %.2f source copies; least copies %d",
-			a.Archived, a.Items, a.ChunkArchivedS.P99, a.Fetched, a.FetchFailed, a.SourceCopies, a.LeastCopiesAtEnd)
+		add("archive", "%d of %d items, %d unarchived, chunk p99 %.2f s; %d fetched, %d failed, p99 %.1f s; %.2f source copies; least copies %d",
+			a.Archived, a.Items, a.Unarchived, a.ChunkArchivedS.P99, a.Fetched, a.FetchFailed, a.FetchS.P99, a.SourceCopies, a.LeastCopiesAtEnd)
 	}
 	return list
 }

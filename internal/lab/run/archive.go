@@ -65,9 +65,16 @@ func (c *conductor) takeArchived(a part.Archived) {
 		return
 	}
 	claim := check.Claim{At: a.At, Name: a.Item, Seq: a.Seq, SHA256: a.SHA256}
-	for _, holder := range a.Holders {
-		if peer, known := c.shape.peers[holder.Peer]; known {
-			claim.Holders = append(claim.Holders, peer)
+	shelves := a.ShelfHolders
+	if shelves == nil {
+		shelves = [][]part.Holder{a.Holders}
+	}
+	claim.Holders = make([][]check.PeerID, len(shelves))
+	for i, holders := range shelves {
+		for _, holder := range holders {
+			if peer, known := c.shape.peers[holder.Peer]; known {
+				claim.Holders[i] = append(claim.Holders[i], peer)
+			}
 		}
 	}
 	c.checker.Archived(claim)

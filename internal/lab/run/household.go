@@ -93,3 +93,6 @@ func (h *homes) figures(maxUploadMbps float64) householdFigures {
 	f.PingP95Ms = milliseconds(all.Quantile(0.95))
 	return f
 }
+
+// halfASecond is that much of the stream, in bytes.
+func (c *conductor) halfASecond() int64 { return int64(c.scenario.Stream.Mbps * bytesPerMegabit / 2) }

@@ -99,7 +99,8 @@ func Run(ctx context.Context, s *scenario.Scenario, config Config) (*report.Repo
 	if err := c.await(ctx, countLimit, "the count of copies", c.each(func(m *machine) bool { return m.final != nil })); err != nil {
 		return nil, err
 	}
-	return c.report(), nil
+	r := c.report()
+	return r, r.Expect(s.Expect)
 }
 
 func (c *conductor) play(ctx context.Context) error {

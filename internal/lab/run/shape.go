@@ -7,17 +7,9 @@ import (
 	"umbra/internal/lab/part"
 )
 
-// TreeMisreported is the violation of a viewer whose /status names one parent
-// while the switch sees its stream come from others.
-const TreeMisreported = "tree-misreported"
-
-const (
-	// settledPolls is how often a parent must be named before the switch's
-	// last whole second lies within its time.
-	settledPolls = 3
-	// misreportedPolls is how many disagreements on end make a violation.
-	misreportedPolls = 5
-)
+// settledPolls is how often a parent must be named before the switch's last
+// whole second lies within its time.
+const settledPolls = 3
 
 // shape follows the tree as the peers report it.
 type shape struct {
@@ -27,10 +19,10 @@ type shape struct {
 }
 
 type link struct {
-	parent          check.ProcID
-	named, doubtful int // polls on end
-	counters        part.Counters
-	uploadRatio     float64
+	parent      check.ProcID
+	named       int // polls on end
+	counters    part.Counters
+	uploadRatio float64
 }
 
 // treeCheck counts the seconds in which a viewer with a settled parent got the
@@ -66,7 +58,7 @@ func (c *conductor) takeStatus(s part.Status) {
 		parent = c.latest[peer]
 	}
 	if parent != l.parent {
-		l.parent, l.named, l.doubtful = parent, 0, 0
+		l.parent, l.named = parent, 0
 		c.trace(s.At, s.Proc, "parent p%d", parent)
 	}
 	c.checker.Observe(check.Observation{Kind: check.SawParent, Proc: s.Proc, At: s.At, Parent: parent})
@@ -80,30 +72,20 @@ func (c *conductor) takeStatus(s part.Status) {
 	}
 }
 
-// holdAgainstSwitch leaves out shared hosts, whose bytes cannot be told apart,
-// and peers that the scenario made dishonest.
+// holdAgainstSwitch leaves out shared hosts, whose bytes cannot be told apart.
 func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
-	p := c.procs[s.Proc]
-	h := c.hosts[p.Host]
-	if h.seats > 1 || len(p.Misbehaviours) > 0 {
+	h := c.hosts[c.procs[s.Proc].Host]
+	if h.seats > 1 {
 		return
 	}
 	var all int64
 	for _, bytes := range h.stream {
 		all += bytes
 	}
-	switch fromParent := h.stream[int(c.procs[l.parent].Host)]; {
-	case all < c.halfASecond():
-	case fromParent >= all/10:
+	switch judged, agrees := c.checker.SawStream(s.Proc, s.At, all, h.stream[int(c.procs[l.parent].Host)]); {
+	case agrees:
 		c.shape.check.Agreed++
-		l.doubtful = 0
-	default:
+	case judged:
 		c.shape.check.Disagreed++
-		if l.doubtful++; l.doubtful == misreportedPolls {
-			c.checker.Violate(TreeMisreported, s.Proc, s.At, "names process %d as its parent, which sent %d of its last second's %d bytes of stream", l.parent, fromParent, all)
-		}
 	}
 }
-
-// halfASecond is that much of the stream, in bytes.
-func (c *conductor) halfASecond() int64 { return int64(c.scenario.Stream.Mbps * bytesPerMegabit / 2) }

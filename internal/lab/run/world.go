@@ -48,8 +48,13 @@ type partition struct {
 
 func (c *conductor) Refuses(feature string) error {
 	action := scenario.Action(feature)
-	archival := []string{director.FeatureIngest, director.FeatureFetch, string(scenario.WhoHolders), string(scenario.Rot), string(scenario.Discard)}
+	archival := []string{
+		director.FeatureIngest, director.FeatureFetch, string(scenario.WhoHolders),
+		string(scenario.Rot), string(scenario.Discard), string(scenario.Retire), string(scenario.Pledge),
+	}
 	switch {
+	case feature == director.FeatureSteady:
+		return errors.New("only the simulator can pretend that a computer has been on through a night")
 	case c.NoArchive && slices.Contains(archival, feature):
 		return errors.New("it needs the archive, which --no-archive leaves out")
 	case slices.Contains(SwitchedActions, action) && !c.each(func(m *machine) bool { return m.switches })():
@@ -125,6 +130,11 @@ func (c *conductor) Alter(p director.Process) {
 func (c *conductor) Rot(p director.Process) {
 	c.order(p.Host, part.Rot{Process: p})
 	c.trace(c.now(), p.ID, "rot")
+}
+
+func (c *conductor) Pledge(p director.Process, bytes int64) {
+	c.order(p.Host, part.Pledge{Process: p, Bytes: bytes})
+	c.trace(c.now(), p.ID, "pledges %d bytes", bytes)
 }
 
 func (c *conductor) Partition(id int, hosts []check.HostID) {

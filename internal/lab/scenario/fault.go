@@ -9,6 +9,7 @@ import (
 // Fault is one thing that breaks, perhaps again and again.
 type Fault struct {
 	At     Range   `toml:"at_s"`
+	On     string  `toml:"on,omitempty"` // an event that sets it off, in place of At
 	Do     Action  `toml:"do"`
 	Who    Who     `toml:"who"`
 	Count  int     `toml:"count,omitempty"`
@@ -16,8 +17,12 @@ type Fault struct {
 	For    Range   `toml:"for_s,omitempty"`   // zero: never undone
 	Every  Range   `toml:"every_s,omitempty"` // zero: once
 	Mbps   Range   `toml:"mbps,omitempty"`
+	MB     Range   `toml:"mb,omitempty"`
 	Offset Range   `toml:"offset_s,omitempty"`
 }
+
+// OnLargeFile is the event that a file of several shelves is called archived.
+const OnLargeFile = "large-file"
 
 // Action is a fault's `do`.
 type Action string
@@ -38,6 +43,8 @@ const (
 	Skew      Action = "skew"
 	Rot       Action = "rot"
 	Fill      Action = "fill"
+	Retire    Action = "retire"
+	Pledge    Action = "pledge"
 	Tamper    Action = "tamper"
 	Withhold  Action = "withhold"
 	Boast     Action = "boast"
@@ -45,11 +52,13 @@ const (
 	Discard   Action = "discard"
 )
 
-// Stops end a process; Misbehaviours make a peer dishonest; Actions lists all.
+// Stops end a process; Controls are what a keeper's owner does; Misbehaviours make
+// a peer dishonest; Actions lists all.
 var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
+	Controls      = []Action{Retire, Pledge}
 	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Discard}
-	Actions       = slices.Concat(Stops, []Action{Pause, Partition, Mute, Throttle, Compete, Readdress, Skew, Rot, Fill}, Misbehaviours)
+	Actions       = slices.Concat(Stops, []Action{Pause, Partition, Mute, Throttle, Compete, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
 )
 
 // Who selects a fault's victims: a kind, and for some kinds an argument after a colon.

@@ -21,6 +21,7 @@ type Scenario struct {
 	Seed        uint64   `toml:"seed"`
 	Duration    Seconds  `toml:"duration_s"`
 	MeasureFrom Seconds  `toml:"measure_from_s"`
+	Expect      []string `toml:"expect,omitempty"` // limits on the report's figures
 	Stream      Stream   `toml:"stream"`
 	Origin      Origin   `toml:"origin"`
 	Network     Network  `toml:"network"`
@@ -38,9 +39,10 @@ type Stream struct {
 	KeyframeShare float64 `toml:"keyframe_share"`
 }
 
-// Origin is the root's uplink, which the operator declares truthfully.
+// Origin is the root's connection. The operator declares its upload truthfully.
 type Origin struct {
-	UploadMbps float64 `toml:"upload_mbps"`
+	UploadMbps   float64  `toml:"upload_mbps"`
+	DownloadMbps *float64 `toml:"download_mbps"`
 }
 
 // Network holds what all paths have in common.
@@ -65,6 +67,7 @@ type Crowd struct {
 	Symmetric    float64 `toml:"symmetric"`
 	PerHost      *int    `toml:"per_host"`
 	KeepMB       float64 `toml:"keep_mb"`
+	Steady       bool    `toml:"steady,omitempty"` // its computers have been on through a night
 	Churns       *bool   `toml:"churns"`
 }
 
@@ -114,7 +117,11 @@ type Fetch struct {
 	Clients int     `toml:"clients"`
 	Count   int     `toml:"count"`
 	Zipf    float64 `toml:"zipf"`
+	Of      string  `toml:"of,omitempty"`
 }
+
+// OfLargest has every client of a Fetch ask for the largest files. Otherwise each draws its items.
+const OfLargest = "largest"
 
 // Seconds is a time or a length of time as the file writes it.
 type Seconds float64
@@ -178,6 +185,7 @@ func Parse(text []byte) (*Scenario, error) {
 
 // Complete fills in the defaults of a scenario built in code, and checks it.
 func (s *Scenario) Complete() error {
+	orDefault(&s.Origin.DownloadMbps, new(1000.0))
 	for i := range s.Crowds {
 		c := &s.Crowds[i]
 		orDefault(&c.Order, OrderRandom)

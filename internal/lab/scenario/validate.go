@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"umbra/internal/lab/report"
 )
 
 // Limits that keep a slip of the keyboard from exhausting the machine.
@@ -56,9 +58,14 @@ func (s *Scenario) validate() error {
 	p.within("stream.size_jitter", s.Stream.SizeJitter, 0, 0.95)
 	p.within("stream.keyframe_share", s.Stream.KeyframeShare, 0, 1)
 	p.within("origin.upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
+	p.within("origin.download_mbps", *s.Origin.DownloadMbps, minMbps, maxMbps)
 	p.span("network.rtt_ms", s.Network.RTTMs, 0, 10_000)
 	p.within("network.loss", s.Network.Loss, 0, 1)
 	p.within("network.queue_ms", s.Network.QueueMs, 1, 60_000)
+	for _, limit := range s.Expect {
+		err := report.CheckLimit(limit)
+		p.require(err == nil, "expect: %v", err)
+	}
 	var names []string
 	for i, c := range s.Crowds {
 		p.table = fmt.Sprintf("crowd %d: ", i+1)
@@ -85,6 +92,10 @@ func (s *Scenario) validate() error {
 		p.within("clients", float64(f.Clients), 1, 10_000)
 		p.within("count", float64(f.Count), 1, maxItems)
 		p.within("zipf", f.Zipf, 0, 10)
+		if f.Of != "" {
+			oneOf(p, "of", f.Of, OfLargest)
+			p.require(f.Zipf == 0, "give of or zipf, not both")
+		}
 	}
 	for i, f := range s.Faults {
 		p.table = fmt.Sprintf("fault %d: ", i+1)
@@ -123,6 +134,10 @@ func (c *Churn) validate(p *problems) {
 
 func (f *Fault) validate(p *problems, crowds []string) {
 	p.span("at_s", f.At, 0, maxSeconds)
+	if f.On != "" {
+		oneOf(p, "on", f.On, OnLargeFile)
+		p.require(f.At == Range{} && f.Every == Range{}, "on takes the place of at_s and every_s")
+	}
 	oneOf(p, "do", f.Do, Actions...)
 	switch f.Who.Kind() {
 	case WhoDepth:
@@ -149,6 +164,12 @@ func (f *Fault) validate(p *problems, crowds []string) {
 	} else {
 		p.require(f.Mbps == Range{}, "mbps goes with throttle only")
 	}
+	if f.Do == Pledge {
+		p.span("mb", f.MB, 1, maxMB)
+	} else {
+		p.require(f.MB == Range{}, "mb goes with pledge only")
+	}
+	p.require(f.Who != WhoOrigin || !slices.Contains(Controls, f.Do), "the origin cannot %s: it is no keeper", f.Do)
 	p.span("offset_s", f.Offset, -1e9, 1e9)
 	p.require((f.Do == Skew) == (f.Offset != Range{}), "skew needs offset_s, and nothing else takes it")
 	p.require(f.Who != WhoOrigin || !slices.Contains(Misbehaviours, f.Do), "the origin cannot %s: every promise rests on it", f.Do)

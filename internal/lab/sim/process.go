@@ -25,6 +25,8 @@ type process struct {
 	id        check.ProcID
 	seat      int32
 
+	stream streamSecond
+
 	traced, paused, quitting bool
 
 	identity identity.ID
@@ -52,6 +54,9 @@ func (p *process) receive(packet *wire.Packet, size int) {
 	p.host.active = p
 	if p.traced {
 		p.tracePacket("<-", packet)
+	}
+	if packet.Msg == nil {
+		p.countStream(packet, size)
 	}
 	if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
 		p.node.Receive(p.now(), packet)
@@ -101,6 +106,7 @@ func (p *process) advance() {
 	if parent := p.node.Parent(); parent != p.parent {
 		p.parent = parent
 		p.observeParent()
+		p.watchStream()
 		if p.traced {
 			p.trace("PARENT p%d", p.host.sim.processOf(parent))
 		}

@@ -32,6 +32,7 @@ type role struct {
 	unshown   func(*chunk.Chunk) // the origin's
 	spare     live.RecentMean
 	conduct   misbehave.Keeper
+	pledge    *keeper.Pledge       // a keeper's
 	registrar *registrar.Registrar // the origin's, once its disk is open
 }
 
@@ -71,7 +72,7 @@ func (p *process) startArchive(spec director.Process, origin netip.AddrPort) {
 	if cfg.Socket = a.stack.Shared(port, seal.KeyOf(cfg.Key)); spec.IsOrigin() {
 		a.startRegistrar(cfg)
 	} else {
-		a.startKeeper(cfg, spec.KeepBytes)
+		a.startKeeper(cfg, spec)
 	}
 }
 
@@ -83,15 +84,33 @@ func must(err error) {
 	}
 }
 
-func (a *archivist) startKeeper(cfg gossip.Config, quota int64) {
+func (a *archivist) startKeeper(cfg gossip.Config, spec director.Process) {
 	pledge := &keeper.Pledge{Conduct: &a.conduct, Env: task.Of(a.ctx)}
-	pledge.Quota.Store(quota)
-	a.chunk = pledge.Chunk
+	a.pledge, a.chunk = pledge, pledge.Chunk
+	if d := a.process.disk; d.quota == 0 {
+		d.quota = spec.KeepBytes
+	}
+	a.applyPledge()
 	a.main(func() {
-		k, err := keeper.Open(a.ctx, keeper.Config{Config: cfg, Pledge: pledge, Spare: func() float64 { return a.spare.Value.InMbps() }})
+		k, err := keeper.Open(a.ctx, keeper.Config{Config: cfg, Pledge: pledge, AlwaysOn: spec.Steady, Spare: func() float64 { return a.spare.Value.InMbps() }})
 		must(err)
 		must(k.Run(a.ctx))
 	})
+}
+
+// Pledge saves the owner's choice in the data folder, as the daemon does, so that it outlasts a restart.
+func (s *simulation) Pledge(spec director.Process, bytes int64) {
+	s.onProcess(spec, func(p *process) {
+		if p.disk.retiring = bytes == 0; bytes > 0 {
+			p.disk.quota = bytes
+		}
+		p.archivist.applyPledge()
+	})
+}
+
+func (a *archivist) applyPledge() {
+	a.pledge.Quota.Store(a.process.disk.quota)
+	a.pledge.Retiring.Store(a.process.disk.retiring)
 }
 
 // startRegistrar also tells the checker what the origin calls archived, and the
@@ -118,10 +137,12 @@ func (a *archivist) claim(archived registrar.Archived) {
 	if a.host.now > s.end {
 		return
 	}
-	var holders []check.PeerID
-	for _, k := range slices.Concat(archived.Holders...) {
-		if peer, known := s.keepers[k.Key]; known && !slices.Contains(holders, peer) {
-			holders = append(holders, peer)
+	holders := make([][]check.PeerID, len(archived.Holders))
+	for i, keepers := range archived.Holders {
+		for _, k := range keepers {
+			if peer, known := s.keepers[k.Key]; known {
+				holders[i] = append(holders[i], peer)
+			}
 		}
 	}
 	for _, item := range archived.Entry.Items() {

@@ -97,7 +97,8 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 			}
 		}
 	}
-	return s.finish(), nil
+	r := s.finish()
+	return r, r.Expect(sc.Expect)
 }
 
 // Work counts what a run had to do.

@@ -23,6 +23,8 @@ type disk struct {
 	played   uint64
 	reserved []reservation // an origin's, oldest first
 	full     bool
+	quota    int64 // a keeper's pledge, in bytes
+	retiring bool
 	archive  *memdisk.Disk // nil until a keeper or the origin has started on it
 }
 

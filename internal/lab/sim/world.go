@@ -22,6 +22,7 @@ type world struct {
 	hostSpecs  []hostSpec
 	peers      []peer
 	holders    []check.ProcID // of the key that each process made: the last process to start with it
+	hostOf     []check.HostID // by process
 	partitions map[int]partition
 	sidesInUse uint64
 	failure    error // an act that could not be played
@@ -119,7 +120,7 @@ func (s *simulation) Start(spec director.Process) {
 		s.peers = append(s.peers, peer{disk: new(disk)})
 	}
 	p := &s.peers[spec.Peer]
-	s.holders = append(s.holders, spec.ID)
+	s.holders, s.hostOf = append(s.holders, spec.ID), append(s.hostOf, spec.Host)
 	if p.identity == 0 {
 		p.identity = identityOf(spec.ID)
 	}

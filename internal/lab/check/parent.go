@@ -1,0 +1,29 @@
+package check
+
+import "time"
+
+// A viewer misreports its parent if, for misreportedSeconds on end, less than
+// parentPercent of its stream comes from the one that it names.
+const (
+	parentPercent      = 80
+	misreportedSeconds = 5
+)
+
+// SawStream takes in one second in which a viewer named the same parent: the
+// bytes of stream that reached it, and those among them that the parent sent.
+// A second with under half of the stream, or of a dishonest viewer, is not judged.
+func (c *Checker) SawStream(id ProcID, at time.Duration, all, fromParent int64) (judged, agrees bool) {
+	const bytesPerMegabit = 1e6 / 8
+	p := c.procs[id]
+	if float64(all) < c.scenario.Stream.Mbps*bytesPerMegabit/2 || p.dishonest.overlaps(span{at - time.Second, at + 1}) {
+		return false, false
+	}
+	if 100*fromParent >= parentPercent*all {
+		p.misreported = 0
+		return true, true
+	}
+	if p.misreported++; p.misreported == misreportedSeconds {
+		p.violate(TreeMisreported, at, "names process %d as its parent, which sent %d of its last second's %d bytes of stream", p.parent(), fromParent, all)
+	}
+	return true, false
+}
