@@ -61,7 +61,11 @@ func (p *picked) verifyEach(check func(context.Context, catalogue.Item) error) e
 		return errors.New("no item matches, so nothing was checked")
 	}
 	return fetch.InOrder(p.cmd.Context(), p.items, verifiedAtOnce, check, func(it catalogue.Item, err error) error {
-		p.report("verified", it, "", err)
+		if errors.Is(err, fetch.ErrSuperseded) {
+			p.report("superseded", it, "", nil)
+		} else {
+			p.report("verified", it, "", err)
+		}
 		return nil
 	})
 }
@@ -74,24 +78,14 @@ func (p *picked) verifyArchive() error {
 	return p.printCopies(true)
 }
 
-// verifyFiles finds each item where 'get' puts it, or else where 'add' found it.
 func (p *picked) verifyFiles(dir string) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	names := map[*catalogue.File]string{}
-	for i, name := range fetch.Names(p.items) {
-		names[p.items[i].File] = name
-	}
-	return p.verifyEach(func(_ context.Context, it catalogue.Item) error {
-		err := fetch.Compare(root, names[it.File], it)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = fetch.Compare(root, filepath.FromSlash(it.Name), it)
-		}
-		return err
-	})
+	folder := fetch.NewFolder(root, p.items)
+	return p.verifyEach(func(_ context.Context, it catalogue.Item) error { return folder.Verify(it) })
 }
 
 func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {

@@ -4,6 +4,7 @@
 package catalogue
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -35,7 +36,21 @@ type Entry struct {
 	Telescope string
 	Shelves   []Shelf
 	Files     []File
+	// Added orders the versions of a name: the highest is the newest. The origin
+	// sets it, in Unix nanoseconds, above that of every earlier version that it
+	// knows. It is zero for chunks, and in entries of version 1.
+	Added int64
 }
+
+// entryV1 is version 1 of an entry, which is an array of three.
+type entryV1 struct {
+	_         struct{} `cbor:",toarray"`
+	Telescope string
+	Shelves   []Shelf
+	Files     []File
+}
+
+const cborArrayOfThree = 0x83
 
 // Shelf names a shelf and its first holders. They let a receipt alone reach
 // it; where it is now is for the keepers to say.
@@ -134,8 +149,14 @@ func (s Signed) decode() (*Entry, error) {
 	if len(s) < positionBytes+seal.SigBytes || len(s) > MaxSignedBytes {
 		return nil, errors.New("an entry is cut short or too long")
 	}
+	body := s[positionBytes : len(s)-seal.SigBytes]
+	if bytes.HasPrefix(body, []byte{cborArrayOfThree}) {
+		var old entryV1
+		err := seal.Decode(body, &old)
+		return &Entry{Telescope: old.Telescope, Shelves: old.Shelves, Files: old.Files}, err
+	}
 	e := new(Entry)
-	return e, seal.Decode(s[positionBytes:len(s)-seal.SigBytes], e)
+	return e, seal.Decode(body, e)
 }
 
 // Grant is the origin's leave for one station to add one telescope's files.

@@ -9,12 +9,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"umbra/internal/archive/seal"
 )
 
 // MaxWanted bounds Filter.Wanted.
 const MaxWanted = 1024
 
-// Filter picks items. Every part that is set must match.
+// Filter picks items. Every part that is set must match. Names match in any
+// Unicode normal form.
 type Filter struct {
 	// Wanted are paths, folders or SHA-256 sums in hex, of which one must match.
 	Wanted    []string `cbor:",omitempty"`
@@ -22,6 +25,16 @@ type Filter struct {
 	Name      string   `cbor:",omitempty"` // a part of the name, or a glob; in any case
 	From, To  int64    `cbor:",omitempty"` // Unix nanoseconds, both included
 	NoStream  bool     `cbor:",omitempty"`
+}
+
+// MarshalCBOR escapes names that are not UTF-8, which CBOR's text cannot hold.
+func (f Filter) MarshalCBOR() ([]byte, error) {
+	type plain Filter
+	f.Telescope, f.Name, f.Wanted = EscapeName(f.Telescope), EscapeName(f.Name), slices.Clone(f.Wanted)
+	for i, want := range f.Wanted {
+		f.Wanted[i] = EscapeName(want)
+	}
+	return seal.Encode(plain(f)), nil
 }
 
 // Matcher is a Filter made ready for many items.
@@ -36,13 +49,13 @@ func (f Filter) Matcher() (*Matcher, error) {
 	if len(f.Wanted) > MaxWanted || len(f.Name) > maxNameBytes {
 		return nil, errors.New("name at most 1,024 items at once, or ask by folder or pattern")
 	}
-	f.Name = strings.ToLower(f.Name)
+	f.Name, f.Telescope = FoldName(f.Name), FoldName(f.Telescope)
 	m := &Matcher{filter: f, paths: map[string]bool{}, hashes: map[[sha256.Size]byte]bool{}}
 	for _, want := range f.Wanted {
 		if sum, err := hex.DecodeString(strings.TrimSpace(want)); err == nil && len(sum) == sha256.Size {
 			m.hashes[[sha256.Size]byte(sum)] = true
 		}
-		m.paths[path.Clean(want)] = true
+		m.paths[path.Clean(NormalName(want))] = true
 	}
 	return m, nil
 }
@@ -58,7 +71,7 @@ func (m *Matcher) Pick(e *Entry) []Item {
 // Matches reports whether the filter picks an item.
 func (m *Matcher) Matches(it Item) bool {
 	f, telescope := &m.filter, it.Entry.Telescope
-	return !(f.NoStream && telescope == Stream) && (f.Telescope == "" || strings.EqualFold(f.Telescope, telescope)) &&
+	return !(f.NoStream && telescope == Stream) && (f.Telescope == "" || f.Telescope == FoldName(telescope)) &&
 		(f.From == 0 || it.Time >= f.From) && (f.To == 0 || it.Time <= f.To) && m.wants(it) && m.names(it.Name)
 }
 
@@ -66,7 +79,7 @@ func (m *Matcher) wants(it Item) bool {
 	if len(m.paths) == 0 || m.hashes[it.Hash] {
 		return true
 	}
-	for name := it.Path(); name != "."; name = path.Dir(name) {
+	for name := NormalName(it.Path()); name != "."; name = path.Dir(name) {
 		if m.paths[name] {
 			return true
 		}
@@ -79,7 +92,7 @@ func (m *Matcher) names(name string) bool {
 	if m.filter.Name == "" {
 		return true
 	}
-	name = strings.ToLower(name)
+	name = FoldName(name)
 	if strings.Contains(name, m.filter.Name) {
 		return true
 	}
@@ -96,7 +109,7 @@ func (f Filter) Unmatched(items []Item) []string {
 	found := map[string]bool{}
 	for _, it := range items {
 		found[hex.EncodeToString(it.Hash[:])] = true
-		for name := it.Path(); name != "."; name = path.Dir(name) {
+		for name := NormalName(it.Path()); name != "."; name = path.Dir(name) {
 			found[name] = true
 		}
 	}
@@ -111,14 +124,14 @@ func (f Filter) Settled(items []Item, names bool) bool {
 	for _, it := range items {
 		found[hex.EncodeToString(it.Hash[:])] = true
 		if names || it.Entry.Telescope == Stream {
-			found[it.Path()] = true
+			found[NormalName(it.Path())] = true
 		}
 	}
 	return len(f.Wanted) > 0 && !slices.ContainsFunc(f.Wanted, func(want string) bool { return !isIn(found, want) })
 }
 
 func isIn(found map[string]bool, want string) bool {
-	return found[path.Clean(want)] || len(want) >= 2*sha256.Size && found[strings.ToLower(strings.TrimSpace(want))]
+	return found[path.Clean(NormalName(want))] || len(want) >= 2*sha256.Size && found[strings.ToLower(strings.TrimSpace(want))]
 }
 
 // ParseTime reads RFC 3339, or a date with an optional time of day in UTC.

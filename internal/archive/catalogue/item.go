@@ -85,8 +85,15 @@ func (it Item) Listing() Listing {
 	return l
 }
 
+// NewestFirst compares two versions of one name. The one that was added last is
+// the newest. Entries of version 1 do not say when that was, so they are older
+// than all others, and the file's time decides among them.
+func NewestFirst(a, b Item) int {
+	return cmp.Or(cmp.Compare(b.Entry.Added, a.Entry.Added), cmp.Compare(b.Time, a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
+}
+
 // Order sorts by telescope, chunks by number and files by name, with the
-// newest version of a name first. It drops repeats of one name and content.
+// newest version of a name first. Of repeats of one name and content it keeps the newest.
 func Order(items []Item) []Item {
 	byName := func(a, b Item) int {
 		return cmp.Or(strings.Compare(a.Entry.Telescope, b.Entry.Telescope), cmp.Compare(a.Seq, b.Seq), strings.Compare(a.Name, b.Name))
@@ -95,7 +102,7 @@ func Order(items []Item) []Item {
 		if order := byName(a, b); order != 0 {
 			return order
 		}
-		return cmp.Or(cmp.Compare(b.Time, a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
+		return NewestFirst(a, b)
 	})
 	kept, versions := items[:0], 0
 	for _, it := range items {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,9 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 		if targets[e] == nil {
 			entries = append(entries, e)
 		}
-		targets[e] = append(targets[e], target{items[i], name})
+		t := target{items[i], name}
+		d.moveAside(t)
+		targets[e] = append(targets[e], t)
 	}
 	group := task.NewGroup(ctx)
 	group.SetLimit(maxEntries)
@@ -91,6 +94,18 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 		})
 	}
 	group.Wait()
+}
+
+// moveAside renames the file that an earlier run wrote for an item, if a newer
+// version or a folder has since taken the item's plain name.
+func (d *Download) moveAside(t target) {
+	plain := filepath.FromSlash(plainName(runtime.GOOS, t.Item))
+	if plain == t.name {
+		return
+	}
+	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) && Compare(d.Root, plain, t.Item) == nil {
+		d.Root.Rename(plain, t.name) // if it fails, the item that wants the name reports the file in its way
+	}
 }
 
 func (d *Download) source(s catalogue.Shelf) *Source {

@@ -14,6 +14,9 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/seal"
 	"umbra/internal/invite"
@@ -47,7 +50,7 @@ var lineStart = []byte(`{"umbra_receipt":1,`)
 // Read verifies a receipt. It passes over lines that a crash cut short.
 func Read(r io.Reader) (*Receipt, error) {
 	receipt := new(Receipt)
-	scanner := bufio.NewScanner(r)
+	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineBytes)
 	for scanner.Scan() {
 		var l line
@@ -116,8 +119,12 @@ func Open(path string, broadcast seal.Key) (*Receipt, *Writer, error) {
 		err = errors.New("it is a receipt of another broadcast")
 	}
 	if end, _ := f.Seek(0, io.SeekEnd); err == nil && end > 0 {
-		var last [1]byte
-		if f.ReadAt(last[:], end-1); last[0] != '\n' {
+		var first, last [1]byte
+		f.ReadAt(first[:], 0)
+		f.ReadAt(last[:], end-1)
+		if first[0] >= 0xfe { // a byte order mark of UTF-16
+			err = errors.New("it was saved as UTF-16: save it as UTF-8 to add to it")
+		} else if last[0] != '\n' {
 			_, err = f.WriteString("\n")
 		}
 	}

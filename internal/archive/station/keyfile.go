@@ -11,6 +11,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/deposit"
 	"umbra/internal/archive/disk"
@@ -77,7 +80,8 @@ func ReadAuthority(path string) (Authority, error) {
 // ParseAuthority checks a key file's grant against the key in its link.
 func ParseAuthority(data []byte) (a Authority, err error) {
 	var f keyFile
-	if json.Unmarshal(data, &f) != nil || f.Version != keyFileVersion || len(f.Seed) != ed25519.SeedSize {
+	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil || json.Unmarshal(data, &f) != nil || f.Version != keyFileVersion || len(f.Seed) != ed25519.SeedSize {
 		return a, errors.New("not a station file of format 1: the operator makes one with 'umbra archive authorise'")
 	}
 	a.Key, a.Grant = ed25519.NewKeyFromSeed(f.Seed), f.Grant
