@@ -12,7 +12,8 @@ import (
 
 // signer is the part of a Registrar that gives each entry its position in a log.
 type signer struct {
-	signing sync.Mutex
+	versions versions
+	signing  sync.Mutex
 	// next is where the next entry of files, and of chunks, goes. They have a
 	// log each, so that a chunk's entry never waits behind a heap of files.
 	next [2]catalogue.Position
@@ -20,10 +21,13 @@ type signer struct {
 
 // sign returns the entry for these files, durable in the origin's own catalogue.
 func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalogue.Signed, error) {
+	if err := r.versions.assign(r.Catalogue, e, r.Env.Wall()); err != nil {
+		return nil, err
+	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
 	sameShelf := func(a, b catalogue.Shelf) bool { return a.ID == b.ID && a.Size == b.Size }
-	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, sameShelf) {
+	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Added == e.Added && old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, sameShelf) {
 		return signed, nil
 	}
 	for i := range e.Shelves {
