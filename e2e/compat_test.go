@@ -1,0 +1,226 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/media/mediatest"
+)
+
+// release is an unpacked copy of what a released build wrote: data folders,
+// station files, receipts, and under said/ what that build printed about them.
+// The script beside each data.tar.gz in testdata shows how it was made.
+type release struct {
+	t   *testing.T
+	dir string
+}
+
+// releasePorts are the ports that the stored links, station files and rosters name.
+var releasePorts = map[string]int{"origin": 9401, "keeper1": 9402, "keeper2": 9403, "keeper3": 9404, "viewer": 9405}
+
+func unpackRelease(t *testing.T, name string) release {
+	// The ports are fixed, so runs on one machine take turns by holding one more.
+	var turn net.Listener
+	for deadline := time.Now().Add(4 * patience); turn == nil; time.Sleep(100 * time.Millisecond) {
+		var err error
+		if turn, err = net.Listen("tcp", "127.0.0.1:9400"); time.Now().After(deadline) {
+			must(t, err)
+		}
+	}
+	t.Cleanup(func() { turn.Close() })
+	r := release{t, t.TempDir()}
+	must(t, exec.Command("tar", "-C", r.dir, "-xzf", filepath.Join("testdata", name, "data.tar.gz")).Run())
+	return r
+}
+
+func (r release) path(name string) string { return filepath.Join(r.dir, name) }
+
+func (r release) said(name string) string {
+	text, err := os.ReadFile(r.path("said/" + name))
+	must(r.t, err)
+	return strings.TrimSpace(string(text))
+}
+
+type identity struct{ Link, Peer, Token string }
+
+func (r release) identity(name string) (id identity) {
+	must(r.t, json.Unmarshal([]byte(r.said(name+".json")), &id))
+	return id
+}
+
+// start runs today's build on one of the folders, and checks that it is the same peer as before.
+func (r release) start(name, role string, args ...string) *node {
+	r.t.Helper()
+	cmd := umbra(r.t, slices.Concat([]string{role, "--json", "--data", r.path(name), "--http", anyPort, "--listen", fmt.Sprint("127.0.0.1:", releasePorts[name])}, args)...)
+	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+name)
+	n := startNode(r.t, cmd)
+	if got, want := (identity{n.Link, n.status().Peer, n.Token}), r.identity(name); got != want {
+		r.t.Errorf("%s was %+v, and is now %+v", name, want, got)
+	}
+	return n
+}
+
+// storedItem is a line of "archive ls" or "archive get".
+type storedItem struct {
+	Item, SHA256, Time, Path string
+	Size, Seq                uint64
+}
+
+// storedItems gives the lines that name an item, by its name and hash.
+func storedItems(t *testing.T, lines []byte) map[string]storedItem {
+	items := map[string]storedItem{}
+	for text := range bytes.Lines(lines) {
+		var item storedItem
+		if must(t, json.Unmarshal(text, &item)); item.SHA256 != "" {
+			items[item.Item+" "+item.SHA256] = item
+		}
+	}
+	return items
+}
+
+// items runs an archive command, and gives the items that it printed. The exit code is
+// left to other tests, since a list may say that it cannot vouch for the present.
+func (r release) items(args ...string) map[string]storedItem {
+	cmd := umbra(r.t, slices.Concat([]string{"archive"}, args, []string{"--json"})...)
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		r.t.Logf("archive %v: %v: %s", args, err, &complaints)
+	}
+	return storedItems(r.t, out)
+}
+
+// fetches checks that "archive get" writes every wanted item, bit for bit.
+func (r release) fetches(want map[string]storedItem, args ...string) {
+	r.t.Helper()
+	got := r.items(append([]string{"get", "--out", r.t.TempDir()}, args...)...)
+	for key, item := range want {
+		content, err := os.ReadFile(got[key].Path)
+		if err != nil || fmt.Sprintf("%x", sha256.Sum256(content)) != item.SHA256 {
+			r.t.Errorf("get %v did not write %s: %v", args, key, err)
+		}
+	}
+}
+
+// serves checks that a link lists every wanted item as the release did, and fetches it.
+func (r release) serves(link string, want map[string]storedItem) {
+	r.t.Helper()
+	listed := r.items("ls", link, "--stream")
+	for key, item := range want {
+		if listed[key] != item {
+			r.t.Errorf("ls gave %+v, and now gives %+v", item, listed[key])
+		}
+	}
+	r.fetches(want, link, "--stream")
+}
+
+func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	r := unpackRelease(t, "release-1")
+	link, archiveLink := r.identity("origin").Link, r.said("archive-link")
+	archived := storedItems(t, []byte(r.said("ls.json")))
+	inReceipt := maps.Clone(archived)
+	maps.DeleteFunc(inReceipt, func(key string, _ storedItem) bool { return !strings.HasPrefix(key, "east/") })
+	if len(inReceipt) != 6 || len(archived) < 6+1+6 {
+		t.Fatalf("the stored list is short: %v", archived)
+	}
+
+	t.Log("with the origin off")
+	var keepers []*node
+	for _, name := range []string{"keeper1", "keeper2", "keeper3"} {
+		archiveCommand(t, 0, "verify", "--data", r.path(name))
+		keepers = append(keepers, r.start(name, "keep", link, "--keep", "1GB"))
+	}
+	if got := keepers[0].status().MaxUploadMbps; got != 900 {
+		t.Errorf("the keeper's upload limit was 900 Mbps, and is now %v", got)
+	}
+	r.serves(archiveLink, archived)
+	r.fetches(inReceipt, r.path("east.station.receipt"))
+	r.exportsTheShow(archiveLink)
+
+	t.Log("with the origin on")
+	origin := r.start("origin", "origin", "--rtmp", "off")
+	eventually(t, "the three chunks in the spool to be archived", func() bool {
+		return !slices.ContainsFunc([]string{"spooled 1", "spooled 2", "spooled 3"}, func(chunk string) bool {
+			return !strings.Contains(origin.stdout.String(), fmt.Sprintf("%x", sha256.Sum256([]byte(chunk))))
+		})
+	})
+	r.serves(link, archived)
+	r.stationsWork(link)
+	r.viewerPlaysOn(origin, link)
+}
+
+func (r release) exportsTheShow(link string) {
+	mp4 := filepath.Join(r.t.TempDir(), "show.mp4")
+	r.items("export", link, "--out", mp4)
+	video, err := os.ReadFile(mp4)
+	must(r.t, err)
+	if got := strconv.Itoa(len(mediatest.Pictures(r.t, video))); got != r.said("pictures") {
+		r.t.Errorf("export gave %s pictures, and now gives %s", r.said("pictures"), got)
+	}
+}
+
+// stationsWork checks the stored receipts and station files against a running archive.
+func (r release) stationsWork(link string) {
+	t, dir := r.t, r.t.TempDir()
+	for _, receipt := range []string{r.path("east.station.receipt"), r.path("dome.receipt")} {
+		archiveCommand(t, 0, "verify", receipt)
+		archiveCommand(t, 0, "get", receipt, "--out", dir)
+		archiveCommand(t, 0, "verify", receipt, "--dir", dir)
+	}
+	if got, _ := os.ReadFile(filepath.Join(dir, "east/frames/notes.txt")); string(got) != "second version\n" {
+		t.Errorf("of two versions, %q got the name", got)
+	}
+
+	frame := filepath.Join(dir, "new.fits")
+	must(t, os.WriteFile(frame, []byte("added today"), 0o644))
+	must(t, os.Chtimes(frame, time.Time{}, time.Now().Add(-time.Hour)))
+	archiveCommand(t, 0, "add", "--station", r.path("east.station"), frame)
+	archiveCommand(t, 1, "add", "--station", r.path("west.station"), frame) // it was revoked
+	archiveCommand(t, 0, "verify", link, "east/new.fits")
+	// The receipt now has lines of both builds.
+	if got := r.items("ls", r.path("east.station.receipt")); len(got) != 6+1 {
+		t.Errorf("the receipt lists %v", got)
+	}
+}
+
+// viewerPlaysOn checks the viewer's settings, and that it goes on after the last chunk that it played.
+func (r release) viewerPlaysOn(origin *node, link string) {
+	t := r.t
+	viewer := r.start("viewer", "watch", link)
+	var settings struct {
+		MaxUploadMbps float64 `json:"max_upload_mbps"`
+		Archive       struct {
+			Keeper struct {
+				QuotaBytes int64 `json:"quota_bytes"`
+			}
+		}
+	}
+	if viewer.getJSON("/status", &settings); settings.MaxUploadMbps != 7 || settings.Archive.Keeper.QuotaBytes != 20_000_000 {
+		t.Errorf("the viewer had a limit of 7 Mbps and a pledge of 20 MB, and now has %+v", settings)
+	}
+	played := recordPlayed(t, viewer)
+	feed(t, origin, 'a')
+	played.waitFor(2)
+	last, err := strconv.ParseUint(r.said("played"), 10, 64)
+	must(t, err)
+	if first := played.all()[0]; first.seq <= last || !first.afterGap {
+		t.Errorf("the viewer had played up to %d, and now starts with %+v", last, first)
+	}
+}
