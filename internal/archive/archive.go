@@ -21,7 +21,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -39,6 +38,7 @@ import (
 	"umbra/internal/archive/uptime"
 	"umbra/internal/health"
 	"umbra/internal/invite"
+	"umbra/internal/machine"
 	"umbra/internal/wait"
 )
 
@@ -74,7 +74,7 @@ type Config struct {
 
 func (c Config) node() (gossip.Config, error) {
 	dir, err := disk.Make(filepath.Join(c.Dir, Folder))
-	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machineName())), c.Link.Key...))
+	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return gossip.Config{
 		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh,
 		Machine: place.Machine(sum[:]), Tick: cmp.Or(c.Tick, gossip.DefaultTick),
@@ -87,19 +87,6 @@ func (c Config) givenMachine() string { return cmp.Or(c.Machine, os.Getenv("UMBR
 // alwaysOn asks the system, whose past says nothing of a computer that is only played.
 func (c Config) alwaysOn() bool {
 	return c.AlwaysOn || c.givenMachine() == "" && place.StaysOn(uptime.Read())
-}
-
-// machineName is the same for all processes on one computer. It is hashed with
-// the broadcast's key before anybody sees it.
-func machineName() string {
-	if runtime.GOOS != "linux" {
-		name, _ := os.Hostname()
-		return name
-	}
-	// Virtual machines cloned from one image share the first, but not the second.
-	installed, _ := os.ReadFile("/etc/machine-id")
-	booted, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(installed) + string(booted)
 }
 
 // Status is the "archive" part of /status.
