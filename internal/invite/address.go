@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -79,19 +80,21 @@ func isHostName(host string) bool {
 }
 
 // Resolve turns addresses into socket addresses, in order and without
-// repeats. It asks DNS only about names, and fails only if nothing resolves.
+// repeats. It asks DNS only about names, and about all of them at once, so that
+// one that hangs hides no other. It fails only if nothing resolves.
 func Resolve(ctx context.Context, addresses []Address) ([]netip.AddrPort, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
+	answers, failures := make([][]netip.Addr, len(addresses)), make([]error, len(addresses))
+	var lookups sync.WaitGroup
+	for i, a := range addresses {
+		lookups.Go(func() { answers[i], failures[i] = net.DefaultResolver.LookupNetIP(ctx, "ip", a.Host) })
+	}
+	lookups.Wait()
 	var found []netip.AddrPort
-	var failures []error
-	for _, a := range addresses {
-		ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", a.Host)
-		if err != nil {
-			failures = append(failures, err)
-		}
+	for i, ips := range answers {
 		for _, ip := range ips[:min(len(ips), maxPerName)] {
-			if addr := netip.AddrPortFrom(ip.Unmap(), a.Port); !slices.Contains(found, addr) {
+			if addr := netip.AddrPortFrom(ip.Unmap(), addresses[i].Port); !slices.Contains(found, addr) {
 				found = append(found, addr)
 			}
 		}

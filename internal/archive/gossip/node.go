@@ -77,8 +77,8 @@ type Node struct {
 	room     func() int64
 	thrift   *rate.Limiter // bytes of answers; the origin's alone
 	record   atomic.Pointer[roster.Record]
-	observed atomic.Pointer[rpc.Contact] // who last told this peer its address, and the address
-	level    atomic.Int64                // when it was last level with another peer, in node time; never if not yet
+	observed atomic.Pointer[Sighting]
+	level    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
 	caughtUp atomic.Bool
 	adrift   atomic.Bool
 	origin   atomic.Int64 // when anybody last heard from it, in node time; never if unknown
@@ -173,10 +173,6 @@ func (n *Node) Publish(rec *roster.Record) {
 	n.Roster.Add(n.Now(), rec, 0)
 }
 
-// Observed returns the peer that last answered, with this node's address as
-// that peer saw it. It is nil until one has.
-func (n *Node) Observed() *rpc.Contact { return n.observed.Load() }
-
 // Synced reports whether the catalogue has been brought level with a peer's.
 func (n *Node) Synced() bool { return n.level.Load() != never }
 
@@ -223,7 +219,7 @@ func (n *Node) Run(ctx context.Context, admit *rate.Limiter, tasks ...func(conte
 
 func (n *Node) upkeep(ctx context.Context) {
 	for tick, known := 1, 0; n.Sleep(ctx, 1); tick++ {
-		if tick%saveTicks == 0 {
+		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.alone() {
 			n.Network.Resolve(ctx, n.Socket)
 		}
 		// New addresses are saved at once: they are the way back in after a crash.

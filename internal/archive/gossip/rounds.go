@@ -16,11 +16,6 @@ import (
 const (
 	// maxExchanges may be under way, so that a dead partner delays no round.
 	maxExchanges = 8
-	// lostPartners are tried in each round by a peer that has found nobody yet.
-	lostPartners = 6
-	// One round in searchOdds goes to a silent keeper or to one of the link's,
-	// which is how the two sides of a healed partition find each other.
-	searchOdds = 4
 	// All keepers together visit the origin about once in originTicks.
 	originTicks = 0.7
 )
@@ -41,37 +36,6 @@ func (n *Node) rounds(ctx context.Context) {
 			}
 		}
 	}
-}
-
-func (n *Node) partners() []rpc.Contact {
-	keepers, _ := n.Roster.View(n.Now(), nil)
-	policy := n.Policy(false)
-	var present []rpc.Contact
-	silent := n.Network.Keepers()
-	for _, k := range keepers {
-		switch {
-		case k.Key == n.Self || !k.Open:
-		case policy.Present(k):
-			present = append(present, rpc.To(k))
-		default:
-			silent = append(silent, rpc.To(k))
-		}
-	}
-	draw := func(from []rpc.Contact, count int) []rpc.Contact {
-		n.Env.Rand().Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
-		return from[:min(count, len(from))]
-	}
-	if !n.Synced() || len(present) == 0 {
-		return slices.Concat(draw(present, lostPartners/2), draw(silent, lostPartners))
-	}
-	partners := draw(present, 1)
-	if n.Env.Rand().IntN(searchOdds) == 0 {
-		partners = append(partners, draw(silent, 1)...)
-	}
-	if rec := n.Roster.Disputed(); rec != nil {
-		partners = append(partners, rpc.To(&rec.Keeper))
-	}
-	return partners
 }
 
 // visitOrigin is how an origin with an empty disk learns of the keepers.
@@ -120,7 +84,7 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	if reply.OriginSilence >= 0 {
 		n.heardOrigin(asked - min(reply.OriginSilence, -never/2))
 	}
-	n.observed.Store(&rpc.Contact{Key: key, Addr: reply.Observed})
+	n.observed.Store(&Sighting{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
 
 	if reply.Heads.Ahead(n.Catalogue.Heads()) {
 		if key == n.Endpoint.Broadcast && n.spareOrigin(reply.Heads) {

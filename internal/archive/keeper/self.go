@@ -123,6 +123,9 @@ func (k *Keeper) publish(urgent bool) {
 func (k *Keeper) findSelf(ctx context.Context) {
 	var due time.Duration
 	seen := map[bool]netip.AddrPort{} // by whether it is IPv4
+	if last := k.Roster.Record(k.Self); last != nil {
+		seen[last.Addr.Addr().Is4()] = last.Addr // it may have moved while it was off
+	}
 	for pause := k.Tick / 60; task.Sleep(ctx, pause); pause = min(2*pause, k.Tick/3) {
 		observed := k.Observed()
 		// A keeper with both kinds of address is seen at either, which is no move.
@@ -130,7 +133,7 @@ func (k *Keeper) findSelf(ctx context.Context) {
 			continue
 		}
 		before := seen[observed.Addr.Addr().Is4()]
-		verdict, ok := k.probe(ctx, observed.Key == k.Endpoint.Broadcast && before.IsValid() && before != observed.Addr)
+		verdict, ok := k.probe(ctx, observed.By, before.IsValid() && before != observed.Addr)
 		if !ok {
 			k.Sleep(ctx, 0.5)
 			continue
@@ -159,7 +162,12 @@ func (k *Keeper) introduce(ctx context.Context) {
 	}
 	k.publish(true)
 	group.Go(func() { k.VisitOrigin(ctx) })
-	for _, other := range k.others(doubters) {
+	others := k.others(doubters)
+	// The keeper that last answered may be the only one whose address is known.
+	if last := k.Observed(); last != nil && last.By.Key != k.Endpoint.Broadcast && !slices.Contains(others, last.By) {
+		others = append(others, last.By)
+	}
+	for _, other := range others {
 		group.Go(func() { k.Exchange(ctx, other) })
 	}
 }
@@ -179,15 +187,25 @@ func (k *Keeper) others(count int) (contacts []rpc.Contact) {
 }
 
 // probe asks other peers to call back. One success is enough, and one over
-// IPv4 is best, since not every fetcher has IPv6. If it was the origin that
-// saw this keeper move, the origin is asked first: the others may have moved too.
-func (k *Keeper) probe(ctx context.Context, originFirst bool) (verdict rpc.Probed, answered bool) {
+// IPv4 is best, since not every fetcher has IPv6. The addresses in the roster
+// may all be out of date, so the witness, which has just answered, is asked too:
+// first if it saw this keeper move, and else only if nobody else answers.
+func (k *Keeper) probe(ctx context.Context, witness rpc.Contact, moved bool) (verdict rpc.Probed, answered bool) {
 	probers := k.others(doubters)
-	if originFirst {
-		probers = append(k.Network.Origins(), probers...)
-	} else if len(probers) < doubters {
+	if len(probers) < doubters {
 		probers = append(probers, k.Network.Origins()...)
 	}
+	if moved {
+		probers = slices.DeleteFunc(probers, func(c rpc.Contact) bool { return c.Key == witness.Key })
+		probers = slices.Insert(probers, 0, witness)
+	}
+	if verdict, answered = k.probeFrom(ctx, probers); !answered && !slices.Contains(probers, witness) {
+		return k.probeFrom(ctx, []rpc.Contact{witness})
+	}
+	return verdict, answered
+}
+
+func (k *Keeper) probeFrom(ctx context.Context, probers []rpc.Contact) (verdict rpc.Probed, answered bool) {
 	for _, prober := range probers {
 		if verdict.Reached && !prober.Addr.Addr().Is4() {
 			continue

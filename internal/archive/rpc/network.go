@@ -19,6 +19,10 @@ const resolvePatience = 5 * time.Second
 // Network is what a link says about addresses: the ways in, and so where this
 // peer may be told to send.
 type Network struct {
+	// Learnt, if set before the first use, gives addresses of keepers that this
+	// peer has heard of in other ways. They are used like those in the link.
+	Learnt func() []netip.AddrPort
+
 	link     invite.Link
 	resolved atomic.Pointer[resolved]
 }
@@ -55,21 +59,33 @@ func (n *Network) Origins() (contacts []Contact) {
 	return contacts
 }
 
-// Keepers are the link's addresses for keepers, whose keys it does not give.
+// Keepers are the addresses for keepers in the link, and then those learnt. Their keys are not known.
 func (n *Network) Keepers() (contacts []Contact) {
-	for _, addr := range n.resolved.Load().keepers {
-		contacts = append(contacts, Contact{Addr: addr})
+	for _, addr := range slices.Concat(n.resolved.Load().keepers, n.learnt()) {
+		if c := (Contact{Addr: addr}); !slices.Contains(contacts, c) {
+			contacts = append(contacts, c)
+		}
 	}
 	return contacts
+}
+
+func (n *Network) learnt() []netip.AddrPort {
+	if n.Learnt == nil {
+		return nil
+	}
+	return n.Learnt()
 }
 
 // anchors are the addresses whose scope the broadcast has.
 func (n *Network) anchors() []netip.AddrPort {
 	r := n.resolved.Load()
-	if len(r.origins) > 0 {
+	switch {
+	case len(r.origins) > 0:
 		return r.origins
+	case len(r.keepers) > 0:
+		return r.keepers
 	}
-	return r.keepers
+	return n.learnt() // the link's names may be given up after the event
 }
 
 // Allowed reports whether an address is public, or in the origin's own scope.

@@ -1,0 +1,70 @@
+package gossip
+
+import (
+	"net/netip"
+	"slices"
+
+	"umbra/internal/archive/rpc"
+)
+
+const (
+	// A peer that has found nobody tries so many addresses of each kind in each
+	// round: from the link, of present keepers, and of silent ones.
+	alonePartners = 3
+	// It also looks the link's names up again this often.
+	aloneResolveTicks = 4
+	// Any other peer tries a silent keeper and an address from the link in one round
+	// of searchOdds, which is how the two sides of a healed partition find each other.
+	searchOdds = 4
+)
+
+// Sighting is this node's address as another peer saw it.
+type Sighting struct {
+	By   rpc.Contact // that peer, at the address where it answered
+	Addr netip.AddrPort
+}
+
+// Observed returns the latest sighting. It is nil until a peer has answered.
+func (n *Node) Observed() *Sighting { return n.observed.Load() }
+
+// alone reports whether no peer has answered lately.
+func (n *Node) alone() bool { return int64(n.Now()-n.Ticks(absentTicks)) > n.level.Load() }
+
+// partners chooses whom to gossip with in this round. The link's addresses are
+// drawn apart from the roster's, so that a long list of old addresses cannot
+// crowd out the few that work.
+func (n *Node) partners() []rpc.Contact {
+	keepers, _ := n.Roster.View(n.Now(), nil)
+	policy := n.Policy(false)
+	var present, silent []rpc.Contact
+	for _, k := range keepers {
+		switch {
+		case k.Key == n.Self || !k.Open:
+		case policy.Present(k):
+			present = append(present, rpc.To(k))
+		default:
+			silent = append(silent, rpc.To(k))
+		}
+	}
+	draw := func(from []rpc.Contact, count int) []rpc.Contact {
+		n.Env.Rand().Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+		return from[:min(count, len(from))]
+	}
+	linked := n.Network.Keepers()
+	if n.alone() || len(present) == 0 {
+		// Only the first few may find a free slot, so the order is random too.
+		all := slices.Concat(draw(linked, alonePartners), draw(present, alonePartners), draw(silent, alonePartners))
+		return draw(all, len(all))
+	}
+	partners := slices.Clone(draw(present, 1))
+	if n.Env.Rand().IntN(searchOdds) == 0 {
+		linked = slices.DeleteFunc(linked, func(c rpc.Contact) bool {
+			return slices.ContainsFunc(present, func(known rpc.Contact) bool { return known.Addr == c.Addr })
+		})
+		partners = slices.Concat(partners, draw(silent, 1), draw(linked, 1))
+	}
+	if rec := n.Roster.Disputed(); rec != nil {
+		partners = append(partners, rpc.To(&rec.Keeper))
+	}
+	return partners
+}
