@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/half"
@@ -37,6 +38,9 @@ type Fetcher struct {
 	Index    Index
 	// Local, if set, is tried before any other holder.
 	Local *shelf.Store
+	// BusyPatience, if set, is how long to wait for busy holders that give nothing.
+	// Zero waits for as long as they answer.
+	BusyPatience time.Duration
 
 	pace atomic.Int64 // how long a piece has been taking, in nanoseconds
 }
@@ -109,11 +113,18 @@ func (f *Fetcher) Source(s catalogue.Shelf, leads Leads) *Source {
 }
 
 func (s *Source) consider(leads Leads) {
-	for _, c := range leads.contacts(s.shelf) {
-		if !slices.ContainsFunc(s.holders, func(h *holder) bool { return h.contact == c }) {
-			s.holders = append(s.holders, &holder{contact: c, window: firstWindow, lacks: map[int]bool{}})
+	s.holders = append(s.holders, s.unknown(leads.contacts(s.shelf))...)
+}
+
+// unknown returns a holder for each contact that is new, while there are under maxHolders.
+func (s *Source) unknown(contacts []rpc.Contact) (added []*holder) {
+	for _, c := range contacts {
+		same := func(h *holder) bool { return h.contact == c }
+		if len(s.holders)+len(added) < maxHolders && !slices.ContainsFunc(s.holders, same) && !slices.ContainsFunc(added, same) {
+			added = append(added, &holder{contact: c, window: firstWindow, lacks: map[int]bool{}})
 		}
 	}
+	return added
 }
 
 // Manifest fetches the shelf's manifest, once.
@@ -140,11 +151,15 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 		if try > 0 || s.holders == nil {
 			s.ask(ctx, try)
 		}
+		lacking := len(pieces)
 		if pieces, err = s.rebuild(ctx, pieces, sink); err != nil {
 			return err
 		}
 		if pieces, err = s.gather(ctx, pieces, sink); err != nil {
 			return err
+		}
+		if len(pieces) < lacking {
+			try = 0 // only tries that bring nothing count
 		}
 	}
 	return nil
@@ -152,11 +167,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 
 // ask finds out who holds the shelf and, if they sleep or have failed, who has its halves.
 func (s *Source) ask(ctx context.Context, try int) {
-	wanted := []catalogue.Shelf{s.shelf}
-	for _, alias := range s.aliases() {
-		wanted = append(wanted, catalogue.Shelf{ID: alias})
-	}
-	leads, _ := s.fetcher.Leads(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	leads := s.locate(ctx)
 	s.consider(leads)
 	for _, h := range s.holders {
 		h.forgive(try == 1)
@@ -164,6 +175,16 @@ func (s *Source) ask(ctx context.Context, try int) {
 	if try > 0 || s.asleep(leads) {
 		s.findHalves(ctx, leads)
 	}
+}
+
+// locate returns who claims the shelf or its halves, or nobody if the index fails.
+func (s *Source) locate(ctx context.Context) Leads {
+	wanted := []catalogue.Shelf{s.shelf}
+	for _, alias := range s.aliases() {
+		wanted = append(wanted, catalogue.Shelf{ID: alias})
+	}
+	leads, _ := s.fetcher.Leads(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	return leads
 }
 
 func (s *Source) takeLocal(pieces []int, sink func(int, []byte) error) (missing []int, err error) {

@@ -24,6 +24,7 @@ const (
 	// A late piece is asked of an idle holder too, up to maxCopies times.
 	maxCopies   = 3
 	maxFailures = 3 // in a row, before a holder is given up
+	maxHolders  = 256
 	review      = 250 * time.Millisecond
 )
 
@@ -36,7 +37,11 @@ type holder struct {
 	lacks           map[int]bool
 	failures        int
 	failure         error
+	refusals        int       // busy answers since it last gave a piece
+	restUntil       time.Time // it is not asked before then
 }
+
+func (h *holder) inPlay() bool { return (h.ready || h.greeting) && !h.out() }
 
 func (h *holder) out() bool { return h.failures >= maxFailures }
 
@@ -81,13 +86,17 @@ type gathering struct {
 	progress time.Time
 	wanted   int // holders to have in play
 	failure  error
+	waiting
 }
+
+// usualHolders is how many holders to use at once while none is busy or late.
+func (s *Source) usualHolders() int { return min(maxActive, shelf.Pieces(s.shelf.Size)+1) }
 
 // gather returns the pieces that no holder gave.
 func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte) error) (missing []int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	g := &gathering{Source: s, Env: task.Of(ctx), ctx: ctx, sink: sink, results: make(chan func(), 1), calls: task.NewGroup(ctx), progress: task.Now(ctx)}
-	g.wanted = min(maxActive, shelf.Pieces(s.shelf.Size)+1)
+	g.wanted, g.since = s.usualHolders(), g.Now()
 	defer func() {
 		cancel()
 		g.calls.Wait()
@@ -102,18 +111,18 @@ func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte
 	}
 	reviewAt := g.Now().Add(review)
 	for g.failure == nil && (len(g.errands) > 0 || s.manifest == nil) {
-		if g.assign(); g.running == 0 && !g.greet(len(s.holders)) {
+		if g.assign(); g.running == 0 && !g.greet(len(s.holders)) && !g.queued() || g.impatient() {
 			break
 		}
 		if apply, ok := task.RecvBy(ctx, g.results, reviewAt); ok {
-			g.running--
 			apply()
 		}
 		if !g.Now().Before(reviewAt) {
 			reviewAt = g.Now().Add(review)
-			if g.Since(g.progress) > hedgeAfter {
+			if g.Since(g.progress) > g.lateAfter(hedgeAfter) {
 				g.wanted, g.progress = g.wanted+2, g.Now()
 			}
+			g.lookForMore()
 		}
 		g.failure = errors.Join(g.failure, ctx.Err())
 	}
@@ -131,20 +140,27 @@ func (g *gathering) start(h *holder, call func() (then func())) {
 		if pause > 0 {
 			task.Sleep(g.ctx, pause)
 		}
-		task.Send(g.ctx, g.results, call())
+		then := call()
+		task.Send(g.ctx, g.results, func() { g.running--; then() })
 	})
 }
 
 // greet brings holders into play up to a count, and reports whether it did.
 func (g *gathering) greet(count int) (greeted bool) {
+	now := g.Now()
+	if now.Before(g.pausedUntil) {
+		return false
+	}
 	for _, h := range g.holders {
-		if h.out() {
+		if h.inPlay() {
+			count--
+		}
+	}
+	for _, h := range g.holders {
+		if count <= 0 || h.out() || h.inPlay() || now.Before(h.restUntil) {
 			continue
 		}
-		if count--; count < 0 || h.ready || h.greeting {
-			continue
-		}
-		h.greeting, greeted = true, true
+		h.greeting, greeted, count = true, true, count-1
 		g.start(h, func() func() {
 			raw, err := rpc.Manifest.Call(g.ctx, g.fetcher.Endpoint, h.contact, g.shelf.ID)
 			m, malformed := shelf.ParseManifest(raw)
@@ -153,7 +169,7 @@ func (g *gathering) greet(count int) (greeted bool) {
 			}
 			return func() {
 				if h.greeting = false; err != nil {
-					h.fail(err)
+					g.failed(h, err)
 				} else {
 					h.ready, g.manifest = true, m
 				}
@@ -165,7 +181,7 @@ func (g *gathering) greet(count int) (greeted bool) {
 
 func (g *gathering) assign() {
 	g.greet(g.wanted)
-	late := g.Now().Add(-max(brisk, 2*time.Duration(g.fetcher.pace.Load())))
+	late := g.Now().Add(-g.lateAfter(max(brisk, 2*time.Duration(g.fetcher.pace.Load()))))
 	for moved := true; moved; {
 		moved = false
 		for _, h := range g.holders {
@@ -211,22 +227,23 @@ func (g *gathering) get(h *holder, e *errand) {
 			switch {
 			case won:
 				g.errands = slices.DeleteFunc(g.errands, func(other *errand) bool { return other == e })
-				g.failure, g.progress = sinkErr, g.Now()
+				g.failure, g.progress, g.since = sinkErr, g.Now(), g.Now()
 				g.delivered(h, took)
 			case e.taken.Load():
 				h.window = firstWindow
 			case errors.Is(err, shelf.ErrDamaged):
 				h.lacks[e.piece], h.failure = true, err
 			default:
-				h.fail(err)
+				g.failed(h, err)
 			}
 		}
 	})
 }
 
 func (g *gathering) delivered(h *holder, took time.Duration) {
-	h.failures = 0
+	h.failures, h.refusals, g.refusals = 0, 0, 0
 	if took < brisk {
+		g.wanted = max(g.wanted, min(g.wanted+1, g.usualHolders()))
 		h.window = min(h.window+1, maxWindow)
 	} else if took > 2*brisk {
 		h.window = max(h.window-1, firstWindow)

@@ -24,8 +24,8 @@ const (
 	// meetSample keepers are learnt from whoever answers first.
 	meetSample    = 32
 	maxInformants = 256
-	// Silent peers are tried again for silentPatience, and busy ones for busyPatience.
-	silentPatience, busyPatience = 8 * time.Second, 30 * time.Second
+	// Silent peers are tried again for silentPatience, and those that fail otherwise for failurePatience.
+	silentPatience, failurePatience = 8 * time.Second, 30 * time.Second
 )
 
 // ErrNobody says that the link leads nowhere at present.
@@ -93,7 +93,10 @@ func (r *Remote) meet(ctx context.Context) error {
 			r.met = task.Now(ctx)
 			return nil
 		}
-		patience := busyPatience
+		if errors.Is(err, rpc.ErrBusy) {
+			return err
+		}
+		patience := failurePatience
 		if errors.Is(err, rpc.ErrUnreachable) {
 			patience = silentPatience
 		}
@@ -171,13 +174,22 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 	return replies, nil
 }
 
-// consult races the keepers, and turns to the origin only if none answers.
-func consult[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
+// consult races the keepers, and turns to the origin only if none answers. It
+// tries again for as long as any of them says that it is busy.
+func consult[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, err error) {
+	err = rpc.WhileBusy(ctx, func() (err error) {
+		replies, err = consultOnce(ctx, r, enough, ask)
+		return err
+	})
+	return replies, err
+}
+
+func consultOnce[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
 	if err := r.meet(ctx); err != nil {
 		return nil, err
 	}
 	replies, err := race(ctx, r, r.keepers(), enough, enough, ask)
-	if err != nil {
+	if err != nil && !errors.Is(err, rpc.ErrBusy) {
 		replies, err = race(ctx, r, r.Network.Origins(), 1, 1, ask)
 	}
 	if err != nil {

@@ -34,14 +34,9 @@ func (k *Keeper) route() {
 	rpc.Manifest.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, id shelf.ID) ([]byte, error) {
 		return k.store.Manifest(k.halves.Resolve(id))
 	})
-	rpc.Get.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.Flow, error) {
-		piece, err := k.store.Serve(ref.Shelf, ref.Index)
-		if err != nil {
-			return rpc.Flow{}, err
-		}
-		k.served.Add(piece.Size())
-		return rpc.Flow{PieceRef: ref, Length: int(piece.Size()), Bytes: k.pledge.Serving(piece)}, nil
-	})
+	rpc.Get.Handle(k.Mux, k.servePiece)
+	rpc.Get.Refer(k.Mux, func(rpc.Contact, rpc.PieceRef) []rpc.Contact { return nil })
+	rpc.Supply.Handle(k.Mux, k.servePiece)
 	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []shelf.ID) (rpc.Holding, error) {
 		reply := rpc.Holding{Machine: k.Machine, Shelves: make([]bool, len(ids))}
 		for i, id := range ids {
@@ -76,6 +71,15 @@ func (k *Keeper) route() {
 	})
 	rpc.Vouch.Handle(k.Mux, k.vouch)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
+}
+
+func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.Flow, error) {
+	piece, err := k.store.Serve(ref.Shelf, ref.Index)
+	if err != nil {
+		return rpc.Flow{}, err
+	}
+	k.served.Add(piece.Size())
+	return rpc.Flow{PieceRef: ref, Length: int(piece.Size()), Bytes: k.pledge.Serving(piece)}, nil
 }
 
 // reread checks a whole shelf because another peer asked.
@@ -174,7 +178,7 @@ func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.Pulling) 
 	ctx, cancel := task.WithTimeout(ctx, pullPatience)
 	defer cancel()
 	var stored error
-	err := rpc.Get.Use(ctx, k.Endpoint, order.From, ref, func(f rpc.Flow) error {
+	err := rpc.Supply.Use(ctx, k.Endpoint, order.From, ref, func(f rpc.Flow) error {
 		stored = k.store.Receive(ref.Shelf, ref.Index, f.Bytes, f.Length)
 		return stored
 	})

@@ -49,6 +49,10 @@ var (
 	Pull  = Method[Pulling, None]{13, tiny, tiny, 32, 2 * patient, 0}
 	Seal  = Method[shelf.ID, None]{14, tiny, tiny, 16, 2 * patient, 0}
 
+	// Supply is Get for a keeper that was told to Pull. It has its own slots and
+	// a long queue, so that a crowd of fetchers cannot stop new copies.
+	Supply = Method[PieceRef, Flow]{40, tiny, pieceFrameBytes, 16, patient, 1}
+
 	// A keeper fetches a listed shelf and keeps a half of it, when another keeper asks.
 	Halve = Method[half.Ref, None]{30, tiny, tiny, 4, 15 * time.Minute, 0}
 

@@ -23,6 +23,7 @@ type door struct {
 
 // visitor is one host's connections. It is in their contexts, under visitorKey.
 type visitor struct {
+	door        *door
 	connections int      // guarded by door.mu
 	shares      sync.Map // by method, the slots that the host may hold
 }
@@ -34,13 +35,24 @@ func (v *visitor) share(method byte, slots int) chan struct{} {
 	return share.(chan struct{})
 }
 
+// flag is crowdedFlag once a quarter of the connections allowed to all hosts, or
+// to this one, are in use. The caller then closes its own as soon as it is idle.
+func (v *visitor) flag() byte {
+	v.door.mu.Lock()
+	defer v.door.mu.Unlock()
+	if v.door.total > maxInbound/4 || v.connections > maxInboundPerHost/4 {
+		return crowdedFlag
+	}
+	return 0
+}
+
 func (d *door) enter(ctx context.Context, from netip.AddrPort) (context.Context, error) {
 	host, _ := place.Network(from.Addr())
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]
 	if v == nil {
-		v = new(visitor)
+		v = &visitor{door: d}
 	}
 	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.admit.AllowN(task.Now(ctx), 1) {
 		return nil, ErrBusy

@@ -16,10 +16,12 @@ import (
 )
 
 // A frame is a kind, a 32-bit length and that many bytes. A request's kind is
-// its method. A reply's is 0, or the number of an error whose text follows.
+// its method. A reply's is 0, or the number of an error whose text follows,
+// or for ErrBusy a Busy. A server that is short of connections adds crowdedFlag.
 const (
+	crowdedFlag  = 0x80
 	headBytes    = 5
-	maxErrorText = 400
+	maxErrorText = 400 // also holds a Busy with MaxReferrals IPv6 addresses
 	// A transfer may take any time, but each stride must come within stridePatience.
 	stridePatience = 20 * time.Second
 )
@@ -49,6 +51,9 @@ func (e *remoteError) Unwrap() error { return e.kind }
 
 func encodeError(err error) (kind byte, text []byte) {
 	i := max(0, slices.IndexFunc(travelling, func(known error) bool { return errors.Is(err, known) }))
+	if travelling[i] == ErrBusy {
+		return byte(i + 1), seal.Encode(AdviceIn(err))
+	}
 	if travelling[i] != ErrRefused {
 		err = travelling[i] // the rest can name paths on this peer's disk
 	}
@@ -58,6 +63,13 @@ func encodeError(err error) (kind byte, text []byte) {
 func decodeError(kind byte, text []byte) error {
 	if int(kind) > len(travelling) {
 		kind = 1
+	}
+	if travelling[kind-1] == ErrBusy {
+		busy := new(Busy)
+		if seal.Decode(text, busy) != nil {
+			return ErrBusy
+		}
+		return busy
 	}
 	return &remoteError{travelling[kind-1], printable(string(text))}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/seal"
@@ -42,11 +43,12 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 			err = ctx.Err()
 		}
 	}()
-	conn, release, err := e.acquire(ctx, to, m.bulk)
+	l, err := e.acquire(ctx, to, m.bulk)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer e.release(to, l, m.bulk)
+	conn := l.conn
 	*from = conn.Peer().Key
 	opening, cancel := task.WithTimeout(ctx, m.patience)
 	s, err := conn.Open(opening)
@@ -69,6 +71,10 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 		s.Close()
 	}
 	kind, rest, err := readHead(e.Env, s, m.patience)
+	if err == nil {
+		l.roomy.Store(kind&crowdedFlag == 0)
+		kind &^= crowdedFlag
+	}
 	if err == nil && rest.left > int64(max(m.maxReply, maxErrorText)) {
 		err = errTooLarge
 	}
@@ -93,7 +99,7 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context, from Contact, request Request) (Reply, error)) {
 	mux.routes[m.id] = route{
 		originOnly: m.id == Vouch.id || m.id == KeepChunk.id,
-		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), patience: m.patience,
+		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), queueTime: m.patience / 2, pace: new(atomic.Int64),
 		answer: func(ctx context.Context, from Contact, body io.Reader, length int64) (any, error) {
 			var request Request
 			if err := readMessage(body, length, &request); err != nil {
@@ -103,4 +109,20 @@ func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context
 			return &reply, err
 		},
 	}
+}
+
+// Refer is for a method that other keepers can answer as well, and comes after
+// Handle. A call then waits only briefly for a slot, and the busy answer names
+// the keepers that others returns.
+func (m Method[Request, Reply]) Refer(mux *Mux, others func(from Contact, request Request) []Contact) {
+	r := mux.routes[m.id]
+	r.queueTime = referAfter
+	r.refer = func(from Contact, body io.Reader, length int64) []Contact {
+		var request Request
+		if readMessage(body, length, &request) != nil {
+			return nil
+		}
+		return others(from, request)
+	}
+	mux.routes[m.id] = r
 }

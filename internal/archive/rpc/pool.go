@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/task"
 )
@@ -16,6 +18,9 @@ const (
 	// bulkLinks is how many connections to one peer carry pieces side by side.
 	// One gives only about 3 Mbps on a long path that loses 0.2%.
 	bulkLinks = 3
+	// briefLinger is how long an unused connection stays open unless its peer
+	// has shown that it has connections to spare. It covers the gap between two calls.
+	briefLinger = 250 * time.Millisecond
 )
 
 // link is one outgoing connection. Calls go only over connections that this
@@ -25,16 +30,17 @@ type link struct {
 	ready  chan struct{} // closed once conn or err is set
 	conn   Conn
 	err    error
+	roomy  atomic.Bool // the last reply came without crowdedFlag
 
 	// Guarded by Endpoint.mu.
 	users, bulk int
 	stopIdle    func() bool
 }
 
-// acquire returns a connection to the peer, and the function that gives it back.
-func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (Conn, func(), error) {
+// acquire returns an open connection to the peer, which the caller must release.
+func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*link, error) {
 	if !e.Allowed(to.Addr) {
-		return nil, nil, fmt.Errorf("%w: %v is outside this broadcast's network", ErrUnreachable, to.Addr)
+		return nil, fmt.Errorf("%w: %v is outside this broadcast's network", ErrUnreachable, to.Addr)
 	}
 	e.mu.Lock()
 	var l *link
@@ -47,7 +53,7 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (Conn, fun
 	if l == nil {
 		if e.links >= maxLinks {
 			e.mu.Unlock()
-			return nil, nil, ErrBusy
+			return nil, ErrBusy
 		}
 		e.dialled++
 		l = &link{number: e.dialled, ready: make(chan struct{})}
@@ -57,16 +63,15 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (Conn, fun
 	l.users, l.bulk = l.users+1, l.bulk+bulk
 	e.mu.Unlock()
 
-	release := func() { e.release(to, l, bulk) }
 	if _, ready := task.Recv(ctx, l.ready); !ready {
-		release()
-		return nil, nil, ctx.Err()
+		e.release(to, l, bulk)
+		return nil, ctx.Err()
 	}
 	if l.err != nil {
-		release()
-		return nil, nil, l.err
+		e.release(to, l, bulk)
+		return nil, l.err
 	}
-	return l.conn, release, nil
+	return l, nil
 }
 
 func (e *Endpoint) release(to Contact, l *link, bulk int) {
@@ -78,7 +83,11 @@ func (e *Endpoint) release(to Contact, l *link, bulk int) {
 	if l.stopIdle != nil {
 		l.stopIdle()
 	}
-	l.stopIdle = e.Env.After(e.Linger, func() {
+	linger := e.Linger
+	if !l.roomy.Load() {
+		linger = min(linger, briefLinger)
+	}
+	l.stopIdle = e.Env.After(linger, func() {
 		e.mu.Lock()
 		unused := l.users == 0 && e.unlist(to, l)
 		e.mu.Unlock()

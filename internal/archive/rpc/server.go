@@ -25,8 +25,11 @@ type route struct {
 	maxRequest int
 	originOnly bool
 	slots      chan struct{}
-	patience   time.Duration
+	queueTime  time.Duration // the longest wait for a slot
+	pace       *atomic.Int64 // how long a call has been holding its slot, in nanoseconds
 	answer     func(ctx context.Context, from Contact, body io.Reader, length int64) (reply any, err error)
+	// refer, if set, is told of each call that gets no slot, and names other keepers to try.
+	refer func(from Contact, body io.Reader, length int64) []Contact
 }
 
 // Mux holds the methods that a peer answers. Fill it before Listen.
@@ -83,7 +86,7 @@ func (mux *Mux) serveConn(ctx context.Context, conn Conn, origin seal.Key) {
 			from := conn.Peer()
 			if err := mux.serveCall(env, s, from, from.Key == origin, guest); err != nil {
 				kind, text := encodeError(err)
-				writeFrame(env, s, kind, text, 0)
+				writeFrame(env, s, kind|guest.flag(), text, 0)
 			}
 		})
 	}
@@ -104,7 +107,7 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, g
 		}
 		request = bytes.NewReader(all)
 	}
-	queued, cancel := task.WithTimeout(s.Context(), r.patience/2)
+	queued, cancel := task.WithTimeout(s.Context(), r.queueTime)
 	defer cancel()
 	// A host may hold only half of a method's slots, so that stalling them stops nobody else.
 	queues := []chan struct{}{r.slots}
@@ -113,12 +116,18 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, g
 	}
 	for _, slots := range queues {
 		if !task.Send(queued, slots, struct{}{}) {
-			return ErrBusy
+			busy := &Busy{RetryAfter: time.Duration(r.pace.Load())}
+			if r.refer != nil {
+				busy.Others = r.refer(from, request, length)
+			}
+			return busy
 		}
 		defer func() { <-slots }()
 	}
+	began := env.Now()
+	defer func() { r.pace.Add((int64(env.Since(began)) - r.pace.Load()) / 8) }()
 	reply, err := r.answer(s.Context(), from, request, length)
-	if err == nil && writeMessage(env, s, 0, reply) != nil {
+	if err == nil && writeMessage(env, s, guest.flag(), reply) != nil {
 		s.StopWriting()
 	}
 	return err
