@@ -35,7 +35,7 @@ func (k *Keeper) route() {
 		return k.store.Manifest(k.halves.Resolve(id))
 	})
 	rpc.Get.Handle(k.Mux, k.servePiece)
-	rpc.Get.Refer(k.Mux, func(rpc.Contact, rpc.PieceRef) []rpc.Contact { return nil })
+	rpc.Get.Refer(k.Mux, k.turnAway)
 	rpc.Supply.Handle(k.Mux, k.servePiece)
 	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []shelf.ID) (rpc.Holding, error) {
 		reply := rpc.Holding{Machine: k.Machine, Shelves: make([]bool, len(ids))}
@@ -62,6 +62,7 @@ func (k *Keeper) route() {
 		count, err := k.AnswerLodge(ctx, from, request)
 		return count, k.noteDisk(err)
 	})
+	rpc.Invite.Handle(k.Mux, k.answerInvite)
 	rpc.Prove.Handle(k.Mux, k.prove)
 	rpc.Roll.Handle(k.Mux, k.answerRoll)
 	rpc.Restate.Handle(k.Mux, k.restate)
@@ -146,7 +147,7 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, why)
 		}
 		_, holders := k.View([]shelf.Short{id.Short()})
-		if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+place.Quorum {
+		if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+place.Quorum && !k.demand.isInvited(k.Now(), id) {
 			return nil, fmt.Errorf("%w: the shelf has copies enough", rpc.ErrRefused)
 		}
 		k.Hint(from.Key, id) // so that this keeper's roll call finds whoever is repairing

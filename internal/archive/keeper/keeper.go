@@ -64,6 +64,7 @@ type Keeper struct {
 	halves   *half.Index
 	spreader *spread.Spreader
 	asked    *rate.Limiter // bytes read again because others asked
+	demand   *demand
 	self     self
 	retired  atomic.Bool
 	stuck    atomic.Bool // the last hand-over failed
@@ -78,7 +79,7 @@ type Keeper struct {
 
 // Open reads what is on disk.
 func Open(ctx context.Context, cfg Config) (*Keeper, error) {
-	k := &Keeper{pledge: cfg.Pledge, spare: cfg.Spare}
+	k := &Keeper{pledge: cfg.Pledge, spare: cfg.Spare, demand: newDemand()}
 	var err error
 	if k.store, err = shelf.Open(cfg.FS, k.shelfLimit); err != nil {
 		return nil, err
@@ -90,7 +91,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	}
 	k.Added = k.added
 	k.spreader = spread.New(k.Endpoint, nil, restTicks*cfg.Tick)
-	k.fetcher = &fetch.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store}
+	k.fetcher = &fetch.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, BusyPatience: busyPatience}
 	k.self.recall(k.Node, cfg.AlwaysOn)
 	k.route()
 	return k, nil
@@ -111,7 +112,7 @@ func (k *Keeper) room() int64 {
 // Run keeps until ctx ends, with the caller's tasks beside its own.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
-	return k.Node.Run(ctx, rate.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.findSelf, k.tend, k.scrub, k.audit)...)
+	return k.Node.Run(ctx, rate.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.findSelf, k.tend, k.scrub, k.audit, k.meetDemand)...)
 }
 
 // Store is for reading what the keeper holds.

@@ -53,7 +53,9 @@ func (k *Keeper) copyTo(ctx context.Context, s standing, job spread.Job) []*plac
 	if err != nil || job.Want <= 0 {
 		return nil
 	}
-	job.Manifest, job.Candidates, job.Prepare = manifest, s.present, k.lodger(s.signed)
+	if job.Manifest, job.Candidates = manifest, s.present; job.Prepare == nil {
+		job.Prepare = k.lodger(s.signed)
+	}
 	job.Read = func(piece int, buf []byte) ([]byte, error) { return k.store.Piece(s.id, piece, buf) }
 	job.Dropped = func(other *place.Keeper, err error) {
 		if k.Log.Debug("a keeper did not take a copy", "peer", other.Key, "err", err); errors.Is(err, spread.ErrProof) {
