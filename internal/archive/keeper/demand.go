@@ -103,12 +103,24 @@ func (d *demand) isInvited(now time.Duration, id shelf.ID) bool {
 	return now < d.invited[id]
 }
 
-// turnAway counts a client that got no slot for a piece.
-func (k *Keeper) turnAway(from rpc.Contact, ref rpc.PieceRef) []rpc.Contact {
+// turnAway counts a client that got no slot for a piece, and draws other holders for it to try.
+func (k *Keeper) turnAway(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
 	if k.store.Has(ref.Shelf) && k.demand.count(k.Now(), ref.Shelf, from.Key) {
 		k.demand.due <- ref.Shelf // it has room for every shelf that is counted
 	}
-	return nil
+	_, holders := k.View([]shelf.Short{ref.Shelf.Short()})
+	policy := k.Policy(false)
+	others := place.Only(holders[0], func(other *place.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
+	for _, other := range k.drawFrom(others, rpc.MaxReferrals) {
+		contacts = append(contacts, rpc.To(other))
+	}
+	return contacts
+}
+
+// drawFrom shuffles the keepers, and returns at most so many.
+func (k *Keeper) drawFrom(keepers []*place.Keeper, count int) []*place.Keeper {
+	k.Env.Rand().Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	return keepers[:min(len(keepers), count)]
 }
 
 // meetDemand copies the shelves that are in demand to more keepers. The copies
@@ -143,8 +155,7 @@ func (k *Keeper) addCopies(ctx context.Context, id shelf.ID) int {
 	takers := place.Only(s.present, func(other *place.Keeper) bool {
 		return hasSpareRoom(other.Quota, other.Free, s.listed.Size) && !slices.Contains(s.others, other)
 	})
-	k.Env.Rand().Shuffle(len(takers), func(i, j int) { takers[i], takers[j] = takers[j], takers[i] })
-	s.present = takers[:min(len(takers), 3*want)]
+	s.present = k.drawFrom(takers, 3*want)
 	return len(k.copyTo(ctx, s, spread.Job{Want: want, Avoid: slices.Concat(s.me, s.others), Prepare: func(ctx context.Context, to *place.Keeper) error {
 		if err := k.lodger(s.signed)(ctx, to); err != nil {
 			return err
