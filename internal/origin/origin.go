@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"umbra/internal/archive"
 	"umbra/internal/chunk"
@@ -85,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	o.route()
-	o.Go(o.record.renew)
+	o.Go(o.record.run)
 	o.EachSecond(o.watcher())
 	return o.Run(ctx, daemon.Ready{RTMPURL: o.doors.RTMP, SRTURL: o.doors.SRT, Token: o.secrets.Token})
 }
@@ -104,19 +105,20 @@ func (cfg Config) check() error {
 	return nil
 }
 
-// openDisk puts the key on disk before any link that names it is shown.
+// openDisk puts a new key on disk before any link that names it is shown. The
+// origin waits for no other write.
 func (o *origin) openDisk() (err error) {
 	if err := o.SaveKey(); err != nil {
 		return err
 	}
-	if o.secrets, err = loadSecrets(o.Dir, o.Key); err != nil {
+	if err := o.loadSecrets(); err != nil {
 		return err
 	}
 	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
 		return err
 	}
 	if o.cfg.Reopen {
-		return o.record.setEnded(false)
+		o.record.setEnded(false)
 	}
 	o.Health.RaiseIf(o.record.ended(), alreadyEnded)
 	return nil
@@ -136,10 +138,7 @@ func (o *origin) root() (err error) {
 		Socket:    o.Socket,
 		Key:       o.Key.Private(),
 		Broadcast: o.Link.Key,
-		Sink: signed(func(c *chunk.Chunk) {
-			o.record.signed(c.Seq)
-			keep.Chunk(c)
-		}),
+		Sink:      signed(keep.Chunk),
 		Origin: &tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
@@ -150,10 +149,7 @@ func (o *origin) root() (err error) {
 			ReservedAt: o.record.reservedAt(),
 			Reserve:    o.record.reserve,
 			Ended:      o.record.ended(),
-			Unshown: func(c *chunk.Chunk) {
-				o.record.signed(c.Seq)
-				keep.Unshown(c)
-			},
+			Unshown:    keep.Unshown,
 		},
 	})
 	o.source.peer = o.Peer
@@ -179,15 +175,16 @@ func (o *origin) route() {
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, o.doors)
 	}))
-	httpapi.Control(o.Web, "end", func(struct{}) error { return o.end() })
+	httpapi.Control(o.Web, "end", func(struct{}) error { o.end(); return nil })
 }
 
-// end tells viewers only what a restart will not take back.
-func (o *origin) end() error {
-	if err := o.record.setEnded(true); err != nil {
-		return err
+// end gives the disk a moment first, so that a restart does not take the end back.
+// If the disk fails, the broadcast ends all the same, and the record warns of it.
+func (o *origin) end() {
+	select {
+	case <-o.record.setEnded(true):
+	case <-time.After(slowWrite):
 	}
 	o.Peer.Do((*tree.Node).EndBroadcast)
 	o.Log.Info("the operator ended the broadcast")
-	return nil
 }

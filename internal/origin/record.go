@@ -4,122 +4,137 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"umbra/internal/datadir"
 	"umbra/internal/health"
 	"umbra/internal/peer"
 	"umbra/internal/unit"
+	"umbra/internal/wait"
 )
 
 const (
-	recordFile = "broadcast.json"
-	// renewAhead is how many chunks before a reservation runs out the next one is written.
-	renewAhead = 16
+	recordFile    = "broadcast.json"
+	recordWarning = "origin-disk"
+	// A write that takes slowWrite raises a warning, and one that fails is tried again after retryWrite.
+	slowWrite, retryWrite = 3 * time.Second, time.Second
 )
 
-// record is what the origin has promised across restarts. It is the first of
-// the node's defences against reusing a number, and may be old or missing.
+// record is what the origin remembers across restarts. A change takes effect at
+// once and is written in the background, so the file may be old or missing.
 type record struct {
-	dir    *datadir.Dir
+	save   func(remembered) error
 	health *health.Set
 
-	saving sync.Mutex // held across a write; readers never wait for it
-	saved  atomic.Pointer[promises]
+	changed chan struct{} // holds a value while state waits to be written
 
-	// Guarded by the peer's lock.
-	granted  uint64 // the node's last reservation
-	length   uint64 // how far past its first chunk that reached; zero until that chunk is signed
-	renewals chan uint64
+	mu    sync.Mutex
+	state remembered
+	tried chan struct{} // closed when the next write has succeeded or failed
 }
 
-type promises struct {
+type remembered struct {
 	Reserved uint64    `json:"reserved"` // chunk numbers up to this may be in use
 	At       time.Time `json:"reserved_at,omitzero"`
 	Ended    bool      `json:"ended"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {
-	var saved promises
+	r := &record{
+		save:   func(state remembered) error { return dir.Save(recordFile, state) },
+		health: warnings, changed: make(chan struct{}, 1), tried: make(chan struct{}),
+	}
 	// A damaged record is no worse than an empty disk.
-	if err := dir.Load(recordFile, &saved); err != nil && !errors.Is(err, datadir.ErrDamaged) {
+	if err := dir.Load(recordFile, &r.state); err != nil && !errors.Is(err, datadir.ErrDamaged) {
 		return nil, err
 	}
-	r := &record{dir: dir, health: warnings, renewals: make(chan uint64, 1)}
-	r.saved.Store(&saved)
 	return r, nil
 }
 
-func (r *record) reserved() uint64 { return r.saved.Load().Reserved }
+func (r *record) current() remembered {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+func (r *record) reserved() uint64 { return r.current().Reserved }
 
 // reservedAt is zero if the record does not say.
 func (r *record) reservedAt() unit.Instant {
-	return unit.Instant(max(0, r.saved.Load().At.Sub(time.Unix(0, 0))))
+	return unit.Instant(max(0, r.current().At.Sub(time.Unix(0, 0))))
 }
 
-func (r *record) ended() bool { return r.saved.Load().Ended }
+func (r *record) ended() bool { return r.current().Ended }
 
-// reserve is the node's, and the whole tree waits while it writes. So signed
-// foresees the next call, and in a running broadcast this finds the work done.
-func (r *record) reserve(seq uint64) error {
-	if err := r.extend(seq); err != nil {
-		return err
-	}
-	r.granted, r.length = seq, 0
-	return nil
+// reserve is called under the peer's lock.
+func (r *record) reserve(seq uint64) {
+	r.update(func(s *remembered) { s.Reserved, s.At = max(s.Reserved, seq), peer.Wall(time.Now()).UTC() })
 }
 
-// signed hears of each chunk, under the peer's lock.
-func (r *record) signed(seq uint64) {
-	if r.length == 0 {
-		r.length = r.granted - seq + 1
-	}
-	if seq+renewAhead >= r.granted {
-		select {
-		case r.renewals <- r.granted + r.length:
-		default:
-		}
-	}
+func (r *record) setEnded(ended bool) (tried <-chan struct{}) {
+	return r.update(func(s *remembered) { s.Ended = ended })
 }
 
-// renew writes what signed asks for. A failure raises a warning, and is tried again.
-func (r *record) renew(ctx context.Context) error {
+// update never blocks. The channel is closed once the disk has taken or refused the change.
+func (r *record) update(change func(*remembered)) (tried <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.state)
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
+	return r.tried
+}
+
+// run writes each change, and tries again until the disk takes it.
+func (r *record) run(ctx context.Context) error {
 	for {
 		select {
-		case seq := <-r.renewals:
-			_ = r.extend(seq)
+		case <-r.changed:
+			for !r.write() && wait.For(ctx, retryWrite) {
+			}
 		case <-ctx.Done():
+			if len(r.changed) > 0 {
+				r.write()
+			}
 			return nil
 		}
 	}
 }
 
-func (r *record) extend(seq uint64) error {
-	if seq <= r.reserved() {
-		return nil
+func (r *record) write() (ok bool) {
+	r.mu.Lock()
+	state, tried := r.state, r.tried
+	r.tried = make(chan struct{})
+	r.mu.Unlock()
+	defer close(tried)
+
+	result := make(chan error, 1)
+	go func() { result <- r.save(state) }()
+	var err error
+	select {
+	case err = <-result:
+	case <-time.After(slowWrite):
+		r.warn(errors.New("the disk does not answer"))
+		err = <-result
 	}
-	return r.update(func(p *promises) { p.Reserved, p.At = max(p.Reserved, seq), peer.Wall(time.Now()).UTC() })
+	if err != nil {
+		r.warn(err)
+		return false
+	}
+	r.health.Clear(recordWarning)
+	return true
 }
 
-func (r *record) setEnded(ended bool) error {
-	return r.update(func(p *promises) { p.Ended = ended })
-}
-
-func (r *record) update(change func(*promises)) error {
-	r.saving.Lock()
-	defer r.saving.Unlock()
-	next := *r.saved.Load()
-	change(&next)
-	if err := r.dir.Save(recordFile, next); err != nil {
-		r.health.Raise(health.Warning{
-			Code: "origin-disk", Severity: health.Critical,
-			Text:   "The origin cannot record its chunk numbers, and signs nothing once those on record are used up: " + err.Error(),
-			Advice: "Free some space on the data folder's disk.",
-		})
-		return err
+func (r *record) warn(cause error) {
+	effect := "The stream is not affected."
+	if r.ended() {
+		effect = "A restart may forget that the broadcast has ended."
 	}
-	r.health.Clear("origin-disk")
-	r.saved.Store(&next)
-	return nil
+	r.health.Raise(health.Warning{
+		Code: recordWarning, Severity: health.Degraded,
+		Text:   "The origin cannot write to its data folder (" + cause.Error() + "). " + effect,
+		Advice: "Free some space on that disk, or check that it works and is writable. No restart is needed.",
+	})
 }

@@ -2,52 +2,59 @@ package origin
 
 import (
 	"log/slog"
-	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"umbra/internal/datadir"
 	"umbra/internal/health"
 )
 
-func TestReservationsAreOnDiskBeforeTheNodeAsks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		dir, err := datadir.Open(t.TempDir())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer dir.Close()
-		warnings := health.NewSet(slog.New(slog.DiscardHandler))
-		load := func() *record {
-			r, err := loadRecord(dir, warnings)
-			if err != nil {
-				t.Fatal(err)
-			}
-			return r
-		}
-		const lease = 64
-		r, granted := load(), uint64(0)
-		go r.renew(t.Context())
-		for seq := uint64(1); seq < 5*lease; seq++ {
-			if seq > granted {
-				if granted = seq + lease; seq > 1 && load().reserved() < granted {
-					t.Errorf("chunk %d waits for the disk", seq)
-				}
-				if err := r.reserve(granted); err != nil {
+func TestTheRecordNeverWaitsForTheDiskAndCatchesUp(t *testing.T) {
+	const outage = 5 * time.Minute
+	for name, fault := range map[string]func() error{
+		"full":    func() error { return syscall.ENOSPC },
+		"hanging": func() error { time.Sleep(outage); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dir, err := datadir.Open(t.TempDir())
+				if err != nil {
 					t.Fatal(err)
 				}
-			}
-			r.signed(seq)
-			synctest.Wait()
-			if onDisk := load().reserved(); onDisk < granted || onDisk > seq+lease+renewAhead+1 {
-				t.Fatalf("at chunk %d the disk says %d", seq, onDisk)
-			}
-		}
-
-		os.RemoveAll(dir.Path)
-		os.WriteFile(dir.Path, nil, 0o600)
-		if r.reserve(1000) == nil || r.reserved() >= 1000 || len(warnings.List()) != 1 {
-			t.Fatal("a number was reserved with no disk")
-		}
-	})
+				defer dir.Close()
+				warnings := health.NewSet(slog.New(slog.DiscardHandler))
+				load := func() *record {
+					r, err := loadRecord(dir, warnings)
+					if err != nil {
+						t.Fatal(err)
+					}
+					return r
+				}
+				r, began := load(), time.Now()
+				save := r.save
+				r.save = func(state remembered) error {
+					if time.Since(began) < outage {
+						if err := fault(); err != nil {
+							return err
+						}
+					}
+					return save(state)
+				}
+				go r.run(t.Context())
+				for seq := uint64(64); seq <= 192; seq += 64 {
+					r.reserve(seq)
+					time.Sleep(time.Minute)
+				}
+				if r.setEnded(true); time.Since(began) != 3*time.Minute || !r.ended() || len(warnings.List()) != 1 {
+					t.Errorf("after %v: ended is %v, and the warnings are %v", time.Since(began), r.ended(), warnings.List())
+				}
+				time.Sleep(outage)
+				if onDisk := load(); onDisk.reserved() != 192 || !onDisk.ended() || len(warnings.List()) != 0 {
+					t.Errorf("the disk has %+v, and the warnings are %v", onDisk.state, warnings.List())
+				}
+			})
+		})
+	}
 }

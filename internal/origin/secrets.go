@@ -1,14 +1,13 @@
 package origin
 
 import (
+	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"net/url"
 	"path/filepath"
-
-	"umbra/internal/datadir"
 )
 
 const (
@@ -26,24 +25,31 @@ type secrets struct {
 	StreamKey string `json:"stream_key"`
 }
 
-func loadSecrets(dir *datadir.Dir, key datadir.Key) (secrets, error) {
-	var s secrets
-	if err := dir.Load(secretsFile, &s); err != nil {
-		return s, err
+func (o *origin) loadSecrets() error {
+	s := &o.secrets
+	if err := o.Dir.Load(secretsFile, s); err != nil {
+		return err
 	}
-	if s == (secrets{}) {
-		raw, err := hkdf.Key(sha256.New, key.Seed, nil, "umbra secrets 1", 2*secretBytes)
+	if *s == (secrets{}) {
+		raw, err := hkdf.Key(sha256.New, o.Key.Seed, nil, "umbra secrets 1", 2*secretBytes)
 		if err != nil {
-			return s, err
+			return err
 		}
-		s = secrets{Token: hex.EncodeToString(raw[:secretBytes]), StreamKey: hex.EncodeToString(raw[secretBytes:])}
-		return s, dir.Save(secretsFile, s)
+		*s = secrets{Token: hex.EncodeToString(raw[:secretBytes]), StreamKey: hex.EncodeToString(raw[secretBytes:])}
+		o.Go(func(context.Context) error {
+			// The file is only there to be read and edited: the next start derives the same.
+			if err := o.Dir.Save(secretsFile, s); err != nil {
+				o.Log.Warn("the token and the stream key were not written", "err", err)
+			}
+			return nil
+		})
+		return nil
 	}
 	for _, secret := range []string{s.Token, s.StreamKey} {
 		if len(secret) < leastSecret || len(secret) > longestSecret || url.QueryEscape(secret) != secret {
-			return s, fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits",
-				filepath.Join(dir.Path, secretsFile), leastSecret, longestSecret)
+			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits",
+				filepath.Join(o.Dir.Path, secretsFile), leastSecret, longestSecret)
 		}
 	}
-	return s, nil
+	return nil
 }

@@ -11,9 +11,10 @@ import (
 // Numbers come in blocks, one for each second since the broadcast began. A run
 // starts on the block of its own second, which is its epoch, and takes a minute
 // to use one up. So while the clock is right, no disk is needed to stay ahead of
-// every earlier run, however quickly the starts follow each other.
+// every earlier run, however quickly the starts follow each other. The record on
+// disk only lets a restart check its clock, so signing never waits for it.
 const (
-	// lease is the length of a block, and what one durable write reserves.
+	// lease is the length of a block.
 	lease = 64
 	// listenFor is how long a restarted origin waits for peers to show it their
 	// numbers. It is over a second, so no two runs start in the same one.
@@ -42,10 +43,12 @@ type trace struct {
 
 // numbers hands out chunk numbers and slice places that no earlier run has used.
 type numbers struct {
-	pos      chunk.Pos // of the next slice; zero until the run has started
-	seq      uint64    // of the next chunk
-	reserved uint64
-	reserve  func(uint64) error
+	pos chunk.Pos // of the next slice; zero until the run has started
+	seq uint64    // of the next chunk
+
+	reserved   uint64       // the last number of the block in use
+	reservedAt unit.Instant // when that block was begun
+	reserve    func(uint64)
 
 	random         uint64
 	began, startAt unit.Instant
@@ -55,7 +58,7 @@ type numbers struct {
 }
 
 func newNumbers(now unit.Instant, cfg *Config) numbers {
-	n := numbers{reserved: cfg.Reserved, reserve: cfg.Reserve, random: cfg.Run, began: cfg.Began, startAt: now}
+	n := numbers{reserve: cfg.Reserve, random: cfg.Run, began: cfg.Began, startAt: now}
 	if !cfg.Restarted {
 		n.jumpTo(1)
 		return n
@@ -113,12 +116,15 @@ func (n *numbers) shown(now unit.Instant, t trace) bool {
 // jumpTo starts a new epoch.
 func (n *numbers) jumpTo(block uint64) {
 	n.seq, n.pos = (block-1)*lease+1, chunk.FirstPos(uint32(block))
+	n.reserved, n.reservedAt = 0, 0
 }
 
-// secure reports whether the next chunk's number is durably this run's.
-func (n *numbers) secure() bool {
-	if last := n.seq + lease - 1; n.seq > n.reserved && n.reserve(last) == nil {
-		n.reserved = last
+// secure reports whether the next chunk's number is this run's to use. A restart
+// skips one block for each second since a trace, so a run begins at most one a second.
+func (n *numbers) secure(now unit.Instant) bool {
+	if n.seq > n.reserved && (n.reserved == 0 || now.Sub(n.reservedAt) >= time.Second) {
+		n.reserved, n.reservedAt = blockOf(n.seq)*lease, now
+		n.reserve(n.reserved)
 	}
 	return n.seq <= n.reserved
 }

@@ -108,3 +108,28 @@ func TestALateWitnessMovesTheRunPastAllThatItImplies(t *testing.T) {
 		t.Errorf("went on at %+v after %+v", r.last().SliceHeader, old.last().SliceHeader)
 	}
 }
+
+// The disk takes nothing after the first second, through several restarts with no peer to ask.
+func TestSigningGoesOnWithAFullDiskAndNoRestartReusesANumber(t *testing.T) {
+	for name, r := range map[string]*rig{"a first run": start(began, 1, trace{}), "a run that has leapt": start(began.Add(time.Hour), 2, trace{})} {
+		r.wait(listenFor)
+		r.feedSeconds(1)
+		for run, seconds := range []int{3 * lease, 1, 1, 2 * lease, 1} {
+			before := len(r.chunks)
+			r.diskFull = true
+			if r.feedSeconds(seconds); len(r.chunks) != before+seconds {
+				t.Fatalf("%s: %d of %d chunks were signed", name, len(r.chunks)-before, seconds)
+			}
+			// A source that sends chunks far too fast must not outrun the clock.
+			for range 20 * lease {
+				r.feed(1, time.Millisecond)
+			}
+			highest := r.last().Seq
+			r = start(r.now, uint64(3+run), r.disk)
+			r.diskFull = true
+			if r.wait(listenFor); r.feedSeconds(1).slices[0].Seq <= highest {
+				t.Fatalf("%s: restart %d went on at %d after %d", name, run, r.slices[0].Seq, highest)
+			}
+		}
+	}
+}

@@ -47,7 +47,7 @@ type Config struct {
 	Restarted  bool
 	Reserved   uint64
 	ReservedAt unit.Instant
-	Reserve    func(seq uint64) error
+	Reserve    func(seq uint64)
 	Ended      bool
 	// OnSlice and OnChunk take what is signed.
 	OnSlice func(*chunk.Slice)
@@ -85,6 +85,7 @@ type openChunk struct {
 	parts        [][]byte
 	pending      []byte
 	pendingSince unit.Instant
+	whole        *chunk.Chunk // set by SignChunk
 }
 
 // New returns a Slicer whose numbers are past all that cfg knows to be used.
@@ -124,8 +125,9 @@ func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
 	case !started:
 		s.idle = false // or that would be signed until the first chunk that is shown has ended
 		s.unshown.begin(header)
-	case !s.numbers.secure():
-		s.numbers.seq++ // so that viewers get a gap
+	case !s.numbers.secure(now):
+		s.drop(now)                            // the source sends more than a block of chunks a second
+		s.numbers.seq = s.numbers.reserved + 2 // so that viewers get a gap
 	case now < s.settleAt:
 		s.settleAt, header.Time = now.Add(settleFor), min(now, s.unshown.madeAt)
 		s.unshown.begin(header)
@@ -155,6 +157,7 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 		return
 	}
 	s.budget.Charge(now, s.budgetRate(), len(b))
+	c.whole = nil
 	for full := s.cfg.SliceSize - chunk.Overhead; len(b) > 0; {
 		if len(c.pending) == full {
 			s.sign(now, nil)
@@ -172,6 +175,19 @@ func (s *Slicer) drop(now unit.Instant) {
 	s.idle, s.warnedUntil = false, now.Add(warnedFor)
 }
 
+// SignChunk returns the open chunk as EndChunk will release it, or nil if there is
+// none. No viewer can play it yet, so the caller has time to save it first.
+func (s *Slicer) SignChunk() *chunk.Chunk {
+	c := s.open
+	if c == nil {
+		return nil
+	}
+	if c.whole == nil {
+		c.whole = s.cfg.Signer.Chunk(c.header, append(slices.Clip(c.parts), slices.Clone(c.pending)))
+	}
+	return c.whole
+}
+
 // EndChunk signs the open chunk and releases its last slice.
 func (s *Slicer) EndChunk(now unit.Instant) {
 	s.noticeStall(now)
@@ -181,9 +197,8 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 		return
 	}
 	s.idle = false
-	whole := s.cfg.Signer.Chunk(c.header, append(c.parts, c.pending))
+	whole := s.SignChunk()
 	s.sign(now, whole)
-	whole.Parts = c.parts
 	s.open = nil
 	s.numbers.seq++
 	s.cfg.OnChunk(whole)
@@ -221,7 +236,7 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 	}
 	if now >= s.due() {
 		s.signedAt = now
-		if s.numbers.secure() {
+		if s.numbers.secure(now) {
 			s.sign(now, nil)
 		}
 	}

@@ -3,7 +3,6 @@ package slicer
 import (
 	"bytes"
 	"crypto/ed25519"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,12 +39,10 @@ func start(now unit.Instant, run uint64, disk trace) *rig {
 	r := &rig{now: now, disk: disk}
 	r.Slicer = New(now, Config{
 		Signer: signer, Run: run, Rate: rate, SliceSize: sliceSize, Began: began, Restarted: run > 1, Reserved: disk.seq, ReservedAt: disk.at,
-		Reserve: func(seq uint64) error {
-			if r.diskFull {
-				return errors.New("disk full")
+		Reserve: func(seq uint64) {
+			if !r.diskFull {
+				r.disk = trace{seq, r.now}
 			}
-			r.disk = trace{seq, r.now}
-			return nil
 		},
 		OnSlice: func(s *chunk.Slice) {
 			if r.slices = append(r.slices, s); s.Seq > r.disk.seq {
@@ -145,17 +142,6 @@ func TestUsualSwingsAreWithinTheBudget(t *testing.T) {
 	}
 	if r.Dropped > 0 {
 		t.Errorf("%d dropped", r.Dropped)
-	}
-}
-
-func TestNothingIsSignedBeyondTheDisk(t *testing.T) {
-	r := start(began, 1, trace{}).feedSeconds(1)
-	r.diskFull = true
-	r.feedSeconds(2 * lease)
-	stopped := len(r.chunks)
-	r.diskFull = false
-	if r.feedSeconds(1); r.unsafe > 0 || stopped > lease+1 || len(r.chunks) != stopped+1 || r.last().Seq != 2*lease+2 {
-		t.Errorf("%d chunks with the disk full, %d after it, %d slices unsafe", stopped, len(r.chunks), r.unsafe)
 	}
 }
 

@@ -65,7 +65,7 @@ func (s *Slicer) started(now unit.Instant) bool {
 		return false
 	}
 	number := func(c *chunk.Chunk) bool {
-		if !s.numbers.secure() {
+		if !s.numbers.secure(now) {
 			return false
 		}
 		c.Seq, s.numbers.seq = s.numbers.seq, s.numbers.seq+1

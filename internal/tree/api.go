@@ -71,9 +71,9 @@ type OriginConfig struct {
 	// Reserved is the last value that Reserve stored, or zero, and ReservedAt is when it did.
 	Reserved   uint64
 	ReservedAt unit.Instant
-	// Reserve durably records that chunk numbers up to seq may be in use. It may
-	// block, and is called about once a minute. While it fails, nothing is signed.
-	Reserve func(seq uint64) error
+	// Reserve notes that chunk numbers up to seq may be in use, for a later start to
+	// check its clock against. It is called about once a minute, and must not block.
+	Reserve func(seq uint64)
 	// Ended says that an earlier run ended the broadcast.
 	Ended bool
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the

@@ -66,7 +66,7 @@ func newBrawl(t *testing.T, seed uint64) *brawl {
 		}
 		if i == 0 {
 			cfg.Upload = 4 * brawlRate
-			n.Node = tree.NewOrigin(b.now, tree.OriginConfig{Config: cfg, Key: key, Rate: brawlRate, Began: b.now, Reserve: func(uint64) error { return nil }}, n)
+			n.Node = tree.NewOrigin(b.now, tree.OriginConfig{Config: cfg, Key: key, Rate: brawlRate, Began: b.now, Reserve: func(uint64) {}}, n)
 		} else {
 			n.Node = tree.NewViewer(b.now, tree.ViewerConfig{Config: cfg}, n)
 		}

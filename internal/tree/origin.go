@@ -74,6 +74,9 @@ func (n *Node) BeginChunk(now unit.Instant, keyframe bool) { n.root.slicer.Begin
 // Write adds a copy of b to the chunk.
 func (n *Node) Write(now unit.Instant, b []byte) { n.root.slicer.Write(now, b) }
 
+// SignChunk returns the open chunk, or nil, before EndChunk lets viewers play it.
+func (n *Node) SignChunk() *chunk.Chunk { return n.root.slicer.SignChunk() }
+
 // EndChunk completes the chunk.
 func (n *Node) EndChunk(now unit.Instant) { n.root.slicer.EndChunk(now) }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 
 	"umbra/internal/chunk"
@@ -108,12 +107,10 @@ func (s *simulation) originConfig(p *process, addr netip.AddrPort) tree.OriginCo
 	config := tree.OriginConfig{
 		Config: s.config(p, addr), Key: s.key, Rate: rateOf(s.scenario.Stream.Mbps),
 		Began: firstChunkAt.Add(-director.OriginLead), Restarted: p.id != 0,
-		Reserve: func(seq uint64) error {
-			if d.full {
-				return syscall.ENOSPC
+		Reserve: func(seq uint64) {
+			if !d.full {
+				d.reserved = append(d.reserved, reservation{p.host.now, seq, p.now()})
 			}
-			d.reserved = append(d.reserved, reservation{p.host.now, seq, p.now()})
-			return nil
 		},
 		Unshown: func(c *chunk.Chunk) {
 			if a := p.archivist; a != nil {
