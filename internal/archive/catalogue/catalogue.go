@@ -44,6 +44,8 @@ type Catalogue struct {
 	room   func() int64
 
 	write sync.Mutex // held across a whole change, syncs included
+	// found is each log's size when it was loaded, damage included. write guards it.
+	found map[uint64]int64
 	mu    sync.Mutex // guards what follows; never held across I/O
 	// ends holds for each run where every entry begins, and where the last ends.
 	ends    map[uint64][]int64
@@ -60,7 +62,8 @@ type listed struct {
 }
 
 // Open reads the logs in fsys up to the first damage in each; peers supply
-// the rest again. room gives the bytes by which the catalogue may still grow.
+// the rest again. A log that cannot be read, or is of another version, is an
+// error and stays as it is. room gives the bytes by which the catalogue may still grow.
 func Open(fsys disk.FS, origin seal.Key, room func() int64) (*Catalogue, error) {
 	c := &Catalogue{fs: fsys, origin: origin, room: room, had: Heads{}, revoked: map[string]bool{}}
 	return c, c.load()
@@ -74,6 +77,7 @@ func (c *Catalogue) load() error {
 		return err
 	}
 	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[shelf.Short]listed{}, revoked: map[string]bool{}}
+	found := map[uint64]int64{}
 	for _, name := range names {
 		var run uint64
 		if _, err := fmt.Sscanf(name, "%016x.log", &run); err != nil || logName(run) != logDir+"/"+name {
@@ -81,10 +85,14 @@ func (c *Catalogue) load() error {
 		}
 		size, err := syncLog(c.fs, run)
 		if err != nil {
-			return err
+			return fmt.Errorf("%s: %w", logName(run), err)
 		}
+		found[run] = size
 		err = decodeAll(func(emit func(Signed) bool) error {
-			return readLog(c.fs, Position{Run: run}, int64(len(logMagic)), size, emit)
+			if err := readLog(c.fs, Position{Run: run}, int64(len(logMagic)), size, emit); err != errTorn {
+				return err
+			}
+			return nil
 		}, func(s Signed, e *Entry) bool {
 			// One signature a log shows that the folder is this broadcast's.
 			if s.Position().Index == 0 {
@@ -95,10 +103,11 @@ func (c *Catalogue) load() error {
 			fresh.index(s, e)
 			return true
 		})
-		if err != nil && !errors.Is(err, errTorn) {
-			return err
+		if err != nil {
+			return fmt.Errorf("%s: %w", logName(run), err)
 		}
 	}
+	c.found = found
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for run, ends := range c.ends {
@@ -190,8 +199,30 @@ func (c *Catalogue) Append(entries []Signed) (added []*Entry, err error) {
 		var more []*Entry
 		more, err = c.appendRun(run, entries[:n])
 		added, entries = append(added, more...), entries[n:]
+		for err == nil && len(more) > 0 {
+			more = c.recoverRun(run)
+			added = append(added, more...)
+		}
 	}
 	return added, err
+}
+
+// recoverRun takes in some of the sound entries that lay behind damage which has
+// now been written over. They may be the only copies.
+func (c *Catalogue) recoverRun(run uint64) []*Entry {
+	c.mu.Lock()
+	ends := c.offsets(run)
+	c.mu.Unlock()
+	var behind []Signed
+	if end := ends[len(ends)-1]; end < c.found[run] {
+		// What cannot be read now stays in the file, for the next write or start.
+		_ = readLog(c.fs, Position{run, uint32(len(ends) - 1)}, end, c.found[run], func(s Signed) bool {
+			behind, end = append(behind, s), end+int64(len(s))
+			return end-ends[len(ends)-1] < batchBytes
+		})
+	}
+	added, _ := c.appendRun(run, behind)
+	return added
 }
 
 func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err error) {
@@ -216,8 +247,8 @@ func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err
 	if int64(len(frames)+len(logMagic)) > c.room() || len(ends) == 1 && runs >= MaxRuns {
 		return nil, fmt.Errorf("%w for the catalogue", shelf.ErrFull)
 	}
-	if err := writeLog(c.fs, run, ends[len(ends)-1], frames); err != nil {
-		return nil, fmt.Errorf("%w: %w", shelf.ErrDisk, err)
+	if err := writeLog(c.fs, run, ends[len(ends)-1], c.found[run], frames); err != nil {
+		return nil, shelf.WriteError(err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -228,7 +259,7 @@ func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err
 }
 
 // Read gives use, in order, the entries of a run from that position on, until
-// it returns false. On finding damage it cuts the catalogue back, and fails.
+// it returns false. On finding damage it fails, and counts only the entries before that.
 func (c *Catalogue) Read(from Position, use func(Signed) bool) error {
 	c.mu.Lock()
 	ends := c.offsets(from.Run)
@@ -254,7 +285,7 @@ func (c *Catalogue) Since(from Heads, use func(Signed) bool) error {
 	return nil
 }
 
-// Check reads the whole catalogue, and so cuts off whatever is damaged.
+// Check reads the whole catalogue, and so finds whatever is damaged.
 func (c *Catalogue) Check() error { return c.Since(nil, func(Signed) bool { return true }) }
 
 // Search gives use each entry beyond from that has items which match, and each

@@ -2,9 +2,11 @@ package catalogue
 
 import (
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"umbra/internal/archive/disk"
 	"umbra/internal/archive/seal"
 )
 
@@ -25,7 +27,7 @@ func decodeAll(read func(emit func(Signed) bool) error, use func(Signed, *Entry)
 		batch, size = nil, 0
 		entries, err := each(pending, Signed.decode)
 		if err != nil {
-			failure = errTorn
+			failure = fmt.Errorf("%w: %w", disk.ErrVersion, err) // its checksum was right
 		}
 		for i := range entries {
 			if entries[i] == nil || !use(pending[i], entries[i]) {

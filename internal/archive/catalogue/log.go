@@ -13,7 +13,8 @@ import (
 )
 
 // A log file is logMagic, then for each entry its length, its CRC-32C and its
-// signed bytes. It is only appended to, or cut back to its last sound entry.
+// signed bytes. An entry's offset is the same on every disk, so a damaged one is
+// written again in place, and the sound entries behind it can be read once more.
 const (
 	logDir     = "catalogue"
 	logMagic   = "UMBC\x00\x00\x00\x01" // and the format's version
@@ -38,23 +39,25 @@ func appendFrame(to []byte, s Signed) []byte {
 	return append(binary.BigEndian.AppendUint32(to, crc32.Checksum(s, castagnoli)), s...)
 }
 
-// writeLog makes frames durable at offset, as the file's end.
-func writeLog(fsys disk.FS, run uint64, offset int64, frames []byte) error {
-	f, err := fsys.OpenFile(logName(run), os.O_WRONLY|os.O_CREATE)
+// writeLog makes frames durable at offset. It never cuts the file to less than found bytes.
+func writeLog(fsys disk.FS, run uint64, offset, found int64, frames []byte) error {
+	first, flag := offset == int64(len(logMagic)), os.O_WRONLY|os.O_CREATE
+	if first && found == 0 {
+		flag |= os.O_TRUNC // which tells a write-behind disk that there is nothing to read
+	}
+	f, err := fsys.OpenFile(logName(run), flag)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	first := offset == int64(len(logMagic))
 	if first {
 		offset, frames = 0, append([]byte(logMagic), frames...)
 	}
-	if _, err := f.WriteAt(frames, offset); err != nil {
-		f.Truncate(offset)
-		return err
+	if _, err = f.WriteAt(frames, offset); err == nil {
+		err = errors.Join(f.Truncate(max(found, offset+int64(len(frames)))), f.Sync())
 	}
-	if err := errors.Join(f.Truncate(offset+int64(len(frames))), f.Sync()); err != nil {
-		f.Truncate(offset)
+	if err != nil {
+		f.Truncate(max(found, offset))
 		return err
 	}
 	if first {
@@ -65,7 +68,7 @@ func writeLog(fsys disk.FS, run uint64, offset int64, frames []byte) error {
 
 // readLog gives use each entry between two offsets, the first of which stands
 // at from, until use returns false. It fails with errTorn at the first entry
-// that is not what was written there.
+// that is not what was written there. Any other error says nothing of the bytes.
 func readLog(fsys disk.FS, from Position, start, end int64, use func(Signed) bool) error {
 	f, err := fsys.OpenFile(logName(from.Run), os.O_RDONLY)
 	if err != nil {
@@ -76,14 +79,17 @@ func readLog(fsys disk.FS, from Position, start, end int64, use func(Signed) boo
 	for at := from; start < end; at.Index++ {
 		var frame [frameBytes]byte
 		if _, err := io.ReadFull(r, frame[:]); err != nil {
-			return errTorn
+			return tornIfShort(err)
 		}
 		length := binary.BigEndian.Uint32(frame[:])
 		if length > MaxSignedBytes || length < positionBytes {
 			return errTorn
 		}
 		s := make(Signed, length)
-		if _, err := io.ReadFull(r, s); err != nil || crc32.Checksum(s, castagnoli) != binary.BigEndian.Uint32(frame[4:]) || s.Position() != at {
+		if _, err := io.ReadFull(r, s); err != nil {
+			return tornIfShort(err)
+		}
+		if crc32.Checksum(s, castagnoli) != binary.BigEndian.Uint32(frame[4:]) || s.Position() != at {
 			return errTorn
 		}
 		if !use(s) {
@@ -94,14 +100,26 @@ func readLog(fsys disk.FS, from Position, start, end int64, use func(Signed) boo
 	return nil
 }
 
+func tornIfShort(err error) error {
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		return errTorn
+	}
+	return err
+}
+
 // syncLog is for a log found at start-up. What a crashed process wrote may
-// still be only in the cache, and is about to be vouched for.
+// still be only in the cache, and is about to be vouched for. It refuses a log of another version.
 func syncLog(fsys disk.FS, run uint64) (size int64, err error) {
 	f, err := fsys.OpenFile(logName(run), os.O_RDWR)
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+	head := make([]byte, len(logMagic))
+	n, err := f.ReadAt(head, 0)
+	if err == io.EOF {
+		err = nil
+	}
+	if err := errors.Join(err, disk.CheckVersion(head[:n], logMagic), f.Sync(), f.Close()); err != nil {
 		return 0, err
 	}
 	return fsys.Size(logName(run))

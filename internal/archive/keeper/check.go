@@ -27,9 +27,19 @@ const (
 // Damage seldom comes alone, so any that turns up ends the rest.
 func (k *Keeper) scrub(ctx context.Context) {
 	pace := rate.NewLimiter(rate.Limit(scrubBytesPerTick/k.Tick.Seconds()), 4*shelf.PieceBytes)
-	due, known := k.Now()+scrubRestTicks*k.Tick, int64(0)
+	paced := func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil }
+	due, retry, known := k.Now()+scrubRestTicks*k.Tick, k.Now(), int64(0)
 	for task.Sleep(ctx, k.Tick/3) {
 		started := k.Now()
+		// A shelf that gave a read error counts again once all of it has been read.
+		if started >= retry {
+			for _, id := range k.store.Unreadable() {
+				if err := k.store.Scrub(id, paced); err != nil {
+					k.Log.Warn("cannot read a shelf; it is left as it is", "shelf", id, "err", err)
+					retry = k.Now() + scrubRestTicks*k.Tick
+				}
+			}
+		}
 		if started < due && k.damage() <= known {
 			continue
 		}
@@ -38,11 +48,11 @@ func (k *Keeper) scrub(ctx context.Context) {
 		held := k.store.Held()
 		k.Env.Rand().Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
 		for _, id := range held {
-			err := k.store.Scrub(id, func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil })
+			err := k.store.Scrub(id, paced)
 			if ctx.Err() != nil {
 				return
 			}
-			if err != nil && !errors.Is(err, shelf.ErrNotHeld) {
+			if errors.Is(err, shelf.ErrDamaged) {
 				k.Log.Warn("found a damaged shelf", "shelf", id, "err", err)
 			}
 		}

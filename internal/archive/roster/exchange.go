@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"umbra/internal/archive/disk"
 	"umbra/internal/archive/seal"
 )
 
@@ -90,9 +91,12 @@ func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
 // Load takes in what Save gave. The time between counts as silence, but
 // makes nobody forgotten: these addresses may be the only way back in.
 func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
+	if err := disk.CheckVersion(data, fileMagic); err != nil {
+		return err
+	}
 	var f file
 	if len(data) < len(fileMagic) || string(data[:len(fileMagic)]) != fileMagic || seal.Decode(data[len(fileMagic):], &f) != nil {
-		return errors.New("the list of keepers on disk is damaged, or not of format 1")
+		return errors.New("the list of keepers on disk is damaged")
 	}
 	off := min(max(wall.Sub(time.Unix(f.Saved, 0)), 0), maxMemory)
 	var failure error

@@ -18,6 +18,14 @@ const maxIncoming = 64
 // ErrDisk wraps a failure to write: the disk is full or failing.
 var ErrDisk = errors.New("this keeper cannot write to its disk")
 
+// WriteError says whether a failed write means that the disk is unusable, or only that the process is busy.
+func WriteError(err error) error {
+	if disk.Exhausted(err) {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
+	}
+	return fmt.Errorf("%w: %w", ErrDisk, err)
+}
+
 // incoming is a shelf being received. Its room is reserved from the start.
 type incoming struct {
 	manifest Manifest
@@ -46,7 +54,7 @@ func (s *Store) begin(m Manifest, most int) ([]bool, error) {
 	case in != nil:
 		in.touched = s.Env.Now()
 		return slices.Clone(in.have), nil
-	case s.damaged[id]:
+	case s.damaged[id] || s.unreadable[id]:
 		return nil, ErrBusy
 	case held:
 		return slices.Repeat([]bool{true}, m.Pieces()), nil
@@ -57,12 +65,12 @@ func (s *Store) begin(m Manifest, most int) ([]bool, error) {
 	}
 	f, err := s.fs.OpenFile(incomingName(id), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDisk, err)
+		return nil, WriteError(err)
 	}
 	if _, err := f.WriteAt(m, 0); err != nil {
 		f.Close()
 		s.fs.Remove(incomingName(id))
-		return nil, fmt.Errorf("%w: %w", ErrDisk, err)
+		return nil, WriteError(err)
 	}
 	s.incoming[id] = &incoming{manifest: m, have: make([]bool, m.Pieces()), touched: s.Env.Now(), file: f}
 	s.used += FileBytes(m.Size())
@@ -120,7 +128,7 @@ func (s *Store) write(id ID, in *incoming, piece, at int, data []byte, verified 
 	offset, _ := in.manifest.Span(piece)
 	if _, err := in.file.WriteAt(data, int64(len(in.manifest)+at)+offset); err != nil {
 		s.abandon(id, in)
-		return fmt.Errorf("%w: %w", ErrDisk, err)
+		return WriteError(err)
 	}
 	if verified {
 		s.arrived(in, piece)
@@ -156,7 +164,7 @@ func (s *Store) Seal(id ID) error {
 	s.mu.Unlock()
 	if whole {
 		if err := s.commit(id, in); err != nil {
-			return fmt.Errorf("%w: %w", ErrDisk, err)
+			return WriteError(err)
 		}
 	}
 	if !s.Has(id) {

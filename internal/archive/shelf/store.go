@@ -3,6 +3,7 @@ package shelf
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -38,17 +39,18 @@ type Store struct {
 	limit   func() int64
 	changes atomic.Uint64
 
-	mu       sync.Mutex
-	files    map[ID]int64 // bytes on disk, of sound and damaged shelves
-	damaged  map[ID]bool  // not vouched for, but their sound pieces are served
-	incoming map[ID]*incoming
-	used     int64 // by files and incoming
+	mu         sync.Mutex
+	files      map[ID]int64 // bytes on disk, of sound and damaged shelves
+	damaged    map[ID]bool  // not vouched for, but their sound pieces are served
+	unreadable map[ID]bool  // not vouched for until Scrub has read them, and never rewritten
+	incoming   map[ID]*incoming
+	used       int64 // by files and incoming
 }
 
 // Open lists the shelves in fsys. limit gives the bytes that they may take;
 // it is called with the store locked.
 func Open(fsys disk.FS, limit func() int64) (*Store, error) {
-	s := &Store{fs: fsys, limit: limit, files: map[ID]int64{}, damaged: map[ID]bool{}, incoming: map[ID]*incoming{}}
+	s := &Store{fs: fsys, limit: limit, files: map[ID]int64{}, damaged: map[ID]bool{}, unreadable: map[ID]bool{}, incoming: map[ID]*incoming{}}
 	unfinished, err := disk.Folder(fsys, incomingDir)
 	if err != nil {
 		return nil, err
@@ -61,10 +63,12 @@ func Open(fsys disk.FS, limit func() int64) (*Store, error) {
 	}
 	ids, err := List(fsys)
 	for _, id := range ids {
-		if size, err := fsys.Size(fileName(id)); err == nil {
-			s.files[id] = size
-			s.used += size
+		size, err := fsys.Size(fileName(id))
+		if err != nil {
+			return nil, err
 		}
+		s.files[id] = size
+		s.used += size
 	}
 	return s, err
 }
@@ -117,11 +121,14 @@ func (s *Store) Count() (sound, damaged int) {
 // Held lists the sound shelves in order.
 func (s *Store) Held() []ID {
 	s.mu.Lock()
-	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.files)), func(id ID) bool { return s.damaged[id] })
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.files)), s.doubtful)
 	s.mu.Unlock()
 	slices.SortFunc(ids, compareIDs)
 	return ids
 }
+
+// doubtful reports whether a shelf that is here is not vouched for. The caller holds s.mu.
+func (s *Store) doubtful(id ID) bool { return s.damaged[id] || s.unreadable[id] }
 
 func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 
@@ -136,7 +143,7 @@ func (s *Store) Any() (ID, bool) {
 			least, found = id, true
 		}
 	}
-	return least, found && !s.damaged[least]
+	return least, found && !s.doubtful(least)
 }
 
 // Damaged lists the shelves that await Mend.
@@ -146,12 +153,19 @@ func (s *Store) Damaged() []ID {
 	return slices.SortedFunc(maps.Keys(s.damaged), compareIDs)
 }
 
+// Unreadable lists the shelves whose last reading failed. They await Scrub.
+func (s *Store) Unreadable() []ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(s.unreadable), compareIDs)
+}
+
 // Has reports whether the shelf is durably here, as far as is known. It asks
 // the disk, so that a drive that has gone away is not vouched for.
 func (s *Store) Has(id ID) bool {
 	s.mu.Lock()
 	want, held := s.files[id]
-	held = held && !s.damaged[id]
+	held = held && !s.doubtful(id)
 	s.mu.Unlock()
 	if !held {
 		return false
@@ -163,16 +177,28 @@ func (s *Store) Has(id ID) bool {
 	return s.note(id, err) == nil
 }
 
-// note takes a shelf that could not be read out of those vouched for.
+// note takes a shelf that could not be read out of those vouched for. Only wrong
+// or missing bytes are damage: after any other error the file may well be sound.
 func (s *Store) note(id ID, err error) error {
 	if err == nil {
 		return nil
 	}
+	if disk.Exhausted(err) {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, held := s.files[id]; held && !s.damaged[id] {
-		s.damaged[id] = true
+	if _, held := s.files[id]; !held || s.damaged[id] {
+		return err
+	}
+	if !s.unreadable[id] {
 		s.changes.Add(1)
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		s.damaged[id] = true
+		delete(s.unreadable, id)
+	} else {
+		s.unreadable[id] = true
 	}
 	return err
 }
@@ -187,6 +213,7 @@ func (s *Store) Drop(id ID) error {
 	s.used -= s.files[id]
 	delete(s.files, id)
 	delete(s.damaged, id)
+	delete(s.unreadable, id)
 	s.changes.Add(1)
 	return nil
 }
@@ -212,6 +239,14 @@ func readShelf(fsys disk.FS, id ID, use func(disk.File, Manifest) error) error {
 	n, err := f.ReadAt(head, 0)
 	if err != nil && err != io.EOF {
 		return err
+	}
+	if err := disk.CheckVersion(head[:n], magic); err != nil {
+		// The name is the manifest's hash, so it shows if only the version's bytes have rotted.
+		copy(head, magic)
+		if m, _ := ParseManifest(head[:n]); m.ID() != id {
+			return &fs.PathError{Op: "read", Path: fileName(id), Err: err}
+		}
+		return ErrDamaged
 	}
 	m, err := ParseManifest(head[:n])
 	if err != nil || m.ID() != id {
@@ -269,7 +304,17 @@ func (s *Store) withPiece(id ID, piece int, use func(disk.File, Manifest) error)
 // Scrub reads a whole shelf. pause is called after each piece, and may return
 // false to give up without a verdict.
 func (s *Store) Scrub(id ID, pause func(bytes int) bool) error {
-	return s.read(id, func(f disk.File, m Manifest) error { return checkAll(f, m, pause) })
+	finished := true
+	err := s.read(id, func(f disk.File, m Manifest) error {
+		return checkAll(f, m, func(bytes int) bool { finished = pause == nil || pause(bytes); return finished })
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && finished && s.unreadable[id] {
+		delete(s.unreadable, id)
+		s.changes.Add(1)
+	}
+	return err
 }
 
 // Check reads a whole shelf file with no Store, and changes nothing.
@@ -303,6 +348,8 @@ func (s *Store) Mend(m Manifest, get func(piece int) ([]byte, error)) error {
 	for piece := range m.Pieces() {
 		if buf, err = readPiece(f, m, piece, buf); err == nil {
 			continue
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
 		}
 		data, err := get(piece)
 		if err != nil {

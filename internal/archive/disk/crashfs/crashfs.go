@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"umbra/internal/archive/disk"
 )
@@ -34,6 +35,7 @@ type FS struct {
 	mu    sync.Mutex
 	root  *node
 	steps int // writes left; negative for no end
+	fault atomic.Pointer[Fault]
 }
 
 // New returns an empty file system that never stops.
@@ -44,6 +46,33 @@ func (f *FS) StopAfter(steps int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.steps = steps
+}
+
+// Fault is asked before each operation, and says whether that changes or syncs
+// anything. An error from it fails the operation. It may block, as a disk that hangs does.
+type Fault func(write bool) error
+
+// SetFault replaces the fault; nil removes it.
+func (f *FS) SetFault(fault Fault) { f.fault.Store(&fault) }
+
+// FailOnce fails one operation, reads included, after so many others. It
+// returns a function that removes the fault and reports whether it struck.
+func (f *FS) FailOnce(after int, err error) (struck func() bool) {
+	var count atomic.Int64
+	f.SetFault(func(bool) error {
+		if count.Add(1) == int64(after)+1 {
+			return err
+		}
+		return nil
+	})
+	return func() bool { f.SetFault(nil); return count.Load() > int64(after) }
+}
+
+func (f *FS) failure(write bool) error {
+	if fault := f.fault.Load(); fault != nil && *fault != nil {
+		return (*fault)(write)
+	}
+	return nil
 }
 
 // PowerLoss returns what a restart finds. With a nil rng all that was not
@@ -98,6 +127,9 @@ func (f *FS) find(name string) *node {
 
 // step makes one change, unless the steps have run out.
 func (f *FS) step(change func() error) error {
+	if err := f.failure(true); err != nil {
+		return err
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.steps == 0 {
@@ -119,6 +151,9 @@ func (f *FS) in(name string, change func(names map[string]*node, base string) er
 }
 
 func (f *FS) look(name string, read func(*node)) error {
+	if err := f.failure(false); err != nil {
+		return err
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := f.find(name)
@@ -168,7 +203,7 @@ func (f *FS) Remove(name string) error {
 
 func (f *FS) Mkdir(name string) error {
 	return f.in(name, func(names map[string]*node, base string) error {
-		if names[base] != nil {
+		if f.find(name) != nil {
 			return fs.ErrExist
 		}
 		names[base] = newFolder()
@@ -205,6 +240,9 @@ type file struct {
 func (f *file) Close() error { return nil }
 
 func (f *file) ReadAt(p []byte, at int64) (int, error) {
+	if err := f.fs.failure(false); err != nil {
+		return 0, err
+	}
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
 	return bytes.NewReader(f.node.data).ReadAt(p, at)
