@@ -129,10 +129,11 @@ func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emi
 		return errDown
 	}
 	defer response.Body.Close()
+	left := 0 // files that a watch had not archived at its last report
 	for decoder := json.NewDecoder(response.Body); ; {
 		var line deskLine
 		switch err := decoder.Decode(&line); {
-		case err != nil && ctx.Err() != nil && job.Watch:
+		case err != nil && ctx.Err() != nil && job.Watch && left == 0:
 			return nil
 		case err != nil:
 			return errors.New("interrupted: run the same command again to go on")
@@ -140,6 +141,9 @@ func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emi
 			return errors.New(line.Failure)
 		case line.End:
 			return nil
+		}
+		if line.Left != nil {
+			left = *line.Left
 		}
 		emit(line.Event)
 	}

@@ -130,7 +130,8 @@ func (d *Depositor) Place(ctx context.Context, l *Load) error {
 }
 
 // Commit has the origin archive placed shelves, and replaces each holder
-// whose ack it does not count. entry needs only its telescope and its files.
+// whose ack it does not count. entry needs only its telescope and its files,
+// and in Added the number of any earlier version that it must follow.
 func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*Load) (rpc.Registered, error) {
 	deadline := task.Now(ctx).Add(d.Patience)
 	for try := 0; ; try++ {

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,13 +66,14 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 	d.pieces = semaphore.NewWeighted(maxPieces)
 	var entries []*catalogue.Entry
 	targets := map[*catalogue.Entry][]target{}
-	for i, name := range Names(items) {
+	system := systemOf(d.Root)
+	for i, name := range namesOn(system, items) {
 		e := items[i].Entry
 		if targets[e] == nil {
 			entries = append(entries, e)
 		}
 		t := target{items[i], name}
-		d.moveAside(t)
+		d.moveAside(system, t)
 		targets[e] = append(targets[e], t)
 	}
 	group := task.NewGroup(ctx)
@@ -98,8 +98,8 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 
 // moveAside renames the file that an earlier run wrote for an item, if a newer
 // version or a folder has since taken the item's plain name.
-func (d *Download) moveAside(t target) {
-	plain := filepath.FromSlash(plainName(runtime.GOOS, t.Item))
+func (d *Download) moveAside(system string, t target) {
+	plain := filepath.FromSlash(plainName(system, t.Item))
 	if plain == t.name {
 		return
 	}

@@ -32,7 +32,7 @@ type Folder struct {
 // NewFolder prepares to check ordered items.
 func NewFolder(root *os.Root, items []catalogue.Item) *Folder {
 	f := &Folder{root: root, names: map[*catalogue.File]string{}, newest: map[string]func() bool{}, listings: map[string]map[string][]string{}}
-	for i, name := range Names(items) {
+	for i, name := range namesOn(runtime.GOOS, items) {
 		f.names[items[i].File] = filepath.ToSlash(name)
 		if i > 0 && items[i-1].Path() == items[i].Path() && f.newest[items[i].Path()] == nil {
 			newest := items[i-1]
@@ -45,12 +45,19 @@ func NewFolder(root *os.Root, items []catalogue.Item) *Folder {
 // Verify looks for an item's bytes under each name that a Download may have
 // given it, and if none exists, under its name at the station.
 func (f *Folder) Verify(it catalogue.Item) error {
-	plain := plainName(runtime.GOOS, it)
 	err := f.compare(f.names[it.File], it)
-	// A Download of more or fewer items may have given it the other name.
-	for _, name := range []string{plain, markedName(plain, it)} {
-		if err != nil && name != f.names[it.File] && f.compare(name, it) == nil {
-			return nil
+	if err == nil {
+		return nil
+	}
+	// A Download of other items, or onto another drive, may have named it otherwise.
+	tried := []string{f.names[it.File]}
+	for _, system := range systems {
+		plain := plainName(system, it)
+		for _, name := range []string{plain, markedName(plain, it)} {
+			if !slices.Contains(tried, name) && f.compare(name, it) == nil {
+				return nil
+			}
+			tried = append(tried, name)
 		}
 	}
 	if !errors.Is(err, fs.ErrNotExist) {

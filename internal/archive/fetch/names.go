@@ -2,8 +2,10 @@ package fetch
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -17,11 +19,30 @@ import (
 // maxPartBytes is the longest name of one file or folder that common disks take.
 const maxPartBytes = 255
 
-// Names gives each of the ordered items a path of its own below the folder.
+// systems are those whose rules for names differ.
+var systems = []string{"linux", "darwin", "windows"}
+
+// systemOf returns the system whose rules a folder's drive follows. A card or a
+// network drive can be stricter than the computer that it is mounted on.
+func systemOf(root *os.Root) string {
+	probe := ".umbra-" + rand.Text()
+	if runtime.GOOS == "windows" || root.WriteFile(probe, nil, 0o600) != nil {
+		return runtime.GOOS
+	}
+	defer root.Remove(probe)
+	if root.WriteFile(probe+":", nil, 0o600) != nil {
+		return "windows"
+	}
+	root.Remove(probe + ":")
+	if _, err := root.Lstat(strings.ToLower(probe)); err == nil {
+		return "darwin"
+	}
+	return runtime.GOOS
+}
+
+// namesOn gives each of the ordered items a path of its own below the folder.
 // Where the system would take several paths for the same one, a folder gets it,
 // or else the newest item. The others get their hash added.
-func Names(items []catalogue.Item) []string { return namesOn(runtime.GOOS, items) }
-
 func namesOn(system string, items []catalogue.Item) []string {
 	key := func(name string) string { return name }
 	if system == "windows" || system == "darwin" {

@@ -41,6 +41,15 @@ func TestReceiptCutAnywhereCanBeContinued(t *testing.T) {
 	}
 }
 
+func TestAReceiptThatAWindowsEditorSavedCanBeContinued(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "receipt")
+	saved := "\ufeff" + string(bytes.ReplaceAll(extend(t, path, origin), []byte("\n"), []byte(" \r\n")))
+	os.WriteFile(path, []byte(saved), 0o600)
+	if r, err := Read(bytes.NewReader(extend(t, path, origin))); err != nil || len(r.Entries) != 2 {
+		t.Fatalf("%+v, %v", r, err)
+	}
+}
+
 func TestOtherFilesAndForgedEntriesAreRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "receipt")
 	_, stranger, _ := ed25519.GenerateKey(nil)

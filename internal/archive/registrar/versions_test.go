@@ -19,8 +19,8 @@ func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	now, run := time.Now(), uint64(0)
-	add := func(content byte) int64 { // each call is a new run of the origin, a day earlier than the last
-		e := &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{ID: shelf.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
+	add := func(content byte, after int64) int64 { // each call is a new run of the origin, a day earlier than the last
+		e := &catalogue.Entry{Telescope: "east", Added: after, Shelves: []catalogue.Shelf{{ID: shelf.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
 		now, run = now.AddDate(0, 0, -1), run+1
 		if err := new(versions).assign(c, e, now); err != nil {
 			t.Fatal(err)
@@ -30,8 +30,14 @@ func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
 		}
 		return e.Added
 	}
-	first, repeat, second, back := add(1), add(1), add(2), add(1)
+	first, repeat, second, back := add(1, 0), add(1, 0), add(2, 0), add(1, 0)
 	if repeat != first || second <= first || back <= second {
 		t.Errorf("a version has %d, its repeat %d, the next version %d, and the first again %d", first, repeat, second, back)
+	}
+	if lost := back + 1000; add(1, lost) <= lost {
+		t.Error("a version does not follow one that only the station knows")
+	}
+	if greatest := add(3, math.MaxInt64); add(4, 0) <= greatest || greatest <= back {
+		t.Error("a station's number overflowed the order")
 	}
 }

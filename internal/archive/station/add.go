@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -37,7 +38,8 @@ const (
 type Job struct {
 	Telescope string
 	Paths     []string
-	// Receipt is the file that records what is archived. What it lists is not added again.
+	// Receipt is the file that records what is archived. A file that it lists,
+	// with the same bytes and time, as its name's newest version is not added again.
 	Receipt string
 	// Private are files and folders never to add.
 	Private []string
@@ -55,6 +57,9 @@ type Event struct {
 	// Sent of Total new bytes have reached a keeper.
 	Sent  *int64 `json:"sent,omitempty"`
 	Total *int64 `json:"total,omitempty"`
+	// Left files are not archived: they have failed, or are still to be added.
+	// It is in progress events, and in the event for the last file that was waiting.
+	Left *int `json:"left,omitempty"`
 	// Files of so many Bytes are archived, by this run or an earlier one.
 	Files   *int64 `json:"files,omitempty"`
 	Bytes   *int64 `json:"bytes,omitempty"`
@@ -63,24 +68,29 @@ type Event struct {
 
 type station struct {
 	Job
-	env       task.Env
-	link      invite.Link
-	depositor *deposit.Depositor
-	receipt   *receipt.Writer
-	placed    *placed
-	seen      map[stamp]time.Time // when each waiting file was first seen as it is
+	env          task.Env
+	link         invite.Link
+	depositor    *deposit.Depositor
+	receipt      *receipt.Writer
+	placed       *placed
+	sums         sums
+	waitingFiles []file          // what the last scan left to add
+	changing     map[source]bool // for each of those, whether it was seen to change
 
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
 
 	mu            sync.Mutex // guards what follows, and puts events in line
 	emit          func(Event)
-	archived      map[stamp]*catalogue.File // nil once reported
-	failed        map[stamp]time.Time
-	rereads       map[stamp]int
-	troubles      map[string]string // the last event of each item that had one
-	met           map[string]bool   // the items whose trouble the present scan has met
-	failedAndGone int               // items that failed, and were then deleted
+	versions      map[string][]catalogue.Item // the receipt's, by name, newest first
+	hashes        map[file][sha256.Size]byte  // of the files that were found, where known
+	reported      map[version]bool
+	left          map[file]time.Time // files to add, and when each was first seen as it is
+	failed        map[file]time.Time
+	rereads       map[file]int
+	troubles      map[source]string // the last event of each file that had one
+	met           map[source]bool   // the files whose trouble the present scan has met
+	failedAndGone int               // files that failed, and were then deleted
 	files, bytes  int64
 	waited        time.Time
 }
@@ -113,13 +123,12 @@ func Add(ctx context.Context, job Job, link invite.Link, depositor *deposit.Depo
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	s := &station{
 		Job: job, env: task.Of(ctx), link: link, depositor: depositor, emit: emit, receipt: writer, placed: readPlaced(job.Receipt + placedSuffix),
-		archived: map[stamp]*catalogue.File{}, failed: map[stamp]time.Time{}, rereads: map[stamp]int{}, troubles: map[string]string{}, met: map[string]bool{},
+		sums: readSums(job.Receipt + sumsSuffix), versions: map[string][]catalogue.Item{}, reported: map[version]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[source]string{}, met: map[source]bool{},
 	}
 	for _, e := range before.Entries {
-		for i, f := range e.Files {
-			if e.Telescope == job.Telescope {
-				s.archived[stamp{f.Name, f.Size, f.Time}] = &e.Files[i]
-			}
+		if e.Telescope == job.Telescope {
+			s.learn(e)
 		}
 	}
 	reporter := task.NewGroup(ctx)
@@ -139,15 +148,21 @@ func (s *station) passes(ctx context.Context) error {
 	for {
 		started := s.env.Now()
 		files := s.scan()
-		s.forgetAllBut(files)
-		quiet, busy := s.sort(files)
 		pause := max(rescan, scanDuty*s.env.Since(started))
+		s.reportGone(files)
+		s.forgetAllBut(files)
+		left := s.unarchived(ctx, files)
+		wereLeft := len(s.waitingFiles)
+		quiet, busy := s.sort(left)
+		if s.Watch && wereLeft == 0 && len(left) > 0 {
+			s.progress() // a watch through the origin must know at once that stopping would leave files out
+		}
 		if len(quiet) > 0 {
 			complete, err := s.pass(ctx, quiet)
 			if s.placed.close(complete); err != nil && (!s.Watch || deposit.Final(err)) {
 				return err
 			}
-			if complete && len(busy) == 0 && !s.Watch {
+			if complete && len(quiet) == len(left) && !s.Watch {
 				return nil
 			}
 			pause = 0
@@ -166,12 +181,7 @@ func (s *station) finish(err error) error {
 	if s.Watch && errors.Is(err, context.Canceled) {
 		err = nil // that is how a watch ends
 	}
-	failed := s.failedAndGone
-	for _, event := range s.troubles {
-		if event == "failed" {
-			failed++
-		}
-	}
+	failed := s.unfinished()
 	s.progress()
 	s.emit(Event{Event: "done", Files: &s.files, Bytes: &s.bytes, Receipt: s.Receipt})
 	switch {
@@ -187,41 +197,52 @@ func (s *station) finish(err error) error {
 	return nil
 }
 
+// unfinished counts the files that have failed, or are still to be added. The
+// caller holds mu, or is the only task.
+func (s *station) unfinished() int {
+	count := s.failedAndGone
+	for _, event := range s.troubles {
+		if event == "failed" {
+			count++
+		}
+	}
+	for f := range s.left {
+		if s.troubles[f.source()] != "failed" {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *station) item(name string) string { return s.Telescope + "/" + name }
 
-// known reports whether a file needs nothing done now. One that an earlier run
-// archived is reported like any other, once.
-func (s *station) known(f file) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	earlier, archived := s.archived[f.stamp]
-	if earlier != nil {
-		s.report(earlier)
+// report says that a file is archived. Its hash is in hashes, and the caller holds mu.
+func (s *station) report(f file) {
+	sum := s.hashes[f]
+	s.reported[version{f.name, f.time, sum}] = true
+	_, wasLeft := s.left[f]
+	delete(s.left, f)
+	delete(s.failed, f)
+	delete(s.rereads, f)
+	delete(s.troubles, f.source())
+	s.files, s.bytes = s.files+1, s.bytes+f.size
+	event := Event{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size}
+	if wasLeft && len(s.left) == 0 {
+		event.Left = new(s.unfinished())
 	}
-	at, failed := s.failed[f.stamp]
-	if failed && s.Watch && s.env.Since(at) > retryFailed {
-		delete(s.failed, f.stamp)
-		return false
-	}
-	return archived || failed
+	s.emit(event)
 }
 
-// report says that a file is archived. The caller holds mu.
-func (s *station) report(f *catalogue.File) {
-	version := stamp{f.Name, f.Size, f.Time}
-	s.archived[version] = nil
-	delete(s.rereads, version)
-	delete(s.troubles, s.item(f.Name))
-	s.files, s.bytes = s.files+1, s.bytes+f.Size
-	s.emit(Event{Event: "archived", Item: s.item(f.Name), SHA256: hex.EncodeToString(f.Hash[:]), Size: &f.Size})
-}
-
-// trouble reports an item as failed or skipped, but not again on every scan.
-func (s *station) trouble(item, event string, err error) {
+// trouble reports a file as failed or skipped, but not again on every scan.
+func (s *station) trouble(at source, event string, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.met[item] = true; s.troubles[item] != event {
-		s.troubles[item] = event
+	if s.met[at] = true; s.troubles[at] != event {
+		s.troubles[at] = event
+		item := at.path // a path that was given, and cannot be found, has no name yet
+		if at.name != "" {
+			item = s.item(at.name)
+		}
 		s.emit(Event{Event: event, Item: item, Error: err.Error()})
 	}
 }
@@ -234,25 +255,26 @@ func (s *station) forgetAllBut(files []file) {
 	if len(s.failed)+len(s.rereads)+len(s.troubles) == 0 {
 		return
 	}
-	found := map[stamp]bool{}
+	found := map[file]bool{}
 	for _, f := range files {
-		found[f.stamp], s.met[s.item(f.name)] = true, true
+		found[f], s.met[f.source()] = true, true
 	}
-	maps.DeleteFunc(s.failed, func(version stamp, _ time.Time) bool { return !found[version] })
-	maps.DeleteFunc(s.rereads, func(version stamp, _ int) bool { return !found[version] })
-	maps.DeleteFunc(s.troubles, func(item, event string) bool {
-		if !s.met[item] && event == "failed" {
+	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return !found[f] })
+	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return !found[f] })
+	maps.DeleteFunc(s.troubles, func(at source, event string) bool {
+		if !s.met[at] && event == "failed" {
 			s.failedAndGone++
 		}
-		return !s.met[item]
+		return !s.met[at]
 	})
 }
 
 func (s *station) fail(f file, err error) {
-	s.trouble(s.item(f.name), "failed", err)
+	s.trouble(f.source(), "failed", err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.failed[f.stamp] = s.env.Now()
+	s.failed[f] = s.env.Now()
+	delete(s.left, f)
 }
 
 func (s *station) waiting(reason error) {
@@ -269,5 +291,5 @@ func (s *station) progress() { s.measure("progress") }
 func (s *station) measure(event string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.emit(Event{Event: event, Sent: new(s.sent.Load()), Total: new(s.total.Load())})
+	s.emit(Event{Event: event, Sent: new(s.sent.Load()), Total: new(s.total.Load()), Left: new(s.unfinished())})
 }

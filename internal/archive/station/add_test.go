@@ -12,7 +12,7 @@ func TestAWatcherForgetsFilesThatAreGoneButNotThatTheyFailed(t *testing.T) {
 	dir, events := t.TempDir(), 0
 	s := &station{
 		Job: Job{Telescope: "east", Paths: []string{dir}, Watch: true}, emit: func(Event) { events++ },
-		failed: map[stamp]time.Time{}, rereads: map[stamp]int{}, troubles: map[string]string{}, met: map[string]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[source]string{}, met: map[source]bool{},
 	}
 	for _, name := range []string{"goes", "stays"} {
 		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
@@ -20,7 +20,7 @@ func TestAWatcherForgetsFilesThatAreGoneButNotThatTheyFailed(t *testing.T) {
 		}
 	}
 	for _, f := range s.scan() {
-		s.rereads[f.stamp]++
+		s.rereads[f]++
 		s.fail(f, errors.New("unreadable"))
 	}
 	os.Remove(filepath.Join(dir, "goes"))

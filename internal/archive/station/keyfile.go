@@ -18,8 +18,10 @@ import (
 	"umbra/internal/archive/deposit"
 	"umbra/internal/archive/disk"
 	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/place"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
+	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
 	"umbra/internal/invite"
 )
@@ -95,7 +97,7 @@ func ParseAuthority(data []byte) (a Authority, err error) {
 // Depositor adds through a client that has the station's key.
 func (a Authority) Depositor(remote *fetch.Remote) *deposit.Depositor {
 	return &deposit.Depositor{
-		Spreader: spread.New(remote.Endpoint, a.Grant, rest), Index: remote, Pause: time.Second, Patience: Patience,
+		Spreader: spread.New(remote.Endpoint, a.Grant, rest), Index: resolving{remote}, Pause: time.Second, Patience: Patience,
 		Register: func(ctx context.Context, e *catalogue.Entry) (reply rpc.Registered, err error) {
 			err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
 			for _, origin := range remote.Network.Origins() {
@@ -103,7 +105,24 @@ func (a Authority) Depositor(remote *fetch.Remote) *deposit.Depositor {
 					break
 				}
 			}
+			resolving{remote}.after(ctx, err)
 			return reply, err
 		},
 	}
+}
+
+// resolving looks the link's names up again after each failure, so that a long
+// job follows the origin and the keepers to new addresses.
+type resolving struct{ *fetch.Remote }
+
+func (r resolving) after(ctx context.Context, err error) {
+	if err != nil && !deposit.Final(err) {
+		r.Network.Resolve(ctx, r.Endpoint.Socket)
+	}
+}
+
+func (r resolving) Locate(ctx context.Context, ids []shelf.Short, sample int) ([]*place.Keeper, [][]*place.Keeper, error) {
+	present, holders, err := r.Remote.Locate(ctx, ids, sample)
+	r.after(ctx, err)
+	return present, holders, err
 }

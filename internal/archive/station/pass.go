@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/deposit"
@@ -27,6 +28,8 @@ const (
 	// maxPlacing shelves are under way, and maxBatches entries.
 	maxPlacing = 24
 	maxBatches = 48
+
+	commitGrace = 500 * time.Millisecond
 )
 
 // passing is one pass over the files that are ready. One goroutine hashes them
@@ -35,13 +38,14 @@ type passing struct {
 	*station
 	sending, placing chan struct{}
 	buf              []byte
+	began            time.Time
 	incomplete       atomic.Bool
 }
 
 // pass reports whether all the files were archived. It fails, and stops, on
 // trouble with the archive; trouble with a file costs only that file.
 func (s *station) pass(ctx context.Context, files []file) (complete bool, err error) {
-	p := &passing{station: s, sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing), buf: make([]byte, blockBytes)}
+	p := &passing{station: s, began: s.env.Now(), sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing), buf: make([]byte, blockBytes)}
 	all := batches(files)
 	s.unsent.Store(0)
 	for _, b := range all {
@@ -81,8 +85,8 @@ func (p *passing) settle(b batch, err error) error {
 		}
 		for _, f := range b.files {
 			p.mu.Lock()
-			p.rereads[f.stamp]++
-			hopeless := p.rereads[f.stamp] >= maxRereads
+			p.rereads[f]++
+			hopeless := p.rereads[f] >= maxRereads
 			p.mu.Unlock()
 			if hopeless {
 				p.fail(f, errChanged)
@@ -212,9 +216,14 @@ func (p *passing) commit(ctx context.Context, b batch, sums []hash.Hash, loads [
 		if err := f.unchanged(); err != nil {
 			return fileError{f, err}
 		}
+		entry.Added = max(entry.Added, p.newestAdded(f.name))
 		entry.Files = append(entry.Files, catalogue.File{Name: f.name, Size: f.size, Time: f.time, Hash: [sha256.Size]byte(sums[i].Sum(nil))})
 	}
-	reply, err := p.depositor.Commit(ctx, entry, loads)
+	// An interruption gives the origin's answer a moment to come, since it may have archived the files already.
+	commitCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer task.AfterFunc(ctx, func() { task.Sleep(commitCtx, commitGrace); cancel() })()
+	reply, err := p.depositor.Commit(commitCtx, entry, loads)
 	if err != nil {
 		return err
 	}
@@ -231,8 +240,11 @@ func (p *passing) commit(ctx context.Context, b batch, sums []hash.Hash, loads [
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i := range signed.Files {
-		p.report(&signed.Files[i])
+	p.learn(signed)
+	for i, f := range b.files {
+		p.hashes[f] = entry.Files[i].Hash
+		p.sums.add(f, entry.Files[i].Hash, p.began)
+		p.report(f)
 	}
 	return nil
 }

@@ -3,15 +3,12 @@ package station
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
-	"unicode/utf8"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/shelf"
@@ -28,50 +25,37 @@ const (
 
 var errChanged = errors.New("it changed while it was read")
 
-// stamp is what tells one version of a file from another without reading it.
-type stamp struct {
-	name       string // in the archive
-	size, time int64
-}
-
-// file is one version of a file at the station.
+// file is one state of a file at the station. It changes whenever the file does, as
+// far as the system shows without reading it.
 type file struct {
-	stamp
-	path string
+	name       string // in the archive
+	path       string
+	size, time int64
+	change     change
 }
 
-func stampOf(name string, info fs.FileInfo) stamp {
-	return stamp{name, info.Size(), catalogue.Nanos(info.ModTime())}
+// source tells apart the files that are given under one name.
+type source struct{ name, path string }
+
+func (f file) source() source { return source{f.name, f.path} }
+
+func fileOf(name, path string, info fs.FileInfo) file {
+	return file{name, path, info.Size(), catalogue.Nanos(info.ModTime()), changeOf(path)}
 }
 
 // unchanged fails if the file is no longer the version that was found.
 func (f file) unchanged() error {
-	if info, err := os.Stat(f.path); err != nil || stampOf(f.name, info) != f.stamp {
+	if info, err := os.Stat(f.path); err != nil || fileOf(f.name, f.path, info) != f {
 		return errChanged
 	}
 	return nil
-}
-
-// archiveName keeps a name as it is, but for bytes that are not UTF-8.
-func archiveName(name string) string {
-	var b strings.Builder
-	for name = filepath.ToSlash(name); name != ""; {
-		r, size := utf8.DecodeRuneInString(name)
-		if r == utf8.RuneError && size == 1 {
-			fmt.Fprintf(&b, "%%%02X", name[0])
-		} else {
-			b.WriteString(name[:size])
-		}
-		name = name[size:]
-	}
-	return b.String()
 }
 
 // scan lists the files at and below the paths. A path itself may be a symbolic
 // link, but none below it is followed: it could lead to something private.
 func (s *station) scan() (files []file) {
 	var own []fs.FileInfo
-	for _, path := range slices.Concat(s.Private, []string{s.Receipt, s.Receipt + placedSuffix}) {
+	for _, path := range slices.Concat(s.Private, []string{s.Receipt, s.Receipt + placedSuffix, s.Receipt + sumsSuffix}) {
 		if info, err := os.Stat(path); err == nil {
 			own = append(own, info)
 		}
@@ -79,12 +63,12 @@ func (s *station) scan() (files []file) {
 	for _, path := range s.Paths {
 		root, err := filepath.EvalSymlinks(path)
 		if err != nil {
-			s.trouble(path, "failed", err)
+			s.trouble(source{path: path}, "failed", err)
 			continue
 		}
 		filepath.Walk(root, func(at string, info fs.FileInfo, err error) error {
 			below, _ := filepath.Rel(root, at)
-			name := strings.TrimPrefix(archiveName(filepath.Join(filepath.Base(path), below)), "/")
+			name := strings.TrimPrefix(catalogue.EscapeName(filepath.ToSlash(filepath.Join(filepath.Base(path), below))), "/")
 			passOver := "skipped"
 			if at == root {
 				passOver = "failed" // it was asked for by name
@@ -92,51 +76,26 @@ func (s *station) scan() (files []file) {
 			switch {
 			case errors.Is(err, fs.ErrNotExist): // gone since its folder was read
 			case err != nil:
-				s.trouble(s.item(name), "failed", err)
+				s.trouble(source{name, at}, "failed", err)
 			case slices.ContainsFunc(own, func(private fs.FileInfo) bool { return os.SameFile(private, info) }):
-				if s.trouble(s.item(name), passOver, errors.New("it is umbra's own, and may hold a key")); info.IsDir() {
+				s.trouble(source{name, at}, passOver, errors.New("it is umbra's own, and may hold a key"))
+				if info.IsDir() {
 					return filepath.SkipDir
 				}
 			case info.IsDir():
 			case !info.Mode().IsRegular():
-				s.trouble(s.item(name), passOver, errors.New("it is a link or a device, not a file"))
+				s.trouble(source{name, at}, passOver, errors.New("it is a link or a device, not a file"))
 			case info.Size() > MaxFileBytes:
-				s.trouble(s.item(name), "failed", errors.New("the largest file is 256 GiB"))
+				s.trouble(source{name, at}, "failed", errors.New("the largest file is 256 GiB"))
 			case catalogue.CheckName(name) != nil:
-				s.trouble(s.item(name), "failed", catalogue.CheckName(name))
+				s.trouble(source{name, at}, "failed", catalogue.CheckName(name))
 			default:
-				files = append(files, file{stampOf(name, info), at})
+				files = append(files, fileOf(name, at, info))
 			}
 			return nil
 		})
 	}
 	return files
-}
-
-// sort splits files that are not archived yet into those that are quiet and
-// those that may still be written to. Capture programs write straight to the
-// final name, and rewrite a header last.
-func (s *station) sort(files []file) (quiet, busy []file) {
-	now := s.env.Now()
-	seen := make(map[stamp]time.Time)
-	for _, f := range files {
-		if _, twice := seen[f.stamp]; twice || s.known(f) {
-			continue
-		}
-		since, before := s.seen[f.stamp]
-		if !before {
-			since = now
-		}
-		seen[f.stamp] = since
-		// A watcher has time, so it believes only what it saw: a drive's clock may be wrong.
-		if s.Watch && now.Sub(since) >= watchQuiet || !s.Watch && (now.Sub(since) >= onceQuiet || now.Sub(time.Unix(0, f.time)) >= onceQuiet) {
-			quiet = append(quiet, f)
-		} else {
-			busy = append(busy, f)
-		}
-	}
-	s.seen = seen
-	return quiet, busy
 }
 
 // batch is the files of one entry: a large one, or many small ones.

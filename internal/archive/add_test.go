@@ -1,0 +1,215 @@
+package archive_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/station"
+	"umbra/internal/invite"
+)
+
+var longAgo = time.Unix(1_700_000_000, 0)
+
+// adder is one station, which keeps its receipt from one job to the next.
+type adder struct {
+	*swarm
+	receipt string
+}
+
+func newAdder(t *testing.T) adder {
+	return adder{newSwarm(t, 3), filepath.Join(t.TempDir(), "receipt")}
+}
+
+// write puts a frame in a folder named "night" below dir, and returns that folder.
+func (a adder) write(dir, content string, at time.Time) string {
+	night := filepath.Join(dir, "night")
+	must(a.t, os.MkdirAll(night, 0o700))
+	must(a.t, os.WriteFile(filepath.Join(night, "frame.fits"), []byte(content), 0o600))
+	must(a.t, os.Chtimes(filepath.Join(night, "frame.fits"), time.Time{}, at))
+	return night
+}
+
+// run adds the paths, and returns how many bytes it had to add.
+func (a adder) run(paths ...string) (total int64) {
+	a.t.Helper()
+	must(a.t, a.addAs(a.t.Context(), a.authority(), station.Job{Paths: paths, Receipt: a.receipt}, func(e station.Event) {
+		if e.Total != nil {
+			total = *e.Total
+		}
+	}))
+	return total
+}
+
+func (a adder) list(filter catalogue.Filter) []catalogue.Item {
+	a.t.Helper()
+	client, err := archive.Dial(a.t.Context(), a.link, nil, "")
+	must(a.t, err)
+	defer client.Close()
+	items, err := fetch.List(a.t.Context(), client, filter)
+	must(a.t, err)
+	return items
+}
+
+// expectVersions checks that the archive lists just these contents, newest first.
+func (a adder) expectVersions(contents ...string) []catalogue.Item {
+	a.t.Helper()
+	items := a.list(catalogue.Filter{})
+	if !slices.EqualFunc(items, contents, func(it catalogue.Item, content string) bool { return it.Hash == sha256.Sum256([]byte(content)) }) {
+		a.t.Fatalf("the archive lists %d versions, which are not %q", len(items), contents)
+	}
+	return items
+}
+
+func TestFilesOfOneNameSizeAndTimeAreAllArchived(t *testing.T) {
+	a := newAdder(t)
+	first, second := a.write(t.TempDir(), "card 1", longAgo), a.write(t.TempDir(), "card 2", longAgo)
+	a.run(first, second, first)
+	a.expectVersions("card 2", "card 1")
+	if again := a.run(first, second); again != 0 {
+		t.Errorf("the same command added %d bytes again", again)
+	}
+	a.run(a.write(filepath.Dir(first), "edited", longAgo), second)
+	a.expectVersions("edited", "card 2", "card 1")
+}
+
+func TestTheVersionAddedLastIsTheNewest(t *testing.T) {
+	a, dir, out := newAdder(t), t.TempDir(), t.TempDir()
+	a.run(a.write(dir, "wrong", longAgo.AddDate(100, 0, 0)))
+	must(t, a.getInto(out, a.link)[frame])
+	a.origin.stop()
+	a.origin.start()
+	a.awaitKeepers(3)
+	a.run(a.write(dir, "right", longAgo))
+	a.expectVersions("right", "wrong")
+
+	// A second fetch into the same folder moves the older version aside.
+	for _, err := range a.getInto(out, a.link) {
+		must(t, err)
+	}
+	sameFile(t, filepath.Join(out, frame), []byte("right"))
+
+	a.run(a.write(dir, "other", longAgo))
+	a.run(a.write(dir, "right", longAgo))
+	a.expectVersions("right", "other", "wrong")
+
+	corrected := longAgo.Add(-time.Hour)
+	a.run(a.write(dir, "right", corrected))
+	if got := a.expectVersions("right", "other", "wrong")[0].Time; got != corrected.UnixNano() {
+		t.Errorf("the corrected time is listed as %v", time.Unix(0, got))
+	}
+}
+
+// disturb adds a frame, and calls change when its bytes have left the station.
+func (a adder) disturb(dir string, change func(path string)) error {
+	night := a.write(dir, "before", longAgo)
+	once := sync.OnceFunc(func() { change(filepath.Join(night, "frame.fits")) })
+	return a.addAs(a.t.Context(), a.authority(), station.Job{Paths: []string{night}, Receipt: a.receipt}, func(e station.Event) {
+		if e.Event == "sent" {
+			once()
+		}
+	})
+}
+
+func TestAFileEditedWhileItIsSentIsReadAgain(t *testing.T) {
+	a, dir := newAdder(t), t.TempDir()
+	must(t, a.disturb(dir, func(string) {
+		time.Sleep(30 * time.Millisecond) // longer than one step of the clock for change times
+		a.write(dir, "edited", longAgo)
+	}))
+	a.expectVersions("edited")
+}
+
+func TestAFileThatDisappearsFailsTheJobUnlessItWasRenamed(t *testing.T) {
+	a := newAdder(t)
+	if a.disturb(t.TempDir(), func(path string) { must(t, os.Remove(path)) }) == nil {
+		t.Error("the job succeeded without its file")
+	}
+	must(t, a.disturb(t.TempDir(), func(path string) { must(t, os.Rename(path, path+".done")) }))
+	if name := a.expectVersions("before")[0].Path(); name != frame+".done" {
+		t.Errorf("it is archived as %s", name)
+	}
+}
+
+func TestAFailedFileIsNotHiddenByAnotherOfItsName(t *testing.T) {
+	a := newAdder(t)
+	tooLarge := a.write(t.TempDir(), "", longAgo)
+	if err := os.Truncate(filepath.Join(tooLarge, "frame.fits"), station.MaxFileBytes+1); err != nil {
+		t.Skip("this disk has no sparse files:", err)
+	}
+	job := station.Job{Paths: []string{tooLarge, a.write(t.TempDir(), "sound", longAgo)}, Receipt: a.receipt}
+	if a.addAs(t.Context(), a.authority(), job, func(station.Event) {}) == nil {
+		t.Error("the job succeeded with a file left out")
+	}
+	a.expectVersions("sound")
+}
+
+func TestAWatchThatIsStoppedWithFilesLeftFails(t *testing.T) {
+	a := newAdder(t)
+	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt, Watch: true}
+	for place, add := range map[string]func(context.Context, func(station.Event)) error{
+		"a station": func(ctx context.Context, emit func(station.Event)) error {
+			return a.addAs(ctx, a.authority(), job, emit)
+		},
+		"the origin": func(ctx context.Context, emit func(station.Event)) error {
+			return archive.AddAtOrigin(ctx, a.origin.cfg.Dir, job, emit)
+		},
+	} {
+		ctx, stop := context.WithCancel(t.Context())
+		err := add(ctx, func(e station.Event) {
+			if e.Event == "waiting" {
+				stop()
+			}
+		})
+		if stop(); err == nil {
+			t.Errorf("a watch at %s succeeded before its file was archived", place)
+		}
+	}
+}
+
+// renaming is a socket on which the origin's name resolves as the test says.
+type renaming struct {
+	rpc.Socket
+	origin *atomic.Pointer[netip.AddrPort]
+}
+
+func (r renaming) Resolve(_ context.Context, addresses []invite.Address) (found []netip.AddrPort, _ error) {
+	for range addresses {
+		found = append(found, *r.origin.Load())
+	}
+	return found, nil
+}
+
+func TestAStationFollowsTheOriginsNameToANewAddress(t *testing.T) {
+	a := newAdder(t)
+	socket, closeSocket, err := rpc.OpenQUIC(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer closeSocket()
+	// The name's old address now belongs to a keeper, which lacks the origin's key.
+	var address atomic.Pointer[netip.AddrPort]
+	address.Store(new(a.keepers[0].addr.AddrPort()))
+	authority := a.authority()
+	authority.Link.Keepers = []invite.Address{invite.AddressOf(*address.Load())}
+	client, err := archive.DialFrom(t.Context(), renaming{socket, &address}, authority.Link, authority.Key)
+	must(t, err)
+	defer client.Close()
+	address.Store(new(a.origin.addr.AddrPort()))
+
+	depositor := authority.Depositor(client.Remote)
+	depositor.Pause, depositor.Patience = tick/3, patience/3
+	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
+	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(station.Event) {}))
+	a.expectVersions("frame")
+}
