@@ -74,7 +74,7 @@ type Getter func(pieces []int, sink func(piece int, data []byte) error) error
 func Cut(whole shelf.Manifest, kind Kind, get Getter) ([]byte, error) {
 	var pieces []int
 	for piece := range whole.Pieces() {
-		if kind == Parity || Kind(piece%2) == kind {
+		if kind.includes(piece) {
 			pieces = append(pieces, piece)
 		}
 	}
@@ -87,7 +87,34 @@ func Cut(whole shelf.Manifest, kind Kind, get Getter) ([]byte, error) {
 		subtle.XORBytes(pair, pair, p)
 		return nil
 	})
-	return append(append(append(data, magic...), byte(kind)), whole...), err
+	return append(data, label(whole, kind)...), err
+}
+
+// CutInOrder is Cut for a caller that has the whole's pieces in order, and
+// needs only one pair in memory. It returns the function to call with each
+// piece, which gives use each piece of the half, the label last.
+func CutInOrder(whole shelf.Manifest, kind Kind, use func(data []byte)) func(piece int, data []byte) {
+	pair := make([]byte, shelf.PieceBytes)
+	return func(piece int, data []byte) {
+		if kind.includes(piece) {
+			subtle.XORBytes(pair, pair, data)
+		}
+		last := piece == whole.Pieces()-1
+		if piece%2 == 1 || last {
+			use(pair)
+			clear(pair)
+		}
+		if last {
+			use(label(whole, kind))
+		}
+	}
+}
+
+// includes reports whether a piece of the whole goes into this half.
+func (kind Kind) includes(piece int) bool { return kind == Parity || Kind(piece%2) == kind }
+
+func label(whole shelf.Manifest, kind Kind) []byte {
+	return append(append([]byte(magic), byte(kind)), whole...)
 }
 
 // Combine returns some pieces of a half, end to end, out of the two other halves.

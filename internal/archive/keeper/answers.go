@@ -64,6 +64,7 @@ func (k *Keeper) route() {
 	})
 	rpc.Invite.Handle(k.Mux, k.answerInvite)
 	rpc.Prove.Handle(k.Mux, k.prove)
+	rpc.ProveAll.Handle(k.Mux, k.proveAll)
 	rpc.Roll.Handle(k.Mux, k.answerRoll)
 	rpc.Restate.Handle(k.Mux, k.restate)
 	rpc.Begin.Handle(k.Mux, k.begin)
@@ -110,10 +111,10 @@ func (k *Keeper) read(ref rpc.PieceRef) (rpc.Piece, error) {
 	return rpc.ReadPiece(ref, func(buf []byte) ([]byte, error) { return k.store.Piece(ref.Shelf, ref.Index, buf) })
 }
 
-// prove answers only for a copy that is durable and here to stay: another
-// keeper may drop its own on the strength of the answer.
+// prove answers an audit of one piece, for a copy that is durable and is not
+// being given up. No deletion rests on this answer: that needs proveAll.
 func (k *Keeper) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge) (proof [32]byte, err error) {
-	if k.leaving(challenge.Piece.Shelf) {
+	if k.guard.Leaving(challenge.Piece.Shelf) {
 		return proof, rpc.ErrBusy
 	}
 	p, err := k.read(challenge.Piece)
@@ -153,10 +154,10 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 		k.Hint(from.Key, id) // so that this keeper's roll call finds whoever is repairing
 	}
 	// A copy from long ago is read again before it earns a fresh ack.
-	if k.store.Has(id) && k.reread(ctx, id) == nil && !k.leaving(id) {
+	if k.store.Has(id) && k.reread(ctx, id) == nil && !k.guard.Leaving(id) {
 		return k.store.Begin(m)
 	}
-	if err := k.accepting(); err != nil || k.leaving(id) {
+	if err := k.accepting(); err != nil || k.guard.Leaving(id) {
 		return nil, shelf.ErrFull
 	}
 	have, err := k.store.Begin(m)
@@ -164,6 +165,7 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 		k.store.Sweep(crowdedTime)
 		have, err = k.store.Begin(m)
 	}
+	k.guard.NoteUpload(id)
 	return have, k.noteDisk(err)
 }
 
@@ -194,7 +196,7 @@ func (k *Keeper) vouch(_ context.Context, _ rpc.Contact, ids []shelf.ID) (acks [
 		return nil, rpc.ErrRefused
 	}
 	for _, id := range ids {
-		if !k.leaving(id) && k.pledge.Vouches(k.store, id) {
+		if k.noteDisk(k.guard.Promise(id)) == nil {
 			acks = append(acks, k.Endpoint.Ack(id, k.Machine))
 		}
 	}
@@ -212,6 +214,9 @@ func (k *Keeper) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef)
 	data := c.Bytes()
 	m := shelf.Describe(data)
 	if err := k.noteDisk(k.store.Keep(m, data)); err != nil {
+		return nil, err
+	}
+	if err := k.noteDisk(k.guard.Promise(m.ID())); err != nil {
 		return nil, err
 	}
 	k.note(func(a *agenda.Agenda) { a.Stored(k.Now(), m.ID()) })

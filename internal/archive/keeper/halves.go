@@ -13,17 +13,6 @@ import (
 	"umbra/internal/archive/task"
 )
 
-// heldHalf says what a held shelf is a half of. One that an entry lists is an
-// item like any other, whatever its bytes look like.
-func (k *Keeper) heldHalf(id shelf.ID) (half.Held, bool) {
-	h, ok := k.halves.Of(id)
-	if ok {
-		listed, _ := k.Catalogue.Lists(id.Short())
-		ok = !listed
-	}
-	return h, ok
-}
-
 // locate returns the keepers that are present, and out of the same view all
 // who claim each shelf or a half of it.
 func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*place.Keeper, known []place.Shelf) {
@@ -92,8 +81,7 @@ func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref half.Ref) e
 	}
 	defer k.cutting.Store(false)
 	held := func(alias shelf.ID) bool { return k.store.Size(k.halves.Resolve(alias)) > 0 }
-	twin := func(h place.Half) bool { return h.Kind == ref.Kind && s.policy.Steady(h.Keeper) }
-	if !slices.ContainsFunc(s.me, s.policy.Steady) || slices.ContainsFunc(half.Aliases(s.id, s.listed.Size), held) || slices.ContainsFunc(s.halves, twin) {
+	if slices.ContainsFunc(half.Aliases(s.id, s.listed.Size), held) || !s.policy.TakesHalf(s.me, from.Key, ref.Kind, s.halves) {
 		return fmt.Errorf("%w: that half here would add no cover", rpc.ErrRefused)
 	}
 	source := k.fetcher.Source(s.listed, nil)
@@ -106,7 +94,7 @@ func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref half.Ref) e
 
 // lookAtWhole is look for the shelf that a held half was cut from.
 func (k *Keeper) lookAtWhole(id shelf.ID) (standing, bool) {
-	if h, ok := k.heldHalf(id); ok {
+	if h, ok := k.guard.Half(id); ok {
 		return k.look(h.Whole)
 	}
 	return standing{}, false

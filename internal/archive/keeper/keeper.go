@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/half"
 	"umbra/internal/archive/keeper/agenda"
+	"umbra/internal/archive/keeper/deletion"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
 	"umbra/internal/archive/task"
@@ -62,6 +63,7 @@ type Keeper struct {
 	spare    func() float64
 	store    *shelf.Store
 	halves   *half.Index
+	guard    *deletion.Guard
 	spreader *spread.Spreader
 	asked    *rate.Limiter // bytes read again because others asked
 	demand   *demand
@@ -87,6 +89,13 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k.store.Env = task.Of(ctx)
 	k.halves = half.Open(k.store)
 	if k.Node, err = gossip.Open(ctx, cfg.Config, k.room); err != nil {
+		return nil, err
+	}
+	k.guard, err = deletion.Open(deletion.Config{
+		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
+		Holds: func(id shelf.ID) bool { return k.pledge.Vouches(k.store, id) },
+	})
+	if err != nil {
 		return nil, err
 	}
 	k.Added = k.added

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/gossip"
@@ -13,13 +12,12 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
 )
 
-// standing is a fresh look at one listed shelf.
+// standing is a fresh look at one shelf.
 type standing struct {
 	id              shelf.ID
-	signed          catalogue.Signed
+	signed          catalogue.Signed // nil if this keeper lacks the entry
 	listed          catalogue.Shelf
 	policy          place.Policy
 	present, others []*place.Keeper // others claim the shelf
@@ -38,13 +36,37 @@ func (k *Keeper) look(id shelf.ID) (s standing, ok bool) {
 		return s, false
 	}
 	listed := entry.Shelves[slices.IndexFunc(entry.Shelves, func(s catalogue.Shelf) bool { return s.ID == id })]
+	return k.standingOf(listed, signed, entry.Telescope == catalogue.Stream), true
+}
+
+// lookAtCopy is look for a shelf on this disk, which needs no entry. For a half
+// it looks at the shelf that the half was cut from.
+func (k *Keeper) lookAtCopy(id shelf.ID) (standing, bool) {
+	h, isHalf := k.guard.Half(id)
+	if isHalf {
+		id = h.Whole
+	}
+	if s, ok := k.look(id); ok {
+		return s, true
+	}
+	if isHalf {
+		return k.standingOf(catalogue.Shelf{ID: id, Size: h.WholeSize}, nil, false), true
+	}
+	m, err := k.store.Manifest(id)
+	if err != nil {
+		return standing{}, false
+	}
+	return k.standingOf(catalogue.Shelf{ID: id, Size: m.Size()}, nil, false), true
+}
+
+func (k *Keeper) standingOf(listed catalogue.Shelf, signed catalogue.Signed, stream bool) standing {
 	present, known := k.locate(listed)
 	isMe := func(other *place.Keeper) bool { return other.Key == k.Self }
 	return standing{
-		id: id, signed: signed, policy: k.Policy(entry.Telescope == catalogue.Stream),
+		id: listed.ID, signed: signed, policy: k.Policy(stream),
 		listed: listed, halves: known[0].Halves,
 		me: place.Only(present, isMe), present: slices.DeleteFunc(present, isMe), others: slices.DeleteFunc(known[0].Holders, isMe),
-	}, true
+	}
 }
 
 // copyTo spreads a held shelf, and returns its new holders.
@@ -90,87 +112,6 @@ func (k *Keeper) repair(ctx context.Context, j agenda.Job) bool {
 		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, place.Only(holders, roll.holds)), Avoid: s.policy.Taken(known),
 	})
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()
-}
-
-// shed gives up a copy to make room. If halves must take its place, it only has
-// those made: it drops the copy in a later job, when all can know of them.
-func (k *Keeper) shed(ctx context.Context, id shelf.ID) bool {
-	s, ok := k.look(id)
-	if !ok {
-		return false
-	}
-	who, plan := s.policy.Shed(s.with(slices.Concat(s.me, s.others)), s.policy.Takers(s.present), k.spreader.Draw)
-	switch {
-	case who == nil || who.Key != k.Self:
-		return false
-	case len(plan.Halves) > 0:
-		return k.orderHalves(ctx, s, plan.Halves)
-	}
-	return k.handOver(ctx, id, true)
-}
-
-// handOver drops this keeper's copy, once a quorum of other hosts have proved
-// theirs and have the entry. It tries for the full number first. To shed, it
-// needs the full number, and gives copies only to keepers that are roomy.
-//
-// Two keepers never count on each other: from the job's beginning each answers
-// no proofs for the shelf.
-func (k *Keeper) handOver(ctx context.Context, id shelf.ID, shed bool) bool {
-	s, ok := k.look(id)
-	if !ok {
-		return false
-	}
-	rest := s.with(s.others).Without(k.Self)
-	wanted := s.policy.Wanted(rest)
-	least, takes := place.Quorum, s.policy.Present
-	if shed {
-		least, takes = wanted, s.policy.Roomy
-	}
-
-	var proven []*place.Keeper
-	var mu sync.Mutex
-	group := task.NewGroup(ctx)
-	for _, other := range place.Only(s.others, s.policy.Present) {
-		group.Go(func() {
-			if k.challenge(ctx, other, id) == nil && k.lodger(s.signed)(ctx, other) == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				proven = append(proven, other)
-			}
-		})
-	}
-	group.Wait()
-	s.present = place.Only(s.present, takes)
-	proven = append(proven, k.copyTo(ctx, s, spread.Job{Want: wanted - len(place.Distinct(proven)), Seeds: proven, Avoid: rest.HalfKeepers()})...)
-	return len(place.Distinct(proven)) >= least && k.store.Drop(id) == nil
-}
-
-// mend heals a damaged shelf from the other holders.
-func (k *Keeper) mend(ctx context.Context, id shelf.ID) bool {
-	s, ok := k.look(id)
-	if !ok {
-		// No entry lists it, so nothing was promised and nobody can supply it.
-		dropped := k.dropUnlisted(id)
-		if dropped {
-			k.damaged.Add(1)
-		}
-		return dropped
-	}
-	source := k.fetcher.Source(s.listed, nil)
-	manifest, err := source.Manifest(ctx)
-	if err == nil {
-		err = k.store.Mend(manifest, func(piece int) (data []byte, err error) {
-			err = source.Pieces(ctx, []int{piece}, func(_ int, p []byte) error { data = slices.Clone(p); return nil })
-			return data, err
-		})
-	}
-	if err != nil {
-		k.Log.Debug("cannot mend a damaged shelf yet", "shelf", id, "err", err)
-		return false
-	}
-	k.Log.Info("mended a damaged shelf", "shelf", id)
-	k.damaged.Add(1)
-	return true
 }
 
 // lodger makes sure that a keeper has a shelf's entry.

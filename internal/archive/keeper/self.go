@@ -108,7 +108,7 @@ func (k *Keeper) publish(urgent bool) {
 	}
 	var shorts []shelf.Short
 	for _, id := range k.pledge.Claims(k.store) {
-		if h, ok := k.heldHalf(id); ok {
+		if h, ok := k.guard.Half(id); ok {
 			id = h.Alias()
 		}
 		shorts = append(shorts, id.Short())

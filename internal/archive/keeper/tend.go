@@ -18,11 +18,10 @@ const (
 	surveyDuty = 200
 )
 
-// leaving reports whether this copy may be dropped soon.
-func (k *Keeper) leaving(id shelf.ID) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.pledge.Retiring.Load() || k.agenda.Leaving(id)
+// listed reports whether this keeper has a shelf's entry.
+func (k *Keeper) listed(id shelf.ID) bool {
+	listed, _ := k.Catalogue.Lists(id.Short())
+	return listed
 }
 
 // note changes the agenda.
@@ -50,6 +49,7 @@ func (k *Keeper) tend(ctx context.Context) {
 	slots := make(chan struct{}, maxJobs)
 	for ctx.Err() == nil {
 		k.store.Sweep(resumeTime)
+		k.guard.Sweep()
 		started := task.Now(ctx)
 		jobs := k.survey()
 		rest := max(k.Ticks(1)/3, surveyDuty*min(task.Since(ctx, started), k.Ticks(1)/20))
@@ -97,23 +97,20 @@ func (k *Keeper) work(ctx context.Context, j agenda.Job) {
 		done = k.cover(ctx, j.ID)
 	case agenda.Restore:
 		done = k.restore(ctx, j.ID)
-	case agenda.Forget, agenda.Evict, agenda.Discard:
-		done = k.dropUnlisted(j.ID)
+	case agenda.Forget, agenda.Evict:
+		done = k.handOver(ctx, j.ID, false)
 	}
 	now, pace := k.Now(), k.pace()
 	k.note(func(a *agenda.Agenda) { a.End(now, pace, j.ID, done) })
 }
 
-// dropUnlisted deletes a shelf for which nothing was promised. Only a
-// catalogue that lacks nothing can show that, also after the look into it.
-func (k *Keeper) dropUnlisted(id shelf.ID) bool {
-	before := k.CaughtUp()
-	listed, _ := k.Catalogue.Lists(id.Short())
-	dropped := before && !listed && k.CaughtUp() && k.store.Drop(id) == nil
-	if dropped {
-		k.halves.Forget(id)
+// excess is the bytes that must go, because the keeper is retiring, its pledge
+// has shrunk, or the catalogue needs their room.
+func (k *Keeper) excess() int64 {
+	if k.pledge.Retiring.Load() {
+		return 1 << 62
 	}
-	return dropped
+	return k.headroom()/2 - k.room()
 }
 
 func (k *Keeper) pace() agenda.Pace {
@@ -125,7 +122,7 @@ func (k *Keeper) pace() agenda.Pace {
 
 // survey returns the jobs that are due.
 func (k *Keeper) survey() (jobs []agenda.Job) {
-	if !k.Synced() && !k.CaughtUp() {
+	if !k.Synced() {
 		return nil
 	}
 	now, held := k.Now(), k.store.Held()
@@ -133,9 +130,9 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 	wholes := make([]catalogue.Shelf, len(held))
 	for i, id := range held {
 		s := &scene.Sound[i]
-		s.ID, s.Bytes = id, k.store.Size(id)
+		s.ID, s.Bytes, s.Unacknowledged = id, k.store.Size(id), k.guard.Unacknowledged(id)
 		wholes[i] = catalogue.Shelf{ID: id, Size: s.Bytes}
-		if h, ok := k.heldHalf(id); ok {
+		if h, ok := k.guard.Half(id); ok {
 			s.IsHalf, wholes[i] = true, catalogue.Shelf{ID: h.Whole, Size: h.WholeSize}
 		}
 		s.Listed, s.Stream = k.Catalogue.Lists(wholes[i].ID.Short())
@@ -145,11 +142,7 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 	for i := range known {
 		scene.Sound[i].Whole = known[i]
 	}
-	// Shelves go when the pledge has shrunk, or the catalogue needs their room.
-	if scene.Excess = k.headroom()/2 - k.room(); k.pledge.Retiring.Load() {
-		scene.Excess = 1 << 62
-	}
-	if scene.Excess <= 0 {
+	if scene.Excess = k.excess(); scene.Excess <= 0 {
 		k.stuck.Store(false)
 	}
 	needs, pace := scene.Needs(), k.pace()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/archive/half"
+	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
 )
 
@@ -15,6 +16,40 @@ func Crowded(k *Keeper) bool { return k.Free <= max(k.Quota/8, min(2*shelf.MaxBy
 // room to spare, and sleeps but has shown that it comes back.
 func (p Policy) Roomy(k *Keeper) bool {
 	return k.Free > reserve(k) && k.Tenure >= SteadyUptime && !p.Steady(k)
+}
+
+// Sheds reports whether a keeper should give up what it has of a shelf, and
+// what must be added first. A shelf with over twice its number of copies, as a
+// popular one has, can lose many at once. Any other loses one at a time.
+func (p Policy) Sheds(k *Keeper, s Shelf, takers Takers, draw Draw) (plan Plan, may bool) {
+	if keep := 2 * p.Copies; len(s.Holders) > keep && Crowded(k) {
+		turns := p.Turns(s.ID, s.Holders)
+		if slices.Index(turns, k) >= keep {
+			if v := p.Judge(turns[:keep], s.Halves...); v.Short == 0 && (v.Cover >= FullCover || !p.Steady(k)) {
+				return Plan{}, true
+			}
+		}
+	}
+	if chosen, plan := p.Shed(s, takers, draw); chosen == k {
+		return plan, true
+	}
+	return Plan{}, false
+}
+
+// TakesHalf reports whether a keeper should make a half that another asks for.
+// self is empty if the keeper does not count. It must add cover for the night,
+// or take over from the asker. No half is made that over three keepers claim.
+func (p Policy) TakesHalf(self []*Keeper, asker seal.Key, kind half.Kind, halves []Half) bool {
+	var twins []*Keeper
+	for _, h := range halves {
+		if h.Kind == kind && (p.Present(h.Keeper) || p.Steady(h.Keeper)) {
+			twins = append(twins, h.Keeper)
+		}
+	}
+	if slices.ContainsFunc(twins, func(k *Keeper) bool { return k.Key == asker }) {
+		return len(self) > 0 && len(twins) <= Quorum
+	}
+	return slices.ContainsFunc(self, p.Steady) && !slices.ContainsFunc(twins, p.Steady)
 }
 
 // Shed returns the one keeper that may give up what it has of a shelf, or nil,

@@ -85,6 +85,12 @@ func (s *Store) arriving(id ID, piece int) (in *incoming, has bool) {
 	return in, in != nil && piece >= 0 && piece < len(in.have) && in.have[piece]
 }
 
+// Arriving reports whether the shelf has been begun, and is not yet sealed.
+func (s *Store) Arriving(id ID) bool {
+	in, _ := s.arriving(id, 0)
+	return in != nil
+}
+
 // Lacks reports whether the shelf is incoming and that piece is yet to come.
 func (s *Store) Lacks(id ID, piece int) bool {
 	in, has := s.arriving(id, piece)

@@ -17,7 +17,7 @@ const (
 	bytesPerTick = 750e3
 	// A job that failed is tried again after a tick, then after two, up to eight.
 	maxDoublings = 3
-	// unlistedTime is how long a shelf that no entry lists is kept. A station
+	// unlistedTime is how long an upload that was never acknowledged is kept. A station
 	// may need days for the rest of a large file.
 	unlistedTime = 14 * 24 * time.Hour
 )
@@ -63,15 +63,14 @@ type Job struct {
 type Agenda struct{ chores map[shelf.ID]*chore }
 
 type chore struct {
-	need    Need
-	since   time.Duration // when this kind of need was first seen
-	seen    time.Duration // when it was last seen
-	chunk   bool          // it came from the tree,
-	stored  time.Duration // at this time
-	tries   int           // that failed
-	retry   time.Duration // the time of the next
-	stage   Stage
-	leaving bool
+	need   Need
+	since  time.Duration // when this kind of need was first seen
+	seen   time.Duration // when it was last seen
+	chunk  bool          // it came from the tree,
+	stored time.Duration // at this time
+	tries  int           // that failed
+	retry  time.Duration // the time of the next
+	stage  Stage
 }
 
 func (a *Agenda) chore(id shelf.ID) *chore {
@@ -120,16 +119,13 @@ func (t *chore) wait(now time.Duration, pace Pace) time.Duration {
 	switch t.need.Kind {
 	case Repair:
 		return t.repairWait(now, pace)
-	case Shed, Restore, Discard:
+	case Shed, Restore:
 		return pace.Settle
 	case Cover:
 		return pace.spread()
 	case Forget:
 		return unlistedTime
 	case Evict:
-		if t.chunk { // its ack counts only if the entry is lodged here
-			return 2 * pace.Tick
-		}
 		return pace.Settle // it may be part of a large file, whose entry comes by gossip
 	}
 	return 0
@@ -157,7 +153,9 @@ func (a *Agenda) Begin(j Job) bool {
 	if t == nil || t.stage != Idle || t.need.Kind != j.Kind {
 		return false
 	}
-	t.stage, t.leaving = Asking, j.Kind != Repair && j.Kind != Mend
+	if t.stage = Asking; j.Kind != Repair {
+		t.stage = Copying // no other job calls the roll first
+	}
 	return true
 }
 
@@ -171,24 +169,14 @@ func (a *Agenda) End(now time.Duration, pace Pace, id shelf.ID, done bool) {
 		return
 	}
 	t := a.chores[id]
-	t.stage, t.leaving, t.retry = Idle, false, now+pace.Base<<min(t.tries, maxDoublings)
+	t.stage, t.retry = Idle, now+pace.Base<<min(t.tries, maxDoublings)
 	t.tries++
 }
 
 // Stage says how far this keeper is with making copies of a shelf.
 func (a *Agenda) Stage(id shelf.ID) Stage {
-	switch t := a.chores[id]; {
-	case t == nil || t.need.Kind == Mend:
-		return Idle
-	case t.leaving:
-		return Copying
-	default:
+	if t := a.chores[id]; t != nil && t.need.Kind != Mend {
 		return t.stage
 	}
-}
-
-// Leaving reports whether a job may be about to drop the copy, so that nobody may count on it.
-func (a *Agenda) Leaving(id shelf.ID) bool {
-	t := a.chores[id]
-	return t != nil && t.leaving
+	return Idle
 }

@@ -86,8 +86,8 @@ func TestRetriesSlowDownUntilTheShelfGetsScarcer(t *testing.T) {
 	need := Need{Kind: Repair, Present: 4}
 	now, job := firstDue(&a, 0, need)
 	for _, ticks := range []time.Duration{1, 2, 4, 8, 8} {
-		if !a.Begin(job) || a.Begin(job) || a.Leaving(job.ID) || a.Due(now, pace, []Need{need}) != nil {
-			t.Fatal("a repair must begin exactly once, and give up no copy")
+		if !a.Begin(job) || a.Begin(job) || a.Stage(job.ID) != Asking || a.Due(now, pace, []Need{need}) != nil {
+			t.Fatal("a repair must begin exactly once, by calling the roll")
 		}
 		a.End(now, pace, job.ID, false)
 		var waited time.Duration

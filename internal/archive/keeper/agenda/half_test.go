@@ -19,8 +19,8 @@ func TestWhatTheKeepersOfHalvesDo(t *testing.T) {
 		"by day":                 {},
 		"by night":               {silence: time.Hour, kind: Cover, keepers: 1},
 		"with no holder left":    {silence: 48 * time.Hour, kind: Restore, keepers: 1},
-		"retiring by night":      {silence: time.Hour, excess: 1, kind: Discard, keepers: 2},
-		"retiring with the last": {silence: 48 * time.Hour, excess: 1, kind: Restore, keepers: 1},
+		"retiring by night":      {silence: time.Hour, excess: 1, kind: HandOver, keepers: 2},
+		"retiring with the last": {silence: 48 * time.Hour, excess: 1, kind: HandOver, keepers: 2},
 	} {
 		all := keepers(7)
 		for _, k := range all[:3] {

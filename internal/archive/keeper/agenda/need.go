@@ -16,13 +16,12 @@ type Kind uint8
 const (
 	Mend     Kind = iota + 1 // heal this keeper's damaged copy
 	Repair                   // add copies elsewhere
-	HandOver                 // give the copy up, since the pledge has no room for it
-	Shed                     // give up a surplus copy
-	Forget                   // delete what no entry lists
+	HandOver                 // give the copy or half up, since the pledge has no room for it
+	Shed                     // give up a surplus copy or half
+	Forget                   // delete an upload that was never acknowledged, and that no entry lists
 	Evict                    // the same, soon, since its room is wanted
 	Cover                    // add halves elsewhere, from this half and another
 	Restore                  // make a copy from halves, since no other is left
-	Discard                  // delete a half to make room
 )
 
 // Shelf is a sound shelf on this keeper's disk.
@@ -30,6 +29,8 @@ type Shelf struct {
 	ID             shelf.ID
 	Bytes          int64 // on disk
 	Listed, Stream bool
+	// Unacknowledged says that the keeper is known never to have promised it to anybody.
+	Unacknowledged bool
 	// Whole is who claims it, out of the same view as Scene.Present. For a
 	// half that, Listed and Stream are of the shelf that it was cut from.
 	Whole  place.Shelf
@@ -82,10 +83,7 @@ type survey struct {
 func (s *survey) need(held Shelf) Need {
 	need := Need{ID: held.ID, Bytes: held.Bytes}
 	if !held.Listed {
-		// Nothing was promised for it. Its station will find another holder.
-		if need.Kind, need.Margin = Forget, place.Quorum; s.Excess > 0 {
-			need.Kind = Evict
-		}
+		need.Kind, need.Margin = s.unlistedNeed(held), place.Quorum
 		return need
 	}
 	policy, whole := s.Files, held.Whole
@@ -98,10 +96,10 @@ func (s *survey) need(held Shelf) Need {
 	verdict := policy.Judge(whole.Holders, whole.Halves...)
 	need.Present, need.Margin = verdict.Present, verdict.Margin()
 	switch {
-	case held.IsHalf:
-		need.Kind = s.halfNeed(policy, whole, held.Bytes)
 	case s.Excess > 0:
 		need.Kind, s.Excess = HandOver, s.Excess-held.Bytes
+	case held.IsHalf:
+		need.Kind = s.halfNeed(policy, whole)
 	case s.takers.MayHelp(verdict) && !policy.Plan(whole, s.takers, place.First).Empty():
 		turns := policy.Turns(whole.ID, whole.Holders)
 		if need.Kind, need.Rank = Repair, slices.Index(turns, s.me); need.Rank < 0 {
@@ -113,25 +111,36 @@ func (s *survey) need(held Shelf) Need {
 	return need
 }
 
-// halfNeed leaves a shelf to its holders while any of them is present.
-func (s *survey) halfNeed(policy place.Policy, whole place.Shelf, bytes int64) Kind {
-	dispensable := slices.ContainsFunc(whole.Holders, policy.Present) || len(place.Distinct(place.Only(whole.Holders, policy.Expected))) >= place.Quorum
+// unlistedNeed is for a shelf whose entry this keeper lacks. That shows nothing
+// by itself: the entry may be on its way. It does not lower Excess, since no
+// keeper takes such a shelf, and so it may have to stay.
+func (s *survey) unlistedNeed(held Shelf) Kind {
 	switch {
-	case s.Excess > 0 && dispensable:
-		s.Excess -= bytes
-		return Discard
+	case held.Unacknowledged && s.Excess > 0:
+		return Evict // its station will find another holder
+	case held.Unacknowledged:
+		return Forget
+	case s.Excess > 0:
+		return HandOver
+	}
+	return 0
+}
+
+// halfNeed leaves a shelf to its holders while any of them is present.
+func (s *survey) halfNeed(policy place.Policy, whole place.Shelf) Kind {
+	switch {
 	case s.me == nil:
 	case policy.Restorer(whole) == s.me:
 		return Restore
 	case policy.Deputy(whole) == s.me && !policy.Plan(whole, s.takers, place.First).Empty():
 		return Cover
 	case s.sheds(policy, whole) && !slices.Contains(whole.Holders, s.me):
-		return Discard
+		return Shed
 	}
 	return 0
 }
 
 func (s *survey) sheds(policy place.Policy, whole place.Shelf) bool {
-	k, _ := policy.Shed(whole, s.takers, place.First)
-	return k == s.me
+	_, may := policy.Sheds(s.me, whole, s.takers, place.First)
+	return may
 }

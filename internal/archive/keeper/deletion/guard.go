@@ -1,0 +1,191 @@
+package deletion
+
+import (
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/half"
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/shelf"
+)
+
+// ErrNotAllowed says that the rule keeps the copy.
+var ErrNotAllowed = errors.New("too few other hosts have proved their copies")
+
+// Config is the keeper that a Guard works for.
+type Config struct {
+	Self   seal.Key
+	FS     disk.FS
+	Store  *shelf.Store
+	Halves *half.Index
+	// Holds reports whether the keeper has a complete copy with no known damage.
+	Holds func(shelf.ID) bool
+	// Listed reports whether the keeper has a shelf's entry on its disk.
+	Listed func(shelf.ID) bool
+	// Retiring reports whether the keeper is giving up all of its copies.
+	Retiring func() bool
+	// Now reads a clock that keeps running while the computer sleeps.
+	Now func() time.Duration
+}
+
+// Guard makes a keeper's promises and deletions, and keeps the two from
+// crossing. It is safe for concurrent use.
+type Guard struct {
+	cfg   Config
+	marks *marks
+
+	mu       sync.Mutex
+	attempts map[shelf.ID]int // that are open
+}
+
+// Open reads which shelves were never acknowledged.
+func Open(cfg Config) (*Guard, error) {
+	marks, err := openMarks(cfg.FS, cfg.Store)
+	return &Guard{cfg: cfg, marks: marks, attempts: map[shelf.ID]int{}}, err
+}
+
+// NoteUpload records that a shelf which has just begun to arrive was never acknowledged.
+func (g *Guard) NoteUpload(id shelf.ID) {
+	if !g.cfg.Listed(id) {
+		g.marks.add(id)
+	}
+}
+
+// Unacknowledged reports whether a shelf is known never to have been acknowledged or proved.
+func (g *Guard) Unacknowledged(id shelf.ID) bool { return g.marks.has(id) }
+
+// Sweep forgets the uploads that were abandoned or deleted.
+func (g *Guard) Sweep() { g.marks.sweep() }
+
+// Leaving reports whether this copy may be deleted soon.
+func (g *Guard) Leaving(id shelf.ID) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.attempts[id] > 0 || g.cfg.Retiring()
+}
+
+// Promise must succeed before the keeper acknowledges or proves a copy. From
+// then on the copy is deleted only on proofs from other hosts.
+func (g *Guard) Promise(id shelf.ID) error {
+	if err := g.staying(id); err != nil {
+		return err
+	}
+	if err := g.marks.remove(id); err != nil {
+		return err
+	}
+	// An attempt that began meanwhile may have seen the mark.
+	return g.staying(id)
+}
+
+// staying looks at the store last, since an attempt closes after it has deleted.
+func (g *Guard) staying(id shelf.ID) error {
+	if g.Leaving(id) {
+		return rpc.ErrBusy
+	}
+	if !g.cfg.Holds(id) {
+		return shelf.ErrNotHeld
+	}
+	return nil
+}
+
+// Attempt is one try at deleting a copy. While it is open, the keeper promises
+// that copy to nobody, so two keepers never count on each other. Accept is safe
+// for concurrent use; the other methods are for one goroutine.
+type Attempt struct {
+	guard *Guard
+	id    shelf.ID
+	half  *half.Held // nil for a whole copy
+
+	mu        sync.Mutex
+	challenge rpc.FullChallenge
+	asked     time.Duration
+	proofs    []Proof
+}
+
+// Begin opens an attempt, which the caller must Close.
+func (g *Guard) Begin(id shelf.ID) *Attempt {
+	a := &Attempt{guard: g, id: id}
+	if h, ok := g.Half(id); ok {
+		a.half = &h
+	}
+	g.mu.Lock()
+	g.attempts[id]++
+	g.mu.Unlock()
+	a.Challenge()
+	return a
+}
+
+// Half says what a held shelf is a half of. One that an entry lists is an item
+// like any other, whatever its bytes look like.
+func (g *Guard) Half(id shelf.ID) (half.Held, bool) {
+	h, ok := g.cfg.Halves.Of(id)
+	return h, ok && !g.cfg.Listed(id)
+}
+
+// Close ends the attempt, whether or not the copy was deleted.
+func (a *Attempt) Close() {
+	g := a.guard
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.attempts[a.id]--; g.attempts[a.id] == 0 {
+		delete(g.attempts, a.id)
+	}
+}
+
+// Challenge returns a new question for the other keepers, and forgets all earlier proofs.
+func (a *Attempt) Challenge() rpc.FullChallenge {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.challenge, a.asked, a.proofs = rpc.FullChallenge{Shelf: a.id}, a.guard.cfg.Now(), nil
+	if a.half != nil {
+		a.challenge.Shelf, a.challenge.Half = a.half.Whole, &a.half.Kind
+	}
+	rand.Read(a.challenge.Nonce[:]) // no decision follows from its value
+	return a.challenge
+}
+
+// Accept checks a keeper's answer to the latest challenge, and counts it if it is right.
+func (a *Attempt) Accept(from *place.Keeper, proof rpc.FullProof) error {
+	a.mu.Lock()
+	challenge := a.challenge
+	a.mu.Unlock()
+	if err := a.check(challenge.Nonce, from.Key, proof); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if challenge.Nonce == a.challenge.Nonce {
+		a.proofs = append(a.proofs, Proof{Keeper: from, Whole: proof.Whole, Listed: proof.Listed})
+	}
+	return nil
+}
+
+// Delete deletes the copy if the rule allows it. hosts is how many whole copies
+// the caller wants to remain, and halves are all that keepers claim of the shelf.
+func (a *Attempt) Delete(hosts int, halves []place.Half) error {
+	g := a.guard
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := Case{
+		Half: a.half != nil, Listed: g.cfg.Listed(a.challenge.Shelf), Unacknowledged: g.marks.has(a.id),
+		Hosts: hosts, Proofs: a.proofs, Age: g.cfg.Now() - a.asked,
+	}
+	for _, h := range halves {
+		if c.Half && h.Kind != a.half.Kind {
+			c.OtherHalves = append(c.OtherHalves, h.Keeper)
+		}
+	}
+	if !Allows(c) {
+		return ErrNotAllowed
+	}
+	if err := g.cfg.Store.Drop(a.id); err != nil {
+		return err
+	}
+	g.cfg.Halves.Forget(a.id)
+	return nil
+}

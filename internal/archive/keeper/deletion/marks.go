@@ -1,0 +1,94 @@
+package deletion
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/shelf"
+)
+
+const marksDir = "unacknowledged"
+
+// marks records, as one empty file each, the uploads that this keeper has never
+// acknowledged or proved. A shelf without a mark may have been promised to
+// somebody, so a lost mark only keeps a shelf for longer.
+type marks struct {
+	fs    disk.FS
+	store *shelf.Store
+
+	mu     sync.Mutex
+	marked map[shelf.ID]error // nil, or why the mark could not be removed durably
+}
+
+func markName(id shelf.ID) string { return marksDir + "/" + id.String() }
+
+func openMarks(fsys disk.FS, store *shelf.Store) (*marks, error) {
+	m := &marks{fs: fsys, store: store, marked: map[shelf.ID]error{}}
+	names, err := disk.Folder(fsys, marksDir)
+	for _, name := range names {
+		var id shelf.ID
+		if id.UnmarshalText([]byte(name)) == nil {
+			m.marked[id] = nil
+		}
+	}
+	return m, err
+}
+
+// add marks a shelf that is still arriving. One that is complete may have been acknowledged.
+func (m *marks) add(id shelf.ID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, marked := m.marked[id]; marked || !m.store.Arriving(id) {
+		return
+	}
+	m.marked[id] = nil
+	if f, err := m.fs.OpenFile(markName(id), os.O_WRONLY|os.O_CREATE); err == nil {
+		f.Close()
+	}
+}
+
+func (m *marks) has(id shelf.ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, marked := m.marked[id]
+	return marked
+}
+
+// remove returns nil once the shelf has no mark, and no power cut can bring one back.
+func (m *marks) remove(id shelf.ID) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.removeLocked(id)
+}
+
+func (m *marks) removeLocked(id shelf.ID) error {
+	if failed, marked := m.marked[id]; !marked || failed != nil {
+		return failed
+	}
+	if err := m.fs.Remove(markName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", shelf.ErrDisk, err)
+	}
+	// A second sync after a failed one would prove nothing, so the failure is kept.
+	if err := m.fs.SyncDir(marksDir); err != nil {
+		m.marked[id] = fmt.Errorf("%w: %w", shelf.ErrDisk, err)
+		return m.marked[id]
+	}
+	delete(m.marked, id)
+	return nil
+}
+
+// sweep removes the marks of shelves that are neither held nor arriving.
+func (m *marks) sweep() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id := range m.marked {
+		// In this order, since a shelf goes from arriving to held.
+		if !m.store.Arriving(id) && m.store.Size(id) == 0 {
+			m.removeLocked(id)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+// Package deletion decides whether a keeper may delete a shelf or a half, and
+// deletes it. Allows is the rule. Guard collects the facts that the rule needs,
+// and is the only code that deletes from the store.
+//
+// The rule keeps a shelf on three hosts in any order of events. Take, of all
+// the keepers that deleted a whole copy, the one that began its attempt last.
+// Three other hosts proved their copies after that moment, and none of them had
+// an attempt open when it answered. Any later attempt of theirs would have begun
+// later still, so none of the three has deleted its copy.
+package deletion
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/archive/place"
+)
+
+// MaxProofAge is how long after the challenge a proof still counts. A keeper
+// that was paused or asleep for longer must ask again.
+const MaxProofAge = 2 * time.Minute
+
+// Case is all that the rule knows about one copy.
+type Case struct {
+	// Half says that the copy is a half of the shelf.
+	Half bool
+	// Listed says that this keeper has the shelf's entry.
+	Listed bool
+	// Unacknowledged says that this keeper has a record of never having
+	// acknowledged the copy to the origin or proved it to another keeper.
+	Unacknowledged bool
+	// Hosts is how many hosts must have a whole copy. The rule raises it to place.Quorum.
+	Hosts int
+	// OtherHalves are the keepers that claim halves of other kinds.
+	OtherHalves []*place.Keeper
+	// Proofs are the answers to one challenge, which was made Age ago.
+	Proofs []Proof
+	Age    time.Duration
+}
+
+// Proof is another keeper's checked answer: it has read every piece of its
+// copy, found each one sound, and is not giving the copy up.
+type Proof struct {
+	Keeper *place.Keeper
+	Whole  bool // otherwise it has the same half as this keeper
+	Listed bool // it has the shelf's entry
+}
+
+// Allows reports whether the copy may be deleted.
+func Allows(c Case) bool {
+	if c.Unacknowledged && !c.Listed {
+		return true // nobody counts on it
+	}
+	if c.Age > MaxProofAge {
+		return false
+	}
+	var wholes []*place.Keeper
+	for _, p := range c.Proofs {
+		switch {
+		case c.Listed && !p.Listed: // the entry must stay as safe as the bytes
+		case p.Whole:
+			wholes = append(wholes, p.Keeper)
+		case c.Half && !slices.ContainsFunc(c.OtherHalves, func(k *place.Keeper) bool { return place.SameHost(k, p.Keeper) }):
+			return true // the half has a successor on a host of its own
+		}
+	}
+	return len(place.Distinct(wholes)) >= max(c.Hosts, place.Quorum)
+}

@@ -1,0 +1,160 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"umbra/internal/archive/half"
+	"umbra/internal/archive/keeper/deletion"
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/spread"
+	"umbra/internal/archive/task"
+)
+
+// This file arranges for other keepers to take over a copy. Whether the copy
+// may then be deleted is decided by package deletion alone.
+
+// shed gives up a surplus copy or half. If halves must take a copy's place, it
+// only has those made: it drops the copy in a later job, when all can know of them.
+func (k *Keeper) shed(ctx context.Context, id shelf.ID) bool {
+	if _, isHalf := k.guard.Half(id); isHalf {
+		return k.handOver(ctx, id, true)
+	}
+	s, ok := k.look(id)
+	if !ok || len(s.me) == 0 {
+		return false
+	}
+	plan, may := s.policy.Sheds(s.me[0], s.with(slices.Concat(s.me, s.others)), s.policy.Takers(s.present), k.spreader.Draw)
+	if len(plan.Halves) > 0 {
+		return k.orderHalves(ctx, s, plan.Halves)
+	}
+	return may && k.handOver(ctx, id, true)
+}
+
+// handOver finds successors for this keeper's copy or half, and reports whether
+// it was then deleted. A surplus copy goes only if the full number remains.
+func (k *Keeper) handOver(ctx context.Context, id shelf.ID, surplus bool) bool {
+	attempt := k.guard.Begin(id)
+	defer attempt.Close()
+	if attempt.Delete(place.Quorum, nil) == nil {
+		return true // it was never acknowledged, so it needs no proofs
+	}
+	s, ok := k.lookAtCopy(id)
+	if !ok {
+		return false
+	}
+	wanted := s.policy.Wanted(s.with(s.others).Without(k.Self))
+	least := place.Quorum
+	if surplus {
+		least = wanted
+	}
+	if h, isHalf := k.guard.Half(id); isHalf {
+		return k.handOverHalf(ctx, attempt, s, h.Kind, least, surplus)
+	}
+	k.handOverWhole(ctx, attempt, s, wanted, surplus)
+	return attempt.Delete(least, s.halves) == nil
+}
+
+// handOverWhole tries to bring the shelf to the wanted number of other hosts,
+// and collects their proofs. Surplus copies go only to keepers that are roomy.
+func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s standing, wanted int, surplus bool) {
+	// One piece each is a cheap way to learn how many copies to make.
+	holders := gather(ctx, s.policy.Turns(s.id.Short(), s.others), wanted, func(other *place.Keeper) error {
+		return k.challenge(ctx, other, s.id)
+	})
+	if surplus {
+		s.present = place.Only(s.present, s.policy.Roomy)
+	}
+	avoid := s.with(nil).Without(k.Self).HalfKeepers()
+	// Holders that fail the full proof are replaced, once.
+	for range 2 {
+		if s.signed != nil { // no keeper takes a shelf without its entry
+			holders = append(holders, k.copyTo(ctx, s, spread.Job{Want: wanted - len(place.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
+		}
+		if len(place.Distinct(holders)) < place.Quorum {
+			return // spare them the reading
+		}
+		proved := k.collectProofs(ctx, attempt, s, holders, len(holders))
+		if len(proved) == len(holders) {
+			return
+		}
+		holders, avoid = proved, append(avoid, holders...)
+	}
+}
+
+// handOverHalf prefers a steady successor, then the proofs of the whole copies,
+// and as a last resort a successor that may switch off at night.
+func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s standing, kind half.Kind, least int, surplus bool) bool {
+	deleted := func(witnesses []*place.Keeper, hosts int) bool {
+		k.collectProofs(ctx, attempt, s, witnesses, hosts)
+		return attempt.Delete(least, s.halves) == nil
+	}
+	passedTo := func(suits func(*place.Keeper) bool) bool {
+		candidates := place.Only(s.present, suits)
+		twins := place.Only(candidates, func(other *place.Keeper) bool {
+			return slices.Contains(s.halves, place.Half{Keeper: other, Kind: kind})
+		})
+		if deleted(twins, len(twins)) {
+			return true
+		}
+		if surplus {
+			return false
+		}
+		taker := k.spreader.Draw(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), half.Size(s.listed.Size))
+		return taker != nil && s.signed != nil && k.orderHalves(ctx, s, []place.Half{{Keeper: taker, Kind: kind}}) && deleted([]*place.Keeper{taker}, 1)
+	}
+	sleeps := func(other *place.Keeper) bool { return !s.policy.Steady(other) }
+	holders := s.policy.Turns(s.id.Short(), s.others)
+	return passedTo(s.policy.Steady) || len(holders) >= least && deleted(holders, least) || !surplus && passedTo(sleeps)
+}
+
+// collectProofs makes a new challenge, and returns the keepers that proved their
+// copies. It stops asking once they are on so many hosts.
+func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s standing, witnesses []*place.Keeper, hosts int) []*place.Keeper {
+	challenge := attempt.Challenge()
+	return gather(ctx, witnesses, hosts, func(other *place.Keeper) error {
+		if s.signed != nil {
+			if err := k.lodger(s.signed)(ctx, other); err != nil {
+				return err
+			}
+		}
+		proof, err := rpc.ProveAll.Call(ctx, k.Endpoint, rpc.To(other), challenge)
+		if err != nil {
+			return err
+		}
+		// Where halves differ, the wrong one may be this keeper's.
+		if err = attempt.Accept(other, proof); errors.Is(err, spread.ErrProof) && challenge.Half == nil {
+			k.Roster.Distrust(k.Now(), other.Key)
+		}
+		return err
+	})
+}
+
+// gather tests keepers in order, as many at once as are missing, until those
+// that pass are on so many hosts. It returns those that passed.
+func gather(ctx context.Context, keepers []*place.Keeper, hosts int, test func(*place.Keeper) error) (passed []*place.Keeper) {
+	for missing := hosts; missing > 0 && len(keepers) > 0; missing = hosts - len(place.Distinct(passed)) {
+		batch := keepers[:min(missing, len(keepers))]
+		keepers = keepers[len(batch):]
+		errs := make([]error, len(batch))
+		group := task.NewGroup(ctx)
+		for i, other := range batch {
+			group.Go(func() { errs[i] = test(other) })
+		}
+		group.Wait()
+		for i, other := range batch {
+			if errs[i] == nil {
+				passed = append(passed, other)
+			}
+		}
+	}
+	return passed
+}
+
+func (k *Keeper) proveAll(ctx context.Context, _ rpc.Contact, challenge rpc.FullChallenge) (rpc.FullProof, error) {
+	proof, err := k.guard.Prove(challenge, func(bytes int) error { return task.Pace(ctx, k.asked, bytes) })
+	return proof, k.noteDisk(err)
+}

@@ -1,0 +1,59 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+
+	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/half"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/shelf"
+)
+
+// mend heals a damaged shelf or half from the other keepers. If that fails and
+// the copy is not wanted here, it is handed over like a sound one.
+func (k *Keeper) mend(ctx context.Context, id shelf.ID) bool {
+	err := k.rewrite(ctx, id)
+	if err == nil {
+		k.Log.Info("mended a damaged shelf", "shelf", id)
+	} else if abandoned := k.guard.Unacknowledged(id) && !k.listed(id); !abandoned && k.excess() <= 0 || !k.handOver(ctx, id, false) {
+		k.Log.Debug("cannot mend a damaged shelf yet", "shelf", id, "err", err)
+		return false
+	}
+	k.damaged.Add(1)
+	return true
+}
+
+func (k *Keeper) rewrite(ctx context.Context, id shelf.ID) error {
+	s, ok := k.lookAtCopy(id)
+	if !ok {
+		return fetch.ErrUnavailable
+	}
+	source := k.fetcher.Source(s.listed, nil)
+	manifest, err := source.Manifest(ctx)
+	if err != nil {
+		return err
+	}
+	h, isHalf := k.guard.Half(id)
+	if !isHalf {
+		return k.store.Mend(manifest, func(piece int) (data []byte, err error) {
+			err = source.Pieces(ctx, []int{piece}, func(_ int, p []byte) error { data = slices.Clone(p); return nil })
+			return data, err
+		})
+	}
+	if !k.cutting.CompareAndSwap(false, true) {
+		return rpc.ErrBusy
+	}
+	defer k.cutting.Store(false)
+	data, err := half.Cut(manifest, h.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
+	if err != nil {
+		return err
+	}
+	if manifest = shelf.Describe(data); manifest.ID() != id {
+		return shelf.ErrDamaged // this half was never the right one
+	}
+	return k.store.Mend(manifest, func(piece int) ([]byte, error) {
+		offset, length := manifest.Span(piece)
+		return data[offset:][:length], nil
+	})
+}
