@@ -30,8 +30,6 @@ import (
 
 const (
 	defaultLimit, maxLimit = 200, 1000
-	// maxDownloads run at once, each with up to 6 MB in memory; more wait.
-	maxDownloads = 16
 	// A listing is used again for this long, for paging and for replay's segments.
 	listingLife = 2 * time.Second
 	replayLife  = 10 * time.Minute
@@ -44,10 +42,9 @@ type Archive struct {
 }
 
 type server struct {
-	reach     func(context.Context) (Archive, error)
-	downloads chan struct{}
-	files     listing
-	chunks    listing
+	reach  func(context.Context) (Archive, error)
+	files  listing
+	chunks listing
 }
 
 // failure is an error with its HTTP status. Any other is the network's fault.
@@ -59,7 +56,7 @@ type failure struct {
 // Handler serves everything under /archive/. reach is called for each request,
 // so a peer that is never asked need set nothing up.
 func Handler(reach func(context.Context) (Archive, error)) http.Handler {
-	s := &server{reach: reach, downloads: make(chan struct{}, maxDownloads)}
+	s := &server{reach: reach}
 	s.files.filter.NoStream, s.chunks.filter.Telescope = true, catalogue.Stream
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, Archive) error{
@@ -183,13 +180,18 @@ func (s *server) items(w http.ResponseWriter, r *http.Request, archive Archive) 
 	return nil
 }
 
-func (s *server) admit(ctx context.Context) (leave func(), err error) {
-	select {
-	case s.downloads <- struct{}{}:
-		return func() { <-s.downloads }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// firstByte is the offset at which a Range header's first range begins, or 0 if
+// there is no such range in a file of this size.
+func firstByte(header string, size int64) int64 {
+	first, _, _ := strings.Cut(strings.TrimPrefix(header, "bytes="), ",")
+	from, last, _ := strings.Cut(strings.TrimSpace(first), "-")
+	if start, err := strconv.ParseInt(from, 10, 64); err == nil && start < size {
+		return start
 	}
+	if length, err := strconv.ParseInt(last, 10, 64); err == nil && from == "" && length > 0 {
+		return max(size-length, 0)
+	}
+	return 0
 }
 
 func (s *server) file(w http.ResponseWriter, r *http.Request, archive Archive) error {
@@ -197,11 +199,6 @@ func (s *server) file(w http.ResponseWriter, r *http.Request, archive Archive) e
 	if raw, err := hex.DecodeString(sum); err != nil || len(raw) != sha256.Size {
 		return failure{http.StatusNotFound, errors.New("a file is named by its SHA-256, in 64 hex digits")}
 	}
-	leave, err := s.admit(r.Context())
-	if err != nil {
-		return err
-	}
-	defer leave()
 	items, err := fetch.List(r.Context(), archive.Fetcher.Index, catalogue.Filter{Wanted: []string{sum}})
 	if err != nil {
 		return err
@@ -217,11 +214,10 @@ func (s *server) file(w http.ResponseWriter, r *http.Request, archive Archive) e
 		r.Header.Del("Range")
 	}
 	reader := archive.Fetcher.Open(r.Context(), item, nil)
-	// Once the status is out, a failure can only cut the response short.
-	if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
-		if _, err := reader.Read(make([]byte, 1)); err != nil && err != io.EOF {
-			return err
-		}
+	// Once the status is out, a failure can only cut the response short. So the first byte is fetched before it.
+	reader.Seek(firstByte(r.Header.Get("Range"), item.Size), io.SeekStart)
+	if _, err := reader.Read(make([]byte, 1)); err != nil && err != io.EOF {
+		return err
 	}
 	// Always a download: a file must never run as a page of this peer's.
 	w.Header().Set("Content-Type", "application/octet-stream")
@@ -249,13 +245,8 @@ func (s *server) replay(w http.ResponseWriter, r *http.Request, archive Archive)
 		if i < 0 {
 			return nil, errors.New("the archive has no such chunk")
 		}
-		leave, err := s.admit(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer leave()
 		var data bytes.Buffer
-		err = archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
+		err := archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
 		return data.Bytes(), err
 	}}
 	for _, it := range chunks {

@@ -42,7 +42,8 @@ type Fetcher struct {
 	// Zero waits for as long as they answer.
 	BusyPatience time.Duration
 
-	pace atomic.Int64 // how long a piece has been taking, in nanoseconds
+	pace  atomic.Int64 // how long a piece has been taking, in nanoseconds
+	ahead allowance
 }
 
 // List returns the items that match, in order.

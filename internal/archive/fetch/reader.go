@@ -7,15 +7,26 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/task"
 )
 
-// maxAhead is the pieces that a Reader fetches at once, when read straight through.
-const maxAhead = 24
+const (
+	// maxAhead is the pieces that a Reader fetches at once, when read straight through.
+	maxAhead = 24
+	// sharedAhead is the pieces that all of a Fetcher's Readers may hold beyond one
+	// each. A Reader never waits for them: with none left it fetches piece by piece.
+	sharedAhead = 16 * maxAhead
+	// holdAhead is how long a Reader keeps pieces that have not been read, so that
+	// one which is paused or slow takes nothing from the others.
+	holdAhead = 2 * time.Second
+)
 
 // Reader reads one item from its holders, at any offset. Read from the start,
 // it gives the last bytes only if the whole has the item's SHA-256.
@@ -26,10 +37,16 @@ type Reader struct {
 	item    catalogue.Item
 	at      int64 // in the item
 
-	source   *Source
+	source *Source
+
+	mu       sync.Mutex // guards what follows against the timer that ends holdAhead
 	buffer   []byte
 	bufferAt int64 // in the entry's shelves, end to end
+	readTo   int64 // the same; where the last Read ended
+	filled   time.Time
 	ahead    int
+	borrowed int // of sharedAhead
+	stopHold func() bool
 
 	sum    hash.Hash // of the first summed bytes
 	summed int64
@@ -56,14 +73,20 @@ func (r *Reader) Read(p []byte) (int, error) {
 	if r.at >= r.item.Size {
 		return 0, io.EOF
 	}
+	task.Lock(r.ctx, &r.mu)
+	defer r.mu.Unlock()
 	at := r.item.Offset + r.at
 	if at < r.bufferAt || at >= r.bufferAt+int64(len(r.buffer)) {
 		if err := r.fill(at); err != nil {
-			r.buffer = r.buffer[:0]
+			r.buffer = nil
+			r.giveBack()
 			return 0, err
 		}
 	}
 	n := copy(p[:min(int64(len(p)), r.item.Size-r.at)], r.buffer[at-r.bufferAt:])
+	if r.readTo = at + int64(n); r.at+int64(n) == r.item.Size {
+		r.trim()
+	}
 	if r.at == 0 {
 		r.sum, r.summed = sha256.New(), 0
 	}
@@ -78,9 +101,17 @@ func (r *Reader) Read(p []byte) (int, error) {
 }
 
 func (r *Reader) fill(at int64) error {
-	if r.ahead = min(2*r.ahead, maxAhead); len(r.buffer) == 0 || at != r.bufferAt+int64(len(r.buffer)) {
+	env := task.Of(r.ctx)
+	switch took := env.Since(r.filled); {
+	case len(r.buffer) == 0 || at != r.bufferAt+int64(len(r.buffer)):
 		r.ahead = 2
+	case took < holdAhead/4:
+		r.ahead = min(2*r.ahead, maxAhead)
+	case took > holdAhead/2:
+		r.ahead = max(r.ahead/2, 1)
 	}
+	r.giveBack()
+	r.borrowed = r.fetcher.ahead.borrow(r.ahead - 1)
 	var start int64
 	shelves := r.item.Entry.Shelves
 	for ; at >= start+shelves[0].Size; shelves = shelves[1:] {
@@ -90,12 +121,60 @@ func (r *Reader) fill(at int64) error {
 		r.source = r.fetcher.Source(shelves[0], r.leads)
 	}
 	from := (at - start) / shelf.PieceBytes * shelf.PieceBytes
-	to := min(from+int64(r.ahead)*shelf.PieceBytes, r.item.Offset+r.item.Size-start, shelves[0].Size)
-	r.buffer, r.bufferAt = slices.Grow(r.buffer[:0], int(to-from))[:to-from], start+from
+	to := min(from+int64(1+r.borrowed)*shelf.PieceBytes, r.item.Offset+r.item.Size-start, shelves[0].Size)
+	if cap(r.buffer) < int(to-from) || cap(r.buffer) > (1+r.borrowed)*shelf.PieceBytes {
+		r.buffer = make([]byte, to-from)
+	}
+	r.buffer, r.bufferAt = r.buffer[:to-from], start+from
+	defer r.hold(env)
 	return r.source.Pieces(r.ctx, piecesOf(nil, from, to), func(piece int, data []byte) error {
 		copy(r.buffer[int64(piece)*shelf.PieceBytes-from:], data)
 		return nil
 	})
+}
+
+// hold starts the time for which a buffer that was just filled is kept.
+func (r *Reader) hold(env task.Env) {
+	filled := env.Now()
+	r.filled, r.stopHold = filled, env.After(holdAhead, func() {
+		task.Lock(r.ctx, &r.mu)
+		defer r.mu.Unlock()
+		if r.filled.Equal(filled) {
+			r.trim()
+		}
+	})
+}
+
+// trim cuts the buffer down to the piece that was last read from.
+func (r *Reader) trim() {
+	if r.borrowed > 0 {
+		from := min(max(r.readTo-1-r.bufferAt, 0)/shelf.PieceBytes*shelf.PieceBytes, int64(len(r.buffer)))
+		r.buffer, r.bufferAt = slices.Clone(r.buffer[from:min(from+shelf.PieceBytes, int64(len(r.buffer)))]), r.bufferAt+from
+	}
+	r.giveBack()
+}
+
+func (r *Reader) giveBack() {
+	if r.stopHold != nil {
+		r.stopHold()
+	}
+	r.fetcher.ahead.borrow(-r.borrowed)
+	r.borrowed = 0
+}
+
+// allowance counts the pieces of sharedAhead that are in use.
+type allowance struct {
+	mu   sync.Mutex
+	used int
+}
+
+// borrow takes up to count pieces, and returns how many. A negative count gives them back.
+func (a *allowance) borrow(count int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	count = min(count, sharedAhead-a.used)
+	a.used += count
+	return count
 }
 
 // piecesOf appends the pieces that a span touches, but not the list's last again.
