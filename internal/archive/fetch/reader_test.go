@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/disk/crashfs"
@@ -27,4 +29,31 @@ func TestFileThatItsStationMisdescribedIsNeverReadWhole(t *testing.T) {
 			t.Errorf("read %d bytes: %v", len(got), err)
 		}
 	}
+}
+
+func TestAPausedReaderGivesBackWhatItFetchedAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data := bytes.Repeat([]byte("a frame"), 4*shelf.PieceBytes)
+		store, _ := shelf.Open(crashfs.New(), func() int64 { return 1 << 30 })
+		m := shelf.Describe(data)
+		if err := store.Keep(m, data); err != nil {
+			t.Fatal(err)
+		}
+		entry := catalogue.Entry{Shelves: []catalogue.Shelf{{ID: m.ID(), Size: m.Size()}}, Files: []catalogue.File{{Size: m.Size(), Hash: sha256.Sum256(data)}}}
+		fetcher := &Fetcher{Local: store}
+		r := fetcher.Open(t.Context(), entry.Items()[0], nil)
+		start := make([]byte, 7*shelf.PieceBytes+5)
+		if _, err := io.ReadFull(r, start); err != nil || r.borrowed == 0 {
+			t.Fatalf("it holds %d pieces ahead: %v", r.borrowed, err)
+		}
+		synctest.Wait()
+		time.Sleep(holdAhead + time.Millisecond)
+		synctest.Wait()
+		if fetcher.ahead.used != 0 || len(r.buffer) != shelf.PieceBytes {
+			t.Errorf("after a pause it holds %d bytes, and %d shared pieces", len(r.buffer), fetcher.ahead.used)
+		}
+		if rest, err := io.ReadAll(r); err != nil || !bytes.Equal(append(start, rest...), data) || fetcher.ahead.used != 0 {
+			t.Errorf("it went on for %d bytes, and holds %d shared pieces: %v", len(rest), fetcher.ahead.used, err)
+		}
+	})
 }
