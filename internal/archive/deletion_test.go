@@ -1,0 +1,213 @@
+package archive_test
+
+import (
+	"crypto/sha256"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/deposit"
+	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/half"
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/spread"
+)
+
+// evictionTime is twice as long as a keeper waits before it evicts an upload.
+const evictionTime = 2 * gossip.SettleTicks * tick
+
+// twoShelves is a station that adds one file of two shelves, step by step.
+// Keepers 0 to 2 get the first shelf, and keepers 3 to 5 the second.
+type twoShelves struct {
+	*swarm
+	depositor *deposit.Depositor
+	content   []byte
+	entry     catalogue.Entry
+	loads     []*deposit.Load
+	secondID  shelf.ID
+	second    []*host
+}
+
+func placeTwoShelves(s *swarm) *twoShelves {
+	const size = 1 << 20
+	a := s.authority()
+	client, err := archive.Dial(s.t.Context(), a.Link, a.Key, "")
+	must(s.t, err)
+	s.t.Cleanup(func() { client.Close() })
+	u := &twoShelves{swarm: s, depositor: a.Depositor(client.Remote), content: noise(2 * size), second: s.keepers[3:6]}
+	u.depositor.Pause = tick / 3
+	u.entry = catalogue.Entry{Telescope: a.Telescope, Files: []catalogue.File{{Name: "night/frame.fits", Size: 2 * size, Time: 1e18, Hash: sha256.Sum256(u.content)}}}
+	for i, data := range slices.Collect(slices.Chunk(u.content, size)) {
+		load := &deposit.Load{Manifest: shelf.Describe(data), Read: spread.Bytes(data)}
+		for _, h := range s.keepers[3*i:][:3] {
+			load.Prefer = append(load.Prefer, &place.Keeper{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort(), Machine: place.Machine{byte(1 + len(load.Prefer))}})
+		}
+		must(s.t, u.depositor.Place(s.t.Context(), load))
+		u.loads, u.secondID = append(u.loads, load), load.Manifest.ID()
+	}
+	u.expectSecondShelf("after the upload")
+	return u
+}
+
+func (u *twoShelves) expectSecondShelf(when string) {
+	u.t.Helper()
+	holding := u.holding(u.secondID, u.content[len(u.content)/2:])
+	if slices.ContainsFunc(u.second, func(h *host) bool { return !slices.Contains(holding, h) }) {
+		u.t.Fatalf("%s, one of the second shelf's keepers does not have it", when)
+	}
+}
+
+func (u *twoShelves) commit() {
+	_, err := u.depositor.Commit(u.t.Context(), u.entry, u.loads)
+	must(u.t, err)
+}
+
+// shrinkSecond restarts the second shelf's keepers with too little room for it.
+func (u *twoShelves) shrinkSecond() {
+	for _, h := range u.second {
+		h.stop()
+		h.cfg.KeepBytes = 1 << 19
+		h.start()
+	}
+}
+
+func (s *swarm) awaitRetired(hosts ...*host) {
+	s.t.Helper()
+	for _, h := range hosts {
+		select {
+		case <-h.peer.Retired():
+		case <-time.After(patience):
+			s.t.Fatal("a keeper never finished retiring")
+		}
+		h.wipe()
+	}
+}
+
+func TestEveryShelfsHoldersHaveTheEntryAndRetireSafely(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.origin.stop()
+	withEntry := make(chan int, 1)
+	s.origin.cfg.Archived = func(archive.Event) {
+		count := 0
+		for _, h := range s.keepers {
+			logs, _ := filepath.Glob(filepath.Join(h.cfg.Dir, archive.Folder, "catalogue/*.log"))
+			count += min(len(logs), 1)
+		}
+		withEntry <- count
+	}
+	s.origin.start()
+	for range 6 {
+		s.addKeeper(nil)
+	}
+	s.awaitKeepers(6)
+	u := placeTwoShelves(s)
+	u.commit()
+	if count := <-withEntry; count != 6 {
+		t.Fatalf("%d of the 6 holders had the entry when the file was called archived", count)
+	}
+
+	others := append(slices.Clone(s.keepers[:3]), s.origin)
+	for _, h := range others {
+		h.stop()
+	}
+	for _, h := range u.second {
+		h.peer.Retire()
+	}
+	time.Sleep(evictionTime)
+	u.expectSecondShelf("while they are cut off")
+	for _, h := range others {
+		h.start()
+	}
+	s.awaitRetired(u.second...)
+	s.expect(s.link, frame, u.content)
+}
+
+func TestAnAcknowledgedShelfStaysWithoutItsEntry(t *testing.T) {
+	u := placeTwoShelves(newSwarm(t, 6))
+	// The origin collects the second shelf's acks, and signs nothing, as the first has no holders.
+	partial := u.entry
+	for _, load := range u.loads {
+		partial.Shelves = append(partial.Shelves, catalogue.Shelf{ID: load.Manifest.ID(), Size: load.Manifest.Size()})
+	}
+	for _, k := range u.loads[1].Prefer {
+		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
+	}
+	if reply, err := u.depositor.Register(t.Context(), &partial); err != nil || reply.Entry != nil || len(reply.Holders[1]) != 3 {
+		t.Fatalf("wanted three acks and no entry: %+v, %v", reply, err)
+	}
+	u.shrinkSecond()
+	time.Sleep(evictionTime)
+	u.expectSecondShelf("under a lower pledge")
+
+	u.commit()
+	u.await("they have handed it over", func() bool { return slices.Equal(u.holding(u.secondID, nil), u.keepers[:3]) })
+	u.expect(u.link, frame, u.content)
+}
+
+func TestAnUploadThatWasNeverAcknowledgedIsEvictedAndSentAgain(t *testing.T) {
+	u := placeTwoShelves(newSwarm(t, 6))
+	u.shrinkSecond()
+	u.await("they have evicted it", func() bool { return len(u.holding(u.secondID, nil)) == 0 })
+	u.commit()
+	if copies := len(u.holding(u.secondID, nil)); copies < place.Quorum {
+		t.Fatalf("the file was archived with %d copies of its second shelf", copies)
+	}
+	u.expect(u.link, frame, u.content)
+}
+
+func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
+	n := newNight(t)
+	keepers := n.awaitHalves()
+	// As veterans the sleepers still count while they are off.
+	for _, h := range n.sleepers {
+		h.stop()
+		veteran(h)
+		h.cfg.Link = n.linkTo(keepers[:]...)
+		h.start()
+	}
+	time.Sleep(gossip.SettleTicks * tick)
+	n.fall()
+	leaving := []*host{keepers[half.Even], keepers[half.Parity]}
+	for _, h := range leaving {
+		h.peer.Retire()
+	}
+	time.Sleep(evictionTime)
+	if n.awaitHalves() != keepers {
+		t.Fatal("a half has moved, though no keeper could take it")
+	}
+
+	n.link = n.linkTo(keepers[:]...)
+	steady := n.addSteady(half.MinBytes)
+	sleeper := n.addKeeper(func(h *host) { h.cfg.KeepBytes = half.MinBytes })
+	n.awaitRetired(leaving...)
+	keepers[half.Odd].stop()
+	n.awaitFetch(n.linkTo(steady, sleeper))
+}
+
+func TestADamagedHalfIsMended(t *testing.T) {
+	n := newNight(t)
+	keeper := n.awaitHalves()[half.Parity]
+	n.fall()
+	flip(t, keeper.shelfFile(n.halfID(half.Parity)), 3*shelf.PieceBytes)
+	n.awaitCopies(n.halfID(half.Parity), n.cut(half.Parity), 1)
+}
+
+func TestTheOnlySoundCopyStaysUntilTheOthersAreMended(t *testing.T) {
+	s := newSwarm(t, 4)
+	id, content := s.addFrame(64 * shelf.PieceBytes)
+	s.awaitCopies(id, content, 4)
+	for _, h := range s.keepers[:3] {
+		flip(t, h.shelfFile(id), 1+5*shelf.PieceBytes)
+	}
+	s.keepers[3].peer.Retire()
+	s.awaitRetired(s.keepers[3])
+	if copies := len(s.holding(id, content)); copies != 3 {
+		t.Fatalf("it retired and left %d sound copies", copies)
+	}
+	s.expect(s.link, frame, content)
+}

@@ -1,0 +1,89 @@
+package deletion_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/half"
+	"umbra/internal/archive/keeper/deletion"
+	"umbra/internal/archive/place"
+)
+
+func always() bool { return true }
+
+// The model shows that the guard never deletes too much. These cases show that it deletes at all.
+func TestWhatMayBeDeleted(t *testing.T) {
+	for name, c := range map[string]struct {
+		own     half.Kind
+		others  []half.Kind
+		hosts   int
+		pause   time.Duration
+		deleted bool
+	}{
+		"a copy beside three":            {own: whole, others: []half.Kind{whole, whole, whole}, deleted: true},
+		"a copy beside two":              {own: whole, others: []half.Kind{whole, whole}},
+		"a copy beside two and halves":   {own: whole, others: []half.Kind{whole, whole, half.Even, half.Odd}},
+		"a surplus copy beside too few":  {own: whole, others: []half.Kind{whole, whole, whole}, hosts: 4},
+		"a copy after a long pause":      {own: whole, others: []half.Kind{whole, whole, whole}, pause: deletion.MaxProofAge + 1},
+		"the even half beside three":     {own: half.Even, others: []half.Kind{whole, whole, whole}, deleted: true},
+		"the odd half beside three":      {own: half.Odd, others: []half.Kind{whole, whole, whole}, deleted: true},
+		"the parity half beside three":   {own: half.Parity, others: []half.Kind{whole, whole, whole}, deleted: true},
+		"a half beside the same half":    {own: half.Parity, others: []half.Kind{half.Parity}, deleted: true},
+		"a half beside the other halves": {own: half.Parity, others: []half.Kind{half.Even, half.Odd, whole}},
+	} {
+		w := newWorld(t)
+		k := w.keepers[0]
+		k.listed = true
+		w.give(t, k, c.own)
+		for i, kind := range c.others {
+			w.give(t, w.keepers[1+i], kind)
+		}
+		w.begin(k)
+		w.ask(k, true)
+		w.now += c.pause
+		if deleted := w.finish(k, c.hosts, always); deleted != c.deleted || k.holds() == deleted {
+			t.Errorf("%s: deleted is %v", name, deleted)
+		}
+	}
+}
+
+func TestAHalfIsNotLeftToTheHostOfAnotherHalf(t *testing.T) {
+	a, b := &place.Keeper{Key: [32]byte{1}}, &place.Keeper{Key: [32]byte{2}}
+	if deletion.Allows(deletion.Case{Half: true, OtherHalves: []*place.Keeper{a}, Proofs: []deletion.Proof{{Keeper: b}}}) {
+		t.Error("the loss of that one host would cost two halves")
+	}
+}
+
+func TestAnAckSurvivesAPowerCutAtAnyStep(t *testing.T) {
+	for steps, acked := 0, false; !acked; steps++ {
+		for seed := range uint64(20) {
+			w := newWorld(t)
+			k := w.keepers[0]
+			w.give(t, k, whole)
+			w.start(t, k) // which makes the mark durable
+			if !k.guard.Unacknowledged(k.id()) {
+				t.Fatal("a restart forgot that the upload was never acknowledged")
+			}
+			k.disk.StopAfter(steps)
+			acked = k.guard.Promise(k.id()) == nil
+			k.disk = k.disk.PowerLoss(rand.New(rand.NewPCG(seed, 0)))
+			w.start(t, k)
+			if w.begin(k); w.finish(k, 0, always) && acked {
+				t.Fatal("an acknowledged shelf was deleted with no proofs")
+			}
+		}
+	}
+}
+
+// Earlier releases wrote no marks, so any of their shelves may have been acknowledged.
+func TestAShelfWithNoMarkNeedsProofs(t *testing.T) {
+	w := newWorld(t)
+	k := w.keepers[0]
+	must(t, k.store.Keep(forms[whole].manifest, forms[whole].data))
+	w.start(t, k)
+	w.give(t, k, whole) // a station offers it again
+	if w.begin(k); w.finish(k, 0, always) {
+		t.Error("it was deleted with no proofs")
+	}
+}
