@@ -290,6 +290,16 @@ func (w *world) actions() map[string]func(*rapid.T) {
 		},
 		"ask again": func(t *rapid.T) { w.ask(w.pick(t, trying), true) },
 		"delete":    func(t *rapid.T) { w.delete(t, w.pick(t, trying)) },
+		"several delete together": func(t *rapid.T) {
+			racing := w.those(func(k *keeper) bool { return k.holds() && !trying(k) && rapid.IntRange(0, 3).Draw(t, "joins") < 3 })
+			for _, k := range racing {
+				w.begin(k)
+				w.ask(k, true)
+			}
+			for _, k := range racing {
+				w.delete(t, k)
+			}
+		},
 		"delete at once": func(t *rapid.T) {
 			k := w.pick(t, func(k *keeper) bool { return k.holds() && !trying(k) })
 			w.deleteAtOnce(t, k)
