@@ -143,6 +143,7 @@ func TestAnAcknowledgedShelfStaysWithoutItsEntry(t *testing.T) {
 	u.shrinkSecond()
 	time.Sleep(evictionTime)
 	u.expectSecondShelf("under a lower pledge")
+	u.await("it says why it keeps the shelf", func() bool { status := u.second[0].peer.Status().Keeper; return status.Stuck && status.Unlisted == 1 })
 
 	u.commit()
 	u.await("they have handed it over", func() bool { return slices.Equal(u.holding(u.secondID, nil), u.keepers[:3]) })

@@ -69,8 +69,9 @@ type Keeper struct {
 	demand   *demand
 	self     self
 	retired  atomic.Bool
-	stuck    atomic.Bool // the last hand-over failed
-	cutting  atomic.Bool // a half is being made, in memory
+	unlisted atomic.Int64 // shelves that must go, and have no entry here
+	stuck    atomic.Bool  // the last hand-over failed
+	cutting  atomic.Bool  // a half is being made, in memory
 
 	diskFailed                atomic.Int64 // node time of the last failure to write, plus one
 	served, repaired, damaged atomic.Int64
@@ -146,7 +147,8 @@ type Status struct {
 	DiskFull      bool  `json:"disk_full"`
 	Retiring      bool  `json:"retiring"`
 	Retired       bool  `json:"retired"`
-	Stuck         bool  `json:"stuck"` // it wants to hand over, and finds too few takers
+	Stuck         bool  `json:"stuck"`    // it wants to hand over, and finds too few takers
+	Unlisted      int64 `json:"unlisted"` // shelves that it would hand over, but has no entry for
 }
 
 // Status is cheap enough to call every second.
@@ -158,6 +160,6 @@ func (k *Keeper) Status() Status {
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.DiskBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: k.diskFull(), Retiring: k.pledge.Retiring.Load(),
-		Retired: k.retired.Load(), Stuck: k.stuck.Load(),
+		Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(),
 	}
 }

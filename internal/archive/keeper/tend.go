@@ -146,6 +146,7 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 		k.stuck.Store(false)
 	}
 	needs, pace := scene.Needs(), k.pace()
+	k.unlisted.Store(int64(scene.Unlisted()))
 	k.note(func(a *agenda.Agenda) { jobs = a.Due(now, pace, needs) })
 	return jobs
 }

@@ -74,6 +74,16 @@ func (s Scene) Needs() (needs []Need) {
 	return needs
 }
 
+// Unlisted counts the shelves that are to be handed over and have no entry here.
+func (s Scene) Unlisted() (count int) {
+	for _, held := range s.Sound {
+		if !held.Listed && s.unlistedNeed(held) == HandOver {
+			count++
+		}
+	}
+	return count
+}
+
 type survey struct {
 	Scene                // Excess falls as shelves are picked to go
 	me     *place.Keeper // nil if this keeper does not count
@@ -114,7 +124,7 @@ func (s *survey) need(held Shelf) Need {
 // unlistedNeed is for a shelf whose entry this keeper lacks. That shows nothing
 // by itself: the entry may be on its way. It does not lower Excess, since no
 // keeper takes such a shelf, and so it may have to stay.
-func (s *survey) unlistedNeed(held Shelf) Kind {
+func (s Scene) unlistedNeed(held Shelf) Kind {
 	switch {
 	case held.Unacknowledged && s.Excess > 0:
 		return Evict // its station will find another holder
