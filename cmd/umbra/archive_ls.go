@@ -104,6 +104,9 @@ func newArchiveLink() *cobra.Command {
 			defer s.Close()
 			link, err := s.Link(cmd.Context())
 			if err == nil {
+				err = link.CheckKeepers()
+			}
+			if err == nil {
 				flags.print(cmd, map[string]string{"link": link.String()}, "%s", link)
 			}
 			return err

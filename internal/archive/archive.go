@@ -48,6 +48,8 @@ const Folder = "archive"
 // Config is what a process gives its archive.
 type Config struct {
 	Dir string // the data folder
+	// CheckDir, if set, fails while the data folder's drive is away.
+	CheckDir func() error
 	// Transport must not have been used. Its owner closes it after Run returns.
 	Transport *quic.Transport
 	Key       ed25519.PrivateKey
@@ -73,6 +75,9 @@ type Config struct {
 }
 
 func (c Config) node() (gossip.Config, error) {
+	if err := c.checkDir(); err != nil {
+		return gossip.Config{}, err
+	}
 	dir, err := disk.Make(filepath.Join(c.Dir, Folder))
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return gossip.Config{
@@ -92,7 +97,7 @@ func (c Config) alwaysOn() bool {
 // Status is the "archive" part of /status.
 type Status struct {
 	Role     string `json:"role"`    // origin, keeper or browser
-	Link     string `json:"link"`    // empty while a restarted origin knows no keeper
+	Link     string `json:"link"`    // empty while no keeper is known
 	Keepers  int    `json:"keepers"` // present now
 	Items    int64  `json:"items"`
 	Bytes    int64  `json:"bytes"`
@@ -107,9 +112,7 @@ type Status struct {
 func (s *Status) fill(node *gossip.Node) {
 	present, _ := node.View(nil)
 	totals := node.Catalogue.Totals()
-	if link, ok := node.LinkToKeep(); ok {
-		s.Link = link.String()
-	}
+	s.Link = linkWithKeepers(node.ArchiveLink())
 	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), totals.Items, totals.Bytes, node.CaughtUp()
 	s.PushedBytes = node.Endpoint.Pushed()
 }

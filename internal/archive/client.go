@@ -24,12 +24,11 @@ type Client struct {
 	Close   func()
 }
 
-func resolve(ctx context.Context, socket rpc.Socket, link invite.Link) (*rpc.Network, error) {
-	network := rpc.NewNetwork(link)
+func resolve(ctx context.Context, socket rpc.Socket, network *rpc.Network) error {
 	if network.Resolve(ctx, socket); len(network.Origins())+len(network.Keepers()) == 0 {
-		return nil, errors.New("no host name in the link can be found: check the network")
+		return errors.New("no host name in the link can be found: check the network")
 	}
-	return network, nil
+	return nil
 }
 
 func newClient(socket rpc.Socket, network *rpc.Network, link invite.Link, key ed25519.PrivateKey) (*Client, error) {
@@ -43,8 +42,8 @@ func newClient(socket rpc.Socket, network *rpc.Network, link invite.Link, key ed
 
 // DialFrom is Dial on a socket that the caller has, and closes.
 func DialFrom(ctx context.Context, socket rpc.Socket, link invite.Link, key ed25519.PrivateKey) (*Client, error) {
-	network, err := resolve(ctx, socket, link)
-	if err != nil {
+	network := rpc.NewNetwork(link)
+	if err := resolve(ctx, socket, network); err != nil {
 		return nil, err
 	}
 	return newClient(socket, network, link, key)
@@ -53,7 +52,8 @@ func DialFrom(ctx context.Context, socket rpc.Socket, link invite.Link, key ed25
 // Dial opens a socket, and sends nothing yet. With no key it makes one. With no
 // address to listen on it takes any, or loopback for a broadcast that is there.
 func Dial(ctx context.Context, link invite.Link, key ed25519.PrivateKey, listen string) (*Client, error) {
-	network, err := resolve(ctx, rpc.QUIC{}, link)
+	network := rpc.NewNetwork(link)
+	err := resolve(ctx, rpc.QUIC{}, network)
 	if err != nil {
 		return nil, err
 	}

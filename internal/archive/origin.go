@@ -136,9 +136,6 @@ func (o *Origin) warn(s registrar.Status) {
 // Status is cheap enough to call every second.
 func (o *Origin) Status() Status {
 	s := Status{Role: "origin", Origin: new(registrar.Status)}
-	if o.cfg.Fresh {
-		s.Link = o.cfg.Link.String()
-	}
 	if r := o.registrar.Load(); r != nil {
 		*s.Origin = r.Status()
 		s.fill(r.Node)

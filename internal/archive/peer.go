@@ -27,6 +27,7 @@ type Peer struct {
 	conduct conduct
 	keeper  atomic.Pointer[keeper.Keeper]
 	own     atomic.Pointer[browse.Archive]
+	known   knownKeepers
 
 	pledged     chan struct{} // closed at the first pledge
 	notePledged func()
@@ -86,23 +87,49 @@ func (p *Peer) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	retire := sync.OnceFunc(func() { close(p.retired) })
+	for ctx.Err() == nil {
+		if err := p.keep(ctx, retire); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keep waits for the data folder, and runs a keeper until ctx ends or the folder's drive goes away.
+func (p *Peer) keep(ctx context.Context, retire func()) error {
 	k := open(ctx, p.cfg, func(node gossip.Config) (*keeper.Keeper, error) {
 		return keeper.Open(ctx, keeper.Config{Config: node, Pledge: &p.pledge, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn()})
 	})
 	if k == nil {
 		return nil
 	}
+	k.Network.Learnt = p.KnownKeepers
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	return k.Run(ctx, func(ctx context.Context) {
 		p.own.Store(new(browsing(k.Node, k.Store())))
 		p.keeper.Store(k)
-		retire := sync.OnceFunc(func() { close(p.retired) })
 		for wait.For(ctx, k.Tick/3) {
+			if p.cfg.checkDir() != nil {
+				p.keeper.Store(nil)
+				p.warn(keeper.Status{})
+				stop()
+				return
+			}
 			status := k.Status()
 			if p.warn(status); status.Retired {
 				retire()
 			}
 		}
 	})
+}
+
+func (c Config) checkDir() error {
+	if c.CheckDir == nil {
+		return nil
+	}
+	return c.CheckDir()
 }
 
 func (p *Peer) stop() {
@@ -131,10 +158,11 @@ func (p *Peer) warn(s keeper.Status) {
 	})
 }
 
-// reach gives a keeper's own index, or else a client on the shared socket.
+// reach gives a keeper's own index, or else a client on the shared socket. A new
+// keeper's index is empty, so the client serves until the keeper has met another.
 func (p *Peer) reach(ctx context.Context) (browse.Archive, error) {
-	if own := p.own.Load(); own != nil {
-		return *own, nil
+	if k := p.keeper.Load(); k != nil && (k.Synced() || k.Catalogue.Totals().Items > 0) {
+		return *p.own.Load(), nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -142,19 +170,24 @@ func (p *Peer) reach(ctx context.Context) (browse.Archive, error) {
 		return browse.Archive{}, context.Canceled
 	}
 	if p.client == nil {
-		client, err := DialFrom(ctx, rpc.QUIC{Transport: p.cfg.Transport}, p.cfg.Link, p.cfg.Key)
+		socket, network := rpc.QUIC{Transport: p.cfg.Transport}, rpc.NewNetwork(p.cfg.Link)
+		network.Learnt = p.KnownKeepers
+		if err := resolve(ctx, socket, network); err != nil {
+			return browse.Archive{}, err
+		}
+		client, err := newClient(socket, network, p.cfg.Link, p.cfg.Key)
 		if err != nil {
 			return browse.Archive{}, err
 		}
 		p.client = client
 		p.client.Patience = pagePatience
 	}
-	return browse.Archive{Fetcher: p.client.Fetcher, Link: p.client.Link}, nil
+	return browse.Archive{Fetcher: p.client.Fetcher, Link: p.notingKeepers(p.client.Link)}, nil
 }
 
 // Status is cheap enough to call every second.
 func (p *Peer) Status() Status {
-	s := Status{Role: "browser", Link: p.cfg.Link.String()}
+	s := Status{Role: "browser", Link: linkWithKeepers(p.knownLink())}
 	if k := p.keeper.Load(); k != nil {
 		s.Role, s.Keeper = "keeper", new(k.Status())
 		s.fill(k.Node)

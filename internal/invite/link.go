@@ -56,6 +56,14 @@ func (l Link) String() string {
 	return text
 }
 
+// CheckKeepers fails for a link that works only while the origin is running.
+func (l Link) CheckKeepers() error {
+	if len(l.Keepers) == 0 {
+		return errors.New("no keeper is known yet, so there is no link that works with the origin gone")
+	}
+	return nil
+}
+
 // Parse reads a link, whatever its case, and ignores the spaces, line breaks,
 // quotes and leading words that it picks up on its way through mail and chat.
 func Parse(text string) (Link, error) {

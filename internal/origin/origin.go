@@ -133,6 +133,10 @@ func (o *origin) root() (err error) {
 	keep := archive.NewOrigin(o.ArchiveConfig())
 	o.Archive = keep
 	o.Go(keep.Run)
+	o.EachSecond(func(context.Context, peer.Status) {
+		keepers := keep.SomeKeepers()
+		o.Peer.Do(func(node *tree.Node, _ unit.Instant) { node.SetKeepers(keepers) })
+	})
 	o.source = &source{health: o.Health, ended: o.record.ended}
 	o.Peer, err = peer.New(peer.Config{
 		Socket:    o.Socket,

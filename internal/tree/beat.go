@@ -2,6 +2,7 @@ package tree
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -26,8 +27,9 @@ type position struct {
 	want      float64
 	tight     bool
 	calmUntil unit.Instant
-	queue     time.Duration // on the way to the parent
-	outside   offerList     // peers outside this node's subtree
+	queue     time.Duration    // on the way to the parent
+	outside   offerList        // peers outside this node's subtree
+	keepers   []netip.AddrPort // keepers.go; shared with beats, so never changed in place
 }
 
 // depth is the node's, or that which an orphan last had.
@@ -60,6 +62,7 @@ func (n *Node) onBeat(now unit.Instant, c *conn, m *wire.Beat) {
 	n.up.patience = max(0, n.up.patience-patienceFade)
 	n.up.refuges.add(now, m.Refuges)
 	p.outside.add(now, m.Outside)
+	n.SetKeepers(m.Keepers)
 	if m.Prove {
 		n.prove(now)
 	}
@@ -101,7 +104,7 @@ func (n *Node) spare(t *wire.Totals) int64 {
 func (n *Node) beat(now unit.Instant, ch *child) *wire.Beat {
 	p := &n.place
 	m := &wire.Beat{Path: p.path, Audience: p.audience, Want: n.wantFrom(ch), Tight: p.tight, Calm: max(0, p.calmUntil.Sub(now))}
-	m.Prove = ch.audit.askedAt != 0
+	m.Prove, m.Keepers = ch.audit.askedAt != 0, n.keepersForBeat()
 	m.Queue = ch.conn.Feedback(now).Queue
 	ch.beatAt, ch.want, ch.queued = now, m.Want, m.Queue > lane.StrainQueue
 	if n.root != nil {

@@ -35,6 +35,7 @@ type Status struct {
 	Wait      time.Duration // a guess at the time left in the queue; zero if unknown
 	// Unanswered is how long the origin has left this viewer's questions unanswered.
 	Unanswered time.Duration
+	Keepers    []netip.AddrPort // those that the parent last named
 	Origin     OriginStatus
 	Counters   Counters
 }
@@ -87,6 +88,7 @@ func (n *Node) Status(now unit.Instant) Status {
 		Addr: n.reach.self.Addr, Reach: n.reach.self.Reach, Upload: n.uplink.Capacity(), Rate: n.rate, Slots: n.slots(),
 		Audience: int(n.place.audience), Tight: n.place.tight, Subtree: n.digest.totals, Wait: n.asking.wait, Counters: n.counters,
 	}
+	s.Keepers = slices.Clone(n.place.keepers)
 	if n.up.parent != nil {
 		s.Depth = n.depth()
 	}

@@ -89,14 +89,18 @@ func (m *Reply) code(c *coder) {
 type Beat struct {
 	Path     []identity.ID // from the origin down to the parent
 	Audience uint32
-	Want     uint16        // free slots a second that the child's subtree should offer
-	Tight    bool          // the broadcast is short of room: fill more of the upload
-	Prove    bool          // show the upload that you claim
-	Calm     time.Duration // the branch is mending: plan no moves for this long
-	Queue    time.Duration // delay that the child's own datagrams meet
-	Refuges  []Offer       // outside the parent's subtree, for the child's standby
-	Outside  []Offer       // outside the child's subtree, for its children's
+	Want     uint16           // free slots a second that the child's subtree should offer
+	Tight    bool             // the broadcast is short of room: fill more of the upload
+	Prove    bool             // show the upload that you claim
+	Calm     time.Duration    // the branch is mending: plan no moves for this long
+	Queue    time.Duration    // delay that the child's own datagrams meet
+	Refuges  []Offer          // outside the parent's subtree, for the child's standby
+	Outside  []Offer          // outside the child's subtree, for its children's
+	Keepers  []netip.AddrPort // a few of the archive's, passed down from the origin
 }
+
+// MaxKeepers is the most keepers in a Beat.
+const MaxKeepers = 3
 
 func (*Beat) kind() kind { return kindBeat }
 func (m *Beat) code(c *coder) {
@@ -109,6 +113,7 @@ func (m *Beat) code(c *coder) {
 	c.millis(&m.Queue)
 	c.offers(&m.Refuges)
 	c.offers(&m.Outside)
+	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 }
 
 // Leave asks a child to find another parent. It is fed meanwhile.

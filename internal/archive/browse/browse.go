@@ -81,6 +81,9 @@ func Handler(reach func(context.Context) (Archive, error)) http.Handler {
 func (s *server) link(w http.ResponseWriter, r *http.Request, archive Archive) error {
 	link, err := archive.Link(r.Context())
 	if err == nil {
+		err = link.CheckKeepers()
+	}
+	if err == nil {
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		fmt.Fprintln(w, link)
 	}

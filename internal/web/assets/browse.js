@@ -83,10 +83,13 @@ previous.addEventListener("click", () => list(Math.max(0, offset - PAGE_SIZE)));
 next.addEventListener("click", () => list(offset + PAGE_SIZE));
 list(0);
 
-// The link in /status names keepers only on a peer that is one itself.
+// Unlike the link in /status, this one names keepers that answer now. There is none until one does.
 async function showLink() {
   const link = await request("/archive/link").catch(() => "");
-  if (link) offer("archive-link", link.trim());
-  setTimeout(showLink, link.includes("/keepers/") ? LINK_REFRESH_MS : REFRESH_MS);
+  if (link) {
+    offer("archive-link", link.trim());
+    show({ "archive-link-offer": true });
+  }
+  setTimeout(showLink, link ? LINK_REFRESH_MS : REFRESH_MS);
 }
 showLink();

@@ -34,6 +34,7 @@ function showArchive(archive, canControl) {
     "keepers": count(archive.keepers),
   });
   offer("archive-link", archive.link);
+  show({ "archive-link-offer": !!archive.link, "no-archive-link": !archive.link });
 
   const { keeper } = archive;
   const leaving = !!keeper && (keeper.retiring || keeper.retired);
