@@ -9,6 +9,8 @@ import (
 	"umbra/internal/viewer"
 )
 
+const waitForDataFlag = "wait-for-data"
+
 func newKeepCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "keep LINK --data DIR --keep SIZE",
@@ -17,11 +19,12 @@ func newKeepCommand() *cobra.Command {
 	}
 	run := addViewerFlags(cmd, "required")
 	retire := cmd.Flags().Bool("retire", false, "hand everything over to other keepers, then exit")
+	waitForData := cmd.Flags().Bool(waitForDataFlag, false, "wait until the data folder's drive is mounted, and never make a new folder")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flag("data").Value.String() == "" {
 			return errors.New("a keeper needs --data DIR, a folder for what it keeps")
 		}
-		return run(args, viewer.Config{Headless: true, Retire: *retire}, func(r daemon.Ready) greeting {
+		return run(args, viewer.Config{Headless: true, Retire: *retire, WaitForData: *waitForData}, func(r daemon.Ready) greeting {
 			return greeting{r.HTTP, [][2]string{{"Keeper's page", r.HTTP}, {"Data", r.Data}}}
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/kardianos/service"
 	"github.com/spf13/cobra"
 
+	"umbra/internal/datadir"
 	"umbra/internal/invite"
 )
 
@@ -37,6 +38,10 @@ func newServiceCommand() *cobra.Command {
 	cmd.AddCommand(
 		keeperServiceCommand("install", "Install a keeper as a service, and start it", installService),
 		keeperServiceCommand("print", "Print the systemd unit that install would write", func(cmd *cobra.Command, c *service.Config) error {
+			// The unit may be meant for another computer, so this is no failure.
+			if err := makeDataFolder(cmd); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "umbra: %v\nThe service will wait until 'umbra keep' has been run on that folder once.\n", err)
+			}
 			_, err := fmt.Fprint(cmd.OutOrStdout(), systemdUnit(c))
 			return err
 		}),
@@ -124,9 +129,29 @@ func serviceConfig() *service.Config {
 	}
 }
 
+// makeDataFolder makes the folder now, while somebody is there to see that its
+// drive is mounted. The service itself only ever waits for it.
+func makeDataFolder(cmd *cobra.Command) error {
+	path := cmd.Flag("data").Value.String()
+	if datadir.Exists(path) {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("mount the drive for the data folder, or make the folder above it: %w", err)
+	}
+	dir, err := datadir.Open(path)
+	if err != nil {
+		return err
+	}
+	return dir.Close()
+}
+
 func installService(cmd *cobra.Command, c *service.Config) error {
 	if runtime.GOOS == "linux" && service.Platform() != "linux-systemd" {
 		return errors.New("this system does not run systemd: have its service manager start 'umbra keep'")
+	}
+	if err := makeDataFolder(cmd); err != nil {
+		return err
 	}
 	c.Option["SystemdScript"] = systemdUnit(c)
 	s, err := service.New(nil, c)
@@ -173,9 +198,9 @@ func (k *keeperService) Start(service.Service) error {
 	k.stop = func() { cancel(); <-done }
 	go func() {
 		defer close(done)
-		if err := runCommand(ctx, slices.Concat([]string{"keep"}, k.args)); err != nil {
+		if err := runCommand(ctx, slices.Concat([]string{"keep", "--" + waitForDataFlag}, k.args)); err != nil {
 			slog.Error("the keeper failed", "err", err)
-			os.Exit(1) // so that the manager tries again: the drive may not be mounted yet
+			os.Exit(1) // so that the manager tries again
 		}
 	}()
 	return nil

@@ -107,7 +107,7 @@ func (d *Daemon) open() (err error) {
 	if err = d.startSwitches(); err != nil {
 		return err
 	}
-	if d.Key, d.FreshKey, err = d.Dir.Key(d.role.KeyFile, peer.Wall(time.Now())); err != nil {
+	if err = d.loadKey(); err != nil {
 		return err
 	}
 	if err = d.loadPorts(); err != nil {
@@ -127,19 +127,12 @@ func (d *Daemon) open() (err error) {
 	return err
 }
 
-// SaveKey makes a fresh key durable.
-func (d *Daemon) SaveKey() error {
-	if !d.FreshKey {
-		return nil
-	}
-	return d.Dir.Save(string(d.role.KeyFile), d.Key)
-}
-
 // ArchiveConfig returns what every role gives its archive. Link must be set.
 func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:    d.FreshKey,
+		CheckDir: d.Dir.Check,
 		Spare:    func() float64 { return d.Peer.Spare().InMbps() },
 		Archived: func(event archive.Event) { d.Emit(event) },
 	}

@@ -26,7 +26,9 @@ type Port struct {
 type ports struct{ last, now map[string]uint16 }
 
 func (d *Daemon) loadPorts() error {
-	if err := d.Dir.Load(portsFile, &d.ports.last); err != nil && !errors.Is(err, datadir.ErrDamaged) {
+	if err := d.Dir.Load(portsFile, &d.ports.last); errors.Is(err, datadir.ErrDamaged) {
+		d.Log.Warn("the last start's ports are not known, so this one may use others", "err", err)
+	} else if err != nil {
 		return err
 	}
 	d.ports.now = map[string]uint16{}

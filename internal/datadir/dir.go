@@ -11,6 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/gofrs/flock"
 
@@ -20,18 +22,23 @@ import (
 const (
 	version        = 1
 	maxRecordBytes = 64 << 10
+	lockFile       = "lock"
 )
 
 // Errors that callers act on.
 var (
 	ErrInUse   = errors.New("another umbra is using it")
 	ErrDamaged = errors.New("the file is damaged")
+	ErrGone    = errors.New("it is not there: its drive may not be mounted")
 )
 
 // Dir is a folder that this process alone uses, until Close or its exit.
 type Dir struct {
 	Path string
-	lock *flock.Flock
+
+	mu     sync.Mutex
+	lock   *flock.Flock
+	locked fs.FileInfo // the lock's file, to tell when the folder has gone or come back
 }
 
 // Open creates the folder if need be, and locks it.
@@ -39,15 +46,48 @@ func Open(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	d := &Dir{Path: path, lock: flock.New(filepath.Join(path, "lock"))}
+	d := &Dir{Path: path, lock: flock.New(filepath.Join(path, lockFile))}
+	if err := d.takeLock(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Dir) takeLock() error {
 	locked, err := d.lock.TryLock()
 	if err == nil && !locked {
 		err = ErrInUse
 	}
-	if err != nil {
-		return nil, fmt.Errorf("data folder %s: %w", path, err)
+	if err == nil {
+		d.locked, err = d.lock.Stat()
 	}
-	return d, nil
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", d.Path, err)
+	}
+	return nil
+}
+
+// Exists reports whether Open has been called on this folder before. That is
+// false for the empty folder that an unmounted drive leaves behind.
+func Exists(path string) bool {
+	return slices.ContainsFunc([]string{lockFile, string(PeerKey), string(OriginKey)}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(path, name))
+		return err == nil
+	})
+}
+
+// Check fails with ErrGone while the folder is missing, and locks it again once it is back.
+func (d *Dir) Check() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now, err := os.Stat(d.lock.Path()); err == nil && d.locked != nil && os.SameFile(now, d.locked) {
+		return nil
+	}
+	d.lock.Close() // a lock on a drive that has gone protects nothing
+	if d.locked = nil; !Exists(d.Path) {
+		return fmt.Errorf("data folder %s: %w", d.Path, ErrGone)
+	}
+	return d.takeLock()
 }
 
 // Close releases the lock.
@@ -109,6 +149,9 @@ func (d *Dir) Save(name string, record any) error {
 	text, err := encode(record)
 	if err != nil {
 		return err
+	}
+	if err := d.Check(); err != nil {
+		return err // or the folder would be made anew, on the disk below the drive
 	}
 	// Open leaves syncing the folder into its parents to this, so that a viewer
 	// joins without waiting for its disk.

@@ -47,6 +47,13 @@ func ReadKey(folder string, name KeyFile) (Key, error) {
 	return key, nil
 }
 
+// NewKey makes a key for the caller to Save.
+func NewKey(now time.Time) Key {
+	key := Key{Seed: make([]byte, ed25519.SeedSize), Made: now.UTC()}
+	rand.Read(key.Seed)
+	return key
+}
+
 // Key returns the folder's key, or else a fresh one for the caller to Save.
 func (d *Dir) Key(name KeyFile, now time.Time) (key Key, fresh bool, err error) {
 	if key, err = ReadKey(d.Path, name); !errors.Is(err, fs.ErrNotExist) {
@@ -57,7 +64,5 @@ func (d *Dir) Key(name KeyFile, now time.Time) (key Key, fresh bool, err error) 
 			return Key{}, false, fmt.Errorf("data folder %s belongs to %s: give this one a folder of its own", d.Path, owner)
 		}
 	}
-	key = Key{Seed: make([]byte, ed25519.SeedSize), Made: now.UTC()}
-	rand.Read(key.Seed)
-	return key, true, nil
+	return NewKey(now), true, nil
 }

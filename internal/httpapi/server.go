@@ -69,6 +69,9 @@ func (s *Server) Guarded(pattern string, handler http.Handler) {
 	})
 }
 
+// ErrNotSaved marks a control's error as the disk's fault, and not the request's.
+var ErrNotSaved = errors.New("it could not be saved")
+
 // Control adds POST /control/NAME, which decodes its JSON body and calls act.
 // An empty body stands for {}. An error from act goes back as plain text.
 func Control[Body any](s *Server, name string, act func(Body) error) {
@@ -85,11 +88,14 @@ func Control[Body any](s *Server, name string, act func(Body) error) {
 		if err == nil {
 			err = act(body)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, ErrNotSaved):
+			http.Error(w, err.Error(), http.StatusInsufficientStorage)
+		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
+		default:
+			w.WriteHeader(http.StatusNoContent)
 		}
-		w.WriteHeader(http.StatusNoContent)
 	}))
 }
 

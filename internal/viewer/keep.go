@@ -9,7 +9,8 @@ import (
 	"umbra/internal/wait"
 )
 
-const saveKeyAgain = 5 * time.Second
+// saveAgain is the pause after a write to the data folder has failed.
+const saveAgain = 5 * time.Second
 
 // startKeeping sets up the viewer's part in the archive. exit ends the process.
 func (v *viewer) startKeeping(exit func()) {
@@ -23,8 +24,8 @@ func (v *viewer) startKeeping(exit func()) {
 	v.Go(func(ctx context.Context) error {
 		// An ack names its keeper, so the name must be on disk before the first.
 		for err := v.SaveKey(); err != nil; err = v.SaveKey() {
-			v.Health.RaiseFor(unwritable(err), 2*saveKeyAgain)
-			if !wait.For(ctx, saveKeyAgain) {
+			v.Health.RaiseFor(unwritable(err), 2*saveAgain)
+			if !wait.For(ctx, saveAgain) {
 				return nil
 			}
 		}
@@ -33,9 +34,11 @@ func (v *viewer) startKeeping(exit func()) {
 	v.Go(func(ctx context.Context) error {
 		select {
 		case <-v.keeper.Retired():
-			v.Log.Info("retired: other keepers now hold all that this one kept")
+			v.Log.Info("retired: other keepers now hold all that this one kept",
+				"advice", "To keep again, lend disk on its page, or give --keep another size.")
 			if v.cfg.Retire {
-				v.change(func(c *choices) { c.Keep, c.Retiring = 0, false }, exit)
+				// Saved, so that a service on this folder does not start to keep again.
+				return v.change(retirement, exit)
 			}
 		case <-ctx.Done():
 		}
@@ -51,14 +54,12 @@ func (v *viewer) setKeep(body struct{ Size string }) error {
 	if size == 0 {
 		return v.retire(struct{}{}) // so that a restart goes on handing over
 	}
-	v.change(func(c *choices) { c.Keep, c.Retiring = size, false }, func() { v.keeper.SetKeep(size) })
-	return nil
+	return v.change(pledge(size), func() { v.keeper.SetKeep(size) })
 }
 
 func (v *viewer) retire(struct{}) error {
 	if c := v.settings.read(); c.Keep == 0 && !c.Retiring {
 		return errors.New("this peer keeps nothing")
 	}
-	v.change(func(c *choices) { c.Retiring = true }, v.keeper.Retire)
-	return nil
+	return v.change(retirement, v.keeper.Retire)
 }

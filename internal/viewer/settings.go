@@ -1,16 +1,23 @@
 package viewer
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"umbra/internal/archive"
 	"umbra/internal/datadir"
+	"umbra/internal/health"
+	"umbra/internal/httpapi"
 	"umbra/internal/quantity"
 	"umbra/internal/tree"
 	"umbra/internal/unit"
+	"umbra/internal/wait"
 )
 
 const (
@@ -20,18 +27,12 @@ const (
 	leastKeep   = 1e6
 )
 
-// choices are what a person can change on the page. A restart keeps them.
-type choices struct {
-	MaxUpload unit.Rate `json:"max_upload_bps"`
-	Keep      int64     `json:"keep_bytes"`
-	Retiring  bool      `json:"retiring"`
-}
-
 type settings struct {
-	now atomic.Pointer[choices] // saved, with the flags on top
+	now atomic.Pointer[choices] // in effect
 
 	changing sync.Mutex // held across a write, which /status never waits for
-	saved    choices
+	saved    savedSettings
+	unsaved  bool // the disk has something else than saved
 }
 
 func (s *settings) read() choices { return *s.now.Load() }
@@ -58,38 +59,92 @@ func ParseKeep(text string) (int64, error) {
 }
 
 func (v *viewer) loadSettings() error {
-	if err := v.Dir.Load(settingsFile, &v.settings.saved); err != nil && !errors.Is(err, datadir.ErrDamaged) {
+	s := &v.settings
+	mend, err := v.Dir.LoadMirrored(settingsFile, &s.saved)
+	if errors.Is(err, datadir.ErrDamaged) {
+		s.saved = replaceLostSettings(v.cfg, folderBytes(filepath.Join(v.Dir.Path, archive.Folder)))
+	} else if err != nil {
 		return err
 	}
-	now := v.settings.saved
-	if v.cfg.MaxUpload != nil {
-		now.MaxUpload = *v.cfg.MaxUpload
-	}
-	if v.cfg.Keep != nil {
-		now.Keep, now.Retiring = *v.cfg.Keep, false
-	}
-	now.Retiring = now.Retiring || v.cfg.Retire
+	before := s.saved
+	now := s.saved.start(v.cfg)
 	if v.cfg.Headless && now.Keep == 0 && !now.Retiring {
 		return errors.New("a keeper needs --keep SIZE, the most disk that it may use")
 	}
-	v.settings.now.Store(&now)
+	s.now.Store(&now)
+	// A viewer that keeps nothing and has never used the page has nothing to save.
+	s.unsaved = mend || s.saved != before && (now.Keep > 0 || before != savedSettings{})
+	v.warnOfLostSettings()
+	// The first write is a task too, so that joining does not wait for the disk.
+	v.Go(func(ctx context.Context) error {
+		for ok := true; ok; ok = wait.For(ctx, saveAgain) {
+			s.changing.Lock()
+			v.saveSettings() // a failure raises a warning
+			s.changing.Unlock()
+		}
+		return nil
+	})
 	return nil
 }
 
+// folderBytes adds up the sizes of the files below a folder, as far as they can be read.
+func folderBytes(folder string) (total int64) {
+	filepath.WalkDir(folder, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				total += info.Size()
+			}
+		}
+		return nil
+	})
+	return total
+}
+
+func (v *viewer) warnOfLostSettings() {
+	v.Health.RaiseIf(v.settings.saved.UploadLost, health.Warning{
+		Code: "upload-limit-lost", Severity: health.Degraded,
+		Text:   "The saved settings were damaged, so the upload limit is not known. umbra keeps to --max-upload, or else relays nothing.",
+		Advice: "Set or lift the upload limit again on this page.",
+	})
+	v.Health.RaiseIf(v.settings.saved.KeepLost, health.Warning{
+		Code: "pledge-lost", Severity: health.Degraded,
+		Text:   "The saved settings were damaged, so it is not known how much disk was lent, or whether this keeper had retired. It keeps all that it holds.",
+		Advice: "Lend disk or retire again on this page.",
+	})
+}
+
+// saveSettings writes what is unsaved. The caller holds changing.
+func (v *viewer) saveSettings() error {
+	s := &v.settings
+	if !s.unsaved {
+		return nil
+	}
+	err := v.Dir.SaveMirrored(settingsFile, s.saved)
+	s.unsaved = err != nil
+	v.Health.RaiseIf(s.unsaved, health.Warning{
+		Code: "settings-not-saved", Severity: health.Degraded,
+		Text:   fmt.Sprintf("The settings are in effect, but a restart would lose them, because they cannot be saved: %v.", err),
+		Advice: "Check that the data folder's drive is mounted, writable and not full. umbra keeps trying.",
+	})
+	return err
+}
+
 // change records a choice and has act carry it out. It takes effect even if
-// the disk is full, which is when a limit is wanted most.
-func (v *viewer) change(choose func(*choices), act func()) {
+// the disk is full, which is when a limit is wanted most, and the error says so.
+func (v *viewer) change(c choice, act func()) error {
 	s := &v.settings
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	now := s.read()
-	choose(&now)
-	choose(&s.saved)
+	c(&now, &s.saved)
 	s.now.Store(&now)
+	s.unsaved = true
 	act()
-	if err := v.Dir.Save(settingsFile, s.saved); err != nil {
-		v.Log.Warn("the setting will not outlast a restart", "err", err)
+	v.warnOfLostSettings()
+	if err := v.saveSettings(); err != nil {
+		return fmt.Errorf("the change is in effect, but %w, so a restart would undo it: %w", httpapi.ErrNotSaved, err)
 	}
+	return nil
 }
 
 func (v *viewer) setMaxUpload(body struct{ Rate *string }) error {
@@ -100,8 +155,7 @@ func (v *viewer) setMaxUpload(body struct{ Rate *string }) error {
 	if err != nil {
 		return err
 	}
-	v.change(func(c *choices) { c.MaxUpload = rate }, func() {
+	return v.change(uploadLimit(rate), func() {
 		v.Peer.Do(func(node *tree.Node, now unit.Instant) { node.SetMaxUpload(now, rate) })
 	})
-	return nil
 }

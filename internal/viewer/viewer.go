@@ -4,11 +4,8 @@ package viewer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
-	"os"
-	"path/filepath"
 
 	"umbra/internal/archive"
 	"umbra/internal/daemon"
@@ -22,24 +19,23 @@ import (
 	"umbra/internal/web"
 )
 
-const (
-	// maxFolders bounds the viewers of one broadcast that share a user's default folder.
-	maxFolders = 2000
-	// nameLength is how much of a broadcast's ID goes into file names: 72 bits of its key.
-	nameLength = 16
-)
+// nameLength is how much of a broadcast's ID goes into file names: 72 bits of its key.
+const nameLength = 16
 
 // Config is a viewer's settings. An empty Data means a folder of the user's.
 type Config struct {
 	daemon.Options
 	Link invite.Link
-	// MaxUpload and Keep, if nil, are what was last set on the page. Zero is no limit, and nothing kept.
+	// MaxUpload and Keep are the flags, or nil. Zero is no limit, and nothing kept.
+	// What was set on the page holds until a flag has a new value.
 	MaxUpload *unit.Rate
 	Keep      *int64
 	// Headless makes a keeper: it relays too, but serves no player.
 	Headless bool
 	// Retire hands the kept data over to other keepers, and then exits.
 	Retire bool
+	// WaitForData waits for an existing data folder, and never makes one.
+	WaitForData bool
 }
 
 type viewer struct {
@@ -52,6 +48,12 @@ type viewer struct {
 
 // Run is the viewer, until ctx ends. It hands its children over before it returns.
 func Run(ctx context.Context, cfg Config) error {
+	if cfg.WaitForData && !waitForFolder(ctx, cfg.Data, cfg.Log) {
+		return nil
+	}
+	if cfg.Retire && !datadir.Exists(cfg.Data) {
+		return fmt.Errorf("there is no keeper to retire in %s: check the name, and that its drive is mounted", cfg.Data)
+	}
 	origins, lookupErr := invite.Resolve(ctx, cfg.Link.Origins)
 	name := cfg.Link.ID()[:nameLength]
 	dir, err := openFolder(cfg.Data, name)
@@ -77,6 +79,9 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, exit := context.WithCancel(ctx)
 	defer exit()
 	v.startKeeping(exit)
+	if err := v.rememberKeepers("keepers-" + name + ".json"); err != nil {
+		return err
+	}
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
 
@@ -134,24 +139,6 @@ func (cfg Config) loopback(origins []netip.AddrPort) (listen netip.Addr) {
 		}
 	}
 	return listen
-}
-
-// openFolder takes the given folder, or else the first default one that no other viewer has.
-func openFolder(path, broadcast string) (*datadir.Dir, error) {
-	if path != "" {
-		return datadir.Open(path)
-	}
-	// Not the cache folder, which the system may empty under a keeper.
-	home, err := os.UserConfigDir()
-	if err != nil {
-		return nil, fmt.Errorf("no default data folder, so give --data: %w", err)
-	}
-	for i := 1; ; i++ {
-		dir, err := datadir.Open(filepath.Join(home, "umbra", broadcast, fmt.Sprint("viewer-", i)))
-		if !errors.Is(err, datadir.ErrInUse) || i == maxFolders {
-			return dir, err
-		}
-	}
 }
 
 func (v *viewer) route() {
