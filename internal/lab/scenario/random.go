@@ -53,8 +53,15 @@ func Random(seed uint64) *Scenario {
 		s.Faults = append(s.Faults, g.fault())
 	}
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At[0], b.At[0]) })
-	if seed%archiveEvery == 0 {
-		generator{rand.New(rand.NewPCG(seed, 0x6b656570))}.addArchive(s)
+	// The archive has its own random numbers, and its tables go last, so it
+	// changes no draw of the live schedule.
+	switch archive := (generator{rand.New(rand.NewPCG(seed, 0x6b656570))}); {
+	case seed%archiveEvery == 0:
+		archive.addArchive(s)
+	case seed%largeFileEvery == 1:
+		archive.addLargeFile(s)
+	case seed%handOverEvery == 1:
+		archive.addHandOvers(s)
 	}
 	if err := s.Complete(); err != nil {
 		panic(err)
@@ -93,39 +100,4 @@ func (g generator) fault() Fault {
 		f.For = Range{}
 	}
 	return f
-}
-
-// Only one seed in archiveEvery has an archive, which makes a run five times as dear.
-const archiveEvery = 3
-
-// addArchive makes keepers of the club. It has dice of its own, and its faults
-// go last, so it changes no draw of the live schedule.
-func (g generator) addArchive(s *Scenario) {
-	const stormEnd = randomGathering + randomStorm
-	s.Crowds[0].KeepMB = pick(g, 12.0, 400, 400) // the least fills up within the run
-	for range g.IntN(3) {
-		s.Ingests = append(s.Ingests, Ingest{
-			At: Fixed(g.between(0, stormEnd)), Files: 1 + g.IntN(4), FileMB: Range{0.1, 2}, UploadMbps: pick(g, 0.0, 8, 20),
-		})
-	}
-	for range g.IntN(4) {
-		f := Fault{
-			At: Fixed(g.between(randomGathering, stormEnd)), Who: pick(g, WhoHolders, WhoHolders, "crowd:club"), Count: 1 + g.IntN(2),
-			Do: pick(g, Rot, Rot, Discard, Fill, Skew, Tamper, Kill, Wipe, Rollback, Pause, Partition), For: Fixed(g.between(0.2, randomLongest)),
-		}
-		switch f.Do {
-		case Skew:
-			f.Offset, f.For = Fixed(pick(g, -3600.0, -45, 45, 3600)), Range{}
-		case Rot:
-			f.For = Range{}
-		case Fill:
-			if g.IntN(3) == 0 {
-				f.Who, f.Count = WhoOrigin, 0
-			}
-		}
-		s.Faults = append(s.Faults, f)
-	}
-	for _, at := range []float64{g.between(randomGathering, stormEnd+randomLongest), float64(s.Duration) - 10} {
-		s.Fetches = append(s.Fetches, Fetch{At: Fixed(at), Clients: 1 + g.IntN(2), Count: 5})
-	}
 }
