@@ -45,7 +45,7 @@ func TestRealProcesses(t *testing.T) {
 	var runs sync.WaitGroup
 	for name, test := range map[string]func(*testing.T){
 		"smoke": lab.smoke, "refusals": lab.refusals, "killed": lab.killed,
-		"every act": lab.everyAct, "household": lab.household, "machines": lab.machines,
+		"every act": lab.everyAct, "household": lab.household, "machines": lab.machines, "hand-over": lab.handOver,
 	} {
 		runs.Go(func() { t.Run(name, test) })
 	}
@@ -109,6 +109,9 @@ func (lab labBinary) everyAct(t *testing.T) {
 		t.Errorf("the archive: %+v", a)
 	}
 }
+
+// handOver is judged by the limits in its scenario.
+func (lab labBinary) handOver(t *testing.T) { lab.play(t, "testdata/hand-over.toml") }
 
 func (lab labBinary) household(t *testing.T) {
 	needCores(t)

@@ -52,6 +52,12 @@ func TestSimulatorCommands(t *testing.T) {
 	run(0, "scope-1 failed", "sim", chaos, "--scale", "0.02") // one keeper is too few
 	run(exitViolation, "process-exited", "sim", smoke, "--tune", "SliceFragments=0")
 
+	smokeText, _ := os.ReadFile(smoke)
+	expecting := func(limit string) string { return write("expect.toml", "expect = ['"+limit+"']\n"+string(smokeText)) }
+	run(0, "0 violations", "sim", expecting("lag_s.p99 <= 8"))
+	run(exitViolation, "MISSED    lag_s.p99 <= 0.5: lag_s.p99 is 1.", "sim", expecting("lag_s.p99 <= 0.5"))
+	run(exitUnplayable, `no figure "lag_s.p98"`, "sim", expecting("lag_s.p98 <= 8"))
+
 	run(exitUnplayable, `cannot play "compete"`, "sim", "../../scenarios/household.toml")
 	run(exitUnplayable, "weather", "sim", write("unknown.toml", "weather = 1"))
 	run(exitUnplayable, "Loudness", "sim", smoke, "--tune", "Loudness=11")

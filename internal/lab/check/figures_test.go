@@ -132,3 +132,15 @@ func TestLossesOutsideAFaultsSubtree(t *testing.T) {
 	got := r.finish()
 	equal(t, "lost and lost_outside", [2]int64{got.Lost, got.LostOutside}, [2]int64{5, 2})
 }
+
+func TestMovesAndViewersThatNeverPlayed(t *testing.T) {
+	r := newRun()
+	p := r.start(0, 1)
+	r.play(p, 29, 58, 1)
+	for i, parent := range []ProcID{0, r.start(50, 1), r.start(50.1, 1), 0} {
+		r.attach(p, float64(52+i), parent)
+	}
+	got := r.finish()
+	equal(t, "moves_per_viewer_min", got.MovesPerViewerMin, 6)
+	equal(t, "never_played", got.NeverPlayed, 1)
+}

@@ -64,6 +64,9 @@ var records = []struct {
 		r.start(10, 1)
 		r.Partition(at(12), []HostID{1})
 	}},
+	{"79% of the stream from the named parent for 5 s", TreeMisreported, func(r run) { fed(r, 79, 79, 79, 79, 79) }},
+	{"80% from the named parent", "", func(r run) { fed(r, 80, 80, 80, 80, 80, 80) }},
+	{"nothing from the named parent for 4 s, twice", "", func(r run) { fed(r, 0, 0, 0, 0, 100, 0, 0, 0, 0) }},
 	{"an exit", SelfExit, func(r run) { r.Observe(Observation{Kind: SawExit, Proc: r.watcher(58), At: at(59)}) }},
 	{"archived on three hosts", "", func(r run) { r.keepers(); r.archived(1, 2, 3) }},
 	{"archived with the origin as a holder", FalseArchived, func(r run) { r.keepers(); r.archived(0, 1, 2) }},
@@ -86,6 +89,15 @@ var records = []struct {
 	{"a fetch that fails with all holders down", "", func(r run) { fetch(r, Fetch{Error: "none"}, 1, 2, 3) }},
 	{"the third holder was wiped, and back long before the claim", FetchFailed, func(r run) { wipedBeforeTheClaim(r, 4) }},
 	{"the third holder was wiped after its ack", "", func(r run) { wipedBeforeTheClaim(r, 13) }},
+}
+
+// fed gives a viewer one second of stream for each percentage that its parent sends.
+func fed(r run, percents ...int64) {
+	p := r.watcher(58)
+	r.attach(p, 0, 0)
+	for i, percent := range percents {
+		r.SawStream(p, Due(10+i), 100_000, 1000*percent)
+	}
 }
 
 func wipedBeforeTheClaim(r run, back float64) {

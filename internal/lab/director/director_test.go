@@ -59,7 +59,12 @@ func (w *diary) Readdress(h check.HostID)               { w.note("readdress", h)
 func (w *diary) Fetch(h check.HostID, names []string)   { w.note("fetch", h, names) }
 func (w *diary) Ingest(h check.HostID, files []File) {
 	w.note("ingest", h, len(files), files[0].Size)
-	w.checker.Archived(check.Claim{Name: files[0].Name, Holders: [][]check.PeerID{{2}}})
+	holders := [][]check.PeerID{{2}}
+	if files[0].Size > 64<<20 {
+		holders = append(holders, []check.PeerID{1, 4})
+	}
+	w.checker.Added(check.Item{SHA256: files[0].Name, Size: files[0].Size})
+	w.checker.Archived(check.Claim{Name: files[0].Name, SHA256: files[0].Name, Holders: holders})
 }
 
 const network = "duration_s = 60\nstream = { mbps = 2, size_jitter = 0.2 }\norigin.upload_mbps = 8\nnetwork.rtt_ms = [20, 160]\n"
@@ -117,6 +122,33 @@ fault = [{at_s=10, do="rot", who="holders"}]
 fetch = [{at_s=20, clients=1, count=2, zipf=1.1}]`).lines
 	want := []string{"5s ingest 4 3 2000000", "10s rot 2", "10s rot 3", "20s fetch 5 [frame-1-00001.raw frame-1-00001.raw]"}
 	if !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestALargeFileSetsFaultsOffOnItsLastShelf(t *testing.T) {
+	got := play(t, strings.ReplaceAll(chain, "count =", "keep_mb = 9, count =")+`
+ingest = [{at_s=5, files=1, file_mb=2}, {at_s=6, files=1, file_mb=70}, {at_s=7, files=1, file_mb=80}]
+fault = [{on="large-file", do="mute", who="holders"}, {on="large-file", do="retire", who="holders", count=3}]
+fetch = [{at_s=20, clients=2, count=2, of="largest"}]`).lines
+	const largest = " [frame-3-00001.raw frame-2-00001.raw]"
+	want := []string{
+		"5s ingest 0 1 2000000",
+		"6s ingest 0 1 70000000", "6s mute 1 true", "6s pledge 1 0", "6s pledge 4 0",
+		"7s ingest 0 1 80000000", "7s mute 1 true", "7s pledge 1 0", "7s pledge 4 0",
+		"20s fetch 4" + largest, "20s fetch 5" + largest,
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAKeeperHasTheLatestPledgeThatStands(t *testing.T) {
+	got := play(t, strings.Replace(chain, "count =", "keep_mb = 9, count =", 1)+`fault = [
+{at_s=10, do="pledge", mb=2, who="random", share=1, for_s=20}, {at_s=15, do="retire", who="random", for_s=5},
+{at_s=25, do="kill", who="crowd:a", for_s=10}]`).lines
+	want := "10s pledge 1 2000000; 15s pledge 1 0; 20s pledge 1 2000000; 25s kill 1; 35s restart 1 0s; 35s pledge 1 9000000"
+	if strings.Join(got, "; ") != want {
 		t.Errorf("got %q", got)
 	}
 }

@@ -57,7 +57,7 @@ crowd = [{ count = 2, upload = [{ share = 1, mbps = 10 }] }]`))
 func TestWhatOnlyTheLabSees(t *testing.T) {
 	for want, change := range map[string]func(*part.Second){
 		"":                         func(*part.Second) {},
-		check.TreeMisreported:      func(s *part.Second) { s.Traffic[1].StreamFrom = map[int]int64{1: 260_000} },
+		check.TreeMisreported:      func(s *part.Second) { s.Traffic[1].StreamFrom = map[int]int64{0: 200_000, 1: 60_000} },
 		MaxUploadExceeded:          func(s *part.Second) { s.Traffic[0].Sent[fabric.Archive], s.Traffic[0].Dropped = 400_000, 150_000 },
 		"overloaded: the switch":   func(s *part.Second) { s.Switch.Lateness.Add(8 * time.Millisecond) },
 		"overloaded: the checker":  func(s *part.Second) { s.Checker.Add(time.Second) },

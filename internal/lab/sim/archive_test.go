@@ -61,11 +61,15 @@ func TestArchiveFaultsBite(t *testing.T) {
 	}{
 		scenario.Rot: {28, 0, thins}, scenario.Wipe: {27, 1, thins}, scenario.Rollback: {27, 1, thins}, scenario.Discard: {15, 0, thins},
 		scenario.Fill: {15, 0, stalls}, scenario.Pause: {15, 0, stalls},
+		scenario.Retire: {15, 0, stalls}, scenario.Pledge: {15, 0, stalls},
 		scenario.Kill: {27, 1, func(r *report.Report) bool { return !thins(r) }}, // the disk stays
 	} {
 		t.Run(string(do), func(t *testing.T) {
 			t.Parallel()
 			fault := scenario.Fault{At: scenario.Fixed(c.at), Do: do, Who: scenario.WhoHolders, Count: 2, For: scenario.Fixed(c.lasts)}
+			if do == scenario.Pledge {
+				fault.MB = scenario.Fixed(1)
+			}
 			s := smallArchive(t, 4, fault)
 			s.Ingests, s.Fetches = nil, nil
 			if r := play(t, s, Options{}); !c.bit(r) || r.ViolationCount > 0 {
