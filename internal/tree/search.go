@@ -38,6 +38,8 @@ type search struct {
 	// restAt is when the owner may feed the search again, and rest the pause before that.
 	restAt unit.Instant
 	rest   time.Duration
+	// outrun counts the candidates that sent the stream on trial, but too far behind the parent.
+	outrun int
 }
 
 type attempt struct {
@@ -54,7 +56,7 @@ func (n *Node) searches() [3]*search {
 // begin starts a search, or changes the intent of one that is under way.
 func (s *search) begin(now unit.Instant, intent wire.Intent) {
 	s.active, s.intent, s.began = true, intent, now
-	s.queue, s.tried = s.queue[:0], s.tried[:0]
+	s.queue, s.tried, s.outrun = s.queue[:0], s.tried[:0], 0
 }
 
 func (s *search) forget(c *conn) {
@@ -192,6 +194,9 @@ func (n *Node) retry(now unit.Instant, s *search, a *attempt) {
 		a.asks++
 		n.attach(now, c, s.intent)
 	default:
+		if a.granted != 0 && c.feed.fed {
+			s.outrun++
+		}
 		if a.granted != 0 && c.peer.ID != n.asking.originID {
 			n.up.shunned.add(c.peer.ID, now.Add(shunFor))
 		}
