@@ -101,7 +101,7 @@ func (n *Node) judgeTrial(now unit.Instant, c *conn, slice *chunk.Slice, progres
 	}
 	store := &n.player.Store
 	stillFed := now.Sub(n.up.progressAt) < n.tuning.Silence && c.feed.head > store.Head()
-	if progress || (n.feedSearch.intent < wire.Rescue || stillFed) && store.Tip().Time.Sub(slice.Time) < closeEnough*time.Duration(max(1, min(n.feedSearch.outrun, 4))) {
+	if progress || (n.feedSearch.intent < wire.Rescue || stillFed) && store.Tip().Time.Sub(slice.Time) < closeEnough {
 		n.adopt(now, c)
 	}
 }

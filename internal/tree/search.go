@@ -38,8 +38,9 @@ type search struct {
 	// restAt is when the owner may feed the search again, and rest the pause before that.
 	restAt unit.Instant
 	rest   time.Duration
-	// outrun counts the candidates that sent the stream on trial, but too far behind the parent.
-	outrun int
+	// repeated is how long failed trials have sent the stream a second time, with no pause, up to repeatedAt.
+	repeated   time.Duration
+	repeatedAt unit.Instant
 }
 
 type attempt struct {
@@ -56,7 +57,7 @@ func (n *Node) searches() [3]*search {
 // begin starts a search, or changes the intent of one that is under way.
 func (s *search) begin(now unit.Instant, intent wire.Intent) {
 	s.active, s.intent, s.began = true, intent, now
-	s.queue, s.tried, s.outrun = s.queue[:0], s.tried[:0], 0
+	s.queue, s.tried = s.queue[:0], s.tried[:0]
 }
 
 func (s *search) forget(c *conn) {
@@ -195,7 +196,7 @@ func (n *Node) retry(now unit.Instant, s *search, a *attempt) {
 		n.attach(now, c, s.intent)
 	default:
 		if a.granted != 0 && c.feed.fed {
-			s.outrun++
+			n.trialFailed(now, s, a)
 		}
 		if a.granted != 0 && c.peer.ID != n.asking.originID {
 			n.up.shunned.add(c.peer.ID, now.Add(shunFor))
@@ -235,6 +236,9 @@ func (s *search) breadth() int {
 
 // askNext asks the best candidates that are ready, unless answers or a first slice are about to come.
 func (n *Node) askNext(now unit.Instant, s *search) {
+	if n.pausesTrials(now, s) {
+		return
+	}
 	room := s.breadth()
 	for i := range s.attempts {
 		if a := &s.attempts[i]; a.granted != 0 && now < s.hedgeAt(a) {
