@@ -38,9 +38,6 @@ type search struct {
 	// restAt is when the owner may feed the search again, and rest the pause before that.
 	restAt unit.Instant
 	rest   time.Duration
-	// repeated is how long failed trials have sent the stream a second time, with no pause, up to repeatedAt.
-	repeated   time.Duration
-	repeatedAt unit.Instant
 }
 
 type attempt struct {
@@ -195,9 +192,6 @@ func (n *Node) retry(now unit.Instant, s *search, a *attempt) {
 		a.asks++
 		n.attach(now, c, s.intent)
 	default:
-		if a.granted != 0 && c.feed.fed {
-			n.trialFailed(now, s, a)
-		}
 		if a.granted != 0 && c.peer.ID != n.asking.originID {
 			n.up.shunned.add(c.peer.ID, now.Add(shunFor))
 		}
@@ -236,9 +230,6 @@ func (s *search) breadth() int {
 
 // askNext asks the best candidates that are ready, unless answers or a first slice are about to come.
 func (n *Node) askNext(now unit.Instant, s *search) {
-	if n.pausesTrials(now, s) {
-		return
-	}
 	room := s.breadth()
 	for i := range s.attempts {
 		if a := &s.attempts[i]; a.granted != 0 && now < s.hedgeAt(a) {

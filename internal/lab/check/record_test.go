@@ -13,7 +13,7 @@ type run struct{ *Checker }
 func at(seconds float64) time.Duration { return scenario.Seconds(seconds).D() }
 
 func newRun() run {
-	r := run{New(&scenario.Scenario{Duration: 60})}
+	r := run{New(&scenario.Scenario{Duration: 60, Stream: scenario.Stream{Mbps: 0.8}})}
 	r.start(-2, 10)
 	return r
 }

@@ -67,6 +67,8 @@ var records = []struct {
 	{"79% of the stream from the named parent for 5 s", TreeMisreported, func(r run) { fed(r, 79, 79, 79, 79, 79) }},
 	{"80% from the named parent", "", func(r run) { fed(r, 80, 80, 80, 80, 80, 80) }},
 	{"nothing from the named parent for 4 s, twice", "", func(r run) { fed(r, 0, 0, 0, 0, 100, 0, 0, 0, 0) }},
+	{"the whole stream from the named parent, and again from another", "", func(r run) { fedTwice(r, 100_000) }},
+	{"the whole stream from another, and most of it again from the named parent", TreeMisreported, func(r run) { fedTwice(r, 80_000) }},
 	{"an exit", SelfExit, func(r run) { r.Observe(Observation{Kind: SawExit, Proc: r.watcher(58), At: at(59)}) }},
 	{"archived on three hosts", "", func(r run) { r.keepers(); r.archived(1, 2, 3) }},
 	{"archived with the origin as a holder", FalseArchived, func(r run) { r.keepers(); r.archived(0, 1, 2) }},
@@ -97,6 +99,15 @@ func fed(r run, percents ...int64) {
 	r.attach(p, 0, 0)
 	for i, percent := range percents {
 		r.SawStream(p, Due(10+i), 100_000, 1000*percent)
+	}
+}
+
+// fedTwice has another peer send a viewer the whole stream for 5 s, beside what its parent sends.
+func fedTwice(r run, fromParent int64) {
+	p := r.watcher(58)
+	r.attach(p, 0, 0)
+	for i := range misreportedSeconds {
+		r.SawStream(p, Due(10+i), 100_000+fromParent, fromParent)
 	}
 }
 
