@@ -190,20 +190,31 @@ func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
 	n.awaitFetch(n.linkTo(steady, sleeper))
 }
 
-func TestADamagedHalfIsMended(t *testing.T) {
+func TestADamagedHalfStaysUntilItCanBeMended(t *testing.T) {
 	n := newNight(t)
-	keeper := n.awaitHalves()[half.Parity]
+	keepers := n.awaitHalves()
 	n.fall()
-	flip(t, keeper.shelfFile(n.halfID(half.Parity)), 3*shelf.PieceBytes)
-	n.awaitCopies(n.halfID(half.Parity), n.cut(half.Parity), 1)
+	keepers[half.Even].stop()
+	damaged, id := keepers[half.Parity], n.halfID(half.Parity)
+	flip(t, damaged.shelfFile(id), 3*shelf.PieceBytes)
+	n.await("it finds the damage", func() bool { return damaged.peer.Status().Keeper.Damaged > 0 })
+	time.Sleep(gossip.SettleTicks * tick)
+	if len(n.holding(id, nil)) != 1 {
+		t.Fatal("the half's sound pieces were deleted")
+	}
+	keepers[half.Even].start()
+	n.awaitCopies(id, n.cut(half.Parity), 1)
 }
 
 func TestTheOnlySoundCopyStaysUntilTheOthersAreMended(t *testing.T) {
 	s := newSwarm(t, 4)
 	id, content := s.addFrame(64 * shelf.PieceBytes)
 	s.awaitCopies(id, content, 4)
+	time.Sleep(gossip.SettleTicks * tick) // so that all know who has a copy, and none offers one again
 	for _, h := range s.keepers[:3] {
+		h.stop() // a restart puts off its next reading of the disk
 		flip(t, h.shelfFile(id), 1+5*shelf.PieceBytes)
+		h.start()
 	}
 	s.keepers[3].peer.Retire()
 	s.awaitRetired(s.keepers[3])
