@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -139,12 +140,13 @@ func (f *pickFlags) filter(wanted []string) (filter catalogue.Filter, err error)
 
 // itemEvent reports on one item.
 type itemEvent struct {
-	Event  string `json:"event"`
-	Item   string `json:"item"`
-	SHA256 string `json:"sha256,omitempty"`
-	Size   *int64 `json:"size,omitempty"`
-	Path   string `json:"path,omitempty"`
-	Error  string `json:"error,omitempty"`
+	Event  string     `json:"event"`
+	Item   string     `json:"item"`
+	SHA256 string     `json:"sha256,omitempty"`
+	Size   *int64     `json:"size,omitempty"`
+	Path   string     `json:"path,omitempty"`
+	Error  string     `json:"error,omitempty"`
+	AsOf   *time.Time `json:"as_of,omitempty"`
 }
 
 // picked is a command's items, and its tally of those that failed.
@@ -155,6 +157,8 @@ type picked struct {
 	items  []catalogue.Item
 	signed map[*catalogue.Entry]catalogue.Signed
 	failed int
+	// coverage is what the list of items is complete for.
+	coverage catalogue.Coverage
 }
 
 // run opens SOURCE [ITEM...] and gives use the items. It fails if any ITEM is
@@ -180,9 +184,13 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			return err
 		}
 		before := len(p.items)
-		err = s.list.Search(cmd.Context(), filter, func(signed catalogue.Signed, items []catalogue.Item) {
+		coverage, err := s.list.Search(cmd.Context(), filter, func(signed catalogue.Signed, items []catalogue.Item) {
 			p.items, p.signed[items[0].Entry] = append(p.items, items...), signed
 		})
+		if start > 0 {
+			coverage = coverage.Within(p.coverage)
+		}
+		p.coverage = coverage
 		// What was found is still worth having, but the command must fail.
 		if errors.Is(err, fetch.ErrMayBeShort) && len(p.items) > 0 {
 			doubt = err
@@ -190,11 +198,12 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			return err
 		}
 		for _, name := range filter.Unmatched(p.items[before:]) {
-			p.fail(name, cmp.Or(err, errors.New("the archive has no such item")))
+			p.fail(name, cmp.Or(err, p.noSuchItem()))
 		}
 	}
 	p.items = catalogue.Order(p.items)
 	err := errors.Join(use(p), doubt)
+	p.printCoverage(len(wanted) > 0, doubt != nil)
 	if cmd.Context().Err() != nil {
 		return errors.New("interrupted")
 	}
@@ -207,7 +216,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 func (p *picked) fail(item string, err error) {
 	p.failed++
 	if p.flags.json {
-		p.flags.print(p.cmd, itemEvent{Event: "failed", Item: item, Error: err.Error()}, "")
+		p.flags.print(p.cmd, itemEvent{Event: "failed", Item: item, Error: err.Error(), AsOf: p.coverage.AsOf()}, "")
 	} else {
 		p.cmd.PrintErrln(shown(item + ": " + err.Error()))
 	}
@@ -220,7 +229,7 @@ func (p *picked) report(event string, it catalogue.Item, path string, err error)
 		return
 	}
 	l := it.Listing()
-	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path}, "%s %s", event, l.Item)
+	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path, AsOf: p.coverage.AsOf()}, "%s %s", event, l.Item)
 }
 
 func count(n int, noun string) string {

@@ -33,7 +33,7 @@ func newArchiveAuthorise() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			content, err := station.Authorise(key.Private(), link, strings.TrimSpace(telescope))
+			content, err := archive.Authorise(data, key.Private(), link, strings.TrimSpace(telescope))
 			if err != nil {
 				return err
 			}

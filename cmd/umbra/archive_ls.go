@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/place"
+	"umbra/internal/archive/receipt"
 )
 
 func newArchiveLs() *cobra.Command {
@@ -26,7 +29,7 @@ func newArchiveLs() *cobra.Command {
 				out := bufio.NewWriter(cmd.OutOrStdout())
 				cmd.SetOut(out)
 				for _, it := range p.items {
-					l := it.Listing()
+					l := p.row(it)
 					flags.print(cmd, l, "%s %9s  %s", l.Time.Format(time.RFC3339), byteSize(l.Size), l.Item)
 				}
 				return out.Flush()
@@ -35,6 +38,50 @@ func newArchiveLs() *cobra.Command {
 	}
 	flags.add(cmd)
 	return cmd
+}
+
+// itemRow is an item in JSON, with the time up to which its list is complete.
+type itemRow struct {
+	catalogue.Listing
+	AsOf *time.Time `json:"as_of,omitempty"`
+}
+
+func (p *picked) row(it catalogue.Item) itemRow { return itemRow{it.Listing(), p.coverage.AsOf()} }
+
+// fromReceipt reports whether the items are a receipt's, which says nothing of the rest of the archive.
+func (p *picked) fromReceipt() bool {
+	_, ok := p.list.(*receipt.Receipt)
+	return ok
+}
+
+func (p *picked) noSuchItem() error {
+	if p.fromReceipt() {
+		return errors.New("the receipt has no such item")
+	}
+	return p.coverage.NoSuch("item")
+}
+
+// printCoverage says on standard error what the list of items is complete for.
+func (p *picked) printCoverage(named, mayBeShort bool) {
+	if p.fromReceipt() {
+		return
+	}
+	report := p.coverage.Report(mayBeShort)
+	switch {
+	case !named || len(p.items) == 0:
+	case report.AsOf == nil || mayBeShort:
+		report.Text += " A file asked for by name may have a newer version."
+	default:
+		report.Text += " A file asked for by name is the newest version as of then."
+	}
+	if !p.flags.json {
+		p.cmd.PrintErrln(report.Text)
+		return
+	}
+	json.NewEncoder(p.cmd.ErrOrStderr()).Encode(struct {
+		Event string `json:"event"`
+		catalogue.CoverageReport
+	}{"coverage", report})
 }
 
 func newArchiveStatus() *cobra.Command {
@@ -77,10 +124,10 @@ func (p *picked) printCopies(deep bool) error {
 			summary.AtRisk++
 		}
 		p.flags.print(p.cmd, struct {
-			catalogue.Listing
+			itemRow
 			Copies  int              `json:"copies"`
 			Holders []archive.Holder `json:"holders"`
-		}{it.Listing(), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), it.Path())
+		}{p.row(it), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), it.Path())
 		if deep && copies < place.Quorum {
 			p.fail(it.Path(), fmt.Errorf("sound on only %s", count(copies, "host")))
 		}

@@ -17,7 +17,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -135,31 +134,12 @@ type ownIndex struct {
 	remote *fetch.Remote
 }
 
-func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) error {
-	heads := o.Catalogue.Heads()
-	var named []catalogue.Item
-	err := o.Node.Search(ctx, filter, func(signed catalogue.Signed, items []catalogue.Item) {
-		if use(signed, items); len(filter.Wanted) > 0 {
-			named = append(named, items...)
-		}
-	})
-	if !errors.Is(err, gossip.ErrIncomplete) {
-		return err
-	}
-	if filter.Settled(named, o.CaughtUp()) {
-		return nil
-	}
-	if o.Catalogue.Cut() {
-		heads = catalogue.Heads{} // the search may have stopped at the damage
-	}
+func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	present, _ := o.View(nil)
 	for _, k := range present {
 		o.remote.Suggest(rpc.To(k))
 	}
-	if err := o.remote.SearchBeyond(ctx, heads, filter, use); err != nil && ctx.Err() == nil && !filter.Settled(named, true) {
-		return fetch.ErrMayBeShort // also if nobody answered: what is here is worth showing
-	}
-	return ctx.Err()
+	return o.remote.SearchBeyond(ctx, fetch.Own{Searcher: o.Node, Standing: o.Standing(nil), Heads: o.Catalogue.Heads()}, filter, use)
 }
 
 // reopenPause is how long a disk that cannot be read is left alone.

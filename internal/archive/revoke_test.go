@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
@@ -29,8 +30,7 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 	client, err := archive.Dial(t.Context(), s.link, east.Key, "")
 	must(t, err)
 	defer client.Close()
-	_, refusal := east.Depositor(client.Remote).Register(t.Context(), &catalogue.Entry{Telescope: "east"})
-	refusals := []error{refusal, s.addAs(t.Context(), east, station.Job{Paths: []string{frames(t, map[string][]byte{"more": noise(10)})}, Receipt: t.TempDir() + "/receipt"}, func(station.Event) {})}
+	refusals := []error{s.registerAs(east), s.addOneAs(east)}
 	for _, h := range s.keepers {
 		_, err := rpc.Begin.Call(t.Context(), client.Endpoint, rpc.Contact{Addr: h.addr.AddrPort()}, rpc.Beginning{Manifest: shelf.Describe(noise(1)), Grant: east.Grant})
 		refusals = append(refusals, err)
@@ -45,10 +45,80 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 	must(t, err)
 	successor, err := station.ParseAuthority(file)
 	must(t, err)
-	must(t, s.addAs(t.Context(), successor, station.Job{Paths: []string{frames(t, map[string][]byte{"more": noise(10)})}, Receipt: t.TempDir() + "/receipt"}, func(station.Event) {}))
+	must(t, s.addOneAs(successor))
 	s.expect(s.link, frame, content)
 	s.awaitWhole(s.link, 2)
 	if status := s.origin.origin.Status(); status.Items != 2 {
 		t.Errorf("the revocation counts as an item: %+v", status)
+	}
+}
+
+// registerAs goes straight to the origin, past any keeper's refusal.
+func (s *swarm) registerAs(a station.Authority) error {
+	client, err := archive.Dial(s.t.Context(), s.link, a.Key, "")
+	must(s.t, err)
+	defer client.Close()
+	_, err = a.Depositor(client.Remote).Register(s.t.Context(), &catalogue.Entry{Telescope: a.Telescope})
+	return err
+}
+
+func (s *swarm) addOneAs(a station.Authority) error {
+	job := station.Job{Paths: []string{frames(s.t, map[string][]byte{"more": noise(10)})}, Receipt: s.t.TempDir() + "/receipt"}
+	return s.addAs(s.t.Context(), a, job, func(station.Event) {})
+}
+
+func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
+	for _, others := range []string{"are new", "were off at the time"} {
+		t.Run(others, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			east := s.authority()
+			// As release 09c4f6f made them: with no record on the origin's disk.
+			file, err := station.Authorise(s.origin.cfg.Key, s.link, "west")
+			must(t, err)
+			west, err := station.ParseAuthority(file)
+			must(t, err)
+			must(t, s.addOneAs(west))
+			for range 3 {
+				s.addKeeper(nil)
+			}
+			s.awaitKeepers(6)
+			s.awaitCheckpointOnKeepers(time.Now())
+			told, unaware := s.keepers[:3], s.keepers[3:]
+			for _, h := range unaware {
+				if h.stop(); others == "are new" {
+					h.wipe()
+				}
+			}
+			must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+			for _, h := range told {
+				h.stop()
+			}
+			s.origin.wipe()
+			s.origin.start()
+			for _, h := range unaware {
+				h.start()
+			}
+			for range 2 { // a restart, on a disk that is no longer empty, changes nothing
+				if err := s.addOneAs(east); err == nil || !strings.Contains(err.Error(), "umbra archive authorise") {
+					t.Fatalf("the revoked station got: %v", err)
+				}
+				s.origin.stop()
+				s.origin.start()
+			}
+
+			// The remedy works at once.
+			file, err = archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "north")
+			must(t, err)
+			north, err := station.ParseAuthority(file)
+			must(t, err)
+			must(t, s.addOneAs(north))
+
+			// One keeper that was told is enough to tell the two earlier stations apart.
+			told[0].start()
+			s.await("the other station is admitted again", func() bool { return s.addOneAs(west) == nil })
+			if err := s.registerAs(east); err == nil || !strings.Contains(err.Error(), "has revoked") {
+				t.Errorf("the revoked station got: %v", err)
+			}
+		})
 	}
 }

@@ -244,7 +244,7 @@ func frames(t testing.TB, files map[string][]byte) string {
 }
 
 func (s *swarm) authority() station.Authority {
-	file, err := station.Authorise(s.origin.cfg.Key, s.link, "east")
+	file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "east")
 	must(s.t, err)
 	a, err := station.ParseAuthority(file)
 	must(s.t, err)

@@ -1,11 +1,15 @@
 package archive_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,17 +19,71 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/seal"
 	"umbra/internal/invite"
 )
 
 // list asks with a new client, which does not try for long to be sure.
 func (s *swarm) list(link invite.Link, wanted ...string) ([]catalogue.Item, error) {
+	items, _, err := s.listCovered(link, wanted...)
+	return items, err
+}
+
+func (s *swarm) listCovered(link invite.Link, wanted ...string) ([]catalogue.Item, catalogue.Coverage, error) {
 	client, err := archive.Dial(s.t.Context(), link, nil, "")
 	must(s.t, err)
 	defer client.Close()
 	client.Patience = tick
-	return fetch.List(s.t.Context(), client, catalogue.Filter{Wanted: wanted})
+	return fetch.ListCovered(s.t.Context(), client, catalogue.Filter{Wanted: wanted})
+}
+
+func (s *swarm) request(page http.Handler, path string) *httptest.ResponseRecorder {
+	reply := httptest.NewRecorder()
+	page.ServeHTTP(reply, httptest.NewRequestWithContext(s.t.Context(), http.MethodGet, path, nil))
+	return reply
+}
+
+// period is when something was archived.
+type period struct{ from, to time.Time }
+
+func during(add func()) period {
+	from := time.Now()
+	add()
+	return period{from, time.Now()}
+}
+
+func (p period) touches(spans []catalogue.Span) bool {
+	return slices.ContainsFunc(spans, func(s catalogue.Span) bool { return !s.To.Before(p.from) && !s.From.After(p.to) })
+}
+
+// expectUnknown demands that every way of asking comes to an answer without
+// the frame, and that none claims to be complete for the time when it was archived.
+func (s *swarm) expectUnknown(link invite.Link, page http.Handler, archived period) {
+	s.t.Helper()
+	for _, wanted := range [][]string{nil, {frame}} {
+		s.await("a list that is complete as of some time", func() bool {
+			items, coverage, err := s.listCovered(link, wanted...)
+			if archived.touches(coverage.Spans) || slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Path() == frame }) {
+				s.t.Fatalf("the frame was archived in %v and is out of reach, but the list has %d items and says: %v", archived, len(items), coverage)
+			}
+			return err == nil && coverage.AsOf() != nil
+		})
+	}
+	s.await("the page's list is complete as of some time", func() bool {
+		var got catalogue.CoverageReport
+		json.Unmarshal(s.request(page, "/archive/items").Body.Bytes(), &got)
+		if archived.touches(got.CompleteFor) {
+			s.t.Fatalf("the frame was archived in %v, but the page says: %s", archived, got.Text)
+		}
+		return got.AsOf != nil && !got.MayBeShort && strings.Contains(got.Text, "Other times are unknown")
+	})
+	s.await("the page answers for the file", func() bool {
+		reply := s.request(page, fmt.Sprintf("/archive/file/%s/%s", s.archived(frame).SHA256, frame))
+		if reply.Code != http.StatusServiceUnavailable && !strings.Contains(reply.Body.String(), "no such file as of") {
+			s.t.Fatalf("the page gave %d: %s", reply.Code, reply.Body)
+		}
+		return reply.Code == http.StatusNotFound
+	})
 }
 
 // expectDoubt demands that no way of asking hides the frame without saying that it may.
@@ -35,8 +93,7 @@ func (s *swarm) expectDoubt(link invite.Link, page http.Handler, wanted ...strin
 	defer asking.Wait()
 	for _, path := range []string{"/archive/items", fmt.Sprintf("/archive/file/%s/%s", s.archived(frame).SHA256, frame)} {
 		asking.Go(func() {
-			reply := httptest.NewRecorder()
-			page.ServeHTTP(reply, httptest.NewRequestWithContext(s.t.Context(), http.MethodGet, path, nil))
+			reply := s.request(page, path)
 			if reply.Code != http.StatusServiceUnavailable && !strings.Contains(reply.Body.String(), `"may_be_short":true`) {
 				s.t.Errorf("%s gave %d: %s", path, reply.Code, reply.Body)
 			}
@@ -58,45 +115,146 @@ func (s *swarm) awaitWhole(link invite.Link, count int) {
 	})
 }
 
-func TestAnOriginAmongEmptyKeepersSaysThatItCannotTell(t *testing.T) {
-	for _, disk := range []string{"empty", "from before its first keeper"} {
-		t.Run(disk, func(t *testing.T) {
-			s := newSwarm(t, 0)
-			restore := s.origin.backUp()
-			s.await("it gives up waiting for keepers that it never had", func() bool { return s.origin.origin.Status().CaughtUp })
-			for range 3 {
-				s.addKeeper(nil)
-			}
-			s.addFrame(1000)
-			for _, h := range s.keepers {
-				s.await("it has caught up", func() bool { return h.peer.Status().CaughtUp })
-			}
-			for _, h := range s.keepers {
-				h.stop()
-			}
-			if restore(); disk == "empty" {
-				s.origin.wipe()
-			}
-			if disk != "empty" {
-				s.origin.cfg.Tick = gossip.DefaultTick // so that its minute of waiting outlasts the test
-			}
-			s.origin.start()
-			for range 3 {
-				s.addKeeper(nil)
-			}
-			// What the island archives, and its restart, make it no wiser.
-			s.add(map[string][]byte{"later": noise(1000)})
-			s.origin.stop()
-			s.origin.start()
-			time.Sleep(20 * tick)
-			s.expectDoubt(s.link, s.origin.origin.Handler(), frame)
-			s.expectDoubt(s.link, s.keepers[3].peer.Handler())
+// awaitCovered waits for a list that is complete for the end of a period, and demands that it has so many items.
+func (s *swarm) awaitCovered(link invite.Link, p period, count int) catalogue.Coverage {
+	s.t.Helper()
+	var coverage catalogue.Coverage
+	s.await("the list covers the period", func() bool {
+		items, got, err := s.listCovered(link)
+		covered := slices.ContainsFunc(got.Spans, func(s catalogue.Span) bool { return s.From.Before(p.to) && s.To.After(p.to) })
+		if coverage = got; err == nil && covered && len(items) != count {
+			s.t.Fatalf("a list of %d items passed for all %d: %v", len(items), count, got)
+		}
+		return err == nil && covered
+	})
+	return coverage
+}
 
-			for _, h := range s.keepers[:3] {
-				h.start()
-			}
-			s.awaitWhole(s.link, 2)
+// island restarts the origin on another disk, where it meets only new keepers
+// and archives one more file. It returns when the frame was archived before that.
+func (s *swarm) island(changeDisk func()) period {
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	archived := during(func() { s.addFrame(1000) })
+	s.awaitCheckpointOnKeepers(archived.to)
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	changeDisk()
+	s.origin.start()
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	// What the island archives, and its restart, make it no wiser.
+	s.add(map[string][]byte{"later": noise(1000)})
+	s.origin.stop()
+	s.origin.start()
+	time.Sleep(20 * tick)
+	return archived
+}
+
+// awaitCheckpointOnKeepers waits until each running keeper has a checkpoint from after that time on its disk.
+func (s *swarm) awaitCheckpointOnKeepers(after time.Time) {
+	s.t.Helper()
+	for _, h := range s.keepers {
+		s.await("a keeper has saved the checkpoint", func() bool {
+			data, _ := os.ReadFile(filepath.Join(h.cfg.Dir, archive.Folder, "checkpoints"))
+			var signed []catalogue.SignedCheckpoint
+			seal.Decode(data[min(len(data), 8):], &signed)
+			return h.peer == nil || slices.ContainsFunc(signed, func(c catalogue.SignedCheckpoint) bool {
+				point, err := c.Open(seal.Key(s.link.Key))
+				return err == nil && point.To > after.UnixNano()
+			})
 		})
+	}
+}
+
+func TestAnOriginOnAnEmptyDiskAmongEmptyKeepersSaysThatItCannotTell(t *testing.T) {
+	s := newSwarm(t, 0)
+	archived := s.island(s.origin.wipe)
+	s.expectDoubt(s.link, s.origin.origin.Handler(), frame)
+	s.expectDoubt(s.link, s.keepers[3].peer.Handler())
+	for _, h := range s.keepers[:3] {
+		h.start()
+	}
+	s.awaitWhole(s.link, 2)
+	s.awaitCovered(s.link, archived, 2)
+}
+
+func TestAnOriginOnAnOldDiskDoesNotVouchForWhatItForgot(t *testing.T) {
+	s := newSwarm(t, 0)
+	archived := s.island(s.origin.backUp())
+	s.expectUnknown(s.link, s.origin.origin.Handler(), archived)
+	s.expectUnknown(s.link, s.keepers[3].peer.Handler(), archived)
+	for _, h := range s.keepers[:3] {
+		h.start()
+	}
+	s.awaitCovered(s.link, archived, 2)
+}
+
+func TestARestartLeavesTheTimeBetweenTwoRunsUnknown(t *testing.T) {
+	s := newSwarm(t, 3)
+	first := during(func() { s.addFrame(1000) })
+	s.origin.stop()
+	off := during(func() { time.Sleep(tick) })
+	s.origin.start()
+	second := during(func() { s.add(map[string][]byte{"later": noise(1000)}) })
+	s.awaitCheckpointOnKeepers(second.to)
+	link := s.freshLink()
+	s.origin.stop()
+	s.awaitCovered(link, first, 2)
+	if coverage := s.awaitCovered(link, second, 2); len(coverage.Spans) != 2 || off.touches(coverage.Spans) {
+		t.Errorf("the origin was off in %v, but the list says: %v", off, coverage)
+	}
+}
+
+// The keeper knows from a checkpoint that there is more than its catalogue holds.
+func TestAListThatIsShortOfACheckpointNeverPasses(t *testing.T) {
+	s := newSwarm(t, 4)
+	s.addFrame(1000)
+	s.await("all have the first version", func() bool {
+		return !slices.ContainsFunc(s.keepers, func(h *host) bool { return h.peer.Status().Items == 0 })
+	})
+	link, old := s.freshLink(), s.keepers[:2]
+	logs := t.TempDir()
+	must(t, os.CopyFS(logs, os.DirFS(filepath.Join(old[0].cfg.Dir, archive.Folder, "catalogue"))))
+	first := s.archived(frame).SHA256
+	corrected := during(func() { s.addFrame(2000) })
+	s.awaitCheckpointOnKeepers(corrected.to)
+	for _, h := range append(s.keepers, s.origin) {
+		h.stop()
+	}
+	for _, h := range old {
+		dir := filepath.Join(h.cfg.Dir, archive.Folder, "catalogue")
+		must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(logs))))
+		h.start()
+	}
+	time.Sleep(20 * tick) // the two agree, and hear no more news
+	s.expectDoubt(link, old[0].peer.Handler())
+	if items, err := s.list(link, frame); len(items) != 1 || !errors.Is(err, fetch.ErrMayBeShort) {
+		t.Errorf("by name it gave %d versions and the error %v", len(items), err)
+	}
+	if items, err := s.list(link, first); len(items) != 1 || err != nil {
+		t.Errorf("by SHA-256 it gave %d items and the error %v", len(items), err)
+	}
+	s.keepers[2].start()
+	s.awaitCovered(link, corrected, 2)
+}
+
+func TestAFileAskedForByNameIsTheNewestAsOfItsCoverage(t *testing.T) {
+	s := newSwarm(t, 3)
+	for range 5 { // too small for a frame and slow to gossip, so they are behind
+		s.addKeeper(func(h *host) { h.cfg.KeepBytes, h.cfg.Tick = 1<<20, 10*tick })
+	}
+	s.awaitKeepers(8)
+	link := s.freshLink()
+	for _, size := range []int{2 << 20, 2<<20 + 1, 2<<20 + 2} {
+		added := during(func() { s.addFrame(size) })
+		items, coverage, err := s.listCovered(link, frame)
+		if must(t, err); items[0].Size != int64(size) || !added.touches(coverage.Spans) {
+			t.Fatalf("the version of %d bytes was added in %v, but it gave that of %d and says: %v", size, added, items[0].Size, coverage)
+		}
 	}
 }
 
@@ -145,7 +303,7 @@ func (c severed) ReadFrom(p []byte) (int, net.Addr, error) {
 	}
 }
 
-func TestKeepersCutOffFromTheOriginSayThatTheyCannotTell(t *testing.T) {
+func TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint(t *testing.T) {
 	const slow = 3 * tick
 	s := veterans(t, 3)
 	var cut atomic.Bool
@@ -159,14 +317,17 @@ func TestKeepersCutOffFromTheOriginSayThatTheyCannotTell(t *testing.T) {
 	link, stranded := s.freshLink(), s.keepers[3]
 	s.await("they have caught up", func() bool { return stranded.peer.Status().CaughtUp && s.keepers[4].peer.Status().CaughtUp })
 	cut.Store(true)
-	s.addFrame(2 << 20)
+	archived := during(func() { s.addFrame(2 << 20) })
 	for _, h := range []*host{s.origin, s.keepers[0], s.keepers[1], s.keepers[2]} {
 		h.stop()
 	}
 	cut.Store(false)
-	time.Sleep(26 * slow) // by now the origin counts as gone, and so do the holders
-	s.expectDoubt(link, stranded.peer.Handler())
+	time.Sleep(26 * slow) // by now the holders count as gone
+	s.expectUnknown(link, stranded.peer.Handler(), archived)
 
 	s.keepers[0].start()
-	s.awaitWhole(link, 1)
+	if items, err := s.list(link, frame); len(items) != 1 {
+		t.Errorf("a holder is back, but the frame is not found: %v", err)
+	}
+	s.await("the list has the frame", func() bool { items, err := s.list(link); return len(items) == 1 && err == nil })
 }

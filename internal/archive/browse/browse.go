@@ -95,24 +95,25 @@ type listing struct {
 	filter catalogue.Filter
 	mu     sync.Mutex
 	items  []catalogue.Item
-	short  bool // the items may not be all
+	report catalogue.CoverageReport
 	made   time.Time
 	expiry *time.Timer
 }
 
-func (l *listing) get(ctx context.Context, archive Archive, life time.Duration) (items []catalogue.Item, short bool, err error) {
+func (l *listing) get(ctx context.Context, archive Archive, life time.Duration) (items []catalogue.Item, report catalogue.CoverageReport, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.items != nil && time.Since(l.made) < life {
-		return l.items, l.short, nil
+		return l.items, l.report, nil
 	}
 	started := time.Now()
-	items, err = fetch.List(ctx, archive.Fetcher.Index, l.filter)
-	if short = errors.Is(err, fetch.ErrMayBeShort); err != nil && (!short || len(items) == 0 || ctx.Err() != nil) {
-		return nil, false, err
+	items, coverage, err := fetch.ListCovered(ctx, archive.Fetcher.Index, l.filter)
+	short := errors.Is(err, fetch.ErrMayBeShort)
+	if err != nil && (!short || len(items) == 0 || ctx.Err() != nil) {
+		return nil, report, err
 	}
 	// The longer it took to make, the longer it counts as fresh.
-	if l.items, l.short, l.made = items, short, time.Now(); !short {
+	if l.items, l.report, l.made = items, coverage.Report(short), time.Now(); !short {
 		l.made = l.made.Add(4 * time.Since(started))
 	}
 	if l.expiry == nil {
@@ -123,7 +124,7 @@ func (l *listing) get(ctx context.Context, archive Archive, life time.Duration) 
 		})
 	}
 	l.expiry.Reset(replayLife)
-	return items, short, nil
+	return items, l.report, nil
 }
 
 // pick applies a request's filter.
@@ -160,7 +161,7 @@ func (s *server) items(w http.ResponseWriter, r *http.Request, archive Archive) 
 	if _, err := pick(nil, query); errors.Join(err, badOffset, badLimit) != nil {
 		return errors.Join(err, badOffset, badLimit)
 	}
-	all, short, err := source.get(r.Context(), archive, listingLife)
+	all, report, err := source.get(r.Context(), archive, listingLife)
 	if err != nil {
 		return err
 	}
@@ -177,9 +178,12 @@ func (s *server) items(w http.ResponseWriter, r *http.Request, archive Archive) 
 		telescopes[it.Entry.Telescope] = true
 	}
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(map[string]any{
-		"items": rows, "total": len(items), "may_be_short": short, "telescopes": append([]string{}, slices.Sorted(maps.Keys(telescopes))...),
-	})
+	json.NewEncoder(w).Encode(struct {
+		Items      []row    `json:"items"`
+		Total      int      `json:"total"`
+		Telescopes []string `json:"telescopes"`
+		catalogue.CoverageReport
+	}{rows, len(items), append([]string{}, slices.Sorted(maps.Keys(telescopes))...), report})
 	return nil
 }
 
@@ -202,12 +206,12 @@ func (s *server) file(w http.ResponseWriter, r *http.Request, archive Archive) e
 	if raw, err := hex.DecodeString(sum); err != nil || len(raw) != sha256.Size {
 		return failure{http.StatusNotFound, errors.New("a file is named by its SHA-256, in 64 hex digits")}
 	}
-	items, err := fetch.List(r.Context(), archive.Fetcher.Index, catalogue.Filter{Wanted: []string{sum}})
+	items, coverage, err := fetch.ListCovered(r.Context(), archive.Fetcher.Index, catalogue.Filter{Wanted: []string{sum}})
 	if err != nil {
 		return err
 	}
 	if len(items) == 0 {
-		return failure{http.StatusNotFound, errors.New("the archive has no such file")}
+		return failure{http.StatusNotFound, coverage.NoSuch("file")}
 	}
 	// A sum is only its station's word until the whole file has been read. So
 	// part of a file is served only if it is clear whose word that is.

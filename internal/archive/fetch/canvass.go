@@ -10,8 +10,8 @@ import (
 	"umbra/internal/archive/task"
 )
 
-// glance drains those of the link's keepers that answer promptly. Peers that
-// have given up waiting for the rest can form an island that believes itself whole.
+// glance drains those of the link's keepers that answer promptly. Those
+// that answered first may be cut off from the rest, and hear no news for that reason.
 func (s *search) glance(ctx context.Context) {
 	keepers := s.Network.Keepers()
 	ctx, cancel := task.WithTimeout(ctx, 2*originPatience)
@@ -22,9 +22,8 @@ func (s *search) glance(ctx context.Context) {
 }
 
 // canvass drains the link's keepers, and every keeper that anybody thinks
-// present or has lost along with the origin. It waits for each, since one that
-// answers may have lost its disk. An entry is on three hosts, so it reports
-// whether fewer than three stayed silent.
+// present. It waits for each, since one that answers may have lost its disk.
+// An entry is on three hosts, so it reports whether fewer than three stayed silent.
 func (s *search) canvass(ctx context.Context) bool {
 	calls := task.NewGroup(ctx)
 	defer calls.Wait()
@@ -48,7 +47,7 @@ func (s *search) canvass(ctx context.Context) bool {
 			task.Send(context.WithoutCancel(ctx), slots, struct{}{})
 			defer func() { <-slots }()
 			var located rpc.Located
-			err := s.drain(ctx, c)
+			err := rpc.WhileBusy(ctx, func() error { return s.drain(ctx, c) })
 			if err == nil && withRoster {
 				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.Locating{Sample: roster.MaxKeepers})
 			}

@@ -21,7 +21,8 @@ import (
 // Searcher knows what exists.
 type Searcher interface {
 	// Search gives use each entry that has items which match, perhaps twice.
-	Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) error
+	// It returns what the result is complete for.
+	Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error)
 }
 
 // Index also knows where it is. It is a keeper's own copy, or a Remote.
@@ -48,9 +49,15 @@ type Fetcher struct {
 
 // List returns the items that match, in order.
 func List(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, error) {
+	items, _, err := ListCovered(ctx, index, filter)
+	return items, err
+}
+
+// ListCovered is List, and also returns what the list is complete for.
+func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, catalogue.Coverage, error) {
 	var all []catalogue.Item
-	err := index.Search(ctx, filter, func(_ catalogue.Signed, items []catalogue.Item) { all = append(all, items...) })
-	return catalogue.Order(all), err
+	coverage, err := index.Search(ctx, filter, func(_ catalogue.Signed, items []catalogue.Item) { all = append(all, items...) })
+	return catalogue.Order(all), coverage, err
 }
 
 // Leads is for each shelf the keepers that claim it.

@@ -42,7 +42,6 @@ func (n *Node) route() {
 	rpc.Gossip.Handle(n.Mux, n.answerGossip)
 	rpc.Search.Handle(n.Mux, n.answerSearch)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
-	rpc.Adrift.Handle(n.Mux, func(context.Context, rpc.Contact, rpc.None) (bool, error) { return n.adrift.Load(), nil })
 	probes := rate.NewLimiter(probesPerSec, 4*probesPerSec)
 	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, _ rpc.None) (rpc.Probed, error) {
 		if !probes.AllowN(n.Env.Now(), 1) {
@@ -56,13 +55,7 @@ func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gos
 	n.hear(from, request.Record)
 	now := n.Now()
 	n.Roster.Reached(now, n.Self)
-	reply := rpc.Gossiped{Heads: n.Catalogue.Heads(), CaughtUp: n.CaughtUp(), Observed: from.Addr, OriginSilence: -1}
-	if from.Key == n.Endpoint.Broadcast || n.IsOrigin() {
-		n.heardOrigin(now)
-	}
-	if heard := n.origin.Load(); heard != never {
-		reply.OriginSilence = max(0, now-time.Duration(heard))
-	}
+	reply := rpc.Gossiped{Checkpoints: n.Checkpoints.Newer(request.Known), Heads: n.Catalogue.Heads(), Observed: from.Addr}
 	budget := originNewsBytes
 	if !n.IsOrigin() {
 		budget, reply.Digest = rpc.PageBytes, n.Roster.Digest(now)
@@ -85,7 +78,7 @@ func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Sear
 	if err != nil {
 		return rpc.Found{}, err
 	}
-	page := rpc.Found{CaughtUp: n.CaughtUp(), Complete: n.Complete(), Reached: n.Catalogue.Heads()}
+	page := rpc.Found{Standing: n.Standing(request.Known), Reached: n.Catalogue.Heads()}
 	size := 0
 	err = n.Catalogue.Search(request.From, matcher, func(s catalogue.Signed, _ []catalogue.Item) bool {
 		page.Entries, size = append(page.Entries, s), size+len(s)
@@ -123,14 +116,6 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 	}
 	present, holders := n.View(request.Shelves)
 	sample := sampleFor(from.Key, present, min(max(request.Sample, 0), limit))
-	// Whoever wants all is canvassing, and must also miss those who may have more.
-	if request.Sample == roster.MaxKeepers && !n.IsOrigin() {
-		listed := map[seal.Key]bool{}
-		for _, k := range sample {
-			listed[k.Key] = true
-		}
-		sample = append(sample, place.Only(n.lostWithOrigin(), func(k *place.Keeper) bool { return !listed[k.Key] })...)
-	}
 
 	reply := rpc.Located{Sampled: len(sample), Holders: make([][]uint16, len(holders))}
 	places := map[*place.Keeper]uint16{}
@@ -158,26 +143,26 @@ func likeliest(claimants []*place.Keeper) []*place.Keeper {
 	return open[:min(len(open), maxListed)]
 }
 
-// ErrIncomplete ends a search of a catalogue that may lack entries.
-var ErrIncomplete = errors.New("this peer cannot know that its catalogue is whole")
-
-// Search gives use each entry of the catalogue with items that match.
-func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) error {
+// Search gives use each entry of this peer's own catalogue with items that match.
+func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	matcher, err := filter.Matcher()
 	if err != nil {
-		return err
+		return catalogue.Coverage{}, err
 	}
-	complete := n.Complete()
+	checkpoints, heads := n.Checkpoints.All(), n.Catalogue.Heads()
 	err = n.Catalogue.Search(nil, matcher, func(s catalogue.Signed, items []catalogue.Item) bool {
 		if len(items) > 0 {
 			use(s, items)
 		}
 		return ctx.Err() == nil
 	})
-	if ctx.Err() == nil && (!complete || n.Catalogue.Cut()) {
-		return ErrIncomplete
+	if err == nil && n.Catalogue.Cut() {
+		err = errors.New("damage has cost this peer's catalogue some entries")
 	}
-	return errors.Join(err, ctx.Err())
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return catalogue.Coverage{}, err
+	}
+	return catalogue.Cover(heads, checkpoints), nil
 }
 
 // Locate returns present keepers, and the likeliest holders of the sorted shelves.

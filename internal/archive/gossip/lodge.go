@@ -63,9 +63,6 @@ func (n *Node) Lodge(ctx context.Context, to rpc.Contact, entry catalogue.Signed
 
 // AnswerLodge is a keeper's side of Lodge.
 func (n *Node) AnswerLodge(ctx context.Context, from rpc.Contact, request rpc.Lodging) (uint32, error) {
-	if from.Key == n.Endpoint.Broadcast {
-		n.heardOrigin(n.Now())
-	}
 	if request.From != nil && from.Key == n.Endpoint.Broadcast {
 		ctx, cancel := task.WithTimeout(ctx, relayPatience)
 		defer cancel()

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -38,9 +39,9 @@ const (
 	absentTicks = 12
 	// SettleTicks is how long a new copy may take to show in every roster.
 	SettleTicks = 15
-	// patienceTicks is how long a starting peer waits for others to tell it more.
-	patienceTicks = 3
-	saveTicks     = 20
+	// A keeper that has synced with nobody for inTouchTicks has lost touch.
+	inTouchTicks = 3
+	saveTicks    = 20
 
 	rosterFile = "roster"
 	never      = math.MinInt64 / 2
@@ -63,13 +64,14 @@ type Config struct {
 // Node is safe for concurrent use.
 type Node struct {
 	Config
-	Env       task.Env
-	Self      seal.Key
-	Network   *rpc.Network
-	Endpoint  *rpc.Endpoint
-	Roster    *roster.Roster
-	Catalogue *catalogue.Catalogue
-	Mux       *rpc.Mux
+	Env         task.Env
+	Self        seal.Key
+	Network     *rpc.Network
+	Endpoint    *rpc.Endpoint
+	Roster      *roster.Roster
+	Catalogue   *catalogue.Catalogue
+	Checkpoints catalogue.Checkpoints
+	Mux         *rpc.Mux
 	// Added, if set before Run, hears of each entry that reaches the catalogue.
 	Added func(*catalogue.Entry)
 
@@ -80,10 +82,11 @@ type Node struct {
 	observed atomic.Pointer[Sighting]
 	level    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
 	caughtUp atomic.Bool
-	adrift   atomic.Bool
-	origin   atomic.Int64 // when anybody last heard from it, in node time; never if unknown
+	lastNews atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
 	saved    atomic.Int64 // bytes of the roster's file
 	pulling  sync.Mutex
+
+	checkpointBytes atomic.Int64 // of their file
 
 	seenMu    sync.Mutex
 	seenHeads catalogue.Heads // the origin's, at seenAt
@@ -97,11 +100,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = roster.New(broadcast, n.Network.Counts)
-	adrift, err := markAdrift(cfg.FS, n.Fresh)
-	if err != nil {
-		return nil, err
-	}
-	n.adrift.Store(adrift)
+	var err error
 	if n.Catalogue, err = catalogue.Open(cfg.FS, broadcast, room); err != nil {
 		return nil, err
 	}
@@ -126,8 +125,10 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		cfg.Log.Warn("the list of keepers will be learnt anew", "err", err)
 	}
-	n.caughtUp.Store(n.Fresh)
-	n.origin.Store(never)
+	n.loadCheckpoints()
+	if n.Fresh {
+		n.lastNews.Store(never)
+	}
 	n.level.Store(never)
 	n.route()
 	return n, nil
@@ -176,13 +177,10 @@ func (n *Node) Publish(rec *roster.Record) {
 // Synced reports whether the catalogue has been brought level with a peer's.
 func (n *Node) Synced() bool { return n.level.Load() != never }
 
-func (n *Node) heardOrigin(at time.Duration) {
-	for last := n.origin.Load(); int64(at) > last && !n.origin.CompareAndSwap(last, int64(at)); last = n.origin.Load() {
-	}
+// DiskBytes is what the catalogue, the checkpoints and the roster take.
+func (n *Node) DiskBytes() int64 {
+	return n.Catalogue.Totals().DiskBytes + n.saved.Load() + n.checkpointBytes.Load()
 }
-
-// DiskBytes is what the catalogue and the roster take.
-func (n *Node) DiskBytes() int64 { return n.Catalogue.Totals().DiskBytes + n.saved.Load() }
 
 // LinkToKeep is ArchiveLink, unless that would be worse than one from before: an
 // origin that has lost its list of keepers knows no way in but itself.
@@ -208,16 +206,18 @@ func (n *Node) Run(ctx context.Context, admit *rate.Limiter, tasks ...func(conte
 		return err
 	}
 	group := task.NewGroup(ctx)
-	for _, task := range append(tasks, serve, n.rounds, n.visitOrigin, n.upkeep, n.settleRivals, n.catchUp) {
+	for _, task := range append(tasks, serve, n.rounds, n.visitOrigin, n.upkeep, n.settleRivals) {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
 	n.Endpoint.Close()
 	n.save()
+	n.SaveCheckpoints()
 	return nil
 }
 
 func (n *Node) upkeep(ctx context.Context) {
+	saved := n.Checkpoints.Serials()
 	for tick, known := 1, 0; n.Sleep(ctx, 1); tick++ {
 		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.alone() {
 			n.Network.Resolve(ctx, n.Socket)
@@ -226,6 +226,11 @@ func (n *Node) upkeep(ctx context.Context) {
 		if tick%saveTicks == 0 || n.Roster.Len() > known {
 			known = n.Roster.Len()
 			n.save()
+		}
+		// Checkpoints are saved at once for a new run, and otherwise now and then.
+		if serials := n.Checkpoints.Serials(); len(serials) > len(saved) || tick%checkpointSaveTicks == 0 && !maps.Equal(serials, saved) {
+			saved = serials
+			n.SaveCheckpoints()
 		}
 	}
 }

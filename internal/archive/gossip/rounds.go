@@ -68,7 +68,7 @@ func (n *Node) VisitOrigin(ctx context.Context) {
 func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	asked := n.Now()
 	n.Roster.Reached(asked, n.Self)
-	request := rpc.Gossiping{Digest: n.Roster.Digest(asked)}
+	request := rpc.Gossiping{Digest: n.Roster.Digest(asked), Known: n.Checkpoints.Serials()}
 	if rec := n.record.Load(); rec != nil {
 		request.Record = rec.Raw
 	}
@@ -81,8 +81,8 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 		return err
 	}
 	n.Roster.Compare(now, asked, reply.Digest, 0)
-	if reply.OriginSilence >= 0 {
-		n.heardOrigin(asked - min(reply.OriginSilence, -never/2))
+	if err := n.learnCheckpoints(reply.Checkpoints); err != nil {
+		return err
 	}
 	n.observed.Store(&Sighting{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
 
@@ -95,9 +95,6 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 		}
 	}
 	n.level.Store(int64(asked))
-	if reply.CaughtUp {
-		n.noteCaughtUp()
-	}
 	if key != n.Endpoint.Broadcast {
 		n.Roster.Expire(now) // only now: a peer that is cut off must not forget the way back
 	}
@@ -132,7 +129,7 @@ func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
 	defer cancel()
 	for {
 		before := n.Catalogue.Heads()
-		page, err := rpc.Search.Call(ctx, n.Endpoint, from, rpc.Searching{From: before})
+		page, err := rpc.Search.Call(ctx, n.Endpoint, from, rpc.Searching{From: before, Known: n.Checkpoints.Serials()})
 		if err != nil {
 			return err
 		}
@@ -149,6 +146,7 @@ func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
 func (n *Node) Append(entries []catalogue.Signed) error {
 	added, err := n.Catalogue.Append(entries)
 	for _, e := range added {
+		n.lastNews.Store(int64(n.Now()))
 		if n.Added != nil {
 			n.Added(e)
 		}

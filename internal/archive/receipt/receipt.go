@@ -88,17 +88,18 @@ func Read(r io.Reader) (*Receipt, error) {
 }
 
 // Search gives use each of the receipt's entries that has items which match.
-func (r *Receipt) Search(_ context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) error {
+// A receipt has no checkpoint, so it covers no span of time.
+func (r *Receipt) Search(_ context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	matcher, err := filter.Matcher()
 	if err != nil {
-		return err
+		return catalogue.Coverage{}, err
 	}
 	for i, e := range r.Entries {
 		if items := matcher.Pick(e); len(items) > 0 {
 			use(r.Signed[i], items)
 		}
 	}
-	return nil
+	return catalogue.Coverage{}, nil
 }
 
 // Writer appends to a receipt file. It is safe for concurrent use.

@@ -6,7 +6,6 @@ package registrar
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -57,18 +56,26 @@ type Registrar struct {
 	signer
 	relay relay
 
+	checkpointer *checkpointer
+	recovering   atomic.Bool // from a lost disk
+
 	files  atomic.Int64
 	survey atomic.Pointer[Status]
 }
 
 // Open reads what is on disk. Chunks come through feed.
 func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Archived)) (*Registrar, error) {
+	lostDisk, err := markLostDisk(cfg)
+	if err != nil {
+		return nil, err
+	}
 	node, err := gossip.Open(ctx, cfg, func() int64 { return math.MaxInt64 })
 	if err != nil {
 		return nil, err
 	}
 	r := &Registrar{Node: node, archived: archived, spreader: spread.New(node.Endpoint, nil, restTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
+	r.recovering.Store(lostDisk)
 	r.relay.turn = make(chan struct{}, 1)
 	if r.stream, err = openStream(r, feed); err != nil {
 		return nil, err
@@ -76,13 +83,10 @@ func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Arch
 	if r.asker, r.closeAsker, err = node.Endpoint.Beside(askerLinger); err != nil {
 		return nil, err
 	}
+	r.checkpointer = newCheckpointer(node, lostDisk)
 	rpc.Register.Handle(node.Mux, func(ctx context.Context, from rpc.Contact, request rpc.Registering) (rpc.Registered, error) {
-		telescope, err := r.Catalogue.Admit(request.Grant, from.Key)
-		if errors.Is(err, catalogue.ErrRevoked) {
-			return rpc.Registered{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
-		}
-		if err != nil || telescope != request.Entry.Telescope {
-			return rpc.Registered{}, fmt.Errorf("%w: the origin has not authorised this station", rpc.ErrRefused)
+		if err := r.admit(ctx, request.Grant, from.Key, request.Entry.Telescope); err != nil {
+			return rpc.Registered{}, err
 		}
 		return r.register(ctx, &request.Entry)
 	})
@@ -94,7 +98,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	defer r.closeAsker()
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := rate.NewLimiter(rate.Limit(connectionsPerSec*gossip.DefaultTick.Seconds()/r.Tick.Seconds()), connectionBurst)
-	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch)...)
+	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.checkpointer.run, r.recoverHistory)...)
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
@@ -182,7 +186,7 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 		}
 		if holders = r.replicateEntry(ctx, holders, signed); quorate(holders) {
 			reply.Entry = signed
-			r.announce(e, holders)
+			r.announce(signed, e, holders)
 		}
 	}
 	for _, keepers := range holders {
@@ -202,7 +206,8 @@ func asHolders(keepers []*place.Keeper) (holders []catalogue.Holder) {
 	return holders
 }
 
-func (r *Registrar) announce(e *catalogue.Entry, holders [][]*place.Keeper) {
+func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*place.Keeper) {
+	r.checkpointer.sign(signed.Position())
 	if e.Telescope != catalogue.Stream {
 		r.files.Add(int64(len(e.Files)))
 	}

@@ -26,5 +26,6 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if len(present) < place.Quorum || len(r.lodgeFiles(ctx, present[:min(len(present), maxTold)], signed)) < place.Quorum {
 		return errors.New("the origin now refuses the station, but fewer than three keepers could be told; they learn it when they next hear from the origin")
 	}
+	r.checkpointer.sign(signed.Position())
 	return nil
 }

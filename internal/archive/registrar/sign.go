@@ -34,13 +34,13 @@ func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalog
 		e.Shelves[i].Holders = asHolders(holders[i])
 	}
 	// A position must never be signed twice. So each start begins a log under a
-	// random name, and so does any doubt about what the last one holds.
+	// new name, and so does any doubt about what the last one holds.
 	next := &r.next[0]
 	if e.Telescope == catalogue.Stream {
 		next = &r.next[1]
 	}
 	if next.Run == 0 || r.Catalogue.Heads()[next.Run] != next.Index {
-		*next = catalogue.Position{Run: r.Env.Rand().Uint64()}
+		*next = catalogue.Position{Run: r.checkpointer.newLog()}
 	}
 	signed := catalogue.Sign(r.Key, *next, e)
 	// If this fails the entry has reached nobody, so its position is still free.

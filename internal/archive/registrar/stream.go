@@ -197,7 +197,7 @@ func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) er
 	if hosts := place.Distinct(t.lodged); !t.archived && len(hosts) >= place.Quorum {
 		t.archived = true
 		t.stream.archived.Add(1)
-		t.announce(t.entry, [][]*place.Keeper{hosts})
+		t.announce(t.signed, t.entry, [][]*place.Keeper{hosts})
 	}
 	return nil
 }

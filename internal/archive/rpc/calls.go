@@ -19,7 +19,7 @@ const (
 	MaxShelves = 4096
 
 	tiny       = 1 << 10
-	headsBytes = catalogue.MaxRuns * 16
+	headsBytes = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
 	pageLimit  = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
 	newsLimit  = PageBytes + 2*roster.MaxRecordBytes + roster.MaxDigestBytes + headsBytes + 64<<10
 	prompt     = 10 * time.Second
@@ -74,18 +74,17 @@ type Gossiping struct {
 	_      struct{} `cbor:",toarray"`
 	Record []byte   // the caller's own, if it is a keeper
 	Digest []byte
+	Known  catalogue.Serials
 }
 
 // Gossiped is what the caller lacked.
 type Gossiped struct {
-	_        struct{} `cbor:",toarray"`
-	News     []roster.News
-	Digest   []byte
-	Heads    catalogue.Heads
-	CaughtUp bool
-	Observed netip.AddrPort // the caller's address
-	// OriginSilence is how long ago anybody heard from the origin; negative if unknown.
-	OriginSilence time.Duration
+	_           struct{} `cbor:",toarray"`
+	News        []roster.News
+	Digest      []byte
+	Heads       catalogue.Heads
+	Checkpoints []catalogue.SignedCheckpoint
+	Observed    netip.AddrPort // the caller's address
 }
 
 // Searching asks for the entries beyond From that have items which match.
@@ -93,6 +92,7 @@ type Searching struct {
 	_      struct{} `cbor:",toarray"`
 	From   catalogue.Heads
 	Filter catalogue.Filter
+	Known  catalogue.Serials
 }
 
 // Found is one page of entries.
@@ -101,8 +101,16 @@ type Found struct {
 	Entries  []catalogue.Signed
 	Reached  catalogue.Heads // the From of the next page
 	More     bool
-	CaughtUp bool // it has heard from its peers since it started
-	Complete bool // and no entry can be so new that it has not spread here yet
+	Standing Standing
+}
+
+// Standing is what a peer says about its own catalogue. Only the checkpoints
+// say what a list is complete for. The rest tells a client whom else to ask.
+type Standing struct {
+	_           struct{}                     `cbor:",toarray"`
+	Checkpoints []catalogue.SignedCheckpoint // those that the caller lacks
+	Informed    bool                         // it has heard from another peer since it started
+	Quiet       bool                         // gossip has brought it nothing new for a while
 }
 
 // Locating asks who holds some shelves, given in rising order.

@@ -16,10 +16,6 @@ var Roll = Method[shelf.ID, Rolled]{20, tiny, MaxRolled*(34+36) + tiny, 16, prom
 // Restate shows a keeper a record of its own. It answers with what it says now.
 var Restate = Method[[]byte, []byte]{22, roster.MaxRecordBytes + tiny, roster.MaxRecordBytes + tiny, 2, prompt, 0}
 
-// Adrift asks whether a peer's disk began empty and its catalogue has not been
-// whole since. What such a peer lacks shows nothing.
-var Adrift = Method[None, bool]{21, tiny, tiny, 8, prompt, 0}
-
 // Rolled is a holder's own word on a shelf.
 type Rolled struct {
 	_       struct{} `cbor:",toarray"`

@@ -33,6 +33,8 @@ const (
 	Record Kind = "umbra archive record 1"
 	Grant  Kind = "umbra archive grant 1"
 	Ack    Kind = "umbra archive ack 1"
+
+	Checkpoint Kind = "umbra archive checkpoint 1"
 )
 
 // SigBytes is the length of the signature that ends a signed statement.

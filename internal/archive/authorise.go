@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"crypto/ed25519"
+	"path/filepath"
+
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/registrar"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/station"
+	"umbra/internal/invite"
+)
+
+// Authorise makes a station's key file, and records the station in the origin's
+// data folder. The origin need not be running.
+func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, telescope string) ([]byte, error) {
+	file, err := station.Authorise(origin, link, telescope)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := station.ParseAuthority(file)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := disk.Make(filepath.Join(dataDir, Folder))
+	if err != nil {
+		return nil, err
+	}
+	return file, registrar.RecordStation(dir, seal.KeyOf(authority.Key))
+}

@@ -1,0 +1,172 @@
+package catalogue
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"umbra/internal/archive/seal"
+)
+
+const (
+	// MaxCheckpoints bounds the runs whose checkpoints a peer keeps.
+	MaxCheckpoints = 256
+	// CheckpointBytes is about the most that one message or file holds of them.
+	CheckpointBytes = 64 << 10
+)
+
+// RunID names one start of an origin. The logs that it signs are named RunID,
+// RunID+1 and so on, so a log's name shows which run it belongs to.
+type RunID uint64
+
+// RunOf returns the run that a log belongs to.
+func RunOf(log uint64) RunID { return RunID(log - log%MaxRuns) }
+
+// Checkpoint is the origin's statement that everything which one run called
+// archived between two times is within Heads. It says nothing of other runs,
+// because an origin cannot know what its disk has forgotten.
+type Checkpoint struct {
+	_        struct{} `cbor:",toarray"`
+	Run      RunID
+	Serial   uint64 // from 1; a higher one replaces a lower one of the same run
+	From, To int64  // Unix nanoseconds, by the origin's clock
+	Heads    Heads
+	// LostDisk says that the run began with a key from earlier runs, and no record of them.
+	LostDisk bool
+}
+
+// SignedCheckpoint is a checkpoint as it is stored and sent.
+type SignedCheckpoint []byte
+
+// Sign is for the origin.
+func (c Checkpoint) Sign(origin ed25519.PrivateKey) SignedCheckpoint {
+	return seal.Checkpoint.Sign(origin, seal.KeyOf(origin), seal.Encode(c))
+}
+
+// Open checks the origin's signature.
+func (s SignedCheckpoint) Open(origin seal.Key) (c Checkpoint, err error) {
+	body, err := seal.Checkpoint.Open(origin, origin, s)
+	if err != nil {
+		return c, err
+	}
+	return c, seal.Decode(body, &c)
+}
+
+// Serials says which checkpoint of each run a peer has.
+type Serials map[RunID]uint64
+
+// Checkpoints is the newest known checkpoint of each run. The zero value is
+// empty, and it is safe for concurrent use.
+type Checkpoints struct {
+	mu    sync.Mutex
+	byRun map[RunID]heldCheckpoint
+}
+
+type heldCheckpoint struct {
+	Checkpoint
+	signed SignedCheckpoint
+}
+
+// Add verifies checkpoints, keeps those that are newer than its own, and
+// reports whether there were any.
+func (cs *Checkpoints) Add(origin seal.Key, signed ...SignedCheckpoint) (added bool, err error) {
+	if len(signed) > MaxCheckpoints {
+		return false, errors.New("too many checkpoints")
+	}
+	for _, s := range signed {
+		c, err := s.Open(origin)
+		if err != nil {
+			return added, err
+		}
+		added = cs.keep(heldCheckpoint{c, s}) || added
+	}
+	return added, nil
+}
+
+func (cs *Checkpoints) keep(c heldCheckpoint) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if c.Serial <= cs.byRun[c.Run].Serial {
+		return false
+	}
+	if cs.byRun == nil {
+		cs.byRun = map[RunID]heldCheckpoint{}
+	}
+	cs.byRun[c.Run] = c
+	if len(cs.byRun) <= MaxCheckpoints {
+		return true
+	}
+	// Dropping one only makes its span unknown. Runs that archived nothing go
+	// first, and the oldest of them first.
+	least := slices.MinFunc(cs.sorted(), func(a, b heldCheckpoint) int {
+		return cmp.Or(cmp.Compare(min(len(a.Heads), 1), min(len(b.Heads), 1)), cmp.Compare(a.To, b.To))
+	})
+	delete(cs.byRun, least.Run)
+	return least.Run != c.Run
+}
+
+func (cs *Checkpoints) sorted() []heldCheckpoint {
+	return slices.SortedFunc(maps.Values(cs.byRun), func(a, b heldCheckpoint) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Run, b.Run))
+	})
+}
+
+// All returns the checkpoints in the order in which their runs began.
+func (cs *Checkpoints) All() (all []Checkpoint) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.sorted() {
+		all = append(all, c.Checkpoint)
+	}
+	return all
+}
+
+// Serials is what to tell a peer, so that it sends only newer checkpoints.
+func (cs *Checkpoints) Serials() Serials {
+	serials := Serials{}
+	for _, c := range cs.All() {
+		serials[c.Run] = c.Serial
+	}
+	return serials
+}
+
+// Newer returns what a peer with those serials lacks, the latest runs first,
+// up to CheckpointBytes.
+func (cs *Checkpoints) Newer(than Serials) (signed []SignedCheckpoint) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	size := 0
+	for _, c := range slices.Backward(cs.sorted()) {
+		if c.Serial > than[c.Run] && size+len(c.signed) <= CheckpointBytes {
+			signed, size = append(signed, c.signed), size+len(c.signed)
+		}
+	}
+	return signed
+}
+
+// Lacks reports whether any of the checkpoints names an entry beyond heads.
+func Lacks(heads Heads, checkpoints []Checkpoint) bool {
+	return slices.ContainsFunc(checkpoints, func(c Checkpoint) bool { return c.Heads.Ahead(heads) })
+}
+
+// HistoryLost reports whether all that is known of the archive comes from runs
+// that began on a lost disk, or nothing is known at all. Earlier runs then
+// existed, and what they archived is missing. A log without a checkpoint counts
+// as history: release 09c4f6f signed no checkpoints.
+func HistoryLost(heads Heads, checkpoints []Checkpoint) bool {
+	afterLoss := map[RunID]bool{}
+	for _, c := range checkpoints {
+		if afterLoss[c.Run] = true; !c.LostDisk {
+			return false
+		}
+	}
+	for log, count := range heads {
+		if count > 0 && !afterLoss[RunOf(log)] {
+			return false
+		}
+	}
+	return true
+}

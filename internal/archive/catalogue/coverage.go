@@ -1,0 +1,99 @@
+package catalogue
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// maxSpansSpelt spans are named one by one in a sentence.
+const maxSpansSpelt = 4
+
+// Span is a time for which a list has everything that one run archived.
+type Span struct {
+	Run  string    `json:"run"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// Coverage says what a list is complete for. Nothing is known of other times.
+type Coverage struct {
+	Spans []Span // in the order in which they begin
+}
+
+// Cover returns the coverage of a list that was read up to heads.
+func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
+	for _, point := range checkpoints {
+		if !point.Heads.Ahead(heads) {
+			c.Spans = append(c.Spans, Span{fmt.Sprintf("%016x", point.Run), time.Unix(0, point.From).UTC(), time.Unix(0, point.To).UTC()})
+		}
+	}
+	return c
+}
+
+// Within returns what two lists are both complete for.
+func (c Coverage) Within(other Coverage) (both Coverage) {
+	for _, a := range c.Spans {
+		for _, b := range other.Spans {
+			if a.Run != b.Run {
+				continue
+			}
+			if b.To.Before(a.To) {
+				a = b
+			}
+			both.Spans = append(both.Spans, a)
+		}
+	}
+	return both
+}
+
+// AsOf is the end of the latest span, or nil if there is none.
+func (c Coverage) AsOf() (latest *time.Time) {
+	for _, s := range c.Spans {
+		if latest == nil || s.To.After(*latest) {
+			latest = &s.To
+		}
+	}
+	return latest
+}
+
+// String says it in whole sentences.
+func (c Coverage) String() string {
+	if len(c.Spans) == 0 {
+		return "No checkpoint of the origin covers this list, so it is unknown whether the archive has more."
+	}
+	var spans []string
+	var overlap string
+	for i, s := range c.Spans {
+		spans = append(spans, fmt.Sprintf("from %s to %s", s.From.Format(time.RFC3339), s.To.Format(time.RFC3339)))
+		if i > 0 && s.From.Before(c.Spans[i-1].To) {
+			overlap = " Spans overlap, and each covers one origin only: two ran on one key, or a clock was set back."
+		}
+	}
+	if len(spans) > maxSpansSpelt {
+		spans = []string{fmt.Sprintf("in %d earlier spans, which the JSON lists,", len(spans)-1), spans[len(spans)-1]}
+	}
+	return fmt.Sprintf("Complete as of %s for what the origin archived %s. Other times are unknown.%s",
+		c.AsOf().Format(time.RFC3339), strings.Join(spans, " and "), overlap)
+}
+
+// NoSuch is the error for something that a list does not have, such as "item" or "file".
+func (c Coverage) NoSuch(what string) error {
+	if asOf := c.AsOf(); asOf != nil {
+		return fmt.Errorf("the archive has no such %s as of %s; other times are unknown", what, asOf.Format(time.RFC3339))
+	}
+	return fmt.Errorf("the archive has no such %s on the keepers in reach; no checkpoint covers their lists, so it is unknown whether others have it", what)
+}
+
+// CoverageReport is a Coverage in JSON.
+type CoverageReport struct {
+	AsOf        *time.Time `json:"as_of"`
+	CompleteFor []Span     `json:"complete_for"`
+	MayBeShort  bool       `json:"may_be_short"`
+	Text        string     `json:"coverage"`
+}
+
+// Report describes the coverage of a list.
+func (c Coverage) Report(mayBeShort bool) CoverageReport {
+	return CoverageReport{c.AsOf(), append([]Span{}, c.Spans...), mayBeShort, c.String()}
+}

@@ -1,0 +1,93 @@
+package gossip
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+)
+
+// The file is checkpointsMagic, then the signed checkpoints as a CBOR list.
+// Losing it loses no item: peers supply them again.
+const (
+	checkpointsFile     = "checkpoints"
+	checkpointsMagic    = "UMBK\x00\x00\x00\x01"
+	checkpointSaveTicks = 5
+)
+
+func (n *Node) loadCheckpoints() {
+	data, err := disk.ReadFile(n.FS, checkpointsFile, 2*catalogue.CheckpointBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var signed []catalogue.SignedCheckpoint
+	if err == nil {
+		n.checkpointBytes.Store(int64(len(data)))
+		err = seal.Decode(bytes.TrimPrefix(data, []byte(checkpointsMagic)), &signed)
+	}
+	if err == nil {
+		_, err = n.Checkpoints.Add(seal.Key(n.Link.Key), signed...)
+	}
+	if err != nil {
+		n.Log.Warn("the origin's checkpoints will be learnt anew", "err", err)
+	}
+}
+
+// SaveCheckpoints writes the checkpoints if there is room. They are signed and
+// gossiped from memory, so a failure only matters after a restart.
+func (n *Node) SaveCheckpoints() {
+	signed := n.Checkpoints.Newer(nil)
+	data := append([]byte(checkpointsMagic), seal.Encode(signed)...)
+	if len(signed) == 0 || int64(len(data)) > n.room() {
+		return
+	}
+	if err := disk.WriteFile(n.FS, checkpointsFile, data); err != nil {
+		n.Log.Debug("cannot save the origin's checkpoints", "err", err)
+		return
+	}
+	n.checkpointBytes.Store(int64(len(data)))
+}
+
+func (n *Node) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
+	added, err := n.Checkpoints.Add(n.Endpoint.Broadcast, signed...)
+	if added {
+		n.lastNews.Store(int64(n.Now()))
+	}
+	return err
+}
+
+// Standing is what this peer says about its own catalogue in an answer. Take it
+// before reading the catalogue, so that the checkpoints are no newer than the entries.
+func (n *Node) Standing(known catalogue.Serials) rpc.Standing {
+	return rpc.Standing{Checkpoints: n.Checkpoints.Newer(known), Informed: n.informed() && !n.Catalogue.Cut(), Quiet: n.quiet()}
+}
+
+// informed reports whether this peer has compared its disk with another's since
+// it started. An origin may have no keeper, so it waits only until any would have called.
+func (n *Node) informed() bool { return n.Synced() || n.IsOrigin() && n.quiet() }
+
+// quiet reports whether gossip has brought nothing new for as long as news
+// takes to spread. A keeper that has lost touch cannot tell.
+func (n *Node) quiet() bool {
+	now := n.Now()
+	inTouch := n.IsOrigin() || now-time.Duration(n.level.Load()) < n.Ticks(inTouchTicks)
+	return inTouch && now-time.Duration(n.lastNews.Load()) > n.Ticks(SettleTicks)
+}
+
+// CaughtUp reports whether, at some time since this peer started, it had heard
+// from another and held every entry that it knew of. It is for status pages.
+// It does not show that the catalogue is whole, so nothing may be deleted on it.
+func (n *Node) CaughtUp() bool {
+	if !n.caughtUp.Load() && n.informed() {
+		checkpoints, heads := n.Checkpoints.All(), n.Catalogue.Heads()
+		if !catalogue.Lacks(heads, checkpoints) && !catalogue.HistoryLost(heads, checkpoints) {
+			n.caughtUp.Store(true)
+		}
+	}
+	return n.caughtUp.Load() && !n.Catalogue.Cut()
+}

@@ -1,0 +1,131 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/task"
+)
+
+// An origin that has lost its disk has also lost its revocations. So it honours
+// no earlier grant until it has read the keepers that could hold one.
+const (
+	// lostDiskFile is empty, and exists from a start on an empty disk until then.
+	// Its name is that of release 09c4f6f.
+	lostDiskFile = "adrift"
+	// stationsFolder has an empty file for each station authorised on this disk.
+	stationsFolder = "stations"
+	// maxRecovering keepers are read at once.
+	maxRecovering = 16
+	// A station is kept waiting for recoveryTicks before it is refused.
+	recoveryTicks = 20
+)
+
+var errGrantUnconfirmed = errors.New("the origin lost its data folder, and cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
+
+// markLostDisk must come before the catalogue's folder is made.
+func markLostDisk(cfg gossip.Config) (lost bool, err error) {
+	if !cfg.Fresh && !catalogue.Exists(cfg.FS) {
+		return true, disk.WriteFile(cfg.FS, lostDiskFile, nil)
+	}
+	if _, err = cfg.FS.Size(lostDiskFile); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, err
+}
+
+func stationFile(station seal.Key) string { return fmt.Sprintf("%s/%x", stationsFolder, station[:]) }
+
+// RecordStation notes on the origin's disk that a station was authorised there.
+// Any later revocation is on the same disk, so its grant needs no keeper's word.
+func RecordStation(origin disk.FS, station seal.Key) error {
+	if _, err := disk.Folder(origin, stationsFolder); err != nil {
+		return err
+	}
+	return disk.WriteFile(origin, stationFile(station), nil)
+}
+
+// admit checks that a station may add to a telescope.
+func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station seal.Key, telescope string) error {
+	for waited := 0; ; waited++ {
+		// Read first, so that Admit sees every revocation that recovery brought.
+		confirmed := !r.recovering.Load()
+		granted, err := r.Catalogue.Admit(grant, station)
+		if errors.Is(err, catalogue.ErrRevoked) {
+			return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		}
+		if err != nil || granted != telescope {
+			return fmt.Errorf("%w: the origin has not authorised this station", rpc.ErrRefused)
+		}
+		if confirmed {
+			return nil
+		}
+		if _, err := r.FS.Size(stationFile(station)); err == nil {
+			return nil
+		}
+		if waited == 3*recoveryTicks {
+			return fmt.Errorf("%w: %w", rpc.ErrRefused, errGrantUnconfirmed)
+		}
+		if !task.Sleep(ctx, r.Tick/3) {
+			return ctx.Err()
+		}
+	}
+}
+
+// recoverHistory reads keepers' catalogues until earlier runs are known again,
+// and too few keepers are left unread to hide a revocation, which is on three hosts.
+func (r *Registrar) recoverHistory(ctx context.Context) {
+	read := map[seal.Key]bool{}
+	for r.recovering.Load() && task.Sleep(ctx, r.Tick/3) {
+		unread := r.possibleWitnesses(read)
+		r.Env.Rand().Shuffle(len(unread), func(i, j int) { unread[i], unread[j] = unread[j], unread[i] })
+		unread = unread[:min(len(unread), maxRecovering)]
+		failures, calls := make([]error, len(unread)), task.NewGroup(ctx)
+		for i, k := range unread {
+			calls.Go(func() { failures[i] = r.Exchange(ctx, rpc.To(k)) })
+		}
+		calls.Wait()
+		for i, k := range unread {
+			if failures[i] == nil {
+				read[k.Key] = true
+			}
+		}
+		for key := range read {
+			if r.Roster.Record(key) == nil {
+				delete(read, key) // the roster is bounded, and so this map is
+			}
+		}
+		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
+		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(place.Distinct(r.possibleWitnesses(read))) < place.Quorum {
+			r.recovering.Store(false)
+			r.FS.Remove(lostDiskFile) // if it outlasts a crash, the next start only reads the keepers again
+		}
+	}
+}
+
+// possibleWitnesses are the unread keepers that may hold a revocation which is
+// missing here. It was made after the last checkpoint that is here whole, so
+// keepers that had left before then were not told.
+func (r *Registrar) possibleWitnesses(read map[seal.Key]bool) []*place.Keeper {
+	keepers, _ := r.Roster.View(r.Now(), nil)
+	var earlier []catalogue.Checkpoint
+	for _, c := range r.Checkpoints.All() {
+		if !c.LostDisk {
+			earlier = append(earlier, c)
+		}
+	}
+	asOf := catalogue.Cover(r.Catalogue.Heads(), earlier).AsOf()
+	leftBefore := func(silence time.Duration) bool {
+		return asOf != nil && silence-r.Policy(false).Absent > max(r.Now(), r.Env.Wall().Sub(*asOf))
+	}
+	return place.Only(keepers, func(k *place.Keeper) bool { return k.Open && !read[k.Key] && !leftBefore(k.Silence) })
+}
