@@ -151,7 +151,12 @@ func (p *Peer) warn(s keeper.Status) {
 		Text:   "The archive cannot write to its disk. It goes on serving what it has.",
 		Advice: "Free some space. No restart is needed.",
 	})
-	p.cfg.Health.RaiseIf(s.Stuck, health.Warning{
+	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted > 0, health.Warning{
+		Code: "keeper-lacks-entries", Severity: health.Notice,
+		Text:   "This keeper has data that is not in its list of the archive, so it cannot hand that over, and still keeps it.",
+		Advice: "Leave it running. If a station's last `umbra archive add` failed, have it run again.",
+	})
+	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted == 0, health.Warning{
 		Code: "keeper-cannot-hand-over", Severity: health.Notice,
 		Text:   "Too few other keepers have room for what this one wants to hand over, so it still keeps that.",
 		Advice: "Leave it running: it goes on trying.",
