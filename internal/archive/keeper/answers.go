@@ -31,7 +31,10 @@ const (
 func (k *Keeper) route() {
 	none := func(err error) (rpc.None, error) { return rpc.None{}, k.noteDisk(err) }
 
-	rpc.Manifest.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, id shelf.ID) ([]byte, error) {
+	rpc.Manifest.Handle(k.Mux, func(_ context.Context, from rpc.Contact, id shelf.ID) ([]byte, error) {
+		if k.store.Has(id) {
+			k.demand.count(k.Now(), id, from.Key) // a fetcher's first call
+		}
 		return k.store.Manifest(k.halves.Resolve(id))
 	})
 	rpc.Get.Handle(k.Mux, k.servePiece)

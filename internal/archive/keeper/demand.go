@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/place"
@@ -16,10 +17,16 @@ import (
 )
 
 const (
-	// A holder makes one extra copy of a shelf for each clientsPerCopy clients that
-	// it turned away within demandWindow, and at most maxExtraCopies in one round.
-	clientsPerCopy, maxExtraCopies = 3, 8
-	demandWindow                   = 5 * time.Second
+	// A holder that turns a client away makes extra copies of the shelf, if at least
+	// minCrowd clients have asked for it within demandWindow. It makes one for each
+	// clientsPerCopy of them, since the other holders see the same clients and do likewise.
+	minCrowd, clientsPerCopy = 4, 12
+	demandWindow             = 15 * time.Second
+	maxExtraCopies           = 24 // in one round
+	// countingTime passes before a round, for the rest of a crowd to arrive, and roundPause after one that made no copy.
+	countingTime, roundPause = 500 * time.Millisecond, 5 * time.Second
+	// reservedSlots of the 16 for fetchers stay empty while a round's pieces leave, so that the copies come first.
+	reservedSlots = 12
 	// maxSpreading shelves are copied at once, out of the maxWanted whose demand is counted.
 	maxSpreading, maxWanted = 2, 256
 	// An invitation that was accepted is good for invitationLife. At most maxInvitations are open.
@@ -30,13 +37,15 @@ const (
 
 // demand is what a keeper knows of the shelves that too many clients want.
 type demand struct {
+	reserving atomic.Bool // a round holds reservedSlots
+
 	mu      sync.Mutex
 	wanted  map[shelf.ID]*crowd
 	invited map[shelf.ID]time.Duration // until when, in node time
 	due     chan shelf.ID              // shelves to copy
 }
 
-// crowd is the clients that were turned away from one shelf.
+// crowd is the clients that asked for one shelf.
 type crowd struct {
 	since     time.Duration // when the count began, in node time
 	clients   map[seal.Key]bool
@@ -47,16 +56,19 @@ func newDemand() *demand {
 	return &demand{wanted: map[shelf.ID]*crowd{}, invited: map[shelf.ID]time.Duration{}, due: make(chan shelf.ID, maxWanted)}
 }
 
-// count notes a client that was turned away, and reports whether the shelf
-// should now be copied. If so, the caller must call finish afterwards.
-func (d *demand) count(now time.Duration, id shelf.ID, client seal.Key) bool {
+// count notes a client that asked for a shelf.
+func (d *demand) count(now time.Duration, id shelf.ID, client seal.Key) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.wanted, func(_ shelf.ID, c *crowd) bool { return !c.spreading && now-c.since > demandWindow })
+	stale := func(_ shelf.ID, c *crowd) bool { return !c.spreading && now-c.since > demandWindow }
 	c := d.wanted[id]
-	if c == nil {
+	if c == nil || stale(id, c) {
+		if maps.DeleteFunc(d.wanted, stale); len(d.wanted) == maxWanted {
+			// A client that reads many shelves must not keep a crowd from being counted.
+			maps.DeleteFunc(d.wanted, func(_ shelf.ID, c *crowd) bool { return len(c.clients) < minCrowd })
+		}
 		if len(d.wanted) == maxWanted {
-			return false
+			return
 		}
 		c = &crowd{since: now, clients: map[seal.Key]bool{}}
 		d.wanted[id] = c
@@ -64,18 +76,23 @@ func (d *demand) count(now time.Duration, id shelf.ID, client seal.Key) bool {
 	if len(c.clients) < clientsPerCopy*maxExtraCopies {
 		c.clients[client] = true
 	}
-	if c.spreading || len(c.clients) < clientsPerCopy {
-		return false
+}
+
+// overloaded queues a round of copying for a shelf that has a crowd, unless one is under way.
+func (d *demand) overloaded(id shelf.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c := d.wanted[id]; c != nil && !c.spreading && len(c.clients) >= minCrowd {
+		c.spreading = true
+		d.due <- id // it has room for every shelf that is counted
 	}
-	c.spreading = true
-	return true
 }
 
 // copies is how many extra copies the clients counted so far call for.
 func (d *demand) copies(id shelf.ID) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.wanted[id].clients) / clientsPerCopy
+	return (len(d.wanted[id].clients) + clientsPerCopy - 1) / clientsPerCopy
 }
 
 // finish ends a round of copying. Another needs new refusals.
@@ -105,22 +122,18 @@ func (d *demand) isInvited(now time.Duration, id shelf.ID) bool {
 
 // turnAway counts a client that got no slot for a piece, and draws other holders for it to try.
 func (k *Keeper) turnAway(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
-	if k.store.Has(ref.Shelf) && k.demand.count(k.Now(), ref.Shelf, from.Key) {
-		k.demand.due <- ref.Shelf // it has room for every shelf that is counted
+	if k.store.Has(ref.Shelf) {
+		k.demand.count(k.Now(), ref.Shelf, from.Key)
+		k.demand.overloaded(ref.Shelf)
 	}
 	_, holders := k.View([]shelf.Short{ref.Shelf.Short()})
 	policy := k.Policy(false)
 	others := place.Only(holders[0], func(other *place.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
-	for _, other := range k.drawFrom(others, rpc.MaxReferrals) {
+	k.Env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, other := range others[:min(len(others), rpc.MaxReferrals)] {
 		contacts = append(contacts, rpc.To(other))
 	}
 	return contacts
-}
-
-// drawFrom shuffles the keepers, and returns at most so many.
-func (k *Keeper) drawFrom(keepers []*place.Keeper, count int) []*place.Keeper {
-	k.Env.Rand().Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
-	return keepers[:min(len(keepers), count)]
 }
 
 // meetDemand copies the shelves that are in demand to more keepers. The copies
@@ -136,9 +149,9 @@ func (k *Keeper) meetDemand(ctx context.Context) {
 		}
 		rounds.Go(func() {
 			defer k.demand.finish(id)
-			task.Sleep(ctx, demandWindow/10) // a crowd's first refusals do not show its size
+			task.Sleep(ctx, countingTime)
 			if k.addCopies(ctx, id) == 0 {
-				task.Sleep(ctx, demandWindow)
+				task.Sleep(ctx, roundPause)
 			}
 		})
 	}
@@ -151,22 +164,55 @@ func (k *Keeper) addCopies(ctx context.Context, id shelf.ID) int {
 		return 0
 	}
 	want := k.demand.copies(id)
-	// Only a few are asked, because most may have a copy that gossip has not shown yet.
-	takers := place.Only(s.present, func(other *place.Keeper) bool {
+	candidates := place.Only(s.present, func(other *place.Keeper) bool {
 		return hasSpareRoom(other.Quota, other.Free, s.listed.Size) && !slices.Contains(s.others, other)
 	})
-	s.present = k.drawFrom(takers, 3*want)
-	return len(k.copyTo(ctx, s, spread.Job{Want: want, Avoid: slices.Concat(s.me, s.others), Prepare: func(ctx context.Context, to *place.Keeper) error {
-		if err := k.lodger(s.signed)(ctx, to); err != nil {
-			return err
+	// Only a few are asked, because most may have a copy that gossip has not shown yet.
+	for s.present = nil; len(s.present) < 2*want; {
+		taker := k.spreader.Draw(candidates, s.present, s.listed.Size)
+		if taker == nil {
+			break
 		}
-		reply, err := rpc.Invite.Call(ctx, k.Endpoint, rpc.To(to), id)
-		if err == nil && reply.Held {
-			k.Hint(to.Key, id)
-			return rpc.ErrBusy
-		}
+		s.present = append(s.present, taker)
+	}
+
+	tasks := task.NewGroup(ctx)
+	defer tasks.Wait()
+	sending, sent := context.WithCancel(ctx)
+	defer sent()
+	return len(k.copyTo(ctx, s, spread.Job{
+		Want: want, Avoid: slices.Concat(s.me, s.others),
+		Prepare: func(ctx context.Context, to *place.Keeper) error { return k.invite(ctx, s, to) },
+		Begun: func(*place.Keeper) {
+			tasks.Go(func() { k.demand.comeFirst(sending, k.Mux) })
+		},
+		Progress: func(bytes int64) {
+			if bytes == s.listed.Size {
+				sent()
+			}
+		},
+	}))
+}
+
+// comeFirst keeps fetchers from most of their slots until ctx ends, unless another round does.
+func (d *demand) comeFirst(ctx context.Context, mux *rpc.Mux) {
+	if d.reserving.CompareAndSwap(false, true) {
+		defer d.reserving.Store(false)
+		rpc.Get.Reserve(ctx, mux, reservedSlots)
+	}
+}
+
+// invite gives another keeper a shelf's entry, and asks it to take an extra copy.
+func (k *Keeper) invite(ctx context.Context, s standing, to *place.Keeper) error {
+	if err := k.lodger(s.signed)(ctx, to); err != nil {
 		return err
-	}}))
+	}
+	reply, err := rpc.Invite.Call(ctx, k.Endpoint, rpc.To(to), s.id)
+	if err == nil && reply.Held {
+		k.Hint(to.Key, s.id)
+		return rpc.ErrBusy // so that it is passed over only briefly
+	}
+	return err
 }
 
 // hasSpareRoom reports whether a keeper that took an extra copy would still have

@@ -126,3 +126,17 @@ func (m Method[Request, Reply]) Refer(mux *Mux, others func(from Contact, reques
 	}
 	mux.routes[m.id] = r
 }
+
+// Reserve takes so many of the method's slots as they come free, and keeps them until ctx ends.
+func (m Method[Request, Reply]) Reserve(ctx context.Context, mux *Mux, count int) {
+	slots, holders := mux.routes[m.id].slots, task.NewGroup(ctx)
+	for range count {
+		holders.Go(func() {
+			if task.Send(ctx, slots, struct{}{}) {
+				task.Done(ctx)
+				<-slots
+			}
+		})
+	}
+	holders.Wait()
+}
