@@ -44,7 +44,7 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 		group.Try(func() error {
 			keeper := &place.Keeper{Key: contact.Key, Addr: contact.Addr}
 			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
-				reply, err := rpc.Held.Call(ctx, f.Endpoint, contact, batch)
+				reply, err := rpc.Held.CallWhenFree(ctx, f.Endpoint, contact, batch, busyPatience)
 				if err != nil || len(reply.Shelves) != len(batch) {
 					break
 				}
@@ -68,7 +68,7 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 }
 
 func (f *Fetcher) scrubbed(ctx context.Context, keeper rpc.Contact, id shelf.ID) bool {
-	_, err := rpc.Scrub.Call(ctx, f.Endpoint, keeper, id)
+	_, err := rpc.Scrub.CallWhenFree(ctx, f.Endpoint, keeper, id, busyPatience)
 	return err == nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/half"
@@ -39,9 +38,9 @@ type Fetcher struct {
 	Index    Index
 	// Local, if set, is tried before any other holder.
 	Local *shelf.Store
-	// BusyPatience, if set, is how long to wait for busy holders that give nothing.
-	// Zero waits for as long as they answer.
-	BusyPatience time.Duration
+	// Background work gives up after a few minutes of busy answers, and is tried
+	// again later. Any other fetch waits for as long as a holder says that it is busy.
+	Background bool
 
 	pace  atomic.Int64 // how long a piece has been taking, in nanoseconds
 	ahead allowance
@@ -166,8 +165,8 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 		if pieces, err = s.gather(ctx, pieces, sink); err != nil {
 			return err
 		}
-		if len(pieces) < lacking {
-			try = 0 // only tries that bring nothing count
+		if len(pieces) < lacking || s.queued() && !s.fetcher.Background {
+			try = 0 // only tries that fail count
 		}
 	}
 	return nil

@@ -111,7 +111,7 @@ func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte
 	}
 	reviewAt := g.Now().Add(review)
 	for g.failure == nil && (len(g.errands) > 0 || s.manifest == nil) {
-		if g.assign(); g.running == 0 && !g.greet(len(s.holders)) && !g.queued() || g.impatient() {
+		if g.assign(); g.running == 0 && !g.greet(len(s.holders)) && !g.queued() || g.stalled() {
 			break
 		}
 		if apply, ok := task.RecvBy(ctx, g.results, reviewAt); ok {

@@ -79,13 +79,7 @@ func (s *Source) findHalves(ctx context.Context, leads Leads) {
 
 // openHalf returns a keeper's half, and the whole's manifest from its label, or nil.
 func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind half.Kind) (*Source, shelf.Manifest) {
-	var raw []byte
-	asking, cancel := s.fetcher.whileWaiting(ctx)
-	defer cancel()
-	rpc.WhileBusy(asking, func() (err error) {
-		raw, err = rpc.Manifest.Call(asking, s.fetcher.Endpoint, keeper, half.Ref{Whole: s.shelf.ID, Kind: kind}.Alias())
-		return err
-	})
+	raw, _ := rpc.Manifest.CallWhenFree(ctx, s.fetcher.Endpoint, keeper, half.Ref{Whole: s.shelf.ID, Kind: kind}.Alias(), busyPatience)
 	m, err := shelf.ParseManifest(raw)
 	if err != nil || m.Size() != half.Size(s.shelf.Size) {
 		return nil, nil

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -18,6 +17,8 @@ const (
 	crowdedHolders = 2
 	// A waiting client asks who holds the shelf about every locateEvery.
 	locateEvery = 8 * time.Second
+	// busyPatience is how long one try waits for busy holders. The next also looks for halves.
+	busyPatience = time.Minute
 )
 
 // waiting is the part of a gathering that deals with busy holders.
@@ -28,14 +29,6 @@ type waiting struct {
 	pausedUntil time.Time // no further holder is tried before then
 	locateAt    time.Time // zero if no answer has been busy since the last look-up
 	locating    bool
-}
-
-// whileWaiting returns a context that ends with the fetcher's BusyPatience.
-func (f *Fetcher) whileWaiting(ctx context.Context) (context.Context, context.CancelFunc) {
-	if f.BusyPatience == 0 {
-		return context.WithCancel(ctx)
-	}
-	return task.WithTimeout(ctx, f.BusyPatience)
 }
 
 // failed notes a call's error. Busy is no failure: the holder rests and goes to
@@ -59,14 +52,14 @@ func (g *gathering) failed(h *holder, err error) {
 	g.holders = slices.Concat(referred, others, []*holder{h})
 }
 
-// queued reports whether a holder that has not failed is still to be asked.
-func (g *gathering) queued() bool {
-	return slices.ContainsFunc(g.holders, func(h *holder) bool { return !h.out() && !h.ready })
+// queued reports whether a holder that has not failed is still to be asked, as a busy one is.
+func (s *Source) queued() bool {
+	return slices.ContainsFunc(s.holders, func(h *holder) bool { return !h.out() && !h.ready })
 }
 
-// impatient reports whether the fetcher's BusyPatience has run out.
-func (g *gathering) impatient() bool {
-	return g.fetcher.BusyPatience > 0 && g.refusals > 0 && g.Since(g.since) > g.fetcher.BusyPatience
+// stalled reports whether holders have said only "busy" for busyPatience.
+func (g *gathering) stalled() bool {
+	return g.refusals > 0 && g.Since(g.since) > busyPatience && !slices.ContainsFunc(g.holders, func(h *holder) bool { return h.flying > 0 })
 }
 
 // lateAfter lengthens the wait for a piece while holders are crowded.

@@ -20,7 +20,7 @@ const (
 	// A holder that turns a client away makes extra copies of the shelf, if at least
 	// minCrowd clients have asked for it within demandWindow. It makes one for each
 	// clientsPerCopy of them, since the other holders see the same clients and do likewise.
-	minCrowd, clientsPerCopy = 4, 12
+	minCrowd, clientsPerCopy = 4, 6
 	demandWindow             = 15 * time.Second
 	maxExtraCopies           = 24 // in one round
 	// countingTime passes before a round, for the rest of a crowd to arrive, and roundPause after one that made no copy.
@@ -31,8 +31,6 @@ const (
 	maxSpreading, maxWanted = 2, 256
 	// An invitation that was accepted is good for invitationLife. At most maxInvitations are open.
 	invitationLife, maxInvitations = 10 * time.Second, 16
-	// busyPatience is how long a keeper's own fetch waits for busy holders. Its job is then tried again later.
-	busyPatience = time.Minute
 )
 
 // demand is what a keeper knows of the shelves that too many clients want.

@@ -101,7 +101,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	}
 	k.Added = k.added
 	k.spreader = spread.New(k.Endpoint, nil, restTicks*cfg.Tick)
-	k.fetcher = &fetch.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, BusyPatience: busyPatience}
+	k.fetcher = &fetch.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.recall(k.Node, cfg.AlwaysOn)
 	k.route()
 	return k, nil

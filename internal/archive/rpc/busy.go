@@ -59,3 +59,14 @@ func WhileBusy(ctx context.Context, try func() error) error {
 		}
 	}
 }
+
+// CallWhenFree is Call that waits for a busy peer, and tries no more after patience.
+func (m Method[Request, Reply]) CallWhenFree(ctx context.Context, e *Endpoint, to Contact, request Request, patience time.Duration) (reply Reply, err error) {
+	waiting, cancel := task.WithTimeout(ctx, patience)
+	defer cancel()
+	WhileBusy(waiting, func() error {
+		reply, err = m.Call(ctx, e, to, request)
+		return err
+	})
+	return reply, err
+}
