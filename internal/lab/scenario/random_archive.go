@@ -40,11 +40,11 @@ func (g generator) addArchive(s *Scenario) {
 }
 
 // addHandOvers has keepers retire and shrink their pledges while files arrive.
-// The files are large enough to be halved, and the steady keepers soon so full that they take halves.
+// Most steady keepers have room for half of a file, and not for all of it.
 func (g generator) addHandOvers(s *Scenario) {
 	s.Duration += 20
-	g.addKeepers(s, pick(g, 40.0, 400), g.between(8, 30))
-	s.Ingests = []Ingest{{At: Fixed(g.between(4, stormEnd)), Files: 1 + g.IntN(3), FileMB: Range{2, 6}, UploadMbps: 40}}
+	g.addKeepers(s, pick(g, 40.0, 400), pick(g, 11.0, 11, 30))
+	s.Ingests = []Ingest{{At: Fixed(g.between(4, 20)), Files: 1 + g.IntN(2), FileMB: Range{9, 12}, UploadMbps: 40}}
 	for range 1 + g.IntN(4) {
 		f := g.handOver(20)
 		f.At = Fixed(g.between(randomGathering, stormEnd+randomLongest))
