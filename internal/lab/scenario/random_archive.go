@@ -71,6 +71,8 @@ func (g generator) addLargeFile(s *Scenario) {
 		longest = 60   // that the holders are cut off
 	)
 	s.Duration += 2 * longest
+	// At 2% loss a connection carries about 1 Mbps, and the file could not be added or fetched in time.
+	s.Network.Loss = min(s.Network.Loss, 0.002)
 	g.addKeepers(s, 400, pick(g, 60.0, 120)) // the lesser has room for a half, and not for a whole shelf
 	s.Ingests = []Ingest{{At: Fixed(g.between(randomGathering, stormEnd)), Files: 1, FileMB: Range{shelfMB, shelfMB + 8}, UploadMbps: 80}}
 	if g.IntN(2) == 0 {
