@@ -103,6 +103,8 @@ func (r *Remote) meet(ctx context.Context) error {
 		if task.Since(ctx, began) > patience || !task.Sleep(ctx, hedgeAfter) {
 			return errors.Join(ctx.Err(), ErrNobody)
 		}
+		r.Network.Resolve(ctx, r.Endpoint.Socket) // the link's names may lead elsewhere by now
+		r.Suggest(r.Network.Keepers()...)
 	}
 }
 
