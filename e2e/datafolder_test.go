@@ -113,7 +113,7 @@ func TestDamagedSettingsAndKeyLeaveAWayOn(t *testing.T) {
 	for range 2 { // the warnings outlast a restart
 		keeper = keeper.restart()
 		eventually(t, "the keeper to serve with its settings lost", holdsTheFrame)
-		if s := keeper.status(); s.MaxUploadMbps != 0.1 || !keeper.warns("upload-limit-lost") || !keeper.warns("pledge-lost") {
+		if s := keeper.status(); s.MaxUploadMbps != 1 || !keeper.warns("upload-limit-lost") || !keeper.warns("pledge-lost") {
 			t.Fatalf("with the settings lost: %+v", s)
 		}
 	}

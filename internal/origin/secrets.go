@@ -5,9 +5,12 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
+
+	"umbra/internal/datadir"
 )
 
 const (
@@ -27,7 +30,10 @@ type secrets struct {
 
 func (o *origin) loadSecrets() error {
 	s := &o.secrets
-	if err := o.Dir.Load(secretsFile, s); err != nil {
+	if err := o.Dir.Load(secretsFile, s); errors.Is(err, datadir.ErrDamaged) {
+		// Deriving them again would bring back a secret that was replaced because it had leaked.
+		return fmt.Errorf("%w. Put it back from a backup, or delete it to go back to the first token and stream key", err)
+	} else if err != nil {
 		return err
 	}
 	if *s == (secrets{}) {

@@ -84,12 +84,19 @@ func retirement(now *choices, s *savedSettings) {
 	s.KeepFlag.Overruled, s.KeepLost = true, false
 }
 
-// replaceLostSettings gives the values that can do no harm: an upload within the
-// flag or else the least, and a pledge that fits the bytes already held.
+// servingUpload stands in for a keeper's lost limit. At the least upload, nobody could fetch its shelves.
+const servingUpload = unit.Mbps
+
+// replaceLostSettings gives the values that do the least harm: the flag's upload
+// or else a low one, and a pledge that fits the bytes already held.
 func replaceLostSettings(cfg Config, held int64) savedSettings {
 	var s savedSettings
 	now := s.start(cfg)
-	if cfg.MaxUpload == nil {
+	switch {
+	case now.MaxUpload > 0:
+	case held > 0:
+		now.MaxUpload = servingUpload
+	default:
 		now.MaxUpload = leastUpload
 	}
 	if held > 0 {

@@ -62,9 +62,12 @@ func TestLostSettingsNeitherLiftTheLimitNorShedShelves(t *testing.T) {
 	cfg := Config{Keep: new(int64(1e9))}
 	saved := replaceLostSettings(cfg, 4e9)
 	for range 2 {
-		if now := saved.start(cfg); now.MaxUpload != leastUpload || now.Keep-now.Keep/32 < 4e9 || !saved.UploadLost || !saved.KeepLost {
+		if now := saved.start(cfg); now.MaxUpload != servingUpload || now.Keep-now.Keep/32 < 4e9 || !saved.UploadLost || !saved.KeepLost {
 			t.Fatalf("%+v from %+v", now, saved)
 		}
+	}
+	if viewer := replaceLostSettings(Config{}, 0); viewer.choices != (choices{MaxUpload: leastUpload}) || viewer.KeepLost {
+		t.Errorf("a viewer that kept nothing got %+v", viewer)
 	}
 	if now := saved.start(Config{Keep: new(int64(6e9)), MaxUpload: new(unit.Rate(0))}); now != (choices{Keep: 6e9}) || saved.UploadLost || saved.KeepLost {
 		t.Errorf("new flags gave %+v from %+v", now, saved)

@@ -103,7 +103,7 @@ func folderBytes(folder string) (total int64) {
 func (v *viewer) warnOfLostSettings() {
 	v.Health.RaiseIf(v.settings.saved.UploadLost, health.Warning{
 		Code: "upload-limit-lost", Severity: health.Degraded,
-		Text:   "The saved settings were damaged, so the upload limit is not known. umbra keeps to --max-upload, or else relays nothing.",
+		Text:   fmt.Sprintf("The saved settings were damaged, so the upload limit is not known. For now it is %v Mbps.", v.settings.read().MaxUpload.InMbps()),
 		Advice: "Set or lift the upload limit again on this page.",
 	})
 	v.Health.RaiseIf(v.settings.saved.KeepLost, health.Warning{
