@@ -184,7 +184,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			return err
 		}
 		before := len(p.items)
-		coverage, err := s.list.Search(cmd.Context(), filter, func(signed catalogue.Signed, items []catalogue.Item) {
+		coverage, err := fetch.Search(cmd.Context(), s.list, filter, func(signed catalogue.Signed, items []catalogue.Item) {
 			p.items, p.signed[items[0].Entry] = append(p.items, items...), signed
 		})
 		if start > 0 {

@@ -110,6 +110,11 @@ func TestTheVersionAddedLastIsTheNewest(t *testing.T) {
 	if got := a.expectVersions("right", "other", "wrong")[0].Time; got != corrected.UnixNano() {
 		t.Errorf("the corrected time is listed as %v", time.Unix(0, got))
 	}
+	for at, content := range map[time.Time]string{longAgo: "other", corrected: "right"} {
+		if items := a.list(catalogue.Filter{From: at.UnixNano(), To: at.UnixNano()}); len(items) != 1 || items[0].Hash != sha256.Sum256([]byte(content)) {
+			t.Errorf("the list for %v has %d items, and not just %q", at, len(items), content)
+		}
+	}
 }
 
 // disturb adds a frame, and calls change when its bytes have left the station.

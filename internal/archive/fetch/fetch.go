@@ -55,7 +55,7 @@ func List(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catal
 // ListCovered is List, and also returns what the list is complete for.
 func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, catalogue.Coverage, error) {
 	var all []catalogue.Item
-	coverage, err := index.Search(ctx, filter, func(_ catalogue.Signed, items []catalogue.Item) { all = append(all, items...) })
+	coverage, err := Search(ctx, index, filter, func(_ catalogue.Signed, items []catalogue.Item) { all = append(all, items...) })
 	return catalogue.Order(all), coverage, err
 }
 
