@@ -27,3 +27,41 @@ reported". Only the third was built.
 Distance counts from the first byte of the last chunk played. Where two readings were open, the stricter was
 taken: a `behind` that was never true is a violation after 3 s, and so is going back in sequence
 after a restart.
+
+## A lost file that no run could see
+
+A 72 MB file was deleted by its own holders with every host up, while every run passed. No scenario retired
+a keeper, an item's holders were counted across its shelves, and only a violation could fail a run. The
+origin's `archived` event now names each shelf's holders. The checker also reads the keepers' disks at the
+end (`archived-item-lost`), since a random fetch seldom asks for the one item that is gone.
+
+The product of 09c4f6f, with only that key added to its event, under the new checks:
+
+| Run | Result |
+| --- | --- |
+| `keepers-leave`, simulated | 2 of the 4 large files lost, 4 of 8 fetches failed |
+| `keepers-leave`, real processes on a busy machine | At least 3 of the 4 lost, 8 of 8 fetches failed. One viewer also lost 3 chunks, 5 to 7 s after its partition healed. |
+| `hot-file`, simulated | 742 of 1,000 fetches failed; `fetch_s.p99` 120 s |
+| Random schedules 1 to 400 | Seeds 1 and 361 lose their large file. A seed takes 1.8 s of CPU on average. |
+
+A holder that retires is not down, or retiring would excuse any loss. But its copy moves to a keeper that
+the checker does not know, so each other keeper that is down counts against one retired holder. That can
+excuse too much when many keepers are down, and never blames the product for a third failure.
+
+Schedules with a large file were first drawn with up to 2% loss. Seeds 481 and 505 then failed because
+the fetch outlasted the simulator's 190 s, and others never archived the file. They now have 0.2% at most.
+
+## What "80% from the named parent" counts
+
+The first reading was 80% of all stream bytes that arrive. It failed 11 of 3,333 random schedules. In the
+four that were traced, the viewer named its parent truthfully and got the whole stream from it, while one
+candidate after another sent the same slices on trial. Two changes to the product were tried first.
+
+| Option | Result |
+| --- | --- |
+| Accept a later candidate after each failed trial ("Try accepting a later parent after each failed trial") | 3 of the first 7 seeds still failed |
+| Pause for 2 s after 1.8 s of failed trials ("Try pausing trials while the parent still delivers") | 2 of the first 9 still failed, and so did a new one. In seed 1961 a candidate sent on for 2 s after two Byes, which no viewer can prevent. Seed 87 recovered late. |
+| **Leave out what arrives beyond 1.1 times the stream's rate** | None of the 11 fails. A viewer that splits its stream among parents is still found. |
+
+The waste is real all the same: a displaced viewer can take the stream twice for 6 s before it finds a
+candidate within 300 ms of its parent.
