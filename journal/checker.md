@@ -40,7 +40,7 @@ The product of 09c4f6f, with only that key added to its event, under the new che
 | Run | Result |
 | --- | --- |
 | `keepers-leave`, simulated | 2 of the 4 large files lost, 4 of 8 fetches failed |
-| `keepers-leave`, real processes on a busy machine | At least 3 of the 4 lost, 8 of 8 fetches failed. One viewer also lost 3 chunks, 5 to 7 s after its partition healed. |
+| `keepers-leave`, real processes on a busy machine | All 4 lost, 8 of 8 fetches failed. One viewer also lost 3 chunks, 5 to 7 s after its partition healed. |
 | `hot-file`, simulated | 742 of 1,000 fetches failed; `fetch_s.p99` 120 s |
 | Random schedules 1 to 400 | Seeds 1 and 361 lose their large file. A seed takes 1.8 s of CPU on average. |
 
