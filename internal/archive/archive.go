@@ -47,6 +47,8 @@ const Folder = "archive"
 // Config is what a process gives its archive.
 type Config struct {
 	Dir string // the data folder
+	// Disk, if set, is used in place of the archive's folder in Dir.
+	Disk disk.FS
 	// CheckDir, if set, fails while the data folder's drive is away.
 	CheckDir func() error
 	// Transport must not have been used. Its owner closes it after Run returns.
@@ -77,7 +79,11 @@ func (c Config) node() (gossip.Config, error) {
 	if err := c.checkDir(); err != nil {
 		return gossip.Config{}, err
 	}
-	dir, err := disk.Make(filepath.Join(c.Dir, Folder))
+	var err error
+	dir := c.Disk
+	if dir == nil {
+		dir, err = disk.Make(filepath.Join(c.Dir, Folder))
+	}
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return gossip.Config{
 		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh,

@@ -5,11 +5,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
 	"umbra/internal/archive/browse"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/disk"
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/registrar"
@@ -65,6 +67,9 @@ type Origin struct {
 // NewOrigin does no I/O.
 func NewOrigin(cfg Config) *Origin {
 	rpc.Prepare(cfg.Transport, cfg.Key)
+	if cfg.Disk == nil {
+		cfg.Disk = disk.Dir(filepath.Join(cfg.Dir, Folder)) // the registrar makes the folder, once the disk lets it
+	}
 	o := &Origin{cfg: cfg, feed: registrar.NewFeed()}
 	o.handler = browse.Handler(func(context.Context) (browse.Archive, error) {
 		if own := o.own.Load(); own != nil {
@@ -78,6 +83,9 @@ func NewOrigin(cfg Config) *Origin {
 // Handler serves /archive/.
 func (o *Origin) Handler() http.Handler { return o.handler }
 
+// Save puts a chunk on the disk before viewers can play it. It waits a tenth of a second at most.
+func (o *Origin) Save(c *chunk.Chunk) { o.feed.Save(c) }
+
 // Chunk takes each chunk that the origin signs. It never blocks.
 func (o *Origin) Chunk(c *chunk.Chunk) { o.feed.Chunk(c) }
 
@@ -86,6 +94,7 @@ func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 
 // Run works until ctx ends.
 func (o *Origin) Run(ctx context.Context) error {
+	defer o.feed.Close()
 	r := open(ctx, o.cfg, func(node gossip.Config) (*registrar.Registrar, error) {
 		return registrar.Open(ctx, node, o.feed, o.announce)
 	})
@@ -119,17 +128,32 @@ func (o *Origin) announce(a registrar.Archived) {
 
 func (o *Origin) warn(s registrar.Status) {
 	const recruit = "Start keepers on at least three other hosts, each with room and an open UDP port."
+	where := "on this disk"
+	if s.WriteError != nil {
+		where = "in memory"
+	}
+	o.cfg.Health.RaiseIf(s.WriteError != nil, health.Warning{
+		Code: "archive-unwritten", Severity: health.Degraded,
+		Text: fmt.Sprintf("The origin cannot write its own copy of the catalogue and the stream (%v). Keepers still archive both. "+
+			"What they have not yet taken is in memory, and a restart may lose it.", s.WriteError),
+		Advice: "Free some space on the data folder's disk, or check that it works and is writable. No restart is needed.",
+	})
+	o.cfg.Health.RaiseIf(s.ReadError != nil, health.Warning{
+		Code: "archive-unreadable", Severity: health.Degraded,
+		Text:   fmt.Sprintf("A second of the stream waits on this disk, and cannot be read (%v).", s.ReadError),
+		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
+	})
 	o.cfg.Health.RaiseIf(s.ChunksWaiting > fewWaiting, health.Warning{
 		Code: "archive-waiting", Severity: health.Degraded, Advice: recruit,
-		Text: fmt.Sprintf("%d seconds of the stream are not archived. They wait on this disk for keepers.", s.ChunksWaiting),
+		Text: fmt.Sprintf("%d seconds of the stream are not archived. They wait %s for keepers.", s.ChunksWaiting, where),
 	})
 	o.cfg.Health.RaiseIf(s.AtRisk > 0, health.Warning{
 		Code: "archive-at-risk", Severity: health.Degraded, Advice: recruit,
 		Text: fmt.Sprintf("Part of the archive is on fewer than three hosts that are up (shelves: %d).", s.AtRisk),
 	})
 	o.cfg.Health.RaiseIf(s.ChunksLost > 0, health.Warning{
-		Code: "archive-lost", Severity: health.Critical, Advice: "Free space on the origin's disk.",
-		Text: fmt.Sprintf("%d seconds of the stream found no keepers, and could not be kept on this disk.", s.ChunksLost),
+		Code: "archive-lost", Severity: health.Critical, Advice: "Check the origin's disk, and start more keepers.",
+		Text: fmt.Sprintf("%d seconds of the stream reached no keepers, and the origin could not keep them.", s.ChunksLost),
 	})
 }
 

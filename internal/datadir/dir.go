@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -47,7 +48,13 @@ func Open(path string) (*Dir, error) {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
 	d := &Dir{Path: path, lock: flock.New(filepath.Join(path, lockFile))}
-	if err := d.takeLock(); err != nil {
+	err := d.takeLock()
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS) {
+		// The lock's file cannot be made, and an origin must start all the same. The folder itself is locked instead.
+		d.lock = flock.New(path, flock.SetFlag(os.O_RDONLY))
+		err = d.takeLock()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return d, nil

@@ -137,7 +137,7 @@ func (o *origin) root() (err error) {
 		keepers := keep.SomeKeepers()
 		o.Peer.Do(func(node *tree.Node, _ unit.Instant) { node.SetKeepers(keepers) })
 	})
-	o.source = &source{health: o.Health, ended: o.record.ended}
+	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save}
 	o.Peer, err = peer.New(peer.Config{
 		Socket:    o.Socket,
 		Key:       o.Key.Private(),

@@ -28,6 +28,7 @@ type source struct {
 	peer   *peer.Peer
 	health *health.Set
 	ended  func() bool
+	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
 
 	// Guarded by the peer's lock.
 	onAir   *feed
@@ -72,19 +73,34 @@ func (f *feed) BeginChunk(keyframe bool) {
 func (f *feed) Write(p []byte) { f.write(p, false) }
 func (f *feed) EndChunk()      { f.write(nil, true) }
 
-// write adds to the open chunk. Ending it in the same turn saves a slice.
+// write adds to the open chunk. A whole chunk is saved before its last slice goes
+// out, so whatever a viewer can play outlasts a crash of this process.
 func (f *feed) write(p []byte, last bool) {
-	f.peer.Do(func(node *tree.Node, now unit.Instant) {
-		if f.onAir != f || !f.inChunk {
-			return
-		}
-		f.heard = now
+	var whole *chunk.Chunk
+	f.whileOnAir(func(node *tree.Node, now unit.Instant) {
 		if len(p) > 0 {
 			node.Write(now, p)
 		}
 		if last {
+			whole = node.SignChunk()
+		}
+	})
+	if whole != nil {
+		f.save(whole)
+	}
+	if last {
+		f.whileOnAir(func(node *tree.Node, now unit.Instant) {
 			f.inChunk = false
 			node.EndChunk(now)
+		})
+	}
+}
+
+func (f *feed) whileOnAir(act func(*tree.Node, unit.Instant)) {
+	f.peer.Do(func(node *tree.Node, now unit.Instant) {
+		if f.onAir == f && f.inChunk {
+			f.heard = now
+			act(node, now)
 		}
 	})
 }

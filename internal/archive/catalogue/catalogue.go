@@ -307,6 +307,12 @@ func (c *Catalogue) Find(id shelf.ID) (Signed, *Entry) {
 	return signed, entry
 }
 
+// ListsChunk reports whether the latest entry for a shelf is the chunk of that name.
+func (c *Catalogue) ListsChunk(id shelf.ID, name string) bool {
+	_, e := c.Find(id)
+	return e != nil && e.Telescope == Stream && e.Files[0].Name == name
+}
+
 // FindShort is Find for a shelf that is known only by the start of its name.
 func (c *Catalogue) FindShort(id shelf.Short) (signed Signed, entry *Entry) {
 	c.mu.Lock()

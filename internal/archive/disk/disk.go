@@ -69,7 +69,14 @@ func (d Dir) OpenFile(name string, flag int) (File, error) {
 
 func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
 func (d Dir) Remove(name string) error     { return os.Remove(d.path(name)) }
-func (d Dir) Mkdir(name string) error      { return os.Mkdir(d.path(name), 0o700) }
+
+func (d Dir) Mkdir(name string) error {
+	if name == "." {
+		_, err := Make(string(d))
+		return err
+	}
+	return os.Mkdir(d.path(name), 0o700)
+}
 
 func (d Dir) ReadDir(name string) ([]string, error) {
 	f, err := os.Open(d.path(name))
@@ -116,12 +123,18 @@ const TempSuffix = ".new"
 
 // WriteFile replaces a file durably: after a crash it is whole, old or new.
 func WriteFile(fsys FS, name string, data []byte) error {
+	return WriteFileThen(fsys, name, data, func() {})
+}
+
+// WriteFileThen is WriteFile that calls written once the temporary file has all the bytes, before any sync.
+func WriteFileThen(fsys FS, name string, data []byte, written func()) error {
 	temp := name + TempSuffix
 	f, err := fsys.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
 	if _, err = f.WriteAt(data, 0); err == nil {
+		written()
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

@@ -2,8 +2,6 @@ package gossip
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -20,22 +18,16 @@ const (
 	checkpointSaveTicks = 5
 )
 
-func (n *Node) loadCheckpoints() {
-	data, err := disk.ReadFile(n.FS, checkpointsFile, 2*catalogue.CheckpointBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return
+func (n *Node) loadCheckpoints(data []byte) error {
+	if err := disk.CheckVersion(data, checkpointsMagic); err != nil {
+		return err
 	}
 	var signed []catalogue.SignedCheckpoint
-	if err == nil {
-		n.checkpointBytes.Store(int64(len(data)))
-		err = seal.Decode(bytes.TrimPrefix(data, []byte(checkpointsMagic)), &signed)
+	if err := seal.Decode(bytes.TrimPrefix(data, []byte(checkpointsMagic)), &signed); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = n.Checkpoints.Add(seal.Key(n.Link.Key), signed...)
-	}
-	if err != nil {
-		n.Log.Warn("the origin's checkpoints will be learnt anew", "err", err)
-	}
+	_, err := n.Checkpoints.Add(seal.Key(n.Link.Key), signed...)
+	return err
 }
 
 // SaveCheckpoints writes the checkpoints if there is room. They are signed and

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -104,6 +105,13 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	if n.Catalogue, err = catalogue.Open(cfg.FS, broadcast, room); err != nil {
 		return nil, err
 	}
+	loadRoster := func(data []byte) error { return n.Roster.Load(n.Now(), n.Env.Wall(), data) }
+	if err := n.loadFile(rosterFile, roster.MaxFileBytes, &n.saved, loadRoster); err != nil {
+		return nil, err
+	}
+	if err := n.loadFile(checkpointsFile, 2*catalogue.CheckpointBytes, &n.checkpointBytes, n.loadCheckpoints); err != nil {
+		return nil, err
+	}
 	n.Endpoint, err = rpc.NewEndpoint(rpc.Config{
 		Socket: cfg.Socket, Key: cfg.Key, Broadcast: broadcast, Allowed: n.Network.Allowed, Linger: linger,
 		Dialled: func(key seal.Key, answered bool) {
@@ -117,21 +125,32 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := disk.ReadFile(cfg.FS, rosterFile, roster.MaxFileBytes)
-	if err == nil {
-		n.saved.Store(int64(len(data)))
-		err = n.Roster.Load(n.Now(), n.Env.Wall(), data)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		cfg.Log.Warn("the list of keepers will be learnt anew", "err", err)
-	}
-	n.loadCheckpoints()
 	if n.Fresh {
 		n.lastNews.Store(never)
 	}
 	n.level.Store(never)
 	n.route()
 	return n, nil
+}
+
+// loadFile reads a file whose content peers can supply again, and notes its size. It
+// passes over damage. It fails if the file may be sound, since the next save would replace it.
+func (n *Node) loadFile(name string, limit int64, size *atomic.Int64, load func([]byte) error) error {
+	data, err := disk.ReadFile(n.FS, name, limit)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		size.Store(int64(len(data)))
+		if err = load(data); err != nil && !errors.Is(err, disk.ErrVersion) {
+			n.Log.Warn("a damaged file will be learnt anew from peers", "file", name, "err", err)
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
 }
 
 // IsOrigin reports whether this node has the broadcast's own key.

@@ -1,6 +1,7 @@
 package half
 
 import (
+	"errors"
 	"sync"
 
 	"umbra/internal/archive/shelf"
@@ -20,24 +21,35 @@ type Index struct {
 	mu      sync.Mutex
 	halves  map[shelf.ID]Held     // by the half's own name
 	aliased map[shelf.ID]shelf.ID // that name, by the alias
+	unread  map[shelf.ID]int      // the labels that could not be read, by their piece
 }
 
 // Open reads the label of each shelf that has a half's size.
 func Open(store *shelf.Store) *Index {
-	x := &Index{store: store, halves: map[shelf.ID]Held{}, aliased: map[shelf.ID]shelf.ID{}}
+	x := &Index{store: store, halves: map[shelf.ID]Held{}, aliased: map[shelf.ID]shelf.ID{}, unread: map[shelf.ID]int{}}
 	labelAt := map[int64]int{} // by the bytes on disk
 	for size := int64(MinBytes); size <= shelf.MaxBytes; size += shelf.PieceBytes {
 		labelAt[shelf.FileBytes(Size(size))] = Pairs(size)
 	}
 	for _, id := range store.Held() {
 		if piece, ok := labelAt[store.Size(id)]; ok {
-			label, _ := store.Piece(id, piece, nil) // the store takes note of damage
-			if whole, kind, err := ParseLabel(label); err == nil {
-				x.add(id, whole, kind)
-			}
+			x.readLabel(id, piece)
 		}
 	}
 	return x
+}
+
+// readLabel leaves a label that gives a read error for Of to try again. The store takes note of damage.
+func (x *Index) readLabel(id shelf.ID, piece int) {
+	label, err := x.store.Piece(id, piece, nil)
+	if whole, kind, parsing := ParseLabel(label); err == nil && parsing == nil {
+		x.add(id, whole, kind)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if delete(x.unread, id); err != nil && !errors.Is(err, shelf.ErrDamaged) && !errors.Is(err, shelf.ErrNotHeld) {
+		x.unread[id] = piece
+	}
 }
 
 func (x *Index) add(id shelf.ID, whole shelf.Manifest, kind Kind) {
@@ -63,6 +75,12 @@ func (x *Index) Keep(whole shelf.Manifest, kind Kind, get Getter) error {
 
 // Of says what a shelf is a half of, if anything.
 func (x *Index) Of(id shelf.ID) (Held, bool) {
+	x.mu.Lock()
+	piece, unread := x.unread[id]
+	x.mu.Unlock()
+	if unread {
+		x.readLabel(id, piece)
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	h, ok := x.halves[id]

@@ -76,6 +76,8 @@ func (k *Keeper) route() {
 	})
 	rpc.Vouch.Handle(k.Mux, k.vouch)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
+	rpc.ListRecent.Handle(k.Mux, k.listRecent)
+	rpc.GetRecent.Handle(k.Mux, k.getRecent)
 }
 
 func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.Flow, error) {
@@ -122,6 +124,9 @@ func (k *Keeper) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge
 	}
 	p, err := k.read(challenge.Piece)
 	defer p.Release()
+	if errors.Is(err, shelf.ErrBusy) {
+		return proof, rpc.ErrBusy // out of descriptors, which says nothing of the copy
+	}
 	// A held shelf that lacks the piece is the empty one, whose proof is of nothing.
 	if err != nil && !errors.Is(err, shelf.ErrNotHeld) || !k.store.Has(challenge.Piece.Shelf) {
 		k.publish(true) // the auditor will look whether the record owns up

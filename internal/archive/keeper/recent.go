@@ -2,10 +2,13 @@ package keeper
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/task"
 	"umbra/internal/chunk"
 )
@@ -13,6 +16,9 @@ import (
 const (
 	// recentChunks covers an origin that asks late, after a slow handshake.
 	recentChunks = 6
+	// The last chunks of earlier runs, up to maxEarlier, stay for earlierTime. The
+	// origin may have stopped before it could archive or save them.
+	maxEarlier, earlierTime = 4 * recentChunks, 15 * time.Minute
 	// chunkPatience is how far behind live a keeper may be and still help.
 	chunkPatience = 4 * time.Second
 	// A keeper says that it is viewing until the stream has failed it for this long.
@@ -24,6 +30,8 @@ type recent struct {
 	mu      sync.Mutex
 	ring    [recentChunks]*chunk.Chunk
 	count   int
+	earlier []*chunk.Chunk
+	expires time.Time // of earlier
 	last    time.Time
 	arrived chan struct{} // closed at the next chunk; nil if nobody waits
 }
@@ -31,6 +39,13 @@ type recent struct {
 func (r *recent) add(now time.Time, c *chunk.Chunk) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if now.After(r.expires) {
+		r.earlier = nil
+	}
+	if old := r.ring[r.count%recentChunks]; old != nil && old.Run != c.Run {
+		r.earlier = append(slices.Delete(r.earlier, 0, max(0, len(r.earlier)+1-maxEarlier)), old)
+		r.expires = now.Add(earlierTime)
+	}
 	r.ring[r.count%recentChunks] = c
 	r.count, r.last = r.count+1, now
 	if r.arrived != nil {
@@ -79,4 +94,29 @@ func (r *recent) find(ref rpc.ChunkRef) (*chunk.Chunk, chan struct{}) {
 		r.arrived = make(chan struct{})
 	}
 	return nil, r.arrived
+}
+
+// all returns every chunk that is in memory.
+func (r *recent) all() []*chunk.Chunk {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Concat(r.earlier, r.ring[:min(r.count, recentChunks)])
+}
+
+func (k *Keeper) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.Remembered, _ error) {
+	for _, c := range k.pledge.chunks.all() {
+		if id := shelf.Describe(c.Bytes()).ID(); !k.Catalogue.ListsChunk(id, catalogue.ChunkName(c.Run, c.Seq)) {
+			unlisted = append(unlisted, rpc.Remembered{Header: c.Header, Sig: c.Sig, Shelf: id})
+		}
+	}
+	return unlisted, nil
+}
+
+func (k *Keeper) getRecent(_ context.Context, _ rpc.Contact, ref rpc.ChunkRef) ([]byte, error) {
+	for _, c := range k.pledge.chunks.all() {
+		if c.Run == ref.Run && c.Seq == ref.Seq {
+			return c.Bytes(), nil
+		}
+	}
+	return nil, shelf.ErrNotHeld
 }

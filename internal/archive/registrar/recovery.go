@@ -107,7 +107,10 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
 		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(place.Distinct(r.possibleWitnesses(read))) < place.Quorum {
 			r.recovering.Store(false)
-			r.FS.Remove(lostDiskFile) // if it outlasts a crash, the next start only reads the keepers again
+			// The mark stays unless the history is on the disk. Then the next start only reads the keepers again.
+			if r.stream.spool.fs.Flush() {
+				r.FS.Remove(lostDiskFile)
+			}
 		}
 	}
 }

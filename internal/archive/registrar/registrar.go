@@ -65,6 +65,10 @@ type Registrar struct {
 
 // Open reads what is on disk. Chunks come through feed.
 func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Archived)) (*Registrar, error) {
+	var err error
+	if cfg.FS, err = feed.open(ctx, cfg.FS); err != nil {
+		return nil, err
+	}
 	lostDisk, err := markLostDisk(cfg)
 	if err != nil {
 		return nil, err
@@ -77,9 +81,7 @@ func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Arch
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
 	r.relay.turn = make(chan struct{}, 1)
-	if r.stream, err = openStream(r, feed); err != nil {
-		return nil, err
-	}
+	r.stream = newStream(r, feed)
 	if r.asker, r.closeAsker, err = node.Endpoint.Beside(askerLinger); err != nil {
 		return nil, err
 	}

@@ -4,17 +4,25 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/disk"
+	"umbra/internal/archive/disk/writeback"
 	"umbra/internal/archive/seal"
+	"umbra/internal/archive/shelf"
 	"umbra/internal/chunk"
 )
 
 // The spool holds each chunk from its signing until it is archived, one file a
-// chunk: spoolMagic, then a spooled in CBOR.
+// chunk: spoolMagic, then a spooled in CBOR. A file that still has its temporary
+// name counts too, if its hash is right.
 const (
 	spoolDir   = "spool"
 	spoolMagic = "UMBP\x00\x00\x00\x01" // and the format's version
@@ -22,7 +30,7 @@ const (
 	maxSpooled = 1 << 18
 )
 
-var errSpool = errors.New("a spooled chunk is damaged, or not of format 1")
+var errSpool = errors.New("a spooled chunk is damaged")
 
 type spooled struct {
 	_    struct{} `cbor:",toarray"`
@@ -30,28 +38,17 @@ type spooled struct {
 	Data []byte
 }
 
-func spooledOf(c *chunk.Chunk) spooled {
-	return spooled{Data: c.Bytes(), File: catalogue.File{
+func spooledOf(c *chunk.Chunk) *spooled {
+	return &spooled{Data: c.Bytes(), File: catalogue.File{
 		Name: catalogue.ChunkName(c.Run, c.Seq), Size: int64(c.Size), Time: int64(c.Time), Hash: c.Hash,
 		Seq: c.Seq, Keyframe: c.Flags&chunk.Keyframe != 0,
 	}}
 }
 
-func spoolName(chunk string) string { return spoolDir + "/" + chunk }
-
-func (s *spooled) write(fsys disk.FS) error {
-	return disk.WriteFile(fsys, spoolName(s.File.Name), append([]byte(spoolMagic), seal.Encode(s)...))
-}
-
-func readSpooled(fsys disk.FS, name string) (spooled, error) {
-	raw, err := disk.ReadFile(fsys, spoolName(name), chunk.MaxSize+1<<10)
-	if err != nil {
-		return spooled{}, err
-	}
-	return parseSpooled(name, raw)
-}
-
 func parseSpooled(name string, raw []byte) (s spooled, err error) {
+	if err := disk.CheckVersion(raw, spoolMagic); err != nil {
+		return s, err
+	}
 	if len(raw) < len(spoolMagic) || string(raw[:len(spoolMagic)]) != spoolMagic || seal.Decode(raw[len(spoolMagic):], &s) != nil ||
 		s.File.Name != name || s.File.Size != int64(len(s.Data)) || s.File.Hash != sha256.Sum256(s.Data) {
 		return s, errSpool
@@ -59,16 +56,126 @@ func parseSpooled(name string, raw []byte) (s spooled, err error) {
 	return s, nil
 }
 
-// listSpool returns the chunks that an earlier run left, oldest first.
-func listSpool(fsys disk.FS) ([]string, error) {
-	names, err := disk.Folder(fsys, spoolDir)
-	names = slices.DeleteFunc(names, func(name string) bool {
-		unfinished := strings.HasSuffix(name, disk.TempSuffix)
-		if unfinished {
-			fsys.Remove(spoolName(name))
-		}
-		return unfinished
-	})
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-	return names, err
+// spool is safe for concurrent use.
+type spool struct {
+	fs *writeback.FS
+
+	mu      sync.Mutex
+	waiting map[string]bool  // files that are in the queue, or being deposited
+	queue   []string         // oldest first
+	unread  map[string]error // files that gave a read error, or are of another version
+	damaged map[string]bool  // chunks whose files were damaged, and that no keeper has supplied
+}
+
+// openSpool queues the chunks that an earlier run left.
+func openSpool(fsys *writeback.FS) (*spool, error) {
+	fsys.Mkdir(".")
+	files, err := disk.Folder(fsys, spoolDir)
+	slices.SortFunc(files, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	s := &spool{fs: fsys, waiting: map[string]bool{}, unread: map[string]error{}, damaged: map[string]bool{}}
+	for _, file := range files {
+		s.enqueue(file)
+	}
+	return s, err
+}
+
+func spoolPath(file string) string { return spoolDir + "/" + file }
+
+func chunkName(file string) string { return strings.TrimSuffix(file, disk.TempSuffix) }
+
+// put stores a chunk, in memory until the disk takes it. It waits as writeback.FS.Put does.
+func (s *spool) put(item *spooled, wait time.Duration) error {
+	if waiting, _ := s.count(); waiting >= maxSpooled {
+		return shelf.ErrFull
+	}
+	return s.fs.Put(spoolPath(item.File.Name), append([]byte(spoolMagic), seal.Encode(item)...), wait)
+}
+
+// read fails with errSpool only for bytes that it has read, and that are wrong.
+func (s *spool) read(file string) (item spooled, err error) {
+	raw, err := disk.ReadFile(s.fs, spoolPath(file), chunk.MaxSize+1<<10)
+	if err == nil {
+		item, err = parseSpooled(chunkName(file), raw)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.unread, file); err != nil && !gone(err) {
+		s.unread[file] = fmt.Errorf("%s: %w", spoolPath(file), err)
+	}
+	return item, err
+}
+
+// gone reports whether an error from read means that the file will never give its chunk.
+func gone(err error) bool { return errors.Is(err, errSpool) || errors.Is(err, fs.ErrNotExist) }
+
+// unreadable returns the error of a file that is left as it is and tried again, or nil.
+func (s *spool) unreadable() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.unread) == 0 {
+		return nil
+	}
+	return s.unread[slices.Min(slices.Collect(maps.Keys(s.unread)))]
+}
+
+// enqueue has a file deposited, unless that is arranged already.
+func (s *spool) enqueue(file string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.waiting[file] {
+		s.waiting[file], s.queue = true, append(s.queue, file)
+	}
+}
+
+// next takes the oldest file from the queue. The caller ends with postpone, remove or lose.
+func (s *spool) next() (file string, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) == 0 {
+		return "", false
+	}
+	file, s.queue = s.queue[0], s.queue[1:]
+	return file, true
+}
+
+func (s *spool) postpone(file string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue = append(s.queue, file)
+}
+
+// remove deletes the file of a chunk that is archived.
+func (s *spool) remove(file string) {
+	s.fs.Remove(spoolPath(file))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.waiting, file)
+	delete(s.damaged, file)
+}
+
+// lose gives up on a damaged file, which stays for a person to look into. An
+// unfinished one is no loss: the process died before it let viewers have that chunk.
+func (s *spool) lose(file string) (lost bool) {
+	if file != chunkName(file) {
+		s.remove(file)
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.waiting, file)
+	s.damaged[file] = true
+	return true
+}
+
+// lost names the chunks whose files were damaged.
+func (s *spool) lost() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.damaged))
+}
+
+func (s *spool) count() (waiting, lost int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int64(len(s.waiting)), int64(len(s.damaged))
 }

@@ -22,9 +22,9 @@ const (
 // Status is the origin's figures. Counts of items are since it started.
 type Status struct {
 	ChunksArchived int64 `json:"chunks_archived"`
-	// ChunksWaiting found too few keepers, and lie on the origin's disk.
+	// ChunksWaiting found too few keepers, and lie on the origin's disk, or in memory while that fails.
 	ChunksWaiting int64 `json:"chunks_waiting"`
-	// ChunksLost could be neither archived nor kept on that disk.
+	// ChunksLost could be neither archived nor kept here, or their files were damaged.
 	ChunksLost    int64 `json:"chunks_lost"`
 	FilesArchived int64 `json:"files_archived"`
 	// AtRisk is the shelves that fewer than three present hosts claim.
@@ -33,13 +33,17 @@ type Status struct {
 	AtRiskShelves []Risk `json:"at_risk_shelves,omitempty"`
 	PledgedBytes  int64  `json:"pledged_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
+	// WriteError says why the origin's files wait in memory, and ReadError why a waiting chunk cannot be read.
+	WriteError, ReadError error `json:"-"`
 }
 
 // Status is cheap enough to call every second.
 func (r *Registrar) Status() Status {
 	s := *r.survey.Load()
-	s.ChunksArchived, s.ChunksLost, s.FilesArchived = r.stream.archived.Load(), r.stream.feed.lost.Load(), r.files.Load()
-	s.ChunksWaiting = r.stream.waiting.Load()
+	spool := r.stream.spool
+	waiting, damaged := spool.count()
+	s.ChunksArchived, s.ChunksWaiting, s.ChunksLost = r.stream.archived.Load(), waiting, damaged+r.stream.feed.lost.Load()
+	s.FilesArchived, s.WriteError, s.ReadError = r.files.Load(), spool.fs.Trouble(), spool.unreadable()
 	return s
 }
 

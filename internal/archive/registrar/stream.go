@@ -3,7 +3,6 @@ package registrar
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,74 +15,41 @@ import (
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
 	"umbra/internal/archive/task"
-	"umbra/internal/chunk"
 )
 
 const (
-	// maxQueued chunks wait for the origin's disk, and maxLive for acks.
-	maxQueued, maxLive = 128, 32
+	// maxLive chunks wait for acks.
+	maxLive = 32
 	// livePatience is how long a chunk's committee has.
 	livePatience = 6 * time.Second
 	// retriers work through the spool.
 	retriers = 4
 )
 
-// Feed carries chunks from the live loop. It exists before the disk has been read.
-type Feed struct {
-	chunks chan fed
-	lost   atomic.Int64
-}
-
-type fed struct {
-	*chunk.Chunk
-	shown bool
-}
-
-// NewFeed returns an empty feed.
-func NewFeed() *Feed { return &Feed{chunks: make(chan fed, maxQueued)} }
-
-// Chunk never blocks.
-func (f *Feed) Chunk(c *chunk.Chunk) { f.add(fed{c, true}) }
-
-// Unshown takes a chunk that did not go down the tree. It leaves room for those that do.
-func (f *Feed) Unshown(c *chunk.Chunk) {
-	if len(f.chunks) < maxQueued/2 {
-		f.add(fed{c, false})
-	}
-}
-
-func (f *Feed) add(c fed) {
-	select {
-	case f.chunks <- c:
-	default:
-		f.lost.Add(1)
-	}
-}
-
 // stream archives chunks. The keepers who watch have them from the tree, so the
 // origin sends only the question. A chunk for which that fails waits in the
 // spool, and is then deposited like a file.
 type stream struct {
 	*Registrar
-	feed              *Feed
-	archived, waiting atomic.Int64
+	feed     *Feed
+	spool    *spool
+	archived atomic.Int64
 
 	mu        sync.Mutex
 	committee place.Committee
-	backlog   []string // names in the spool, oldest first
 }
 
-func openStream(r *Registrar, feed *Feed) (*stream, error) {
-	backlog, err := listSpool(r.FS)
-	s := &stream{Registrar: r, feed: feed, backlog: backlog}
-	s.waiting.Store(int64(len(backlog)))
-	return s, err
+func newStream(r *Registrar, feed *Feed) *stream {
+	return &stream{Registrar: r, feed: feed, spool: feed.spool.Load()}
 }
 
 func (s *stream) run(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
 	group.SetLimit(maxLive)
+	if !s.Fresh {
+		group.Go(func() { s.salvage(ctx) })
+	}
 	for {
 		c, ok := task.Recv(ctx, s.feed.chunks)
 		if !ok && len(s.feed.chunks) == 0 {
@@ -97,31 +63,19 @@ func (s *stream) run(ctx context.Context) {
 
 func (s *stream) live(ctx context.Context, c fed) {
 	item := spooledOf(c.Chunk)
-	written := make(chan error, 1)
-	task.Go(ctx, func() {
-		if s.waiting.Load() >= maxSpooled {
-			written <- shelf.ErrFull
-		} else {
-			written <- item.write(s.FS)
-		}
-	})
-	archived := c.shown && s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, &item)
-	switch err := task.Take(ctx, written); {
+	var err error
+	if !c.saved {
+		err = s.spool.put(item, 0)
+	}
+	switch archived := c.shown && s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item); {
 	case archived:
-		s.FS.Remove(spoolName(item.File.Name))
+		s.spool.remove(item.File.Name)
 	case err != nil:
 		s.feed.lost.Add(1)
 		s.Log.Error("a chunk found too few keepers and cannot be kept here", "seq", c.Seq, "err", err)
 	default:
-		s.waiting.Add(1)
-		s.postpone(item.File.Name)
+		s.spool.enqueue(item.File.Name)
 	}
-}
-
-func (s *stream) postpone(name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.backlog = append(s.backlog, name)
 }
 
 // ask has the committee store a chunk, and reports whether that archived it.
@@ -235,33 +189,30 @@ func (s *stream) retry(ctx context.Context) {
 	for range retriers {
 		group.Go(func() {
 			for ctx.Err() == nil {
-				name, ok := s.nextWaiting()
+				file, ok := s.nextWaiting()
 				if !ok {
 					task.Sleep(ctx, s.Tick/12)
 					continue
 				}
-				switch err := s.deposit(ctx, depositor, name); {
+				switch err := s.deposit(ctx, depositor, file); {
 				case err == nil:
 					s.archived.Add(1)
-					s.FS.Remove(spoolName(name))
-				case errors.Is(err, errSpool), errors.Is(err, fs.ErrNotExist):
-					s.feed.lost.Add(1)
-					s.Log.Error("a chunk that waited for keepers is lost", "chunk", name, "err", err)
+					s.spool.remove(file)
+				case gone(err):
+					if s.spool.lose(file) {
+						s.Log.Error("a chunk that waited for keepers is lost, unless a keeper still has it", "chunk", file, "err", err)
+					}
 				default:
-					s.postpone(name)
+					s.spool.postpone(file)
 					task.Sleep(ctx, s.Tick/3)
-					continue
 				}
-				s.waiting.Add(-1)
 			}
 		})
 	}
 }
 
-func (s *stream) nextWaiting() (name string, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.backlog) == 0 {
+func (s *stream) nextWaiting() (file string, ok bool) {
+	if waiting, _ := s.spool.count(); waiting == 0 {
 		return "", false
 	}
 	present, _ := s.View(nil)
@@ -269,12 +220,11 @@ func (s *stream) nextWaiting() (name string, ok bool) {
 	if len(place.Distinct(roomy[:min(len(roomy), 64)])) < place.Quorum {
 		return "", false
 	}
-	name, s.backlog = s.backlog[0], s.backlog[1:]
-	return name, true
+	return s.spool.next()
 }
 
-func (s *stream) deposit(ctx context.Context, depositor *deposit.Depositor, name string) error {
-	item, err := readSpooled(s.FS, name)
+func (s *stream) deposit(ctx context.Context, depositor *deposit.Depositor, file string) error {
+	item, err := s.spool.read(file)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 // Handle has mux answer the method.
 func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context, from Contact, request Request) (Reply, error)) {
 	mux.routes[m.id] = route{
-		originOnly: m.id == Vouch.id || m.id == KeepChunk.id,
+		originOnly: m.id == Vouch.id || m.id == KeepChunk.id || m.id == ListRecent.id || m.id == GetRecent.id,
 		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), queueTime: m.patience / 2, pace: new(atomic.Int64),
 		answer: func(ctx context.Context, from Contact, body io.Reader, length int64) (any, error) {
 			var request Request

@@ -1,0 +1,95 @@
+package registrar
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/disk/writeback"
+	"umbra/internal/chunk"
+)
+
+const (
+	// maxQueued chunks wait to be archived.
+	maxQueued = 128
+	// saveWait is the most that a chunk's last slice is held back for the disk.
+	saveWait = 100 * time.Millisecond
+)
+
+// Feed carries chunks from the live loop. It exists before the disk has been read.
+type Feed struct {
+	chunks chan fed
+	spool  atomic.Pointer[spool] // nil until the disk has been read
+	saved  atomic.Pointer[chunk.Chunk]
+	run    atomic.Uint64 // of the chunks that it gets
+	lost   atomic.Int64
+}
+
+type fed struct {
+	*chunk.Chunk
+	shown, saved bool
+}
+
+// NewFeed returns an empty feed.
+func NewFeed() *Feed { return &Feed{chunks: make(chan fed, maxQueued)} }
+
+// open reads the spool, and returns the disk that the origin's archive is to
+// use: one on which no write fails or hangs. A later call returns the same.
+func (f *Feed) open(ctx context.Context, base disk.FS) (disk.FS, error) {
+	if s := f.spool.Load(); s != nil {
+		return s.fs, nil
+	}
+	s, err := openSpool(writeback.New(ctx, base))
+	if err != nil {
+		return nil, err
+	}
+	f.spool.Store(s)
+	return s.fs, nil
+}
+
+// Close writes what is still only in memory, if the disk takes it.
+func (f *Feed) Close() {
+	if s := f.spool.Load(); s != nil {
+		s.fs.Flush()
+	}
+}
+
+// Save puts a chunk in the spool before viewers can play it, so that it outlasts
+// a crash of the process. It waits for no sync, and not at all for a disk that is in trouble.
+func (f *Feed) Save(c *chunk.Chunk) {
+	s, wait := f.spool.Load(), saveWait
+	if s == nil {
+		return
+	}
+	if s.fs.Trouble() != nil {
+		wait = 0
+	}
+	if s.put(spooledOf(c), wait) == nil {
+		f.saved.Store(c)
+	}
+}
+
+// Chunk never blocks.
+func (f *Feed) Chunk(c *chunk.Chunk) { f.add(fed{Chunk: c, shown: true}, maxQueued) }
+
+// Unshown takes a chunk that did not go down the tree. It leaves room for those that do.
+func (f *Feed) Unshown(c *chunk.Chunk) { f.add(fed{Chunk: c}, maxQueued*3/4) }
+
+func (f *Feed) add(c fed, room int) {
+	f.run.Store(c.Run)
+	c.saved = f.saved.CompareAndSwap(c.Chunk, nil)
+	if len(f.chunks) < room {
+		select {
+		case f.chunks <- c:
+			return
+		default:
+		}
+	}
+	if c.saved {
+		f.spool.Load().enqueue(catalogue.ChunkName(c.Run, c.Seq))
+	} else {
+		f.lost.Add(1)
+	}
+}
