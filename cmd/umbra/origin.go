@@ -37,6 +37,11 @@ func newOriginCommand() *cobra.Command {
 		if serve.options.Data == "" {
 			return errors.New("the origin needs --data DIR, a folder for the broadcast's key")
 		}
+		events, log := newQueuedWriter(cmd.OutOrStdout(), false), newQueuedWriter(cmd.ErrOrStderr(), true)
+		defer events.drain()
+		defer log.drain()
+		cmd.SetOut(events)
+		cmd.SetErr(log)
 		ctx, options, input := serve.start(cmd, *stdin, greetOperator)
 		cfg.Options, cfg.Upload, cfg.Rate = options, *upload.value, *stream.value
 		if *stdin {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/shelf"
 )
 
 // maxAdded caps what a clock or a station says, so that counting on from it cannot overflow.
@@ -37,7 +36,7 @@ func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, now time.T
 	heads := c.Heads()
 	files, _ := catalogue.Filter{NoStream: true}.Matcher()
 	if err := c.Search(v.read, files, func(_ catalogue.Signed, items []catalogue.Item) bool { v.note(items); return true }); err != nil {
-		return fmt.Errorf("%w: %w", shelf.ErrDisk, err)
+		return fmt.Errorf("the origin cannot read its catalogue: %w", err)
 	}
 	v.read = heads
 	if _, old := c.Find(e.Shelves[0].ID); old != nil && old.Added >= max(e.Added, 1) && old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) &&

@@ -2,7 +2,6 @@ package deletion
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"sync"
@@ -70,11 +69,13 @@ func (m *marks) removeLocked(id shelf.ID) error {
 		return failed
 	}
 	if err := m.fs.Remove(markName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", shelf.ErrDisk, err)
+		return shelf.WriteError(err)
 	}
 	// A second sync after a failed one would prove nothing, so the failure is kept.
-	if err := m.fs.SyncDir(marksDir); err != nil {
-		m.marked[id] = fmt.Errorf("%w: %w", shelf.ErrDisk, err)
+	if err := m.fs.SyncDir(marksDir); disk.Exhausted(err) {
+		return shelf.WriteError(err) // the folder could not be opened, so no sync was tried
+	} else if err != nil {
+		m.marked[id] = shelf.WriteError(err)
 		return m.marked[id]
 	}
 	delete(m.marked, id)
