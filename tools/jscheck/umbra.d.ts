@@ -104,6 +104,7 @@ interface KeeperStatus {
   unreachable: boolean;
   disk_full: boolean;
   stuck: boolean;
+  unlisted: number;
   retiring: boolean;
   retired: boolean;
 }
