@@ -48,7 +48,7 @@ as a viewer has played it. Each row is one run of its first form, in which three
 | **Both** | 0 | 0 |
 
 The two middle rows are the final code with `Feed.Save` or `salvage` switched off. Keepers' memory looks sufficient there,
-but it is no help before three keepers watch, or if they restart too. The test now has ten kills with no keeper for that reason.
+but it is no help if no keeper watches, or if they restart too. The test now has ten kills with no keeper for that reason.
 
 A kill of the process loses nothing that the system has been handed, so the slice waits for the write and not for the sync.
 `BenchmarkSave` gave these waits for 250 kB, in 500 rounds on a virtual disk with ext4 and 32 overloaded cores.

@@ -19,7 +19,8 @@ type signer struct {
 	next [2]catalogue.Position
 }
 
-// sign returns the entry for these files, durable in the origin's own catalogue.
+// sign returns the entry for these files. It is in the origin's own catalogue, but only
+// keepers make it durable: the origin's disk may take it later, or never.
 func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalogue.Signed, error) {
 	if err := r.versions.assign(r.Catalogue, e, r.Env.Wall()); err != nil {
 		return nil, err
