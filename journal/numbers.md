@@ -18,6 +18,8 @@ up only one a second, so a few quick restarts ran ahead of it. A start on an old
 
 Only the last was built, as the others fail on paper. Two leaps collide about once in 100,000 for three-hour shows.
 
+Signing no longer waits for the lease to be written: see [origin-disk.md](origin-disk.md).
+
 A leap puts the numbers ahead of the clock, so each trace (the record, a peer's proof) is carried forward by its own
 age. A viewer now keeps a proof on disk. Before, one that restarted with a high number had nothing to show, and
 would have refused the stream for as long as the origin took to catch up. It was first saved on a timer, and the
