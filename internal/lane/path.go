@@ -40,6 +40,7 @@ type Path struct {
 	last      wire.Feedback
 	lastAt    unit.Instant
 	strained  bool
+	step      float64
 	limit     unit.Rate // zero while nothing has shown one
 	holdUntil unit.Instant
 	bucket    unit.Bucket
@@ -61,7 +62,8 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	}
 	p.last, p.lastAt = *f, now
 	if !p.strained && p.limit != 0 && now >= p.holdUntil {
-		if p.limit = p.limit.Times(growth); p.limit > stream.Times(topSpeed) {
+		p.step = min(max(growth, 1+(p.step-1)*xAcc), 2)
+		if p.limit = p.limit.Times(p.step); p.limit > stream.Times(topSpeed) {
 			p.limit = 0
 		}
 	}
@@ -79,7 +81,7 @@ func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
-	p.holdUntil = p.lastAt.Add(cutShowsIn)
+	p.holdUntil, p.step = p.lastAt.Add(cutShowsIn), 0
 	if fits := p.Delivered.Times(drainShare); p.limit == 0 {
 		p.limit = max(fits, stream.Times(wholeSpeed))
 	} else {
@@ -103,3 +105,5 @@ func (p *Path) Charge(now unit.Instant, bytes int, stream unit.Rate) {
 func (p *Path) ReadyAt(now unit.Instant) unit.Instant {
 	return now.Add(p.bucket.Backlog(now) - pathBurst)
 }
+
+var xAcc = unit.X("ACC", 1)

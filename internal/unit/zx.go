@@ -1,0 +1,13 @@
+package unit
+
+import (
+	"os"
+	"strconv"
+)
+
+func X(name string, def float64) float64 {
+	if v, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
+		return v
+	}
+	return def
+}
