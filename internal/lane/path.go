@@ -40,7 +40,6 @@ type Path struct {
 	last      wire.Feedback
 	lastAt    unit.Instant
 	strained  bool
-	step      float64
 	limit     unit.Rate // zero while nothing has shown one
 	holdUntil unit.Instant
 	bucket    unit.Bucket
@@ -62,8 +61,7 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	}
 	p.last, p.lastAt = *f, now
 	if !p.strained && p.limit != 0 && now >= p.holdUntil {
-		p.step = min(max(growth, 1+(p.step-1)*xAcc), 2)
-		if p.limit = p.limit.Times(p.step); p.limit > stream.Times(topSpeed) {
+		if p.limit = p.limit.Times(growth); p.limit > stream.Times(topSpeed) {
 			p.limit = 0
 		}
 	}
@@ -81,7 +79,7 @@ func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
-	p.holdUntil, p.step = p.lastAt.Add(cutShowsIn), 0
+	p.holdUntil = p.lastAt.Add(cutShowsIn)
 	if fits := p.Delivered.Times(drainShare); p.limit == 0 {
 		p.limit = max(fits, stream.Times(wholeSpeed))
 	} else {
@@ -105,5 +103,3 @@ func (p *Path) Charge(now unit.Instant, bytes int, stream unit.Rate) {
 func (p *Path) ReadyAt(now unit.Instant) unit.Instant {
 	return now.Add(p.bucket.Backlog(now) - pathBurst)
 }
-
-var xAcc = unit.X("ACC", 1)

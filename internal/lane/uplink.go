@@ -48,7 +48,6 @@ type Uplink struct {
 	bucket             unit.Bucket
 
 	declared bool
-	best     unit.Rate
 	wait     time.Duration // from a cut to the first step back
 	step     float64       // the last of those steps; zero before the first
 }
@@ -134,11 +133,4 @@ func (u *Uplink) ReadyAt(now unit.Instant) unit.Instant {
 		return now.Add(backlog - refill)
 	}
 	return now
-}
-
-func (u *Uplink) Ceil(now unit.Instant) {
-	u.best = max(u.best, u.measured)
-	if u.best > u.measured.Times(1.3) {
-		u.measured, u.healAt, u.step = u.best, now.Add(declaredAfter), 0
-	}
 }

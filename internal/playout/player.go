@@ -71,7 +71,7 @@ func (p *Player) Lateness(now unit.Instant) time.Duration {
 
 // Want returns the first slice that the viewer needs, or zero if it would rather skip to live.
 func (p *Player) Want(now unit.Instant) chunk.Pos {
-	if late := p.Lateness(now); late > hopeless || !p.Admitted() && late > xFirst {
+	if late := p.Lateness(now); late > hopeless || !p.Admitted() && late > firstChunkLate {
 		return 0
 	}
 	return p.Store.head
@@ -83,7 +83,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 		return false
 	}
 	p.Clock.saw(now, s.Time, s.Run)
-	return p.Store.Add(s, p.Want(now) == 0 && p.Clock.age(now, s.Time) < xFresh && (p.Store.tip == nil || p.Lateness(now) > hopeless || s.Time.Sub(p.Store.tip.Time) > xGain))
+	return p.Store.Add(s, p.Want(now) == 0 && p.Clock.age(now, s.Time) < fresh)
 }
 
 // Advance plays what has become whole, and returns when the state could next change by itself.
@@ -152,7 +152,3 @@ func (p *Player) report(s State) {
 		p.sink.State(s)
 	}
 }
-
-var xFirst = time.Duration(unit.X("FIRST", 2.5) * 1e9)
-var xFresh = time.Duration(unit.X("FRESH", 5.5) * 1e9)
-var xGain = time.Duration(unit.X("GAIN", -100) * 1e9)

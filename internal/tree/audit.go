@@ -21,11 +21,10 @@ const (
 
 // audit is a parent's check of the upload that a child claims.
 type audit struct {
-	claim     unit.Rate    // in its newest summary
-	checked   unit.Rate    // the claim that the last audit was of
-	askedAt   unit.Instant // zero unless an audit is open
-	liar      bool
-	recheckAt unit.Instant
+	claim   unit.Rate    // in its newest summary
+	checked unit.Rate    // the claim that the last audit was of
+	askedAt unit.Instant // zero unless an audit is open
+	liar    bool
 }
 
 // proven reports whether the parent has had its chance to test the present claim.
@@ -34,11 +33,8 @@ func (a *audit) proven() bool { return a.claim <= a.checked.Times(auditSlack) }
 // audit opens or closes the check of a child's claim.
 func (n *Node) audit(now unit.Instant, ch *child) {
 	a, shown := &ch.audit, ch.conn.shown
-	if a.liar && a.proven() && now >= a.recheckAt {
-		a.checked = 0
-	}
 	switch {
-	case ch.summary == nil || !a.liar && ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.proven():
+	case ch.summary == nil || ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.proven():
 		a.askedAt = 0
 	case a.claim <= shown.Times(auditSlack):
 		a.checked, a.askedAt, a.liar = a.claim, 0, false
@@ -48,7 +44,7 @@ func (n *Node) audit(now unit.Instant, ch *child) {
 			a.askedAt, ch.beatAt = now, 0
 		}
 	case now.Sub(a.askedAt) > auditTime:
-		a.checked, a.askedAt, a.recheckAt = a.claim, 0, now.Add(2*time.Second)
+		a.checked, a.askedAt = a.claim, 0
 		a.liar = shown < min(a.claim, n.uplink.Capacity()).Times(liarBelow)
 	}
 }

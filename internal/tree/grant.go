@@ -76,10 +76,8 @@ func (n *Node) canServe(now unit.Instant, m *wire.Attach) bool {
 	switch {
 	case m.Intent == wire.Climb:
 		return !n.late(now)
-	case xMove && m.Intent < wire.Rescue && m.Head != 0 && sameEpoch && m.Head <= store.Head()+8:
-		return true
 	case m.Intent < wire.Rescue || m.Head == 0:
-		return n.player.Lateness(now) < xUnfit
+		return n.player.Lateness(now) < unfitAfter
 	}
 	needed := store.At(m.Head)
 	return !sameEpoch || m.Head < store.Head() && store.Tip().Time.Sub(needed.Time) >= m.Lead

@@ -55,9 +55,6 @@ func (n *Node) advanceMeasure(now unit.Instant) unit.Instant {
 		if from, answer := m.timer.Answer(now, n.probeFloor()); n.conn(from) != nil {
 			c := n.conn(from)
 			c.shown = max(c.shown, lane.Shown(answer, n.probeFloor()))
-			if answer.Busy && c.child != nil && c.child.audit.askedAt != 0 {
-				c.child.audit.askedAt = now
-			}
 			n.send(now, c, answer)
 		}
 	}
@@ -145,9 +142,6 @@ func (n *Node) onProbed(now unit.Instant, c *conn, answer *wire.Probed) {
 	m.promised = 0
 	m.prober, m.partner, m.misses = nil, nil, 0
 	n.uplink.Measured(upload, ample && n.uplink.Limit == 0)
-	if xCeil {
-		n.uplink.Ceil(now)
-	}
 	// A partner that was stalled makes a figure too low. Checking a low one costs a few datagrams.
 	if m.due = unit.Never; n.slots() == 0 {
 		n.remeasureLater(now)

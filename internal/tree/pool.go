@@ -138,16 +138,6 @@ func (n *Node) suggest(now unit.Instant, rank *wire.Rank, reach wire.Reach, ch *
 		if other == ch || other.summary == nil || n.quitBy != 0 {
 			continue
 		}
-		if xSib && other.staying() && other.summary.Self.Free > 0 {
-			add(&other.summary.Self)
-		}
-		if xSib && other.staying() {
-			for i := range other.summary.Refuges {
-				if other.summary.Refuges[i].Free > 0 {
-					add(&other.summary.Refuges[i])
-				}
-			}
-		}
 		for i := range other.summary.Places {
 			if p := &other.summary.Places[i]; mass(rank) > mass(&p.Holder) && (p.Holder.Size == 0 || n.outranks(rank, &p.Holder)) {
 				add(&p.Offer)

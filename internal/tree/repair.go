@@ -79,7 +79,7 @@ func (n *Node) flowing(now unit.Instant) bool {
 // fit reports whether the node can take on joiners. One that is waiting for its own
 // first chunk can: they start on the same one. One that is clearing a backlog would pass that on.
 func (n *Node) fit(now unit.Instant) bool {
-	return n.root != nil || n.aboutToStart(now) || n.up.caughtUp && n.flowing(now) && n.player.Lateness(now) < xUnfit
+	return n.root != nil || n.aboutToStart(now) || n.up.caughtUp && n.flowing(now) && n.player.Lateness(now) < unfitAfter
 }
 
 func (n *Node) aboutToStart(now unit.Instant) bool {

@@ -64,7 +64,6 @@ func (n *Node) shed(now unit.Instant) {
 		n.dismiss(now, n.weakest(anyone), true, nil)
 	}
 	switch {
-	case xShed && n.staying() > max(1, n.slotsAt(n.tuning.SlotCost)) && n.staying() <= n.slots() && now < n.backloggedUntil && n.countChildren(func(ch *child) bool { return ch.leaveBy != 0 }) == 0 && n.shedLightest(now):
 	case n.staying() <= n.slots():
 		n.overfullSince = 0
 	case now < n.backloggedUntil && n.countChildren(func(ch *child) bool { return ch.leaveBy != 0 }) == 0 && n.shedLightest(now):
