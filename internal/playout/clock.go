@@ -11,6 +11,8 @@ const (
 	maxClockError = 2500 * time.Millisecond
 	// unknownAge is how old everything is while a Clock is unset.
 	unknownAge = time.Hour
+	// Two clocks drift apart by at most one part in driftParts.
+	driftParts = 2000
 )
 
 // Clock reads the origin's time. It errs only forward, so it can make a viewer
@@ -24,6 +26,7 @@ type Clock struct {
 	Run    uint64
 	offset time.Duration // its clock less the local one
 	set    bool
+	setAt  unit.Instant // local
 
 	stream streamClock
 }
@@ -42,7 +45,13 @@ func (c *Clock) Set(now, asked, origin unit.Instant, run uint64) bool {
 	if now.Sub(asked) > maxClockError {
 		return false
 	}
-	c.Run, c.offset, c.set = run, origin.Sub(asked), true
+	// The true offset lies between these two. A slow answer gives a wide range, so an
+	// earlier figure from the same run is kept if it falls inside.
+	least, offset := origin.Sub(now), origin.Sub(asked)
+	if earlier := c.offset + now.Sub(c.setAt)/driftParts; c.set && c.Run == run && earlier >= least {
+		offset = min(offset, earlier)
+	}
+	c.Run, c.offset, c.set, c.setAt = run, offset, true, now
 	if s := &c.stream; s.run == run {
 		*s = streamClock{run: run, offset: c.offset, set: true}
 	} else if s.overBy == 0 {

@@ -14,6 +14,8 @@ const (
 	hopeless = 6500 * time.Millisecond
 	// A viewer that has played nothing has nothing to lose by skipping, and does so sooner.
 	firstChunkLate = 2500 * time.Millisecond
+	// It skips only if that gains leastSkip. Otherwise a viewer with a late parent would give up each chunk for the next.
+	leastSkip = 1500 * time.Millisecond
 	// fresh is the age up to which a slice is worth skipping to.
 	fresh = 5500 * time.Millisecond
 	// idleHolds is the age up to which a slice shows that the source is idle. One
@@ -83,7 +85,15 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 		return false
 	}
 	p.Clock.saw(now, s.Time, s.Run)
-	return p.Store.Add(s, p.Want(now) == 0 && p.Clock.age(now, s.Time) < fresh)
+	return p.Store.Add(s, p.skipsTo(now, s))
+}
+
+// skipsTo reports whether the viewer gives up the slices that it lacks before this one's chunk.
+func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
+	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= fresh {
+		return false
+	}
+	return p.Lateness(now) > hopeless || s.Time.Sub(p.Store.tip.Time) > leastSkip
 }
 
 // Advance plays what has become whole, and returns when the state could next change by itself.

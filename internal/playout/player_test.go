@@ -190,3 +190,29 @@ func TestAnyDeliveryKeepsThePromises(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowAnswerDoesNotSpoilAGoodClock(t *testing.T) {
+	o, second := origin{run: 1}, func(s int) unit.Instant { return localEpoch.Add(time.Duration(s) * time.Second) }
+	var c Clock
+	c.Set(second(0), second(0), o.clock(0), o.run)
+	// The origin was paused, and answers after 2 s.
+	c.Set(second(12), second(10), o.clock(12*time.Second), o.run)
+	if ahead := c.Now(second(12)).Sub(o.clock(12 * time.Second)); ahead < 0 || ahead > 10*time.Millisecond {
+		t.Errorf("after a slow answer the clock is %v ahead", ahead)
+	}
+	// The local clock stood still for a minute, so the earlier figure is wrong.
+	c.Set(second(22), second(20), o.clock(81*time.Second), o.run)
+	if ahead := c.Now(second(22)).Sub(o.clock(82 * time.Second)); ahead < 0 {
+		t.Errorf("after the local clock stood still it is %v behind", -ahead)
+	}
+}
+
+func TestAJoinerWithALateParentFinishesItsFirstChunk(t *testing.T) {
+	o := origin{run: 1, first: 1}
+	first, next := o.chunk(0), o.chunk(1)
+	// Everything comes 3 s late, and the first chunk's end is lost and sent again.
+	v := newViewer(0).ask(o).until(3).get(first[0]).until(4).get(next[0]).until(4.2).get(first[1])
+	if v.Played != 1 {
+		t.Errorf("it played %v, and not the first chunk", v.output)
+	}
+}
