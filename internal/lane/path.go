@@ -27,8 +27,11 @@ const (
 	// A cut is to drainShare of what arrives, so that the queue empties. Feedback
 	// within cutShowsIn still tells of the rate before it, and causes no other.
 	drainShare = 0.92
-	growth     = 1.1 // for each feedback that shows no strain
 	cutShowsIn = 600 * time.Millisecond
+	// The first feedback without strain raises the limit by firstGrowth. Each further
+	// one raises it growthSpeedUp times as much, up to a doubling.
+	firstGrowth   = 0.1
+	growthSpeedUp = 1.5
 )
 
 // Path is what a parent knows of the way to one child, from the child's
@@ -41,6 +44,7 @@ type Path struct {
 	lastAt    unit.Instant
 	strained  bool
 	limit     unit.Rate // zero while nothing has shown one
+	growth    float64   // the share by which the limit last rose
 	holdUntil unit.Instant
 	bucket    unit.Bucket
 }
@@ -61,7 +65,8 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	}
 	p.last, p.lastAt = *f, now
 	if !p.strained && p.limit != 0 && now >= p.holdUntil {
-		if p.limit = p.limit.Times(growth); p.limit > stream.Times(topSpeed) {
+		p.growth = min(max(firstGrowth, p.growth*growthSpeedUp), 1)
+		if p.limit = p.limit.Times(1 + p.growth); p.limit > stream.Times(topSpeed) {
 			p.limit = 0
 		}
 	}
@@ -79,7 +84,7 @@ func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
-	p.holdUntil = p.lastAt.Add(cutShowsIn)
+	p.holdUntil, p.growth = p.lastAt.Add(cutShowsIn), 0
 	if fits := p.Delivered.Times(drainShare); p.limit == 0 {
 		p.limit = max(fits, stream.Times(wholeSpeed))
 	} else {

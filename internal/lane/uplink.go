@@ -42,6 +42,9 @@ type Uplink struct {
 	Needed bool
 	// Starved says that the capacity is too little for those that it feeds to keep up.
 	Starved bool
+	// ProbeRate is the pace of the probes that are being sent, or zero. They are charged at
+	// that rate if it is above the capacity, so the stream waits only while they take the line.
+	ProbeRate unit.Rate
 
 	measured, capacity unit.Rate // zero until known
 	cutAt, healAt      unit.Instant
@@ -123,7 +126,7 @@ func (u *Uplink) Heal(now unit.Instant) {
 // Charge counts bytes that have been sent.
 func (u *Uplink) Charge(now unit.Instant, bytes int) {
 	if r := u.Capacity(); r > 0 {
-		u.bucket.Charge(now, r.Times(paceShare), bytes)
+		u.bucket.Charge(now, max(r.Times(paceShare), u.ProbeRate), bytes)
 	}
 }
 

@@ -15,26 +15,39 @@ const (
 	// its claim and of the parent's own upload, which the parent's downlink surely carries.
 	auditTime = 5 * time.Second
 	liarBelow = 0.55
+	// A child that failed is tested again after recheckAfter, because loss or a busy line can fail an honest one.
+	recheckAfter = 2 * time.Second
 	// A child proves its upload at most this often, whoever asks: its own children wait meanwhile.
 	proveEvery = 2 * time.Second
 )
 
 // audit is a parent's check of the upload that a child claims.
 type audit struct {
-	claim   unit.Rate    // in its newest summary
-	checked unit.Rate    // the claim that the last audit was of
-	askedAt unit.Instant // zero unless an audit is open
-	liar    bool
+	claim    unit.Rate    // in its newest summary
+	checked  unit.Rate    // the claim that the last audit was of
+	askedAt  unit.Instant // zero unless an audit is open
+	liar     bool
+	failedAt unit.Instant // when it was last found a liar
 }
 
 // proven reports whether the parent has had its chance to test the present claim.
 func (a *audit) proven() bool { return a.claim <= a.checked.Times(auditSlack) }
 
+// postpone restarts an open audit's time limit, when the parent was too busy to time the child.
+func (a *audit) postpone(now unit.Instant) {
+	if a.askedAt != 0 {
+		a.askedAt = now
+	}
+}
+
 // audit opens or closes the check of a child's claim.
 func (n *Node) audit(now unit.Instant, ch *child) {
 	a, shown := &ch.audit, ch.conn.shown
+	if a.liar && now.Sub(a.failedAt) >= recheckAfter {
+		a.checked = 0
+	}
 	switch {
-	case ch.summary == nil || ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.proven():
+	case ch.summary == nil || !a.liar && ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.proven():
 		a.askedAt = 0
 	case a.claim <= shown.Times(auditSlack):
 		a.checked, a.askedAt, a.liar = a.claim, 0, false
@@ -44,7 +57,7 @@ func (n *Node) audit(now unit.Instant, ch *child) {
 			a.askedAt, ch.beatAt = now, 0
 		}
 	case now.Sub(a.askedAt) > auditTime:
-		a.checked, a.askedAt = a.claim, 0
+		a.checked, a.askedAt, a.failedAt = a.claim, 0, now
 		a.liar = shown < min(a.claim, n.uplink.Capacity()).Times(liarBelow)
 	}
 }

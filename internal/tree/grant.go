@@ -123,7 +123,7 @@ func (n *Node) makeRoom(now unit.Instant, m *wire.Attach, reach wire.Reach) (vic
 // farBehind reports whether a peer that needs this slice next is close to losing chunks.
 func (n *Node) farBehind(head chunk.Pos) bool {
 	needed := n.player.Store.At(head)
-	return needed != nil && n.player.Store.Tip().Time.Sub(needed.Time) > unfitAfter
+	return needed != nil && n.player.Store.Tip().Time.Sub(needed.Time) > farBehindAfter
 }
 
 // splices reports whether a peer that has no place adds room by taking a child's place and adopting it.

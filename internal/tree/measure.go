@@ -15,6 +15,8 @@ const (
 	// An upload that has just failed may soon be back, and is checked more often.
 	recentFailure  = time.Minute
 	quickRemeasure = 4 * time.Second
+	// A figure under doubtBelow of the best one so far may have been taken during a passing fault.
+	doubtBelow = 0.7
 	// busyPause is the wait after a partner was busy or silent.
 	busyPause = 200 * time.Millisecond
 )
@@ -29,16 +31,21 @@ type measurement struct {
 	proving  bool         // it is for a parent's audit, and changes nothing here
 	failedAt unit.Instant // when the upload last fell short of its figure
 	provedAt unit.Instant
+	best     unit.Rate // the highest figure so far
+	doubted  bool      // there is a reason to think that the present figure is too low
 	misses   int
 	promised int // slots that the measurement under way will surely give
 	timer    lane.Timer
 }
 
-// wantsMeasuring reports whether a measurement is due. A relay never measures:
-// that would take its children's bandwidth, and their feedback tells it more.
+// wantsMeasuring reports whether a measurement is due.
 func (n *Node) wantsMeasuring(now unit.Instant) bool {
-	return now >= n.measure.due && n.cfg.Upload == 0 && len(n.children) == 0 && n.rate != 0 && n.quitBy == 0
+	return now >= n.measure.due && n.cfg.Upload == 0 && n.mayMeasure() && n.rate != 0 && n.quitBy == 0
 }
+
+// mayMeasure is false for most relays, because children wait while their parent
+// measures. Their feedback shows a figure that is too high, but not one that is too low.
+func (n *Node) mayMeasure() bool { return len(n.children) == 0 || n.measure.doubted }
 
 func (n *Node) remeasureLater(now unit.Instant) {
 	m := &n.measure
@@ -55,10 +62,13 @@ func (n *Node) advanceMeasure(now unit.Instant) unit.Instant {
 		if from, answer := m.timer.Answer(now, n.probeFloor()); n.conn(from) != nil {
 			c := n.conn(from)
 			c.shown = max(c.shown, lane.Shown(answer, n.probeFloor()))
+			if answer.Busy && c.child != nil {
+				c.child.audit.postpone(now)
+			}
 			n.send(now, c, answer)
 		}
 	}
-	if m.prober != nil && (m.partner == nil || now >= m.prober.GiveUpAt() || len(n.children) > 0 && !m.proving) {
+	if m.prober != nil && (m.partner == nil || now >= m.prober.GiveUpAt() || !n.mayMeasure() && !m.proving) {
 		n.missMeasure(now)
 	}
 	if m.prober == nil && n.wantsMeasuring(now) {
@@ -70,9 +80,11 @@ func (n *Node) advanceMeasure(now unit.Instant) unit.Instant {
 	if m.prober == nil {
 		return m.timer.Due()
 	}
+	n.uplink.ProbeRate = m.prober.Rate()
 	for now >= m.prober.Due() {
 		n.send(now, m.partner, m.prober.Next(now))
 	}
+	n.uplink.ProbeRate = 0
 	return min(m.timer.Due(), m.prober.Due(), m.prober.GiveUpAt())
 }
 
@@ -141,9 +153,14 @@ func (n *Node) onProbed(now unit.Instant, c *conn, answer *wire.Probed) {
 	asked := m.promised > 0 && len(n.asking.open) > 0
 	m.promised = 0
 	m.prober, m.partner, m.misses = nil, nil, 0
+	if len(n.children) > 0 {
+		upload = max(upload, n.uplink.Capacity()) // one bad round must not cost children their place
+	}
 	n.uplink.Measured(upload, ample && n.uplink.Limit == 0)
 	// A partner that was stalled makes a figure too low. Checking a low one costs a few datagrams.
-	if m.due = unit.Never; n.slots() == 0 {
+	m.best = max(m.best, upload)
+	m.doubted = !ample && upload < m.best.Times(doubtBelow)
+	if m.due = unit.Never; n.slots() == 0 || m.doubted {
 		n.remeasureLater(now)
 	}
 	n.roundAt = now

@@ -134,9 +134,21 @@ func (n *Node) suggest(now unit.Instant, rank *wire.Rank, reach wire.Reach, ch *
 			offers = append(offers, *o)
 		}
 	}
+	addFree := func(list ...wire.Offer) {
+		for i := range list {
+			if o := &list[i]; o.Free > 0 && o.ID != n.cfg.Self {
+				add(o)
+			}
+		}
+	}
 	for _, other := range n.children {
 		if other == ch || other.summary == nil || n.quitBy != 0 {
 			continue
+		}
+		// A branch that is late lists no places, but its free slots are as good as any to a peer that is just as late.
+		if other.staying() {
+			addFree(other.summary.Self)
+			addFree(other.summary.Refuges...)
 		}
 		for i := range other.summary.Places {
 			if p := &other.summary.Places[i]; mass(rank) > mass(&p.Holder) && (p.Holder.Size == 0 || n.outranks(rank, &p.Holder)) {
@@ -144,13 +156,8 @@ func (n *Node) suggest(now unit.Instant, rank *wire.Rank, reach wire.Reach, ch *
 			}
 		}
 	}
-	for _, list := range [...]*offerList{&n.place.outside, &n.up.refuges} {
-		for i := range list.offers {
-			if o := &list.offers[i]; o.Free > 0 && o.ID != n.cfg.Self {
-				add(o)
-			}
-		}
-	}
+	addFree(n.place.outside.offers...)
+	addFree(n.up.refuges.offers...)
 	n.rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 	slices.SortStableFunc(offers, byDepth)
 	return offers[:min(len(offers), wire.MaxOffers)]

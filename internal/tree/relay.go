@@ -185,6 +185,6 @@ func (n *Node) SetMaxUpload(now unit.Instant, r unit.Rate) {
 	raised := n.uplink.Limit != 0 && (r == 0 || r > n.uplink.Limit)
 	n.uplink.Limit, n.roundAt = r, now
 	if raised {
-		n.measure.due = now
+		n.measure.due, n.measure.doubted = now, true
 	}
 }

@@ -23,8 +23,10 @@ const (
 	latePerLevel = 150 * time.Millisecond
 	slowFor      = 1500 * time.Millisecond
 	slowLead     = 800 * time.Millisecond
-	// A viewer that is this late takes on no joiners.
-	unfitAfter = 4 * time.Second
+	// A viewer that is this late takes no new children, because they could not play its chunks in time.
+	unfitAfter = 6 * time.Second
+	// A viewer that is this late will soon lose chunks, so it may borrow a relay's headroom.
+	farBehindAfter = 4 * time.Second
 	// Each false alarm adds patienceStep to the silence that is put up with. It wears off by patienceFade a beat.
 	patienceStep = 40 * time.Millisecond
 	patienceFade = 2 * time.Millisecond
