@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/deposit"
+	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/half"
 	"umbra/internal/archive/place"
@@ -33,6 +35,19 @@ type twoShelves struct {
 	second    []*host
 }
 
+// onlyKeepers is an index that offers some keepers and no others.
+type onlyKeepers struct {
+	fetch.Index
+	hosts []*host
+}
+
+func (x onlyKeepers) Locate(ctx context.Context, ids []shelf.Short, sample int) ([]*place.Keeper, [][]*place.Keeper, error) {
+	present, holders, err := x.Index.Locate(ctx, ids, sample)
+	return place.Only(present, func(k *place.Keeper) bool {
+		return slices.ContainsFunc(x.hosts, func(h *host) bool { return seal.KeyOf(h.cfg.Key) == k.Key })
+	}), holders, err
+}
+
 func placeTwoShelves(s *swarm) *twoShelves {
 	const size = 1 << 20
 	a := s.authority()
@@ -44,10 +59,9 @@ func placeTwoShelves(s *swarm) *twoShelves {
 	u.entry = catalogue.Entry{Telescope: a.Telescope, Files: []catalogue.File{{Name: "night/frame.fits", Size: 2 * size, Time: 1e18, Hash: sha256.Sum256(u.content)}}}
 	for i, data := range slices.Collect(slices.Chunk(u.content, size)) {
 		load := &deposit.Load{Manifest: shelf.Describe(data), Read: spread.Bytes(data)}
-		for _, h := range s.keepers[3*i:][:3] {
-			load.Prefer = append(load.Prefer, &place.Keeper{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort(), Machine: place.Machine{byte(1 + len(load.Prefer))}})
-		}
-		must(s.t, u.depositor.Place(s.t.Context(), load))
+		confined := a.Depositor(client.Remote)
+		confined.Pause, confined.Index = tick/3, onlyKeepers{confined.Index, s.keepers[3*i:][:3]}
+		must(s.t, confined.Place(s.t.Context(), load))
 		u.loads, u.secondID = append(u.loads, load), load.Manifest.ID()
 	}
 	u.expectSecondShelf("after the upload")
@@ -134,8 +148,8 @@ func TestAnAcknowledgedShelfStaysWithoutItsEntry(t *testing.T) {
 	for _, load := range u.loads {
 		partial.Shelves = append(partial.Shelves, catalogue.Shelf{ID: load.Manifest.ID(), Size: load.Manifest.Size()})
 	}
-	for _, k := range u.loads[1].Prefer {
-		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
+	for _, h := range u.second {
+		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
 	}
 	if reply, err := u.depositor.Register(t.Context(), &partial); err != nil || reply.Entry != nil || len(reply.Holders[1]) != 3 {
 		t.Fatalf("wanted three acks and no entry: %+v, %v", reply, err)
