@@ -4,12 +4,13 @@ import (
 	"net/netip"
 	"slices"
 
+	"umbra/internal/archive/place"
 	"umbra/internal/archive/rpc"
 )
 
 const (
 	// A peer that has found nobody tries so many addresses of each kind in each
-	// round: from the link, of present keepers, and of silent ones.
+	// round: from the link, of present keepers, and of those that are silent or only heard of.
 	alonePartners = 3
 	// It also looks the link's names up again this often.
 	aloneResolveTicks = 4
@@ -31,12 +32,15 @@ func (n *Node) Observed() *Sighting { return n.observed.Load() }
 func (n *Node) alone() bool { return int64(n.Now()-n.Ticks(absentTicks)) > n.level.Load() }
 
 // partners chooses whom to gossip with in this round. The link's addresses are
-// drawn apart from the roster's, so that a long list of old addresses cannot
+// drawn apart from all others, so that a long list of old addresses cannot
 // crowd out the few that work.
 func (n *Node) partners() []rpc.Contact {
 	keepers, _ := n.Roster.View(n.Now(), nil)
 	policy := n.Policy(false)
-	var present, silent []rpc.Contact
+	var present []rpc.Contact
+	silent := slices.DeleteFunc(n.Network.LearntKeepers(), func(c rpc.Contact) bool {
+		return slices.ContainsFunc(keepers, func(k *place.Keeper) bool { return k.Addr == c.Addr })
+	})
 	for _, k := range keepers {
 		switch {
 		case k.Key == n.Self || !k.Open:
@@ -50,7 +54,7 @@ func (n *Node) partners() []rpc.Contact {
 		n.Env.Rand().Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
 		return from[:min(count, len(from))]
 	}
-	linked := n.Network.Keepers()
+	linked := n.Network.LinkKeepers()
 	if n.alone() || len(present) == 0 {
 		// Only the first few may find a free slot, so the order is random too.
 		all := slices.Concat(draw(linked, alonePartners), draw(present, alonePartners), draw(silent, alonePartners))

@@ -59,11 +59,22 @@ func (n *Network) Origins() (contacts []Contact) {
 	return contacts
 }
 
-// Keepers are the addresses for keepers in the link, and then those learnt. Their keys are not known.
-func (n *Network) Keepers() (contacts []Contact) {
-	for _, addr := range slices.Concat(n.resolved.Load().keepers, n.learnt()) {
-		if c := (Contact{Addr: addr}); !slices.Contains(contacts, c) {
-			contacts = append(contacts, c)
+// Keepers are LinkKeepers and then LearntKeepers.
+func (n *Network) Keepers() []Contact { return append(n.LinkKeepers(), n.LearntKeepers()...) }
+
+// LinkKeepers are the link's addresses for keepers, whose keys it does not give.
+func (n *Network) LinkKeepers() (contacts []Contact) {
+	for _, addr := range n.resolved.Load().keepers {
+		contacts = append(contacts, Contact{Addr: addr})
+	}
+	return contacts
+}
+
+// LearntKeepers are the learnt addresses that are not in the link.
+func (n *Network) LearntKeepers() (contacts []Contact) {
+	for _, addr := range n.learnt() {
+		if !slices.Contains(n.resolved.Load().keepers, addr) {
+			contacts = append(contacts, Contact{Addr: addr})
 		}
 	}
 	return contacts

@@ -1,0 +1,40 @@
+package gossip
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/roster"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/invite"
+)
+
+func TestOldAddressesDoNotCrowdOutTheLinks(t *testing.T) {
+	fresh := netip.MustParseAddrPort("203.0.113.1:7400")
+	n := &Node{
+		Config:  Config{Tick: DefaultTick},
+		Network: rpc.NewNetwork(invite.Link{Keepers: []invite.Address{invite.AddressOf(fresh)}}),
+		Roster:  roster.New(seal.Key{}, func(netip.AddrPort) bool { return true }),
+	}
+	n.level.Store(never)
+	n.Network.Resolve(t.Context(), rpc.QUIC{})
+	var learnt []netip.AddrPort
+	for i := range byte(100) {
+		_, key, _ := ed25519.GenerateKey(nil)
+		old := place.Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, i}), 7400), Open: true}
+		n.Roster.Add(0, roster.Sign(key, seal.Key{}, 1, old, nil), time.Duration(i)*time.Second)
+		learnt = append(learnt, netip.AddrPortFrom(old.Addr.Addr(), 7401))
+	}
+	n.Network.Learnt = func() []netip.AddrPort { return learnt }
+
+	for range 20 {
+		if partners := n.partners(); !slices.Contains(partners, rpc.Contact{Addr: fresh}) {
+			t.Fatalf("a keeper that is alone tries only %v", partners)
+		}
+	}
+}
