@@ -12,11 +12,14 @@ import (
 	"time"
 )
 
-const pieceBytes = 256 << 10
+const (
+	pieceBytes = 256 << 10
+	shelfBytes = 64 << 20
+)
 
 // rot changes one byte, so many from the end, in a keeper's copy of an item's shelf.
 func (w *world) rot(p *peer, c claim, fromEnd int64) {
-	f, err := os.OpenFile(filepath.Join(p.data, "archive", "shelves", c.Shelves[0]), os.O_RDWR, 0)
+	f, err := os.OpenFile(filepath.Join(w.shelvesOf(p.history), c.Shelves[0]), os.O_RDWR, 0)
 	must(w.t, err)
 	defer f.Close()
 	info, err := f.Stat()
@@ -128,7 +131,7 @@ func TestWhatWasNeverShownIsArchived(t *testing.T) {
 func (w *world) files(prefix string) (files []claim) {
 	w.write(func(time.Duration) {
 		for _, c := range w.claims {
-			if c.byOrigin && c.Seq == 0 && strings.HasPrefix(c.Item, prefix) {
+			if c.by != nil && c.Seq == 0 && strings.HasPrefix(c.Item, prefix) {
 				files = append(files, c)
 			}
 		}

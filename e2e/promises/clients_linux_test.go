@@ -5,10 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,28 +16,50 @@ import (
 	"time"
 )
 
-// noteOriginsClaim records an "archived" line, with a look at each holder's disk.
-func (w *world) noteOriginsClaim(c claim) {
+// noteOriginsClaim records an "archived" line, with a look at the disks of each shelf's holders.
+func (w *world) noteOriginsClaim(origin *life, c claim) {
 	var want []byte
-	var holders []*history
-	w.write(func(now time.Duration) {
-		c.at, c.byOrigin, want, holders = now, true, w.sent[c.SHA256].bytes, w.holders(c)
-	})
-	for _, h := range holders {
-		if !slices.ContainsFunc(c.Shelves, func(shelf string) bool {
-			stored, _ := os.ReadFile(filepath.Join(w.dir, h.name, "archive", "shelves", shelf))
-			return bytes.Contains(stored, want)
-		}) {
-			c.lacking = append(c.lacking, h.name)
+	w.write(func(now time.Duration) { c.at, c.by, want = now, origin, w.sent[c.SHA256].bytes })
+	for i, shelf := range c.Shelves {
+		part := want[min(i*shelfBytes, len(want)):min((i+1)*shelfBytes, len(want))]
+		// The line may name each shelf's holders. Otherwise their disks tell who has which of several.
+		named, exact := c.Holders, len(c.Shelves) == 1
+		if i < len(c.ShelfHolders) {
+			named, exact = c.ShelfHolders[i], true
 		}
+		var holders []*history
+		for _, h := range w.named(named) {
+			stored, _ := os.ReadFile(filepath.Join(w.shelvesOf(h), shelf))
+			has := bytes.HasSuffix(stored, part) || bytes.Contains(stored, part)
+			if has || exact {
+				holders = append(holders, h)
+			}
+			if !has && exact {
+				c.lacking = append(c.lacking, h.name)
+			}
+		}
+		c.holders = append(c.holders, holders)
 	}
 	w.write(func(time.Duration) { w.claims = append(w.claims, c) })
+}
+
+// named finds the keepers that a line names.
+func (w *world) named(holders []holder) (all []*history) {
+	w.write(func(time.Duration) {
+		for _, h := range holders {
+			if i := slices.IndexFunc(w.lives, func(l *life) bool { return l.id == h.Peer }); i >= 0 {
+				all = append(all, w.lives[i].history)
+			}
+		}
+	})
+	return all
 }
 
 type line struct{ Event, Item, SHA256, Error string }
 
 // archive runs an archive command on the clients' host, and gives use each line as it comes.
-func (w *world) archive(ctx context.Context, use func(line), args ...string) error {
+// It returns what the command said that its answer is complete for.
+func (w *world) archive(ctx context.Context, use func(line), args ...string) (said coverage, err error) {
 	cmd := exec.CommandContext(ctx, program(false), slices.Concat([]string{"archive"}, args, []string{"--json", "--listen", w.clients + ":0"})...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -50,15 +70,20 @@ func (w *world) archive(ctx context.Context, use func(line), args ...string) err
 		err = cmd.Start()
 	}
 	if err != nil {
-		return err
+		return said, err
 	}
 	for lines, l := json.NewDecoder(stdout), (line{}); lines.Decode(&l) == nil; l = (line{}) {
 		use(l)
 	}
-	if err := cmd.Wait(); err != nil {
-		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(stderr.Bytes()))
+	if err = cmd.Wait(); err != nil {
+		err = fmt.Errorf("%w: %s", err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return nil
+	for text := range bytes.Lines(stderr.Bytes()) {
+		if !said.stated {
+			said = w.readCoverage(text)
+		}
+	}
+	return said, err
 }
 
 // authorise makes a station file.
@@ -75,11 +100,12 @@ func (w *world) addBatch(ctx context.Context, telescope, folder string, sizes ..
 		os.WriteFile(path, w.noteSent(sent{item: fmt.Sprintf("%s/%s/%d", telescope, folder, i), due: w.now()}, size), 0o666)
 		os.Chtimes(path, w.began.Add(-time.Hour), w.began.Add(-time.Hour)) // a fresh file is left to settle
 	}
-	return w.archive(ctx, func(l line) {
+	_, err := w.archive(ctx, func(l line) {
 		if l.Event == "archived" {
 			w.write(func(now time.Duration) { w.claims = append(w.claims, claim{Item: l.Item, SHA256: l.SHA256, at: now}) })
 		}
 	}, "add", "--station", filepath.Join(w.dir, telescope), dir)
+	return err
 }
 
 // runStation adds small batches of files, one after another, until ctx ends.
@@ -128,7 +154,7 @@ func (w *world) runFetcher(ctx context.Context) {
 func (w *world) archiveLink() string {
 	var keepers []string
 	for _, p := range w.all {
-		if slices.Contains(p.args, "--keep") {
+		if p.keeps {
 			keepers = append(keepers, p.listen)
 		}
 	}
@@ -149,7 +175,7 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 	hung := time.AfterFunc(silence, cancel)
 	defer hung.Stop()
 	began, failures := w.now(), map[string]string{}
-	err := w.archive(bounded, func(l line) {
+	said, err := w.archive(bounded, func(l line) {
 		failures[l.Item] = l.Error
 		hung.Reset(silence)
 	}, append([]string{"get", link, "--out", dir}, args...)...)
@@ -170,7 +196,7 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 	})
 	for _, item := range expected {
 		if !slices.ContainsFunc(fetches, func(f fetch) bool { return f.item == item }) {
-			fetches = append(fetches, fetch{span: during, item: item, unknown: strings.Contains(failures[item], "has no such item"), failure: fmt.Sprintf("%q; get %v ended with: %v", failures[item], args, err)})
+			fetches = append(fetches, fetch{span: during, item: item, coverage: said, unknown: strings.Contains(failures[item], "has no such item"), failure: fmt.Sprintf("%q; get %v ended with: %v", failures[item], args, err)})
 		}
 	}
 	w.write(func(time.Duration) { w.fetches = append(w.fetches, fetches...) })
@@ -178,13 +204,12 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 
 // logStatuses keeps each peer's own account of itself, to explain a fetch that hangs.
 func (w *world) logStatuses() {
-	client := http.Client{Timeout: time.Second}
 	var peers []*peer
 	w.write(func(time.Duration) { peers = w.all })
 	for _, p := range peers {
-		if response, err := client.Get("http://" + p.http + "/status"); err == nil {
-			status, _ := io.ReadAll(response.Body)
-			response.Body.Close()
+		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+		_, status, err := page(ctx, p, "/status", nil)
+		if cancel(); err == nil {
 			w.t.Logf("%5.1f s: %s: %s", w.now().Seconds(), p.name, bytes.Join(bytes.Fields(status), nil))
 		}
 	}

@@ -88,25 +88,36 @@ func (w *world) pause(p *peer) (undo func()) {
 }
 
 // partition lets the peers' hosts reach only each other. Partitions must not overlap.
-func (w *world) partition(peers ...*peer) (undo func()) {
-	inside, outside := map[string]bool{}, map[string]bool{w.clients: true}
-	for _, p := range peers {
-		inside[p.host] = true
+func (w *world) partition(peers ...*peer) (undo func()) { return w.divide(peers) }
+
+// isolate lets each of the peers' hosts reach nobody.
+func (w *world) isolate(peers ...*peer) (undo func()) {
+	return w.divide(slices.Collect(slices.Chunk(peers, 1))...)
+}
+
+// divide parts each side's hosts from all others.
+func (w *world) divide(sides ...[]*peer) (undo func()) {
+	sideOf := map[string]int{w.clients: 0}
+	for i, side := range sides {
+		for _, p := range side {
+			sideOf[p.host] = i + 1
+		}
 	}
 	set := func(on bool) {
 		w.write(func(now time.Duration) {
 			for _, p := range w.all {
-				if inside[p.host] {
+				if sideOf[p.host] != 0 {
 					p.cut.set(now, on)
-				} else {
-					outside[p.host] = true
+				} else if on {
+					sideOf[p.host] = 0
 				}
 			}
 		})
-		for a := range inside {
-			for b := range outside {
-				must(w.t, dropPackets(a, b, on))
-				must(w.t, dropPackets(b, a, on))
+		for a := range sideOf {
+			for b := range sideOf {
+				if sideOf[a] != sideOf[b] {
+					must(w.t, dropPackets(a, b, on))
+				}
 			}
 		}
 	}

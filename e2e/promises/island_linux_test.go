@@ -20,7 +20,9 @@ func TestAWipedOriginAmongEmptyKeepers(t *testing.T) {
 	for _, p := range fresh {
 		s.start(p)
 	}
-	must(t, s.addBatch(s.ctx, "east", "island", 1000))
+	// The origin cannot know whether an earlier station was revoked, so the operator authorises another.
+	s.authorise("north")
+	must(t, s.addBatch(s.ctx, "north", "island", 1000))
 	island := append(fresh, s.origin)
 
 	// A command waits a minute for somebody who remembers, so all questions are asked side by side.

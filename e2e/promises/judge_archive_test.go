@@ -21,29 +21,76 @@ func (r *record) judgeClaims(v *verdict) {
 		if at, ok := r.revoked[strings.ToLower(telescope)]; ok && r.sent[c.SHA256].due > at {
 			v.add("revoked in vain", "%s was archived at %.1f s, and its station revoked at %.1f s", c.Item, c.at.Seconds(), at.Seconds())
 		}
-		if !c.byOrigin {
+		if c.by == nil {
 			continue
 		}
-		hosts := map[string]bool{}
-		for _, h := range r.holders(c) {
-			if slices.Contains(c.lacking, h.name) && !h.lostDisk.touch(c.at-ackAge, c.at+time.Second) {
-				v.add("false archived", "%s at %.1f s: the disk of %s lacks it", c.Item, c.at.Seconds(), h.name)
-			}
-			hosts[h.host] = true
+		if len(c.Shelves) == 0 {
+			v.add("false archived", "%s at %.1f s names no shelf", c.Item, c.at.Seconds())
 		}
-		if delete(hosts, r.peers[0].host); len(hosts) < 3 {
-			v.add("false archived", "%s at %.1f s is on the hosts %v", c.Item, c.at.Seconds(), hosts)
+		for i, holders := range c.holders {
+			for _, h := range holders {
+				// One that is shrinking may have handed it on already, which the counts of copies check.
+				if slices.Contains(c.lacking, h.name) && !slices.Concat(h.lostDisk, h.shrunk).touch(c.at-ackAge, c.at+time.Second) {
+					v.add("false archived", "%s at %.1f s: the disk of %s lacks its shelf", c.Item, c.at.Seconds(), h.name)
+				}
+			}
+			if hosts := r.hosts(holders); len(hosts) < 3 {
+				v.add("false archived", "shelf %d of %s at %.1f s is on the hosts %v", i+1, c.Item, c.at.Seconds(), hosts)
+			}
 		}
 	}
 }
 
-func (r *record) holders(c claim) (all []*history) {
-	for _, h := range c.Holders {
-		if i := slices.IndexFunc(r.lives, func(l *life) bool { return l.id == h.Peer }); i >= 0 {
-			all = append(all, r.lives[i].history)
+// holders gives those who hold any of a claim's shelves.
+func (r *record) holders(c claim) []*history { return slices.Concat(c.holders...) }
+
+// hosts names the peers' hosts, each once, without the origin's.
+func (r *record) hosts(peers []*history) (hosts []string) {
+	for _, h := range peers {
+		if h.host != r.peers[0].host && !slices.Contains(hosts, h.host) {
+			hosts = append(hosts, h.host)
 		}
 	}
-	return all
+	return hosts
+}
+
+// judgeCopies wants every archived shelf on three hosts' disks at every count.
+// Counts are taken only in runs that lose no disk, so that only umbra itself removes copies.
+func (r *record) judgeCopies(v *verdict) {
+	for _, c := range r.claims {
+		for i, shelf := range c.Shelves {
+			if j := slices.IndexFunc(r.counts, func(n count) bool { return n.from >= c.at && len(r.hosts(n.copies[shelf])) < 3 }); j >= 0 {
+				v.add("copies deleted", "shelf %d of %s, archived at %.1f s, was on the hosts %v at %.1f s, and on %v at the end", i+1, c.Item, c.at.Seconds(),
+					r.hosts(r.counts[j].copies[shelf]), r.counts[j].from.Seconds(), r.hosts(r.counts[len(r.counts)-1].copies[shelf]))
+			}
+		}
+	}
+}
+
+// cover says how many of the keepers that are on must leave before the rest cannot give a shelf.
+func (r *record) cover(shelf string, n count, on func(*history) bool) (wholes, halves, cover int) {
+	wholes = len(r.hosts(slices.DeleteFunc(slices.Clone(n.copies[shelf]), func(h *history) bool { return !on(h) })))
+	for half, whole := range r.halves {
+		if whole == shelf && slices.ContainsFunc(n.copies[half], on) {
+			halves++
+		}
+	}
+	return wholes, halves, wholes + max(0, halves-1)
+}
+
+// judgeCover wants that, all through a night, any one keeper could leave and the rest still give each shelf.
+func (r *record) judgeCover(v *verdict) {
+	for _, c := range r.claims {
+		night, ok := r.nights[c.Item]
+		for _, shelf := range c.Shelves {
+			for _, n := range r.counts {
+				if wholes, halves, cover := r.cover(shelf, n, func(h *history) bool { return !h.stopped.at(n.from) }); ok && night.from <= n.from && n.to <= night.to && cover < 2 {
+					v.add("halves deleted", "%s had %d whole copies and %d halves on keepers that were on at %.1f s", c.Item, wholes, halves, n.from.Seconds())
+					break
+				}
+			}
+		}
+	}
 }
 
 // lost reports whether a holder's copy may have gone with its disk by some time.
@@ -51,49 +98,35 @@ func (h *history) lost(c claim, by time.Duration) bool {
 	return slices.ContainsFunc(h.lostDisk, func(s span) bool { return s.from <= c.at && c.at-ackAge <= s.to && s.to <= by })
 }
 
-// undeniable reports whether an item was archived before a question, and is
-// promised or else still on all its holders' disks, however many are down.
-func (r *record) undeniable(item string, question span) bool {
-	return r.promised(fetch{span: question, item: item}) || slices.ContainsFunc(r.claims, func(c claim) bool {
-		return c.Item == item && c.byOrigin && c.at <= question.from &&
-			!slices.ContainsFunc(r.holders(c), func(h *history) bool { return h.lost(c, question.to) })
-	})
+// away reports whether the test's clients could not reach a peer at some time in a span.
+func (h *history) away(s span) bool {
+	return h.stopped.touch(s.from, s.to) || h.cut.touch(s.from, s.to)
 }
 
-// judgeListings wants every archived file in each list that passed for whole, and nothing that nobody added.
-func (r *record) judgeListings(v *verdict) {
-	added := map[string]bool{}
-	for _, s := range r.sent {
-		added[s.item] = true
-	}
-	for _, l := range r.listings {
-		for _, c := range r.claims {
-			if l.whole && c.byOrigin && c.Seq == 0 && !slices.Contains(l.items, c.Item) && r.undeniable(c.Item, l.span) {
-				v.add("short list", "%s, from %.1f to %.1f s, lacks %s of %.1f s", l.by, l.from.Seconds(), l.to.Seconds(), c.Item, c.at.Seconds())
-				break
-			}
-		}
-		if i := slices.IndexFunc(l.items, func(item string) bool { return !added[item] }); i >= 0 {
-			v.add("false list", "%s lists %s, which nobody added", l.by, l.items[i])
-		}
-	}
-}
-
-// promised reports whether at most two of an item's hosts were down, or had
-// lost it, at any time during a fetch.
+// promised reports whether a fetch had to succeed.
 func (r *record) promised(f fetch) bool {
+	if s, ok := r.nights[f.item]; ok && s.from <= f.from && f.to <= s.to {
+		return true
+	}
 	return !r.ruined[f.item] && slices.ContainsFunc(r.claims, func(c claim) bool {
-		if c.Item != f.item || !c.byOrigin || c.at > f.from {
-			return false
-		}
-		down := map[string]bool{}
-		for _, h := range r.holders(c) {
-			if h.lost(c, f.to) || h.stopped.touch(f.from, f.to) || h.cut.touch(f.from, f.to) {
-				down[h.host] = true
-			}
-		}
-		return len(down) <= 2
+		return c.Item == f.item && c.by != nil && c.at <= f.from &&
+			!slices.ContainsFunc(c.holders, func(holders []*history) bool { return r.hostsDown(c, holders, f.span) > 2 })
 	})
+}
+
+// hostsDown counts a shelf's hosts that were down, or had lost it, at any time
+// during a fetch. Once a holder has been asked to shrink, any keeper may have its
+// copy instead, so all keepers count. One that has retired needs to be up no more.
+func (r *record) hostsDown(c claim, holders []*history, during span) int {
+	moved := slices.ContainsFunc(holders, func(h *history) bool { return h.shrunk.touch(c.at-ackAge, during.to) })
+	down := map[string]bool{}
+	for _, h := range r.peers {
+		lost := h.lost(c, during.to) || moved && h.lostDisk.touch(c.at, during.to)
+		if (slices.Contains(holders, h) || moved && h.keeps) && !h.retired.touch(0, during.from) && (lost || h.away(during)) {
+			down[h.host] = true
+		}
+	}
+	return len(down)
 }
 
 // judgeFetches holds each fetch to the second half of promise 3.
@@ -109,7 +142,7 @@ func (r *record) judgeFetches(v *verdict) {
 		s, genuine := r.sent[f.sha256]
 		want, claimed := sums[f.item]
 		switch {
-		case f.unknown && r.undeniable(f.item, f.span):
+		case f.unknown && r.undeniable(f.item, f.span, f.coverage):
 			v.add("called unknown", "%s, from %.1f to %.1f s: %s", f.item, f.from.Seconds(), f.to.Seconds(), f.failure)
 		case f.sha256 == "" && r.promised(f):
 			v.add("fetch failed", "%s, from %.1f to %.1f s: %s", f.item, f.from.Seconds(), f.to.Seconds(), f.failure)
@@ -121,15 +154,19 @@ func (r *record) judgeFetches(v *verdict) {
 }
 
 // unarchived lists the numbers played before a time that nobody has called
-// archived. It leaves out those that may have gone with the origin's disk, or
-// had no time to reach it.
+// archived, or fetched. It leaves out those that may have gone with the origin's disk.
 func (r *record) unarchived(before time.Duration) (numbers []uint64) {
-	origin := r.peers[0]
+	archived := map[string]bool{}
+	for _, c := range r.claims {
+		archived[c.SHA256] = true
+	}
+	for _, f := range r.fetches {
+		archived[f.sha256] = true
+	}
 	for _, l := range r.lives {
 		for _, e := range l.chunks() {
 			due := r.sent[e.sha256].due
-			if e.at < before && !slices.Contains(numbers, e.Seq) && !origin.lostDisk.touch(due, due+time.Second) && !origin.stopped.touch(due, due+2*time.Second) &&
-				!slices.ContainsFunc(r.claims, func(c claim) bool { return c.SHA256 == e.sha256 }) {
+			if e.at < before && !archived[e.sha256] && !slices.Contains(numbers, e.Seq) && !r.peers[0].lostDisk.touch(due, due+time.Second) {
 				numbers = append(numbers, e.Seq)
 			}
 		}
@@ -147,6 +184,8 @@ func (r *record) judge() (v verdict) {
 		r.judgeReports(&v, l)
 	}
 	r.judgeClaims(&v)
+	r.judgeCopies(&v)
+	r.judgeCover(&v)
 	r.judgeFetches(&v)
 	r.judgeListings(&v)
 	return v

@@ -120,13 +120,15 @@ func (r *record) judgeResumed(v *verdict, l *life, since, limit time.Duration) {
 }
 
 // judgeKept holds an admitted viewer to promise 4: it misses no chunk, and none is late.
-func (r *record) judgeKept(v *verdict, l *life) {
+func (r *record) judgeKept(v *verdict, l *life) { r.judgeKeptIn(v, l, span{0, r.end}) }
+
+func (r *record) judgeKeptIn(v *verdict, l *life, during span) {
 	lag := map[string]time.Duration{}
 	for _, e := range l.chunks() {
 		lag[e.sha256] = e.at - r.sent[e.sha256].due
 	}
 	for sum, s := range r.sent {
-		owed := s.item == "" && s.due >= l.admitted() && s.due+liveLimit <= min(l.to, r.end)
+		owed := s.item == "" && s.due >= max(l.admitted(), during.from) && s.due+liveLimit <= min(l.to, during.to)
 		if owed && !r.stalls.touch(s.due-liveLimit, s.due+liveLimit) && (lag[sum] == 0 || lag[sum] > liveLimit) {
 			v.add("stream lost", "%v: the chunk of %.0f s had a lag of %v (0 is never)", l, s.due.Seconds(), lag[sum])
 		}

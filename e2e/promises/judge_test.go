@@ -10,12 +10,12 @@ import (
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-// soundRecord has an origin, four keepers on three hosts, and a viewer that plays
+// soundRecord has an origin, four keepers on three hosts, and a viewer that keeps and plays
 // 30 chunks, numbered from 100. The sixth is archived, and fetched.
 func soundRecord() (*record, *life) {
 	r := &record{sent: map[string]sent{}, end: seconds(31)}
 	for i, host := range []string{"o", "a", "b", "c", "c", "v"} {
-		h := &history{name: fmt.Sprint(i), host: host}
+		h := &history{name: fmt.Sprint(i), host: host, keeps: i > 0}
 		r.peers, r.lives = append(r.peers, h), append(r.lives, &life{history: h, id: h.name, span: span{0, forever}})
 	}
 	l := r.lives[5]
@@ -24,7 +24,7 @@ func soundRecord() (*record, *life) {
 		r.sent[fmt.Sprint(i)] = sent{index: i, due: seconds(float64(i))}
 		l.events = append(l.events, event{Event: "chunk", Seq: uint64(100 + i), sha256: fmt.Sprint(i), at: seconds(float64(i) + 1.5)})
 	}
-	r.claims = []claim{{Item: "x", SHA256: "5", Seq: 105, Holders: []struct{ Peer string }{{"1"}, {"2"}, {"3"}}, at: seconds(7), byOrigin: true}}
+	r.claims = []claim{{Item: "x", SHA256: "5", Seq: 105, Shelves: []string{"s"}, holders: [][]*history{slices.Clone(r.peers[1:4])}, at: seconds(7), by: r.lives[0]}}
 	r.fetches = []fetch{{span: span{seconds(10), seconds(11)}, item: "x", sha256: "5"}}
 	return r, l
 }
@@ -43,11 +43,35 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 	}
 	file := func(r *record) {
 		r.sent["f"] = sent{item: "east/f", due: seconds(3)}
-		r.claims = append(r.claims, claim{Item: "east/f", SHA256: "f", Holders: r.claims[0].Holders, at: seconds(7), byOrigin: true})
+		r.claims = append(r.claims, claim{Item: "east/f", SHA256: "f", Shelves: []string{"t"}, holders: r.claims[0].holders, at: seconds(7), by: r.lives[0]})
 	}
+	upTo := func(to float64) coverage { return coverage{true, spans{{0, seconds(to)}}} }
 	list := func(r *record, from float64, whole bool, items ...string) {
 		file(r)
-		r.listings = []listing{{span: span{seconds(from), seconds(20)}, items: items, whole: whole}}
+		r.listings = []listing{{span: span{seconds(from), seconds(20)}, items: items, whole: whole, coverage: upTo(from)}}
+	}
+	// twoShelves puts the item's first shelf on keepers 1, 2 and 3, and its second on these.
+	twoShelves := func(r *record, a, b, c int) {
+		r.claims[0].Shelves = append(r.claims[0].Shelves, "s2")
+		r.claims[0].holders = append(r.claims[0].holders, []*history{r.peers[a], r.peers[b], r.peers[c]})
+	}
+	retire := func(r *record, peers ...int) {
+		for _, i := range peers {
+			gone := spans{{seconds(9), forever}}
+			r.peers[i].shrunk, r.peers[i].retired, r.peers[i].stopped = spans{{seconds(8), forever}}, gone, gone
+		}
+	}
+	countAt := func(r *record, at float64, copies []*history) {
+		r.counts = []count{{span{seconds(at), seconds(at)}, map[string][]*history{"s": copies}}}
+	}
+	// night has the item's holders off, and these halves of it on the other two keepers.
+	night := func(r *record, halves ...string) {
+		failFetch(r, 3)
+		countAt(r, 12, r.peers[1:4])
+		r.fetches, r.nights, r.halves = nil, map[string]span{"x": {seconds(9), forever}}, map[string]string{}
+		for i, half := range halves {
+			r.halves[half], r.counts[0].copies[half] = "s", r.peers[4+i%2:][:1]
+		}
 	}
 	revoke := func(r *record, at float64) { file(r); r.revoked = map[string]time.Duration{"east": seconds(at)} }
 	for _, c := range []struct {
@@ -68,8 +92,8 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		{"behind for nothing", "stale behind", func(_ *record, l *life) { says(l, "behind", 5); says(l, "live", 8.1) }},
 		{"idle for nothing", "stale source-idle", func(_ *record, l *life) { says(l, "source-idle", 5); says(l, "live", 8.1) }},
 		{"left out", "joiner not told", func(_ *record, l *life) { l.events = nil; says(l, "queued", 5.1) }},
-		{"two holders on one host", "false archived", func(r *record, _ *life) { r.claims[0].Holders[0].Peer = "4" }},
-		{"the origin as a holder", "false archived", func(r *record, _ *life) { r.claims[0].Holders[0].Peer = "0" }},
+		{"two holders on one host", "false archived", func(r *record, _ *life) { r.claims[0].holders[0][0] = r.peers[4] }},
+		{"the origin as a holder", "false archived", func(r *record, _ *life) { r.claims[0].holders[0][0] = r.peers[0] }},
 		{"a holder without it", "false archived", func(r *record, _ *life) { r.claims[0].lacking = []string{"2"} }},
 		{"another item fetched", "wrong bytes", func(r *record, _ *life) { r.fetches[0].sha256 = "6" }},
 		{"no fetch with two down", "fetch failed", func(r *record, _ *life) { failFetch(r, 2) }},
@@ -82,6 +106,49 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		{"a short list that says so", "", func(r *record, _ *life) { list(r, 10, false) }},
 		{"a list begun before the file", "", func(r *record, _ *life) { list(r, 6, true) }},
 		{"a list with a stranger", "false list", func(r *record, _ *life) { list(r, 10, false, "west/f") }},
+		{"a list that states no spans", "no spans", func(r *record, _ *life) { list(r, 10, true, "east/f"); r.listings[0].coverage = coverage{} }},
+		{"a list that lacks a chunk", "short list", func(r *record, _ *life) { list(r, 10, true, "east/f"); r.listings[0].chunks = true }},
+		{"a list as of before the file, whose holders are down", "", func(r *record, _ *life) { failFetch(r, 3); list(r, 10, true); r.listings[0].coverage = upTo(6) }},
+		{"a list as of before the file, which is in reach", "short list", func(r *record, _ *life) {
+			failFetch(r, 0)
+			r.fetches = nil
+			list(r, 10, true)
+			r.listings[0].coverage = upTo(6)
+		}},
+		{"a short list by a wrong clock", "short list", func(r *record, _ *life) {
+			failFetch(r, 3)
+			list(r, 10, true)
+			r.lives[0].skew, r.listings[0].runs = -time.Hour, spans{{-time.Hour, seconds(10) - time.Hour}}
+		}},
+		{"a list that vouches for the future", "false span", func(r *record, _ *life) { list(r, 10, true, "east/f"); r.listings[0].coverage = upTo(30) }},
+		{"a list that vouches for a dead origin", "false span", func(r *record, _ *life) {
+			list(r, 19, true, "east/f")
+			r.lives[0].to, r.peers[0].stopped = seconds(8), spans{{seconds(8), forever}}
+		}},
+		{"an old list of a healthy archive", "stale list", func(r *record, _ *life) { list(r, 19, true, "east/f"); r.listings[0].coverage = upTo(12) }},
+		{"doubt in a healthy archive", "stale list", func(r *record, _ *life) { list(r, 19, false, "east/f") }},
+		{"an old list with a keeper down", "", func(r *record, _ *life) {
+			r.peers[1].cut = spans{{0, seconds(15)}}
+			list(r, 19, true, "east/f")
+			r.listings[0].coverage = upTo(12)
+		}},
+		{"unknown inside a span", "called unknown", func(r *record, _ *life) { failFetch(r, 3); r.fetches[0].unknown, r.fetches[0].coverage = true, upTo(8) }},
+		{"unknown as of before it", "", func(r *record, _ *life) { failFetch(r, 3); r.fetches[0].unknown, r.fetches[0].coverage = true, upTo(6) }},
+		{"two shelves", "", func(r *record, _ *life) { twoShelves(r, 2, 4, 5) }},
+		{"a second shelf on two hosts", "false archived", func(r *record, _ *life) { twoShelves(r, 3, 4, 5) }},
+		{"no fetch with two of each shelf down", "fetch failed", func(r *record, _ *life) {
+			twoShelves(r, 2, 4, 5)
+			failFetch(r, 2)
+			r.peers[5].stopped = r.peers[1].stopped
+		}},
+		{"no fetch after three retired", "fetch failed", func(r *record, _ *life) { failFetch(r, 0); retire(r, 1, 2, 3) }},
+		{"no fetch after one retired, with three other hosts down", "", func(r *record, _ *life) { failFetch(r, 5); retire(r, 1) }},
+		{"no fetch from halves", "fetch failed", func(r *record, _ *life) { failFetch(r, 3); r.nights = map[string]span{"x": {seconds(9), forever}} }},
+		{"three halves at night", "", func(r *record, _ *life) { night(r, "even", "odd", "xor") }},
+		{"two halves at night", "halves deleted", func(r *record, _ *life) { night(r, "even", "odd") }},
+		{"three copies left", "", func(r *record, _ *life) { countAt(r, 8, r.peers[2:]) }},
+		{"three copies left on two hosts", "copies deleted", func(r *record, _ *life) { countAt(r, 8, r.peers[3:]) }},
+		{"no copy before it was archived", "", func(r *record, _ *life) { countAt(r, 6, nil) }},
 		{"added before it was revoked", "", func(r *record, _ *life) { revoke(r, 4) }},
 		{"added after it was revoked", "revoked in vain", func(r *record, _ *life) { revoke(r, 2) }},
 	} {
@@ -99,6 +166,11 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 	}
 
 	r, l := soundRecord()
+	r.peers[0].stopped, r.peers[0].lostDisk = spans{{seconds(7), seconds(9)}}, spans{{0, seconds(4)}}
+	if got := r.unarchived(seconds(9)); !slices.Equal(got, []uint64{106, 107}) {
+		t.Errorf("played just before the origin died, and not archived: %v", got)
+	}
+
 	var v verdict
 	r.judgeKept(&v, l)
 	r.judgeResumed(&v, l, seconds(10), 2*time.Second)

@@ -15,10 +15,24 @@ func (w *world) noteListing(l listing) listing {
 	return l
 }
 
+// readCoverage reads the spans that a JSON answer says it is complete for.
+func (w *world) readCoverage(answer []byte) (c coverage) {
+	var keys map[string]json.RawMessage
+	var runs []struct{ From, To time.Time }
+	c.stated = json.Unmarshal(answer, &keys) == nil && json.Unmarshal(keys["complete_for"], &runs) == nil
+	for _, run := range runs {
+		c.runs = append(c.runs, span{run.From.Sub(w.began), run.To.Sub(w.began)})
+	}
+	return c
+}
+
 // list runs ls, and records its answer.
 func (w *world) list(ctx context.Context, link string) listing {
-	l := listing{span: span{from: w.now()}, by: "ls"}
-	l.whole = w.archive(ctx, func(got line) { l.items = append(l.items, got.Item) }, "ls", link) == nil
+	l := listing{span: span{from: w.now()}, by: "ls", chunks: true}
+	said, err := w.archive(ctx, func(got line) { l.items = append(l.items, got.Item) }, "ls", link, "--stream")
+	if l.coverage, l.whole = said, err == nil; ctx.Err() != nil {
+		return l
+	}
 	return w.noteListing(l)
 }
 
@@ -64,6 +78,9 @@ func (w *world) listByPage(ctx context.Context, p *peer) listing {
 	l.whole = err == nil && status == http.StatusOK && json.Unmarshal(body, &got) == nil && !got.MayBeShort && got.Total == len(got.Items)
 	for _, item := range got.Items {
 		l.items = append(l.items, item.Item)
+	}
+	if l.coverage = w.readCoverage(body); ctx.Err() != nil {
+		return l
 	}
 	return w.noteListing(l)
 }

@@ -19,6 +19,8 @@ var (
 	seed     = flag.Uint64("seed", 1, "draws the faults")
 	faultFor = flag.Duration("faults", usualFaults, "how long faults keep coming")
 	keepLogs = flag.String("logs", "", "a folder that keeps each process's log and each viewer's record")
+	released = flag.String("umbra", "", "the absolute path of a program to test, in place of one built from this tree")
+	switched = flag.String("umbra-switches", "", "the same for the build with -tags lab, which tests with wrong clocks and liars need")
 )
 
 // programsEnv names the folder of built programs. It is set only inside the namespace.
@@ -26,17 +28,22 @@ const programsEnv = "UMBRA_PROMISES_PROGRAMS"
 
 // program is umbra as it is released, or with the lab's switches.
 func program(lab bool) string {
+	if given := map[bool]string{false: *released, true: *switched}[lab]; given != "" {
+		return given
+	}
 	return filepath.Join(os.Getenv(programsEnv), map[bool]string{false: "umbra", true: "umbra-switches"}[lab])
 }
 
 func TestMain(m *testing.M) {
+	flag.Parse()
 	run := buildAndEnterNamespace
 	if os.Getenv(programsEnv) != "" {
 		run = func() (int, error) {
 			if err := prepareNetwork(); err != nil {
 				return 1, err
 			}
-			flag.Set("test.parallel", "6") // the tests mostly wait, but more worlds would overload a small machine
+			// The tests mostly wait, but more worlds than this would overload the machine.
+			flag.Set("test.parallel", fmt.Sprint(max(6, runtime.NumCPU()/3)))
 			return m.Run(), nil
 		}
 	}
@@ -55,6 +62,9 @@ func buildAndEnterNamespace() (int, error) {
 	defer os.RemoveAll(dir)
 	os.Setenv(programsEnv, dir)
 	for tags, path := range map[string]string{"": program(false), "lab": program(true)} {
+		if filepath.Dir(path) != dir {
+			continue // a flag named it
+		}
 		build := exec.Command("go", "build", "-tags", tags, "-o", path, "umbra/cmd/umbra")
 		build.Env = append(os.Environ(), "CGO_ENABLED=0")
 		if out, err := build.CombinedOutput(); err != nil {
@@ -66,7 +76,7 @@ func buildAndEnterNamespace() (int, error) {
 	inner := exec.Command("/proc/self/exe", os.Args[1:]...)
 	inner.Stdout, inner.Stderr = os.Stdout, os.Stderr
 	inner.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		Pdeathsig:   syscall.SIGKILL,
@@ -93,9 +103,17 @@ func must(t *testing.T, err error) {
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(50 * time.Millisecond) {
+	if !within(patience, done) {
+		t.Fatalf("waited %v for %s", patience, what)
+	}
+}
+
+// within polls until done holds, and reports whether it did before the limit.
+func within(limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("waited %v for %s", patience, what)
+			return false
 		}
 	}
+	return true
 }

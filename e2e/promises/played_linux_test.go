@@ -14,6 +14,9 @@ func (w *world) recordPlayed(l *life, body io.ReadCloser) {
 	defer body.Close()
 	err := readPlayed(bufio.NewReader(body), func(e event) {
 		w.write(func(now time.Duration) { e.at = now; l.events = append(l.events, e) })
+		if e.Event == "chunk" {
+			tell(w.played)
+		}
 	})
 	var expected bool
 	if w.write(func(time.Duration) { expected = l.to != forever }); !expected {

@@ -39,6 +39,9 @@ type record struct {
 	claims   []claim
 	fetches  []fetch
 	listings []listing
+	counts   []count
+	nights   map[string]span          // by item: when the keepers that stay on must give it, though all others are off
+	halves   map[string]string        // the name of each half that was seen on a disk, and of its whole shelf
 	ruined   map[string]bool          // items of which no sound copy is left
 	revoked  map[string]time.Duration // by telescope
 	stalls   spans                    // the test machine itself stood still
@@ -61,6 +64,9 @@ type history struct {
 	stopped    spans // no process, or a frozen one
 	cut        spans // parted from the test's clients
 	lostDisk   spans // what it stored in these times is gone, since their ends
+	keeps      bool  // it has pledged disk to the archive
+	shrunk     spans // its owner had asked it to retire, or had lowered its pledge
+	retired    spans // it had said that it has handed everything over, and was removed
 }
 
 // life is one process, from its start to when the test ended it.
@@ -70,7 +76,8 @@ type life struct {
 	id       string // its name on the wire
 	previous *life  // whose disk it found as that left it
 	paused   spans
-	events   []event // of /played
+	skew     time.Duration // how far its clock is ahead
+	events   []event       // of /played
 }
 
 type event struct {
@@ -86,12 +93,28 @@ type event struct {
 type claim struct {
 	Item, SHA256 string
 	Seq          uint64
-	Holders      []struct{ Peer string }
 	Shelves      []string
+	Holders      []holder   // of any of its shelves
+	ShelfHolders [][]holder `json:"shelf_holders"` // of each, if there are several
 
-	at       time.Duration
-	byOrigin bool
-	lacking  []string // holders on whose disks the bytes were not, when it was read
+	at      time.Duration
+	by      *life        // the origin's process, or nil for a station
+	holders [][]*history // of each shelf
+	lacking []string     // holders on whose disks their shelf was not, when it was read
+}
+
+type holder struct{ Peer string }
+
+// count is one look at which keepers have each shelf on their disks.
+type count struct {
+	span
+	copies map[string][]*history
+}
+
+// coverage is what a list, or a "no such item", says that it is complete for.
+type coverage struct {
+	stated bool
+	runs   spans // one for each run of the origin, by that run's clock
 }
 
 // fetch is one try at one item.
@@ -101,14 +124,17 @@ type fetch struct {
 	sha256  string // of the file that came, if one did
 	failure string
 	unknown bool // it was told that there is no such item
+	coverage
 }
 
-// listing is one answer to what files there are.
+// listing is one answer to what items there are.
 type listing struct {
 	span
-	by    string
-	items []string
-	whole bool // it did not say that there may be more
+	coverage
+	by     string
+	items  []string
+	whole  bool // it did not say that it may be short
+	chunks bool // it was asked for chunks too
 }
 
 // breach is a broken promise.

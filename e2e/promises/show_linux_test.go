@@ -35,9 +35,7 @@ func newShow(t *testing.T) *show {
 	ctx := s.open()
 	w.runFetcher(ctx)
 	w.runFetcher(ctx)
-	if *faultFor > usualFaults {
-		w.runLister(ctx)
-	}
+	w.runLister(ctx)
 	eventually(t, "an item to be archived", func() bool { return len(w.archived()) > 0 })
 	w.backUp(w.all...)
 	return s
@@ -45,6 +43,10 @@ func newShow(t *testing.T) *show {
 
 // newSmallShow has so many keepers, two viewers and a station.
 func newSmallShow(t *testing.T, keepers int) (s *show, clients context.Context) {
+	return newShowWith(t, keepers, keeperArgs...)
+}
+
+func newShowWith(t *testing.T, keepers int, keeperArgs ...string) (s *show, clients context.Context) {
 	w := newWorld(t, "--upload", "30Mbps")
 	s = &show{world: w, origin: w.all[0], source: w.feed(w.all[0])}
 	s.keepers, s.viewers = w.crowd(keepers, "keep", keeperArgs...), w.crowd(2, "watch", "--max-upload", "10Mbps")
@@ -97,15 +99,17 @@ func (s *show) waitForViewers(since, limit time.Duration, viewers ...*peer) {
 
 // waitForArchive wants all that was shown before a time to be archived.
 func (s *show) waitForArchive(before time.Duration) {
-	for ; ; time.Sleep(200 * time.Millisecond) {
-		var missing []uint64
-		if s.write(func(time.Duration) { missing = s.unarchived(before) }); missing == nil {
-			return
-		}
-		if s.now() > before+patience {
-			s.t.Errorf("shown, and not archived %v after the faults: %v", patience, missing)
-			return
-		}
+	var missing []uint64
+	archived := func() bool {
+		s.write(func(time.Duration) { missing = s.unarchived(before) })
+		return missing == nil
+	}
+	if within(before+patience-s.now(), archived) {
+		return
+	}
+	// An origin that was killed may have archived a chunk and not lived to say so.
+	if s.fetch(s.ctx, s.archiveLink(), nil, "--stream", "--telescope", "stream"); !archived() {
+		s.t.Errorf("shown, and not archived %v after the faults: %v", patience, missing)
 	}
 }
 
@@ -114,7 +118,7 @@ func (s *show) nextFile() (holders []*history) {
 	since := s.now()
 	eventually(s.t, "a file to be archived", func() bool {
 		s.write(func(time.Duration) {
-			if i := slices.IndexFunc(s.claims, func(c claim) bool { return c.at > since && c.byOrigin && c.Seq == 0 }); i >= 0 {
+			if i := slices.IndexFunc(s.claims, func(c claim) bool { return c.at > since && c.by != nil && c.Seq == 0 }); i >= 0 {
 				holders = s.holders(s.claims[i])
 			}
 		})

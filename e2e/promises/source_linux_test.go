@@ -17,10 +17,21 @@ const (
 
 // source feeds an origin as an encoder would. What falls due while it cannot
 // connect is lost. What a frozen origin does not read waits as a backlog.
-type source struct{ off atomic.Bool }
+type source struct {
+	off      atomic.Bool
+	small    atomic.Bool   // its chunks fit one datagram, so viewers have each as soon as it ends
+	finished chan struct{} // tells whoever is waiting that a chunk's last byte has been sent
+}
+
+func (s *source) chunkSize() int {
+	if s.small.Load() {
+		return 500
+	}
+	return chunkBytes
+}
 
 func (w *world) feed(origin *peer) *source {
-	s, number := &source{}, slices.Index(w.all, origin)
+	s, number := &source{finished: make(chan struct{})}, slices.Index(w.all, origin)
 	w.workers.Go(func() {
 		var conn net.Conn
 		for index, due := 0, w.now(); w.ctx.Err() == nil; due += time.Second {
@@ -29,11 +40,12 @@ func (w *world) feed(origin *peer) *source {
 			if conn == nil && !off && w.now()-due < time.Second/2 {
 				conn = w.openSource(origin)
 			}
-			if conn != nil && (off || w.sendChunk(conn, origin, sent{source: number, index: index, due: due}) != nil) {
+			if conn != nil && (off || w.sendChunk(conn, origin, sent{source: number, index: index, due: due}, s.chunkSize()) != nil) {
 				conn.Close()
 				conn = nil
 				w.write(func(now time.Duration) { w.unfed.set(now, true) })
 			}
+			tell(s.finished)
 			if !off {
 				index++ // a source that is off makes no chunks, so none is missing
 			}
@@ -51,13 +63,13 @@ func (w *world) openSource(origin *peer) net.Conn {
 	return conn
 }
 
-func (w *world) sendChunk(conn net.Conn, origin *peer, s sent) error {
-	s.bytes = w.noteSent(s, chunkBytes)
+func (w *world) sendChunk(conn net.Conn, origin *peer, s sent, size int) error {
+	s.bytes = w.noteSent(s, size)
 	body := httputil.NewChunkedWriter(conn)
-	_, err := fmt.Fprintf(body, `{"event":"chunk","size":%d}`+"\n", chunkBytes)
+	_, err := fmt.Fprintf(body, `{"event":"chunk","size":%d}`+"\n", size)
 	for i := 0; i < pieces && err == nil; i++ {
 		time.Sleep(s.due + time.Duration(i)*time.Second/(pieces-1) - w.now())
-		if _, err = body.Write(s.bytes[i*chunkBytes/pieces:][:chunkBytes/pieces]); err == nil && i == 1 {
+		if _, err = body.Write(s.bytes[i*size/pieces:][:size/pieces]); err == nil && i == 1 {
 			w.write(func(now time.Duration) { w.unfed.set(s.due, origin.stopped.touch(s.due, now)) })
 		}
 	}
@@ -71,4 +83,12 @@ func (w *world) noteSent(s sent, size int) []byte {
 	sum := hash(s.bytes)
 	w.write(func(time.Duration) { w.sent[sum] = s })
 	return s.bytes
+}
+
+// tell wakes one goroutine that waits on c, if there is one.
+func tell(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

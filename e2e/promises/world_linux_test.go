@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +32,7 @@ type world struct {
 	clients     string // the host of stations and fetchers
 	ctx         context.Context
 	workers     sync.WaitGroup
+	played      chan struct{} // tells whoever is waiting that a viewer has played a chunk
 
 	mu sync.Mutex // guards the record, and is never held for long
 	record
@@ -41,6 +43,7 @@ type peer struct {
 	*history
 	role, data, listen, http string
 	args                     []string
+	steady                   bool   // its computer has been awake for a day
 	switches                 string // for the lab build; empty runs the released one
 
 	backedUp time.Duration
@@ -54,8 +57,8 @@ var worlds atomic.Int32
 func newWorld(t *testing.T, originArgs ...string) *world {
 	t.Parallel()
 	name := sha256.Sum256([]byte(t.Name()))
-	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), began: time.Now(), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
-	w.record = record{sent: map[string]sent{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, unfed: spans{{0, forever}}, end: forever}
+	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
+	w.record = record{sent: map[string]sent{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, unfed: spans{{0, forever}}, end: forever}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.ctx, w.clients = ctx, w.host(250)
 	t.Cleanup(func() {
@@ -107,7 +110,7 @@ func (w *world) host(n int) string {
 // add makes a peer, on a new host unless one is named.
 func (w *world) add(role, host string, args ...string) *peer {
 	n := len(w.all) + 1
-	p := &peer{history: &history{name: fmt.Sprint(role, n), host: cmp.Or(host, w.host(n)), stopped: spans{{0, forever}}}, role: role, args: args}
+	p := &peer{history: &history{name: fmt.Sprint(role, n), host: cmp.Or(host, w.host(n)), stopped: spans{{0, forever}}, keeps: slices.Contains(args, "--keep")}, role: role, args: args}
 	p.data, p.listen, p.http = filepath.Join(w.dir, p.name), fmt.Sprint(p.host, ":", 7400+n), fmt.Sprintf("127.%d.0.%d:7480", w.number, n)
 	w.write(func(time.Duration) { w.all, w.peers = append(w.all, p), append(w.peers, p.history) })
 	return p
@@ -130,6 +133,9 @@ func (w *world) start(p *peer) *peer {
 	cmd := exec.Command(program(p.switches != ""), append(args, p.args...)...)
 	// Each peer claims a machine of its own, so only addresses can merge hosts.
 	cmd.Env = append(os.Environ(), "UMBRA_MACHINE_ID="+p.name, "UMBRA_LAB="+p.switches, "GOMAXPROCS=2")
+	if p.steady {
+		cmd = w.onSteadyComputer(p, cmd)
+	}
 	// In the test's group, one paused peer could bring SIGHUP on all.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	log, err := os.OpenFile(p.data+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
@@ -140,6 +146,11 @@ func (w *world) start(p *peer) *peer {
 	stdout, err := cmd.StdoutPipe()
 	must(w.t, err)
 	l := &life{history: p.history, span: span{w.now(), forever}, previous: p.life}
+	var switches struct {
+		SkewS time.Duration `json:"skew_s"`
+	}
+	must(w.t, json.Unmarshal([]byte(cmp.Or(p.switches, "{}")), &switches))
+	l.skew = switches.SkewS * time.Second
 	must(w.t, cmd.Start())
 
 	lines := json.NewDecoder(stdout)
@@ -158,7 +169,7 @@ func (w *world) start(p *peer) *peer {
 	w.workers.Go(func() {
 		defer close(exited)
 		for c := (claim{}); lines.Decode(&c) == nil; c = (claim{}) {
-			w.noteOriginsClaim(c)
+			w.noteOriginsClaim(l, c)
 		}
 		err := cmd.Wait()
 		var expected bool
@@ -172,6 +183,16 @@ func (w *world) start(p *peer) *peer {
 		w.workers.Go(func() { w.recordPlayed(l, played.Body) })
 	}
 	return p
+}
+
+// onSteadyComputer runs a command as a container would: with a boot id of its own, and clocks
+// that began 25 hours earlier. umbra ignores the uptime of a computer that UMBRA_MACHINE_ID names.
+func (w *world) onSteadyComputer(p *peer, cmd *exec.Cmd) *exec.Cmd {
+	const script = `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`
+	must(w.t, os.WriteFile(p.data+".boot", []byte(p.name), 0o666))
+	contained := exec.Command("unshare", append([]string{"--mount", "--time", "--boottime=90000", "--monotonic=90000", "sh", "-c", script, p.data + ".boot"}, cmd.Args...)...)
+	contained.Env = append(cmd.Env, "UMBRA_MACHINE_ID=")
+	return contained
 }
 
 // stop ends a peer's process, if it has one.

@@ -1,0 +1,105 @@
+package promises
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	freshLimit = 6 * time.Second  // how far a healthy archive's list may lag behind the question
+	settleTime = 15 * time.Second // without a fault, after which the archive is healthy
+	exitLimit  = 5 * time.Second  // from a signal to the origin's last act
+)
+
+// runOf finds the origin's process that a stated span belongs to, and gives the
+// span by the test's clock. It gives nil if no process lived through that span.
+func (r *record) runOf(stated span) (run *life, real span) {
+	for _, l := range r.lives {
+		// The switch that sets a clock wrong need not reach the archive, so either clock may have dated the span.
+		for _, skew := range []time.Duration{l.skew, 0} {
+			s := span{stated.from - skew, stated.to - skew}
+			lived := l.history == r.peers[0] && l.from-step <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
+			if lived && (run == nil || s.from-l.from < real.from-run.from) {
+				run, real = l, s
+			}
+		}
+	}
+	return run, real
+}
+
+// covers reports whether an answer calls itself complete for the moment of a
+// claim. An answer that states no spans passes for complete at all times.
+func (r *record) covers(said coverage, c claim) bool {
+	return !said.stated || slices.ContainsFunc(said.runs, func(stated span) bool {
+		run, s := r.runOf(stated)
+		return run == c.by && s.from <= c.at && c.at <= s.to
+	})
+}
+
+// undeniable reports whether an answer must know of an item. That is so if the
+// item had to be fetchable, whatever the answer's spans. It is also so if the item
+// was archived inside those spans, however many of its holders are down.
+func (r *record) undeniable(item string, question span, said coverage) bool {
+	return r.promised(fetch{span: question, item: item}) || slices.ContainsFunc(r.claims, func(c claim) bool {
+		if c.Item != item || c.by == nil || !r.covers(said, c) {
+			return false
+		}
+		return said.stated || c.at <= question.from && !slices.ContainsFunc(r.holders(c), func(h *history) bool { return h.lost(c, question.to) })
+	})
+}
+
+// healthy reports whether the origin and every keeper were in reach during a question, and for a while before.
+func (r *record) healthy(question span) bool {
+	s := span{question.from - settleTime, question.to}
+	return s.from >= 0 && !r.stalls.touch(s.from, s.to) &&
+		!slices.ContainsFunc(r.peers, func(h *history) bool { return (h.keeps || h == r.peers[0]) && h.away(s) })
+}
+
+// judgeListings wants every undeniable item in each list that passed for whole, and nothing that nobody added.
+func (r *record) judgeListings(v *verdict) {
+	added := map[string]bool{}
+	for _, s := range r.sent {
+		added[s.item] = true
+	}
+	for _, l := range r.listings {
+		r.judgeSpans(v, l)
+		listed := map[string]bool{}
+		for _, item := range l.items {
+			// A chunk's name is the origin's choice. Fetching it shows whether it is genuine.
+			if listed[item] = true; !added[item] && !(l.chunks && isChunk(item)) {
+				v.add("false list", "%s lists %s, which nobody added", l.by, item)
+			}
+		}
+		for _, c := range r.claims {
+			if l.whole && c.by != nil && (c.Seq == 0 || l.chunks) && !listed[c.Item] && r.undeniable(c.Item, l.span, l.coverage) {
+				v.add("short list", "%s, from %.1f to %.1f s, lacks %s of %.1f s, and is complete for %v", l.by, l.from.Seconds(), l.to.Seconds(), c.Item, c.at.Seconds(), l.runs)
+				break
+			}
+		}
+	}
+}
+
+// judgeSpans wants a list to state spans in which the origin ran, and to be up to date while all is well.
+func (r *record) judgeSpans(v *verdict, l listing) {
+	if l.whole && !l.stated {
+		v.add("no spans", "%s, at %.1f s, does not say what it is complete for", l.by, l.from.Seconds())
+		return
+	}
+	fresh := false
+	for _, stated := range l.runs {
+		run, s := r.runOf(stated)
+		if run == nil || s.to > l.to+step {
+			v.add("false span", "%s, from %.1f to %.1f s, is complete for %v, which no origin has lived through", l.by, l.from.Seconds(), l.to.Seconds(), stated)
+		}
+		fresh = fresh || run != nil && s.to >= l.from-freshLimit
+	}
+	if r.healthy(l.span) && !(l.whole && fresh) {
+		v.add("stale list", "%s, from %.1f to %.1f s, is complete for %v; as whole: %v", l.by, l.from.Seconds(), l.to.Seconds(), l.runs, l.whole)
+	}
+}
+
+func isChunk(item string) bool { return strings.HasPrefix(item, "stream/") }
+
+func (s span) String() string { return fmt.Sprintf("%.2f..%.2f s", s.from.Seconds(), s.to.Seconds()) }
