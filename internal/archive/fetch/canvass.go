@@ -47,7 +47,7 @@ func (s *search) canvass(ctx context.Context) bool {
 			task.Send(context.WithoutCancel(ctx), slots, struct{}{})
 			defer func() { <-slots }()
 			var located rpc.Located
-			err := rpc.WhileBusy(ctx, func() error { return s.drain(ctx, c) })
+			err := rpc.WhileBusyUpTo(ctx, busyPatience/2, func() error { return s.drain(ctx, c) })
 			if err == nil && withRoster {
 				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.Locating{Sample: roster.MaxKeepers})
 			}

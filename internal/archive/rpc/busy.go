@@ -60,11 +60,21 @@ func WhileBusy(ctx context.Context, try func() error) error {
 	}
 }
 
-// CallWhenFree is Call that waits for a busy peer, and tries no more after patience.
-func (m Method[Request, Reply]) CallWhenFree(ctx context.Context, e *Endpoint, to Contact, request Request, patience time.Duration) (reply Reply, err error) {
+// WhileBusyUpTo is WhileBusy for a caller that can do without the peer, which
+// may say "busy" for ever. After patience it returns the last try's error.
+func WhileBusyUpTo(ctx context.Context, patience time.Duration, try func() error) (err error) {
 	waiting, cancel := task.WithTimeout(ctx, patience)
 	defer cancel()
 	WhileBusy(waiting, func() error {
+		err = try()
+		return err
+	})
+	return err
+}
+
+// CallWhenFree is Call within WhileBusyUpTo.
+func (m Method[Request, Reply]) CallWhenFree(ctx context.Context, e *Endpoint, to Contact, request Request, patience time.Duration) (reply Reply, err error) {
+	err = WhileBusyUpTo(ctx, patience, func() (err error) {
 		reply, err = m.Call(ctx, e, to, request)
 		return err
 	})

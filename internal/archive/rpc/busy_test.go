@@ -55,3 +55,12 @@ func TestACallerWaitsAsToldButNotWithoutBound(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerThatIsAlwaysBusyCanBeGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if err := WhileBusyUpTo(t.Context(), time.Minute, func() error { return ErrBusy }); !errors.Is(err, ErrBusy) || time.Since(began) != time.Minute {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
