@@ -1,5 +1,7 @@
 # A list is whole only on evidence
 
+These rules were later replaced by [signed checkpoints](archive-checkpoints.md).
+
 The problem: an origin on an empty disk that had met only empty keepers called archived items unknown. A peer counted as caught up after three rounds with anybody, or five alone.
 
 Tests of four cases were written for the whole kind, in `internal/archive/whole_test.go`. Before the change each got a wrong answer with no error, from a client and from the page:
@@ -24,7 +26,7 @@ Only the last was built.
 
 ## Where time still decides
 
-Doubt that never ends would make `ls` fail for good after three keepers left with the origin. So each doubt has a limit, given in [archive-format.md](../docs/archive-format.md#when-a-catalogue-is-whole), and beyond it a short list can pass for whole.
+Doubt that never ends would make `ls` fail for good after three keepers left with the origin. So each doubt has a limit, of up to 36 hours, and beyond it a short list can pass for whole.
 
 The shortest is one minute, for an origin whose disk knows of no keeper. It was ten at first. But an operator who starts the origin once to see the link, and again for the event, is in just that state, and `ls` would have failed for those ten minutes.
 

@@ -331,3 +331,44 @@ func TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint(t *testing.T) {
 	}
 	s.await("the list has the frame", func() bool { items, err := s.list(link); return len(items) == 1 && err == nil })
 }
+
+func TestCheckpointsNeedNoDisk(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.stop()
+	// A folder in its place makes every attempt to save them fail.
+	file := filepath.Join(s.origin.cfg.Dir, archive.Folder, "checkpoints")
+	must(t, errors.Join(os.Remove(file), os.MkdirAll(filepath.Join(file, "blocked"), 0o700)))
+	s.origin.start()
+	archived := during(func() { s.addFrame(1000) })
+	s.awaitCheckpointOnKeepers(archived.to)
+	link := s.freshLink()
+	s.origin.stop()
+	s.awaitCovered(link, archived, 1)
+}
+
+func TestTwoOriginsOnOneKeyEachVouchForTheirOwnRun(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	// The second has keepers of its own, and no peer of one knows any of the other.
+	rival := &swarm{t: t, events: map[string]archive.Event{}}
+	rival.origin = rival.newHost("rival")
+	rival.origin.cfg.Key = s.origin.cfg.Key
+	rival.origin.start()
+	for i := range 3 {
+		rival.addKeeper(func(h *host) { h.cfg.Machine = fmt.Sprint("rival's keeper", i) })
+	}
+	archived := during(func() { rival.add(map[string][]byte{"other": noise(1000)}) })
+	if coverage := s.awaitCovered(s.link, archived, 1); len(coverage.Spans) != 1 {
+		t.Errorf("one origin's list says: %v", coverage)
+	}
+	both := s.freshLink()
+	both.Keepers = append(both.Keepers, rival.freshLink().Keepers...)
+	rival.awaitCheckpointOnKeepers(archived.to)
+	s.await("a list from both has a span for each", func() bool {
+		items, coverage, err := s.listCovered(both)
+		if len(coverage.Spans) == 2 && (len(items) != 2 || !strings.Contains(coverage.String(), "one origin only")) {
+			t.Fatalf("it has %d items and says: %v", len(items), coverage)
+		}
+		return err == nil && len(coverage.Spans) == 2
+	})
+}

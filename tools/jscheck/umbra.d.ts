@@ -126,6 +126,7 @@ interface Listing {
   items: Item[];
   total: number;
   may_be_short: boolean;
+  as_of: string | null;
   telescopes: string[];
 }
 

@@ -43,7 +43,7 @@ function row(item) {
 }
 
 /** @param {Listing} listing @param {boolean} filtered */
-function showListing({ items, total, telescopes, may_be_short }, filtered) {
+function showListing({ items, total, telescopes, may_be_short, as_of }, filtered) {
   const known = new Set([...telescope.options].map((option) => option.value));
   telescope.append(...telescopes.filter((name) => !known.has(name)).map((name) => new Option(name, name)));
   fill("files", items.map(row));
@@ -57,6 +57,7 @@ function showListing({ items, total, telescopes, may_be_short }, filtered) {
   const found = total ? range + plural(total, "file") : none;
   if (may_be_short) say("found", `${total ? `${found}. ` : ""}Too few keepers answer to tell whether there are ${total ? "more" : "any"}.`, "notice");
   else say("found", found, "plain");
+  say("as-of", as_of ? `Listed as of ${utc(as_of)} UTC, for the times when the origin is known to have run.` : "The keepers in reach cannot tell whether the archive has more.", "plain");
 }
 
 /** Lists the files from start after a delay, and keeps the list fresh. @param {number} start */

@@ -1,0 +1,44 @@
+# A list says what it is complete for
+
+The problem: 09c4f6f [inferred](archive-doubt.md) that a catalogue was whole, from who had restarted, who had fallen silent and for how long. Every doubt had to end some time, after one minute to 36 hours, and then a short list passed for whole with exit 0 and no word. Five rows of "Known breaches" came from that: three about lists, one about old versions of a name, and one about revocation.
+
+## The options
+
+| Option | Outcome |
+| --- | --- |
+| Keep inferring, with more rules | Not built. A partition can outlast any wait. |
+| One checkpoint over the whole catalogue, the newest wins | Not built. An origin on an old disk would sign a newer checkpoint for a shorter catalogue. |
+| Checkpoints as entries of a log | Not built. One every 3 s is about 3.5 MB a day on every keeper for good, and each needs a disk write at the origin. |
+| One replaceable checkpoint for each run, gossiped from memory | Built. It is 121 bytes with two logs. |
+
+## Decisions within it
+
+- **A checkpoint names archived entries, not signed ones.** An entry can be signed and reach no keeper. If a checkpoint named it, every list would be known to be short for as long as the origin stayed off.
+- **Spans are not joined across a restart.** The origin cannot tell its own disk from a copy, so another run may lie between.
+- **A lost disk is signed too.** An origin that has a key and no catalogue knows that it has forgotten something. A list made only of such runs still exits with 1. The 36-hour limit on that is gone, so only an earlier keeper or the operator ends it.
+- **A search keeps to the checkpoints of its first round.** During a show each round brings newer ones, and the search might never end.
+- **Timers remain only to choose whom to ask.** Asking 1,000 keepers for every page of every viewer would cost too much. So a client asks only the link's keepers once gossip has been quiet for 15 ticks. That changes how much is found, never what is claimed.
+
+## Revocation
+
+A revoked station and an honest one look the same to an origin that has lost its disk, so it must refuse both.
+
+The first idea was to honour a grant while the catalogue holds the run in which it was issued. That fails when the keepers in reach know that run but were off at the revocation. It also needs a new form of grant, and `authorise` works with the origin stopped. Instead the origin waits until it has read all but two of the hosts that could have been told, and `authorise` leaves a record on the origin's disk, so a new station file works at once. Station files did not change.
+
+An origin restored from a backup is still not covered. Treating every restart as a lost disk would lock stations out whenever three keepers left during a restart.
+
+## What it costs
+
+One run of each build on real processes: an origin, 8 keepers and one file, on the loopback of a busy machine. Seconds, with the exit status.
+
+| Case | 09c4f6f | Checkpoints |
+| --- | --- | --- |
+| `ls`, origin up | 0.05, exit 0 | 0.04, exit 0 |
+| `ls`, origin just restarted | 0.08, exit 0 | 0.08, exit 0 |
+| `ls`, origin just killed | 1.24, exit 0 | 1.25, exit 0 |
+| `get` by name, origin just killed | 0.06, exit 0 | 1.26, exit 0 |
+| `ls`, three keepers killed as well | 69, exit 1 | 39, exit 0, as of the last checkpoint |
+
+`get` by name is slower with the origin off because it now waits 1.2 s for the origin, which alone is sure to have a version added a moment ago.
+
+That run also showed a wrong guess: that keepers' visits to the origin would fetch checkpoints often enough. Eight keepers that had started together made no visit for 8 s. The origin now also sends its checkpoint with its own round of gossip.
