@@ -53,6 +53,9 @@ func (n *Node) route() {
 
 func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gossiping) (rpc.Gossiped, error) {
 	n.hear(from, request.Record)
+	if from.Key == n.Endpoint.Broadcast {
+		n.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
+	}
 	now := n.Now()
 	n.Roster.Reached(now, n.Self)
 	reply := rpc.Gossiped{Checkpoints: n.Checkpoints.Newer(request.Known), Heads: n.Catalogue.Heads(), Observed: from.Addr}

@@ -45,6 +45,13 @@ func (n *Node) SaveCheckpoints() {
 	n.checkpointBytes.Store(int64(len(data)))
 }
 
+// PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.
+func (n *Node) PublishCheckpoint(c catalogue.Checkpoint) {
+	signed := c.Sign(n.Key)
+	n.Checkpoints.Add(n.Self, signed)
+	n.checkpoint.Store(&signed)
+}
+
 func (n *Node) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
 	added, err := n.Checkpoints.Add(n.Endpoint.Broadcast, signed...)
 	if added {

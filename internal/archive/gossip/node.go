@@ -87,7 +87,8 @@ type Node struct {
 	saved    atomic.Int64 // bytes of the roster's file
 	pulling  sync.Mutex
 
-	checkpointBytes atomic.Int64 // of their file
+	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
+	checkpointBytes atomic.Int64                               // of their file
 
 	seenMu    sync.Mutex
 	seenHeads catalogue.Heads // the origin's, at seenAt

@@ -72,6 +72,9 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	if rec := n.record.Load(); rec != nil {
 		request.Record = rec.Raw
 	}
+	if own := n.checkpoint.Load(); own != nil {
+		request.Checkpoints = append(request.Checkpoints, *own)
+	}
 	reply, key, err := rpc.Gossip.Ask(ctx, n.Endpoint, with, request)
 	if err != nil || key == n.Self {
 		return err

@@ -51,7 +51,7 @@ func (c *checkpointer) sign(archived ...catalogue.Position) {
 	c.latest.To = catalogue.Nanos(c.node.Env.Wall())
 	c.latest.From = c.latest.To - int64(c.node.Env.Now().Sub(c.began))
 	c.latest.Serial++
-	c.node.Checkpoints.Add(c.node.Self, c.latest.Sign(c.node.Key))
+	c.node.PublishCheckpoint(c.latest)
 }
 
 func (c *checkpointer) run(ctx context.Context) {

@@ -75,6 +75,8 @@ type Gossiping struct {
 	Record []byte   // the caller's own, if it is a keeper
 	Digest []byte
 	Known  catalogue.Serials
+	// Checkpoints has the caller's own, if it is the origin.
+	Checkpoints []catalogue.SignedCheckpoint
 }
 
 // Gossiped is what the caller lacked.
