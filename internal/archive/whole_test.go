@@ -18,6 +18,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/disk"
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/seal"
 	"umbra/internal/invite"
@@ -335,15 +336,18 @@ func TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint(t *testing.T) {
 func TestCheckpointsNeedNoDisk(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.origin.stop()
-	// A folder in its place makes every attempt to save them fail.
+	// A folder under the temporary name makes every attempt to save them fail.
 	file := filepath.Join(s.origin.cfg.Dir, archive.Folder, "checkpoints")
-	must(t, errors.Join(os.Remove(file), os.MkdirAll(filepath.Join(file, "blocked"), 0o700)))
+	must(t, errors.Join(os.Remove(file), os.MkdirAll(filepath.Join(file+disk.TempSuffix, "blocked"), 0o700)))
 	s.origin.start()
 	archived := during(func() { s.addFrame(1000) })
 	s.awaitCheckpointOnKeepers(archived.to)
 	link := s.freshLink()
 	s.origin.stop()
 	s.awaitCovered(link, archived, 1)
+	if _, err := os.Stat(file); err == nil {
+		t.Error("the test did not keep the checkpoints off the origin's disk")
+	}
 }
 
 func TestTwoOriginsOnOneKeyEachVouchForTheirOwnRun(t *testing.T) {

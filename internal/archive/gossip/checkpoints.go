@@ -82,11 +82,18 @@ func (n *Node) quiet() bool {
 // from another and held every entry that it knew of. It is for status pages.
 // It does not show that the catalogue is whole, so nothing may be deleted on it.
 func (n *Node) CaughtUp() bool {
-	if !n.caughtUp.Load() && n.informed() {
-		checkpoints, heads := n.Checkpoints.All(), n.Catalogue.Heads()
-		if !catalogue.Lacks(heads, checkpoints) && !catalogue.HistoryLost(heads, checkpoints) {
-			n.caughtUp.Store(true)
-		}
+	if n.IsOrigin() && n.quiet() {
+		n.noteCaughtUp()
 	}
 	return n.caughtUp.Load() && !n.Catalogue.Cut()
+}
+
+func (n *Node) noteCaughtUp() {
+	if n.caughtUp.Load() {
+		return
+	}
+	checkpoints, heads := n.Checkpoints.All(), n.Catalogue.Heads()
+	if !catalogue.Lacks(heads, checkpoints) && !catalogue.HistoryLost(heads, checkpoints) {
+		n.caughtUp.Store(true)
+	}
 }

@@ -84,20 +84,22 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 		return err
 	}
 	n.Roster.Compare(now, asked, reply.Digest, 0)
-	if err := n.learnCheckpoints(reply.Checkpoints); err != nil {
-		return err
-	}
 	n.observed.Store(&Sighting{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
 
-	if reply.Heads.Ahead(n.Catalogue.Heads()) {
-		if key == n.Endpoint.Broadcast && n.spareOrigin(reply.Heads) {
-			return nil
-		}
-		if err := n.pull(ctx, with); err != nil {
+	ahead := reply.Heads.Ahead(n.Catalogue.Heads())
+	spared := ahead && key == n.Endpoint.Broadcast && n.spareOrigin(reply.Heads)
+	if ahead && !spared {
+		if err = n.pull(ctx, with); errors.Is(err, rpc.ErrBusy) {
 			return err
 		}
 	}
+	// Checkpoints are taken last, so that a peer in mid-pull does not pass on old ones
+	// with no entries. They are taken even if the pull failed, so that it knows what it lacks.
+	if err = errors.Join(err, n.learnCheckpoints(reply.Checkpoints)); err != nil || spared {
+		return err
+	}
 	n.level.Store(int64(asked))
+	n.noteCaughtUp()
 	if key != n.Endpoint.Broadcast {
 		n.Roster.Expire(now) // only now: a peer that is cut off must not forget the way back
 	}
