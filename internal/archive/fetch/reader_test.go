@@ -42,18 +42,24 @@ func TestAPausedReaderGivesBackWhatItFetchedAhead(t *testing.T) {
 		entry := catalogue.Entry{Shelves: []catalogue.Shelf{{ID: m.ID(), Size: m.Size()}}, Files: []catalogue.File{{Size: m.Size(), Hash: sha256.Sum256(data)}}}
 		fetcher := &Fetcher{Local: store}
 		r := fetcher.Open(t.Context(), entry.Items()[0], nil)
-		start := make([]byte, 7*shelf.PieceBytes+5)
-		if _, err := io.ReadFull(r, start); err != nil || r.borrowed == 0 {
-			t.Fatalf("it holds %d pieces ahead: %v", r.borrowed, err)
+		holds := func() (bytes, sharedPieces int) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return len(r.buffer), fetcher.ahead.used
 		}
-		synctest.Wait()
+		start := make([]byte, 7*shelf.PieceBytes+5)
+		_, err := io.ReadFull(r, start)
+		if _, shared := holds(); err != nil || shared == 0 {
+			t.Fatalf("it holds %d pieces ahead: %v", shared, err)
+		}
 		time.Sleep(holdAhead + time.Millisecond)
 		synctest.Wait()
-		if fetcher.ahead.used != 0 || len(r.buffer) != shelf.PieceBytes {
-			t.Errorf("after a pause it holds %d bytes, and %d shared pieces", len(r.buffer), fetcher.ahead.used)
+		if own, shared := holds(); shared != 0 || own != shelf.PieceBytes {
+			t.Errorf("after a pause it holds %d bytes, and %d shared pieces", own, shared)
 		}
-		if rest, err := io.ReadAll(r); err != nil || !bytes.Equal(append(start, rest...), data) || fetcher.ahead.used != 0 {
-			t.Errorf("it went on for %d bytes, and holds %d shared pieces: %v", len(rest), fetcher.ahead.used, err)
+		rest, err := io.ReadAll(r)
+		if _, shared := holds(); err != nil || !bytes.Equal(append(start, rest...), data) || shared != 0 {
+			t.Errorf("it went on for %d bytes, and holds %d shared pieces: %v", len(rest), shared, err)
 		}
 	})
 }
