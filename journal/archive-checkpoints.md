@@ -41,4 +41,6 @@ One run of each build on real processes: an origin, 8 keepers and one file, on t
 
 `get` by name is slower with the origin off because it now waits 1.2 s for the origin, which alone is sure to have a version added a moment ago.
 
-That run also showed a wrong guess: that keepers' visits to the origin would fetch checkpoints often enough. Eight keepers that had started together made no visit for 8 s. The origin now also sends its checkpoint with its own round of gossip.
+"No such item" at first gave only the end of the last span. The independent check found that false for an item archived between two spans, so it now names them.
+
+The run above showed another wrong guess: that keepers' visits to the origin would fetch checkpoints often enough. Eight keepers that had started together made no visit for 8 s. The origin now also sends its checkpoint with its own round of gossip.

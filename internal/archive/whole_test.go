@@ -80,7 +80,7 @@ func (s *swarm) expectUnknown(link invite.Link, page http.Handler, archived peri
 	})
 	s.await("the page answers for the file", func() bool {
 		reply := s.request(page, fmt.Sprintf("/archive/file/%s/%s", s.archived(frame).SHA256, frame))
-		if reply.Code != http.StatusServiceUnavailable && !strings.Contains(reply.Body.String(), "no such file as of") {
+		if reply.Code != http.StatusServiceUnavailable && !strings.Contains(reply.Body.String(), "among what the origin archived from") {
 			s.t.Fatalf("the page gave %d: %s", reply.Code, reply.Body)
 		}
 		return reply.Code == http.StatusNotFound

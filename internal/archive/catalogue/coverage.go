@@ -62,25 +62,32 @@ func (c Coverage) String() string {
 	if len(c.Spans) == 0 {
 		return "No checkpoint of the origin covers this list, so it is unknown whether the archive has more."
 	}
-	var spans []string
 	var overlap string
-	for i, s := range c.Spans {
-		spans = append(spans, fmt.Sprintf("from %s to %s", s.From.Format(time.RFC3339), s.To.Format(time.RFC3339)))
-		if i > 0 && s.From.Before(c.Spans[i-1].To) {
+	for i, s := range c.Spans[1:] {
+		if s.From.Before(c.Spans[i].To) {
 			overlap = " Spans overlap, and each covers one origin only: two ran on one key, or a clock was set back."
 		}
 	}
-	if len(spans) > maxSpansSpelt {
-		spans = []string{fmt.Sprintf("in %d earlier spans, which the JSON lists,", len(spans)-1), spans[len(spans)-1]}
+	return fmt.Sprintf("Complete as of %s for %s. Other times are unknown.%s", c.AsOf().Format(time.RFC3339), c.archived(), overlap)
+}
+
+// archived names the spans in words.
+func (c Coverage) archived() string {
+	var spans []string
+	for _, s := range c.Spans {
+		spans = append(spans, fmt.Sprintf("from %s to %s", s.From.Format(time.RFC3339), s.To.Format(time.RFC3339)))
 	}
-	return fmt.Sprintf("Complete as of %s for what the origin archived %s. Other times are unknown.%s",
-		c.AsOf().Format(time.RFC3339), strings.Join(spans, " and "), overlap)
+	if len(spans) > maxSpansSpelt {
+		spans = []string{fmt.Sprintf("in %d earlier spans, which a list in JSON names,", len(spans)-1), spans[len(spans)-1]}
+	}
+	return "what the origin archived " + strings.Join(spans, " and ")
 }
 
 // NoSuch is the error for something that a list does not have, such as "item" or "file".
+// It names the spans, since the item may have been archived between two of them.
 func (c Coverage) NoSuch(what string) error {
 	if asOf := c.AsOf(); asOf != nil {
-		return fmt.Errorf("the archive has no such %s as of %s; other times are unknown", what, asOf.Format(time.RFC3339))
+		return fmt.Errorf("the archive has no such %s as of %s among %s; other times are unknown", what, asOf.Format(time.RFC3339), c.archived())
 	}
 	return fmt.Errorf("the archive has no such %s on the keepers in reach; no checkpoint covers their lists, so it is unknown whether others have it", what)
 }
