@@ -190,7 +190,7 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 	fs.WalkDir(os.DirFS(dir), ".", func(item string, _ fs.DirEntry, _ error) error {
 		failure, named := failures[item]
 		if content, err := os.ReadFile(filepath.Join(dir, item)); err == nil && (named && failure == "" || slices.Contains(expected, item)) {
-			fetches = append(fetches, fetch{span: during, item: item, sha256: hash(content)})
+			fetches = append(fetches, fetch{span: during, item: item, coverage: said, sha256: hash(content)})
 		}
 		return nil
 	})

@@ -7,19 +7,24 @@ import (
 	"time"
 )
 
+// restartAmongNewKeepers cuts off all keepers, restarts the origin, and starts three new keepers.
+func (s *show) restartAmongNewKeepers(restart fault) (fresh []*peer, heal func()) {
+	for range 3 {
+		fresh = append(fresh, s.add("keep", "", keeperArgs...))
+	}
+	heal = s.partition(s.keepers...)
+	restart.do(s.world, s.origin)()
+	for _, p := range fresh {
+		s.start(p)
+	}
+	return fresh, heal
+}
+
 // The origin returns on an empty disk and archives on new keepers, while those with the catalogue are cut off.
 func TestAWipedOriginAmongEmptyKeepers(t *testing.T) {
 	s, _ := newSmallShow(t, 3)
 	old := s.files("east/")[0]
-	var fresh []*peer
-	for range 3 {
-		fresh = append(fresh, s.add("keep", "", keeperArgs...))
-	}
-	heal := s.partition(s.keepers...)
-	wipe.do(s.world, s.origin)()
-	for _, p := range fresh {
-		s.start(p)
-	}
+	fresh, heal := s.restartAmongNewKeepers(wipe)
 	// The origin cannot know whether an earlier station was revoked, so the operator authorises another.
 	s.authorise("north")
 	must(t, s.addBatch(s.ctx, "north", "island", 1000))

@@ -108,10 +108,13 @@ func (r *record) promised(f fetch) bool {
 	if s, ok := r.nights[f.item]; ok && s.from <= f.from && f.to <= s.to {
 		return true
 	}
-	return !r.ruined[f.item] && slices.ContainsFunc(r.claims, func(c claim) bool {
-		return c.Item == f.item && c.by != nil && c.at <= f.from &&
-			!slices.ContainsFunc(c.holders, func(holders []*history) bool { return r.hostsDown(c, holders, f.span) > 2 })
-	})
+	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.Item == f.item && r.fetchable(c, f.span) })
+}
+
+// fetchable reports whether an item was archived before a fetch, and each of its shelves had at most two hosts down.
+func (r *record) fetchable(c claim, during span) bool {
+	return !r.ruined[c.Item] && c.by != nil && c.at <= during.from &&
+		!slices.ContainsFunc(c.holders, func(holders []*history) bool { return r.hostsDown(c, holders, during) > 2 })
 }
 
 // hostsDown counts a shelf's hosts that were down, or had lost it, at any time
@@ -133,7 +136,7 @@ func (r *record) hostsDown(c claim, holders []*history, during span) int {
 func (r *record) judgeFetches(v *verdict) {
 	sums := map[string]string{}
 	for _, c := range r.claims {
-		if first, ok := sums[c.Item]; ok && first != c.SHA256 {
+		if first, ok := sums[c.Item]; ok && first != c.SHA256 && r.sent[c.SHA256].item == "" {
 			v.add("two contents", "%s was archived as %s and as %s", c.Item, first, c.SHA256)
 		}
 		sums[c.Item] = c.SHA256
@@ -147,8 +150,12 @@ func (r *record) judgeFetches(v *verdict) {
 		case f.sha256 == "" && r.promised(f):
 			v.add("fetch failed", "%s, from %.1f to %.1f s: %s", f.item, f.from.Seconds(), f.to.Seconds(), f.failure)
 		case f.sha256 == "":
-		case !genuine || claimed && f.sha256 != want || s.item != "" && s.item != f.item:
+		case !genuine || s.item == "" && claimed && f.sha256 != want || s.item != "" && s.item != f.item:
 			v.add("wrong bytes", "%s came back as %s", f.item, f.sha256)
+		case slices.ContainsFunc(r.claims, func(c claim) bool {
+			return c.Item == f.item && r.sent[c.SHA256].due > s.due && c.at <= f.from && r.mustKnow(c, f.span, f.coverage)
+		}):
+			v.add("old version", "%s, from %.1f to %.1f s, came back as it was at %.1f s", f.item, f.from.Seconds(), f.to.Seconds(), s.due.Seconds())
 		}
 	}
 }

@@ -20,8 +20,9 @@ func (r *record) runOf(stated span) (run *life, real span) {
 		// The switch that sets a clock wrong need not reach the archive, so either clock may have dated the span.
 		for _, skew := range []time.Duration{l.skew, 0} {
 			s := span{stated.from - skew, stated.to - skew}
-			lived := l.history == r.peers[0] && l.from-step <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
-			if lived && (run == nil || s.from-l.from < real.from-run.from) {
+			// A sentence gives whole seconds.
+			lived := l.history == r.peers[0] && l.from-time.Second <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
+			if lived && (run == nil || (s.from-l.from).Abs() < (real.from-run.from).Abs()) {
 				run, real = l, s
 			}
 		}
@@ -38,16 +39,22 @@ func (r *record) covers(said coverage, c claim) bool {
 	})
 }
 
-// undeniable reports whether an answer must know of an item. That is so if the
+// mustKnow reports whether an answer must know of a claim. That is so if the
 // item had to be fetchable, whatever the answer's spans. It is also so if the item
 // was archived inside those spans, however many of its holders are down.
-func (r *record) undeniable(item string, question span, said coverage) bool {
-	return r.promised(fetch{span: question, item: item}) || slices.ContainsFunc(r.claims, func(c claim) bool {
-		if c.Item != item || c.by == nil || !r.covers(said, c) {
-			return false
+func (r *record) mustKnow(c claim, question span, said coverage) bool {
+	if c.by != nil && r.covers(said, c) {
+		lost := slices.ContainsFunc(r.holders(c), func(h *history) bool { return h.lost(c, question.to) })
+		if said.stated || c.at <= question.from && !lost {
+			return true
 		}
-		return said.stated || c.at <= question.from && !slices.ContainsFunc(r.holders(c), func(h *history) bool { return h.lost(c, question.to) })
-	})
+	}
+	return r.fetchable(c, question)
+}
+
+// undeniable reports whether an answer must know of an item.
+func (r *record) undeniable(item string, question span, said coverage) bool {
+	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.Item == item && r.mustKnow(c, question, said) })
 }
 
 // healthy reports whether the origin and every keeper were in reach during a question, and for a while before.
@@ -72,8 +79,12 @@ func (r *record) judgeListings(v *verdict) {
 				v.add("false list", "%s lists %s, which nobody added", l.by, item)
 			}
 		}
+		question := l.span
+		if l.cached && l.stated {
+			question.from -= freshLimit
+		}
 		for _, c := range r.claims {
-			if l.whole && c.by != nil && (c.Seq == 0 || l.chunks) && !listed[c.Item] && r.undeniable(c.Item, l.span, l.coverage) {
+			if l.whole && (c.Seq == 0 || l.chunks) && !listed[c.Item] && r.mustKnow(c, question, l.coverage) {
 				v.add("short list", "%s, from %.1f to %.1f s, lacks %s of %.1f s, and is complete for %v", l.by, l.from.Seconds(), l.to.Seconds(), c.Item, c.at.Seconds(), l.runs)
 				break
 			}

@@ -73,6 +73,13 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 			r.halves[half], r.counts[0].copies[half] = "s", r.peers[4+i%2:][:1]
 		}
 	}
+	// correct gives the file a second version, which is archived at that time, and has a fetch give one of the two.
+	correct := func(r *record, at float64, fetched string) {
+		file(r)
+		r.sent["g"] = sent{item: "east/f", due: seconds(8)}
+		r.claims = append(r.claims, claim{Item: "east/f", SHA256: "g", Shelves: []string{"u"}, holders: r.claims[0].holders, at: seconds(at), by: r.lives[0]})
+		r.fetches[0].item, r.fetches[0].sha256 = "east/f", fetched
+	}
 	revoke := func(r *record, at float64) { file(r); r.revoked = map[string]time.Duration{"east": seconds(at)} }
 	for _, c := range []struct {
 		name, want string
@@ -115,6 +122,14 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 			list(r, 10, true)
 			r.listings[0].coverage = upTo(6)
 		}},
+		{"a page's list as of a moment ago", "", func(r *record, _ *life) {
+			list(r, 8, true)
+			r.listings[0].coverage, r.listings[0].cached = upTo(6), true
+		}},
+		{"a page's list as of long ago", "short list", func(r *record, _ *life) {
+			list(r, 14, true)
+			r.listings[0].coverage, r.listings[0].cached = upTo(6), true
+		}},
 		{"a short list by a wrong clock", "short list", func(r *record, _ *life) {
 			failFetch(r, 3)
 			list(r, 10, true)
@@ -134,6 +149,10 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		}},
 		{"unknown inside a span", "called unknown", func(r *record, _ *life) { failFetch(r, 3); r.fetches[0].unknown, r.fetches[0].coverage = true, upTo(8) }},
 		{"unknown as of before it", "", func(r *record, _ *life) { failFetch(r, 3); r.fetches[0].unknown, r.fetches[0].coverage = true, upTo(6) }},
+		{"the newer version", "", func(r *record, _ *life) { correct(r, 9, "g") }},
+		{"the older version", "old version", func(r *record, _ *life) { correct(r, 9, "f") }},
+		{"the only version so far", "", func(r *record, _ *life) { correct(r, 12, "f") }},
+		{"a chunk under a file's name", "wrong bytes", func(r *record, _ *life) { correct(r, 9, "6") }},
 		{"two shelves", "", func(r *record, _ *life) { twoShelves(r, 2, 4, 5) }},
 		{"a second shelf on two hosts", "false archived", func(r *record, _ *life) { twoShelves(r, 3, 4, 5) }},
 		{"no fetch with two of each shelf down", "fetch failed", func(r *record, _ *life) {

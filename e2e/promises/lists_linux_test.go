@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"time"
 )
 
@@ -22,6 +23,18 @@ func (w *world) readCoverage(answer []byte) (c coverage) {
 	c.stated = json.Unmarshal(answer, &keys) == nil && json.Unmarshal(keys["complete_for"], &runs) == nil
 	for _, run := range runs {
 		c.runs = append(c.runs, span{run.From.Sub(w.began), run.To.Sub(w.began)})
+	}
+	return c
+}
+
+var spanInText = regexp.MustCompile(`from (\d{4}-[\d:.TZ-]+Z) to (\d{4}-[\d:.TZ-]+Z)`)
+
+// readSpans reads the spans that a sentence names.
+func (w *world) readSpans(text []byte) (c coverage) {
+	for _, match := range spanInText.FindAllSubmatch(text, -1) {
+		from, _ := time.Parse(time.RFC3339, string(match[1]))
+		to, _ := time.Parse(time.RFC3339, string(match[2]))
+		c.stated, c.runs = true, append(c.runs, span{from.Sub(w.began), to.Sub(w.began)})
 	}
 	return c
 }
@@ -68,7 +81,7 @@ func page(ctx context.Context, p *peer, path string, header http.Header) (status
 
 // listByPage records a peer's own list of files.
 func (w *world) listByPage(ctx context.Context, p *peer) listing {
-	l := listing{span: span{from: w.now()}, by: "the page of " + p.name}
+	l := listing{span: span{from: w.now()}, by: "the page of " + p.name, cached: true}
 	var got struct {
 		Items      []line
 		Total      int
@@ -102,6 +115,9 @@ func (w *world) download(ctx context.Context, p *peer, c claim, from int) {
 		f.sha256 = fmt.Sprintf("%d other bytes, from the page of %s", len(body), p.name)
 	default:
 		f.unknown, f.failure = status == http.StatusNotFound, fmt.Sprintf("the page of %s gave status %d and %d bytes: %v", p.name, status, len(body), err)
+		if f.unknown {
+			f.coverage, f.failure = w.readSpans(body), fmt.Sprintf("the page of %s said %q", p.name, body)
+		}
 	}
 	w.write(func(time.Duration) { w.fetches = append(w.fetches, f) })
 }

@@ -134,6 +134,7 @@ type listing struct {
 	by     string
 	items  []string
 	whole  bool // it did not say that it may be short
+	cached bool // a page may give the list that it made a moment ago
 	chunks bool // it was asked for chunks too
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -21,7 +22,10 @@ const largeFile = shelfBytes + 5_000_000
 
 // newRoomyShow is a small show whose keepers copy quickly, and whose copies are counted.
 func newRoomyShow(t *testing.T, keepers int) (s *show, clients context.Context) {
-	s, clients = newShowWith(t, keepers, "--keep", "2GB", "--max-upload", "200Mbps")
+	if runtime.NumCPU() < 4 {
+		t.Skip("SKIPPED: copying large files beside a show needs 4 cores")
+	}
+	s, clients = smallShowIn(newWorld(t, "--upload", "30Mbps"), keepers, "--keep", "2GB", "--max-upload", "200Mbps")
 	s.runCounter(s.ctx)
 	s.runLister(clients)
 	s.authorise("west")
@@ -87,7 +91,7 @@ func TestHoldersOfALaterShelfShrinkWhileCutOff(t *testing.T) {
 	s.fetchAll()
 }
 
-// Large files keep coming. Two keepers retire from the start, and the others shrink and fail at random.
+// Large files keep coming. Two keepers retire, and the others shrink and fail at random.
 func TestKeepersLeaveWhileLargeFilesArrive(t *testing.T) {
 	s, clients := newRoomyShow(t, 11)
 	s.runFetcher(clients)
@@ -101,6 +105,7 @@ func TestKeepersLeaveWhileLargeFilesArrive(t *testing.T) {
 	})
 	s.storm(*faultFor/3, s.keepers, shrink, shrink, kill, pause, partition)
 	s.retire(s.keepers[:2]...)
+	kill.do(s.world, s.keepers[0])() // its command still pledges 2 GB, and its owner's later choice must hold
 	s.storm(*faultFor, s.keepers[2:], shrink, shrink, shrink, kill, quit, pause, partition)
 	s.removeWhenRetired(s.keepers[:2]...)
 	must(t, <-added)
@@ -141,7 +146,7 @@ func (w *world) findHalves(keepers []*peer) {
 
 // Five keepers' computers have been awake for a day, and over half of their pledges is used, so they
 // take halves. All other keepers are switched off, and then two that have halves of one file retire.
-func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
+func TestSteadyKeepersRetireAtNight(t *testing.T) {
 	w := newWorld(t, "--upload", "30Mbps")
 	s := &show{world: w, origin: w.all[0], stopClients: func() {}}
 	var steady []*peer

@@ -43,11 +43,10 @@ func newShow(t *testing.T) *show {
 
 // newSmallShow has so many keepers, two viewers and a station.
 func newSmallShow(t *testing.T, keepers int) (s *show, clients context.Context) {
-	return newShowWith(t, keepers, keeperArgs...)
+	return smallShowIn(newWorld(t, "--upload", "30Mbps"), keepers, keeperArgs...)
 }
 
-func newShowWith(t *testing.T, keepers int, keeperArgs ...string) (s *show, clients context.Context) {
-	w := newWorld(t, "--upload", "30Mbps")
+func smallShowIn(w *world, keepers int, keeperArgs ...string) (s *show, clients context.Context) {
 	s = &show{world: w, origin: w.all[0], source: w.feed(w.all[0])}
 	s.keepers, s.viewers = w.crowd(keepers, "keep", keeperArgs...), w.crowd(2, "watch", "--max-upload", "10Mbps")
 	clients = s.open()
