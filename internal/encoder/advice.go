@@ -15,6 +15,9 @@ const (
 	codeOffline      = "encoder-offline"
 	codeRefused      = "encoder-refused"
 	codeWrongKey     = "encoder-wrong-key"
+	codeConnection   = "encoder-connection"
+	codeBadSound     = "encoder-bad-sound"
+	codeSoundClock   = "encoder-sound-clock"
 	codeTakeover     = "encoder-takeover"
 	codeBitrate      = "encoder-bitrate"
 	codeBurst        = "encoder-burst"
@@ -74,6 +77,12 @@ func wrongKey(src source) health.Warning {
 		Advice: "If it is yours, copy the address that the origin printed: in OBS, Stream > Server and Stream Key."}
 }
 
+func connectionFailed(src source, why error) health.Warning {
+	return health.Warning{Code: codeConnection, Severity: health.Notice,
+		Text:   fmt.Sprintf("A connection (%s) ended without a usable stream: %v.", src, why),
+		Advice: "If it is your encoder, give it the address that the origin printed, starting with rtmp:// or srt://, and start it again."}
+}
+
 func tookOver(newer, older source) health.Warning {
 	return health.Warning{Code: codeTakeover, Severity: health.Degraded,
 		Text:   fmt.Sprintf("A new encoder (%s) took over from the one that was connected (%s).", newer, older),
@@ -114,14 +123,13 @@ func burst(size int, declaredMbps float64) health.Warning {
 
 func keyframesTooRare(seconds, fps float64) health.Warning {
 	return health.Warning{Code: codeKeyframes, Severity: health.Degraded,
-		Text: fmt.Sprintf("Keyframes (IDR frames) are %.1f s or more apart. A viewer who joins or misses a chunk waits that long for a picture.", seconds),
-		Advice: fmt.Sprintf("In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -g %.0f -sc_threshold 0. "+
-			"Leave open GOP and intra refresh off.", max(fps, 1))}
+		Text:   fmt.Sprintf("Keyframes are %.1f s or more apart. A viewer who joins or misses a chunk waits that long for a picture.", seconds),
+		Advice: fmt.Sprintf("In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -g %.0f -sc_threshold 0.", max(fps, 1))}
 }
 
 func noKeyframeYet(src source) health.Warning {
 	return health.Warning{Code: codeNoKeyframe, Severity: health.Critical,
-		Text:   fmt.Sprintf("An encoder (%s) is connected but has sent no keyframe (IDR frame), so nothing can be shown yet.", src),
+		Text:   fmt.Sprintf("An encoder (%s) is connected but has sent no keyframe, so nothing can be shown yet.", src),
 		Advice: "In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -c:v libx264 -vf fps=30 -g 30 in place of -c:v copy."}
 }
 
@@ -134,7 +142,7 @@ func frameRateTooLow(fps float64) health.Warning {
 func pictureSkipped(why error) health.Warning {
 	return health.Warning{Code: codeBadFrame, Severity: health.Critical,
 		Text:   fmt.Sprintf("A frame was left out (%v), so the picture is spoilt until the next keyframe.", why),
-		Advice: "A frame may have 8 MB and about 45 slices: with ffmpeg use -slices 4. Over SRT, raise the latency."}
+		Advice: "Check the network between the encoder and the origin. Over SRT, raise the latency. A frame may have up to 8 MB."}
 }
 
 func encoderSlow(speed float64) health.Warning {
@@ -152,6 +160,18 @@ func soundDropped(what string) health.Warning {
 	return health.Warning{Code: codeSoundDropped, Severity: health.Degraded,
 		Text:   "The stream goes out without sound: the encoder's is " + what + ".",
 		Advice: "In OBS set Output > Audio Encoder to AAC and Audio > Channels to Stereo. With ffmpeg use -c:a aac -ac 2."}
+}
+
+func soundSkipped(why error) health.Warning {
+	return health.Warning{Code: codeBadSound, Severity: health.Degraded,
+		Text:   fmt.Sprintf("Some sound was left out: %v.", why),
+		Advice: "If this goes on, check the network and the encoder's audio source. With ffmpeg use -c:a aac -af aresample=async=1."}
+}
+
+func soundMoved(ahead time.Duration) health.Warning {
+	return health.Warning{Code: codeSoundClock, Severity: health.Notice,
+		Text:   fmt.Sprintf("The sound's timestamps are %v from the picture's, so the sound is played as it arrives.", ahead.Abs().Round(time.Second/10)),
+		Advice: "If it is out of step, let the encoder stamp both from one clock. With ffmpeg use -use_wallclock_as_timestamps 1 on both inputs."}
 }
 
 func soundStopped() health.Warning {

@@ -14,7 +14,7 @@ func BenchmarkFraming(b *testing.B) {
 	for b.Loop() {
 		r = newRig(b)
 		s := r.newSession(b.Context(), source{}, nil)
-		s.pace.due = s.began.Add(-time.Minute) // so late that it is not paced
+		s.pace.due = time.Now().Add(-time.Minute) // so late that it is not paced
 		s.readTS(bytes.NewReader(stream))
 	}
 	var total, frames, fragments int

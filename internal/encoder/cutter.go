@@ -9,8 +9,6 @@ const (
 	maxHold      = media.Second / 10
 	holdPercent  = 40
 	maxHeldBytes = 32 << 10
-	// maxHeldSound bounds the AAC frames that wait for a picture: about 5 s of them.
-	maxHeldSound = 256
 )
 
 // chunkFacts describes a finished chunk.
@@ -37,13 +35,22 @@ type cutter struct {
 	heldBytes    int           // of video
 }
 
-// picture takes the next picture; its DTS is above lastDTS. A break is always an IDR frame.
-func (c *cutter) picture(f media.Frame, init []byte, isBreak bool) {
-	if isBreak || c.endsBefore(f) {
-		c.close()
-	}
+// picture takes the next picture, whose DTS is above lastDTS, and the sound that came before it. A
+// break is always a keyframe. It returns how many AAC frames it left out because they overlap others.
+func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBreak bool) (overlap int) {
 	if isBreak {
+		c.close()
 		c.audio, c.lastSound = nil, 0
+	}
+	for _, s := range sound {
+		if s.DTS > c.lastSound {
+			c.lastSound, c.audio = s.DTS, append(c.audio, s)
+		} else {
+			overlap++
+		}
+	}
+	if c.endsBefore(f) {
+		c.close()
 	}
 	first := !c.open
 	c.add(f, first, isBreak)
@@ -65,14 +72,7 @@ func (c *cutter) picture(f media.Frame, init []byte, isBreak bool) {
 	case first || c.heldBytes >= maxHeldBytes || held > min(maxHold, c.left()*holdPercent/100):
 		c.flush()
 	}
-}
-
-// sound takes an AAC frame. It leaves with the next pictures that do.
-func (c *cutter) sound(f media.Frame) {
-	if f.DTS > c.lastSound && len(c.audio) < maxHeldSound {
-		c.lastSound = f.DTS
-		c.audio = append(c.audio, f)
-	}
+	return overlap
 }
 
 func (c *cutter) flush() {

@@ -8,53 +8,57 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"umbra/internal/encoder/elementary"
 	"umbra/internal/media"
 )
 
-// normalise notes parameter sets, drops padding, and puts the parameter sets before each IDR frame
-// so that a decoder can always start there. It returns nil if there is no picture to decode.
-func (s *session) normalise(units [][]byte) (out [][]byte, idr bool) {
-	var sps, pps, rest [][]byte
-	hasPicture := false
+// describe notes a picture's parameter sets, and returns the header of its first slice.
+func (s *session) describe(units [][]byte) (elementary.Slice, error) {
 	for _, unit := range units {
-		if len(unit) == 0 {
-			continue
-		}
-		switch kind := h264.NALUType(unit[0] & 0x1f); kind {
-		case h264.NALUTypeSPS:
-			sps = append(sps, unit)
-		case h264.NALUTypePPS:
-			pps = append(pps, unit)
-		case h264.NALUTypeAccessUnitDelimiter, h264.NALUTypeFillerData:
-		default:
-			hasPicture = hasPicture || kind >= h264.NALUTypeNonIDR && kind <= h264.NALUTypeIDR
-			idr = idr || kind == h264.NALUTypeIDR
-			rest = append(rest, unit)
+		if isParameterSet(unit) {
+			s.sets.Add(unit)
 		}
 	}
-	if sps != nil {
-		s.sps = sps
-	}
-	if pps != nil {
-		s.pps = pps
-	}
-	switch {
-	case !hasPicture || s.sps == nil || s.pps == nil:
-		return nil, false
-	case idr:
-		return slices.Concat(s.sps, s.pps, rest), true
-	default:
-		return slices.Concat(sps, pps, rest), false
-	}
+	return s.sets.Slice(units[slices.IndexFunc(units, elementary.IsSlice)])
 }
 
-// adoptSettings brings the latest headers into effect. Repeating the same ones is no change.
-func (s *session) adoptSettings() (changed bool, err error) {
-	next := media.Settings{SPS: s.sps[0], PPS: s.pps[0], Audio: s.audio}
+func isParameterSet(unit []byte) bool {
+	return elementary.TypeOf(unit) == h264.NALUTypeSPS || elementary.TypeOf(unit) == h264.NALUTypePPS
+}
+
+// normalise drops padding, and reports whether the picture is a keyframe: one at which a decoder can
+// start. It puts all parameter sets before a keyframe, since later pictures may use any of them.
+//
+// Some encoders send an IDR frame only once. They mark recovery points instead, or send plain intra
+// pictures, which are marked here because decoders wait for the mark. While IDR frames do come, a
+// plain intra picture is a scene cut, and the pictures after it may refer to those before.
+func (s *session) normalise(units [][]byte, slice elementary.Slice, dts media.Ticks) (out [][]byte, keyframe bool) {
+	if slice.IDR {
+		s.lastIDR = dts
+	}
+	var mark [][]byte
+	keyframe = slice.IDR || slices.ContainsFunc(units, elementary.HasRecoveryPoint)
+	if !keyframe && slice.Intra && (slice.SPS.MaxNumRefFrames <= 1 || s.init == nil || abs(dts-s.lastIDR) > longestGOP) {
+		keyframe, mark = true, [][]byte{elementary.RecoveryPoint}
+	}
+	units = slices.DeleteFunc(units, func(unit []byte) bool {
+		kind := elementary.TypeOf(unit)
+		return kind == h264.NALUTypeAccessUnitDelimiter || kind == h264.NALUTypeFillerData || keyframe && isParameterSet(unit)
+	})
+	if !keyframe {
+		return units, false
+	}
+	first := slices.IndexFunc(units, elementary.IsSlice)
+	return slices.Concat(s.sets.All(), units[:first], mark, units[first:]), true
+}
+
+// adoptSettings brings a keyframe's headers into effect. Repeating the same ones is no change.
+func (s *session) adoptSettings(slice elementary.Slice) (changed bool, err error) {
+	next := media.Settings{SPS: slice.SPS.Unit, PPS: slice.PPS, Audio: s.audio}
 	if next.Equal(s.settings) {
 		return false, nil
 	}
-	if err := checkPicture(next.SPS); err != nil {
+	if err := checkPicture(slice.SPS); err != nil {
 		return false, err
 	}
 	init, err := next.Init()
@@ -66,12 +70,10 @@ func (s *session) adoptSettings() (changed bool, err error) {
 }
 
 // checkPicture refuses the kinds of H.264 that browsers and phones do not decode.
-func checkPicture(rawSPS []byte) error {
-	var sps h264.SPS
-	if err := sps.Unmarshal(rawSPS); err != nil {
-		return wrongCodec("H.264 with a header that cannot be read")
-	}
+func checkPicture(sps *elementary.SPS) error {
 	switch {
+	case sps.Err != nil:
+		return wrongCodec("H.264 with a header that cannot be read")
 	case sps.BitDepthLumaMinus8 > 0 || sps.BitDepthChromaMinus8 > 0:
 		return wrongColour(fmt.Sprintf("%d-bit", 8+max(sps.BitDepthLumaMinus8, sps.BitDepthChromaMinus8)))
 	case sps.ChromaFormatIdc == 2:

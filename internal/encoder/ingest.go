@@ -1,7 +1,8 @@
 // Package encoder takes a stream from OBS, ffmpeg or the like, over RTMP, SRT or a pipe, and turns
 // it into chunks on one rising timeline. A frame passes through these files:
 //
-//	rtmp.go, flv.go; srt.go, packets.go, ts.go   protocols, whose details stop here
+//	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/   protocols, whose details stop here
+//	elementary/                                  whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, sound.go, pace.go       one encoder's frames, moved onto the timeline
 //	schedule.go, cutter.go                       chunks, written to the Sink
 //	meter.go, advice.go                          what the operator is told about them
@@ -11,10 +12,15 @@ import (
 	"cmp"
 	"crypto/subtle"
 	"errors"
+	"io"
 	"log/slog"
+	"net"
+	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"umbra/internal/health"
 	"umbra/internal/unit"
@@ -23,10 +29,12 @@ import (
 // Sink receives each chunk as its bytes are made. Calls never overlap, every BeginChunk is followed
 // by an EndChunk, and the Sink may keep the slices.
 type Sink interface {
-	// BeginChunk starts a chunk. keyframe says that its first frame is an IDR frame.
+	// BeginChunk starts a chunk. keyframe says that its first frame is a keyframe.
 	BeginChunk(keyframe bool)
 	Write(p []byte)
 	EndChunk()
+	// KeepAlive comes between chunks, once a second, while a slow camera makes its next picture.
+	KeepAlive()
 }
 
 // Config is what an Ingest needs. All of it is required.
@@ -75,11 +83,28 @@ func (in *Ingest) isKey(s string) bool {
 	return in.key != "" && subtle.ConstantTimeCompare([]byte(strings.TrimSpace(s)), []byte(in.key)) == 1
 }
 
+// hasKey reports whether the key is a part of an address or of an SRT stream id, such as
+// "live/KEY?x=1" or "#!::r=KEY,m=publish".
+func (in *Ingest) hasKey(address string) bool {
+	if plain, err := url.PathUnescape(address); err == nil && plain != address && in.hasKey(plain) {
+		return true
+	}
+	parts := strings.FieldsFunc(address, func(r rune) bool { return strings.ContainsRune("/?&=,:;'\"\x00", r) || unicode.IsSpace(r) })
+	return in.isKey(address) || slices.ContainsFunc(parts, in.isKey)
+}
+
+// isHangUp reports whether err says only that the peer closed its connection or went away.
+func isHangUp(err error) bool {
+	op, isNetwork := errors.AsType[*net.OpError](err)
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || isNetwork && !op.Timeout()
+}
+
 // putOnAir makes s the current session. The caller holds mu.
 func (in *Ingest) putOnAir(s *session) {
 	if old := in.current; old != nil {
 		in.takeOffAir()
 		old.replaced = true
+		old.cancel()
 		go old.hangUp() // closing may wait on the network
 		in.health.RaiseFor(tookOver(s.source, old.source), eventShownFor)
 	}
@@ -102,13 +127,20 @@ func (in *Ingest) stalled(s *session) {
 	defer in.mu.Unlock()
 	if in.current == s && time.Since(s.lastAt) >= stallAfter {
 		in.cutter.close()
-		in.meter.stalled()
+		if s.exposing() {
+			in.cutter.sink.KeepAlive()
+			in.stall.Reset(stallAfter)
+		} else {
+			in.meter.stalled()
+		}
 	}
 }
 
 // finish ends s, whose input ended with err, and returns the reason to give for that.
 func (in *Ingest) finish(s *session, err error) error {
-	err = cmp.Or(s.release(), err)
+	defer s.cancel()
+	s.release()
+	err = cmp.Or(s.err, err)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if s.replaced {
@@ -122,6 +154,10 @@ func (in *Ingest) finish(s *session, err error) error {
 	}
 	if r, ok := errors.AsType[*Refusal](err); ok {
 		in.health.RaiseFor(r.warning(), eventShownFor)
+	} else if s.ctx.Err() == nil && !isHangUp(err) {
+		in.health.RaiseFor(connectionFailed(s.source, err), eventShownFor)
+	} else if s.ctx.Err() == nil && s.pictures == 0 && !s.began.IsZero() {
+		in.health.RaiseFor(connectionFailed(s.source, errors.New("it left before its first keyframe")), eventShownFor)
 	}
 	in.log.Info("encoder left", "protocol", s.source.protocol, "from", s.source.from, "reason", err)
 	return err

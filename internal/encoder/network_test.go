@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/bluenviron/gortmplib"
-	"github.com/bluenviron/gortmplib/pkg/message"
 	srt "github.com/datarhei/gosrt"
 
+	"umbra/internal/encoder/rtmp"
 	"umbra/internal/media/mediatest"
 )
 
@@ -124,12 +124,11 @@ func publisher(t *testing.T, address string) *gortmplib.Client {
 }
 
 func TestEnhancedRTMPIsRefusedByName(t *testing.T) {
-	s := newRig(t).newSession(t.Context(), source{}, nil)
-	for name, msg := range map[string]message.Message{
-		"HEVC": &message.VideoExSequenceStart{FourCC: message.FourCCHEVC},
-		"AV1":  &message.VideoExSequenceStart{FourCC: message.FourCCAV1},
-	} {
-		if err := s.takeRTMP(msg, nil); err == nil || !strings.Contains(err.Error(), name) {
+	for name, tag := range map[string]string{"HEVC": "\x90hvc1", "AV1": "\x90av01"} {
+		err := newRig(t).newSession(t.Context(), source{}, nil).readRTMP(func() (rtmp.Message, error) {
+			return rtmp.Message{Kind: rtmp.Video, Body: []byte(tag)}, nil
+		})
+		if err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

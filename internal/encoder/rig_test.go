@@ -41,10 +41,11 @@ type rig struct {
 	*Ingest
 	t testing.TB
 
-	mu     sync.Mutex
-	open   *made
-	chunks []made
-	log    bytes.Buffer
+	mu        sync.Mutex
+	open      *made
+	chunks    []made
+	log       bytes.Buffer
+	keptAlive []time.Time
 }
 
 func newRig(t testing.TB) *rig {
@@ -70,6 +71,13 @@ func (r *rig) BeginChunk(keyframe bool) {
 }
 
 func (r *rig) Write(p []byte) { r.open.data = append(r.open.data, p...) }
+
+func (r *rig) KeepAlive() {
+	if r.open != nil {
+		r.t.Error("KeepAlive came inside a chunk")
+	}
+	r.keptAlive = append(r.keptAlive, time.Now())
+}
 
 func (r *rig) EndChunk() {
 	r.mu.Lock()

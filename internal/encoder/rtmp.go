@@ -8,13 +8,10 @@ import (
 	"math"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/bluenviron/gortmplib"
-	"github.com/bluenviron/gortmplib/pkg/amf0"
-	"github.com/bluenviron/gortmplib/pkg/message"
+	"umbra/internal/encoder/rtmp"
 )
 
 const (
@@ -65,57 +62,48 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, door *lobby)
 	src := source{"RTMP", conn.RemoteAddr().String()}
 
 	limited := &io.LimitedReader{R: conn, N: greetingBytes}
-	rtmp := &gortmplib.ServerConn{RW: struct {
-		io.Reader
-		io.Writer
-	}{limited, conn}}
 	conn.SetDeadline(time.Now().Add(greetingTime))
-	err := contain(func() error { return in.greet(rtmp, src) })
+	var peer *rtmp.Conn
+	var publish bool
+	var address []string
+	err := contain(func() (err error) {
+		if peer, err = rtmp.NewConn(struct {
+			io.Reader
+			io.Writer
+		}{limited, conn}); err == nil {
+			publish, address, err = peer.Request()
+		}
+		return err
+	})
+	// The key may be anywhere in the address, so that it makes no difference how that was split
+	// between OBS's Server and Stream Key.
+	if err == nil && (!publish || !slices.ContainsFunc(address, in.hasKey)) {
+		in.health.RaiseFor(wrongKey(src), eventShownFor)
+		reject(conn, peer, "authentication failed")
+		peer = nil
+	}
 	door.leave(conn)
-	if err != nil {
-		in.log.Debug("RTMP connection refused", "from", src.from, "err", err)
+	if err != nil && limited.N < greetingBytes && ctx.Err() == nil { // one that sent nothing is only a port check
+		in.health.RaiseFor(connectionFailed(src, fmt.Errorf("it did not get as far as publishing by RTMP (%w)", err)), eventShownFor)
+	}
+	if err != nil || peer == nil {
 		return
 	}
 	limited.N = math.MaxInt64
+	peer.Accept()
 
-	s := in.newSession(ctx, src, func() { conn.Close() })
-	err = in.finish(s, contain(func() error {
-		for {
-			conn.SetDeadline(time.Now().Add(idleLimit))
-			if err := s.takeRTMP(rtmp.Read()); err != nil {
-				return err
-			}
-		}
-	}))
+	err = in.newSession(ctx, src, func() { conn.Close() }).readRTMP(func() (rtmp.Message, error) {
+		conn.SetDeadline(time.Now().Add(idleLimit))
+		return peer.Read()
+	})
 	if r, ok := errors.AsType[*Refusal](err); ok {
-		conn.SetDeadline(time.Now().Add(farewellTime))
-		if rtmp.Write(rejection(r)) == nil {
-			io.Copy(io.Discard, conn)
-		}
+		reject(conn, peer, r.Error())
 	}
 }
 
-// greet admits a publisher that has the key anywhere in its path, so that it makes no difference
-// how the address was split between OBS's Server and Stream Key.
-func (in *Ingest) greet(rtmp *gortmplib.ServerConn, src source) error {
-	if err := rtmp.Initialize(); err != nil {
-		return err
-	}
-	if err := rtmp.AcceptConn(); err != nil {
-		return err
-	}
-	if !rtmp.Publish || !slices.ContainsFunc(strings.Split(rtmp.URL.Path, "/"), in.isKey) {
-		in.health.RaiseFor(wrongKey(src), eventShownFor)
-		return errors.Join(errors.New("not a publisher with the stream key"), rtmp.RejectAction())
-	}
-	return rtmp.AcceptAction()
-}
-
-// rejection is the status message whose description ffmpeg and OBS print.
-func rejection(r *Refusal) message.Message {
-	return &message.CommandAMF0{ChunkStreamID: 5, MessageStreamID: 0x1000000, Name: "onStatus", Arguments: []any{nil, amf0.Object{
-		{Key: "level", Value: "error"},
-		{Key: "code", Value: "NetStream.Publish.Rejected"},
-		{Key: "description", Value: r.Error()},
-	}}}
+// reject tells the encoder why it is refused, and gives it time to read that.
+func reject(conn net.Conn, peer *rtmp.Conn, reason string) {
+	conn.SetDeadline(time.Now().Add(farewellTime))
+	peer.Reject(reason)
+	io.Copy(io.Discard, conn)
 }

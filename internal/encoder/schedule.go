@@ -9,6 +9,8 @@ import (
 
 const (
 	chunkLength = media.Second
+	// usualInterval is the time between pictures that is assumed until it is known.
+	usualInterval = media.Second / 30
 	// maxStretch is how much longer a chunk may be in order to end just before an IDR frame.
 	maxStretch = media.Second / 4
 
@@ -101,4 +103,4 @@ func (r *rhythm) add(step media.Ticks) {
 	r.median = sorted[(len(sorted)-1)/2]
 }
 
-func (r *rhythm) interval() media.Ticks { return cmp.Or(r.median, media.Second/30) }
+func (r *rhythm) interval() media.Ticks { return cmp.Or(r.median, usualInterval) }

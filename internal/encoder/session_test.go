@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"umbra/internal/clip"
+	"umbra/internal/encoder/elementary"
 	"umbra/internal/media"
 )
 
@@ -38,11 +39,13 @@ func (r *rig) camera(name string) *camera {
 
 // shoot sends a picture, and lets the time until the next pass.
 func (c *camera) shoot(idr bool, length media.Ticks) error {
-	units := [][]byte{{0x41, 1}}
+	units := [][]byte{{0x41, 0x9a, 1}}
 	if idr {
-		units = [][]byte{clipSettings().SPS, clipSettings().PPS, {0x65, 1}}
+		units = [][]byte{clipSettings().SPS, clipSettings().PPS, {0x65, 0x88, 0x84, 1}}
 	}
-	err := c.picture(c.dts, c.dts, units)
+	c.heard()
+	c.picture(elementary.Stamp{DTS: c.dts, PTS: c.dts, Known: true}, units)
+	err := c.err
 	c.dts += length
 	time.Sleep(length.Duration())
 	return err
@@ -208,7 +211,8 @@ func TestEncoderWithNoKeyframe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		c := r.camera("a")
-		c.normalise([][]byte{clipSettings().SPS, clipSettings().PPS})
+		c.sets.Add(clipSettings().SPS)
+		c.sets.Add(clipSettings().PPS)
 		for range 120 {
 			c.shoot(false, frame)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // SRTListener takes MPEG-TS from SRT callers. The stream key is the passphrase, which also encrypts
-// the stream; for encoders that cannot encrypt, it may be the stream id instead.
+// the stream; for encoders that cannot encrypt, it may be in the stream id instead.
 type SRTListener struct {
 	in      *Ingest
 	ln      srt.Listener
@@ -61,7 +61,7 @@ func (l *SRTListener) Serve(ctx context.Context) error {
 		}
 		conn, err := req.Accept()
 		if err != nil {
-			l.in.log.Warn("accepting SRT", "from", src.from, "err", err)
+			l.in.health.RaiseFor(connectionFailed(src, err), eventShownFor)
 			continue
 		}
 		running.Go(func() {
@@ -78,5 +78,5 @@ func (l *SRTListener) hasKey(req srt.ConnRequest) bool {
 	if req.IsEncrypted() {
 		return req.SetPassphrase(l.in.key) == nil
 	}
-	return l.in.isKey(req.StreamId())
+	return l.in.hasKey(req.StreamId())
 }

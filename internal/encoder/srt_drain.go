@@ -49,6 +49,7 @@ type srtCall struct {
 	conn  srt.Conn
 	rest  bytes.Buffer
 	taken atomic.Uint64
+	next  uint32 // the sequence number that follows the last packet's
 }
 
 func (c *srtCall) Read(p []byte) (int, error) {
@@ -57,9 +58,14 @@ func (c *srtCall) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		number := packet.Header().PacketSequenceNumber
+		skipped := number.Val() != c.next
+		c.next = number.Inc().Val()
 		c.rest.Write(packet.Data())
 		packet.Decommission()
-		c.taken.Add(1)
+		if c.taken.Add(1) > 1 && skipped {
+			return 0, errPacketsLost
+		}
 	}
 	return c.rest.Read(p)
 }

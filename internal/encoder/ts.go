@@ -4,44 +4,29 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
-	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 
+	"umbra/internal/encoder/elementary"
+	"umbra/internal/encoder/tsdemux"
 	"umbra/internal/media"
 )
 
-var otherVideo = map[astits.StreamType]string{
-	astits.StreamTypeMPEG1Video: "MPEG-1",
-	astits.StreamTypeMPEG2Video: "MPEG-2, ffmpeg's default for MPEG-TS",
-	astits.StreamTypeMPEG4Video: "MPEG-4 Part 2",
-	astits.StreamTypeH265Video:  "HEVC (H.265)",
-}
+const (
+	// lastPictureWait is how long a picture that seems whole waits for the next, which would prove it.
+	lastPictureWait = 250 * time.Millisecond
+	readBytes       = 32 << 10
+)
 
-var otherSound = map[astits.StreamType]string{
-	astits.StreamTypeMPEG1Audio:   "MP2 or MP3",
-	astits.StreamTypeMPEG2Audio:   "MP2 or MP3",
-	astits.StreamTypeAACLATMAudio: "AAC in LATM framing",
-	astits.StreamTypeAC3Audio:     "AC-3",
-	astits.StreamTypeEAC3Audio:    "E-AC-3",
-	astits.StreamTypePrivateData:  "not AAC",
-}
+// errPacketsLost is also what a reader returns, with no bytes, where it knows of a hole in its stream.
+var errPacketsLost = errors.New("packets were lost on the way")
 
 // ReadTS takes MPEG-TS from r, such as standard input, at no more than real time. It returns nil
 // when r or ctx ends, ErrReplaced after a takeover, or else why it could not go on. One stream may
 // follow another in r. If r blocks, a goroutine stays in that Read, but the Sink is left alone.
 func (in *Ingest) ReadTS(ctx context.Context, r io.Reader) error {
-	// A pipe can be closed under its reader, and standard input cannot.
-	pr, pw := io.Pipe()
-	defer pr.Close()
-	defer context.AfterFunc(ctx, func() { pr.Close() })()
-	go func() {
-		_, err := io.Copy(pw, r)
-		pw.CloseWithError(err)
-	}()
-	err := in.newSession(ctx, source{"MPEG-TS", "standard input"}, func() { pr.Close() }).readTS(pr)
+	err := in.newSession(ctx, source{"MPEG-TS", "standard input"}, func() {}).readTS(r)
 	if err == io.EOF || ctx.Err() != nil {
 		return nil
 	}
@@ -49,115 +34,117 @@ func (in *Ingest) ReadTS(ctx context.Context, r io.Reader) error {
 }
 
 func (s *session) readTS(r io.Reader) error {
-	t := &tsReader{session: s}
-	t.clock.Initialize()
-	return s.in.finish(s, contain(func() error { return t.run(newPackets(r)) }))
-}
-
-// tsReader feeds a session from the first program of an MPEG-TS stream that has video.
-type tsReader struct {
-	*session
-	clock mpegts.TimeDecoder // unwraps the 33-bit timestamps
-
-	program            uint16
-	videoPID, soundPID uint16 // zero: none
-}
-
-func (t *tsReader) run(in *packets) error {
-	demuxer := astits.NewDemuxer(context.Background(), in, astits.DemuxerOptPacketSize(packetSize))
-	for {
-		data, err := demuxer.NextData()
-		switch {
-		case errors.Is(err, astits.ErrNoMorePackets):
-			return t.end(in)
-		case err != nil: // damage in one frame or table, as after loss on SRT
-			continue
-		case data.PMT != nil:
-			err = t.tracks(data.PMT)
-		case data.PES != nil && data.PES.Header.OptionalHeader != nil && data.PES.Header.OptionalHeader.PTS != nil:
-			err = t.frames(data.PID, data.PES)
-		}
-		if err != nil {
-			return err
-		}
-		if t.videoPID == 0 && in.total > maxPreamble {
-			return notMPEGTS()
-		}
+	err := contain(func() error { return s.demux(r) })
+	if name, ok := errors.AsType[tsdemux.CodecError](s.err); ok {
+		s.err = wrongCodec(string(name))
+	} else if s.err == tsdemux.ErrNoVideo {
+		s.err = notMPEGTS()
 	}
+	return s.in.finish(s, err)
 }
 
-func (t *tsReader) end(in *packets) error {
-	if in.err == io.EOF && t.videoPID == 0 && in.total > 0 {
-		return notMPEGTS()
-	}
-	return in.err
-}
-
-func (t *tsReader) tracks(pmt *astits.PMTData) error {
-	if t.videoPID != 0 && pmt.ProgramNumber != t.program {
-		return nil
-	}
-	var video, sound uint16
-	var badVideo, badSound string
-	for _, es := range pmt.ElementaryStreams {
-		switch kind := es.StreamType; {
-		case kind == astits.StreamTypeH264Video && video == 0:
-			video = es.ElementaryPID
-		case kind == astits.StreamTypeAACAudio && sound == 0:
-			sound = es.ElementaryPID
-		case otherVideo[kind] != "":
-			badVideo = otherVideo[kind]
-		case otherSound[kind] != "":
-			badSound = otherSound[kind]
+func (s *session) demux(r io.Reader) error {
+	video := &tsVideo{Pictures: s.newPictures(), session: s}
+	demuxer := tsdemux.New(video, newTSSound(s), func(hasAAC bool, other string) {
+		if hasAAC {
+			s.expectSound()
+		} else if other != "" {
+			s.soundUnusable(other)
+		}
+	})
+	reads := readInBackground(s.ctx, r)
+	quiet := time.NewTimer(lastPictureWait)
+	defer quiet.Stop()
+	for s.err == nil {
+		select {
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-quiet.C:
+			if video.WholePackets() && demuxer.VideoPacketEnded() {
+				video.Flush()
+			}
+		case read := <-reads:
+			s.heard()
+			s.fail(demuxer.Write(read.data))
+			if read.err == errPacketsLost {
+				demuxer.Lost()
+			} else if read.err != nil {
+				s.fail(demuxer.Close())
+				return read.err
+			}
+			if video.grew {
+				video.grew = false
+				quiet.Reset(lastPictureWait)
+			}
 		}
 	}
-	if video == 0 {
-		if badVideo != "" {
-			return wrongCodec(badVideo)
+	return s.err
+}
+
+type readResult struct {
+	data []byte
+	err  error
+}
+
+// readInBackground reads r until it fails or ctx ends. A result's data is valid until the next is received.
+func readInBackground(ctx context.Context, r io.Reader) <-chan readResult {
+	results := make(chan readResult)
+	go func() {
+		for this, next := make([]byte, readBytes), make([]byte, readBytes); ; this, next = next, this {
+			n, err := r.Read(this)
+			select {
+			case results <- readResult{this[:n], err}:
+			case <-ctx.Done():
+				return
+			}
+			if err != nil && err != errPacketsLost {
+				return
+			}
 		}
-		return nil
-	}
-	t.program, t.videoPID, t.soundPID = pmt.ProgramNumber, video, sound
-	if sound != 0 {
-		t.expectSound()
-	} else if badSound != "" {
-		t.soundUnusable(badSound)
-	}
-	return nil
+	}()
+	return results
 }
 
-func (t *tsReader) frames(pid uint16, pes *astits.PESData) error {
-	if pid != t.videoPID && pid != t.soundPID {
-		return nil
-	}
-	header := pes.Header.OptionalHeader
-	pts := media.Ticks(t.clock.Decode(header.PTS.Base))
-	if pid == t.soundPID {
-		return t.soundFrames(pts, pes.Data)
-	}
-	dts := pts
-	if header.DTS != nil {
-		dts = media.Ticks(t.clock.Decode(header.DTS.Base))
-	}
-	var units h264.AnnexB
-	if err := units.Unmarshal(pes.Data); err != nil {
-		return t.skip(err)
-	}
-	return t.picture(dts, pts, units)
+// tsVideo is the tsdemux.Stream of a session's H.264.
+type tsVideo struct {
+	*elementary.Pictures
+	session *session
+	grew    bool
 }
 
-func (t *tsReader) soundFrames(pts media.Ticks, data []byte) error {
-	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal(data) != nil || len(frames) == 0 {
-		return nil
+func (v *tsVideo) Write(data []byte) {
+	v.session.pace.start()
+	v.grew = true
+	v.Pictures.Write(data)
+}
+
+func (v *tsVideo) End() { v.Flush() }
+
+func (v *tsVideo) Lost(between bool) {
+	if between && v.WholePackets() {
+		v.Flush()
+		v.session.picturesMayBeLost = true
+	} else {
+		v.session.skip(errPacketsLost)
 	}
-	first := frames[0]
-	format := mpeg4audio.AudioSpecificConfig{Type: first.Type, SampleRate: first.SampleRate, ChannelConfig: first.ChannelConfig}
-	if err := t.soundFormat(format); err != nil || t.audio == (media.Audio{}) {
-		return err
+	v.Discard()
+}
+
+// tsSound is the tsdemux.Stream of a session's AAC.
+type tsSound struct{ elementary.Sounds }
+
+func newTSSound(s *session) *tsSound {
+	return &tsSound{elementary.Sounds{Damaged: s.skipSound,
+		Frame: func(stamp elementary.Stamp, format mpeg4audio.AudioSpecificConfig, data []byte) {
+			s.soundFormat(media.AudioOf(format))
+			s.sound(stamp, data)
+		}}}
+}
+
+func (s *tsSound) End() { s.Discard() }
+
+func (s *tsSound) Lost(between bool) {
+	if s.Discard() || !between {
+		s.Damaged(errPacketsLost)
 	}
-	for i, f := range frames {
-		t.sound(pts+t.audio.Span(int64(i)), f.AU)
-	}
-	return nil
 }

@@ -15,12 +15,15 @@ import (
 	"time"
 
 	"umbra/internal/clip"
+	"umbra/internal/encoder/tsdemux"
 	"umbra/internal/media"
 	"umbra/internal/media/mediatest"
 )
 
+const packetSize, syncByte = tsdemux.PacketSize, tsdemux.SyncByte
+
 var complaints = []string{codeRefused, codeTakeover, codeBitrate, codeBurst, codeKeyframes, codeNoKeyframe,
-	codeFrameRate, codeBadFrame, codeSlow, codeClock, codeSoundDropped, codeSoundStopped}
+	codeFrameRate, codeBadFrame, codeSlow, codeClock, codeSoundDropped, codeSoundStopped, codeBadSound, codeSoundClock, codeConnection}
 
 func TestPicturesSurvive(t *testing.T) {
 	for name, tc := range map[string]struct {
@@ -40,8 +43,12 @@ func TestPicturesSurvive(t *testing.T) {
 		"surround":   {good + "-ac 6 -t 3", "BKK", []string{codeSoundDropped, "-ac 2"}},
 		"no keyframe setting": {picture + sound + x264 + "-frames:v 310", "BppppppppKp",
 			[]string{codeKeyframes, "Keyframe Interval to 1 s", "-g 30"}},
-		"open GOP":     {good + "-x264-params open-gop=1:b-adapt=0 -bf 3 -t 4", "Bppp", []string{codeKeyframes, "open GOP"}},
-		"one a second": {good + "-vf fps=1 -g 1 -t 4", "BKKK", []string{codeFrameRate, "-vf fps=30"}},
+		"open GOP":      {good + "-x264-params open-gop=1:b-adapt=0 -bf 3 -t 4", "BpKKp", nil},
+		"intra refresh": {good + "-x264-params intra-refresh=1 -bf 0 -t 4", "BKKK", nil},
+		"60 slices":     {good + "-x264-params slice-max-mbs=1 -t 2", "BK", nil},
+		"interlaced":    {good + "-s 160x96 -flags +ildct -t 2", "BK", nil},
+		"M2TS packets":  {picture + x264 + keys + "-mpegts_m2ts_mode 1 -t 2", "BK", nil},
+		"one a second":  {good + "-vf fps=1 -g 1 -t 4", "BKKK", []string{codeFrameRate, "-vf fps=30"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -147,12 +154,6 @@ func TestNewSettingsOnTheSamePipe(t *testing.T) {
 	r.wantWarning(codeClock)
 }
 
-func TestTooManySlices(t *testing.T) {
-	t.Parallel()
-	r := mustPipeIn(t, encode(t, good+"-x264-params slice-max-mbs=1 -t 1"))
-	r.wantWarning(codeBadFrame, "-slices 4")
-}
-
 func TestRateAdvice(t *testing.T) {
 	const noise = "-f lavfi -i color=gray:s=320x180:r=30 -c:v libx264 -threads 1 -preset ultrafast -pix_fmt yuv420p "
 	t.Run("OBS's defaults", func(t *testing.T) {
@@ -232,7 +233,7 @@ func TestEndlessBadInputEnds(t *testing.T) {
 		},
 	} {
 		in := &endless{next: next}
-		if err := newRig(t).newSession(t.Context(), source{}, nil).readTS(in); err == io.EOF || in.read > 2*maxUnfinished {
+		if err := newRig(t).newSession(t.Context(), source{}, nil).readTS(in); err == io.EOF || in.read > 2*tsdemux.MaxWithoutVideo {
 			t.Errorf("%s: %v after %d bytes", name, err, in.read)
 		}
 	}

@@ -29,10 +29,10 @@ func (t Ticks) Duration() time.Duration { return time.Duration(t*100/9) * time.M
 // Frame is one picture, or one AAC frame. Data is shared and never modified.
 type Frame struct {
 	DTS    Ticks
-	Delay  Ticks // PTS less DTS; zero for audio and without B-frames
-	Length Ticks // matters only for the last frame of a fragment; the others last until the next DTS
-	IDR    bool
-	Data   []byte // video: NAL units, each after a 4-byte length. An IDR frame carries its SPS and PPS.
+	Delay  Ticks  // PTS less DTS; zero for audio and without B-frames
+	Length Ticks  // matters only for the last frame of a fragment; the others last until the next DTS
+	IDR    bool   // a decoder can start here: an IDR frame, or a recovery point
+	Data   []byte // video: NAL units, each after a 4-byte length. A keyframe carries every SPS and PPS.
 }
 
 // Settings is what a decoder needs before the first frame.

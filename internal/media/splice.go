@@ -1,5 +1,7 @@
 package media
 
+import "slices"
+
 // Segment is a chunk made ready for players: on the splicer's timeline, and always with sound.
 type Segment struct {
 	Settings Settings
@@ -64,6 +66,7 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 		if c.Settings == nil {
 			return nil
 		}
+		c.Video = withoutLeading(c.Video)
 		sp.resume(c)
 	}
 	seg := &Segment{Break: sp.started && !follows, Video: shifted(c.Video, sp.shift)}
@@ -78,6 +81,13 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
 	seg.Audio = sp.sound.add(shifted(c.Audio, sp.shift), sp.end)
 	return seg
+}
+
+// withoutLeading drops the pictures that come after a recovery point but are shown before it. They
+// refer to pictures before it, which a decoder that starts there does not have.
+func withoutLeading(video []Frame) []Frame {
+	shown := video[0].DTS + video[0].Delay
+	return slices.DeleteFunc(slices.Clone(video), func(f Frame) bool { return f.DTS+f.Delay < shown && !hasIDRSlice(video[0]) })
 }
 
 // Muted reports whether FixedAudio silenced the last segment.

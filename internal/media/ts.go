@@ -1,10 +1,10 @@
 package media
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 )
@@ -46,8 +46,11 @@ func (t *TSWriter) Write(seg *Segment, before func() error) error {
 				return err
 			}
 		}
-		var units h264.AVCC
-		if err := units.Unmarshal(f.Data); err != nil {
+		units, err := Units(f.Data, 4)
+		if err == nil && len(units) == 0 {
+			err = errors.New("it is empty")
+		}
+		if err != nil {
 			return fmt.Errorf("a picture is malformed: %w", err)
 		}
 		if err := t.mux.WriteH264(&t.video, int64(f.DTS+f.Delay), int64(f.DTS), units); err != nil {

@@ -73,6 +73,15 @@ func (f *feed) BeginChunk(keyframe bool) {
 func (f *feed) Write(p []byte) { f.write(p, false) }
 func (f *feed) EndChunk()      { f.write(nil, true) }
 
+// KeepAlive writes no bytes, which tells the node that its source is still there.
+func (f *feed) KeepAlive() {
+	f.peer.Do(func(node *tree.Node, now unit.Instant) {
+		if f.onAir == f {
+			node.Write(now, nil)
+		}
+	})
+}
+
 // write adds to the open chunk. A whole chunk is saved before its last slice goes
 // out, so whatever a viewer can play outlasts a crash of this process.
 func (f *feed) write(p []byte, last bool) {

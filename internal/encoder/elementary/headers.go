@@ -1,0 +1,163 @@
+package elementary
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+const (
+	// maxSetBytes bounds a parameter set. Real ones have under a thousand bytes.
+	maxSetBytes = 4 << 10
+	// headerBytes is enough of a NAL unit for the fields that are read here.
+	headerBytes = 32
+
+	seiRecoveryPoint = 6
+)
+
+// ErrNoParameterSet is the error of a slice whose SPS or PPS has not come.
+var ErrNoParameterSet = errors.New("the encoder has not sent its SPS and PPS")
+
+// RecoveryPoint is an SEI unit which says that a decoder may start at the picture that it precedes.
+var RecoveryPoint = []byte{byte(h264.NALUTypeSEI), seiRecoveryPoint, 1, 0x84, 0x80}
+
+// ParameterSets holds a stream's latest SPS and PPS under each id. All of them stay valid.
+type ParameterSets struct {
+	sps [32]*SPS
+	pps [256]*pps
+}
+
+// SPS is a sequence parameter set, as sent and taken apart. Err is set if it cannot be read.
+type SPS struct {
+	h264.SPS
+	Unit []byte
+	Err  error
+}
+
+type pps struct {
+	unit []byte
+	sps  uint32
+}
+
+// Add notes an SPS or PPS. One with no valid id is ignored, since no slice can refer to it.
+func (s *ParameterSets) Add(unit []byte) {
+	if len(unit) > maxSetBytes {
+		return
+	}
+	f := fieldsOf(unit)
+	if TypeOf(unit) == h264.NALUTypePPS {
+		if id, sps := f.golomb(), f.golomb(); f.err == nil && id < uint32(len(s.pps)) && sps < uint32(len(s.sps)) {
+			s.pps[id] = &pps{bytes.Clone(unit), sps}
+		}
+		return
+	}
+	f.bits(24) // profile and level
+	if id := f.golomb(); f.err == nil && id < uint32(len(s.sps)) && (s.sps[id] == nil || !bytes.Equal(s.sps[id].Unit, unit)) {
+		sps := &SPS{Unit: bytes.Clone(unit)}
+		sps.Err = sps.Unmarshal(unit)
+		s.sps[id] = sps
+	}
+}
+
+// All returns every set, in an order that a decoder takes.
+func (s *ParameterSets) All() (units [][]byte) {
+	for _, set := range s.sps {
+		if set != nil {
+			units = append(units, set.Unit)
+		}
+	}
+	for _, set := range s.pps {
+		if set != nil && s.sps[set.sps] != nil {
+			units = append(units, set.unit)
+		}
+	}
+	return units
+}
+
+// Slice is the start of a slice header, and the parameter sets that it refers to.
+type Slice struct {
+	SPS        *SPS
+	PPS        []byte
+	IDR, Intra bool
+	// Order is the low OrderBits bits of the picture order count. OrderBits is 0 if none is sent.
+	Order, OrderBits uint32
+}
+
+// Slice reads the header of a NAL unit for which IsSlice holds.
+func (s *ParameterSets) Slice(unit []byte) (Slice, error) {
+	f := fieldsOf(unit)
+	f.golomb() // the first macroblock
+	kind, id := f.golomb()%5, f.golomb()
+	if f.err != nil || id >= uint32(len(s.pps)) {
+		return Slice{}, errors.New("its header cannot be read")
+	}
+	set := s.pps[id]
+	if set == nil || s.sps[set.sps] == nil {
+		return Slice{}, ErrNoParameterSet
+	}
+	sps := s.sps[set.sps]
+	slice := Slice{SPS: sps, PPS: set.unit, IDR: TypeOf(unit) == h264.NALUTypeIDR, Intra: kind == 2 || kind == 4}
+	if sps.Err != nil || sps.PicOrderCntType != 0 || max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) > 12 {
+		return slice, nil
+	}
+	f.bits(sps.Log2MaxFrameNumMinus4 + 4)
+	if !sps.FrameMbsOnlyFlag && f.bits(1) == 1 {
+		f.bits(1) // which field
+	}
+	if slice.IDR {
+		f.golomb()
+	}
+	slice.OrderBits = sps.Log2MaxPicOrderCntLsbMinus4 + 4
+	slice.Order = f.bits(slice.OrderBits)
+	return slice, nil
+}
+
+// HasRecoveryPoint reports whether the NAL unit is an SEI that marks a recovery point.
+func HasRecoveryPoint(unit []byte) bool {
+	if TypeOf(unit) != h264.NALUTypeSEI {
+		return false
+	}
+	rest := h264.EmulationPreventionRemove(unit[1:])
+	number := func() (n int) {
+		for more := true; more && len(rest) > 0; rest = rest[1:] {
+			n, more = n+int(rest[0]), rest[0] == 0xff
+		}
+		return n
+	}
+	for len(rest) > 2 {
+		if number() == seiRecoveryPoint {
+			return true
+		}
+		size := number()
+		rest = rest[min(size, len(rest)):]
+	}
+	return false
+}
+
+// fields reads the first fields of a NAL unit, and remembers the first error.
+type fields struct {
+	data []byte
+	pos  int
+	err  error
+}
+
+func fieldsOf(unit []byte) *fields {
+	return &fields{data: h264.EmulationPreventionRemove(unit[1:min(len(unit), headerBytes)])}
+}
+
+func (f *fields) golomb() (n uint32) {
+	if f.err == nil {
+		n, f.err = bits.ReadGolombUnsigned(f.data, &f.pos)
+	}
+	return n
+}
+
+func (f *fields) bits(count uint32) uint32 {
+	var n uint64
+	if f.err == nil {
+		n, f.err = bits.ReadBits(f.data, &f.pos, int(count))
+	}
+	return uint32(n)
+}
