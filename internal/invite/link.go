@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"unicode"
 )
 
 const (
@@ -27,10 +26,9 @@ const (
 	MaxOrigins = 8
 	MaxKeepers = 64
 	maxText    = 32 << 10
-
-	// wrapping is what chat programs, mail and shells leave around a pasted link.
-	wrapping = "\"'`<>()“”‘’«».,;"
 )
+
+var errNotALink = errors.New("not an umbra link: a link starts with " + scheme)
 
 var keyText = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
@@ -65,22 +63,17 @@ func (l Link) CheckKeepers() error {
 }
 
 // Parse reads a link, whatever its case, and ignores the spaces, line breaks,
-// quotes and leading words that it picks up on its way through mail and chat.
+// punctuation and words around it that it picks up on its way through mail and chat.
 func Parse(text string) (Link, error) {
 	if len(text) > maxText {
 		return Link{}, fmt.Errorf("the link is over %d bytes long", maxText)
 	}
-	text = strings.Map(func(r rune) rune {
-		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) {
-			return -1
-		}
-		return unicode.ToLower(r)
-	}, text)
-	_, rest, ok := strings.Cut(strings.TrimRight(text, wrapping), scheme)
-	if !ok {
-		return Link{}, errors.New("not an umbra link: a link starts with " + scheme)
-	}
-	id, rest, _ := strings.Cut(rest, "@")
+	return parsePasted(text)
+}
+
+// parseBare reads what follows a link's scheme, in lower case and with nothing around it.
+func parseBare(text string) (Link, error) {
+	id, rest, _ := strings.Cut(text, "@")
 	origins, keepers, _ := strings.Cut(rest, keepersMarker)
 
 	var link Link
