@@ -155,6 +155,7 @@ func privateSound(descriptors []byte) (name string) {
 // sections gathers the table sections of one PID. One may span packets, and a packet may hold several.
 type sections struct {
 	part     []byte
+	begins   bool   // a section begins with the next packet's first byte
 	rejected []byte // the last section whose check word was wrong
 }
 
@@ -165,9 +166,10 @@ func (s *sections) packet(p packet, take func(section []byte)) {
 		if len(s.part) > 0 {
 			s.add(data[1:start], take)
 		}
-		s.part = nil
+		s.part, s.begins = nil, start == len(data)
 		s.add(data[start:], take)
-	} else if len(s.part) > 0 {
+	} else if len(s.part) > 0 || s.begins {
+		s.begins = false
 		s.add(data, take)
 	}
 }
