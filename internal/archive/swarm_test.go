@@ -96,7 +96,8 @@ func (s *swarm) addKeeper(adjust func(*host)) *host {
 }
 
 // Ports are dealt from below those that the system hands out, so that no other
-// socket takes a host's while it is stopped.
+// socket takes a host's while it is stopped. A TCP listener on the same number
+// keeps other runs of these tests from dealing it, until the test ends.
 var (
 	firstPort  = rand.Int32N(12_000)
 	portsDealt atomic.Int32
@@ -107,7 +108,12 @@ func (h *host) listen() (socket *net.UDPConn, err error) {
 		return net.ListenUDP("udp", h.addr)
 	}
 	for tries := 0; socket == nil && tries < 100; tries++ {
-		socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: h.addr.IP, Port: int(4_000 + (firstPort+portsDealt.Add(1))%12_000)})
+		port := int(4_000 + (firstPort+portsDealt.Add(1))%12_000)
+		var reservation net.Listener
+		if reservation, err = net.ListenTCP("tcp", &net.TCPAddr{IP: h.addr.IP, Port: port}); err == nil {
+			h.swarm.t.Cleanup(func() { reservation.Close() })
+			socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: h.addr.IP, Port: port})
+		}
 	}
 	return socket, err
 }
