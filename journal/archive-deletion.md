@@ -37,9 +37,11 @@ The price is that each prover reads the shelf once, and the asker reads it once 
 | Ask the origin | An origin on an old disk does not know what it has signed, and the origin may be gone for good. |
 | Mark each shelf when it is acknowledged | Shelves from 09c4f6f have no mark, and would pass for abandoned. A lost mark would lose data. |
 | **Mark each upload until it is acknowledged** | Chosen. A lost mark only keeps a shelf for longer. It costs one folder sync before an upload's first ack, and nothing for chunks from the tree. |
-| Let keepers hand over shelves that have no entry | Anybody can be a keeper, so anybody could fill the pledges with bytes that are never deleted. |
+| Let keepers hand over shelves that have no entry, without limit | Anybody can be a keeper, so anybody could fill the pledges with bytes that are never deleted. |
+| Never hand them over | Built first. The last three holders of an abandoned upload could never finish retiring. |
+| **Hand them over, up to an eighth of the taker's pledge** | Chosen for the shelves that have no mark. It needs no origin, and works for shelves from 09c4f6f. |
 
-This leaves one cost. A shelf that was acknowledged and never listed stays on three hosts for good, and so does an abandoned upload from 09c4f6f. Such a keeper cannot finish retiring, and reports `unlisted`. It needs an `add` that fails between the acks and the entry, and is never run again.
+This leaves two costs. A shelf that was acknowledged and never listed stays on three hosts for good, and so does an abandoned upload from 09c4f6f. And a hostile keeper can fill an eighth of each pledge with bytes of its own. It cannot get them listed.
 
 ## Does the model test see a weaker rule?
 

@@ -143,22 +143,18 @@ func TestEveryShelfsHoldersHaveTheEntryAndRetireSafely(t *testing.T) {
 
 func TestAnAcknowledgedShelfStaysWithoutItsEntry(t *testing.T) {
 	u := placeTwoShelves(newSwarm(t, 6))
-	// The origin collects the second shelf's acks, and signs nothing, as the first has no holders.
-	partial := u.entry
-	for _, load := range u.loads {
-		partial.Shelves = append(partial.Shelves, catalogue.Shelf{ID: load.Manifest.ID(), Size: load.Manifest.Size()})
-	}
-	for _, h := range u.second {
-		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
-	}
-	if reply, err := u.depositor.Register(t.Context(), &partial); err != nil || reply.Entry != nil || len(reply.Holders[1]) != 3 {
-		t.Fatalf("wanted three acks and no entry: %+v, %v", reply, err)
+	u.acknowledgeSecond()
+	for _, h := range u.keepers[:3] {
+		h.stop() // so that no keeper can take the shelf over
 	}
 	u.shrinkSecond()
 	time.Sleep(evictionTime)
 	u.expectSecondShelf("under a lower pledge")
 	u.await("it says why it keeps the shelf", func() bool { status := u.second[0].peer.Status().Keeper; return status.Stuck && status.Unlisted == 1 })
 
+	for _, h := range u.keepers[:3] {
+		h.start()
+	}
 	u.commit()
 	u.await("they have handed it over", func() bool { return slices.Equal(u.holding(u.secondID, nil), u.keepers[:3]) })
 	u.expect(u.link, frame, u.content)

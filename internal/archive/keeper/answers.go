@@ -26,6 +26,8 @@ const (
 	crowdedTime = time.Minute
 	// askedScrubRate bounds the reading that strangers can cause, in bytes a second.
 	askedScrubRate = 256 << 20
+	// A keeper takes over a shelf that has no entry only while such shelves fill less than 1/unlistedShare of its pledge.
+	unlistedShare = 8
 )
 
 func (k *Keeper) route() {
@@ -143,6 +145,25 @@ func (k *Keeper) authorised(from rpc.Contact, grant catalogue.Grant) (err error)
 	return err
 }
 
+// takesFromKeeper says why another keeper may not put a copy of a shelf here, if so.
+// Anybody can be a keeper, so there are limits on copies and on shelves with no entry.
+func (k *Keeper) takesFromKeeper(id shelf.ID) error {
+	_, entry := k.Catalogue.Find(id)
+	if entry == nil {
+		used, _ := k.store.Usage()
+		begun := k.store.Arriving(id) || k.store.Size(id) > 0
+		if !begun && used-k.listedBytes.Load() >= k.pledge.Quota.Load()/unlistedShare {
+			return shelf.ErrFull
+		}
+		return nil
+	}
+	_, holders := k.View([]shelf.Short{id.Short()})
+	if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+place.Quorum && !k.demand.isInvited(k.Now(), id) {
+		return fmt.Errorf("%w: the shelf has copies enough", rpc.ErrRefused)
+	}
+	return nil
+}
+
 func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginning) ([]bool, error) {
 	m, err := shelf.ParseManifest(offer.Manifest)
 	if err != nil {
@@ -150,14 +171,11 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 	}
 	id := m.ID()
 	if why := k.authorised(from, offer.Grant); why != nil {
-		// Without a key one can only have a listed shelf copied, and not without end.
-		_, entry := k.Catalogue.Find(id)
-		if entry == nil || k.Roster.Record(from.Key) == nil {
+		if k.Roster.Record(from.Key) == nil {
 			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, why)
 		}
-		_, holders := k.View([]shelf.Short{id.Short()})
-		if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+place.Quorum && !k.demand.isInvited(k.Now(), id) {
-			return nil, fmt.Errorf("%w: the shelf has copies enough", rpc.ErrRefused)
+		if err := k.takesFromKeeper(id); err != nil {
+			return nil, err
 		}
 		k.Hint(from.Key, id) // so that this keeper's roll call finds whoever is repairing
 	}

@@ -50,6 +50,8 @@ func (k *Keeper) handOver(ctx context.Context, id shelf.ID, surplus bool) bool {
 	least := place.Quorum
 	if surplus {
 		least = wanted
+	} else if s.signed == nil {
+		wanted = least // it may be an abandoned upload; if its entry comes, repair adds the other copies
 	}
 	if h, isHalf := k.guard.Half(id); isHalf {
 		return k.handOverHalf(ctx, attempt, s, h.Kind, least, surplus)
@@ -71,9 +73,7 @@ func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s
 	avoid := s.with(nil).Without(k.Self).HalfKeepers()
 	// Holders that fail the full proof are replaced, once.
 	for range 2 {
-		if s.signed != nil { // no keeper takes a shelf without its entry
-			holders = append(holders, k.copyTo(ctx, s, spread.Job{Want: wanted - len(place.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
-		}
+		holders = append(holders, k.copyTo(ctx, s, spread.Job{Want: wanted - len(place.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
 		if len(place.Distinct(holders)) < place.Quorum {
 			return // spare them the reading
 		}
@@ -116,10 +116,8 @@ func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s 
 func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s standing, witnesses []*place.Keeper, hosts int) []*place.Keeper {
 	challenge := attempt.Challenge()
 	return gather(ctx, witnesses, hosts, func(other *place.Keeper) error {
-		if s.signed != nil {
-			if err := k.lodger(s.signed)(ctx, other); err != nil {
-				return err
-			}
+		if err := k.lodger(s.signed)(ctx, other); err != nil {
+			return err
 		}
 		proof, err := rpc.ProveAll.Call(ctx, k.Endpoint, rpc.To(other), challenge)
 		if err != nil {

@@ -73,6 +73,8 @@ type Keeper struct {
 	stuck    atomic.Bool  // the last hand-over failed
 	cutting  atomic.Bool  // a half is being made, in memory
 
+	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
+
 	diskFailed                atomic.Int64 // node time of the last failure to write, plus one
 	served, repaired, damaged atomic.Int64
 

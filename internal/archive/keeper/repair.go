@@ -114,9 +114,12 @@ func (k *Keeper) repair(ctx context.Context, j agenda.Job) bool {
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()
 }
 
-// lodger makes sure that a keeper has a shelf's entry.
+// lodger makes sure that a keeper has a shelf's entry, unless that is nil.
 func (k *Keeper) lodger(entry catalogue.Signed) func(context.Context, *place.Keeper) error {
 	return func(ctx context.Context, to *place.Keeper) error {
+		if entry == nil {
+			return nil
+		}
 		return k.Lodge(ctx, rpc.To(to), entry, gossip.Courier{Small: k.Endpoint})
 	}
 }

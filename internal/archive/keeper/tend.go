@@ -128,6 +128,7 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 	now, held := k.Now(), k.store.Held()
 	scene := agenda.Scene{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]agenda.Shelf, len(held))}
 	wholes := make([]catalogue.Shelf, len(held))
+	var listedBytes int64
 	for i, id := range held {
 		s := &scene.Sound[i]
 		s.ID, s.Bytes, s.Unacknowledged = id, k.store.Size(id), k.guard.Unacknowledged(id)
@@ -135,8 +136,11 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 		if h, ok := k.guard.Half(id); ok {
 			s.IsHalf, wholes[i] = true, catalogue.Shelf{ID: h.Whole, Size: h.WholeSize}
 		}
-		s.Listed, s.Stream = k.Catalogue.Lists(wholes[i].ID.Short())
+		if s.Listed, s.Stream = k.Catalogue.Lists(wholes[i].ID.Short()); s.Listed {
+			listedBytes += s.Bytes
+		}
 	}
+	k.listedBytes.Store(listedBytes)
 	var known []place.Shelf
 	scene.Present, known = k.locate(wholes...)
 	for i := range known {

@@ -168,8 +168,8 @@ type Challenge struct {
 	Nonce [16]byte
 }
 
-// Beginning offers a shelf. A station shows its grant; a keeper needs none for
-// a shelf that is in the catalogue. The reply says which pieces are there.
+// Beginning offers a shelf. A station shows its grant; a keeper in the roster
+// needs none. The reply says which pieces are there.
 type Beginning struct {
 	_        struct{} `cbor:",toarray"`
 	Manifest []byte

@@ -14,7 +14,6 @@ import { showWarnings } from "./warnings.js";
 function describe({ keeper, caught_up }) {
   if (!keeper) return ["Not keeping", "plain", "Lend some disk below to become a keeper."];
   if (keeper.retired) return ["Retired", "plain", "Everything is safe with other keepers. You may stop umbra and delete its data folder. Thank you."];
-  if (keeper.retiring && keeper.stuck && keeper.unlisted) return ["Retiring", "degraded", "Some data here is not in this keeper's list of the archive yet, so it cannot be handed over. umbra keeps trying; if you stop it now, the archive may lose copies."];
   if (keeper.retiring && keeper.stuck) return ["Retiring", "degraded", "Too few other keepers can take what is here. umbra keeps trying; if you stop it now, the archive loses copies."];
   if (keeper.retiring) return ["Retiring", "notice", "Handing over to other keepers. Leave umbra running until this is done."];
   if (keeper.disk_full) return ["Disk full", "degraded", "Nothing new fits. What is here is still served."];

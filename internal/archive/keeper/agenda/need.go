@@ -122,8 +122,8 @@ func (s *survey) need(held Shelf) Need {
 }
 
 // unlistedNeed is for a shelf whose entry this keeper lacks. That shows nothing
-// by itself: the entry may be on its way. It does not lower Excess, since no
-// keeper takes such a shelf, and so it may have to stay.
+// by itself: the entry may be on its way. It does not lower Excess, since other
+// keepers take only a limited amount of such shelves, and so it may have to stay.
 func (s Scene) unlistedNeed(held Shelf) Kind {
 	switch {
 	case held.Unacknowledged && s.Excess > 0:

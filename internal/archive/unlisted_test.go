@@ -1,0 +1,59 @@
+package archive_test
+
+import (
+	"errors"
+	"testing"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/shelf"
+)
+
+// acknowledgeSecond has the origin collect the second shelf's acks. It signs
+// nothing, because the request names no holder of the first.
+func (u *twoShelves) acknowledgeSecond() {
+	partial := u.entry
+	for _, load := range u.loads {
+		partial.Shelves = append(partial.Shelves, catalogue.Shelf{ID: load.Manifest.ID(), Size: load.Manifest.Size()})
+	}
+	for _, h := range u.second {
+		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
+	}
+	if reply, err := u.depositor.Register(u.t.Context(), &partial); err != nil || reply.Entry != nil || len(reply.Holders[1]) != 3 {
+		u.t.Fatalf("wanted three acks and no entry: %+v, %v", reply, err)
+	}
+}
+
+func TestKeepersRetireWithAShelfThatNoEntryLists(t *testing.T) {
+	u := placeTwoShelves(newSwarm(t, 6))
+	u.acknowledgeSecond()
+	u.origin.stop()
+	for _, h := range u.second {
+		h.peer.Retire()
+	}
+	u.awaitRetired(u.second...)
+	if copies := len(u.holding(u.secondID, u.content[len(u.content)/2:])); copies != place.Quorum {
+		t.Fatalf("they retired and left %d sound copies", copies)
+	}
+}
+
+func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) {
+	s := newSwarm(t, 2)
+	giver, taker := s.keepers[0], s.keepers[1]
+	client, err := archive.Dial(t.Context(), s.link, giver.cfg.Key, "")
+	must(t, err)
+	defer client.Close()
+	offer := func() error {
+		to := rpc.Contact{Key: seal.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
+		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: shelf.Describe(noise(pledge / 16))})
+		return err
+	}
+	must(t, offer())
+	must(t, offer())
+	if err := offer(); !errors.Is(err, shelf.ErrFull) {
+		t.Fatalf("a third sixteenth of the pledge was answered with %v", err)
+	}
+}
