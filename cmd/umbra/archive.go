@@ -2,7 +2,7 @@ package main
 
 import (
 	"cmp"
-	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -91,7 +91,7 @@ func readReceipt(path string) (*receipt.Receipt, error) {
 	return r, nil
 }
 
-func (f *archiveFlags) open(ctx context.Context, text string) (s source, err error) {
+func (f *archiveFlags) open(cmd *cobra.Command, text string) (s source, err error) {
 	var link invite.Link
 	if strings.Contains(strings.ToLower(text), "umbra:") {
 		link, err = invite.Parse(text)
@@ -103,10 +103,24 @@ func (f *archiveFlags) open(ctx context.Context, text string) (s source, err err
 	if err != nil {
 		return s, err
 	}
-	if s.Client, err = archive.Dial(ctx, link, nil, f.listen); err == nil && s.list == nil {
+	if s.Client, err = f.dial(cmd, link, nil); err == nil && s.list == nil {
 		s.list = s.Remote
 	}
 	return s, err
+}
+
+// dial makes a client that says on standard error when it has to wait its turn.
+func (f *archiveFlags) dial(cmd *cobra.Command, link invite.Link, key ed25519.PrivateKey) (*archive.Client, error) {
+	client, err := archive.Dial(cmd.Context(), link, key, f.listen)
+	if err != nil {
+		return nil, err
+	}
+	stop, closeClient := f.reportBusy(cmd.Context(), cmd.ErrOrStderr(), client.Endpoint.BusyAnswers), client.Close
+	client.Close = func() {
+		stop()
+		closeClient()
+	}
+	return client, nil
 }
 
 // pickFlags choose items.
@@ -167,7 +181,7 @@ func (f *pickFlags) run(cmd *cobra.Command, args []string, use func(*picked) err
 	if _, err := f.filter(nil); err != nil {
 		return err
 	}
-	s, err := f.open(cmd.Context(), args[0])
+	s, err := f.open(cmd, args[0])
 	if err != nil {
 		return err
 	}

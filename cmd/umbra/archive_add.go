@@ -82,7 +82,7 @@ func newArchiveAdd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			client, err := archive.Dial(cmd.Context(), authority.Link, authority.Key, flags.listen)
+			client, err := flags.dial(cmd, authority.Link, authority.Key)
 			if err != nil {
 				return err
 			}

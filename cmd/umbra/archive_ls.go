@@ -144,7 +144,7 @@ func newArchiveLink() *cobra.Command {
 		Short: "Print a fresh link, which works with the origin gone",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := flags.open(cmd.Context(), args[0])
+			s, err := flags.open(cmd, args[0])
 			if err != nil {
 				return err
 			}

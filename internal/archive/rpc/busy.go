@@ -80,3 +80,6 @@ func (m Method[Request, Reply]) CallWhenFree(ctx context.Context, e *Endpoint, t
 	})
 	return reply, err
 }
+
+// BusyAnswers counts the calls from this endpoint that have ended in ErrBusy.
+func (e *Endpoint) BusyAnswers() int64 { return e.busyAnswers.Load() }

@@ -37,8 +37,8 @@ func TestABusyAnswerNamesOtherHolders(t *testing.T) {
 		}
 		return err
 	})
-	if err != nil || answers != 2 {
-		t.Errorf("after %d answers: %v", answers, err)
+	if err != nil || answers != 2 || client.BusyAnswers() != 1 {
+		t.Errorf("after %d answers, of which %d were busy: %v", answers, client.BusyAnswers(), err)
 	}
 }
 

@@ -47,7 +47,8 @@ type Endpoint struct {
 	life context.Context // ends dials at Close
 	stop context.CancelFunc
 
-	pushed atomic.Int64
+	pushed      atomic.Int64
+	busyAnswers atomic.Int64
 
 	mu      sync.Mutex
 	pool    map[Contact][]*link

@@ -41,6 +41,8 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			err = ctx.Err()
+		} else if errors.Is(err, ErrBusy) {
+			e.busyAnswers.Add(1)
 		}
 	}()
 	l, err := e.acquire(ctx, to, m.bulk)
