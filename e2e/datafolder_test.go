@@ -216,3 +216,32 @@ func TestAViewerThatOnlyWatchedFindsTheArchiveWithTheOriginGone(t *testing.T) {
 	eventually(t, "the new keeper to be reachable", func() bool { return viewer.keeping().Keeper.Reachable })
 	replays("as a keeper")
 }
+
+func TestAnOriginWithADamagedKeyOrSecretsNamesTheRemedyAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	for name, remedy := range map[string]string{"origin.key": "start a new broadcast", "secrets.json": "or delete it"} {
+		origin := startOrigin(t)
+		path := filepath.Join(origin.data, name)
+		var sound []byte
+		eventually(t, name+" to be written", func() bool { sound, _ = os.ReadFile(path); return len(sound) > 0 })
+		origin.kill()
+		for _, damaged := range []string{string(make([]byte, len(sound))), string(sound[:len(sound)/2]), ""} {
+			must(t, os.WriteFile(path, []byte(damaged), 0o600))
+			failing := start(t, umbra(t, origin.cmd.Args[1:]...))
+			eventually(t, "the origin to give up", failing.exited)
+			said := failing.stderr.String()
+			if failing.cmd.ProcessState.Success() || !strings.Contains(said, path) || !strings.Contains(said, "from a backup") || !strings.Contains(said, remedy) {
+				t.Errorf("with %d damaged bytes in %s it said: %s", len(damaged), name, said)
+			}
+			if after, err := os.ReadFile(path); err != nil || string(after) != damaged {
+				t.Errorf("%s was changed: %v", name, err)
+			}
+		}
+		if must(t, os.WriteFile(path, sound, 0o600)); name == "secrets.json" {
+			must(t, os.Remove(path))
+		}
+		if again := origin.restart(); again.Link != origin.Link || filepath.Base(again.RTMPURL) != filepath.Base(origin.RTMPURL) {
+			t.Errorf("after the remedy for %s it has another link or stream key", name)
+		}
+	}
+}
