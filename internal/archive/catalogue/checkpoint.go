@@ -155,7 +155,7 @@ func Lacks(heads Heads, checkpoints []Checkpoint) bool {
 // HistoryLost reports whether all that is known of the archive comes from runs
 // that began on a lost disk, or nothing is known at all. Earlier runs then
 // existed, and what they archived is missing. A log without a checkpoint counts
-// as history: release 09c4f6f signed no checkpoints.
+// as history: the first release signed no checkpoints.
 func HistoryLost(heads Heads, checkpoints []Checkpoint) bool {
 	afterLoss := map[RunID]bool{}
 	for _, c := range checkpoints {

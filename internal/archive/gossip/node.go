@@ -202,13 +202,6 @@ func (n *Node) DiskBytes() int64 {
 	return n.Catalogue.Totals().DiskBytes + n.saved.Load() + n.checkpointBytes.Load()
 }
 
-// LinkToKeep is ArchiveLink, unless that would be worse than one from before: an
-// origin that has lost its list of keepers knows no way in but itself.
-func (n *Node) LinkToKeep() (link invite.Link, ok bool) {
-	link = n.ArchiveLink()
-	return link, len(link.Keepers) > 0 || n.CaughtUp() || !n.IsOrigin()
-}
-
 // ArchiveLink names the present keepers that have served longest.
 func (n *Node) ArchiveLink() invite.Link {
 	present, _ := n.View(nil)

@@ -124,7 +124,8 @@ func (a *archivist) startRegistrar(cfg gossip.Config) {
 		a.registrar = r
 		must(r.Run(a.ctx, func(ctx context.Context) {
 			for task.Sleep(ctx, time.Second) {
-				if link, ok := r.LinkToKeep(); ok {
+				// An origin that has just lost its list of keepers would give a worse link than the last.
+				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.CaughtUp() {
 					a.host.sim.archiveLink = link
 				}
 			}
