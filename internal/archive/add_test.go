@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -217,4 +218,98 @@ func TestAStationFollowsTheOriginsNameToANewAddress(t *testing.T) {
 	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
 	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(station.Event) {}))
 	a.expectVersions("frame")
+}
+
+// Cards often hold the same settings file, each with a time of its own.
+func TestFilesOfOneNameAndContentAreAddedOnce(t *testing.T) {
+	a := newAdder(t)
+	var cards []string
+	for i := range 3 {
+		cards = append(cards, a.write(t.TempDir(), "same", longAgo.Add(time.Duration(i)*time.Hour)))
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	archived := 0
+	must(t, a.addAs(ctx, a.authority(), station.Job{Paths: cards, Receipt: a.receipt}, func(e station.Event) {
+		if e.Event == "archived" {
+			if archived++; archived > len(cards) {
+				stop()
+			}
+		}
+	}))
+	if got := a.expectVersions("same")[0].Time; got != longAgo.Add(2*time.Hour).UnixNano() {
+		t.Errorf("it is listed with the time %v, which is not the last card's", time.Unix(0, got))
+	}
+	if again := a.run(cards...); again != 0 {
+		t.Errorf("the same command added %d bytes again", again)
+	}
+}
+
+func TestAddingAgainReplacesAVersionFromAnotherReceipt(t *testing.T) {
+	a := newAdder(t)
+	other := adder{a.swarm, filepath.Join(t.TempDir(), "receipt")}
+	mine, theirs := a.write(t.TempDir(), "mine", longAgo), a.write(t.TempDir(), "theirs", longAgo)
+	a.run(mine)
+	other.run(theirs)
+	a.run(mine)
+	a.expectVersions("mine", "theirs")
+
+	job := station.Job{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt}
+	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, func(station.Event) {}))
+	a.expectVersions("theirs", "mine")
+
+	// The newest version has these bytes and this time, whoever added it.
+	adder{a.swarm, filepath.Join(t.TempDir(), "receipt")}.run(mine)
+	if again := a.run(mine); again != 0 {
+		t.Errorf("the newest version's %d bytes were added again", again)
+	}
+}
+
+func TestAStationWaitsForABusyOriginBeyondItsPatience(t *testing.T) {
+	a := newAdder(t)
+	authority := a.authority()
+	client, err := archive.Dial(t.Context(), authority.Link, authority.Key, "")
+	must(t, err)
+	defer client.Close()
+	depositor := authority.Depositor(client.Remote)
+	register, refusals := depositor.Register, 0
+	depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.Registered, error) {
+		if refusals++; refusals <= 4 {
+			return rpc.Registered{}, rpc.ErrBusy
+		}
+		return register(ctx, e)
+	}
+	depositor.Pause, depositor.Patience = tick/3, 0
+	told := ""
+	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
+	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(e station.Event) { told += e.Error }))
+	if !strings.Contains(told, "the origin is busy") {
+		t.Errorf("the station said %q", told)
+	}
+	a.expectVersions("frame")
+}
+
+func TestACardWhoseClockIsAheadKeepsItsPlaceInTheOrder(t *testing.T) {
+	a := newAdder(t)
+	a.run(a.write(t.TempDir(), "card 1", longAgo.AddDate(100, 0, 0)), a.write(t.TempDir(), "card 2", longAgo))
+	a.expectVersions("card 2", "card 1")
+}
+
+func TestFetchingIntoOneFolderFollowsANameThatGoesBackAndForth(t *testing.T) {
+	a, dir, out := newAdder(t), t.TempDir(), t.TempDir()
+	for _, content := range []string{"one", "two", "one", "two", "three"} {
+		a.run(a.write(dir, content, longAgo))
+		for _, err := range a.getInto(out, a.link) {
+			must(t, err)
+		}
+		sameFile(t, filepath.Join(out, frame), []byte(content))
+	}
+}
+
+func TestAFinishedJobNeedsNoOriginToRunAgain(t *testing.T) {
+	a := newAdder(t)
+	night := a.write(t.TempDir(), "frame", longAgo)
+	a.run(night)
+	a.origin.stop()
+	a.run(night)
 }

@@ -30,6 +30,8 @@ const (
 type Depositor struct {
 	Spreader *spread.Spreader
 	Index    fetch.Index
+	// Suggest, if set, gives Index more keepers to ask.
+	Suggest func(...rpc.Contact)
 	// Register asks the origin to collect acks and sign.
 	Register func(context.Context, *catalogue.Entry) (rpc.Registered, error)
 	// Pause is the wait between tries. A step fails after Patience without progress.
@@ -152,6 +154,9 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*
 				return reply, err
 			}
 			err = errors.New("the origin cannot get acks from three hosts")
+		case errors.Is(err, rpc.ErrBusy):
+			deadline, try = task.Now(ctx).Add(d.Patience), 1 // waiting for a turn is no failure
+			loads[0].wait(errors.New("the origin is busy with other clients"))
 		default:
 			err = fmt.Errorf("the origin is needed to add files: %w", err)
 			loads[0].wait(err)

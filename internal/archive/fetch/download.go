@@ -100,10 +100,11 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 // version or a folder has since taken the item's plain name.
 func (d *Download) moveAside(system string, t target) {
 	plain := filepath.FromSlash(plainName(system, t.Item))
-	if plain == t.name {
+	if plain == t.name || Compare(d.Root, plain, t.Item) != nil {
 		return
 	}
-	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) && Compare(d.Root, plain, t.Item) == nil {
+	// An item that was older, and then the newest again, is already under both names.
+	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) || Compare(d.Root, t.name, t.Item) == nil {
 		d.Root.Rename(plain, t.name) // if it fails, the item that wants the name reports the file in its way
 	}
 }

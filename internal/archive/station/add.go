@@ -38,8 +38,8 @@ const (
 type Job struct {
 	Telescope string
 	Paths     []string
-	// Receipt is the file that records what is archived. A file that it lists,
-	// with the same bytes and time, as its name's newest version is not added again.
+	// Receipt is the file that records what is archived. A file that it lists with the
+	// same bytes and time is not added again, unless the archive has a newer version of its name.
 	Receipt string
 	// Private are files and folders never to add.
 	Private []string
@@ -82,7 +82,8 @@ type station struct {
 
 	mu            sync.Mutex // guards what follows, and puts events in line
 	emit          func(Event)
-	versions      map[string][]catalogue.Item // the receipt's, by name, newest first
+	versions      map[string][]catalogue.Item // the receipt's, by name
+	newest        map[string]catalogue.Item   // for each of those names, whichever receipt it was added with
 	hashes        map[file][sha256.Size]byte  // of the files that were found, where known
 	reported      map[version]bool
 	left          map[file]time.Time // files to add, and when each was first seen as it is
@@ -123,7 +124,7 @@ func Add(ctx context.Context, job Job, link invite.Link, depositor *deposit.Depo
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	s := &station{
 		Job: job, env: task.Of(ctx), link: link, depositor: depositor, emit: emit, receipt: writer, placed: readPlaced(job.Receipt + placedSuffix),
-		sums: readSums(job.Receipt + sumsSuffix), versions: map[string][]catalogue.Item{}, reported: map[version]bool{},
+		sums: readSums(job.Receipt + sumsSuffix), versions: map[string][]catalogue.Item{}, newest: map[string]catalogue.Item{}, reported: map[version]bool{},
 		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[source]string{}, met: map[source]bool{},
 	}
 	for _, e := range before.Entries {
@@ -131,6 +132,7 @@ func Add(ctx context.Context, job Job, link invite.Link, depositor *deposit.Depo
 			s.learn(e)
 		}
 	}
+	s.suggestHolders(before.Entries)
 	reporter := task.NewGroup(ctx)
 	reporting, stop := context.WithCancel(ctx)
 	reporter.Go(func() {
@@ -145,6 +147,9 @@ func Add(ctx context.Context, job Job, link invite.Link, depositor *deposit.Depo
 }
 
 func (s *station) passes(ctx context.Context) error {
+	if err := s.findLaterVersions(ctx); err != nil {
+		return err
+	}
 	for {
 		started := s.env.Now()
 		files := s.scan()

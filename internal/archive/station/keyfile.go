@@ -96,8 +96,9 @@ func ParseAuthority(data []byte) (a Authority, err error) {
 
 // Depositor adds through a client that has the station's key.
 func (a Authority) Depositor(remote *fetch.Remote) *deposit.Depositor {
+	remote.Patience = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
 	return &deposit.Depositor{
-		Spreader: spread.New(remote.Endpoint, a.Grant, rest), Index: resolving{remote}, Pause: time.Second, Patience: Patience,
+		Spreader: spread.New(remote.Endpoint, a.Grant, rest), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Patience: Patience,
 		Register: func(ctx context.Context, e *catalogue.Entry) (reply rpc.Registered, err error) {
 			err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
 			for _, origin := range remote.Network.Origins() {

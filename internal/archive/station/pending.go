@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,7 +9,12 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/task"
 )
+
+const suggestedEntries = 8
 
 var errGone = errors.New("it disappeared before it was archived")
 
@@ -24,17 +30,60 @@ func versionOf(f *catalogue.File) version { return version{f.Name, f.Time, f.Has
 // learn notes the versions in an entry of the receipt. The caller holds mu.
 func (s *station) learn(e *catalogue.Entry) {
 	for _, it := range e.Items() {
-		s.versions[it.Name] = catalogue.Order(append(s.versions[it.Name], it))
+		s.versions[it.Name] = append(s.versions[it.Name], it)
+		s.noteNewest(it)
 	}
 }
 
-// newestAdded is the highest Added that the receipt has for a name. The origin
+func (s *station) noteNewest(it catalogue.Item) {
+	if known, ok := s.newest[it.Name]; !ok || catalogue.NewestFirst(it, known) < 0 {
+		s.newest[it.Name] = it
+	}
+}
+
+// suggestHolders has the keepers of a receipt's last entries asked too, so that a search works with the origin gone.
+func (s *station) suggestHolders(entries []*catalogue.Entry) {
+	if s.depositor.Suggest == nil {
+		return
+	}
+	for _, e := range slices.Backward(entries[max(0, len(entries)-suggestedEntries):]) {
+		for _, h := range e.Shelves[0].Holders {
+			s.depositor.Suggest(rpc.Contact{Key: h.Key, Addr: h.Addr})
+		}
+	}
+}
+
+// findLaterVersions asks the archive for versions of the receipt's names that were
+// added with other receipts. It runs once a job, so that two watches which have
+// different files of one name do not replace each other's for ever.
+func (s *station) findLaterVersions(ctx context.Context) error {
+	for len(s.versions) > 0 {
+		_, err := s.depositor.Index.Search(ctx, catalogue.Filter{Telescope: s.Telescope}, func(_ catalogue.Signed, items []catalogue.Item) {
+			for _, it := range items {
+				if it.Entry.Telescope == s.Telescope && s.versions[it.Name] != nil {
+					s.noteNewest(it)
+				}
+			}
+		})
+		if err == nil || errors.Is(err, fetch.ErrMayBeShort) {
+			break
+		}
+		if !s.Watch || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		s.waiting(err)
+		task.Sleep(ctx, s.depositor.Pause)
+	}
+	return nil
+}
+
+// newestAdded is the highest Added that is known for a name. The origin
 // goes above it, even if it has lost that entry and its clock is behind.
 func (s *station) newestAdded(name string) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if versions := s.versions[name]; len(versions) > 0 {
-		return versions[0].Entry.Added
+	if it, ok := s.newest[name]; ok {
+		return it.Entry.Added
 	}
 	return 0
 }
@@ -72,14 +121,14 @@ func (s *station) unarchivedOfName(ctx context.Context, files []file) (left []fi
 		if s.gaveUp(f) {
 			continue
 		}
-		if age := s.findVersion(ctx, f); age < 0 {
+		if v, ok := s.findVersion(ctx, f); !ok {
 			left = append(left, f)
 		} else {
-			listed, hasNewest = append(listed, f), hasNewest || age == 0
+			listed, hasNewest = append(listed, f), hasNewest || v == versionOf(s.newest[f.name].File)
 		}
 	}
 	if last := len(listed) - 1; !hasNewest && len(left) == 0 && last >= 0 {
-		listed, left = listed[:last], listed[last:] // it has gone back to an earlier version
+		listed, left = listed[:last], listed[last:] // another version has been added since
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -92,23 +141,24 @@ func (s *station) unarchivedOfName(ctx context.Context, files []file) (left []fi
 	return left
 }
 
-// findVersion returns which of its name's versions has the file's time and bytes,
-// counted from the newest, or -1. It reads only a file whose size and time match one.
+// findVersion returns the version in the receipt that has the file's time and bytes,
+// if there is one. It reads only a file whose size and time match one.
 // A file that cannot be read counts as new, so that the attempt to add it reports why.
-func (s *station) findVersion(ctx context.Context, f file) int {
+func (s *station) findVersion(ctx context.Context, f file) (version, bool) {
 	versions := s.versions[f.name]
 	if !slices.ContainsFunc(versions, func(it catalogue.Item) bool { return it.Size == f.size && it.Time == f.time }) {
-		return -1
+		return version{}, false
 	}
 	sum, ok := s.hashes[f]
 	if !ok {
 		var err error
 		if sum, err = s.sums.of(ctx, f, s.env.Now()); err != nil {
-			return -1
+			return version{}, false
 		}
 		s.hashes[f] = sum
 	}
-	return slices.IndexFunc(versions, func(it catalogue.Item) bool { return versionOf(it.File) == version{f.name, f.time, sum} })
+	v := version{f.name, f.time, sum}
+	return v, slices.ContainsFunc(versions, func(it catalogue.Item) bool { return versionOf(it.File) == v })
 }
 
 // gaveUp reports whether a file has failed, and is not due for another try.
@@ -168,8 +218,9 @@ func (s *station) sort(files []file) (quiet, busy []file) {
 		if !still {
 			busy = append(busy, f)
 		} else if !taken[f.name] {
-			quiet, taken[f.name] = append(quiet, f), true
+			quiet = append(quiet, f)
 		}
+		taken[f.name] = true
 	}
 	s.left, s.waitingFiles, s.changing = left, files, changing
 	return quiet, busy
