@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"umbra/internal/chunk"
 	"umbra/internal/player/record"
@@ -31,6 +32,7 @@ type event struct {
 	state    playout.State
 	from, to uint64 // the numbers that a gap or a chunk accounts for
 	chunk    *chunk.Chunk
+	at       time.Time // when the hub got it
 }
 
 // Hub takes what the tree plays and serves it to any number of clients. It is safe for concurrent
@@ -138,6 +140,7 @@ func (h *Hub) add(e event) {
 	if h.newest.next == 0 {
 		h.first = e.from
 	}
+	e.at = time.Now()
 	h.events = append(h.events, e)
 	h.newest.pass(e)
 	for len(h.events) > keptEvents || h.chunks > keptChunks || h.bytes > keptBytes && h.chunks > 1 {

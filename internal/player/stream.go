@@ -52,9 +52,16 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead {
 		return
 	}
-	e := event{kind: record.State, state: at.state}
-	for out.send(func() error { return e.write(out) }) == nil && h.wait(r.Context(), at) == nil {
-		e, _ = h.read(&at)
+	var pace readerPace
+	for e := (event{kind: record.State, state: at.state}); ; e, _ = h.read(&at) {
+		for _, next := range pace.recordsFor(e, time.Now()) {
+			if out.send(func() error { return next.write(out) }) != nil {
+				return
+			}
+		}
+		if h.wait(r.Context(), at) != nil {
+			return
+		}
 	}
 }
 

@@ -153,6 +153,7 @@ func (v *viewer) route() {
 	} else {
 		v.Web.Handle("/", web.Handler(web.Viewer))
 		v.hub.Register(v.Web.ServeMux)
+		v.Web.LimitSendBuffers(player.SendBuffer)
 	}
 	httpapi.Control(v.Web, "max-upload", v.setMaxUpload)
 	httpapi.Control(v.Web, "keep", v.setKeep)
