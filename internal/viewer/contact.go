@@ -10,6 +10,7 @@ import (
 	"umbra/internal/health"
 	"umbra/internal/invite"
 	"umbra/internal/peer"
+	"umbra/internal/playout"
 	"umbra/internal/tree"
 	"umbra/internal/unit"
 )
@@ -49,24 +50,17 @@ func (c *contact) look(ctx context.Context, s peer.Status) {
 	if s.Datagrams.Received > c.received {
 		c.received, c.heard = s.Datagrams.Received, time.Now()
 	}
-	if s.Unanswered < patience && len(c.origins) > 0 {
+	// After the end the origin is expected to be switched off.
+	answers := s.Unanswered < patience && len(c.origins) > 0
+	if answers || s.State == playout.Ended {
 		c.Health.Clear(noOriginCode)
 		c.Health.Clear(udpBlockedCode)
-		return
+	} else {
+		c.warn(c.observe(s).explain())
 	}
-	w := c.diagnose(s)
-	if c.cfg.Headless {
-		w.Severity = health.Notice // a keeper is meant to outlive the origin
-	}
-	for _, code := range []string{noOriginCode, udpBlockedCode} {
-		if code != w.Code {
-			c.Health.Clear(code)
-		}
-	}
-	c.Health.Raise(w)
 
 	// The origin may have moved, and its name with it.
-	if time.Since(c.lookedUp) >= min(max(s.Unanswered/10, firstLookup), lastLookup) {
+	if !answers && time.Since(c.lookedUp) >= min(max(s.Unanswered/10, firstLookup), lastLookup) {
 		var found []netip.AddrPort
 		found, c.lookupErr = invite.Resolve(ctx, c.Link.Origins)
 		c.lookedUp = time.Now()
@@ -77,27 +71,66 @@ func (c *contact) look(ctx context.Context, s peer.Status) {
 	}
 }
 
-func (c *contact) diagnose(s peer.Status) health.Warning {
+func (c *contact) warn(w health.Warning) {
+	for _, code := range []string{noOriginCode, udpBlockedCode} {
+		if code != w.Code {
+			c.Health.Clear(code)
+		}
+	}
+	c.Health.Raise(w)
+}
+
+// silence is what is known while the origin does not answer.
+type silence struct {
+	origin       netip.AddrPort // invalid if its name could not be looked up
+	lookupErr    error
+	sendErr      error
+	everHeard    bool // something has come in over UDP since this peer started
+	othersAnswer bool
+	keeperOnly   bool
+}
+
+func (c *contact) observe(s peer.Status) silence {
+	facts := silence{
+		lookupErr: c.lookupErr, sendErr: s.SendFailure, keeperOnly: c.cfg.Headless,
+		everHeard: !c.heard.IsZero(), othersAnswer: time.Since(c.heard) < patience,
+	}
+	if len(c.origins) > 0 {
+		facts.origin = c.origins[0]
+	}
+	// The archive's traffic is UDP too, but is not among the counted datagrams.
+	if a := c.keeper.Status(); a.Keeper != nil && (a.Keeper.Reachable || a.Keeper.ServedBytes > 0 || a.Keepers > 1) {
+		facts.everHeard = true
+	}
+	return facts
+}
+
+// explain suspects a firewall only if nothing has ever come in.
+func (s silence) explain() health.Warning {
+	w := health.Warning{Code: noOriginCode, Severity: health.Notice}
 	switch {
-	case len(c.origins) == 0:
-		return health.Warning{
-			Code: noOriginCode, Severity: health.Critical,
-			Text:   fmt.Sprintf("The origin's name cannot be looked up: %v.", c.lookupErr),
-			Advice: "Check the link and the network. umbra keeps trying.",
-		}
-	case time.Since(c.heard) < patience:
-		return health.Warning{
-			Code: noOriginCode, Severity: health.Notice,
-			Text: "The origin does not answer, though other peers do. umbra keeps trying.",
-		}
+	case !s.origin.IsValid():
+		w.Severity = health.Critical
+		w.Text = fmt.Sprintf("The origin's name cannot be looked up: %v.", s.lookupErr)
+		w.Advice = "Check the link and the network. umbra keeps trying."
+	case !s.everHeard && !s.othersAnswer:
+		w.Code, w.Severity = udpBlockedCode, health.Critical
+		w.Text = fmt.Sprintf("Nothing comes back from %v over UDP. The broadcast may be over or not yet started, or a firewall may be in the way.", s.origin)
+		w.Advice = "umbra keeps trying. If others can watch, allow UDP in the firewall or use another network."
+	case s.keeperOnly:
+		w.Text = "The origin does not answer, which is normal after a broadcast. A keeper works without it."
+	case s.othersAnswer:
+		w.Text = "The origin does not answer, though other peers do. umbra keeps trying."
+	default:
+		w.Severity = health.Degraded
+		w.Text = "The origin does not answer now. It was switched off, or its connection or yours is down."
+		w.Advice = "If web sites open, the fault is not at your end. umbra keeps trying."
 	}
-	w := health.Warning{
-		Code: udpBlockedCode, Severity: health.Critical,
-		Text:   fmt.Sprintf("Nothing comes back from %v over UDP. Either the origin is not running, or this network blocks UDP.", c.origins[0]),
-		Advice: "umbra needs UDP, and keeps trying. If others can watch, allow it in the firewall or use another network.",
+	if s.keeperOnly {
+		w.Severity = health.Notice // a keeper is meant to outlive the origin
 	}
-	if s.SendFailure != nil {
-		w.Text += fmt.Sprintf(" This computer refused to send: %v.", s.SendFailure)
+	if s.sendErr != nil && !s.othersAnswer {
+		w.Text += fmt.Sprintf(" This computer refused to send: %v.", s.sendErr)
 	}
 	return w
 }

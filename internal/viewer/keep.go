@@ -21,6 +21,7 @@ func (v *viewer) startKeeping(exit func()) {
 	if chosen.Retiring {
 		v.keeper.Retire()
 	}
+	v.Go(v.watchDrive)
 	v.Go(func(ctx context.Context) error {
 		// An ack names its keeper, so the name must be on disk before the first.
 		for err := v.SaveKey(); err != nil; err = v.SaveKey() {
@@ -53,6 +54,9 @@ func (v *viewer) setKeep(body struct{ Size string }) error {
 	}
 	if size == 0 {
 		return v.retire(struct{}{}) // so that a restart goes on handing over
+	}
+	if err := v.checkPledgeFits(size); err != nil {
+		return err
 	}
 	return v.change(pledge(size), func() { v.keeper.SetKeep(size) })
 }

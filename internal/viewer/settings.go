@@ -44,7 +44,7 @@ func ParseMaxUpload(text string) (unit.Rate, error) {
 	}
 	rate, err := quantity.Rate(text)
 	if err == nil && rate < leastUpload {
-		return 0, fmt.Errorf("watching alone needs an upload of %dkbps: give that to relay nothing, or \"none\" for no limit", leastUpload/unit.Kbps)
+		return 0, fmt.Errorf("watching alone needs an upload of %vMbps: give that to relay nothing, or \"none\" for no limit", leastUpload.InMbps())
 	}
 	return rate, err
 }
