@@ -134,21 +134,18 @@ func (f *pickFlags) add(cmd *cobra.Command) {
 	f.archiveFlags.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.telescope, "telescope", "", "only this telescope's files")
-	flags.StringVar(&f.name, "name", "", "only names that hold this `TEXT`, or match it as a glob")
+	flags.StringVar(&f.name, "name", "", "only names that hold this `TEXT`, lie in it as a folder, or match it as a glob")
 	flags.StringVar(&f.from, "from", "", "only from this `TIME` on, as in 2027-08-02T10:05 (UTC)")
-	flags.StringVar(&f.to, "to", "", "only up to this `TIME`")
+	flags.StringVar(&f.to, "to", "", "only up to the end of this `TIME`: a day, a minute or a second")
 	flags.BoolVar(&f.stream, "stream", false, "the stream's chunks too")
 }
 
 func (f *pickFlags) filter(wanted []string) (filter catalogue.Filter, err error) {
-	filter = catalogue.Filter{Telescope: strings.TrimSpace(f.telescope), Name: f.name}
+	filter, err = catalogue.ParseFilter(f.telescope, f.name, f.from, f.to)
 	for _, want := range wanted {
 		filter.Wanted = append(filter.Wanted, filepath.ToSlash(want))
 	}
 	filter.NoStream = !f.stream && len(wanted) == 0 && !strings.EqualFold(filter.Telescope, catalogue.Stream)
-	if filter.From, err = catalogue.ParseTime(f.from); err == nil {
-		filter.To, err = catalogue.ParseEnd(f.to)
-	}
 	return filter, err
 }
 

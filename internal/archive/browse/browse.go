@@ -3,7 +3,6 @@
 package browse
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -24,8 +23,8 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/shelf"
 	"umbra/internal/invite"
-	"umbra/internal/player"
 )
 
 const (
@@ -42,9 +41,10 @@ type Archive struct {
 }
 
 type server struct {
-	reach  func(context.Context) (Archive, error)
-	files  listing
-	chunks listing
+	reach        func(context.Context) (Archive, error)
+	files        listing
+	chunks       listing
+	availability availability
 }
 
 // failure is an error with its HTTP status. Any other is the network's fault.
@@ -57,10 +57,11 @@ type failure struct {
 // so a peer that is never asked need set nothing up.
 func Handler(reach func(context.Context) (Archive, error)) http.Handler {
 	s := &server{reach: reach}
+	s.availability.answers = map[shelf.ID]answer{}
 	s.files.filter.NoStream, s.chunks.filter.Telescope = true, catalogue.Stream
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, Archive) error{
-		"link": s.link, "items": s.items, "file/{sum}/{name...}": s.file, "replay/": s.replay,
+		"link": s.link, "items": s.items, "file/{sum}/{name...}": s.file, "replay/": s.replay, "show": s.show,
 	} {
 		mux.HandleFunc("GET /archive/"+pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -129,12 +130,9 @@ func (l *listing) get(ctx context.Context, archive Archive, life time.Duration) 
 
 // pick applies a request's filter.
 func pick(items []catalogue.Item, query url.Values) ([]catalogue.Item, error) {
-	filter := catalogue.Filter{Telescope: strings.TrimSpace(query.Get("telescope")), Name: strings.TrimSpace(query.Get("name"))}
-	var badFrom, badTo error
-	filter.From, badFrom = catalogue.ParseTime(query.Get("from"))
-	filter.To, badTo = catalogue.ParseEnd(query.Get("to"))
+	filter, badFilter := catalogue.ParseFilter(query.Get("telescope"), query.Get("name"), query.Get("from"), query.Get("to"))
 	matcher, err := filter.Matcher()
-	if err = errors.Join(err, badFrom, badTo); err != nil {
+	if err = errors.Join(err, badFilter); err != nil {
 		return nil, failure{http.StatusBadRequest, err}
 	}
 	return slices.DeleteFunc(slices.Clone(items), func(it catalogue.Item) bool { return !matcher.Matches(it) }), nil
@@ -168,11 +166,21 @@ func (s *server) items(w http.ResponseWriter, r *http.Request, archive Archive) 
 	items, _ := pick(all, query)
 	type row struct {
 		catalogue.Listing
-		URL string `json:"url"`
+		URL       string `json:"url"`
+		Available *bool  `json:"available,omitempty"`
 	}
 	rows, telescopes := []row{}, map[string]bool{}
-	for _, it := range items[min(offset, len(items)):min(offset+min(limit, maxLimit), len(items))] {
-		rows = append(rows, row{it.Listing(), fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: it.Path()}).EscapedPath())})
+	page := items[min(offset, len(items)):min(offset+min(limit, maxLimit), len(items))]
+	var checked fetch.Availability
+	if query.Get("check") == "1" {
+		checked = s.availability.check(r.Context(), archive, page)
+	}
+	for _, it := range page {
+		next := row{Listing: it.Listing(), URL: fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: it.Path()}).EscapedPath())}
+		if available, known := checked.Of(it); known && checked != nil {
+			next.Available = &available
+		}
+		rows = append(rows, next)
 	}
 	for _, it := range all {
 		telescopes[it.Entry.Telescope] = true
@@ -220,6 +228,11 @@ func (s *server) file(w http.ResponseWriter, r *http.Request, archive Archive) e
 	if named < 0 && slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Entry.Telescope != item.Entry.Telescope }) {
 		r.Header.Del("Range")
 	}
+	// A download of several shelves is refused at once if a later one is known to be missing.
+	if whole := []catalogue.Item{item}; r.Header.Get("Range") == "" && len(fetch.ShelvesOf(item)) > 1 &&
+		len(s.availability.withoutUnavailable(r.Context(), archive, whole)) == 0 {
+		return fmt.Errorf("a part of this file cannot be fetched: %w", fetch.ErrUnavailable)
+	}
 	reader := archive.Fetcher.Open(r.Context(), item, nil)
 	// Once the status is out, a failure can only cut the response short. So the first byte is fetched before it.
 	reader.Seek(firstByte(r.Header.Get("Range"), item.Size), io.SeekStart)
@@ -231,34 +244,5 @@ func (s *server) file(w http.ResponseWriter, r *http.Request, archive Archive) e
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(item.Name)}))
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, item.Hash))
 	http.ServeContent(w, r, "", time.Unix(0, item.Time), reader)
-	return nil
-}
-
-func (s *server) replay(w http.ResponseWriter, r *http.Request, archive Archive) error {
-	life := replayLife
-	if strings.HasSuffix(r.URL.Path, ".m3u8") {
-		life = listingLife
-	}
-	chunks, _, err := s.chunks.get(r.Context(), archive, life)
-	if err == nil {
-		chunks, err = pick(chunks, r.URL.Query())
-	}
-	if err != nil {
-		return err
-	}
-	chunks, _ = catalogue.Show(chunks)
-	replay := player.Replay{Load: func(ctx context.Context, seq uint64) ([]byte, error) {
-		i := slices.IndexFunc(chunks, func(it catalogue.Item) bool { return it.Seq == seq })
-		if i < 0 {
-			return nil, errors.New("the archive has no such chunk")
-		}
-		var data bytes.Buffer
-		err := archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
-		return data.Bytes(), err
-	}}
-	for _, it := range chunks {
-		replay.Entries = append(replay.Entries, player.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: it.Keyframe})
-	}
-	replay.ServeHTTP(w, r)
 	return nil
 }

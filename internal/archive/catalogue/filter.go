@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -22,7 +23,7 @@ type Filter struct {
 	// Wanted are paths, folders or SHA-256 sums in hex, of which one must match.
 	Wanted    []string `cbor:",omitempty"`
 	Telescope string   `cbor:",omitempty"` // in any case
-	Name      string   `cbor:",omitempty"` // a part of the name, or a glob; in any case
+	Name      string   `cbor:",omitempty"` // a part of the name, the start of the path, or a glob; in any case
 	From, To  int64    `cbor:",omitempty"` // Unix nanoseconds, both included
 	NoStream  bool     `cbor:",omitempty"`
 }
@@ -72,7 +73,7 @@ func (m *Matcher) Pick(e *Entry) []Item {
 func (m *Matcher) Matches(it Item) bool {
 	f, telescope := &m.filter, it.Entry.Telescope
 	return !(f.NoStream && telescope == Stream) && (f.Telescope == "" || f.Telescope == FoldName(telescope)) &&
-		(f.From == 0 || it.Time >= f.From) && (f.To == 0 || it.Time <= f.To) && m.wants(it) && m.names(it.Name)
+		(f.From == 0 || it.Time >= f.From) && (f.To == 0 || it.Time <= f.To) && m.wants(it) && m.names(it)
 }
 
 func (m *Matcher) wants(it Item) bool {
@@ -87,18 +88,27 @@ func (m *Matcher) wants(it Item) bool {
 	return false
 }
 
-// names tries the text as it stands first, since real names hold brackets.
-func (m *Matcher) names(name string) bool {
-	if m.filter.Name == "" {
+// names tries the text as it stands first, since real names hold brackets. Text
+// with a slash may also begin with the telescope, as an item's path does.
+func (m *Matcher) names(it Item) bool {
+	text := m.filter.Name
+	if text == "" {
 		return true
 	}
-	name = FoldName(name)
-	if strings.Contains(name, m.filter.Name) {
+	name := FoldName(it.Name)
+	if strings.Contains(name, text) || matchesGlob(text, name) || matchesGlob(text, path.Base(name)) {
 		return true
 	}
-	whole, _ := path.Match(m.filter.Name, name)
-	base, _ := path.Match(m.filter.Name, path.Base(name))
-	return whole || base
+	if !strings.Contains(text, "/") {
+		return false
+	}
+	text, full := strings.TrimPrefix(text, "/"), FoldName(it.Path())
+	return strings.HasPrefix(full, text) || matchesGlob(text, full)
+}
+
+func matchesGlob(pattern, name string) bool {
+	matched, _ := path.Match(pattern, name) // a malformed pattern matches nothing
+	return matched
 }
 
 // Unmatched returns what the filter names and none of the items is.
@@ -134,27 +144,58 @@ func isIn(found map[string]bool, want string) bool {
 	return found[path.Clean(NormalName(want))] || len(want) >= 2*sha256.Size && found[strings.ToLower(strings.TrimSpace(want))]
 }
 
+// ParseFilter reads a filter as a person types it, on the command line or on a page.
+func ParseFilter(telescope, name, from, to string) (Filter, error) {
+	filter := Filter{Telescope: strings.TrimSpace(telescope), Name: strings.TrimSpace(name)}
+	var badFrom, badTo error
+	filter.From, badFrom = ParseTime(from)
+	filter.To, badTo = ParseEnd(to)
+	if filter.To != 0 && filter.From > filter.To {
+		return filter, fmt.Errorf("the span ends at %q, which is before its start at %q", to, from)
+	}
+	return filter, cmp.Or(badFrom, badTo)
+}
+
 // ParseTime reads RFC 3339, or a date with an optional time of day in UTC.
 // It gives Unix nanoseconds, and zero for no text.
 func ParseTime(text string) (int64, error) {
-	joined := strings.ToUpper(strings.Join(strings.Fields(text), "T"))
-	if joined == "" {
-		return 0, nil
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if t, err := time.Parse(layout, joined); err == nil {
-			return Nanos(t), nil
-		}
-	}
-	return 0, fmt.Errorf("%q is not a time like 2027-08-02, 2027-08-02T10:05 (UTC) or 2027-08-02T12:05:00+02:00", text)
+	first, _, err := parsePeriod(text)
+	return first, err
 }
 
-// ParseEnd is ParseTime for the end of a span, where a date alone means all of that day.
+// ParseEnd is ParseTime for the end of a span, which includes all of the day,
+// minute or second that the text names.
 func ParseEnd(text string) (int64, error) {
-	if day, err := time.Parse(time.DateOnly, strings.TrimSpace(text)); err == nil {
-		return Nanos(day.AddDate(0, 0, 1).Add(-1)), nil
+	_, last, err := parsePeriod(text)
+	return last, err
+}
+
+// timeLayouts are the ways to write a time, each with the length of the period that it names.
+var timeLayouts = []struct {
+	layout string
+	length time.Duration
+}{
+	{time.RFC3339, time.Second}, {"2006-01-02T15:04:05", time.Second},
+	{"2006-01-02T15:04Z07:00", time.Minute}, {"2006-01-02T15:04", time.Minute},
+	{time.DateOnly, 24 * time.Hour},
+}
+
+// parsePeriod gives the first and last nanosecond of the period that the text
+// names. A time with a fraction of a second names one instant.
+func parsePeriod(text string) (first, last int64, err error) {
+	joined := strings.Join(strings.Fields(strings.TrimSuffix(strings.ToUpper(strings.TrimSpace(text)), "UTC")), "T")
+	if strings.TrimSpace(text) == "" {
+		return 0, 0, nil
 	}
-	return ParseTime(text)
+	for _, form := range timeLayouts {
+		if t, err := time.Parse(form.layout, joined); err == nil {
+			if strings.ContainsAny(joined, ".,") {
+				return Nanos(t), Nanos(t), nil
+			}
+			return Nanos(t), Nanos(t.Add(form.length - 1)), nil
+		}
+	}
+	return 0, 0, fmt.Errorf("%q is not a time like 2027-08-02, 2027-08-02T10:05 (UTC) or 2027-08-02T12:05:00+02:00", text)
 }
 
 // Nanos is Unix nanoseconds, held to the years that they can express.
