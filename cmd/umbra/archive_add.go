@@ -34,7 +34,9 @@ func newArchiveAuthorise() *cobra.Command {
 				return err
 			}
 			content, err := archive.Authorise(data, key.Private(), link, strings.TrimSpace(telescope))
-			if err != nil {
+			if errors.Is(err, archive.ErrUnrecorded) {
+				cmd.PrintErrf("Warning: %v. That matters only while an origin that lost its folder cannot reach its earlier keepers.\n", err)
+			} else if err != nil {
 				return err
 			}
 			file, err := os.OpenFile(out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

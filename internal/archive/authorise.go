@@ -2,6 +2,8 @@ package archive
 
 import (
 	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"path/filepath"
 
 	"umbra/internal/archive/disk"
@@ -10,6 +12,9 @@ import (
 	"umbra/internal/archive/station"
 	"umbra/internal/invite"
 )
+
+// ErrUnrecorded comes with a station file that is good all the same.
+var ErrUnrecorded = errors.New("the station could not be recorded in the origin's data folder")
 
 // Authorise makes a station's key file, and records the station in the origin's
 // data folder. The origin need not be running.
@@ -23,8 +28,11 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 		return nil, err
 	}
 	dir, err := disk.Make(filepath.Join(dataDir, Folder))
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = registrar.RecordStation(dir, seal.KeyOf(authority.Key))
 	}
-	return file, registrar.RecordStation(dir, seal.KeyOf(authority.Key))
+	if err != nil {
+		return file, fmt.Errorf("%w: %w", ErrUnrecorded, err)
+	}
+	return file, nil
 }

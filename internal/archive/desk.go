@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"sync"
 	"time"
@@ -52,8 +53,38 @@ type deskLine struct {
 	Failure string `json:"failure,omitempty"`
 }
 
+func readDeskAddress(fsys disk.FS) (address deskAddress, err error) {
+	data, err := disk.ReadFile(fsys, deskFile, 1<<10)
+	if err == nil {
+		err = json.Unmarshal(data, &address)
+	}
+	return address, err
+}
+
+// listenAgain prefers the last run's port. A full disk still has that run's file, and commands go by it.
+func listenAgain(fsys disk.FS) (net.Listener, error) {
+	last, _ := readDeskAddress(fsys)
+	addr, _ := netip.ParseAddrPort(last.Addr)
+	if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", addr.Port())); err == nil {
+		return listener, nil
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
+}
+
+// admits accepts this run's secret, and the last run's for as long as the disk has not taken the new one.
+func (a deskAddress) admits(fsys disk.FS, request *http.Request) bool {
+	matches := func(secret string) bool {
+		return secret != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(secret)) == 1
+	}
+	if matches(a.Secret) {
+		return true
+	}
+	onDisk, _ := readDeskAddress(fsys)
+	return matches(onDisk.Secret)
+}
+
 func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := listenAgain(o.cfg.Disk)
 	var address deskAddress
 	if err == nil {
 		defer listener.Close()
@@ -65,12 +96,11 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 		r.Log.Warn("files cannot be added at the origin itself", "err", err)
 		return
 	}
-	defer r.FS.Remove(deskFile)
 	var jobs sync.RWMutex // held for reading by each job
 	defer jobs.Lock()
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var job deskJob
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(address.Secret)) != 1 ||
+		if !address.admits(o.cfg.Disk, request) ||
 			json.NewDecoder(http.MaxBytesReader(w, request.Body, maxJobBytes)).Decode(&job) != nil || !jobs.TryRLock() {
 			http.Error(w, "refused", http.StatusForbidden)
 			return
@@ -90,6 +120,9 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 		last := deskLine{End: true}
 		if err != nil {
 			last.Failure = err.Error()
+		}
+		if disk.Full(err) {
+			last.Failure += "; free some space, or give --receipt a file on another disk"
 		}
 		send(last)
 	})}
@@ -113,9 +146,8 @@ func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
 }
 
 func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emit func(station.Event)) error {
-	var address deskAddress
-	data, err := disk.ReadFile(disk.Dir(filepath.Join(dataDir, Folder)), deskFile, 1<<10)
-	if err != nil || json.Unmarshal(data, &address) != nil {
+	address, err := readDeskAddress(disk.Dir(filepath.Join(dataDir, Folder)))
+	if err != nil {
 		return errDown
 	}
 	body, _ := json.Marshal(job)

@@ -148,8 +148,13 @@ func (p *Peer) warn(s keeper.Status) {
 	})
 	p.cfg.Health.RaiseIf(s.DiskFull, health.Warning{
 		Code: "keeper-disk-full", Severity: health.Degraded,
-		Text:   "The archive cannot write to its disk. It goes on serving what it has.",
+		Text:   "The archive's disk is full. It goes on serving what it has.",
 		Advice: "Free some space. No restart is needed.",
+	})
+	p.cfg.Health.RaiseIf(s.DiskFailing, health.Warning{
+		Code: "keeper-disk-failing", Severity: health.Degraded,
+		Text:   "The archive cannot write to its disk. It goes on serving what it has.",
+		Advice: "Check that the drive is connected, healthy and writable. The log has the error. No restart is needed.",
 	})
 	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted > 0, health.Warning{
 		Code: "keeper-lacks-entries", Severity: health.Notice,

@@ -103,6 +103,7 @@ interface KeeperStatus {
   reachable: boolean;
   unreachable: boolean;
   disk_full: boolean;
+  disk_failing: boolean;
   stuck: boolean;
   unlisted: number;
   retiring: boolean;

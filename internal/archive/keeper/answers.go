@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/disk"
 	"umbra/internal/archive/half"
 	"umbra/internal/archive/keeper/agenda"
 	"umbra/internal/archive/place"
@@ -98,9 +99,10 @@ func (k *Keeper) reread(ctx context.Context, id shelf.ID) error {
 
 func (k *Keeper) noteDisk(err error) error {
 	if errors.Is(err, shelf.ErrDisk) {
-		if !k.diskFull() {
+		if !k.unwritable() {
 			k.Log.Warn("the archive cannot be written", "err", err)
 		}
+		k.diskWasFull.Store(disk.Full(err))
 		k.diskFailed.Store(int64(k.Now()) + 1)
 	}
 	return err
@@ -108,7 +110,7 @@ func (k *Keeper) noteDisk(err error) error {
 
 // accepting says why the keeper takes no new shelf, if so.
 func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.diskFull() {
+	if k.pledge.Retiring.Load() || k.unwritable() {
 		return shelf.ErrFull
 	}
 	return nil

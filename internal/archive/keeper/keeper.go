@@ -76,6 +76,7 @@ type Keeper struct {
 	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
 
 	diskFailed                atomic.Int64 // node time of the last failure to write, plus one
+	diskWasFull               atomic.Bool  // that failure was for lack of space
 	served, repaired, damaged atomic.Int64
 
 	mu     sync.Mutex
@@ -130,8 +131,8 @@ func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error 
 // Store is for reading what the keeper holds.
 func (k *Keeper) Store() *shelf.Store { return k.store }
 
-// diskFull reports whether a write failed lately. It lapses, so the next offer tries again.
-func (k *Keeper) diskFull() bool {
+// unwritable reports whether a write failed lately. It lapses, so the next offer tries again.
+func (k *Keeper) unwritable() bool {
 	failed := k.diskFailed.Load()
 	return failed != 0 && k.Now()-time.Duration(failed) < k.Ticks(restTicks)
 }
@@ -147,6 +148,7 @@ type Status struct {
 	Reachable     bool  `json:"reachable"`
 	Unreachable   bool  `json:"unreachable"` // tested, and found so
 	DiskFull      bool  `json:"disk_full"`
+	DiskFailing   bool  `json:"disk_failing"` // a write failed for another reason
 	Retiring      bool  `json:"retiring"`
 	Retired       bool  `json:"retired"`
 	Stuck         bool  `json:"stuck"`    // it wants to hand over, and finds too few takers
@@ -158,10 +160,11 @@ func (k *Keeper) Status() Status {
 	used, _ := k.store.Usage()
 	sound, _ := k.store.Count()
 	open, tested := k.self.reach()
+	unwritable, full := k.unwritable(), k.diskWasFull.Load()
 	return Status{
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.DiskBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
-		Reachable: open, Unreachable: tested && !open, DiskFull: k.diskFull(), Retiring: k.pledge.Retiring.Load(),
+		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
 		Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(),
 	}
 }

@@ -26,6 +26,9 @@ import (
 const (
 	spoolDir   = "spool"
 	spoolMagic = "UMBP\x00\x00\x00\x01" // and the format's version
+	// An empty file with markSuffix stands for a chunk whose bytes the disk did not take.
+	// A full disk usually has room for that, and the next start then knows what it has lost.
+	markSuffix = ".unsaved"
 	// maxSpooled is three days of stream.
 	maxSpooled = 1 << 18
 )
@@ -64,7 +67,8 @@ type spool struct {
 	waiting map[string]bool  // files that are in the queue, or being deposited
 	queue   []string         // oldest first
 	unread  map[string]error // files that gave a read error, or are of another version
-	damaged map[string]bool  // chunks whose files were damaged, and that no keeper has supplied
+	damaged map[string]bool  // chunks whose files were damaged or never written, and that no keeper has supplied
+	marked  map[string]bool  // chunks that have a file with markSuffix
 }
 
 // openSpool queues the chunks that an earlier run left.
@@ -72,9 +76,18 @@ func openSpool(fsys *writeback.FS) (*spool, error) {
 	fsys.Mkdir(".")
 	files, err := disk.Folder(fsys, spoolDir)
 	slices.SortFunc(files, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-	s := &spool{fs: fsys, waiting: map[string]bool{}, unread: map[string]error{}, damaged: map[string]bool{}}
+	s := &spool{fs: fsys, waiting: map[string]bool{}, unread: map[string]error{}, damaged: map[string]bool{}, marked: map[string]bool{}}
 	for _, file := range files {
-		s.enqueue(file)
+		if name, isMark := strings.CutSuffix(file, markSuffix); isMark {
+			s.marked[name] = true
+		} else {
+			s.enqueue(file)
+		}
+	}
+	for name := range s.marked {
+		if !s.waiting[name] {
+			s.damaged[name] = true
+		}
 	}
 	return s, err
 }
@@ -89,6 +102,17 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 		return shelf.ErrFull
 	}
 	return s.fs.Put(spoolPath(item.File.Name), append([]byte(spoolMagic), seal.Encode(item)...), wait)
+}
+
+// markIfUnsaved leaves a mark for a chunk that is not archived, unless the disk has its bytes.
+func (s *spool) markIfUnsaved(name string, refused bool) {
+	if !refused && s.fs.Stored(spoolPath(name)) {
+		return
+	}
+	s.mu.Lock()
+	s.marked[name] = true
+	s.mu.Unlock()
+	s.fs.Put(spoolPath(name+markSuffix), nil, 0) // it takes no memory, so it is never refused
 }
 
 // read fails with errSpool only for bytes that it has read, and that are wrong.
@@ -146,28 +170,38 @@ func (s *spool) postpone(file string) {
 
 // remove deletes the file of a chunk that is archived.
 func (s *spool) remove(file string) {
+	name := chunkName(file)
+	s.mu.Lock()
+	marked := s.marked[name]
+	delete(s.marked, name)
+	s.mu.Unlock()
+	if marked {
+		s.fs.Remove(spoolPath(name + markSuffix))
+	}
 	s.fs.Remove(spoolPath(file))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.waiting, file)
-	delete(s.damaged, file)
+	delete(s.damaged, name)
 }
 
 // lose gives up on a damaged file, which stays for a person to look into. An
-// unfinished one is no loss: the process died before it let viewers have that chunk.
+// unfinished one is deleted, and is not known to be a loss unless it has a mark:
+// the process may have died before it let viewers have that chunk.
 func (s *spool) lose(file string) (lost bool) {
-	if file != chunkName(file) {
-		s.remove(file)
-		return false
+	finished := file == chunkName(file)
+	if !finished {
+		s.fs.Remove(spoolPath(file))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.waiting, file)
-	s.damaged[file] = true
-	return true
+	if delete(s.waiting, file); finished {
+		s.damaged[file] = true
+	}
+	return s.damaged[chunkName(file)]
 }
 
-// lost names the chunks whose files were damaged.
+// lost names the chunks whose files were damaged or never written.
 func (s *spool) lost() []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()

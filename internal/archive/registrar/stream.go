@@ -67,13 +67,14 @@ func (s *stream) live(ctx context.Context, c fed) {
 	if !c.saved {
 		err = s.spool.put(item, 0)
 	}
-	switch archived := c.shown && s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item); {
-	case archived:
+	if c.shown && s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item) {
 		s.spool.remove(item.File.Name)
-	case err != nil:
+		return
+	}
+	if s.spool.markIfUnsaved(item.File.Name, err != nil); err != nil {
 		s.feed.lost.Add(1)
 		s.Log.Error("a chunk found too few keepers and cannot be kept here", "seq", c.Seq, "err", err)
-	default:
+	} else {
 		s.spool.enqueue(item.File.Name)
 	}
 }

@@ -17,6 +17,7 @@ function describe({ keeper, caught_up }) {
   if (keeper.retiring && keeper.stuck) return ["Retiring", "degraded", "Too few other keepers can take what is here. umbra keeps trying; if you stop it now, the archive loses copies."];
   if (keeper.retiring) return ["Retiring", "notice", "Handing over to other keepers. Leave umbra running until this is done."];
   if (keeper.disk_full) return ["Disk full", "degraded", "Nothing new fits. What is here is still served."];
+  if (keeper.disk_failing) return ["Disk error", "degraded", "The disk refuses to write. What can be read is still served."];
   if (!caught_up) return ["Catching up", "notice", "Learning from the other keepers what the archive holds."];
   if (keeper.unreachable) return ["Not reachable", "degraded", "Others cannot connect to this keeper, so its copies do not count."];
   if (!keeper.reachable) return ["Starting", "notice", "Its copies count once another peer has shown that it can be reached."];

@@ -99,6 +99,13 @@ func (f *FS) Put(name string, data []byte, wait time.Duration) error {
 	return nil
 }
 
+// Stored reports whether the disk has taken what Put was given. It waits for that as a sync does.
+func (f *FS) Stored(name string) bool {
+	f.sync(name)
+	_, inMemory := f.lookup(name)
+	return !inMemory
+}
+
 // Trouble says why changes are not reaching the disk, or is nil.
 func (f *FS) Trouble() error {
 	f.mu.Lock()

@@ -1,0 +1,115 @@
+package archive_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/disk"
+	"umbra/internal/archive/station"
+)
+
+// fillableDisk is a host's folder that can refuse all data. Like a real disk that is full, it still takes empty files.
+type fillableDisk struct {
+	disk.FS
+	refusal atomic.Uintptr // a syscall.Errno, or 0
+}
+
+type fillableFile struct {
+	disk.File
+	disk *fillableDisk
+}
+
+func (d *fillableDisk) OpenFile(name string, flag int) (disk.File, error) {
+	f, err := d.FS.OpenFile(name, flag)
+	if err != nil {
+		return nil, err
+	}
+	return fillableFile{f, d}, nil
+}
+
+func (f fillableFile) WriteAt(p []byte, at int64) (int, error) {
+	if refusal := f.disk.refusal.Load(); refusal != 0 && len(p) > 0 {
+		return 0, syscall.Errno(refusal)
+	}
+	return f.File.WriteAt(p, at)
+}
+
+// restartRefusing restarts a host on a disk that answers every write of data with refusal.
+func (h *host) restartRefusing(refusal syscall.Errno) {
+	h.stop()
+	d := &fillableDisk{FS: disk.Dir(filepath.Join(h.cfg.Dir, archive.Folder))}
+	d.refusal.Store(uintptr(refusal))
+	h.cfg.Disk = d
+	h.start()
+}
+
+func TestAKeeperTellsAFullDiskFromAFailingOne(t *testing.T) {
+	for refusal, code := range map[syscall.Errno]string{syscall.ENOSPC: "keeper-disk-full", syscall.EIO: "keeper-disk-failing"} {
+		t.Run(code, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			h := s.keepers[0]
+			h.restartRefusing(refusal)
+			seq := uint64(0)
+			s.await("a warning", func() bool {
+				seq++
+				s.show(seq, noise(1000), s.keepers)
+				return h.hasWarning("keeper-disk-full") || h.hasWarning("keeper-disk-failing")
+			})
+			s.await(code, func() bool { return h.hasWarning(code) })
+			if full := h.hasWarning("keeper-disk-full") || h.peer.Status().Keeper.DiskFull; full && refusal != syscall.ENOSPC {
+				t.Errorf("%v is called a full disk", refusal)
+			}
+		})
+	}
+}
+
+func TestTheOperatorAddsAndRevokesAtAnOriginThatStartedOnAFullDisk(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.origin.restartRefusing(syscall.ENOSPC)
+	s.awaitKeepers(3)
+	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "west") == nil })
+	content := noise(1000)
+	job := station.Job{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"frame": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.Event) {}))
+	s.expect(s.link, "east/night/frame", content)
+}
+
+func TestAStationThatCannotBeRecordedIsAuthorisedAllTheSame(t *testing.T) {
+	s := newSwarm(t, 3)
+	must(t, os.WriteFile(filepath.Join(s.origin.cfg.Dir, archive.Folder, "stations"), nil, 0o600)) // in the folder's place
+	file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "east")
+	if !errors.Is(err, archive.ErrUnrecorded) {
+		t.Fatalf("the error is %v", err)
+	}
+	a, err := station.ParseAuthority(file)
+	must(t, err)
+	job := station.Job{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, s.addAs(t.Context(), a, job, func(station.Event) {}))
+}
+
+func TestChunksThatARestartTookFromMemoryAreCountedAsLost(t *testing.T) {
+	const chunks = 5
+	s := newSwarm(t, 1)
+	s.origin.restartRefusing(syscall.ENOSPC)
+	s.awaitKeepers(1)
+	for seq := range uint64(chunks) {
+		var viewers []*host
+		if seq == 0 {
+			viewers = s.keepers // who can supply it after the restart
+		}
+		s.show(1+seq, noise(1000), viewers)
+	}
+	s.await("they wait in memory", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == chunks })
+	s.origin.restartRefusing(0)
+	s.addKeeper(nil)
+	s.addKeeper(nil)
+	s.await("one is archived and the rest are lost", func() bool {
+		status := s.origin.origin.Status().Origin
+		return status.ChunksArchived == 1 && status.ChunksLost == chunks-1
+	})
+}
