@@ -17,7 +17,7 @@ import (
 	"umbra/internal/lab/report"
 	"umbra/internal/lab/scenario"
 	"umbra/internal/lab/sim"
-	"umbra/internal/tree"
+	"umbra/internal/tuning"
 )
 
 func init() { root.AddCommand(newSimCommand()) }
@@ -136,24 +136,24 @@ type treeFlags struct {
 func (t *treeFlags) add(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.IntVar(&t.workers, "workers", 0, "cores to use, which never changes the result (default all)")
-	f.StringToStringVar(&t.tune, "tune", nil, fmt.Sprintf("override the tree's tuning, as in Silence=300ms; the defaults are %+v", tree.DefaultTuning))
+	f.StringToStringVar(&t.tune, "tune", nil, fmt.Sprintf("override the tree's tuning, as in Silence=300ms; the defaults are %+v", tuning.Default))
 }
 
 func (t *treeFlags) options() (sim.Options, error) {
 	if t.workers < 0 {
 		return sim.Options{}, errors.New("--workers cannot be negative")
 	}
-	tuning, err := parseTuning(t.tune)
-	return sim.Options{Workers: t.workers, Tuning: tuning}, err
+	values, err := parseTuning(t.tune)
+	return sim.Options{Workers: t.workers, Tuning: values}, err
 }
 
 // parseTuning sets fields of the default tuning by name, in any case.
-func parseTuning(settings map[string]string) (*tree.Tuning, error) {
-	tuning := tree.DefaultTuning
+func parseTuning(settings map[string]string) (*tuning.Values, error) {
+	values := tuning.Default
 	for name, text := range settings {
-		field := reflect.ValueOf(&tuning).Elem().FieldByNameFunc(func(n string) bool { return strings.EqualFold(n, name) })
+		field := reflect.ValueOf(&values).Elem().FieldByNameFunc(func(n string) bool { return strings.EqualFold(n, name) })
 		if !field.IsValid() {
-			return nil, fmt.Errorf("--tune: %q is not one of %+v", name, tuning)
+			return nil, fmt.Errorf("--tune: %q is not one of %+v", name, values)
 		}
 		var value any
 		var err error
@@ -170,5 +170,5 @@ func parseTuning(settings map[string]string) (*tree.Tuning, error) {
 		}
 		field.Set(reflect.ValueOf(value).Convert(field.Type()))
 	}
-	return &tuning, nil
+	return &values, nil
 }

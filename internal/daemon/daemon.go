@@ -177,7 +177,7 @@ func (d *Daemon) MapPort(origins []netip.AddrPort, mapped func(netip.AddrPort)) 
 	d.Go(func(ctx context.Context) error {
 		if wait.For(ctx, portMapDelay) {
 			portmap.Keep(ctx, d.Log, d.Socket.Addr().Port(), func(outside netip.AddrPort) {
-				d.Peer.Do(func(node *tree.Node, now unit.Instant) { node.Mapped(now, outside) })
+				d.Peer.Do(func(node tree.Node, now unit.Instant) { node.Mapped(now, outside) })
 				if mapped != nil {
 					mapped(outside)
 				}

@@ -61,6 +61,9 @@ func (u *Uplink) Declare(r unit.Rate) {
 	u.declared = r != 0
 }
 
+// Declared reports whether the capacity came from Declare.
+func (u *Uplink) Declared() bool { return u.declared }
+
 // Measured sets the capacity. Zero forgets it.
 func (u *Uplink) Measured(r unit.Rate, ample bool) {
 	u.measured, u.capacity, u.Ample = r, r, ample

@@ -135,7 +135,7 @@ func (o *origin) root() (err error) {
 	o.Go(keep.Run)
 	o.EachSecond(func(context.Context, peer.Status) {
 		keepers := keep.SomeKeepers()
-		o.Peer.Do(func(node *tree.Node, _ unit.Instant) { node.SetKeepers(keepers) })
+		o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.SetKeepers(keepers) })
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save}
 	o.Peer, err = peer.New(peer.Config{
@@ -189,6 +189,6 @@ func (o *origin) end() {
 	case <-o.record.setEnded(true):
 	case <-time.After(slowWrite):
 	}
-	o.Peer.Do((*tree.Node).EndBroadcast)
+	o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.Slicer.End() })
 	o.Log.Info("the operator ended the broadcast")
 }

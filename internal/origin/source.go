@@ -47,7 +47,7 @@ func (s *source) newFeed(hangUp func()) *feed { return &feed{source: s, hangUp: 
 
 func (f *feed) BeginChunk(keyframe bool) {
 	var contested bool
-	f.peer.Do(func(node *tree.Node, now unit.Instant) {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
 		if f.replaced {
 			return
 		}
@@ -61,9 +61,9 @@ func (f *feed) BeginChunk(keyframe bool) {
 				old.hangUp()
 			}
 		}
-		f.abort(node, now)
+		f.abort(node)
 		f.onAir, f.inChunk, f.heard = f, true, now
-		node.BeginChunk(now, keyframe)
+		node.Slicer.BeginChunk(now, keyframe)
 	})
 	if contested {
 		f.health.RaiseFor(twoSources, 30*time.Second)
@@ -86,27 +86,27 @@ func (f *feed) KeepAlive() {
 // out, so whatever a viewer can play outlasts a crash of this process.
 func (f *feed) write(p []byte, last bool) {
 	var whole *chunk.Chunk
-	f.whileOnAir(func(node *tree.Node, now unit.Instant) {
+	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
 		if len(p) > 0 {
-			node.Write(now, p)
+			node.Slicer.Write(now, p)
 		}
 		if last {
-			whole = node.SignChunk()
+			whole = node.Slicer.SignChunk()
 		}
 	})
 	if whole != nil {
 		f.save(whole)
 	}
 	if last {
-		f.whileOnAir(func(node *tree.Node, now unit.Instant) {
+		f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
 			f.inChunk = false
-			node.EndChunk(now)
+			node.Slicer.EndChunk(now)
 		})
 	}
 }
 
-func (f *feed) whileOnAir(act func(*tree.Node, unit.Instant)) {
-	f.peer.Do(func(node *tree.Node, now unit.Instant) {
+func (f *feed) whileOnAir(act func(*tree.Origin, unit.Instant)) {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
 		if f.onAir == f && f.inChunk {
 			f.heard = now
 			act(node, now)
@@ -116,9 +116,9 @@ func (f *feed) whileOnAir(act func(*tree.Node, unit.Instant)) {
 
 // leave takes f off the air, and reports whether another feed had done so.
 func (f *feed) leave() (replaced bool) {
-	f.peer.Do(func(node *tree.Node, now unit.Instant) {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
 		if replaced = f.replaced; f.onAir == f {
-			f.abort(node, now)
+			f.abort(node)
 			f.onAir = nil
 		}
 	})
@@ -126,10 +126,10 @@ func (f *feed) leave() (replaced bool) {
 }
 
 // abort drops a chunk that will never be whole. Viewers see a gap.
-func (s *source) abort(node *tree.Node, now unit.Instant) {
+func (s *source) abort(node *tree.Origin) {
 	if s.inChunk {
 		s.inChunk = false
-		node.AbortChunk(now)
+		node.Slicer.AbortChunk()
 	}
 }
 

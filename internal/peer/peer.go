@@ -51,7 +51,7 @@ type Peer struct {
 	handedOver chan struct{} // closed when the node is done quitting
 
 	mu          sync.Mutex // guards all below, and the socket's outbox
-	node        *tree.Node
+	node        tree.Node
 	endpoint    *transport.Endpoint
 	switches    switches
 	clock       *clock
@@ -118,7 +118,7 @@ func (p *Peer) Run(ctx context.Context) error {
 
 // HandOver asks the node to quit, and returns once its children have other parents.
 func (p *Peer) HandOver() {
-	p.Do(func(node *tree.Node, now unit.Instant) {
+	p.Do(func(node tree.Node, now unit.Instant) {
 		node.Quit(now)
 		p.quitting = !node.Done() // a second call finds handedOver closed
 	})
@@ -129,12 +129,22 @@ func (p *Peer) HandOver() {
 }
 
 // Do runs one turn with act as its event. act must not block.
-func (p *Peer) Do(act func(node *tree.Node, now unit.Instant)) {
+func (p *Peer) Do(act func(node tree.Node, now unit.Instant)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.now = max(p.now, p.read(time.Now()))
 	act(p.node, p.now)
 	p.advance()
+}
+
+// DoOrigin is Do for a peer that was made with Config.Origin.
+func (p *Peer) DoOrigin(act func(node *tree.Origin, now unit.Instant)) {
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Origin), now) })
+}
+
+// DoViewer is Do for a peer that was made with Config.Viewer.
+func (p *Peer) DoViewer(act func(node *tree.Viewer, now unit.Instant)) {
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Viewer), now) })
 }
 
 // Status is a snapshot of the node and its transport.
@@ -149,7 +159,7 @@ type Status struct {
 
 // Status returns the present figures.
 func (p *Peer) Status() (s Status) {
-	p.Do(func(node *tree.Node, now unit.Instant) {
+	p.Do(func(node tree.Node, now unit.Instant) {
 		s = Status{node.Status(now), p.endpoint.Counters, p.endpoint.Sessions(), p.recentSpare.Value, p.socket.SendFailure()}
 	})
 	return s
@@ -163,7 +173,7 @@ func (p *Peer) Spare() unit.Rate {
 }
 
 func (p *Peer) ring() {
-	p.Do(func(*tree.Node, unit.Instant) { p.armed = 0 })
+	p.Do(func(tree.Node, unit.Instant) { p.armed = 0 })
 }
 
 func (p *Peer) receive(batch []socket.Datagram) {

@@ -34,7 +34,7 @@ func (s *switches) advance(now unit.Instant) unit.Instant {
 // Misbehave replaces the ways in which a viewer misbehaves.
 func (p *Peer) Misbehave(on misbehave.Switches) {
 	if p.switches.rogue != nil {
-		p.Do(func(*tree.Node, unit.Instant) { p.switches.rogue.Set(on) })
+		p.Do(func(tree.Node, unit.Instant) { p.switches.rogue.Set(on) })
 	}
 }
 

@@ -1,11 +1,16 @@
-// Package tree is the live protocol: a Node joins the tree, relays slices, mends
-// the tree when peers leave and improves it as stronger ones come.
+// Package tree is the live protocol. A Node joins the tree, relays slices, repairs the
+// tree when peers leave, and improves it as stronger ones come. It is built from these parts:
 //
-// It is a pure state machine. Packets and the time go in, and calls to an Env
-// and the next deadline come out. It has no sockets, goroutines or clock, draws
-// randomness only from its seed, and never depends on map order. A Node is not
-// safe for concurrent use. After any call that is given the time, the driver
-// calls Advance (once for a batch will do), and again at the time that it returns.
+//	upstream    a viewer's parent, standby and questions to the origin
+//	downstream  a node's children and what it knows of its subtree
+//	admission   which joiners the origin lets in
+//	promotion   which peers should move up
+//	measure     a viewer's upload
+//	local       what the parts share
+//
+// All of it is a pure state machine. Packets and the time go in, and calls to an Env and the next
+// deadline come out. It has no sockets, goroutines or clock, draws randomness only from its
+// seed, and never depends on map order. The numbers that tune it are in package tuning.
 package tree
 
 import (
@@ -14,17 +19,41 @@ import (
 
 	"umbra/internal/chunk"
 	"umbra/internal/identity"
+	"umbra/internal/net/conn"
 	"umbra/internal/playout"
+	"umbra/internal/tuning"
 	"umbra/internal/unit"
 	"umbra/internal/wire"
 )
 
+// Node is a Viewer or an Origin. It is not safe for concurrent use. After any call that is given the
+// time, the driver calls Advance (once for a batch will do), and again at the time that it returns.
+type Node interface {
+	// Receive handles a packet, which the transport has opened and checked for replay. It does not keep the pointer.
+	Receive(now unit.Instant, p *wire.Packet)
+	// Advance does what is due, and returns when to call it next.
+	Advance(now unit.Instant) unit.Instant
+	// Quit starts handing the children over. Keep driving the node until Done, which takes at most 3 s.
+	Quit(now unit.Instant)
+	Done() bool
+	// Woke says that the machine slept, so that the clock given to the node may have missed time.
+	Woke(now unit.Instant)
+	// Mapped says that the router now forwards this public address to the node's socket, or that it has stopped if addr is zero.
+	Mapped(now unit.Instant, addr netip.AddrPort)
+	// SetOrigins changes Config.Origins, after a name has resolved anew.
+	SetOrigins(addrs []netip.AddrPort)
+	// SpareRate returns what the archive may send now.
+	SpareRate() unit.Rate
+	// Charge counts bytes that the archive has sent on the same uplink.
+	Charge(now unit.Instant, bytes int)
+	// Parent returns the node's parent, or zero.
+	Parent() identity.ID
+	Status(now unit.Instant) Status
+}
+
 // Env is how a Node acts. Its methods must not block or call back into the Node.
 type Env interface {
-	// Send transmits p, or drops it. It must not keep the pointer.
-	Send(p *wire.Packet)
-	// Forget says that the lane with this local name is closed, so its keys can go.
-	Forget(local wire.ConnID)
+	conn.Network
 	// State, Gap and Play are the player's. An origin calls only Play, for each chunk that it signs.
 	playout.Sink
 }
@@ -42,8 +71,8 @@ type Config struct {
 	Upload unit.Rate
 	// MaxUpload, if not zero, is never exceeded.
 	MaxUpload unit.Rate
-	// Tuning is shared and read-only. Nil means DefaultTuning.
-	Tuning *Tuning
+	// Tuning is shared and read-only. Nil means tuning.Default.
+	Tuning *tuning.Values
 }
 
 // ViewerConfig configures NewViewer.

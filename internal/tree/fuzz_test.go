@@ -38,7 +38,7 @@ type flight struct {
 
 type brawler struct {
 	*brawl
-	*tree.Node
+	tree.Node
 	id      identity.ID
 	addr    netip.AddrPort
 	wake    unit.Instant
@@ -212,12 +212,13 @@ func (b *brawl) change(v reflect.Value) {
 // run plays whole seconds of the stream, in steps of 5 ms.
 func (b *brawl) run(seconds int) {
 	origin := b.nodes[0]
+	slicer := origin.Node.(*tree.Origin).Slicer
 	for range seconds {
 		source := brawlChunk(origin.covered + 1)
-		origin.BeginChunk(b.now, true)
+		slicer.BeginChunk(b.now, true)
 		for step := range 200 {
 			b.now = b.now.Add(5 * time.Millisecond)
-			origin.Write(b.now, source[step*100:][:100])
+			slicer.Write(b.now, source[step*100:][:100])
 			origin.wake = b.now
 			for ; len(b.flying) > 0 && b.flying[0].at <= b.now; b.flying = b.flying[1:] {
 				f := b.flying[0]
@@ -232,7 +233,7 @@ func (b *brawl) run(seconds int) {
 				}
 			}
 		}
-		origin.EndChunk(b.now)
+		slicer.EndChunk(b.now)
 	}
 }
 

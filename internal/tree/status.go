@@ -5,9 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/chunk"
 	"umbra/internal/identity"
 	"umbra/internal/playout"
+	"umbra/internal/tree/downstream"
+	"umbra/internal/tree/local"
 	"umbra/internal/unit"
 	"umbra/internal/wire"
 )
@@ -41,17 +42,10 @@ type Status struct {
 }
 
 // ChildStatus describes one child.
-type ChildStatus struct {
-	Peer   identity.ID
-	Size   int // of its subtree
-	Slots  int
-	Upload unit.Rate
-	RTT    time.Duration
+type ChildStatus = downstream.ChildStatus
 
-	// Only an origin gives these, from the child's last summary, once there is one.
-	Subtree  wire.Totals
-	Climbers []wire.Climber
-}
+// Counters only rise.
+type Counters = local.Counters
 
 // OriginStatus is zero on a viewer.
 type OriginStatus struct {
@@ -62,57 +56,14 @@ type OriginStatus struct {
 	Jumps         int // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }
 
-// Counters only rise.
-type Counters struct {
-	Refusals    int // requests for the stream that were turned down
-	Moves       int // changes of parent, for whatever reason
-	Rescues     int // moves away from a failed parent
-	Climbs      int // moves to a higher place
-	Displaced   int // moves that the parent asked for
-	Alarms      int // times that the parent seemed to have failed
-	FalseAlarms int // of those, the ones where it recovered before a move
-	Asks        int // questions to the origin; on an origin, answers
-	Forged      int // slices that failed verification
-	Repairs     int // datagrams sent again
-	Congestions int // times that the upload figure was cut
-	Chunks      int // played or signed
-	Gaps        int // reported, however long
-	SentBytes   int
-}
-
-// Status returns the node's present figures.
-func (n *Node) Status(now unit.Instant) Status {
+// status fills in what is common to all nodes.
+func (r *relay) status() Status {
+	n, self := &r.node, r.node.Conns.NAT.Self()
 	s := Status{
-		State: n.player.State(), Lag: n.player.Lag(now), OriginNow: n.player.Clock.Now(now), Played: n.player.Played,
-		Peer: n.cfg.Self, Parent: n.Parent(), Standby: idOf(n.standby),
-		Addr: n.reach.self.Addr, Reach: n.reach.self.Reach, Upload: n.uplink.Capacity(), Rate: n.rate, Slots: n.slots(),
-		Audience: int(n.place.audience), Tight: n.place.tight, Subtree: n.digest.totals, Wait: n.asking.wait, Counters: n.counters,
+		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
+		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(),
+		Audience: int(n.Position.Audience), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
-	s.Keepers = slices.Clone(n.place.keepers)
-	if n.up.parent != nil {
-		s.Depth = n.depth()
-	}
-	if n.asking.firstOpen != 0 {
-		s.Unanswered = now.Sub(n.asking.firstOpen)
-	}
-	for _, ch := range n.children {
-		c := ChildStatus{Peer: ch.conn.peer.ID, Size: int(ch.rank.Size), Slots: int(ch.rank.Slots), Upload: ch.rank.Upload, RTT: ch.conn.RTT}
-		if n.root != nil && ch.summary != nil {
-			c.Subtree, c.Climbers = ch.summary.Totals, slices.Clone(ch.summary.Climbers)
-		}
-		s.Children = append(s.Children, c)
-	}
-	r := n.root
-	if r == nil {
-		s.Counters.Chunks, s.Counters.Gaps = n.player.Chunks, n.player.Gaps
-		return s
-	}
-	s.State, s.OriginNow, s.Played = playout.SourceIdle, now, r.signed
-	if tip := n.player.Store.Tip(); tip != nil && tip.Marks&chunk.Ended != 0 {
-		s.State = playout.Ended
-	} else if tip != nil && tip.Marks&chunk.Idle == 0 {
-		s.State = playout.Live
-	}
-	s.Origin = OriginStatus{Run: r.run, Queue: r.gate.queue(), Spare: max(0, r.gate.spare()), DroppedChunks: r.slicer.Dropped, Jumps: r.slicer.Jumps}
+	s.Counters.SentBytes = n.Conns.SentBytes
 	return s
 }

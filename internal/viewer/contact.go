@@ -66,7 +66,7 @@ func (c *contact) look(ctx context.Context, s peer.Status) {
 		c.lookedUp = time.Now()
 		if len(found) > 0 && !slices.Equal(found, c.origins) {
 			c.origins = found
-			c.Peer.Do(func(node *tree.Node, _ unit.Instant) { node.SetOrigins(found) })
+			c.Peer.Do(func(node tree.Node, _ unit.Instant) { node.SetOrigins(found) })
 		}
 	}
 }

@@ -156,6 +156,6 @@ func (v *viewer) setMaxUpload(body struct{ Rate *string }) error {
 		return err
 	}
 	return v.change(uploadLimit(rate), func() {
-		v.Peer.Do(func(node *tree.Node, now unit.Instant) { node.SetMaxUpload(now, rate) })
+		v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) { node.SetMaxUpload(now, rate) })
 	})
 }

@@ -29,7 +29,7 @@ const (
 	kindData
 	kindPulse
 	kindReport
-	kindBeat
+	kindHeartbeat
 	kindAttach
 	kindReply
 	kindLeave
@@ -53,7 +53,7 @@ func fresh[M any, P interface {
 var makers = map[kind]func() Message{
 	kindAsk: fresh[Ask], kindWelcome: fresh[Welcome], kindDial: fresh[Dial], kindAccept: fresh[Accept],
 	kindIntroduce: fresh[Introduce], kindPunch: fresh[Punch], kindPulse: fresh[Pulse], kindReport: fresh[Report],
-	kindBeat: fresh[Beat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
+	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
 	kindBye: fresh[Bye], kindAdvice: fresh[Advice], kindProbe: fresh[Probe], kindProbed: fresh[Probed],
 	kindCheck: fresh[Check], kindKnock: fresh[Knock],
 }

@@ -31,6 +31,9 @@ type Contact struct {
 	Via   netip.AddrPort // an open peer that introduces, unless Reach is Open
 }
 
+// Reachable reports whether the contact gives any way to reach the peer.
+func (m *Contact) Reachable() bool { return m.Reach == Open || m.Via.IsValid() }
+
 func (m *Contact) code(c *coder) {
 	u64(c, &m.ID)
 	c.addr(&m.Addr)

@@ -46,10 +46,13 @@ func (m *Place) code(c *coder) {
 
 // Bounds on a Summary's lists. A sender also keeps the whole within a datagram.
 const (
-	MaxLevels   = 6
-	MaxRefuges  = 3
-	MaxFreeList = 40
+	MaxLevels    = 6
+	MaxFallbacks = 3
+	MaxFreeList  = 40
 )
+
+// MaxCount bounds what a child can claim of its subtree, so that sums cannot overflow.
+const MaxCount = 1 << 22
 
 // Totals are figures for a whole subtree.
 type Totals struct {
@@ -66,12 +69,12 @@ type Totals struct {
 // Summary is a child's bounded account of its subtree.
 type Summary struct {
 	Totals
-	Rank     Rank
-	Self     Offer
-	Refuges  []Offer   // descendants that could take an orphan
-	Free     []Offer   // free slots for joiners; each is passed on once
-	Places   []Place   // the least deserved slot at each depth
-	Climbers []Climber // the heaviest peer at each depth, and the strongest of all
+	Rank      Rank
+	Self      Offer
+	Fallbacks []Offer   // descendants that could take an orphan
+	Free      []Offer   // free slots for joiners; each is passed on once
+	Places    []Place   // the least deserved slot at each depth
+	Climbers  []Climber // the heaviest peer at each depth, and the strongest of all
 }
 
 // reportReserve is the most that a sealed Report takes beside its Summary.
@@ -93,7 +96,7 @@ func (m *Summary) code(c *coder) {
 	c.millis(&m.MaxLag)
 	m.Rank.code(c)
 	m.Self.code(c)
-	list(c, &m.Refuges, MaxRefuges, (*Offer).code)
+	list(c, &m.Fallbacks, MaxFallbacks, (*Offer).code)
 	list(c, &m.Free, MaxFreeList, (*Offer).code)
 	list(c, &m.Places, MaxLevels, (*Place).code)
 	list(c, &m.Climbers, MaxLevels+1, (*Climber).code)

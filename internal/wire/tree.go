@@ -20,7 +20,7 @@ const (
 	Climb                   // a free slot, or the place of a lesser peer
 	Displaced               // the same, or borrowed room: the old parent needs the slot
 	Rescue                  // the same, and only from a peer that has newer data
-	Plead                   // a Rescue that has failed for a while: a newer leaf gives way
+	Preempt                 // a Rescue that has failed for a while: a newer leaf gives way
 	Standby                 // a promise to consider a Rescue
 	Guest                   // only a lane, for measuring or for introductions
 )
@@ -59,19 +59,19 @@ type Answer uint8
 const (
 	Granted Answer = iota
 	Full
-	Stale // it has nothing that the asker lacks, or lacks what the asker needs
-	Kin   // it is below the asker; or, for a standby, below the asker's parent
+	Stale      // it has nothing that the asker lacks, or lacks what the asker needs
+	Descendant // it is below the asker; or, for a standby, below the asker's parent
 )
 
 // Reply answers an Attach.
 type Reply struct {
-	Try      uint8
-	Answer   Answer
-	Observed netip.AddrPort // the asker's address, as seen from here
-	Depth    uint8
-	Swap     bool    // another child gives way, and needs a slot from the asker
-	Beat     *Beat   // if the stream was granted
-	Offers   []Offer // others to try, if not
+	Try       uint8
+	Answer    Answer
+	Observed  netip.AddrPort // the asker's address, as seen from here
+	Depth     uint8
+	Swap      bool       // another child gives way, and needs a slot from the asker
+	Heartbeat *Heartbeat // if the stream was granted
+	Offers    []Offer    // others to try, if not
 }
 
 func (*Reply) kind() kind { return kindReply }
@@ -81,37 +81,37 @@ func (m *Reply) code(c *coder) {
 	c.addr(&m.Observed)
 	u8(c, &m.Depth)
 	c.flag(&m.Swap)
-	optional(c, &m.Beat, (*Beat).code)
+	optional(c, &m.Heartbeat, (*Heartbeat).code)
 	c.offers(&m.Offers)
 }
 
-// Beat goes from a parent to each child, about once a second and when the path changes.
-type Beat struct {
-	Path     []identity.ID // from the origin down to the parent
-	Audience uint32
-	Want     uint16           // free slots a second that the child's subtree should offer
-	Tight    bool             // the broadcast is short of room: fill more of the upload
-	Prove    bool             // show the upload that you claim
-	Calm     time.Duration    // the branch is mending: plan no moves for this long
-	Queue    time.Duration    // delay that the child's own datagrams meet
-	Refuges  []Offer          // outside the parent's subtree, for the child's standby
-	Outside  []Offer          // outside the child's subtree, for its children's
-	Keepers  []netip.AddrPort // a few of the archive's, passed down from the origin
+// Heartbeat goes from a parent to each child, about once a second and when the path changes.
+type Heartbeat struct {
+	Path      []identity.ID // from the origin down to the parent
+	Audience  uint32
+	Demand    uint16           // free slots a second that the child's subtree should offer
+	Tight     bool             // the broadcast is short of room: fill more of the upload
+	Prove     bool             // show the upload that you claim
+	Calm      time.Duration    // the branch is mending: plan no moves for this long
+	Queue     time.Duration    // delay that the child's own datagrams meet
+	Fallbacks []Offer          // outside the parent's subtree, for the child's standby
+	Outside   []Offer          // outside the child's subtree, for its children's
+	Keepers   []netip.AddrPort // a few of the archive's, passed down from the origin
 }
 
-// MaxKeepers is the most keepers in a Beat.
+// MaxKeepers is the most keepers in a Heartbeat.
 const MaxKeepers = 3
 
-func (*Beat) kind() kind { return kindBeat }
-func (m *Beat) code(c *coder) {
+func (*Heartbeat) kind() kind { return kindHeartbeat }
+func (m *Heartbeat) code(c *coder) {
 	list(c, &m.Path, MaxDepth, func(id *identity.ID, c *coder) { u64(c, id) })
 	u32(c, &m.Audience)
-	u16(c, &m.Want)
+	u16(c, &m.Demand)
 	c.flag(&m.Tight)
 	c.flag(&m.Prove)
 	c.millis(&m.Calm)
 	c.millis(&m.Queue)
-	c.offers(&m.Refuges)
+	c.offers(&m.Fallbacks)
 	c.offers(&m.Outside)
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 }

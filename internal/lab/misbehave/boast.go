@@ -37,10 +37,10 @@ func inflate(m wire.Message) wire.Message {
 		summary.Slots += 4 * claimedBelow
 		summary.Safe += 4 * claimedBelow
 		summary.Free = onlySelf(summary.Self, len(summary.Free))
-		summary.Refuges = onlySelf(summary.Self, len(summary.Refuges))
+		summary.Fallbacks = onlySelf(summary.Self, len(summary.Fallbacks))
 		lie.Summary = &summary
 		if (&wire.Packet{Msg: &lie}).Size() > wire.MaxDatagram {
-			summary.Free, summary.Refuges = m.Summary.Free, m.Summary.Refuges
+			summary.Free, summary.Fallbacks = m.Summary.Free, m.Summary.Fallbacks
 		}
 		return &lie
 	}

@@ -17,7 +17,7 @@ import (
 // told that it has claimedUpload, and so takes children that it cannot feed.
 type double struct {
 	rogue *Rogue
-	node  *tree.Node
+	node  tree.Node
 	lanes []wire.ConnID // its own names for those that it has open
 	wake  unit.Instant
 }

@@ -1,6 +1,10 @@
 package sim
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"umbra/internal/tree"
+)
 
 // A large run waits on memory for most of its time: each host has left every
 // cache since it last ran. But the order in which hosts will run is known, so
@@ -22,7 +26,8 @@ func (sh *shard) prefetchHosts(running []int32, i int) {
 	}
 	if valid(i + 1) {
 		if p := sh.hosts[running[i+1]].oneSeat[0]; p != nil {
-			prefetch(p.node)
+			viewer, _ := p.node.(*tree.Viewer)
+			prefetch(viewer)
 		}
 	}
 }

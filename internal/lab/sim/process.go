@@ -16,7 +16,7 @@ import (
 // process drives one Node as the daemon does, and is its tree.Env.
 type process struct {
 	host      *host
-	node      *tree.Node
+	node      tree.Node
 	rogue     *misbehave.Rogue // nil unless it has ever misbehaved
 	archivist *archivist       // nil unless it has a part in the archive
 	wake      time.Duration

@@ -8,7 +8,7 @@ import (
 
 	"umbra/internal/lab/report"
 	"umbra/internal/lab/scenario"
-	"umbra/internal/tree"
+	"umbra/internal/tuning"
 )
 
 // Everyone must be back this many seconds after the last fault, where capacity allows.
@@ -56,7 +56,7 @@ type Outcome struct {
 
 // RunRandom plays the random scenarios of count seeds, one on each worker. It
 // calls done for each, one call at a time and in no set order.
-func RunRandom(ctx context.Context, first uint64, count, workers int, tuning *tree.Tuning, done func(Outcome)) error {
+func RunRandom(ctx context.Context, first uint64, count, workers int, values *tuning.Values, done func(Outcome)) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var taken atomic.Int64
@@ -66,7 +66,7 @@ func RunRandom(ctx context.Context, first uint64, count, workers int, tuning *tr
 		running.Go(func() {
 			for i := taken.Add(1) - 1; i < int64(count); i = taken.Add(1) - 1 {
 				s := scenario.Random(first + uint64(i))
-				r, err := Run(ctx, s, Options{Workers: 1, Tuning: tuning})
+				r, err := Run(ctx, s, Options{Workers: 1, Tuning: values})
 				if err != nil {
 					fail(err)
 					return

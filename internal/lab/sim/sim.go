@@ -23,12 +23,13 @@ import (
 	"umbra/internal/lab/report"
 	"umbra/internal/lab/scenario"
 	"umbra/internal/tree"
+	"umbra/internal/tuning"
 )
 
 // Options change how a run is made and watched. Only Tuning and Sites change its result.
 type Options struct {
-	Workers int          // zero: one for each core
-	Tuning  *tree.Tuning // nil: the product's
+	Workers int            // zero: one for each core
+	Tuning  *tuning.Values // nil: the product's
 	Sites   netmodel.Sites
 	Trace   *Trace
 	// Progress, if not nil, is told of each simulated second.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 
 	"umbra/internal/lab/check"
+	"umbra/internal/tree"
 )
 
 // startSource plays the encoder on the origin's host. A chunk goes to the
@@ -34,12 +35,12 @@ func (p *process) write(index int, bytes []byte, first, last bool) {
 	}
 	p.host.active = p
 	if first {
-		p.node.BeginChunk(p.now(), true)
+		p.node.(*tree.Origin).Slicer.BeginChunk(p.now(), true)
 	}
-	p.node.Write(p.now(), bytes)
+	p.node.(*tree.Origin).Slicer.Write(p.now(), bytes)
 	if last {
 		p.host.sim.added(index)
-		p.node.EndChunk(p.now())
+		p.node.(*tree.Origin).Slicer.EndChunk(p.now())
 	}
 	p.advance()
 }

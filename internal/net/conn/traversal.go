@@ -1,0 +1,104 @@
+package conn
+
+import (
+	"net/netip"
+	"slices"
+
+	"umbra/internal/net/nat"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// A peer behind a NAT is reached through an open peer to which it has a connection. The dialler
+// sends that peer an Introduce, which it passes on as a Knock. The hidden peer then sends the
+// dialler a Punch, which opens its NAT. The same Knock and Punch test whether strangers get through.
+
+// strangerAnswerBytes is the size of the largest answer to a stranger.
+const strangerAnswerBytes = 133
+
+// MayContact reports whether the node may send to an address that a peer told it of.
+func (t *Table) MayContact(addr netip.AddrPort) bool {
+	return wire.Public.Allows(addr) ||
+		slices.ContainsFunc(t.Origins, func(o netip.AddrPort) bool { return wire.ScopeOf(o.Addr()).Allows(addr) })
+}
+
+// CanReach reports whether a dial to peer can succeed.
+func (t *Table) CanReach(peer *wire.Contact) bool {
+	self := t.NAT.Self()
+	return t.MayContact(peer.Addr) && nat.Compatible(&self, peer)
+}
+
+// Contact returns how to reach this node. Behind a NAT, the first of the given
+// connections that leads to an open peer introduces others. Any of them may be nil.
+func (t *Table) Contact(introducers ...*Conn) wire.Contact {
+	self := t.NAT.Self()
+	if i := slices.IndexFunc(introducers, func(c *Conn) bool { return c != nil && c.Peer.Reach == wire.Open }); i >= 0 && !t.NAT.Open() {
+		self.Via = introducers[i].Peer.Addr
+	}
+	return self
+}
+
+// TestReach asks one of two neighbours to have a stranger send a datagram, if a test is due. The second may be nil.
+func (t *Table) TestReach(now unit.Instant, first, second *Conn) {
+	nonce, due := t.NAT.DueTest(now, t.Rand)
+	if !due {
+		return
+	}
+	if second != nil && t.Rand.IntN(2) == 0 {
+		first = second
+	}
+	t.NAT.TestSent(now, t.Rand)
+	t.Send(now, first, &wire.Check{Nonce: nonce})
+}
+
+// onCheck asks a random neighbour to send to the peer that is testing its reach.
+func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
+	var stranger *Conn
+	seen := 0
+	for c := range t.All() {
+		if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID {
+			if seen++; t.Rand.IntN(seen) == 0 {
+				stranger = c
+			}
+		}
+	}
+	t.knock(now, stranger, from.Peer.Addr, m.Nonce)
+}
+
+func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {
+	t.knock(now, t.find(func(c *Conn) bool { return c.Peer.ID == m.Target && c.state == open && !c.outgoing }), from, m.Nonce)
+}
+
+// knock asks the peer on c, if there is one, to send addr a Punch.
+func (t *Table) knock(now unit.Instant, c *Conn, addr netip.AddrPort, nonce uint32) {
+	if c != nil && t.mayAnswer(now, &t.knocks) {
+		t.Send(now, c, &wire.Knock{Addr: addr, Nonce: nonce})
+	}
+}
+
+// onKnock sends the Punch that a neighbour asks for.
+func (t *Table) onKnock(now unit.Instant, m *wire.Knock) {
+	if t.MayContact(m.Addr) && t.mayAnswer(now, &t.knocks) {
+		t.SendPlain(now, m.Addr, &wire.Punch{Nonce: m.Nonce})
+	}
+}
+
+func (t *Table) onPunch(now unit.Instant, from netip.AddrPort, m *wire.Punch) {
+	c := t.Named(wire.ConnID(m.Nonce))
+	switch {
+	case c == nil:
+		connected := t.find(func(c *Conn) bool { return c.Peer.Addr.Addr() == from.Addr() }) != nil
+		t.NAT.TestArrived(now, from.Addr(), m.Nonce, connected)
+	case c.state == dialling && c.Peer.Addr.Addr() == from.Addr() && !c.punched:
+		// The peer's NAT is open to this node now, at the port that the Punch came from.
+		c.Peer.Addr, c.punched, c.dialledAt = from, true, max(c.dialledAt, now.Add(-tuning.RedialAfter/2))
+		t.Redial(now, c)
+	}
+}
+
+// mayAnswer limits what strangers can make the node send.
+func (t *Table) mayAnswer(now unit.Instant, budget *unit.Bucket) bool {
+	rate := max(t.Uplink.Capacity().Times(tuning.StrangerShare), tuning.StrangerFloor)
+	return budget.Take(now, rate, strangerAnswerBytes, tuning.StrangerBurst)
+}

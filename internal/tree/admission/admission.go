@@ -1,0 +1,155 @@
+// Package admission decides which joiners are let in and which must queue, and names the
+// peers that joiners and orphans should try. It keeps nothing for any one viewer.
+package admission
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"umbra/internal/net/nat"
+	"umbra/internal/tree/downstream"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+const (
+	// answerBytes is about the size of a Welcome.
+	answerBytes = 260
+	// A budget allows at least leastBurst answers at once.
+	leastBurst = 40
+	// maxDraws bounds the search for places that suit one asker.
+	maxDraws = 24
+)
+
+// Admission answers the questions that viewers send the origin.
+type Admission struct {
+	subtree *downstream.Subtree
+	rand    *rand.Rand
+	upload  unit.Rate
+
+	gate             gate
+	joiners, orphans unit.Bucket
+}
+
+// New returns the admission of an origin with the given key and upload.
+func New(key ed25519.PrivateKey, upload unit.Rate, subtree *downstream.Subtree, random *rand.Rand) Admission {
+	retryRate := upload.Times(tuning.QueueShare*tuning.JoinerShare).Bytes(time.Second) / answerBytes
+	return Admission{subtree: subtree, rand: random, upload: upload, gate: newGate(key, retryRate)}
+}
+
+// Round takes the tree's newest totals, and sets what the origin's heartbeats tell the tree.
+func (a *Admission) Round(now unit.Instant, p *local.Position) {
+	totals := a.subtree.Totals()
+	totals.Safe = max(totals.Safe, 1)
+	a.gate.update(now, &totals)
+	p.Audience, p.Tight = totals.Size, a.gate.tight
+	p.Demand = tuning.DemandPerJoin*a.gate.demand() + min(float64(totals.Size)/4, tuning.IdleDemand)
+}
+
+// Queue estimates how many joiners are waiting.
+func (a *Admission) Queue() int { return a.gate.queue() }
+
+// Spare returns how many more joiners without upload would be let in.
+func (a *Admission) Spare() int { return max(0, a.gate.spare()) }
+
+// Affords reports whether the upload allows one more answer, and counts it if so.
+func (a *Admission) Affords(now unit.Instant, purpose wire.Purpose) bool {
+	budget, share := &a.joiners, tuning.JoinerShare
+	if purpose == wire.ToReattach {
+		budget, share = &a.orphans, tuning.OrphanShare
+	}
+	rate := max(a.upload.Times(share), tuning.StrangerFloor)
+	return budget.Take(now, rate, answerBytes, max(tuning.AnswerBurst, rate.Time(leastBurst*answerBytes)))
+}
+
+// Answer fills in the verdict and the offers of w.
+func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w *wire.Welcome) {
+	c := chooser{a, now, wire.Contact{Addr: from, Reach: m.Reach}}
+	switch m.Purpose {
+	case wire.ToReattach:
+		a.gate.heardOf()
+		w.Offers = c.forOrphan(m.Slots)
+	case wire.ToJoin:
+		j := a.gate.meet(now, from, m)
+		w.Shared, w.Ticket = j.shared, a.gate.ticket(now.Add(-j.waited))
+		if a.gate.admits(j) {
+			w.Offers = c.forJoiner(m.Slots, a.gate.total().lines[j.line].length() > 0)
+		}
+		if len(w.Offers) > 0 {
+			a.gate.count(j)
+			return
+		}
+		a.gate.enqueue(j, w)
+		w.Offers = c.forMeasuring()
+	}
+}
+
+// chooser picks the offers for one asker.
+type chooser struct {
+	*Admission
+	now   unit.Instant
+	asker wire.Contact
+}
+
+// forJoiner names two free slots, or one while others queue, and adds places to fall back on. Open relays
+// are few and are all that some peers can reach, so others are named first. But one open relay
+// is always included, because a newcomer cannot know yet what it can reach.
+func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
+	count, openOnly := 2, c.asker.Reach == wire.Symmetric
+	if othersQueue {
+		count = 1
+	}
+	offers := c.reserve(nil, count)
+	if len(offers) > 0 && offers[0].Reach != wire.Open && offers[len(offers)-1].Reach != wire.Open {
+		open := c
+		open.asker.Reach = wire.Symmetric
+		offers = open.fill(offers, len(offers)+1, hasRoom)
+	}
+	if len(offers) == 0 && slots == 0 && !openOnly {
+		return nil
+	}
+	return c.fill(offers, 2*count-1+min(1, int(slots)), func(p *wire.Place) bool {
+		addsRoom := slots > p.Holder.Slots && (p.Holder.Size == 1 || slots > p.Holder.Slots+1 && p.Holder.Size < wire.MaxCount)
+		return p.Free > 0 || addsRoom || openOnly && p.Room > 0
+	})
+}
+
+// forOrphan names the origin itself now and then, free slots, relays with emergency headroom, and last the places of leaves.
+func (c chooser) forOrphan(slots uint8) []wire.Offer {
+	var offers []wire.Offer
+	if self := c.subtree.SelfOffer(c.now); self.Room > 0 || slots > 1 && c.gate.tight || c.rand.IntN(4) == 0 {
+		offers = append(offers, self)
+	}
+	offers = c.fill(c.reserve(offers, 2), wire.MaxOffers-1, hasRoom)
+	return c.fill(offers, wire.MaxOffers, func(p *wire.Place) bool { return p.Holder.Size <= 1 })
+}
+
+// forMeasuring names peers for a queued joiner to measure its upload against. Each times one joiner at once,
+// so the origin's own leaves are named too: a tree that is all leaves has no other place to draw than the origin's.
+func (c chooser) forMeasuring() []wire.Offer {
+	var offers []wire.Offer
+	if leaf, ok := c.subtree.RandomLeaf(); ok && nat.Compatible(&c.asker, &leaf.Contact) {
+		offers = append(offers, leaf)
+	}
+	return c.fill(offers, 2, func(p *wire.Place) bool { return p.Holder.Size > 0 || c.rand.IntN(4) == 0 })
+}
+
+func hasRoom(p *wire.Place) bool { return p.Room > 0 }
+
+func (c chooser) reserve(offers []wire.Offer, count int) []wire.Offer {
+	return c.subtree.ReserveSlots(c.now, offers, count, func(o *wire.Offer) bool { return nat.Compatible(&c.asker, &o.Contact) })
+}
+
+// fill adds random places that match, up to count offers in all.
+func (c chooser) fill(offers []wire.Offer, count int, match func(*wire.Place) bool) []wire.Offer {
+	for draws := 0; draws < maxDraws && len(offers) < count; draws++ {
+		if p, ok := c.subtree.RandomPlace(c.now); ok && match(&p) && nat.Compatible(&c.asker, &p.Contact) && !local.Lists(offers, p.ID) {
+			offers = append(offers, p.Offer)
+		}
+	}
+	return offers
+}

@@ -1,0 +1,57 @@
+package admission
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+const joinCells = 1 << 19
+
+// joinCounts counts the joiners from each host lately, in a fixed space. A host whose cell is wanted
+// by another is forgotten, unless it has had over tuning.ManyJoins.
+type joinCounts struct {
+	cells    *[joinCells]hostCount
+	secret   [32]byte // so that nobody can pick addresses that collide
+	halvedAt unit.Instant
+}
+
+type hostCount struct {
+	tag   uint16 // more of the host's hash
+	port  uint16 // of its first joiner
+	joins uint8  // exact up to the first over tuning.ManyJoins
+}
+
+// count notes a question from a joiner, which may be its first, and returns what is known of its host.
+func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, first bool) hostCount {
+	if c.cells == nil {
+		c.cells, c.halvedAt = new([joinCells]hostCount), now
+	}
+	if now.Sub(c.halvedAt) > tuning.JoinCountHalfLife {
+		for i := range c.cells {
+			c.cells[i].joins /= 2
+		}
+		c.halvedAt = now
+	}
+	addr := wire.HostOf(from.Addr()).Addr().As16()
+	sum := sha256.Sum256(append(c.secret[:], addr[:]...))
+	cell := &c.cells[binary.BigEndian.Uint32(sum[:])%joinCells]
+	host := hostCount{tag: binary.BigEndian.Uint16(sum[4:]), port: from.Port()}
+	if cell.tag == host.tag && cell.joins > 0 {
+		host = *cell
+	}
+	if first {
+		host.joins++
+	}
+	switch {
+	case host.joins > tuning.ManyJoins:
+		*cell = hostCount{host.tag, host.port, 2 * (tuning.ManyJoins + 1)} // its count stays high for as long as it keeps asking
+	case first && cell.joins <= tuning.ManyJoins:
+		*cell = host
+	}
+	return host
+}

@@ -1,0 +1,91 @@
+package downstream
+
+import (
+	"umbra/internal/lane"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// auditor times the bursts with which children and guests measure their upload, and holds each child's claim against what it has shown.
+type auditor struct {
+	node     *local.Node
+	children *Children
+	timer    lane.Timer
+}
+
+// audit is the check of one child's claim.
+type audit struct {
+	claim    unit.Rate    // in its newest summary
+	checked  unit.Rate    // the claim that the last audit was of
+	askedAt  unit.Instant // zero unless an audit is open
+	failed   bool
+	closedAt unit.Instant // when an audit last ran out of time
+}
+
+// tested reports whether the parent has had its chance to test the present claim.
+func (a *audit) tested() bool { return a.claim <= a.checked.Times(tuning.AuditSlack) }
+
+func (au *auditor) onProbe(now unit.Instant, l *link, m *wire.Probe) {
+	if l.InUse() {
+		au.timer.Arrived(now, l.Name(), m)
+	}
+}
+
+func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
+	n := au.node
+	for now >= au.timer.Due() {
+		from, answer := au.timer.Answer(now, n.Rate)
+		c := n.Conns.Named(from)
+		if c == nil {
+			continue
+		}
+		l := c.Role.(*link)
+		l.shown = max(l.shown, lane.Shown(answer, n.Rate))
+		if answer.Busy && l.child != nil && l.child.audit.askedAt != 0 {
+			l.child.audit.askedAt = now // it is not the child's fault that this node was timing someone else
+		}
+		n.Conns.Send(now, c, answer)
+	}
+	return au.timer.Due()
+}
+
+// audit opens or closes the check of a child's claim.
+func (au *auditor) audit(now unit.Instant, ch *child) {
+	a, shown, position := &ch.audit, ch.link.shown, &au.node.Position
+	if a.failed && now.Sub(a.closedAt) >= tuning.AuditAgainAfter {
+		a.checked = 0
+	}
+	switch {
+	case ch.summary == nil || !a.failed && ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.tested():
+		a.askedAt = 0
+	case a.claim <= shown.Times(tuning.AuditSlack):
+		a.checked, a.askedAt, a.failed = a.claim, 0, false
+	case a.askedAt == 0:
+		// When room is short, a newcomer's uplink is busy starting its own children.
+		if now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.since) > tuning.AuditTime) {
+			a.askedAt, ch.told.at = now, 0
+		}
+	case now.Sub(a.askedAt) > tuning.AuditTime:
+		a.checked, a.askedAt, a.closedAt = a.claim, 0, now
+		a.failed = shown < min(a.claim, au.node.Uplink.Capacity()).Times(tuning.AuditFailsBelow)
+	}
+}
+
+// believe returns what of a child's summary the node accepts. A child that failed its audit counts as a leaf.
+func (au *auditor) believe(ch *child, s *wire.Summary) *wire.Summary {
+	a, most := &ch.audit, ch.link.shown.Times(tuning.AuditSlack)
+	a.claim = s.Rank.Upload
+	if !a.failed && (!a.tested() || a.claim <= most) {
+		return s
+	}
+	kept := *s
+	if a.failed {
+		kept = wire.Summary{Totals: wire.Totals{Size: 1}, Rank: s.Rank, Self: wire.Offer{Contact: s.Self.Contact, Depth: s.Self.Depth}}
+		kept.Rank.Slots = 0
+	}
+	kept.Rank.Upload = min(a.claim, most)
+	kept.Rank.Slots = min(kept.Rank.Slots, uint8(au.node.SlotsIn(most, au.node.Tuning.SlotCost)))
+	return &kept
+}

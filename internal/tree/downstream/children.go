@@ -1,0 +1,230 @@
+package downstream
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"umbra/internal/identity"
+	"umbra/internal/lane"
+	"umbra/internal/tree/local"
+	"umbra/internal/tree/promotion"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// child is a peer that this node feeds.
+type child struct {
+	link    *link
+	seat    uint8 // its number among its siblings, for routes
+	since   unit.Instant
+	rank    wire.Rank
+	summary *wire.Summary // nil until it has settled here
+
+	// The sender's state.
+	out      lane.Sender
+	path     lane.Path
+	handicap time.Duration // how much later than its slices' own time it is served
+	easedAt  unit.Instant  // when the handicap was last lowered
+
+	// The child is suspect from when one of its orphans says that it has failed until it is next heard.
+	suspectAt unit.Instant
+
+	// The mover's state.
+	leaveBy   unit.Instant // zero unless it has been asked to move, or is about to be
+	urgent    bool         // it will be cut off at leaveBy
+	intent    wire.Intent
+	oldParent wire.Offer
+	victim    *child // the sibling whose place it takes
+	adopts    bool   // it had no place, and will feed its victim
+	displaced bool   // the victim has been told
+
+	audit audit
+	told  lastHeartbeat
+}
+
+func (ch *child) id() identity.ID { return ch.link.Peer.ID }
+
+func (ch *child) suspect() bool { return ch.suspectAt > ch.link.HeardAt }
+
+func (ch *child) leaving() bool { return ch.leaveBy != 0 }
+
+// overdue reports whether the child has had half its time to go. It then gets only what the others leave.
+func (ch *child) overdue(now unit.Instant) bool {
+	return ch.urgent && ch.leaveBy.Sub(now) < tuning.MoveTime/2
+}
+
+// staying reports whether the child takes up a slot for good.
+func (ch *child) staying() bool { return !ch.leaving() && !ch.suspect() }
+
+// movable reports whether the child can be asked to move to a peer of the given reach.
+func (ch *child) movable(to wire.Reach) bool {
+	return ch.summary != nil && ch.link.Peer.Reach.Meets(to)
+}
+
+// Children are the peers that a node feeds, and the slots that they leave.
+type Children struct {
+	node *local.Node
+	list []*child // largest subtree first
+
+	backloggedUntil unit.Instant // the headroom is needed by a child that is catching up
+	heldUntil       unit.Instant // one slot is kept for a displaced peer
+	displacedAt     unit.Instant // when a child last had to give way
+	distrusted      local.Blocklist
+}
+
+// Len returns the number of children, those that are leaving included.
+func (cs *Children) Len() int { return len(cs.list) }
+
+// Staying returns the number of children that are neither leaving nor thought to have failed.
+func (cs *Children) Staying() int { return cs.count((*child).staying) }
+
+func (cs *Children) count(match func(*child) bool) (count int) {
+	for _, ch := range cs.list {
+		if match(ch) {
+			count++
+		}
+	}
+	return count
+}
+
+func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }
+
+// HoldSlot keeps a slot for a moment, for a displaced peer that is on its way.
+func (cs *Children) HoldSlot(now unit.Instant) { cs.heldUntil = now.Add(tuning.HoldSlotFor) }
+
+// free returns the slots that anyone may have.
+func (cs *Children) free(now unit.Instant) int {
+	free := cs.node.Slots() - cs.Staying()
+	if cs.backlogged(now) {
+		free = max(1, cs.node.UsualSlots()) - len(cs.list)
+	}
+	if now < cs.heldUntil {
+		free--
+	}
+	return max(0, free)
+}
+
+// room returns the slots that an orphan may have.
+func (cs *Children) room() int { return cs.node.EmergencySlots() - cs.Staying() }
+
+// mayDisplace reports whether a child may be made to give way to a better peer. For a moment that
+// takes one more feed, and when room is short there is little headroom to make the time up with.
+func (cs *Children) mayDisplace(now unit.Instant) bool {
+	p := &cs.node.Position
+	return now >= p.CalmUntil && !cs.backlogged(now) && (!p.Tight || now.Sub(cs.displacedAt) > tuning.TightDisplaceEvery)
+}
+
+// weakest returns the staying child with the least claim to its place among those that match, or nil.
+func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
+	for _, ch := range cs.list {
+		if ch.staying() && match(ch) && (weakest == nil || promotion.Compare(&ch.rank, &weakest.rank) < 0) {
+			weakest = ch
+		}
+	}
+	return weakest
+}
+
+func (cs *Children) weakestMovable(to wire.Reach) *child {
+	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
+}
+
+// fromRandom returns all children, beginning with a random one.
+func (cs *Children) fromRandom() iter.Seq[*child] {
+	return func(yield func(*child) bool) {
+		if len(cs.list) == 0 {
+			return
+		}
+		start := cs.node.Rand.IntN(len(cs.list))
+		for i := range cs.list {
+			if !yield(cs.list[(start+i)%len(cs.list)]) {
+				return
+			}
+		}
+	}
+}
+
+func (cs *Children) inSeat(seat uint8) *child {
+	if i := slices.IndexFunc(cs.list, func(ch *child) bool { return ch.seat == seat }); i >= 0 {
+		return cs.list[i]
+	}
+	return nil
+}
+
+func (cs *Children) add(now unit.Instant, ch *child) {
+	for ch.seat = 1; cs.inSeat(ch.seat) != nil; {
+		ch.seat++
+	}
+	ch.link.child, ch.link.client = ch, 0
+	if ch.intent == wire.Displaced {
+		cs.heldUntil = 0
+	}
+	cs.list = append(cs.list, ch)
+	cs.sort()
+	cs.noteBacklog(now)
+	if ch.victim != nil {
+		ch.victim.leaveBy, cs.displacedAt = now.Add(tuning.MoveTime), now
+	}
+}
+
+func (cs *Children) sort() {
+	slices.SortStableFunc(cs.list, func(a, b *child) int { return cmp.Compare(b.rank.Size, a.rank.Size) })
+}
+
+func (cs *Children) remove(gone *child) {
+	gone.link.child = nil
+	cs.list = slices.DeleteFunc(cs.list, func(ch *child) bool { return ch == gone })
+	if gone.victim != nil && !gone.victim.urgent {
+		gone.victim.leaveBy = 0
+	}
+	for _, ch := range cs.list {
+		if ch.victim == gone {
+			ch.victim = nil
+		}
+	}
+}
+
+// noteBacklog looks for a child that is far behind this node, and so close to losing chunks. Its
+// handicap wears off, so that its siblings fall a little behind and it catches up that much sooner.
+// A newcomer's first chunk does not count, nor does a child that its own downlink holds back.
+func (cs *Children) noteBacklog(now unit.Instant) {
+	store := cs.node.Store
+	for _, ch := range cs.list {
+		limit := tuning.PriorityBacklog
+		if ch.rank.Size <= 1 {
+			limit *= 2
+		}
+		if next := ch.out.Next(store); next != nil && ch.staying() && !ch.path.Limited() && store.Tip().Time.Sub(next.Time) > limit {
+			cs.backloggedUntil = now.Add(tuning.BacklogLingers)
+			ch.handicap -= time.Duration(tuning.CatchUpRate * float64(min(now.Sub(ch.easedAt), tuning.SlowRound)))
+			ch.easedAt = now
+		}
+	}
+}
+
+// ChildStatus describes one child.
+type ChildStatus struct {
+	Peer   identity.ID
+	Size   int // of its subtree
+	Slots  int
+	Upload unit.Rate
+	RTT    time.Duration
+
+	// Only an origin gives these, from the child's last summary, once there is one.
+	Subtree  wire.Totals
+	Climbers []wire.Climber
+}
+
+// Status describes the children, largest subtree first.
+func (cs *Children) Status() (children []ChildStatus) {
+	for _, ch := range cs.list {
+		s := ChildStatus{Peer: ch.id(), Size: int(ch.rank.Size), Slots: int(ch.rank.Slots), Upload: ch.rank.Upload, RTT: ch.link.RTT}
+		if cs.node.Position.IsRoot() && ch.summary != nil {
+			s.Subtree, s.Climbers = ch.summary.Totals, slices.Clone(ch.summary.Climbers)
+		}
+		children = append(children, s)
+	}
+	return children
+}

@@ -1,0 +1,204 @@
+// Package downstream is a node's dealings with its children: which peers it takes, how it shares
+// its uplink among them, when it asks one to move, and what it knows of its subtree.
+// Viewers and the origin use it alike.
+package downstream
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/chunk"
+	"umbra/internal/identity"
+	"umbra/internal/lane"
+	"umbra/internal/net/conn"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Source is where the node gets the stream: a viewer's parent, or the origin's encoder.
+type Source interface {
+	// Flowing reports whether the stream is arriving.
+	Flowing(now unit.Instant) bool
+	// Late reports whether it arrives later than it should at this depth.
+	Late(now unit.Instant) bool
+	// Advertise returns how to reach the node, and whether it may offer its room to others.
+	Advertise(now unit.Instant) (self wire.Contact, hasRoom bool)
+	// CanServe reports whether the node has what the asker needs, now and from here on.
+	CanServe(now unit.Instant, m *wire.Attach) bool
+	// Fallbacks returns peers outside the parent's subtree.
+	Fallbacks() []wire.Offer
+	// Congested says that the upload figure has been cut.
+	Congested(now unit.Instant)
+	// Deserted says that the last child has left because it was not being fed.
+	Deserted(now unit.Instant)
+}
+
+// Downstream joins the parts of this package. It must not be copied after Init.
+type Downstream struct {
+	Children Children
+	Subtree  Subtree
+
+	node     *local.Node
+	source   Source
+	sender   sender
+	requests requests
+	mover    mover
+	auditor  auditor
+}
+
+// Init prepares d.
+func (d *Downstream) Init(node *local.Node, source Source) {
+	d.node, d.source = node, source
+	d.Children = Children{node: node}
+	d.Subtree = Subtree{node: node, source: source, children: &d.Children}
+	d.sender = sender{node: node, children: &d.Children}
+	d.auditor = auditor{node: node, children: &d.Children}
+	d.mover = mover{node: node, children: &d.Children, subtree: &d.Subtree}
+	d.requests = requests{node: node, source: source, children: &d.Children, subtree: &d.Subtree, sender: &d.sender, mover: &d.mover}
+}
+
+// link is the role of a connection that another peer has dialled.
+type link struct {
+	*conn.Conn
+	child *child // nil unless the stream goes down this connection
+
+	client   wire.Intent // Standby or Guest, if that was granted
+	clientOf identity.ID // the parent of a peer that uses this node as its standby
+
+	try      uint8       // of the newest request
+	requests unit.Bucket // one byte for each that came
+	shown    unit.Rate   // the best upload that the peer has shown this node
+}
+
+func (l *link) InUse() bool { return l.child != nil || l.client != 0 }
+
+func (l *link) Timeout() time.Duration {
+	if l.child != nil {
+		return tuning.ChildTimeout
+	}
+	return tuning.ConnTimeout
+}
+
+// Receive handles a packet on a connection that another peer has dialled.
+func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
+	c.Arrived(now, p)
+	l, known := c.Role.(*link)
+	if !known {
+		l = &link{Conn: c}
+		c.Role = l
+	}
+	switch m := p.Msg.(type) {
+	case *wire.Attach:
+		d.requests.onAttach(now, l, m)
+	case *wire.Report:
+		d.onReport(now, l, m)
+	case *wire.Probe:
+		d.auditor.onProbe(now, l, m)
+	case *wire.Bye:
+		d.onBye(now, l, m)
+	}
+}
+
+func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
+	ch := l.child
+	if ch == nil {
+		return
+	}
+	if d.sender.onReport(now, ch, m) {
+		d.node.Counters.Congestions++
+		d.node.Rounds.Now(now)
+		d.source.Congested(now)
+	}
+	if m.Summary != nil && d.Subtree.plausible(ch, m.Summary) {
+		d.Subtree.absorb(now, ch, d.auditor.believe(ch, m.Summary))
+	}
+	if m.Summary != nil {
+		d.mover.displaceVictim(now, ch, m.Head != 0)
+	}
+}
+
+func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
+	wasChild := l.child != nil
+	d.node.Conns.Drop(now, l.Conn)
+	if wasChild && m.Failed && d.Children.Staying() == 0 {
+		d.source.Deserted(now)
+	}
+	if wasChild && m.Swap {
+		d.Children.HoldSlot(now)
+	}
+}
+
+// Closed says that a connection has closed.
+func (d *Downstream) Closed(c *conn.Conn) {
+	if l, ok := c.Role.(*link); ok && l.child != nil {
+		d.Children.remove(l.child)
+	}
+}
+
+// Stored offers a new slice to the children.
+func (d *Downstream) Stored(now unit.Instant, s *chunk.Slice) {
+	for _, ch := range d.Children.list {
+		ch.out.Stored(now, s)
+	}
+}
+
+// Send sends what the uplink allows, and returns when there may be more to send.
+func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.sender.send(now) }
+
+// AnswerProbes tells peers that are measuring their upload what arrived, and returns when to call it next.
+func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.auditor.answerProbes(now) }
+
+// Round updates the upload figure, and brings the number of children back to what that feeds.
+func (d *Downstream) Round(now unit.Instant) {
+	n := d.node
+	d.Subtree.pool.expire(now)
+	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
+	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.EmergencyCost) == 0
+	n.Uplink.Heal(now)
+	d.mover.shed(now)
+}
+
+// SendHeartbeats sends those that are due. One goes early if it has news of demand or of delay.
+func (d *Downstream) SendHeartbeats(now unit.Instant) {
+	for _, ch := range d.Children.list {
+		d.auditor.audit(now, ch)
+		news := d.Subtree.demandFrom(ch) > 2*ch.told.demand+tuning.UrgentDemand || ch.told.queued != (ch.link.Queue() > lane.StrainQueue)
+		if news || now.Sub(ch.told.at) >= tuning.HeartbeatEvery {
+			d.node.Conns.Send(now, ch.link.Conn, d.Subtree.heartbeat(now, ch))
+		}
+	}
+}
+
+// PositionChanged sends every child a heartbeat at once.
+func (d *Downstream) PositionChanged(now unit.Instant) {
+	for _, ch := range d.Children.list {
+		d.node.Conns.Send(now, ch.link.Conn, d.Subtree.heartbeat(now, ch))
+	}
+}
+
+// HandOver asks all children to find another parent. They are fed meanwhile.
+func (d *Downstream) HandOver(now unit.Instant) {
+	for _, ch := range d.Children.list {
+		d.mover.dismiss(now, ch, true, nil)
+	}
+}
+
+// DropAll disconnects all children.
+func (d *Downstream) DropAll(now unit.Instant) {
+	for _, ch := range slices.Clone(d.Children.list) {
+		d.node.Conns.Close(now, ch.link.Conn)
+	}
+}
+
+// ArchiveShare returns what the archive may send now, out of an uplink of the given capacity: little
+// while slices are waiting, and nearly all of it in the pauses between them.
+func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
+	share := tuning.ArchiveFill
+	waiting := func(ch *child) bool { return ch.out.Next(d.node.Store) != nil && !ch.suspect() }
+	if !d.node.Uplink.Ample && slices.ContainsFunc(d.Children.list, waiting) {
+		share = tuning.ArchiveFloor
+	}
+	return max(capacity.Times(share), tuning.ArchiveTrickle)
+}

@@ -1,0 +1,105 @@
+package downstream
+
+import (
+	"slices"
+
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// mover asks children to find another parent: when the upload no longer feeds them all, and when a better peer takes one's place.
+type mover struct {
+	node     *local.Node
+	children *Children
+	subtree  *Subtree
+
+	overfullSince unit.Instant // zero while the children fit the usual slots
+}
+
+// dismiss asks a child to move: to the given places, or else to others that this node knows of.
+// A request that is not urgent is dropped if there is no place.
+func (mv *mover) dismiss(now unit.Instant, ch *child, urgent bool, first []wire.Offer) {
+	if ch.urgent {
+		return
+	}
+	offers := append(first, mv.subtree.suggest(&ch.rank, ch.link.Peer.Reach, ch)...)
+	if len(offers) == 0 && !urgent {
+		ch.leaveBy = 0
+		return
+	}
+	ch.leaveBy, ch.urgent = now.Add(tuning.MoveTime), urgent
+	mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: urgent, Offers: offers[:min(len(offers), wire.MaxOffers)]})
+}
+
+// displaceVictim moves the child whose place a newcomer takes, once the newcomer has settled: to a slot
+// of the newcomer's, or to the slot that the newcomer left. A newcomer can adopt it only once it has the stream.
+func (mv *mover) displaceVictim(now unit.Instant, newcomer *child, hasStream bool) {
+	victim := newcomer.victim
+	if newcomer.summary == nil || victim == nil || newcomer.displaced || newcomer.adopts && (newcomer.summary.Self.Room == 0 || !hasStream) {
+		return
+	}
+	newcomer.displaced = true
+	var offers []wire.Offer
+	if newcomer.intent == wire.Climb && newcomer.oldParent.ID != victim.id() {
+		offers = append(offers, newcomer.oldParent)
+	}
+	if self := newcomer.summary.Self; self.Room > 1 || self.Room > 0 && mv.node.Position.Tight || victim.rank.Size >= newcomer.rank.Size {
+		offers = slices.Insert(offers, 0, self)
+	} else if self.Room > 0 {
+		offers = append(offers, self)
+	}
+	mv.dismiss(now, victim, false, offers)
+}
+
+// shed brings the number of children back to what the upload feeds.
+func (mv *mover) shed(now unit.Instant) {
+	cs := mv.children
+	for _, ch := range slices.Backward(cs.list) {
+		mv.followUp(now, ch)
+	}
+	cs.noteBacklog(now)
+	for cs.room() < 0 {
+		mv.dismiss(now, cs.weakest(func(*child) bool { return true }), true, nil)
+	}
+	if cs.Staying() <= mv.node.Slots() {
+		mv.overfullSince = 0
+		return
+	}
+	// Emergency headroom is in use. It is taken back at once if a subtree needs it to catch up.
+	lightest := cs.list[cs.Len()-1]
+	switch {
+	case cs.backlogged(now) && cs.count((*child).leaving) == 0 && now.Sub(lightest.since) >= tuning.MoveTime && lightest.movable(wire.Cone):
+		mv.dismiss(now, lightest, false, nil)
+	case mv.overfullSince == 0:
+		mv.overfullSince = now
+	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
+		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
+		if ch := cs.weakestMovable(wire.Cone); ch != nil {
+			mv.dismiss(now, ch, false, nil)
+		}
+	}
+}
+
+// followUp deals with a child that has not settled, or has not moved when it was asked to.
+func (mv *mover) followUp(now unit.Instant, ch *child) {
+	switch {
+	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime, ch.urgent && now >= ch.leaveBy:
+		mv.node.Conns.Close(now, ch.link.Conn)
+	case ch.urgent:
+		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, ch.link.Peer.Reach, ch)})
+	case ch.leaving() && now >= ch.leaveBy:
+		// It found no other place. Whoever came to take this one goes instead, unless more depend on it by now.
+		ch.leaveBy = 0
+		for _, other := range mv.children.list {
+			if other.victim == ch {
+				if other.victim = nil; other.rank.Size > 2*ch.rank.Size {
+					return
+				}
+				mv.children.distrusted.Add(other.id(), now.Add(tuning.DistrustFor))
+				mv.dismiss(now, other, mv.children.room() < 0, nil)
+			}
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package downstream
+
+import (
+	"time"
+
+	"umbra/internal/tree/local"
+	"umbra/internal/tree/promotion"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Subtree is what a node knows of the peers below it, from its children's summaries.
+type Subtree struct {
+	node     *local.Node
+	source   Source
+	children *Children
+
+	totals  wire.Totals
+	pool    pool
+	matcher promotion.Matcher
+
+	offeredAt   unit.Instant // when the node last put its own free slots in the pool
+	offeredFree uint8
+}
+
+// Totals returns the figures of the last round.
+func (st *Subtree) Totals() wire.Totals { return st.totals }
+
+// SelfOffer describes this node. It shows no room unless the node is fit to take children.
+func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
+	contact, hasRoom := st.source.Advertise(now)
+	o := wire.Offer{Contact: contact, Depth: uint8(st.node.Position.Depth())}
+	if hasRoom && !st.node.Quitting {
+		o.Free, o.Room = uint8(st.children.free(now)), uint8(max(0, st.children.room()))
+		if st.children.backlogged(now) {
+			o.Room = o.Free
+		}
+	}
+	return o
+}
+
+func (st *Subtree) plausible(ch *child, s *wire.Summary) bool {
+	return st.node.Rate != 0 && s.Self.ID == ch.id() && s.Size > 0 && s.Size <= wire.MaxCount
+}
+
+// absorb takes a child's summary. What this node can see for itself overrides what the child says.
+func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
+	n := st.node
+	var before uint32
+	if ch.summary != nil {
+		before = ch.summary.Safe
+	}
+	ch.summary, ch.rank, ch.link.Peer.Reach = s, s.Rank, s.Self.Reach
+	ch.rank.Size, ch.rank.Slots = s.Size, min(s.Rank.Slots, uint8(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
+	if st.children.distrusted.Has(ch.id()) {
+		ch.rank.Slots = 0
+	}
+	if s.Safe > before+1 && n.Position.Tight {
+		n.Rounds.Hurry(now) // joiners are waiting for these slots
+	}
+	for _, o := range s.Free {
+		o.Free, o.Depth = min(o.Free, tuning.MaxSlots), max(o.Depth, uint8(n.Position.Depth()+1))
+		if o.Age += ch.link.RTT / 2; o.Age < tuning.OfferLife {
+			st.pool.add(now, o, n.Limits.MaxPooled)
+		}
+	}
+}
+
+// Update adds the children's totals to the node's own, and puts the node's free slots on offer.
+func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
+	st.children.sort()
+	for _, ch := range st.children.list {
+		if s := ch.summary; s != nil {
+			most := s.Size * tuning.MaxSlots
+			t.Size, t.Behind = min(t.Size+s.Size, wire.MaxCount), t.Behind+min(s.Behind, s.Size)
+			t.Slots, t.Safe = t.Slots+min(s.Slots, most), t.Safe+min(s.Safe, most)
+			t.Depths, t.MaxDepth = t.Depths+s.Depths, max(t.MaxDepth, s.MaxDepth)
+			t.LagSum, t.MaxLag = t.LagSum+s.LagSum, max(t.MaxLag, s.MaxLag)
+		}
+	}
+	st.totals = t
+	self := st.SelfOffer(now)
+	if self.Free > 0 && (now.Sub(st.offeredAt) >= tuning.OfferEvery || self.Free > st.offeredFree) {
+		st.pool.add(now, self, st.node.Limits.MaxPooled)
+		st.offeredAt = now
+	}
+	st.offeredFree = self.Free
+}
+
+// Promote starts the moves that would improve the subtree. If self is not nil, the node would itself climb, with that rank.
+func (st *Subtree) Promote(now unit.Instant, self *wire.Rank) {
+	n, m := st.node, &st.matcher
+	m.Begin(now, n.Position.Depth(), n.Tuning.Probation)
+	st.children.distrusted.Expire(now)
+	if now < n.Position.CalmUntil || !st.source.Flowing(now) || st.source.Late(now) || n.Quitting {
+		return
+	}
+	own := st.ownPlace(now)
+	if own != nil {
+		m.AddPlace(*own)
+	}
+	for _, ch := range st.children.list {
+		if ch.summary != nil && ch.staying() && !st.children.distrusted.Has(ch.id()) {
+			st.gather(ch)
+		}
+	}
+	for _, advice := range m.Match(now, own) {
+		st.Advise(now, advice)
+	}
+	if self != nil {
+		m.AddClimber(wire.Climber{Depth: uint8(n.Position.Depth()), Rank: *self})
+	}
+	m.Trim()
+}
+
+// ownPlace returns a free slot of this node's, or else the slot of its weakest child, or nil.
+func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
+	cs, self := st.children, st.SelfOffer(now)
+	if self.Free > 0 {
+		return &wire.Place{Offer: self}
+	}
+	ch := cs.weakestMovable(wire.Cone)
+	if ch == nil || !self.Reachable() || cs.Staying() != cs.Len() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
+		return nil
+	}
+	return &wire.Place{Offer: self, Holder: ch.rank}
+}
+
+// gather gives the matcher a child's places and climbers.
+func (st *Subtree) gather(ch *child) {
+	depth := st.node.Position.Depth()
+	for _, place := range ch.summary.Places {
+		if int(place.Depth) > depth {
+			st.matcher.AddPlace(place)
+		}
+	}
+	for _, c := range ch.summary.Climbers {
+		route, ok := c.Route.Through(ch.seat)
+		if c.Route == 0 { // the child itself, which may climb only on an upload that it has shown
+			c.Rank, ok = ch.rank, ch.audit.tested() || ch.rank.Slots == 0
+		}
+		if c.Route = route; ok && int(c.Depth) > depth {
+			st.matcher.AddClimber(c)
+		}
+	}
+}
+
+// Advise passes advice one hop down its route.
+func (st *Subtree) Advise(now unit.Instant, m wire.Advice) {
+	seat, rest := m.Route.Next()
+	if ch := st.children.inSeat(seat); ch != nil {
+		m.Route = rest
+		st.node.Conns.Send(now, ch.link.Conn, &m)
+	}
+}
+
+// RoundLength returns the time until the node's next round.
+func (st *Subtree) RoundLength() time.Duration {
+	if st.totals.Size >= tuning.QuickRoundSize || st.children.Len() > 0 && st.node.Position.Demand >= tuning.UrgentDemand {
+		return tuning.QuickRound
+	}
+	return tuning.SlowRound
+}
+
+// Summary returns what to tell the parent. The offers in it leave the pool.
+func (st *Subtree) Summary(now unit.Instant, rank wire.Rank) *wire.Summary {
+	s := &wire.Summary{Totals: st.totals, Rank: rank, Self: st.SelfOffer(now)}
+	s.Places, s.Climbers = st.matcher.Unmatched()
+	for ch := range st.children.fromRandom() {
+		switch below := ch.summary; {
+		case below == nil || len(s.Fallbacks) == wire.MaxFallbacks:
+		case below.Self.Room > 0:
+			s.Fallbacks = append(s.Fallbacks, below.Self)
+		case len(below.Fallbacks) > 0:
+			s.Fallbacks = append(s.Fallbacks, below.Fallbacks[0])
+		}
+	}
+	if len(st.pool.entries) > 0 {
+		s.Free = st.pool.pass(now, st.node.Position.Demand*st.RoundLength().Seconds(), s.FreeRoom())
+	}
+	return s
+}

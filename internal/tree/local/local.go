@@ -1,0 +1,52 @@
+// Package local is what all the parts of one node share: who it is, the slices
+// that it holds, its uplink and connections, and its position in the tree.
+package local
+
+import (
+	"math/rand/v2"
+
+	"umbra/internal/identity"
+	"umbra/internal/lane"
+	"umbra/internal/net/conn"
+	"umbra/internal/playout"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+)
+
+// Node is the shared state of one viewer or origin.
+type Node struct {
+	ID     identity.ID
+	Tuning *tuning.Values
+	Limits *Limits
+	Rand   *rand.Rand
+
+	Store *playout.Store
+	// Rate is the stream's. It is zero until known.
+	Rate unit.Rate
+
+	Uplink   lane.Uplink
+	Conns    conn.Table
+	Position Position
+	Rounds   Rounds
+	Counters Counters
+	// Quitting says that the node is handing its children over, and takes on nothing new.
+	Quitting bool
+}
+
+// Counters only rise.
+type Counters struct {
+	Refusals    int // requests for the stream that were turned down
+	Moves       int // changes of parent, for whatever reason
+	Rescues     int // moves away from a failed parent
+	Climbs      int // moves to a higher place
+	Displaced   int // moves that the parent asked for
+	Alarms      int // times that the parent seemed to have failed
+	FalseAlarms int // of those, the ones where it recovered before a move
+	Asks        int // questions to the origin; on an origin, answers
+	Forged      int // slices that failed verification
+	Repairs     int // datagrams sent again
+	Congestions int // times that the upload figure was cut
+	Chunks      int // played or signed
+	Gaps        int // reported, however long
+	SentBytes   int
+}

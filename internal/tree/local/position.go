@@ -1,0 +1,66 @@
+package local
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/identity"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Position is what a node knows of its place in the tree. A viewer learns it from its parent's
+// heartbeats, and the origin decides it. Both pass it on in heartbeats of their own, which share
+// its slices, so those are never changed in place.
+type Position struct {
+	// Path leads from the origin to this node. An orphan keeps its last one.
+	Path     []identity.ID
+	Audience uint32
+	// Demand is how many free slots a second this subtree should offer.
+	Demand float64
+	// Tight says that the broadcast is short of room.
+	Tight bool
+	// CalmUntil is when the branch may plan moves again after a repair.
+	CalmUntil unit.Instant
+	// Queue is the delay that this node's datagrams meet on the way to its parent.
+	Queue time.Duration
+	// Outside lists peers outside this node's subtree.
+	Outside OfferList
+	// Keepers are a few of the archive's, so that a viewer knows some without asking the origin.
+	Keepers []netip.AddrPort
+}
+
+// Depth returns the number of hops from the origin.
+func (p *Position) Depth() int { return max(0, len(p.Path)-1) }
+
+// IsRoot reports whether the node is at the top of the tree.
+func (p *Position) IsRoot() bool { return len(p.Path) == 1 }
+
+// SetKeepers replaces the keepers with those of addrs that the node may contact, if there are any.
+func (n *Node) SetKeepers(addrs []netip.AddrPort) {
+	if slices.Equal(addrs, n.Position.Keepers) {
+		return
+	}
+	addrs = slices.DeleteFunc(slices.Clone(addrs), func(a netip.AddrPort) bool { return !n.Conns.MayContact(a) })
+	if len(addrs) > 0 {
+		n.Position.Keepers = addrs
+	}
+}
+
+// Follow takes the node's position from its parent's heartbeat, and reports whether the children should hear of it at once.
+func (n *Node) Follow(now unit.Instant, m *wire.Heartbeat) (news bool) {
+	p := &n.Position
+	moved := !slices.Equal(p.Path[:p.Depth()], m.Path)
+	if moved {
+		p.Path = append(slices.Clip(m.Path), n.ID)
+		p.Outside.Clear()
+	}
+	news = moved || m.Tight != p.Tight || float64(m.Demand) > 2*p.Demand+tuning.UrgentDemand
+	p.Audience, p.Demand, p.Tight, p.Queue = m.Audience, float64(m.Demand), m.Tight, m.Queue
+	p.CalmUntil = max(p.CalmUntil, now.Add(min(m.Calm, tuning.CalmFor)))
+	p.Outside.Add(now, m.Outside)
+	n.SetKeepers(m.Keepers)
+	return news
+}

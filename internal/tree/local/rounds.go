@@ -1,0 +1,50 @@
+package local
+
+import (
+	"time"
+
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+)
+
+// Rounds schedules a node's periodic work, and notices when the node itself was stalled.
+type Rounds struct {
+	earliest                     time.Duration
+	last, next, wake, drainUntil unit.Instant
+}
+
+// NewRounds returns a schedule whose first round is at first. Hurry keeps rounds at least earliest apart.
+func NewRounds(now, first unit.Instant, earliest time.Duration) Rounds {
+	return Rounds{earliest: earliest, next: first, wake: now}
+}
+
+// Now makes the next round due at once.
+func (r *Rounds) Now(now unit.Instant) { r.next = now }
+
+// Hurry brings the next round forward.
+func (r *Rounds) Hurry(now unit.Instant) { r.next = min(r.next, max(now, r.last.Add(r.earliest))) }
+
+// Wake starts a call of the node, and reports whether a round is due.
+func (r *Rounds) Wake(now unit.Instant) (due bool) {
+	if now.Sub(r.wake) > tuning.StallAfter {
+		r.drainUntil = now.Add(tuning.DrainFor)
+	}
+	return now >= r.next && now >= r.drainUntil
+}
+
+// DrainUntil returns when a node that was stalled will have read its input. It blames no peer before that.
+func (r *Rounds) DrainUntil() unit.Instant { return r.drainUntil }
+
+// Finished ends a round.
+func (r *Rounds) Finished(now unit.Instant, untilNext time.Duration) {
+	r.last, r.next = now, now.Add(untilNext)
+}
+
+// Sleep ends a call of the node. It returns when to call it next, given when its other work is due.
+func (r *Rounds) Sleep(work unit.Instant) unit.Instant {
+	r.wake = min(work, max(r.next, r.drainUntil))
+	return r.wake
+}
+
+// WakeAt returns what Sleep last returned.
+func (r *Rounds) WakeAt() unit.Instant { return r.wake }

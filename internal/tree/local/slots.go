@@ -1,0 +1,56 @@
+package local
+
+import (
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Limits are what differs between the ways in which a viewer and an origin serve children.
+type Limits struct {
+	// Reserve is the share of the upload that is not counted for slots.
+	Reserve            float64
+	MinSlots, MaxSlots int
+	// MaxClients bounds the peers that use the node as their standby, and also its guests.
+	MaxClients int
+	// MaxPooled bounds the offers of free slots that the node holds.
+	MaxPooled int
+}
+
+// The limits of each kind of node. An origin leaves three seats for children that are being replaced.
+var (
+	ViewerLimits = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients, MaxPooled: tuning.MaxPooled}
+	OriginLimits = Limits{
+		Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: wire.MaxSeat - 3,
+		MaxClients: 2 * tuning.MaxClients, MaxPooled: tuning.MaxPooledAtOrigin,
+	}
+)
+
+// SlotsIn returns how many children an upload feeds if each takes cost times the stream's rate.
+func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
+	if n.Rate == 0 {
+		return 0
+	}
+	// The bound is lower at a higher cost, so that even a very fast relay has slots left for a shortage.
+	most := int(float64(n.Limits.MaxSlots) * min(1, n.Tuning.SafeCost/cost+0.1))
+	return min(int(upload.Times(1-n.Limits.Reserve)/n.Rate.Times(cost)), most)
+}
+
+// UsualSlots returns how many children the node takes while the broadcast has room enough.
+func (n *Node) UsualSlots() int { return n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SlotCost) }
+
+// SafeSlots returns how many it takes when room is short.
+func (n *Node) SafeSlots() int { return n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) }
+
+// Slots returns how many it takes now.
+func (n *Node) Slots() int {
+	if n.Position.Tight {
+		return max(n.Limits.MinSlots, n.SafeSlots())
+	}
+	return max(n.Limits.MinSlots, n.UsualSlots())
+}
+
+// EmergencySlots returns how many it feeds for a few seconds, when peers have lost their parent.
+func (n *Node) EmergencySlots() int {
+	return max(n.Slots(), n.SlotsIn(n.Uplink.Capacity(), n.Tuning.EmergencyCost))
+}

@@ -1,0 +1,161 @@
+package upstream
+
+import (
+	"time"
+
+	"umbra/internal/net/conn"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// booking is a connection that carries no stream, and the search for one. The other peer must confirm it every few seconds.
+type booking struct {
+	search
+	link        *link // nil while there is none
+	confirmedAt unit.Instant
+}
+
+func (b *booking) advance(now unit.Instant) unit.Instant {
+	if !b.active {
+		return unit.Never
+	}
+	b.retryDue(now)
+	next := b.proceed(now)
+	b.active = len(b.attempts) > 0
+	return next
+}
+
+func (b *booking) answered(now unit.Instant, l *link, m *wire.Reply) {
+	conns := &b.u.node.Conns
+	if m.Answer != wire.Granted {
+		b.u.parent.fallbacks.Remove(l.Peer.ID)
+		conns.Close(now, l.Conn)
+		return
+	}
+	b.forget(l)
+	if b.link != nil {
+		conns.Close(now, b.link.Conn)
+	}
+	b.end(now)
+	b.link, b.confirmedAt, b.backoff = l, now, 0
+}
+
+func (b *booking) renew(now unit.Instant, intent wire.Intent) {
+	if since := now.Sub(b.confirmedAt); since > tuning.RenewLimit {
+		b.u.node.Conns.Close(now, b.link.Conn)
+	} else if since > tuning.RenewEvery {
+		b.u.request(now, b.link, intent)
+	}
+}
+
+func (b *booking) renewed(now unit.Instant, l *link) {
+	if b.link == l {
+		b.confirmedAt = now
+	}
+}
+
+// release ends the booking if it is on l.
+func (b *booking) release(l *link) {
+	if b.link == l {
+		b.link = nil
+	}
+}
+
+// standby is a peer that has agreed to consider taking this node if its parent fails.
+type standby struct{ booking }
+
+// maxStandbyCandidates are tried in one search.
+const maxStandbyCandidates = 3
+
+func (s *standby) keep(now unit.Instant) {
+	u := s.u
+	if s.link != nil && u.finder.attemptOn(s.link) == nil {
+		s.renew(now, wire.Standby)
+	}
+	if s.active || now < s.retryAt || !u.monitor.flowing(now) || u.finder.active || u.node.Quitting {
+		return
+	}
+	// A large subtree should not land much deeper, so it keeps looking for a higher standby.
+	deepest := wire.MaxDepth
+	if s.link != nil {
+		if deepest = int(s.link.Peer.Depth) - 1; u.down.Subtree.Totals().Size < tuning.QuickRoundSize || deepest < u.node.Position.Depth()-1 {
+			return
+		}
+	}
+	s.begin(now, wire.Standby)
+	for _, o := range u.parent.fallbacks.Best() {
+		if int(o.Depth) <= deepest && o.Room > 0 && o.ID != u.Parent() && len(s.queue) < maxStandbyCandidates {
+			s.consider(o)
+		}
+	}
+	if len(s.queue) > 0 {
+		s.backOff(now, time.Second, 16*time.Second)
+	}
+}
+
+// parentChanged has the standby check that it is outside the new parent's subtree.
+func (s *standby) parentChanged(now unit.Instant) {
+	if s.link != nil {
+		s.u.request(now, s.link, wire.Standby)
+	}
+	s.retryAt = 0
+}
+
+// host is a peer that has this node as its guest. A node with no place needs one to time
+// its upload, and a relay behind a NAT needs an open one to introduce others to it.
+type host struct{ booking }
+
+func (h *host) keep(now unit.Instant) {
+	u, n := h.u, h.u.node
+	unmeasured := (u.asker.queued || u.finder.intent == wire.Preempt) && u.detached() && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
+	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.EmergencySlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
+	if l := h.link; l != nil {
+		if unmeasured || l.Conn == u.Meter.Partner() || hidden && l.Peer.Reach == wire.Open {
+			h.renew(now, wire.Guest)
+			return
+		}
+		n.Conns.Close(now, l.Conn)
+	}
+	if h.active || now < h.retryAt || !unmeasured && !hidden {
+		return
+	}
+	h.begin(now, wire.Guest)
+	h.backOff(now, time.Second, 8*time.Second)
+	if unmeasured {
+		h.consider(u.asker.partners...)
+		return
+	}
+	introducers := append(u.parent.fallbacks.Best(), u.parent.link.Peer)
+	for i, o := range introducers {
+		if o.Reach != wire.Open { // its own introducer is open
+			introducers[i] = wire.Offer{Contact: wire.Contact{Addr: o.Via}}
+		}
+	}
+	n.Rand.Shuffle(len(introducers), func(i, j int) { introducers[i], introducers[j] = introducers[j], introducers[i] })
+	h.consider(introducers...)
+}
+
+// measured is the node as its Meter sees it.
+type measured struct{ *Upstream }
+
+func (m measured) Partners() [3]*conn.Conn {
+	return [3]*conn.Conn{m.parent.link.conn(), m.standby.link.conn(), m.host.link.conn()}
+}
+
+func (m measured) HasChildren() bool { return m.down.Children.Len() > 0 }
+
+// MeasureMissed replaces a queued joiner's host after three misses.
+func (m measured) MeasureMissed(now unit.Instant, partner *conn.Conn, misses int) {
+	m.asker.expectedSlots = 0
+	if partner != nil && partner == m.host.link.conn() && m.parent.link == nil && misses%3 == 0 {
+		m.node.Conns.Close(now, partner)
+		m.host.retryAt = now
+	}
+}
+
+func (m measured) MeasuredAtLeast(now unit.Instant, upload unit.Rate) {
+	m.asker.expectSlots(now, m.node.SlotsIn(upload, m.node.Tuning.SafeCost))
+}
+
+func (m measured) Measured(now unit.Instant) { m.asker.slotsKnown(now) }

@@ -1,0 +1,68 @@
+package upstream
+
+import (
+	"time"
+
+	"umbra/internal/playout"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// maxRoundTrips is how many round trips the mean is over.
+const maxRoundTrips = 16
+
+// claim is what a viewer tells others of itself.
+type claim struct {
+	u *Upstream
+	// trustedSince is when it joined, or last failed its children.
+	trustedSince unit.Instant
+	// sharesUplink says that another peer joined from the same address before this one.
+	sharesUplink bool
+	roundTrip    time.Duration // the mean, to peers that were not chosen for being near
+	roundTrips   int
+}
+
+func (c *claim) noteRoundTrip(rtt time.Duration) {
+	c.roundTrips = min(c.roundTrips+1, maxRoundTrips)
+	c.roundTrip += (min(rtt, time.Second) - c.roundTrip) / time.Duration(c.roundTrips)
+}
+
+// reported returns how many of its slots the node lets the origin count on. Peers behind one uplink
+// each measure all of it, so all but the first report little more than they feed. That is not needed
+// if the user has set the peer's share, or if measuring never found the uplink's top.
+func (c *claim) reported(slots int) int {
+	n, feeds := c.u.node, c.u.down.Children.Staying()
+	switch {
+	case !c.sharesUplink || n.Uplink.Limit != 0 || n.Uplink.Ample:
+		return slots
+	case n.ID%tuning.SharedUplinkTrust == 0 && c.u.parent.link != nil:
+		return min(slots, feeds+1)
+	}
+	return min(slots, feeds)
+}
+
+// rank returns the node's claim to a place near the origin.
+func (c *claim) rank(now unit.Instant) wire.Rank {
+	n := c.u.node
+	slots := n.Slots()
+	if c.u.parent.last.ID == 0 {
+		slots = c.reported(n.SafeSlots()) // a joiner's rank matters only when room is short
+	}
+	size := max(1, c.u.down.Subtree.Totals().Size)
+	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint8(slots), Size: size, Age: now.Sub(c.trustedSince), Hop: c.roundTrip}
+}
+
+// totals returns the node's own part of its subtree's figures.
+func (c *claim) totals(now unit.Instant) wire.Totals {
+	n, player := c.u.node, c.u.player
+	depth, lag := n.Position.Depth(), min(player.Lag(now), time.Minute)
+	t := wire.Totals{
+		Size: 1, Slots: uint32(c.reported(n.UsualSlots())), Safe: uint32(c.reported(n.SafeSlots())),
+		Depths: uint32(depth), MaxDepth: uint8(depth), LagSum: lag, MaxLag: lag,
+	}
+	if player.State() == playout.Behind {
+		t.Behind = 1
+	}
+	return t
+}

@@ -1,0 +1,218 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/chunk"
+	"umbra/internal/identity"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// finder is the search for a parent. A new parent is always delivering before the old one is let go.
+type finder struct {
+	search
+	urgent    bool         // the parent is about to stop feeding this node
+	restUntil unit.Instant // the node does not climb before this
+	avoided   local.Blocklist
+}
+
+func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
+
+func (f *finder) mayClimb(now unit.Instant) bool { return !f.active && now >= f.restUntil }
+
+func (f *finder) avoid(now unit.Instant, l *link) { f.avoided.Add(l.Peer.ID, now.Add(tuning.AvoidFor)) }
+
+// acceptable reports whether a peer is worth asking. A silent parent is, because it may have restarted.
+func (f *finder) acceptable(id identity.ID) bool {
+	return id != 0 && !f.avoided.Has(id) && (id != f.u.Parent() || f.u.monitor.trouble == silent)
+}
+
+func (f *finder) restart(now unit.Instant, intent wire.Intent) {
+	f.begin(now, intent)
+	f.backoff, f.retryAt = 0, now
+}
+
+func (f *finder) rescue(now unit.Instant) { f.restart(now, wire.Rescue) }
+
+// onLeave starts a move that the parent asks for.
+func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
+	if l != f.u.parent.link {
+		return
+	}
+	if !f.active || m.Urgent && !f.urgent && f.intent < wire.Rescue {
+		f.restart(now, wire.Displaced)
+	}
+	if m.Urgent {
+		f.urgent, f.u.monitor.lead = true, 0
+	}
+	f.consider(m.Offers...)
+}
+
+// onAdvice passes on news of a better place, or climbs to it if the news is for this node.
+func (f *finder) onAdvice(now unit.Instant, l *link, m *wire.Advice) {
+	position := &f.u.node.Position
+	switch depth := position.Depth(); {
+	case l != f.u.parent.link:
+	case m.Route != 0:
+		f.u.down.Subtree.Advise(now, *m)
+	case f.mayClimb(now) && now >= position.CalmUntil && int(m.Depth) == depth && int(m.To.Depth)+1 < depth:
+		f.restUntil = now.Add(tuning.RestAfterMove)
+		f.begin(now, wire.Climb)
+		f.consider(m.To)
+	}
+}
+
+func (f *finder) advance(now unit.Instant) unit.Instant {
+	if !f.active {
+		return unit.Never
+	}
+	f.retryDue(now)
+	next := min(f.steer(now), f.proceed(now))
+	if f.active && len(f.attempts) == 0 && next == unit.Never {
+		return now // every candidate was unusable, so steer again
+	}
+	return next
+}
+
+// steer gives the search more candidates when it needs them, or ends it. It returns when to call it next.
+func (f *finder) steer(now unit.Instant) unit.Instant {
+	u, trouble := f.u, f.u.monitor.trouble
+	if needed := !u.node.Quitting && (u.parent.link == nil || f.urgent || trouble != healthy); !needed {
+		if len(f.attempts)+len(f.queue) == 0 || f.intent >= wire.Rescue && !f.hasAsked() {
+			f.end(now)
+		}
+		return unit.Never
+	}
+	if f.intent == wire.Join {
+		if len(f.queue) == 0 && !slices.ContainsFunc(f.attempts, func(a attempt) bool { return !a.unanswered(now) }) {
+			u.asker.askSoon(now)
+		}
+		return now.Add(time.Second)
+	}
+	cutOff := trouble > slow || f.urgent
+	if f.intent == wire.Rescue && cutOff && now.Sub(f.began) >= tuning.PreemptAfter {
+		f.intent = wire.Preempt
+	}
+	if now >= f.retryAt {
+		f.tryFallbacks(now, cutOff)
+	}
+	if len(f.queue) == 0 && !f.hasAsked() || f.intent == wire.Preempt {
+		u.asker.askForRescue(now, f.began, cutOff)
+	}
+	return min(f.retryAt, now.Add(tuning.QuickRound))
+}
+
+// tryFallbacks tries everyone that the node knows of, the standby first. A node whose
+// parent is only starved or slow tries just one, and usually learns that nobody has more.
+func (f *finder) tryFallbacks(now unit.Instant, cutOff bool) {
+	u, again := f.u, f.backoff != 0
+	f.tried = f.tried[:0]
+	for _, o := range f.queue {
+		f.markTried(o.ID)
+	}
+	f.reuse(now, u.standby.link)
+	fallbacks := u.parent.fallbacks.Best()
+	if cutOff {
+		f.consider(fallbacks...)
+		if again && u.monitor.trouble == silent {
+			f.consider(wire.Offer{Contact: u.parent.last})
+		}
+		f.backOff(now, time.Second, 2*time.Second)
+		return
+	}
+	if len(fallbacks) > 0 && (u.standby.link == nil || again) {
+		f.consider(fallbacks[u.node.Rand.IntN(len(fallbacks))])
+	}
+	f.backOff(now, time.Second, 4*time.Second)
+}
+
+// takeOffers gives an active search the origin's offers. Peers that it has tried are worth trying again.
+func (f *finder) takeOffers(offers []wire.Offer) {
+	if f.active {
+		f.tried = f.tried[:0]
+		f.consider(offers...)
+	}
+}
+
+func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
+	u := f.u
+	switch {
+	case m.Answer != wire.Granted:
+		u.node.Counters.Refusals++
+		if m.Answer == wire.Stale && u.monitor.trouble == starved {
+			f.clearQueue() // others have nothing newer either, so the break is further up
+		} else if f.intent != wire.Climb {
+			f.consider(m.Offers...)
+		}
+		f.abandon(now, l)
+	case m.Heartbeat == nil || !u.validPath(l, m.Heartbeat.Path):
+		u.node.Conns.Close(now, l.Conn)
+	default:
+		l.feed.heartbeat, l.feed.swap, f.attemptOn(l).granted = m.Heartbeat, m.Swap, now
+		// A newcomer has nothing to lose, and nobody has newer data than the origin, so neither needs a trial.
+		if f.intent == wire.Join || l.Peer.ID == u.node.Conns.OriginID && u.monitor.trouble != healthy {
+			f.adopt(now, l)
+		}
+	}
+}
+
+// judgeTrial moves to a candidate that has shown that it can do the job. An orphan needs a slice that
+// it lacked, which none of its descendants can have. While the old parent still delivers, keeping up with it is enough.
+func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progress bool) {
+	if a := f.attemptOn(l); a == nil || a.granted == 0 {
+		return
+	}
+	n := f.u.node
+	stillFed := now.Sub(f.u.monitor.progressAt) < n.Tuning.Silence && l.feed.head > n.Store.Head()
+	if progress || (f.intent < wire.Rescue || stillFed) && n.Store.Tip().Time.Sub(slice.Time) < tuning.CloseEnough {
+		f.adopt(now, l)
+	}
+}
+
+// adopt makes l the parent, and only then lets the old one go.
+func (f *finder) adopt(now unit.Instant, l *link) {
+	u, n, trouble := f.u, f.u.node, f.u.monitor.trouble
+	if u.parent.last.ID != 0 {
+		f.countMove()
+	}
+	if trouble != healthy || f.urgent {
+		n.Position.CalmUntil = now.Add(tuning.CalmFor)
+	}
+	f.forget(l)
+	u.standby.release(l)
+	old := u.parent.replace(l)
+	u.monitor.judgement = judgement{since: now}
+	f.end(now)
+	f.urgent, f.backoff, f.retryAt, f.restUntil = false, 0, 0, now.Add(tuning.RestAfterMove)
+	// The peer that gives way to this node gets a slot here, or else the one that this node leaves.
+	adoptsVictim := l.feed.swap && u.down.Children.Staying() < n.Slots()
+	if adoptsVictim {
+		u.down.Children.HoldSlot(now)
+	}
+	if old != nil {
+		if trouble == stuck || trouble == slow {
+			f.avoid(now, old)
+		}
+		n.Conns.CloseWith(now, old.Conn, &wire.Bye{Failed: trouble == stuck, Swap: l.feed.swap && !adoptsVictim})
+	}
+	u.parent.onHeartbeat(now, l, l.feed.heartbeat)
+	u.standby.parentChanged(now)
+	n.Rounds.Now(now)
+}
+
+func (f *finder) countMove() {
+	c := &f.u.node.Counters
+	c.Moves++
+	switch f.intent {
+	case wire.Climb:
+		c.Climbs++
+	case wire.Displaced:
+		c.Displaced++
+	default:
+		c.Rescues++
+	}
+}

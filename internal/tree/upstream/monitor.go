@@ -1,0 +1,149 @@
+package upstream
+
+import (
+	"time"
+
+	"umbra/internal/lane"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+)
+
+// trouble is what is wrong with the parent, mildest first.
+type trouble uint8
+
+const (
+	healthy trouble = iota
+	starved         // it is alive, and has nothing new either
+	slow            // it delivers, but late, and is not catching up
+	stuck           // it is alive, has the next slice, and does not deliver it
+	silent          // nothing comes from it, or it has gone
+)
+
+// monitor judges the parent, and starts a rescue when it fails.
+type monitor struct {
+	u          *Upstream
+	progressAt unit.Instant  // when the node last got the next slice that it lacked
+	caughtUp   bool          // the node has once been level with a parent
+	patience   time.Duration // added to each timeout, after false alarms
+	judgement
+}
+
+// judgement is the part that starts again with each parent.
+type judgement struct {
+	trouble trouble
+	since   unit.Instant  // when it became the parent
+	lead    time.Duration // how far ahead a rescuer must be
+
+	owedSince unit.Instant // it has had the next slice since then; zero if it has not
+	got, lost uint32       // the connection's counts at the last progress
+
+	compareAt unit.Instant // when the node's lateness is next compared with this one:
+	lateness  time.Duration
+	isSlow    bool
+}
+
+func (m *monitor) progressed(now unit.Instant) {
+	m.progressAt, m.owedSince = now, 0
+	if l := m.u.parent.link; l != nil {
+		m.got, m.lost = l.Counts()
+	}
+}
+
+// flowing reports whether the node is getting the stream.
+func (m *monitor) flowing(now unit.Instant) bool {
+	return m.u.parent.link != nil && m.trouble < stuck && now.Sub(m.progressAt) < 2*m.u.node.Tuning.Silence
+}
+
+func (m *monitor) late(now unit.Instant) bool {
+	return m.u.player.Lateness(now) > tuning.LateAfter+time.Duration(m.u.node.Position.Depth())*tuning.LatePerLevel
+}
+
+// diagnose returns what is wrong with the parent, and when that could next get worse.
+func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
+	n := m.u.node
+	silentAt, stuckAt := l.HeardAt.Add(n.Tuning.Silence+m.patience), m.stuckAt(now, l)
+	starvedAt := max(m.progressAt, m.since).Add(tuning.StarvedAfter + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
+	if now >= m.compareAt {
+		lateness := m.u.player.Lateness(now)
+		m.isSlow = m.compareAt != 0 && m.late(now) && lateness > m.lateness-tuning.SlowFor/20 && m.u.asker.clockAgrees()
+		m.compareAt, m.lateness = now.Add(tuning.SlowFor), lateness
+	}
+	switch {
+	case now >= silentAt:
+		return silent, unit.Never
+	case now >= stuckAt:
+		return stuck, silentAt
+	case now >= starvedAt:
+		return starved, min(silentAt, stuckAt)
+	case m.isSlow:
+		return slow, min(silentAt, stuckAt, starvedAt)
+	}
+	return healthy, min(silentAt, stuckAt, starvedAt)
+}
+
+// stuckAt returns by when the parent must deliver the next slice, or Never if it does not have that.
+func (m *monitor) stuckAt(now unit.Instant, l *link) unit.Instant {
+	if l.feed.head <= m.u.node.Store.Head() {
+		m.owedSince = 0
+		if !m.caughtUp && l.feed.head != 0 {
+			m.caughtUp = true
+			m.u.node.Rounds.Now(now) // it can offer its slots now
+		}
+		return unit.Never
+	}
+	if m.owedSince == 0 {
+		m.owedSince = now
+	}
+	if got, lost := l.Counts(); lane.Lossy(got-m.got, (lost-m.lost)/2) {
+		return m.owedSince.Add(tuning.LossyStuckAfter + m.patience)
+	}
+	return m.owedSince.Add(tuning.StuckAfter + 2*l.RTT + m.patience)
+}
+
+// watch starts a rescue when the parent fails, and calls it off if the parent recovers first.
+func (m *monitor) watch(now unit.Instant) unit.Instant {
+	l, finder := m.u.parent.link, &m.u.finder
+	if l == nil {
+		return unit.Never
+	}
+	if drained := m.u.node.Rounds.DrainUntil(); now < drained {
+		return drained
+	}
+	found, next := m.diagnose(now, l)
+	switch was := m.trouble; {
+	case found == was:
+	case found > slow && was <= slow || found != healthy && !finder.rescuing():
+		m.alarm(now, found)
+	case found < was && finder.rescuing() && finder.hasAsked():
+		// A failing parent can still get a slice through, so those who have been asked may finish.
+		finder.clearQueue()
+	default:
+		if was == silent {
+			m.u.node.Counters.FalseAlarms++
+			m.patience = min(m.patience+tuning.PatienceStep, tuning.MaxPatience)
+		}
+		if m.trouble = found; found != slow {
+			m.lead = 0
+		}
+	}
+	return next
+}
+
+func (m *monitor) alarm(now unit.Instant, t trouble) {
+	m.trouble, m.lead = t, 0
+	if t == slow {
+		m.lead = tuning.SlowLead
+	}
+	if t > slow {
+		m.u.node.Counters.Alarms++
+	}
+	m.u.finder.rescue(now)
+}
+
+// parentLost runs when the connection to the parent has closed.
+func (m *monitor) parentLost(now unit.Instant) {
+	if m.trouble <= slow {
+		m.alarm(now, silent)
+	}
+	m.trouble = silent
+}

@@ -1,0 +1,150 @@
+package upstream
+
+import (
+	"bytes"
+
+	"umbra/internal/chunk"
+	"umbra/internal/lane"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// parent receives the stream and heartbeats, and reports back. A candidate that is on trial sends and gets the same.
+type parent struct {
+	u         *Upstream
+	link      *link           // nil while there is no parent
+	last      wire.Contact    // the present parent, or the one that was lost
+	fallbacks local.OfferList // peers outside the parent's subtree
+}
+
+// feed is the state of a connection on which the stream has been asked for.
+type feed struct {
+	lane.Receiver
+	head      chunk.Pos       // the first slice that the sender says it lacks
+	heartbeat *wire.Heartbeat // its newest
+	swap      bool            // one of its children gives way to this node
+	fed       bool            // some data has come
+
+	reportedAt unit.Instant
+	got, lost  uint32 // the connection's counts at that report
+}
+
+func (p *parent) onHead(now unit.Instant, l *link, head chunk.Pos) {
+	if l.feed == nil {
+		return
+	}
+	l.feed.head = head
+	if got, lost := l.Counts(); now.Sub(l.feed.reportedAt) >= tuning.ReportGap &&
+		(l.Queue() > lane.StrainQueue || lane.Lossy(got-l.feed.got, lost-l.feed.lost)) {
+		p.report(now, l, nil)
+	}
+}
+
+func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
+	if l.feed == nil {
+		return
+	}
+	u, store := p.u, p.u.node.Store
+	l.feed.fed = true
+	p.onHead(now, l, d.Head)
+	raw := l.feed.Assemble(d)
+	if raw == nil {
+		return
+	}
+	slice := store.At(d.Pos)
+	if slice == nil || !bytes.Equal(slice.Raw, raw) {
+		var err error
+		if slice, err = u.verifier.Slice(raw); err != nil {
+			u.node.Counters.Forged++
+			u.finder.avoid(now, l)
+			u.node.Conns.CloseWith(now, l.Conn, &wire.Bye{Failed: true})
+			return
+		}
+	}
+	head := store.Head()
+	if u.player.Add(now, slice) {
+		u.node.Rate = slice.Rate
+		u.down.Stored(now, slice)
+	}
+	progress := store.Head() != head
+	if progress {
+		u.monitor.progressed(now)
+	}
+	if store.Head().Epoch() != head.Epoch() {
+		u.asker.newRun(now)
+	}
+	if l != p.link {
+		u.finder.judgeTrial(now, l, slice, progress)
+	}
+}
+
+func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
+	if l.feed == nil {
+		return
+	}
+	u, n := p.u, p.u.node
+	if !u.validPath(l, m.Path) {
+		n.Conns.Close(now, l.Conn) // two moves at once have made a loop
+		return
+	}
+	if l.feed.heartbeat = m; l != p.link {
+		return
+	}
+	news := n.Follow(now, m)
+	u.monitor.patience = max(0, u.monitor.patience-tuning.PatienceFade)
+	p.fallbacks.Add(now, m.Fallbacks)
+	if m.Prove {
+		u.Meter.Prove(now, l.Conn)
+	}
+	if news {
+		u.down.PositionChanged(now)
+	}
+}
+
+// replace makes l the parent, and returns the old one or nil.
+func (p *parent) replace(l *link) (old *link) {
+	old, p.link, p.last = p.link, l, l.Peer.Contact
+	p.fallbacks.Clear()
+	return old
+}
+
+// reportAll reports to the parent, and to any candidate that is on trial.
+func (p *parent) reportAll(now unit.Instant) {
+	u := p.u
+	if p.link != nil {
+		p.link.feed.DropBefore(u.node.Store.Head())
+		p.report(now, p.link, u.down.Subtree.Summary(now, u.claim.rank(now)))
+	}
+	for _, a := range u.finder.attempts {
+		if a.granted != 0 {
+			p.report(now, a.link, nil)
+		}
+	}
+}
+
+func (p *parent) report(now unit.Instant, l *link, summary *wire.Summary) {
+	l.feed.reportedAt = now
+	l.feed.got, l.feed.lost = l.Counts()
+	p.u.node.Conns.Send(now, l.Conn, &wire.Report{Feedback: l.Feedback(now), Head: p.u.player.Want(now), Nacks: l.feed.Nacks(now), Summary: summary})
+}
+
+// sendNacks asks for lost datagrams again, and returns when that is next due.
+func (p *parent) sendNacks(now unit.Instant) unit.Instant {
+	next := p.nack(now, p.link)
+	for _, a := range p.u.finder.attempts {
+		next = min(next, p.nack(now, a.link))
+	}
+	return next
+}
+
+func (p *parent) nack(now unit.Instant, l *link) unit.Instant {
+	if l == nil || l.feed == nil {
+		return unit.Never
+	}
+	if now >= l.feed.NackDue() {
+		p.report(now, l, nil)
+	}
+	return l.feed.NackDue()
+}

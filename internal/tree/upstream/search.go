@@ -1,0 +1,231 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/bounded"
+	"umbra/internal/identity"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Bounds on a search's lists.
+const (
+	maxCandidates = 12
+	maxAttempts   = 6
+	maxTried      = 32
+)
+
+// search works through candidates until one grants an intent. It dials a few
+// at once, and asks one at a time unless that one is slow to answer.
+type search struct {
+	u        *Upstream
+	active   bool
+	intent   wire.Intent
+	began    unit.Instant
+	queue    []wire.Offer
+	attempts []attempt
+	tried    []identity.ID
+	// retryAt is when the owner may give the search candidates again.
+	retryAt unit.Instant
+	backoff unit.Backoff
+}
+
+type attempt struct {
+	link     *link
+	began    unit.Instant
+	requests int
+	granted  unit.Instant // when a trial of the stream began
+}
+
+// unanswered reports whether the attempt is a dial that has had to be repeated.
+func (a *attempt) unanswered(now unit.Instant) bool {
+	return a.link.Dialling() && now.Sub(a.began) >= tuning.RedialAfter
+}
+
+// due returns when the attempt is next to be repeated or given up.
+func (a *attempt) due() unit.Instant {
+	switch l := a.link; {
+	case l.Dialling():
+		return l.SentAt.Add(tuning.RedialAfter)
+	case a.granted != 0:
+		return a.granted.Add(tuning.TrialTime + 2*l.RTT)
+	case a.requests > 0:
+		return l.askedAt.Add(l.RTT + l.RTT/4 + tuning.RequestSlack)
+	}
+	return unit.Never
+}
+
+// begin starts a search, or changes the intent of one that is under way.
+func (s *search) begin(now unit.Instant, intent wire.Intent) {
+	s.active, s.intent, s.began = true, intent, now
+	s.queue, s.tried = s.queue[:0], s.tried[:0]
+}
+
+// end stops the search, and closes the connections that it opened.
+func (s *search) end(now unit.Instant) {
+	s.active = false
+	for s.clearQueue(); len(s.attempts) > 0; {
+		s.abandon(now, s.attempts[0].link)
+	}
+}
+
+func (s *search) clearQueue() { s.queue = s.queue[:0] }
+
+func (s *search) forget(l *link) {
+	s.attempts = slices.DeleteFunc(s.attempts, func(a attempt) bool { return a.link == l })
+}
+
+func (s *search) attemptOn(l *link) *attempt {
+	if i := slices.IndexFunc(s.attempts, func(a attempt) bool { return a.link == l }); i >= 0 {
+		return &s.attempts[i]
+	}
+	return nil
+}
+
+// awaits reports whether the search has asked the peer on l.
+func (s *search) awaits(l *link) bool {
+	a := s.attemptOn(l)
+	return a != nil && a.requests > 0
+}
+
+// hasAsked reports whether the search has asked any of its present candidates.
+func (s *search) hasAsked() bool {
+	return slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.requests > 0 })
+}
+
+// hedgeAt returns when a trial that has brought nothing stops holding up the next candidate, or Never.
+func (s *search) hedgeAt(a *attempt) unit.Instant {
+	if a.granted == 0 || a.link.feed.fed || s.intent < wire.Displaced {
+		return unit.Never
+	}
+	return a.granted.Add(tuning.HedgeAfter)
+}
+
+// reuse puts an open connection, if l is one, at the front of the search.
+func (s *search) reuse(now unit.Instant, l *link) {
+	if l != nil && s.attemptOn(l) == nil {
+		l.askedAt = 0
+		s.attempts = slices.Insert(s.attempts, 0, attempt{link: l, began: now})
+		s.markTried(l.Peer.ID)
+	}
+}
+
+func (s *search) markTried(id identity.ID) { s.tried = bounded.Push(s.tried, id, maxTried) }
+
+func (s *search) backOff(now unit.Instant, least, most time.Duration) {
+	s.retryAt = now.Add(s.backoff.Next(s.u.node.Rand, least, most))
+}
+
+// consider queues those of the offers that the search can use and has not tried. They
+// go before those that it had, because news of a free slot is stale within a second.
+func (s *search) consider(offers ...wire.Offer) {
+	u, fresh := s.u, 0
+	for _, o := range offers {
+		if o.ID == u.node.Conns.OriginID {
+			o.Addr, o.Reach = u.asker.originAddr(), wire.Open
+		}
+		known := o.ID != 0 && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
+		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID)
+		if !known && !unwanted && fresh < maxCandidates && u.node.Conns.CanReach(&o.Contact) {
+			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
+			fresh++
+			s.markTried(o.ID)
+		}
+	}
+}
+
+// abandon takes a connection out of the search. The standby's goes back to being that.
+func (s *search) abandon(now unit.Instant, l *link) {
+	if l != s.u.standby.link {
+		s.u.node.Conns.Close(now, l.Conn)
+		return
+	}
+	asked := s.awaits(l)
+	s.forget(l)
+	if l.feed = nil; asked {
+		s.u.request(now, l, wire.Standby)
+	}
+}
+
+// retryDue repeats or gives up the attempts whose time is over.
+func (s *search) retryDue(now unit.Instant) {
+	u := s.u
+	for i := len(s.attempts) - 1; i >= 0; i-- {
+		switch a, l := &s.attempts[i], s.attempts[i].link; {
+		case now < a.due():
+		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt:
+			u.node.Conns.Redial(now, l.Conn)
+		case !l.Dialling() && a.granted == 0 && a.requests < tuning.MaxRequests:
+			a.requests++
+			u.request(now, l, s.intent)
+		default:
+			if a.granted != 0 && l.Peer.ID != u.node.Conns.OriginID {
+				u.finder.avoid(now, l)
+			}
+			u.parent.fallbacks.Remove(l.Peer.ID)
+			u.node.Conns.Close(now, l.Conn)
+		}
+	}
+}
+
+// proceed dials and asks further candidates, and returns when an attempt is next due.
+func (s *search) proceed(now unit.Instant) unit.Instant {
+	s.dialMore(now)
+	s.askNext(now)
+	next := unit.Never
+	for i := range s.attempts {
+		a := &s.attempts[i]
+		if next = min(next, a.due()); s.hedgeAt(a) > now {
+			next = min(next, s.hedgeAt(a))
+		}
+	}
+	return next
+}
+
+// breadth is how many candidates the search asks at once. Most refuse to let an orphan take a child's place.
+func (s *search) breadth() int {
+	if s.intent == wire.Preempt {
+		return 2
+	}
+	return 1
+}
+
+func (s *search) dialMore(now unit.Instant) {
+	room := 1
+	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Preempt {
+		room = 2 * s.breadth()
+	}
+	for _, a := range s.attempts {
+		if stalled := a.unanswered(now) || a.requests > 1 && a.granted == 0 || now >= s.hedgeAt(&a); !stalled {
+			room--
+		}
+	}
+	for ; room > 0 && len(s.queue) > 0 && len(s.attempts) < maxAttempts; room-- {
+		c := s.u.node.Conns.Dial(now, s.queue[0])
+		if s.queue = slices.Delete(s.queue, 0, 1); c != nil {
+			l := &link{Conn: c}
+			c.Role, s.attempts = l, append(s.attempts, attempt{link: l, began: now})
+		}
+	}
+}
+
+// askNext asks the best candidates that are connected, unless answers or a first slice are about to come.
+func (s *search) askNext(now unit.Instant) {
+	room := s.breadth()
+	for i := range s.attempts {
+		if a := &s.attempts[i]; a.granted != 0 && now < s.hedgeAt(a) {
+			return
+		} else if a.requests == 1 && a.granted == 0 {
+			room--
+		}
+	}
+	for i := 0; i < len(s.attempts) && room > 0; i++ {
+		if a := &s.attempts[i]; !a.link.Dialling() && a.requests == 0 {
+			a.requests, room = 1, room-1
+			s.u.request(now, a.link, s.intent)
+		}
+	}
+}

@@ -1,0 +1,241 @@
+// Package upstream is how a viewer gets the stream: it asks the origin for a place, finds a parent,
+// judges it, keeps a standby ready, and moves when the parent fails or a better place is offered.
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/chunk"
+	"umbra/internal/identity"
+	"umbra/internal/net/conn"
+	"umbra/internal/playout"
+	"umbra/internal/tree/downstream"
+	"umbra/internal/tree/local"
+	"umbra/internal/tree/measure"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Upstream joins the parts of this package. It must not be copied after Init.
+type Upstream struct {
+	Meter measure.Meter
+
+	node     *local.Node
+	down     *downstream.Downstream
+	player   *playout.Player
+	verifier chunk.Verifier
+
+	parent  parent
+	monitor monitor
+	finder  finder
+	standby standby
+	host    host
+	asker   asker
+	claim   claim
+}
+
+// Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
+func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Downstream, player *playout.Player, verifier chunk.Verifier, witness *chunk.Proof) {
+	u.node, u.down, u.player, u.verifier = node, down, player, verifier
+	u.Meter = measure.New(node, measured{u})
+	u.parent = parent{u: u}
+	u.monitor = monitor{u: u}
+	u.finder = finder{search: search{u: u}}
+	u.standby = standby{booking{search: search{u: u}}}
+	u.host = host{booking{search: search{u: u}}}
+	u.asker = asker{u: u, born: now, due: now, witness: witness}
+	u.claim = claim{u: u, trustedSince: now}
+	u.finder.begin(now, wire.Join)
+}
+
+// link is the role of a connection that this node has dialled.
+type link struct {
+	*conn.Conn
+	feed *feed // nil unless the stream has been asked for
+
+	asked    wire.Intent
+	askedAt  unit.Instant // of the newest request; zero once it is answered
+	try      uint8        // the number of that request
+	firstTry uint8        // of the first that asked the same
+}
+
+func (*link) InUse() bool            { return true }
+func (*link) Timeout() time.Duration { return tuning.ConnTimeout }
+
+// conn and id may be called on a nil link.
+func (l *link) conn() *conn.Conn {
+	if l == nil {
+		return nil
+	}
+	return l.Conn
+}
+
+func (l *link) id() identity.ID {
+	if l == nil {
+		return 0
+	}
+	return l.Peer.ID
+}
+
+func (u *Upstream) searches() [3]*search {
+	return [3]*search{&u.finder.search, &u.standby.search, &u.host.search}
+}
+
+// Receive handles a packet on a connection that this node has dialled.
+func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
+	l := c.Role.(*link)
+	if skipped, late := c.Arrived(now, p); l.feed != nil {
+		l.feed.Note(now, p.Num, skipped, late)
+	}
+	switch m := p.Msg.(type) {
+	case nil:
+		u.parent.onData(now, l, &p.Data)
+	case *wire.Pulse:
+		u.parent.onHead(now, l, m.Head)
+	case *wire.Heartbeat:
+		u.parent.onHeartbeat(now, l, m)
+	case *wire.Reply:
+		u.onReply(now, l, m)
+	case *wire.Leave:
+		u.finder.onLeave(now, l, m)
+	case *wire.Advice:
+		u.finder.onAdvice(now, l, m)
+	case *wire.Probed:
+		u.Meter.OnProbed(now, c, m)
+	case *wire.Bye:
+		u.node.Conns.Drop(now, c)
+	}
+}
+
+// OnWelcome handles the origin's answer.
+func (u *Upstream) OnWelcome(now unit.Instant, m *wire.Welcome) { u.asker.onWelcome(now, m) }
+
+// request asks the peer on l to be a parent, a standby or a host.
+func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
+	l.try++
+	if l.askedAt == 0 || intent != l.asked {
+		l.firstTry = l.try
+	}
+	l.askedAt, l.asked = now, intent
+	m := &wire.Attach{Intent: intent, Try: l.try, Rank: u.claim.rank(now), Self: u.down.Subtree.SelfOffer(now), Parent: u.parent.last}
+	if intent.Feeds() {
+		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
+		if l.feed == nil {
+			l.feed = new(feed)
+		}
+	}
+	u.node.Conns.Send(now, l.Conn, m)
+}
+
+func (u *Upstream) onReply(now unit.Instant, l *link, m *wire.Reply) {
+	if m.Try-l.firstTry > l.try-l.firstTry || l.askedAt == 0 {
+		return // it answers an earlier question
+	}
+	if m.Try == l.try {
+		if l.try == 1 {
+			l.RTT = 0 // the handshake's figure was only an upper bound
+		}
+		l.SampleRTT(now.Sub(l.askedAt))
+	}
+	if l.firstTry == 1 {
+		u.claim.noteRoundTrip(l.RTT)
+	}
+	l.askedAt, l.Peer.Depth = 0, m.Depth
+	if u.node.Conns.NAT.SeenByPeer(m.Observed) {
+		u.asker.checkAddress(now)
+	}
+	switch {
+	case u.finder.awaits(l):
+		u.finder.answered(now, l, m)
+	case u.standby.awaits(l):
+		u.standby.answered(now, l, m)
+	case u.host.awaits(l):
+		u.host.answered(now, l, m)
+	case m.Answer != wire.Granted:
+		u.node.Conns.Close(now, l.Conn)
+	default:
+		u.standby.renewed(now, l)
+		u.host.renewed(now, l)
+	}
+}
+
+// Closed takes a connection that has closed out of every role that it had.
+func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
+	l, ok := c.Role.(*link)
+	if !ok {
+		return
+	}
+	for _, s := range u.searches() {
+		s.forget(l)
+	}
+	u.standby.release(l)
+	u.host.release(l)
+	u.Meter.Closed(c)
+	if u.parent.link == l {
+		u.parent.link = nil
+		u.monitor.parentLost(now)
+	}
+}
+
+// Advance does what is due, and returns when to call it next.
+func (u *Upstream) Advance(now unit.Instant) unit.Instant {
+	return min(
+		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
+		u.finder.advance(now), u.standby.advance(now), u.host.advance(now),
+		u.asker.advance(now), u.parent.sendNacks(now),
+	)
+}
+
+// Round sums up the subtree, reports it to the parent, and keeps the other connections in order.
+func (u *Upstream) Round(now unit.Instant) {
+	u.down.Subtree.Update(now, u.claim.totals(now))
+	var climber *wire.Rank
+	if u.finder.mayClimb(now) && u.node.Uplink.Capacity() != 0 {
+		climber = new(u.claim.rank(now))
+	}
+	u.down.Subtree.Promote(now, climber)
+	u.finder.avoided.Expire(now)
+	u.parent.reportAll(now)
+	u.standby.keep(now)
+	u.host.keep(now)
+	if u.parent.link != nil {
+		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
+	}
+	u.asker.round(now)
+}
+
+// Woke says that the machine slept, so that the origin's time must be asked for again.
+func (u *Upstream) Woke(now unit.Instant) {
+	u.player.Clock.Unset()
+	u.claim.trustedSince = now
+	u.asker.askSoon(now)
+}
+
+// Parent returns the node's parent, or zero.
+func (u *Upstream) Parent() identity.ID { return u.parent.link.id() }
+
+// Standby returns the node's standby, or zero.
+func (u *Upstream) Standby() identity.ID { return u.standby.link.id() }
+
+// Waiting returns the origin's guess at the time left in the queue, and how long it has left questions unanswered.
+func (u *Upstream) Waiting(now unit.Instant) (wait, unanswered time.Duration) {
+	if u.asker.firstOpen != 0 {
+		unanswered = now.Sub(u.asker.firstOpen)
+	}
+	return u.asker.wait, unanswered
+}
+
+// Idle reports whether the node has gone without the stream for a while.
+func (u *Upstream) Idle(now unit.Instant) bool {
+	return u.monitor.progressAt == 0 || now.Sub(u.monitor.progressAt) > tuning.IdleAfter
+}
+
+// Source returns the node's stream, as its children depend on it.
+func (u *Upstream) Source() downstream.Source { return source{u} }
+
+// validPath reports whether a parent's path ends with the parent, and does not pass through this node.
+func (u *Upstream) validPath(from *link, path []identity.ID) bool {
+	return len(path) > 0 && len(path) < wire.MaxDepth && path[len(path)-1] == from.Peer.ID && !slices.Contains(path, u.node.ID)
+}

@@ -1,0 +1,123 @@
+package tree
+
+import (
+	"net/netip"
+
+	"umbra/internal/identity"
+	"umbra/internal/net/conn"
+	"umbra/internal/playout"
+	"umbra/internal/tree/local"
+	"umbra/internal/tree/upstream"
+	"umbra/internal/tuning"
+	"umbra/internal/unit"
+	"umbra/internal/wire"
+)
+
+// Viewer is a Node that gets the stream from a parent, plays it and relays it.
+type Viewer struct {
+	relay
+	player playout.Player
+	up     upstream.Upstream
+}
+
+// NewViewer returns a viewer that starts to join at its first Advance.
+func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
+	v := new(Viewer)
+	v.init(cfg.Config, env, &local.ViewerLimits, wire.Cone, v.closed)
+	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
+	v.node.Store = &v.player.Store
+	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
+	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness)
+	v.down.Init(&v.node, v.up.Source())
+	return v
+}
+
+func (v *Viewer) closed(now unit.Instant, c *conn.Conn) {
+	v.down.Closed(c)
+	v.up.Closed(now, c)
+}
+
+// Receive implements Node.
+func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
+	if v.done {
+		return
+	}
+	if m, ok := p.Msg.(*wire.Welcome); ok {
+		v.up.OnWelcome(now, m)
+	} else if c := v.node.Conns.Receive(now, p); c != nil && c.Outgoing() {
+		v.up.Receive(now, c, p)
+	} else if c != nil {
+		v.down.Receive(now, c, p)
+	}
+}
+
+// Advance implements Node.
+func (v *Viewer) Advance(now unit.Instant) unit.Instant {
+	if v.done {
+		return unit.Never
+	}
+	// Relaying comes first. Everything else can wait the microseconds that it takes.
+	next := v.down.Send(now)
+	if v.node.Rounds.Wake(now) {
+		v.beginRound(now)
+		v.up.Round(now)
+		v.down.SendHeartbeats(now)
+		v.node.Rounds.Finished(now, v.down.Subtree.RoundLength())
+	}
+	return v.node.Rounds.Sleep(min(next, v.down.AnswerProbes(now), v.up.Advance(now), v.advanceQuit(now)))
+}
+
+// Quit implements Node.
+func (v *Viewer) Quit(now unit.Instant) {
+	if !v.node.Quitting {
+		v.quit(now.Add(tuning.HandOverTime))
+		v.down.HandOver(now)
+	}
+}
+
+// Woke implements Node. The children have found other parents by now.
+func (v *Viewer) Woke(now unit.Instant) {
+	v.down.DropAll(now)
+	v.up.Woke(now)
+}
+
+// Mapped implements Node.
+func (v *Viewer) Mapped(now unit.Instant, addr netip.AddrPort) { v.node.Conns.NAT.Mapped(now, addr) }
+
+// Parent implements Node.
+func (v *Viewer) Parent() identity.ID { return v.up.Parent() }
+
+// SpareRate implements Node.
+func (v *Viewer) SpareRate() unit.Rate {
+	if v.up.Meter.Running() {
+		return tuning.ArchiveTrickle
+	}
+	uplink := &v.node.Uplink
+	idle := v.down.Children.Len() == 0 && v.up.Idle(v.node.Rounds.WakeAt())
+	if uplink.Ample || uplink.Capacity() == 0 || idle && !uplink.Declared() {
+		return v.down.ArchiveShare(uplink.Capped(unlimited))
+	}
+	return v.down.ArchiveShare(uplink.Capacity())
+}
+
+// SetMaxUpload changes Config.MaxUpload.
+func (v *Viewer) SetMaxUpload(now unit.Instant, limit unit.Rate) {
+	uplink := &v.node.Uplink
+	if raised := uplink.Limit != 0 && (limit == 0 || limit > uplink.Limit); raised {
+		v.up.Meter.Doubt(now) // it measured only up to the old limit
+	}
+	uplink.Limit = limit
+	v.node.Rounds.Now(now)
+}
+
+// Status implements Node.
+func (v *Viewer) Status(now unit.Instant) Status {
+	s, p := v.status(), &v.player
+	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
+	s.Counters.Chunks, s.Counters.Gaps = p.Chunks, p.Gaps
+	s.Wait, s.Unanswered = v.up.Waiting(now)
+	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); s.Parent != 0 {
+		s.Depth = v.node.Position.Depth()
+	}
+	return s
+}

@@ -1,0 +1,310 @@
+// Package tuning holds the numbers that decide how a node behaves in the tree.
+// Peers need not agree on any of them. The numbers that they must agree on are in package wire.
+package tuning
+
+import (
+	"time"
+
+	"umbra/internal/unit"
+)
+
+// Values are the numbers that the simulator can vary from its command line.
+type Values struct {
+	// A child takes this many times the stream's rate out of a relay's upload: usually, when
+	// the broadcast is short of room, and when it has lost its parent. The stream itself takes
+	// 1.07 times its rate on the wire, and the rest lets children catch up.
+	SlotCost, SafeCost, EmergencyCost float64
+	// Pulse is how long a parent may send nothing before it sends a sign of life.
+	Pulse time.Duration
+	// Silence is how long a child hears nothing from its parent before it turns to its standby.
+	Silence time.Duration
+	// Probation is how long a peer must have stayed before it may take the place of one with a large subtree.
+	Probation time.Duration
+	// SliceFragments is the size of a full slice, in datagrams.
+	SliceFragments int
+}
+
+// Default is what the product runs with.
+var Default = Values{
+	SlotCost:       1.45,
+	SafeCost:       1.19,
+	EmergencyCost:  1.15,
+	Pulse:          65 * time.Millisecond,
+	Silence:        200 * time.Millisecond,
+	Probation:      10 * time.Second,
+	SliceFragments: 6,
+}
+
+// Rounds. A node does its periodic work, such as reporting to its parent, in rounds.
+const (
+	// Most nodes have a round every SlowRound, which keeps their control traffic low.
+	SlowRound = 500 * time.Millisecond
+	// A node with QuickRoundSize peers in its subtree, or that is asked for UrgentDemand free slots a
+	// second, has one every QuickRound, so that news from many viewers reaches the origin sooner.
+	QuickRound     = 250 * time.Millisecond
+	QuickRoundSize = 12
+	UrgentDemand   = 4
+	// A round may come as soon as EarliestRound after the last, to report slots that joiners are waiting for.
+	EarliestRound = 60 * time.Millisecond
+	// A node that is called StallAfter late was itself stalled. It reads its input for
+	// DrainFor before it takes any peer for silent.
+	StallAfter = 40 * time.Millisecond
+	DrainFor   = 25 * time.Millisecond
+	// HeartbeatEvery is a little under a second, so that a heartbeat fits every second or fourth round.
+	HeartbeatEvery = 950 * time.Millisecond
+	// A child reports delay or loss at once, but at most every ReportGap.
+	ReportGap = 100 * time.Millisecond
+)
+
+// Connections.
+const (
+	// A connection closes after this much silence: from a child, from a dialler that has
+	// not yet proved its address, and from anyone else. A child's slot is worth freeing soonest.
+	ChildTimeout    = 2200 * time.Millisecond
+	UnprovenTimeout = 2 * time.Second
+	ConnTimeout     = 7 * time.Second
+	// A dial is repeated every RedialAfter, until DialTimeout and three round trips to the origin have passed.
+	RedialAfter = 350 * time.Millisecond
+	DialTimeout = 1200 * time.Millisecond
+	// Answers to strangers may use StrangerShare of the upload, and at least StrangerFloor, in
+	// bursts of StrangerBurst. A flood of dials thus costs the children nothing.
+	StrangerShare = 0.02
+	StrangerFloor = 60 * unit.Kbps
+	StrangerBurst = time.Second
+	// A peer that no stranger has reached tests again after FirstReachTest, and then
+	// less and less often, up to LastReachTest. Most such peers are behind a NAT for good.
+	FirstReachTest = 500 * time.Millisecond
+	LastReachTest  = 5 * time.Minute
+	// A NAT may let a host in for NATMemory after the last datagram to it.
+	NATMemory = 5 * time.Minute
+	// A relay that no stranger has reached after IntroducerAfter finds an open peer to introduce it.
+	IntroducerAfter = 500 * time.Millisecond
+)
+
+// Slots.
+const (
+	// MaxSlots bounds how many viewers lose their parent when one home goes away.
+	MaxSlots = 16
+	// OriginReserve is the share of the origin's upload that is kept for answers and is not counted for slots.
+	OriginReserve = 0.06
+	// WireCost is the stream's rate on the wire, as a multiple of its own.
+	WireCost = 1.08
+	// Of the peers that share an uplink with an earlier one, one in SharedUplinkTrust reports a slot
+	// that is not in use. That is more than OrphanReserve, so the tree still grows where they share only an address.
+	SharedUplinkTrust = 4
+	// A slot is held for HoldSlotFor for a displaced peer that is on its way to it.
+	HoldSlotFor = 2 * time.Second
+	// MaxClients bounds the peers that use one relay as their standby, and also its guests.
+	MaxClients = 32
+	// One connection's requests are answered at AttachRate a second, in bursts of AttachBurst.
+	AttachRate  = 10
+	AttachBurst = 500 * time.Millisecond
+)
+
+// Judging the parent.
+const (
+	// A parent that has the next slice must deliver it within StuckAfter and two round
+	// trips, or within LossyStuckAfter if much of what it sends is being lost.
+	StuckAfter      = 250 * time.Millisecond
+	LossyStuckAfter = 170 * time.Millisecond
+	// A parent that has nothing new is given StarvedAfter, and StarvedPerLevel more for each level
+	// of depth. The peer just below a break thus repairs it before its descendants act.
+	StarvedAfter    = 1200 * time.Millisecond
+	StarvedPerLevel = 200 * time.Millisecond
+	// A viewer is late when it trails the origin by LateAfter, and LatePerLevel for each level of depth.
+	LateAfter    = 1300 * time.Millisecond
+	LatePerLevel = 150 * time.Millisecond
+	// A late viewer that has gained nothing in SlowFor looks for a parent that is SlowLead ahead of it.
+	SlowFor  = 1500 * time.Millisecond
+	SlowLead = 800 * time.Millisecond
+	// A viewer that is TooLateToRelay takes no new children, because they could not play its chunks in time.
+	TooLateToRelay = 6 * time.Second
+	// A viewer that is FarBehind will soon lose chunks, so it may use a relay's emergency headroom.
+	FarBehind = 4 * time.Second
+	// Each false alarm lengthens the timeouts by PatienceStep, up to MaxPatience, which
+	// adapts them to an uneven line. Each heartbeat shortens them again by PatienceFade.
+	PatienceStep = 40 * time.Millisecond
+	PatienceFade = 2 * time.Millisecond
+	MaxPatience  = 600 * time.Millisecond
+	// A peer that failed as a parent is avoided for AvoidFor.
+	AvoidFor = 20 * time.Second
+)
+
+// Finding a parent or a standby.
+const (
+	// A request is repeated after a round trip and a quarter and RequestSlack, MaxRequests times in all.
+	RequestSlack = 60 * time.Millisecond
+	MaxRequests  = 3
+	// A peer that grants the stream has TrialTime and two round trips to deliver.
+	TrialTime = 600 * time.Millisecond
+	// If it has sent an orphan nothing by HedgeAfter, the next candidate is asked as well.
+	HedgeAfter = 150 * time.Millisecond
+	// A planned move completes once the new parent delivers a slice within CloseEnough of the old one's.
+	CloseEnough = 300 * time.Millisecond
+	// An orphan that has found no free slot in PreemptAfter may take the place of a leaf that joined
+	// at least Seniority after it. When there is not room for all, the newest viewers go without.
+	PreemptAfter = 1500 * time.Millisecond
+	Seniority    = 3 * time.Second
+	// After a repair, the branch below it plans no moves for CalmFor, so that it can catch up.
+	CalmFor = 6 * time.Second
+	// A standby or a host is asked again every RenewEvery, and given up if it has not confirmed for RenewLimit.
+	RenewEvery = 2 * time.Second
+	RenewLimit = 3500 * time.Millisecond
+	// A peer that a heartbeat named is forgotten after ListedFor, if newer ones have come.
+	ListedFor = 5 * time.Second
+)
+
+// Asking the origin.
+const (
+	// An unanswered question is repeated after FirstRetry, and then less and less often, up to LastRetry.
+	FirstRetry = 400 * time.Millisecond
+	LastRetry  = 15 * time.Second
+	// An orphan asks at least every OrphanRetry.
+	OrphanRetry = 2 * time.Second
+	// Where the whole audience may have the same question, it spreads them to CrowdRate a second.
+	CrowdRate = 500
+	// A joiner that is not playing after QueuedAfter says that it is queued, even if the origin is too busy to say so.
+	QueuedAfter = 2500 * time.Millisecond
+	// The clock is set again every ClockEvery, against drift.
+	ClockEvery = 40 * time.Minute
+)
+
+// Sharing the uplink among children.
+const (
+	// A child gets up to PriorityBacklog of the stream ahead of its siblings' newer slices. A new
+	// child gets no more than the uplink sends in PriorityTime, so that the siblings hardly notice.
+	PriorityBacklog = time.Second
+	PriorityTime    = 150 * time.Millisecond
+	// A newcomer, and a small child that must leave, is served Yield after the others.
+	Yield = 100 * time.Millisecond
+	// On an overbooked uplink, a child that must leave yields more to a sibling whose subtree is Outweighs times its own.
+	Outweighs = 8
+	// A joiner starts at the chunk before the newest if it can have that one whole sooner: when the
+	// newest is younger than YoungChunk, and the relay has QuickStart times the stream's rate to spare.
+	YoungChunk = 650 * time.Millisecond
+	QuickStart = 2.5
+	// While a child is catching up, and for BacklogLingers more, the relay lends its headroom to nobody else.
+	BacklogLingers = time.Second
+	// Such a child gains CatchUpRate seconds of priority in each second, at its siblings' cost.
+	CatchUpRate = 0.4
+	// The archive may fill the uplink to ArchiveFill while no slice waits, and to
+	// ArchiveFloor while some do. It always has ArchiveTrickle, to keep its connections open.
+	ArchiveFill    = 0.88
+	ArchiveFloor   = 0.03
+	ArchiveTrickle = 40 * unit.Kbps
+	// A node that has had no stream for IdleAfter gives the archive all its upload.
+	IdleAfter = 5 * time.Second
+)
+
+// Moving children.
+const (
+	// A child that is asked to move has MoveTime to do it. Then it is cut off if the request was urgent.
+	MoveTime = 3 * time.Second
+	// A new child that has not sent a summary within SettleTime has chosen another parent.
+	SettleTime = 3 * time.Second
+	// Emergency headroom is taken back after BorrowFor, when the branch may plan moves again.
+	BorrowFor = CalmFor + time.Second
+	// A child gives way to a heavier orphan at most once in EvictEvery, because an orphan's size is only its word.
+	EvictEvery = 500 * time.Millisecond
+	// A node that quits feeds its children for at most HandOverTime while they move.
+	HandOverTime = 2500 * time.Millisecond
+)
+
+// Promotion.
+const (
+	// A subtree of LargeSubtree peers is too large to trust to a peer that is still on probation.
+	LargeSubtree = 16
+	// HopFloor is added to each round trip, so that a small difference between short ones does not outweigh upload.
+	HopFloor = 60 * time.Millisecond
+	// A peer must have ScoreMargin times another's fan-out score to take its place, so that two never trade places for ever.
+	ScoreMargin = 1.25
+	// LeastGain is the smallest drop in the sum of all depths that is worth a move.
+	LeastGain = 2
+	// MatchesPerRound bounds the moves that one node starts.
+	MatchesPerRound = 4
+	// A place or a climber that has been matched is left alone for MatchedFor, the time that a move takes.
+	MatchedFor = 2 * time.Second
+	// A peer does not climb again for RestAfterMove, until the summaries show where it is.
+	RestAfterMove = 1500 * time.Millisecond
+	// When room is short, a relay displaces a child at most every TightDisplaceEvery. Each move needs one more feed for a moment.
+	TightDisplaceEvery = 5 * time.Second
+	// A child that could not adopt the peer whose place it took counts as a leaf for DistrustFor.
+	DistrustFor = time.Minute
+)
+
+// Measuring uploads.
+const (
+	// A figure that may be too low is taken again after FirstRemeasure, and then less and less often, up to LastRemeasure.
+	FirstRemeasure = 15 * time.Second
+	LastRemeasure  = 10 * time.Minute
+	// An upload that failed within RecentFailure may soon be back, so it is measured every QuickRemeasure.
+	RecentFailure  = time.Minute
+	QuickRemeasure = 4 * time.Second
+	// A figure under DoubtBelow of the best one so far may have been taken during a passing fault.
+	DoubtBelow = 0.7
+	// BusyPause is the wait for each time in a row that a partner was busy or silent.
+	BusyPause = 200 * time.Millisecond
+	// A parent believes a child's claim up to AuditSlack times what it has timed itself.
+	AuditSlack = 1.3
+	// A child has AuditTime to show its upload. It fails if it shows under AuditFailsBelow of its
+	// claim and of the parent's own upload, which the parent's downlink surely carries.
+	AuditTime       = 5 * time.Second
+	AuditFailsBelow = 0.55
+	// A child that failed is tested again after AuditAgainAfter, because loss or a busy line can fail an honest one.
+	AuditAgainAfter = 2 * time.Second
+	// A child shows its upload at most every ProveEvery, because its own children wait meanwhile.
+	ProveEvery = 2 * time.Second
+)
+
+// Offers of free slots.
+const (
+	// A relay offers its free slots every OfferEvery. An offer is good for OfferLife, enough to reach the origin from any depth.
+	OfferEvery = 1400 * time.Millisecond
+	OfferLife  = 3500 * time.Millisecond
+	// JoinTime is how long a joiner takes to use an offer, and so to show in the relay's next one.
+	JoinTime = 500 * time.Millisecond
+	// MaxPooled bounds the offers that a relay holds, and MaxPooledAtOrigin a second's worth at the highest join rate.
+	MaxPooled         = 96
+	MaxPooledAtOrigin = 1536
+	// The origin asks for DemandPerJoin slots for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
+	DemandPerJoin = 3
+	IdleDemand    = 200
+	// Each level asks for DemandMargin times the offers that it passes on, so that it can choose the best.
+	DemandMargin = 1.25
+)
+
+// Admission.
+const (
+	// The origin spends these shares of its upload on answers to joiners and to orphans, in bursts of
+	// AnswerBurst. They are separate so that a rush of joiners cannot crowd orphans out.
+	JoinerShare = 0.055
+	OrphanShare = 0.025
+	AnswerBurst = 150 * time.Millisecond
+	// Queued joiners may use QueueShare of the joiners' budget, which leaves the rest for new ones.
+	QueueShare = 0.45
+	// AskAgain is the least time between one viewer's answered questions.
+	AskAgain = 300 * time.Millisecond
+	// A queued joiner comes back after LeastQueueRetry, or up to MostQueueRetry if the queue is long.
+	LeastQueueRetry = 400 * time.Millisecond
+	MostQueueRetry  = time.Minute
+	// OrphanReserve is the share of the safe slots that joiners never get, so that orphans always find one.
+	OrphanReserve = 0.08
+	// One address must not take all the room. After ManyJoins joins from an address, its further joiners wait
+	// in a second queue, which is served after the first. One joiner's first question may arrive a few times.
+	ManyJoins = 4
+	// The second queue also leaves as many slots as other joiners asked for in about the last DemandMemory, up to FirstQueueReserve of the safe slots.
+	FirstQueueReserve = 0.12
+	DemandMemory      = 2 * time.Minute
+	// The count of joins from each address halves every JoinCountHalfLife.
+	JoinCountHalfLife = 5 * time.Minute
+	// Room is short when viewers and joiners would fill TightFill of the usual slots. It stops being
+	// short when they have filled under EasyFill for EaseAfter, or at once under AmpleFill.
+	TightFill = 0.9
+	EasyFill  = 0.8
+	AmpleFill = 0.6
+	EaseAfter = 10 * time.Second
+	// A restarted origin believes the summaries' count of viewers for InheritFor, while the tree comes back.
+	InheritFor = 30 * time.Second
+	// The origin remembers its answers for AdmissionRounds rounds. An admitted joiner shows in the summaries by then.
+	AdmissionRounds = 10
+)
