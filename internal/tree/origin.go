@@ -36,7 +36,6 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	n := &o.node
 	n.Store, n.Rate, n.Position.Path = &o.store, cfg.Rate, []identity.ID{cfg.Self}
 	n.Rounds = local.NewRounds(now, now, tuning.QuickRound)
-	n.Rand.Uint64() // SHIM
 	o.run = n.Rand.Uint64()
 	o.down.Init(n, originSource{n})
 	o.admission = admission.New(cfg.Key, cfg.Upload, &o.down.Subtree, n.Rand)
@@ -68,7 +67,7 @@ func (originSource) Flowing(unit.Instant) bool                { return true }
 func (originSource) Late(unit.Instant) bool                   { return false }
 func (originSource) CanServe(unit.Instant, *wire.Attach) bool { return true }
 func (originSource) Fallbacks() []wire.Offer                  { return nil }
-func (s originSource) Congested(unit.Instant)                 { s.node.Rand.Uint64() } // SHIM
+func (originSource) Congested(unit.Instant)                   {}
 func (originSource) Deserted(unit.Instant)                    {}
 
 func (s originSource) Advertise(unit.Instant) (wire.Contact, bool) {
