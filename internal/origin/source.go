@@ -75,9 +75,9 @@ func (f *feed) EndChunk()      { f.write(nil, true) }
 
 // KeepAlive writes no bytes, which tells the node that its source is still there.
 func (f *feed) KeepAlive() {
-	f.peer.Do(func(node *tree.Node, now unit.Instant) {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
 		if f.onAir == f {
-			node.Write(now, nil)
+			node.Slicer.Write(now, nil)
 		}
 	})
 }
