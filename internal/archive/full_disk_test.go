@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,39 +14,44 @@ import (
 	"umbra/internal/archive/station"
 )
 
-// fillableDisk is a host's folder that can refuse all data. Like a real disk that is full, it still takes empty files.
-type fillableDisk struct {
+// faultyDisk is a host's folder that can refuse all data, or fail to read shelves.
+// Like a real disk that is full, it still takes empty files.
+type faultyDisk struct {
 	disk.FS
-	refusal atomic.Uintptr // a syscall.Errno, or 0
+	refusal    syscall.Errno // or 0
+	unreadable atomic.Bool
 }
 
-type fillableFile struct {
+type faultyFile struct {
 	disk.File
-	disk *fillableDisk
+	refusal syscall.Errno
 }
 
-func (d *fillableDisk) OpenFile(name string, flag int) (disk.File, error) {
+func (d *faultyDisk) OpenFile(name string, flag int) (disk.File, error) {
+	if d.unreadable.Load() && strings.HasPrefix(name, "shelves/") {
+		return nil, syscall.EIO
+	}
 	f, err := d.FS.OpenFile(name, flag)
 	if err != nil {
 		return nil, err
 	}
-	return fillableFile{f, d}, nil
+	return faultyFile{f, d.refusal}, nil
 }
 
-func (f fillableFile) WriteAt(p []byte, at int64) (int, error) {
-	if refusal := f.disk.refusal.Load(); refusal != 0 && len(p) > 0 {
-		return 0, syscall.Errno(refusal)
+func (f faultyFile) WriteAt(p []byte, at int64) (int, error) {
+	if f.refusal != 0 && len(p) > 0 {
+		return 0, f.refusal
 	}
 	return f.File.WriteAt(p, at)
 }
 
 // restartRefusing restarts a host on a disk that answers every write of data with refusal.
-func (h *host) restartRefusing(refusal syscall.Errno) {
+func (h *host) restartRefusing(refusal syscall.Errno) *faultyDisk {
 	h.stop()
-	d := &fillableDisk{FS: disk.Dir(filepath.Join(h.cfg.Dir, archive.Folder))}
-	d.refusal.Store(uintptr(refusal))
+	d := &faultyDisk{FS: disk.Dir(filepath.Join(h.cfg.Dir, archive.Folder)), refusal: refusal}
 	h.cfg.Disk = d
 	h.start()
+	return d
 }
 
 func TestAKeeperTellsAFullDiskFromAFailingOne(t *testing.T) {
@@ -65,6 +71,20 @@ func TestAKeeperTellsAFullDiskFromAFailingOne(t *testing.T) {
 				t.Errorf("%v is called a full disk", refusal)
 			}
 		})
+	}
+}
+
+func TestARetiringKeeperSaysThatItCannotReadAShelf(t *testing.T) {
+	s := newSwarm(t, 4)
+	id, content := s.addFrame(1000)
+	h := s.awaitCopies(id, content, 4)[0]
+	d := h.restartRefusing(0)
+	s.awaitKeepers(4)
+	d.unreadable.Store(true)
+	h.peer.Retire()
+	s.await("the warning", func() bool { return h.hasWarning("keeper-unreadable") })
+	if len(s.holding(id, content)) != 4 {
+		t.Fatal("a read error cost a copy")
 	}
 }
 

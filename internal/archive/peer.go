@@ -156,6 +156,11 @@ func (p *Peer) warn(s keeper.Status) {
 		Text:   "The archive cannot write to its disk. It goes on serving what it has.",
 		Advice: "Check that the drive is connected, healthy and writable. The log has the error. No restart is needed.",
 	})
+	p.cfg.Health.RaiseIf(s.Unreadable > 0, health.Warning{
+		Code: "keeper-unreadable", Severity: health.Degraded,
+		Text:   "The disk gives errors when part of the archive is read. That part is left as it is and tried again, and retiring cannot finish without it.",
+		Advice: "Check that the drive is connected and healthy. The log names the files.",
+	})
 	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted > 0, health.Warning{
 		Code: "keeper-lacks-entries", Severity: health.Notice,
 		Text:   "This keeper has data that is not in its list of the archive. Too few other keepers have room for such data, so it still keeps that.",

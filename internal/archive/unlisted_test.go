@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/half"
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
@@ -46,14 +47,17 @@ func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) 
 	client, err := archive.Dial(t.Context(), s.link, giver.cfg.Key, "")
 	must(t, err)
 	defer client.Close()
-	offer := func() error {
+	offer := func(size int64) error {
 		to := rpc.Contact{Key: seal.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
-		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: shelf.Describe(noise(pledge / 16))})
+		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: shelf.Describe(noise(int(size)))})
 		return err
 	}
-	must(t, offer())
-	must(t, offer())
-	if err := offer(); !errors.Is(err, shelf.ErrFull) {
+	if err := offer(half.Size(half.MinBytes)); !errors.Is(err, rpc.ErrRefused) {
+		t.Fatalf("a shelf that could pass for a half was answered with %v", err)
+	}
+	must(t, offer(pledge/16))
+	must(t, offer(pledge/16))
+	if err := offer(pledge / 16); !errors.Is(err, shelf.ErrFull) {
 		t.Fatalf("a third sixteenth of the pledge was answered with %v", err)
 	}
 }

@@ -24,15 +24,26 @@ type Index struct {
 	unread  map[shelf.ID]int      // the labels that could not be read, by their piece
 }
 
+// labelPieces says which piece is the label, by a half's bytes on disk.
+var labelPieces = sync.OnceValue(func() map[int64]int {
+	pieces := map[int64]int{}
+	for size := int64(MinBytes); size <= shelf.MaxBytes; size += shelf.PieceBytes {
+		pieces[shelf.FileBytes(Size(size))] = Pairs(size)
+	}
+	return pieces
+})
+
+// Resembles reports whether Open would look for a label in a shelf of this size.
+func Resembles(size int64) bool {
+	_, ok := labelPieces()[shelf.FileBytes(size)]
+	return ok
+}
+
 // Open reads the label of each shelf that has a half's size.
 func Open(store *shelf.Store) *Index {
 	x := &Index{store: store, halves: map[shelf.ID]Held{}, aliased: map[shelf.ID]shelf.ID{}, unread: map[shelf.ID]int{}}
-	labelAt := map[int64]int{} // by the bytes on disk
-	for size := int64(MinBytes); size <= shelf.MaxBytes; size += shelf.PieceBytes {
-		labelAt[shelf.FileBytes(Size(size))] = Pairs(size)
-	}
 	for _, id := range store.Held() {
-		if piece, ok := labelAt[store.Size(id)]; ok {
+		if piece, ok := labelPieces()[store.Size(id)]; ok {
 			x.readLabel(id, piece)
 		}
 	}

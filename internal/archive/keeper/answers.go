@@ -149,9 +149,14 @@ func (k *Keeper) authorised(from rpc.Contact, grant catalogue.Grant) (err error)
 
 // takesFromKeeper says why another keeper may not put a copy of a shelf here, if so.
 // Anybody can be a keeper, so there are limits on copies and on shelves with no entry.
-func (k *Keeper) takesFromKeeper(id shelf.ID) error {
+func (k *Keeper) takesFromKeeper(m shelf.Manifest) error {
+	id := m.ID()
 	_, entry := k.Catalogue.Find(id)
 	if entry == nil {
+		if half.Resembles(m.Size()) {
+			// After a restart it would be served as a half, though nobody has checked its bytes.
+			return fmt.Errorf("%w: a shelf of a half's size needs an entry", rpc.ErrRefused)
+		}
 		used, _ := k.store.Usage()
 		begun := k.store.Arriving(id) || k.store.Size(id) > 0
 		if !begun && used-k.listedBytes.Load() >= k.pledge.Quota.Load()/unlistedShare {
@@ -176,7 +181,7 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 		if k.Roster.Record(from.Key) == nil {
 			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, why)
 		}
-		if err := k.takesFromKeeper(id); err != nil {
+		if err := k.takesFromKeeper(m); err != nil {
 			return nil, err
 		}
 		k.Hint(from.Key, id) // so that this keeper's roll call finds whoever is repairing

@@ -151,8 +151,9 @@ type Status struct {
 	DiskFailing   bool  `json:"disk_failing"` // a write failed for another reason
 	Retiring      bool  `json:"retiring"`
 	Retired       bool  `json:"retired"`
-	Stuck         bool  `json:"stuck"`    // it wants to hand over, and finds too few takers
-	Unlisted      int64 `json:"unlisted"` // shelves that it would hand over, but has no entry for
+	Stuck         bool  `json:"stuck"`      // it wants to hand over, and finds too few takers
+	Unlisted      int64 `json:"unlisted"`   // shelves that it is to hand over, and has no entry for
+	Unreadable    int   `json:"unreadable"` // shelves whose last reading failed
 }
 
 // Status is cheap enough to call every second.
@@ -165,6 +166,6 @@ func (k *Keeper) Status() Status {
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.DiskBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
-		Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(),
+		Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
 	}
 }
