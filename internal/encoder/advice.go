@@ -123,8 +123,15 @@ func burst(size int, declaredMbps float64) health.Warning {
 
 func keyframesTooRare(seconds, fps float64) health.Warning {
 	return health.Warning{Code: codeKeyframes, Severity: health.Degraded,
-		Text:   fmt.Sprintf("Keyframes are %.1f s or more apart. A viewer who joins or misses a chunk waits that long for a picture.", seconds),
-		Advice: fmt.Sprintf("In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -g %.0f -sc_threshold 0.", max(fps, 1))}
+		Text: fmt.Sprintf("Keyframes are %.1f s or more apart. A viewer who joins or misses a chunk waits that long for a picture.", seconds),
+		Advice: fmt.Sprintf("In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -g %.0f -sc_threshold 0. "+
+			"Leave open GOP and intra refresh off.", max(fps, 1))}
+}
+
+func onlyRecoveryPoints() health.Warning {
+	return health.Warning{Code: codeKeyframes, Severity: health.Degraded,
+		Text:   "The encoder sends recovery points in place of IDR frames. A viewer who joins late may get no picture in a browser, and needs a player such as ffplay.",
+		Advice: "Turn open GOP and intra refresh off in the encoder. With ffmpeg use -x264-params open-gop=0:intra-refresh=0."}
 }
 
 func noKeyframeYet(src source) health.Warning {

@@ -48,6 +48,7 @@ type flvReader struct {
 
 func (s *session) readRTMP(read func() (rtmp.Message, error)) error {
 	r := &flvReader{session: s, pictures: s.newPictures(), lengthSize: 4}
+	s.heard()
 	return s.in.finish(s, contain(func() error {
 		for s.err == nil {
 			m, err := read()

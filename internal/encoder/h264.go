@@ -30,16 +30,16 @@ func isParameterSet(unit []byte) bool {
 // start. It puts all parameter sets before a keyframe, since later pictures may use any of them.
 //
 // Some encoders send an IDR frame only once. They mark recovery points instead, or send plain intra
-// pictures, which are marked here because decoders wait for the mark. While IDR frames do come, a
-// plain intra picture is a scene cut, and the pictures after it may refer to those before.
+// pictures, which are marked here because decoders wait for the mark. These count only while IDR
+// frames do not come: not every browser can start at one, and a plain one may be only a scene cut.
 func (s *session) normalise(units [][]byte, slice elementary.Slice, dts media.Ticks) (out [][]byte, keyframe bool) {
-	if slice.IDR {
-		s.lastIDR = dts
-	}
 	var mark [][]byte
-	keyframe = slice.IDR || slices.ContainsFunc(units, elementary.HasRecoveryPoint)
-	if !keyframe && slice.Intra && (slice.SPS.MaxNumRefFrames <= 1 || s.init == nil || abs(dts-s.lastIDR) > longestGOP) {
-		keyframe, mark = true, [][]byte{elementary.RecoveryPoint}
+	if keyframe = slice.IDR; keyframe {
+		s.lastIDR, s.hadIDR = dts, true
+	} else if !s.hadIDR || abs(dts-s.lastIDR) > longestGOP {
+		if keyframe = slices.ContainsFunc(units, elementary.HasRecoveryPoint); !keyframe && slice.Intra {
+			keyframe, mark = true, [][]byte{elementary.RecoveryPoint}
+		}
 	}
 	units = slices.DeleteFunc(units, func(unit []byte) bool {
 		kind := elementary.TypeOf(unit)

@@ -4,6 +4,7 @@ package encoder
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -46,7 +47,7 @@ func TestEarlierParameterSetsStayValid(t *testing.T) {
 
 func TestLateJoinersNeedNoIDRFrame(t *testing.T) {
 	t.Parallel()
-	source := encode(t, good+"-x264-params open-gop=1:b-adapt=0 -bf 3 -t 6")
+	source := encode(t, good+"-x264-params open-gop=1:b-adapt=0 -bf 3 -t 8")
 	all, marked := mediatest.Pictures(t, source), mustPipeIn(t, source)
 	marked.wantLateJoin(2, all, 90)
 
@@ -205,6 +206,41 @@ func FuzzReadRTMP(f *testing.F) {
 		r := takeRTMP(t, slices.Concat(greeting, more))
 		if r.contents(); strings.Contains(r.logged(), "malformed stream") {
 			t.Error(r.logged())
+		}
+	})
+}
+
+// The packets' own counters cannot show a loss of 16, but SRT's can.
+func TestALossThatOnlyTheReaderKnowsOfIsReported(t *testing.T) {
+	t.Parallel()
+	source := encode(t, picture+x264+keys+"-s 640x360 -t 1")
+	r := takeTS(t, io.MultiReader(bytes.NewReader(source[:10*packetSize]), &lossOnce{}, bytes.NewReader(source[26*packetSize:])))
+	r.wantWarning(codeBadFrame, "packets were lost")
+	r.wantShape("") // the loss is in the only keyframe
+}
+
+type lossOnce struct{ told bool }
+
+func (l *lossOnce) Read([]byte) (int, error) {
+	if l.told {
+		return 0, io.EOF
+	}
+	l.told = true
+	return 0, errPacketsLost
+}
+
+func TestThePictureBeforeAPauseIsNotKeptWaiting(t *testing.T) {
+	t.Parallel()
+	source := encode(t, picture+x264+keys+"-omit_video_pes_length 0 -frames:v 10")
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		pr, pw := io.Pipe()
+		defer pw.Close()
+		go r.ReadTS(t.Context(), pr)
+		pw.Write(source)
+		time.Sleep(lastPictureWait + 2*stallAfter)
+		if got := len(programmeOf(r).video); got != 10 {
+			t.Errorf("%d of 10 pictures came", got)
 		}
 	})
 }

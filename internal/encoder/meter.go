@@ -49,6 +49,7 @@ type meter struct {
 	mu     sync.Mutex
 	now    Status
 	window []measured
+	noIDR  bool // the last keyframe was only a recovery point
 }
 
 type measured struct {
@@ -80,6 +81,12 @@ func (m *meter) end() {
 }
 
 func (m *meter) stalled() { m.health.Raise(encoderStalled()) }
+
+func (m *meter) keyframe(isIDR bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.noIDR = !isIDR
+}
 
 func (m *meter) settings(s media.Settings) {
 	m.mu.Lock()
@@ -117,7 +124,11 @@ func (m *meter) chunk(facts chunkFacts) {
 	if facts.mbps() > burstFactor*max(declared, m.medianMbps()) {
 		m.health.RaiseFor(burst(facts.size, declared), eventShownFor)
 	}
-	m.health.RaiseIf(facts.gop > longestGOP, keyframesTooRare(m.now.KeyframeS, m.now.FPS))
+	if m.noIDR {
+		m.health.Raise(onlyRecoveryPoints())
+	} else {
+		m.health.RaiseIf(facts.gop > longestGOP, keyframesTooRare(m.now.KeyframeS, m.now.FPS))
+	}
 	m.health.RaiseIf(facts.interval > longestFrame, frameRateTooLow(m.now.FPS))
 	speed := m.speed(length)
 	m.health.RaiseIf(len(m.window) == meterWindow && speed < slowBelow, encoderSlow(speed))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,7 +164,14 @@ func TestLostPacketsNeverPassInSilence(t *testing.T) {
 				rt.Fatalf("a damaged picture was passed on at %d", f.DTS)
 			}
 		}
-		if len(got.video) < len(want.video) && !bytes.Contains([]byte(r.logged()), []byte(codeBadFrame)) {
+		for i := 1; i < len(got.sound); i++ {
+			at := slices.IndexFunc(want.sound, func(w media.Frame) bool { return w.DTS == got.sound[i].DTS })
+			inPlace := at >= 0 && bytes.Equal(want.sound[at].Data, got.sound[i].Data) && got.sound[i].DTS-got.sound[i-1].DTS == aacFrame
+			if !inPlace && !strings.Contains(r.logged(), codeBadSound) {
+				rt.Fatalf("sound was lost at %d with no warning", got.sound[i].DTS)
+			}
+		}
+		if len(got.video) < len(want.video) && !strings.Contains(r.logged(), codeBadFrame) {
 			rt.Fatalf("%d pictures were lost with no warning", len(want.video)-len(got.video))
 		}
 	})

@@ -48,6 +48,7 @@ type session struct {
 	settings media.Settings // in effect
 	init     []byte         // settings' initialisation segment
 	times    pictureTimes
+	hadIDR   bool
 	lastIDR  media.Ticks
 	pace     pace
 	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
@@ -148,7 +149,7 @@ func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) error {
 	}
 	exposed := s.isExposure(dts, slice.SPS)
 	s.pace.wait(s.ctx, dts, exposed)
-	return s.place(f, changed, exposed)
+	return s.place(f, slice.IDR, changed, exposed)
 }
 
 // skip tells the operator of a picture that was left out. The next may be whole.
@@ -179,7 +180,7 @@ func (s *session) exposing() bool {
 }
 
 // place moves f from the encoder's clock to the timeline, and hands it to the cutter.
-func (s *session) place(f media.Frame, newSettings, exposed bool) error {
+func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	in := s.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -215,6 +216,9 @@ func (s *session) place(f media.Frame, newSettings, exposed bool) error {
 	s.pictures++
 	f.DTS = max(f.DTS+s.shift, in.cutter.lastDTS+1)
 	in.stall.Reset(stallAfter)
+	if f.IDR {
+		in.meter.keyframe(isIDR)
+	}
 	if newSettings {
 		in.meter.settings(s.settings)
 	}

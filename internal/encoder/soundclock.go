@@ -51,4 +51,13 @@ func (c *soundClock) next(format media.Audio, stamp media.Ticks, stamped bool) m
 	return at
 }
 
+// skipTo moves the clock on to a stamp that follows a loss, and reports whether frames are missing.
+func (c *soundClock) skipTo(stamp media.Ticks) bool {
+	missing := c.count > 0 && stamp-c.start-c.format.Span(c.count) > c.format.Span(1)/2
+	if missing {
+		*c = soundClock{}
+	}
+	return missing
+}
+
 func abs(t media.Ticks) media.Ticks { return max(t, -t) }

@@ -131,20 +131,33 @@ func (v *tsVideo) Lost(between bool) {
 }
 
 // tsSound is the tsdemux.Stream of a session's AAC.
-type tsSound struct{ elementary.Sounds }
-
-func newTSSound(s *session) *tsSound {
-	return &tsSound{elementary.Sounds{Damaged: s.skipSound,
-		Frame: func(stamp elementary.Stamp, format mpeg4audio.AudioSpecificConfig, data []byte) {
-			s.soundFormat(media.AudioOf(format))
-			s.sound(stamp, data)
-		}}}
+type tsSound struct {
+	elementary.Sounds
+	session   *session
+	mayBeLost bool // packets were lost between two frames, or a new stream began
 }
 
-func (s *tsSound) End() { s.Discard() }
+func newTSSound(s *session) *tsSound {
+	t := &tsSound{session: s}
+	t.Sounds = elementary.Sounds{Frame: t.frame, Damaged: s.skipSound}
+	return t
+}
 
-func (s *tsSound) Lost(between bool) {
-	if s.Discard() || !between {
-		s.Damaged(errPacketsLost)
+func (t *tsSound) frame(stamp elementary.Stamp, format mpeg4audio.AudioSpecificConfig, data []byte) {
+	s := t.session
+	if t.mayBeLost && stamp.Known {
+		if t.mayBeLost = false; s.soundClock.skipTo(stamp.PTS) {
+			s.skipSound(errPacketsLost)
+		}
+	}
+	s.soundFormat(media.AudioOf(format))
+	s.sound(stamp, data)
+}
+
+func (t *tsSound) End() { t.Discard() }
+
+func (t *tsSound) Lost(between bool) {
+	if t.mayBeLost = true; t.Discard() || !between {
+		t.Damaged(errPacketsLost)
 	}
 }

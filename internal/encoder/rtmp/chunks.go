@@ -28,6 +28,7 @@ type chunkReader struct {
 	size       int // of the peer's chunks
 	streams    map[int]*chunkStream
 	unfinished int
+	omitsTime  bool // the peer has left an extended timestamp off a message's later chunk
 }
 
 // chunkStream is what later chunks of one chunk stream may leave out.
@@ -127,13 +128,18 @@ func (r *chunkReader) header() (*chunkStream, error) {
 // skipRepeatedTime passes over the extended timestamp of a chunk with no header. The specification
 // repeats it there and older encoders do not, so only its value tells whether it is present.
 func (r *chunkReader) skipRepeatedTime(s *chunkStream) {
-	if !s.isExtended {
+	continues := len(s.body) > 0
+	if !s.isExtended || continues && r.omitsTime {
 		return
 	}
-	if b, err := r.in.Peek(4); err == nil {
-		if v := binary.BigEndian.Uint32(b); v == s.delta || v == s.time || len(s.body) == 0 && v == s.time+s.delta {
-			r.in.Discard(4) // cannot fail: the bytes were peeked
-		}
+	b, err := r.in.Peek(4)
+	if err != nil {
+		return
+	}
+	if v := binary.BigEndian.Uint32(b); v == s.delta || v == s.time || !continues && v == s.time+s.delta {
+		r.in.Discard(4) // cannot fail: the bytes were peeked
+	} else if continues {
+		r.omitsTime = true
 	}
 }
 
