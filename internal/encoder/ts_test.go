@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -210,7 +211,7 @@ func wantRefusal(t *testing.T, stream []byte, problem, advice string) {
 type endless struct {
 	next func() []byte
 	rest []byte
-	read int
+	read atomic.Int64 // the session reads in the background
 }
 
 func (e *endless) Read(p []byte) (int, error) {
@@ -218,7 +219,8 @@ func (e *endless) Read(p []byte) (int, error) {
 		e.rest = e.next()
 	}
 	n := copy(p, e.rest)
-	e.rest, e.read = e.rest[n:], e.read+n
+	e.rest = e.rest[n:]
+	e.read.Add(int64(n))
 	return n, nil
 }
 
@@ -233,8 +235,8 @@ func TestEndlessBadInputEnds(t *testing.T) {
 		},
 	} {
 		in := &endless{next: next}
-		if err := newRig(t).newSession(t.Context(), source{}, nil).readTS(in); err == io.EOF || in.read > 2*tsdemux.MaxWithoutVideo {
-			t.Errorf("%s: %v after %d bytes", name, err, in.read)
+		if err := newRig(t).newSession(t.Context(), source{}, nil).readTS(in); err == io.EOF || in.read.Load() > 2*tsdemux.MaxWithoutVideo {
+			t.Errorf("%s: %v after %d bytes", name, err, in.read.Load())
 		}
 	}
 }
