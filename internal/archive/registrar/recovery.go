@@ -20,7 +20,7 @@ import (
 // no earlier grant until it has read the keepers that could hold one.
 const (
 	// lostDiskFile is empty, and exists from a start on an empty disk until then.
-	// Its name is that of release 09c4f6f.
+	// Its name is the one that the first release used.
 	lostDiskFile = "adrift"
 	// stationsFolder has an empty file for each station authorised on this disk.
 	stationsFolder = "stations"
