@@ -55,6 +55,7 @@ func (h *host) restartRefusing(refusal syscall.Errno) *faultyDisk {
 }
 
 func TestAKeeperTellsAFullDiskFromAFailingOne(t *testing.T) {
+	t.Parallel()
 	for refusal, code := range map[syscall.Errno]string{syscall.ENOSPC: "keeper-disk-full", syscall.EIO: "keeper-disk-failing"} {
 		t.Run(code, func(t *testing.T) {
 			s := newSwarm(t, 3)
