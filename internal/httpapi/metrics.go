@@ -27,7 +27,8 @@ func metricsHandler(status func() Status) http.Handler {
 
 // statusCollector derives the metrics from /status, so the two cannot drift
 // apart. A number is itself, a boolean 0 or 1, a list its length, and a state
-// a label.
+// a label. Each has a type, and a name by Prometheus's conventions. Where that
+// is not its path in /status, an untyped series has that name too.
 type statusCollector func() Status
 
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
@@ -73,9 +74,46 @@ func collect(out chan<- prometheus.Metric, path string, value any) {
 	default:
 		return
 	}
-	name := "umbra_" + strings.ReplaceAll(path, ".", "_")
-	desc := prometheus.NewDesc(name, path+" in /status.", nil, labels)
-	if metric, err := prometheus.NewConstMetric(desc, prometheus.UntypedValue, number); err == nil {
-		out <- metric
+	emit := func(name string, kind prometheus.ValueType, number float64, help string) {
+		desc := prometheus.NewDesc("umbra_"+strings.ReplaceAll(name, ".", "_"), help, nil, labels)
+		if metric, err := prometheus.NewConstMetric(desc, kind, number); err == nil {
+			out <- metric
+		}
 	}
+	name, kind, factor := conventional(path)
+	if name != path {
+		emit(path, prometheus.UntypedValue, number, path+" in /status.")
+	}
+	emit(name, kind, number*factor, "From "+path+" in /status.")
+}
+
+// counterPaths are the figures that only rise while the process runs. One that ends in a dot stands for all below it.
+var counterPaths = []string{
+	"counters.", "datagrams.", "origin.dropped_chunks", "origin.jumps", "encoder.chunks", "player.gaps",
+	"archive.pushed_bytes", "archive.keeper.served_bytes", "archive.keeper.repaired_bytes", "archive.keeper.damaged",
+}
+
+// baseUnits gives, for the last word of a key, the base unit and the factor that converts to it.
+var baseUnits = map[string]struct {
+	name   string
+	factor float64
+}{
+	"s":    {"seconds", 1},
+	"ms":   {"seconds", 1e-3},
+	"mbps": {"bytes_per_second", 1e6 / 8},
+	"fps":  {"frames_per_second", 1},
+}
+
+func conventional(path string) (name string, kind prometheus.ValueType, factor float64) {
+	name, factor = path, 1
+	lastWord := strings.LastIndexAny(path, "._") + 1
+	if unit, ok := baseUnits[path[lastWord:]]; ok {
+		name, factor = path[:lastWord]+unit.name, unit.factor
+	}
+	for _, counter := range counterPaths {
+		if path == counter || strings.HasSuffix(counter, ".") && strings.HasPrefix(path, counter) {
+			return name + "_total", prometheus.CounterValue, factor
+		}
+	}
+	return name, prometheus.GaugeValue, factor
 }
