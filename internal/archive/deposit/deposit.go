@@ -69,6 +69,17 @@ func Final(err error) bool {
 	return source || errors.Is(err, rpc.ErrRefused)
 }
 
+// ErrOffline says that nobody at all answers, which points at this computer's own connection.
+var ErrOffline = errors.New("neither the origin nor any keeper answers: check this computer's internet connection")
+
+// unlessOffline returns err, which blames somebody else, only if some keeper or the origin can be reached.
+func (d *Depositor) unlessOffline(ctx context.Context, err error) error {
+	if _, _, probe := d.Index.Locate(ctx, nil, 0); errors.Is(probe, rpc.ErrUnreachable) || errors.Is(probe, fetch.ErrNobody) {
+		return ErrOffline
+	}
+	return err
+}
+
 // keepers returns the working set, and those who claim the shelf already.
 func (d *Depositor) keepers(ctx context.Context, id shelf.ID, renew bool) (sample, claimants []*place.Keeper, err error) {
 	d.mu.Lock()
@@ -120,6 +131,8 @@ func (d *Depositor) Place(ctx context.Context, l *Load) error {
 			err = lookup
 		case errors.Is(last, rpc.ErrRefused) && len(l.holders) == 0:
 			return last
+		case lookup != nil || errors.Is(last, rpc.ErrUnreachable):
+			err = d.unlessOffline(ctx, err)
 		}
 		if task.Now(ctx).After(deadline) {
 			return err
@@ -158,7 +171,10 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*
 			deadline, try = task.Now(ctx).Add(d.Patience), 1 // waiting for a turn is no failure
 			loads[0].wait(errors.New("the origin is busy with other clients"))
 		default:
-			err = fmt.Errorf("the origin is needed to add files: %w", err)
+			silent := errors.Is(err, rpc.ErrUnreachable)
+			if err = fmt.Errorf("the origin is needed to add files: %w", err); silent {
+				err = d.unlessOffline(ctx, err)
+			}
 			loads[0].wait(err)
 		}
 		if try >= place.Quorum && task.Now(ctx).After(deadline) || try > 0 && !task.Sleep(ctx, d.Pause) {
