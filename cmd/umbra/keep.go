@@ -25,7 +25,7 @@ func newKeepCommand() *cobra.Command {
 			return errors.New("a keeper needs --data DIR, a folder for what it keeps")
 		}
 		return run(args, viewer.Config{Headless: true, Retire: *retire, WaitForData: *waitForData}, func(r daemon.Ready) greeting {
-			return greeting{r.HTTP, [][2]string{{"Keeper's page", r.HTTP}, {"Data", r.Data}}}
+			return greeting{r.HTTP, [][2]string{{"Keeper's page", r.HTTP}, {"On other computers", r.SharedHTTP}, {"Data", r.Data}}}
 		})
 	}
 	return cmd

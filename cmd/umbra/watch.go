@@ -19,7 +19,7 @@ func newWatchCommand() *cobra.Command {
 	run := addViewerFlags(cmd, "default a folder under the user's settings")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return run(args, viewer.Config{}, func(r daemon.Ready) greeting {
-			return greeting{r.HTTP, [][2]string{{"Player", r.HTTP}, {"VLC or mpv", r.HTTP + "/live.ts"}}}
+			return greeting{r.HTTP, [][2]string{{"Player", r.HTTP}, {"VLC or mpv", r.HTTP + "/live.ts"}, {"On other computers", r.SharedHTTP}}}
 		})
 	}
 	return cmd

@@ -31,7 +31,6 @@ import (
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/place"
-	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/uptime"
@@ -110,8 +109,8 @@ type Status struct {
 	// PushedBytes counts the pieces that it has sent as their source.
 	PushedBytes int64 `json:"pushed_bytes"`
 
-	Keeper *keeper.Status    `json:"keeper,omitempty"`
-	Origin *registrar.Status `json:"origin,omitempty"`
+	Keeper *keeper.Status `json:"keeper,omitempty"`
+	Origin *OriginStatus  `json:"origin,omitempty"`
 }
 
 func (s *Status) fill(node *gossip.Node) {

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -18,12 +17,8 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/chunk"
-	"umbra/internal/health"
 	"umbra/internal/wait"
 )
-
-// fewWaiting chunks in the spool are no cause for a warning.
-const fewWaiting = 5
 
 // Event says that an item has become archived.
 type Event struct {
@@ -62,6 +57,7 @@ type Origin struct {
 	feed      *registrar.Feed
 	registrar atomic.Pointer[registrar.Registrar]
 	own       atomic.Pointer[browse.Archive]
+	losses    atomic.Pointer[Losses] // those that the registrar does not count
 }
 
 // NewOrigin does no I/O.
@@ -104,7 +100,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	return r.Run(ctx, func(ctx context.Context) { o.serveDesk(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(browsing(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
-			o.warn(r.Status())
+			o.warn(o.Status())
 		}
 	})
 }
@@ -124,45 +120,4 @@ func (o *Origin) announce(a registrar.Archived) {
 		}
 		o.cfg.Archived(event)
 	}
-}
-
-func (o *Origin) warn(s registrar.Status) {
-	const recruit = "Start keepers on at least three other hosts, each with room and an open UDP port."
-	where := "on this disk"
-	if s.WriteError != nil {
-		where = "in memory"
-	}
-	o.cfg.Health.RaiseIf(s.WriteError != nil, health.Warning{
-		Code: "archive-unwritten", Severity: health.Degraded,
-		Text: fmt.Sprintf("The origin cannot write its own copy of the catalogue and the stream (%v). Keepers still archive both. "+
-			"What they have not yet taken is in memory, and a restart may lose it.", s.WriteError),
-		Advice: "Free some space on the data folder's disk, or check that it works and is writable. No restart is needed.",
-	})
-	o.cfg.Health.RaiseIf(s.ReadError != nil, health.Warning{
-		Code: "archive-unreadable", Severity: health.Degraded,
-		Text:   fmt.Sprintf("A second of the stream waits on this disk, and cannot be read (%v).", s.ReadError),
-		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
-	})
-	o.cfg.Health.RaiseIf(s.ChunksWaiting > fewWaiting, health.Warning{
-		Code: "archive-waiting", Severity: health.Degraded, Advice: recruit,
-		Text: fmt.Sprintf("%d seconds of the stream are not archived. They wait %s for keepers.", s.ChunksWaiting, where),
-	})
-	o.cfg.Health.RaiseIf(s.AtRisk > 0, health.Warning{
-		Code: "archive-at-risk", Severity: health.Degraded, Advice: recruit,
-		Text: fmt.Sprintf("Part of the archive is on fewer than three hosts that are up (shelves: %d).", s.AtRisk),
-	})
-	o.cfg.Health.RaiseIf(s.ChunksLost > 0, health.Warning{
-		Code: "archive-lost", Severity: health.Critical, Advice: "Check the origin's disk, and start more keepers.",
-		Text: fmt.Sprintf("%d seconds of the stream reached no keepers, and the origin could not keep them.", s.ChunksLost),
-	})
-}
-
-// Status is cheap enough to call every second.
-func (o *Origin) Status() Status {
-	s := Status{Role: "origin", Origin: new(registrar.Status)}
-	if r := o.registrar.Load(); r != nil {
-		*s.Origin = r.Status()
-		s.fill(r.Node)
-	}
-	return s
 }

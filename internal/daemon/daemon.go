@@ -4,6 +4,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -55,6 +56,8 @@ type Ready struct {
 	RTMPURL string `json:"rtmp_url,omitempty"`
 	SRTURL  string `json:"srt_url,omitempty"`
 	Token   string `json:"token,omitempty"`
+	// SharedHTTP is the address for other computers, if they need another than HTTP.
+	SharedHTTP string `json:"shared_http,omitempty"`
 }
 
 // Role is how one kind of process differs from the others.
@@ -191,7 +194,10 @@ func (d *Daemon) MapPort(origins []netip.AddrPort, mapped func(netip.AddrPort)) 
 // The socket and the player outlast the tasks and the hand-over, which need them.
 func (d *Daemon) Run(ctx context.Context, ready Ready) error {
 	ready.Peer = d.Peer.Status().Peer.String() // the first turn, which sends the first datagram
-	ready.Event, ready.HTTP, ready.Link = "ready", d.Web.URL(), d.Link.String()
+	ready.Event, ready.HTTP, ready.Link = "ready", cmp.Or(ready.HTTP, d.Web.URL()), d.Link.String()
+	if shared := d.Web.SharedURL(); shared != ready.HTTP {
+		ready.SharedHTTP = shared
+	}
 	ready.Listen, ready.Data = d.Socket.Addr().String(), d.Dir.Path
 	d.Emit(ready)
 

@@ -54,7 +54,8 @@ type Set struct {
 	log *slog.Logger
 
 	mu      sync.Mutex
-	entries []entry // most severe first, then oldest first
+	entries []entry  // most severe first, then oldest first
+	muted   []string // prefixes of codes
 }
 
 // NewSet returns an empty set that logs each change to log.
@@ -90,6 +91,18 @@ func (s *Set) Clear(code string) {
 	}
 }
 
+// Mute withdraws the warnings whose codes start with prefix, and ignores them from now on.
+func (s *Set) Mute(prefix string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.muted = append(s.muted, prefix)
+	s.entries = slices.DeleteFunc(s.entries, s.isMuted)
+}
+
+func (s *Set) isMuted(e entry) bool {
+	return slices.ContainsFunc(s.muted, func(prefix string) bool { return strings.HasPrefix(e.Code, prefix) })
+}
+
 // List returns the standing warnings, most severe first. It is never nil, so
 // that it encodes as a JSON list.
 func (s *Set) List() []Warning {
@@ -108,6 +121,9 @@ func (s *Set) raise(e entry) {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isMuted(e) {
+		return
+	}
 	s.dropLapsed()
 	changed := true
 	if i := s.index(e.Code); i >= 0 {

@@ -10,10 +10,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"golang.org/x/net/netutil"
+
+	"umbra/internal/machine"
 )
 
 const (
@@ -46,16 +47,11 @@ func New(listener net.Listener, guard Guard, status func() Status) *Server {
 }
 
 // URL is the address to open on this machine.
-func (s *Server) URL() string { return "http://" + Reachable(s.listener.Addr()).String() }
+func (s *Server) URL() string { return "http://" + machine.LocalAddr(s.listener.Addr()).String() }
 
-// Reachable turns a bound TCP or UDP address into one that this machine can dial.
-func Reachable(bound net.Addr) netip.AddrPort {
-	addr := bound.(interface{ AddrPort() netip.AddrPort }).AddrPort()
-	ip := addr.Addr().Unmap()
-	if ip.IsUnspecified() {
-		ip = netip.AddrFrom4([4]byte{127, 0, 0, 1})
-	}
-	return netip.AddrPortFrom(ip, addr.Port())
+// SharedURL is the address to open on another computer. It is URL if the server listens on one address only.
+func (s *Server) SharedURL() string {
+	return "http://" + machine.SharedAddr(s.listener.Addr()).String()
 }
 
 // Guarded adds a route that only those whom the guard admits may use.

@@ -92,11 +92,12 @@ type Subtree struct {
 
 // Origin is what only the origin knows.
 type Origin struct {
-	Run           string `json:"run"`
-	Queue         int    `json:"queue"`
-	Spare         int    `json:"spare"`
-	DroppedChunks int    `json:"dropped_chunks"`
-	Jumps         int    `json:"jumps"`
+	Run string `json:"run"`
+	Audience
+	Spare         int  `json:"spare"`
+	DroppedChunks int  `json:"dropped_chunks"`
+	Jumps         int  `json:"jumps"`
+	Posting       bool `json:"posting"` // a POST /source is on air
 }
 
 // Counters is tree.Counters with JSON names.
@@ -157,7 +158,7 @@ func StatusOf(p peer.Status) Status {
 		s.Children[i] = Child{c.Peer, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(c.Subtree), relaysOf(c.Climbers)}
 	}
 	if o := p.Origin; o.Run != 0 {
-		s.Origin = &Origin{fmt.Sprintf("%016x", o.Run), o.Queue, o.Spare, o.DroppedChunks, o.Jumps}
+		s.Origin = &Origin{Run: fmt.Sprintf("%016x", o.Run), Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
 	}
 	return s
 }

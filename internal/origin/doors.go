@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"umbra/internal/encoder"
-	"umbra/internal/httpapi"
+	"umbra/internal/machine"
 )
 
 // openDoors starts listening for encoders.
@@ -19,7 +19,7 @@ func (o *origin) openDoors() error {
 		if err != nil {
 			return err
 		}
-		o.doors.RTMP = o.ingest.RTMPURL(httpapi.Reachable(listener.Addr()).String())
+		o.doors.RTMP = o.ingest.RTMPURL(machine.SharedAddr(listener.Addr()).String())
 		o.Go(func(ctx context.Context) error { return o.ingest.ServeRTMP(ctx, listener) })
 	}
 	if o.cfg.Stdin != nil {
@@ -40,7 +40,7 @@ func (o *origin) openDoors() error {
 		if err != nil {
 			return nil, err
 		}
-		o.doors.SRT = o.ingest.SRTURL(httpapi.Reachable(listener.Addr()).String())
+		o.doors.SRT = o.ingest.SRTURL(machine.SharedAddr(listener.Addr()).String())
 		o.Go(listener.Serve)
 		return listener.Addr(), nil
 	})

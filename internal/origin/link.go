@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,11 +9,9 @@ import (
 
 	"umbra/internal/health"
 	"umbra/internal/invite"
+	"umbra/internal/machine"
 	"umbra/internal/wire"
 )
-
-// perFamily is how many of the machine's own IPv4 or IPv6 addresses go into a link.
-const perFamily = 2
 
 // makeLink names the addresses that the operator gave, or else the socket's.
 func (o *origin) makeLink() error {
@@ -33,11 +30,10 @@ func (o *origin) makeLink() error {
 	if len(o.Link.Origins) == 0 {
 		ips := []netip.Addr{bound.Addr()}
 		if bound.Addr().IsUnspecified() {
-			own, err := net.InterfaceAddrs()
-			if err != nil {
+			var err error
+			if ips, err = machine.Addresses(); err != nil {
 				return fmt.Errorf("cannot list this machine's addresses, so give --advertise: %w", err)
 			}
-			ips = widest(own)
 			o.Health.RaiseIf(!slices.ContainsFunc(ips, isPublic4), localLink)
 		}
 		for _, ip := range ips {
@@ -65,30 +61,6 @@ func advertised(text string, port uint16) (invite.Address, error) {
 }
 
 func isPublic4(ip netip.Addr) bool { return ip.Is4() && wire.ScopeOf(ip) == wire.Public }
-
-// widest picks the addresses that reach furthest in each family, in an order
-// that is the same at every start. Loopback is the last resort.
-func widest(own []net.Addr) []netip.Addr {
-	var all, picked []netip.Addr
-	for _, a := range own {
-		if prefix, err := netip.ParsePrefix(a.String()); err == nil && wire.ScopeOf(prefix.Addr()) <= wire.Private {
-			all = append(all, prefix.Addr())
-		}
-	}
-	slices.SortFunc(all, func(a, b netip.Addr) int {
-		return cmp.Or(cmp.Compare(a.BitLen(), b.BitLen()), cmp.Compare(wire.ScopeOf(a), wire.ScopeOf(b)), a.Compare(b))
-	})
-	for i, ip := range all {
-		first := slices.IndexFunc(all, func(a netip.Addr) bool { return a.Is4() == ip.Is4() })
-		if i < first+perFamily && wire.ScopeOf(ip) == wire.ScopeOf(all[first]) {
-			picked = append(picked, ip)
-		}
-	}
-	if len(picked) == 0 {
-		return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}
-	}
-	return picked
-}
 
 var localLink = health.Warning{
 	Code: "local-link", Severity: health.Degraded,

@@ -56,7 +56,7 @@ type origin struct {
 	source  *source
 	ingest  *encoder.Ingest
 	doors   doors
-	history history
+	history *history
 }
 
 // doors are the addresses for encoders. They hold the stream key.
@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer d.Close()
-	o := &origin{Daemon: d, cfg: cfg}
+	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
 	for _, step := range []func() error{o.makeLink, o.openDisk, o.root, o.openDoors} {
 		if err := step(); err != nil {
 			return err
@@ -87,8 +87,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	o.route()
 	o.Go(o.record.run)
+	o.Go(o.history.run)
 	o.EachSecond(o.watcher())
-	return o.Run(ctx, daemon.Ready{RTMPURL: o.doors.RTMP, SRTURL: o.doors.SRT, Token: o.secrets.Token})
+	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: o.doors.RTMP, SRTURL: o.doors.SRT, Token: o.secrets.Token})
 }
 
 const leastRate = 50 * unit.Kbps
@@ -120,7 +121,9 @@ func (o *origin) openDisk() (err error) {
 	if o.cfg.Reopen {
 		o.record.setEnded(false)
 	}
-	o.Health.RaiseIf(o.record.ended(), alreadyEnded)
+	if o.record.ended() {
+		o.noteEnded()
+	}
 	return nil
 }
 
@@ -133,11 +136,12 @@ func (o *origin) root() (err error) {
 	keep := archive.NewOrigin(o.ArchiveConfig())
 	o.Archive = keep
 	o.Go(keep.Run)
+	o.countLosses(keep)
 	o.EachSecond(func(context.Context, peer.Status) {
 		keepers := keep.SomeKeepers()
 		o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.SetKeepers(keepers) })
 	})
-	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save}
+	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropJudge{rate: o.cfg.Rate, health: o.Health}}
 	o.Peer, err = peer.New(peer.Config{
 		Socket:    o.Socket,
 		Key:       o.Key.Private(),
@@ -169,12 +173,12 @@ func (signed) Gap(_, _ uint64)       {}
 
 func (o *origin) route() {
 	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
-		s.Encoder = o.ingest.Status()
+		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})
 	o.Web.Handle("/", web.Handler(web.Console))
 	o.Web.Handle("GET /link.png", web.QR(o.Link.String()))
-	o.Web.Handle("GET /history", &o.history)
+	o.Web.Handle("GET /history", o.history)
 	o.Web.Guarded("POST /source", o.source)
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, o.doors)
@@ -190,5 +194,6 @@ func (o *origin) end() {
 	case <-time.After(slowWrite):
 	}
 	o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.Slicer.End() })
+	o.noteEnded()
 	o.Log.Info("the operator ended the broadcast")
 }

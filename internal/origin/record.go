@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/archive"
 	"umbra/internal/datadir"
 	"umbra/internal/health"
 	"umbra/internal/peer"
@@ -34,9 +35,10 @@ type record struct {
 }
 
 type remembered struct {
-	Reserved uint64    `json:"reserved"` // chunk numbers up to this may be in use
-	At       time.Time `json:"reserved_at,omitzero"`
-	Ended    bool      `json:"ended"`
+	Reserved uint64         `json:"reserved"` // chunk numbers up to this may be in use
+	At       time.Time      `json:"reserved_at,omitzero"`
+	Ended    bool           `json:"ended"`
+	Losses   archive.Losses `json:"losses,omitzero"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/chunk"
@@ -29,6 +30,8 @@ type source struct {
 	health *health.Set
 	ended  func() bool
 	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
+	drops  dropJudge
+	posted atomic.Bool // the newest chunk came from a POST
 
 	// Guarded by the peer's lock.
 	onAir   *feed
@@ -63,6 +66,8 @@ func (f *feed) BeginChunk(keyframe bool) {
 		}
 		f.abort(node)
 		f.onAir, f.inChunk, f.heard = f, true, now
+		f.posted.Store(f.hangUp != nil)
+		f.drops.beginChunk(time.Now())
 		node.Slicer.BeginChunk(now, keyframe)
 	})
 	if contested {
@@ -88,6 +93,7 @@ func (f *feed) write(p []byte, last bool) {
 	var whole *chunk.Chunk
 	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
 		if len(p) > 0 {
+			f.drops.write(len(p))
 			node.Slicer.Write(now, p)
 		}
 		if last {

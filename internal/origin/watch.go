@@ -1,24 +1,20 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net/http"
-	"slices"
-	"strconv"
-	"sync"
 	"time"
 
+	"umbra/internal/archive"
 	"umbra/internal/health"
 	"umbra/internal/httpapi"
 	"umbra/internal/peer"
-	"umbra/internal/tree"
 )
 
 const (
-	historySeconds = 3600
-	alarmFor       = 30 * time.Second
+	alarmFor = 30 * time.Second
+	// In a large audience somebody is always behind. From these shares on, the warning is degraded and critical.
+	someBehind, manyBehind = 0.01, 0.1
 	// settleSeconds is how long after a start returning peers may show numbers from the last run.
 	settleSeconds = 15
 )
@@ -43,59 +39,55 @@ var (
 
 // watcher returns what looks at the figures each second, for the console and for alarms.
 func (o *origin) watcher() func(context.Context, peer.Status) {
-	var last tree.OriginStatus
-	seconds := 0
+	var jumps, seconds int
 	return func(_ context.Context, p peer.Status) {
-		o.history.add(httpapi.StatusOf(p), p.Origin)
-		if p.Origin.DroppedChunks > last.DroppedChunks {
-			o.Health.RaiseFor(health.Warning{
-				Code: "over-budget", Severity: health.Critical,
-				Text:   fmt.Sprintf("The source sent more than the declared %v Mbps, so chunks were dropped and viewers saw gaps.", o.cfg.Rate.InMbps()),
-				Advice: "Lower the encoder's bitrate and cap it (CBR, or -maxrate and -bufsize), or restart with a higher --stream.",
-			}, alarmFor)
-		}
-		if seconds++; seconds > settleSeconds && p.Origin.Jumps > last.Jumps {
+		s := httpapi.StatusOf(p)
+		o.history.add(sampleOf(s))
+		warnOfAudience(o.Health, s.Origin.Audience)
+		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)
+		if seconds++; seconds > settleSeconds && p.Origin.Jumps > jumps {
 			o.Health.RaiseFor(twoOrigins, alarmFor)
 		}
-		last = p.Origin
+		jumps = p.Origin.Jumps
 	}
 }
 
-// sample is one second of GET /history.
-type sample struct {
-	TimeMS    int64   `json:"time_ms"`
-	Viewers   uint32  `json:"viewers"`
-	Spare     int     `json:"spare"`
-	Queue     int     `json:"queue"`
-	Behind    uint32  `json:"behind"`
-	MeanLagS  float64 `json:"mean_lag_s"`
-	MaxLagS   float64 `json:"max_lag_s"`
-	MeanDepth float64 `json:"mean_depth"`
-	MaxDepth  uint8   `json:"max_depth"`
-}
-
-// history is the last hour, so that a console opened late still has its charts.
-type history struct {
-	mu      sync.Mutex
-	samples []sample
-}
-
-func (h *history) add(s httpapi.Status, o tree.OriginStatus) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	t := s.Subtree
-	h.samples = append(h.samples, sample{s.OriginTimeMS, t.Size, o.Spare, o.Queue, t.Behind, t.MeanLagS, t.MaxLagS, t.MeanDepth, t.MaxDepth})
-	h.samples = h.samples[max(0, len(h.samples)-historySeconds):]
-}
-
-func (h *history) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	after, err := strconv.ParseInt(cmp.Or(r.FormValue("after"), "0"), 10, 64)
-	if err != nil {
-		http.Error(w, "after must be a time in Unix milliseconds", http.StatusBadRequest)
-		return
+func warnOfAudience(warnings *health.Set, a httpapi.Audience) {
+	admitted := a.Watching + a.Behind
+	behind := health.Warning{
+		Code: "viewers-behind", Severity: health.Critical,
+		Text: fmt.Sprintf("Viewers who are behind or cut off: %d of %d.", a.Behind, admitted),
+		Advice: "If it lasts, check the origin's internet connection and stop other uploads on it. " +
+			"If there are no spare slots, have volunteers with fast connections start watching.",
 	}
-	h.mu.Lock()
-	samples := append([]sample{}, h.samples...)
-	h.mu.Unlock()
-	httpapi.WriteJSON(w, slices.DeleteFunc(samples, func(s sample) bool { return s.TimeMS <= after }))
+	if float64(a.Behind) < someBehind*float64(admitted) {
+		behind.Severity, behind.Advice = health.Notice, "So few usually have trouble with their own connections. There is nothing to do."
+	} else if float64(a.Behind) < manyBehind*float64(admitted) {
+		behind.Severity = health.Degraded
+	}
+	warnings.RaiseIf(a.Behind > 0, behind)
+	warnings.RaiseIf(a.Queue > 0, health.Warning{
+		Code: "viewers-queued", Severity: health.Degraded,
+		Text:   fmt.Sprintf("People waiting in the queue: %d. There is no room for them yet, and those watching keep their picture.", a.Queue),
+		Advice: "Have volunteers with fast connections start watching. Each makes room for several more.",
+	})
+}
+
+// noteEnded replaces the warnings about the source and the audience, whose advice no longer applies.
+func (o *origin) noteEnded() {
+	for _, prefix := range []string{"encoder-", "viewers-", dropWarning, twoSources.Code} {
+		o.Health.Mute(prefix)
+	}
+	o.Health.Raise(alreadyEnded)
+}
+
+// countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.
+func (o *origin) countLosses(keep *archive.Origin) {
+	earlier := o.record.current().Losses
+	keep.CountLosses(earlier, 0)
+	o.EachSecond(func(_ context.Context, p peer.Status) {
+		if total := keep.CountLosses(earlier, p.Origin.DroppedChunks); total != o.record.current().Losses {
+			o.record.update(func(s *remembered) { s.Losses = total })
+		}
+	})
 }

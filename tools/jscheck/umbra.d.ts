@@ -27,7 +27,7 @@ interface Status {
   can_control: boolean;
   link: string;
   warnings: Warning[];
-  origin?: { queue: number; spare: number };
+  origin?: { run: string; watching: number; behind: number; queue: number; spare: number; posting: boolean };
   encoder?: EncoderStatus;
   archive?: ArchiveStatus;
 }
@@ -74,15 +74,20 @@ interface ArchiveStatus {
   bytes: number;
   caught_up: boolean;
   keeper?: KeeperStatus;
-  origin?: {
-    chunks_archived: number;
-    chunks_waiting: number;
-    chunks_lost: number;
-    files_archived: number;
-    at_risk: number;
-    at_risk_shelves?: ShelfAtRisk[];
-    free_bytes: number;
-  };
+  origin?: ArchiveAtOrigin;
+}
+
+interface ArchiveAtOrigin {
+  state: "starting" | "at-risk" | "few-hosts" | "waiting" | "lost" | "catching-up" | "safe";
+  chunks_archived: number;
+  chunks_waiting: number;
+  chunks_lost: number;
+  chunks_dropped: number;
+  files_archived: number;
+  at_risk: number;
+  at_risk_shelves?: ShelfAtRisk[];
+  free_bytes: number;
+  takers: { hosts: number };
 }
 
 interface ShelfAtRisk {
@@ -114,6 +119,7 @@ interface KeeperStatus {
 interface Sample {
   time_ms: number;
   viewers: number;
+  behind: number;
   spare: number;
   queue: number;
   mean_lag_s: number;

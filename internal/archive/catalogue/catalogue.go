@@ -33,6 +33,7 @@ func (h Heads) Ahead(other Heads) bool {
 // Totals count what a catalogue lists. What was registered twice counts twice.
 type Totals struct {
 	Items, Bytes int64
+	Chunks       int64 // the items that are seconds of the stream
 	DiskBytes    int64 // of the catalogue itself
 }
 
@@ -131,6 +132,9 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 		c.totals.Bytes += sh.Size
 	}
 	c.totals.Items += int64(len(e.Files))
+	if e.Telescope == Stream {
+		c.totals.Chunks += int64(len(e.Files))
+	}
 }
 
 func (c *Catalogue) offsets(run uint64) []int64 {

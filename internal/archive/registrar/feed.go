@@ -71,6 +71,9 @@ func (f *Feed) Save(c *chunk.Chunk) {
 	}
 }
 
+// Lost counts the chunks of this run for which there was room neither on keepers nor here.
+func (f *Feed) Lost() int64 { return f.lost.Load() }
+
 // Chunk never blocks.
 func (f *Feed) Chunk(c *chunk.Chunk) { f.add(fed{Chunk: c, shown: true}, maxQueued) }
 

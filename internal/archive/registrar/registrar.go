@@ -59,8 +59,8 @@ type Registrar struct {
 	checkpointer *checkpointer
 	recovering   atomic.Bool // from a lost disk
 
-	files  atomic.Int64
-	survey atomic.Pointer[Status]
+	unannounced unannounced
+	survey      atomic.Pointer[Status]
 }
 
 // Open reads what is on disk. Chunks come through feed.
@@ -210,8 +210,6 @@ func asHolders(keepers []*place.Keeper) (holders []catalogue.Holder) {
 
 func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*place.Keeper) {
 	r.checkpointer.sign(signed.Position())
-	if e.Telescope != catalogue.Stream {
-		r.files.Add(int64(len(e.Files)))
-	}
+	r.unannounced.remove(signed.Position())
 	r.archived(Archived{e, holders})
 }

@@ -44,6 +44,9 @@ func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalog
 		*next = catalogue.Position{Run: r.checkpointer.newLog()}
 	}
 	signed := catalogue.Sign(r.Key, *next, e)
+	if len(holders[0]) > 0 { // a revocation has no holders, and no items
+		r.unannounced.add(*next, e)
+	}
 	// If this fails the entry has reached nobody, so its position is still free.
 	added, err := r.Catalogue.Append([]catalogue.Signed{signed})
 	if err != nil || len(added) == 0 {

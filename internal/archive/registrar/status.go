@@ -3,8 +3,10 @@ package registrar
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/task"
@@ -19,7 +21,7 @@ const (
 	surveyCost = 100 * time.Microsecond
 )
 
-// Status is the origin's figures. Counts of items are since it started.
+// Status is the origin's figures. The items archived are those of every run.
 type Status struct {
 	ChunksArchived int64 `json:"chunks_archived"`
 	// ChunksWaiting found too few keepers, and lie on the origin's disk, or in memory while that fails.
@@ -33,6 +35,9 @@ type Status struct {
 	AtRiskShelves []Risk `json:"at_risk_shelves,omitempty"`
 	PledgedBytes  int64  `json:"pledged_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
+	Takers        Takers `json:"takers"`
+	// Surveyed is false until the keepers and their shelves have been counted once.
+	Surveyed bool `json:"-"`
 	// WriteError says why the origin's files wait in memory, and ReadError why a waiting chunk cannot be read.
 	WriteError, ReadError error `json:"-"`
 }
@@ -42,9 +47,49 @@ func (r *Registrar) Status() Status {
 	s := *r.survey.Load()
 	spool := r.stream.spool
 	waiting, damaged := spool.count()
-	s.ChunksArchived, s.ChunksWaiting, s.ChunksLost = r.stream.archived.Load(), waiting, damaged+r.stream.feed.lost.Load()
-	s.FilesArchived, s.WriteError, s.ReadError = r.files.Load(), spool.fs.Trouble(), spool.unreadable()
+	s.ChunksWaiting, s.ChunksLost = waiting, damaged+r.stream.feed.Lost()
+	s.ChunksArchived, s.FilesArchived = r.unannounced.subtractFrom(r.Catalogue)
+	s.WriteError, s.ReadError = spool.fs.Trouble(), spool.unreadable()
 	return s
+}
+
+// unannounced holds the entries that are in the origin's catalogue, but not yet
+// on three hosts. Their items do not count as archived.
+type unannounced struct {
+	mu      sync.Mutex
+	entries map[catalogue.Position]*catalogue.Entry
+}
+
+func (u *unannounced) add(at catalogue.Position, e *catalogue.Entry) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.entries == nil {
+		u.entries = map[catalogue.Position]*catalogue.Entry{}
+	}
+	u.entries[at] = e
+}
+
+func (u *unannounced) remove(at catalogue.Position) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.entries, at)
+}
+
+func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	totals, heads := c.Totals(), c.Heads()
+	chunks, files = totals.Chunks, totals.Items-totals.Chunks
+	for at, e := range u.entries {
+		switch {
+		case at.Index >= heads[at.Run]: // not in the catalogue yet
+		case e.Telescope == catalogue.Stream:
+			chunks -= int64(len(e.Files))
+		default:
+			files -= int64(len(e.Files))
+		}
+	}
+	return max(0, chunks), max(0, files)
 }
 
 func (r *Registrar) watch(ctx context.Context) {
@@ -53,7 +98,7 @@ func (r *Registrar) watch(ctx context.Context) {
 		ids := r.Catalogue.Shelves()
 		slices.Sort(ids)
 		present, holders := r.View(ids)
-		var s Status
+		s := Status{Surveyed: true, Takers: r.countTakers(present)}
 		for _, k := range present {
 			s.PledgedBytes, s.FreeBytes = s.PledgedBytes+min(k.Quota, 1<<50), s.FreeBytes+min(k.Free, 1<<50)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -31,9 +30,8 @@ const (
 // spool, and is then deposited like a file.
 type stream struct {
 	*Registrar
-	feed     *Feed
-	spool    *spool
-	archived atomic.Int64
+	feed  *Feed
+	spool *spool
 
 	mu        sync.Mutex
 	committee place.Committee
@@ -151,7 +149,6 @@ func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) er
 	t.lodged = append(t.lodged, k)
 	if hosts := place.Distinct(t.lodged); !t.archived && len(hosts) >= place.Quorum {
 		t.archived = true
-		t.stream.archived.Add(1)
 		t.announce(t.signed, t.entry, [][]*place.Keeper{hosts})
 	}
 	return nil
@@ -197,7 +194,6 @@ func (s *stream) retry(ctx context.Context) {
 				}
 				switch err := s.deposit(ctx, depositor, file); {
 				case err == nil:
-					s.archived.Add(1)
 					s.spool.remove(file)
 				case gone(err):
 					if s.spool.lose(file) {

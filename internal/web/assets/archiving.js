@@ -3,6 +3,20 @@
 import { fill, find, make, say, show, write } from "./dom.js";
 import { bytes, count, plural, utc } from "./format.js";
 
+/** The seconds of the show that are not in the archive and never will be. @param {ArchiveAtOrigin} origin */
+const missing = (origin) => origin.chunks_lost + origin.chunks_dropped;
+
+/** The card's verdict, for each archive.origin.state. @type {Record<ArchiveAtOrigin["state"], (origin: ArchiveAtOrigin) => [string, Tone]>} */
+const VERDICTS = {
+  "starting": () => ["The archive has not been checked yet.", "plain"],
+  "at-risk": (origin) => [`At risk: ${plural(origin.at_risk, "shelf", "shelves")} with fewer than three hosts present.`, "critical"],
+  "few-hosts": ({ takers }) => [`Archiving needs keepers with room on three hosts, and has ${takers.hosts || "none"}. Until then the show waits on the origin.`, "degraded"],
+  "waiting": () => ["Part of the show is only on the origin, and waits for keepers.", "degraded"],
+  "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived. The rest is on three hosts.`, "critical"],
+  "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
+  "safe": () => ["Nothing is at risk.", "good"],
+};
+
 /** @param {ShelfAtRisk} shelf */
 function riskLine({ telescope, name, time, files, hosts }) {
   const first = telescope === "stream" ? `The show at ${utc(time)}` : `${telescope}/${name}`;
@@ -11,26 +25,35 @@ function riskLine({ telescope, name, time, files, hosts }) {
     make("strong", { "data-tone": hosts > 1 ? "degraded" : "critical" }, hosts ? plural(hosts, "host") : "no host"));
 }
 
-/** @param {ArchiveStatus} archive */
-export function showArchive({ origin, keepers, bytes: size }) {
-  if (!origin) return;
-  const chunks = origin.chunks_archived + origin.chunks_waiting + origin.chunks_lost;
+/** @param {ArchiveAtOrigin | undefined} origin */
+function showRisks(origin) {
+  const listed = origin?.at_risk_shelves ?? [];
+  const more = (origin?.at_risk ?? 0) - listed.length;
+  fill("at-risk-items", [...listed.map(riskLine), ...(listed.length && more > 0 ? [make("li", {}, `and ${plural(more, "more shelf", "more shelves")}`)] : [])]);
+  show({ "at-risk-items": listed.length > 0 });
+}
+
+/** @param {ArchiveStatus | undefined} archive undefined while the origin does not answer */
+export function showArchive(archive) {
+  const origin = archive?.origin;
+  const progress = find("archive-progress", HTMLProgressElement);
+  if (origin) say("at-risk", ...VERDICTS[origin.state](origin));
+  else say("at-risk", "", "plain");
+  showRisks(origin);
+  if (!origin || origin.state === "starting") {
+    write({ "archived": "Not known", "waiting": "–", "files": "–", "keepers": "–", "hosts": "–", "archive-size": "–", "free": "–" });
+    progress.value = 0;
+    return;
+  }
+  const chunks = origin.chunks_archived + origin.chunks_waiting + missing(origin);
   write({
     "archived": `${count(origin.chunks_archived)} of ${plural(chunks, "second")} archived`,
     "waiting": count(origin.chunks_waiting),
     "files": count(origin.files_archived),
-    "keepers": count(keepers),
-    "archive-size": bytes(size),
+    "keepers": count(archive.keepers),
+    "hosts": count(origin.takers.hosts),
+    "archive-size": bytes(archive.bytes),
     "free": bytes(origin.free_bytes),
   });
-  find("archive-progress", HTMLProgressElement).value = origin.chunks_archived / Math.max(1, chunks);
-  if (origin.at_risk) say("at-risk", `At risk: ${plural(origin.at_risk, "shelf", "shelves")} with fewer than three hosts present.`, "critical");
-  else if (origin.chunks_lost) say("at-risk", `${plural(origin.chunks_lost, "second")} of the show could not be archived.`, "critical");
-  else if (keepers < 3) say("at-risk", "Archiving needs keepers on three hosts. Until then the show waits on this disk.", "degraded");
-  else say("at-risk", "Nothing is at risk.", "good");
-
-  const listed = origin.at_risk_shelves ?? [];
-  const more = origin.at_risk - listed.length;
-  fill("at-risk-items", [...listed.map(riskLine), ...(listed.length && more > 0 ? [make("li", {}, `and ${plural(more, "more shelf", "more shelves")}`)] : [])]);
-  show({ "at-risk-items": listed.length > 0 });
+  progress.value = origin.chunks_archived / Math.max(1, chunks);
 }

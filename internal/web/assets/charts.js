@@ -7,13 +7,15 @@ import { compact, count, seconds, utc } from "./format.js";
 const MAX_SAMPLES = 3600;
 const LEAST_SPAN_S = 60;
 const HEIGHT = 150;
+/** Samples come each second. Between two that are further apart than this, the origin was down. */
+const OUTAGE_MS = 2500;
 
 const style = getComputedStyle(document.documentElement);
 const colour = (/** @type {string} */ name) => style.getPropertyValue(name);
 
 /** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>}[]} */
 const CHARTS = [
-  { id: "chart-audience", show: count, lines: { viewers: "Watching" } },
+  { id: "chart-audience", show: count, lines: { viewers: "Watching", behind: "Behind" } },
   { id: "chart-room", show: count, lines: { spare: "Spare", queue: "Queued" } },
   { id: "chart-lag", show: seconds, lines: { mean_lag_s: "Mean", max_lag_s: "Worst" } },
   { id: "chart-depth", show: (n) => String(Number(n.toFixed(1))), lines: { mean_depth: "Mean", max_depth: "Deepest" } },
@@ -46,7 +48,10 @@ const plots = CHARTS.map(({ id, show, lines }) => {
         width: 1.5,
         points: { show: false },
         // With no cursor on the chart, the legend gives the newest value.
-        value: (/** @type {uPlot} */ self, /** @type {number | null} */ value) => show(value ?? self.data[i + 1]?.at(-1) ?? 0),
+        value: (/** @type {uPlot} */ self, /** @type {number | null} */ value) => {
+          const known = typeof self.legend.idx === "number" ? value : self.data[i + 1]?.at(-1);
+          return typeof known === "number" ? show(known) : "–";
+        },
       })),
     ],
   }, undefined, box);
@@ -56,15 +61,35 @@ const plots = CHARTS.map(({ id, show, lines }) => {
 
 /** @type {Sample[]} */
 let samples = [];
+/** The run of the origin that gave the samples, and when the newest came, by this page's clock. */
+let sampledRun = "", sampledAt = 0;
 
-/** Fetches the samples that are new, and redraws. */
-export async function refreshCharts() {
+/** A new run is asked for all that it has, since it may be another broadcast. @param {string} run */
+async function fetchSamples(run) {
   /** @type {Sample[]} */
-  const fresh = await request(`/history?after=${samples.at(-1)?.time_ms ?? 0}`).catch(() => []);
-  const newest = samples.at(-1)?.time_ms ?? 0;
-  samples = samples.concat(fresh.filter((sample) => sample.time_ms > newest)).slice(-MAX_SAMPLES);
-  const times = samples.map((sample) => sample.time_ms / 1000);
+  const fresh = await request(`/history?after=${run === sampledRun ? samples.at(-1)?.time_ms ?? 0 : 0}`).catch(() => []);
+  if (!fresh.length) return;
+  const earlier = run === sampledRun ? samples.filter((sample) => sample.time_ms < fresh[0].time_ms) : [];
+  samples = earlier.concat(fresh).slice(-MAX_SAMPLES);
+  [sampledRun, sampledAt] = [run, Date.now()];
+}
+
+/** The samples, with an empty one in each outage and at the end of one that goes on. uPlot draws no line through those. */
+function withOutages() {
+  /** @type {(Partial<Sample> & {time_ms: number})[]} */
+  const points = samples.flatMap((sample, i) =>
+    i && sample.time_ms - samples[i - 1].time_ms > OUTAGE_MS ? [{ time_ms: sample.time_ms - OUTAGE_MS / 2 }, sample] : [sample]);
+  const newest = samples.at(-1), silentMs = Date.now() - sampledAt;
+  if (newest && silentMs > OUTAGE_MS) points.push({ time_ms: newest.time_ms + silentMs });
+  return points;
+}
+
+/** Fetches the samples that are new, and redraws. @param {string | undefined} run the origin's, if it answers */
+export async function refreshCharts(run) {
+  if (run) await fetchSamples(run);
+  const points = withOutages();
+  const times = points.map((point) => point.time_ms / 1000);
   for (const { plot, keys } of plots) {
-    plot.setData([times, ...keys.map((key) => samples.map((sample) => sample[key]))]);
+    plot.setData([times, ...keys.map((key) => points.map((point) => point[key] ?? null))]);
   }
 }

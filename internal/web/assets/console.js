@@ -1,9 +1,9 @@
-// The operator's console.
+// The operator's console. All of it is drawn from the newest /status, so it follows an origin that restarts.
 
 import { followStatus } from "./api.js";
 import { showArchive } from "./archiving.js";
 import { refreshCharts } from "./charts.js";
-import "./controls.js";
+import { showControls } from "./controls.js";
 import { find, say, show, write } from "./dom.js";
 import { count, mbps, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
@@ -12,56 +12,84 @@ import { showWarnings } from "./warnings.js";
 
 /** @param {Status | null} status @returns {[string, Tone]} */
 function describe(status) {
-  if (!status) return ["Not running", "critical"];
+  if (!status) return ["No answer", "critical"];
   if (status.state === "ended") return ["Ended", "plain"];
   return status.state === "live" ? ["On air", "good"] : ["No source", "degraded"];
 }
 
-/** @param {Status} status */
-function showAudience({ subtree, origin, children }) {
-  const anyone = subtree.size > 0;
+/** @param {number | undefined} value @param {(n: number) => string} format */
+const figure = (value, format) => (value === undefined ? "–" : format(value));
+
+/** @param {Status | null} status */
+function showAudience(status) {
+  const origin = status?.origin;
+  const tree = status?.subtree.size ? status.subtree : undefined;
   write({
-    "viewers": count(subtree.size),
-    "spare": count(origin?.spare ?? 0),
-    "queue": count(origin?.queue ?? 0),
-    "behind": count(subtree.behind),
-    "lag": anyone ? seconds(subtree.mean_lag_s) : "–",
-    "depth": anyone ? count(subtree.max_depth) : "–",
-    "tree-detail": children.length
-      ? `The origin feeds ${plural(children.length, "viewer")}. A ring is a hop, a ray reaches as deep as its branch, and a number counts its viewers. The dots are the busiest relays.`
-      : "Nobody is watching yet. Share the link.",
+    "viewers": figure(origin?.watching, count),
+    "spare": figure(origin?.spare, count),
+    "queue": figure(origin?.queue, count),
+    "behind": figure(origin?.behind, count),
+    "lag": figure(tree?.mean_lag_s, seconds),
+    "depth": figure(tree?.max_depth, count),
+    "tree-detail": describeTree(status),
   });
-  showTreeTop(children);
+  showTreeTop(status?.children ?? []);
 }
 
-/** @param {Status} status */
-function showEncoder({ encoder, state, stream_mbps }) {
-  const connected = !!encoder?.connected;
-  show({ "encoder-figures": connected });
-  if (!encoder || !connected) {
-    write(state === "live"
-      ? { "encoder": "A program is the source", "encoder-detail": "It posts chunks to /source." }
-      : { "encoder": "No encoder is connected", "encoder-detail": `Set it to H.264 and AAC, a keyframe every second, and a constant ${mbps(stream_mbps)} or a little less in all.` });
-    return;
+/** @param {Status | null} status */
+function describeTree(status) {
+  if (!status) return "Not known.";
+  if (!status.children.length) return status.state === "ended" ? "Nobody is connected." : "Nobody is connected. Share the link.";
+  return `The origin feeds ${plural(status.children.length, "computer")}. A ring is a hop, a ray reaches as deep as its branch, ` +
+    "and a number counts its viewers and keepers. The dots are the busiest relays.";
+}
+
+/** The encoder's card, as a heading and a line below it. @param {Status | null} status */
+function describeSource(status) {
+  if (!status) return ["Not known", ""];
+  const { encoder, state, stream_mbps } = status;
+  if (state === "ended") return ["The broadcast has ended", "No stream goes out. You can stop the encoder."];
+  if (encoder?.connected) {
+    return [
+      encoder.width ? `${encoder.width} × ${encoder.height} at ${Number(encoder.fps.toFixed(2))} fps` : "Connected",
+      `${encoder.protocol}${encoder.from ? ` from ${encoder.from}` : ""}. The tree is planned for ${mbps(stream_mbps)}.`,
+    ];
   }
+  if (status.origin?.posting) return ["A program is the source", "It posts chunks to /source."];
+  return ["No encoder is connected", `Set it to H.264 and AAC, a keyframe every second, and a constant ${mbps(stream_mbps)} or a little less in all.`];
+}
+
+/** @param {Status | null} status */
+function showEncoder(status) {
+  const [heading, detail] = describeSource(status);
+  write({ "encoder": heading, "encoder-detail": detail });
+  const encoder = status?.state === "ended" ? undefined : status?.encoder;
+  show({ "encoder-figures": !!encoder?.connected });
+  if (!encoder) return;
   write({
-    "encoder": encoder.width ? `${encoder.width} × ${encoder.height} at ${Number(encoder.fps.toFixed(2))} fps` : "Connected",
-    "encoder-detail": `${encoder.protocol}${encoder.from ? ` from ${encoder.from}` : ""}. The tree is planned for ${mbps(stream_mbps)}.`,
     "encoder-rate": mbps(encoder.mbps),
     "encoder-peak": mbps(encoder.peak_mbps),
-    "encoder-keyframes": encoder.keyframe_s ? seconds(encoder.keyframe_s) : "–",
+    "encoder-keyframes": figure(encoder.keyframe_s || undefined, seconds),
     "encoder-audio": encoder.audio || "None",
   });
+}
+
+/** The picture's address holds the link, so that the browser fetches it again for a new one. @param {string} link */
+function showLink(link) {
+  offer("link", link);
+  const qr = find("qr", HTMLImageElement);
+  const address = `/link.png?${new URLSearchParams({ link })}`;
+  const failed = qr.complete && !qr.naturalWidth;
+  if (failed || qr.getAttribute("src") !== address) qr.src = address;
 }
 
 followStatus((status) => {
   say("state", ...describe(status));
   showWarnings(status);
-  if (!status) return;
   showAudience(status);
   showEncoder(status);
-  if (status.archive) showArchive(status.archive);
-  offer("link", status.link);
-  find("end-button", HTMLButtonElement).disabled = status.state === "ended";
-  refreshCharts();
+  showArchive(status?.archive);
+  showControls(status);
+  if (status) showLink(status.link);
+  refreshCharts(status?.origin?.run);
 });

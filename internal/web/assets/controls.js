@@ -6,14 +6,20 @@ import { offer, onConfirm, onSubmit } from "./forms.js";
 
 const STORED = "umbra-token";
 
-let token = "";
+let token = sessionStorage.getItem(STORED) ?? "";
+/** The origin's run for which the token was last tried. @type {string | undefined} */
+let triedRun;
 
-/** Tries a token by asking for the encoder's addresses, which hold the stream key. @param {string} candidate */
-async function unlock(candidate) {
-  if (!/^[!-~]+$/.test(candidate)) throw new Error("That is not a token. The origin prints it when it starts.");
+/** @param {string} candidate */
+async function accepts(candidate) {
+  return /^[!-~]+$/.test(candidate) && (await request("/status", { token: candidate })).can_control;
+}
+
+/** Shows the controls and the encoder's addresses, which hold the stream key. @param {string} accepted */
+async function unlock(accepted) {
   /** @type {{rtmp_url?: string, srt_url?: string}} */
-  const { rtmp_url: rtmp = "", srt_url: srt = "" } = await request("/control/ingest", { token: candidate });
-  token = candidate;
+  const { rtmp_url: rtmp = "", srt_url: srt = "" } = await request("/control/ingest", { token: accepted });
+  token = accepted;
   sessionStorage.setItem(STORED, token);
   // OBS asks for the two halves of the address separately.
   const cut = rtmp.lastIndexOf("/");
@@ -21,21 +27,60 @@ async function unlock(candidate) {
   offer("rtmp-key", rtmp.slice(cut + 1));
   offer("srt-url", srt);
   show({ unlock: false, unlocked: true, rtmp: !!rtmp, srt: !!srt });
-  return "";
+}
+
+/** @param {string} reason */
+function lock(reason) {
+  token = "";
+  sessionStorage.removeItem(STORED);
+  show({ unlock: true, unlocked: false });
+  say("unlock-result", reason, "critical");
+}
+
+/** An origin that has restarted may have another token, stream key or port. @param {string | undefined} run */
+async function retryToken(run) {
+  triedRun = run;
+  try {
+    if (await accepts(token)) await unlock(token);
+    else lock("The origin does not take this page's token. Enter the one that it printed at its last start.");
+  } catch (error) {
+    triedRun = undefined;
+    say("unlock-result", messageOf(error), "critical");
+  }
+}
+
+/** @param {Status | null} status */
+export function showControls(status) {
+  const canEnd = !!status && status.state !== "ended";
+  const run = status?.origin?.run;
+  const restarted = !!run && run !== triedRun;
+  // A question or an error about ending must not outlive the broadcast that it was about.
+  if (!canEnd || restarted) {
+    find("end-dialog", HTMLDialogElement).close();
+    say("end-result", "", "plain");
+  }
+  find("end-button", HTMLButtonElement).disabled = !canEnd;
+  if (restarted && token) retryToken(run);
+  else if (restarted) triedRun = run;
 }
 
 // The origin prints its console's address with the token after the #, which
 // browsers never send. It must not stay on a screen that may be shared.
 function takeToken() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token") ?? sessionStorage.getItem(STORED);
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
   history.replaceState(null, "", location.pathname);
-  if (given) unlock(given).catch((error) => say("unlock-result", messageOf(error), "critical"));
+  if (given) [token, triedRun] = [given, undefined];
 }
 
 takeToken();
 addEventListener("hashchange", takeToken);
-onSubmit("unlock", () => unlock(find("token", HTMLInputElement).value.trim()));
+onSubmit("unlock", async () => {
+  const candidate = find("token", HTMLInputElement).value.trim();
+  if (!await accepts(candidate)) throw new Error("That is not this origin's token. The origin prints it when it starts.");
+  await unlock(candidate);
+  return "";
+});
 onConfirm("end", async () => {
   await request("/control/end", { body: {}, token });
-  return "The broadcast has ended.";
+  return "";
 });

@@ -28,6 +28,8 @@ export function onSubmit(id, act) {
  */
 export function onConfirm(id, act) {
   const dialog = find(`${id}-dialog`, HTMLDialogElement);
+  // The dialog may open with a button under the pointer. The second click of a double click must not answer it.
+  dialog.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
   onSubmit(id, async () => {
     dialog.returnValue = "";
     dialog.showModal();

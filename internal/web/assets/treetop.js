@@ -48,7 +48,7 @@ function describe({ peer, size, subtree }) {
   const facts = subtree
     ? `, down to ${plural(subtree.max_depth, "hop")}, worst lag ${seconds(subtree.max_lag_s)}, ${subtree.behind} behind`
     : "";
-  return `${peer.slice(0, 8)}: ${plural(size, "viewer")}${facts}`;
+  return `${peer.slice(0, 8)}: ${plural(size, "computer")}${facts}`;
 }
 
 /** @param {Child[]} children */
@@ -81,7 +81,7 @@ export function showTreeTop(children) {
         const r = SMALLEST_DOT + (largestDot - SMALLEST_DOT) * Math.sqrt(Math.min(1, dot.size / heaviest));
         const upload = dot.upload_mbps ? `, upload ${mbps(dot.upload_mbps)}` : "";
         return make("svg:circle", { class: "relay", cx, cy, r: r.toFixed(1) },
-          make("svg:title", {}, `At ${plural(dot.route.length + 1, "hop")}: carries ${plural(dot.size - 1, "viewer")}${upload}`));
+          make("svg:title", {}, `At ${plural(dot.route.length + 1, "hop")}: carries ${plural(dot.size - 1, "other")}${upload}`));
       }),
       make("svg:text", { x, y, dy: "0.35em" }, compact(child.size)));
   });

@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"fmt"
+	"strings"
+
+	"umbra/internal/archive/place"
+	"umbra/internal/archive/registrar"
+	"umbra/internal/health"
+)
+
+// fewWaiting chunks in the spool are no cause for a warning.
+const fewWaiting = 5
+
+// Losses counts the seconds of the show that never reached the archive.
+type Losses struct {
+	Dropped int64 `json:"dropped,omitzero"` // over the stream's byte budget
+	Unkept  int64 `json:"unkept,omitzero"`  // no keeper took them, and the origin had no room
+}
+
+// OriginStatus is the "archive.origin" part of /status.
+type OriginStatus struct {
+	registrar.Status
+	// State is the worst that holds of: starting, at-risk, few-hosts, waiting, lost, catching-up and safe.
+	State string `json:"state"`
+	// ChunksDropped went over the stream's byte budget, in any run. They were never signed.
+	ChunksDropped int64 `json:"chunks_dropped"`
+}
+
+// CountLosses takes the losses of earlier runs and the chunks that this run has
+// dropped. It returns the totals, for the caller to keep for the next run.
+func (o *Origin) CountLosses(earlier Losses, dropped int) Losses {
+	known := Losses{earlier.Dropped + int64(dropped), earlier.Unkept}
+	o.losses.Store(&known)
+	return Losses{known.Dropped, known.Unkept + o.feed.Lost()}
+}
+
+// Status is cheap enough to call every second.
+func (o *Origin) Status() Status {
+	s := Status{Role: "origin", Origin: new(OriginStatus)}
+	if r := o.registrar.Load(); r != nil {
+		s.Origin.Status = r.Status()
+		s.fill(r.Node)
+	}
+	if losses := o.losses.Load(); losses != nil {
+		s.Origin.ChunksDropped = losses.Dropped
+		s.Origin.ChunksLost += losses.Unkept
+	}
+	s.Origin.State = s.Origin.worst(s.CaughtUp)
+	return s
+}
+
+func (s *OriginStatus) worst(caughtUp bool) string {
+	switch {
+	case !s.Surveyed:
+		return "starting"
+	case s.AtRisk > 0:
+		return "at-risk"
+	case s.Takers.Hosts < place.Quorum:
+		return "few-hosts"
+	case s.ChunksWaiting > fewWaiting:
+		return "waiting"
+	case s.ChunksLost+s.ChunksDropped > 0:
+		return "lost"
+	case !caughtUp:
+		return "catching-up"
+	}
+	return "safe"
+}
+
+func (o *Origin) warn(status Status) {
+	s, warnings := status.Origin, o.cfg.Health
+	where := "on this disk"
+	if s.WriteError != nil {
+		where = "in memory"
+	}
+	warnings.RaiseIf(s.WriteError != nil, health.Warning{
+		Code: "archive-unwritten", Severity: health.Degraded,
+		Text: fmt.Sprintf("The origin cannot write its own copy of the catalogue and the stream (%v). Keepers still archive both. "+
+			"What they have not yet taken is in memory, and a restart may lose it.", s.WriteError),
+		Advice: "Free some space on the data folder's disk, or check that it works and is writable. No restart is needed.",
+	})
+	warnings.RaiseIf(s.ReadError != nil, health.Warning{
+		Code: "archive-unreadable", Severity: health.Degraded,
+		Text:   fmt.Sprintf("A second of the stream waits on this disk, and cannot be read (%v).", s.ReadError),
+		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
+	})
+	short, waiting := s.Surveyed && s.Takers.Hosts < place.Quorum, s.ChunksWaiting > fewWaiting
+	warnings.RaiseIf(short && (status.Keepers > 0 || waiting), fewHosts(s.Takers))
+	whileWaiting := "Enough keepers are up to take them. If the number does not fall, check the origin's internet connection."
+	if short {
+		whileWaiting = "They are archived as soon as three hosts can take them. Leave the origin running."
+	}
+	warnings.RaiseIf(waiting, health.Warning{
+		Code: "archive-waiting", Severity: health.Degraded, Advice: whileWaiting,
+		Text: fmt.Sprintf("%d seconds of the stream are not archived. They wait %s for keepers.", s.ChunksWaiting, where),
+	})
+	warnings.RaiseIf(s.AtRisk > 0, health.Warning{
+		Code: "archive-at-risk", Severity: health.Degraded,
+		Text:   fmt.Sprintf("Part of the archive is on fewer than three hosts that are up (shelves: %d).", s.AtRisk),
+		Advice: "Bring the absent keepers back, or start more on other hosts. Keepers with room make new copies by themselves.",
+	})
+	warnings.RaiseIf(s.ChunksLost > 0, health.Warning{
+		Code: "archive-lost", Severity: health.Critical, Advice: "Check the origin's disk, and start more keepers.",
+		Text: fmt.Sprintf("The archive lacks %d s of the show, which reached no keepers and which the origin could not keep.", s.ChunksLost),
+	})
+	warnings.RaiseIf(s.ChunksDropped > 0, health.Warning{
+		Code: "archive-dropped", Severity: health.Degraded,
+		Text:   fmt.Sprintf("The archive lacks %d s of the show, which the origin dropped because more arrived than the stream can carry.", s.ChunksDropped),
+		Advice: "If the encoder made its own recording, add that with umbra archive add.",
+	})
+}
+
+// fewHosts says why the keepers that are up do not make three hosts, and what would.
+func fewHosts(t registrar.Takers) health.Warning {
+	text := []string{fmt.Sprintf("Nothing new can be archived: that needs keepers on three hosts, and %d can take more.", t.Hosts)}
+	advice := []string{"Start keepers in other places, each with its own internet connection."}
+	for _, cause := range []struct {
+		keepers      int
+		text, advice string
+	}{
+		{t.SameHost, "that share a computer or an internet connection with another keeper or the origin", ""},
+		{t.Full, "that are full", "Or have the full ones lend more disk."},
+		{t.Unreachable, "that others cannot connect to", "Or have their owners forward the keeper's UDP port on the router."},
+	} {
+		if cause.keepers > 0 {
+			text, advice = append(text, fmt.Sprintf("Keepers %s: %d.", cause.text, cause.keepers)), append(advice, cause.advice)
+		}
+	}
+	return health.Warning{
+		Code: "archive-few-hosts", Severity: health.Degraded,
+		Text: strings.Join(text, " "), Advice: strings.Join(strings.Fields(strings.Join(advice, " ")), " "),
+	}
+}
