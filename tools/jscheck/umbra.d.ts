@@ -133,7 +133,7 @@ interface Listing {
   items: Item[];
   total: number;
   may_be_short: boolean;
-  as_of: string | null;
+  coverage: string;
   telescopes: string[];
 }
 
@@ -144,4 +144,6 @@ interface Item {
   time: string;
   sha256: string;
   url: string;
+  /** Absent unless the holders were asked, and answered. */
+  available?: boolean;
 }

@@ -5,11 +5,11 @@ const STATUS_TIMEOUT_MS = 3000;
 const TIMEOUT_MS = 30000;
 
 /**
- * Sends a request and returns its JSON, or else its text. A refusal is thrown with umbra's own words.
+ * Sends a request and returns the response. A refusal is thrown with umbra's own words.
  * @param {string} path
  * @param {{body?: object, token?: string, timeoutMs?: number}} options a body makes it a POST
  */
-export async function request(path, { body, token, timeoutMs = TIMEOUT_MS } = {}) {
+export async function send(path, { body, token, timeoutMs = TIMEOUT_MS } = {}) {
   const headers = new Headers();
   if (body) headers.set("Content-Type", "application/json");
   if (token) headers.set("Authorization", `Bearer ${token}`);
@@ -18,10 +18,20 @@ export async function request(path, { body, token, timeoutMs = TIMEOUT_MS } = {}
     body: body && JSON.stringify(body),
     headers,
     signal: AbortSignal.timeout(timeoutMs),
-  }).catch(() => {
+  }).catch((error) => {
+    if (error.name === "TimeoutError") throw new Error("No answer came in time.");
     throw new Error("umbra does not answer. Is it still running?");
   });
   if (!response.ok) throw new Error((await response.text()).trim() || response.statusText);
+  return response;
+}
+
+/**
+ * Is send that returns the response's JSON, or else its text.
+ * @param {Parameters<typeof send>} args
+ */
+export async function request(...args) {
+  const response = await send(...args);
   return response.headers.get("Content-Type")?.startsWith("application/json") ? response.json() : response.text();
 }
 

@@ -1,7 +1,8 @@
 // The archive's page: the raw frames as a list, under the replay.
 
-import { messageOf, request } from "./api.js";
-import { fill, find, make, say, show } from "./dom.js";
+import { messageOf, request, send } from "./api.js";
+import { fill, find, make, say, show, write } from "./dom.js";
+import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
 import { bytes, count, plural, utc } from "./format.js";
 import { offer } from "./forms.js";
 import "./replay.js";
@@ -10,8 +11,9 @@ const PAGE_SIZE = 50;
 const TYPING_PAUSE_MS = 250;
 const REFRESH_MS = 5000;
 const LINK_REFRESH_MS = 60000;
+/** Each holder that is switched off takes seconds to give up on. */
+const DOWNLOAD_START_TIMEOUT_MS = 120000;
 
-const telescope = find("telescope", HTMLSelectElement);
 const previous = find("previous", HTMLButtonElement);
 const next = find("next", HTMLButtonElement);
 
@@ -19,77 +21,126 @@ let offset = 0;
 /** Counts requests, so that a slow answer cannot replace a newer one. */
 let asked = 0;
 let timer = 0;
-
-function filters() {
-  const query = new URLSearchParams();
-  const name = find("name", HTMLInputElement).value.trim();
-  if (name) query.set("name", name);
-  if (telescope.value) query.set("telescope", telescope.value);
-  for (const end of ["from", "to"]) {
-    // The field has no time zone, and this reads it as UTC.
-    const time = find(end, HTMLInputElement).valueAsNumber;
-    if (!Number.isNaN(time)) query.set(end, new Date(time).toISOString());
-  }
-  return query;
-}
+/** A link that names keepers which answer, or nothing. */
+let archiveLink = "";
+/** The filters and the count of the list on the screen. @type {{filters: URLSearchParams, total: number} | undefined} */
+let shown;
 
 /** @param {Item} item */
 function row(item) {
+  const link = make("a", { "href": item.url, "download": "", "title": `SHA-256 ${item.sha256}` }, item.name);
+  const mark = item.available === false ? [make("span", { "class": "mark", "data-tone": "degraded" }, "Unavailable now")] : [];
   return make("tr", {},
-    make("td", {}, make("a", { href: item.url, download: "", title: `SHA-256 ${item.sha256}` }, item.name)),
+    make("td", {}, link, " ", ...mark),
     make("td", {}, item.telescope),
     make("td", {}, utc(item.time)),
     make("td", {}, bytes(item.size)));
 }
 
-/** @param {Listing} listing @param {boolean} filtered */
-function showListing({ items, total, telescopes, may_be_short, as_of }, filtered) {
-  const known = new Set([...telescope.options].map((option) => option.value));
-  telescope.append(...telescopes.filter((name) => !known.has(name)).map((name) => new Option(name, name)));
+/** @param {Listing} listing @param {URLSearchParams} filters */
+function showListing({ items, total, telescopes, may_be_short, coverage }, filters) {
+  offerTelescopes(telescopes);
   fill("files", items.map(row));
 
   const paged = total > PAGE_SIZE;
   show({ table: items.length > 0, previous: paged, next: paged });
   previous.disabled = offset === 0;
   next.disabled = offset + PAGE_SIZE >= total;
-  const none = filtered ? "No file matches." : "No telescope has added a file yet.";
+  const none = String(filters) ? "No file matches." : "No telescope has added a file yet.";
   const range = paged ? `${count(offset + 1)} to ${count(offset + items.length)} of ` : "";
   const found = total ? range + plural(total, "file") : none;
   if (may_be_short) say("found", `${total ? `${found}. ` : ""}Too few keepers answer to tell whether there are ${total ? "more" : "any"}.`, "notice");
   else say("found", found, "plain");
-  say("as-of", as_of ? `Listed as of ${utc(as_of)} UTC, for the times when the origin is known to have run.` : "The keepers in reach cannot tell whether the archive has more.", "plain");
+
+  const missing = items.filter((item) => item.available === false).length;
+  say("unavailable", missing ? `${plural(missing, "file")} on this page cannot be fetched now, because no computer that keeps a copy answers. Try again later.` : "", "degraded");
+  write({ "as-of": coverage });
+  shown = { filters, total };
+  showCommand();
 }
 
-/** Lists the files from start after a delay, and keeps the list fresh. @param {number} start */
-function list(start, delayMs = 0) {
+/** An old list is not left under filters that it does not match. @param {unknown} error @param {URLSearchParams} filters */
+function showFailure(error, filters) {
+  say("found", messageOf(error), "critical");
+  if (String(filters) === String(shown?.filters)) return;
+  shown = undefined;
+  show({ table: false, previous: false, next: false });
+  write({ "unavailable": "", "as-of": "" });
+  showCommand();
+}
+
+function showCommand() {
+  const command = archiveLink && shown?.total ? fetchCommand(archiveLink, shown.filters) : "";
+  offer("command", command);
+  write({ "command-label": `To fetch ${shown?.total === 1 ? "this file" : "these files"} into a folder named frames, paste this into ${SHELL}:` });
+  show({ "command-offer": !!command });
+}
+
+/**
+ * Lists the files from start after a delay, and keeps the list fresh. Asking
+ * their holders can take seconds, so a new list is first shown without that.
+ * @param {number} start
+ */
+function list(start, delayMs = 0, check = false) {
   const mine = ++asked;
   offset = start;
   clearTimeout(timer);
   timer = setTimeout(async () => {
-    const query = String(filters());
+    const filters = currentFilters();
+    writeFiltersToAddress(filters);
     try {
-      const listing = await request(`/archive/items?limit=${PAGE_SIZE}&offset=${start}&${query}`);
-      if (mine === asked) showListing(listing, query !== "");
+      const listing = await request(`/archive/items?limit=${PAGE_SIZE}&offset=${start}&check=${Number(check)}&${filters}`);
+      if (mine !== asked) return;
+      showListing(listing, filters);
+      list(start, check ? REFRESH_MS : 0, true);
     } catch (error) {
-      if (mine === asked) say("found", messageOf(error), "critical");
+      if (mine !== asked) return;
+      showFailure(error, filters);
+      list(start, REFRESH_MS, check);
     }
-    if (mine === asked) list(start, REFRESH_MS);
   }, delayMs);
 }
 
+/** A browser gives no reason for a failed download, so the page first tries it itself. @param {HTMLAnchorElement} link */
+async function download({ href, textContent: name }) {
+  const status = make("span", { "class": "mark", "data-tone": "plain" }, `Asking the keepers for ${name}…`);
+  find("downloads", HTMLElement).replaceChildren(status);
+  try {
+    await (await send(href, { timeoutMs: DOWNLOAD_START_TIMEOUT_MS })).body?.cancel();
+    /** @type {HTMLElement} */ (make("a", { href, download: "" })).click();
+    status.remove();
+  } catch (error) {
+    status.dataset.tone = "critical";
+    status.textContent = `${name} could not be downloaded: ${messageOf(error).replace(/\.$/, "")}. Try again later.`;
+    find("downloads", HTMLElement).replaceChildren(status);
+  }
+}
+
+find("files", HTMLElement).addEventListener("click", (event) => {
+  if (!(event.target instanceof HTMLAnchorElement)) return;
+  event.preventDefault();
+  download(event.target);
+});
+
 const form = find("filters", HTMLFormElement);
-form.addEventListener("input", () => list(0, TYPING_PAUSE_MS));
+form.addEventListener("input", () => {
+  fill("downloads", []);
+  list(0, TYPING_PAUSE_MS);
+});
 form.addEventListener("submit", (event) => event.preventDefault());
 previous.addEventListener("click", () => list(Math.max(0, offset - PAGE_SIZE)));
 next.addEventListener("click", () => list(offset + PAGE_SIZE));
+readFiltersFromAddress();
 list(0);
 
 // Unlike the link in /status, this one names keepers that answer now. There is none until one does.
 async function showLink() {
   const link = await request("/archive/link").catch(() => "");
   if (link) {
-    offer("archive-link", link.trim());
+    archiveLink = link.trim();
+    offer("archive-link", archiveLink);
     show({ "archive-link-offer": true });
+    showCommand();
   }
   setTimeout(showLink, link ? LINK_REFRESH_MS : REFRESH_MS);
 }

@@ -27,15 +27,18 @@ export function onSubmit(id, act) {
  * @param {() => Promise<string>} act
  */
 export function onConfirm(id, act) {
-  const dialog = find(`${id}-dialog`, HTMLDialogElement);
+  onSubmit(id, async () => (await confirmed(`${id}-dialog`) ? act() : ""));
+}
+
+/** Opens a dialog, and tells whether it was answered yes. @param {string} id */
+export async function confirmed(id) {
+  const dialog = find(id, HTMLDialogElement);
   // The dialog may open with a button under the pointer. The second click of a double click must not answer it.
-  dialog.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
-  onSubmit(id, async () => {
-    dialog.returnValue = "";
-    dialog.showModal();
-    await new Promise((closed) => dialog.addEventListener("close", closed, { once: true }));
-    return dialog.returnValue === "yes" ? act() : "";
-  });
+  dialog.onclick = (event) => event.detail <= 1;
+  dialog.returnValue = "";
+  dialog.showModal();
+  await new Promise((closed) => dialog.addEventListener("close", closed, { once: true }));
+  return dialog.returnValue === "yes";
 }
 
 /**

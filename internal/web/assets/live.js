@@ -59,7 +59,7 @@ export class LivePicture extends Picture {
     const flowing = status.state === "live" || status.state === "behind";
     const inStep = !this.failed && this.lagS - status.lag_s < LOST_BEYOND_S;
     if (this.#loaded && (!flowing || inStep || this.paused)) this.#inStepAt = now;
-    if (flowing && now - this.#inStepAt > (this.failed ? RETRY_AFTER_MS : RELOAD_AFTER_MS)) {
+    if (flowing && this.decodable && now - this.#inStepAt > (this.failed ? RETRY_AFTER_MS : RELOAD_AFTER_MS)) {
       this.#loaded = true;
       this.#inStepAt = now;
       this.load(PLAYLIST);

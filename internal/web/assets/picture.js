@@ -1,6 +1,10 @@
 // Plays an HLS playlist in a video element: with hls.js where the browser has
 // Media Source, and by the browser's own HLS (older iPhones) where it has not.
 
+const H264 = 'video/mp4; codecs="avc1.42E01E"';
+
+export const NO_H264 = "This browser cannot play H.264, the format of the video.";
+
 export class Picture {
   /** @type {Hls | undefined} */
   #hls;
@@ -43,6 +47,12 @@ export class Picture {
     }
     // A browser that refuses to start by itself shows its play button.
     this.video.play().catch(() => {});
+  }
+
+  /** Whether the browser has a decoder for the stream. Some builds for Linux have none. */
+  get decodable() {
+    if (Hls.isSupported()) return !!Hls.getMediaSource()?.isTypeSupported(H264);
+    return !!this.video.canPlayType(H264) && !!this.video.canPlayType("application/vnd.apple.mpegurl");
   }
 
   /** Whether a frame is on the screen. */

@@ -1,15 +1,26 @@
-// Plays the show so far from the keepers.
+// Plays the show so far from the keepers, without the parts that none of them can give.
 
 import { messageOf, request } from "./api.js";
-import { find, show, write } from "./dom.js";
-import { roughly, utc } from "./format.js";
-import { Picture } from "./picture.js";
+import { find, say, show, write } from "./dom.js";
+import { plural, roughly, utc } from "./format.js";
+import { NO_H264, Picture } from "./picture.js";
 
 const RETRY_MS = 2000;
 const REFRESH_MS = 500;
+/** A new playlist leaves out a segment that fails, so hls.js need not try one for long. */
+const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
 
 const video = find("picture", HTMLVideoElement);
-const picture = new Picture(video);
+const picture = new Picture(video, {
+  fragLoadPolicy: { default: { maxTimeToFirstByteMs: 20000, maxLoadTimeMs: 120000, timeoutRetry: ONE_RETRY, errorRetry: ONE_RETRY } },
+});
+
+/** When the frame last on the screen was shown live, in Unix ms. */
+let reachedMs = NaN;
+/** Where the replay last broke off, and so where Play goes on. */
+let resumeMs = NaN;
+/** Whether a playlist is loaded and has not failed. */
+let running = false;
 
 async function findShow() {
   try {
@@ -27,24 +38,51 @@ async function findShow() {
   setTimeout(findShow, RETRY_MS);
 }
 
-find("play", HTMLButtonElement).addEventListener("click", () => {
-  const stoppedAt = video.currentTime; // zero, unless this is a second try
-  video.addEventListener("loadedmetadata", () => (video.currentTime = stoppedAt), { once: true });
-  picture.load("/archive/replay/replay.m3u8");
+/** @param {string} why @param {boolean} canPlay */
+function cover(why, canPlay) {
+  write({ "show-detail": why });
+  show({ curtain: true, play: canPlay });
+  video.controls = false;
+}
+
+/** Plays what can be fetched, from the beginning or from where it broke off. */
+async function play() {
+  const span = resumeMs ? `?from=${new Date(resumeMs).toISOString()}` : "";
+  reachedMs = NaN;
+  cover("Asking the keepers…", false);
+  say("left-out", "", "plain");
+  try {
+    /** @type {{chunks: number, unavailable: number}} */
+    const { chunks, unavailable } = await request(`/archive/show${span}`);
+    if (unavailable === chunks) {
+      return cover(`No computer that keeps ${span ? "the rest of the show" : "the show"} answers. Try again later.`, true);
+    }
+    if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
+  } catch (error) {
+    return cover(messageOf(error), true);
+  }
+  picture.load(`/archive/replay/replay.m3u8${span}`);
+  running = true;
   find("stage", HTMLElement).classList.remove("low");
   show({ curtain: false });
   video.controls = true;
-  video.focus();
-});
+  if (!span) video.focus();
+}
+
+find("play", HTMLButtonElement).addEventListener("click", play);
 
 setInterval(() => {
   const time = picture.sourceTimeMs;
   write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
-  if (picture.failed) {
-    write({ "show-detail": "The keepers that hold this part do not answer just now." });
-    show({ curtain: true });
-    video.controls = false;
-  }
+  if (!running) return;
+  reachedMs = time || reachedMs;
+  if (!picture.failed) return;
+  running = false;
+  // Holders may go away during the replay. It goes on by itself if it had played something.
+  resumeMs = reachedMs || resumeMs;
+  if (reachedMs) play();
+  else cover("The keepers did not deliver this part of the show. Try again.", true);
 }, REFRESH_MS);
 
-findShow();
+if (picture.decodable) findShow();
+else cover(`${NO_H264} Open this page in another browser.`, false);

@@ -2,35 +2,65 @@
 
 import { request } from "./api.js";
 import { find, show, write } from "./dom.js";
-import { mbps } from "./format.js";
-import { onSubmit } from "./forms.js";
+import { confirmed, onSubmit } from "./forms.js";
+
+/** The lowest limit that umbra takes. Watching needs this much, and nothing is left to pass on. */
+const LEAST_UPLOAD_MBPS = 0.1;
+
+const uploadField = find("upload-rate", HTMLInputElement);
+const keepField = find("keep-size", HTMLInputElement);
+
+/** Whether there is anything to retire from. */
+let keeping = false;
 
 /**
  * Reads a field in which a bare number, also with a decimal comma, means the
  * unit of its label. Anything else is umbra's to judge.
- * @param {string} id
+ * @param {HTMLInputElement} field
  * @param {string} unit
  */
-function amount(id, unit) {
-  const text = find(id, HTMLInputElement).value.trim();
-  return /^\d+([.]\d+|,\d{1,2})?$/.test(text) ? text.replace(",", ".") + unit : text;
+function amount(field, unit) {
+  const text = field.value.trim();
+  return /^(\d+\.?|\d*\.\d+|\d*,\d{1,2})$/.test(text) ? text.replace(",", ".") + unit : text;
 }
 
+/** @param {string} text a number, with or without a unit */
+const isZero = (text) => /^(?=.*0)[0.]+\s*[a-z/]*$/i.test(text);
+
 onSubmit("upload", async () => {
-  const rate = amount("upload-rate", "Mbps");
-  await request("/control/max-upload", { body: { rate } });
-  return rate ? "The limit is set." : "The limit is lifted.";
+  const rate = amount(uploadField, "Mbps");
+  await request("/control/max-upload", { body: { rate: isZero(rate) ? `${LEAST_UPLOAD_MBPS}Mbps` : rate } });
+  if (isZero(rate)) return `You pass the stream to nobody. umbra still sends up to ${LEAST_UPLOAD_MBPS} Mbps, which it needs to receive.`;
+  return /^(none)?$/i.test(rate) ? "The limit is lifted." : "The limit is set.";
 });
 
 onSubmit("keep", async () => {
-  await request("/control/keep", { body: { size: amount("keep-size", "GB") } });
-  return "Saved. Thank you.";
+  const size = amount(keepField, "GB");
+  if (isZero(size) && !keeping) return "You lend no disk.";
+  if (isZero(size) && !await confirmed("retire-dialog")) return "";
+  await request("/control/keep", { body: { size } });
+  return isZero(size) ? "Retiring. Leave umbra running until all is handed over." : "Saved. Thank you.";
 });
 
+/**
+ * Puts a setting into its field whenever it changes, so that submitting an
+ * untouched form changes nothing. Text that is being typed is left alone.
+ * @param {HTMLInputElement} field
+ * @param {number} value zero for none
+ */
+function preset(field, value) {
+  const text = value ? String(value) : "";
+  if (text === field.defaultValue) return;
+  const typing = document.activeElement === field && field.value !== field.defaultValue;
+  field.defaultValue = text;
+  if (!typing) field.value = text;
+}
+
 /** @param {Status} status */
-export function showSettings(status) {
-  const limit = status.max_upload_mbps ? `Limited to ${mbps(status.max_upload_mbps)}` : "No limit set";
-  write({ "upload-limit": limit });
+export function showSettings({ max_upload_mbps: limit, archive, can_control }) {
+  keeping = !!archive?.keeper && !archive.keeper.retiring;
+  write({ "upload-limit": limit ? `Limited to ${Number(limit.toFixed(3))} Mbps` : "No limit set" });
+  preset(uploadField, limit);
   // Other screens on the network may watch, but the settings are the owner's.
-  show({ upload: status.can_control, keep: status.can_control, guest: !status.can_control });
+  show({ upload: can_control, keep: can_control, guest: !can_control });
 }

@@ -1,12 +1,18 @@
 // What the player says, in plain words, for each state of umbra and of the picture.
 
 import { roughly } from "./format.js";
+import { NO_H264 } from "./picture.js";
 
 /** The promise is 8 s. The page speaks a little sooner, as it looks only now and then. */
 const BEHIND_S = 7;
 
-/** The codes of the warnings that explain why joining does not end. */
+/** Keyframes are seldom further apart than this, so the first picture has come by then. */
+const FIRST_PICTURE_S = 20;
+
+/** The codes of the warnings that explain why no stream comes. */
 const OBSTACLES = ["no-origin", "udp-blocked"];
+
+const USE_ANOTHER_PLAYER = "Try another browser, or VLC with the address at the foot of this page.";
 
 /**
  * @typedef {object} Words
@@ -16,42 +22,55 @@ const OBSTACLES = ["no-origin", "udp-blocked"];
  * @property {string} [detail]
  */
 
-/** @type {Record<State | "unanswered" | "starting" | "paused" | "gap", Words>} */
+/** @type {Record<State | "unanswered" | "starting" | "paused" | "gap" | "undecodable" | "blank" | "missed", Words>} */
 const WORDS = {
   "joining": { label: "Joining", tone: "notice", title: "Finding you a place", detail: "Looking for another viewer who can pass you the stream." },
   "queued": { label: "In the queue", tone: "notice", title: "You are in the queue", detail: "Every place is taken just now. The picture starts by itself when one opens." },
   "refused": { label: "Refused", tone: "critical", title: "This umbra cannot join", detail: "The broadcast uses another version of umbra. Install the one that its organisers name." },
   "starting": { label: "Starting", tone: "notice", title: "Here it comes", detail: "The stream has arrived. Waiting for its first whole picture." },
+  "blank": { label: "No picture", tone: "degraded", title: "The stream arrives, but shows no picture", detail: `It may have no video, or video that this browser cannot play. ${USE_ANOTHER_PLAYER}` },
+  "undecodable": { label: "No picture", tone: "critical", title: "This browser cannot show the picture", detail: `${NO_H264} ${USE_ANOTHER_PLAYER}` },
   "live": { label: "Live", tone: "good" },
   "gap": { label: "Live, after a gap", tone: "degraded", title: "A moment was lost", detail: "Part of the stream never arrived, so the picture skips it." },
   "behind": { label: "Behind", tone: "degraded", title: "This is not live", detail: "The stream is late or cut off. The picture will catch up by itself." },
   "paused": { label: "Paused", tone: "plain", title: "Paused", detail: "Press play to return to live." },
   "source-idle": { label: "Source offline", tone: "degraded", title: "The source is offline", detail: "You are connected, but no picture is being sent. It starts again by itself." },
   "ended": { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "Thank you for watching, and for passing it on." },
+  "missed": { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "No more live picture will come." },
   "unanswered": { label: "Not running", tone: "critical", title: "umbra is not running", detail: "Start it again, and this page will carry on by itself." },
 };
 
 /**
- * "Live" takes both umbra's word and the picture's: a chunk that arrived on
- * time counts for nothing while the screen shows an old frame.
+ * Chooses what the player says. "Live" takes both umbra's word and the picture's:
+ * a chunk that arrived on time counts for nothing while the screen shows an old frame.
  * @param {Status | null} status
- * @param {{showing: boolean, paused: boolean, lagS: number}} picture
- * @param {boolean} recentGap
+ * @param {{decodable: boolean, showing: boolean, paused: boolean, lagS: number}} picture
+ * @param {{recentGap: boolean, blankS: number}} history blankS is how long the stream has been live with no picture
  * @returns {Words}
  */
-export function describe(status, picture, recentGap) {
+export function describe(status, picture, { recentGap, blankS }) {
   if (!status) return WORDS.unanswered;
-  // Nobody scrolls past an empty stage to learn that the origin cannot be reached.
-  const obstacle = status.warnings.find((warning) => OBSTACLES.includes(warning.code));
-  if (["joining", "queued"].includes(status.state) && obstacle) {
-    return { label: "Not connected", tone: obstacle.severity, title: "No live picture", detail: obstacle.text };
-  }
-  if (status.state === "queued" && status.wait_s > 0) {
-    return { ...WORDS.queued, title: `You are in the queue, for about ${roughly(status.wait_s)}` };
-  }
-  if (status.state !== "live") return WORDS[status.state];
+  if (status.state === "ended") return status.counters.chunks ? WORDS.ended : WORDS.missed;
+  if (status.state === "refused") return WORDS.refused;
+  if (!picture.decodable) return WORDS.undecodable;
+  if (status.state !== "live") return describeWait(status);
   if (picture.paused) return WORDS.paused;
   if (picture.lagS > BEHIND_S) return WORDS.behind;
-  if (!picture.showing || Number.isNaN(picture.lagS)) return WORDS.starting;
+  if (!picture.showing || Number.isNaN(picture.lagS)) return blankS > FIRST_PICTURE_S ? WORDS.blank : WORDS.starting;
   return recentGap ? WORDS.gap : WORDS.live;
+}
+
+/**
+ * Says why no live stream arrives.
+ * @param {Status} status
+ * @returns {Words}
+ */
+function describeWait({ state, warnings, wait_s }) {
+  const words = WORDS[state];
+  // Nobody scrolls past an empty stage to learn that the origin cannot be reached.
+  const obstacle = warnings.find((warning) => OBSTACLES.includes(warning.code));
+  if (obstacle && state === "behind") return { ...words, detail: obstacle.text };
+  if (obstacle) return { label: "Not connected", tone: obstacle.severity, title: "No live picture", detail: obstacle.text };
+  if (state === "queued" && wait_s > 0) return { ...words, title: `${words.title}, for about ${roughly(wait_s)}` };
+  return words;
 }

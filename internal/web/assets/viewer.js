@@ -4,6 +4,7 @@ import { followStatus } from "./api.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { bytes, count, mbps, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
+import { keepAboveFullScreen } from "./fullscreen.js";
 import { LivePicture } from "./live.js";
 import { showSettings } from "./settings.js";
 import { describe } from "./states.js";
@@ -17,16 +18,22 @@ const MAX_PEOPLE_DRAWN = 96;
 
 const video = find("picture", HTMLVideoElement);
 const picture = new LivePicture(video);
+const curtain = find("curtain", HTMLElement);
+keepAboveFullScreen(video, curtain);
 
 /** @type {Status | null | undefined} undefined until the first answer or failure */
 let latest;
 /** Gaps from before the page was opened are no news. */
 let gapsSeen = Infinity;
 let gapAt = -Infinity;
+/** Since when the stream has been live with no picture. */
+let blankSince = performance.now();
 
 function showStage() {
   if (latest === undefined) return;
-  const words = describe(latest, picture, performance.now() - gapAt < GAP_NOTE_MS);
+  const now = performance.now();
+  if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
+  const words = describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
   const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
   const uncovered = (picture.showing || picture.paused) && !over;
   const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
@@ -38,7 +45,9 @@ function showStage() {
     "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
   });
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over });
-  find("curtain", HTMLElement).classList.toggle("note", uncovered);
+  curtain.classList.toggle("note", uncovered);
+  // Above a full screen, the link to the replay could be seen but not pressed.
+  if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
   // Controls under the curtain would take the keyboard's focus unseen.
   video.controls = uncovered;
   document.title = `${words.label} · umbra`;
@@ -65,7 +74,7 @@ function showCarrying(status) {
 function showKeeping(keeper) {
   write({
     "keeping": keeper ? `You keep ${bytes(keeper.used_bytes)} of it` : "Keep a piece of it",
-    "keeping-detail": keeper
+    "keeping-detail": keeper?.retiring ? "It is being handed over to other keepers. Leave umbra running." : keeper
       ? `Of the ${bytes(keeper.quota_bytes)} that you lent. Others can fetch it from you while umbra runs.`
       : "The show and the telescopes' raw frames live on only on viewers' disks. Lend some of yours.",
   });
@@ -74,11 +83,11 @@ function showKeeping(keeper) {
 
 followStatus((status) => {
   latest = status;
+  showWarnings(status);
   if (status) {
     if (status.counters.gaps > gapsSeen) gapAt = performance.now();
     gapsSeen = status.counters.gaps;
     picture.follow(status);
-    showWarnings(status);
     showCarrying(status);
     showSettings(status);
     showKeeping(status.archive?.keeper?.retired ? undefined : status.archive?.keeper);
