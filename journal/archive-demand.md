@@ -38,6 +38,12 @@ Counting refusals was wrong for slow lines. A slow keeper tells clients to stay 
 
 With 6 keepers and 300 clients nearly nothing can be copied. All clients had the file after 137 s, where the six lines need about 115 s.
 
+## A crowd during the show
+
+With the origin still up, each of the 1,000 clients of `hot-file` also asks it for the newest entries. It admitted a burst of 96 connections, and its control traffic peaked at 6.9 Mbps. With a burst of 48 the peak is 4.5 Mbps. In one run of each, with a station adding meanwhile, no viewer lost a chunk and no client failed. The fetches' p99 rose from 53 to 57 s, and the copies that stations sent from 1.19 to 1.51; whether that is noise is not known.
+
+The rest of the peak is about 250 bytes to refuse each client, so it grows with the number that start in one second.
+
 ## What is left
 
 - Slow lines are far from their limit of about 46 s. A new holder serves fetchers only once it has the whole shelf, and a round lasts as long as its slowest taker.

@@ -28,7 +28,8 @@ import (
 const (
 	// A connection costs the origin about 4 kB, so this many a second stay
 	// under 300 kbps however many keepers and fetchers there are.
-	connectionsPerSec, connectionBurst = 8, 96
+	// A crowd of fetchers uses the whole burst within a second, which costs about 2.5 Mbps.
+	connectionsPerSec, connectionBurst = 8, 48
 	// askerLinger keeps connections to a station's working set between its files.
 	askerLinger = 30 * time.Second
 	maxAsking   = 16 // holders of one entry at once
