@@ -29,6 +29,7 @@ const (
 	codeClock        = "encoder-clock"
 	codeSoundDropped = "encoder-sound-dropped"
 	codeSoundStopped = "encoder-sound-stopped"
+	codeSilent       = "encoder-silent"
 
 	eventShownFor = time.Minute
 	soundShownFor = 10 * time.Second // raised again by every frame of unusable sound
@@ -179,6 +180,18 @@ func soundMoved(ahead time.Duration) health.Warning {
 	return health.Warning{Code: codeSoundClock, Severity: health.Notice,
 		Text:   fmt.Sprintf("The sound's timestamps are %v from the picture's, so the sound is played as it arrives.", ahead.Abs().Round(time.Second/10)),
 		Advice: "If it is out of step, let the encoder stamp both from one clock. With ffmpeg use -use_wallclock_as_timestamps 1 on both inputs."}
+}
+
+func noSoundTrack() health.Warning {
+	return health.Warning{Code: codeSilent, Severity: health.Notice,
+		Text:   "The encoder sends no sound, so viewers get only the picture.",
+		Advice: "If they should hear something, give the encoder an audio source. With ffmpeg add an audio input and use -c:a aac."}
+}
+
+func onlySilence() health.Warning {
+	return health.Warning{Code: codeSilent, Severity: health.Notice,
+		Text:   "The encoder's sound is completely silent.",
+		Advice: "If viewers should hear something, check that the microphone is chosen and not muted: in OBS, look at the Audio Mixer."}
 }
 
 func soundStopped() health.Warning {

@@ -1,6 +1,10 @@
 package encoder
 
-import "umbra/internal/media"
+import (
+	"slices"
+
+	"umbra/internal/media"
+)
 
 const (
 	// A fragment's header costs some 250 bytes, so frames share one, within these limits. Only the
@@ -9,6 +13,9 @@ const (
 	maxHold      = media.Second / 10
 	holdPercent  = 40
 	maxHeldBytes = 32 << 10
+
+	// An AAC frame of digital silence takes about 6 bytes, and one of the faintest noise well over this.
+	silentFrameBytes = 16
 )
 
 // chunkFacts describes a finished chunk.
@@ -18,6 +25,7 @@ type chunkFacts struct {
 	gop      media.Ticks // between the last two IDR frames, or since the last if that is longer
 	size     int
 	sound    bool
+	audible  bool // some of its sound is more than digital silence
 }
 
 // cutter writes frames to the Sink as the schedule's chunks, a fragment at a time. It has no clock.
@@ -81,6 +89,7 @@ func (c *cutter) flush() {
 	}
 	c.fragments++
 	c.facts.sound = c.facts.sound || len(c.audio) > 0
+	c.facts.audible = c.facts.audible || slices.ContainsFunc(c.audio, func(f media.Frame) bool { return len(f.Data) > silentFrameBytes })
 	c.write(media.Fragment(c.fragments, c.video, c.audio))
 	c.video, c.audio, c.heldBytes = nil, nil, 0
 }

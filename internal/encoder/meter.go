@@ -46,15 +46,17 @@ type meter struct {
 	declared unit.Rate
 	health   *health.Set
 
-	mu     sync.Mutex
-	now    Status
-	window []measured
-	noIDR  bool // the last keyframe was only a recovery point
+	mu       sync.Mutex
+	now      Status
+	window   []measured
+	noIDR    bool // the last keyframe was only a recovery point
+	unbroken int  // chunks since the encoder last stalled
 }
 
 type measured struct {
 	chunkFacts
 	closedAt time.Time
+	burst    bool // far larger than the declared rate and than those before it
 }
 
 func (m *meter) status() Status {
@@ -75,12 +77,17 @@ func (m *meter) end() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.now, m.window = Status{Chunks: m.now.Chunks}, nil
-	for _, code := range []string{codeBitrate, codeKeyframes, codeSlow, codeFrameRate, codeSoundStopped} {
+	for _, code := range []string{codeBitrate, codeBurst, codeKeyframes, codeSlow, codeFrameRate, codeSoundStopped, codeSilent} {
 		m.health.Clear(code)
 	}
 }
 
-func (m *meter) stalled() { m.health.Raise(encoderStalled()) }
+func (m *meter) stalled() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unbroken = 0
+	m.health.Raise(encoderStalled())
+}
 
 func (m *meter) keyframe(isIDR bool) {
 	m.mu.Lock()
@@ -105,7 +112,8 @@ func (m *meter) settings(s media.Settings) {
 func (m *meter) chunk(facts chunkFacts) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.window = append(m.window[max(0, len(m.window)+1-meterWindow):], measured{facts, time.Now()})
+	m.window = append(m.window[max(0, len(m.window)+1-meterWindow):], measured{chunkFacts: facts, closedAt: time.Now()})
+	m.unbroken++
 
 	var size int
 	var length media.Ticks
@@ -122,7 +130,10 @@ func (m *meter) chunk(facts chunkFacts) {
 	m.health.Clear(codeOffline)
 	m.health.RaiseIf(settled && m.now.Mbps > declared*rateTolerance, bitrateTooHigh(m.now.Mbps, declared))
 	if facts.mbps() > burstFactor*max(declared, m.medianMbps()) {
-		m.health.RaiseFor(burst(facts.size, declared), eventShownFor)
+		m.window[len(m.window)-1].burst = true
+		m.health.Raise(burst(facts.size, declared))
+	} else if !slices.ContainsFunc(m.window, func(c measured) bool { return c.burst }) {
+		m.health.Clear(codeBurst)
 	}
 	if m.noIDR {
 		m.health.Raise(onlyRecoveryPoints())
@@ -131,9 +142,26 @@ func (m *meter) chunk(facts chunkFacts) {
 	}
 	m.health.RaiseIf(facts.interval > longestFrame, frameRateTooLow(m.now.FPS))
 	speed := m.speed(length)
-	m.health.RaiseIf(len(m.window) == meterWindow && speed < slowBelow, encoderSlow(speed))
-	heard := slices.ContainsFunc(m.window[max(0, len(m.window)-meterSettle):], func(c measured) bool { return c.sound })
-	m.health.RaiseIf(settled && m.now.Audio != "" && !heard, soundStopped())
+	// One stall also makes the window look slow, but faster settings would not cure it.
+	m.health.RaiseIf(min(len(m.window), m.unbroken) == meterWindow && speed < slowBelow, encoderSlow(speed))
+	if settled {
+		m.judgeSound()
+	}
+}
+
+// judgeSound says why viewers hear nothing, if so.
+func (m *meter) judgeSound() {
+	recent := m.window[len(m.window)-meterSettle:]
+	hasTrack := m.now.Audio != ""
+	arrives := slices.ContainsFunc(recent, func(c measured) bool { return c.sound })
+	audible := slices.ContainsFunc(recent, func(c measured) bool { return c.audible })
+	m.health.RaiseIf(hasTrack && !arrives, soundStopped())
+	if hasTrack {
+		m.health.RaiseIf(arrives && !audible, onlySilence())
+	} else {
+		dropped := slices.ContainsFunc(m.health.List(), func(w health.Warning) bool { return w.Code == codeSoundDropped })
+		m.health.RaiseIf(!dropped, noSoundTrack())
+	}
 }
 
 // fps is rounded to a whole number above 5, where RTMP's millisecond times blur the interval.
