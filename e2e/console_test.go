@@ -167,10 +167,10 @@ func TestConsoleSaysWhyKeepersCannotArchive(t *testing.T) {
 	})
 }
 
-func TestConsoleWarnsOfAQueue(t *testing.T) {
+func TestConsoleWarnsOfAQueueAndOfASilentStream(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--upload", oneSlot)
-	publish(t, origin.RTMPURL)
+	publish(t, origin.RTMPURL, "-an")
 	watching := startViewer(t, origin.Link, "--max-upload", "1Mbps")
 	watching.waitState("live")
 	for range 3 {
@@ -179,6 +179,7 @@ func TestConsoleWarnsOfAQueue(t *testing.T) {
 	p := openPage(t, origin.HTTP)
 	p.waitText("warnings", "People waiting in the queue")
 	p.waitText("viewers", "1")
+	p.waitText("warnings", "The encoder sends no sound")
 	p.look("console-queue")
 }
 

@@ -113,7 +113,7 @@ func (o *Origin) warn(status Status) {
 
 // fewHosts says why the keepers that are up do not make three hosts, and what would.
 func fewHosts(t registrar.Takers) health.Warning {
-	text := []string{fmt.Sprintf("Nothing new can be archived: that needs keepers on three hosts, and %d can take more.", t.Hosts)}
+	text := []string{fmt.Sprintf("Nothing new can be archived until there are keepers with room on three hosts. Hosts with room: %d.", t.Hosts)}
 	advice := []string{"Start keepers in other places, each with its own internet connection."}
 	for _, cause := range []struct {
 		keepers      int

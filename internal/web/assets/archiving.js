@@ -12,7 +12,7 @@ const VERDICTS = {
   "at-risk": (origin) => [`At risk: ${plural(origin.at_risk, "shelf", "shelves")} with fewer than three hosts present.`, "critical"],
   "few-hosts": ({ takers }) => [`Archiving needs keepers with room on three hosts, and has ${takers.hosts || "none"}. Until then the show waits on the origin.`, "degraded"],
   "waiting": () => ["Part of the show is only on the origin, and waits for keepers.", "degraded"],
-  "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived. The rest is on three hosts.`, "critical"],
+  "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.`, "critical"],
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
   "safe": () => ["Nothing is at risk.", "good"],
 };
@@ -47,9 +47,12 @@ export function showArchive(archive) {
   }
   const chunks = origin.chunks_archived + origin.chunks_waiting + missing(origin);
   write({
-    "archived": `${count(origin.chunks_archived)} of ${plural(chunks, "second")} archived`,
+    // Until it has caught up, the origin may lack entries that keepers have.
+    "archived": archive.caught_up
+      ? `${count(origin.chunks_archived)} of ${plural(chunks, "second")} archived`
+      : `At least ${plural(origin.chunks_archived, "second")} archived`,
     "waiting": count(origin.chunks_waiting),
-    "files": count(origin.files_archived),
+    "files": count(origin.files_archived) + (archive.caught_up ? "" : " or more"),
     "keepers": count(archive.keepers),
     "hosts": count(origin.takers.hosts),
     "archive-size": bytes(archive.bytes),

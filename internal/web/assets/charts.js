@@ -13,17 +13,23 @@ const OUTAGE_MS = 2500;
 const style = getComputedStyle(document.documentElement);
 const colour = (/** @type {string} */ name) => style.getPropertyValue(name);
 
-/** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>}[]} */
+/** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>, needsViewers?: boolean}[]} */
 const CHARTS = [
   { id: "chart-audience", show: count, lines: { viewers: "Watching", behind: "Behind" } },
   { id: "chart-room", show: count, lines: { spare: "Spare", queue: "Queued" } },
-  { id: "chart-lag", show: seconds, lines: { mean_lag_s: "Mean", max_lag_s: "Worst" } },
-  { id: "chart-depth", show: (n) => String(Number(n.toFixed(1))), lines: { mean_depth: "Mean", max_depth: "Deepest" } },
+  { id: "chart-lag", show: seconds, lines: { mean_lag_s: "Mean", max_lag_s: "Worst" }, needsViewers: true },
+  { id: "chart-depth", show: (n) => String(Number(n.toFixed(1))), lines: { mean_depth: "Mean", max_depth: "Deepest" }, needsViewers: true },
 ];
 
 const axis = { stroke: colour("--quiet"), grid: { stroke: colour("--line"), width: 1 }, ticks: { show: false } };
 
-const plots = CHARTS.map(({ id, show, lines }) => {
+/** uPlot's own range for a single sample is years long. @param {ArrayLike<number>} times @returns {[number, number]} */
+function timeRange(times) {
+  const last = times[times.length - 1] ?? Date.now() / 1000;
+  return [Math.min(times[0] ?? last, last - LEAST_SPAN_S), last];
+}
+
+const plots = CHARTS.map(({ id, show, lines, needsViewers }) => {
   const box = find(id, HTMLElement);
   const plot = new uPlot({
     width: box.clientWidth,
@@ -31,7 +37,7 @@ const plots = CHARTS.map(({ id, show, lines }) => {
     padding: [8, 12, 0, 0],
     cursor: { drag: { x: false }, y: false, sync: { key: "history" } },
     scales: {
-      x: { range: (_, first, last) => [Math.min(first, last - LEAST_SPAN_S), last] },
+      x: { range: (self) => timeRange(self.data[0]) },
       y: { range: (_, __, top) => [0, Math.max(2, top * 1.15)] },
     },
     axes: [
@@ -56,7 +62,7 @@ const plots = CHARTS.map(({ id, show, lines }) => {
     ],
   }, undefined, box);
   new ResizeObserver(() => plot.setSize({ width: box.clientWidth, height: HEIGHT })).observe(box);
-  return { plot, keys: /** @type {(keyof Sample)[]} */ (Object.keys(lines)) };
+  return { plot, needsViewers, keys: /** @type {(keyof Sample)[]} */ (Object.keys(lines)) };
 });
 
 /** @type {Sample[]} */
@@ -89,7 +95,7 @@ export async function refreshCharts(run) {
   if (run) await fetchSamples(run);
   const points = withOutages();
   const times = points.map((point) => point.time_ms / 1000);
-  for (const { plot, keys } of plots) {
-    plot.setData([times, ...keys.map((key) => points.map((point) => point[key] ?? null))]);
+  for (const { plot, keys, needsViewers } of plots) {
+    plot.setData([times, ...keys.map((key) => points.map((point) => (needsViewers && !point.max_depth ? null : point[key] ?? null)))]);
   }
 }

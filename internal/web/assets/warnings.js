@@ -6,7 +6,7 @@ import { fill, make } from "./dom.js";
 const UNANSWERED = {
   code: "unanswered",
   severity: "critical",
-  text: "umbra does not answer, so the figures here are old.",
+  text: "umbra does not answer, so nothing here is up to date.",
   advice: "Start it again, and this page will carry on by itself.",
 };
 
