@@ -7,7 +7,7 @@ import (
 	"umbra/internal/chunk"
 )
 
-// ErrMalformed reports a datagram that no peer of this version would send.
+// ErrMalformed reports a datagram that this version cannot read.
 var ErrMalformed = errors.New("malformed datagram")
 
 // Message is the body of a datagram that is not Data.
@@ -18,6 +18,7 @@ type Message interface {
 
 type kind uint8
 
+// The kinds of plain messages.
 const (
 	kindAsk kind = 1 + iota
 	kindWelcome
@@ -25,8 +26,11 @@ const (
 	kindAccept
 	kindIntroduce
 	kindPunch
+)
 
-	kindData
+// The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
+const (
+	kindData kind = sealedControl + iota
 	kindPulse
 	kindReport
 	kindHeartbeat
@@ -42,6 +46,13 @@ const (
 
 	firstSealed = kindData
 )
+
+// unknown is a sealed message of a kind that a later version has added. It is delivered
+// like any other, so that the lane does not count its number as lost, and nothing acts on it.
+type unknown struct{ of kind }
+
+func (m *unknown) kind() kind { return m.of }
+func (*unknown) code(*coder)  {}
 
 func fresh[M any, P interface {
 	*M
@@ -91,12 +102,16 @@ func (p *Packet) Decode(datagram []byte) error {
 		return ErrMalformed
 	}
 	if k := kind(datagram[0]); k != kindData {
-		if makers[k] == nil {
+		switch {
+		case makers[k] != nil:
+			p.Msg = makers[k]()
+		case sealed:
+			p.Msg = &unknown{k}
+		default:
 			return ErrMalformed
 		}
-		p.Msg = makers[k]()
 	}
-	if c := run(reading, datagram, p.code); c.failed || len(c.buf) != 0 || p.Sealed() != sealed {
+	if c := run(reading, datagram, p.code); c.failed || p.Sealed() != sealed {
 		return ErrMalformed
 	}
 	return nil

@@ -42,7 +42,9 @@ func (f filler) fill(v reflect.Value) {
 	switch v.Kind() {
 	case reflect.Struct:
 		for _, field := range v.Fields() {
-			f.fill(field)
+			if field.CanSet() {
+				f.fill(field)
+			}
 		}
 	case reflect.Pointer:
 		if f.largest || f.IntN(3) > 0 {
@@ -112,8 +114,8 @@ func TestEveryFieldOfEveryMessageTravels(t *testing.T) {
 			if encodedSize(sent) != payload(sent) || Classify(datagram[0]) != Control {
 				t.Fatalf("%T takes %d bytes, is charged %d, and starts with %#x", sent.Msg, encodedSize(sent), payload(sent), datagram[0])
 			}
-			if got.Decode(datagram[:len(datagram)-1]) == nil || got.Decode(append(datagram, 0)) == nil {
-				t.Fatalf("%T decodes with a byte too few or too many", sent.Msg)
+			if err := got.Decode(append(datagram, 1, 2, 3)); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%T with a later version's field: %v, %+v", sent.Msg, err, got.Msg)
 			}
 		}
 	}
@@ -161,7 +163,7 @@ func TestAWelcomesSignatureCoversEveryField(t *testing.T) {
 	for field := range reflect.TypeFor[Welcome]().Fields() {
 		altered := *whole
 		reflect.ValueOf(&altered).Elem().FieldByIndex(field.Index).SetZero()
-		if covered := !bytes.Equal(altered.Signed(), whole.Signed()); covered == (field.Name == "Sig") {
+		if covered := !bytes.Equal(altered.Signed(), whole.Signed()); covered == (field.Name == "Signature") {
 			t.Errorf("%s: covered is %v", field.Name, covered)
 		}
 	}

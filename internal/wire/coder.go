@@ -11,10 +11,14 @@ import (
 // A coder walks a message's fields to measure, write or read them, so that each
 // layout is stated once. Integers are big-endian and of fixed width. Only a
 // reading coder stores to the fields: others may be walking a shared message.
+//
+// A message or a record grows by adding fields at its end. A reader skips the fields that it
+// does not know, and reads missing ones as zero, so zero must mean what the older layout meant.
 type coder struct {
 	mode   mode
 	buf    []byte // written so far, or left to read
 	size   int    // bytes walked
+	input  int    // bytes that a reader was given
 	failed bool
 }
 
@@ -31,7 +35,7 @@ var coders = sync.Pool{New: func() any { return new(coder) }}
 
 func run(m mode, buf []byte, walk func(*coder)) coder {
 	c := coders.Get().(*coder)
-	*c = coder{mode: m, buf: buf}
+	*c = coder{mode: m, buf: buf, input: len(buf)}
 	walk(c)
 	result := *c
 	c.buf = nil
@@ -41,10 +45,10 @@ func run(m mode, buf []byte, walk func(*coder)) coder {
 
 func (c *coder) require(ok bool) { c.failed = c.failed || !ok }
 
-// take returns the next n bytes of the input, or nil if there are too few.
+// take returns the next n bytes of the input, or nil if there are too few. The input may end between two fields, but not inside one.
 func (c *coder) take(n int) []byte {
 	if len(c.buf) < n {
-		c.failed = true
+		c.require(len(c.buf) == 0)
 		return nil
 	}
 	b := c.buf[:n]
@@ -62,7 +66,7 @@ func (c *coder) bytes(b []byte) {
 	}
 }
 
-// padTo fills the datagram's body up to size bytes.
+// padTo fills the datagram's body up to size bytes. It comes after the last field, and a reader refuses a shorter body.
 func (c *coder) padTo(size int) {
 	n := max(0, size-c.size)
 	c.size += n
@@ -70,7 +74,7 @@ func (c *coder) padTo(size int) {
 	case writing:
 		c.buf = append(c.buf, make([]byte, n)...)
 	case reading:
-		c.take(n)
+		c.require(c.input >= size)
 	}
 }
 
@@ -115,8 +119,7 @@ func (c *coder) flag(v *bool) {
 	}
 	u8(c, &b)
 	if c.mode == reading {
-		*v = b == 1
-		c.require(b <= 1)
+		*v = b != 0
 	}
 }
 
@@ -129,6 +132,7 @@ func (c *coder) addr(a *netip.AddrPort) {
 		c.require(width == 0)
 		return
 	}
+	c.require(c.mode != reading || len(c.buf) >= int(width)+2)
 	c.bytes(ip[16-width:])
 	u16(c, &port)
 	if c.mode == reading {
@@ -137,19 +141,49 @@ func (c *coder) addr(a *netip.AddrPort) {
 	}
 }
 
-// list codes up to limit items; a writer drops the rest.
+// Widths in bytes of the length that precedes a record.
+const (
+	short = 1
+	long  = 2
+)
+
+// record codes a group of fields with its length in front, so that the group can grow.
+func (c *coder) record(width int, fields func(*coder)) {
+	var length uint16
+	number(c, &length, width)
+	if c.mode == reading {
+		body := c.take(int(length))
+		c.require(len(body) == int(length))
+		rest := c.buf
+		c.buf = body
+		fields(c)
+		c.buf = rest
+		return
+	}
+	start := len(c.buf)
+	fields(c)
+	if c.mode == writing {
+		for i := range width {
+			c.buf[start-1-i] = byte((len(c.buf) - start) >> (8 * i))
+		}
+	}
+}
+
+// list codes up to limit items. A writer drops the rest, and a reader skips them.
 func list[T any](c *coder, items *[]T, limit int, each func(*T, *coder)) {
 	n := uint8(min(len(*items), limit))
 	u8(c, &n)
-	if int(n) > limit {
-		c.failed = true
-		return
-	}
 	if c.mode == reading && n > 0 {
+		if c.require(int(n) <= len(c.buf)); c.failed {
+			return
+		}
 		*items = make([]T, n)
 	}
 	for i := range int(n) {
 		each(&(*items)[i], c)
+	}
+	if c.mode == reading && int(n) > limit {
+		*items = (*items)[:limit:limit]
 	}
 }
 

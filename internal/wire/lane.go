@@ -21,6 +21,13 @@ type Range struct {
 	Count uint16
 }
 
+func (m *Range) code(c *coder) {
+	c.record(short, func(c *coder) {
+		u32(c, &m.From)
+		u16(c, &m.Count)
+	})
+}
+
 // MaxNacks is the most ranges in a Report.
 const MaxNacks = 12
 
@@ -34,11 +41,13 @@ type Feedback struct {
 }
 
 func (m *Feedback) code(c *coder) {
-	u32(c, &m.Got)
-	u32(c, &m.Lost)
-	u32(c, &m.Bytes)
-	c.millis(&m.Queue)
-	u32(c, &m.Echo)
+	c.record(short, func(c *coder) {
+		u32(c, &m.Got)
+		u32(c, &m.Lost)
+		u32(c, &m.Bytes)
+		c.millis(&m.Queue)
+		u32(c, &m.Echo)
+	})
 }
 
 // Report goes from a child to its parent.
@@ -53,10 +62,7 @@ func (*Report) kind() kind { return kindReport }
 func (m *Report) code(c *coder) {
 	m.Feedback.code(c)
 	u64(c, &m.Head)
-	list(c, &m.Nacks, MaxNacks, func(r *Range, c *coder) {
-		u32(c, &r.From)
-		u16(c, &r.Count)
-	})
+	list(c, &m.Nacks, MaxNacks, (*Range).code)
 	optional(c, &m.Summary, (*Summary).code)
 }
 

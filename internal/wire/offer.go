@@ -23,22 +23,41 @@ func (r Reach) Meets(other Reach) bool {
 	return r == Open || other == Open || r == Cone && other == Cone
 }
 
+// Features is a set of optional things that a peer can do. A peer ignores the bits that it does not know.
+type Features uint8
+
+// The features.
+const (
+	// Introduces says that the peer passes an Introduce on to peers that are connected to it.
+	Introduces Features = 1 << iota
+
+	// AllFeatures is what this program can do.
+	AllFeatures = Introduces
+)
+
+// Has reports whether the set includes the given features.
+func (f Features) Has(wanted Features) bool { return f&wanted == wanted }
+
 // Contact is how to reach a peer.
 type Contact struct {
-	ID    identity.ID
-	Addr  netip.AddrPort
-	Reach Reach
-	Via   netip.AddrPort // an open peer that introduces, unless Reach is Open
+	ID       identity.ID
+	Features Features
+	Addr     netip.AddrPort
+	Reach    Reach
+	Via      netip.AddrPort // an open peer that introduces, unless Reach is Open
 }
 
 // Reachable reports whether the contact gives any way to reach the peer.
 func (m *Contact) Reachable() bool { return m.Reach == Open || m.Via.IsValid() }
 
 func (m *Contact) code(c *coder) {
-	u64(c, &m.ID)
-	c.addr(&m.Addr)
-	u8(c, &m.Reach)
-	c.addr(&m.Via)
+	c.record(short, func(c *coder) {
+		u64(c, &m.ID)
+		u8(c, &m.Features)
+		c.addr(&m.Addr)
+		u8(c, &m.Reach)
+		c.addr(&m.Via)
+	})
 }
 
 // Offer advertises a relay's room. It is a hint: the relay alone decides.
@@ -51,11 +70,13 @@ type Offer struct {
 }
 
 func (m *Offer) code(c *coder) {
-	m.Contact.code(c)
-	u8(c, &m.Depth)
-	u8(c, &m.Free)
-	u8(c, &m.Room)
-	c.millis(&m.Age)
+	c.record(short, func(c *coder) {
+		m.Contact.code(c)
+		u8(c, &m.Depth)
+		u8(c, &m.Free)
+		u8(c, &m.Room)
+		c.millis(&m.Age)
+	})
 }
 
 // Size returns the bytes that the offer takes in a message.
@@ -76,9 +97,11 @@ type Rank struct {
 }
 
 func (m *Rank) code(c *coder) {
-	c.rate(&m.Upload)
-	u8(c, &m.Slots)
-	u32(c, &m.Size)
-	c.seconds(&m.Age)
-	c.millis(&m.Hop)
+	c.record(short, func(c *coder) {
+		c.rate(&m.Upload)
+		u8(c, &m.Slots)
+		u32(c, &m.Size)
+		c.seconds(&m.Age)
+		c.millis(&m.Hop)
+	})
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/ed25519"
 	"net/netip"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 )
 
 // Version is the protocol's. An origin answers another version with Outdated.
-const Version = 1
+const Version = 2
 
 // Purpose is why a peer asks the origin.
 type Purpose uint8
@@ -24,7 +23,7 @@ const (
 )
 
 // askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
-const askSize = 400
+const askSize = 420
 
 // Ticket is a queued joiner's place in line. Only the origin can make or check one.
 type Ticket struct {
@@ -33,8 +32,10 @@ type Ticket struct {
 }
 
 func (m *Ticket) code(c *coder) {
-	u64(c, &m.Issued)
-	u64(c, &m.MAC)
+	c.record(short, func(c *coder) {
+		u64(c, &m.Issued)
+		u64(c, &m.MAC)
+	})
 }
 
 // Ask is all that a viewer sends the origin to find a slot or learn the time.
@@ -71,7 +72,7 @@ const (
 )
 
 // WelcomeDomain is what a Welcome is signed as.
-const WelcomeDomain chunk.Domain = "umbra welcome 1"
+const WelcomeDomain chunk.Domain = "umbra welcome 2"
 
 // Welcome answers an Ask.
 type Welcome struct {
@@ -88,17 +89,14 @@ type Welcome struct {
 	Ticket   Ticket
 	Shared   bool    // another joiner has lately come from the asker's host
 	Offers   []Offer // best first; one with the Origin's ID is reached where the Ask went
-	Sig      [ed25519.SignatureSize]byte
+	Signature
 }
 
 // Signed returns the bytes that Sig covers: all other fields.
-func (m *Welcome) Signed() []byte { return run(writing, make([]byte, 0, askSize), m.codeSigned).buf }
+func (m *Welcome) Signed() []byte { return m.covered(m.codeSigned) }
 
-func (*Welcome) kind() kind { return kindWelcome }
-func (m *Welcome) code(c *coder) {
-	m.codeSigned(c)
-	c.bytes(m.Sig[:])
-}
+func (*Welcome) kind() kind      { return kindWelcome }
+func (m *Welcome) code(c *coder) { c.signed(&m.Signature, m.codeSigned) }
 
 func (m *Welcome) codeSigned(c *coder) {
 	u64(c, &m.Nonce)

@@ -28,9 +28,11 @@ type Climber struct {
 }
 
 func (m *Climber) code(c *coder) {
-	u64(c, &m.Route)
-	u8(c, &m.Depth)
-	m.Rank.code(c)
+	c.record(short, func(c *coder) {
+		u64(c, &m.Route)
+		u8(c, &m.Depth)
+		m.Rank.code(c)
+	})
 }
 
 // Place is a relay's least deserved slot.
@@ -40,8 +42,10 @@ type Place struct {
 }
 
 func (m *Place) code(c *coder) {
-	m.Offer.code(c)
-	m.Holder.code(c)
+	c.record(short, func(c *coder) {
+		m.Offer.code(c)
+		m.Holder.code(c)
+	})
 }
 
 // Bounds on a Summary's lists. A sender also keeps the whole within a datagram.
@@ -78,26 +82,34 @@ type Summary struct {
 }
 
 // reportReserve is the most that a sealed Report takes beside its Summary.
-const reportReserve = HeaderSize + TagSize + 5 + 18 + 8 + 1 + 6*MaxNacks + 1
+var reportReserve = (&Packet{Msg: &Report{Nacks: make([]Range, MaxNacks)}}).Size() - IPOverhead
 
 // FreeRoom returns the bytes that are left for Free, as Offer.Size counts them.
 func (m *Summary) FreeRoom() int {
 	return MaxDatagram - reportReserve - run(measuring, nil, m.code).size
 }
 
+func (m *Totals) code(c *coder) {
+	c.record(short, func(c *coder) {
+		u32(c, &m.Size)
+		u32(c, &m.Slots)
+		u32(c, &m.Safe)
+		u32(c, &m.Behind)
+		u32(c, &m.Depths)
+		u8(c, &m.MaxDepth)
+		scaled(c, &m.LagSum, time.Millisecond, 5)
+		c.millis(&m.MaxLag)
+	})
+}
+
 func (m *Summary) code(c *coder) {
-	u32(c, &m.Size)
-	u32(c, &m.Slots)
-	u32(c, &m.Safe)
-	u32(c, &m.Behind)
-	u32(c, &m.Depths)
-	u8(c, &m.MaxDepth)
-	scaled(c, &m.LagSum, time.Millisecond, 5)
-	c.millis(&m.MaxLag)
-	m.Rank.code(c)
-	m.Self.code(c)
-	list(c, &m.Fallbacks, MaxFallbacks, (*Offer).code)
-	list(c, &m.Free, MaxFreeList, (*Offer).code)
-	list(c, &m.Places, MaxLevels, (*Place).code)
-	list(c, &m.Climbers, MaxLevels+1, (*Climber).code)
+	c.record(long, func(c *coder) {
+		m.Totals.code(c)
+		m.Rank.code(c)
+		m.Self.code(c)
+		list(c, &m.Fallbacks, MaxFallbacks, (*Offer).code)
+		list(c, &m.Free, MaxFreeList, (*Offer).code)
+		list(c, &m.Places, MaxLevels, (*Place).code)
+		list(c, &m.Climbers, MaxLevels+1, (*Climber).code)
+	})
 }

@@ -81,7 +81,7 @@ func (m *Reply) code(c *coder) {
 	c.addr(&m.Observed)
 	u8(c, &m.Depth)
 	c.flag(&m.Swap)
-	optional(c, &m.Heartbeat, (*Heartbeat).code)
+	optional(c, &m.Heartbeat, func(h *Heartbeat, c *coder) { c.record(long, h.code) })
 	c.offers(&m.Offers)
 }
 

@@ -33,7 +33,9 @@ func (t *Table) CanReach(peer *wire.Contact) bool {
 // connections that leads to an open peer introduces others. Any of them may be nil.
 func (t *Table) Contact(introducers ...*Conn) wire.Contact {
 	self := t.NAT.Self()
-	if i := slices.IndexFunc(introducers, func(c *Conn) bool { return c != nil && c.Peer.Reach == wire.Open }); i >= 0 && !t.NAT.Open() {
+	if i := slices.IndexFunc(introducers, func(c *Conn) bool {
+		return c != nil && c.Peer.Reach == wire.Open && c.Peer.Features.Has(wire.Introduces)
+	}); i >= 0 && !t.NAT.Open() {
 		self.Via = introducers[i].Peer.Addr
 	}
 	return self

@@ -38,7 +38,7 @@ type contacted struct {
 
 // New returns the reachability of a peer that starts with the given assumption.
 func New(id identity.ID, reach wire.Reach) Reachability {
-	return Reachability{self: wire.Contact{ID: id, Reach: reach}}
+	return Reachability{self: wire.Contact{ID: id, Features: wire.AllFeatures, Reach: reach}}
 }
 
 // Self returns the peer's address as others see it, and who can reach it there.

@@ -129,7 +129,7 @@ func (h *host) keep(now unit.Instant) {
 	introducers := append(u.parent.fallbacks.Best(), u.parent.link.Peer)
 	for i, o := range introducers {
 		if o.Reach != wire.Open { // its own introducer is open
-			introducers[i] = wire.Offer{Contact: wire.Contact{Addr: o.Via}}
+			introducers[i] = wire.Offer{Contact: wire.Contact{Features: wire.Introduces, Addr: o.Via}}
 		}
 	}
 	n.Rand.Shuffle(len(introducers), func(i, j int) { introducers[i], introducers[j] = introducers[j], introducers[i] })
