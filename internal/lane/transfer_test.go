@@ -25,11 +25,13 @@ const (
 
 // transfer is a parent, a child and the network between them, stepped by the millisecond.
 type transfer struct {
-	rng    *rand.Rand
-	loss   float64
-	jitter time.Duration
-	now    unit.Instant
-	flying []flight
+	rng  *rand.Rand
+	loss float64
+	// lossesAreSingle spares reports and repairs, because losing one of those must cost a second round trip.
+	lossesAreSingle bool
+	jitter          time.Duration
+	now             unit.Instant
+	flying          []flight
 
 	parent, child Lane
 	sender        Sender
@@ -47,8 +49,8 @@ type flight struct {
 	packet wire.Packet
 }
 
-func (x *transfer) fly(p wire.Packet) (arrives bool) {
-	if x.rng.Float64() < x.loss {
+func (x *transfer) fly(p wire.Packet, mends bool) (arrives bool) {
+	if x.rng.Float64() < x.loss && !(mends && x.lossesAreSingle) {
 		return false
 	}
 	x.flying = append(x.flying, flight{x.now.Add(oneWay + time.Duration(x.rng.Int64N(int64(x.jitter)+1))), p})
@@ -77,7 +79,7 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 			x.arrive(x.flying[0].packet)
 		}
 		if there := x.now.Add(childAhead); there >= x.receiver.NackDue() || step%250 == 0 {
-			x.fly(wire.Packet{Msg: &wire.Report{Feedback: x.child.Feedback(there), Head: max(first, x.got.Head()), Nacks: x.receiver.Nacks(there)}})
+			x.fly(wire.Packet{Msg: &wire.Report{Feedback: x.child.Feedback(there), Head: max(first, x.got.Head()), Nacks: x.receiver.Nacks(there)}}, true)
 		}
 		x.send()
 	}
@@ -86,13 +88,14 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 func (x *transfer) send() {
 	for s := x.sender.Next(&x.store); s != nil; s = x.sender.Next(&x.store) {
 		var p wire.Packet
-		if x.sender.Take(s, &p.Data) {
+		repair := x.sender.Take(s, &p.Data)
+		if repair {
 			x.repaired += p.Datagrams()
 		}
 		x.parent.Stamp(x.now, &p)
 		x.sender.Sent(&p)
 		for i := range p.Datagrams() {
-			if x.sent++; !x.fly(p.Cut(i, 1)) {
+			if x.sent++; !x.fly(p.Cut(i, 1), repair) {
 				x.lost++
 			}
 		}
@@ -136,7 +139,7 @@ func TestEverySliceArrivesWhateverThePathDoes(t *testing.T) {
 }
 
 func TestALossCostsOneDatagramAndOneRoundTrip(t *testing.T) {
-	x := &transfer{loss: 0.005}
+	x := &transfer{loss: 0.005, lossesAreSingle: true}
 	x.run(1, 1000, time.Second)
 	if _, seen := x.child.Counts(); x.lost < 10 || x.repaired != x.lost || int(seen) != x.lost || x.slowest > 3*oneWay+35*ms {
 		t.Errorf("%d lost, %d seen lost and %d repaired; the slowest slice took %v", x.lost, seen, x.repaired, x.slowest)

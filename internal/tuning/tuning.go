@@ -32,7 +32,7 @@ var Default = Values{
 	Pulse:          65 * time.Millisecond,
 	Silence:        200 * time.Millisecond,
 	Probation:      10 * time.Second,
-	SliceFragments: 6,
+	SliceFragments: 7,
 }
 
 // Rounds. A node does its periodic work, such as reporting to its parent, in rounds.
@@ -88,7 +88,7 @@ const (
 	// OriginReserve is the share of the origin's upload that is kept for answers and is not counted for slots.
 	OriginReserve = 0.06
 	// WireCost is the stream's rate on the wire, as a multiple of its own.
-	WireCost = 1.08
+	WireCost = 1.085
 	// Of the peers that share an uplink with an earlier one, one in SharedUplinkTrust reports a slot
 	// that is not in use. That is more than OrphanReserve, so the tree still grows where they share only an address.
 	SharedUplinkTrust = 4

@@ -30,8 +30,7 @@ const (
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
 const (
-	kindData kind = sealedControl + iota
-	kindPulse
+	kindPulse kind = sealedControl + iota
 	kindReport
 	kindHeartbeat
 	kindAttach
@@ -44,7 +43,7 @@ const (
 	kindCheck
 	kindKnock
 
-	firstSealed = kindData
+	firstSealed = kindPulse
 )
 
 // unknown is a sealed message of a kind that a later version has added. It is delivered
@@ -94,6 +93,7 @@ func Header(datagram []byte) (ConnID, uint32) {
 func (p *Packet) Decode(datagram []byte) error {
 	*p = Packet{}
 	sealed := len(datagram) > HeaderSize && IsSealed(datagram[0])
+	isData := sealed && datagram[0] == sealedStream
 	if sealed {
 		p.Local, p.Num = Header(datagram)
 		datagram = datagram[HeaderSize:]
@@ -101,7 +101,7 @@ func (p *Packet) Decode(datagram []byte) error {
 	if len(datagram) == 0 || len(datagram) > MaxDatagram {
 		return ErrMalformed
 	}
-	if k := kind(datagram[0]); k != kindData {
+	if k := kind(datagram[0]); !isData {
 		switch {
 		case makers[k] != nil:
 			p.Msg = makers[k]()
@@ -118,10 +118,12 @@ func (p *Packet) Decode(datagram []byte) error {
 }
 
 func (p *Packet) code(c *coder) {
-	k := kindData
-	if p.Msg != nil {
-		k = p.Msg.kind()
+	if p.Msg == nil {
+		u32(c, &p.Sent)
+		p.Data.code(c)
+		return
 	}
+	k := p.Msg.kind()
 	u8(c, &k)
 	switch {
 	case k >= firstSealed:
@@ -134,26 +136,23 @@ func (p *Packet) code(c *coder) {
 		u32(c, mine)
 		u32(c, theirs)
 	}
-	if p.Msg != nil {
-		p.Msg.code(c)
-	} else {
-		p.Data.code(c)
-	}
+	p.Msg.code(c)
 }
 
 func (d *Data) code(c *coder) {
 	ahead := int16(max(-1<<15, min(int64(d.Head-d.Pos), 1<<15-1)))
 	u64(c, &d.Pos)
 	u16(c, &ahead)
-	u8(c, &d.First)
-	u8(c, &d.Total)
+	place := d.First<<4 | (d.Total-1)&15
+	u8(c, &place)
 	if c.mode != reading {
 		c.bytes(d.Bytes)
 		return
 	}
 	d.Head, d.Count = d.Pos+chunk.Pos(ahead), 1
+	d.First, d.Total = place>>4, place&15+1
 	d.Bytes, c.buf = c.buf, nil
 	isLast := d.First+1 == d.Total
-	c.require(d.First < d.Total && d.Total <= MaxFragments)
+	c.require(d.First < d.Total)
 	c.require(len(d.Bytes) == FragmentSize || isLast && len(d.Bytes) > 0 && len(d.Bytes) < FragmentSize)
 }

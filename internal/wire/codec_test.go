@@ -128,6 +128,7 @@ func largest(k kind) *Packet {
 	case *Report:
 		free := m.Summary.Free
 		m.Summary.Free = nil
+		m.Summary.Trim()
 		m.Summary.Free = free[:max(0, m.Summary.FreeRoom())/free[0].Size()]
 	case *Reply:
 		m.Offers = nil // it has a beat or offers, and the beat is the larger

@@ -5,6 +5,8 @@
 //	plain:  kind(1) body
 //	sealed: class(1) conn(4) number(4) | kind(1) sent(4) body | tag(16)
 //
+// A fragment of the stream has a class of its own, and so needs no kind.
+//
 // Plain datagrams find peers and open lanes. Everything else is sealed with the
 // lane's keys: the part between the bars is encrypted, and the part before it is
 // the associated data. The first byte is always below 0x40, unlike QUIC's.
@@ -19,8 +21,8 @@ import (
 
 // Sizes in bytes.
 const (
-	// MaxDatagram is the largest UDP payload. It passes PPPoE and common tunnels.
-	MaxDatagram = 1350
+	// MaxDatagram is the largest UDP payload. It fits IPv6's least MTU of 1,280, and is the least that QUIC allows.
+	MaxDatagram = 1200
 	// HeaderSize is the part of a sealed datagram that stays readable.
 	HeaderSize = 9
 	// TagSize is what sealing adds.
@@ -28,11 +30,11 @@ const (
 	// IPOverhead is what IPv4 and UDP add to each datagram.
 	IPOverhead = 28
 
-	dataOverhead = HeaderSize + 1 + 4 + 8 + 2 + 1 + 1 + TagSize
+	dataOverhead = HeaderSize + 4 + 8 + 2 + 1 + TagSize
 	// FragmentSize is how much of a slice one datagram holds. Only a slice's last fragment is smaller.
 	FragmentSize = MaxDatagram - dataOverhead
 	// MaxFragments is the most fragments in a slice.
-	MaxFragments = 32
+	MaxFragments = 16
 )
 
 // ConnID names a lane at one of its ends. Each end draws its own; zero is none.

@@ -89,6 +89,16 @@ func (m *Summary) FreeRoom() int {
 	return MaxDatagram - reportReserve - run(measuring, nil, m.code).size
 }
 
+// leastFreeRoom is enough for two of the largest offers.
+const leastFreeRoom = 170
+
+// Trim drops the deepest places until there is room for Free. Only a summary that is full of IPv6 addresses needs it.
+func (m *Summary) Trim() {
+	for len(m.Places) > 0 && m.FreeRoom() < leastFreeRoom {
+		m.Places = m.Places[:min(len(m.Places), MaxLevels)-1]
+	}
+}
+
 func (m *Totals) code(c *coder) {
 	c.record(short, func(c *coder) {
 		u32(c, &m.Size)

@@ -18,6 +18,7 @@ import (
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/task"
 	"umbra/internal/invite"
+	"umbra/internal/wire"
 )
 
 const (
@@ -98,6 +99,8 @@ func quicConfig(connectionWindow uint64) *quic.Config {
 		MaxConnectionReceiveWindow:     connectionWindow,
 		MaxIncomingStreams:             -1,
 		MaxIncomingUniStreams:          -1,
+		InitialPacketSize:              wire.MaxDatagram,
+		DisablePathMTUDiscovery:        true,
 	}
 }
 

@@ -176,7 +176,7 @@ func (st *Subtree) Summary(now unit.Instant, rank wire.Rank) *wire.Summary {
 			s.Fallbacks = append(s.Fallbacks, below.Fallbacks[0])
 		}
 	}
-	if len(st.pool.entries) > 0 {
+	if s.Trim(); len(st.pool.entries) > 0 {
 		s.Free = st.pool.pass(now, st.node.Position.Demand*st.RoundLength().Seconds(), s.FreeRoom())
 	}
 	return s

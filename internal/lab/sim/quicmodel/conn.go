@@ -151,7 +151,7 @@ func (c *conn) shake(d *Datagram) bool {
 		c.end(rpc.ErrOtherPeer)
 	case d.kind == welcome:
 		c.peer.Key = d.key
-		c.begin(frame{kind: finished, size: initialBytes})
+		c.begin(frame{kind: finished, size: fullBytes})
 	case d.kind == finished && c.socket.listener != nil:
 		c.measure(c.now() - c.greeted)
 		c.begin(frame{kind: confirm, size: confirmBytes})
@@ -161,7 +161,7 @@ func (c *conn) shake(d *Datagram) bool {
 }
 
 func (c *conn) begin(first frame) {
-	c.open, c.timeouts, c.probedAt, c.control = true, 0, c.now(), append(c.control, first)
+	c.open, c.timeouts, c.control = true, 0, append(c.control, first)
 	c.poke()
 }
 
@@ -205,7 +205,7 @@ func (c *conn) advance(now time.Duration) time.Duration {
 		return min(deadline, c.send(now))
 	}
 	if now >= c.greetAt {
-		c.say(c.greeting, initialBytes)
+		c.say(c.greeting, fullBytes)
 		c.greetAt = now + c.timeout()
 		c.timeouts++
 	}

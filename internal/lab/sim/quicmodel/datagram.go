@@ -2,7 +2,7 @@
 // it, datagram for datagram, without its encoding and its cryptography.
 //
 // It has the handshake with its Retry, acknowledgements, probe timeouts, Reno,
-// pacing, the search for the path's MTU, keep-alives, idle timeouts, stream
+// pacing, keep-alives, idle timeouts, stream
 // credit and stateless resets. It leaves out flow control by bytes and HyStart.
 // A datagram has one frame, and a lost one holds up all streams of its connection.
 package quicmodel
@@ -15,7 +15,7 @@ import (
 
 // Sizes of UDP payloads, as captured between two real endpoints.
 const (
-	initialBytes  = 1280 // also each end's flight of the handshake, and the first MTU
+	fullBytes     = 1200 // the largest datagram, and each end's flight of the handshake
 	retryBytes    = 125
 	confirmBytes  = 141
 	refusalBytes  = 64
@@ -25,11 +25,6 @@ const (
 	frameBytes    = 3 // of any frame, less a stream's data and offset
 	offsetBytes   = 4
 )
-
-// mtuSteps are probed in turn, one in every mtuPause round trips that sees traffic.
-var mtuSteps = [...]int{1366, 1409, 1430, 1441}
-
-const mtuPause = 5
 
 type kind uint8
 
@@ -48,7 +43,6 @@ const (
 	finished // the dialler's flight
 	confirm
 	ping
-	mtuProbe
 	credit // for one more stream
 	streamData
 	stopSending

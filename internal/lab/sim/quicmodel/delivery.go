@@ -35,8 +35,6 @@ type sender struct {
 	timeouts          int // in a row
 	paceAt            time.Duration
 	pinged            bool
-	mtu, probes       int
-	probedAt          time.Duration
 }
 
 type flying struct {
@@ -44,7 +42,7 @@ type flying struct {
 	at time.Duration
 }
 
-func newSender() sender { return sender{window: firstWindow, threshold: mostWindow, mtu: initialBytes} }
+func newSender() sender { return sender{window: firstWindow, threshold: mostWindow} }
 
 // receiver puts them in order again.
 type receiver struct {
@@ -99,7 +97,7 @@ func (c *conn) send(now time.Duration) (next time.Duration) {
 		}
 		gap := time.Duration(float64(c.rtt) / (paceGain * c.window))
 		c.paceAt = max(c.paceAt, now-(paceBurst-1)*gap) + gap
-		c.emit(now, c.nextFrame(now))
+		c.emit(now, c.nextFrame())
 	}
 	if now >= c.ackAt {
 		c.emit(now, frame{kind: ackOnly, size: packetBytes})
@@ -110,19 +108,16 @@ func (c *conn) send(now time.Duration) (next time.Duration) {
 	return min(next, c.ackAt)
 }
 
-func (c *conn) nextFrame(now time.Duration) (f frame) {
+func (c *conn) nextFrame() (f frame) {
 	switch {
 	case len(c.lost) > 0:
 		f, c.lost = c.lost[0], c.lost[1:]
 		return f
-	case c.probes < len(mtuSteps) && now >= c.probedAt+mtuPause*c.rtt:
-		f = frame{kind: mtuProbe, size: mtuSteps[c.probes]}
-		c.probes, c.probedAt = c.probes+1, now
 	case len(c.control) > 0:
 		f, c.control = c.control[0], c.control[1:]
 	default:
 		s := c.writers[0]
-		if f, c.writers = s.cut(c.mtu), c.writers[1:]; s.sending {
+		if f, c.writers = s.cut(), c.writers[1:]; s.sending {
 			c.writers = append(c.writers, s)
 		}
 	}
@@ -133,7 +128,7 @@ func (c *conn) nextFrame(now time.Duration) (f frame) {
 func (c *conn) emit(now time.Duration, f frame) {
 	c.num++
 	d := &Datagram{Size: f.size, Push: f.push, conn: c.id.number, back: !c.id.dialled, frame: f, num: c.num}
-	if size := f.size + ackFrameBytes; c.unacked > 0 && size <= c.mtu {
+	if size := f.size + ackFrameBytes; c.unacked > 0 && size <= fullBytes {
 		d.Size, d.ack = size, ack{largest: c.largest, delay: now - c.largestAt, next: c.next}
 		for _, early := range c.early {
 			d.ack.early = append(d.ack.early, early.seq)
@@ -164,9 +159,6 @@ func (c *conn) acknowledged(a ack) {
 		}
 		if c.timeouts = 0; f.num == a.largest {
 			c.measure(c.now() - f.at - a.delay)
-		}
-		if f.kind == mtuProbe {
-			c.mtu = max(c.mtu, f.size)
 		}
 		switch {
 		case !full || f.num <= c.cutAt:

@@ -66,7 +66,7 @@ func (s *stream) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *stream) drained() bool { return len(s.out) <= initialBytes }
+func (s *stream) drained() bool { return len(s.out) <= fullBytes }
 
 func (s *stream) schedule() {
 	if !s.sending {
@@ -76,9 +76,9 @@ func (s *stream) schedule() {
 }
 
 // cut takes the stream's next frame.
-func (s *stream) cut(mtu int) frame {
+func (s *stream) cut() frame {
 	head, waited := packetBytes+frameBytes+min(s.sent, 1)*offsetBytes, !s.drained()
-	n := min(len(s.out), mtu-head)
+	n := min(len(s.out), fullBytes-head)
 	f := frame{kind: streamData, size: head + n, stream: s.id, data: s.out[:n], push: s.push, fin: s.closed && n == len(s.out)}
 	s.out, s.sent, s.outEnded = s.out[n:], s.sent+n, f.fin
 	if s.sending = len(s.out) > 0; waited && s.drained() {
