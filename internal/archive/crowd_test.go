@@ -17,7 +17,7 @@ import (
 
 // All the clients share one address, and are more than a keeper admits from one.
 func TestEveryClientOfACrowdBehindOneAddressGetsTheFile(t *testing.T) {
-	s := newSwarm(t, 3)
+	s := newSwarmAlone(t, 3)
 	content := noise(600 << 10)
 	s.add(map[string][]byte{"frame": content})
 	link := s.freshLink()

@@ -60,6 +60,11 @@ type host struct {
 
 func newSwarm(t *testing.T, keepers int) *swarm {
 	t.Parallel()
+	return newSwarmAlone(t, keepers)
+}
+
+// newSwarmAlone is for a test that uses every core. Swarms beside it would take their keepers for gone.
+func newSwarmAlone(t *testing.T, keepers int) *swarm {
 	s := &swarm{t: t, events: map[string]archive.Event{}}
 	s.origin = s.newHost("origin")
 	s.origin.start()
