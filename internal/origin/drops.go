@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"umbra/internal/health"
+	"umbra/internal/slicer"
 	"umbra/internal/unit"
 )
 
@@ -17,8 +18,6 @@ const (
 	quietFor                    = 5 * time.Second
 	// A source that pauses for stallAfter has stalled. Drops within backlogFor of that come from its backlog.
 	stallAfter, backlogFor = 2 * time.Second, 20 * time.Second
-	// These are the slicer's byte budget, in seconds of the declared rate: for a chunk on average, and for any one.
-	meanChunkLimit, oneChunkLimit = 1.1, 2.5
 
 	dropWarning = "over-budget"
 )
@@ -89,7 +88,7 @@ func (j *dropJudge) tooLarge(sizes []int) bool {
 	for _, size := range sizes[:len(sizes)-1] {
 		sum += size
 	}
-	return float64(sum) > meanChunkLimit*second*float64(len(sizes)-1) || float64(slices.Max(sizes)) > oneChunkLimit*second
+	return float64(sum) > slicer.BudgetFactor*second*float64(len(sizes)-1) || float64(slices.Max(sizes)) > slicer.BudgetFactor*slicer.BudgetBurst.Seconds()*second
 }
 
 func newest(sizes []int, count int) []int { return sizes[max(0, len(sizes)-count):] }

@@ -23,8 +23,8 @@ const (
 	maxOpen = 6 * time.Second
 
 	// The byte budget: this much over the declared rate, and a burst of this long.
-	budgetFactor = 1.1
-	budgetBurst  = 2500 * time.Millisecond
+	BudgetFactor = 1.1
+	BudgetBurst  = 2500 * time.Millisecond
 	// For this long after going over it, a source is expected to do so again.
 	warnedFor = 10 * time.Second
 
@@ -132,7 +132,7 @@ func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
 		s.settleAt, header.Time = now.Add(settleFor), min(now, s.unshown.madeAt)
 		s.unshown.begin(header)
 		s.numbers.seq++
-	case now < s.warnedUntil && s.budget.Backlog(now) > max(0, budgetBurst-s.budgetRate().Time(s.lastSize)):
+	case now < s.warnedUntil && s.budget.Backlog(now) > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
 		// A chunk like the last would not fit. Saving up lets some chunks through whole.
 		s.drop(now)
 		s.numbers.seq++
@@ -151,7 +151,7 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 		s.unshown.write(b)
 		return
 	}
-	if s.size > chunk.MaxSize || s.budget.Backlog(now)+s.budgetRate().Time(len(b)) > budgetBurst {
+	if s.size > chunk.MaxSize || s.budget.Backlog(now)+s.budgetRate().Time(len(b)) > BudgetBurst {
 		s.drop(now)
 		s.AbortChunk()
 		return
@@ -292,4 +292,4 @@ func (s *Slicer) noticeStall(now unit.Instant) {
 	s.seenAt = now
 }
 
-func (s *Slicer) budgetRate() unit.Rate { return s.cfg.Rate.Times(budgetFactor) }
+func (s *Slicer) budgetRate() unit.Rate { return s.cfg.Rate.Times(BudgetFactor) }

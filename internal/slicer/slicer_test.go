@@ -125,7 +125,7 @@ func TestTheTreeIsNeverFlooded(t *testing.T) {
 		for _, s := range r.slices {
 			sent += len(s.Payload())
 		}
-		if most := rate.Times(budgetFactor).Bytes(20*time.Second + budgetBurst); sent > most || r.Dropped+len(r.chunks) != 20 || times == 2 && len(r.chunks) < 9 {
+		if most := rate.Times(BudgetFactor).Bytes(20*time.Second + BudgetBurst); sent > most || r.Dropped+len(r.chunks) != 20 || times == 2 && len(r.chunks) < 9 {
 			t.Errorf("at %d times the rate: %d bytes of %d allowed, %d chunks sent and %d dropped", times, sent, most, len(r.chunks), r.Dropped)
 		}
 		r.chunks = nil

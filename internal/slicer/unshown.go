@@ -26,7 +26,7 @@ type unshown struct {
 // allow makes room for so much of the stream, which began then.
 func (s *Slicer) allow(from unit.Instant, length time.Duration) {
 	u := &s.unshown
-	u.room, u.madeAt = max(u.room, s.budgetRate().Bytes(min(length, maxSalvage)+budgetBurst)), max(u.madeAt, from)
+	u.room, u.madeAt = max(u.room, s.budgetRate().Bytes(min(length, maxSalvage)+BudgetBurst)), max(u.madeAt, from)
 }
 
 // begin opens a chunk that has its number already, or zero.
