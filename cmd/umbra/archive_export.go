@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -78,8 +77,7 @@ func (p *picked) export(out string) (err error) {
 	}
 	defer os.Remove(partial)
 	defer file.Close()
-	buffered := bufio.NewWriter(file)
-	mp4 := media.NewExport(buffered)
+	mp4 := media.NewExport(file)
 	bar := startBar(p.cmd, !p.flags.json, "exporting")
 	defer bar.stop()
 
@@ -118,7 +116,7 @@ func (p *picked) export(out string) (err error) {
 	}
 	gapUpTo(p.items[len(p.items)-1].Seq + 1)
 	report, err := mp4.Finish()
-	if err := cmp.Or(err, buffered.Flush(), file.Close()); err != nil {
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(partial, out); err != nil {

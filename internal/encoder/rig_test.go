@@ -141,14 +141,11 @@ func (r *rig) wantShape(want string) {
 // export is what a player would make of the chunks.
 func (r *rig) export() []byte {
 	r.t.Helper()
-	var file bytes.Buffer
-	e := media.NewExport(&file)
-	for i, m := range r.made() {
-		if err := e.Add(uint64(i), m.data); err != nil {
-			r.t.Fatal(err)
-		}
+	var chunks [][]byte
+	for _, m := range r.made() {
+		chunks = append(chunks, m.data)
 	}
-	return file.Bytes()
+	return mediatest.Export(r.t, chunks...)
 }
 
 // wantPictures checks that the chunks decode to exactly the pictures of the sources.

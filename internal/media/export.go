@@ -1,20 +1,31 @@
 package media
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/abema/go-mp4"
 )
 
-// Export writes chunks as one fragmented MP4 file. It holds one chunk at a time and never seeks, so
-// the span may be of any length and w may be a pipe. Gaps are cut out.
+// Export writes chunks as one MP4 file, with its duration and index at the front. Gaps are cut out.
+// Memory holds one chunk and the index, which grows by a few megabytes an hour.
 type Export struct {
-	w       io.Writer
-	splicer Splicer
-	last    uint64
-	begun   bool
-	report  ExportReport
+	file         ExportFile
+	size         int64 // of the media data so far
+	video, audio trackIndex
+	splicer      Splicer
+	last         uint64
+	begun        bool
+	report       ExportReport
+}
+
+// ExportFile is an empty file. Finish reads it back, to make room for the index.
+type ExportFile interface {
+	io.ReaderAt
+	io.WriterAt
 }
 
 // ExportReport says what became of the chunks given to an Export.
@@ -23,14 +34,12 @@ type ExportReport struct {
 	Length  time.Duration `json:"length_ns"`
 	// Skipped counts chunks left out: opaque ones, and those between a gap and the next keyframe.
 	Skipped int `json:"skipped"`
-	// Muted counts chunks whose sound became silence because its format differs from the first's.
+	// Muted is always zero, since sound of every format is kept. Scripts may still read the key.
 	Muted int `json:"muted"`
 }
 
-// NewExport returns an Export that writes to w.
-func NewExport(w io.Writer) *Export {
-	return &Export{w: w, splicer: Splicer{FixedAudio: true}}
-}
+// NewExport returns an Export that writes to file, which is playable once Finish has succeeded.
+func NewExport(file ExportFile) *Export { return &Export{file: file} }
 
 // Add appends chunk seq. Numbers must rise; those passed over are a gap.
 func (e *Export) Add(seq uint64, data []byte) error {
@@ -50,29 +59,59 @@ func (e *Export) Add(seq uint64, data []byte) error {
 		e.report.Skipped++
 		return nil
 	}
-	if e.report.Written == 0 {
-		// Later picture settings need no second header: each IDR frame carries its own.
+	if e.report.Written == 0 || seg.Break {
 		init, err := seg.Settings.Init()
+		if err == nil {
+			err = cmp.Or(e.video.describe(init, mp4.BoxTypeAvc1()), e.audio.describe(init, mp4.BoxTypeMp4a()))
+		}
 		if err != nil {
 			return fmt.Errorf("chunk %d: %w", seq, err)
-		}
-		if _, err := e.w.Write(init); err != nil {
-			return err
 		}
 	}
 	e.report.Written++
 	e.report.Length = (seg.end() - spliceStart).Duration()
-	if e.splicer.Muted() {
-		e.report.Muted++
+	return cmp.Or(e.write(&e.video, seg.Video), e.write(&e.audio, seg.Audio))
+}
+
+func (e *Export) write(track *trackIndex, frames []Frame) error {
+	track.add(frames, e.size)
+	var data []byte
+	for _, f := range frames {
+		data = append(data, f.Data...)
 	}
-	_, err = e.w.Write(Fragment(uint32(e.report.Written), shifted(seg.Video, -spliceStart), shifted(seg.Audio, -spliceStart)))
+	n, err := e.file.WriteAt(data, e.size)
+	e.size += int64(n)
 	return err
 }
 
-// Finish reports on the file. It fails if nothing could be written.
+// Finish writes the index, and reports on the file. It fails if no chunk could be written.
 func (e *Export) Finish() (ExportReport, error) {
 	if e.report.Written == 0 {
 		return e.report, fmt.Errorf("none of the %d chunks in that span starts with a keyframe of video", e.report.Skipped)
 	}
-	return e.report, nil
+	e.video.finish()
+	e.audio.finish()
+	header, err := fileHeader(&e.video, &e.audio, e.size)
+	if err != nil {
+		return e.report, fmt.Errorf("making the index: %w", err)
+	}
+	return e.report, e.prepend(header)
+}
+
+// prepend moves the media data back, and writes header before it. With the index at the front, a
+// player can start from a pipe or a partial download. Moving in place needs no second copy on the disk.
+func (e *Export) prepend(header []byte) error {
+	buffer := make([]byte, 1<<20)
+	for left := e.size; left > 0; {
+		block := buffer[:min(left, int64(len(buffer)))]
+		left -= int64(len(block))
+		if n, err := e.file.ReadAt(block, left); n < len(block) {
+			return err
+		}
+		if _, err := e.file.WriteAt(block, left+int64(len(header))); err != nil {
+			return err
+		}
+	}
+	_, err := e.file.WriteAt(header, 0)
+	return err
 }

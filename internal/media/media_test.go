@@ -163,8 +163,8 @@ func TestSteadySoundIsKeptWhole(t *testing.T) {
 
 func TestExport(t *testing.T) {
 	all := seconds(t)
-	var file bytes.Buffer
-	export := media.NewExport(&file)
+	out := mediatest.TempFile(t)
+	export := media.NewExport(out)
 	var want []string
 	for _, seq := range []uint64{1, 2, 3, 7, 8, 9, 10} {
 		data := mediatest.Chunk(t, all[seq])
@@ -175,35 +175,33 @@ func TestExport(t *testing.T) {
 			data = []byte("opaque")
 		default:
 			want = append(want, mediatest.Pictures(t, data)...)
-			if seq == 3 {
-				data = mediatest.Chunk(t, withSound(all[seq], mono))
-			}
 		}
 		if err := export.Add(seq, data); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if report, err := export.Finish(); err != nil || report != (media.ExportReport{Written: 5, Length: 5 * time.Second, Skipped: 2, Muted: 1}) {
+	if report, err := export.Finish(); err != nil || report != (media.ExportReport{Written: 5, Length: 5 * time.Second, Skipped: 2}) {
 		t.Errorf("report %+v, %v", report, err)
 	}
-	if !slices.Equal(mediatest.Pictures(t, file.Bytes()), want) {
+	file := mediatest.Contents(t, out)
+	if !slices.Equal(mediatest.Pictures(t, file), want) {
 		t.Error("the file's pictures are not the chunks'")
 	}
-	pcm := mediatest.FFmpeg(t, file.Bytes(), "-i pipe:0 -map 0:a -ac 1 -f s16le -")
+	pcm := mediatest.FFmpeg(t, file, "-i pipe:0 -map 0:a -ac 1 -f s16le -")
 	if len(pcm)/2/48000 != 5 || slices.Max(pcm) != 0 {
 		t.Errorf("want 5 s of silence, got %d bytes", len(pcm))
 	}
 	if export.Add(10, nil) == nil {
 		t.Error("a repeated number was taken")
 	}
-	if _, err := media.NewExport(io.Discard).Finish(); err == nil {
+	if _, err := media.NewExport(mediatest.TempFile(t)).Finish(); err == nil {
 		t.Error("an empty export succeeded")
 	}
 }
 
-type fullDisk struct{}
+type fullDisk struct{ io.ReaderAt }
 
-func (fullDisk) Write([]byte) (int, error) { return 0, io.ErrShortWrite }
+func (fullDisk) WriteAt([]byte, int64) (int, error) { return 0, io.ErrShortWrite }
 
 func TestExportPassesWriteErrorsOn(t *testing.T) {
 	if err := media.NewExport(fullDisk{}).Add(1, mediatest.Chunk(t, seconds(t)[0])); !errors.Is(err, io.ErrShortWrite) {
@@ -223,7 +221,7 @@ func BenchmarkExport(b *testing.B) {
 		data = append(data, media.Fragment(1, c.Video[3*i:][:3], c.Audio[4*i:][:4])...)
 	}
 	b.SetBytes(int64(len(data)))
-	export := media.NewExport(io.Discard)
+	export := media.NewExport(mediatest.TempFile(b))
 	for seq := uint64(0); b.Loop(); seq++ {
 		if err := export.Add(seq, data); err != nil {
 			b.Fatal(err)

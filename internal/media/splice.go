@@ -27,6 +27,20 @@ func (s *Segment) MP4(number uint32) ([]byte, error) {
 	return append(init, fragment...), err
 }
 
+// Split cuts the segment into n parts that stand for equal times. Each has its share of the sound, and
+// the pictures that begin in its time. A part may have no picture, so only MP4 may be called on it.
+func (s *Segment) Split(n int) []*Segment {
+	parts := make([]*Segment, n)
+	for i := range parts {
+		parts[i] = &Segment{Settings: s.Settings, Break: s.Break && i == 0, Audio: s.Audio[i*len(s.Audio)/n : (i+1)*len(s.Audio)/n]}
+	}
+	for _, f := range s.Video {
+		part := parts[(f.DTS-s.Video[0].DTS)*Ticks(n)/s.Length()]
+		part.Video = append(part.Video, f)
+	}
+	return parts
+}
+
 func (s *Segment) end() Ticks {
 	last := s.Video[len(s.Video)-1]
 	return last.DTS + max(last.Length, 1)
@@ -39,10 +53,6 @@ func (s *Segment) end() Ticks {
 //
 // The zero value is ready.
 type Splicer struct {
-	// FixedAudio keeps the first segment's audio settings for good, as a file must. Sound with
-	// other settings becomes silence.
-	FixedAudio bool
-
 	started  bool
 	seq      uint64   // the last chunk that was accepted
 	source   Settings // as the encoder gave them
@@ -75,9 +85,6 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 	for _, f := range seg.Video {
 		sp.shownEnd = max(sp.shownEnd, f.DTS+f.Delay+f.Length)
 	}
-	if sp.Muted() {
-		c.Audio = nil
-	}
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
 	seg.Audio = sp.sound.add(shifted(c.Audio, sp.shift), sp.end)
 	return seg
@@ -90,11 +97,6 @@ func withoutLeading(video []Frame) []Frame {
 	return slices.DeleteFunc(slices.Clone(video), func(f Frame) bool { return f.DTS+f.Delay < shown && !hasIDRSlice(video[0]) })
 }
 
-// Muted reports whether FixedAudio silenced the last segment.
-func (sp *Splicer) Muted() bool {
-	return sp.source.Audio != (Audio{}) && sp.source.Audio != sp.sound.format
-}
-
 // resume puts c right after what came before, in both decoding and showing order.
 func (sp *Splicer) resume(c Content) {
 	sp.source = *c.Settings
@@ -103,7 +105,7 @@ func (sp *Splicer) resume(c Content) {
 	switch {
 	case !sp.started:
 		sp.sound = newSoundtrack(sp.source.Audio, start)
-	case sp.Muted() && !sp.FixedAudio:
+	case sp.source.Audio != (Audio{}) && sp.source.Audio != sp.sound.format:
 		sp.sound = newSoundtrack(sp.source.Audio, sp.sound.next())
 	}
 }
