@@ -31,6 +31,21 @@ whose pictures encode the time. Chromium played the page.
 Leaving `EXT-X-DISCONTINUITY` out would also have spared VLC, since the spliced timestamps do not
 jump. It was kept because the program date-time does jump there, and settings may change.
 
+## The target duration
+
+It was the longest listed segment, usually 1 s. RFC 8216 forbids it to change, and lets a player give up
+on a list that stands still for 1.5 target durations. At 3 s a standard player would start 9 s from
+the end, which is not live, so it is 2 s. Longer chunks are cut into files, some of which hold only sound.
+The standard start point is 6 s from the end, and up to 15 s with rare keyframes. hls.js obeys it, so the
+page asks for a playlist that names a recent keyframe.
+
+## Changes of settings in the replay
+
+The replay is listed from the catalogue alone, and guessed breaks from pauses. Reading every keyframe
+chunk would fetch the whole show before it starts. Bisecting misses a change that is undone. A
+discontinuity at every keyframe would restart VLC's demuxer every second. So the catalogue's keyframe field
+has a third value, which is the only option that was built.
+
 ## What still fails
 
 mpv and VLC keep a stall as delay. After the encoder stood still for 4 s and then caught up, mpv on

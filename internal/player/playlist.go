@@ -17,7 +17,7 @@ const startInside = 50 * time.Millisecond
 // hls.js, VLC and mpv all play through: VLC sticks on EXT-X-GAP and on a 404.
 type playlist struct {
 	number uint64 // of the first item
-	breaks int    // discontinuities up to the first item
+	breaks uint64 // discontinuities up to the first item
 	live   bool
 	ended  bool
 	items  []item
@@ -32,7 +32,7 @@ type item struct {
 }
 
 func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
-	target := time.Second
+	target := liveTarget // live items never exceed it
 	var elapsed time.Duration
 	startTag := ""
 	for _, it := range p.items {

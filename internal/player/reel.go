@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// keptSegments is the longest playlist and a margin for clients that fetch from an older one.
-	keptSegments = longestPlaylist + 3
+	// keptSegments is how far a /live.ts client may fall behind before it skips to live.
+	keptSegments = 13
 	// joinBacklog is how many segments back a new /live.ts client may start, to find a keyframe.
 	// It would stay that far behind for good, so beyond this it waits for the next keyframe.
 	joinBacklog = 3
@@ -21,12 +21,7 @@ const (
 // segment is a chunk that players can decode. It is immutable.
 type segment struct {
 	*media.Segment
-	// number has no holes, since players stick on a missing segment. So it is not the chunk's.
-	number uint64
-	breaks int       // discontinuities so far, its own included
-	init   uint64    // the number of the first segment with these settings
-	time   time.Time // the chunk's signed time
-	mp4    func() ([]byte, error)
+	number uint64 // counts from the first chunk's, with no holes
 }
 
 // reel is the hub's recent chunks as segments. All players share it, and it moves only when one of
@@ -34,17 +29,19 @@ type segment struct {
 type reel struct {
 	hub *Hub
 
-	mu      sync.Mutex
-	current view
-	splicer media.Splicer
-	last    *segment
+	mu       sync.Mutex
+	current  view
+	splicer  media.Splicer
+	last     *segment
+	lastFile *liveFile
 }
 
 // view is the reel at one moment.
 type view struct {
-	segments []*segment
-	at       position // how far the hub was read
-	problem  error    // why the last chunk could not be parsed
+	segments []*segment // for /live.ts
+	files    liveList   // for HLS
+	at       position   // how far the hub was read
+	problem  error      // why the last chunk could not be parsed
 }
 
 func (v view) ended() bool { return v.at.state == playout.Ended }
@@ -60,7 +57,7 @@ func (r *reel) view() view {
 			return r.current
 		}
 		if r.current.at.index > before+1 { // nobody looked for a while: what we have is stale
-			r.current.segments = nil
+			r.current.segments, r.current.files = nil, nil
 		}
 		if e.chunk != nil {
 			r.add(e.chunk)
@@ -77,18 +74,13 @@ func (r *reel) add(c *chunk.Chunk) {
 	if spliced == nil {
 		return
 	}
-	// Starting from the chunk's number makes segment numbers rise across restarts of this viewer.
-	seg := &segment{Segment: spliced, number: c.Seq, init: c.Seq, time: time.Unix(0, int64(c.Time)).UTC()}
-	if last := r.last; last != nil {
-		seg.number, seg.breaks, seg.init = last.number+1, last.breaks, last.init
-		if seg.Break {
-			seg.breaks++
-		}
-		if !seg.Settings.Equal(last.Settings) {
-			seg.init = seg.number
-		}
+	files := filesOf(c.Seq, time.Unix(0, int64(c.Time)), spliced, r.lastFile)
+	r.current.files, r.lastFile = r.current.files.with(files), files.last()
+
+	seg := &segment{Segment: spliced, number: c.Seq}
+	if r.last != nil {
+		seg.number = r.last.number + 1
 	}
-	seg.mp4 = sync.OnceValues(func() ([]byte, error) { return seg.MP4(uint32(seg.number)) })
 	r.last = seg
 	// A fresh array each time, since views share the old one.
 	kept := r.current.segments

@@ -21,6 +21,7 @@ type Entry struct {
 	Seq      uint64
 	Time     time.Time // the signed time
 	Keyframe bool
+	Break    bool // its encoder, settings or clock are new
 }
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
@@ -85,7 +86,7 @@ func (rp Replay) keyframeOf(i int) int {
 
 // resumes reports whether entry i starts an unbroken stretch of the replay.
 func (rp Replay) resumes(i int) bool {
-	return rp.Entries[i].Keyframe && (rp.step(i) == 0 || rp.keyframeOf(i-1) < 0)
+	return rp.Entries[i].Keyframe && (rp.Entries[i].Break || rp.step(i) == 0 || rp.keyframeOf(i-1) < 0)
 }
 
 func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {

@@ -62,11 +62,11 @@ func TestPlaylist(t *testing.T) {
 	})))
 	want := `#EXTM3U
 #EXT-X-VERSION:7
-#EXT-X-TARGETDURATION:1
+#EXT-X-TARGETDURATION:2
 #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES
 #EXT-X-START:TIME-OFFSET=1.050
 #EXT-X-MEDIA-SEQUENCE:5
-#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-DISCONTINUITY-SEQUENCE:5
 #EXT-X-MAP:URI="live/5.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-08-02T10:00:05.000Z
 #EXTINF:1.00000,
@@ -84,7 +84,7 @@ live/7.m4s
 #EXTINF:1.00000,
 live/8.m4s
 `
-	if got := string(s.get("/live.m3u8", http.StatusOK)); got != want {
+	if got := string(s.get("/live.m3u8?player=page", http.StatusOK)); got != want {
 		t.Errorf("playlist:\n%s", got)
 	}
 	if bytes.Equal(s.get("/live/5.mp4", http.StatusOK), s.get("/live/8.mp4", http.StatusOK)) {
@@ -95,8 +95,8 @@ live/8.m4s
 	}
 
 	// A discontinuity that leaves the list is counted.
-	s.play(12, 13, 14)
-	if got := string(s.get("/live.m3u8", http.StatusOK)); !strings.Contains(got, "SEQUENCE:6\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-MAP") {
+	s.play(12, 13, 14, 15)
+	if got := string(s.get("/live.m3u8", http.StatusOK)); !strings.Contains(got, "SEQUENCE:6\n#EXT-X-DISCONTINUITY-SEQUENCE:6\n#EXT-X-MAP") {
 		t.Errorf("playlist:\n%s", got)
 	}
 }
@@ -106,13 +106,16 @@ func TestPlaylistReachesBackToARareKeyframe(t *testing.T) {
 	var first uint64
 	for seq := range uint64(40) {
 		s.Chunk(chunkOf(seq, second(t, seq, seq%8 == 0 && seq < 25)))
-		listed, start := s.reel.view().window()
-		if listed[0].number < first || len(listed) > longestPlaylist {
+		listed := s.reel.view().files.window()
+		if listed[0].number < first || listed.fromEnd(0) > longestPlaylist {
 			t.Fatalf("after chunk %d the list is %d from %d", seq, len(listed), listed[0].number)
 		}
 		first = listed[0].number
-		if seq > 0 && seq < 24+longestPlaylist && (!slices.Contains(listed, start) || start.number != min(24, (seq-1)/8*8)) {
-			t.Fatalf("after chunk %d the start is %v", seq, start)
+		// The page starts at a keyframe with one segment after it, and other players at one with six.
+		for forPage, after := range map[bool]uint64{true: 1, false: 6} {
+			if start := listed.start(forPage); seq >= after && seq < 39 && (start < 0 || listed[start].number != min(24, (seq-after)/8*8)) {
+				t.Fatalf("after chunk %d the start is item %d from %d", seq, start, first)
+			}
 		}
 	}
 }
@@ -216,7 +219,7 @@ func TestReplay(t *testing.T) {
 		return second(t, seq, keyframes[seq]), nil
 	}}
 	for _, seq := range []uint64{1, 2, 3, 4, 8, 9, 10, 30} {
-		replay.Entries = append(replay.Entries, Entry{seq, epoch.Add(time.Duration(seq) * time.Second), keyframes[seq]})
+		replay.Entries = append(replay.Entries, Entry{seq, epoch.Add(time.Duration(seq) * time.Second), keyframes[seq], false})
 	}
 	site := httptest.NewServer(replay)
 	defer site.Close()
@@ -259,7 +262,8 @@ func BenchmarkSecond(b *testing.B) {
 	}
 	b.Run("shared", func(b *testing.B) {
 		for b.Loop() {
-			next().mp4()
+			next()
+			h.reel.lastFile.mp4()
 		}
 	})
 	b.Run("each TS client", func(b *testing.B) {

@@ -63,7 +63,8 @@ func (s *server) replay(w http.ResponseWriter, r *http.Request, archive Archive)
 		return data.Bytes(), err
 	}}
 	for _, it := range chunks {
-		replay.Entries = append(replay.Entries, player.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: it.Keyframe})
+		replay.Entries = append(replay.Entries, player.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time),
+			Keyframe: it.Start != catalogue.NoKeyframe, Break: it.Start == catalogue.Break})
 	}
 	replay.ServeHTTP(w, r)
 	return nil

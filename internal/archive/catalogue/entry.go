@@ -70,13 +70,13 @@ type Holder struct {
 
 // File is a raw frame, or a chunk of the stream.
 type File struct {
-	_        struct{} `cbor:",toarray"`
-	Name     string   // with forward slashes
-	Size     int64
-	Time     int64 // Unix nanoseconds: when it was last written, or the chunk began
-	Hash     [sha256.Size]byte
-	Seq      uint64 // chunks only
-	Keyframe bool   // chunks only
+	_     struct{} `cbor:",toarray"`
+	Name  string   // with forward slashes
+	Size  int64
+	Time  int64 // Unix nanoseconds: when it was last written, or the chunk began
+	Hash  [sha256.Size]byte
+	Seq   uint64     // chunks only
+	Start ChunkStart // chunks only
 }
 
 // Validate checks all that readers of an entry rely on.

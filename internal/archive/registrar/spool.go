@@ -18,6 +18,7 @@ import (
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/chunk"
+	"umbra/internal/media"
 )
 
 // The spool holds each chunk from its signing until it is archived, one file a
@@ -42,10 +43,16 @@ type spooled struct {
 }
 
 func spooledOf(c *chunk.Chunk) *spooled {
-	return &spooled{Data: c.Bytes(), File: catalogue.File{
-		Name: catalogue.ChunkName(c.Run, c.Seq), Size: int64(c.Size), Time: int64(c.Time), Hash: c.Hash,
-		Seq: c.Seq, Keyframe: c.Flags&chunk.Keyframe != 0,
+	s := &spooled{Data: c.Bytes(), File: catalogue.File{
+		Name: catalogue.ChunkName(c.Run, c.Seq), Size: int64(c.Size), Time: int64(c.Time), Hash: c.Hash, Seq: c.Seq,
 	}}
+	if c.Flags&chunk.Keyframe != 0 {
+		s.File.Start = catalogue.Keyframe
+		if content, err := media.Parse(s.Data); err == nil && content.Break {
+			s.File.Start = catalogue.Break
+		}
+	}
+	return s
 }
 
 func parseSpooled(name string, raw []byte) (s spooled, err error) {

@@ -2,7 +2,8 @@
 
 import { Picture } from "./picture.js";
 
-const PLAYLIST = "/live.m3u8";
+// A browser's own HLS player gets the standard playlist. hls.js, which this page steers, may start nearer to live.
+const PLAYLIST = Hls.isSupported() ? "/live.m3u8?player=page" : "/live.m3u8";
 
 // Seconds of video in hand just after a chunk has come. One second drains before
 // the next, and the rest is how late that chunk may be without a stall.
@@ -14,8 +15,9 @@ const EASE_RATE = 0.92;
 const HURRY_RATE = 1.15;
 const LOOK_EVERY_MS = 100;
 
-// The picture is lost if it trails the chunks that umbra has by this much...
-const LOST_BEYOND_S = 5;
+// The picture is lost if it trails the chunks that umbra has by this much
+// (a browser's own player starts 6 to 15 s behind, and would do so again)...
+const LOST_BEYOND_S = Hls.isSupported() ? 5 : 18;
 // ...for this long. Any cause is mended the same way, by loading afresh.
 const RELOAD_AFTER_MS = 4000;
 const RETRY_AFTER_MS = 1000;
