@@ -26,14 +26,14 @@ type Status struct {
 	WaitS        float64       `json:"wait_s"`
 	UnansweredS  float64       `json:"unanswered_s"`
 
-	Peer     identity.ID `json:"peer"`
-	Parent   string      `json:"parent"`
-	Standby  string      `json:"standby"`
-	Depth    int         `json:"depth"`
-	Children []Child     `json:"children"`
-	Subtree  Subtree     `json:"subtree"`
-	Audience int         `json:"audience"`
-	Tight    bool        `json:"tight"`
+	Peer     identity.Name `json:"peer"`
+	Parent   string        `json:"parent"`
+	Standby  string        `json:"standby"`
+	Depth    int           `json:"depth"`
+	Children []Child       `json:"children"`
+	Subtree  Subtree       `json:"subtree"`
+	Audience int           `json:"audience"`
+	Tight    bool          `json:"tight"`
 
 	Listen        string  `json:"listen"`
 	Addr          string  `json:"addr"`
@@ -60,11 +60,11 @@ type Status struct {
 
 // Child describes one child.
 type Child struct {
-	Peer       identity.ID `json:"peer"`
-	Size       int         `json:"size"`
-	Slots      int         `json:"slots"`
-	UploadMbps float64     `json:"upload_mbps"`
-	RTTMS      float64     `json:"rtt_ms"`
+	Peer       identity.Name `json:"peer"`
+	Size       int           `json:"size"`
+	Slots      int           `json:"slots"`
+	UploadMbps float64       `json:"upload_mbps"`
+	RTTMS      float64       `json:"rtt_ms"`
 
 	// Only an origin gives these. They are the child's own word.
 	Subtree Subtree `json:"subtree,omitzero"`
@@ -130,7 +130,7 @@ func StatusOf(p peer.Status) Status {
 		Played:       p.Played,
 		WaitS:        p.Wait.Seconds(),
 		UnansweredS:  p.Unanswered.Seconds(),
-		Peer:         p.Peer,
+		Peer:         p.Peer.Name,
 		Parent:       nameOf(p.Parent),
 		Standby:      nameOf(p.Standby),
 		Depth:        p.Depth,
@@ -155,7 +155,7 @@ func StatusOf(p peer.Status) Status {
 		s.Addr = p.Addr.String()
 	}
 	for i, c := range p.Children {
-		s.Children[i] = Child{c.Peer, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(c.Subtree), relaysOf(c.Climbers)}
+		s.Children[i] = Child{c.Peer.Name, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(c.Subtree), relaysOf(c.Climbers)}
 	}
 	if o := p.Origin; o.Run != 0 {
 		s.Origin = &Origin{Run: fmt.Sprintf("%016x", o.Run), Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
@@ -179,7 +179,7 @@ func relaysOf(climbers []wire.Climber) (relays []Relay) {
 }
 
 func nameOf(id identity.ID) string {
-	if id == 0 {
+	if id.IsZero() {
 		return ""
 	}
 	return id.String()

@@ -24,12 +24,19 @@ func TestAHandshakeProvesTheIDOfTheSigningKey(t *testing.T) {
 	}
 }
 
+func TestAnIDIs128BitsAndItsNameIsTheFirst64(t *testing.T) {
+	// The SHA-256 of no bytes starts with these digits.
+	if id := OfExchangeKey(nil); id.String() != "e3b0c44298fc1c14" || id.Rest != 0x9afbf4c8996fb924 {
+		t.Errorf("got %v and %x", id, id.Rest)
+	}
+}
+
 func FuzzText(f *testing.F) {
 	for _, seed := range []string{"00000000000000ff", "ABCDEF0123456789", "", "-1", "10000000000000000"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		var id, again ID
+		var id, again Name
 		if id.UnmarshalText([]byte(text)) != nil {
 			return
 		}

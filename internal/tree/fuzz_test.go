@@ -58,7 +58,7 @@ func newBrawl(t *testing.T, seed uint64) *brawl {
 	b := &brawl{t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: 1e18}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	for i := range brawlers {
-		n := &brawler{brawl: b, id: identity.ID(i + 1), addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(i + 1)}), 7000)}
+		n := &brawler{brawl: b, id: identity.ID{Name: identity.Name(i + 1)}, addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(i + 1)}), 7000)}
 		b.nodes = append(b.nodes, n)
 		cfg := tree.Config{
 			Self: n.id, Seed: [32]byte{byte(i)}, Origins: []netip.AddrPort{b.nodes[0].addr},

@@ -34,7 +34,7 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	o := &Origin{signer: chunk.Signer{Key: cfg.Key}, verifier: cfg.Verifier}
 	o.init(cfg.Config, env, &local.OriginLimits, wire.Open, func(_ unit.Instant, c *conn.Conn) { o.down.Closed(c) })
 	n := &o.node
-	n.Store, n.Rate, n.Position.Path = &o.store, cfg.Rate, []identity.ID{cfg.Self}
+	n.Store, n.Rate, n.Position.Path = &o.store, cfg.Rate, []identity.Tag{cfg.Self.Tag()}
 	n.Rounds = local.NewRounds(now, now, tuning.QuickRound)
 	o.run = n.Rand.Uint64()
 	o.down.Init(n, originSource{n})
@@ -135,7 +135,7 @@ func (*Origin) Woke(unit.Instant) {}
 func (*Origin) Mapped(unit.Instant, netip.AddrPort) {}
 
 // Parent implements Node.
-func (*Origin) Parent() identity.ID { return 0 }
+func (*Origin) Parent() identity.ID { return identity.ID{} }
 
 // SpareRate implements Node.
 func (o *Origin) SpareRate() unit.Rate { return o.down.ArchiveShare(o.node.Uplink.Capacity()) }

@@ -116,7 +116,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
 	s.Counters.Chunks, s.Counters.Gaps = p.Chunks, p.Gaps
 	s.Wait, s.Unanswered = v.up.Waiting(now)
-	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); s.Parent != 0 {
+	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); !s.Parent.IsZero() {
 		s.Depth = v.node.Position.Depth()
 	}
 	return s

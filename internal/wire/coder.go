@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/identity"
 	"umbra/internal/unit"
 )
 
@@ -121,6 +122,11 @@ func (c *coder) flag(v *bool) {
 	if c.mode == reading {
 		*v = b != 0
 	}
+}
+
+func (c *coder) id(id *identity.ID) {
+	u64(c, &id.Name)
+	u64(c, &id.Rest)
 }
 
 // addr codes an IPv4 or IPv6 address and port, or none.

@@ -52,7 +52,7 @@ func (m *Contact) Reachable() bool { return m.Reach == Open || m.Via.IsValid() }
 
 func (m *Contact) code(c *coder) {
 	c.record(short, func(c *coder) {
-		u64(c, &m.ID)
+		c.id(&m.ID)
 		u8(c, &m.Features)
 		c.addr(&m.Addr)
 		u8(c, &m.Reach)

@@ -23,7 +23,7 @@ const (
 )
 
 // askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
-const askSize = 420
+const askSize = 460
 
 // Ticket is a queued joiner's place in line. Only the origin can make or check one.
 type Ticket struct {
@@ -106,7 +106,7 @@ func (m *Welcome) codeSigned(c *coder) {
 	u8(c, &m.Verdict)
 	c.flag(&m.Shared)
 	c.addr(&m.Observed)
-	u64(c, &m.Origin)
+	c.id(&m.Origin)
 	u32(c, &m.Audience)
 	c.millis(&m.Retry)
 	c.seconds(&m.Wait)
@@ -146,7 +146,7 @@ type Introduce struct {
 
 func (*Introduce) kind() kind { return kindIntroduce }
 func (m *Introduce) code(c *coder) {
-	u64(c, &m.Target)
+	c.id(&m.Target)
 	u32(c, &m.Nonce)
 }
 

@@ -87,7 +87,7 @@ func (m *Reply) code(c *coder) {
 
 // Heartbeat goes from a parent to each child, about once a second and when the path changes.
 type Heartbeat struct {
-	Path      []identity.ID // from the origin down to the parent
+	Path      []identity.Tag // from the origin down to the parent
 	Audience  uint32
 	Demand    uint16           // free slots a second that the child's subtree should offer
 	Tight     bool             // the broadcast is short of room: fill more of the upload
@@ -104,7 +104,7 @@ const MaxKeepers = 3
 
 func (*Heartbeat) kind() kind { return kindHeartbeat }
 func (m *Heartbeat) code(c *coder) {
-	list(c, &m.Path, MaxDepth, func(id *identity.ID, c *coder) { u64(c, id) })
+	list(c, &m.Path, MaxDepth, func(tag *identity.Tag, c *coder) { u32(c, tag) })
 	u32(c, &m.Audience)
 	u16(c, &m.Demand)
 	c.flag(&m.Tight)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/chunk"
+	"umbra/internal/identity"
 	"umbra/internal/playout"
 	"umbra/internal/tree"
 	"umbra/internal/unit"
@@ -27,7 +28,7 @@ const start = unit.Instant(time.Hour)
 
 func rogue(on Switches) (*Rogue, *wiretap) {
 	tap := &wiretap{}
-	r := New(tree.ViewerConfig{Config: tree.Config{Self: 1, Origins: []netip.AddrPort{netip.MustParseAddrPort("203.0.113.1:7000")}}}, tap)
+	r := New(tree.ViewerConfig{Config: tree.Config{Self: identity.ID{Name: 1}, Origins: []netip.AddrPort{netip.MustParseAddrPort("203.0.113.1:7000")}}}, tap)
 	r.Set(on)
 	return r, tap
 }

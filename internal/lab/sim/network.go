@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"umbra/internal/identity"
 	"umbra/internal/lab/check"
 	"umbra/internal/lab/netmodel"
 	"umbra/internal/lab/sim/quicmodel"
@@ -92,7 +93,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 		case *wire.Dial, *wire.Accept:
 			e.packet.Peer = from.identity
 		default:
-			e.packet.Remote, e.packet.Peer = 0, 0 // the wire does not carry them
+			e.packet.Remote, e.packet.Peer = 0, identity.ID{} // the wire does not carry them
 		}
 		h.post(left, e)
 	}

@@ -16,13 +16,13 @@ type streamSecond struct {
 
 // watchStream begins the first second under a new parent.
 func (p *process) watchStream() {
-	if s := p.host.sim; p.parent != 0 {
+	if s := p.host.sim; !p.parent.IsZero() {
 		p.stream = streamSecond{until: p.host.now + time.Second, parentHost: s.hostOf[s.processOf(p.parent)]}
 	}
 }
 
 func (p *process) countStream(packet *wire.Packet, size int) {
-	if p.parent == 0 {
+	if p.parent.IsZero() {
 		return
 	}
 	s, second := p.host.sim, &p.stream

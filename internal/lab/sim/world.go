@@ -46,25 +46,25 @@ type partition struct {
 
 // An identity is the number of the process that made its key, with a decimal
 // digit in each hex digit, so that a trace can be read.
-const originIdentity identity.ID = 1 << 60
+var originIdentity = identity.ID{Name: 1 << 60}
 
 func identityOf(maker check.ProcID) identity.ID {
 	id := originIdentity
 	for shift := 0; maker > 0; maker, shift = maker/10, shift+4 {
-		id |= identity.ID(maker%10) << shift
+		id.Name |= identity.Name(maker%10) << shift
 	}
 	return id
 }
 
 func makerOf(id identity.ID) (maker int) {
-	for digits, unit := id-originIdentity, 1; digits > 0; digits, unit = digits>>4, unit*10 {
+	for digits, unit := id.Name-originIdentity.Name, 1; digits > 0; digits, unit = digits>>4, unit*10 {
 		maker += int(digits&15) * unit
 	}
 	return maker
 }
 
 func (w *world) processOf(id identity.ID) check.ProcID {
-	if id == 0 {
+	if id.IsZero() {
 		return check.NoProc
 	}
 	return w.holders[makerOf(id)]
@@ -121,7 +121,7 @@ func (s *simulation) Start(spec director.Process) {
 	}
 	p := &s.peers[spec.Peer]
 	s.holders, s.hostOf = append(s.holders, spec.ID), append(s.hostOf, spec.Host)
-	if p.identity == 0 {
+	if p.identity.IsZero() {
 		p.identity = identityOf(spec.ID)
 	}
 	s.holders[makerOf(p.identity)] = spec.ID

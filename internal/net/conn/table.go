@@ -222,7 +222,7 @@ func (t *Table) onAccept(now unit.Instant, p *wire.Packet) {
 		return
 	}
 	// Someone else may have the address by now. An introducer is known only by its address, so it has no ID to check.
-	if c.Peer.ID != 0 && c.Peer.ID != p.Peer {
+	if !c.Peer.ID.IsZero() && c.Peer.ID != p.Peer {
 		t.Drop(now, c)
 		return
 	}

@@ -44,7 +44,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	switch {
 	case l.child != nil:
 		return wire.Granted
-	case slices.Contains(r.node.Position.Path, l.Peer.ID):
+	case slices.Contains(r.node.Position.Path, l.Peer.ID.Tag()):
 		return wire.Descendant
 	case !r.source.CanServe(now, m):
 		return wire.Stale
@@ -142,7 +142,7 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	if m.Intent == wire.Standby {
 		above := n.Position.Path[min(1, len(n.Position.Path)):] // the origin is above everyone, and does not count
-		if m.Parent.ID == n.ID || slices.Contains(above, m.Parent.ID) || slices.Contains(above, l.Peer.ID) {
+		if m.Parent.ID == n.ID || slices.Contains(above, m.Parent.ID.Tag()) || slices.Contains(above, l.Peer.ID.Tag()) {
 			return wire.Descendant
 		}
 		// If the asker's parent is a child here, its failure frees its own slot.

@@ -16,7 +16,7 @@ import (
 // its slices, so those are never changed in place.
 type Position struct {
 	// Path leads from the origin to this node. An orphan keeps its last one.
-	Path     []identity.ID
+	Path     []identity.Tag
 	Audience uint32
 	// Demand is how many free slots a second this subtree should offer.
 	Demand float64
@@ -54,7 +54,7 @@ func (n *Node) Follow(now unit.Instant, m *wire.Heartbeat) (news bool) {
 	p := &n.Position
 	moved := !slices.Equal(p.Path[:p.Depth()], m.Path)
 	if moved {
-		p.Path = append(slices.Clip(m.Path), n.ID)
+		p.Path = append(slices.Clip(m.Path), n.ID.Tag())
 		p.Outside.Clear()
 	}
 	news = moved || m.Tight != p.Tight || float64(m.Demand) > 2*p.Demand+tuning.UrgentDemand

@@ -36,7 +36,7 @@ func (c *claim) reported(slots int) int {
 	switch {
 	case !c.sharesUplink || n.Uplink.Limit != 0 || n.Uplink.Ample:
 		return slots
-	case n.ID%tuning.SharedUplinkTrust == 0 && c.u.parent.link != nil:
+	case n.ID.Name%tuning.SharedUplinkTrust == 0 && c.u.parent.link != nil:
 		return min(slots, feeds+1)
 	}
 	return min(slots, feeds)
@@ -46,7 +46,7 @@ func (c *claim) reported(slots int) int {
 func (c *claim) rank(now unit.Instant) wire.Rank {
 	n := c.u.node
 	slots := n.Slots()
-	if c.u.parent.last.ID == 0 {
+	if c.u.parent.last.ID.IsZero() {
 		slots = c.reported(n.SafeSlots()) // a joiner's rank matters only when room is short
 	}
 	size := max(1, c.u.down.Subtree.Totals().Size)

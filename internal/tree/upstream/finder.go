@@ -28,7 +28,7 @@ func (f *finder) avoid(now unit.Instant, l *link) { f.avoided.Add(l.Peer.ID, now
 
 // acceptable reports whether a peer is worth asking. A silent parent is, because it may have restarted.
 func (f *finder) acceptable(id identity.ID) bool {
-	return id != 0 && !f.avoided.Has(id) && (id != f.u.Parent() || f.u.monitor.trouble == silent)
+	return !id.IsZero() && !f.avoided.Has(id) && (id != f.u.Parent() || f.u.monitor.trouble == silent)
 }
 
 func (f *finder) restart(now unit.Instant, intent wire.Intent) {
@@ -176,7 +176,7 @@ func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progr
 // adopt makes l the parent, and only then lets the old one go.
 func (f *finder) adopt(now unit.Instant, l *link) {
 	u, n, trouble := f.u, f.u.node, f.u.monitor.trouble
-	if u.parent.last.ID != 0 {
+	if !u.parent.last.ID.IsZero() {
 		f.countMove()
 	}
 	if trouble != healthy || f.urgent {

@@ -127,7 +127,7 @@ func (s *search) consider(offers ...wire.Offer) {
 		if o.ID == u.node.Conns.OriginID {
 			o.Addr, o.Reach = u.asker.originAddr(), wire.Open
 		}
-		known := o.ID != 0 && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
+		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
 		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID)
 		if !known && !unwanted && fresh < maxCandidates && u.node.Conns.CanReach(&o.Contact) {
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)

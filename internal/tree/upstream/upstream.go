@@ -74,7 +74,7 @@ func (l *link) conn() *conn.Conn {
 
 func (l *link) id() identity.ID {
 	if l == nil {
-		return 0
+		return identity.ID{}
 	}
 	return l.Peer.ID
 }
@@ -236,6 +236,6 @@ func (u *Upstream) Idle(now unit.Instant) bool {
 func (u *Upstream) Source() downstream.Source { return source{u} }
 
 // validPath reports whether a parent's path ends with the parent, and does not pass through this node.
-func (u *Upstream) validPath(from *link, path []identity.ID) bool {
-	return len(path) > 0 && len(path) < wire.MaxDepth && path[len(path)-1] == from.Peer.ID && !slices.Contains(path, u.node.ID)
+func (u *Upstream) validPath(from *link, path []identity.Tag) bool {
+	return len(path) > 0 && len(path) < wire.MaxDepth && path[len(path)-1] == from.Peer.ID.Tag() && !slices.Contains(path, u.node.ID.Tag())
 }
