@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
@@ -22,6 +24,18 @@ func (p *page) click(selector string) {
 	p.t.Helper()
 	p.tabTo(selector)
 	p.press(kb.Enter)
+}
+
+func (p *page) beforeEachLoad(script string) {
+	p.t.Helper()
+	_, err := chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script})
+	must(p.t, err)
+}
+
+func (p *page) saveDownloadsIn(dir string) {
+	p.t.Helper()
+	_, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir})
+	must(p.t, err)
 }
 
 // seen reports whether an element is drawn on top: it is painted red, and looked for in a screenshot.
@@ -200,9 +214,12 @@ func TestABrowserWithoutH264IsTold(t *testing.T) {
 	viewer := startViewer(t, origin.Link)
 	viewer.waitState("live")
 	p := openPage(t, viewer.HTTP)
-	eval[bool](p, `!!(MediaSource.isTypeSupported = type => !type.includes("avc1"))`)
+	p.beforeEachLoad(`MediaSource.isTypeSupported = type => !type.includes("avc1")`)
+	p.visit(viewer.HTTP)
 	p.waitText("curtain-detail", "cannot play H.264")
 	p.look("viewer-no-h264")
+	p.visit(viewer.HTTP + "/browse")
+	p.waitText("show-detail", "cannot play H.264")
 }
 
 func TestAViewerThatNeverPlayedShowsTheEnd(t *testing.T) {
@@ -268,6 +285,13 @@ func TestArchiveFilters(t *testing.T) {
 	p.waitText("found", "2 files")
 	p.waitText("command", "--name 'east/captures'")
 	p.look("archive-filtered")
+	downloads := t.TempDir()
+	p.saveDownloadsIn(downloads)
+	p.click(`#files a[href$="early.fits"]`)
+	eventually(t, "the download", func() bool {
+		content, _ := os.ReadFile(filepath.Join(downloads, "early.fits"))
+		return string(content) == "early.fits"
+	})
 
 	filter("east/captures/"+odd, "2026-08-02", "2026-08-03", "1 file")
 	shell := umbra(t)
@@ -329,9 +353,35 @@ func TestArchiveWithSomeHoldersOff(t *testing.T) {
 	p.click("#play")
 	p.waitText("left-out", "The replay skips")
 	eventually(t, "the rest to play", func() bool { return eval[float64](p, `document.querySelector("video").currentTime`) > 2 })
-	p.waitText("downloads", "holders are down")
+	p.waitText("downloads", "early.fits could not be downloaded: no computer that keeps a copy")
 	p.look("archive-holders-off")
 
 	early[0].restart()
 	eventually(t, "the mark to go", func() bool { return p.text("unavailable") == "" })
+}
+
+func TestTheReplayGoesOnPastASegmentThatFails(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	keepers := startKeepers(t, origin, 3)
+	publishClock(t, origin.RTMPURL)
+	var show struct {
+		Items []struct {
+			Seq  uint64
+			Time time.Time
+		}
+	}
+	eventually(t, "the show to be archived", func() bool {
+		keepers[0].getJSON("/archive/items?stream=1", &show)
+		return len(show.Items) >= 8
+	})
+	p := openPage(t, keepers[0].HTTP+"/browse")
+	eval[bool](p, `(open => !!(XMLHttpRequest.prototype.open = function (method, url, ...rest) {
+		open.call(this, method, url.replace("/%d.m4s", "/none"), ...rest) }))(XMLHttpRequest.prototype.open)`, show.Items[3].Seq)
+	p.click("#play")
+	p.waitText("left-out", "did not deliver")
+	eventually(t, "a later second to play", func() bool {
+		shown, err := time.Parse("Shown live at 2006-01-02 15:04:05 UTC", p.text("clock"))
+		return err == nil && shown.After(show.Items[5].Time)
+	})
 }

@@ -71,6 +71,9 @@ func Handler(reach func(context.Context) (Archive, error)) http.Handler {
 			}
 			if f, ok := errors.AsType[failure](err); ok {
 				http.Error(w, f.Error(), f.status)
+			} else if errors.Is(err, fetch.ErrUnavailable) {
+				// A page shows the first line only.
+				http.Error(w, "no computer that keeps a copy can give it now\n"+err.Error(), http.StatusServiceUnavailable)
 			} else if err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			}

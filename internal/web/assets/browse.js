@@ -54,7 +54,7 @@ function showListing({ items, total, telescopes, may_be_short, coverage }, filte
 
   const missing = items.filter((item) => item.available === false).length;
   say("unavailable", missing ? `${plural(missing, "file")} on this page cannot be fetched now, because no computer that keeps a copy answers. Try again later.` : "", "degraded");
-  write({ "as-of": coverage });
+  write({ "as-of": coverage.replace(/\d{4}-\d\d-\d\dT[\d:]+(Z|[+-][\d:]+)/g, (time) => `${utc(time)} UTC`) });
   shown = { filters, total };
   showCommand();
 }
@@ -111,8 +111,10 @@ async function download({ href, textContent: name }) {
     status.remove();
   } catch (error) {
     status.dataset.tone = "critical";
-    status.textContent = `${name} could not be downloaded: ${messageOf(error).replace(/\.$/, "")}. Try again later.`;
-    find("downloads", HTMLElement).replaceChildren(status);
+    status.textContent = `${name} could not be downloaded: ${messageOf(error).replace(/\.?(\n[^]*)?$/, "")}. Try again later.`;
+    const close = make("button", {}, "Close");
+    close.addEventListener("click", () => fill("downloads", []));
+    find("downloads", HTMLElement).replaceChildren(status, close);
   }
 }
 

@@ -10,7 +10,10 @@ import { find, say } from "./dom.js";
  * @param {() => Promise<string>} act
  */
 export function onSubmit(id, act) {
-  find(id, HTMLFormElement).addEventListener("submit", async (event) => {
+  const form = find(id, HTMLFormElement);
+  // An old answer must not stand beside new text.
+  form.addEventListener("input", () => say(`${id}-result`, "", "plain"));
+  form.addEventListener("submit", async (event) => {
     event.preventDefault();
     try {
       say(`${id}-result`, await act(), "good");

@@ -22,6 +22,8 @@ export class Picture {
     this.#config = { enableWorker: false, backBufferLength: 30, ...config };
     /** Set when playback has given up; only load mends it. */
     this.failed = false;
+    /** The source time of the segment that the last error was about; NaN if unknown. */
+    this.failedSegmentMs = NaN;
     video.addEventListener("error", () => (this.failed = true));
     /** @type {VideoFrameRequestCallback} */
     const onFrame = (_, frame) => {
@@ -36,10 +38,14 @@ export class Picture {
   load(url) {
     this.#hls?.destroy();
     this.failed = false;
+    this.failedSegmentMs = NaN;
     this.#drawn = NaN;
     if (Hls.isSupported()) {
       this.#hls = new Hls(this.#config);
-      this.#hls.on(Hls.Events.ERROR, (_, error) => (this.failed ||= error.fatal));
+      this.#hls.on(Hls.Events.ERROR, (_, error) => {
+        this.failed ||= error.fatal;
+        this.failedSegmentMs = error.frag?.programDateTime ?? NaN;
+      });
       this.#hls.loadSource(url);
       this.#hls.attachMedia(this.video);
     } else {

@@ -7,6 +7,10 @@ import { NO_H264, Picture } from "./picture.js";
 
 const RETRY_MS = 2000;
 const REFRESH_MS = 500;
+/** The replay stops trying by itself after this many failures in a row. */
+const MAX_FAILURES = 3;
+/** This far into a segment is surely past its start, which the playlist gives rounded. */
+const PAST_START_MS = 10;
 /** A new playlist leaves out a segment that fails, so hls.js need not try one for long. */
 const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
 
@@ -19,6 +23,8 @@ const picture = new Picture(video, {
 let reachedMs = NaN;
 /** Where the replay last broke off, and so where Play goes on. */
 let resumeMs = NaN;
+/** Failures since a picture was last shown. */
+let failures = 0;
 /** Whether a playlist is loaded and has not failed. */
 let running = false;
 
@@ -50,7 +56,6 @@ async function play() {
   const span = resumeMs ? `?from=${new Date(resumeMs).toISOString()}` : "";
   reachedMs = NaN;
   cover("Asking the keepers…", false);
-  say("left-out", "", "plain");
   try {
     /** @type {{chunks: number, unavailable: number}} */
     const { chunks, unavailable } = await request(`/archive/show${span}`);
@@ -76,12 +81,14 @@ setInterval(() => {
   write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
   if (!running) return;
   reachedMs = time || reachedMs;
-  if (!picture.failed) return;
+  // What was loaded before a failure is played first.
+  if (!picture.failed || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA && !video.error) return;
   running = false;
-  // Holders may go away during the replay. It goes on by itself if it had played something.
-  resumeMs = reachedMs || resumeMs;
-  if (reachedMs) play();
-  else cover("The keepers did not deliver this part of the show. Try again.", true);
+  failures = reachedMs ? 1 : failures + 1;
+  resumeMs = picture.failedSegmentMs + PAST_START_MS || reachedMs || resumeMs;
+  say("left-out", "The replay skipped a part that the keepers did not deliver. Reload the page to start from the beginning.", "degraded");
+  if (failures < MAX_FAILURES) play();
+  else cover("The keepers do not deliver this part of the show. Press Play to try what follows.", true);
 }, REFRESH_MS);
 
 if (picture.decodable) findShow();

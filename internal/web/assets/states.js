@@ -29,7 +29,7 @@ const WORDS = {
   "refused": { label: "Refused", tone: "critical", title: "This umbra cannot join", detail: "The broadcast uses another version of umbra. Install the one that its organisers name." },
   "starting": { label: "Starting", tone: "notice", title: "Here it comes", detail: "The stream has arrived. Waiting for its first whole picture." },
   "blank": { label: "No picture", tone: "degraded", title: "The stream arrives, but shows no picture", detail: `It may have no video, or video that this browser cannot play. ${USE_ANOTHER_PLAYER}` },
-  "undecodable": { label: "No picture", tone: "critical", title: "This browser cannot show the picture", detail: `${NO_H264} ${USE_ANOTHER_PLAYER}` },
+  "undecodable": { label: "No picture", tone: "critical", title: "No picture in this browser", detail: `${NO_H264} ${USE_ANOTHER_PLAYER}` },
   "live": { label: "Live", tone: "good" },
   "gap": { label: "Live, after a gap", tone: "degraded", title: "A moment was lost", detail: "Part of the stream never arrived, so the picture skips it." },
   "behind": { label: "Behind", tone: "degraded", title: "This is not live", detail: "The stream is late or cut off. The picture will catch up by itself." },
@@ -52,7 +52,7 @@ export function describe(status, picture, { recentGap, blankS }) {
   if (!status) return WORDS.unanswered;
   if (status.state === "ended") return status.counters.chunks ? WORDS.ended : WORDS.missed;
   if (status.state === "refused") return WORDS.refused;
-  if (!picture.decodable) return WORDS.undecodable;
+  if (!picture.decodable && !picture.showing) return WORDS.undecodable;
   if (status.state !== "live") return describeWait(status);
   if (picture.paused) return WORDS.paused;
   if (picture.lagS > BEHIND_S) return WORDS.behind;
