@@ -318,7 +318,8 @@ func TestArchiveFilters(t *testing.T) {
 func TestArchiveWithSomeHoldersOff(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t)
-	early := startKeepers(t, origin, 3)
+	// The first comes back later, and can be found only at its old address.
+	early := append([]*node{startKeeper(t, origin.Link, "--listen", ownPort())}, startKeepers(t, origin, 2)...)
 	archivedChunks := func() int {
 		var list struct{ Total int }
 		origin.getJSON("/archive/items?stream=1", &list)

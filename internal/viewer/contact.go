@@ -99,7 +99,7 @@ func (c *contact) observe(s peer.Status) silence {
 		facts.origin = c.origins[0]
 	}
 	// The archive's traffic is UDP too, but is not among the counted datagrams.
-	if a := c.keeper.Status(); a.Keeper != nil && (a.Keeper.Reachable || a.Keeper.ServedBytes > 0 || a.Keepers > 1) {
+	if a := c.keeper.Status(); a.Keeper != nil && (a.Keeper.Reachable || a.Keeper.Shelves > 0 || a.Keepers > 1) {
 		facts.everHeard = true
 	}
 	return facts
