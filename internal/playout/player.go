@@ -33,14 +33,15 @@ type Player struct {
 	Played       uint64
 	Chunks, Gaps int
 
-	sink     Sink
-	verifier chunk.Verifier
-	state    State
-	next     chunk.Pos    // the first slice not yet looked at
-	run      uint64       // of the newest chunk played
-	signed   unit.Instant // when that began, on its run's clock
-	began    unit.Instant // and on the local one, which outlasts the run
-	lag      time.Duration
+	sink      Sink
+	verifier  chunk.Verifier
+	state     State
+	announced announcement
+	next      chunk.Pos    // the first slice not yet looked at
+	run       uint64       // of the newest chunk played
+	signed    unit.Instant // when that began, on its run's clock
+	began     unit.Instant // and on the local one, which outlasts the run
+	lag       time.Duration
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -83,6 +84,9 @@ func (p *Player) Want(now unit.Instant) chunk.Pos {
 func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	if !p.Store.lacks(s) {
 		return false
+	}
+	if tip := p.Store.tip; tip != nil && s.Run != tip.Run && s.Run != p.announced.run {
+		p.announced = announcement{} // this run is newer than the bulletin
 	}
 	p.Clock.saw(now, s.Time, s.Run)
 	return p.Store.Add(s, p.skipsTo(now, s))
@@ -139,10 +143,10 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 
 // judge returns the true state, and how long it holds if nothing more comes (negative: for ever).
 func (p *Player) judge(now unit.Instant) (State, time.Duration) {
+	if p.ended(now) {
+		return Ended, -1
+	}
 	if tip := p.Store.tip; tip != nil {
-		if tip.Marks&chunk.Ended != 0 {
-			return Ended, -1
-		}
 		if left := idleHolds - p.Lateness(now); tip.Marks&chunk.Idle != 0 && left >= 0 {
 			return SourceIdle, left
 		}

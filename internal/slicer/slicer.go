@@ -224,6 +224,9 @@ func (s *Slicer) End() {
 	s.cfg.Ended = true
 }
 
+// Ended reports whether the broadcast has ended.
+func (s *Slicer) Ended() bool { return s.cfg.Ended }
+
 // Advance signs what has waited long enough, and returns when to call it next.
 func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 	s.noticeStall(now)

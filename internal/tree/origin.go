@@ -2,6 +2,7 @@ package tree
 
 import (
 	"net/netip"
+	"slices"
 
 	"umbra/internal/chunk"
 	"umbra/internal/identity"
@@ -26,7 +27,8 @@ type Origin struct {
 	signer    chunk.Signer
 	verifier  chunk.Verifier
 	run       uint64
-	signed    uint64 // the newest chunk
+	signed    uint64           // the newest chunk
+	named     []netip.AddrPort // the keepers that bulletins name at present
 }
 
 // NewOrigin returns the root of a tree.
@@ -96,15 +98,42 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 			o.Slicer.Shown(now, h)
 		}
 	}
-	w := &wire.Welcome{Nonce: m.Nonce, Time: now, Run: o.run, Rate: n.Rate, Observed: from, Origin: n.ID, Audience: n.Position.Audience, Retry: tuning.AskAgain}
+	w := &wire.Welcome{Nonce: m.Nonce, Bulletin: o.bulletin(now), Rate: n.Rate, Observed: from, Origin: n.ID, Retry: tuning.AskAgain}
 	if m.Version == wire.Version {
 		o.admission.Answer(now, from, m, w)
 	} else {
 		w.Verdict, w.Retry = wire.Outdated, tuning.MostQueueRetry
 	}
+	if w.Verdict != wire.Queued {
+		w.Keepers = nil // heartbeats will bring them, at no cost to the origin
+	} else if w.Ended {
+		w.Retry, w.Wait, w.Offers = max(w.Retry, tuning.EndedRetry), 0, nil
+	}
 	w.Sig = o.signer.Statement(wire.WelcomeDomain, w.Signed())
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, from, w)
+}
+
+// bulletin returns what is true now.
+func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
+	p := &o.node.Position
+	return wire.Bulletin{
+		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.admission.Spare()), Tight: p.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
+	}
+}
+
+// signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
+func (o *Origin) signBulletin(now unit.Instant) {
+	n := &o.node
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == n.Position.Tight && last.Ended == o.Slicer.Ended() {
+		return
+	}
+	keepers := slices.Clone(n.Position.Keepers)
+	n.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	o.named = keepers[:min(len(keepers), wire.MaxKeepers)]
+	m := &wire.SignedBulletin{Bulletin: o.bulletin(now)}
+	m.Sig = o.signer.Statement(wire.BulletinDomain, m.Signed())
+	n.Bulletins.Newest, n.Bulletins.Signed = m.Bulletin, m
 }
 
 // Advance implements Node.
@@ -119,6 +148,7 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		o.down.Subtree.Update(now, wire.Totals{Slots: uint32(n.UsualSlots()), Safe: uint32(n.SafeSlots())})
 		o.down.Subtree.Promote(now, nil)
 		o.admission.Round(now, &n.Position)
+		o.signBulletin(now)
 		o.down.SendHeartbeats(now)
 		n.Rounds.Finished(now, tuning.QuickRound)
 	}
@@ -140,7 +170,7 @@ func (*Origin) Parent() identity.ID { return identity.ID{} }
 // SpareRate implements Node.
 func (o *Origin) SpareRate() unit.Rate { return o.down.ArchiveShare(o.node.Uplink.Capacity()) }
 
-// SetKeepers gives the addresses that heartbeats draw from. An empty list changes nothing.
+// SetKeepers gives the addresses that bulletins draw from. An empty list changes nothing.
 func (o *Origin) SetKeepers(addrs []netip.AddrPort) { o.node.SetKeepers(addrs) }
 
 // Status implements Node.

@@ -31,12 +31,13 @@ type Status struct {
 	Rate      unit.Rate // the stream's
 	Slots     int
 	Audience  int
+	Room      int           // how many more viewers the origin would admit, by its newest bulletin
 	Tight     bool          // the broadcast is short of room
 	Subtree   wire.Totals   // this node and all below it; an origin does not count itself
 	Wait      time.Duration // a guess at the time left in the queue; zero if unknown
 	// Unanswered is how long the origin has left this viewer's questions unanswered.
 	Unanswered time.Duration
-	Keepers    []netip.AddrPort // those that the parent last named
+	Keepers    []netip.AddrPort // those that a bulletin last named
 	Origin     OriginStatus
 	Counters   Counters
 }
@@ -62,7 +63,7 @@ func (r *relay) status() Status {
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
 		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(),
-		Audience: int(n.Position.Audience), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
+		Audience: int(n.Position.Audience), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	s.Counters.SentBytes = n.Conns.SentBytes
 	return s

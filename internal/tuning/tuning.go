@@ -282,6 +282,8 @@ const (
 	AnswerBurst = 150 * time.Millisecond
 	// Queued joiners may use QueueShare of the joiners' budget, which leaves the rest for new ones.
 	QueueShare = 0.45
+	// After the end, a viewer with no place asks only every EndedRetry, to learn whether the broadcast has been reopened.
+	EndedRetry = 10 * time.Second
 	// AskAgain is the least time between one viewer's answered questions.
 	AskAgain = 300 * time.Millisecond
 	// A queued joiner comes back after LeastQueueRetry, or up to MostQueueRetry if the queue is long.

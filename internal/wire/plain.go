@@ -23,7 +23,7 @@ const (
 )
 
 // askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
-const askSize = 460
+const askSize = 528
 
 // Ticket is a queued joiner's place in line. Only the origin can make or check one.
 type Ticket struct {
@@ -77,13 +77,11 @@ const WelcomeDomain chunk.Domain = "umbra welcome 2"
 // Welcome answers an Ask.
 type Welcome struct {
 	Nonce    uint64
-	Time     unit.Instant // the origin's clock
-	Run      uint64
+	Bulletin           // made for this answer, so its Time sets the asker's clock
 	Rate     unit.Rate // the stream's
 	Verdict  Verdict
 	Observed netip.AddrPort // where the Ask came from
 	Origin   identity.ID
-	Audience uint32
 	Retry    time.Duration // ask again no sooner
 	Wait     time.Duration // a guess at the time left in the queue; zero if unknown
 	Ticket   Ticket
@@ -100,14 +98,12 @@ func (m *Welcome) code(c *coder) { c.signed(&m.Signature, m.codeSigned) }
 
 func (m *Welcome) codeSigned(c *coder) {
 	u64(c, &m.Nonce)
-	u64(c, &m.Time)
-	u64(c, &m.Run)
+	c.record(short, m.Bulletin.fields)
 	c.rate(&m.Rate)
 	u8(c, &m.Verdict)
 	c.flag(&m.Shared)
 	c.addr(&m.Observed)
 	c.id(&m.Origin)
-	u32(c, &m.Audience)
 	c.millis(&m.Retry)
 	c.seconds(&m.Wait)
 	m.Ticket.code(c)

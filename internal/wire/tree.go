@@ -87,33 +87,26 @@ func (m *Reply) code(c *coder) {
 
 // Heartbeat goes from a parent to each child, about once a second and when the path changes.
 type Heartbeat struct {
-	Path      []identity.Tag // from the origin down to the parent
-	Audience  uint32
-	Demand    uint16           // free slots a second that the child's subtree should offer
-	Tight     bool             // the broadcast is short of room: fill more of the upload
-	Prove     bool             // show the upload that you claim
-	Calm      time.Duration    // the branch is mending: plan no moves for this long
-	Queue     time.Duration    // delay that the child's own datagrams meet
-	Fallbacks []Offer          // outside the parent's subtree, for the child's standby
-	Outside   []Offer          // outside the child's subtree, for its children's
-	Keepers   []netip.AddrPort // a few of the archive's, passed down from the origin
+	Path      []identity.Tag  // from the origin down to the parent
+	Demand    uint16          // free slots a second that the child's subtree should offer
+	Prove     bool            // show the upload that you claim
+	Calm      time.Duration   // the branch is mending: plan no moves for this long
+	Queue     time.Duration   // delay that the child's own datagrams meet
+	Fallbacks []Offer         // outside the parent's subtree, for the child's standby
+	Outside   []Offer         // outside the child's subtree, for its children's
+	Bulletin  *SignedBulletin // the newest, unless the child has been sent it
 }
-
-// MaxKeepers is the most keepers in a Heartbeat.
-const MaxKeepers = 3
 
 func (*Heartbeat) kind() kind { return kindHeartbeat }
 func (m *Heartbeat) code(c *coder) {
 	list(c, &m.Path, MaxDepth, func(tag *identity.Tag, c *coder) { u32(c, tag) })
-	u32(c, &m.Audience)
 	u16(c, &m.Demand)
-	c.flag(&m.Tight)
 	c.flag(&m.Prove)
 	c.millis(&m.Calm)
 	c.millis(&m.Queue)
 	c.offers(&m.Fallbacks)
 	c.offers(&m.Outside)
-	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
+	optional(c, &m.Bulletin, (*SignedBulletin).code)
 }
 
 // Leave asks a child to find another parent. It is fed meanwhile.

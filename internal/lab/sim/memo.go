@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/chunk"
 	"umbra/internal/lab/director"
+	"umbra/internal/wire"
 )
 
 // memo is the chunk.Verifier that all nodes share. It answers from memory only
@@ -21,6 +22,7 @@ type memo struct {
 
 	slices     sync.Map // hint of Raw -> *chunk.Slice
 	chunks     sync.Map // hint of the last slice's Raw -> *verifiedChunk
+	bulletins  sync.Map // signature -> the bytes that it covers
 	identified sync.Map // *chunk.Chunk -> identified
 }
 
@@ -41,6 +43,7 @@ func newMemo(origin ed25519.PublicKey, source *director.Source) *memo {
 func (m *memo) clear() {
 	m.slices.Clear()
 	m.chunks.Clear()
+	m.bulletins.Clear()
 	m.identified.Clear()
 }
 
@@ -59,6 +62,20 @@ func (m *memo) Slice(raw []byte) (*chunk.Slice, error) {
 		m.slices.LoadOrStore(hint(raw), s)
 	}
 	return s, err
+}
+
+func (m *memo) Statement(d chunk.Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
+	if d != wire.BulletinDomain { // nothing else is verified by many nodes
+		return m.Verifier.Statement(d, body, sig)
+	}
+	if known, ok := m.bulletins.Load(sig); ok && bytes.Equal(known.([]byte), body) {
+		return nil
+	}
+	err := m.Verifier.Statement(d, body, sig)
+	if err == nil {
+		m.bulletins.Store(sig, body)
+	}
+	return err
 }
 
 func sameSlice(a, b *chunk.Slice) bool { return a == b || bytes.Equal(a.Raw, b.Raw) }

@@ -2,7 +2,6 @@ package downstream
 
 import (
 	"math"
-	"net/netip"
 
 	"umbra/internal/lane"
 	"umbra/internal/tuning"
@@ -12,19 +11,24 @@ import (
 
 // lastHeartbeat is what a child was last told.
 type lastHeartbeat struct {
-	at     unit.Instant
-	demand uint16
-	queued bool // its datagrams were meeting delay
+	at       unit.Instant
+	demand   uint16
+	queued   bool // its datagrams were meeting delay
+	bulletin *wire.SignedBulletin
 }
 
 // heartbeat returns what to tell a child of its place, and notes that it has been told.
 func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	p := &st.node.Position
 	m := &wire.Heartbeat{
-		Path: p.Path, Audience: p.Audience, Demand: st.demandFrom(ch), Tight: p.Tight, Calm: max(0, p.CalmUntil.Sub(now)),
-		Prove: ch.audit.askedAt != 0, Keepers: st.someKeepers(), Queue: ch.link.Feedback(now).Queue,
+		Path: p.Path, Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
+		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue,
 	}
-	ch.told = lastHeartbeat{now, m.Demand, m.Queue > lane.StrainQueue}
+	bulletin := st.node.Bulletins.Signed
+	if bulletin != ch.told.bulletin {
+		m.Bulletin = bulletin
+	}
+	ch.told = lastHeartbeat{now, m.Demand, m.Queue > lane.StrainQueue, bulletin}
 	if p.IsRoot() { // nobody is outside this subtree, so the child's siblings must do
 		m.Fallbacks = st.around(now, ch)[1:]
 	} else {
@@ -34,18 +38,6 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 		m.Outside = st.around(now, ch)
 	}
 	return m
-}
-
-func (st *Subtree) someKeepers() []netip.AddrPort {
-	all := st.node.Position.Keepers
-	if len(all) <= wire.MaxKeepers {
-		return all
-	}
-	drawn := make([]netip.AddrPort, wire.MaxKeepers)
-	for i, at := range st.node.Rand.Perm(len(all))[:len(drawn)] {
-		drawn[i] = all[at]
-	}
-	return drawn
 }
 
 // demandFrom shares the demand for slots among the children, by the room that each has below it.

@@ -24,11 +24,12 @@ type Node struct {
 	// Rate is the stream's. It is zero until known.
 	Rate unit.Rate
 
-	Uplink   lane.Uplink
-	Conns    conn.Table
-	Position Position
-	Rounds   Rounds
-	Counters Counters
+	Uplink    lane.Uplink
+	Conns     conn.Table
+	Position  Position
+	Bulletins Bulletins
+	Rounds    Rounds
+	Counters  Counters
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

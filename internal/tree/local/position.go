@@ -12,7 +12,7 @@ import (
 )
 
 // Position is what a node knows of its place in the tree. A viewer learns it from its parent's
-// heartbeats, and the origin decides it. Both pass it on in heartbeats of their own, which share
+// heartbeats and the bulletins, and the origin decides it. Both pass it on in heartbeats of their own, which share
 // its slices, so those are never changed in place.
 type Position struct {
 	// Path leads from the origin to this node. An orphan keeps its last one.
@@ -57,10 +57,9 @@ func (n *Node) Follow(now unit.Instant, m *wire.Heartbeat) (news bool) {
 		p.Path = append(slices.Clip(m.Path), n.ID.Tag())
 		p.Outside.Clear()
 	}
-	news = moved || m.Tight != p.Tight || float64(m.Demand) > 2*p.Demand+tuning.UrgentDemand
-	p.Audience, p.Demand, p.Tight, p.Queue = m.Audience, float64(m.Demand), m.Tight, m.Queue
+	news = moved || float64(m.Demand) > 2*p.Demand+tuning.UrgentDemand
+	p.Demand, p.Queue = float64(m.Demand), m.Queue
 	p.CalmUntil = max(p.CalmUntil, now.Add(min(m.Calm, tuning.CalmFor)))
 	p.Outside.Add(now, m.Outside)
-	n.SetKeepers(m.Keepers)
 	return news
 }

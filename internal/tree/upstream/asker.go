@@ -158,6 +158,9 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, a.originAddr(), m)
 	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
+	if a.queued && n.Bulletins.Newest.Ended { // the origin may well have been switched off
+		a.due = max(a.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
+	}
 	return a.due
 }
 
@@ -204,7 +207,10 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
 	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
 	u.claim.sharesUplink = u.claim.sharesUplink || m.Shared
-	n.Rate, n.Position.Audience, n.Conns.OriginID = m.Rate, m.Audience, m.Origin
+	n.Rate, n.Conns.OriginID = m.Rate, m.Origin
+	if n.Bulletins.Answered(&m.Bulletin) {
+		u.followBulletin()
+	}
 	n.Conns.NAT.SeenByOrigin(now, m.Observed, a.originAddr().Addr())
 	if u.monitor.flowing(now) && !a.clockAgrees() {
 		a.target++ // another run is feeding the tree, and may answer at another of the link's addresses

@@ -98,7 +98,7 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 	if m.Prove {
 		u.Meter.Prove(now, l.Conn)
 	}
-	if news {
+	if u.onBulletin(m.Bulletin) || news {
 		u.down.PositionChanged(now)
 	}
 }

@@ -1,0 +1,20 @@
+package upstream
+
+import "umbra/internal/wire"
+
+// onBulletin takes the bulletin in a parent's heartbeat, if there is one, and reports whether the children should hear of it at once.
+func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
+	b, before := &u.node.Bulletins, u.node.Bulletins.Signed
+	if m != nil && b.Relayed(m, u.node.Store.Tip(), u.verifier) {
+		u.followBulletin()
+	}
+	return b.Signed != before && (before == nil || b.Signed.Tight != before.Tight || b.Signed.Ended != before.Ended)
+}
+
+// followBulletin acts on the newest bulletin.
+func (u *Upstream) followBulletin() {
+	n, newest := u.node, &u.node.Bulletins.Newest
+	n.Position.Audience, n.Position.Tight = newest.Audience, newest.Tight
+	n.SetKeepers(newest.Keepers)
+	u.player.Announce(newest.Run, newest.Ended)
+}
