@@ -18,6 +18,8 @@ type KeyFile string
 const (
 	OriginKey KeyFile = "origin.key"
 	PeerKey   KeyFile = "peer.key"
+	// MachineKey lies beside OriginKey, and names the origin's computer in the tree.
+	MachineKey KeyFile = "machine.key"
 )
 
 // Key is all of an origin that must be backed up.

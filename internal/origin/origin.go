@@ -144,7 +144,7 @@ func (o *origin) root() (err error) {
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropJudge{rate: o.cfg.Rate, health: o.Health}}
 	o.Peer, err = peer.New(peer.Config{
 		Socket:    o.Socket,
-		Key:       o.Key.Private(),
+		Key:       o.machineKey(),
 		Broadcast: o.Link.Key,
 		Sink:      signed(keep.Chunk),
 		Origin: &tree.OriginConfig{

@@ -35,7 +35,7 @@ const (
 // Config is what a Peer needs.
 type Config struct {
 	Socket    *socket.Socket
-	Key       ed25519.PrivateKey
+	Key       ed25519.PrivateKey // this machine's own, also on an origin
 	Broadcast ed25519.PublicKey
 	// Sink is called under the peer's lock, and must not block.
 	Sink playout.Sink

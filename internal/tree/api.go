@@ -89,6 +89,7 @@ type ViewerConfig struct {
 // broadcast's: Unix nanoseconds at its start, and monotonic from there.
 type OriginConfig struct {
 	Config
+	// Key is the broadcast's. It only signs: Config.Self comes from the machine's own key.
 	Key ed25519.PrivateKey
 	// Rate is the stream's declared rate, at most chunk.MaxRate.
 	Rate unit.Rate

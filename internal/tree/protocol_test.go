@@ -189,3 +189,13 @@ func TestTheBulletinReachesEveryDepthAndTheQueue(t *testing.T) {
 		t.Errorf("the tree is %d deep, and %d viewers are queued", deepest, queued)
 	}
 }
+
+func TestViewersFollowAnOriginToAnotherMachineKey(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	viewers := w.join(4, hasIPv4, 3*streamRate, false)
+	w.hosts[0].config.Self = identity.OfExchangeKey([]byte("another machine"))
+	w.startOrigin(true)
+	w.pass(6 * time.Second)
+	w.expect("after the move", playout.SourceIdle, viewers)
+}

@@ -1,0 +1,26 @@
+package origin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"umbra/internal/datadir"
+)
+
+// machineKey returns the key with which this origin opens connections in the tree, where the broadcast's key only signs.
+// Viewers learn of it from the origin's signed answers, so one that is missing or damaged is simply replaced.
+// It is stored so that the origin's children can reconnect after a restart without asking first.
+func (o *origin) machineKey() ed25519.PrivateKey {
+	key, err := datadir.ReadKey(o.Dir.Path, datadir.MachineKey)
+	if err != nil {
+		key = datadir.NewKey(time.Now())
+		o.Go(func(context.Context) error {
+			if err := o.Dir.Save(string(datadir.MachineKey), key); err != nil {
+				o.Log.Warn("this computer's key was not written, so the next start makes another", "err", err)
+			}
+			return nil
+		})
+	}
+	return key.Private()
+}
