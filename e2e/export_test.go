@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"umbra/internal/media/mediatest"
 )
 
@@ -41,4 +43,34 @@ func TestBrowserPlaysAndSeeksAnExportWhoseSettingsChange(t *testing.T) {
 	}
 	eval[float64](p, "video.currentTime = 3")
 	waitFor("!video.seeking && video.videoHeight == 720")
+}
+
+func TestReplayFollowsAQuickChangeOfSettings(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	for range 3 {
+		startKeeper(t, origin.Link)
+	}
+	viewer := startViewer(t, origin.Link)
+	const playlist = "/archive/replay/replay.m3u8"
+	// waitForStretch waits until the nth stretch between discontinuities has three segments.
+	waitForStretch := func(n int) {
+		eventually(t, "the replay to grow", func() bool {
+			_, list := viewer.get(playlist)
+			stretches := strings.Split(string(list), "#EXT-X-DISCONTINUITY\n")
+			return len(stretches) > n && strings.Contains(stretches[n], "#EXT-X-MAP") && strings.Count(stretches[n], ".m4s") >= 3
+		})
+	}
+	publishClock(t, origin.RTMPURL)
+	waitForStretch(0)
+	publishClock(t, origin.RTMPURL, "-vf", "scale=1280:720,setsar=1", "-ar", "44100", "-ac", "2") // takes over with no pause
+	waitForStretch(1)
+
+	p := openPage(t, viewer.HTTP+"/browse")
+	p.waitText("show-detail", "About")
+	p.tabTo("#play")
+	p.press(kb.Enter)
+	eventually(t, "the replay to reach the larger picture", func() bool {
+		return eval[bool](p, `document.querySelector("video").videoHeight == 720`)
+	})
 }
