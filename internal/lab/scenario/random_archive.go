@@ -1,5 +1,7 @@
 package scenario
 
+import "time"
+
 // An archive makes a run several times as costly, so only one seed in so many has each kind.
 const (
 	archiveEvery   = 3
@@ -67,14 +69,16 @@ func (g generator) addHandOvers(s *Scenario) {
 // arrives or as soon as it is archived, perhaps while they are cut off.
 func (g generator) addLargeFile(s *Scenario) {
 	const (
-		shelfMB = 67.2 // just over the most that a shelf holds
-		longest = 60   // that the holders are cut off
+		shelfMB   = 67.2  // just over the most that a shelf holds
+		longest   = 60    // that the holders are cut off
+		usualLoss = 0.002 // up to which the file is added within the storm and the calm
 	)
 	s.Duration += 2 * longest
-	// At 2% loss a connection carries about 1 Mbps, and the file could not be added or fetched in time.
-	s.Network.Loss = min(s.Network.Loss, 0.002)
 	g.addKeepers(s, 400, pick(g, 60.0, 120)) // the lesser has room for a half, and not for a whole shelf
 	s.Ingests = []Ingest{{At: Fixed(g.between(randomGathering, stormEnd)), Files: 1, FileMB: Range{shelfMB, shelfMB + 8}, UploadMbps: 80}}
+	if s.Network.Loss > usualLoss { // the file goes to a first keeper, and from there to the others
+		s.Duration += 2 * Seconds(s.LargestTransfer().Round(time.Second).Seconds())
+	}
 	if g.IntN(2) == 0 {
 		early := g.handOver(80)
 		early.At, early.Who = Fixed(s.Ingests[0].At[0]+g.between(0, 20)), "crowd:keepers"

@@ -149,7 +149,7 @@ func (s *simulation) Fetch(id check.HostID, names []string) {
 	c, link := s.newClient(), s.archiveLink
 	s.fetching.Add(1)
 	s.onNewClient(id, func(a *archivist, key ed25519.PrivateKey) {
-		ctx, cancel := task.WithTimeout(a.ctx, s.end+director.FetchOvertime-a.host.now)
+		ctx, cancel := task.WithTimeout(a.ctx, s.end+max(director.FetchOvertime, s.scenario.LargestTransfer())-a.host.now)
 		defer cancel()
 		for _, round := range director.Rounds(names) {
 			c.fetch(ctx, a, link, key, round)
