@@ -3,6 +3,8 @@ package origin
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
+	"io/fs"
 	"time"
 
 	"umbra/internal/datadir"
@@ -15,6 +17,11 @@ func (o *origin) machineKey() ed25519.PrivateKey {
 	key, err := datadir.ReadKey(o.Dir.Path, datadir.MachineKey)
 	if err != nil {
 		key = datadir.NewKey(time.Now())
+		// An origin of the first release was named by the broadcast's key, and keeps that name. A folder
+		// that was given only origin.key has no record, so a second origin does get a key of its own.
+		if errors.Is(err, fs.ErrNotExist) && o.record.reserved() != 0 {
+			key = o.Key
+		}
 		o.Go(func(context.Context) error {
 			if err := o.Dir.Save(string(datadir.MachineKey), key); err != nil {
 				o.Log.Warn("this computer's key was not written, so the next start makes another", "err", err)
