@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/media/mediatest"
+	"umbra/internal/stream/media/mediatest"
 )
 
 type archiveLine struct {

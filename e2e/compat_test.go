@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/media/mediatest"
+	"umbra/internal/stream/media/mediatest"
 )
 
 // release is an unpacked copy of what a released build wrote: data folders,

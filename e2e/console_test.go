@@ -16,7 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"umbra/internal/machine"
+	"umbra/internal/base/machine"
 )
 
 // startConsoleOrigin starts an origin whose console keeps its address over a restart.

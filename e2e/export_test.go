@@ -13,7 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp/kb"
 
-	"umbra/internal/media/mediatest"
+	"umbra/internal/stream/media/mediatest"
 )
 
 func TestBrowserPlaysAndSeeksAnExportWhoseSettingsChange(t *testing.T) {

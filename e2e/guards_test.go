@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/wire"
+	"umbra/internal/net/wire"
 )
 
 // buildLab builds umbra with the lab's switches. Call it before t.Parallel, so
@@ -50,7 +50,7 @@ func TestSwitchesExistOnlyInTheLabBuild(t *testing.T) {
 	for path, isLab := range map[string]bool{umbraPath: false, labPath: true} {
 		program, err := os.ReadFile(path)
 		must(t, err)
-		for _, trace := range []string{"umbra/internal/lab/", "UMBRA_LAB", "Misbehave"} {
+		for _, trace := range []string{"umbra/lab/", "UMBRA_LAB", "Misbehave"} {
 			if bytes.Contains(program, []byte(trace)) != isLab {
 				t.Errorf("%q in the program: %v; lab build: %v", trace, !isLab, isLab)
 			}

@@ -18,8 +18,8 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/media/mediatest"
-	"umbra/internal/player/record"
+	"umbra/internal/play/record"
+	"umbra/internal/stream/media/mediatest"
 )
 
 func ffmpeg(t *testing.T, args string) *exec.Cmd {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"umbra/internal/health"
+	"umbra/internal/base/health"
 )
 
 // listenAddress is the node's UDP address.

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"umbra/internal/health"
-	"umbra/internal/invite"
+	"umbra/internal/base/health"
+	"umbra/internal/net/invite"
 )
 
 // anyPort keeps every test on loopback, where umbra also asks no router for a port.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/player/record"
+	"umbra/internal/play/record"
 )
 
 // startWatchingKeepers starts three viewers that lend disk, and records what each plays.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // startAgain runs a stopped node's own command line, with no port named.

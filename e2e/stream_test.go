@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/player/record"
+	"umbra/internal/play/record"
 )
 
 // A test chunk tells which source made it and when. The rest of it follows

@@ -16,7 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"umbra/internal/player/record"
+	"umbra/internal/play/record"
 )
 
 // click presses an element as a person would, so that the browser allows what needs a gesture.

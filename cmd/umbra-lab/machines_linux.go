@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync"
 
-	"umbra/internal/lab/fabric"
-	"umbra/internal/lab/part"
-	"umbra/internal/lab/run"
-	"umbra/internal/lab/scenario"
+	"umbra/lab/fabric"
+	"umbra/lab/part"
+	"umbra/lab/run"
+	"umbra/lab/scenario"
 )
 
 const (

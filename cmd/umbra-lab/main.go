@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/lab/report"
-	"umbra/internal/lab/scenario"
+	"umbra/lab/report"
+	"umbra/lab/scenario"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/lab/fabric"
-	"umbra/internal/lab/part"
+	"umbra/lab/fabric"
+	"umbra/lab/part"
 )
 
 // partFlags are those of the commands that run processes on this machine.

@@ -15,11 +15,11 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
-	"umbra/internal/lab/fabric"
-	"umbra/internal/lab/part"
-	"umbra/internal/lab/run"
-	"umbra/internal/lab/scenario"
-	"umbra/internal/quantity"
+	"umbra/internal/base/quantity"
+	"umbra/lab/fabric"
+	"umbra/lab/part"
+	"umbra/lab/run"
+	"umbra/lab/scenario"
 )
 
 // largePerCore is the number of viewers a core from which a run needs the

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/lab/fabric"
-	"umbra/internal/lab/report"
+	"umbra/lab/fabric"
+	"umbra/lab/report"
 )
 
 // labCores is what the tests other than the smoke run need, side by side.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/lab/check"
-	"umbra/internal/lab/report"
-	"umbra/internal/lab/scenario"
-	"umbra/internal/lab/sim"
 	"umbra/internal/tuning"
+	"umbra/lab/check"
+	"umbra/lab/report"
+	"umbra/lab/scenario"
+	"umbra/lab/sim"
 )
 
 func init() { root.AddCommand(newSimCommand()) }

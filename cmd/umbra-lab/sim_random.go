@@ -12,9 +12,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"umbra/internal/lab/report"
-	"umbra/internal/lab/scenario"
-	"umbra/internal/lab/sim"
+	"umbra/lab/report"
+	"umbra/lab/scenario"
+	"umbra/lab/sim"
 )
 
 func init() { root.AddCommand(newRandomCommand(), newReplayCommand()) }

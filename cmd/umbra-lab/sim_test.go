@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"umbra/internal/lab/report"
+	"umbra/lab/report"
 )
 
 // TestSimulatorCommands drives the built umbra-lab, as its users do.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"umbra/internal/lab/netmodel"
-	"umbra/internal/lab/scenario"
+	"umbra/lab/netmodel"
+	"umbra/lab/scenario"
 )
 
 const siteRTTHelp = "add round trips between sites, each as `SITE:SITE=80ms`"

@@ -19,7 +19,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/receipt"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func newArchiveCommand() *cobra.Command {

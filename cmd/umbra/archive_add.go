@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/station"
-	"umbra/internal/datadir"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func newArchiveAuthorise() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/station"
-	"umbra/internal/wait"
+	"umbra/internal/base/wait"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
-	"umbra/internal/media"
+	"umbra/internal/stream/media"
 )
 
 // exportAhead chunks are fetched while one is written.

@@ -13,7 +13,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/receipt"
-	"umbra/internal/wait"
+	"umbra/internal/base/wait"
 )
 
 func newArchiveGet() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/demo"
+	"umbra/internal/app/demo"
 )
 
 func newDemoCommand() *cobra.Command {

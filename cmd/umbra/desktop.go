@@ -11,7 +11,7 @@ import (
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/daemon"
-	"umbra/internal/viewer"
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/viewer"
 )
 
 const waitForDataFlag = "wait-for-data"

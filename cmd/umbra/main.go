@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // version is set by the release build.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/daemon"
-	"umbra/internal/httpapi"
-	"umbra/internal/origin"
-	"umbra/internal/quantity"
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/httpapi"
+	"umbra/internal/app/origin"
+	"umbra/internal/base/quantity"
 )
 
 func newOriginCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"umbra": main}) }

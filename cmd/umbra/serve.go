@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/daemon"
+	"umbra/internal/app/daemon"
 )
 
 // outputFlags are how a long-running command reports.

@@ -14,8 +14,8 @@ import (
 	"github.com/kardianos/service"
 	"github.com/spf13/cobra"
 
-	"umbra/internal/datadir"
-	"umbra/internal/invite"
+	"umbra/internal/app/datadir"
+	"umbra/internal/net/invite"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/daemon"
-	"umbra/internal/invite"
-	"umbra/internal/viewer"
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/viewer"
+	"umbra/internal/net/invite"
 )
 
 func newWatchCommand() *cobra.Command {

@@ -19,7 +19,7 @@ import (
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 var longAgo = time.Unix(1_700_000_000, 0)

@@ -34,10 +34,10 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/uptime"
-	"umbra/internal/health"
-	"umbra/internal/invite"
-	"umbra/internal/machine"
-	"umbra/internal/wait"
+	"umbra/internal/base/health"
+	"umbra/internal/base/machine"
+	"umbra/internal/base/wait"
+	"umbra/internal/net/invite"
 )
 
 // Folder is the archive's place in a data folder.

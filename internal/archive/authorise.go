@@ -10,7 +10,7 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/station"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // ErrUnrecorded comes with a station file that is good all the same.

@@ -10,8 +10,8 @@ import (
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/invite"
-	"umbra/internal/transport/socket"
+	"umbra/internal/net/invite"
+	"umbra/internal/net/socket"
 )
 
 // clientLinger keeps a connection, and the speed that it has reached, between shelves.

@@ -16,7 +16,7 @@ import (
 	"umbra/internal/archive/half"
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // night is a swarm in which a file is whole only on keepers that sleep: the

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func TestKnownKeepersAreEnoughWhenTheOriginsNameIsGivenUp(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func TestKeepersThatAllMovedWhileOffFindEachOtherByTheLink(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/chunk"
-	"umbra/internal/wait"
+	"umbra/internal/base/wait"
+	"umbra/internal/stream/chunk"
 )
 
 // Event says that an item has become archived.

@@ -11,7 +11,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/disk/crashfs"
 	"umbra/internal/archive/seal"
-	"umbra/internal/health"
+	"umbra/internal/base/health"
 )
 
 func (h *host) hasWarning(code string) bool {

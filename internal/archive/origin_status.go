@@ -6,7 +6,7 @@ import (
 
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/registrar"
-	"umbra/internal/health"
+	"umbra/internal/base/health"
 )
 
 // fewWaiting chunks in the spool are no cause for a warning.

@@ -11,9 +11,9 @@ import (
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/chunk"
-	"umbra/internal/health"
-	"umbra/internal/wait"
+	"umbra/internal/base/health"
+	"umbra/internal/base/wait"
+	"umbra/internal/stream/chunk"
 )
 
 var errStarting = errors.New("the archive is still starting")

@@ -2,7 +2,7 @@
 
 package archive
 
-import "umbra/internal/lab/misbehave"
+import "umbra/lab/misbehave"
 
 type conduct = misbehave.Keeper
 

@@ -20,7 +20,7 @@ import (
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const frame = "east/night/frame.fits"

@@ -26,7 +26,7 @@ import (
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/station"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func TestFilesOfEveryShapeComeBack(t *testing.T) {

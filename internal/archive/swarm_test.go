@@ -23,9 +23,9 @@ import (
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/station"
-	"umbra/internal/chunk"
-	"umbra/internal/health"
-	"umbra/internal/invite"
+	"umbra/internal/base/health"
+	"umbra/internal/net/invite"
+	"umbra/internal/stream/chunk"
 )
 
 const (

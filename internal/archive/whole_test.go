@@ -21,7 +21,7 @@ import (
 	"umbra/internal/archive/disk"
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/seal"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // list asks with a new client, which does not try for long to be sure.

@@ -17,13 +17,13 @@ import (
 	"crypto/ed25519"
 	"net/netip"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
-	"umbra/internal/playout"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Node is a Viewer or an Origin. It is not safe for concurrent use. After any call that is given the

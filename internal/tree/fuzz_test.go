@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
-	"umbra/internal/playout"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // brawl is a small broadcast in which the network is the enemy. It holds the

@@ -4,13 +4,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
 	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // unlimited stands for an upload whose top is not known.

@@ -4,16 +4,16 @@ import (
 	"net/netip"
 	"slices"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
-	"umbra/internal/playout"
-	"umbra/internal/slicer"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/admission"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Origin is the Node at the root of the tree. It holds nothing for any one viewer.

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
-	"umbra/internal/playout"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // internet joins hosts that have an IPv4 address, an IPv6 address or both. It loses nothing, and the source is idle.

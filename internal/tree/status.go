@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/identity"
-	"umbra/internal/playout"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Status is a snapshot of a Node. It shares nothing with it.

@@ -3,14 +3,14 @@ package tree
 import (
 	"net/netip"
 
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
-	"umbra/internal/playout"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/upstream"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Viewer is a Node that gets the stream from a parent, plays it and relays it.

@@ -5,7 +5,7 @@ package tuning
 import (
 	"time"
 
-	"umbra/internal/unit"
+	"umbra/internal/base/unit"
 )
 
 // Values are the numbers that the simulator can vary from its command line.

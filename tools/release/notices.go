@@ -12,7 +12,7 @@ import (
 	"strings"
 )
 
-const vendorDir = "internal/web/assets/vendor"
+const vendorDir = "internal/app/web/assets/vendor"
 
 var licenceName = regexp.MustCompile(`(?i)(^|\.)((un)?licen[cs]e|copying|notice)($|[.-])`)
 

@@ -24,7 +24,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

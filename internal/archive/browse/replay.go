@@ -13,7 +13,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/fetch"
-	"umbra/internal/player"
+	"umbra/internal/play"
 )
 
 // chunksOf returns the chunks of the show in the span that a request asks for.
@@ -53,7 +53,7 @@ func (s *server) replay(w http.ResponseWriter, r *http.Request, archive Archive)
 			return fmt.Errorf("no part of the show can be fetched: %w", fetch.ErrUnavailable)
 		}
 	}
-	replay := player.Replay{Load: func(ctx context.Context, seq uint64) ([]byte, error) {
+	replay := play.Replay{Load: func(ctx context.Context, seq uint64) ([]byte, error) {
 		i := slices.IndexFunc(chunks, func(it catalogue.Item) bool { return it.Seq == seq })
 		if i < 0 {
 			return nil, errors.New("the archive has no such chunk")
@@ -63,7 +63,7 @@ func (s *server) replay(w http.ResponseWriter, r *http.Request, archive Archive)
 		return data.Bytes(), err
 	}}
 	for _, it := range chunks {
-		replay.Entries = append(replay.Entries, player.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time),
+		replay.Entries = append(replay.Entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time),
 			Keyframe: it.Start != catalogue.NoKeyframe, Break: it.Start == catalogue.Break})
 	}
 	replay.ServeHTTP(w, r)

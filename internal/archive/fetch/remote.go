@@ -12,7 +12,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

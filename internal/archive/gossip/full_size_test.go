@@ -19,7 +19,7 @@ import (
 	"umbra/internal/archive/roster"
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // BenchmarkFullSize has one keeper's view of 3 TB in 100,000 files, each on

@@ -27,7 +27,7 @@ import (
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // All of the archive's waits are counted in ticks. A tick is one round of

@@ -11,7 +11,7 @@ import (
 	"umbra/internal/archive/roster"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func TestOldAddressesDoNotCrowdOutTheLinks(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
 	"umbra/internal/archive/task"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/task"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/wire"
+	"umbra/internal/net/wire"
 )
 
 // Machine is a keeper's own word for the computer that it runs on. It can

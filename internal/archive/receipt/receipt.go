@@ -19,7 +19,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/seal"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

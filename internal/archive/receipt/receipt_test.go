@@ -9,7 +9,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/seal"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 var origin = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

@@ -8,7 +8,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/disk"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 // BenchmarkSave measures how long the last slice of a 2 Mbps chunk is held back,

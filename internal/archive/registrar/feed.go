@@ -8,7 +8,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/disk"
 	"umbra/internal/archive/disk/writeback"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 const (

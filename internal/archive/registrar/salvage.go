@@ -12,7 +12,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/task"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 const (

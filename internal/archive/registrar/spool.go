@@ -17,8 +17,8 @@ import (
 	"umbra/internal/archive/disk/writeback"
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/chunk"
-	"umbra/internal/media"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 )
 
 // The spool holds each chunk from its signing until it is archived, one file a

@@ -15,7 +15,7 @@ import (
 	"umbra/internal/archive/disk/crashfs"
 	"umbra/internal/archive/disk/writeback"
 	"umbra/internal/archive/seal"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 func testChunk() *spooled {

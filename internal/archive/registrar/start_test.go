@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
+	"umbra/internal/app/demo/clip"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/seal"
-	"umbra/internal/chunk"
-	"umbra/internal/clip"
-	"umbra/internal/media/mediatest"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media/mediatest"
 )
 
 func TestTheCatalogueRecordsHowAChunkStarts(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"umbra/internal/archive/place"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
-	"umbra/internal/wire"
+	"umbra/internal/net/invite"
+	"umbra/internal/net/wire"
 )
 
 const resolvePatience = 5 * time.Second

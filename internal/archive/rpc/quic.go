@@ -17,8 +17,8 @@ import (
 
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
-	"umbra/internal/wire"
+	"umbra/internal/net/invite"
+	"umbra/internal/net/wire"
 )
 
 const (

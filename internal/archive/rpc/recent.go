@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 
 	"umbra/internal/archive/shelf"
-	"umbra/internal/chunk"
+	"umbra/internal/stream/chunk"
 )
 
 // Keepers answer these for the origin. ListRecent names the chunks that a keeper has

@@ -10,7 +10,7 @@ import (
 
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
-	"umbra/internal/wire"
+	"umbra/internal/net/wire"
 )
 
 func TestNoQUICDatagramIsOverTheLimit(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 // What a Socket keeps to.

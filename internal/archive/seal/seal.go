@@ -9,7 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"umbra/internal/identity"
+	"umbra/internal/net/identity"
 )
 
 // Key is a public key. The origin's also names the broadcast.

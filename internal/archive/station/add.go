@@ -19,7 +19,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

@@ -23,7 +23,7 @@ import (
 	"umbra/internal/archive/seal"
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 func FuzzParseAuthority(f *testing.F) {

@@ -18,7 +18,7 @@ import (
 	"umbra/internal/archive/shelf"
 	"umbra/internal/archive/spread"
 	"umbra/internal/archive/task"
-	"umbra/internal/invite"
+	"umbra/internal/net/invite"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"umbra/internal/wait"
+	"umbra/internal/base/wait"
 )
 
 // Sleep reports whether d passed before ctx ended.

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/identity"
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // maxConns bounds a node's connections. The low byte of a connection's name is its index.

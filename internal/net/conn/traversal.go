@@ -4,10 +4,10 @@ import (
 	"net/netip"
 	"slices"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // A peer behind a NAT is reached through an open peer to which it has a connection. The dialler

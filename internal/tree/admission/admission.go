@@ -8,12 +8,12 @@ import (
 	"net/netip"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 const (

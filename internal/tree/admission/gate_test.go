@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 const start = unit.Instant(time.Hour)

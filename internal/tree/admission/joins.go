@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"net/netip"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 const joinCells = 1 << 19

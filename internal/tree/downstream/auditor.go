@@ -1,11 +1,11 @@
 package downstream
 
 import (
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // auditor times the bursts with which children and guests measure their upload, and holds each child's claim against what it has shown.

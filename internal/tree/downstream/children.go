@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/identity"
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // child is a peer that this node feeds.

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Source is where the node gets the stream: a viewer's parent, or the origin's encoder.

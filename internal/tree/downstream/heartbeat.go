@@ -3,10 +3,10 @@ package downstream
 import (
 	"math"
 
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // lastHeartbeat is what a child was last told.

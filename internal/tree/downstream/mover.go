@@ -3,10 +3,10 @@ package downstream
 import (
 	"slices"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // mover asks children to find another parent: when the upload no longer feeds them all, and when a better peer takes one's place.

@@ -3,10 +3,10 @@ package downstream
 import (
 	"slices"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // ReserveSlots appends up to count free slots that match. Nobody else is sent to them.

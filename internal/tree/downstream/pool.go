@@ -3,10 +3,10 @@ package downstream
 import (
 	"slices"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // pool holds offers of free slots on their way up the tree. Each offer is

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 const start = unit.Instant(time.Hour)

@@ -3,12 +3,12 @@ package downstream
 import (
 	"slices"
 
-	"umbra/internal/chunk"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // requests answers peers that ask this node to be their parent, their standby or their host.

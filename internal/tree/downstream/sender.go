@@ -3,12 +3,12 @@ package downstream
 import (
 	"time"
 
-	"umbra/internal/chunk"
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // sender shares the uplink among the children.

@@ -3,11 +3,11 @@ package downstream
 import (
 	"time"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Subtree is what a node knows of the peers below it, from its children's summaries.

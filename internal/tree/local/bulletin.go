@@ -1,8 +1,8 @@
 package local
 
 import (
-	"umbra/internal/chunk"
-	"umbra/internal/wire"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 )
 
 // Bulletins keeps a viewer on the origin's newest bulletin. Within a run the later one wins. Two runs' clocks

@@ -4,9 +4,9 @@ import (
 	"crypto/ed25519"
 	"testing"
 
-	"umbra/internal/chunk"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 )
 
 func TestAViewerNeverGoesBackToAnOlderBulletin(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"umbra/internal/bounded"
-	"umbra/internal/identity"
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // maxListed bounds an OfferList and a Blocklist.

@@ -5,12 +5,12 @@ package local
 import (
 	"math/rand/v2"
 
-	"umbra/internal/identity"
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
-	"umbra/internal/playout"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
 )
 
 // Node is the shared state of one viewer or origin.

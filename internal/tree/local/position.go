@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Position is what a node knows of its place in the tree. A viewer learns it from its parent's

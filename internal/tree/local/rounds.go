@@ -3,8 +3,8 @@ package local
 import (
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
 )
 
 // Rounds schedules a node's periodic work, and notices when the node itself was stalled.

@@ -1,9 +1,9 @@
 package local
 
 import (
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Limits are what differs between the ways in which a viewer and an origin serve children.

@@ -4,12 +4,12 @@ package measure
 import (
 	"time"
 
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Viewer is what a Meter needs from the node that it measures.

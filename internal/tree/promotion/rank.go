@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/wire"
 )
 
 // Weight is what a peer brings to a place: the viewers below it now, and those that it can add.

@@ -6,8 +6,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/wire"
 )
 
 func TestTwoPeersNeverOutrankEachOther(t *testing.T) {

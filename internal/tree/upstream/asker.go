@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/bounded"
-	"umbra/internal/chunk"
-	"umbra/internal/playout"
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // maxOpenQuestions is how many unanswered questions an answer is still accepted for.

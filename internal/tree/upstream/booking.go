@@ -3,10 +3,10 @@ package upstream
 import (
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // booking is a connection that carries no stream, and the search for one. The other peer must confirm it every few seconds.

@@ -1,6 +1,6 @@
 package upstream
 
-import "umbra/internal/wire"
+import "umbra/internal/net/wire"
 
 // onBulletin takes the bulletin in a parent's heartbeat, if there is one, and reports whether the children should hear of it at once.
 func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {

@@ -3,10 +3,10 @@ package upstream
 import (
 	"time"
 
-	"umbra/internal/playout"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // maxRoundTrips is how many round trips the mean is over.

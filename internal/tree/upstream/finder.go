@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.

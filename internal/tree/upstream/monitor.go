@@ -3,9 +3,9 @@ package upstream
 import (
 	"time"
 
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
 )
 
 // trouble is what is wrong with the parent, mildest first.

@@ -3,12 +3,12 @@ package upstream
 import (
 	"bytes"
 
-	"umbra/internal/chunk"
-	"umbra/internal/lane"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // parent receives the stream and heartbeats, and reports back. A candidate that is on trial sends and gets the same.

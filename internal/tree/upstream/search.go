@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/bounded"
-	"umbra/internal/identity"
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Bounds on a search's lists.

@@ -3,9 +3,9 @@ package upstream
 import (
 	"time"
 
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // source is a viewer's downstream.Source.

@@ -6,16 +6,16 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/chunk"
-	"umbra/internal/identity"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
-	"umbra/internal/playout"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/measure"
 	"umbra/internal/tuning"
-	"umbra/internal/unit"
-	"umbra/internal/wire"
 )
 
 // Upstream joins the parts of this package. It must not be copied after Init.

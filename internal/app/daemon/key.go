@@ -1,0 +1,41 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/peer"
+	"umbra/internal/base/health"
+)
+
+// newKeyNotice is how long the page says that a damaged key was replaced.
+const newKeyNotice = 24 * time.Hour
+
+// loadKey replaces a peer's damaged key, which is only its name. An origin's is the broadcast itself.
+func (d *Daemon) loadKey() (err error) {
+	now := peer.Wall(time.Now())
+	d.Key, d.FreshKey, err = d.Dir.Key(d.role.KeyFile, now)
+	if !errors.Is(err, datadir.ErrDamaged) {
+		return err
+	}
+	if d.role.KeyFile == datadir.OriginKey {
+		return fmt.Errorf("%w. Put it back from a backup. Without one, start a new broadcast, which gets a new link, in another folder", err)
+	}
+	d.Key, d.FreshKey = datadir.NewKey(now), true
+	d.Health.RaiseFor(health.Warning{
+		Code: "new-key", Severity: health.Notice,
+		Text:   fmt.Sprintf("%s was damaged, so this peer has a new key. It keeps all that it held.", d.role.KeyFile),
+		Advice: "Check the disk. If it holds part of the archive, run 'umbra archive verify --data DIR'.",
+	}, newKeyNotice)
+	return nil
+}
+
+// SaveKey makes a fresh key durable.
+func (d *Daemon) SaveKey() error {
+	if !d.FreshKey {
+		return nil
+	}
+	return d.Dir.Save(string(d.role.KeyFile), d.Key)
+}

@@ -1,0 +1,137 @@
+// Package httpapi is the HTTP face that the origin, viewers and keepers share:
+// /status, /metrics, and the guards in front of their controls.
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"umbra/internal/base/machine"
+)
+
+const (
+	maxConnections  = 1024 // a school's screens, several connections each
+	maxHeaderBytes  = 16 << 10
+	maxControlBytes = 64 << 10
+	headerTimeout   = 10 * time.Second
+	idleTimeout     = time.Minute
+	// closeGrace lets a control's reply leave before the exit that it caused.
+	closeGrace = 100 * time.Millisecond
+)
+
+// Server is a mux with the shared routes on it. Its owner adds the rest.
+type Server struct {
+	*http.ServeMux
+	guard    Guard
+	listener net.Listener
+}
+
+// New serves on listener once Serve is called. Controls pass through guard.
+func New(listener net.Listener, guard Guard, status func() Status) *Server {
+	s := &Server{ServeMux: http.NewServeMux(), guard: guard, listener: listener}
+	s.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		now := status()
+		now.CanControl = guard(r) == nil
+		WriteJSON(w, now)
+	})
+	s.Handle("GET /metrics", metricsHandler(status))
+	return s
+}
+
+// URL is the address to open on this machine.
+func (s *Server) URL() string { return "http://" + machine.LocalAddr(s.listener.Addr()).String() }
+
+// SharedURL is the address to open on another computer. It is URL if the server listens on one address only.
+func (s *Server) SharedURL() string {
+	return "http://" + machine.SharedAddr(s.listener.Addr()).String()
+}
+
+// Guarded adds a route that only those whom the guard admits may use.
+func (s *Server) Guarded(pattern string, handler http.Handler) {
+	s.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if refusal := s.guard(r); refusal != nil {
+			refusal.write(w)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// ErrNotSaved marks a control's error as the disk's fault, and not the request's.
+var ErrNotSaved = errors.New("it could not be saved")
+
+// Control adds POST /control/NAME, which decodes its JSON body and calls act.
+// An empty body stands for {}. An error from act goes back as plain text.
+func Control[Body any](s *Server, name string, act func(Body) error) {
+	s.Guarded("POST /control/"+name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var body Body
+		var err error
+		if r.ContentLength != 0 {
+			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxControlBytes))
+			decoder.DisallowUnknownFields()
+			if err = decoder.Decode(&body); err != nil {
+				err = fmt.Errorf("the body is not the JSON object that this control takes: %w", err)
+			}
+		}
+		if err == nil {
+			err = act(body)
+		}
+		switch {
+		case errors.Is(err, ErrNotSaved):
+			http.Error(w, err.Error(), http.StatusInsufficientStorage)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		default:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+}
+
+// WriteJSON answers with a value that is stale at once.
+func WriteJSON(w http.ResponseWriter, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Write(append(body, '\n'))
+}
+
+// Serve answers requests until ctx ends, and then cuts the endless responses.
+func (s *Server) Serve(ctx context.Context, log *slog.Logger) error {
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			s.ServeHTTP(w, r)
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(netutil.LimitListener(s.listener, maxConnections)) }()
+	select {
+	case err := <-served:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), closeGrace)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		server.Close()
+	}
+	<-served
+	return nil
+}

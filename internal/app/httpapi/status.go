@@ -1,0 +1,195 @@
+package httpapi
+
+import (
+	"fmt"
+	"time"
+
+	"umbra/internal/app/peer"
+	"umbra/internal/base/health"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/transport"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+)
+
+// Status is the body of /status. Anyone who can reach the port may read it, so
+// it holds no secret. docs/http.md explains each key.
+type Status struct {
+	Role    string `json:"role"`
+	Version string `json:"version"`
+	Link    string `json:"link"`
+
+	State        playout.State `json:"state"`
+	LagS         float64       `json:"lag_s"`
+	OriginTimeMS int64         `json:"origin_time_ms,omitzero"`
+	Played       uint64        `json:"played"`
+	WaitS        float64       `json:"wait_s"`
+	UnansweredS  float64       `json:"unanswered_s"`
+
+	Peer     identity.Name `json:"peer"`
+	Parent   string        `json:"parent"`
+	Standby  string        `json:"standby"`
+	Depth    int           `json:"depth"`
+	Children []Child       `json:"children"`
+	Subtree  Subtree       `json:"subtree"`
+	Audience int           `json:"audience"`
+	Tight    bool          `json:"tight"`
+
+	Listen        string  `json:"listen"`
+	Addr          string  `json:"addr"`
+	Reach         string  `json:"reach"`
+	UploadMbps    float64 `json:"upload_mbps"`
+	MaxUploadMbps float64 `json:"max_upload_mbps"`
+	SpareMbps     float64 `json:"spare_mbps"`
+	StreamMbps    float64 `json:"stream_mbps"`
+	Slots         int     `json:"slots"`
+	Lanes         int     `json:"lanes"`
+
+	Counters  Counters           `json:"counters"`
+	Datagrams transport.Counters `json:"datagrams"`
+
+	CanControl bool             `json:"can_control"`
+	Warnings   []health.Warning `json:"warnings"`
+
+	// Each of these is present only on the roles that have it.
+	Origin  *Origin `json:"origin,omitempty"`
+	Encoder any     `json:"encoder,omitempty"`
+	Player  any     `json:"player,omitempty"`
+	Archive any     `json:"archive,omitempty"`
+}
+
+// Child describes one child.
+type Child struct {
+	Peer       identity.Name `json:"peer"`
+	Size       int           `json:"size"`
+	Slots      int           `json:"slots"`
+	UploadMbps float64       `json:"upload_mbps"`
+	RTTMS      float64       `json:"rtt_ms"`
+
+	// Only an origin gives these. They are the child's own word.
+	Subtree Subtree `json:"subtree,omitzero"`
+	Relays  []Relay `json:"relays,omitempty"`
+}
+
+// Relay is a peer below a child that its summary names: the heaviest at its depth, or the strongest.
+type Relay struct {
+	Route      []int   `json:"route"` // the seat at each hop down from the child
+	Size       uint32  `json:"size"`
+	UploadMbps float64 `json:"upload_mbps"`
+}
+
+// Subtree is this peer and all below it. An origin does not count itself.
+type Subtree struct {
+	Size      uint32  `json:"size"`
+	Slots     uint32  `json:"slots"`
+	SafeSlots uint32  `json:"safe_slots"`
+	Behind    uint32  `json:"behind"`
+	MeanDepth float64 `json:"mean_depth"`
+	MaxDepth  uint8   `json:"max_depth"`
+	MeanLagS  float64 `json:"mean_lag_s"`
+	MaxLagS   float64 `json:"max_lag_s"`
+}
+
+// Origin is what only the origin knows.
+type Origin struct {
+	Run string `json:"run"`
+	Audience
+	Spare         int  `json:"spare"`
+	DroppedChunks int  `json:"dropped_chunks"`
+	Jumps         int  `json:"jumps"`
+	Posting       bool `json:"posting"` // a POST /source is on air
+}
+
+// Counters is tree.Counters with JSON names.
+type Counters struct {
+	Refusals    int `json:"refusals"`
+	Moves       int `json:"moves"`
+	Rescues     int `json:"rescues"`
+	Climbs      int `json:"climbs"`
+	Displaced   int `json:"displaced"`
+	Alarms      int `json:"alarms"`
+	FalseAlarms int `json:"false_alarms"`
+	Asks        int `json:"asks"`
+	Forged      int `json:"forged"`
+	Repairs     int `json:"repairs"`
+	Congestions int `json:"congestions"`
+	Chunks      int `json:"chunks"`
+	Gaps        int `json:"gaps"`
+	SentBytes   int `json:"sent_bytes"`
+}
+
+var reachNames = map[wire.Reach]string{wire.Open: "open", wire.Cone: "nat", wire.Symmetric: "symmetric-nat"}
+
+// StatusOf fills in the keys that come from the peer.
+func StatusOf(p peer.Status) Status {
+	c := p.Counters
+	s := Status{
+		State:        p.State,
+		LagS:         p.Lag.Seconds(),
+		OriginTimeMS: time.Duration(p.OriginNow).Milliseconds(),
+		Played:       p.Played,
+		WaitS:        p.Wait.Seconds(),
+		UnansweredS:  p.Unanswered.Seconds(),
+		Peer:         p.Peer.Name,
+		Parent:       nameOf(p.Parent),
+		Standby:      nameOf(p.Standby),
+		Depth:        p.Depth,
+		Children:     make([]Child, len(p.Children)),
+		Subtree:      subtreeOf(p.Subtree),
+		Audience:     p.Audience,
+		Tight:        p.Tight,
+		Reach:        reachNames[p.Reach],
+		UploadMbps:   p.Upload.InMbps(),
+		SpareMbps:    p.Spare.InMbps(),
+		StreamMbps:   p.Rate.InMbps(),
+		Slots:        p.Slots,
+		Lanes:        p.Lanes,
+		Datagrams:    p.Datagrams,
+		Counters: Counters{
+			Refusals: c.Refusals, Moves: c.Moves, Rescues: c.Rescues, Climbs: c.Climbs, Displaced: c.Displaced,
+			Alarms: c.Alarms, FalseAlarms: c.FalseAlarms, Asks: c.Asks, Forged: c.Forged, Repairs: c.Repairs,
+			Congestions: c.Congestions, Chunks: c.Chunks, Gaps: c.Gaps, SentBytes: c.SentBytes,
+		},
+	}
+	if p.Addr.IsValid() {
+		s.Addr = p.Addr.String()
+	}
+	for i, c := range p.Children {
+		s.Children[i] = Child{c.Peer.Name, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(c.Subtree), relaysOf(c.Climbers)}
+	}
+	if o := p.Origin; o.Run != 0 {
+		s.Origin = &Origin{Run: fmt.Sprintf("%016x", o.Run), Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
+	}
+	return s
+}
+
+func relaysOf(climbers []wire.Climber) (relays []Relay) {
+	for _, c := range climbers {
+		r := Relay{Size: c.Rank.Size, UploadMbps: c.Rank.Upload.InMbps()}
+		for route := c.Route; route != 0; {
+			var seat uint8
+			seat, route = route.Next()
+			r.Route = append(r.Route, int(seat))
+		}
+		if len(r.Route) > 0 { // otherwise it is the child itself
+			relays = append(relays, r)
+		}
+	}
+	return relays
+}
+
+func nameOf(id identity.ID) string {
+	if id.IsZero() {
+		return ""
+	}
+	return id.String()
+}
+
+func subtreeOf(t wire.Totals) Subtree {
+	peers := float64(max(t.Size, 1))
+	return Subtree{
+		Size: t.Size, Slots: t.Slots, SafeSlots: t.Safe, Behind: t.Behind,
+		MeanDepth: float64(t.Depths) / peers, MaxDepth: t.MaxDepth,
+		MeanLagS: t.LagSum.Seconds() / peers, MaxLagS: t.MaxLag.Seconds(),
+	}
+}

@@ -1,0 +1,33 @@
+package origin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"time"
+
+	"umbra/internal/app/datadir"
+)
+
+// machineKey returns the key with which this origin opens connections in the tree, where the broadcast's key only signs.
+// Viewers learn of it from the origin's signed answers, so one that is missing or damaged is simply replaced.
+// It is stored so that the origin's children can reconnect after a restart without asking first.
+func (o *origin) machineKey() ed25519.PrivateKey {
+	key, err := datadir.ReadKey(o.Dir.Path, datadir.MachineKey)
+	if err != nil {
+		key = datadir.NewKey(time.Now())
+		// An origin of the first release was named by the broadcast's key, and keeps that name. A folder
+		// that was given only origin.key has no record, so a second origin does get a key of its own.
+		if errors.Is(err, fs.ErrNotExist) && o.record.reserved() != 0 {
+			key = o.Key
+		}
+		o.Go(func(context.Context) error {
+			if err := o.Dir.Save(string(datadir.MachineKey), key); err != nil {
+				o.Log.Warn("this computer's key was not written, so the next start makes another", "err", err)
+			}
+			return nil
+		})
+	}
+	return key.Private()
+}

@@ -1,0 +1,199 @@
+// Package origin is the process that takes the encoder's stream, signs it and
+// roots the tree.
+package origin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/httpapi"
+	"umbra/internal/app/peer"
+	"umbra/internal/app/web"
+	"umbra/internal/archive"
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+	"umbra/internal/net/invite"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+)
+
+// Off, as the value of Config.RTMP or Config.SRT, closes that door.
+const Off = "off"
+
+var (
+	role = daemon.Role{
+		Name:    "origin",
+		KeyFile: datadir.OriginKey,
+		UDP:     daemon.Port{Flag: "listen", Usual: 7400},
+		HTTP:    daemon.Port{Flag: "http", Host: "127.0.0.1", Usual: 7480},
+	}
+	rtmpPort = daemon.Port{Flag: "rtmp", Host: "127.0.0.1", Usual: 1935}
+	srtPort  = daemon.Port{Flag: "srt", Host: "127.0.0.1"}
+)
+
+// Config is an origin's settings.
+type Config struct {
+	daemon.Options
+	RTMP, SRT string
+	Stdin     io.ReadCloser // MPEG-TS, if not nil; closed when no more of it is wanted
+	Advertise []string      // hosts for the link, each with or without a port
+	Upload    unit.Rate
+	Rate      unit.Rate // the stream's
+	Reopen    bool      // take back an earlier "end broadcast"
+}
+
+type origin struct {
+	*daemon.Daemon
+	cfg     Config
+	secrets secrets
+	record  *record
+	source  *source
+	ingest  *ingest.Ingest
+	doors   doors
+	history *history
+}
+
+// doors are the addresses for encoders. They hold the stream key.
+type doors struct {
+	RTMP string `json:"rtmp_url"`
+	SRT  string `json:"srt_url"`
+}
+
+// Run is the origin, until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	dir, err := datadir.Open(cfg.Data)
+	if err != nil {
+		return err
+	}
+	d, err := daemon.Open(cfg.Options, role, dir)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.root, o.openDoors} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	o.route()
+	o.Go(o.record.run)
+	o.Go(o.history.run)
+	o.EachSecond(o.watcher())
+	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: o.doors.RTMP, SRTURL: o.doors.SRT, Token: o.secrets.Token})
+}
+
+const leastRate = 50 * unit.Kbps
+
+func (cfg Config) check() error {
+	if cfg.Rate < leastRate || cfg.Rate > chunk.MaxRate {
+		return fmt.Errorf("--stream must be from %v to %v Mbps", leastRate.InMbps(), chunk.MaxRate.InMbps())
+	}
+	// A slot takes a quarter more than the stream, for headers and repairs.
+	if least := cfg.Rate.Times(1.25); cfg.Upload < least {
+		return fmt.Errorf("--upload %vMbps cannot feed one viewer: a %v Mbps stream needs %v Mbps",
+			cfg.Upload.InMbps(), cfg.Rate.InMbps(), least.InMbps())
+	}
+	return nil
+}
+
+// openDisk puts a new key on disk before any link that names it is shown. The
+// origin waits for no other write.
+func (o *origin) openDisk() (err error) {
+	if err := o.SaveKey(); err != nil {
+		return err
+	}
+	if err := o.loadSecrets(); err != nil {
+		return err
+	}
+	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
+		return err
+	}
+	if o.cfg.Reopen {
+		o.record.setEnded(false)
+	}
+	if o.record.ended() {
+		o.noteEnded()
+	}
+	return nil
+}
+
+// root makes the tree's root.
+func (o *origin) root() (err error) {
+	// The node learns from these only which kinds of address it may send to. A
+	// name may not resolve from inside, and then counts as public.
+	own, _ := invite.Resolve(context.Background(), o.Link.Origins)
+	o.MapPort(own, o.mapped)
+	keep := archive.NewOrigin(o.ArchiveConfig())
+	o.Archive = keep
+	o.Go(keep.Run)
+	o.countLosses(keep)
+	o.EachSecond(func(context.Context, peer.Status) {
+		keepers := keep.SomeKeepers()
+		o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.SetKeepers(keepers) })
+	})
+	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropJudge{rate: o.cfg.Rate, health: o.Health}}
+	o.Peer, err = peer.New(peer.Config{
+		Socket:    o.Socket,
+		Key:       o.machineKey(),
+		Broadcast: o.Link.Key,
+		Sink:      signed(keep.Chunk),
+		Origin: &tree.OriginConfig{
+			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
+			Key:        o.Key.Private(),
+			Rate:       o.cfg.Rate,
+			Began:      unit.Instant(o.Key.Made.UnixNano()),
+			Restarted:  !o.FreshKey,
+			Reserved:   o.record.reserved(),
+			ReservedAt: o.record.reservedAt(),
+			Reserve:    o.record.reserve,
+			Ended:      o.record.ended(),
+			Unshown:    keep.Unshown,
+		},
+	})
+	o.source.peer = o.Peer
+	return err
+}
+
+// signed takes each chunk that the origin signs.
+type signed func(*chunk.Chunk)
+
+func (s signed) Play(c *chunk.Chunk) { s(c) }
+func (signed) State(playout.State)   {}
+func (signed) Gap(_, _ uint64)       {}
+
+func (o *origin) route() {
+	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
+		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
+		s.MaxUploadMbps = o.cfg.Upload.InMbps()
+	})
+	o.Web.Handle("/", web.Handler(web.Console))
+	o.Web.Handle("GET /link.png", web.QR(o.Link.String()))
+	o.Web.Handle("GET /history", o.history)
+	o.Web.Guarded("POST /source", o.source)
+	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(w, o.doors)
+	}))
+	httpapi.Control(o.Web, "end", func(struct{}) error { o.end(); return nil })
+}
+
+// end gives the disk a moment first, so that a restart does not take the end back.
+// If the disk fails, the broadcast ends all the same, and the record warns of it.
+func (o *origin) end() {
+	select {
+	case <-o.record.setEnded(true):
+	case <-time.After(slowWrite):
+	}
+	o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.Slicer.End() })
+	o.noteEnded()
+	o.Log.Info("the operator ended the broadcast")
+}

@@ -1,0 +1,142 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/peer"
+	"umbra/internal/archive"
+	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
+)
+
+const (
+	recordFile    = "broadcast.json"
+	recordWarning = "origin-disk"
+	// A write that takes slowWrite raises a warning, and one that fails is tried again after retryWrite.
+	slowWrite, retryWrite = 3 * time.Second, time.Second
+)
+
+// record is what the origin remembers across restarts. A change takes effect at
+// once and is written in the background, so the file may be old or missing.
+type record struct {
+	save   func(remembered) error
+	health *health.Set
+
+	changed chan struct{} // holds a value while state waits to be written
+
+	mu    sync.Mutex
+	state remembered
+	tried chan struct{} // closed when the next write has succeeded or failed
+}
+
+type remembered struct {
+	Reserved uint64         `json:"reserved"` // chunk numbers up to this may be in use
+	At       time.Time      `json:"reserved_at,omitzero"`
+	Ended    bool           `json:"ended"`
+	Losses   archive.Losses `json:"losses,omitzero"`
+}
+
+func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {
+	r := &record{
+		save:   func(state remembered) error { return dir.Save(recordFile, state) },
+		health: warnings, changed: make(chan struct{}, 1), tried: make(chan struct{}),
+	}
+	// A damaged record is no worse than an empty disk.
+	if err := dir.Load(recordFile, &r.state); err != nil && !errors.Is(err, datadir.ErrDamaged) {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *record) current() remembered {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+func (r *record) reserved() uint64 { return r.current().Reserved }
+
+// reservedAt is zero if the record does not say.
+func (r *record) reservedAt() unit.Instant {
+	return unit.Instant(max(0, r.current().At.Sub(time.Unix(0, 0))))
+}
+
+func (r *record) ended() bool { return r.current().Ended }
+
+// reserve is called under the peer's lock.
+func (r *record) reserve(seq uint64) {
+	r.update(func(s *remembered) { s.Reserved, s.At = max(s.Reserved, seq), peer.Wall(time.Now()).UTC() })
+}
+
+func (r *record) setEnded(ended bool) (tried <-chan struct{}) {
+	return r.update(func(s *remembered) { s.Ended = ended })
+}
+
+// update never blocks. The channel is closed once the disk has taken or refused the change.
+func (r *record) update(change func(*remembered)) (tried <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.state)
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
+	return r.tried
+}
+
+// run writes each change, and tries again until the disk takes it.
+func (r *record) run(ctx context.Context) error {
+	for {
+		select {
+		case <-r.changed:
+			for !r.write() && wait.For(ctx, retryWrite) {
+			}
+		case <-ctx.Done():
+			if len(r.changed) > 0 {
+				r.write()
+			}
+			return nil
+		}
+	}
+}
+
+func (r *record) write() (ok bool) {
+	r.mu.Lock()
+	state, tried := r.state, r.tried
+	r.tried = make(chan struct{})
+	r.mu.Unlock()
+	defer close(tried)
+
+	result := make(chan error, 1)
+	go func() { result <- r.save(state) }()
+	var err error
+	select {
+	case err = <-result:
+	case <-time.After(slowWrite):
+		r.warn(errors.New("the disk does not answer"))
+		err = <-result
+	}
+	if err != nil {
+		r.warn(err)
+		return false
+	}
+	r.health.Clear(recordWarning)
+	return true
+}
+
+func (r *record) warn(cause error) {
+	effect := "The stream is not affected."
+	if r.ended() {
+		effect = "A restart may forget that the broadcast has ended."
+	}
+	r.health.Raise(health.Warning{
+		Code: recordWarning, Severity: health.Degraded,
+		Text:   "The origin cannot write to its data folder (" + cause.Error() + "). " + effect,
+		Advice: "Free some space on that disk, or check that it works and is writable. No restart is needed.",
+	})
+}

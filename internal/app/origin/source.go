@@ -1,0 +1,196 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/app/peer"
+	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
+	framing "umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
+)
+
+const (
+	readBytes = 64 << 10
+	// holdFor is how long a silent POST /source keeps the encoders off the air.
+	holdFor = 2 * time.Second
+)
+
+// source lets one feed at a time write to the node, so that two can never be
+// mixed in a chunk. A new POST /source takes over with its first chunk. The
+// encoders share one feed, which is on air whenever no POST is sending.
+type source struct {
+	peer   *peer.Peer
+	health *health.Set
+	ended  func() bool
+	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
+	drops  dropJudge
+	posted atomic.Bool // the newest chunk came from a POST
+
+	// Guarded by the peer's lock.
+	onAir   *feed
+	inChunk bool
+	heard   unit.Instant // when onAir last wrote
+}
+
+// feed is an encoder.Sink. Its writes count only while it is on air.
+type feed struct {
+	*source
+	hangUp   func() // ends a POST; nil for the encoders' feed
+	replaced bool   // guarded by the peer's lock
+}
+
+func (s *source) newFeed(hangUp func()) *feed { return &feed{source: s, hangUp: hangUp} }
+
+func (f *feed) BeginChunk(keyframe bool) {
+	var contested bool
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+		if f.replaced {
+			return
+		}
+		if old := f.onAir; old != nil && old != f {
+			contested = now.Sub(f.heard) < holdFor
+			if contested && f.hangUp == nil {
+				return
+			}
+			if old.hangUp != nil {
+				old.replaced = true
+				old.hangUp()
+			}
+		}
+		f.abort(node)
+		f.onAir, f.inChunk, f.heard = f, true, now
+		f.posted.Store(f.hangUp != nil)
+		f.drops.beginChunk(time.Now())
+		node.Slicer.BeginChunk(now, keyframe)
+	})
+	if contested {
+		f.health.RaiseFor(twoSources, 30*time.Second)
+	}
+}
+
+func (f *feed) Write(p []byte) { f.write(p, false) }
+func (f *feed) EndChunk()      { f.write(nil, true) }
+
+// KeepAlive writes no bytes, which tells the node that its source is still there.
+func (f *feed) KeepAlive() {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+		if f.onAir == f {
+			node.Slicer.Write(now, nil)
+		}
+	})
+}
+
+// write adds to the open chunk. A whole chunk is saved before its last slice goes
+// out, so whatever a viewer can play outlasts a crash of this process.
+func (f *feed) write(p []byte, last bool) {
+	var whole *chunk.Chunk
+	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
+		if len(p) > 0 {
+			f.drops.write(len(p))
+			node.Slicer.Write(now, p)
+		}
+		if last {
+			whole = node.Slicer.SignChunk()
+		}
+	})
+	if whole != nil {
+		f.save(whole)
+	}
+	if last {
+		f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
+			f.inChunk = false
+			node.Slicer.EndChunk(now)
+		})
+	}
+}
+
+func (f *feed) whileOnAir(act func(*tree.Origin, unit.Instant)) {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+		if f.onAir == f && f.inChunk {
+			f.heard = now
+			act(node, now)
+		}
+	})
+}
+
+// leave takes f off the air, and reports whether another feed had done so.
+func (f *feed) leave() (replaced bool) {
+	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+		if replaced = f.replaced; f.onAir == f {
+			f.abort(node)
+			f.onAir = nil
+		}
+	})
+	return replaced
+}
+
+// abort drops a chunk that will never be whole. Viewers see a gap.
+func (s *source) abort(node *tree.Origin) {
+	if s.inChunk {
+		s.inChunk = false
+		node.Slicer.AbortChunk()
+	}
+}
+
+var (
+	errEnded    = errors.New("the broadcast has ended")
+	errTooLarge = fmt.Errorf("a chunk may have at most %d bytes", chunk.MaxSize)
+)
+
+// ServeHTTP is POST /source. It answers when the body ends or is refused.
+func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	f := s.newFeed(func() { http.NewResponseController(w).SetReadDeadline(time.Now()) })
+	err := f.copy(framing.NewReader(r.Body))
+	code := http.StatusBadRequest
+	switch replaced := f.leave(); {
+	case replaced:
+		code, err = http.StatusConflict, errors.New("a newer source took over")
+	case err == nil:
+		return
+	case err == errEnded:
+		code = http.StatusConflict
+	case err == errTooLarge:
+		code = http.StatusRequestEntityTooLarge
+	}
+	w.Header().Set("Connection", "close")
+	http.Error(w, err.Error(), code)
+}
+
+// copy passes bytes on as they come. It skips state and gap records, so one
+// broadcast's /played can feed another.
+func (f *feed) copy(in *framing.Reader) error {
+	buffer := make([]byte, readBytes)
+	for {
+		line, err := in.Next()
+		switch {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case line.Event != framing.Chunk:
+			continue
+		case line.Size > chunk.MaxSize:
+			return errTooLarge
+		case f.ended():
+			return errEnded
+		}
+		f.BeginChunk(true) // opaque bytes: a reader may start at any chunk
+		for left := line.Size; ; {
+			n, err := in.Read(buffer)
+			left -= n
+			f.write(buffer[:n], left == 0)
+			if left == 0 {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+}

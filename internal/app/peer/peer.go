@@ -1,0 +1,236 @@
+// Package peer drives a tree.Node with a real socket and a real clock.
+//
+// There is no loop goroutine and no channel. Whoever has an event (the
+// socket's reader, the alarm, an encoder, a request) takes the lock and runs
+// one turn: the event, the node's Advance, and one batch of sends. So a
+// datagram costs one wake-up and no hand-over between goroutines.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/socket"
+	"umbra/internal/net/transport"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+)
+
+const (
+	// maxBackdate bounds how far a packet's time goes back to its arrival. That
+	// keeps probes exact on a busy machine, while after a long pause the node
+	// still judges what is live by the present.
+	maxBackdate = 20 * time.Millisecond
+	// maxHandOver is a little over the node's own limit.
+	maxHandOver = 4 * time.Second
+)
+
+// Config is what a Peer needs.
+type Config struct {
+	Socket    *socket.Socket
+	Key       ed25519.PrivateKey // this machine's own, also on an origin
+	Broadcast ed25519.PublicKey
+	// Sink is called under the peer's lock, and must not block.
+	Sink playout.Sink
+	// One of Viewer and Origin is set. New fills in its Self, Seed and Verifier.
+	Viewer *tree.ViewerConfig
+	Origin *tree.OriginConfig
+}
+
+// Peer is safe for concurrent use.
+type Peer struct {
+	socket     *socket.Socket
+	alarm      *alarm
+	handedOver chan struct{} // closed when the node is done quitting
+
+	mu          sync.Mutex // guards all below, and the socket's outbox
+	node        tree.Node
+	endpoint    *transport.Endpoint
+	switches    switches
+	clock       *clock
+	now         unit.Instant // the latest time given to the node
+	armed       unit.Instant // when the alarm rings; zero once it has
+	spare       unit.Rate    // QUIC's limit
+	recentSpare RecentMean   // the limit dips whenever slices wait
+	quitting    bool
+	stopped     bool
+}
+
+// env joins the node to the endpoint and to its sink.
+type env struct {
+	*transport.Endpoint
+	playout.Sink
+}
+
+// New makes the node. Nothing is sent before Run or Do.
+func New(cfg Config) (*Peer, error) {
+	self, err := identity.Of(cfg.Key.Public().(ed25519.PublicKey))
+	if err != nil {
+		return nil, err
+	}
+	p := &Peer{
+		socket:     cfg.Socket,
+		handedOver: make(chan struct{}),
+		endpoint:   transport.NewEndpoint(cfg.Key, cfg.Broadcast, cfg.Socket),
+		clock:      newClock(uptime),
+	}
+	if p.alarm, err = newAlarm(); err != nil {
+		return nil, err
+	}
+	complete := func(c *tree.Config) {
+		c.Self, c.Verifier = self, chunk.NewVerifier(cfg.Broadcast)
+		rand.Read(c.Seed[:])
+	}
+	p.now = p.clock.peek()
+	if e := (env{p.endpoint, cfg.Sink}); cfg.Origin != nil {
+		complete(&cfg.Origin.Config)
+		p.node = tree.NewOrigin(p.now, *cfg.Origin, e)
+	} else {
+		complete(&cfg.Viewer.Config)
+		p.node = tree.NewViewer(p.now, *cfg.Viewer, p.switches.wrap(*cfg.Viewer, e))
+	}
+	p.socket.LimitQUIC(0)
+	return p, nil
+}
+
+// Run drives the node until ctx ends or the socket fails. It closes the socket.
+func (p *Peer) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { p.socket.Close() })()
+	var ringing sync.WaitGroup
+	ringing.Go(func() { p.alarm.serve(p.ring) })
+	err := p.socket.Serve(p.receive)
+
+	p.mu.Lock()
+	p.stopped = true
+	p.mu.Unlock()
+	p.alarm.close()
+	ringing.Wait()
+	p.socket.Close()
+	return err
+}
+
+// HandOver asks the node to quit, and returns once its children have other parents.
+func (p *Peer) HandOver() {
+	p.Do(func(node tree.Node, now unit.Instant) {
+		node.Quit(now)
+		p.quitting = !node.Done() // a second call finds handedOver closed
+	})
+	select {
+	case <-p.handedOver:
+	case <-time.After(maxHandOver):
+	}
+}
+
+// Do runs one turn with act as its event. act must not block.
+func (p *Peer) Do(act func(node tree.Node, now unit.Instant)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.now = max(p.now, p.read(time.Now()))
+	act(p.node, p.now)
+	p.advance()
+}
+
+// DoOrigin is Do for a peer that was made with Config.Origin.
+func (p *Peer) DoOrigin(act func(node *tree.Origin, now unit.Instant)) {
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Origin), now) })
+}
+
+// DoViewer is Do for a peer that was made with Config.Viewer.
+func (p *Peer) DoViewer(act func(node *tree.Viewer, now unit.Instant)) {
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Viewer), now) })
+}
+
+// Status is a snapshot of the node and its transport.
+type Status struct {
+	tree.Status
+	Datagrams transport.Counters
+	Lanes     int
+	Spare     unit.Rate
+	// SendFailure is why the system refused one of the last datagrams, if it did.
+	SendFailure error
+}
+
+// Status returns the present figures.
+func (p *Peer) Status() (s Status) {
+	p.Do(func(node tree.Node, now unit.Instant) {
+		s = Status{node.Status(now), p.endpoint.Counters, p.endpoint.Sessions(), p.recentSpare.Value, p.socket.SendFailure()}
+	})
+	return s
+}
+
+// Spare returns the upload that live traffic leaves to the archive, as a figure to plan with.
+func (p *Peer) Spare() unit.Rate {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.recentSpare.Value
+}
+
+func (p *Peer) ring() {
+	p.Do(func(tree.Node, unit.Instant) { p.armed = 0 })
+}
+
+func (p *Peer) receive(batch []socket.Datagram) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	t := time.Now()
+	now := p.read(t)
+	for _, d := range batch {
+		var waited time.Duration
+		if d.Arrived != 0 {
+			waited = min(max(time.Duration(t.UnixNano()-d.Arrived), 0), maxBackdate)
+		}
+		p.now = max(p.now, now.Add(-waited))
+		p.endpoint.Receive(t, d, func(packet *wire.Packet) {
+			if !p.switches.intercept(p.now, packet) {
+				p.node.Receive(p.now, packet)
+			}
+		})
+	}
+	p.now = max(p.now, now)
+	p.advance()
+}
+
+// read returns the node's time, having told it first of any sleep.
+func (p *Peer) read(t time.Time) unit.Instant {
+	now, slept := p.clock.read(t)
+	if slept {
+		p.now, p.armed = now, 0
+		p.node.Woke(now)
+	}
+	return now
+}
+
+// advance ends a turn.
+func (p *Peer) advance() {
+	if p.stopped {
+		return
+	}
+	if bytes := p.socket.TakeQUICSent(); bytes > 0 {
+		p.node.Charge(p.now, bytes)
+	}
+	next := min(p.node.Advance(p.now), p.switches.advance(p.now))
+	p.socket.Flush()
+
+	// An alarm that is early costs a wake-up, which is dearer than setting it.
+	if next != p.armed {
+		p.armed = next
+		now := p.clock.peek()
+		p.alarm.set(min(next.Sub(now), time.Hour))
+	}
+	if spare := p.node.SpareRate(); spare != p.spare {
+		p.spare = spare
+		p.socket.LimitQUIC(float64(spare) / 8)
+	}
+	p.recentSpare.Set(p.now, p.spare)
+	if p.quitting && p.node.Done() {
+		p.quitting = false
+		close(p.handedOver)
+	}
+}

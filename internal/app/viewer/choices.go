@@ -1,0 +1,109 @@
+package viewer
+
+import "umbra/internal/base/unit"
+
+// These are the rules for which holds, a flag or the page: whichever was chosen later. They do no I/O.
+
+// choices are what a person can set both with a flag and on the page.
+type choices struct {
+	MaxUpload unit.Rate `json:"max_upload_bps"`
+	Keep      int64     `json:"keep_bytes"`
+	Retiring  bool      `json:"retiring"`
+}
+
+// savedSettings is what was set on the page, and what is needed to tell whether a flag is newer.
+type savedSettings struct {
+	choices
+	UploadFlag lastFlag[unit.Rate] `json:"max_upload_flag,omitzero"`
+	KeepFlag   lastFlag[int64]     `json:"keep_flag,omitzero"`
+	RetireFlag lastFlag[bool]      `json:"retire_flag,omitzero"`
+	// These are set when a value stands in for one that was lost, until the owner chooses again.
+	UploadLost bool `json:"max_upload_lost,omitempty"`
+	KeepLost   bool `json:"keep_lost,omitempty"`
+}
+
+// lastFlag is the value that a flag had when it was last given.
+type lastFlag[T comparable] struct {
+	Given     bool `json:"given"`
+	Value     T    `json:"value"`
+	Overruled bool `json:"overruled"` // the page has been used since
+}
+
+// holds notes a flag's value at this start, and reports whether it is the later choice.
+func (f *lastFlag[T]) holds(value *T) bool {
+	if value == nil {
+		return false
+	}
+	if !f.Given || f.Value != *value {
+		*f = lastFlag[T]{Given: true, Value: *value}
+	}
+	return !f.Overruled
+}
+
+// start notes the flags of this start, and returns the choices that take effect.
+func (s *savedSettings) start(cfg Config) choices {
+	now := s.choices
+	if s.UploadFlag.holds(cfg.MaxUpload) {
+		now.MaxUpload, s.UploadLost = *cfg.MaxUpload, false
+	}
+	if s.KeepFlag.holds(cfg.Keep) {
+		now.Keep, now.Retiring, s.KeepLost = *cfg.Keep, false, false
+		if s.Retiring && now.Keep > 0 {
+			s.Keep, s.Retiring = now.Keep, false // the owner lends again, for later starts too
+		}
+	}
+	if !cfg.Retire {
+		s.RetireFlag = lastFlag[bool]{}
+	} else if s.RetireFlag.holds(&cfg.Retire) {
+		now.Retiring = true
+	}
+	return now
+}
+
+// A choice made on the page changes what is in effect, and what is saved.
+type choice func(now *choices, saved *savedSettings)
+
+func uploadLimit(rate unit.Rate) choice {
+	return func(now *choices, s *savedSettings) {
+		now.MaxUpload, s.MaxUpload = rate, rate
+		s.UploadFlag.Overruled, s.UploadLost = true, false
+	}
+}
+
+func pledge(bytes int64) choice {
+	return func(now *choices, s *savedSettings) {
+		now.Keep, now.Retiring = bytes, false
+		s.Keep, s.Retiring = bytes, false
+		s.KeepFlag.Overruled, s.RetireFlag.Overruled, s.KeepLost = true, true, false
+	}
+}
+
+func retirement(now *choices, s *savedSettings) {
+	now.Retiring = true
+	s.Keep, s.Retiring = now.Keep, true
+	s.KeepFlag.Overruled, s.KeepLost = true, false
+}
+
+// servingUpload stands in for a keeper's lost limit. At the least upload, nobody could fetch its shelves.
+const servingUpload = unit.Mbps
+
+// replaceLostSettings gives the values that do the least harm: the flag's upload
+// or else a low one, and a pledge that fits the bytes already held.
+func replaceLostSettings(cfg Config, held int64) savedSettings {
+	var s savedSettings
+	now := s.start(cfg)
+	switch {
+	case now.MaxUpload > 0:
+	case held > 0:
+		now.MaxUpload = servingUpload
+	default:
+		now.MaxUpload = leastUpload
+	}
+	if held > 0 {
+		// A keeper leaves a 32nd of its pledge free for the catalogue.
+		now.Keep = max(now.Keep, held+held/31+leastKeep)
+	}
+	s.MaxUpload, s.UploadFlag.Overruled, s.UploadLost = now.MaxUpload, true, true
+	s.Keep, s.KeepFlag.Overruled, s.KeepLost = now.Keep, true, now.Keep > 0
+	return s
+}

@@ -1,0 +1,136 @@
+package viewer
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/app/peer"
+	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/invite"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+)
+
+const (
+	// patience is how long the origin may stay silent before the user is told.
+	patience = 3 * time.Second
+	// Names are looked up again less often as the silence goes on: a keeper may see years of it.
+	firstLookup, lastLookup = 5 * time.Second, 5 * time.Minute
+	noOriginCode            = "no-origin"
+	udpBlockedCode          = "udp-blocked"
+)
+
+// contact watches whether the origin can be reached, and says why not.
+type contact struct {
+	*viewer
+	origins   []netip.AddrPort
+	lookupErr error
+	lookedUp  time.Time
+	received  uint64    // datagrams, at the last look
+	heard     time.Time // when that count last rose; zero if never
+}
+
+func (v *viewer) watchOrigin(origins []netip.AddrPort, lookupErr error) {
+	if len(v.Link.Origins) == 0 {
+		v.Health.RaiseIf(!v.cfg.Headless, health.Warning{
+			Code: noOriginCode, Severity: health.Notice,
+			Text: "This link leads only to the archive, so there is no live picture.",
+		})
+		return
+	}
+	c := &contact{viewer: v, origins: origins, lookupErr: lookupErr, lookedUp: time.Now()}
+	v.EachSecond(c.look)
+}
+
+func (c *contact) look(ctx context.Context, s peer.Status) {
+	if s.Datagrams.Received > c.received {
+		c.received, c.heard = s.Datagrams.Received, time.Now()
+	}
+	// After the end the origin is expected to be switched off.
+	answers := s.Unanswered < patience && len(c.origins) > 0
+	if answers || s.State == playout.Ended {
+		c.Health.Clear(noOriginCode)
+		c.Health.Clear(udpBlockedCode)
+	} else {
+		c.warn(c.observe(s).explain())
+	}
+
+	// The origin may have moved, and its name with it.
+	if !answers && time.Since(c.lookedUp) >= min(max(s.Unanswered/10, firstLookup), lastLookup) {
+		var found []netip.AddrPort
+		found, c.lookupErr = invite.Resolve(ctx, c.Link.Origins)
+		c.lookedUp = time.Now()
+		if len(found) > 0 && !slices.Equal(found, c.origins) {
+			c.origins = found
+			c.Peer.Do(func(node tree.Node, _ unit.Instant) { node.SetOrigins(found) })
+		}
+	}
+}
+
+func (c *contact) warn(w health.Warning) {
+	for _, code := range []string{noOriginCode, udpBlockedCode} {
+		if code != w.Code {
+			c.Health.Clear(code)
+		}
+	}
+	c.Health.Raise(w)
+}
+
+// silence is what is known while the origin does not answer.
+type silence struct {
+	origin       netip.AddrPort // invalid if its name could not be looked up
+	lookupErr    error
+	sendErr      error
+	everHeard    bool // something has come in over UDP since this peer started
+	othersAnswer bool
+	keeperOnly   bool
+}
+
+func (c *contact) observe(s peer.Status) silence {
+	facts := silence{
+		lookupErr: c.lookupErr, sendErr: s.SendFailure, keeperOnly: c.cfg.Headless,
+		everHeard: !c.heard.IsZero(), othersAnswer: time.Since(c.heard) < patience,
+	}
+	if len(c.origins) > 0 {
+		facts.origin = c.origins[0]
+	}
+	// The archive's traffic is UDP too, but is not among the counted datagrams.
+	if a := c.keeper.Status(); a.Keeper != nil && (a.Keeper.Reachable || a.Keeper.Shelves > 0 || a.Keepers > 1) {
+		facts.everHeard = true
+	}
+	return facts
+}
+
+// explain suspects a firewall only if nothing has ever come in.
+func (s silence) explain() health.Warning {
+	w := health.Warning{Code: noOriginCode, Severity: health.Notice}
+	switch {
+	case !s.origin.IsValid():
+		w.Severity = health.Critical
+		w.Text = fmt.Sprintf("The origin's name cannot be looked up: %v.", s.lookupErr)
+		w.Advice = "Check the link and the network. umbra keeps trying."
+	case !s.everHeard && !s.othersAnswer:
+		w.Code, w.Severity = udpBlockedCode, health.Critical
+		w.Text = fmt.Sprintf("Nothing comes back from %v over UDP. The broadcast may be over or not yet started, or a firewall may be in the way.", s.origin)
+		w.Advice = "umbra keeps trying. If others can watch, allow UDP in the firewall or use another network."
+	case s.keeperOnly:
+		w.Text = "The origin does not answer, which is normal after a broadcast. A keeper works without it."
+	case s.othersAnswer:
+		w.Text = "The origin does not answer, though other peers do. umbra keeps trying."
+	default:
+		w.Severity = health.Degraded
+		w.Text = "The origin does not answer now. It was switched off, or its connection or yours is down."
+		w.Advice = "If web sites open, the fault is not at your end. umbra keeps trying."
+	}
+	if s.keeperOnly {
+		w.Severity = health.Notice // a keeper is meant to outlive the origin
+	}
+	if s.sendErr != nil && !s.othersAnswer {
+		w.Text += fmt.Sprintf(" This computer refused to send: %v.", s.sendErr)
+	}
+	return w
+}

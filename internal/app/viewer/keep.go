@@ -1,0 +1,69 @@
+package viewer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/base/wait"
+)
+
+// saveAgain is the pause after a write to the data folder has failed.
+const saveAgain = 5 * time.Second
+
+// startKeeping sets up the viewer's part in the archive. exit ends the process.
+func (v *viewer) startKeeping(exit func()) {
+	cfg, chosen := v.ArchiveConfig(), v.settings.read()
+	cfg.KeepBytes = chosen.Keep
+	v.keeper = archive.NewPeer(cfg)
+	v.Archive = v.keeper
+	if chosen.Retiring {
+		v.keeper.Retire()
+	}
+	v.Go(v.watchDrive)
+	v.Go(func(ctx context.Context) error {
+		// An ack names its keeper, so the name must be on disk before the first.
+		for err := v.SaveKey(); err != nil; err = v.SaveKey() {
+			v.Health.RaiseFor(unwritable(err), 2*saveAgain)
+			if !wait.For(ctx, saveAgain) {
+				return nil
+			}
+		}
+		return v.keeper.Run(ctx)
+	})
+	v.Go(func(ctx context.Context) error {
+		select {
+		case <-v.keeper.Retired():
+			v.Log.Info("retired: other keepers now hold all that this one kept",
+				"advice", "To keep again, lend disk on its page, or give --keep another size.")
+			if v.cfg.Retire {
+				// Saved, so that a service on this folder does not start to keep again.
+				return v.change(retirement, exit)
+			}
+		case <-ctx.Done():
+		}
+		return nil
+	})
+}
+
+func (v *viewer) setKeep(body struct{ Size string }) error {
+	size, err := ParseKeep(body.Size)
+	if err != nil {
+		return err
+	}
+	if size == 0 {
+		return v.retire(struct{}{}) // so that a restart goes on handing over
+	}
+	if err := v.checkPledgeFits(size); err != nil {
+		return err
+	}
+	return v.change(pledge(size), func() { v.keeper.SetKeep(size) })
+}
+
+func (v *viewer) retire(struct{}) error {
+	if c := v.settings.read(); c.Keep == 0 && !c.Retiring {
+		return errors.New("this peer keeps nothing")
+	}
+	return v.change(retirement, v.keeper.Retire)
+}

@@ -1,0 +1,120 @@
+package viewer
+
+import (
+	"encoding/json"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/base/health"
+	"umbra/internal/play"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// outputQueue holds many seconds of events, and the queue's reader never
+	// waits longer than markPatience, so the node is never held up.
+	outputQueue  = 256
+	markPatience = 250 * time.Millisecond
+)
+
+// output is the node's playout.Sink. It notes each chunk's number on disk
+// before the player gets the chunk, so that a restarted viewer never plays a
+// number twice. It has a goroutine so that a slow disk cannot stall the relay.
+type output struct {
+	events  chan func()
+	stopped chan struct{}
+
+	mark    *datadir.Mark
+	marking chan struct{} // holds a token while the mark is being written
+	hub     *play.Hub
+	keep    func(*chunk.Chunk)
+	health  *health.Set
+}
+
+// played is the last chunk played. A restarted viewer refuses lower numbers, and
+// needs the proof to move on an origin that has lost its own.
+type played struct {
+	Seq   uint64 `json:"seq"`
+	Proof []byte `json:"proof"`
+}
+
+// UnmarshalJSON also takes a bare number.
+func (p *played) UnmarshalJSON(text []byte) error {
+	type fields played
+	if json.Unmarshal(text, &p.Seq) == nil {
+		return nil
+	}
+	return json.Unmarshal(text, (*fields)(p))
+}
+
+func (p *played) proof() *chunk.Proof {
+	if len(p.Proof) != chunk.ProofSize {
+		return nil
+	}
+	return (*chunk.Proof)(p.Proof)
+}
+
+func startOutput(mark *datadir.Mark, hub *play.Hub, keep func(*chunk.Chunk), warnings *health.Set) *output {
+	o := &output{
+		events: make(chan func(), outputQueue), stopped: make(chan struct{}),
+		mark: mark, marking: make(chan struct{}, 1), hub: hub, keep: keep, health: warnings,
+	}
+	go func() {
+		defer close(o.stopped)
+		for event := <-o.events; event != nil; event = <-o.events {
+			event()
+		}
+	}()
+	return o
+}
+
+func (o *output) State(s playout.State) { o.events <- func() { o.hub.State(s) } }
+func (o *output) Gap(from, to uint64)   { o.events <- func() { o.hub.Gap(from, to) } }
+
+func (o *output) Play(c *chunk.Chunk) {
+	o.events <- func() {
+		o.note(played{c.Seq, c.Proof[:]})
+		o.hub.Chunk(c)
+		o.keep(c)
+	}
+}
+
+// note gives up on a disk that hangs or is full, because the picture matters
+// more: a restarted viewer also starts at live, which is past all that it played.
+func (o *output) note(last played) {
+	select {
+	case o.marking <- struct{}{}:
+	default:
+		return
+	}
+	noted := make(chan struct{})
+	go func() {
+		defer close(noted)
+		if err := o.mark.Set(last); err != nil {
+			o.health.RaiseFor(unwritable(err), 10*time.Second)
+		}
+		<-o.marking
+	}()
+	patience := time.NewTimer(markPatience)
+	defer patience.Stop() // or it would wake the process for nothing
+	select {
+	case <-noted:
+	case <-patience.C:
+	}
+}
+
+func (o *output) stop() {
+	o.events <- nil
+	<-o.stopped
+	o.marking <- struct{}{}
+	o.mark.Close()
+}
+
+func unwritable(err error) health.Warning {
+	return health.Warning{
+		Code: "data-folder", Severity: health.Notice,
+		Text:   "The data folder cannot be written to. Watching and relaying go on.",
+		Advice: err.Error(),
+	}
+}

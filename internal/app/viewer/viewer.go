@@ -1,0 +1,161 @@
+// Package viewer is the process that watches and relays a broadcast, and may
+// keep part of its archive. A keeper is the same without the player.
+package viewer
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/httpapi"
+	"umbra/internal/app/peer"
+	"umbra/internal/app/web"
+	"umbra/internal/archive"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/invite"
+	"umbra/internal/play"
+	"umbra/internal/tree"
+)
+
+// nameLength is how much of a broadcast's ID goes into file names: 72 bits of its key.
+const nameLength = 16
+
+// Config is a viewer's settings. An empty Data means a folder of the user's.
+type Config struct {
+	daemon.Options
+	Link invite.Link
+	// MaxUpload and Keep are the flags, or nil. Zero is no limit, and nothing kept.
+	// What was set on the page holds until a flag has a new value.
+	MaxUpload *unit.Rate
+	Keep      *int64
+	// Headless makes a keeper: it relays too, but serves no player.
+	Headless bool
+	// Retire hands the kept data over to other keepers, and then exits.
+	Retire bool
+	// WaitForData waits for an existing data folder, and never makes one.
+	WaitForData bool
+}
+
+type viewer struct {
+	*daemon.Daemon
+	cfg      Config
+	settings settings
+	hub      *play.Hub
+	keeper   *archive.Peer
+}
+
+// Run is the viewer, until ctx ends. It hands its children over before it returns.
+func Run(ctx context.Context, cfg Config) error {
+	if cfg.WaitForData && !waitForFolder(ctx, cfg.Data, cfg.Log) {
+		return nil
+	}
+	if cfg.Retire && !datadir.Exists(cfg.Data) {
+		return fmt.Errorf("there is no keeper to retire in %s: check the name, and that its drive is mounted", cfg.Data)
+	}
+	origins, lookupErr := invite.Resolve(ctx, cfg.Link.Origins)
+	name := cfg.Link.ID()[:nameLength]
+	dir, err := openFolder(cfg.Data, name)
+	if err != nil {
+		return err
+	}
+	d, err := daemon.Open(cfg.Options, cfg.role(origins), dir)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	d.Link = cfg.Link
+	v := &viewer{Daemon: d, cfg: cfg, hub: play.New()}
+	defer v.hub.Close()
+	if err := v.loadSettings(); err != nil {
+		return err
+	}
+	var last played
+	mark, err := dir.Mark("played-"+name+".json", &last)
+	if err != nil {
+		return err
+	}
+	ctx, exit := context.WithCancel(ctx)
+	defer exit()
+	v.startKeeping(exit)
+	if err := v.rememberKeepers("keepers-" + name + ".json"); err != nil {
+		return err
+	}
+	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
+	defer out.stop()
+
+	d.Peer, err = peer.New(peer.Config{
+		Socket:    d.Socket,
+		Key:       d.Key.Private(),
+		Broadcast: cfg.Link.Key,
+		Sink:      out,
+		Viewer:    &tree.ViewerConfig{Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof()},
+	})
+	if err != nil {
+		return err
+	}
+	v.route()
+	v.watchOrigin(origins, lookupErr)
+	d.MapPort(origins, nil)
+	return d.Run(ctx, daemon.Ready{})
+}
+
+func (cfg Config) role(origins []netip.AddrPort) daemon.Role {
+	role := daemon.Role{
+		Name:    "viewer",
+		KeyFile: datadir.PeerKey,
+		UDP:     daemon.Port{Flag: "listen"},
+		HTTP:    daemon.Port{Flag: "http", Host: "127.0.0.1"},
+	}
+	if cfg.Headless {
+		role.Name = "keeper"
+	}
+	if ip := cfg.loopback(origins); ip.IsValid() {
+		role.UDP.Host = ip.String()
+	}
+	return role
+}
+
+// loopback returns the address to listen on if the whole link leads to this
+// machine. Such a broadcast has no business on the network.
+func (cfg Config) loopback(origins []netip.AddrPort) (listen netip.Addr) {
+	var ips []netip.Addr
+	for _, origin := range origins {
+		ips = append(ips, origin.Addr())
+	}
+	for _, keeper := range cfg.Link.Keepers {
+		ip, _ := keeper.IP()
+		ips = append(ips, ip)
+	}
+	for _, ip := range ips {
+		switch {
+		case !ip.IsLoopback():
+			return netip.Addr{}
+		case ip.Is4():
+			listen = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+		case !listen.IsValid():
+			listen = ip
+		}
+	}
+	return listen
+}
+
+func (v *viewer) route() {
+	v.Serve(httpapi.OwnerGuard, func(s *httpapi.Status) {
+		s.MaxUploadMbps = v.settings.read().MaxUpload.InMbps()
+		if !v.cfg.Headless {
+			s.Player = v.hub.Status()
+		}
+	})
+	if v.cfg.Headless {
+		v.Web.Handle("/", web.Handler(web.Keeper))
+	} else {
+		v.Web.Handle("/", web.Handler(web.Viewer))
+		v.hub.Register(v.Web.ServeMux)
+		v.Web.LimitSendBuffers(play.SendBuffer)
+	}
+	httpapi.Control(v.Web, "max-upload", v.setMaxUpload)
+	httpapi.Control(v.Web, "keep", v.setKeep)
+	httpapi.Control(v.Web, "retire", v.retire)
+}

@@ -1,0 +1,201 @@
+package ingest
+
+// Everything that the operator is told about an encoder. Each advice names the setting and the
+// value, for OBS and for ffmpeg.
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"umbra/internal/base/health"
+)
+
+const (
+	codeOffline      = "encoder-offline"
+	codeRefused      = "encoder-refused"
+	codeWrongKey     = "encoder-wrong-key"
+	codeConnection   = "encoder-connection"
+	codeBadSound     = "encoder-bad-sound"
+	codeSoundClock   = "encoder-sound-clock"
+	codeTakeover     = "encoder-takeover"
+	codeBitrate      = "encoder-bitrate"
+	codeBurst        = "encoder-burst"
+	codeKeyframes    = "encoder-keyframes"
+	codeNoKeyframe   = "encoder-no-keyframe"
+	codeFrameRate    = "encoder-frame-rate"
+	codeBadFrame     = "encoder-bad-frame"
+	codeSlow         = "encoder-slow"
+	codeClock        = "encoder-clock"
+	codeSoundDropped = "encoder-sound-dropped"
+	codeSoundStopped = "encoder-sound-stopped"
+	codeSilent       = "encoder-silent"
+
+	eventShownFor = time.Minute
+	soundShownFor = 10 * time.Second // raised again by every frame of unusable sound
+)
+
+// Refusal is the error of a stream that viewers' players could not show.
+type Refusal struct{ Problem, Advice string }
+
+func (r *Refusal) Error() string { return r.Problem + " " + r.Advice }
+
+func (r *Refusal) warning() health.Warning {
+	return health.Warning{Code: codeRefused, Severity: health.Critical, Text: r.Problem, Advice: r.Advice}
+}
+
+func wrongCodec(name string) *Refusal {
+	return &Refusal{
+		Problem: "The encoder was refused: its video is " + name + ", and umbra carries H.264.",
+		Advice:  "In OBS set Output > Video Encoder to x264 or another H.264 encoder. With ffmpeg use -c:v libx264 -pix_fmt yuv420p.",
+	}
+}
+
+func notMPEGTS() *Refusal {
+	return &Refusal{
+		Problem: "The encoder was refused: what it sends is not MPEG-TS with video.",
+		Advice:  "With ffmpeg use -c:v libx264 -pix_fmt yuv420p -f mpegts.",
+	}
+}
+
+func wrongColour(what string) *Refusal {
+	return &Refusal{
+		Problem: "The encoder was refused: its video is " + what + ", and browsers play only 8-bit 4:2:0.",
+		Advice:  "In OBS set Advanced > Color Format to NV12. With ffmpeg use -pix_fmt yuv420p.",
+	}
+}
+
+func lossless() *Refusal {
+	return &Refusal{
+		Problem: "The encoder was refused: its video is lossless, which browsers do not play.",
+		Advice:  "In OBS set Output > Rate Control to CBR. With ffmpeg use -b:v in place of -qp 0 or -crf 0.",
+	}
+}
+
+func wrongKey(src source) health.Warning {
+	return health.Warning{Code: codeWrongKey, Severity: health.Notice,
+		Text:   fmt.Sprintf("An encoder (%s) was refused: it did not publish with the stream key.", src),
+		Advice: "If it is yours, copy the address that the origin printed: in OBS, Stream > Server and Stream Key."}
+}
+
+func connectionFailed(src source, why error) health.Warning {
+	return health.Warning{Code: codeConnection, Severity: health.Notice,
+		Text:   fmt.Sprintf("A connection (%s) ended without a usable stream: %v.", src, why),
+		Advice: "If it is your encoder, give it the address that the origin printed, starting with rtmp:// or srt://, and start it again."}
+}
+
+func tookOver(newer, older source) health.Warning {
+	return health.Warning{Code: codeTakeover, Severity: health.Degraded,
+		Text:   fmt.Sprintf("A new encoder (%s) took over from the one that was connected (%s).", newer, older),
+		Advice: "If both still run, stop one, or they will take turns."}
+}
+
+func encoderGone(src source) health.Warning {
+	return health.Warning{Code: codeOffline, Severity: health.Critical,
+		Text:   fmt.Sprintf("The encoder (%s) has disconnected.", src),
+		Advice: "Start it again. Viewers keep their places and resume by themselves."}
+}
+
+func encoderStalled() health.Warning {
+	return health.Warning{Code: codeOffline, Severity: health.Critical,
+		Text:   "The encoder is connected but has stopped sending pictures.",
+		Advice: "Check its camera and network, or start another encoder: it takes over at once."}
+}
+
+// rateAdvice leaves a tenth of the declared rate for sound and framing.
+func rateAdvice(declaredMbps float64) string {
+	video, sound := int(math.Round(declaredMbps*900)), min(96, int(declaredMbps*64))
+	return fmt.Sprintf("In OBS set Output > Rate Control to CBR, Video Bitrate to %[1]d Kbps and Audio Bitrate to %[2]d. "+
+		"With ffmpeg use -b:v %[1]dk -maxrate %[1]dk -bufsize %[3]dk -b:a %[2]dk. "+
+		"Or restart the origin with a higher --stream, which leaves room for fewer viewers.", video, sound, video/2)
+}
+
+func bitrateTooHigh(mbps, declaredMbps float64) health.Warning {
+	return health.Warning{Code: codeBitrate, Severity: health.Critical,
+		Text:   fmt.Sprintf("The encoder sends %.1f Mbps, and the stream is declared as %g Mbps. Seconds over the budget reach nobody.", mbps, declaredMbps),
+		Advice: rateAdvice(declaredMbps)}
+}
+
+func burst(size int, declaredMbps float64) health.Warning {
+	return health.Warning{Code: codeBurst, Severity: health.Critical,
+		Text:   fmt.Sprintf("One second of the stream was %.1f MB, against %.2f MB declared: the encoder's rate has no ceiling.", float64(size)/1e6, declaredMbps/8),
+		Advice: rateAdvice(declaredMbps)}
+}
+
+func keyframesTooRare(seconds, fps float64) health.Warning {
+	return health.Warning{Code: codeKeyframes, Severity: health.Degraded,
+		Text: fmt.Sprintf("Keyframes are %.1f s or more apart. A viewer who joins or misses a chunk waits that long for a picture.", seconds),
+		Advice: fmt.Sprintf("In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -g %.0f -sc_threshold 0. "+
+			"Leave open GOP and intra refresh off.", max(fps, 1))}
+}
+
+func onlyRecoveryPoints() health.Warning {
+	return health.Warning{Code: codeKeyframes, Severity: health.Degraded,
+		Text:   "The encoder sends recovery points in place of IDR frames. A viewer who joins late may get no picture in a browser, and needs a player such as ffplay.",
+		Advice: "Turn open GOP and intra refresh off in the encoder. With ffmpeg use -x264-params open-gop=0:intra-refresh=0."}
+}
+
+func noKeyframeYet(src source) health.Warning {
+	return health.Warning{Code: codeNoKeyframe, Severity: health.Critical,
+		Text:   fmt.Sprintf("An encoder (%s) is connected but has sent no keyframe, so nothing can be shown yet.", src),
+		Advice: "In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -c:v libx264 -vf fps=30 -g 30 in place of -c:v copy."}
+}
+
+func frameRateTooLow(fps float64) health.Warning {
+	return health.Warning{Code: codeFrameRate, Severity: health.Degraded,
+		Text:   fmt.Sprintf("The encoder sends %g frames a second, so viewers' players keep running dry.", fps),
+		Advice: "Repeat frames: in OBS set Video > FPS to 30. With ffmpeg use -vf fps=30."}
+}
+
+func pictureSkipped(why error) health.Warning {
+	return health.Warning{Code: codeBadFrame, Severity: health.Critical,
+		Text:   fmt.Sprintf("A frame was left out (%v), so the picture is spoilt until the next keyframe.", why),
+		Advice: "Check the network between the encoder and the origin. Over SRT, raise the latency. A frame may have up to 8 MB."}
+}
+
+func encoderSlow(speed float64) health.Warning {
+	return health.Warning{Code: codeSlow, Severity: health.Critical,
+		Text:   fmt.Sprintf("The stream arrives at %.0f%% of real time: the encoder or its network cannot keep up.", speed*100),
+		Advice: "In OBS set Output > Encoder Preset to veryfast or lower Video > Output Resolution. With ffmpeg use -preset veryfast."}
+}
+
+func clockJumped(by time.Duration) health.Warning {
+	return health.Warning{Code: codeClock, Severity: health.Notice,
+		Text: fmt.Sprintf("The encoder's timestamps jumped by %v. The stream carries on.", by.Round(time.Millisecond))}
+}
+
+func soundDropped(what string) health.Warning {
+	return health.Warning{Code: codeSoundDropped, Severity: health.Degraded,
+		Text:   "The stream goes out without sound: the encoder's is " + what + ".",
+		Advice: "In OBS set Output > Audio Encoder to AAC and Audio > Channels to Stereo. With ffmpeg use -c:a aac -ac 2."}
+}
+
+func soundSkipped(why error) health.Warning {
+	return health.Warning{Code: codeBadSound, Severity: health.Degraded,
+		Text:   fmt.Sprintf("Some sound was left out: %v.", why),
+		Advice: "If this goes on, check the network and the encoder's audio source. With ffmpeg use -c:a aac -af aresample=async=1."}
+}
+
+func soundMoved(ahead time.Duration) health.Warning {
+	return health.Warning{Code: codeSoundClock, Severity: health.Notice,
+		Text:   fmt.Sprintf("The sound's timestamps are %v from the picture's, so the sound is played as it arrives.", ahead.Abs().Round(time.Second/10)),
+		Advice: "If it is out of step, let the encoder stamp both from one clock. With ffmpeg use -use_wallclock_as_timestamps 1 on both inputs."}
+}
+
+func noSoundTrack() health.Warning {
+	return health.Warning{Code: codeSilent, Severity: health.Notice,
+		Text:   "The encoder sends no sound, so viewers get only the picture.",
+		Advice: "If they should hear something, give the encoder an audio source. With ffmpeg add an audio input and use -c:a aac."}
+}
+
+func onlySilence() health.Warning {
+	return health.Warning{Code: codeSilent, Severity: health.Notice,
+		Text:   "The encoder's sound is completely silent.",
+		Advice: "If viewers should hear something, check that the microphone is chosen and not muted: in OBS, look at the Audio Mixer."}
+}
+
+func soundStopped() health.Warning {
+	return health.Warning{Code: codeSoundStopped, Severity: health.Notice,
+		Text:   "The encoder's sound has stopped. Viewers get the picture and silence.",
+		Advice: "Check the encoder's audio source."}
+}

@@ -1,0 +1,113 @@
+package ingest
+
+import (
+	"slices"
+
+	"umbra/internal/stream/media"
+)
+
+const (
+	// A fragment's header costs some 250 bytes, so frames share one, within these limits. Only the
+	// end of a chunk decides its lag: holdPercent of the time that is left is what a link filled to
+	// 70% can still make up, so the last frames leave singly.
+	maxHold      = media.Second / 10
+	holdPercent  = 40
+	maxHeldBytes = 32 << 10
+
+	// An AAC frame of digital silence takes about 6 bytes, and one of the faintest noise well over this.
+	silentFrameBytes = 16
+)
+
+// chunkFacts describes a finished chunk.
+type chunkFacts struct {
+	length   media.Ticks
+	interval media.Ticks // between pictures
+	gop      media.Ticks // between the last two IDR frames, or since the last if that is longer
+	size     int
+	sound    bool
+	audible  bool // some of its sound is more than digital silence
+}
+
+// cutter writes frames to the Sink as the schedule's chunks, a fragment at a time. It has no clock.
+type cutter struct {
+	schedule
+	sink   Sink
+	closed func(chunkFacts)
+
+	open      bool
+	facts     chunkFacts // of the open chunk
+	fragments uint32
+	lastSound media.Ticks
+
+	video, audio []media.Frame // not yet written
+	heldBytes    int           // of video
+}
+
+// picture takes the next picture, whose DTS is above lastDTS, and the sound that came before it. A
+// break is always a keyframe. It returns how many AAC frames it left out because they overlap others.
+func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBreak bool) (overlap int) {
+	if isBreak {
+		c.close()
+		c.audio, c.lastSound = nil, 0
+	}
+	for _, s := range sound {
+		if s.DTS > c.lastSound {
+			c.lastSound, c.audio = s.DTS, append(c.audio, s)
+		} else {
+			overlap++
+		}
+	}
+	if c.endsBefore(f) {
+		c.close()
+	}
+	first := !c.open
+	c.add(f, first, isBreak)
+	if first {
+		if !f.IDR {
+			init = nil
+		}
+		c.open, c.facts = true, chunkFacts{}
+		c.sink.BeginChunk(f.IDR)
+		c.write(media.Head(init, isBreak))
+	}
+	f.Length = c.rhythm.interval()
+	c.video = append(c.video, f)
+	c.heldBytes += len(f.Data)
+
+	switch held := c.end() - c.video[0].DTS; {
+	case c.full():
+		c.close()
+	case first || c.heldBytes >= maxHeldBytes || held > min(maxHold, c.left()*holdPercent/100):
+		c.flush()
+	}
+	return overlap
+}
+
+func (c *cutter) flush() {
+	if len(c.video)+len(c.audio) == 0 {
+		return
+	}
+	c.fragments++
+	c.facts.sound = c.facts.sound || len(c.audio) > 0
+	c.facts.audible = c.facts.audible || slices.ContainsFunc(c.audio, func(f media.Frame) bool { return len(f.Data) > silentFrameBytes })
+	c.write(media.Fragment(c.fragments, c.video, c.audio))
+	c.video, c.audio, c.heldBytes = nil, nil, 0
+}
+
+func (c *cutter) write(p []byte) {
+	c.facts.size += len(p)
+	c.sink.Write(p)
+}
+
+// close ends the open chunk, if there is one.
+func (c *cutter) close() {
+	if !c.open {
+		return
+	}
+	c.flush()
+	c.open = false
+	c.sink.EndChunk()
+	c.facts.length, c.facts.interval = c.end()-c.start, c.rhythm.interval()
+	c.facts.gop = max(c.gop, c.end()-c.lastIDR)
+	c.closed(c.facts)
+}

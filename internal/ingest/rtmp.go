@@ -1,0 +1,109 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/ingest/rtmp"
+)
+
+const (
+	// Before it has shown the key, a connection gets this much time and this many bytes.
+	greetingTime  = 10 * time.Second
+	greetingBytes = 64 << 10
+
+	// idleLimit drops an encoder that has sent nothing at all. Takeover does not wait for it.
+	idleLimit = time.Minute
+	// farewellTime lets a refused encoder read why, before closing resets the connection.
+	farewellTime = time.Second
+	acceptRetry  = 100 * time.Millisecond
+)
+
+// RTMPURL is the address, key included, for an encoder that reaches the listener at addr.
+func (in *Ingest) RTMPURL(addr string) string { return "rtmp://" + addr + "/live/" + in.key }
+
+// ServeRTMP takes encoders from ln until ctx ends. It then closes ln and their connections, and
+// returns nil once the Sink is no longer in use.
+func (in *Ingest) ServeRTMP(ctx context.Context, ln net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	context.AfterFunc(ctx, func() { ln.Close() })
+
+	var door lobby
+	for {
+		conn, err := ln.Accept()
+		switch {
+		case err == nil:
+			door.enter(conn)
+			running.Go(func() { in.serveRTMPConn(ctx, conn, &door) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accepting RTMP: %w", err)
+		default: // such as running out of descriptors, which must not end the broadcast
+			in.log.Warn("accepting RTMP", "err", err)
+			time.Sleep(acceptRetry)
+		}
+	}
+}
+
+func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, door *lobby) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	src := source{"RTMP", conn.RemoteAddr().String()}
+
+	limited := &io.LimitedReader{R: conn, N: greetingBytes}
+	conn.SetDeadline(time.Now().Add(greetingTime))
+	var peer *rtmp.Conn
+	var publish bool
+	var address []string
+	err := contain(func() (err error) {
+		if peer, err = rtmp.NewConn(struct {
+			io.Reader
+			io.Writer
+		}{limited, conn}); err == nil {
+			publish, address, err = peer.Request()
+		}
+		return err
+	})
+	// The key may be anywhere in the address, so that it makes no difference how that was split
+	// between OBS's Server and Stream Key.
+	if err == nil && (!publish || !slices.ContainsFunc(address, in.hasKey)) {
+		in.health.RaiseFor(wrongKey(src), eventShownFor)
+		reject(conn, peer, "authentication failed")
+		peer = nil
+	}
+	door.leave(conn)
+	if err != nil && limited.N < greetingBytes && ctx.Err() == nil { // one that sent nothing is only a port check
+		in.health.RaiseFor(connectionFailed(src, fmt.Errorf("it did not get as far as publishing by RTMP (%w)", err)), eventShownFor)
+	}
+	if err != nil || peer == nil {
+		return
+	}
+	limited.N = math.MaxInt64
+	peer.Accept()
+
+	err = in.newSession(ctx, src, func() { conn.Close() }).readRTMP(func() (rtmp.Message, error) {
+		conn.SetDeadline(time.Now().Add(idleLimit))
+		return peer.Read()
+	})
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		reject(conn, peer, r.Error())
+	}
+}
+
+// reject tells the encoder why it is refused, and gives it time to read that.
+func reject(conn net.Conn, peer *rtmp.Conn, reason string) {
+	conn.SetDeadline(time.Now().Add(farewellTime))
+	peer.Reject(reason)
+	io.Copy(io.Discard, conn)
+}

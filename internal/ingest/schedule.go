@@ -1,0 +1,106 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+
+	"umbra/internal/stream/media"
+)
+
+const (
+	chunkLength = media.Second
+	// usualInterval is the time between pictures that is assumed until it is known.
+	usualInterval = media.Second / 30
+	// maxStretch is how much longer a chunk may be in order to end just before an IDR frame.
+	maxStretch = media.Second / 4
+
+	// A chunk that is cut short at an IDR frame runs up a debt against one chunk a second, which the
+	// origin's numbering relies on. Above repayDebt chunks are a little longer; above maxDebt
+	// nothing is cut short, except at a break.
+	repayDebt = media.Second
+	maxDebt   = 2 * media.Second
+)
+
+// schedule decides where chunks begin and end, from the pictures' DTS alone.
+//
+// A chunk ends with its last picture, not with the first of the next: the pictures' rhythm says
+// that no other will fit. That takes one picture's time off every viewer's lag.
+type schedule struct {
+	rhythm  rhythm
+	lastDTS media.Ticks
+	lastIDR media.Ticks
+	gop     media.Ticks // between the last two IDR frames; zero if unknown
+	debt    media.Ticks
+
+	// The chunk that is open, or the last one.
+	keyframe        bool
+	start, deadline media.Ticks
+}
+
+// end is the DTS expected of the next picture.
+func (s *schedule) end() media.Ticks { return s.lastDTS + s.rhythm.interval() }
+
+// left is the time from the next picture to the open chunk's end.
+func (s *schedule) left() media.Ticks { return s.deadline - s.end() }
+
+// full reports whether the open chunk has had its last picture.
+func (s *schedule) full() bool { return s.left() < s.rhythm.interval()/2 }
+
+// endsBefore reports whether f belongs to the next chunk although the open one is not full.
+func (s *schedule) endsBefore(f media.Frame) bool {
+	at := f.DTS + s.rhythm.interval()/2
+	// Players start only where a chunk starts on an IDR frame, so chunks fall into step with them.
+	return at > s.deadline || f.IDR && (f.DTS >= s.shortest() || !s.keyframe && s.debt < maxDebt)
+}
+
+// shortest is the earliest end that counts as a whole second of the open chunk.
+func (s *schedule) shortest() media.Ticks {
+	if s.debt >= maxDebt {
+		return s.start + chunkLength
+	}
+	return s.start + chunkLength - s.rhythm.interval()/2
+}
+
+// add notes the next picture. first says that it begins a chunk.
+func (s *schedule) add(f media.Frame, first, isBreak bool) {
+	if isBreak {
+		s.rhythm, s.gop = rhythm{}, 0
+	} else {
+		s.rhythm.add(f.DTS - s.lastDTS)
+		if f.IDR {
+			s.gop = f.DTS - s.lastIDR
+		}
+	}
+	if s.lastDTS = f.DTS; f.IDR {
+		s.lastIDR = f.DTS
+	}
+	if !first {
+		return
+	}
+	s.debt = max(0, s.debt+chunkLength-(f.DTS-s.start))
+	s.keyframe, s.start, s.deadline = f.IDR, f.DTS, f.DTS+chunkLength
+	if over := s.lastIDR + s.gop - s.deadline; s.lastIDR+s.gop >= s.shortest() && over <= maxStretch {
+		s.deadline += over
+	} else if s.debt > repayDebt {
+		s.deadline += min(s.debt/10, maxStretch)
+	}
+}
+
+// rhythm expects the next picture after the median of the last few intervals, so that a dropped
+// frame or a timestamp rounded to milliseconds does not mislead it.
+type rhythm struct {
+	steps  [5]media.Ticks
+	seen   int
+	median media.Ticks
+}
+
+func (r *rhythm) add(step media.Ticks) {
+	r.steps[r.seen%len(r.steps)] = step
+	r.seen++
+	steps := r.steps
+	sorted := steps[:min(r.seen, len(steps))]
+	slices.Sort(sorted)
+	r.median = sorted[(len(sorted)-1)/2]
+}
+
+func (r *rhythm) interval() media.Ticks { return cmp.Or(r.median, usualInterval) }

@@ -1,0 +1,229 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/media"
+)
+
+const (
+	// maxStep is the longest pause between two pictures that is kept in the timeline.
+	maxStep = 10 * media.Second
+	// maxExposure is the same for a camera that is known to be slow, or whose sound goes on.
+	maxExposure = 25 * media.Second
+	// maxSkew is how far a picture's time may stray from the wall clock's progress, or a sound's
+	// from the last picture's, before it is taken for a jump of the encoder's clock.
+	maxSkew = 3 * media.Second
+	// maxStumble is the largest step back that is a rounding fault of the encoder and not a jump.
+	maxStumble = media.Second / 10
+	// keyframePatience is how long a new encoder may send no keyframe before the operator is told.
+	keyframePatience = 3 * time.Second
+)
+
+// source names an encoder to the operator.
+type source struct{ protocol, from string }
+
+func (s source) String() string { return s.protocol + " from " + s.from }
+
+// session is one encoder's connection. It goes on air with its first keyframe, so an encoder that
+// is refused, or sends nothing, never displaces a working one.
+type session struct {
+	in     *Ingest
+	source source
+	ctx    context.Context
+	cancel func()
+	hangUp func() // makes the session's reader fail
+
+	// Owned by the reader's goroutine.
+	err      error // why the session must end
+	began    time.Time
+	sets     elementary.ParameterSets
+	audio    media.Audio    // the latest sound format; it takes effect at the next keyframe
+	settings media.Settings // in effect
+	init     []byte         // settings' initialisation segment
+	times    pictureTimes
+	hadIDR   bool
+	lastIDR  media.Ticks
+	pace     pace
+	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
+	picturesMayBeLost bool
+
+	soundClock soundClock
+	badSound   string // what the encoder's sound is, if it is unusable
+	holding    bool   // pictures wait in held for the sound's format
+	held       []heldPicture
+
+	// Guarded by in.mu.
+	replaced bool
+	shift    media.Ticks    // from the encoder's clock to the timeline
+	lastAt   time.Time      // when the last picture was taken in
+	lastDTS  media.Ticks    // its time on the encoder's clock
+	pictures int            // taken in so far
+	steps    [5]media.Ticks // between the last few, which says how slow the camera is
+	waiting  waitingSound
+}
+
+func (in *Ingest) newSession(ctx context.Context, src source, hangUp func()) *session {
+	s := &session{in: in, source: src, hangUp: hangUp}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	return s
+}
+
+// fail ends the session, unless err is nil. The first error counts.
+func (s *session) fail(err error) { s.err = cmp.Or(s.err, err) }
+
+// heard notes that input came, and tells the operator of an encoder that sends no video.
+func (s *session) heard() {
+	if s.began.IsZero() {
+		s.began = time.Now()
+	} else if s.pace.due.IsZero() {
+		s.awaitKeyframe()
+	}
+}
+
+func (s *session) awaitKeyframe() {
+	if time.Since(s.began) > keyframePatience {
+		s.in.health.RaiseFor(noKeyframeYet(s.source), keyframePatience)
+	}
+}
+
+func (s *session) newPictures() *elementary.Pictures {
+	return &elementary.Pictures{Picture: s.picture, Damaged: s.skip}
+}
+
+// contain turns a panic in a protocol library into the end of one connection, as net/http does.
+// Bytes from the network must not be able to end the broadcast.
+func contain(read func() error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("malformed stream: %v", p)
+		}
+	}()
+	return read()
+}
+
+// picture takes one access unit, which has a slice, with times on the encoder's clock.
+func (s *session) picture(stamp elementary.Stamp, units [][]byte) {
+	if s.holding {
+		s.hold(heldPicture{stamp, units})
+	} else if s.err == nil {
+		s.fail(s.takePicture(stamp, units))
+	}
+}
+
+func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) error {
+	slice, err := s.describe(units)
+	if errors.Is(err, elementary.ErrNoParameterSet) && s.init == nil { // the stream was joined in the middle
+		s.awaitKeyframe()
+		return nil
+	} else if err != nil {
+		s.skip(err)
+		return nil
+	}
+	lastDTS, interval := s.times.dts, s.times.interval
+	dts, pts := s.times.of(stamp, slice)
+	if s.picturesMayBeLost && (!slice.IDR || dts-lastDTS > interval*3/2) {
+		s.skip(errPacketsLost)
+	}
+	s.picturesMayBeLost = false
+
+	units, keyframe := s.normalise(units, slice, dts)
+	changed := false
+	if keyframe {
+		if changed, err = s.adoptSettings(slice); err != nil {
+			return err
+		}
+	} else if s.init == nil {
+		s.awaitKeyframe()
+		return nil
+	}
+	f := media.Frame{DTS: dts, Delay: pts - dts, IDR: keyframe, Data: media.JoinUnits(units)}
+	if abs(f.Delay) > maxExposure {
+		f.Delay = 0
+	}
+	exposed := s.isExposure(dts, slice.SPS)
+	s.pace.wait(s.ctx, dts, exposed)
+	return s.place(f, slice.IDR, changed, exposed)
+}
+
+// skip tells the operator of a picture that was left out. The next may be whole.
+func (s *session) skip(why error) { s.in.health.RaiseFor(pictureSkipped(why), eventShownFor) }
+
+// isExposure reports whether the time from the last picture to dts, however long, is the camera's
+// and not a jump of its clock: the camera is new or has been this slow before, or its sound went on.
+func (s *session) isExposure(dts media.Ticks, sps *elementary.SPS) bool {
+	s.in.mu.Lock()
+	defer s.in.mu.Unlock()
+	if s.pictures == 0 {
+		s.steps[0] = statedInterval(sps)
+		return false
+	}
+	var sound media.Ticks
+	for _, f := range s.waiting.frames {
+		sound += f.Length
+	}
+	step := dts - s.lastDTS
+	return step > 0 && step <= maxExposure && (s.pictures == 1 || step <= 2*max(sound, slices.Max(s.steps[:])))
+}
+
+// exposing reports whether the next picture can still be expected. The caller holds in.mu.
+func (s *session) exposing() bool {
+	waited := media.TicksOf(time.Since(s.lastAt))
+	return waited <= maxExposure+media.Second &&
+		(waited < 2*slices.Max(s.steps[:]) || time.Since(s.waiting.heardAt) < stallAfter*3/4)
+}
+
+// place moves f from the encoder's clock to the timeline, and hands it to the cutter.
+func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
+	in := s.in
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.replaced {
+		return ErrReplaced
+	} else if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	now := time.Now()
+	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
+	jumped := step < -maxStumble || !exposed && step > min(maxStep, waited+maxSkew)
+	if in.current != s {
+		in.putOnAir(s)
+		s.waiting.dropBefore(f.DTS)
+		jumped = true
+	} else if jumped {
+		in.health.RaiseFor(clockJumped(step.Duration()), eventShownFor)
+		s.steps[s.pictures%len(s.steps)] = max(0, min(step, waited, maxExposure))
+	} else {
+		s.steps[s.pictures%len(s.steps)] = step
+	}
+	if jumped {
+		// The timeline starts from Unix time, so that it also rises from one run of the origin to the
+		// next. It may leap only where players can start again.
+		start := in.cutter.end()
+		if f.IDR {
+			start = max(start, media.TicksOf(time.Duration(now.UnixNano())))
+		}
+		s.shift, s.waiting.offset, step = start-f.DTS, 0, 0
+	}
+	sound := s.takeSound(f.DTS, step)
+	s.lastAt, s.lastDTS = now, f.DTS
+	s.pictures++
+	f.DTS = max(f.DTS+s.shift, in.cutter.lastDTS+1)
+	in.stall.Reset(stallAfter)
+	if f.IDR {
+		in.meter.keyframe(isIDR)
+	}
+	if newSettings {
+		in.meter.settings(s.settings)
+	}
+	if overlap := in.cutter.picture(f, sound, s.init, newSettings || jumped && f.IDR); overlap > 1 && !jumped {
+		s.skipSound(errors.New("its timestamps overlap"))
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package ingest
+
+// A session's sound. It never starts, ends or delays a chunk: it waits for the next picture.
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/media"
+)
+
+const (
+	// maxHeldPictures and maxHeldTime bound the wait, at a stream's start, for the format of its sound.
+	maxHeldPictures = 30
+	maxHeldTime     = media.Second
+	// maxWaitingSound bounds the AAC frames that wait for a picture. It covers maxExposure at 96 kHz.
+	maxWaitingSound = 2400
+	// clockPatience is how long sound that is far from the picture waits for the picture's clock to
+	// make the same jump, before it is taken to have a clock of its own.
+	clockPatience = media.Second * 3 / 10
+)
+
+type heldPicture struct {
+	stamp elementary.Stamp
+	units [][]byte
+}
+
+// waitingSound is the sound that has come since the last picture, on the encoder's clock.
+type waitingSound struct {
+	frames  []soundFrame
+	heardAt time.Time
+	offset  media.Ticks // from the sound's clock to the picture's
+
+	astray      bool        // the first frame is far from the picture
+	astraySince media.Ticks // the time of the picture that first found it so
+}
+
+type soundFrame struct {
+	media.Frame
+	format media.Audio
+}
+
+// expectSound holds the first pictures back until the sound's format is known, which in MPEG-TS is
+// only with its first frame. Otherwise the first chunk's settings would say "no sound".
+func (s *session) expectSound() {
+	if s.init == nil && s.audio == (media.Audio{}) && s.badSound == "" {
+		s.holding = true
+	}
+}
+
+func (s *session) hold(p heldPicture) {
+	s.held = append(s.held, p)
+	if first := s.held[0].stamp; len(s.held) >= maxHeldPictures || first.Known && p.stamp.Known && p.stamp.DTS-first.DTS >= maxHeldTime {
+		s.release()
+	}
+}
+
+func (s *session) release() {
+	held := s.held
+	s.holding, s.held = false, nil
+	for _, p := range held {
+		s.picture(p.stamp, p.units)
+	}
+}
+
+// soundFormat notes the format of the sound frames that follow. It is zero if they are unusable.
+func (s *session) soundFormat(format media.Audio) {
+	if s.audio = format; format == (media.Audio{}) {
+		s.soundUnusable("a kind of AAC that not all players take, such as surround")
+	}
+	s.release()
+}
+
+// soundUnusable lets the picture go on without sound, and says why.
+func (s *session) soundUnusable(what string) {
+	s.audio, s.badSound = media.Audio{}, what
+	s.in.health.RaiseFor(soundDropped(what), soundShownFor)
+}
+
+// skipSound tells the operator of sound that was left out.
+func (s *session) skipSound(why error) { s.in.health.RaiseFor(soundSkipped(why), soundShownFor) }
+
+// sound takes one AAC frame.
+func (s *session) sound(stamp elementary.Stamp, data []byte) {
+	if s.audio == (media.Audio{}) && s.badSound != "" {
+		s.soundUnusable(s.badSound) // RTMP states the format only once, and the warning must stand
+	}
+	if s.audio == (media.Audio{}) || len(data) == 0 || !stamp.Known && s.soundClock.count == 0 {
+		return
+	}
+	f := media.Frame{DTS: s.soundClock.next(s.audio, stamp.PTS, stamp.Known), Length: s.audio.Span(1), Data: data}
+	s.in.mu.Lock()
+	defer s.in.mu.Unlock()
+	w := &s.waiting
+	w.frames, w.heardAt = append(w.frames[max(0, len(w.frames)+1-maxWaitingSound):], soundFrame{f, s.audio}), time.Now()
+}
+
+// takeSound returns the waiting sound, on the timeline, for the picture at dts on the encoder's
+// clock, which came step after the last. The caller holds in.mu.
+func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
+	w := &s.waiting
+	for ; len(w.frames) > 0; w.frames = w.frames[1:] {
+		f := w.frames[0]
+		isNear := func(offset media.Ticks) bool { return f.DTS+offset >= dts-step-maxSkew && f.DTS+offset <= dts+maxSkew }
+		switch {
+		case isNear(w.offset):
+		case isNear(0):
+			w.offset = 0
+		case len(out) > 0 && f.DTS+w.offset+s.shift-out[len(out)-1].DTS <= 2*f.Length && f.DTS+w.offset > dts:
+			return out // it has only come early, and goes with a later picture
+		case !w.astray:
+			w.astray, w.astraySince = true, dts
+			return out
+		case abs(dts-w.astraySince) < clockPatience:
+			return out
+		default:
+			w.offset = min(dts, max(w.astraySince, dts-step-maxSkew)) - f.DTS
+			s.in.health.RaiseFor(soundMoved(-w.offset.Duration()), eventShownFor)
+		}
+		if w.astray = false; f.format == s.settings.Audio {
+			f.DTS += w.offset + s.shift
+			out = append(out, f.Frame)
+		} else if f.format == s.audio {
+			s.skipSound(errors.New("its format changed, which takes effect at the next keyframe"))
+		}
+	}
+	return out
+}
+
+// dropBefore forgets the sound from before a picture that starts a stream.
+func (w *waitingSound) dropBefore(dts media.Ticks) {
+	w.frames = slices.DeleteFunc(w.frames, func(f soundFrame) bool { return f.DTS+f.Length < dts })
+}

@@ -1,0 +1,77 @@
+package ingest
+
+// SRT holds each packet for its latency, to allow for repairs, and the library throws away what it
+// holds the moment that a caller hangs up: the stream's last frames. It has no setting for that.
+// But it logs the hang-up before it acts on it, and goes on delivering meanwhile, so a Logger that
+// waits there gives those frames their time. TestSRTKeepsTheLastFrames guards this across upgrades.
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+)
+
+const (
+	hangUpTopic = "control:recv:shutdown:dump"
+	drainPoll   = 10 * time.Millisecond
+)
+
+// drainer is the Logger of a listener. It logs nothing.
+type drainer struct {
+	srt.Logger
+	limit time.Duration // after this much silence the library closes the connection in any case
+	calls sync.Map      // *srtCall by socket id, for as long as each is read
+}
+
+func (d *drainer) Print(topic string, socket uint32, _ int, _ func() string) {
+	if topic != hangUpTopic {
+		return
+	}
+	for deadline := time.Now().Add(d.limit); time.Now().Before(deadline); time.Sleep(drainPoll) {
+		if call, ok := d.calls.Load(socket); !ok || call.(*srtCall).drained() {
+			return
+		}
+	}
+}
+
+// follow returns conn's stream, whose end is put off until all of it is read or done is called.
+func (d *drainer) follow(conn srt.Conn) (call *srtCall, done func()) {
+	call = &srtCall{conn: conn}
+	d.calls.Store(conn.SocketId(), call)
+	return call, func() { d.calls.Delete(conn.SocketId()) }
+}
+
+// srtCall reads a caller's stream, and counts the packets that it has taken from the library.
+type srtCall struct {
+	conn  srt.Conn
+	rest  bytes.Buffer
+	taken atomic.Uint64
+	next  uint32 // the sequence number that follows the last packet's
+}
+
+func (c *srtCall) Read(p []byte) (int, error) {
+	for c.rest.Len() == 0 {
+		packet, err := c.conn.ReadPacket()
+		if err != nil {
+			return 0, err
+		}
+		number := packet.Header().PacketSequenceNumber
+		skipped := number.Val() != c.next
+		c.next = number.Inc().Val()
+		c.rest.Write(packet.Data())
+		packet.Decommission()
+		if c.taken.Add(1) > 1 && skipped {
+			return 0, errPacketsLost
+		}
+	}
+	return c.rest.Read(p)
+}
+
+func (c *srtCall) drained() bool {
+	var stats srt.Statistics
+	c.conn.Stats(&stats)
+	return c.taken.Load() >= stats.Accumulated.PktRecvUnique
+}

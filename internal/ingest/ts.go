@@ -1,0 +1,163 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"umbra/internal/ingest/elementary"
+	"umbra/internal/ingest/tsdemux"
+	"umbra/internal/stream/media"
+)
+
+const (
+	// lastPictureWait is how long a picture that seems whole waits for the next, which would prove it.
+	lastPictureWait = 250 * time.Millisecond
+	readBytes       = 32 << 10
+)
+
+// errPacketsLost is also what a reader returns, with no bytes, where it knows of a hole in its stream.
+var errPacketsLost = errors.New("packets were lost on the way")
+
+// ReadTS takes MPEG-TS from r, such as standard input, at no more than real time. It returns nil
+// when r or ctx ends, ErrReplaced after a takeover, or else why it could not go on. One stream may
+// follow another in r. If r blocks, a goroutine stays in that Read, but the Sink is left alone.
+func (in *Ingest) ReadTS(ctx context.Context, r io.Reader) error {
+	err := in.newSession(ctx, source{"MPEG-TS", "standard input"}, func() {}).readTS(r)
+	if err == io.EOF || ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (s *session) readTS(r io.Reader) error {
+	err := contain(func() error { return s.demux(r) })
+	if name, ok := errors.AsType[tsdemux.CodecError](s.err); ok {
+		s.err = wrongCodec(string(name))
+	} else if s.err == tsdemux.ErrNoVideo {
+		s.err = notMPEGTS()
+	}
+	return s.in.finish(s, err)
+}
+
+func (s *session) demux(r io.Reader) error {
+	video := &tsVideo{Pictures: s.newPictures(), session: s}
+	demuxer := tsdemux.New(video, newTSSound(s), func(hasAAC bool, other string) {
+		if hasAAC {
+			s.expectSound()
+		} else if other != "" {
+			s.soundUnusable(other)
+		}
+	})
+	reads := readInBackground(s.ctx, r)
+	quiet := time.NewTimer(lastPictureWait)
+	defer quiet.Stop()
+	for s.err == nil {
+		select {
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-quiet.C:
+			if video.WholePackets() && demuxer.VideoPacketEnded() {
+				video.Flush()
+			}
+		case read := <-reads:
+			s.heard()
+			s.fail(demuxer.Write(read.data))
+			if read.err == errPacketsLost {
+				demuxer.Lost()
+			} else if read.err != nil {
+				s.fail(demuxer.Close())
+				return read.err
+			}
+			if video.grew {
+				video.grew = false
+				quiet.Reset(lastPictureWait)
+			}
+		}
+	}
+	return s.err
+}
+
+type readResult struct {
+	data []byte
+	err  error
+}
+
+// readInBackground reads r until it fails or ctx ends. A result's data is valid until the next is received.
+func readInBackground(ctx context.Context, r io.Reader) <-chan readResult {
+	results := make(chan readResult)
+	go func() {
+		for this, next := make([]byte, readBytes), make([]byte, readBytes); ; this, next = next, this {
+			n, err := r.Read(this)
+			select {
+			case results <- readResult{this[:n], err}:
+			case <-ctx.Done():
+				return
+			}
+			if err != nil && err != errPacketsLost {
+				return
+			}
+		}
+	}()
+	return results
+}
+
+// tsVideo is the tsdemux.Stream of a session's H.264.
+type tsVideo struct {
+	*elementary.Pictures
+	session *session
+	grew    bool
+}
+
+func (v *tsVideo) Write(data []byte) {
+	v.session.pace.start()
+	v.grew = true
+	v.Pictures.Write(data)
+}
+
+func (v *tsVideo) End() { v.Flush() }
+
+func (v *tsVideo) Lost(between bool) {
+	if between && v.WholePackets() {
+		v.Flush()
+		v.session.picturesMayBeLost = true
+	} else {
+		v.session.skip(errPacketsLost)
+	}
+	v.Discard()
+}
+
+// tsSound is the tsdemux.Stream of a session's AAC.
+type tsSound struct {
+	elementary.Sounds
+	session   *session
+	mayBeLost bool // packets were lost between two frames, or a new stream began
+}
+
+func newTSSound(s *session) *tsSound {
+	t := &tsSound{session: s}
+	t.Sounds = elementary.Sounds{Frame: t.frame, Damaged: s.skipSound}
+	return t
+}
+
+func (t *tsSound) frame(stamp elementary.Stamp, format mpeg4audio.AudioSpecificConfig, data []byte) {
+	s := t.session
+	if t.mayBeLost && stamp.Known {
+		if t.mayBeLost = false; s.soundClock.skipTo(stamp.PTS) {
+			s.skipSound(errPacketsLost)
+		}
+	}
+	s.soundFormat(media.AudioOf(format))
+	s.sound(stamp, data)
+}
+
+func (t *tsSound) End() { t.Discard() }
+
+func (t *tsSound) Lost(between bool) {
+	if t.mayBeLost = true; t.Discard() || !between {
+		t.Damaged(errPacketsLost)
+	}
+}

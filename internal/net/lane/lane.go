@@ -1,0 +1,112 @@
+// Package lane is the paced link between two peers: numbering, delay and loss
+// as each end sees them, repair by NACK, and what the uplink can carry. Like the
+// tree, it is pure: it takes the time as an argument and sends nothing itself.
+package lane
+
+import (
+	"math"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+// baseWindow times the length of Lane.base is how long a path's least delay is
+// remembered: long enough to see through a standing queue, short enough for clocks that drift.
+const baseWindow = 45 * time.Second
+
+// Lane is one end's account of the datagrams in both directions.
+type Lane struct {
+	// RTT is the smoothed round trip.
+	RTT time.Duration
+	// SentAt and HeardAt are when a datagram last left and came.
+	SentAt, HeardAt unit.Instant
+
+	next   uint32 // the number of the next datagram out
+	expect uint32 // and in
+	seen   wire.Feedback
+
+	// One-way delays are in microseconds and relative to the first, as the clocks differ.
+	first     uint32
+	base      [4]int32 // the least in each of the last windows, newest first
+	baseUntil unit.Instant
+	least     int32 // since the last feedback
+	echo      uint32
+}
+
+func micros(t unit.Instant) uint32 { return uint32(t / 1000) }
+
+// Stamp numbers and times an outgoing sealed packet.
+func (l *Lane) Stamp(now unit.Instant, p *wire.Packet) {
+	p.Num, p.Sent = l.next, micros(now)
+	l.next += uint32(p.Datagrams())
+	l.SentAt = now
+}
+
+// WornOut reports that the lane must close before its numbers, which are nonces, run out.
+func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
+
+// Arrived takes an incoming sealed packet. It returns the numbers that were
+// skipped to reach it, and whether it was itself skipped earlier.
+func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
+	l.timeArrival(now, p.Sent)
+	count := uint32(p.Datagrams())
+	l.seen.Got += count
+	if p.Msg == nil {
+		l.seen.Bytes += uint32(p.Size())
+	}
+	if p.Num < l.expect {
+		l.seen.Lost -= count
+		return wire.Range{}, true
+	}
+	gap := min(p.Num-l.expect, math.MaxUint16)
+	l.seen.Lost += gap
+	l.expect = p.Num + count
+	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false
+}
+
+func (l *Lane) timeArrival(now unit.Instant, sent uint32) {
+	if l.baseUntil == 0 {
+		l.first, l.baseUntil = micros(now)-sent, now.Add(baseWindow)
+	}
+	delay := int32(micros(now) - sent - l.first)
+	if now >= l.baseUntil {
+		copy(l.base[1:], l.base[:])
+		l.base[0], l.baseUntil = delay, now.Add(baseWindow)
+	}
+	l.base[0], l.least = min(l.base[0], delay), min(l.least, delay)
+	l.echo, l.HeardAt = sent, now
+}
+
+// Queue returns the least queueing delay that incoming datagrams have met since the last Feedback.
+func (l *Lane) Queue() time.Duration {
+	if l.least == math.MaxInt32 {
+		return 0
+	}
+	return time.Duration(int64(l.least)-int64(min(l.base[0], l.base[1], l.base[2], l.base[3]))) * time.Microsecond
+}
+
+// Counts returns how many incoming datagrams have come and have been skipped so far.
+func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.seen.Lost }
+
+// Feedback returns what to tell the other end, and starts a new interval.
+func (l *Lane) Feedback(now unit.Instant) wire.Feedback {
+	f := l.seen
+	f.Queue, f.Echo = l.Queue(), l.echo+micros(now)-micros(l.HeardAt)
+	l.least = math.MaxInt32
+	return f
+}
+
+// Echoed takes the round trip from the other end's feedback.
+func (l *Lane) Echoed(now unit.Instant, f *wire.Feedback) {
+	l.SampleRTT(time.Duration(int32(micros(now)-f.Echo)) * time.Microsecond)
+}
+
+// SampleRTT takes one round trip.
+func (l *Lane) SampleRTT(d time.Duration) {
+	d = min(max(d, time.Microsecond), 2*time.Second)
+	if l.RTT == 0 {
+		l.RTT = d
+	}
+	l.RTT += (d - l.RTT) / 4
+}

@@ -1,0 +1,110 @@
+package lane
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+const (
+	// A path is strained when even its luckiest datagram queued for StrainQueue,
+	// or when it lost strainLoss of at least strainSample datagrams.
+	StrainQueue  = 60 * time.Millisecond
+	strainLoss   = 0.2
+	strainSample = 20
+	// minInterval is the least time over which a delivery rate is taken.
+	minInterval = 90 * time.Millisecond
+	// A judgement of a path stands for this long.
+	judgementLasts = 700 * time.Millisecond
+
+	// One child is sent at most topSpeed times the stream's rate, and at least leastSpeed.
+	topSpeed   = 6.0
+	leastSpeed = 0.25
+	pathBurst  = 20 * time.Millisecond
+	// wholeSpeed is the least that carries the stream with its headers and its swings.
+	wholeSpeed = 1.15
+	// A cut is to drainShare of what arrives, so that the queue empties. Feedback
+	// within cutShowsIn still tells of the rate before it, and causes no other.
+	drainShare = 0.92
+	cutShowsIn = 600 * time.Millisecond
+	// The first feedback without strain raises the limit by firstGrowth. Each further
+	// one raises it growthSpeedUp times as much, up to a doubling.
+	firstGrowth   = 0.1
+	growthSpeedUp = 1.5
+)
+
+// Path is what a parent knows of the way to one child, from the child's
+// feedback. It limits the rate to a child whose own downlink is the narrow part.
+type Path struct {
+	// Delivered is the rate at which the child last said it was receiving.
+	Delivered unit.Rate
+
+	last      wire.Feedback
+	lastAt    unit.Instant
+	strained  bool
+	limit     unit.Rate // zero while nothing has shown one
+	growth    float64   // the share by which the limit last rose
+	holdUntil unit.Instant
+	bucket    unit.Bucket
+}
+
+// Lossy reports whether so many datagrams were lost that it cannot be chance.
+func Lossy(got, lost uint32) bool {
+	return int32(lost) > 0 && got+lost >= strainSample && float64(lost) > strainLoss*float64(got+lost)
+}
+
+// Feedback takes the child's feedback, and reports whether it led to a new judgement.
+func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bool {
+	if p.lastAt != 0 && now.Sub(p.lastAt) < minInterval {
+		return false
+	}
+	if p.lastAt != 0 {
+		p.Delivered = unit.RateOf(int(f.Bytes-p.last.Bytes), now.Sub(p.lastAt))
+		p.strained = f.Queue > StrainQueue || Lossy(f.Got-p.last.Got, f.Lost-p.last.Lost)
+	}
+	p.last, p.lastAt = *f, now
+	if !p.strained && p.limit != 0 && now >= p.holdUntil {
+		p.growth = min(max(firstGrowth, p.growth*growthSpeedUp), 1)
+		if p.limit = p.limit.Times(1 + p.growth); p.limit > stream.Times(topSpeed) {
+			p.limit = 0
+		}
+	}
+	return true
+}
+
+// Strained reports whether the path has just been found overloaded.
+func (p *Path) Strained(now unit.Instant) bool {
+	return p.strained && now.Sub(p.lastAt) < judgementLasts
+}
+
+// Slow lowers the rate to this child to just under what it has been getting. The
+// first cut leaves it the whole stream, as one bad interval may be chance.
+func (p *Path) Slow(stream unit.Rate) {
+	if p.lastAt < p.holdUntil {
+		return
+	}
+	p.holdUntil, p.growth = p.lastAt.Add(cutShowsIn), 0
+	if fits := p.Delivered.Times(drainShare); p.limit == 0 {
+		p.limit = max(fits, stream.Times(wholeSpeed))
+	} else {
+		p.limit = max(min(p.limit.Times(drainShare), fits), p.limit/2, stream.Times(leastSpeed))
+	}
+}
+
+// Limited reports whether Slow is in force.
+func (p *Path) Limited() bool { return p.limit != 0 }
+
+// Charge counts bytes sent to the child.
+func (p *Path) Charge(now unit.Instant, bytes int, stream unit.Rate) {
+	rate := p.limit
+	if rate == 0 {
+		rate = stream.Times(topSpeed)
+	}
+	p.bucket.Charge(now, rate, bytes)
+}
+
+// ReadyAt returns when the child may next be sent data.
+func (p *Path) ReadyAt(now unit.Instant) unit.Instant {
+	return now.Add(p.bucket.Backlog(now) - pathBurst)
+}

@@ -1,0 +1,109 @@
+package lane
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+const (
+	probeSize = wire.MaxDatagram + wire.IPOverhead
+	// The first round is firstCount datagrams back to back, which gives a rough figure.
+	firstCount = 8
+	// Each later one is paced for roundTime at overshoot times the last figure, so it
+	// queues for at most half of roundTime anywhere, the partner's downlink included.
+	roundTime = 160 * time.Millisecond
+	proofTime = 60 * time.Millisecond
+	overshoot = 1.35
+	// firstTop bounds the first paced round, as the rough figure can be far too high.
+	firstTop  = 24 * unit.Mbps
+	maxRounds = 6
+	// A round that arrives at keptUp of the rate at which it left has not found the top.
+	keptUp = 0.9
+	// probeStep is how often a paced round sends.
+	probeStep = 2 * time.Millisecond
+)
+
+// Prober measures the sender's upload, in rounds that a partner times.
+type Prober struct {
+	floor, top unit.Rate
+	roundTime  time.Duration
+
+	round          uint8
+	rounds         int
+	rate           unit.Rate // of this round; zero in the first
+	count, left    int
+	began, endedAt unit.Instant
+}
+
+// NewProber starts a measurement. It stops early below floor, where no figure would give a slot, and never sends above top.
+func NewProber(now unit.Instant, round uint8, floor, top unit.Rate) *Prober {
+	return &Prober{roundTime: roundTime, floor: floor, top: top, round: round, count: firstCount, left: firstCount, began: now}
+}
+
+// NewProof starts a measurement that only shows a partner a rate that is already known. It is
+// one short round, as whatever else the peer has to send waits for it.
+func NewProof(now unit.Instant, round uint8, floor, rate unit.Rate) *Prober {
+	p := NewProber(now, round, floor, rate)
+	p.rounds, p.roundTime = maxRounds-1, proofTime
+	return p
+}
+
+// Due returns when Next has a datagram, or Never while the round awaits its answer.
+func (p *Prober) Due() unit.Instant {
+	switch {
+	case p.left == 0:
+		return unit.Never
+	case p.rate == 0:
+		return p.began
+	}
+	return p.began.Add(p.rate.Time((p.count - p.left) * probeSize).Truncate(probeStep))
+}
+
+// Next returns the next datagram to send.
+func (p *Prober) Next(now unit.Instant) *wire.Probe {
+	p.left--
+	p.endedAt = now
+	return &wire.Probe{Round: p.round, Left: uint16(p.left)}
+}
+
+// Rate returns the pace of the present round.
+func (p *Prober) Rate() unit.Rate { return p.rate }
+
+// GiveUpAt returns when an answer is overdue.
+func (p *Prober) GiveUpAt() unit.Instant { return p.began.Add(roundTime + time.Second) }
+
+// Awaits reports whether m answers the present round.
+func (p *Prober) Awaits(m *wire.Probed) bool { return m.Round == p.round && p.left == 0 }
+
+// Answered takes an awaited answer. It returns the upload, or zero if another round has begun.
+// The upload is ample if the top rate got through.
+func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, ample bool) {
+	got := probedRate(m)
+	next := min(got.Times(overshoot), firstTop)
+	if p.rate == 0 && got < p.floor {
+		return max(got, leastCapacity), false
+	}
+	if p.rate != 0 {
+		sent := min(p.rate, unit.RateOf((p.count-1)*probeSize, max(p.endedAt.Sub(p.began), time.Microsecond)))
+		got = max(min(got, p.rate), leastCapacity)
+		if got < sent.Times(keptUp) || p.rounds >= maxRounds {
+			return got, false
+		}
+		if got >= p.top.Times(keptUp) {
+			return p.top, true
+		}
+		next = got.Times(1.5)
+	}
+	p.round++
+	p.rounds++
+	p.rate, p.began = min(next, p.top), now
+	p.count = max(firstCount+1, p.rate.Bytes(p.roundTime)/probeSize)
+	p.left = p.count
+	return 0, false
+}
+
+func probedRate(m *wire.Probed) unit.Rate {
+	return unit.RateOf(int(m.Count)*probeSize, max(m.Span, time.Microsecond))
+}

@@ -1,0 +1,130 @@
+package lane
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// maxPartial bounds the slices under assembly.
+	maxPartial = 48
+	// A gap is asked for nackTimes times, nackAgain apart, in case a NACK is lost. The sender repairs it once.
+	nackTimes = 2
+	nackAgain = 25 * time.Millisecond
+	// On a path that reorders, a gap is left to close by itself for up to maxReorder.
+	reorderStep = 2 * time.Millisecond
+	maxReorder  = 30 * time.Millisecond
+)
+
+// Receiver is the child's end of a lane that carries the stream. The zero value is ready.
+type Receiver struct {
+	partials []partial
+	gaps     []gap
+	reorder  time.Duration
+}
+
+type partial struct {
+	pos   chunk.Pos
+	total uint8
+	have  uint32 // a bit for each fragment
+	bytes []byte
+	size  int // known once the last fragment has come
+}
+
+type gap struct {
+	wire.Range
+	asked int
+	due   unit.Instant // of the next asking
+}
+
+// Note takes what Lane.Arrived said of a packet.
+func (r *Receiver) Note(now unit.Instant, num uint32, skipped wire.Range, late bool) {
+	switch {
+	case late:
+		r.reorder = min(r.reorder+reorderStep, maxReorder)
+		r.fill(num)
+	case skipped.Count == 0:
+	case len(r.gaps) < wire.MaxNacks:
+		r.gaps = append(r.gaps, gap{Range: skipped, due: now.Add(r.reorder)})
+	default:
+		// Asking for a little too much beats forgetting a gap.
+		last := &r.gaps[len(r.gaps)-1]
+		last.Count, last.asked = uint16(min(skipped.From+uint32(skipped.Count)-last.From, 1<<16-1)), 0
+	}
+}
+
+// fill takes a number out of its gap, unless that would make one gap too many.
+func (r *Receiver) fill(num uint32) {
+	i := slices.IndexFunc(r.gaps, func(g gap) bool { return num-g.From < uint32(g.Count) })
+	if i < 0 {
+		return
+	}
+	before, after := r.gaps[i], r.gaps[i]
+	before.Count = uint16(num - before.From)
+	after.From, after.Count = num+1, after.Count-before.Count-1
+	parts := slices.DeleteFunc([]gap{before, after}, func(g gap) bool { return g.Count == 0 })
+	if len(r.gaps)-1+len(parts) <= wire.MaxNacks {
+		r.gaps = slices.Replace(r.gaps, i, i+1, parts...)
+	}
+}
+
+// NackDue returns when Nacks has something to send.
+func (r *Receiver) NackDue() unit.Instant {
+	due := unit.Never
+	for i := range r.gaps {
+		due = min(due, r.gaps[i].due)
+	}
+	return due
+}
+
+// Nacks returns the ranges to ask for now. Once any is due, all that are to be
+// repeated go along, so that a lossy path does not cost a report for each.
+func (r *Receiver) Nacks(now unit.Instant) (nacks []wire.Range) {
+	if now < r.NackDue() {
+		return nil
+	}
+	for i := range r.gaps {
+		if g := &r.gaps[i]; now >= g.due || g.asked > 0 {
+			nacks = append(nacks, g.Range)
+			g.asked, g.due = g.asked+1, now.Add(nackAgain)
+		}
+	}
+	r.gaps = slices.DeleteFunc(r.gaps, func(g gap) bool { return g.asked >= nackTimes })
+	return nacks
+}
+
+// Assemble takes a run of fragments, and returns the slice's bytes once they are all there.
+func (r *Receiver) Assemble(d *wire.Data) []byte {
+	if d.Whole() {
+		return d.Bytes
+	}
+	i := slices.IndexFunc(r.partials, func(p partial) bool { return p.pos == d.Pos && p.total == d.Total })
+	if i < 0 {
+		if len(r.partials) == maxPartial {
+			r.partials = slices.Delete(r.partials, 0, 1)
+		}
+		i = len(r.partials)
+		r.partials = append(r.partials, partial{pos: d.Pos, total: d.Total, bytes: make([]byte, int(d.Total)*wire.FragmentSize)})
+	}
+	p := &r.partials[i]
+	at := int(d.First) * wire.FragmentSize
+	copy(p.bytes[at:], d.Bytes)
+	p.size = max(p.size, at+len(d.Bytes))
+	p.have |= uint32(uint64(1)<<d.Count-1) << d.First
+	if bits.OnesCount32(p.have) < int(p.total) {
+		return nil
+	}
+	whole := p.bytes[:p.size]
+	r.partials = slices.Delete(r.partials, i, i+1)
+	return whole
+}
+
+// DropBefore forgets the unfinished slices before pos.
+func (r *Receiver) DropBefore(pos chunk.Pos) {
+	r.partials = slices.DeleteFunc(r.partials, func(p partial) bool { return p.pos < pos })
+}

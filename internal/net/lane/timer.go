@@ -1,0 +1,83 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+const (
+	// A round is answered after its last datagram, or after this much quiet.
+	roundQuiet = 90 * time.Millisecond
+	// A peer that goes on to paced rounds has the Timer to itself until it has been quiet for reserveFor.
+	reserveFor    = 220 * time.Millisecond
+	maxOpenRounds = 8
+)
+
+// Timer is the partner's side of measuring. It times anyone's first round, which is
+// tiny, but lets only one peer at a time go on to paced ones. The zero value is ready.
+type Timer struct {
+	open          []round
+	reserved      wire.ConnID
+	reservedUntil unit.Instant
+}
+
+type round struct {
+	from        wire.ConnID
+	number      uint8
+	count       int
+	first, last unit.Instant
+	due         unit.Instant
+}
+
+// Arrived takes a probe.
+func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe) {
+	i := slices.IndexFunc(t.open, func(r round) bool { return r.from == from && r.number == m.Round })
+	if i < 0 {
+		if i = len(t.open); i == maxOpenRounds {
+			return
+		}
+		t.open = append(t.open, round{from: from, number: m.Round, first: now})
+	}
+	r := &t.open[i]
+	r.count, r.last, r.due = r.count+1, now, now.Add(roundQuiet)
+	if m.Left == 0 {
+		r.due = now
+	}
+	if from == t.reserved {
+		t.reservedUntil = now.Add(reserveFor)
+	}
+}
+
+// Due returns when Answer has something.
+func (t *Timer) Due() unit.Instant {
+	due := unit.Never
+	for i := range t.open {
+		due = min(due, t.open[i].due)
+	}
+	return due
+}
+
+// Answer closes a round that is due. A peer that is slower than floor needs no further round.
+func (t *Timer) Answer(now unit.Instant, floor unit.Rate) (wire.ConnID, *wire.Probed) {
+	i := slices.IndexFunc(t.open, func(r round) bool { return now >= r.due })
+	r := t.open[i]
+	t.open = slices.Delete(t.open, i, i+1)
+	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.last.Sub(r.first)}
+	if probedRate(m) >= floor {
+		if m.Busy = r.from != t.reserved && now < t.reservedUntil; !m.Busy {
+			t.reserved, t.reservedUntil = r.from, now.Add(reserveFor)
+		}
+	}
+	return r.from, m
+}
+
+// Shown returns the upload that an answered round proves. A first round is too rough to prove more than floor.
+func Shown(m *wire.Probed, floor unit.Rate) unit.Rate {
+	if m.Count < firstCount {
+		return min(probedRate(m), floor)
+	}
+	return probedRate(m)
+}

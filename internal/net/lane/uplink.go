@@ -1,0 +1,142 @@
+package lane
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+const (
+	// The pacer keeps at most burst of data in the modem, and tops it up when refill is left.
+	burst  = 10 * time.Millisecond
+	refill = 2 * time.Millisecond
+	// paceShare of the capacity is used, and limitShare of the user's limit, which bursts must not pass.
+	paceShare  = 0.98
+	limitShare = 0.95
+	// leastCapacity keeps control messages moving.
+	leastCapacity = 100 * unit.Kbps
+
+	// The capacity is cut at most once in cutEvery. After healAfter without a cut it
+	// grows by healStep every healEvery, back to what was measured.
+	cutEvery  = 300 * time.Millisecond
+	healAfter = 8 * time.Second
+	healEvery = 2 * time.Second
+	healStep  = 1.05
+	// A declared rate is an origin's, and everyone waits for it. It starts to grow back
+	// after declaredAfter, or twice as long each time that this ends in a cut, up to
+	// healAfter. Each step is then twice the last, up to declaredStep.
+	declaredAfter = 1500 * time.Millisecond
+	declaredEvery = 500 * time.Millisecond
+	declaredStep  = 1.4
+	// While viewers are going short, trying for more costs them little, and it starts after starvedAfter at the full step.
+	starvedAfter = 750 * time.Millisecond
+)
+
+// Uplink is one pacer over all that a peer sends, and its belief about the rate that gets through.
+type Uplink struct {
+	// Limit is the user's cap, or zero.
+	Limit unit.Rate
+	// Ample says that measuring never found the top, and nothing has since.
+	Ample bool
+	// Needed says that the broadcast is short of room, so that a cut heals as a declared rate's does.
+	Needed bool
+	// Starved says that the capacity is too little for those that it feeds to keep up.
+	Starved bool
+	// ProbeRate is the pace of the probes that are being sent, or zero. They are charged at
+	// that rate if it is above the capacity, so the stream waits only while they take the line.
+	ProbeRate unit.Rate
+
+	measured, capacity unit.Rate // zero until known
+	cutAt, healAt      unit.Instant
+	bucket             unit.Bucket
+
+	declared bool
+	wait     time.Duration // from a cut to the first step back
+	step     float64       // the last of those steps; zero before the first
+}
+
+// Declare sets a capacity that an operator vouches for. Zero declares nothing.
+func (u *Uplink) Declare(r unit.Rate) {
+	u.Measured(r, false)
+	u.declared = r != 0
+}
+
+// Declared reports whether the capacity came from Declare.
+func (u *Uplink) Declared() bool { return u.declared }
+
+// Measured sets the capacity. Zero forgets it.
+func (u *Uplink) Measured(r unit.Rate, ample bool) {
+	u.measured, u.capacity, u.Ample = r, r, ample
+	u.bucket = unit.Bucket{} // the probes were charged at the old figure, which may be far too low
+}
+
+// Capacity returns the rate to plan with, or zero if it is not known.
+func (u *Uplink) Capacity() unit.Rate { return u.Capped(u.capacity) }
+
+// Capped returns r, or less if the user's limit demands it.
+func (u *Uplink) Capped(r unit.Rate) unit.Rate {
+	if u.Limit == 0 {
+		return r
+	}
+	return min(r, u.Limit.Times(limitShare))
+}
+
+// Reduced reports whether congestion has left the capacity below what was measured.
+func (u *Uplink) Reduced() bool { return u.capacity < u.measured }
+
+// Congested takes the rate that got through while the uplink was overloaded, and reports whether it cut the capacity.
+func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
+	if u.capacity == 0 || now.Sub(u.cutAt) < cutEvery {
+		return false
+	}
+	// The first cut is mild, as one bad interval may be chance.
+	floor := u.capacity.Times(0.85)
+	if now.Sub(u.cutAt) < 4*cutEvery {
+		floor = u.capacity / 4
+	}
+	u.capacity = max(min(u.capacity, delivered).Times(0.92), floor, leastCapacity)
+	switch {
+	case !u.declared && !u.Needed:
+		u.wait = healAfter
+	case u.wait == 0 || now.Sub(u.cutAt) > 4*healAfter:
+		u.wait = declaredAfter
+	case u.step != 0:
+		u.wait = min(2*u.wait, healAfter)
+	}
+	u.cutAt, u.healAt, u.step, u.Ample = now, now.Add(u.wait), 0, false
+	return true
+}
+
+// Heal lets a reduced capacity grow back.
+func (u *Uplink) Heal(now unit.Instant) {
+	eager := u.declared && u.Starved
+	if eager && u.step == 0 {
+		u.healAt = min(u.healAt, u.cutAt.Add(starvedAfter))
+	}
+	if !u.Reduced() || now < u.healAt {
+		return
+	}
+	if eager {
+		u.step, u.healAt = declaredStep, now.Add(declaredEvery)
+	} else if u.declared || u.Needed {
+		u.step, u.healAt = min(max(2*u.step-1, healStep), declaredStep), now.Add(declaredEvery)
+	} else {
+		u.step, u.healAt = healStep, now.Add(healEvery)
+	}
+	u.capacity = min(u.capacity.Times(u.step), u.measured)
+}
+
+// Charge counts bytes that have been sent.
+func (u *Uplink) Charge(now unit.Instant, bytes int) {
+	if r := u.Capacity(); r > 0 {
+		u.bucket.Charge(now, max(r.Times(paceShare), u.ProbeRate), bytes)
+	}
+}
+
+// ReadyAt returns when more data may be sent: now, or later.
+func (u *Uplink) ReadyAt(now unit.Instant) unit.Instant {
+	if backlog := u.bucket.Backlog(now); backlog >= burst {
+		return now.Add(backlog - refill)
+	}
+	return now
+}

@@ -1,0 +1,150 @@
+package lane
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/lab/netmodel"
+)
+
+const start = unit.Instant(time.Hour)
+
+// measure probes through a shaped link, and returns the figure, the time it took and the longest queue.
+func measure(mbps float64, loss netmodel.Loss) (upload unit.Rate, ample bool, took, queue time.Duration) {
+	const floor, top = 2 * unit.Mbps, 42 * unit.Mbps
+	link, now := netmodel.NewLink(mbps, 100*ms), start
+	prober := NewProber(now, 0, floor, top)
+	for upload == 0 {
+		var timer Timer
+		for prober.Due() != unit.Never {
+			now = max(now, prober.Due())
+			queue = max(queue, link.Backlog(now.Sub(0)))
+			probe := prober.Next(now)
+			if left, ok := link.Send(now.Sub(0), probeSize); ok && !loss.Drops() {
+				timer.Arrived(unit.Instant(left+oneWay), 1, probe)
+			}
+		}
+		_, answer := timer.Answer(timer.Due(), floor)
+		now = max(now, unit.Instant(link.Backlog(0))).Add(2 * oneWay)
+		upload, ample = prober.Answered(now, answer)
+	}
+	return upload, ample, now.Sub(start), queue
+}
+
+func TestMeasuringIsQuickRightAndGentle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		mbps := rapid.Float64Range(0.5, 36).Draw(t, "Mbps")
+		upload, ample, took, queue := measure(mbps, netmodel.Loss{})
+		if math.Abs(upload.InMbps()/mbps-1) > 0.02 || ample || took > time.Second || mbps > 2 && queue > roundTime/2+2*probeStep {
+			t.Fatalf("measured %.2f in %v, with a queue of %v", upload.InMbps(), took, queue)
+		}
+	})
+	if upload, ample, _, _ := measure(1000, netmodel.Loss{}); !ample || upload != 42*unit.Mbps {
+		t.Errorf("a gigabit measured %v; ample: %v", upload, ample)
+	}
+}
+
+func TestLossNeverMakesAFigureTooHigh(t *testing.T) {
+	for seed := range uint64(200) {
+		if upload, _, _, _ := measure(10, netmodel.NewLoss(0.02, seed)); upload.InMbps() > 10.1 || upload.InMbps() < 8 {
+			t.Errorf("seed %d: 10 Mbps measured %.2f", seed, upload.InMbps())
+		}
+	}
+}
+
+func TestOnePeerIsMeasuredAtATime(t *testing.T) {
+	var timer Timer
+	round := func(from wire.ConnID, at time.Duration) bool {
+		timer.Arrived(start.Add(at), from, &wire.Probe{Left: 1})
+		timer.Arrived(start.Add(at+ms), from, &wire.Probe{})
+		_, answer := timer.Answer(timer.Due(), unit.Mbps)
+		return answer.Busy
+	}
+	if round(1, 0) || !round(2, 100*ms) || round(1, 200*ms) || round(2, 210*ms+reserveFor) {
+		t.Error("the wrong peer was told that the timer is busy")
+	}
+}
+
+func TestTheUsersLimitHoldsInEverySecond(t *testing.T) {
+	const slice = 8300
+	for _, limit := range []unit.Rate{2600 * unit.Kbps, 5 * unit.Mbps, 30 * unit.Mbps} {
+		u := Uplink{Limit: limit}
+		u.Measured(100*unit.Mbps, true)
+		sent := 0
+		for now := start; now < start.Add(time.Second); now = u.ReadyAt(now) {
+			u.Charge(now, slice)
+			sent += slice
+		}
+		if got := unit.RateOf(sent, time.Second); got > limit || got < limit.Times(0.9) {
+			t.Errorf("sent %v under a limit of %v", got, limit)
+		}
+	}
+}
+
+// squeeze runs an uplink that is used to the full for a time, while the line carries only so much.
+func squeeze(u *Uplink, now *unit.Instant, line unit.Rate, d time.Duration) (cuts int) {
+	for end := now.Add(d); *now < end; *now = now.Add(100 * ms) {
+		if u.Heal(*now); u.Capacity() > line && u.Congested(*now, line) {
+			cuts++
+		}
+	}
+	return cuts
+}
+
+func TestACutFindsTheLineAndHeals(t *testing.T) {
+	var home, origin Uplink
+	home.Measured(20*unit.Mbps, false)
+	origin.Declare(60 * unit.Mbps)
+	for u, healsIn := range map[*Uplink]time.Duration{&home: 3 * time.Minute, &origin: 10 * time.Second} {
+		now := start
+		if squeeze(u, &now, unit.Mbps, 1500*ms); u.Capacity() > unit.Mbps || u.Capacity() < 800*unit.Kbps {
+			t.Errorf("on a line of 1 Mbps the capacity is %v", u.Capacity())
+		}
+		if squeeze(u, &now, 100*unit.Mbps, healsIn); u.Reduced() {
+			t.Errorf("after %v the capacity is still %v", healsIn, u.Capacity())
+		}
+		if cuts := squeeze(u, &now, 10*unit.Mbps, 100*time.Second); cuts > 15 {
+			t.Errorf("%d cuts in 100 s on a line that stays narrow", cuts)
+		}
+	}
+}
+
+func TestASlowChildIsSlowedAndLetGoAgain(t *testing.T) {
+	const stream = 2 * unit.Mbps
+	var path Path
+	var feedback wire.Feedback
+	now := start
+	report := func(queue time.Duration) {
+		now, feedback.Bytes, feedback.Queue = now.Add(100*ms), feedback.Bytes+12_500, queue
+		if path.Feedback(now, &feedback, stream) && path.Strained(now) {
+			path.Slow(stream)
+		}
+	}
+	for range 14 { // three cuts, of at most half each
+		report(2 * StrainQueue)
+	}
+	if path.Delivered != unit.Mbps || path.limit > unit.Mbps || path.limit < stream.Times(leastSpeed) {
+		t.Errorf("a child that gets %v is sent %v", path.Delivered, path.limit)
+	}
+	for range 40 {
+		report(0)
+	}
+	if path.limit != 0 || path.Strained(now) {
+		t.Errorf("a child that has recovered is sent %v", path.limit)
+	}
+}
+
+func TestANewFigureForgivesTheProbes(t *testing.T) {
+	var u Uplink
+	now := unit.Instant(time.Second)
+	u.Measured(300*unit.Kbps, false)
+	u.Charge(now, 400_000)
+	if u.Measured(15*unit.Mbps, false); u.ReadyAt(now) != now {
+		t.Errorf("data must wait %v", u.ReadyAt(now).Sub(now))
+	}
+}

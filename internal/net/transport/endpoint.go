@@ -1,0 +1,232 @@
+// Package transport turns the tree's packets into datagrams and back. The tree
+// decides when lanes open, retry and close. This package attaches a Noise IX
+// handshake to its Dial and Accept, and seals everything else with the keys.
+package transport
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"time"
+
+	"umbra/internal/net/socket"
+	"umbra/internal/net/wire"
+)
+
+const (
+	// maxSessions is far above what a node opens; the node's own bound comes first.
+	maxSessions = 8192
+	// maxUnproven is how many later handshakes an accepted one outlives, unless
+	// its dialler sends a sealed datagram. At the gate's rate that is 2 s.
+	maxUnproven = 1024
+)
+
+// Outbox takes datagrams: it returns room for one, to be filled at once.
+type Outbox interface {
+	Queue(path socket.Path, size int) []byte
+}
+
+// Counters only rise.
+type Counters struct {
+	Sent       uint64 `json:"sent"` // datagrams
+	Received   uint64 `json:"received"`
+	Rejected   uint64 `json:"rejected"` // malformed, forged, replayed or for no lane
+	Handshakes uint64 `json:"handshakes"`
+	Throttled  uint64 `json:"throttled"` // Dials over the rate limit
+}
+
+// Endpoint holds one peer's lane keys. It is not safe for concurrent use.
+type Endpoint struct {
+	Counters Counters
+
+	out        Outbox
+	handshaker *handshaker
+	sessions   map[wire.ConnID]*session
+	unproven   []*session // accepted sessions, oldest first
+	// Each has a gate of its own, so that a flood of Dials cannot keep this peer from opening lanes.
+	dials, accepts *gate
+
+	// Set while a received packet is being handled, for whatever answers it.
+	arrival socket.Path
+	dial    *wire.Dial
+
+	// Reused, so that a datagram makes no garbage.
+	received, sending wire.Packet
+	encoded           []byte
+}
+
+// NewEndpoint returns the endpoint of the holder of key. Only endpoints of the
+// same broadcast can complete a handshake with each other.
+func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox) *Endpoint {
+	return &Endpoint{
+		out:        out,
+		handshaker: newHandshaker(key, broadcast),
+		dials:      newGate(),
+		accepts:    newGate(),
+		sessions:   map[wire.ConnID]*session{},
+		encoded:    make([]byte, 0, wire.MaxDatagram),
+	}
+}
+
+// Receive opens a datagram in place, and calls handle if it is a valid packet.
+func (e *Endpoint) Receive(now time.Time, d socket.Datagram, handle func(*wire.Packet)) {
+	p := &e.received
+	var ok bool
+	if len(d.Data) > 0 && wire.IsSealed(d.Data[0]) {
+		ok = e.openSealed(d, p)
+	} else {
+		ok = p.Decode(d.Data) == nil && e.openPlain(now, d, p)
+	}
+	if !ok {
+		e.Counters.Rejected++
+		return
+	}
+	e.Counters.Received++
+	p.Addr = d.Remote
+	e.arrival = d.Path
+	e.dial, _ = p.Msg.(*wire.Dial)
+	handle(p)
+	e.arrival, e.dial = socket.Path{}, nil
+}
+
+func (e *Endpoint) openSealed(d socket.Datagram, p *wire.Packet) bool {
+	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.MaxDatagram {
+		return false
+	}
+	local, number := wire.Header(d.Data)
+	s := e.sessions[local]
+	if s == nil || !s.open(d.Data, number) {
+		return false
+	}
+	s.localAddr = d.Local
+	if p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil {
+		return false
+	}
+	if p.Msg == nil && p.Data.Whole() {
+		p.Data.Bytes = bytes.Clone(p.Data.Bytes) // the node keeps it
+	}
+	return true
+}
+
+func (e *Endpoint) openPlain(now time.Time, d socket.Datagram, p *wire.Packet) bool {
+	switch m := p.Msg.(type) {
+	case *wire.Dial:
+		if !e.dials.admits(now, d.Remote.Addr()) {
+			e.Counters.Throttled++
+			return false
+		}
+		p.Peer = claimedID(m)
+	case *wire.Accept:
+		s := e.sessions[p.Local]
+		if s == nil || !s.dialler {
+			return false
+		}
+		if !s.keyed() {
+			if !e.accepts.admits(now, d.Remote.Addr()) || !e.handshaker.finish(s, m) {
+				return false
+			}
+			e.Counters.Handshakes++
+		}
+		p.Peer = s.peer
+		return *m == s.accept
+	}
+	return true
+}
+
+// Send queues p's datagrams. It drops a packet for which it has no keys.
+func (e *Endpoint) Send(p *wire.Packet) {
+	if p.Sealed() {
+		e.sendSealed(p)
+		return
+	}
+	e.sending = *p
+	switch p.Msg.(type) {
+	case *wire.Dial:
+		s := e.dialling(p.Local)
+		if s == nil {
+			return
+		}
+		e.sending.Msg = &s.dial
+	case *wire.Accept:
+		s := e.accepting(p.Local, p.Remote)
+		if s == nil {
+			return
+		}
+		e.sending.Msg = &s.accept
+	}
+	path := socket.Path{Remote: p.Addr}
+	if e.arrival.Remote == p.Addr {
+		path = e.arrival
+	}
+	e.encoded = e.sending.Append(e.encoded[:0])
+	copy(e.out.Queue(path, len(e.encoded)), e.encoded)
+	e.Counters.Sent++
+}
+
+func (e *Endpoint) sendSealed(p *wire.Packet) {
+	s := e.sessions[p.Local]
+	if s == nil || !s.keyed() {
+		return
+	}
+	path := socket.Path{Remote: p.Addr, Local: s.localAddr}
+	for i := range p.Datagrams() {
+		e.sending = p.Cut(i, 1)
+		if !s.claim(e.sending.Num) {
+			continue
+		}
+		e.encoded = e.sending.Append(e.encoded[:0])
+		s.seal(e.out.Queue(path, len(e.encoded)+wire.TagSize), e.encoded, e.sending.Num)
+		e.Counters.Sent++
+	}
+}
+
+// dialling returns the session that a Dial under this name belongs to. A
+// repeated Dial carries the same handshake, so either one's Accept will do.
+func (e *Endpoint) dialling(local wire.ConnID) *session {
+	s := e.sessions[local]
+	if s == nil && len(e.sessions) < maxSessions {
+		s = e.handshaker.start(local)
+		e.sessions[local] = s
+	}
+	return s
+}
+
+// accepting returns the session that answers the Dial being handled. Keys are
+// agreed only here, so a Dial that the node ignores costs no cryptography.
+func (e *Endpoint) accepting(local, remote wire.ConnID) *session {
+	if e.dial == nil {
+		return nil
+	}
+	if s := e.sessions[local]; s != nil {
+		if s.dialler || s.dial != *e.dial {
+			return nil // a lane's keys never change
+		}
+		return s
+	}
+	if len(e.unproven) == maxUnproven {
+		if oldest := e.unproven[0]; !oldest.proven && e.sessions[oldest.name] == oldest {
+			e.Forget(oldest.name)
+		}
+		e.unproven[0], e.unproven = nil, e.unproven[1:]
+	}
+	if len(e.sessions) >= maxSessions {
+		return nil
+	}
+	s := e.handshaker.answer(local, remote, e.dial)
+	if s != nil {
+		e.sessions[local] = s
+		e.unproven = append(e.unproven, s)
+		e.Counters.Handshakes++
+	}
+	return s
+}
+
+// Forget drops a lane's keys.
+func (e *Endpoint) Forget(local wire.ConnID) {
+	if s := e.sessions[local]; s != nil {
+		s.keys = nil // the unproven list may still point to s
+		delete(e.sessions, local)
+	}
+}
+
+// Sessions returns how many lanes have keys or are dialling.
+func (e *Endpoint) Sessions() int { return len(e.sessions) }

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/flynn/noise"
+
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+)
+
+// session is the cryptographic half of one lane.
+type session struct {
+	name      wire.ConnID
+	dialler   bool
+	proven    bool // a sealed datagram has come, so the other end holds the key that it named
+	peer      identity.ID
+	localAddr netip.Addr // at which the other end last reached us
+
+	// The two handshake messages, kept for repeats.
+	dial   wire.Dial
+	accept wire.Accept
+
+	pending *pendingDial // until the Accept comes
+	*keys                // from then on
+}
+
+type keys struct {
+	out, in        cipher.AEAD
+	sent, received replayFilter
+	nonce          [12]byte
+}
+
+func newKeys(out, in *noise.CipherState) *keys { return &keys{out: gcm(out), in: gcm(in)} }
+
+// gcm builds the cipher that Noise would use, whose own wrapper allocates for each message.
+func gcm(state *noise.CipherState) cipher.AEAD {
+	key := state.UnsafeKey()
+	return must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
+}
+
+// must is for errors that only a wrong constant in this package can cause.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (s *session) keyed() bool { return s.keys != nil }
+
+func (k *keys) nonceFor(number uint32) []byte {
+	binary.BigEndian.PutUint32(k.nonce[8:], number)
+	return k.nonce[:]
+}
+
+// claim reports whether number may be sealed, and uses it up. A repeated nonce
+// would give the key away, so that is ruled out here whatever the node does.
+func (k *keys) claim(number uint32) bool {
+	if !k.sent.fresh(uint64(number)) {
+		return false
+	}
+	k.sent.accept(uint64(number))
+	return true
+}
+
+// seal writes encoded, under a claimed number, to out, which is a tag longer.
+func (k *keys) seal(out, encoded []byte, number uint32) {
+	copy(out, encoded[:wire.HeaderSize])
+	k.out.Seal(out[:wire.HeaderSize], k.nonceFor(number), encoded[wire.HeaderSize:], encoded[:wire.HeaderSize])
+}
+
+// open decrypts a datagram in place, once.
+func (s *session) open(datagram []byte, number uint32) bool {
+	if !s.keyed() || !s.received.fresh(uint64(number)) {
+		return false
+	}
+	header, body := datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
+	if _, err := s.in.Open(body[:0], s.nonceFor(number), body, header); err != nil {
+		return false
+	}
+	s.received.accept(uint64(number))
+	s.proven = true
+	return true
+}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"net/netip"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+// MaxKeepers is the most keepers in a Bulletin.
+const MaxKeepers = 3
+
+// Bulletin is what the origin tells everyone about the broadcast.
+type Bulletin struct {
+	Run      uint64
+	Time     unit.Instant // on that run's clock
+	Audience uint32
+	Room     uint32           // how many more viewers the origin would admit
+	Tight    bool             // room is short: fill more of the upload
+	Ended    bool             // the operator has ended the broadcast
+	Keepers  []netip.AddrPort // a few of the archive's
+}
+
+func (m *Bulletin) fields(c *coder) {
+	u64(c, &m.Run)
+	u64(c, &m.Time)
+	u32(c, &m.Audience)
+	u32(c, &m.Room)
+	c.flag(&m.Tight)
+	c.flag(&m.Ended)
+	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
+}
+
+// BulletinDomain is what a SignedBulletin is signed as.
+const BulletinDomain chunk.Domain = "umbra bulletin 2"
+
+// maxBulletinSize bounds a bulletin with all that later versions add, so that a relay's heartbeat still fits a datagram.
+const maxBulletinSize = 200
+
+// SignedBulletin is a Bulletin that peers can pass on. One in a Welcome has the Welcome's signature instead.
+type SignedBulletin struct {
+	Bulletin
+	Signature
+}
+
+// Signed returns the bytes that Sig covers.
+func (m *SignedBulletin) Signed() []byte { return m.covered(m.fields) }
+
+func (m *SignedBulletin) code(c *coder) {
+	c.signed(&m.Signature, m.fields)
+	c.require(len(m.received) <= maxBulletinSize)
+}

@@ -1,0 +1,158 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"umbra/internal/stream/chunk"
+)
+
+// ErrMalformed reports a datagram that this version cannot read.
+var ErrMalformed = errors.New("malformed datagram")
+
+// Message is the body of a datagram that is not Data.
+type Message interface {
+	kind() kind
+	code(*coder)
+}
+
+type kind uint8
+
+// The kinds of plain messages.
+const (
+	kindAsk kind = 1 + iota
+	kindWelcome
+	kindDial
+	kindAccept
+	kindIntroduce
+	kindPunch
+)
+
+// The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
+const (
+	kindPulse kind = sealedControl + iota
+	kindReport
+	kindHeartbeat
+	kindAttach
+	kindReply
+	kindLeave
+	kindBye
+	kindAdvice
+	kindProbe
+	kindProbed
+	kindCheck
+	kindKnock
+
+	firstSealed = kindPulse
+)
+
+// unknown is a sealed message of a kind that a later version has added. It is delivered
+// like any other, so that the lane does not count its number as lost, and nothing acts on it.
+type unknown struct{ of kind }
+
+func (m *unknown) kind() kind { return m.of }
+func (*unknown) code(*coder)  {}
+
+func fresh[M any, P interface {
+	*M
+	Message
+}]() Message {
+	return P(new(M))
+}
+
+var makers = map[kind]func() Message{
+	kindAsk: fresh[Ask], kindWelcome: fresh[Welcome], kindDial: fresh[Dial], kindAccept: fresh[Accept],
+	kindIntroduce: fresh[Introduce], kindPunch: fresh[Punch], kindPulse: fresh[Pulse], kindReport: fresh[Report],
+	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
+	kindBye: fresh[Bye], kindAdvice: fresh[Advice], kindProbe: fresh[Probe], kindProbed: fresh[Probed],
+	kindCheck: fresh[Check], kindKnock: fresh[Knock],
+}
+
+// Append encodes p, which must be one datagram (see Cut). A plain packet is then
+// ready to send. A sealed one still has to be encrypted from HeaderSize on.
+func (p *Packet) Append(b []byte) []byte {
+	if p.Sealed() {
+		class := byte(sealedControl)
+		if p.Msg == nil {
+			class = sealedStream
+		}
+		b = binary.BigEndian.AppendUint32(append(b, class), uint32(p.Remote))
+		b = binary.BigEndian.AppendUint32(b, p.Num)
+	}
+	return run(writing, b, p.code).buf
+}
+
+// Header returns the receiver's lane and the number of a sealed datagram of at least HeaderSize bytes.
+func Header(datagram []byte) (ConnID, uint32) {
+	return ConnID(binary.BigEndian.Uint32(datagram[1:])), binary.BigEndian.Uint32(datagram[5:])
+}
+
+// Decode reads a plain datagram, or a sealed one that has been decrypted in place
+// and has lost its tag. It leaves Addr and Peer to the caller. Only Data.Bytes
+// aliases the datagram: the caller must copy it if the run is Whole.
+func (p *Packet) Decode(datagram []byte) error {
+	*p = Packet{}
+	sealed := len(datagram) > HeaderSize && IsSealed(datagram[0])
+	isData := sealed && datagram[0] == sealedStream
+	if sealed {
+		p.Local, p.Num = Header(datagram)
+		datagram = datagram[HeaderSize:]
+	}
+	if len(datagram) == 0 || len(datagram) > MaxDatagram {
+		return ErrMalformed
+	}
+	if k := kind(datagram[0]); !isData {
+		switch {
+		case makers[k] != nil:
+			p.Msg = makers[k]()
+		case sealed:
+			p.Msg = &unknown{k}
+		default:
+			return ErrMalformed
+		}
+	}
+	if c := run(reading, datagram, p.code); c.failed || p.Sealed() != sealed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+func (p *Packet) code(c *coder) {
+	if p.Msg == nil {
+		u32(c, &p.Sent)
+		p.Data.code(c)
+		return
+	}
+	k := p.Msg.kind()
+	u8(c, &k)
+	switch {
+	case k >= firstSealed:
+		u32(c, &p.Sent)
+	case k == kindDial || k == kindAccept:
+		mine, theirs := &p.Local, &p.Remote
+		if c.mode == reading {
+			mine, theirs = theirs, mine
+		}
+		u32(c, mine)
+		u32(c, theirs)
+	}
+	p.Msg.code(c)
+}
+
+func (d *Data) code(c *coder) {
+	ahead := int16(max(-1<<15, min(int64(d.Head-d.Pos), 1<<15-1)))
+	u64(c, &d.Pos)
+	u16(c, &ahead)
+	place := d.First<<4 | (d.Total-1)&15
+	u8(c, &place)
+	if c.mode != reading {
+		c.bytes(d.Bytes)
+		return
+	}
+	d.Head, d.Count = d.Pos+chunk.Pos(ahead), 1
+	d.First, d.Total = place>>4, place&15+1
+	d.Bytes, c.buf = c.buf, nil
+	isLast := d.First+1 == d.Total
+	c.require(d.First < d.Total)
+	c.require(len(d.Bytes) == FragmentSize || isLast && len(d.Bytes) > 0 && len(d.Bytes) < FragmentSize)
+}

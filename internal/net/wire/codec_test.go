@@ -1,0 +1,236 @@
+package wire
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"umbra/internal/base/unit"
+)
+
+// filler gives every field of a message a value that the wire carries exactly.
+// It goes by reflection, so that a field which a layout forgets fails the tests.
+type filler struct {
+	*rand.Rand
+	largest bool // every option present, every list over its bound, every address IPv6
+}
+
+func (f filler) fill(v reflect.Value) {
+	switch v.Interface().(type) {
+	case time.Duration:
+		v.SetInt(int64(1+f.IntN(16)) * int64(time.Second))
+		return
+	case unit.Rate:
+		v.SetInt(int64(1+f.IntN(600)) * int64(unit.Mbps))
+		return
+	case netip.AddrPort:
+		addrs := []string{"[2001:db8::1]:65535", "203.0.113.9:1"}
+		if i := f.IntN(3); f.largest {
+			v.Set(reflect.ValueOf(netip.MustParseAddrPort(addrs[0])))
+		} else if i < len(addrs) {
+			v.Set(reflect.ValueOf(netip.MustParseAddrPort(addrs[i])))
+		}
+		return
+	}
+	switch v.Kind() {
+	case reflect.Struct:
+		for _, field := range v.Fields() {
+			if field.CanSet() {
+				f.fill(field)
+			}
+		}
+	case reflect.Pointer:
+		if f.largest || f.IntN(3) > 0 {
+			v.Set(reflect.New(v.Type().Elem()))
+			f.fill(v.Elem())
+		}
+	case reflect.Slice:
+		if n := f.IntN(3); f.largest {
+			v.Set(reflect.MakeSlice(v.Type(), 255, 255))
+		} else if n > 0 {
+			v.Set(reflect.MakeSlice(v.Type(), n, n))
+		}
+		fallthrough
+	case reflect.Array:
+		for i := range v.Len() {
+			f.fill(v.Index(i))
+		}
+	case reflect.Bool:
+		v.SetBool(f.IntN(2) == 0)
+	case reflect.Int64:
+		v.SetInt(f.Int64())
+	default:
+		v.SetUint(f.Uint64() >> (64 - v.Type().Bits()))
+	}
+}
+
+func (f filler) packet(k kind) *Packet {
+	p := &Packet{Msg: makers[k](), Local: 7, Remote: 9}
+	f.fill(reflect.ValueOf(p.Msg).Elem())
+	if p.Sealed() {
+		p.Num, p.Sent = f.Uint32(), f.Uint32()
+	}
+	return p
+}
+
+func newFiller(seed uint64, largest bool) filler {
+	return filler{rand.New(rand.NewPCG(seed, 0)), largest}
+}
+
+var kinds = slices.Sorted(maps.Keys(makers))
+
+// payload is what Size says that UDP carries.
+func payload(p *Packet) int { return p.Size() - IPOverhead }
+
+func encodedSize(p *Packet) int {
+	if p.Sealed() {
+		return len(p.Append(nil)) + TagSize
+	}
+	return len(p.Append(nil))
+}
+
+func TestEveryFieldOfEveryMessageTravels(t *testing.T) {
+	for _, k := range kinds {
+		for seed := range uint64(50) {
+			sent := newFiller(seed, false).packet(k)
+			datagram := sent.Append(nil)
+			want := Packet{Msg: sent.Msg, Num: sent.Num, Sent: sent.Sent}
+			if sent.Sealed() {
+				want.Local = sent.Remote
+			} else if k == kindDial || k == kindAccept {
+				want.Local, want.Remote = sent.Remote, sent.Local
+			}
+			var got Packet
+			if err := got.Decode(datagram); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%T: %v\nsent %+v\n got %+v", sent.Msg, err, sent.Msg, got.Msg)
+			}
+			if encodedSize(sent) != payload(sent) || Classify(datagram[0]) != Control {
+				t.Fatalf("%T takes %d bytes, is charged %d, and starts with %#x", sent.Msg, encodedSize(sent), payload(sent), datagram[0])
+			}
+			if err := got.Decode(append(datagram, 1, 2, 3)); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%T with a later version's field: %v, %+v", sent.Msg, err, got.Msg)
+			}
+		}
+	}
+}
+
+// largest is a message of a kind, as large as a sender can make it.
+func largest(k kind) *Packet {
+	p := newFiller(1, true).packet(k)
+	switch m := p.Msg.(type) {
+	case *Report:
+		free := m.Summary.Free
+		m.Summary.Free = nil
+		m.Summary.Trim()
+		m.Summary.Free = free[:max(0, m.Summary.FreeRoom())/free[0].Size()]
+	case *Reply:
+		m.Offers = nil // it has a beat or offers, and the beat is the larger
+	}
+	return p
+}
+
+func TestTheLargestMessagesFitADatagram(t *testing.T) {
+	for _, k := range kinds {
+		if p := largest(k); payload(p) > MaxDatagram {
+			t.Errorf("%T takes %d bytes", p.Msg, payload(p))
+		}
+	}
+	if free := largest(kindReport).Msg.(*Report).Summary.Free; len(free) < 2 {
+		t.Errorf("the largest summary has room for only %d free slots", len(free))
+	}
+}
+
+func TestNoAnswerToAStrangerIsLargerThanTheQuestion(t *testing.T) {
+	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}} {
+		smallest := &Packet{Msg: makers[question]()}
+		for _, k := range answers {
+			if answer := largest(k); answer.Size() > smallest.Size() {
+				t.Errorf("%T takes %d bytes, and %T only %d", answer.Msg, answer.Size(), smallest.Msg, smallest.Size())
+			}
+		}
+	}
+}
+
+func TestAWelcomesSignatureCoversEveryField(t *testing.T) {
+	whole := newFiller(1, true).packet(kindWelcome).Msg.(*Welcome)
+	whole.Verdict, whole.Shared = Queued, true
+	for field := range reflect.TypeFor[Welcome]().Fields() {
+		altered := *whole
+		reflect.ValueOf(&altered).Elem().FieldByIndex(field.Index).SetZero()
+		if covered := !bytes.Equal(altered.Signed(), whole.Signed()); covered == (field.Name == "Signature") {
+			t.Errorf("%s: covered is %v", field.Name, covered)
+		}
+	}
+}
+
+func TestValuesOutOfRangeSaturate(t *testing.T) {
+	var got Packet
+	sent := Packet{Msg: &Attach{Rank: Rank{Upload: 1e6 * unit.Mbps, Age: 1000 * time.Hour, Hop: -time.Second}}}
+	want := Rank{Upload: 655_350 * unit.Kbps, Age: 65535 * time.Second}
+	if err := got.Decode(sent.Append(nil)); err != nil || got.Msg.(*Attach).Rank != want {
+		t.Errorf("got %+v, %v", got.Msg, err)
+	}
+}
+
+func train(size int) *Packet {
+	slice := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(slice)
+	count := uint8(Fragments(size))
+	return &Packet{Remote: 9, Num: 100, Data: Data{Pos: 1 << 33, Head: 1<<33 - 5, Count: count, Total: count, Bytes: slice}}
+}
+
+func TestATrainIsItsDatagrams(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sent := train(rapid.IntRange(1, MaxFragments*FragmentSize).Draw(t, "size"))
+		var slice []byte
+		size := 0
+		for i := range sent.Datagrams() {
+			one := sent.Cut(i, 1)
+			datagram := one.Append(nil)
+			var got Packet
+			if err := got.Decode(datagram); err != nil || !reflect.DeepEqual(got.Data, one.Data) || got.Num != sent.Num+uint32(i) {
+				t.Fatalf("datagram %d: %v, %+v", i, err, got)
+			}
+			if encodedSize(&one) > MaxDatagram || Classify(datagram[0]) != Stream {
+				t.Fatalf("datagram %d takes %d bytes, and starts with %#x", i, encodedSize(&one), datagram[0])
+			}
+			slice, size = append(slice, got.Data.Bytes...), size+encodedSize(&one)+IPOverhead
+		}
+		if !bytes.Equal(slice, sent.Data.Bytes) || size != sent.Size() {
+			t.Fatalf("%d bytes came in %d, charged as %d", len(slice), size, sent.Size())
+		}
+	})
+}
+
+// FuzzDecode holds that whatever decodes is within bounds, and means the same when sent on.
+func FuzzDecode(f *testing.F) {
+	for _, k := range kinds {
+		f.Add(newFiller(1, false).packet(k).Append(nil))
+		f.Add(largest(k).Append(nil))
+	}
+	for i := range 2 {
+		fragment := train(2000).Cut(i, 1)
+		f.Add(fragment.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		var first, second Packet
+		if first.Decode(datagram) != nil {
+			return
+		}
+		if d := first.Data; first.Msg == nil && (d.First >= d.Total || d.Total > MaxFragments || len(d.Bytes) > FragmentSize) {
+			t.Fatalf("decoded %+v", d)
+		}
+		onward := first
+		onward.Local, onward.Remote = first.Remote, first.Local
+		if err := second.Decode(onward.Append(nil)); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%v\n first %+v\nsecond %+v", err, first, second)
+		}
+	})
+}

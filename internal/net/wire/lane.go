@@ -1,0 +1,126 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"umbra/internal/stream/chunk"
+)
+
+// Pulse breaks a parent's silence when it has no data to send.
+type Pulse struct {
+	Head chunk.Pos // the first slice that the parent lacks
+}
+
+func (*Pulse) kind() kind      { return kindPulse }
+func (m *Pulse) code(c *coder) { u64(c, &m.Head) }
+
+// Range is a run of datagram numbers.
+type Range struct {
+	From  uint32
+	Count uint16
+}
+
+func (m *Range) code(c *coder) {
+	c.record(short, func(c *coder) {
+		u32(c, &m.From)
+		u16(c, &m.Count)
+	})
+}
+
+// MaxNacks is the most ranges in a Report.
+const MaxNacks = 12
+
+// Feedback is what one end of a lane has seen of the other's datagrams.
+type Feedback struct {
+	Got   uint32        // datagrams so far; it wraps
+	Lost  uint32        // numbers skipped so far; it wraps
+	Bytes uint32        // so far; it wraps
+	Queue time.Duration // the least queueing delay since the last feedback
+	Echo  uint32        // the newest Sent, plus the microseconds since it came
+}
+
+func (m *Feedback) code(c *coder) {
+	c.record(short, func(c *coder) {
+		u32(c, &m.Got)
+		u32(c, &m.Lost)
+		u32(c, &m.Bytes)
+		c.millis(&m.Queue)
+		u32(c, &m.Echo)
+	})
+}
+
+// Report goes from a child to its parent.
+type Report struct {
+	Feedback
+	Head    chunk.Pos // the first slice that the child lacks; zero asks to skip to live
+	Nacks   []Range
+	Summary *Summary // sent once the child has settled on this parent
+}
+
+func (*Report) kind() kind { return kindReport }
+func (m *Report) code(c *coder) {
+	m.Feedback.code(c)
+	u64(c, &m.Head)
+	list(c, &m.Nacks, MaxNacks, (*Range).code)
+	optional(c, &m.Summary, (*Summary).code)
+}
+
+// Bye closes a lane.
+type Bye struct {
+	Failed bool // the sender was a child, and left because it was not being fed
+	Swap   bool // the sender was a child, and the peer whose place it took will come for its slot
+}
+
+func (*Bye) kind() kind { return kindBye }
+func (m *Bye) code(c *coder) {
+	c.flag(&m.Failed)
+	c.flag(&m.Swap)
+}
+
+// Probe is one full-size datagram of a round that measures the sender's upload.
+type Probe struct {
+	Round uint8
+	Left  uint16 // datagrams still to come in the round
+}
+
+func (*Probe) kind() kind { return kindProbe }
+func (m *Probe) code(c *coder) {
+	u8(c, &m.Round)
+	u16(c, &m.Left)
+	c.padTo(MaxDatagram - HeaderSize - TagSize)
+}
+
+// Probed answers a round of probes: Count of them came within Span of the first.
+type Probed struct {
+	Round uint8
+	Count uint16
+	Span  time.Duration
+	Busy  bool // the receiver was measuring someone else
+}
+
+func (*Probed) kind() kind { return kindProbed }
+func (m *Probed) code(c *coder) {
+	u8(c, &m.Round)
+	u16(c, &m.Count)
+	scaled(c, &m.Span, time.Microsecond, 3)
+	c.flag(&m.Busy)
+}
+
+// Check asks a neighbour to have a third peer Punch at the sender, to see whether strangers get through.
+type Check struct{ Nonce uint32 }
+
+func (*Check) kind() kind      { return kindCheck }
+func (m *Check) code(c *coder) { u32(c, &m.Nonce) }
+
+// Knock asks the receiver to send Addr one Punch.
+type Knock struct {
+	Addr  netip.AddrPort
+	Nonce uint32
+}
+
+func (*Knock) kind() kind { return kindKnock }
+func (m *Knock) code(c *coder) {
+	c.addr(&m.Addr)
+	u32(c, &m.Nonce)
+}

@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+)
+
+// Reach says who can open a lane to a peer.
+type Reach uint8
+
+// Reaches, from the easiest.
+const (
+	Open      Reach = iota // anyone
+	Cone                   // anyone but Symmetric peers, after an introduction
+	Symmetric              // only Open peers, after an introduction
+)
+
+// Meets reports whether peers of the two reaches can open a lane.
+func (r Reach) Meets(other Reach) bool {
+	return r == Open || other == Open || r == Cone && other == Cone
+}
+
+// Features is a set of optional things that a peer can do. A peer ignores the bits that it does not know.
+type Features uint8
+
+// The features.
+const (
+	// Introduces says that the peer passes an Introduce on to peers that are connected to it.
+	Introduces Features = 1 << iota
+
+	// AllFeatures is what this program can do.
+	AllFeatures = Introduces
+)
+
+// Has reports whether the set includes the given features.
+func (f Features) Has(wanted Features) bool { return f&wanted == wanted }
+
+// Contact is how to reach a peer.
+type Contact struct {
+	ID       identity.ID
+	Features Features
+	Addr     netip.AddrPort
+	Reach    Reach
+	Via      netip.AddrPort // an open peer that introduces, unless Reach is Open
+}
+
+// Reachable reports whether the contact gives any way to reach the peer.
+func (m *Contact) Reachable() bool { return m.Reach == Open || m.Via.IsValid() }
+
+func (m *Contact) code(c *coder) {
+	c.record(short, func(c *coder) {
+		c.id(&m.ID)
+		u8(c, &m.Features)
+		c.addr(&m.Addr)
+		u8(c, &m.Reach)
+		c.addr(&m.Via)
+	})
+}
+
+// Offer advertises a relay's room. It is a hint: the relay alone decides.
+type Offer struct {
+	Contact
+	Depth uint8         // of the relay; the origin's is 0
+	Free  uint8         // slots for anyone
+	Room  uint8         // children that it could feed at a pinch, for orphans
+	Age   time.Duration // how long the offer has been travelling
+}
+
+func (m *Offer) code(c *coder) {
+	c.record(short, func(c *coder) {
+		m.Contact.code(c)
+		u8(c, &m.Depth)
+		u8(c, &m.Free)
+		u8(c, &m.Room)
+		c.millis(&m.Age)
+	})
+}
+
+// Size returns the bytes that the offer takes in a message.
+func (m *Offer) Size() int { return run(measuring, nil, m.code).size }
+
+// MaxOffers is the most offers in a reply or in one list of a beat.
+const MaxOffers = 4
+
+func (c *coder) offers(o *[]Offer) { list(c, o, MaxOffers, (*Offer).code) }
+
+// Rank is a peer's claim to a place near the root.
+type Rank struct {
+	Upload unit.Rate // as other peers measured it; zero if not yet
+	Slots  uint8
+	Size   uint32        // of its subtree, itself included; zero stands for an empty slot
+	Age    time.Duration // since it joined, or last failed its children
+	Hop    time.Duration // the round trip that it adds to a path
+}
+
+func (m *Rank) code(c *coder) {
+	c.record(short, func(c *coder) {
+		c.rate(&m.Upload)
+		u8(c, &m.Slots)
+		u32(c, &m.Size)
+		c.seconds(&m.Age)
+		c.millis(&m.Hop)
+	})
+}

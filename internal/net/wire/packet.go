@@ -1,0 +1,150 @@
+// Package wire defines the live protocol's datagrams and their encoding.
+//
+// A datagram is either plain or sealed:
+//
+//	plain:  kind(1) body
+//	sealed: class(1) conn(4) number(4) | kind(1) sent(4) body | tag(16)
+//
+// A fragment of the stream has a class of its own, and so needs no kind.
+//
+// Plain datagrams find peers and open lanes. Everything else is sealed with the
+// lane's keys: the part between the bars is encrypted, and the part before it is
+// the associated data. The first byte is always below 0x40, unlike QUIC's.
+package wire
+
+import (
+	"net/netip"
+
+	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
+)
+
+// Sizes in bytes.
+const (
+	// MaxDatagram is the largest UDP payload. It fits IPv6's least MTU of 1,280, and is the least that QUIC allows.
+	MaxDatagram = 1200
+	// HeaderSize is the part of a sealed datagram that stays readable.
+	HeaderSize = 9
+	// TagSize is what sealing adds.
+	TagSize = 16
+	// IPOverhead is what IPv4 and UDP add to each datagram.
+	IPOverhead = 28
+
+	dataOverhead = HeaderSize + 4 + 8 + 2 + 1 + TagSize
+	// FragmentSize is how much of a slice one datagram holds. Only a slice's last fragment is smaller.
+	FragmentSize = MaxDatagram - dataOverhead
+	// MaxFragments is the most fragments in a slice.
+	MaxFragments = 16
+)
+
+// ConnID names a lane at one of its ends. Each end draws its own; zero is none.
+type ConnID uint32
+
+// Packet is one datagram, or a train of datagrams that carry consecutive
+// fragments of one slice. Whatever it points to is immutable once sent.
+type Packet struct {
+	// Addr is the other end: the destination when sent, the source when received.
+	Addr netip.AddrPort
+	// Local is the lane's name at the node that holds the packet, and selects the keys.
+	// Remote is its name at the other end, and goes on the wire. A transport that
+	// does not encode delivers a packet with the two swapped.
+	Local, Remote ConnID
+	// Peer is the sender as the handshake proved it. It is set on a received Dial or Accept.
+	Peer identity.ID
+	// Num is the number of the (first) sealed datagram, which rises by one for each. It is the nonce.
+	Num uint32
+	// Sent is the sender's clock in microseconds. It wraps.
+	Sent uint32
+	// Msg is the message. If it is nil, the packet carries Data.
+	Msg  Message
+	Data Data
+}
+
+// Data is a run of fragments of one slice.
+type Data struct {
+	Pos  chunk.Pos
+	Head chunk.Pos // the first slice that the sender lacks; exact within 32,767 slices of Pos
+	// The run is Count fragments from First, of Total in the slice.
+	First, Count, Total uint8
+	// Bytes are the fragments, back to back. The receiver keeps them if the run is
+	// the whole slice, and copies them otherwise.
+	Bytes []byte
+}
+
+// Fragments returns how many datagrams a slice of the given size takes.
+func Fragments(size int) int { return (size + FragmentSize - 1) / FragmentSize }
+
+// Whole reports whether the run is all of its slice.
+func (d *Data) Whole() bool { return d.Count == d.Total }
+
+// Cut returns the count fragments of d that start at its from'th.
+func (d *Data) Cut(from, count int) Data {
+	part := *d
+	part.First += uint8(from)
+	part.Count = uint8(count)
+	part.Bytes = d.Bytes[from*FragmentSize : min((from+count)*FragmentSize, len(d.Bytes))]
+	return part
+}
+
+// Datagrams returns how many datagrams p stands for.
+func (p *Packet) Datagrams() int {
+	if p.Msg != nil {
+		return 1
+	}
+	return int(p.Data.Count)
+}
+
+// Cut returns the count datagrams of a train that start at its from'th.
+func (p *Packet) Cut(from, count int) Packet {
+	part := *p
+	if p.Msg == nil {
+		part.Num += uint32(from)
+		part.Data = p.Data.Cut(from, count)
+	}
+	return part
+}
+
+// Sealed reports whether p travels under a lane's keys.
+func (p *Packet) Sealed() bool { return p.Msg == nil || p.Msg.kind() >= firstSealed }
+
+// Size returns the bytes that p takes on a link, IP and UDP headers included.
+func (p *Packet) Size() int {
+	if p.Msg == nil {
+		return len(p.Data.Bytes) + int(p.Data.Count)*(dataOverhead+IPOverhead)
+	}
+	size := run(measuring, nil, p.code).size + IPOverhead
+	if p.Sealed() {
+		size += HeaderSize + TagSize
+	}
+	return size
+}
+
+// Class is what an observer can tell of a datagram.
+type Class uint8
+
+// The classes of traffic on a peer's socket.
+const (
+	Control Class = iota // plain datagrams and sealed messages
+	Stream               // sealed fragments of slices
+	QUIC                 // the archive
+)
+
+// First bytes of sealed datagrams.
+const (
+	sealedControl = 0x20
+	sealedStream  = 0x21
+)
+
+// Classify tells a datagram's class from its first byte.
+func Classify(first byte) Class {
+	switch {
+	case first >= 0x40:
+		return QUIC
+	case first == sealedStream:
+		return Stream
+	}
+	return Control
+}
+
+// IsSealed tells a sealed datagram by its first byte.
+func IsSealed(first byte) bool { return first == sealedControl || first == sealedStream }

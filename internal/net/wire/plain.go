@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
+)
+
+// Version is the protocol's. An origin answers another version with Outdated.
+const Version = 2
+
+// Purpose is why a peer asks the origin.
+type Purpose uint8
+
+// Purposes of an Ask.
+const (
+	ToJoin     Purpose = iota
+	ToReattach         // an admitted viewer has found no parent; it never queues
+	ToSetClock
+)
+
+// askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
+const askSize = 528
+
+// Ticket is a queued joiner's place in line. Only the origin can make or check one.
+type Ticket struct {
+	Issued unit.Instant
+	MAC    uint64
+}
+
+func (m *Ticket) code(c *coder) {
+	c.record(short, func(c *coder) {
+		u64(c, &m.Issued)
+		u64(c, &m.MAC)
+	})
+}
+
+// Ask is all that a viewer sends the origin to find a slot or learn the time.
+type Ask struct {
+	Version uint8
+	Nonce   uint64
+	Purpose Purpose
+	Slots   uint8 // that the asker would bring
+	Reach   Reach
+	Ticket  Ticket
+	Newest  *chunk.Proof // the asker's newest slice, for an origin that has lost its disk
+}
+
+func (*Ask) kind() kind { return kindAsk }
+func (m *Ask) code(c *coder) {
+	u8(c, &m.Version)
+	u64(c, &m.Nonce)
+	u8(c, &m.Purpose)
+	u8(c, &m.Slots)
+	u8(c, &m.Reach)
+	m.Ticket.code(c)
+	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })
+	c.padTo(askSize)
+}
+
+// Verdict is the origin's answer to an Ask.
+type Verdict uint8
+
+// Verdicts of a Welcome.
+const (
+	Admitted Verdict = iota
+	Queued           // the offers are only for measuring upload
+	Outdated
+)
+
+// WelcomeDomain is what a Welcome is signed as.
+const WelcomeDomain chunk.Domain = "umbra welcome 2"
+
+// Welcome answers an Ask.
+type Welcome struct {
+	Nonce    uint64
+	Bulletin           // made for this answer, so its Time sets the asker's clock
+	Rate     unit.Rate // the stream's
+	Verdict  Verdict
+	Observed netip.AddrPort // where the Ask came from
+	Origin   identity.ID
+	Retry    time.Duration // ask again no sooner
+	Wait     time.Duration // a guess at the time left in the queue; zero if unknown
+	Ticket   Ticket
+	Shared   bool    // another joiner has lately come from the asker's host
+	Offers   []Offer // best first; one with the Origin's ID is reached where the Ask went
+	Signature
+}
+
+// Signed returns the bytes that Sig covers: all other fields.
+func (m *Welcome) Signed() []byte { return m.covered(m.codeSigned) }
+
+func (*Welcome) kind() kind      { return kindWelcome }
+func (m *Welcome) code(c *coder) { c.signed(&m.Signature, m.codeSigned) }
+
+func (m *Welcome) codeSigned(c *coder) {
+	u64(c, &m.Nonce)
+	c.record(short, m.Bulletin.fields)
+	c.rate(&m.Rate)
+	u8(c, &m.Verdict)
+	c.flag(&m.Shared)
+	c.addr(&m.Observed)
+	c.id(&m.Origin)
+	c.millis(&m.Retry)
+	c.seconds(&m.Wait)
+	m.Ticket.code(c)
+	c.offers(&m.Offers)
+}
+
+// Sizes of the two Noise IX messages, with empty payloads.
+const (
+	DialHandshakeSize   = 64
+	AcceptHandshakeSize = 96
+)
+
+// Dial opens a lane, named by Packet.Local at the dialler. A node may send it
+// again under the same name. The transport fills in the handshake.
+type Dial struct{ Handshake [DialHandshakeSize]byte }
+
+func (*Dial) kind() kind { return kindDial }
+func (m *Dial) code(c *coder) {
+	c.bytes(m.Handshake[:])
+	c.padTo(1 + 8 + AcceptHandshakeSize)
+}
+
+// Accept answers a Dial, from within the Receive call that delivered it; a
+// repeated Dial gets it again under the same names. The dialled node then sends
+// nothing until a sealed datagram has proved the dialler's address.
+type Accept struct{ Handshake [AcceptHandshakeSize]byte }
+
+func (*Accept) kind() kind      { return kindAccept }
+func (m *Accept) code(c *coder) { c.bytes(m.Handshake[:]) }
+
+// Introduce asks an open peer to Knock at Target for the sender.
+type Introduce struct {
+	Target identity.ID
+	Nonce  uint32
+}
+
+func (*Introduce) kind() kind { return kindIntroduce }
+func (m *Introduce) code(c *coder) {
+	c.id(&m.Target)
+	u32(c, &m.Nonce)
+}
+
+// Punch answers a Knock. It opens the sender's NAT, and shows the receiver where to dial.
+type Punch struct{ Nonce uint32 }
+
+func (*Punch) kind() kind      { return kindPunch }
+func (m *Punch) code(c *coder) { u32(c, &m.Nonce) }

@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
+)
+
+// MaxDepth is the deepest that a viewer can be.
+const MaxDepth = 48
+
+// Intent is what an Attach asks for.
+type Intent uint8
+
+// Intents. Those before Standby ask for the stream.
+const (
+	Join      Intent = iota // a free slot, or a leaf's place if the joiner adds room
+	Climb                   // a free slot, or the place of a lesser peer
+	Displaced               // the same, or borrowed room: the old parent needs the slot
+	Rescue                  // the same, and only from a peer that has newer data
+	Preempt                 // a Rescue that has failed for a while: a newer leaf gives way
+	Standby                 // a promise to consider a Rescue
+	Guest                   // only a lane, for measuring or for introductions
+)
+
+// Feeds reports whether the intent asks for the stream.
+func (i Intent) Feeds() bool { return i < Standby }
+
+// Attach asks the other end of a lane to be a parent, a standby or a host.
+type Attach struct {
+	Intent Intent
+	Try    uint8         // echoed in the Reply
+	Head   chunk.Pos     // the first slice that the asker lacks; zero to start at live
+	Lead   time.Duration // for a Rescue: how far ahead of Head the other must be
+	Silent bool          // nothing is coming from the asker's parent
+	Rank   Rank
+	Self   Offer
+	Parent Contact // the asker's present parent, if any
+}
+
+func (*Attach) kind() kind { return kindAttach }
+func (m *Attach) code(c *coder) {
+	u8(c, &m.Intent)
+	u8(c, &m.Try)
+	u64(c, &m.Head)
+	c.millis(&m.Lead)
+	c.flag(&m.Silent)
+	m.Rank.code(c)
+	m.Self.code(c)
+	m.Parent.code(c)
+}
+
+// Answer is the outcome of an Attach.
+type Answer uint8
+
+// Answers of a Reply.
+const (
+	Granted Answer = iota
+	Full
+	Stale      // it has nothing that the asker lacks, or lacks what the asker needs
+	Descendant // it is below the asker; or, for a standby, below the asker's parent
+)
+
+// Reply answers an Attach.
+type Reply struct {
+	Try       uint8
+	Answer    Answer
+	Observed  netip.AddrPort // the asker's address, as seen from here
+	Depth     uint8
+	Swap      bool       // another child gives way, and needs a slot from the asker
+	Heartbeat *Heartbeat // if the stream was granted
+	Offers    []Offer    // others to try, if not
+}
+
+func (*Reply) kind() kind { return kindReply }
+func (m *Reply) code(c *coder) {
+	u8(c, &m.Try)
+	u8(c, &m.Answer)
+	c.addr(&m.Observed)
+	u8(c, &m.Depth)
+	c.flag(&m.Swap)
+	optional(c, &m.Heartbeat, func(h *Heartbeat, c *coder) { c.record(long, h.code) })
+	c.offers(&m.Offers)
+}
+
+// Heartbeat goes from a parent to each child, about once a second and when the path changes.
+type Heartbeat struct {
+	Path      []identity.Tag  // from the origin down to the parent
+	Demand    uint16          // free slots a second that the child's subtree should offer
+	Prove     bool            // show the upload that you claim
+	Calm      time.Duration   // the branch is mending: plan no moves for this long
+	Queue     time.Duration   // delay that the child's own datagrams meet
+	Fallbacks []Offer         // outside the parent's subtree, for the child's standby
+	Outside   []Offer         // outside the child's subtree, for its children's
+	Bulletin  *SignedBulletin // the newest, unless the child has been sent it
+}
+
+func (*Heartbeat) kind() kind { return kindHeartbeat }
+func (m *Heartbeat) code(c *coder) {
+	list(c, &m.Path, MaxDepth, func(tag *identity.Tag, c *coder) { u32(c, tag) })
+	u16(c, &m.Demand)
+	c.flag(&m.Prove)
+	c.millis(&m.Calm)
+	c.millis(&m.Queue)
+	c.offers(&m.Fallbacks)
+	c.offers(&m.Outside)
+	optional(c, &m.Bulletin, (*SignedBulletin).code)
+}
+
+// Leave asks a child to find another parent. It is fed meanwhile.
+type Leave struct {
+	Urgent bool // the feed ends in a moment whether or not the child has moved
+	Offers []Offer
+}
+
+func (*Leave) kind() kind { return kindLeave }
+func (m *Leave) code(c *coder) {
+	c.flag(&m.Urgent)
+	c.offers(&m.Offers)
+}
+
+// Advice travels down a Route to tell a climber of a better place.
+type Advice struct {
+	Route Route
+	Depth uint8 // at which the climber was seen; it ignores advice if it has moved
+	To    Offer
+}
+
+func (*Advice) kind() kind { return kindAdvice }
+func (m *Advice) code(c *coder) {
+	u64(c, &m.Route)
+	u8(c, &m.Depth)
+	m.To.code(c)
+}

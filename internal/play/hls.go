@@ -1,0 +1,116 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// firstWait is how long a request waits for the first picture. ffmpeg, mpv and VLC give up on an
+	// empty playlist, and wait for a slow one.
+	firstWait = 15 * time.Second
+	// blockingWait is how long a blocking reload waits for the segment that it names, before it gets 503.
+	blockingWait = 3 * liveTarget
+	// outageWait is how long other requests wait for a new segment, before they get the playlist as it is.
+	outageWait = 3 * time.Second
+	// furthestAhead is how far beyond the last segment a blocking reload may ask.
+	furthestAhead = 2
+)
+
+// playlistRequest is the query of a request for the live playlist.
+type playlistRequest struct {
+	blocking bool
+	wanted   uint64
+	// forPage marks the viewer's own page, which keeps its own distance from live and outlasts any
+	// outage. It starts nearer the end than the standard advises, and never gets 503 for a late segment.
+	forPage bool
+}
+
+func parsePlaylistRequest(query url.Values) (playlistRequest, error) {
+	req := playlistRequest{blocking: query.Has("_HLS_msn"), forPage: query.Get("player") == "page"}
+	var err error
+	if req.blocking {
+		if req.wanted, err = strconv.ParseUint(query.Get("_HLS_msn"), 10, 64); err != nil {
+			return req, errors.New("_HLS_msn must be a segment's number")
+		}
+	} else if query.Has("_HLS_part") {
+		return req, errors.New("_HLS_part needs _HLS_msn")
+	}
+	return req, nil
+}
+
+// servePlaylist supports HLS's blocking reload: with _HLS_msn=N it answers the moment that segment
+// N exists, which saves a polling player half a second on average.
+func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
+	req, err := parsePlaylistRequest(r.URL.Query())
+	view := h.reel.view()
+	if err == nil && len(view.files) > 0 && !view.ended() && req.wanted > view.files.last().number+furthestAhead {
+		err = fmt.Errorf("_HLS_msn is too far ahead: the last segment is %d", view.files.last().number)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	strict, limit := req.blocking && !req.forPage, outageWait
+	switch {
+	case strict:
+		limit = blockingWait
+	case len(view.files) == 0:
+		limit = firstWait
+	case view.at.state != playout.Live:
+		// ffmpeg and mpv give up after 100 reloads with nothing new. Slow answers make that five minutes.
+		req.wanted = view.files.last().number + 1
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), limit)
+	defer cancel()
+	for !view.files.reaches(req.wanted) && !view.ended() && (strict || view.problem == nil) && h.wait(ctx, view.at) == nil {
+		view = h.reel.view()
+	}
+	switch {
+	case len(view.files) == 0:
+		unavailable(w, view.whyEmpty())
+	case strict && !view.files.reaches(req.wanted) && !view.ended():
+		unavailable(w, fmt.Sprintf("Segment %d has not come. The viewer's state is %s.", req.wanted, view.at.state))
+	default:
+		view.playlist(req.forPage).serve(w, r)
+	}
+}
+
+func (v view) playlist(forPage bool) playlist {
+	listed := v.files.window()
+	start := listed.start(forPage)
+	list := playlist{number: listed[0].number, breaks: listed[0].breaks, live: true, ended: v.ended()}
+	for i, f := range listed {
+		list.items = append(list.items, item{
+			uri:     fmt.Sprintf("live/%d.m4s", f.number),
+			initURI: fmt.Sprintf("live/%d.mp4", f.init),
+			isBreak: i > 0 && f.breaks != listed[i-1].breaks,
+			time:    f.time,
+			length:  f.length,
+			isStart: i == start,
+		})
+	}
+	return list
+}
+
+func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
+	if number, isInit, ok := parseFileName(r.PathValue("file")); ok {
+		for _, f := range h.reel.view().files {
+			if isInit && f.init == number {
+				serveMP4(w, r, f.settings.Init)
+				return
+			} else if !isInit && f.number == number {
+				serveMP4(w, r, f.mp4)
+				return
+			}
+		}
+	}
+	http.Error(w, "No such segment: only the last half minute is kept.", http.StatusNotFound)
+}

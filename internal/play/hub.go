@@ -1,0 +1,215 @@
+// Package play is a viewer's output: /played for programs, and HLS and MPEG-TS for players.
+//
+// The hub only remembers the last few chunks, without copying them. All other work is done in the
+// goroutines of the clients that ask for it, so a peer with no player costs next to nothing.
+package play
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// The hub keeps the newest events within these bounds, and always the very newest. A reader
+	// that falls further behind than that gets a gap.
+	keptChunks = 10
+	keptBytes  = 32 << 20
+	keptEvents = 64
+)
+
+var errClosed = errors.New("the viewer is shutting down")
+
+// event is one record of /played.
+type event struct {
+	kind     string // record.State, record.Gap or record.Chunk
+	state    playout.State
+	from, to uint64 // the numbers that a gap or a chunk accounts for
+	chunk    *chunk.Chunk
+	at       time.Time // when the hub got it
+}
+
+// Hub takes what the tree plays and serves it to any number of clients. It is safe for concurrent
+// use, and State, Gap and Chunk never wait for a client.
+type Hub struct {
+	streams chan struct{} // one token for each response that maxStreams counts
+	reel    reel
+
+	mu      sync.Mutex
+	events  []event
+	oldest  position // before events[0]
+	newest  position // after the last event
+	first   uint64   // the first number ever accounted for
+	chunks  int      // in events
+	bytes   int      // in events
+	status  Status
+	closed  bool
+	changed chan struct{} // closed at the next event; nil while nobody waits
+}
+
+// position is a place between two events, with what a reader there knows.
+type position struct {
+	index uint64 // how many events came before
+	state playout.State
+	next  uint64 // the number after the last one accounted for; zero before any
+}
+
+func (p *position) pass(e event) {
+	p.index++
+	if e.kind == record.State {
+		p.state = e.state
+	} else {
+		p.next = e.to + 1
+	}
+}
+
+// Status is the player's part of /status.
+type Status struct {
+	Gaps        uint64 `json:"gaps"`
+	LastGapFrom uint64 `json:"last_gap_from"`
+	LastGapTo   uint64 `json:"last_gap_to"`
+	// Streams counts the clients of /played and /live.ts, and the HLS players that wait for a segment.
+	Streams int `json:"streams"`
+}
+
+// New returns a hub in the state "joining".
+func New() *Hub {
+	start := position{state: playout.Joining}
+	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: start, newest: start}
+	h.reel.hub = h
+	return h
+}
+
+// Register adds /played, /live.ts, /live.m3u8 and its files under /live/. The server must have no
+// WriteTimeout: the handlers set their own deadlines.
+func (h *Hub) Register(mux *http.ServeMux) {
+	mux.HandleFunc("GET /played", h.counted(h.servePlayed))
+	mux.HandleFunc("GET /live.ts", h.counted(h.serveTS))
+	mux.HandleFunc("GET /live.m3u8", h.counted(h.servePlaylist))
+	mux.HandleFunc("GET /live/{file}", h.serveFile)
+}
+
+// State reports the viewer's state. Repeating the present one does nothing.
+func (h *Hub) State(state playout.State) { h.add(event{kind: record.State, state: state}) }
+
+// Gap reports that the chunks from and to, and all between, will not be played.
+func (h *Hub) Gap(from, to uint64) { h.add(event{kind: record.Gap, from: from, to: to}) }
+
+// Chunk plays a verified chunk. Numbers rise, and those passed over were given to Gap.
+func (h *Hub) Chunk(c *chunk.Chunk) {
+	h.add(event{kind: record.Chunk, from: c.Seq, to: c.Seq, chunk: c})
+}
+
+// Close ends every response once it has sent what was played.
+func (h *Hub) Close() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = true
+	h.wake()
+}
+
+// Status returns the hub's figures.
+func (h *Hub) Status() Status {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	status := h.status
+	status.Streams = len(h.streams)
+	return status
+}
+
+func (h *Hub) add(e event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch e.kind {
+	case record.State:
+		if e.state == h.newest.state {
+			return
+		}
+	case record.Gap:
+		h.status.Gaps++
+		h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
+	case record.Chunk:
+		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
+	}
+	if h.newest.next == 0 {
+		h.first = e.from
+	}
+	e.at = time.Now()
+	h.events = append(h.events, e)
+	h.newest.pass(e)
+	for len(h.events) > keptEvents || h.chunks > keptChunks || h.bytes > keptBytes && h.chunks > 1 {
+		old := h.events[0]
+		if old.chunk != nil {
+			h.chunks, h.bytes = h.chunks-1, h.bytes-int(old.chunk.Size)
+		}
+		h.oldest.pass(old)
+		h.events[0] = event{}
+		h.events = h.events[1:]
+	}
+	h.wake()
+}
+
+func (h *Hub) wake() {
+	if h.changed != nil {
+		close(h.changed)
+		h.changed = nil
+	}
+}
+
+func (h *Hub) now() position {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.newest
+}
+
+// read returns the event at p and moves p past it. In place of events that the hub has let go, it
+// returns the state that they left and a gap that covers their numbers. It reports false if p is
+// the newest position.
+func (h *Hub) read(p *position) (event, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p.index < h.oldest.index {
+		if p.state != h.oldest.state {
+			p.state = h.oldest.state
+			return event{kind: record.State, state: p.state}, true
+		}
+		from := max(p.next, h.first)
+		if *p = h.oldest; from < p.next {
+			return event{kind: record.Gap, from: from, to: p.next - 1}, true
+		}
+	}
+	if p.index == h.newest.index {
+		return event{}, false
+	}
+	e := h.events[p.index-h.oldest.index]
+	p.pass(e)
+	return e, true
+}
+
+// wait returns nil once there is an event after p.
+func (h *Hub) wait(ctx context.Context, p position) error {
+	h.mu.Lock()
+	if h.changed == nil {
+		h.changed = make(chan struct{})
+	}
+	ready, closed, changed := p.index < h.newest.index, h.closed, h.changed
+	h.mu.Unlock()
+	switch {
+	case ready:
+		return nil
+	case closed:
+		return errClosed
+	}
+	select {
+	case <-changed:
+		return h.wait(ctx, p)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,193 @@
+package play
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+)
+
+var epoch = time.Date(2027, 8, 2, 10, 0, 0, 0, time.UTC)
+
+// chunkOf splits data into slices, as the tree does. Chunk n is made n seconds after epoch.
+func chunkOf(seq uint64, data []byte) *chunk.Chunk {
+	c := &chunk.Chunk{Header: chunk.Header{Seq: seq, Size: uint32(len(data)), Time: unit.Instant(epoch.UnixNano()).Add(time.Duration(seq) * time.Second)}}
+	for ; len(data) > 8000; data = data[8000:] {
+		c.Parts = append(c.Parts, data[:8000])
+	}
+	c.Parts = append(c.Parts, data)
+	return c
+}
+
+type server struct {
+	*Hub
+	t   testing.TB
+	url string
+}
+
+func serve(t testing.TB) *server {
+	hub, mux := New(), http.NewServeMux()
+	hub.Register(mux)
+	hub.State(playout.Live)
+	s := httptest.NewServer(mux)
+	t.Cleanup(s.Close)
+	t.Cleanup(hub.Close)
+	return &server{hub, t, s.URL}
+}
+
+func (s *server) open(path string) *http.Response {
+	s.t.Helper()
+	resp, err := http.Get(s.url + path)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() { resp.Body.Close() })
+	return resp
+}
+
+func (s *server) get(path string, status int) []byte {
+	s.t.Helper()
+	resp := s.open(path)
+	body, err := io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode != status {
+		s.t.Fatalf("GET %s: %s, %v: %.200s", path, resp.Status, err, body)
+	}
+	return body
+}
+
+func TestPlayed(t *testing.T) {
+	s := serve(t)
+	s.Chunk(chunkOf(39, []byte("before the client came")))
+	resp := s.open("/played")
+	s.Chunk(chunkOf(40, []byte("one\n")))
+	s.State("behind")
+	s.State("behind")
+	s.Gap(41, 42)
+	s.Chunk(chunkOf(43, nil))
+	s.Close()
+	want := `{"event":"state","state":"live"}
+{"event":"chunk","seq":40,"size":4}
+one
+{"event":"state","state":"behind"}
+{"event":"gap","from":41,"to":42}
+{"event":"chunk","seq":43,"size":0}
+`
+	if got, err := io.ReadAll(resp.Body); err != nil || string(got) != want {
+		t.Errorf("got %q, %v", got, err)
+	}
+	if status := s.Status(); status.Gaps != 1 || status.LastGapFrom != 41 || status.LastGapTo != 42 {
+		t.Errorf("status %+v", status)
+	}
+}
+
+// However slowly a client reads, each number after it came is accounted for once and in order, it
+// learns the present state, and the hub stays within its bounds.
+func TestEveryNumberIsAccountedFor(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, state := New(), playout.Joining
+		seq := rapid.Uint64Range(0, 1000).Draw(t, "first")
+		add := func(t *rapid.T) {
+			switch rapid.IntRange(0, 3).Draw(t, "kind") {
+			case 0:
+				state = rapid.SampledFrom([]playout.State{playout.Live, playout.Behind}).Draw(t, "state")
+				h.State(state)
+			case 1:
+				h.Gap(seq, seq+2)
+				seq += 3
+			default:
+				h.Chunk(&chunk.Chunk{Header: chunk.Header{Seq: seq, Size: rapid.Uint32Range(0, chunk.MaxSize).Draw(t, "size")}})
+				seq++
+			}
+			if len(h.events) > keptEvents || h.chunks > keptChunks || h.bytes > keptBytes {
+				t.Fatalf("%d events, %d chunks, %d bytes", len(h.events), h.chunks, h.bytes)
+			}
+		}
+		for range rapid.IntRange(0, 3).Draw(t, "before") {
+			add(t)
+		}
+		at, next, known := h.now(), seq, state
+		read := func() bool {
+			e, ok := h.read(&at)
+			if e.kind == record.State {
+				known = e.state
+			} else if ok {
+				if e.from != next || e.to < e.from {
+					t.Fatalf("got %+v, want number %d next", e, next)
+				}
+				next = e.to + 1
+			}
+			return ok
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": add,
+			"add many": func(t *rapid.T) {
+				for range 25 {
+					add(t)
+				}
+			},
+			"read": func(*rapid.T) { read() },
+		})
+		for read() {
+		}
+		if next != seq || known != state {
+			t.Fatalf("the client is at %d, %s; the hub at %d, %s", next, known, seq, state)
+		}
+	})
+}
+
+func TestAStuckClientHoldsNobodyUp(t *testing.T) {
+	s := serve(t)
+	stuck, brisk := record.NewReader(s.open("/played").Body), record.NewReader(s.open("/played").Body)
+	brisk.Next()
+	const chunks = 100
+	data := bytes.Repeat([]byte("x"), 1<<20)
+	for seq := range uint64(chunks) {
+		s.Chunk(chunkOf(seq+1, data))
+		if rec, err := brisk.Next(); err != nil || rec.Seq != seq+1 {
+			t.Fatal(rec, err)
+		}
+	}
+	gaps := 0
+	stuck.Next()
+	for next := uint64(1); next <= chunks; {
+		switch rec, err := stuck.Next(); {
+		case err == nil && rec.Event == record.State: // it is told that it is behind
+		case err == nil && rec.Event == record.Gap && rec.From == next:
+			gaps, next = gaps+1, rec.To+1
+		case err == nil && rec.Event == record.Chunk && rec.Seq == next:
+			next++
+		default:
+			t.Fatalf("got %+v, %v; want number %d", rec, err, next)
+		}
+	}
+	if gaps == 0 {
+		t.Error("the hub kept 100 MB for one client")
+	}
+}
+
+func TestClientsAreBounded(t *testing.T) {
+	s := serve(t)
+	for range maxStreams {
+		s.open("/played")
+	}
+	if body := s.get("/live.ts", http.StatusServiceUnavailable); !bytes.Contains(body, fmt.Append(nil, maxStreams)) {
+		t.Errorf("told %q", body)
+	}
+}
+
+func TestUnwatchedChunksCostNoCopy(t *testing.T) {
+	h, c := New(), chunkOf(1, make([]byte, 250000))
+	if allocs := testing.AllocsPerRun(1000, func() { h.Chunk(c) }); allocs >= 1 {
+		t.Errorf("%v allocations a chunk", allocs)
+	}
+}

@@ -1,0 +1,124 @@
+package play
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/stream/media"
+)
+
+const (
+	// liveTarget is the live playlist's target duration, which must never change. Players stop when a
+	// playlist stands still for 1.5 of these, and start three behind. At 1 s a chunk that is half a
+	// second late would stop them, and at 3 s they would start beyond the 8 s that counts as live.
+	liveTarget = 2 * time.Second
+	// holdBack is the least that RFC 8216 allows for a playlist's length, and from its start point to its end.
+	holdBack = 3 * liveTarget
+	// playlistLength is the fewest segments that Apple's authoring rules allow. VLC starts further behind on more.
+	playlistLength = 6
+	// longestPlaylist reaches from holdBack to a keyframe even at OBS's default of one in 8.3 s.
+	longestPlaylist = holdBack + 9*time.Second
+	// keptFiles is how long a file stays: while it is listed, and then for its own length and the playlist's.
+	keptFiles = 2 * (longestPlaylist + 2*liveTarget)
+)
+
+// liveFile is a media segment of the live playlist. It is immutable.
+type liveFile struct {
+	// number has no holes, since players stick on a missing segment. So it is not the chunk's.
+	number        uint64
+	breaks        uint64 // its discontinuity sequence number
+	init          uint64 // the number of the first file with these settings
+	settings      media.Settings
+	keyframe      bool
+	time          time.Time     // on the origin's clock
+	start, length time.Duration // start is the sum of the lengths before it
+	mp4           func() ([]byte, error)
+}
+
+// liveList is the recent files, oldest first.
+type liveList []*liveFile
+
+// filesOf returns the files of chunk seq, which come after last. There is one unless the chunk is
+// longer than the target duration allows.
+func filesOf(seq uint64, signed time.Time, seg *media.Segment, last *liveFile) (files liveList) {
+	count := 1
+	if length := seg.Length().Duration(); length.Round(time.Second) > liveTarget {
+		count = int((length + liveTarget - 1) / liveTarget)
+	}
+	length := seg.Length().Duration() / time.Duration(count)
+	for i, part := range seg.Split(count) {
+		// Starting from the chunk's number makes both sequences rise across restarts of this viewer.
+		f := &liveFile{number: seq, breaks: seq, init: seq, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
+			time: signed.Add(time.Duration(i) * length), length: length}
+		if last != nil {
+			f.number, f.breaks, f.init, f.start = last.number+1, last.breaks, last.init, last.start+last.length
+			if part.Break {
+				f.breaks++
+			}
+			if !f.settings.Equal(last.settings) {
+				f.init = f.number
+			}
+		}
+		f.mp4 = sync.OnceValues(func() ([]byte, error) { return part.MP4(uint32(f.number)) })
+		files, last = append(files, f), f
+	}
+	return files
+}
+
+// with returns a new list that has more files, and lacks those that no player may still ask for.
+func (l liveList) with(more liveList) liveList {
+	l = slices.Concat(l, more)
+	for len(l) > playlistLength && l.fromEnd(0) > keptFiles {
+		l = l[1:]
+	}
+	return l
+}
+
+func (l liveList) last() *liveFile { return l[len(l)-1] }
+
+func (l liveList) reaches(number uint64) bool { return len(l) > 0 && l.last().number >= number }
+
+// fromEnd is the time from the start of file i to the end of the list.
+func (l liveList) fromEnd(i int) time.Duration { return l.last().start + l.last().length - l[i].start }
+
+// keyframeBefore returns the newest keyframe that is at least distance from the end, or -1.
+func (l liveList) keyframeBefore(distance time.Duration) int {
+	for i := len(l) - 1; i >= 0 && l.fromEnd(i) <= longestPlaylist; i-- {
+		if l[i].keyframe && l.fromEnd(i) >= distance {
+			return i
+		}
+	}
+	return -1
+}
+
+// window returns the files to list. Its first file never moves back.
+func (l liveList) window() liveList {
+	first := max(0, len(l)-playlistLength)
+	for first > 0 && l.fromEnd(first) < holdBack {
+		first--
+	}
+	if key := l.keyframeBefore(holdBack + startInside); key >= 0 && !l[first:].allKeyframes() {
+		first = min(first, key)
+	}
+	return l[first:]
+}
+
+func (l liveList) allKeyframes() bool {
+	return !slices.ContainsFunc(l, func(f *liveFile) bool { return !f.keyframe })
+}
+
+// start returns the file at which a new player should start, or -1 if the player may choose. hls.js
+// would start anywhere, and show no picture until the next keyframe.
+func (l liveList) start(forPage bool) int {
+	switch {
+	case l.allKeyframes():
+		return -1
+	case forPage: // the newest keyframe, or the one before while the newest has no file after it
+		if key := l.keyframeBefore(l.last().length + 1); key >= 0 {
+			return key
+		}
+		return l.keyframeBefore(0)
+	}
+	return l.keyframeBefore(holdBack + startInside)
+}

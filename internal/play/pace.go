@@ -1,0 +1,54 @@
+package play
+
+import (
+	"time"
+
+	"umbra/internal/play/record"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// SendBuffer is the most that the system should queue for one client. Its
+	// default of several megabytes would hide a slow reader for half a minute.
+	SendBuffer = 128 << 10
+	// A reader is behind once a chunk has waited this long for it.
+	lateAfter = 2 * time.Second
+	// It is live again after catchUpChunks in a row have each waited less than
+	// promptWithin. One is too few, since the system's buffers may still be full.
+	promptWithin  = 500 * time.Millisecond
+	catchUpChunks = 3
+)
+
+// readerPace turns the viewer's state into that of one reader of /played, which
+// is behind also when the viewer is live and the reader takes its chunks late.
+type readerPace struct {
+	viewer  playout.State
+	told    playout.State
+	toCatch int // prompt chunks still needed to count as live
+}
+
+// recordsFor returns the records to send for an event.
+func (p *readerPace) recordsFor(e event, now time.Time) (records []event) {
+	switch waited := now.Sub(e.at); {
+	case e.kind == record.State:
+		p.viewer = e.state
+	case e.at.IsZero(), waited > lateAfter: // a gap without a time stands for what this reader missed
+		p.toCatch = catchUpChunks
+	case e.kind != record.Chunk || p.toCatch == 0:
+	case waited < promptWithin:
+		p.toCatch--
+	default:
+		p.toCatch = catchUpChunks
+	}
+	state := p.viewer
+	if state == playout.Live && p.toCatch > 0 {
+		state = playout.Behind
+	}
+	if state != p.told {
+		p.told, records = state, append(records, event{kind: record.State, state: state})
+	}
+	if e.kind != record.State {
+		records = append(records, e)
+	}
+	return records
+}

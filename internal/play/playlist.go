@@ -1,0 +1,69 @@
+package play
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// startInside keeps rounding from moving a start into the segment before.
+const startInside = 50 * time.Millisecond
+
+// playlist is an HLS media playlist. It is written here because gohlslib's allows only one
+// EXT-X-MAP, and the settings may change from one segment to the next.
+//
+// Lost chunks are left out and followed by EXT-X-DISCONTINUITY. That is the only marking that
+// hls.js, VLC and mpv all play through: VLC sticks on EXT-X-GAP and on a 404.
+type playlist struct {
+	number uint64 // of the first item
+	breaks uint64 // discontinuities up to the first item
+	live   bool
+	ended  bool
+	items  []item
+}
+
+type item struct {
+	uri, initURI string
+	isBreak      bool
+	isStart      bool      // a new player should start here
+	time         time.Time // of its first byte, on the origin's clock; the page measures lag from it
+	length       time.Duration
+}
+
+func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
+	target := liveTarget // live items never exceed it
+	var elapsed time.Duration
+	startTag := ""
+	for _, it := range p.items {
+		if it.isStart {
+			startTag = fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", (elapsed + startInside).Seconds())
+		}
+		elapsed += it.length
+		target = max(target, it.length.Round(time.Second))
+	}
+	var b bytes.Buffer
+	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%d\n", target/time.Second)
+	if p.live {
+		b.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n" + startTag)
+	} else {
+		b.WriteString("#EXT-X-PLAYLIST-TYPE:VOD\n")
+	}
+	fmt.Fprintf(&b, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", p.number, p.breaks)
+	initURI := ""
+	for _, it := range p.items {
+		if it.isBreak {
+			b.WriteString("#EXT-X-DISCONTINUITY\n")
+		}
+		if it.initURI != initURI {
+			initURI = it.initURI
+			fmt.Fprintf(&b, "#EXT-X-MAP:URI=%q\n", initURI)
+		}
+		fmt.Fprintf(&b, "#EXT-X-PROGRAM-DATE-TIME:%s\n#EXTINF:%.5f,\n%s\n",
+			it.time.UTC().Format("2006-01-02T15:04:05.000Z"), it.length.Seconds(), it.uri)
+	}
+	if p.ended {
+		b.WriteString("#EXT-X-ENDLIST\n")
+	}
+	serveBytes(w, r, "application/vnd.apple.mpegurl", b.Bytes())
+}

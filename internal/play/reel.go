@@ -1,0 +1,124 @@
+package play
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// keptSegments is how far a /live.ts client may fall behind before it skips to live.
+	keptSegments = 13
+	// joinBacklog is how many segments back a new /live.ts client may start, to find a keyframe.
+	// It would stay that far behind for good, so beyond this it waits for the next keyframe.
+	joinBacklog = 3
+)
+
+// segment is a chunk that players can decode. It is immutable.
+type segment struct {
+	*media.Segment
+	number uint64 // counts from the first chunk's, with no holes
+}
+
+// reel is the hub's recent chunks as segments. All players share it, and it moves only when one of
+// them looks.
+type reel struct {
+	hub *Hub
+
+	mu       sync.Mutex
+	current  view
+	splicer  media.Splicer
+	last     *segment
+	lastFile *liveFile
+}
+
+// view is the reel at one moment.
+type view struct {
+	segments []*segment // for /live.ts
+	files    liveList   // for HLS
+	at       position   // how far the hub was read
+	problem  error      // why the last chunk could not be parsed
+}
+
+func (v view) ended() bool { return v.at.state == playout.Ended }
+
+// view brings the reel up to date. The result is the caller's to keep.
+func (r *reel) view() view {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for {
+		before := r.current.at.index
+		e, ok := r.hub.read(&r.current.at)
+		if !ok {
+			return r.current
+		}
+		if r.current.at.index > before+1 { // nobody looked for a while: what we have is stale
+			r.current.segments, r.current.files = nil, nil
+		}
+		if e.chunk != nil {
+			r.add(e.chunk)
+		}
+	}
+}
+
+func (r *reel) add(c *chunk.Chunk) {
+	content, err := media.Parse(c.Bytes())
+	if r.current.problem = err; err != nil {
+		return
+	}
+	spliced := r.splicer.Add(c.Seq, content)
+	if spliced == nil {
+		return
+	}
+	files := filesOf(c.Seq, time.Unix(0, int64(c.Time)), spliced, r.lastFile)
+	r.current.files, r.lastFile = r.current.files.with(files), files.last()
+
+	seg := &segment{Segment: spliced, number: c.Seq}
+	if r.last != nil {
+		seg.number = r.last.number + 1
+	}
+	r.last = seg
+	// A fresh array each time, since views share the old one.
+	kept := r.current.segments
+	r.current.segments = append(kept[max(0, len(kept)+1-keptSegments):len(kept):len(kept)], seg)
+}
+
+// after returns the segment that a continuous stream should send after last, or nil if it must
+// wait. A client that is new (last is nil), or has fallen off the reel, goes on from a recent keyframe.
+func (v view) after(last *segment) *segment {
+	if last != nil {
+		if seg := v.find(last.number + 1); seg != nil {
+			return seg
+		}
+	}
+	for i := len(v.segments) - 1; i >= max(0, len(v.segments)-joinBacklog); i-- {
+		if seg := v.segments[i]; seg.Keyframe() && (last == nil || seg.number > last.number) {
+			return seg
+		}
+	}
+	return nil
+}
+
+func (v view) find(number uint64) *segment {
+	for _, seg := range v.segments {
+		if seg.number == number {
+			return seg
+		}
+	}
+	return nil
+}
+
+// whyEmpty explains a view with no segments to a person.
+func (v view) whyEmpty() string {
+	switch {
+	case errors.Is(v.problem, media.ErrNotMedia):
+		return "This broadcast carries no video. Its chunks are at /played."
+	case v.problem != nil:
+		return "The video cannot be played: " + v.problem.Error()
+	}
+	return "There is no picture yet. The viewer's state is " + string(v.at.state) + "."
+}

@@ -1,0 +1,150 @@
+package play
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"umbra/internal/stream/media"
+)
+
+// longestChunk is the most by which one chunk's time may follow another's in an unbroken stream.
+const longestChunk = 1500 * time.Millisecond
+
+// Entry is what a catalogue knows about a chunk without reading it.
+type Entry struct {
+	Seq      uint64
+	Time     time.Time // the signed time
+	Keyframe bool
+	Break    bool // its encoder, settings or clock are new
+}
+
+// Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
+// which names files beside itself and passes its query on to them. Listing reads no chunk, and a
+// segment reads one, or two if it is no keyframe.
+type Replay struct {
+	Entries []Entry // by rising Seq
+	// Load returns a chunk's verified bytes.
+	Load func(ctx context.Context, seq uint64) ([]byte, error)
+}
+
+func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if strings.HasSuffix(r.URL.Path, ".m3u8") {
+		rp.servePlaylist(w, r)
+		return
+	}
+	seq, isInit, ok := parseFileName(path.Base(r.URL.Path))
+	i, found := slices.BinarySearchFunc(rp.Entries, seq, func(e Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	key := rp.keyframeOf(i)
+	if !ok || !found || key < 0 {
+		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
+		return
+	}
+	seg, err := rp.segment(r.Context(), seq, rp.Entries[key].Seq)
+	switch {
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusBadGateway)
+	case isInit:
+		serveMP4(w, r, seg.Settings.Init)
+	default:
+		seg.Break = seg.Break || rp.resumes(i)
+		serveMP4(w, r, func() ([]byte, error) { return seg.MP4(uint32(seq)) })
+	}
+}
+
+// follows reports whether no chunk is missing just before entry i.
+func (rp Replay) follows(i int) bool {
+	return i > 0 && i < len(rp.Entries) && rp.Entries[i].Seq == rp.Entries[i-1].Seq+1
+}
+
+// step returns the time from the entry before i to i, or zero if the stream broke or paused there.
+func (rp Replay) step(i int) time.Duration {
+	if rp.follows(i) {
+		if step := rp.Entries[i].Time.Sub(rp.Entries[i-1].Time); step > 0 && step <= longestChunk {
+			return step
+		}
+	}
+	return 0
+}
+
+// keyframeOf returns the entry from which entry i can be decoded, or -1.
+func (rp Replay) keyframeOf(i int) int {
+	for ; i < len(rp.Entries); i-- {
+		if rp.Entries[i].Keyframe {
+			return i
+		} else if !rp.follows(i) {
+			break
+		}
+	}
+	return -1
+}
+
+// resumes reports whether entry i starts an unbroken stretch of the replay.
+func (rp Replay) resumes(i int) bool {
+	return rp.Entries[i].Keyframe && (rp.Entries[i].Break || rp.step(i) == 0 || rp.keyframeOf(i-1) < 0)
+}
+
+func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
+	query := ""
+	if q := r.URL.Query().Encode(); q != "" {
+		query = "?" + q
+	}
+	list := playlist{ended: true}
+	initURI, decodable := "", false
+	for i, e := range rp.Entries {
+		if decodable = e.Keyframe || decodable && rp.follows(i); !decodable {
+			continue
+		}
+		resumes := rp.resumes(i)
+		if resumes {
+			initURI = fmt.Sprintf("%d.mp4%s", e.Seq, query)
+		}
+		list.items = append(list.items, item{
+			uri:     fmt.Sprintf("%d.m4s%s", e.Seq, query),
+			initURI: initURI,
+			isBreak: resumes && len(list.items) > 0,
+			time:    e.Time,
+			length:  cmp.Or(rp.step(i+1), time.Second),
+		})
+	}
+	if len(list.items) == 0 {
+		http.Error(w, "Nothing of the show is archived in that span.", http.StatusNotFound)
+		return
+	}
+	list.serve(w, r)
+}
+
+// segment makes the segment of chunk seq, whose settings are in chunk key.
+func (rp Replay) segment(ctx context.Context, seq, key uint64) (*media.Segment, error) {
+	content, err := rp.content(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	settings := content.Settings
+	if settings == nil {
+		return nil, fmt.Errorf("chunk %d does not start with a keyframe", key)
+	}
+	if seq != key {
+		if content, err = rp.content(ctx, seq); err != nil {
+			return nil, err
+		}
+	}
+	return media.Standalone(content, *settings), nil
+}
+
+func (rp Replay) content(ctx context.Context, seq uint64) (media.Content, error) {
+	data, err := rp.Load(ctx, seq)
+	if err != nil {
+		return media.Content{}, fmt.Errorf("fetching chunk %d: %w", seq, err)
+	}
+	content, err := media.Parse(data)
+	if err != nil {
+		return media.Content{}, fmt.Errorf("chunk %d: %w", seq, err)
+	}
+	return content, nil
+}

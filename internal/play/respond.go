@@ -1,0 +1,65 @@
+package play
+
+// What the responses of the live stream and of the replay share.
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// maxStreams bounds the endless responses, and the playlist requests that wait, at one time.
+	maxStreams = 256
+	// writeLimit drops a client that takes longer than this over one chunk.
+	writeLimit = 30 * time.Second
+)
+
+// counted turns clients away beyond maxStreams.
+func (h *Hub) counted(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case h.streams <- struct{}{}:
+			defer func() { <-h.streams }()
+			next(w, r)
+		default:
+			unavailable(w, fmt.Sprintf("This viewer already serves %d players. Run another.", maxStreams))
+		}
+	}
+}
+
+func unavailable(w http.ResponseWriter, why string) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, why, http.StatusServiceUnavailable)
+}
+
+func setLiveHeaders(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Cache-Control", "no-store")
+}
+
+// parseFileName reads NUMBER.m4s, a segment, or NUMBER.mp4, an initialisation segment.
+func parseFileName(name string) (number uint64, isInit, ok bool) {
+	digits, ext, _ := strings.Cut(name, ".")
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, ext == "mp4", err == nil && (ext == "mp4" || ext == "m4s")
+}
+
+func serveMP4(w http.ResponseWriter, r *http.Request, write func() ([]byte, error)) {
+	data, err := write()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	serveBytes(w, r, "video/mp4", data)
+}
+
+func serveBytes(w http.ResponseWriter, r *http.Request, contentType string, data []byte) {
+	setLiveHeaders(w, contentType)
+	// net/http lifts the deadline when the response is done.
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeLimit))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+}

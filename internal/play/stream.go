@@ -1,0 +1,107 @@
+package play
+
+// The two endless responses.
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"umbra/internal/play/record"
+	"umbra/internal/stream/media"
+)
+
+const (
+	// streamBuffer gathers a chunk's slices, or its 188-byte packets, into few system calls.
+	streamBuffer = 64 << 10
+	// keepAlive is the longest silence on /live.ts. mpv hangs up after a minute of it.
+	keepAlive = 5 * time.Second
+)
+
+// stream is an endless response body.
+type stream struct {
+	*bufio.Writer
+	control *http.ResponseController
+	sentAt  time.Time
+}
+
+func newStream(w http.ResponseWriter, contentType string) *stream {
+	setLiveHeaders(w, contentType)
+	return &stream{Writer: bufio.NewWriterSize(w, streamBuffer), control: http.NewResponseController(w)}
+}
+
+// send runs write, and delivers what it wrote within writeLimit.
+func (s *stream) send(write func() error) error {
+	s.sentAt = time.Now()
+	s.control.SetWriteDeadline(s.sentAt.Add(writeLimit))
+	defer s.control.SetWriteDeadline(time.Time{})
+	if err := write(); err != nil {
+		return err
+	}
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	return s.control.Flush()
+}
+
+func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
+	out, at := newStream(w, "application/octet-stream"), h.now()
+	if r.Method == http.MethodHead {
+		return
+	}
+	var pace readerPace
+	for e := (event{kind: record.State, state: at.state}); ; e, _ = h.read(&at) {
+		for _, next := range pace.recordsFor(e, time.Now()) {
+			if out.send(func() error { return next.write(out) }) != nil {
+				return
+			}
+		}
+		if h.wait(r.Context(), at) != nil {
+			return
+		}
+	}
+}
+
+func (e event) write(w io.Writer) error {
+	switch e.kind {
+	case record.State:
+		return record.WriteState(w, string(e.state))
+	case record.Gap:
+		return record.WriteGap(w, e.from, e.to)
+	case record.Chunk:
+		return record.WriteChunk(w, e.from, e.chunk.Parts...)
+	}
+	return nil
+}
+
+// serveTS stays open through gaps and restarts, and ends with the broadcast.
+func (h *Hub) serveTS(w http.ResponseWriter, r *http.Request) {
+	out := newStream(w, "video/mp2t")
+	ts, err := media.NewTSWriter(out)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	if r.Method == http.MethodHead || out.send(func() error { return nil }) != nil {
+		return
+	}
+	for last := (*segment)(nil); err == nil; {
+		view := h.reel.view()
+		if seg := view.after(last); seg != nil {
+			last, err = seg, out.send(func() error { return ts.Write(seg.Segment, nil) })
+		} else if view.ended() {
+			return
+		} else if err = h.waitUntil(r.Context(), view.at, out.sentAt.Add(keepAlive)); errors.Is(err, context.DeadlineExceeded) {
+			err = out.send(ts.Pad)
+		}
+	}
+}
+
+func (h *Hub) waitUntil(ctx context.Context, p position, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return h.wait(ctx, p)
+}

@@ -1,0 +1,74 @@
+// Package chunk defines what the origin signs: chunks, and the slices that they travel in.
+package chunk
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"umbra/internal/base/unit"
+)
+
+// MaxSize is the largest chunk, in bytes.
+const MaxSize = 16 << 20
+
+// ErrForged reports bytes that the broadcast's origin did not sign.
+var ErrForged = errors.New("not signed by the origin")
+
+// Flags say what a chunk is to a player.
+type Flags uint8
+
+// Keyframe marks a chunk at which a player can start.
+const Keyframe Flags = 1
+
+// Header is what a chunk's signature covers, along with the broadcast's key.
+type Header struct {
+	Run   uint64       // drawn at random at each start of the origin
+	Seq   uint64       // rises for ever, across runs too
+	Time  unit.Instant // of the chunk's first byte, on the origin's clock (Unix nanoseconds)
+	Flags Flags
+	Size  uint32
+	Hash  [sha256.Size]byte
+}
+
+// Chunk is a whole verified second of the stream. It is immutable and may be shared.
+type Chunk struct {
+	Header
+	Sig [ed25519.SignatureSize]byte
+	// Parts are the chunk's bytes in order. They alias the slices, so nothing is copied.
+	Parts [][]byte
+	// Proof is that of its last slice, in a chunk that a Verifier has put together.
+	Proof Proof
+}
+
+// Bytes returns a copy of the chunk's bytes in one piece.
+func (c *Chunk) Bytes() []byte { return slices.Concat(c.Parts...) }
+
+// Verify checks that the origin signed h. It says nothing of any bytes: compare h.Hash.
+func (h *Header) Verify(origin ed25519.PublicKey, sig [ed25519.SignatureSize]byte) error {
+	return NewVerifier(origin).Statement(chunkDomain, h.signed(), sig)
+}
+
+func (h *Header) signed() []byte {
+	b := make([]byte, 0, 61)
+	b = binary.BigEndian.AppendUint64(b, h.Run)
+	b = binary.BigEndian.AppendUint64(b, h.Seq)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
+	b = append(b, byte(h.Flags))
+	b = binary.BigEndian.AppendUint32(b, h.Size)
+	return append(b, h.Hash[:]...)
+}
+
+// unsigned returns the chunk that the parts make under h, with Size and Hash filled in.
+func unsigned(h Header, parts [][]byte) *Chunk {
+	sum := sha256.New()
+	h.Size = 0
+	for _, p := range parts {
+		sum.Write(p)
+		h.Size += uint32(len(p))
+	}
+	sum.Sum(h.Hash[:0])
+	return &Chunk{Header: h, Parts: parts}
+}

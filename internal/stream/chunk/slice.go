@@ -1,0 +1,121 @@
+package chunk
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"umbra/internal/base/unit"
+)
+
+// Pos is a slice's place in the broadcast. The high half is the epoch, which rises
+// whenever the chunk numbers jump; the low half counts the epoch's slices without holes.
+// Later slices compare greater, across runs too. Zero is no place.
+type Pos uint64
+
+// FirstPos returns the place of an epoch's first slice.
+func FirstPos(epoch uint32) Pos { return Pos(epoch) << 32 }
+
+// Epoch returns the high half of p.
+func (p Pos) Epoch() uint32 { return uint32(p >> 32) }
+
+func (p Pos) String() string { return fmt.Sprintf("%d.%d", p.Epoch(), uint32(p)) }
+
+// Marks say what a slice is to the tree.
+type Marks uint8
+
+// A slice without a payload is a tick: the origin signs one whenever it has had
+// nothing to send for a moment, so a healthy tree always makes progress.
+const (
+	Last  Marks = 1 << iota // ends its chunk, and carries the chunk's signature
+	Idle                    // the source is silent
+	Ended                   // the operator ended the broadcast
+)
+
+// Sizes of a slice's parts, in bytes.
+const (
+	headerSize = 1 + 8 + 8 + 8 + 2 + 8 + 2
+	// Overhead is what every slice carries beside its payload.
+	Overhead = headerSize + ed25519.SignatureSize
+	// SealSize is what a Last slice carries on top of that.
+	SealSize = 8 + 1 + ed25519.SignatureSize
+	// ProofSize is the size of a Proof.
+	ProofSize = Overhead + sha256.Size
+)
+
+// rateStep is the unit of the declared rate in a slice's header.
+const rateStep = 10 * unit.Kbps
+
+// MaxRate is the highest stream rate that an origin can declare.
+const MaxRate = 50 * unit.Mbps
+
+// SliceHeader is the fixed part of a slice.
+type SliceHeader struct {
+	Marks Marks
+	Pos   Pos
+	Run   uint64
+	Seq   uint64       // the chunk that it is part of; between chunks, the next one
+	Index uint16       // slices since the chunk's first; zero between chunks
+	Time  unit.Instant // when it was signed, on the origin's clock
+	Rate  unit.Rate    // the stream's declared rate
+}
+
+// Slice is a verified part of a chunk. It is immutable and may be shared.
+type Slice struct {
+	SliceHeader
+	// Raw is the slice as it travels: header, payload, seal if Last, signature.
+	Raw []byte
+}
+
+// ChunkStart returns the place of the first slice of the chunk.
+func (h *SliceHeader) ChunkStart() Pos { return h.Pos - Pos(h.Index) }
+
+// Payload returns the slice's share of the chunk's bytes.
+func (s *Slice) Payload() []byte {
+	body := bodyOf(s.Raw)
+	if s.Marks&Last != 0 {
+		return body[:len(body)-SealSize]
+	}
+	return body
+}
+
+// Proof shows a slice's header to be the origin's, without the payload.
+type Proof [ProofSize]byte
+
+// Proof returns the slice's header, the hash of its body and its signature.
+func (s *Slice) Proof() Proof { return proofOf(s.Raw) }
+
+func proofOf(raw []byte) (p Proof) {
+	sum := sha256.Sum256(bodyOf(raw))
+	copy(p[:], raw[:headerSize])
+	copy(p[headerSize:], sum[:])
+	copy(p[headerSize+sha256.Size:], raw[len(raw)-ed25519.SignatureSize:])
+	return p
+}
+
+func (p *Proof) signed() []byte { return p[:headerSize+sha256.Size] }
+
+func bodyOf(raw []byte) []byte { return raw[headerSize : len(raw)-ed25519.SignatureSize] }
+
+func (h *SliceHeader) appendTo(b []byte) []byte {
+	b = append(b, byte(h.Marks))
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Pos))
+	b = binary.BigEndian.AppendUint64(b, h.Run)
+	b = binary.BigEndian.AppendUint64(b, h.Seq)
+	b = binary.BigEndian.AppendUint16(b, h.Index)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
+	return binary.BigEndian.AppendUint16(b, uint16((h.Rate+rateStep-1)/rateStep))
+}
+
+func parseHeader(b []byte) SliceHeader {
+	return SliceHeader{
+		Marks: Marks(b[0]),
+		Pos:   Pos(binary.BigEndian.Uint64(b[1:])),
+		Run:   binary.BigEndian.Uint64(b[9:]),
+		Seq:   binary.BigEndian.Uint64(b[17:]),
+		Index: binary.BigEndian.Uint16(b[25:]),
+		Time:  unit.Instant(binary.BigEndian.Uint64(b[27:])),
+		Rate:  unit.Rate(binary.BigEndian.Uint16(b[35:])) * rateStep,
+	}
+}

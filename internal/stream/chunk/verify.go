@@ -1,0 +1,76 @@
+package chunk
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+
+	"umbra/internal/base/unit"
+)
+
+// Verifier checks what claims to come from one broadcast's origin. Every failure
+// is ErrForged. It is an interface so that a simulator can share results between peers.
+type Verifier interface {
+	// Slice checks a slice as it travels, and keeps raw.
+	Slice(raw []byte) (*Slice, error)
+	// Chunk checks the chunk that the slices make, first to last. It does not keep the list.
+	Chunk(slices []*Slice) (*Chunk, error)
+	// Statement checks what Signer.Statement signed.
+	Statement(d Domain, body []byte, sig [ed25519.SignatureSize]byte) error
+}
+
+// NewVerifier returns the Verifier for the origin with the given key.
+func NewVerifier(origin ed25519.PublicKey) Verifier { return keyVerifier{origin} }
+
+// Open checks a proof and returns the header that it proves.
+func (p *Proof) Open(v Verifier) (SliceHeader, error) {
+	sig := [ed25519.SignatureSize]byte(p[ProofSize-ed25519.SignatureSize:])
+	if err := v.Statement(sliceDomain, p.signed(), sig); err != nil {
+		return SliceHeader{}, err
+	}
+	return parseHeader(p[:]), nil
+}
+
+type keyVerifier struct{ origin ed25519.PublicKey }
+
+func (v keyVerifier) Statement(d Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
+	if !ed25519.Verify(v.origin, statement(v.origin, d, body), sig[:]) {
+		return ErrForged
+	}
+	return nil
+}
+
+func (v keyVerifier) Slice(raw []byte) (*Slice, error) {
+	if len(raw) < Overhead || Marks(raw[0])&Last != 0 && len(raw) < Overhead+SealSize {
+		return nil, ErrForged
+	}
+	proof := proofOf(raw)
+	h, err := proof.Open(v)
+	if err != nil {
+		return nil, err
+	}
+	return &Slice{SliceHeader: h, Raw: raw}, nil
+}
+
+func (v keyVerifier) Chunk(slices []*Slice) (*Chunk, error) {
+	if len(slices) == 0 || slices[len(slices)-1].Marks&Last == 0 {
+		return nil, ErrForged
+	}
+	parts := make([][]byte, len(slices))
+	for i, s := range slices {
+		parts[i] = s.Payload()
+	}
+	last := slices[len(slices)-1]
+	seal := bodyOf(last.Raw)[len(last.Payload()):]
+	c := unsigned(Header{
+		Run:   last.Run,
+		Seq:   last.Seq,
+		Time:  unit.Instant(binary.BigEndian.Uint64(seal)),
+		Flags: Flags(seal[8]),
+	}, parts)
+	copy(c.Sig[:], seal[9:])
+	c.Proof = last.Proof()
+	if err := v.Statement(chunkDomain, c.signed(), c.Sig); err != nil {
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,71 @@
+// Package mediatest gives tests real media, and ffmpeg as an independent judge of it.
+package mediatest
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"umbra/internal/stream/media"
+)
+
+// Command prepares ffmpeg with args, split at spaces. Without ffmpeg it skips the test, except in CI.
+func Command(t testing.TB, args string) *exec.Cmd {
+	t.Helper()
+	path, err := exec.LookPath("ffmpeg")
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip("SKIPPED: ffmpeg is not installed; scripts/test installs it")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	return exec.CommandContext(t.Context(), path, strings.Fields("-hide_banner -nostdin -loglevel error "+args)...)
+}
+
+// FFmpeg runs ffmpeg on input, and returns its output. Any error that it logs fails the test.
+func FFmpeg(t testing.TB, input []byte, args string) []byte {
+	t.Helper()
+	cmd := Command(t, args)
+	var log bytes.Buffer
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &log
+	out, err := cmd.Output()
+	if err != nil || log.Len() > 0 {
+		t.Fatalf("ffmpeg %s: %v\n%s", args, err, &log)
+	}
+	return out
+}
+
+// HashOutput is the output options that make ffmpeg print a hash of each decoded picture, neither
+// scaled, dropped nor repeated.
+const HashOutput = "-map 0:v -autoscale 0 -fps_mode passthrough -enc_time_base 1:90000 -f framemd5 -"
+
+// Pictures decodes a stream in any container, and returns a hash of each picture.
+func Pictures(t testing.TB, stream []byte) []string {
+	t.Helper()
+	return Hashes(string(FFmpeg(t, stream, "-i pipe:0 "+HashOutput)))
+}
+
+// Hashes picks the hashes out of the whole lines that HashOutput printed.
+func Hashes(output string) []string {
+	var hashes []string
+	for line := range strings.Lines(output) {
+		if i := strings.LastIndex(line, ", "); line[0] != '#' && i >= 0 && strings.HasSuffix(line, "\n") {
+			hashes = append(hashes, strings.TrimSpace(line[i+1:]))
+		}
+	}
+	return hashes
+}
+
+// Chunk returns the bytes of a chunk with this content.
+func Chunk(t testing.TB, c media.Content) []byte {
+	t.Helper()
+	var init []byte
+	if c.Settings != nil {
+		var err error
+		if init, err = c.Settings.Init(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return append(media.Head(init, c.Break), media.Fragment(1, c.Video, c.Audio)...)
+}

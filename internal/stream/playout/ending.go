@@ -1,0 +1,29 @@
+package playout
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+// announcement is what the origin's newest bulletin says of the end. Its run is zero if there is none.
+type announcement struct {
+	run   uint64
+	ended bool
+}
+
+// Announce takes the newest bulletin's word on whether the broadcast has ended.
+func (p *Player) Announce(run uint64, ended bool) { p.announced = announcement{run, ended} }
+
+// ended reports whether the broadcast is over. The stream says so after its last chunk, so
+// a bulletin counts only when the stream has stopped coming, or is from an earlier run.
+func (p *Player) ended(now unit.Instant) bool {
+	tip, a := p.Store.tip, p.announced
+	marked := tip != nil && tip.Marks&chunk.Ended != 0
+	switch {
+	case a.run == 0 || p.Lateness(now) <= idleHolds:
+		return marked
+	case tip != nil && tip.Run == a.run:
+		return marked || a.ended && p.Lateness(now) > hopeless
+	}
+	return a.ended
+}

@@ -1,0 +1,168 @@
+package playout
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// MaxLag is the promise: a viewer further than this from live says so.
+	MaxLag = 8 * time.Second
+	// hopeless is the age at which missing slices can no longer make a chunk in time.
+	hopeless = 6500 * time.Millisecond
+	// A viewer that has played nothing has nothing to lose by skipping, and does so sooner.
+	firstChunkLate = 2500 * time.Millisecond
+	// It skips only if that gains leastSkip. Otherwise a viewer with a late parent would give up each chunk for the next.
+	leastSkip = 1500 * time.Millisecond
+	// fresh is the age up to which a slice is worth skipping to.
+	fresh = 5500 * time.Millisecond
+	// idleHolds is the age up to which a slice shows that the source is idle. One
+	// that is cut off cannot know whether the source has come back.
+	idleHolds = 1700 * time.Millisecond
+)
+
+// Player feeds a Sink from its Store.
+type Player struct {
+	Store Store
+	Clock Clock
+	// Waiting is the state to report until the stream comes.
+	Waiting State
+	// Played is the newest chunk played, perhaps by an earlier process.
+	Played       uint64
+	Chunks, Gaps int
+
+	sink      Sink
+	verifier  chunk.Verifier
+	state     State
+	announced announcement
+	next      chunk.Pos    // the first slice not yet looked at
+	run       uint64       // of the newest chunk played
+	signed    unit.Instant // when that began, on its run's clock
+	began     unit.Instant // and on the local one, which outlasts the run
+	lag       time.Duration
+}
+
+// NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
+func NewPlayer(sink Sink, v chunk.Verifier, played uint64) Player {
+	sink.State(Joining)
+	return Player{sink: sink, verifier: v, Played: played, Waiting: Joining, state: Joining}
+}
+
+// State returns what the viewer last reported.
+func (p *Player) State() State { return p.state }
+
+// Admitted reports whether this process has played a chunk.
+func (p *Player) Admitted() bool { return p.Chunks > 0 }
+
+// Lag returns the newest chunk's lag when it was played, or its age if the viewer is behind.
+func (p *Player) Lag(now unit.Instant) time.Duration {
+	if p.state == Behind && p.Admitted() {
+		return now.Sub(p.began)
+	}
+	return p.lag
+}
+
+// Lateness returns how far contiguous progress trails the origin.
+func (p *Player) Lateness(now unit.Instant) time.Duration {
+	if p.Store.tip == nil {
+		return unknownAge
+	}
+	return p.Clock.age(now, p.Store.tip.Time)
+}
+
+// Want returns the first slice that the viewer needs, or zero if it would rather skip to live.
+func (p *Player) Want(now unit.Instant) chunk.Pos {
+	if late := p.Lateness(now); late > hopeless || !p.Admitted() && late > firstChunkLate {
+		return 0
+	}
+	return p.Store.head
+}
+
+// Add takes a verified slice, and reports whether it was new.
+func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
+	if !p.Store.lacks(s) {
+		return false
+	}
+	if tip := p.Store.tip; tip != nil && s.Run != tip.Run && s.Run != p.announced.run {
+		p.announced = announcement{} // this run is newer than the bulletin
+	}
+	p.Clock.saw(now, s.Time, s.Run)
+	return p.Store.Add(s, p.skipsTo(now, s))
+}
+
+// skipsTo reports whether the viewer gives up the slices that it lacks before this one's chunk.
+func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
+	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= fresh {
+		return false
+	}
+	return p.Lateness(now) > hopeless || s.Time.Sub(p.Store.tip.Time) > leastSkip
+}
+
+// Advance plays what has become whole, and returns when the state could next change by itself.
+func (p *Player) Advance(now unit.Instant) unit.Instant {
+	for p.next = max(p.next, p.Store.base); p.next < p.Store.head; p.next++ {
+		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
+			p.play(now, s)
+		}
+	}
+	if p.Admitted() && (p.Clock.stream.run == p.run || !p.Clock.set) {
+		p.began = now.Add(-p.Clock.age(now, p.signed)) // the clock may have been set anew
+	}
+	state, holds := p.judge(now)
+	p.report(state)
+	if holds < 0 {
+		return unit.Never
+	}
+	return now.Add(holds + time.Millisecond)
+}
+
+func (p *Player) play(now unit.Instant, last *chunk.Slice) {
+	seq := last.Seq
+	// Two runs are never joined without a gap, even if their numbers happen to line up.
+	if seq <= p.Played || seq == p.Played+1 && p.Admitted() && last.Run != p.run {
+		return
+	}
+	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
+	if err != nil {
+		return
+	}
+	p.lag = p.Clock.age(now, c.Time)
+	if p.lag > MaxLag {
+		p.report(Behind)
+	}
+	if p.Played != 0 && seq > p.Played+1 {
+		p.Gaps++
+		p.sink.Gap(p.Played+1, seq-1)
+	}
+	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)
+	p.Chunks++
+	p.sink.Play(c)
+}
+
+// judge returns the true state, and how long it holds if nothing more comes (negative: for ever).
+func (p *Player) judge(now unit.Instant) (State, time.Duration) {
+	if p.ended(now) {
+		return Ended, -1
+	}
+	if tip := p.Store.tip; tip != nil {
+		if left := idleHolds - p.Lateness(now); tip.Marks&chunk.Idle != 0 && left >= 0 {
+			return SourceIdle, left
+		}
+	}
+	if !p.Admitted() {
+		return p.Waiting, -1
+	}
+	if left := MaxLag - now.Sub(p.began); left >= 0 {
+		return Live, left
+	}
+	return Behind, -1
+}
+
+func (p *Player) report(s State) {
+	if s != p.state {
+		p.state = s
+		p.sink.State(s)
+	}
+}

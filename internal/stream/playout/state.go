@@ -1,0 +1,29 @@
+// Package playout holds a viewer's recent slices, and turns them into what the
+// player gets: verified chunks in rising order, gaps, and a truthful state.
+package playout
+
+import "umbra/internal/stream/chunk"
+
+// State is what a viewer says of itself. The values are those of /played.
+type State string
+
+// States. A viewer starts as Joining, and once it has been Live never goes back to the first three.
+const (
+	Joining    State = "joining"
+	Queued     State = "queued"
+	Refused    State = "refused"
+	Live       State = "live"
+	Behind     State = "behind"
+	SourceIdle State = "source-idle"
+	Ended      State = "ended"
+)
+
+// Sink takes a viewer's output.
+type Sink interface {
+	// State reports a change of state.
+	State(State)
+	// Gap reports that chunks from..to, both included, will never be played. The next Play follows it.
+	Gap(from, to uint64)
+	// Play hands over a verified chunk. Numbers rise strictly.
+	Play(*chunk.Chunk)
+}

@@ -1,0 +1,124 @@
+package playout
+
+import (
+	"time"
+
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// keepFor is how far back a Store can serve an orphan.
+	keepFor = 8 * time.Second
+	// maxHeld bounds a Store. It covers keepFor at chunk.MaxRate.
+	maxHeld = 1 << 13
+)
+
+// Store holds the recent slices of one run. The zero value is empty.
+type Store struct {
+	base chunk.Pos      // of held[0]
+	held []*chunk.Slice // nil where a slice has not come; never nil at the end
+	head chunk.Pos      // the first slice lacking; all from base up to it are held
+	tip  *chunk.Slice   // the one before head, or the first to come after a jump
+}
+
+// Base returns the oldest place that the store can serve.
+func (s *Store) Base() chunk.Pos { return s.base }
+
+// Head returns the first place after Base that the store lacks, or zero if it is empty.
+func (s *Store) Head() chunk.Pos { return s.head }
+
+// End returns the place after the newest slice.
+func (s *Store) End() chunk.Pos { return s.base + chunk.Pos(len(s.held)) }
+
+// Tip returns the slice that marks contiguous progress, or nil if the store is empty.
+func (s *Store) Tip() *chunk.Slice { return s.tip }
+
+// Newest returns the highest slice, or nil.
+func (s *Store) Newest() *chunk.Slice { return s.At(s.End() - 1) }
+
+// At returns the slice at pos, or nil.
+func (s *Store) At(pos chunk.Pos) *chunk.Slice {
+	if i := pos - s.base; i < chunk.Pos(len(s.held)) {
+		return s.held[i]
+	}
+	return nil
+}
+
+// From returns the first held slice at or after pos, or nil.
+func (s *Store) From(pos chunk.Pos) *chunk.Slice {
+	for pos = max(pos, s.base); pos < s.End(); pos++ {
+		if sl := s.held[pos-s.base]; sl != nil {
+			return sl
+		}
+	}
+	return nil
+}
+
+// Add stores a slice, and reports whether it was new. A later epoch replaces
+// the store's. So does a slice that is far ahead, or, if skip is set, one in a
+// later chunk than the head: the store then gives up what lies before that chunk.
+// Slices of an earlier epoch, or of a rival run with the same epoch, are refused.
+func (s *Store) Add(sl *chunk.Slice, skip bool) bool {
+	if !s.lacks(sl) {
+		return false
+	}
+	if start := sl.ChunkStart(); !s.inEpoch(sl) || start > s.head && (skip || sl.Pos-s.head >= maxHeld) {
+		s.dropBefore(start)
+		s.head, s.tip = start, sl
+	}
+	for s.End() <= sl.Pos {
+		s.held = append(s.held, nil)
+	}
+	s.held[sl.Pos-s.base] = sl
+	for next := s.At(s.head); next != nil; next = s.At(s.head) {
+		s.head, s.tip = s.head+1, next
+	}
+	return true
+}
+
+func (s *Store) inEpoch(sl *chunk.Slice) bool {
+	return s.tip != nil && sl.Pos.Epoch() == s.head.Epoch()
+}
+
+// lacks reports whether Add would take the slice.
+func (s *Store) lacks(sl *chunk.Slice) bool {
+	return sl.Pos >= s.head && (!s.inEpoch(sl) || sl.Run == s.tip.Run && s.At(sl.Pos) == nil)
+}
+
+// Trim forgets what is too old to be of use.
+func (s *Store) Trim() {
+	pos := s.base
+	for pos+1 < s.head && (s.tip.Time.Sub(s.At(pos).Time) > keepFor || s.head-pos > maxHeld) {
+		pos++
+	}
+	s.dropBefore(pos)
+}
+
+func (s *Store) dropBefore(pos chunk.Pos) {
+	drop := int(min(pos-s.base, chunk.Pos(len(s.held))))
+	kept := copy(s.held, s.held[drop:])
+	clear(s.held[kept:])
+	s.base, s.held = pos, s.held[:kept]
+}
+
+// LiveStart returns where a new viewer should begin: at the chunk that is
+// arriving, or at the one before if the arriving one is younger than young.
+func (s *Store) LiveStart(young time.Duration) chunk.Pos {
+	if s.tip == nil {
+		return 0
+	}
+	start := max(s.tip.ChunkStart(), s.base)
+	first, before := s.At(start), s.At(start-1)
+	if first != nil && before != nil && s.tip.Time.Sub(first.Time) < young && before.ChunkStart() >= s.base {
+		return before.ChunkStart()
+	}
+	return start
+}
+
+// span returns the slices from..to, both included, or nil if the oldest are gone. to is below Head.
+func (s *Store) span(from, to chunk.Pos) []*chunk.Slice {
+	if from < s.base {
+		return nil
+	}
+	return s.held[from-s.base : to-s.base+1]
+}

@@ -1,0 +1,298 @@
+// Package slicer is the origin's half of the stream: it numbers the source's
+// chunks, keeps them within the declared rate, and signs them slice by slice as
+// their bytes come. Like the tree, it is a pure state machine.
+package slicer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// holdFor is how long bytes wait for their slice to fill. It adds no lag: a chunk's last bytes never wait.
+	holdFor = 55 * time.Millisecond
+	// tickAfter is the quiet after which an empty slice is signed.
+	tickAfter = 100 * time.Millisecond
+	// idleAfter is the quiet after which the source counts as idle.
+	idleAfter = 2500 * time.Millisecond
+	// maxOpen is how long a chunk may take; it could not be played in time after that.
+	maxOpen = 6 * time.Second
+
+	// The byte budget: this much over the declared rate, and a burst of this long.
+	BudgetFactor = 1.1
+	BudgetBurst  = 2500 * time.Millisecond
+	// For this long after going over it, a source is expected to do so again.
+	warnedFor = 10 * time.Second
+
+	// After the origin has been frozen for stalledAfter, what its source sends is a
+	// backlog, not live. It is not shown until chunks begin at least settleFor apart.
+	stalledAfter = 2 * time.Second
+	settleFor    = 400 * time.Millisecond
+	// After a shorter freeze the backlog is kept, and dated by when it must have been made.
+	heldUpAfter = 3 * tickAfter
+	chunkTime   = time.Second
+)
+
+// Config configures a Slicer. See tree.OriginConfig for the fields that it shares.
+type Config struct {
+	Signer     chunk.Signer
+	Run        uint64 // random
+	Rate       unit.Rate
+	SliceSize  int // in bytes, as it travels
+	Began      unit.Instant
+	Restarted  bool
+	Reserved   uint64
+	ReservedAt unit.Instant
+	Reserve    func(seq uint64)
+	Ended      bool
+	// OnSlice and OnChunk take what is signed.
+	OnSlice func(*chunk.Slice)
+	OnChunk func(*chunk.Chunk)
+	// OnUnshown takes a whole chunk that was too late or too early to go out.
+	OnUnshown func(*chunk.Chunk)
+}
+
+// Slicer turns source bytes into signed slices.
+type Slicer struct {
+	// Dropped counts chunks over the budget, and Jumps the times that Shown moved the numbers on.
+	Dropped, Jumps int
+
+	cfg      Config
+	numbers  numbers
+	budget   unit.Bucket
+	lastSize int // of the source's previous chunk, sent or not
+	size     int // of its present one so far
+	idle     bool
+
+	warnedUntil unit.Instant
+
+	settleAt                  unit.Instant
+	signedAt, wroteAt, seenAt unit.Instant
+	beganAt                   unit.Instant // of the source's newest chunk
+	heldFrom, heldUntil       unit.Instant // what begins before the second may be as old as the first
+
+	open    *openChunk // nil between chunks, and while one is being dropped
+	unshown unshown
+}
+
+type openChunk struct {
+	header       chunk.Header
+	slices       int
+	parts        [][]byte
+	pending      []byte
+	pendingSince unit.Instant
+	whole        *chunk.Chunk // set by SignChunk
+}
+
+// New returns a Slicer whose numbers are past all that cfg knows to be used.
+func New(now unit.Instant, cfg Config) *Slicer {
+	s := &Slicer{cfg: cfg, numbers: newNumbers(now, &cfg), idle: true, seenAt: now}
+	s.allow(now, listenFor)
+	return s
+}
+
+// Shown takes a verified header that a peer holds. If another run has reached this
+// run's numbers, the Slicer moves past them, which viewers see as a gap.
+func (s *Slicer) Shown(now unit.Instant, h chunk.SliceHeader) {
+	if h.Run != s.cfg.Run && s.numbers.shown(now, trace{h.Seq, h.Time}) {
+		// The source is not idle just because the jump costs it the chunk that it was in.
+		s.idle, s.open, s.unshown.open = s.idle && s.open == nil, nil, nil
+		s.Jumps++
+	}
+}
+
+// BeginChunk starts a chunk, and aborts one that is still open.
+func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
+	s.noticeStall(now)
+	s.AbortChunk()
+	s.lastSize, s.size, s.wroteAt = s.size, 0, now
+	if now < s.heldUntil {
+		s.beganAt = min(now, max(s.heldFrom, s.beganAt.Add(chunkTime)))
+	} else {
+		s.beganAt = now
+	}
+	header := chunk.Header{Run: s.cfg.Run, Time: s.beganAt}
+	if keyframe {
+		header.Flags = chunk.Keyframe
+	}
+	started := s.started(now)
+	switch header.Seq = s.numbers.seq; {
+	case s.cfg.Ended:
+	case !started:
+		s.idle = false // or that would be signed until the first chunk that is shown has ended
+		s.unshown.begin(header)
+	case !s.numbers.secure(now):
+		s.drop(now)                            // the source sends more than a block of chunks a second
+		s.numbers.seq = s.numbers.reserved + 2 // so that viewers get a gap
+	case now < s.settleAt:
+		s.settleAt, header.Time = now.Add(settleFor), min(now, s.unshown.madeAt)
+		s.unshown.begin(header)
+		s.numbers.seq++
+	case now < s.warnedUntil && s.budget.Backlog(now) > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
+		// A chunk like the last would not fit. Saving up lets some chunks through whole.
+		s.drop(now)
+		s.numbers.seq++
+	default:
+		s.open = &openChunk{header: header}
+	}
+}
+
+// Write adds a copy of b to the open chunk.
+func (s *Slicer) Write(now unit.Instant, b []byte) {
+	s.noticeStall(now)
+	s.size += len(b)
+	s.wroteAt = now
+	c := s.open
+	if c == nil {
+		s.unshown.write(b)
+		return
+	}
+	if s.size > chunk.MaxSize || s.budget.Backlog(now)+s.budgetRate().Time(len(b)) > BudgetBurst {
+		s.drop(now)
+		s.AbortChunk()
+		return
+	}
+	s.budget.Charge(now, s.budgetRate(), len(b))
+	c.whole = nil
+	for full := s.cfg.SliceSize - chunk.Overhead; len(b) > 0; {
+		if len(c.pending) == full {
+			s.sign(now, nil)
+		}
+		if len(c.pending) == 0 {
+			c.pendingSince = now
+		}
+		n := min(len(b), full-len(c.pending))
+		c.pending, b = append(c.pending, b[:n]...), b[n:]
+	}
+}
+
+func (s *Slicer) drop(now unit.Instant) {
+	s.Dropped++
+	s.idle, s.warnedUntil = false, now.Add(warnedFor)
+}
+
+// SignChunk returns the open chunk as EndChunk will release it, or nil if there is
+// none. No viewer can play it yet, so the caller has time to save it first.
+func (s *Slicer) SignChunk() *chunk.Chunk {
+	c := s.open
+	if c == nil {
+		return nil
+	}
+	if c.whole == nil {
+		c.whole = s.cfg.Signer.Chunk(c.header, append(slices.Clip(c.parts), slices.Clone(c.pending)))
+	}
+	return c.whole
+}
+
+// EndChunk signs the open chunk and releases its last slice.
+func (s *Slicer) EndChunk(now unit.Instant) {
+	s.noticeStall(now)
+	c := s.open
+	if c == nil {
+		s.endUnshown()
+		return
+	}
+	s.idle = false
+	whole := s.SignChunk()
+	s.sign(now, whole)
+	s.open = nil
+	s.numbers.seq++
+	s.cfg.OnChunk(whole)
+}
+
+// AbortChunk gives up the open chunk. Its number is spent.
+func (s *Slicer) AbortChunk() {
+	s.unshown.open = nil
+	s.skip()
+}
+
+// skip is AbortChunk for viewers only.
+func (s *Slicer) skip() {
+	if s.open != nil {
+		s.open = nil
+		s.numbers.seq++
+	}
+}
+
+// End ends the broadcast: from now on every slice is a tick that says so.
+func (s *Slicer) End() {
+	s.AbortChunk()
+	s.cfg.Ended = true
+}
+
+// Ended reports whether the broadcast has ended.
+func (s *Slicer) Ended() bool { return s.cfg.Ended }
+
+// Advance signs what has waited long enough, and returns when to call it next.
+func (s *Slicer) Advance(now unit.Instant) unit.Instant {
+	s.noticeStall(now)
+	if !s.started(now) {
+		return s.numbers.startAt
+	}
+	s.idle = s.idle || now.Sub(s.wroteAt) > idleAfter
+	if c := s.open; c != nil && (now.Sub(c.header.Time) > maxOpen || c.slices >= math.MaxUint16/2) {
+		s.AbortChunk()
+	}
+	if now >= s.due() {
+		s.signedAt = now
+		if s.numbers.secure(now) {
+			s.sign(now, nil)
+		}
+	}
+	return s.due()
+}
+
+func (s *Slicer) due() unit.Instant {
+	c := s.open
+	switch {
+	case c == nil || len(c.pending) == 0:
+		return s.signedAt.Add(tickAfter)
+	case len(c.pending) == s.cfg.SliceSize-chunk.Overhead:
+		return c.pendingSince
+	}
+	return c.pendingSince.Add(holdFor)
+}
+
+// sign releases the pending bytes, or a tick if there are none.
+func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
+	h := chunk.SliceHeader{Pos: s.numbers.pos, Run: s.cfg.Run, Seq: s.numbers.seq, Time: now, Rate: s.cfg.Rate}
+	if s.idle {
+		h.Marks |= chunk.Idle
+	}
+	if s.cfg.Ended {
+		h.Marks |= chunk.Ended
+	}
+	var slice *chunk.Slice
+	if c := s.open; c != nil {
+		h.Index = uint16(c.slices)
+		slice = s.cfg.Signer.Slice(h, c.pending, ends)
+		c.parts, c.pending = append(c.parts, slice.Payload()), c.pending[:0]
+		c.slices++
+	} else {
+		slice = s.cfg.Signer.Slice(h, nil, nil)
+	}
+	s.numbers.pos++
+	s.signedAt = now
+	s.cfg.OnSlice(slice)
+}
+
+func (s *Slicer) noticeStall(now unit.Instant) {
+	if now.Sub(s.seenAt) > stalledAfter {
+		s.allow(s.seenAt, now.Sub(s.seenAt))
+		if c := s.open; c != nil {
+			s.unshown.begin(c.header)
+			s.unshown.write(slices.Concat(append(c.parts, c.pending)...))
+		}
+		s.skip()
+		s.settleAt = now.Add(settleFor)
+	} else if now.Sub(s.seenAt) > heldUpAfter {
+		s.heldFrom, s.heldUntil = s.seenAt, now.Add(settleFor)
+	}
+	s.seenAt = now
+}
+
+func (s *Slicer) budgetRate() unit.Rate { return s.cfg.Rate.Times(BudgetFactor) }

@@ -1,0 +1,123 @@
+// Package check judges a run from outside, by its own clock and the source's
+// own bytes. The director tells it what the scenario did, and a world (the lab
+// or the simulator) tells it what was seen. Times count from the first chunk.
+//
+// What a viewer is owed depends on what happens up to 8 s later, so order and
+// content are judged as observations come, and timing at the end, from a record
+// of two bytes a chunk. Observations may therefore arrive late, as long as each
+// process's records from /played keep their order.
+//
+// A Checker has no lock. Observe and SawStream may run concurrently for different
+// processes; every other call needs the Checker to itself.
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"umbra/lab/report"
+	"umbra/lab/scenario"
+)
+
+// The three kinds of identifier are dense, and 0 is the origin's in each.
+type (
+	// HostID is an address and an uplink.
+	HostID int32
+	// PeerID is a data folder on a host. It outlives restarts.
+	PeerID int32
+	// ProcID is one start of a peer.
+	ProcID int32
+)
+
+const (
+	OriginHost HostID = 0
+	OriginPeer PeerID = 0
+	// NoProc stands for no parent, or for no earlier process.
+	NoProc ProcID = -1
+)
+
+// The promises' limits.
+const (
+	liveLimit    = 8 * time.Second // a later chunk is lost
+	grace        = time.Second     // to report being behind
+	staleLimit   = 3 * time.Second // to take a report back
+	joinLimit    = 5 * time.Second // to be owed, and to be told of being left out
+	settle       = 5 * time.Second // not owed after a suspension
+	queueLimit   = 10 * time.Second
+	neverPlayed  = 10 * time.Second // a viewer that runs this long should have played
+	safeSlotMbps = 2.5
+	bestSlotMbps = 3
+	neededCopies = 3
+)
+
+// The kinds of violation.
+const (
+	WrongBytes      = "wrong-bytes"
+	NotRising       = "number-does-not-rise"
+	SilentSkip      = "skip-without-gap"
+	FalseGap        = "false-gap"
+	TwoContents     = "two-contents-under-one-number"
+	SilentBehind    = "behind-unreported"
+	StaleReport     = "report-stands-too-long"
+	JoinerUntold    = "joiner-not-told"
+	FalseArchived   = "false-archived"
+	FetchFailed     = "promised-fetch-failed"
+	ItemLost        = "archived-item-lost"
+	TreeMisreported = "tree-misreported"
+	SelfExit        = "process-exited"
+)
+
+// Checker gathers one run's record.
+type Checker struct {
+	scenario   *scenario.Scenario
+	end        time.Duration
+	hosts      []host
+	peers      [][]ProcID // each peer's processes, oldest first
+	procs      []*process
+	partitions []partition
+	slots      []int // change in the safe slots at each tick
+	faults     []report.Fault
+	notes      []string
+	violations []report.Violation
+	archive    archive
+}
+
+// New starts the record of a run of s.
+func New(s *scenario.Scenario) *Checker {
+	c := &Checker{scenario: s, end: s.Duration.D(), archive: newArchive()}
+	c.slots = make([]int, c.ticks())
+	return c
+}
+
+// Note adds a remark to the report.
+func (c *Checker) Note(format string, args ...any) {
+	c.notes = append(c.notes, fmt.Sprintf(format, args...))
+}
+
+// Violate records a broken promise that only the world can see.
+func (c *Checker) Violate(kind string, proc ProcID, at time.Duration, format string, args ...any) {
+	c.violations = append(c.violations, violation(kind, proc, at, format, args...))
+}
+
+func violation(kind string, proc ProcID, at time.Duration, format string, args ...any) report.Violation {
+	return report.Violation{Kind: kind, Process: int(proc), AtS: at.Seconds(), Evidence: fmt.Sprintf(format, args...)}
+}
+
+// Due is when the first byte of the source's chunk of that index is due.
+func Due(index int) time.Duration { return time.Duration(index) * time.Second }
+
+// The crowd is counted at every tick.
+const (
+	tick           = 100 * time.Millisecond
+	ticksPerSecond = int(time.Second / tick)
+)
+
+func (c *Checker) ticks() int { return int(c.end/tick) + 2 }
+
+// tickOf is the first tick at or after t. The last tick lies beyond the run.
+func (c *Checker) tickOf(t time.Duration) int {
+	return int((min(max(t, 0), c.end+1) + tick - 1) / tick)
+}
+
+// seconds is the number of chunks that begin during the run.
+func (c *Checker) seconds() int { return int((c.end + time.Second - 1) / time.Second) }

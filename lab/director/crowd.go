@@ -1,0 +1,110 @@
+package director
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"umbra/lab/scenario"
+)
+
+// planCrowd draws a crowd's hosts and the time at which each peer arrives.
+func (d *Director) planCrowd(c *scenario.Crowd, rng *rand.Rand) {
+	perHost := *c.PerHost
+	specs := make([]Host, (c.Count+perHost-1)/perHost)
+	for i := range specs {
+		specs[i] = d.drawHost(c, rng)
+	}
+	times := make([]time.Duration, c.Count)
+	for i := range times {
+		times[i] = drawTime(c.Arrive, rng)
+	}
+	if c.Order != scenario.OrderRandom {
+		slices.Sort(times)
+		slices.SortStableFunc(specs, func(a, b Host) int { return cmp.Compare(a.UploadMbps, b.UploadMbps) })
+		if c.Order == scenario.StrongestFirst {
+			slices.Reverse(specs)
+		}
+	}
+	hosts := make([]*host, len(specs))
+	for i, when := range times {
+		d.at(when, func() {
+			h := &hosts[i/perHost]
+			if *h == nil {
+				*h = d.addHost(specs[i/perHost])
+			}
+			d.start(d.addPeer(*h, c), false)
+		})
+	}
+}
+
+func (d *Director) drawHost(c *scenario.Crowd, rng *rand.Rand) Host {
+	tier, left := c.Upload[0], rng.Float64()
+	for _, tier = range c.Upload {
+		if left -= tier.Share; left < 0 {
+			break
+		}
+	}
+	h := Host{Crowd: c.Name, UploadMbps: tier.Mbps.Draw(rng), DownloadMbps: c.DownloadMbps.Draw(rng), RTT: d.drawRTT(rng)}
+	if hidden, symmetric := rng.Float64() < c.Unreachable, rng.Float64() < c.Symmetric; hidden && symmetric {
+		h.NAT = SymmetricNAT
+	} else if hidden {
+		h.NAT = ConeNAT
+	}
+	return h
+}
+
+// churnTick is how often churn looks at the size of the crowd.
+const churnTick = 20 * time.Millisecond
+
+// planChurn makes peers leave as a Poisson process whose rate follows the crowd.
+func (d *Director) planChurn(c *scenario.Churn, rng *rand.Rand) {
+	when, until := scenario.Seconds(c.During[0]).D(), scenario.Seconds(c.During[1]).D()
+	toNext := rng.ExpFloat64()
+	var tick func()
+	tick = func() {
+		toNext -= c.PerMin * float64(len(d.churning)) * churnTick.Minutes()
+		for ; toNext <= 0 && len(d.churning) > 0; toNext += rng.ExpFloat64() {
+			d.churnOne(c, rng)
+		}
+		if when += churnTick; when < until {
+			d.at(when, tick)
+		}
+	}
+	d.at(when, tick)
+}
+
+// youngFirstAge is the age at which a peer is half as likely to leave as a newcomer.
+const youngFirstAge = 30 * time.Second
+
+func (d *Director) churnOne(c *scenario.Churn, rng *rand.Rand) {
+	p := d.churning[rng.IntN(len(d.churning))]
+	for c.Pick == scenario.YoungFirst && rng.Float64()*float64(d.now-p.started+youngFirstAge) > float64(youngFirstAge) {
+		p = d.churning[rng.IntN(len(d.churning))]
+	}
+	switch x := rng.Float64() * (c.Exits.Quit + c.Exits.Kill + c.Exits.Vanish); {
+	case x < c.Exits.Quit:
+		d.stop(p, scenario.Quit)
+	case x < c.Exits.Quit+c.Exits.Kill:
+		d.stop(p, scenario.Kill)
+	default:
+		d.stop(p, scenario.Vanish)
+	}
+	if c.Replace {
+		d.start(d.addPeer(d.addHost(d.drawHost(p.crowd, rng)), p.crowd), false)
+	}
+}
+
+// updateChurning lists or unlists a peer whose state has changed.
+func (d *Director) updateChurning(p *peer) {
+	switch churns := p.running && !p.paused && p.crowd != nil && *p.crowd.Churns; {
+	case churns && p.churnIndex < 0:
+		p.churnIndex = len(d.churning)
+		d.churning = append(d.churning, p)
+	case !churns && p.churnIndex >= 0:
+		last := d.churning[len(d.churning)-1]
+		d.churning[p.churnIndex], last.churnIndex = last, p.churnIndex
+		d.churning, p.churnIndex = d.churning[:len(d.churning)-1], -1
+	}
+}

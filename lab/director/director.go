@@ -1,0 +1,248 @@
+// Package director turns a scenario and its seed into acts: hosts, arrivals,
+// churn, faults and their undoing, ingests and fetches. It plays them on a
+// World and tells the checker. It has no clock, and times count from the first
+// chunk.
+package director
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"umbra/lab/check"
+	"umbra/lab/scenario"
+)
+
+// Director plays one scenario once. It is not safe for concurrent use, and
+// needs the checker to itself during each call.
+type Director struct {
+	scenario *scenario.Scenario
+	world    World
+	lab      Lab // nil in the simulator
+	checker  *check.Checker
+
+	now      time.Duration
+	agenda   agenda
+	planned  int
+	hosts    []*host
+	peers    []*peer
+	cutOff   []cutOff
+	churning []*peer // the running peers that churn may pick
+}
+
+// cutOff is a partition of a whole site or machine, which holds for the hosts
+// that come there later too.
+type cutOff struct {
+	partition int
+	place     scenario.Who
+}
+
+type host struct {
+	Host
+	peers     []*peer
+	mutes     int
+	rivals    int
+	lost      bool // its machine is gone
+	throttles []float64
+}
+
+type peer struct {
+	Process         // the current one, or the last
+	crowd           *scenario.Crowd
+	started         time.Duration
+	running, paused bool
+	fills           int
+	pledges         []int64 // of the retire and pledge faults that stand, oldest first
+	pledgePending   bool    // they changed while it was down
+	churnIndex      int     // in Director.churning, or -1
+}
+
+// New plans a run. It fails, naming each feature, if the world cannot play it.
+func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
+	lab, _ := w.(Lab)
+	var refusals []error
+	for _, feature := range features(s) {
+		err := w.Refuses(feature)
+		if lab == nil && feature == string(scenario.Compete) {
+			err = errors.New("it needs real processes")
+		}
+		if err != nil {
+			refusals = append(refusals, fmt.Errorf("cannot play %q: %w", feature, err))
+		}
+	}
+	if err := errors.Join(refusals...); err != nil {
+		return nil, err
+	}
+	d := &Director{scenario: s, world: w, lab: lab, checker: c}
+	for i := range s.Crowds {
+		d.planCrowd(&s.Crowds[i], draws(s, drawCrowd, i))
+	}
+	if s.Churn != nil {
+		d.planChurn(s.Churn, draws(s, drawChurn, 0))
+	}
+	for i := range s.Ingests {
+		d.planIngest(i, draws(s, drawIngest, i))
+	}
+	for i := range s.Faults {
+		if f, rng := &s.Faults[i], draws(s, drawFault, i); f.On == scenario.OnLargeFile {
+			d.planOnLargeFile(f, rng)
+		} else {
+			d.planFault(f, drawTime(f.At, rng), rng)
+		}
+	}
+	for i := range s.Fetches {
+		d.planFetch(s.Fetches[i], draws(s, drawFetch, i))
+	}
+	return d, nil
+}
+
+func features(s *scenario.Scenario) []string {
+	var list []string
+	for _, f := range s.Faults {
+		list = append(list, string(f.Do), string(f.Who.Kind()))
+	}
+	if slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Unreachable > 0 }) {
+		list = append(list, FeatureNAT)
+	}
+	if slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Steady }) {
+		list = append(list, FeatureSteady)
+	}
+	if len(s.Ingests) > 0 {
+		list = append(list, FeatureIngest)
+	}
+	if len(s.Fetches) > 0 {
+		list = append(list, FeatureFetch)
+	}
+	slices.Sort(list)
+	return slices.Compact(list)
+}
+
+// OriginLead is how long before the first chunk the origin counts as started.
+const OriginLead = 2 * time.Second
+
+// StartOrigin adds the origin's host and starts it. It comes before any Step.
+func (d *Director) StartOrigin() {
+	d.now = -OriginLead
+	rng := draws(d.scenario, drawOrigin, 0)
+	h := d.addHost(Host{UploadMbps: d.scenario.Origin.UploadMbps, DownloadMbps: *d.scenario.Origin.DownloadMbps, RTT: d.drawRTT(rng)})
+	d.start(d.addPeer(h, nil), false)
+}
+
+// Step plays every act that is due by now, and records it as done now. It
+// returns when the next is due, or the run's end if none is left.
+func (d *Director) Step(now time.Duration) (next time.Duration) {
+	d.now = now
+	for len(d.agenda) > 0 && d.agenda[0].at <= now {
+		heap.Pop(&d.agenda).(act).play()
+	}
+	if len(d.agenda) == 0 {
+		return d.scenario.Duration.D()
+	}
+	return d.agenda[0].at
+}
+
+// at plans an act, unless the run is over by then.
+func (d *Director) at(when time.Duration, play func()) {
+	if when < d.scenario.Duration.D() {
+		d.planned++
+		heap.Push(&d.agenda, act{when, d.planned, play})
+	}
+}
+
+type act struct {
+	at    time.Duration
+	order int
+	play  func()
+}
+
+type agenda []act
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a *agenda) Push(x any) { *a = append(*a, x.(act)) }
+func (a *agenda) Pop() any {
+	n := len(*a) - 1
+	last := (*a)[n]
+	(*a)[n], *a = act{}, (*a)[:n]
+	return last
+}
+
+// Each table of the file draws from a stream of its own, so that the crowd is
+// the same in both worlds whatever their trees make of the faults.
+const (
+	drawOrigin = iota
+	drawCrowd
+	drawChurn
+	drawFault
+	drawIngest
+	drawFetch
+	drawChunk
+)
+
+func draws(s *scenario.Scenario, purpose, index int) *rand.Rand {
+	return rand.New(keyedStream(s.Seed, uint64(purpose), uint64(index)))
+}
+
+func drawTime(r scenario.Range, rng *rand.Rand) time.Duration {
+	return scenario.Seconds(r.Draw(rng)).D()
+}
+
+func (d *Director) drawRTT(rng *rand.Rand) time.Duration {
+	return drawTime(d.scenario.Network.RTTMs, rng) / 1000
+}
+
+func (d *Director) addHost(spec Host) *host {
+	spec.ID = d.checker.AddHost(spec.UploadMbps, spec.NAT != Open)
+	h := &host{Host: spec}
+	d.hosts = append(d.hosts, h)
+	d.world.AddHost(spec)
+	for _, cut := range d.cutOff {
+		if d.placedAt(spec.ID, cut.place) {
+			d.checker.Enclose(cut.partition, spec.ID)
+			d.world.Enclose(cut.partition, spec.ID)
+		}
+	}
+	return h
+}
+
+const bytesPerMB = 1e6
+
+func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
+	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
+	if crowd != nil {
+		p.KeepBytes, p.Steady = int64(crowd.KeepMB*bytesPerMB), crowd.Steady
+	}
+	if p.KeepBytes > 0 {
+		d.checker.Keeps(p.Peer)
+	}
+	h.peers = append(h.peers, p)
+	d.peers = append(d.peers, p)
+	return p
+}
+
+func (d *Director) start(p *peer, sameDisk bool) {
+	if d.hosts[p.Host].lost {
+		return
+	}
+	p.ID = d.checker.Start(d.now, p.Peer, p.Host, sameDisk)
+	p.started, p.running, p.paused = d.now, true, false
+	d.checker.Misbehave(d.now, p.ID, len(p.Misbehaviours) > 0)
+	d.updateChurning(p)
+	d.world.Start(p.Process)
+	if p.pledgePending {
+		d.setPledges(p, p.pledges)
+	}
+}
+
+func (d *Director) stop(p *peer, how scenario.Action) {
+	p.running = false
+	d.checker.Stop(d.now, p.ID)
+	d.updateChurning(p)
+	d.world.Stop(p.Process, how)
+}

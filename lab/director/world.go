@@ -1,0 +1,106 @@
+package director
+
+import (
+	"time"
+
+	"umbra/lab/check"
+	"umbra/lab/scenario"
+)
+
+// World is where a scenario is played: the lab or the simulator. The director
+// calls it from one goroutine, and has already told the checker. No call may
+// wait for a process: the next act may be due.
+type World interface {
+	// Refuses names why the world cannot play a feature, or returns nil. The
+	// features are each `do`, each kind of `who`, and the Feature constants.
+	Refuses(feature string) error
+
+	// AddHost comes before any other call that names the host. IDs rise by one.
+	AddHost(Host)
+	// Place says where a host is.
+	Place(host check.HostID) (machine int, site string)
+	// Start runs a process on its peer's data folder. IDs rise by one.
+	Start(Process)
+	// Stop ends a process, perhaps a paused one, by one of scenario.Stops, with
+	// what that does to its data folder.
+	Stop(p Process, how scenario.Action)
+	Pause(p Process, on bool)
+	// Alter applies p's new Traits to the running process.
+	Alter(p Process)
+	// Rot flips bytes in the archive data of p's folder.
+	Rot(p Process)
+	// Pledge changes a running keeper's pledge as its owner would. Zero retires it.
+	Pledge(p Process, bytes int64)
+
+	// Partition lets hosts reach each other and nobody else, until Heal. Several
+	// can stand at once, and two hosts talk only if none parts them.
+	Partition(id int, hosts []check.HostID)
+	Heal(id int)
+	// Enclose puts a new host inside a standing partition.
+	Enclose(partition int, host check.HostID)
+	Mute(host check.HostID, on bool)
+	Throttle(host check.HostID, uploadMbps float64)
+	Readdress(host check.HostID)
+
+	// Ingest adds files from a station on a host, which may be the origin's.
+	Ingest(station check.HostID, files []File)
+	// Fetch has a client with an empty disk fetch items. A name may repeat.
+	Fetch(client check.HostID, names []string)
+}
+
+// Lab is the part of a World that only real machines have. A World that is no
+// Lab cannot play compete.
+type Lab interface {
+	// Compete runs another upload in a host's household, or ends it.
+	Compete(host check.HostID, on bool)
+}
+
+// The features of a scenario besides its faults.
+const (
+	FeatureNAT    = "unreachable"
+	FeatureSteady = "steady"
+	FeatureIngest = "ingest"
+	FeatureFetch  = "fetch"
+)
+
+// NAT is what stands between a host and the network.
+type NAT uint8
+
+const (
+	Open         NAT = iota
+	ConeNAT          // lets nothing in unasked, and keeps one port for all peers
+	SymmetricNAT     // also picks a new port for each peer
+)
+
+// Host is an address with its links.
+type Host struct {
+	ID           check.HostID
+	Crowd        string // empty for the origin, stations and fetch clients
+	UploadMbps   float64
+	DownloadMbps float64
+	RTT          time.Duration // a pair's round trip is the mean of the two hosts'
+	NAT          NAT
+}
+
+// Process is one start of a peer.
+type Process struct {
+	ID        check.ProcID
+	Peer      check.PeerID
+	Host      check.HostID
+	Seat      int   // which of its host's peers this is, from 0
+	KeepBytes int64 // on its command line, which no fault changes
+	Steady    bool  // its computer has been on through a night
+	Traits
+}
+
+// IsOrigin tells the origin from the viewers.
+func (p Process) IsOrigin() bool { return p.Peer == check.OriginPeer }
+
+// Traits is what faults have done to a peer. They last through restarts.
+type Traits struct {
+	Skew     time.Duration // how far its wall clock is off
+	DiskFull bool
+	// Misbehaviours holds those of scenario.Misbehaviours that it practises,
+	// perhaps twice. It is never changed in place.
+	Misbehaviours []scenario.Action
+}

@@ -1,0 +1,174 @@
+//go:build linux
+
+package part
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/play/record"
+	"umbra/lab/check"
+)
+
+const (
+	statusEvery = time.Second
+	retryAfter  = 100 * time.Millisecond
+	// maxChunk is over the largest chunk that any scenario's source makes.
+	maxChunk = 32 << 20
+)
+
+// eachLine calls do with each line of a program's output, to its end.
+func eachLine(output io.Reader, do func(line []byte)) {
+	lines := bufio.NewScanner(output)
+	lines.Buffer(nil, maxAnswer)
+	for lines.Scan() {
+		do(lines.Bytes())
+	}
+	io.Copy(io.Discard, output) // after a line too long, the program must not block
+}
+
+// readEvents follows the process's standard output, and starts its watchers
+// when it is ready.
+func (pr *process) readEvents(stdout io.Reader, watchers *sync.WaitGroup) {
+	p := pr.part
+	eachLine(stdout, func(line []byte) {
+		var e struct {
+			Event, HTTP, Link, Token string
+			Archived
+		}
+		if err := json.Unmarshal(line, &e); err != nil {
+			p.remark("process %d printed a line that is not JSON: %.80q", pr.ID, line)
+			return
+		}
+		switch {
+		case e.Event == "archived" && pr.IsOrigin():
+			e.At = p.now()
+			p.note(e.Archived)
+		case e.Event == "ready" && pr.api.Load() == nil:
+			a := newAPI(pr.net, e.HTTP, e.Token)
+			pr.api.Store(a)
+			watchers.Go(func() { pr.pollStatus(a) })
+			if pr.IsOrigin() {
+				p.note(OriginUp{e.Link})
+				watchers.Go(func() { pr.feed(a) })
+			} else {
+				watchers.Go(func() { pr.watchPlayed(a) })
+			}
+		}
+	})
+}
+
+// watchPlayed reads /played, which must last as long as the process. Reading
+// it anew would hide what was played meanwhile, so a break is left to show as
+// the loss that a player would suffer.
+func (pr *process) watchPlayed(a *api) {
+	p := pr.part
+	played, err := a.open(pr.ctx, http.MethodGet, "/played", nil)
+	if err == nil {
+		err = pr.readPlayed(played)
+		played.Close()
+	}
+	if !pr.stopped.Load() && p.sleepUntil(pr.ctx, p.now()+time.Second) {
+		p.remark("/played of process %d broke off: %v", pr.ID, err)
+	}
+}
+
+func (pr *process) readPlayed(played io.Reader) error {
+	p := pr.part
+	records := record.NewReader(played)
+	var buf []byte
+	for {
+		r, err := records.Next()
+		if err != nil {
+			return err
+		}
+		o := check.Observation{Proc: pr.ID, At: p.now()}
+		switch r.Event {
+		case record.State:
+			o.Kind, o.State = check.SawState, r.State
+		case record.Gap:
+			o.Kind, o.Seq, o.To = check.SawGap, r.From, r.To
+		case record.Chunk:
+			o.Kind, o.Seq, o.Size, o.Index = check.SawChunk, r.Seq, r.Size, check.NotSource
+			if r.Size > maxChunk {
+				break
+			}
+			buf = slices.Grow(buf[:0], r.Size)[:r.Size]
+			if _, err := io.ReadFull(records, buf); err != nil {
+				return err
+			}
+			o.At = p.now()
+			o.Index = p.source.Identify(buf)
+		}
+		p.note(o)
+	}
+}
+
+// pollStatus reads /status each second, and passes on changes of traits and pledge.
+func (pr *process) pollStatus(a *api) {
+	defer a.client.CloseIdleConnections()
+	tick := time.NewTicker(statusEvery)
+	defer tick.Stop()
+	for {
+		if !pr.paused.Load() && !pr.stopped.Load() {
+			pr.readStatus(a)
+		}
+		select {
+		case <-tick.C:
+		case t := <-pr.traits:
+			pr.tell(a, "/lab", switchesOf(t))
+		case size := <-pr.pledges:
+			if size == 0 {
+				pr.tell(a, "/control/retire", []byte("{}"))
+			} else {
+				pr.tell(a, "/control/keep", fmt.Appendf(nil, `{"size":%q}`, sizeOf(size)))
+			}
+		case <-pr.ctx.Done():
+			return
+		}
+	}
+}
+
+func (pr *process) readStatus(a *api) {
+	var s struct {
+		Peer, Parent string
+		UploadMbps   float64 `json:"upload_mbps"`
+		Counters     Counters
+		Archive      struct {
+			Link        string
+			PushedBytes int64 `json:"pushed_bytes"`
+		}
+	}
+	text, err := a.ask(pr.ctx, http.MethodGet, "/status", nil)
+	if err != nil {
+		return // it is frozen or dying, and the next poll tells
+	}
+	if err := json.Unmarshal(text, &s); err != nil {
+		pr.part.failIf(errors.Join(errors.New("cannot read /status"), err))
+		return
+	}
+	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, UploadMbps: s.UploadMbps, Counters: s.Counters}
+	if pr.IsOrigin() {
+		status.ArchiveLink, status.PushedBytes = s.Archive.Link, s.Archive.PushedBytes
+	}
+	pr.part.note(status)
+}
+
+// tell waits for a frozen process: the request is answered when it wakes.
+func (pr *process) tell(a *api, path string, body []byte) {
+	answer, err := a.open(pr.ctx, http.MethodPost, path, bytes.NewReader(body))
+	if err == nil {
+		answer.Close()
+	} else if !errors.Is(err, context.Canceled) && !pr.stopped.Load() {
+		pr.part.remark("process %d did not take a change: %v", pr.ID, err)
+	}
+}

@@ -1,0 +1,63 @@
+//go:build linux
+
+package run
+
+import (
+	"fmt"
+
+	"umbra/lab/check"
+	"umbra/lab/fabric"
+	"umbra/lab/part"
+)
+
+const (
+	bytesPerMegabit = 1e6 / 8
+	progressEvery   = 10 // seconds
+)
+
+// takeSecond shares out one machine's measurements of one second.
+func (c *conductor) takeSecond(from *machine, s *part.Second) {
+	if s.Index < 0 || check.Due(s.Index) >= c.scenario.Duration.D() {
+		return
+	}
+	measured := check.Due(s.Index) >= c.scenario.MeasureFrom.D()
+	total := &c.traffic[s.Index]
+	for _, t := range s.Traffic {
+		h := c.hosts[t.Host]
+		h.stream = t.StreamFrom
+		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream]
+		if t.Host == int(check.OriginHost) {
+			total.Origin, total.OriginControl = sent(t), sent(t)-t.Sent[fabric.Stream]
+		} else if h.seats > 0 {
+			c.takeHousehold(h, t, s.Index, measured)
+		}
+		c.sources.takeTraffic(s.Index, t, h.station)
+	}
+	for _, u := range s.Usage {
+		c.costs.add(u, c.procs[u.Proc], s.Index, measured)
+	}
+	c.load.add(from, s, measured)
+	if late, tunnel := s.Switch.Lateness.Quantile(0.99), s.Switch.Tunnel.Quantile(0.99); max(late, tunnel) > switchLimit {
+		fmt.Fprintf(c.Trace, "%8.3f machine %d: switch p99 %v late, tunnel p99 %v late, checker at most %v late, %.0f%% busy\n", float64(s.Index), from.number, late, tunnel, s.Checker.Max, 100*s.Busy)
+	}
+	if from.number == 0 && (s.Index+1)%progressEvery == 0 {
+		c.showProgress(s.Index + 1)
+	}
+}
+
+func sent(t fabric.Traffic) int64 {
+	return t.Sent[fabric.Control] + t.Sent[fabric.Stream] + t.Sent[fabric.Archive]
+}
+
+func (c *conductor) showProgress(seconds int) {
+	var processes int
+	var busy float64
+	for _, m := range c.machines {
+		if !m.lost {
+			processes, busy = processes+m.load.processes, max(busy, m.load.busy)
+		}
+	}
+	fmt.Fprintf(c.Progress, "%4d s: %d processes, %d chunks played a second, busiest machine %.0f%%, switch p99 %.1f ms late\n",
+		seconds, processes, c.load.chunks/progressEvery, 100*busy, milliseconds(c.load.recent.Quantile(0.99)))
+	c.load.chunks, c.load.recent = 0, fabric.Lateness{}
+}

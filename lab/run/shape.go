@@ -1,0 +1,91 @@
+//go:build linux
+
+package run
+
+import (
+	"umbra/lab/check"
+	"umbra/lab/part"
+)
+
+// settledPolls is how often a parent must be named before the switch's last
+// whole second lies within its time.
+const settledPolls = 3
+
+// shape follows the tree as the peers report it.
+type shape struct {
+	peers map[string]check.PeerID // by the name in /status
+	links map[check.ProcID]*link
+	check treeCheck
+}
+
+type link struct {
+	parent      check.ProcID
+	named       int // polls on end
+	counters    part.Counters
+	uploadRatio float64
+}
+
+// treeCheck counts the seconds in which a viewer with a settled parent got the
+// stream from that parent's host, and those in which it got it from elsewhere.
+type treeCheck struct {
+	Agreed    int `json:"agreed"`
+	Disagreed int `json:"disagreed"`
+}
+
+func newShape() shape {
+	return shape{peers: map[string]check.PeerID{}, links: map[check.ProcID]*link{}}
+}
+
+func (c *conductor) takeStatus(s part.Status) {
+	if s.At > c.scenario.Duration.D() {
+		return
+	}
+	l := c.shape.links[s.Proc]
+	if l == nil {
+		l = &link{parent: check.NoProc}
+		c.shape.links[s.Proc] = l
+	}
+	if _, known := c.shape.peers[s.Name]; !known && s.Name != "" {
+		c.shape.peers[s.Name] = c.procs[s.Proc].Peer
+		c.trace(s.At, s.Proc, "is %s", s.Name)
+	}
+	if s.ArchiveLink != "" {
+		c.archive.link = s.ArchiveLink
+		c.sources.takeStatus(s)
+	}
+	parent := check.NoProc
+	if peer, known := c.shape.peers[s.Parent]; known {
+		parent = c.latest[peer]
+	}
+	if parent != l.parent {
+		l.parent, l.named = parent, 0
+		c.trace(s.At, s.Proc, "parent p%d", parent)
+	}
+	c.checker.Observe(check.Observation{Kind: check.SawParent, Proc: s.Proc, At: s.At, Parent: parent})
+	c.checker.Observe(check.Observation{Kind: check.SawRefusals, Proc: s.Proc, At: s.At, Size: s.Counters.Refusals})
+	l.counters = s.Counters
+	if p := c.procs[s.Proc]; !p.IsOrigin() && c.hosts[p.Host].seats == 1 {
+		l.uploadRatio = s.UploadMbps / c.hosts[p.Host].line.UploadMbps
+	}
+	if l.named++; l.named >= settledPolls && parent != check.NoProc {
+		c.holdAgainstSwitch(s, l)
+	}
+}
+
+// holdAgainstSwitch leaves out shared hosts, whose bytes cannot be told apart.
+func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
+	h := c.hosts[c.procs[s.Proc].Host]
+	if h.seats > 1 {
+		return
+	}
+	var all int64
+	for _, bytes := range h.stream {
+		all += bytes
+	}
+	switch judged, agrees := c.checker.SawStream(s.Proc, s.At, all, h.stream[int(c.procs[l.parent].Host)]); {
+	case agrees:
+		c.shape.check.Agreed++
+	case judged:
+		c.shape.check.Disagreed++
+	}
+}

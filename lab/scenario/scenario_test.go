@@ -1,0 +1,104 @@
+package scenario
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const least = `
+duration_s = 30
+stream.mbps = 2
+origin.upload_mbps = 8
+network.rtt_ms = 40
+[[crowd]]
+name = "all"
+count = 3
+arrive_s = [0, 2.5]
+upload = [{ share = 1, mbps = 5 }]
+`
+
+func TestDefaults(t *testing.T) {
+	s, err := Parse([]byte(strings.ReplaceAll(least, "\n", "\r\n")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := s.Crowds[0]
+	if s.Stream.KeyframeShare != 0.3 || s.Network.QueueMs != 100 || s.Network.RTTMs != Fixed(40) || c.Arrive != (Range{0, 2.5}) ||
+		c.Upload[0].Mbps != Fixed(5) || *c.DownloadMbps != Fixed(50) || *c.PerHost != 1 || !*c.Churns {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	const fault = "[[fault]]\nat_s = 1\n"
+	for added, want := range map[string]string{
+		"colour = 3":                                               "colour",
+		"[weather]\nrain = 1":                                      "weather",
+		"per_host = 0":                                             "per_host",
+		"unreachable = nan":                                        "unreachable",
+		"download_mbps = [1, 2, 3]":                                "pair",
+		"download_mbps = [9, 2]":                                   "upper end",
+		`order = "tallest"`:                                        "tallest",
+		"[churn]\nexits = { quit = 0.5, faint = 0.5 }":             "faint",
+		"[churn]\nexits = { quit = 0.5 }":                          "add up",
+		fault + "do = 'pledge'\nwho = 'random'":                    "mb",
+		fault + "do = 'retire'\nwho = 'random'\nmb = 5":            "pledge only",
+		fault + "do = 'retire'\nwho = 'origin'":                    "no keeper",
+		fault + "do = 'kill'\nwho = 'random'\non = 'large-file'":   "at_s",
+		"[[fault]]\ndo = 'kill'\nwho = 'random'\non = 'sunset'":    "sunset",
+		"[[fetch]]\nclients = 1\ncount = 1\nof = 'smallest'":       "smallest",
+		fault + "do = 'melt'\nwho = 'random'":                      "melt",
+		fault + "do = 'kill'\nwho = 'crowd:none'":                  "crowd:none",
+		fault + "do = 'kill'\nwho = 'depth:x'":                     "depth",
+		fault + "do = 'throttle'\nwho = 'random'":                  "mbps",
+		fault + "do = 'rot'\nwho = 'random'\nfor_s = 1":            "undone",
+		fault + "do = 'kill'\nwho = 'random'\ncount=1\nshare=0.25": "not both",
+	} {
+		if _, err := Parse([]byte(least + added)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want an error that names %q", added, err, want)
+		}
+	}
+}
+
+func TestShippedScenariosLoad(t *testing.T) {
+	for _, path := range shipped(t) {
+		if _, err := Load(path); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func shipped(t testing.TB) []string {
+	paths, _ := filepath.Glob("../../scenarios/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios found")
+	}
+	return paths
+}
+
+// FuzzParse holds that what parses can be written and read back.
+func FuzzParse(f *testing.F) {
+	for _, path := range shipped(f) {
+		text, _ := os.ReadFile(path)
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		s, err := Parse(text)
+		if err != nil {
+			return
+		}
+		written, err := toml.Marshal(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		again, err := Parse(written)
+		if err != nil || len(s.Faults) > 0 && !reflect.DeepEqual(s.Faults, again.Faults) {
+			t.Fatalf("%v after writing\n%s", err, written)
+		}
+	})
+}

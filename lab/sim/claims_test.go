@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+
+	"umbra/lab/scenario"
+)
+
+var ownSize = flag.Bool("full", false, "hold the claims at the scenarios' own sizes, which takes an hour on 32 cores")
+
+// claims are the scenarios whose limits the simulator is to meet. Each is played
+// at its scale, which keeps the test short, unless -full is given.
+var claims = []struct {
+	scenario string
+	scale    float64
+}{
+	{"eclipse", 0.002}, {"eclipse-stations", 0.002}, {"archive", 0.3}, {"eclipse-nat", 0.002}, {"cold-rush", 0.02}, {"cut", 0.03},
+	{"hour", 0.01}, {"stampede", 0.02}, {"rogues", 0.4}, {"thin", 0.4}, {"shortage", 0.4}, {"chaos", 0.4},
+}
+
+// shrinkIngests keeps the stations busy as long, with a tenth of the bytes, and
+// leaves them keepers enough.
+func shrinkIngests(s *scenario.Scenario) {
+	for i := range s.Ingests {
+		in := &s.Ingests[i]
+		in.FileMB, in.UploadMbps = scenario.Range{in.FileMB[0] / 10, in.FileMB[1] / 10}, in.UploadMbps/10
+		s.Crowds[0].Count = max(s.Crowds[0].Count, 12)
+	}
+}
+
+func TestClaims(t *testing.T) {
+	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
+		t.Skip("SKIPPED: the claims need four cores, and neither -short nor -race")
+	}
+	for _, claim := range claims {
+		t.Run(claim.scenario, func(t *testing.T) {
+			s, options := load(t, claim.scenario), Options{}
+			if !*ownSize {
+				t.Parallel()
+				if err := s.Scale(claim.scale); err != nil {
+					t.Fatal(err)
+				}
+				shrinkIngests(s)
+				options.Workers = 1
+			}
+			r := play(t, s, options)
+			r.WriteSummary(t.Output())
+			if len(s.Expect) == 0 || len(r.Missed) > 0 || r.ViolationCount > 0 {
+				t.Errorf("%d violations, and of %d limits these were missed: %q", r.ViolationCount, len(s.Expect), r.Missed)
+			}
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/shelf"
+	"umbra/internal/net/invite"
+	"umbra/lab/check"
+)
+
+// ledger is what a run keeps to check the archive.
+type ledger struct {
+	archiving bool // anything could be archived
+	link      invite.Link
+
+	// The director writes these, between windows.
+	keepers    map[seal.Key]check.PeerID
+	telescopes int
+	clients    []*client
+	scratch    string // their folder; empty until there is one
+
+	// The origin's host writes these. Fetchers get no newer link once it is dead.
+	archiveLink invite.Link
+	shelves     map[string][]catalogue.Shelf // by the SHA-256 of an archived item
+
+	fetching atomic.Int32 // clients that are not done
+}
+
+func (s *simulation) openLedger() {
+	s.archiving = s.scenario.HasKeepers() || len(s.scenario.Ingests) > 0
+	s.link = invite.Link{Key: s.key.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: originName, Port: firstPort}}}
+	s.archiveLink, s.keepers, s.shelves = s.link, map[seal.Key]check.PeerID{}, map[string][]catalogue.Shelf{}
+}
+
+// closeLedger gives the checker the clients' results. It returns, for each
+// archived item, the hosts on which a running keeper has its scarcest shelf intact.
+func (s *simulation) closeLedger() (copies map[string]int) {
+	for _, c := range s.clients {
+		for _, note := range c.notes {
+			s.checker.Note("%s", note)
+		}
+		if c.unfinished != "" {
+			s.checker.Note("%s", c.unfinished)
+		}
+		for _, f := range c.fetches {
+			s.checker.Fetched(f)
+		}
+	}
+	hosts := map[shelf.ID]int{}
+	s.eachHost(func(h *host) {
+		var sound []shelf.ID
+		for _, a := range h.archivists {
+			if a.process != nil {
+				held, _ := shelf.List(a.mount)
+				sound = append(sound, slices.DeleteFunc(held, func(id shelf.ID) bool { return slices.Contains(sound, id) || shelf.Check(a.mount, id) != nil })...)
+			}
+		}
+		for _, id := range sound {
+			hosts[id]++
+		}
+	})
+	copies = map[string]int{}
+	for item, shelves := range s.shelves {
+		copies[item] = math.MaxInt
+		for _, sh := range shelves {
+			copies[item] = min(copies[item], hosts[sh.ID])
+		}
+	}
+	return copies
+}
+
+// killArchivists frees their coroutines.
+func (s *simulation) killArchivists() {
+	s.eachHost(func(h *host) {
+		for len(h.archivists) > 0 {
+			h.archivists[0].kill()
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"time"
+
+	"umbra/internal/net/wire"
+	"umbra/lab/check"
+	"umbra/lab/netmodel"
+	"umbra/lab/sim/quicmodel"
+)
+
+// A letter is an event's place in line.
+type letter struct {
+	at    time.Duration // at the hub while in an outbox, then at the host
+	from  check.HostID
+	to    check.HostID
+	count uint64 // of the sender's letters
+	event *event
+}
+
+func (a *letter) before(b *letter) bool {
+	if a.at != b.at {
+		return a.at < b.at
+	}
+	return a.from < b.from || a.from == b.from && a.count < b.count
+}
+
+// An event is a packet on its way, or else an act.
+type event struct {
+	act     func()
+	landed  bool // it has passed the receiver's NAT and downlink
+	port    uint16
+	ip      uint32 // to which it was sent
+	reach   netmodel.Reach
+	spacing time.Duration // between the datagrams of a train
+	size    int
+	quic    *quicmodel.Datagram // if it is the archive's; packet then has only its sender
+	packet  wire.Packet         // as the receiver gets it
+}
+
+// A mailbox is a host's events to come.
+type mailbox struct {
+	leg     time.Duration
+	letters []letter // in order
+	taken   int      // from the front, since the last tidy
+}
+
+func (m *mailbox) insert(l letter) {
+	m.letters = append(m.letters, l)
+	i := len(m.letters) - 1
+	for ; i > m.taken && l.before(&m.letters[i-1]); i-- {
+		m.letters[i] = m.letters[i-1]
+	}
+	m.letters[i] = l
+}
+
+func (m *mailbox) next() time.Duration {
+	if m.taken == len(m.letters) {
+		return never
+	}
+	return m.letters[m.taken].at
+}
+
+func (m *mailbox) take() letter {
+	m.taken++
+	return m.letters[m.taken-1]
+}
+
+// putBack returns the letter just taken, which is now due later.
+func (m *mailbox) putBack(l letter) {
+	i := m.taken - 1
+	for m.taken--; i+1 < len(m.letters) && m.letters[i+1].before(&l); i++ {
+		m.letters[i] = m.letters[i+1]
+	}
+	m.letters[i] = l
+}
+
+func (m *mailbox) tidy() {
+	m.letters, m.taken = m.letters[:copy(m.letters, m.letters[m.taken:])], 0
+}

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/lab/check"
+	"umbra/lab/misbehave"
+)
+
+// process drives one Node as the daemon does, and is its tree.Env.
+type process struct {
+	host      *host
+	node      tree.Node
+	rogue     *misbehave.Rogue // nil unless it has ever misbehaved
+	archivist *archivist       // nil unless it has a part in the archive
+	wake      time.Duration
+	epoch     unit.Instant // what its clock reads at the first chunk
+	parent    identity.ID  // as the checker was last told
+	id        check.ProcID
+	seat      int32
+
+	stream streamSecond
+
+	traced, paused, quitting bool
+
+	identity identity.ID
+	disk     *disk
+	// What has come for a paused process, and the bytes that its sockets hold.
+	backlog      []func()
+	backlogBytes int
+}
+
+const (
+	// timerGrain is the least that a timer waits, as no real one is exact.
+	timerGrain = 20 * time.Microsecond
+	// socketBuffer is what the kernel keeps for a paused process.
+	socketBuffer = 2 << 20
+)
+
+func (p *process) now() unit.Instant { return p.epoch.Add(p.host.now) }
+
+func (p *process) receive(packet *wire.Packet, size int) {
+	if p.paused {
+		kept := *packet
+		p.postpone(size, func() { p.receive(&kept, size) })
+		return
+	}
+	p.host.active = p
+	if p.traced {
+		p.tracePacket("<-", packet)
+	}
+	if packet.Msg == nil {
+		p.countStream(packet, size)
+	}
+	if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
+		p.node.Receive(p.now(), packet)
+	}
+	p.advance()
+}
+
+// postpone keeps input for a paused process, if its sockets have the room.
+func (p *process) postpone(size int, input func()) {
+	if p.backlogBytes+size <= socketBuffer {
+		p.backlog, p.backlogBytes = append(p.backlog, input), p.backlogBytes+size
+	}
+}
+
+func (p *process) pause(on bool) {
+	p.paused, p.wake = on, never
+	if p.archivist != nil {
+		p.archivist.plan()
+	}
+	if on {
+		return
+	}
+	backlog := p.backlog
+	p.backlog, p.backlogBytes = nil, 0
+	p.advance()
+	for _, input := range backlog {
+		input()
+	}
+}
+
+func (p *process) advance() {
+	if p.paused {
+		return
+	}
+	now := p.now()
+	if p.archivist != nil {
+		p.archivist.charge()
+	}
+	next := p.node.Advance(now)
+	if p.archivist != nil {
+		p.archivist.limit()
+	}
+	if p.rogue != nil {
+		next = min(next, p.rogue.Advance(now))
+	}
+	p.wake = p.host.now + min(max(next.Sub(now), timerGrain), never)
+	if parent := p.node.Parent(); parent != p.parent {
+		p.parent = parent
+		p.observeParent()
+		p.watchStream()
+		if p.traced {
+			p.trace("PARENT p%d", p.host.sim.processOf(parent))
+		}
+	}
+	if p.quitting && p.node.Done() {
+		if p.archivist != nil {
+			p.archivist.leave()
+			p.archivist = nil
+		}
+		p.exit()
+	}
+}
+
+// exit ends the process and takes its counters.
+func (p *process) exit() {
+	counters := p.node.Status(p.now()).Counters
+	addFields(&p.host.shard.worker.counters, counters)
+	if p.host.id != check.OriginHost {
+		p.observe(check.Observation{Kind: check.SawRefusals, Size: counters.Refusals})
+	}
+	p.vanish()
+}
+
+func (p *process) vanish() {
+	if p.host.seats[p.seat] = nil; p.archivist != nil {
+		p.archivist.kill()
+	}
+}
+
+func (p *process) observe(o check.Observation) {
+	if o.Proc, o.At = p.id, p.host.now; o.At > p.host.sim.end && o.Kind != check.SawRefusals && o.Kind != check.SawExit {
+		return
+	}
+	if p.traced {
+		p.traceObservation(o)
+	}
+	p.host.sim.checker.Observe(o)
+}
+
+func (p *process) observeParent() {
+	p.observe(check.Observation{Kind: check.SawParent, Parent: p.host.sim.processOf(p.parent)})
+}
+
+// front is the Env that the Node is given. It goes by way of the rogue, if there is one.
+type front struct{ *process }
+
+func (f front) Send(packet *wire.Packet) {
+	if f.rogue != nil {
+		f.rogue.Send(packet)
+	} else {
+		f.process.Send(packet)
+	}
+}
+
+func (p *process) Send(packet *wire.Packet) {
+	if p.traced {
+		p.tracePacket("->", packet)
+	}
+	p.host.transmit(p, packet)
+}
+
+func (p *process) Forget(wire.ConnID) {}
+
+func (p *process) State(state playout.State) {
+	p.observe(check.Observation{Kind: check.SawState, State: string(state)})
+}
+
+func (p *process) Gap(from, to uint64) {
+	p.observe(check.Observation{Kind: check.SawGap, Seq: from, To: to})
+}
+
+func (p *process) Play(c *chunk.Chunk) {
+	if a := p.archivist; a != nil {
+		a.chunk(c)
+		a.poke()
+	}
+	if p.host.id == check.OriginHost {
+		return
+	}
+	index, size := p.host.sim.memo.identify(c)
+	p.observe(check.Observation{Kind: check.SawChunk, Seq: c.Seq, Size: size, Index: index})
+	p.disk.played = c.Seq
+	p.observeParent() // the same identity may be a new process by now
+}

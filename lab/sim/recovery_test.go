@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"path/filepath"
+	"testing"
+
+	"umbra/lab/scenario"
+)
+
+func TestHardSchedulesRecoverInTime(t *testing.T) {
+	paths, _ := filepath.Glob("../../scenarios/recovery/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("scenarios/recovery is empty")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := play(t, s, Options{Workers: 1})
+			if !DemandRecovery(s, r) {
+				t.Error("the crowd was too short of room for recovery to be demanded")
+			}
+			for _, v := range r.Violations {
+				t.Error(v)
+			}
+		})
+	}
+}

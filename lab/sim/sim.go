@@ -1,0 +1,149 @@
+// Package sim plays a scenario on the product's own tree.Node, datagram for
+// datagram, in simulated time. A run depends on the scenario and its seed alone,
+// whatever the number of cores.
+//
+// Packets pass as values, neither encoded nor sealed, and are charged at their
+// size on the wire. The archive is the product's own code too, run as coroutines
+// (coop) on models of QUIC (quicmodel) and of a disk (memdisk).
+package sim
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"io"
+	"os"
+	"reflect"
+	"runtime"
+	"time"
+
+	"umbra/internal/tree"
+	"umbra/internal/tuning"
+	"umbra/lab/check"
+	"umbra/lab/director"
+	"umbra/lab/netmodel"
+	"umbra/lab/report"
+	"umbra/lab/scenario"
+)
+
+// Options change how a run is made and watched. Only Tuning and Sites change its result.
+type Options struct {
+	Workers int            // zero: one for each core
+	Tuning  *tuning.Values // nil: the product's
+	Sites   netmodel.Sites
+	Trace   *Trace
+	// Progress, if not nil, is told of each simulated second.
+	Progress func(done time.Duration)
+}
+
+// Trace asks for all that one process sends, receives and plays.
+type Trace struct {
+	Process  check.ProcID
+	From, To time.Duration
+	Out      io.Writer
+}
+
+// simulation is one run. The director's goroutine changes it between windows,
+// and within a window it is only read.
+type simulation struct {
+	Options
+	scenario *scenario.Scenario
+	checker  *check.Checker
+	source   *director.Source
+	key      ed25519.PrivateKey
+	memo     *memo
+	engine
+	world
+	ledger
+}
+
+// Run plays a scenario. It fails if it cannot, or if ctx ends first.
+func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.Report, error) {
+	s := &simulation{Options: options, scenario: sc, checker: check.New(sc), source: director.NewSource(sc)}
+	s.Workers = cmp.Or(s.Workers, runtime.GOMAXPROCS(0))
+	s.key = s.privateKey(seedKey, 0)
+	s.memo = newMemo(s.key.Public().(ed25519.PublicKey), s.source)
+	s.init(sc, s.Workers)
+	defer s.hire()()
+	s.partitions = map[int]partition{}
+	d, err := director.New(sc, s, s.checker)
+	if err != nil {
+		return nil, err
+	}
+	s.openLedger()
+	defer func() {
+		s.killArchivists()
+		os.RemoveAll(s.scratch)
+	}()
+	s.actAt = -director.OriginLead
+	d.StartOrigin()
+	s.startSource()
+
+	s.actAt = 0
+	second := time.Duration(0)
+	for now := -director.OriginLead - s.window; now < s.end+s.longestLeg || s.fetching.Load() > 0; now += s.window {
+		for s.actAt < min(now+s.runAhead, s.end) {
+			s.actAt = d.Step(s.actAt)
+		}
+		s.playWindow(now)
+		if now >= second {
+			if err := cmp.Or(s.failure, ctx.Err()); err != nil {
+				return nil, err
+			}
+			if s.Progress != nil {
+				s.Progress(second)
+			}
+			if second += time.Second; second%memoLife == 0 {
+				s.memo.clear()
+			}
+		}
+	}
+	r := s.finish()
+	return r, r.Expect(sc.Expect)
+}
+
+// Work counts what a run had to do.
+type Work struct {
+	Packets      int64 // sent; a train counts once
+	Datagrams    int64
+	QueueDrops   int64 // datagrams that a full uplink or downlink dropped
+	Timers       int64 // calls of Advance that no packet caused
+	ControlBytes int64
+	StreamBytes  int64
+	ArchiveBytes int64 // all of QUIC
+	SourceBytes  int64 // of those, from stations, and from the origin while it adds files
+}
+
+func (s *simulation) finish() *report.Report {
+	totals := check.Totals{Mode: "sim", Traffic: make([]check.Traffic, len(s.workers[0].traffic))}
+	var counters tree.Counters
+	var work Work
+	totals.Copies = s.closeLedger()
+	s.eachHost(func(h *host) {
+		h.shard.worker, h.now = s.workers[0], max(h.now, s.end)
+		for _, p := range h.seats {
+			if p != nil {
+				p.exit()
+			}
+		}
+	})
+	for _, w := range s.workers {
+		for i := range w.traffic {
+			addFields(&totals.Traffic[i], w.traffic[i])
+		}
+		addFields(&counters, w.counters)
+		addFields(&work, w.work)
+	}
+	totals.SourceBytes = work.SourceBytes
+	r := s.checker.Finish(totals)
+	r.Extra = map[string]any{"counters": counters, "work": work}
+	return r
+}
+
+// addFields adds to each field of a struct of integers.
+func addFields[T any](sum *T, more T) {
+	to, from := reflect.ValueOf(sum).Elem(), reflect.ValueOf(more)
+	for i := range to.NumField() {
+		to.Field(i).SetInt(to.Field(i).Int() + from.Field(i).Int())
+	}
+}

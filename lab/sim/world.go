@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"errors"
+	"math/bits"
+	"net/netip"
+	"time"
+
+	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
+	"umbra/lab/check"
+	"umbra/lab/director"
+	"umbra/lab/netmodel"
+	"umbra/lab/scenario"
+)
+
+// world is the simulation as the director sees it. The director runs a little
+// ahead of every host, and each of its acts is posted to a host with its time.
+type world struct {
+	actAt      time.Duration
+	acts       uint64
+	hostSpecs  []hostSpec
+	peers      []peer
+	holders    []check.ProcID // of the key that each process made: the last process to start with it
+	hostOf     []check.HostID // by process
+	partitions map[int]partition
+	sidesInUse uint64
+	failure    error // an act that could not be played
+}
+
+type hostSpec struct {
+	nat    director.NAT
+	moves  int          // changes of address
+	newest check.ProcID // to start on it
+}
+
+type peer struct {
+	identity identity.ID // zero until it has made a key
+	disk     *disk
+}
+
+type partition struct {
+	side  uint64
+	hosts []check.HostID
+}
+
+// An identity is the number of the process that made its key, with a decimal
+// digit in each hex digit, so that a trace can be read.
+var originIdentity = identity.ID{Name: 1 << 60}
+
+func identityOf(maker check.ProcID) identity.ID {
+	id := originIdentity
+	for shift := 0; maker > 0; maker, shift = maker/10, shift+4 {
+		id.Name |= identity.Name(maker%10) << shift
+	}
+	return id
+}
+
+func makerOf(id identity.ID) (maker int) {
+	for digits, unit := id.Name-originIdentity.Name, 1; digits > 0; digits, unit = digits>>4, unit*10 {
+		maker += int(digits&15) * unit
+	}
+	return maker
+}
+
+func (w *world) processOf(id identity.ID) check.ProcID {
+	if id.IsZero() {
+		return check.NoProc
+	}
+	return w.holders[makerOf(id)]
+}
+
+func (s *simulation) Refuses(string) error { return nil }
+
+func (s *simulation) host(id check.HostID) *host {
+	shard, place := s.locate(id)
+	return s.shards[shard].hosts[place]
+}
+
+// directorID orders the director's letters before any host's of the same time.
+const directorID check.HostID = -1
+
+func (s *simulation) onHost(id check.HostID, act func(*host)) {
+	h := s.host(id)
+	s.acts++
+	h.shard.deliver(h.place, letter{at: s.actAt, from: directorID, count: s.acts, event: &event{act: func() { act(h) }}})
+}
+
+// onProcess does nothing to a process that has crashed.
+func (s *simulation) onProcess(spec director.Process, act func(*process)) {
+	s.onHost(spec.Host, func(h *host) {
+		if h.active = h.seats[spec.Seat]; h.active != nil {
+			act(h.active)
+		}
+	})
+}
+
+func (s *simulation) AddHost(spec director.Host) {
+	s.hostSpecs = append(s.hostSpecs, hostSpec{nat: spec.NAT})
+	queue := s.scenario.Network.Queue()
+	h := &host{
+		sim: s, id: spec.ID, ip: addressOf(spec.ID, 0), leg: legOf(spec.RTT), nat: s.newNAT(spec.ID),
+		up: netmodel.NewLink(spec.UploadMbps, queue), down: netmodel.NewLink(spec.DownloadMbps, queue),
+		loss: netmodel.NewLoss(s.scenario.Network.Loss, s.seed64(seedLoss, int(spec.ID))),
+	}
+	h.seats = h.oneSeat[:]
+	s.add(h)
+}
+
+func (s *simulation) newNAT(id check.HostID) *netmodel.NAT {
+	spec := s.hostSpecs[id]
+	if spec.nat == director.Open {
+		return nil
+	}
+	return netmodel.NewNAT(spec.nat == director.SymmetricNAT, s.seed64(seedNAT, int(addressOf(id, spec.moves))))
+}
+
+func (s *simulation) Start(spec director.Process) {
+	if int(spec.Peer) == len(s.peers) {
+		s.peers = append(s.peers, peer{disk: new(disk)})
+	}
+	p := &s.peers[spec.Peer]
+	s.holders, s.hostOf = append(s.holders, spec.ID), append(s.hostOf, spec.Host)
+	if p.identity.IsZero() {
+		p.identity = identityOf(spec.ID)
+	}
+	s.holders[makerOf(p.identity)] = spec.ID
+	if spec.KeepBytes > 0 {
+		s.keepers[seal.KeyOf(s.keeperKey(p.identity))] = spec.Peer
+	}
+	s.hostSpecs[spec.Host].newest = spec.ID
+	self, d, origin := p.identity, p.disk, s.originAddress()
+	s.onHost(spec.Host, func(h *host) { h.start(spec, self, d, origin) })
+}
+
+// Stop treats kill and vanish alike: a Node is told of no ICMP error.
+func (s *simulation) Stop(spec director.Process, how scenario.Action) {
+	if how == scenario.Wipe {
+		s.peers[spec.Peer] = peer{disk: new(disk)}
+		if spec.IsOrigin() { // its operator restores the key
+			s.peers[spec.Peer].identity = originIdentity
+		}
+	}
+	s.onProcess(spec, func(p *process) {
+		if how == scenario.Quit {
+			p.quitting = true
+			p.node.Quit(p.now())
+			p.advance()
+			return
+		}
+		p.exit()
+		if how == scenario.Rollback {
+			p.disk.rollBack(p.host.now)
+		}
+	})
+}
+
+func (s *simulation) Pause(spec director.Process, on bool) {
+	s.onProcess(spec, func(p *process) { p.pause(on) })
+}
+
+func (s *simulation) Alter(spec director.Process) {
+	origin := s.originAddress()
+	s.onProcess(spec, func(p *process) { p.alter(spec.Traits, origin) })
+}
+
+func (s *simulation) Partition(id int, hosts []check.HostID) {
+	side := uint64(1) << bits.TrailingZeros64(^s.sidesInUse)
+	if side == 0 {
+		s.failure = errors.New("cannot play more than 64 partitions at once")
+	}
+	s.sidesInUse |= side
+	s.partitions[id] = partition{side: side}
+	for _, member := range hosts {
+		s.Enclose(id, member)
+	}
+}
+
+func (s *simulation) Enclose(id int, member check.HostID) {
+	side := s.partitions[id].side
+	s.partitions[id] = partition{side, append(s.partitions[id].hosts, member)}
+	s.onHost(member, func(h *host) { h.reach.Sides |= side })
+}
+
+func (s *simulation) Heal(id int) {
+	p := s.partitions[id]
+	delete(s.partitions, id)
+	s.sidesInUse &^= p.side
+	for _, member := range p.hosts {
+		s.onHost(member, func(h *host) { h.reach.Sides &^= p.side })
+	}
+}
+
+func (s *simulation) Mute(id check.HostID, on bool) {
+	s.onHost(id, func(h *host) { h.reach.Mute = on })
+}
+
+func (s *simulation) Throttle(id check.HostID, mbps float64) {
+	s.onHost(id, func(h *host) { h.up.SetRate(mbps) })
+}
+
+// originAddress is what the name in the link resolves to.
+func (s *simulation) originAddress() netip.AddrPort {
+	return addrPort(addressOf(check.OriginHost, s.hostSpecs[check.OriginHost].moves), firstPort)
+}
+
+// Readdress also empties the host's NAT. If it is the origin's, the name in the
+// link follows at once.
+func (s *simulation) Readdress(id check.HostID) {
+	s.hostSpecs[id].moves++
+	ip, nat := addressOf(id, s.hostSpecs[id].moves), s.newNAT(id)
+	s.onHost(id, func(h *host) { h.ip, h.nat = ip, nat })
+	if id != check.OriginHost {
+		return
+	}
+	origins := []netip.AddrPort{s.originAddress()}
+	for other := range check.HostID(s.hostCount) {
+		s.onHost(other, func(h *host) {
+			for _, a := range h.archivists {
+				a.origin = origins[0]
+			}
+			for _, p := range h.seats {
+				if p != nil {
+					p.node.SetOrigins(origins)
+				}
+			}
+		})
+	}
+}
