@@ -4,6 +4,7 @@
 //	upstream    a viewer's parent, standby and questions to the origin
 //	downstream  a node's children and what it knows of its subtree
 //	admission   which joiners the origin lets in
+//	census      how many people are watching, behind or queued
 //	promotion   which peers should move up
 //	measure     a viewer's upload
 //	local       what the parts share
@@ -83,6 +84,8 @@ type ViewerConfig struct {
 	// Witness is the proof of a slice that an earlier process had, or nil. It is shown
 	// to the origin, which may have lost its numbers, until the stream has passed Played.
 	Witness *chunk.Proof
+	// Keeper says that nobody watches here, so the node is left out of the count of people.
+	Keeper bool
 }
 
 // OriginConfig configures NewOrigin. The clock given to an origin is the

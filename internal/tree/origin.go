@@ -12,6 +12,7 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/admission"
+	"umbra/internal/tree/census"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -24,9 +25,11 @@ type Origin struct {
 
 	store     playout.Store
 	admission admission.Admission
+	census    census.Total
 	signer    chunk.Signer
 	verifier  chunk.Verifier
 	run       uint64
+	watching  uint32           // people, as of the last round
 	signed    uint64           // the newest chunk
 	named     []netip.AddrPort // the keepers that bulletins name at present
 }
@@ -39,7 +42,10 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	n.Store, n.Rate, n.Position.Path = &o.store, cfg.Rate, []identity.Tag{cfg.Self.Tag()}
 	n.Rounds = local.NewRounds(now, now, tuning.QuickRound)
 	o.run = n.Rand.Uint64()
-	o.down.Init(n, originSource{n})
+	o.down.Init(n, originSource{n, &o.census})
+	if cfg.Restarted {
+		o.census.Restarted(now)
+	}
 	o.admission = admission.New(cfg.Key, cfg.Upload, &o.down.Subtree, n.Rand)
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
@@ -63,7 +69,10 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 }
 
 // originSource is an origin's downstream.Source. It always has the newest slice, and its upload is declared.
-type originSource struct{ node *local.Node }
+type originSource struct {
+	node   *local.Node
+	census *census.Total
+}
 
 func (originSource) Flowing(unit.Instant) bool                { return true }
 func (originSource) Late(unit.Instant) bool                   { return false }
@@ -71,6 +80,10 @@ func (originSource) CanServe(unit.Instant, *wire.Attach) bool { return true }
 func (originSource) Fallbacks() []wire.Offer                  { return nil }
 func (originSource) Congested(unit.Instant)                   {}
 func (originSource) Deserted(unit.Instant)                    {}
+
+func (s originSource) Count(now unit.Instant, from *census.Link, m *wire.Count) {
+	s.census.Receive(now, from, m)
+}
 
 func (s originSource) Advertise(unit.Instant) (wire.Contact, bool) {
 	return s.node.Conns.NAT.Self(), true
@@ -90,7 +103,9 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 
 func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	n := &o.node
-	if n.Quitting || !o.admission.Affords(now, m.Purpose) {
+	o.census.ReceiveBatches(now, m.Batches)
+	if n.Quitting || m.Purpose == wire.ToBeCounted || !o.admission.Affords(now, m.Purpose) {
+		o.census.Queue.Note(now, from, m, nil)
 		return
 	}
 	if m.Newest != nil {
@@ -109,9 +124,22 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	} else if w.Ended {
 		w.Retry, w.Wait, w.Offers = max(w.Retry, tuning.EndedRetry), 0, nil
 	}
+	o.census.Queue.Note(now, from, m, w)
 	w.Sig = o.signer.Statement(wire.WelcomeDomain, w.Signed())
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, from, w)
+}
+
+func (o *Origin) countPeople(now unit.Instant) {
+	o.census.Round(now)
+	o.watching = 0
+	if people := o.people(now); people != nil {
+		o.watching = people.Watching
+	}
+}
+
+func (o *Origin) people(now unit.Instant) *wire.People {
+	return o.census.People(now, o.admission.MostViewers())
 }
 
 // bulletin returns what is true now.
@@ -119,6 +147,7 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.admission.Spare()), Tight: p.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
+		Watching: o.watching,
 	}
 }
 
@@ -147,6 +176,7 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		o.beginRound(now)
 		o.down.Subtree.Update(now, wire.Totals{Slots: uint32(n.UsualSlots()), Safe: uint32(n.SafeSlots())})
 		o.down.Subtree.Promote(now, nil)
+		o.countPeople(now)
 		o.admission.Round(now, &n.Position)
 		o.signBulletin(now)
 		o.down.SendHeartbeats(now)
@@ -182,6 +212,7 @@ func (o *Origin) Status(now unit.Instant) Status {
 	} else if tip != nil && tip.Marks&chunk.Idle == 0 {
 		s.State = playout.Live
 	}
-	s.Origin = OriginStatus{Run: o.run, Queue: o.admission.Queue(), Spare: o.admission.Spare(), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
+	s.Origin = OriginStatus{Run: o.run, Spare: o.admission.Spare(), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
+	s.Origin.People, s.Audience = o.people(now), int(o.watching)
 	return s
 }

@@ -11,30 +11,32 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/upstream"
 )
 
 // Status is a snapshot of a Node. It shares nothing with it.
 type Status struct {
 	State playout.State
 	// Lag is how long after its first byte the newest chunk was played; while behind, how old that chunk is now.
-	Lag       time.Duration
-	OriginNow unit.Instant // the origin's clock, or zero if not known
-	Played    uint64       // the newest chunk played or signed
-	Peer      identity.ID
-	Parent    identity.ID // zero if none
-	Standby   identity.ID
-	Depth     int // the origin's is 0, as is that of a viewer with no parent
-	Children  []ChildStatus
-	Addr      netip.AddrPort // as others see it
-	Reach     wire.Reach
-	Upload    unit.Rate // measured or declared; zero until then
-	Rate      unit.Rate // the stream's
-	Slots     int
-	Audience  int
-	Room      int           // how many more viewers the origin would admit, by its newest bulletin
-	Tight     bool          // the broadcast is short of room
-	Subtree   wire.Totals   // this node and all below it; an origin does not count itself
-	Wait      time.Duration // a guess at the time left in the queue; zero if unknown
+	Lag        time.Duration
+	OriginNow  unit.Instant // the origin's clock, or zero if not known
+	Played     uint64       // the newest chunk played or signed
+	Peer       identity.ID
+	Parent     identity.ID // zero if none
+	Standby    identity.ID
+	Depth      int // the origin's is 0, as is that of a viewer with no parent
+	Children   []ChildStatus
+	Addr       netip.AddrPort // as others see it
+	Reach      wire.Reach
+	Upload     unit.Rate // measured or declared; zero until then
+	Rate       unit.Rate // the stream's
+	Slots      int
+	Audience   int           // people watching the broadcast; zero if not known
+	Room       int           // how many more viewers the origin would admit, by its newest bulletin
+	Tight      bool          // the broadcast is short of room
+	Subtree    wire.Totals   // this node and all below it; an origin does not count itself
+	Wait       time.Duration // a guess at the time left in the queue; zero if unknown
+	WaitingFor WaitCause     // empty unless the state is Queued
 	// Unanswered is how long the origin has left this viewer's questions unanswered.
 	Unanswered time.Duration
 	Keepers    []netip.AddrPort // those that a bulletin last named
@@ -45,16 +47,19 @@ type Status struct {
 // ChildStatus describes one child.
 type ChildStatus = downstream.ChildStatus
 
+// WaitCause says why a viewer has not played yet.
+type WaitCause = upstream.WaitCause
+
 // Counters only rise.
 type Counters = local.Counters
 
 // OriginStatus is zero on a viewer.
 type OriginStatus struct {
 	Run           uint64
-	Queue         int // joiners waiting, estimated
-	Spare         int // viewers that it would still admit
-	DroppedChunks int // over the byte budget
-	Jumps         int // times that peers showed it numbers from another run; it keeps rising if two origins share the key
+	People        *wire.People // nil for a few seconds after a restart or a stall, until the audience has been heard from
+	Spare         int          // viewers that it would still admit
+	DroppedChunks int          // over the byte budget
+	Jumps         int          // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }
 
 // status fills in what is common to all nodes.
@@ -63,7 +68,7 @@ func (r *relay) status() Status {
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
 		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(),
-		Audience: int(n.Position.Audience), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
+		Audience: int(n.Bulletins.Newest.Watching), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	s.Counters.SentBytes = n.Conns.SentBytes
 	return s

@@ -27,7 +27,7 @@ func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
 	v.node.Store = &v.player.Store
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
-	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness)
+	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
 	v.down.Init(&v.node, v.up.Source())
 	return v
 }
@@ -116,6 +116,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
 	s.Counters.Chunks, s.Counters.Gaps = p.Chunks, p.Gaps
 	s.Wait, s.Unanswered = v.up.Waiting(now)
+	s.WaitingFor = v.up.WaitCause(now)
 	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); !s.Parent.IsZero() {
 		s.Depth = v.node.Position.Depth()
 	}

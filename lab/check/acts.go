@@ -52,6 +52,7 @@ type process struct {
 	life      span
 	paused    spans
 	dishonest spans
+	lying     spans // about the tree
 	shaken    spans // when the chunks began that a fault at or above it may have cost
 	record
 }

@@ -64,6 +64,7 @@ const (
 	FetchFailed     = "promised-fetch-failed"
 	ItemLost        = "archived-item-lost"
 	TreeMisreported = "tree-misreported"
+	WrongFigure     = "wrong-figure"
 	SelfExit        = "process-exited"
 )
 

@@ -60,6 +60,7 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 	c.reportTree(r)
 	c.reportMoves(r, viewers)
 	c.reportArchive(r, totals)
+	c.judgeFigures(r, viewers)
 	c.reportViolations(r)
 	return r
 }

@@ -37,6 +37,7 @@ type Observation struct {
 
 // The states of /played that the checker tells apart.
 const (
+	stateJoining = "joining"
 	stateQueued  = "queued"
 	stateRefused = "refused"
 	stateLive    = "live"
@@ -54,6 +55,7 @@ type record struct {
 	firstPlay   time.Duration // likewise
 	states      []stateChange
 	parents     []parentChange
+	readings    []reading // of an origin's figures
 	refusals    int
 	misreported int   // seconds on end in which too little came from the named parent
 	played      int64 // bytes, from measure_from_s

@@ -232,7 +232,7 @@ func (d *Director) start(p *peer, sameDisk bool) {
 	}
 	p.ID = d.checker.Start(d.now, p.Peer, p.Host, sameDisk)
 	p.started, p.running, p.paused = d.now, true, false
-	d.checker.Misbehave(d.now, p.ID, len(p.Misbehaviours) > 0)
+	d.noteConduct(p)
 	d.updateChurning(p)
 	d.world.Start(p.Process)
 	if p.pledgePending {

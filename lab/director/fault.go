@@ -222,7 +222,7 @@ func (d *Director) alter(p *peer, change func()) {
 	change()
 	p.DiskFull = p.fills > 0
 	if p.running {
-		d.checker.Misbehave(d.now, p.ID, len(p.Misbehaviours) > 0)
+		d.noteConduct(p)
 		d.world.Alter(p.Process)
 	}
 }
@@ -245,4 +245,10 @@ func (d *Director) Lose(lastHeard time.Duration, hosts []check.HostID) {
 		}
 	}
 	d.checker.Fault(mark)
+}
+
+// noteConduct tells the checker how a running peer behaves from now on.
+func (d *Director) noteConduct(p *peer) {
+	d.checker.Misbehave(d.now, p.ID, len(p.Misbehaviours) > 0)
+	d.checker.Lie(d.now, p.ID, slices.Contains(p.Misbehaviours, scenario.Boast) || slices.Contains(p.Misbehaviours, scenario.Squat))
 }

@@ -142,8 +142,9 @@ type Status struct {
 	Name, Parent string
 	UploadMbps   float64
 	Counters     Counters
-	ArchiveLink  string // the origin's only
-	PushedBytes  int64  // likewise: the pieces that it has sent
+	ArchiveLink  string               // the origin's only
+	PushedBytes  int64                // likewise: the pieces that it has sent
+	Figures      map[check.Figure]int // likewise: what its console shows
 }
 
 // Counters are some of those in /status.

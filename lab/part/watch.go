@@ -159,6 +159,7 @@ func (pr *process) readStatus(a *api) {
 	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, UploadMbps: s.UploadMbps, Counters: s.Counters}
 	if pr.IsOrigin() {
 		status.ArchiveLink, status.PushedBytes = s.Archive.Link, s.Archive.PushedBytes
+		status.Figures = figuresIn(text)
 	}
 	pr.part.note(status)
 }

@@ -46,6 +46,8 @@ type Report struct {
 	RSSMB             *Memory  `json:"rss_mb,omitempty"`
 	Archive           *Archive `json:"archive,omitempty"`
 	Recovery          Recovery `json:"recovery"`
+	// Figures says how true the origin's own counts were: watching, behind, queue and archived.
+	Figures map[string]Figure `json:"figures,omitempty"`
 
 	// Extra holds figures that only one mode has, by name.
 	Extra map[string]any `json:"extra,omitempty"`
@@ -67,6 +69,22 @@ type Violation struct {
 	Process  int     `json:"process"`
 	AtS      float64 `json:"at_s"`
 	Evidence string  `json:"evidence"`
+}
+
+// Figure is the verdict on one of the origin's counts.
+type Figure struct {
+	Readings int     `json:"readings"`
+	Wrong    int     `json:"wrong"`
+	WorstBy  int     `json:"worst_by"` // beyond the limit
+	Worst    Reading `json:"worst,omitzero"`
+}
+
+// Reading is what the origin showed, beside the range of true values in the 5 s before.
+type Reading struct {
+	AtS   float64 `json:"at_s"`
+	Shown int     `json:"shown"`
+	Least int     `json:"least"`
+	Most  int     `json:"most"`
 }
 
 // Lag is over owed chunks that were played.

@@ -49,6 +49,9 @@ func (c *conductor) takeStatus(s part.Status) {
 		c.shape.peers[s.Name] = c.procs[s.Proc].Peer
 		c.trace(s.At, s.Proc, "is %s", s.Name)
 	}
+	for figure, value := range s.Figures {
+		c.checker.SawFigure(s.Proc, s.At, figure, value)
+	}
 	if s.ArchiveLink != "" {
 		c.archive.link = s.ArchiveLink
 		c.sources.takeStatus(s)

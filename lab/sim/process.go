@@ -20,8 +20,9 @@ type process struct {
 	rogue     *misbehave.Rogue // nil unless it has ever misbehaved
 	archivist *archivist       // nil unless it has a part in the archive
 	wake      time.Duration
-	epoch     unit.Instant // what its clock reads at the first chunk
-	parent    identity.ID  // as the checker was last told
+	readAt    time.Duration // when an origin's figures are next read
+	epoch     unit.Instant  // what its clock reads at the first chunk
+	parent    identity.ID   // as the checker was last told
 	id        check.ProcID
 	seat      int32
 
@@ -98,6 +99,9 @@ func (p *process) advance() {
 	next := p.node.Advance(now)
 	if p.archivist != nil {
 		p.archivist.limit()
+	}
+	if p.host.id == check.OriginHost {
+		p.readConsole()
 	}
 	if p.rogue != nil {
 		next = min(next, p.rogue.Advance(now))

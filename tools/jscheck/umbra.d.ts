@@ -15,6 +15,7 @@ interface Status {
   state: State;
   lag_s: number;
   wait_s: number;
+  waiting_for?: "room" | "connection" | "source" | "download";
   origin_time_ms?: number;
   depth: number;
   children: Child[];

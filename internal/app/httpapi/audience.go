@@ -10,7 +10,11 @@ type Audience struct {
 }
 
 // audienceOf is the only source of these figures for the console, its warnings and /history.
-func audienceOf(origin tree.Status) Audience {
-	inTree, behind := int(origin.Subtree.Size), int(origin.Subtree.Behind)
-	return Audience{Watching: max(0, inTree-behind), Behind: behind, Queue: origin.Origin.Queue}
+// It returns nil while the origin does not know them.
+func audienceOf(origin tree.Status) *Audience {
+	p := origin.Origin.People
+	if p == nil {
+		return nil
+	}
+	return &Audience{Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued)}
 }

@@ -19,7 +19,7 @@ import (
 func everyFigure() Status {
 	return Status{
 		State: "live", LagS: 1.5, OriginTimeMS: 2500, UploadMbps: 8, Counters: Counters{Gaps: 3},
-		Origin: &Origin{}, Encoder: ingest.Status{}, Player: play.Status{},
+		Origin: &Origin{Audience: &Audience{}}, Encoder: ingest.Status{}, Player: play.Status{},
 		Archive: archive.Status{Keeper: &keeper.Status{}, Origin: &archive.OriginStatus{}},
 	}
 }

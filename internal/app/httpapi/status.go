@@ -10,6 +10,7 @@ import (
 	"umbra/internal/net/transport"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
 )
 
 // Status is the body of /status. Anyone who can reach the port may read it, so
@@ -19,12 +20,13 @@ type Status struct {
 	Version string `json:"version"`
 	Link    string `json:"link"`
 
-	State        playout.State `json:"state"`
-	LagS         float64       `json:"lag_s"`
-	OriginTimeMS int64         `json:"origin_time_ms,omitzero"`
-	Played       uint64        `json:"played"`
-	WaitS        float64       `json:"wait_s"`
-	UnansweredS  float64       `json:"unanswered_s"`
+	State        playout.State  `json:"state"`
+	LagS         float64        `json:"lag_s"`
+	OriginTimeMS int64          `json:"origin_time_ms,omitzero"`
+	Played       uint64         `json:"played"`
+	WaitS        float64        `json:"wait_s"`
+	WaitingFor   tree.WaitCause `json:"waiting_for,omitempty"`
+	UnansweredS  float64        `json:"unanswered_s"`
 
 	Peer     identity.Name `json:"peer"`
 	Parent   string        `json:"parent"`
@@ -92,12 +94,12 @@ type Subtree struct {
 
 // Origin is what only the origin knows.
 type Origin struct {
-	Run string `json:"run"`
-	Audience
-	Spare         int  `json:"spare"`
-	DroppedChunks int  `json:"dropped_chunks"`
-	Jumps         int  `json:"jumps"`
-	Posting       bool `json:"posting"` // a POST /source is on air
+	Run           string `json:"run"`
+	*Audience            // left out while it is not known
+	Spare         int    `json:"spare"`
+	DroppedChunks int    `json:"dropped_chunks"`
+	Jumps         int    `json:"jumps"`
+	Posting       bool   `json:"posting"` // a POST /source is on air
 }
 
 // Counters is tree.Counters with JSON names.
@@ -129,6 +131,7 @@ func StatusOf(p peer.Status) Status {
 		OriginTimeMS: time.Duration(p.OriginNow).Milliseconds(),
 		Played:       p.Played,
 		WaitS:        p.Wait.Seconds(),
+		WaitingFor:   p.WaitingFor,
 		UnansweredS:  p.Unanswered.Seconds(),
 		Peer:         p.Peer.Name,
 		Parent:       nameOf(p.Parent),

@@ -42,8 +42,10 @@ func (o *origin) watcher() func(context.Context, peer.Status) {
 	var jumps, seconds int
 	return func(_ context.Context, p peer.Status) {
 		s := httpapi.StatusOf(p)
-		o.history.add(sampleOf(s))
-		warnOfAudience(o.Health, s.Origin.Audience)
+		if audience := s.Origin.Audience; audience != nil {
+			o.history.add(sampleOf(s))
+			warnOfAudience(o.Health, *audience)
+		}
 		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)
 		if seconds++; seconds > settleSeconds && p.Origin.Jumps > jumps {
 			o.Health.RaiseFor(twoOrigins, alarmFor)

@@ -90,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Key:       d.Key.Private(),
 		Broadcast: cfg.Link.Key,
 		Sink:      out,
-		Viewer:    &tree.ViewerConfig{Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof()},
+		Viewer:    &tree.ViewerConfig{Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless},
 	})
 	if err != nil {
 		return err

@@ -13,12 +13,13 @@ const MaxKeepers = 3
 // Bulletin is what the origin tells everyone about the broadcast.
 type Bulletin struct {
 	Run      uint64
-	Time     unit.Instant // on that run's clock
-	Audience uint32
+	Time     unit.Instant     // on that run's clock
+	Audience uint32           // peers in the tree, keepers included
 	Room     uint32           // how many more viewers the origin would admit
 	Tight    bool             // room is short: fill more of the upload
 	Ended    bool             // the operator has ended the broadcast
 	Keepers  []netip.AddrPort // a few of the archive's
+	Watching uint32           // people; zero if not known
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -29,6 +30,7 @@ func (m *Bulletin) fields(c *coder) {
 	c.flag(&m.Tight)
 	c.flag(&m.Ended)
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
+	u32(c, &m.Watching)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

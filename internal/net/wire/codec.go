@@ -42,6 +42,7 @@ const (
 	kindProbed
 	kindCheck
 	kindKnock
+	kindCount
 
 	firstSealed = kindPulse
 )
@@ -65,7 +66,7 @@ var makers = map[kind]func() Message{
 	kindIntroduce: fresh[Introduce], kindPunch: fresh[Punch], kindPulse: fresh[Pulse], kindReport: fresh[Report],
 	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
 	kindBye: fresh[Bye], kindAdvice: fresh[Advice], kindProbe: fresh[Probe], kindProbed: fresh[Probed],
-	kindCheck: fresh[Check], kindKnock: fresh[Knock],
+	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

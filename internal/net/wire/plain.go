@@ -20,6 +20,7 @@ const (
 	ToJoin     Purpose = iota
 	ToReattach         // an admitted viewer has found no parent; it never queues
 	ToSetClock
+	ToBeCounted // it only brings Batches, and is not answered
 )
 
 // askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
@@ -40,13 +41,16 @@ func (m *Ticket) code(c *coder) {
 
 // Ask is all that a viewer sends the origin to find a slot or learn the time.
 type Ask struct {
-	Version uint8
-	Nonce   uint64
-	Purpose Purpose
-	Slots   uint8 // that the asker would bring
-	Reach   Reach
-	Ticket  Ticket
-	Newest  *chunk.Proof // the asker's newest slice, for an origin that has lost its disk
+	Version   uint8
+	Nonce     uint64
+	Purpose   Purpose
+	Slots     uint8 // that the asker would bring
+	Reach     Reach
+	Ticket    Ticket
+	Newest    *chunk.Proof  // the asker's newest slice, for an origin that has lost its disk
+	Keeper    bool          // the asker has no player, so it is not counted as a person
+	Uncounted time.Duration // until the next question, if the asker is queued and cannot count itself
+	Batches   []Batch       // the people in the asker's subtree, while it has no parent
 }
 
 func (*Ask) kind() kind { return kindAsk }
@@ -58,6 +62,9 @@ func (m *Ask) code(c *coder) {
 	u8(c, &m.Reach)
 	m.Ticket.code(c)
 	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })
+	c.flag(&m.Keeper)
+	c.millis(&m.Uncounted)
+	list(c, &m.Batches, MaxTallies, (*Batch).code)
 	c.padTo(askSize)
 }
 

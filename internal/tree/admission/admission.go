@@ -50,8 +50,8 @@ func (a *Admission) Round(now unit.Instant, p *local.Position) {
 	p.Demand = tuning.DemandPerJoin*a.gate.demand() + min(float64(totals.Size)/4, tuning.IdleDemand)
 }
 
-// Queue estimates how many joiners are waiting.
-func (a *Admission) Queue() int { return a.gate.queue() }
+// MostViewers returns how many viewers there can be at most, whatever peers claim.
+func (a *Admission) MostViewers() uint32 { return a.gate.known }
 
 // Spare returns how many more joiners without upload would be let in.
 func (a *Admission) Spare() int { return max(0, a.gate.spare()) }

@@ -13,6 +13,7 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/census"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -33,6 +34,8 @@ type Source interface {
 	Congested(now unit.Instant)
 	// Deserted says that the last child has left because it was not being fed.
 	Deserted(now unit.Instant)
+	// Count takes a child's count of people.
+	Count(now unit.Instant, from *census.Link, m *wire.Count)
 }
 
 // Downstream joins the parts of this package. It must not be copied after Init.
@@ -70,6 +73,7 @@ type link struct {
 	try      uint8       // of the newest request
 	requests unit.Bucket // one byte for each that came
 	shown    unit.Rate   // the best upload that the peer has shown this node
+	counted  census.Link
 }
 
 func (l *link) InUse() bool { return l.child != nil || l.client != 0 }
@@ -94,6 +98,10 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		d.requests.onAttach(now, l, m)
 	case *wire.Report:
 		d.onReport(now, l, m)
+	case *wire.Count:
+		if l.child != nil {
+			d.source.Count(now, &l.counted, m)
+		}
 	case *wire.Probe:
 		d.auditor.onProbe(now, l, m)
 	case *wire.Bye:

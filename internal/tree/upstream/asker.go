@@ -154,10 +154,11 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 		a.target++
 	}
 	m := a.question(purpose)
+	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
+	a.u.counter.addTo(now, a.due, m)
 	a.open = bounded.Push(a.open, question{m.Nonce, now, a.target}, maxOpenQuestions)
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, a.originAddr(), m)
-	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
 	if a.queued && n.Bulletins.Newest.Ended { // the origin may well have been switched off
 		a.due = max(a.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
 	}
@@ -187,8 +188,12 @@ func (a *asker) longestRetry(now unit.Instant) time.Duration {
 	if position.Depth() == 1 {
 		return tuning.FirstRetry
 	}
-	byCrowd := time.Second + time.Duration(position.Audience)*time.Second/50000
-	return min(max(byCrowd, now.Sub(a.firstOpen)/5), tuning.LastRetry)
+	return min(max(a.crowdRetry(), now.Sub(a.firstOpen)/5), tuning.LastRetry)
+}
+
+// crowdRetry is the pause at which the whole audience may write to the origin.
+func (a *asker) crowdRetry() time.Duration {
+	return time.Second + time.Duration(a.u.node.Position.Audience)*time.Second/50000
 }
 
 func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
@@ -206,6 +211,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	a.answered, a.queued = true, m.Verdict == wire.Queued
 	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
 	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
+	u.counter.onWelcome(now, m)
 	u.claim.sharesUplink = u.claim.sharesUplink || m.Shared
 	n.Rate, n.Conns.OriginID = m.Rate, m.Origin
 	if n.Bulletins.Answered(&m.Bulletin) {

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/census"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/measure"
@@ -34,10 +35,12 @@ type Upstream struct {
 	host    host
 	asker   asker
 	claim   claim
+	counter counter
+	waiting waiting
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
-func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Downstream, player *playout.Player, verifier chunk.Verifier, witness *chunk.Proof) {
+func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Downstream, player *playout.Player, verifier chunk.Verifier, witness *chunk.Proof, person bool) {
 	u.node, u.down, u.player, u.verifier = node, down, player, verifier
 	u.Meter = measure.New(node, measured{u})
 	u.parent = parent{u: u}
@@ -47,13 +50,16 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.host = host{booking{search: search{u: u}}}
 	u.asker = asker{u: u, born: now, due: now, witness: witness}
 	u.claim = claim{u: u, trustedSince: now}
+	u.waiting = waiting{u: u}
+	u.counter = counter{u: u, person: person}
 	u.finder.begin(now, wire.Join)
 }
 
 // link is the role of a connection that this node has dialled.
 type link struct {
 	*conn.Conn
-	feed *feed // nil unless the stream has been asked for
+	feed    *feed // nil unless the stream has been asked for
+	counted census.Link
 
 	asked    wire.Intent
 	askedAt  unit.Instant // of the newest request; zero once it is answered
@@ -181,6 +187,7 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 
 // Advance does what is due, and returns when to call it next.
 func (u *Upstream) Advance(now unit.Instant) unit.Instant {
+	u.counter.advance(now, false)
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.host.advance(now),
@@ -198,12 +205,14 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.down.Subtree.Promote(now, climber)
 	u.finder.avoided.Expire(now)
 	u.parent.reportAll(now)
+	u.counter.advance(now, true)
 	u.standby.keep(now)
 	u.host.keep(now)
 	if u.parent.link != nil {
 		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
 	}
 	u.asker.round(now)
+	u.waiting.round(now)
 }
 
 // Woke says that the machine slept, so that the origin's time must be asked for again.

@@ -61,16 +61,28 @@ export function describe(status, picture, { recentGap, blankS }) {
 }
 
 /**
+ * Why a viewer that has not played yet is waiting, when it is not for want of room.
+ * @type {Record<string, Words | undefined>}
+ */
+const WAITING_FOR = {
+  connection: { ...WORDS.joining, detail: "Nobody who can pass you the stream has answered yet. umbra keeps trying." },
+  source: { label: "No picture", tone: "degraded", title: "The broadcast has a problem", detail: "You are connected, but the organisers are not sending a stream that can be played. It starts by itself when they do." },
+  download: { label: "Too slow", tone: "degraded", title: "The stream arrives too slowly", detail: "You have a place, but not enough of the stream gets through. Stop other downloads, or try a faster connection." },
+};
+
+/**
  * Says why no live stream arrives.
  * @param {Status} status
  * @returns {Words}
  */
-function describeWait({ state, warnings, wait_s }) {
+function describeWait({ state, warnings, wait_s, waiting_for }) {
   const words = WORDS[state];
   // Nobody scrolls past an empty stage to learn that the origin cannot be reached.
   const obstacle = warnings.find((warning) => OBSTACLES.includes(warning.code));
   if (obstacle && state === "behind") return { ...words, detail: obstacle.text };
   if (obstacle) return { label: "Not connected", tone: obstacle.severity, title: "No live picture", detail: obstacle.text };
+  const cause = WAITING_FOR[waiting_for ?? ""];
+  if (cause) return cause;
   if (state === "queued" && wait_s > 0) return { ...words, title: `${words.title}, for about ${roughly(wait_s)}` };
   return words;
 }

@@ -1,0 +1,76 @@
+// Package census counts the people of a broadcast.
+//
+// Each viewer counts itself once in each second of the origin's clock. These counts are added up on
+// their way to the origin, and each is passed on exactly once: to the parent of the moment, or with a question
+// to the origin if there is no parent. A subtree that moves is therefore never counted twice. A relay that
+// dies loses the counts that it held, so the origin shows the fullest of the last few seconds.
+//
+// Joiners in the queue may ask less often than that, so the origin counts them by their questions.
+package census
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// secondOf returns the number of the second that holds a time on the origin's clock.
+func secondOf(origin unit.Instant) uint32 { return uint32(origin / unit.Instant(time.Second)) }
+
+// current reports whether a second's count is still of use. A viewer's clock may run a little ahead.
+func current(second, now uint32) bool {
+	age := int32(now - second)
+	return age < tuning.CountSeconds && age >= tuning.CountSeconds-wire.MaxTallies
+}
+
+// tallies holds one tally for each of the last few seconds.
+type tallies [wire.MaxTallies]wire.Tally
+
+// of returns the people of a second, and forgets the second that had its place.
+func (ts *tallies) of(second uint32) *wire.People {
+	t := &ts[second%wire.MaxTallies]
+	if t.Second != second {
+		*t = wire.Tally{Second: second}
+	}
+	return &t.People
+}
+
+func (ts *tallies) add(t wire.Tally) {
+	sum := ts.of(t.Second)
+	sum.Watching = sum.Watching + min(t.Watching, wire.MaxCount-sum.Watching)
+	sum.Behind = sum.Behind + min(t.Behind, wire.MaxCount-sum.Behind)
+	sum.Queued = sum.Queued + min(t.Queued, wire.MaxCount-sum.Queued)
+}
+
+// list returns the current tallies that count anyone.
+func (ts *tallies) list(now uint32) (list []wire.Tally) {
+	for _, t := range ts {
+		if t.People != (wire.People{}) && current(t.Second, now) {
+			list = append(list, t)
+		}
+	}
+	return list
+}
+
+// Link is what has been passed on over one connection. Both ends keep one.
+type Link struct {
+	passed   tallies
+	complete uint32
+}
+
+// receive adds what is new in a child's Count to sum.
+func (l *Link) receive(now uint32, m *wire.Count, sum *tallies) {
+	l.complete = m.Complete
+	for _, t := range m.Tallies {
+		if !current(t.Second, now) {
+			continue
+		}
+		had := l.passed.of(t.Second)
+		has := wire.People{Watching: max(had.Watching, t.Watching), Behind: max(had.Behind, t.Behind), Queued: max(had.Queued, t.Queued)}
+		t.People = wire.People{Watching: has.Watching - had.Watching, Behind: has.Behind - had.Behind, Queued: has.Queued - had.Queued}
+		*had = has
+		sum.add(t)
+	}
+}

@@ -1,0 +1,57 @@
+package census
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+const start = unit.Instant(1e18)
+
+func noChildren(func(*Link) bool) {}
+
+func TestLostAndRepeatedMessagesAndAMoveCountOnce(t *testing.T) {
+	var relay Relay
+	var oldParent, newParent, fromOld, fromNew, child Link
+	total := new(Total)
+	relay.CountSelf(start, wire.People{Watching: 1})
+	relay.Send(&oldParent, noChildren, false) // lost
+	again := relay.Send(&oldParent, noChildren, true)
+	total.Receive(start, &fromOld, again)
+	total.Receive(start, &fromOld, again)
+
+	relay.Receive(&child, &wire.Count{Tallies: []wire.Tally{{Second: secondOf(start), People: wire.People{Watching: 5, Behind: 2}}}})
+	total.Receive(start, &fromNew, relay.Send(&newParent, noChildren, false))
+	if got, want := *total.People(start.Add(time.Second), 100), (wire.People{Watching: 6, Behind: 2}); got != want {
+		t.Errorf("counted %+v, not %+v", got, want)
+	}
+	if got := total.People(start.Add(time.Second), 3); got.Watching != 3 {
+		t.Errorf("believed in %+v where there can be 3", got)
+	}
+}
+
+func TestALargeCrowdOutsideTheTreeIsCountedToOnePercent(t *testing.T) {
+	const crowd = 200_000
+	total, random := new(Total), rand.New(rand.NewPCG(1, 2))
+	for i := range crowd {
+		batch := []wire.Batch{{ID: random.Uint32(), Tally: wire.Tally{Second: secondOf(start), People: wire.People{Behind: 1}}}}
+		from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 7000)
+		for range 2 {
+			total.ReceiveBatches(start, batch)
+			total.Queue.Note(start, from, &wire.Ask{}, &wire.Welcome{Verdict: wire.Queued, Retry: time.Minute})
+		}
+	}
+	total.Round(start)
+	p := total.People(start, wire.MaxCount)
+	if math.Abs(float64(p.Behind)/crowd-1) > 0.01 || math.Abs(float64(p.Queued)/crowd-1) > 0.01 {
+		t.Errorf("counted %+v, with %d behind and as many queued", p, crowd)
+	}
+	if left := total.Queue.length(start.Add(62 * time.Second)); left != 0 {
+		t.Errorf("%d are still queued after all are overdue", left)
+	}
+}

@@ -1,0 +1,79 @@
+package census
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+// Relay is a viewer's part of the count.
+type Relay struct {
+	second  uint32  // the newest in which the viewer has counted itself
+	held    tallies // not passed on yet
+	repeat  bool    // the last Count has been sent only once
+	batches []wire.Batch
+}
+
+// Due reports whether a new second has begun at this time on the origin's clock, so that CountSelf must be called.
+// A clock that is corrected a little backwards does not bring a second round again.
+func (r *Relay) Due(origin unit.Instant) bool {
+	now := secondOf(origin)
+	return origin != 0 && (now > r.second || !current(r.second, now))
+}
+
+// CountSelf adds the viewer to the second that has begun.
+func (r *Relay) CountSelf(origin unit.Instant, self wire.People) {
+	r.second = secondOf(origin)
+	r.held.add(wire.Tally{Second: r.second, People: self})
+}
+
+// Receive takes a child's Count.
+func (r *Relay) Receive(from *Link, m *wire.Count) { from.receive(r.second, m, &r.held) }
+
+// Send returns the Count that is due to the parent, or nil. One is due as soon as all children have been heard from,
+// so that a second's count reaches the origin in a few round trips. A round passes on what came late, and repeats the last Count once.
+func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.Count {
+	completed := parent.complete != r.second
+	if completed {
+		for child := range children {
+			completed = completed && child.complete >= r.second
+		}
+	}
+	if !completed && !round {
+		return nil
+	}
+	held := r.take()
+	if !completed && len(held) == 0 && !r.repeat {
+		return nil
+	}
+	if completed {
+		parent.complete = r.second
+	}
+	for _, t := range held {
+		parent.passed.add(t)
+	}
+	r.repeat = len(held) > 0
+	return &wire.Count{Complete: parent.complete, Tallies: parent.passed.list(r.second)}
+}
+
+// Holds reports whether any counts wait to be passed on.
+func (r *Relay) Holds() bool { return len(r.held.list(r.second)) > 0 }
+
+// Batches returns what a viewer with no parent tells the origin. Earlier batches are repeated, in case a question was lost.
+func (r *Relay) Batches(random *rand.Rand) []wire.Batch {
+	r.batches = slices.DeleteFunc(r.batches, func(b wire.Batch) bool { return !current(b.Second, r.second) })
+	for _, t := range r.take() {
+		r.batches = bounded.Push(r.batches, wire.Batch{ID: random.Uint32(), Tally: t}, wire.MaxTallies)
+	}
+	return slices.Clone(r.batches)
+}
+
+func (r *Relay) take() []wire.Tally {
+	held := r.held.list(r.second)
+	r.held = tallies{}
+	return held
+}

@@ -1,0 +1,137 @@
+package tree_test
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/internal/tree/upstream"
+)
+
+// broadcast feeds the origin at a rate, and calls each, if it is not nil, ten times a second.
+func (w *internet) broadcast(seconds int, rate unit.Rate, each func()) {
+	const step = 100 * time.Millisecond
+	for range seconds {
+		w.origin().Slicer.BeginChunk(w.now, true)
+		for range time.Second / step {
+			w.origin().Slicer.Write(w.now, make([]byte, rate.Bytes(step)))
+			if w.pass(step); each != nil {
+				each()
+			}
+		}
+		w.origin().Slicer.EndChunk(w.now)
+	}
+}
+
+func (w *internet) people() *wire.People { return w.origin().Status(w.now).Origin.People }
+
+func (w *internet) expectPeople(when string, want wire.People) {
+	w.t.Helper()
+	if got := w.people(); got == nil || *got != want {
+		w.t.Errorf("%s, the origin counts %+v, not %+v", when, got, want)
+	}
+}
+
+func TestViewersWhoAreCutOffCountAsBehind(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	relays := w.join(2, hasIPv4, 10*streamRate, false)
+	leaves := w.join(12, hasIPv4, leafUpload, false)
+	w.broadcast(10, streamRate, nil)
+	w.expectPeople("at first", wire.People{Watching: 14})
+	for _, m := range relays {
+		m.Node = nil
+	}
+	w.broadcast(25, streamRate, func() {
+		if p := w.people(); p.Watching+p.Behind < 12 || p.Watching+p.Behind > 14 {
+			t.Fatalf("the origin counts %+v of 12 viewers and 2 that have died", p)
+		}
+	})
+	var want wire.People
+	for _, m := range leaves {
+		if m.Status(w.now).State == playout.Behind {
+			want.Behind++
+		} else {
+			want.Watching++
+		}
+	}
+	if w.expectPeople("with the relays dead", want); want.Behind < 9 {
+		t.Errorf("only %d viewers are behind", want.Behind)
+	}
+}
+
+func TestKeepersAreNotPeopleAndAQueueOfOneIsSeen(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	for range 3 { // one more than there is room for
+		m := w.add(hasIPv4, leafUpload)
+		m.Node = tree.NewViewer(w.now, tree.ViewerConfig{Config: m.config, Keeper: true}, m)
+	}
+	w.broadcast(8, streamRate, nil)
+	w.expectPeople("with keepers alone", wire.People{})
+	viewer := w.join(1, hasIPv4, leafUpload, false)[0]
+	w.broadcast(2, streamRate, nil)
+	w.expectPeople("with one viewer waiting", wire.People{Queued: 1})
+	if s := viewer.Status(w.now); s.WaitingFor != upstream.ForRoom || s.Audience != 0 {
+		t.Errorf("the viewer waits for %q, and is shown an audience of %d", s.WaitingFor, s.Audience)
+	}
+	viewer.Node = nil
+	w.broadcast(5, streamRate, nil)
+	w.expectPeople("after it has left", wire.People{})
+}
+
+func TestARestartedOriginShowsTheWholeAudienceOrNothing(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	var viewers []*machine
+	for range 5 {
+		viewers = w.join(5, hasIPv4, 5*streamRate, false)
+	}
+	w.broadcast(5, streamRate, nil)
+	w.startOrigin(true)
+	restarted := w.now
+	w.broadcast(20, streamRate, func() {
+		if w.people() != nil || w.now.Sub(restarted) >= 5*time.Second {
+			w.expectPeople(w.now.Sub(restarted).String()+" after the restart", wire.People{Watching: 25})
+		}
+	})
+	if shown := viewers[0].Status(w.now).Audience; shown != 25 {
+		t.Errorf("a viewer is shown an audience of %d", shown)
+	}
+}
+
+// slowLine is a node whose line loses the stream's datagrams beyond a rate.
+type slowLine struct {
+	tree.Node
+	rate   unit.Rate
+	bucket unit.Bucket
+}
+
+func (l *slowLine) Receive(now unit.Instant, p *wire.Packet) {
+	if p.Msg != nil || l.bucket.Take(now, l.rate, p.Size(), 200*time.Millisecond) {
+		l.Node.Receive(now, p)
+	}
+}
+
+func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
+	t.Parallel()
+	for want, rates := range map[tree.WaitCause]struct{ source, download unit.Rate }{
+		upstream.ForSource:   {8 * streamRate, 100 * streamRate},
+		upstream.ForDownload: {streamRate, streamRate / 3},
+	} {
+		w := newInternet(t)
+		w.broadcast(10, rates.source, nil)
+		m := w.add(hasIPv4, leafUpload)
+		m.Node = &slowLine{Node: tree.NewViewer(w.now, tree.ViewerConfig{Config: m.config}, m), rate: rates.download}
+		w.broadcast(6, rates.source, nil)
+		w.broadcast(20, rates.source, func() {
+			if s := m.Status(w.now); s.State != playout.Queued || s.WaitingFor != want {
+				t.Fatalf("the viewer is %v and waits for %q, not for %q", s.State, s.WaitingFor, want)
+			}
+		})
+		w.expectPeople("while it cannot play", wire.People{Queued: 1})
+	}
+}

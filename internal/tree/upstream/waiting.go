@@ -1,0 +1,53 @@
+package upstream
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tuning"
+)
+
+// WaitCause says why a viewer has not played yet. The values are those of /status.
+type WaitCause string
+
+// Causes.
+const (
+	ForRoom       WaitCause = "room"       // the origin has no place for it
+	ForConnection WaitCause = "connection" // it is still looking for a parent that delivers
+	ForSource     WaitCause = "source"     // all that the origin sends arrives in time, but holds no whole chunk
+	ForDownload   WaitCause = "download"   // it was given a parent, but the stream arrives too slowly
+)
+
+// waiting follows what keeps a viewer from playing its first chunk.
+type waiting struct {
+	u          *Upstream
+	fedSince   unit.Instant // the stream has been arriving in time since then; zero if it is not
+	outpacedAt unit.Instant // when it last gave up slices that its parent had, to skip to newer ones
+}
+
+func (w *waiting) round(now unit.Instant) {
+	u := w.u
+	skipping := u.player.Want(now) == 0
+	if l := u.parent.link; skipping && l != nil && l.feed.head > u.node.Store.Head() && now.Sub(u.monitor.since) > tuning.SlowFor {
+		w.outpacedAt = now
+	}
+	if skipping {
+		w.fedSince = 0
+	} else if w.fedSince == 0 {
+		w.fedSince = now
+	}
+}
+
+// WaitCause returns why the viewer says that it is queued, or nothing if it does not.
+func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
+	switch w := &u.waiting; {
+	case u.player.State() != playout.Queued:
+		return ""
+	case u.parent.last.ID.IsZero() && u.asker.queued:
+		return ForRoom
+	case w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
+		return ForSource
+	case w.outpacedAt != 0 && now.Sub(w.outpacedAt) < tuning.BlameDownloadFor:
+		return ForDownload
+	}
+	return ForConnection
+}

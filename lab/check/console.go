@@ -1,0 +1,130 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"umbra/lab/report"
+)
+
+// A figure of the origin's must be within figureShare, or within one, of a value that was true in the last figureDelay.
+const (
+	figureDelay = 5 * time.Second
+	figureShare = 0.02
+)
+
+// Figure names one of the counts that the origin shows its operator.
+type Figure string
+
+// The figures that are held against the record.
+const (
+	Watching Figure = "watching"
+	Behind   Figure = "behind"
+	Queue    Figure = "queue"
+	Archived Figure = "archived"
+)
+
+// NotKnown is the value of a figure that the origin says it does not know.
+const NotKnown = -1
+
+type reading struct {
+	figure Figure
+	at     time.Duration
+	value  int
+}
+
+// SawFigure takes in one figure that an origin showed. Like Observe, it may run concurrently for different processes.
+func (c *Checker) SawFigure(origin ProcID, at time.Duration, figure Figure, value int) {
+	if p := c.procs[origin]; at >= 0 && at < c.end {
+		p.readings = append(p.readings, reading{figure, at, value})
+	}
+}
+
+// Lie records that a process began or ceased to make false claims about the tree.
+// While any does, the origin cannot know how many people there are.
+func (c *Checker) Lie(at time.Duration, id ProcID, on bool) {
+	c.procs[id].lying = c.procs[id].lying.set(at, on)
+}
+
+// truth has, for each tick, the least and the most that a figure may count.
+// They differ by the viewers that the origin cannot hear of, or that are between two states.
+type truth struct{ least, most []int }
+
+// during returns the least and the most at any tick in a span.
+func (c *Checker) during(t truth, s span) (least, most int) {
+	from, to := c.tickOf(s.from-tick+1), c.tickOf(s.to)+1
+	return slices.Min(t.least[from:to]), slices.Max(t.most[from:to])
+}
+
+// countSpans adds one to changes for the length of each span.
+func (c *Checker) countSpans(changes []int, all spans) {
+	for _, s := range all {
+		changes[c.tickOf(s.from)]++
+		changes[c.tickOf(s.to)]--
+	}
+}
+
+// peopleIn counts the viewers in some states. The states are their own word, which judgeReports holds against what they played.
+func (c *Checker) peopleIn(viewers []viewer, states []string, perhaps ...string) truth {
+	least, most := make([]int, c.ticks()), make([]int, c.ticks())
+	for _, v := range viewers {
+		unheard := union(v.originDown, c.noPath(v.host, OriginHost), v.paused)
+		c.countSpans(least, v.inState(states...).minus(unheard))
+		c.countSpans(most, v.inState(slices.Concat(states, perhaps)...))
+	}
+	return truth{levels(least), levels(most)}
+}
+
+// archivedItems counts the items that the origin has called archived. One that it announced twice may count twice.
+func (c *Checker) archivedItems() truth {
+	least, most, seen := make([]int, c.ticks()), make([]int, c.ticks()), map[[2]string]bool{}
+	for _, claim := range c.archive.claims {
+		most[c.tickOf(claim.At)]++
+		if item := [2]string{claim.Name, claim.SHA256}; !seen[item] {
+			seen[item] = true
+			least[c.tickOf(claim.At)]++
+		}
+	}
+	return truth{levels(least), levels(most)}
+}
+
+func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
+	truths := map[Figure]truth{
+		Watching: c.peopleIn(viewers, []string{stateLive, stateIdle, stateEnded}),
+		Behind:   c.peopleIn(viewers, []string{stateBehind}),
+		Queue:    c.peopleIn(viewers, []string{stateQueued}, stateJoining),
+		Archived: c.archivedItems(),
+	}
+	var lying spans
+	for _, v := range viewers {
+		if len(v.lying) > 0 {
+			lying = union(lying, v.lying.minus(spans{{v.life.to, forever}}))
+		}
+	}
+	outage := union(c.down(OriginPeer), c.hosts[OriginHost].muted)
+	r.Figures = map[string]report.Figure{}
+	for _, id := range c.peers[OriginPeer] {
+		for _, seen := range c.procs[id].readings {
+			recent := span{seen.at - figureDelay, seen.at + 1}
+			least, most := c.during(truths[seen.figure], recent)
+			off := max(0, least-seen.value-slack(least), seen.value-most-slack(most))
+			switch {
+			case seen.value == NotKnown && outage.overlaps(recent), seen.figure != Archived && lying.overlaps(recent):
+				continue
+			case seen.value == NotKnown:
+				off = max(1, least)
+			}
+			f := r.Figures[string(seen.figure)]
+			if f.Readings++; off > 0 {
+				f.Wrong++
+			}
+			if off > f.WorstBy {
+				f.WorstBy, f.Worst = off, report.Reading{AtS: seen.at.Seconds(), Shown: seen.value, Least: least, Most: most}
+			}
+			r.Figures[string(seen.figure)] = f
+		}
+	}
+}
+
+func slack(count int) int { return max(1, int(math.Floor(figureShare*float64(count)))) }

@@ -1,0 +1,48 @@
+package check
+
+import "testing"
+
+func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
+	// Ten viewers play. Five of them leave at 20 s.
+	for name, c := range map[string]struct {
+		when   float64
+		figure Figure
+		shown  int
+		fault  func(run)
+		wrong  bool
+	}{
+		"off by one":            {10, Watching, 9, nil, false},
+		"too few":               {10, Watching, 8, nil, true},
+		"a false peak":          {22, Watching, 12, nil, true},
+		"4.9 s old":             {24.9, Watching, 10, nil, false},
+		"5.1 s old":             {25.1, Watching, 10, nil, true},
+		"a false queue":         {10, Queue, 2, nil, true},
+		"false archived":        {10, Archived, 2, nil, true},
+		"unknown for no reason": {10, Behind, NotKnown, nil, true},
+		"unknown after a pause": {34, Watching, NotKnown, pauseOrigin, false},
+		"unknown for too long":  {36, Watching, NotKnown, pauseOrigin, true},
+		"cut off":               {40, Watching, 2, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, false},
+		"more than the cut off": {40, Watching, 0, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, true},
+		"while a peer lies":     {40, Watching, 99, func(r run) { r.Lie(at(30), 6, true) }, false},
+		"a liar that has left":  {40, Watching, 99, func(r run) { r.Lie(at(10), 1, true) }, true},
+	} {
+		r := newRun()
+		for i := range 10 {
+			if p := r.watcher(58); i < 5 {
+				r.Stop(at(20), p)
+			}
+		}
+		if c.fault != nil {
+			c.fault(r)
+		}
+		r.SawFigure(0, at(c.when), c.figure, c.shown)
+		if got := r.Finish(Totals{}).Figures[string(c.figure)]; (got.Wrong > 0) != c.wrong {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func pauseOrigin(r run) {
+	r.Pause(at(28), 0, true)
+	r.Pause(at(30), 0, false)
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"time"
+
+	"umbra/lab/check"
+)
+
+// consoleEvery is how often the origin's figures are read. It is no divisor of a second, so readings fall in every part of one.
+const consoleEvery = 450 * time.Millisecond
+
+// readConsole shows the checker the figures that the origin's operator would see.
+func (p *process) readConsole() {
+	h := p.host
+	if h.now < p.readAt {
+		return
+	}
+	p.readAt = h.now + consoleEvery
+	saw := func(figure check.Figure, value int) { h.sim.checker.SawFigure(p.id, h.now, figure, value) }
+	watching, behind, queue := check.NotKnown, check.NotKnown, check.NotKnown
+	if people := p.node.Status(p.now()).Origin.People; people != nil {
+		watching, behind, queue = int(people.Watching), int(people.Behind), int(people.Queued)
+	}
+	saw(check.Watching, watching)
+	saw(check.Behind, behind)
+	saw(check.Queue, queue)
+	if a := p.archivist; a != nil && a.registrar != nil {
+		archived := check.NotKnown
+		if s := a.registrar.Status(); a.registrar.CaughtUp() {
+			archived = int(s.ChunksArchived + s.FilesArchived)
+		}
+		saw(check.Archived, archived)
+	}
+}
