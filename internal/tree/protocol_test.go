@@ -199,3 +199,24 @@ func TestViewersFollowAnOriginToAnotherMachineKey(t *testing.T) {
 	w.pass(6 * time.Second)
 	w.expect("after the move", playout.SourceIdle, viewers)
 }
+
+func TestIPv6OnlyViewersAreFedByDualStackRelays(t *testing.T) {
+	t.Parallel()
+	for name, firewalled := range map[string]bool{"open relays": false, "relays behind firewalls": true} {
+		w := newInternet(t)
+		w.join(2, hasIPv4|hasIPv6, 6*streamRate, firewalled)
+		w.join(4, hasIPv4|hasIPv6, 6*streamRate, false)
+		viewers := slices.Concat(w.join(12, hasIPv6, leafUpload, true), w.join(3, hasIPv4, leafUpload, true))
+		w.pass(10 * time.Second)
+		w.expect("with "+name, playout.SourceIdle, viewers)
+	}
+}
+
+func TestAnIPv6OnlyViewerIsIntroducedToARelayBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	w.join(2, hasIPv4|hasIPv6, 6*streamRate, true)
+	viewers := w.join(6, hasIPv6, leafUpload, true)
+	w.pass(5 * time.Second)
+	w.expect("after 8 s", playout.SourceIdle, viewers)
+}

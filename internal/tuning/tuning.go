@@ -277,8 +277,8 @@ const (
 const (
 	// The origin spends these shares of its upload on answers to joiners and to orphans, in bursts of
 	// AnswerBurst. They are separate so that a rush of joiners cannot crowd orphans out.
-	JoinerShare = 0.055
-	OrphanShare = 0.025
+	JoinerShare = 0.0635
+	OrphanShare = 0.029
 	AnswerBurst = 150 * time.Millisecond
 	// Queued joiners may use QueueShare of the joiners' budget, which leaves the rest for new ones.
 	QueueShare = 0.45

@@ -39,6 +39,7 @@ const (
 // Conn is a connection to one peer. The end that dials asks for something, and the other end grants it.
 type Conn struct {
 	lane.Lane
+	// Peer's first way is the one that the connection uses.
 	Peer wire.Offer
 	// Role is what the tree uses the connection for, or nil.
 	Role Role
@@ -154,6 +155,8 @@ func (t *Table) idlest() (idlest *Conn) {
 
 // Dial starts a connection to peer. It returns nil if the table is full.
 func (t *Table) Dial(now unit.Instant, peer wire.Offer) *Conn {
+	self := t.NAT.Self()
+	peer.Contact = nat.Towards(&self, peer.Contact)
 	c := t.add(now, peer, dialling)
 	if c != nil {
 		t.Redial(now, c)
@@ -206,7 +209,7 @@ func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
 		if t.refusing || p.Peer == t.NAT.Self().ID || !t.mayAnswer(now, &t.dials) {
 			return
 		}
-		if c = t.add(now, wire.Offer{Contact: wire.Contact{ID: p.Peer, Addr: p.Addr}}, unproven); c == nil {
+		if c = t.add(now, wire.Offer{Contact: wire.Contact{ID: p.Peer, Way: wire.Way{Addr: p.Addr}}}, unproven); c == nil {
 			return
 		}
 		c.remote = p.Remote

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -26,46 +27,77 @@ func (t *Table) MayContact(addr netip.AddrPort) bool {
 // CanReach reports whether a dial to peer can succeed.
 func (t *Table) CanReach(peer *wire.Contact) bool {
 	self := t.NAT.Self()
-	return t.MayContact(peer.Addr) && nat.Compatible(&self, peer)
+	return nat.Compatible(&self, peer) && t.MayContact(nat.Towards(&self, *peer).Addr)
 }
 
-// Contact returns how to reach this node. Behind a NAT, the first of the given
-// connections that leads to an open peer introduces others. Any of them may be nil.
+// OriginAt returns the origin's contact, given the address in use. Its own offers have none, because the link names them.
+func (t *Table) OriginAt(origin wire.Contact, addr netip.AddrPort) wire.Contact {
+	origin.Way, origin.Other = wire.Way{Addr: addr}, nil
+	if other, ok := t.OtherOrigin(addr, 0); ok {
+		origin.Other = &wire.Way{Addr: other}
+	}
+	return origin
+}
+
+// OtherOrigin returns one of the origin's addresses that is not in the family of addr, if it has any. Each turn gives the next.
+func (t *Table) OtherOrigin(addr netip.AddrPort, turn int) (netip.AddrPort, bool) {
+	var others []netip.AddrPort
+	for _, o := range t.Origins {
+		if o.Addr().Is6() != addr.Addr().Is6() {
+			others = append(others, o)
+		}
+	}
+	if len(others) == 0 {
+		return netip.AddrPort{}, false
+	}
+	return others[turn%len(others)], true
+}
+
+// Contact returns how to reach this node. For each way that is not open, the first of the given
+// connections whose peer is open in that family introduces others. Any of them may be nil.
 func (t *Table) Contact(introducers ...*Conn) wire.Contact {
 	self := t.NAT.Self()
-	if i := slices.IndexFunc(introducers, func(c *Conn) bool {
-		return c != nil && c.Peer.Reach == wire.Open && c.Peer.Features.Has(wire.Introduces)
-	}); i >= 0 && !t.NAT.Open() {
-		self.Via = introducers[i].Peer.Addr
+	for _, way := range [...]*wire.Way{&self.Way, self.Other} {
+		for _, c := range introducers {
+			if way == nil || way.Reachable() || c == nil || !c.Peer.Features.Has(wire.Introduces) {
+				continue
+			}
+			if via := nat.WayIn(&c.Peer.Contact, way.Addr.Addr()); via != nil && via.Reach == wire.Open {
+				way.Via = via.Addr
+			}
+		}
 	}
 	return self
 }
 
 // TestReach asks one of two neighbours to have a stranger send a datagram, if a test is due. The second may be nil.
 func (t *Table) TestReach(now unit.Instant, first, second *Conn) {
-	nonce, due := t.NAT.DueTest(now, t.Rand)
-	if !due {
+	check := t.NAT.DueTest(now, t.Rand)
+	if check == nil {
 		return
 	}
 	if second != nil && t.Rand.IntN(2) == 0 {
 		first = second
 	}
-	t.NAT.TestSent(now, t.Rand)
-	t.Send(now, first, &wire.Check{Nonce: nonce})
+	t.Send(now, first, check)
 }
 
 // onCheck asks a random neighbour to send to the peer that is testing its reach.
 func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	var stranger *Conn
+	target := cmp.Or(m.Addr, from.Peer.Addr)
 	seen := 0
 	for c := range t.All() {
-		if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID {
+		if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID && nat.WayIn(&c.Peer.Contact, target.Addr()) != nil {
 			if seen++; t.Rand.IntN(seen) == 0 {
 				stranger = c
 			}
 		}
 	}
-	t.knock(now, stranger, from.Peer.Addr, m.Nonce)
+	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.WayIn(&self, target.Addr()) != nil {
+		t.onKnock(now, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
+	}
+	t.knock(now, stranger, target, m.Nonce)
 }
 
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {

@@ -1,142 +1,103 @@
-// Package nat works out how other peers can reach this one, from the addresses
-// that they report and the datagrams that get through. It has no I/O and no clock.
+// Package nat works out how other peers can reach this one, from the addresses that they report
+// and the datagrams that get through, and which way leads to another peer. It has no I/O and no clock.
 package nat
 
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
-	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
-	"umbra/internal/tuning"
 )
 
-const maxContacted = 48
-
-// Reachability assumes a NAT until a stranger's datagram gets through.
+// Reachability is what a peer knows of its own addresses.
 type Reachability struct {
-	self wire.Contact // without Via
-
-	testingSince unit.Instant
-	nonce        uint32
-	testAt       unit.Instant
-	backoff      unit.Backoff
-
-	// A NAT lets in the hosts that this peer has sent to, so their datagrams prove nothing.
-	contacted []contacted
-	forgotAt  unit.Instant // the time of the last contact that no longer fits in the list
-}
-
-type contacted struct {
-	host netip.Addr
-	at   unit.Instant
+	id identity.ID
+	// main is in the family over which the peer asks the origin for a place. Only a dual-stack peer learns the other.
+	main, other address
 }
 
 // New returns the reachability of a peer that starts with the given assumption.
 func New(id identity.ID, reach wire.Reach) Reachability {
-	return Reachability{self: wire.Contact{ID: id, Features: wire.AllFeatures, Reach: reach}}
+	return Reachability{id: id, main: address{way: wire.Way{Reach: reach}}}
 }
 
-// Self returns the peer's address as others see it, and who can reach it there.
-func (r *Reachability) Self() wire.Contact { return r.self }
+// Self returns the peer's addresses as others see them, and who can reach it there. It names no introducers.
+func (r *Reachability) Self() wire.Contact {
+	self := wire.Contact{ID: r.id, Features: wire.AllFeatures, Way: r.main.way}
+	if r.other.way.Addr.IsValid() {
+		self.Other = new(r.other.way)
+	}
+	return self
+}
 
-// Open reports whether anyone can reach the peer.
-func (r *Reachability) Open() bool { return r.self.Reach == wire.Open }
+// Open reports whether anyone can reach the peer at its main address.
+func (r *Reachability) Open() bool { return r.main.open() }
 
-// TestedFor returns how long the peer has been testing whether strangers get through.
-func (r *Reachability) TestedFor(now unit.Instant) time.Duration { return now.Sub(r.testingSince) }
+// TestedFor returns how long the peer has been testing whether strangers get through to its main address.
+func (r *Reachability) TestedFor(now unit.Instant) time.Duration { return now.Sub(r.main.testingSince) }
+
+// facing returns the address that a host sees, or the main one if there is none in that family.
+func (r *Reachability) facing(host netip.Addr) *address {
+	if r.other.way.Addr.IsValid() && r.other.way.SameFamily(host) {
+		return &r.other
+	}
+	return &r.main
+}
 
 // Contacted records that the peer has sent to a host.
-func (r *Reachability) Contacted(now unit.Instant, host netip.Addr) {
-	if r.Open() {
-		return
+func (r *Reachability) Contacted(now unit.Instant, host netip.Addr) { r.facing(host).sentTo(now, host) }
+
+// SeenByOrigin takes the peer's main address as the origin signed it, and reports whether
+// that is on a new host. The other address is then forgotten, as the peer may be on another network.
+func (r *Reachability) SeenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) (moved bool) {
+	if moved = addr.Addr() != r.main.way.Addr.Addr(); moved {
+		r.ForgetOther()
 	}
-	r.contacted = slices.DeleteFunc(r.contacted, func(c contacted) bool { return c.host == host })
-	if len(r.contacted) == maxContacted {
-		r.forgotAt = r.contacted[0].at
-	}
-	r.contacted = bounded.Push(r.contacted, contacted{host, now}, maxContacted)
+	r.main.seenByOrigin(now, addr, origin)
+	return moved
 }
 
-// SeenByOrigin takes the peer's address as the origin signed it.
-func (r *Reachability) SeenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) {
-	if addr.Addr() != r.self.Addr.Addr() {
-		r.testingSince = 0
-		r.assumeNAT(now)
-		r.Contacted(now, origin)
-	} else if r.Open() {
-		return // its port may be a mapped one, which outgoing datagrams do not show
+// OtherSeenByOrigin takes the peer's address in the other family, as the origin signed it.
+func (r *Reachability) OtherSeenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) {
+	if !r.main.way.SameFamily(addr.Addr()) {
+		r.other.seenByOrigin(now, addr, origin)
 	}
-	r.self.Addr = addr
 }
+
+// ForgetOther says that the peer has an address in only one family.
+func (r *Reachability) ForgetOther() { r.other = address{} }
 
 // SeenByPeer takes the peer's address as another peer saw it, and reports whether that is on
 // another host. Only the origin is believed about a new host, so the caller should then ask it.
 func (r *Reachability) SeenByPeer(addr netip.AddrPort) (moved bool) {
-	switch {
-	case addr.Addr() != r.self.Addr.Addr():
-		return true
-	case r.Open():
-	case addr.Port() != r.self.Addr.Port():
-		r.self.Reach = wire.Symmetric
-	default:
-		r.self.Reach = wire.Cone
-	}
-	return false
+	return r.facing(addr.Addr()).seenByPeer(addr)
 }
 
-// Mapped says that the router now forwards this public address to the peer's socket, or that it has stopped if addr is zero.
+// Mapped says that the router now forwards this public IPv4 address to the peer's socket, or that it has stopped if addr is zero.
 func (r *Reachability) Mapped(now unit.Instant, addr netip.AddrPort) {
-	switch {
-	case !addr.IsValid():
-		r.assumeNAT(now)
-	case addr.Addr() == r.self.Addr.Addr(): // otherwise there is another NAT beyond the router
-		r.self.Addr, r.self.Reach = addr, wire.Open
-	}
+	r.facing(addr.Addr()).mapped(now, addr)
 }
 
-func (r *Reachability) assumeNAT(now unit.Instant) {
-	r.self.Reach, r.testAt, r.backoff = wire.Cone, now, 0
-}
-
-// DueTest returns the nonce that a stranger should be asked to send, if a test is due.
-func (r *Reachability) DueTest(now unit.Instant, random *rand.Rand) (nonce uint32, due bool) {
-	if r.Open() || now < r.testAt {
-		return 0, false
+// DueTest returns what to ask of a neighbour, if a test of one of the addresses is due, and otherwise nil.
+func (r *Reachability) DueTest(now unit.Instant, random *rand.Rand) *wire.Check {
+	dualStack := r.other.way.Addr.IsValid()
+	if nonce, due := r.main.dueTest(now, random); due && dualStack {
+		return &wire.Check{Nonce: nonce, Addr: r.main.way.Addr}
+	} else if due {
+		return &wire.Check{Nonce: nonce}
 	}
-	if r.testingSince == 0 {
-		r.testingSince, r.nonce = now, random.Uint32()
+	if dualStack {
+		if nonce, due := r.other.dueTest(now, random); due {
+			return &wire.Check{Nonce: nonce, Addr: r.other.way.Addr}
+		}
 	}
-	return r.nonce, true
-}
-
-// TestSent sets the time of the next test.
-func (r *Reachability) TestSent(now unit.Instant, random *rand.Rand) {
-	r.testAt = now.Add(r.backoff.Next(random, tuning.FirstReachTest, tuning.LastReachTest))
+	return nil
 }
 
 // TestArrived takes a datagram with a nonce. connected says whether the peer has a connection to its sender's host.
 func (r *Reachability) TestArrived(now unit.Instant, from netip.Addr, nonce uint32, connected bool) {
-	if r.testingSince != 0 && nonce == r.nonce && r.stranger(now, from, connected) {
-		r.self.Reach, r.contacted = wire.Open, nil
-	}
-}
-
-// stranger reports whether no NAT could have let host in.
-func (r *Reachability) stranger(now unit.Instant, host netip.Addr, connected bool) bool {
-	if host == r.self.Addr.Addr() {
-		return wire.ScopeOf(host) != wire.Public // peers on one machine have no NAT between them
-	}
-	recent := func(c contacted) bool { return c.host == host && now.Sub(c.at) <= tuning.NATMemory }
-	forgotten := r.forgotAt != 0 && now.Sub(r.forgotAt) <= tuning.NATMemory
-	return !connected && !forgotten && !slices.ContainsFunc(r.contacted, recent)
-}
-
-// Compatible reports whether two peers can connect. A contact without an address is the origin, which suits all.
-func Compatible(a, b *wire.Contact) bool {
-	return a.Reach.Meets(b.Reach) && (!a.Addr.IsValid() || !b.Addr.IsValid() || a.Addr.Addr().Is4() == b.Addr.Addr().Is4())
+	r.facing(from).testArrived(now, from, nonce, connected)
 }

@@ -13,13 +13,14 @@ import (
 	"pgregory.net/rapid"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 )
 
 // filler gives every field of a message a value that the wire carries exactly.
 // It goes by reflection, so that a field which a layout forgets fails the tests.
 type filler struct {
 	*rand.Rand
-	largest bool // every option present, every list over its bound, every address IPv6
+	largest bool // every option present, every list over its bound, every address IPv6 that may be
 }
 
 func (f filler) fill(v reflect.Value) {
@@ -29,6 +30,16 @@ func (f filler) fill(v reflect.Value) {
 		return
 	case unit.Rate:
 		v.SetInt(int64(1+f.IntN(600)) * int64(unit.Mbps))
+		return
+	case Way:
+		v.Set(reflect.ValueOf(f.way(f.largest || f.IntN(2) == 0)))
+		return
+	case Contact:
+		m := Contact{ID: identity.ID{Name: identity.Name(f.Uint64()), Rest: f.Uint64()}, Features: Features(f.Uint32()), Way: f.way(f.IntN(2) == 0)}
+		if f.largest || f.IntN(2) == 0 {
+			m.Other = new(f.way(!m.Addr.Addr().Is6()))
+		}
+		v.Set(reflect.ValueOf(m))
 		return
 	case netip.AddrPort:
 		addrs := []string{"[2001:db8::1]:65535", "203.0.113.9:1"}
@@ -69,6 +80,18 @@ func (f filler) fill(v reflect.Value) {
 	default:
 		v.SetUint(f.Uint64() >> (64 - v.Type().Bits()))
 	}
+}
+
+func (f filler) way(ipv6 bool) Way {
+	host := netip.MustParseAddr("203.0.113.9")
+	if ipv6 {
+		host = netip.MustParseAddr("2001:db8::1")
+	}
+	w := Way{Addr: netip.AddrPortFrom(host, uint16(f.Uint32())), Reach: Reach(f.Uint32())}
+	if f.largest || f.IntN(2) == 0 {
+		w.Via = netip.AddrPortFrom(host.Next(), uint16(f.Uint32()))
+	}
+	return w
 }
 
 func (f filler) packet(k kind) *Packet {

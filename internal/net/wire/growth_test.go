@@ -32,7 +32,7 @@ func grown(code func(*coder)) []byte {
 
 func TestEveryRecordCanGrowAndShrink(t *testing.T) {
 	type record interface{ code(*coder) }
-	for _, sent := range []record{new(Totals), new(Climber), new(Place), new(Contact), new(Offer), new(Rank), new(Feedback), new(Ticket), new(Range)} {
+	for _, sent := range []record{new(Totals), new(Climber), new(Place), new(Contact), new(Way), new(Offer), new(Rank), new(Feedback), new(Ticket), new(Range)} {
 		newFiller(1, false).fill(reflect.ValueOf(sent).Elem())
 		blank := func() record { return reflect.New(reflect.TypeOf(sent).Elem()).Interface().(record) }
 		for _, c := range []struct {

@@ -108,10 +108,16 @@ func (m *Probed) code(c *coder) {
 }
 
 // Check asks a neighbour to have a third peer Punch at the sender, to see whether strangers get through.
-type Check struct{ Nonce uint32 }
+type Check struct {
+	Nonce uint32
+	Addr  netip.AddrPort // the address to test, if it is not the one that the lane uses
+}
 
-func (*Check) kind() kind      { return kindCheck }
-func (m *Check) code(c *coder) { u32(c, &m.Nonce) }
+func (*Check) kind() kind { return kindCheck }
+func (m *Check) code(c *coder) {
+	u32(c, &m.Nonce)
+	c.addr(&m.Addr)
+}
 
 // Knock asks the receiver to send Addr one Punch.
 type Knock struct {

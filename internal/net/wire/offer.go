@@ -18,11 +18,6 @@ const (
 	Symmetric              // only Open peers, after an introduction
 )
 
-// Meets reports whether peers of the two reaches can open a lane.
-func (r Reach) Meets(other Reach) bool {
-	return r == Open || other == Open || r == Cone && other == Cone
-}
-
 // Features is a set of optional things that a peer can do. A peer ignores the bits that it does not know.
 type Features uint8
 
@@ -38,26 +33,49 @@ const (
 // Has reports whether the set includes the given features.
 func (f Features) Has(wanted Features) bool { return f&wanted == wanted }
 
-// Contact is how to reach a peer.
+// Way is how to reach a peer over IPv4 or over IPv6.
+type Way struct {
+	Addr  netip.AddrPort
+	Reach Reach
+	Via   netip.AddrPort // an open peer that introduces, unless Reach is Open; in the same family as Addr
+}
+
+// Reachable reports whether others can dial the peer this way. If not, it can still dial them.
+func (m *Way) Reachable() bool { return m.Reach == Open || m.Via.IsValid() }
+
+// SameFamily reports whether the way's address and the host are both IPv4 or both IPv6.
+func (m *Way) SameFamily(host netip.Addr) bool { return m.Addr.Addr().Is6() == host.Is6() }
+
+func (m *Way) fields(c *coder) {
+	c.addr(&m.Addr)
+	u8(c, &m.Reach)
+	c.addr(&m.Via)
+	if c.mode == reading && !m.SameFamily(m.Via.Addr()) {
+		m.Via = netip.AddrPort{}
+	}
+}
+
+func (m *Way) code(c *coder) { c.record(short, m.fields) }
+
+// Contact is a peer's identity, with the ways to reach it. Package nat chooses among them.
 type Contact struct {
 	ID       identity.ID
 	Features Features
-	Addr     netip.AddrPort
-	Reach    Reach
-	Via      netip.AddrPort // an open peer that introduces, unless Reach is Open
+	Way
+	Other *Way // in the other address family, if the peer has both
 }
-
-// Reachable reports whether the contact gives any way to reach the peer.
-func (m *Contact) Reachable() bool { return m.Reach == Open || m.Via.IsValid() }
 
 func (m *Contact) code(c *coder) {
 	c.record(short, func(c *coder) {
 		c.id(&m.ID)
 		u8(c, &m.Features)
-		c.addr(&m.Addr)
-		u8(c, &m.Reach)
-		c.addr(&m.Via)
+		m.Way.fields(c)
+		optional(c, &m.Other, (*Way).code)
 	})
+	// With at most one way over IPv6, a relay's messages have room for any contact that it passes on.
+	if c.mode == reading && m.Other != nil && m.SameFamily(m.Other.Addr.Addr()) {
+		m.Other = nil
+	}
 }
 
 // Offer advertises a relay's room. It is a hint: the relay alone decides.

@@ -24,7 +24,7 @@ const (
 )
 
 // askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
-const askSize = 528
+const askSize = 600
 
 // Ticket is a queued joiner's place in line. Only the origin can make or check one.
 type Ticket struct {
@@ -51,6 +51,7 @@ type Ask struct {
 	Keeper    bool          // the asker has no player, so it is not counted as a person
 	Uncounted time.Duration // until the next question, if the asker is queued and cannot count itself
 	Batches   []Batch       // the people in the asker's subtree, while it has no parent
+	Other     *Way          // the asker's way in the address family that it is not asking over
 }
 
 func (*Ask) kind() kind { return kindAsk }
@@ -65,6 +66,7 @@ func (m *Ask) code(c *coder) {
 	c.flag(&m.Keeper)
 	c.millis(&m.Uncounted)
 	list(c, &m.Batches, MaxTallies, (*Batch).code)
+	optional(c, &m.Other, (*Way).code)
 	c.padTo(askSize)
 }
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	// answerBytes is about the size of a Welcome.
-	answerBytes = 260
+	answerBytes = 300
 	// A budget allows at least leastBurst answers at once.
 	leastBurst = 40
 	// maxDraws bounds the search for places that suit one asker.
@@ -68,7 +68,7 @@ func (a *Admission) Affords(now unit.Instant, purpose wire.Purpose) bool {
 
 // Answer fills in the verdict and the offers of w.
 func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w *wire.Welcome) {
-	c := chooser{a, now, wire.Contact{Addr: from, Reach: m.Reach}}
+	c := chooser{a, now, wire.Contact{Way: wire.Way{Addr: from, Reach: m.Reach}, Other: m.Other}}
 	switch m.Purpose {
 	case wire.ToReattach:
 		a.gate.heardOf()
@@ -99,14 +99,13 @@ type chooser struct {
 // are few and are all that some peers can reach, so others are named first. But one open relay
 // is always included, because a newcomer cannot know yet what it can reach.
 func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
-	count, openOnly := 2, c.asker.Reach == wire.Symmetric
+	count, openOnly := 2, nat.NeedsOpen(&c.asker)
 	if othersQueue {
 		count = 1
 	}
 	offers := c.reserve(nil, count)
-	if len(offers) > 0 && offers[0].Reach != wire.Open && offers[len(offers)-1].Reach != wire.Open {
-		open := c
-		open.asker.Reach = wire.Symmetric
+	open := chooser{c.Admission, c.now, nat.AtWorst(c.asker)}
+	if len(offers) > 0 && !nat.Compatible(&open.asker, &offers[0].Contact) && !nat.Compatible(&open.asker, &offers[len(offers)-1].Contact) {
 		offers = open.fill(offers, len(offers)+1, hasRoom)
 	}
 	if len(offers) == 0 && slots == 0 && !openOnly {

@@ -9,6 +9,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/lane"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
@@ -59,9 +60,9 @@ func (ch *child) overdue(now unit.Instant) bool {
 // staying reports whether the child takes up a slot for good.
 func (ch *child) staying() bool { return !ch.leaving() && !ch.suspect() }
 
-// movable reports whether the child can be asked to move to a peer of the given reach.
-func (ch *child) movable(to wire.Reach) bool {
-	return ch.summary != nil && ch.link.Peer.Reach.Meets(to)
+// movable reports whether the child can be asked to move to the given peer.
+func (ch *child) movable(to *wire.Contact) bool {
+	return ch.summary != nil && nat.Compatible(&ch.link.Peer.Contact, to)
 }
 
 // Children are the peers that a node feeds, and the slots that they leave.
@@ -127,7 +128,7 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 	return weakest
 }
 
-func (cs *Children) weakestMovable(to wire.Reach) *child {
+func (cs *Children) weakestMovable(to *wire.Contact) *child {
 	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
@@ -24,7 +25,7 @@ func (mv *mover) dismiss(now unit.Instant, ch *child, urgent bool, first []wire.
 	if ch.urgent {
 		return
 	}
-	offers := append(first, mv.subtree.suggest(&ch.rank, ch.link.Peer.Reach, ch)...)
+	offers := append(first, mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)...)
 	if len(offers) == 0 && !urgent {
 		ch.leaveBy = 0
 		return
@@ -70,13 +71,13 @@ func (mv *mover) shed(now unit.Instant) {
 	// Emergency headroom is in use. It is taken back at once if a subtree needs it to catch up.
 	lightest := cs.list[cs.Len()-1]
 	switch {
-	case cs.backlogged(now) && cs.count((*child).leaving) == 0 && now.Sub(lightest.since) >= tuning.MoveTime && lightest.movable(wire.Cone):
+	case cs.backlogged(now) && cs.count((*child).leaving) == 0 && now.Sub(lightest.since) >= tuning.MoveTime && lightest.movable(&nat.AnyHome):
 		mv.dismiss(now, lightest, false, nil)
 	case mv.overfullSince == 0:
 		mv.overfullSince = now
 	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
 		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
-		if ch := cs.weakestMovable(wire.Cone); ch != nil {
+		if ch := cs.weakestMovable(&nat.AnyHome); ch != nil {
 			mv.dismiss(now, ch, false, nil)
 		}
 	}
@@ -88,7 +89,7 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime, ch.urgent && now >= ch.leaveBy:
 		mv.node.Conns.Close(now, ch.link.Conn)
 	case ch.urgent:
-		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, ch.link.Peer.Reach, ch)})
+		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})
 	case ch.leaving() && now >= ch.leaveBy:
 		// It found no other place. Whoever came to take this one goes instead, unless more depend on it by now.
 		ch.leaveBy = 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
@@ -20,10 +21,10 @@ func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, rank *wire.Ra
 	var offers []wire.Offer
 	if rank.Size <= 1 {
 		offers = st.pool.reserve(now, nil, 1, func(o *wire.Offer) bool {
-			return o.ID != st.node.ID && o.ID != asker.ID && o.Reach.Meets(asker.Reach)
+			return o.ID != st.node.ID && o.ID != asker.ID && nat.Compatible(asker, &o.Contact)
 		})
 	}
-	for _, o := range st.suggest(rank, asker.Reach, nil) {
+	for _, o := range st.suggest(rank, asker, nil) {
 		if len(offers) < wire.MaxOffers && !local.Lists(offers, o.ID) {
 			offers = append(offers, o)
 		}
@@ -33,11 +34,11 @@ func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, rank *wire.Ra
 
 // suggest returns places for a peer that cannot be here, highest first. If the peer
 // is a child, none of them is in its own subtree, as far as this node can tell.
-func (st *Subtree) suggest(rank *wire.Rank, reach wire.Reach, ch *child) []wire.Offer {
+func (st *Subtree) suggest(rank *wire.Rank, peer *wire.Contact, ch *child) []wire.Offer {
 	n := st.node
 	var offers []wire.Offer
 	add := func(o *wire.Offer) {
-		if o.Reach.Meets(reach) && !local.Lists(offers, o.ID) && (ch == nil || o.ID != ch.id()) {
+		if nat.Compatible(peer, &o.Contact) && !local.Lists(offers, o.ID) && (ch == nil || o.ID != ch.id()) {
 			offers = append(offers, *o)
 		}
 	}

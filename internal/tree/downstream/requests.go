@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
@@ -25,10 +26,8 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 	if m.Intent > wire.Guest || int8(m.Try-l.try) <= 0 || !l.requests.Take(now, 8*tuning.AttachRate, 1, tuning.AttachBurst) {
 		return
 	}
-	l.try, l.Peer.Reach = m.Try, m.Self.Reach
-	if l.Peer.Reach == wire.Cone && m.Self.Addr.Port() != l.Peer.Addr.Port() {
-		l.Peer.Reach = wire.Symmetric // the asker will know this once it has the reply
-	}
+	l.try = m.Try
+	nat.Describe(&l.Peer.Contact, m.Self.Contact)
 	reply := &wire.Reply{Try: m.Try, Observed: l.Peer.Addr, Depth: uint8(r.node.Position.Depth())}
 	if !m.Intent.Feeds() {
 		reply.Answer = r.grantClient(l, m)
@@ -56,7 +55,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 			ch.suspectAt = now
 		}
 	}
-	victim, ok := r.makeRoom(now, m, l.Peer.Reach)
+	victim, ok := r.makeRoom(now, m, &l.Peer.Contact)
 	if !ok {
 		return wire.Full
 	}
@@ -72,13 +71,13 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 }
 
 // makeRoom decides whether the asker can have a slot, and who must then give way.
-func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, reach wire.Reach) (victim *child, ok bool) {
+func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contact) (victim *child, ok bool) {
 	cs := r.children
 	staying, most := cs.Staying(), r.node.EmergencySlots()
 	leaving := cs.count(func(ch *child) bool { return ch.leaving() && !ch.overdue(now) })
 	// Headroom that children are catching up with is not lent.
 	backlogged := cs.backlogged(now)
-	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && reach == wire.Symmetric)
+	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker))
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+1:
 		return nil, false
@@ -89,7 +88,7 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, reach wire.Reach) 
 	case staying > most || leaving > 1 || leaving > 0 && backlogged:
 		return nil, false
 	}
-	victim = cs.weakestMovable(reach)
+	victim = cs.weakestMovable(asker)
 	return victim, victim != nil && r.mayReplace(now, m, victim, leaving)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
@@ -51,7 +52,8 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 	if ch.summary != nil {
 		before = ch.summary.Safe
 	}
-	ch.summary, ch.rank, ch.link.Peer.Reach = s, s.Rank, s.Self.Reach
+	ch.summary, ch.rank = s, s.Rank
+	nat.Describe(&ch.link.Peer.Contact, s.Self.Contact)
 	ch.rank.Size, ch.rank.Slots = s.Size, min(s.Rank.Slots, uint8(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
 	if st.children.distrusted.Has(ch.id()) {
 		ch.rank.Slots = 0
@@ -120,7 +122,7 @@ func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 	if self.Free > 0 {
 		return &wire.Place{Offer: self}
 	}
-	ch := cs.weakestMovable(wire.Cone)
+	ch := cs.weakestMovable(&nat.AnyHome)
 	if ch == nil || !self.Reachable() || cs.Staying() != cs.Len() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
 		return nil
 	}

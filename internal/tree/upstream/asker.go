@@ -7,6 +7,7 @@ import (
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
@@ -32,6 +33,7 @@ type asker struct {
 	firstOpen unit.Instant // when the oldest of a series of unanswered questions left
 	target    int          // index of the origin's address in use
 
+	doubtsAddress bool // a peer has reported an address that the origin has not
 	witness       *chunk.Proof
 	expectedSlots int // that the measurement under way will surely give
 
@@ -106,6 +108,7 @@ func (a *asker) clockAgrees() bool {
 
 // checkAddress asks the origin for this node's address, at most every 10 s, after a peer has reported a new one.
 func (a *asker) checkAddress(now unit.Instant) {
+	a.doubtsAddress = true
 	a.clockAt = min(a.clockAt, max(now, a.notBefore.Add(10*time.Second)))
 }
 
@@ -169,12 +172,14 @@ func (a *asker) question(purpose wire.Purpose) *wire.Ask {
 	u, n := a.u, a.u.node
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: n.Rand.Uint64(), Purpose: purpose, Ticket: a.ticket, Newest: a.witness,
-		Slots: uint8(u.claim.reported(max(a.expectedSlots, n.SafeSlots()))), Reach: n.Conns.NAT.Self().Reach,
+		Slots: uint8(u.claim.reported(max(a.expectedSlots, n.SafeSlots()))),
 	}
+	self := n.Conns.NAT.Self()
 	// A peer that was admitted and has never connected to anyone may have a NAT that only open peers get through.
 	if u.claim.roundTrips == 0 && a.answered && !a.queued && n.Rand.IntN(4) > 0 {
-		m.Reach = wire.Symmetric
+		self = nat.AtWorst(self)
 	}
+	m.Reach, m.Other = self.Reach, self.Other
 	if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 		m.Newest = new(newest.Proof())
 	}
@@ -217,7 +222,10 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	if n.Bulletins.Answered(&m.Bulletin) {
 		u.followBulletin()
 	}
-	n.Conns.NAT.SeenByOrigin(now, m.Observed, a.originAddr().Addr())
+	if n.Conns.NAT.SeenByOrigin(now, m.Observed, a.originAddr().Addr()) || a.doubtsAddress {
+		a.doubtsAddress = false
+		u.dualStack.askAgain()
+	}
 	if u.monitor.flowing(now) && !a.clockAgrees() {
 		a.target++ // another run is feeding the tree, and may answer at another of the link's addresses
 	}

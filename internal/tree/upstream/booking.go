@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
@@ -111,7 +112,7 @@ func (h *host) keep(now unit.Instant) {
 	unmeasured := (u.asker.queued || u.finder.intent == wire.Preempt) && u.detached() && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.EmergencySlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
 	if l := h.link; l != nil {
-		if unmeasured || l.Conn == u.Meter.Partner() || hidden && l.Peer.Reach == wire.Open {
+		if unmeasured || l.Conn == u.Meter.Partner() || hidden && nat.CanIntroduce(&l.Peer.Contact) {
 			h.renew(now, wire.Guest)
 			return
 		}
@@ -128,9 +129,7 @@ func (h *host) keep(now unit.Instant) {
 	}
 	introducers := append(u.parent.fallbacks.Best(), u.parent.link.Peer)
 	for i, o := range introducers {
-		if o.Reach != wire.Open { // its own introducer is open
-			introducers[i] = wire.Offer{Contact: wire.Contact{Features: wire.Introduces, Addr: o.Via}}
-		}
+		introducers[i] = nat.IntroducerAt(o)
 	}
 	n.Rand.Shuffle(len(introducers), func(i, j int) { introducers[i], introducers[j] = introducers[j], introducers[i] })
 	h.consider(introducers...)

@@ -125,7 +125,7 @@ func (s *search) consider(offers ...wire.Offer) {
 	u, fresh := s.u, 0
 	for _, o := range offers {
 		if o.ID == u.node.Conns.OriginID {
-			o.Addr, o.Reach = u.asker.originAddr(), wire.Open
+			o.Contact = u.node.Conns.OriginAt(o.Contact, u.asker.originAddr())
 		}
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
 		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID)

@@ -28,15 +28,16 @@ type Upstream struct {
 	player   *playout.Player
 	verifier chunk.Verifier
 
-	parent  parent
-	monitor monitor
-	finder  finder
-	standby standby
-	host    host
-	asker   asker
-	claim   claim
-	counter counter
-	waiting waiting
+	parent    parent
+	monitor   monitor
+	finder    finder
+	standby   standby
+	host      host
+	asker     asker
+	claim     claim
+	counter   counter
+	waiting   waiting
+	dualStack dualStack
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
@@ -49,6 +50,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.standby = standby{booking{search: search{u: u}}}
 	u.host = host{booking{search: search{u: u}}}
 	u.asker = asker{u: u, born: now, due: now, witness: witness}
+	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
 	u.waiting = waiting{u: u}
 	u.counter = counter{u: u, person: person}
@@ -116,7 +118,10 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 }
 
 // OnWelcome handles the origin's answer.
-func (u *Upstream) OnWelcome(now unit.Instant, m *wire.Welcome) { u.asker.onWelcome(now, m) }
+func (u *Upstream) OnWelcome(now unit.Instant, m *wire.Welcome) {
+	u.asker.onWelcome(now, m)
+	u.dualStack.onWelcome(now, m)
+}
 
 // request asks the peer on l to be a parent, a standby or a host.
 func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
@@ -213,6 +218,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	}
 	u.asker.round(now)
 	u.waiting.round(now)
+	u.dualStack.round(now)
 }
 
 // Woke says that the machine slept, so that the origin's time must be asked for again.

@@ -1,0 +1,85 @@
+package nat
+
+import (
+	"net/netip"
+
+	"umbra/internal/net/wire"
+)
+
+// AnyHome stands for a relay that is not known yet. Like most, it is behind an ordinary NAT.
+var AnyHome = wire.Contact{Way: wire.Way{Reach: wire.Cone}}
+
+// WayIn returns the peer's way in the family of a host, or nil. A contact without an address, such as the origin's own, suits all.
+func WayIn(peer *wire.Contact, host netip.Addr) *wire.Way {
+	switch {
+	case !peer.Addr.IsValid() || !host.IsValid() || peer.SameFamily(host):
+		return &peer.Way
+	case peer.Other != nil && peer.Other.SameFamily(host):
+		return peer.Other
+	}
+	return nil
+}
+
+// choose returns the way by which from can dial to, or nil.
+func choose(from, to *wire.Contact) *wire.Way {
+	switch {
+	case meets(from, &to.Way):
+		return &to.Way
+	case to.Other != nil && to.Other.Reachable() && meets(from, to.Other):
+		return to.Other
+	}
+	return nil
+}
+
+func meets(from *wire.Contact, to *wire.Way) bool {
+	own := WayIn(from, to.Addr.Addr())
+	return own != nil && (own.Reach == wire.Open || to.Reach == wire.Open || own.Reach == wire.Cone && to.Reach == wire.Cone)
+}
+
+// Compatible reports whether from can dial to. It is the one test of that.
+func Compatible(from, to *wire.Contact) bool { return choose(from, to) != nil }
+
+// Towards returns to's contact with the way that from should dial in front.
+func Towards(from *wire.Contact, to wire.Contact) wire.Contact { return inFront(to, choose(from, &to)) }
+
+func inFront(peer wire.Contact, way *wire.Way) wire.Contact {
+	if way != nil && way == peer.Other {
+		peer.Way, peer.Other = *way, new(peer.Way)
+	}
+	return peer
+}
+
+// NeedsOpen reports whether a peer can dial only those that are open to anyone.
+func NeedsOpen(peer *wire.Contact) bool {
+	return peer.Reach == wire.Symmetric && (peer.Other == nil || peer.Other.Reach == wire.Symmetric)
+}
+
+// AtWorst returns a peer's contact as it would be if the peer could dial only those that are open to anyone.
+func AtWorst(peer wire.Contact) wire.Contact {
+	if peer.Reach = wire.Symmetric; peer.Other != nil {
+		peer.Other = &wire.Way{Addr: peer.Other.Addr, Reach: wire.Symmetric}
+	}
+	return peer
+}
+
+// Describe adds what a connected peer says of itself to what its datagrams have shown, which are its ID and one address.
+func Describe(seen *wire.Contact, said wire.Contact) {
+	said = inFront(said, WayIn(&said, seen.Addr.Addr()))
+	seen.Features, seen.Reach, seen.Other = said.Features, said.Reach, said.Other
+	if said.Reach == wire.Cone && said.Addr.Port() != seen.Addr.Port() {
+		seen.Reach = wire.Symmetric // the peer will know this once it has been told what is seen of it
+	}
+}
+
+// CanIntroduce reports whether a peer can introduce others to those that are connected to it.
+func CanIntroduce(peer *wire.Contact) bool {
+	return peer.Reach == wire.Open && peer.Features.Has(wire.Introduces)
+}
+
+// IntroducerAt returns the peer if it can introduce others, and otherwise its own introducer, whose ID is not known.
+func IntroducerAt(peer wire.Offer) wire.Offer {
+	if CanIntroduce(&peer.Contact) {
+		return peer
+	}
+	return wire.Offer{Contact: wire.Contact{Features: wire.Introduces, Way: wire.Way{Addr: peer.Via}}}
+}
