@@ -17,8 +17,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/receipt"
+	"umbra/internal/archive/client"
 	"umbra/internal/net/invite"
 )
 
@@ -72,16 +71,16 @@ func shown(text string) string {
 // source is an opened SOURCE argument. A receipt lists only its own items.
 type source struct {
 	*archive.Client // nil when offline
-	list            fetch.Searcher
+	list            client.Searcher
 }
 
-func readReceipt(path string) (*receipt.Receipt, error) {
+func readReceipt(path string) (*client.Receipt, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("neither a link, which starts with umbra://, nor a receipt: %w", err)
 	}
 	defer file.Close()
-	r, err := receipt.Read(file)
+	r, err := client.ReadReceipt(file)
 	if err == nil && len(r.Entries) == 0 {
 		err = errors.New("the receipt lists nothing")
 	}
@@ -195,7 +194,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			return err
 		}
 		before := len(p.items)
-		coverage, err := fetch.Search(cmd.Context(), s.list, filter, func(signed catalogue.Signed, items []catalogue.Item) {
+		coverage, err := client.Search(cmd.Context(), s.list, filter, func(signed catalogue.Signed, items []catalogue.Item) {
 			p.items, p.signed[items[0].Entry] = append(p.items, items...), signed
 		})
 		if start > 0 {
@@ -203,7 +202,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 		p.coverage = coverage
 		// What was found is still worth having, but the command must fail.
-		if errors.Is(err, fetch.ErrMayBeShort) && len(p.items) > 0 {
+		if errors.Is(err, client.ErrMayBeShort) && len(p.items) > 0 {
 			doubt = err
 		} else if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/station"
+	"umbra/internal/archive/client"
 	"umbra/internal/net/invite"
 )
 
@@ -62,7 +62,7 @@ func newArchiveAuthorise() *cobra.Command {
 
 func newArchiveAdd() *cobra.Command {
 	var flags archiveFlags
-	var job station.Job
+	var job client.AddJob
 	var keyFile, data string
 	cmd := &cobra.Command{
 		Use:   "add (--station FILE | --data DIR --telescope NAME) PATH...",
@@ -72,7 +72,7 @@ func newArchiveAdd() *cobra.Command {
 			job.Paths, job.Telescope = paths, strings.TrimSpace(job.Telescope)
 			bar := startBar(cmd, !flags.json, "sending")
 			defer bar.stop()
-			emit := func(e station.Event) { printAddEvent(cmd, &flags, bar, e) }
+			emit := func(e client.AddEvent) { printAddEvent(cmd, &flags, bar, e) }
 			if data != "" {
 				if err := catalogue.CheckTelescope(job.Telescope); err != nil {
 					return err
@@ -80,17 +80,17 @@ func newArchiveAdd() *cobra.Command {
 				job.Receipt = cmp.Or(job.Receipt, filepath.Join(data, job.Telescope+".receipt"))
 				return archive.AddAtOrigin(cmd.Context(), data, job, emit)
 			}
-			authority, err := station.ReadAuthority(keyFile)
+			authority, err := client.ReadAuthority(keyFile)
 			if err != nil {
 				return err
 			}
-			client, err := flags.dial(cmd, authority.Link, authority.Key)
+			caller, err := flags.dial(cmd, authority.Link, authority.Key)
 			if err != nil {
 				return err
 			}
-			defer client.Close()
+			defer caller.Close()
 			job.Telescope, job.Private, job.Receipt = authority.Telescope, []string{keyFile}, cmp.Or(job.Receipt, keyFile+".receipt")
-			return station.Add(cmd.Context(), job, authority.Link, authority.Depositor(client.Remote), emit)
+			return client.Add(cmd.Context(), job, authority.Link, authority.Depositor(caller.Remote), emit)
 		},
 	}
 	flags.add(cmd)
@@ -105,7 +105,7 @@ func newArchiveAdd() *cobra.Command {
 	return cmd
 }
 
-func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e station.Event) {
+func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e client.AddEvent) {
 	text := ""
 	switch e.Event {
 	case "progress":

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/archive/station"
+	"umbra/internal/archive/client"
 	"umbra/internal/base/wait"
 )
 
@@ -29,7 +29,7 @@ func (f *archiveFlags) reportBusy(ctx context.Context, out io.Writer, busyAnswer
 				continue
 			}
 			if f.json {
-				json.NewEncoder(out).Encode(station.Event{Event: "waiting", Error: busyText})
+				json.NewEncoder(out).Encode(client.AddEvent{Event: "waiting", Error: busyText})
 			} else {
 				fmt.Fprintln(out, "waiting:", busyText)
 			}

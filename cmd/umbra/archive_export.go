@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/stream/media"
 )
 
@@ -98,7 +98,7 @@ func (p *picked) export(out string) (err error) {
 		}
 		next = seq + 1
 	}
-	err = fetch.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
+	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)
 		return f

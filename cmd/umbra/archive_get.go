@@ -11,8 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/receipt"
+	"umbra/internal/archive/client"
 	"umbra/internal/base/wait"
 )
 
@@ -59,7 +58,7 @@ func (p *picked) download(dir string, replace bool) error {
 	for _, it := range p.items {
 		total += it.Size
 	}
-	download := &fetch.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Patience: fetch.Patience, Done: func(it catalogue.Item, name string, err error) {
+	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Patience: client.Patience, Done: func(it catalogue.Item, name string, err error) {
 		if p.cmd.Context().Err() == nil {
 			p.report("fetched", it, filepath.Join(dir, name), err)
 		}
@@ -84,7 +83,7 @@ func (p *picked) saveReceipt(path string) error {
 	if err != nil {
 		return err
 	}
-	before, writer, err := receipt.Open(path, p.Endpoint.Broadcast)
+	before, writer, err := client.OpenReceipt(path, p.Endpoint.Broadcast)
 	if err != nil {
 		return err
 	}

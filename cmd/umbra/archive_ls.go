@@ -11,8 +11,8 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/receipt"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/placement"
 )
 
 func newArchiveLs() *cobra.Command {
@@ -50,7 +50,7 @@ func (p *picked) row(it catalogue.Item) itemRow { return itemRow{it.Listing(), p
 
 // fromReceipt reports whether the items are a receipt's, which says nothing of the rest of the archive.
 func (p *picked) fromReceipt() bool {
-	_, ok := p.list.(*receipt.Receipt)
+	_, ok := p.list.(*client.Receipt)
 	return ok
 }
 
@@ -120,7 +120,7 @@ func (p *picked) printCopies(deep bool) error {
 		}
 		if copies == 0 {
 			summary.Unavailable++
-		} else if copies < place.Quorum {
+		} else if copies < placement.Quorum {
 			summary.AtRisk++
 		}
 		p.flags.print(p.cmd, struct {
@@ -128,12 +128,12 @@ func (p *picked) printCopies(deep bool) error {
 			Copies  int              `json:"copies"`
 			Holders []archive.Holder `json:"holders"`
 		}{p.row(it), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), it.Path())
-		if deep && copies < place.Quorum {
+		if deep && copies < placement.Quorum {
 			p.fail(it.Path(), fmt.Errorf("sound on only %s", count(copies, "host")))
 		}
 	}
 	p.flags.print(p.cmd, summary, "%s, %s: %d on fewer than %d hosts, %d on none that answers",
-		count(summary.Items, "item"), byteSize(summary.Bytes), summary.AtRisk+summary.Unavailable, place.Quorum, summary.Unavailable)
+		count(summary.Items, "item"), byteSize(summary.Bytes), summary.AtRisk+summary.Unavailable, placement.Quorum, summary.Unavailable)
 	return nil
 }
 

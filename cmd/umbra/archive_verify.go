@@ -13,9 +13,9 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 )
 
 // verifiedAtOnce items are read side by side.
@@ -60,8 +60,8 @@ func (p *picked) verifyEach(check func(context.Context, catalogue.Item) error) e
 	if len(p.items) == 0 && p.failed == 0 {
 		return errors.New("no item matches, so nothing was checked")
 	}
-	return fetch.InOrder(p.cmd.Context(), p.items, verifiedAtOnce, check, func(it catalogue.Item, err error) error {
-		if errors.Is(err, fetch.ErrSuperseded) {
+	return client.InOrder(p.cmd.Context(), p.items, verifiedAtOnce, check, func(it catalogue.Item, err error) error {
+		if errors.Is(err, client.ErrSuperseded) {
 			p.report("superseded", it, "", nil)
 		} else {
 			p.report("verified", it, "", err)
@@ -84,13 +84,13 @@ func (p *picked) verifyFiles(dir string) error {
 		return err
 	}
 	defer root.Close()
-	folder := fetch.NewFolder(root, p.items)
+	folder := client.NewFolder(root, p.items)
 	return p.verifyEach(func(_ context.Context, it catalogue.Item) error { return folder.Verify(it) })
 }
 
 func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
 	folder := disk.Dir(filepath.Join(data, archive.Folder))
-	ids, err := shelf.List(folder)
+	ids, err := store.List(folder)
 	if err != nil {
 		return fmt.Errorf("%s is not a keeper's folder, or its drive is not mounted: %w", data, err)
 	}
@@ -100,7 +100,7 @@ func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
 			return errors.New("interrupted")
 		}
 		// A running keeper may have handed it over since the list was made.
-		if err := shelf.Check(folder, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := store.Check(folder, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			damaged++
 			flags.print(cmd, map[string]any{"event": "failed", "shelf": id, "error": err.Error()}, "shelf %s: %v", id, err)
 		}

@@ -16,9 +16,8 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/station"
 	"umbra/internal/net/invite"
 )
 
@@ -46,7 +45,7 @@ func (a adder) write(dir, content string, at time.Time) string {
 // run adds the paths, and returns how many bytes it had to add.
 func (a adder) run(paths ...string) (total int64) {
 	a.t.Helper()
-	must(a.t, a.addAs(a.t.Context(), a.authority(), station.Job{Paths: paths, Receipt: a.receipt}, func(e station.Event) {
+	must(a.t, a.addAs(a.t.Context(), a.authority(), client.AddJob{Paths: paths, Receipt: a.receipt}, func(e client.AddEvent) {
 		if e.Total != nil {
 			total = *e.Total
 		}
@@ -56,10 +55,10 @@ func (a adder) run(paths ...string) (total int64) {
 
 func (a adder) list(filter catalogue.Filter) []catalogue.Item {
 	a.t.Helper()
-	client, err := archive.Dial(a.t.Context(), a.link, nil, "")
+	caller, err := archive.Dial(a.t.Context(), a.link, nil, "")
 	must(a.t, err)
-	defer client.Close()
-	items, err := fetch.List(a.t.Context(), client, filter)
+	defer caller.Close()
+	items, err := client.List(a.t.Context(), caller, filter)
 	must(a.t, err)
 	return items
 }
@@ -122,7 +121,7 @@ func TestTheVersionAddedLastIsTheNewest(t *testing.T) {
 func (a adder) disturb(dir string, change func(path string)) error {
 	night := a.write(dir, "before", longAgo)
 	once := sync.OnceFunc(func() { change(filepath.Join(night, "frame.fits")) })
-	return a.addAs(a.t.Context(), a.authority(), station.Job{Paths: []string{night}, Receipt: a.receipt}, func(e station.Event) {
+	return a.addAs(a.t.Context(), a.authority(), client.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(e client.AddEvent) {
 		if e.Event == "sent" {
 			once()
 		}
@@ -152,11 +151,11 @@ func TestAFileThatDisappearsFailsTheJobUnlessItWasRenamed(t *testing.T) {
 func TestAFailedFileIsNotHiddenByAnotherOfItsName(t *testing.T) {
 	a := newAdder(t)
 	tooLarge := a.write(t.TempDir(), "", longAgo)
-	if err := os.Truncate(filepath.Join(tooLarge, "frame.fits"), station.MaxFileBytes+1); err != nil {
+	if err := os.Truncate(filepath.Join(tooLarge, "frame.fits"), client.MaxFileBytes+1); err != nil {
 		t.Skip("this disk has no sparse files:", err)
 	}
-	job := station.Job{Paths: []string{tooLarge, a.write(t.TempDir(), "sound", longAgo)}, Receipt: a.receipt}
-	if a.addAs(t.Context(), a.authority(), job, func(station.Event) {}) == nil {
+	job := client.AddJob{Paths: []string{tooLarge, a.write(t.TempDir(), "sound", longAgo)}, Receipt: a.receipt}
+	if a.addAs(t.Context(), a.authority(), job, func(client.AddEvent) {}) == nil {
 		t.Error("the job succeeded with a file left out")
 	}
 	a.expectVersions("sound")
@@ -164,17 +163,17 @@ func TestAFailedFileIsNotHiddenByAnotherOfItsName(t *testing.T) {
 
 func TestAWatchThatIsStoppedWithFilesLeftFails(t *testing.T) {
 	a := newAdder(t)
-	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt, Watch: true}
-	for place, add := range map[string]func(context.Context, func(station.Event)) error{
-		"a station": func(ctx context.Context, emit func(station.Event)) error {
+	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt, Watch: true}
+	for place, add := range map[string]func(context.Context, func(client.AddEvent)) error{
+		"a station": func(ctx context.Context, emit func(client.AddEvent)) error {
 			return a.addAs(ctx, a.authority(), job, emit)
 		},
-		"the origin": func(ctx context.Context, emit func(station.Event)) error {
+		"the origin": func(ctx context.Context, emit func(client.AddEvent)) error {
 			return archive.AddAtOrigin(ctx, a.origin.cfg.Dir, job, emit)
 		},
 	} {
 		ctx, stop := context.WithCancel(t.Context())
-		err := add(ctx, func(e station.Event) {
+		err := add(ctx, func(e client.AddEvent) {
 			if e.Event == "waiting" {
 				stop()
 			}
@@ -208,15 +207,15 @@ func TestAStationFollowsTheOriginsNameToANewAddress(t *testing.T) {
 	address.Store(new(a.keepers[0].addr.AddrPort()))
 	authority := a.authority()
 	authority.Link.Keepers = []invite.Address{invite.AddressOf(*address.Load())}
-	client, err := archive.DialFrom(t.Context(), renaming{socket, &address}, authority.Link, authority.Key)
+	caller, err := archive.DialFrom(t.Context(), renaming{socket, &address}, authority.Link, authority.Key)
 	must(t, err)
-	defer client.Close()
+	defer caller.Close()
 	address.Store(new(a.origin.addr.AddrPort()))
 
-	depositor := authority.Depositor(client.Remote)
+	depositor := authority.Depositor(caller.Remote)
 	depositor.Pause, depositor.Patience = tick/3, patience/3
-	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
-	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(station.Event) {}))
+	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
+	must(t, client.Add(t.Context(), job, authority.Link, depositor, func(client.AddEvent) {}))
 	a.expectVersions("frame")
 }
 
@@ -230,7 +229,7 @@ func TestFilesOfOneNameAndContentAreAddedOnce(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	archived := 0
-	must(t, a.addAs(ctx, a.authority(), station.Job{Paths: cards, Receipt: a.receipt}, func(e station.Event) {
+	must(t, a.addAs(ctx, a.authority(), client.AddJob{Paths: cards, Receipt: a.receipt}, func(e client.AddEvent) {
 		if e.Event == "archived" {
 			if archived++; archived > len(cards) {
 				stop()
@@ -254,8 +253,8 @@ func TestAddingAgainReplacesAVersionFromAnotherReceipt(t *testing.T) {
 	a.run(mine)
 	a.expectVersions("mine", "theirs")
 
-	job := station.Job{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt}
-	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, func(station.Event) {}))
+	job := client.AddJob{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt}
+	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, func(client.AddEvent) {}))
 	a.expectVersions("theirs", "mine")
 
 	// The newest version has these bytes and this time, whoever added it.
@@ -268,10 +267,10 @@ func TestAddingAgainReplacesAVersionFromAnotherReceipt(t *testing.T) {
 func TestAStationWaitsForABusyOriginBeyondItsPatience(t *testing.T) {
 	a := newAdder(t)
 	authority := a.authority()
-	client, err := archive.Dial(t.Context(), authority.Link, authority.Key, "")
+	caller, err := archive.Dial(t.Context(), authority.Link, authority.Key, "")
 	must(t, err)
-	defer client.Close()
-	depositor := authority.Depositor(client.Remote)
+	defer caller.Close()
+	depositor := authority.Depositor(caller.Remote)
 	register, refusals := depositor.Register, 0
 	depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.Registered, error) {
 		if refusals++; refusals <= 4 {
@@ -281,8 +280,8 @@ func TestAStationWaitsForABusyOriginBeyondItsPatience(t *testing.T) {
 	}
 	depositor.Pause, depositor.Patience = tick/3, 0
 	told := ""
-	job := station.Job{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
-	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(e station.Event) { told += e.Error }))
+	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
+	must(t, client.Add(t.Context(), job, authority.Link, depositor, func(e client.AddEvent) { told += e.Error }))
 	if !strings.Contains(told, "the origin is busy") {
 		t.Errorf("the station said %q", told)
 	}

@@ -24,16 +24,15 @@ import (
 
 	"github.com/quic-go/quic-go"
 
-	"umbra/internal/archive/browse"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 	"umbra/internal/archive/uptime"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/machine"
 	"umbra/internal/base/wait"
@@ -86,7 +85,7 @@ func (c Config) node() (gossip.Config, error) {
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return gossip.Config{
 		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh,
-		Machine: place.Machine(sum[:]), Tick: cmp.Or(c.Tick, gossip.DefaultTick),
+		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, gossip.DefaultTick),
 	}, err
 }
 
@@ -95,7 +94,7 @@ func (c Config) givenMachine() string { return cmp.Or(c.Machine, os.Getenv("UMBR
 
 // alwaysOn asks the system, whose past says nothing of a computer that is only played.
 func (c Config) alwaysOn() bool {
-	return c.AlwaysOn || c.givenMachine() == "" && place.StaysOn(uptime.Read())
+	return c.AlwaysOn || c.givenMachine() == "" && placement.StaysOn(uptime.Read())
 }
 
 // Status is the "archive" part of /status.
@@ -125,10 +124,10 @@ func (s *Status) fill(node *gossip.Node) {
 const pagePatience = 3 * time.Second
 
 // browsing is the way into the archive for a peer that has a catalogue.
-func browsing(node *gossip.Node, local *shelf.Store) browse.Archive {
-	index := ownIndex{node, &fetch.Remote{Endpoint: node.Endpoint, Network: node.Network, Patience: pagePatience}}
-	return browse.Archive{
-		Fetcher: &fetch.Fetcher{Endpoint: node.Endpoint, Index: index, Local: local},
+func browsing(node *gossip.Node, local *store.Store) httpSource {
+	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Patience: pagePatience}}
+	return httpSource{
+		Fetcher: &client.Fetcher{Endpoint: node.Endpoint, Index: index, Local: local},
 		Link:    func(context.Context) (invite.Link, error) { return node.ArchiveLink(), nil },
 	}
 }
@@ -136,7 +135,7 @@ func browsing(node *gossip.Node, local *shelf.Store) browse.Archive {
 // ownIndex is a node's catalogue, with what others have that is too new to be in it.
 type ownIndex struct {
 	*gossip.Node
-	remote *fetch.Remote
+	remote *client.Remote
 }
 
 func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
@@ -144,7 +143,7 @@ func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(
 	for _, k := range present {
 		o.remote.Suggest(rpc.To(k))
 	}
-	return o.remote.SearchBeyond(ctx, fetch.Own{Searcher: o.Node, Standing: o.Standing(nil), Heads: o.Catalogue.Heads()}, filter, use)
+	return o.remote.SearchBeyond(ctx, client.Own{Searcher: o.Node, Standing: o.Standing(nil), Heads: o.Catalogue.Heads()}, filter, use)
 }
 
 // reopenPause is how long a disk that cannot be read is left alone.

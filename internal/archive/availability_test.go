@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"umbra/internal/archive/half"
+	"umbra/internal/archive/store"
 )
 
 // A file whose whole copies sleep can still be rebuilt from two halves, and must not be marked.
@@ -13,7 +13,7 @@ func TestTheListCountsHalvesAsAvailable(t *testing.T) {
 	n := newNight(t)
 	halves := n.awaitHalves()
 	n.fall()
-	page := halves[half.Parity].peer.Handler()
+	page := halves[store.Parity].peer.Handler()
 	awaitMark := func(what string, want bool) {
 		n.await(what, func() bool {
 			var list struct{ Items []struct{ Available *bool } }
@@ -22,8 +22,8 @@ func TestTheListCountsHalvesAsAvailable(t *testing.T) {
 				len(list.Items) == 1 && list.Items[0].Available != nil && *list.Items[0].Available == want
 		})
 	}
-	halves[half.Even].stop()
+	halves[store.Even].stop()
 	awaitMark("two halves count as available", true)
-	halves[half.Odd].stop()
+	halves[store.Odd].stop()
 	awaitMark("one half does not", false)
 }

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
 	"umbra/internal/net/invite"
@@ -19,8 +19,8 @@ const clientLinger = 8 * time.Second
 
 // Client reaches the archive by asking keepers, and keeps nothing.
 type Client struct {
-	*fetch.Remote
-	Fetcher *fetch.Fetcher
+	*client.Remote
+	Fetcher *client.Fetcher
 	Close   func()
 }
 
@@ -36,8 +36,8 @@ func newClient(socket rpc.Socket, network *rpc.Network, link invite.Link, key ed
 	if err != nil {
 		return nil, err
 	}
-	remote := &fetch.Remote{Endpoint: endpoint, Network: network}
-	return &Client{Remote: remote, Fetcher: &fetch.Fetcher{Endpoint: endpoint, Index: remote}, Close: endpoint.Close}, nil
+	remote := &client.Remote{Endpoint: endpoint, Network: network}
+	return &Client{Remote: remote, Fetcher: &client.Fetcher{Endpoint: endpoint, Index: remote}, Close: endpoint.Close}, nil
 }
 
 // DialFrom is Dial on a socket that the caller has, and closes.

@@ -12,7 +12,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 )
 
 // All the clients share one address, and are more than a keeper admits from one.
@@ -23,13 +23,13 @@ func TestEveryClientOfACrowdBehindOneAddressGetsTheFile(t *testing.T) {
 	link := s.freshLink()
 	s.origin.stop()
 
-	fetchOne := func(client *archive.Client) error {
-		items, err := fetch.List(t.Context(), client, catalogue.Filter{Wanted: []string{fmt.Sprintf("%x", sha256.Sum256(content))}})
+	fetchOne := func(caller *archive.Client) error {
+		items, err := client.List(t.Context(), caller, catalogue.Filter{Wanted: []string{fmt.Sprintf("%x", sha256.Sum256(content))}})
 		if err != nil || len(items) != 1 {
 			return fmt.Errorf("found %d items: %w", len(items), err)
 		}
 		var got bytes.Buffer
-		if err := client.Fetcher.Copy(t.Context(), &got, items[0], nil); err != nil || !bytes.Equal(got.Bytes(), content) {
+		if err := caller.Fetcher.Copy(t.Context(), &got, items[0], nil); err != nil || !bytes.Equal(got.Bytes(), content) {
 			return fmt.Errorf("got %d bytes: %w", got.Len(), err)
 		}
 		return nil

@@ -10,14 +10,11 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/deposit"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
+	"umbra/internal/archive/store"
 )
 
 // evictionTime is twice as long as a keeper waits before it evicts an upload.
@@ -27,23 +24,23 @@ const evictionTime = 2 * gossip.SettleTicks * tick
 // Keepers 0 to 2 get the first shelf, and keepers 3 to 5 the second.
 type twoShelves struct {
 	*swarm
-	depositor *deposit.Depositor
+	depositor *client.Depositor
 	content   []byte
 	entry     catalogue.Entry
-	loads     []*deposit.Load
-	secondID  shelf.ID
+	loads     []*client.Batch
+	secondID  store.ID
 	second    []*host
 }
 
 // onlyKeepers is an index that offers some keepers and no others.
 type onlyKeepers struct {
-	fetch.Index
+	client.Index
 	hosts []*host
 }
 
-func (x onlyKeepers) Locate(ctx context.Context, ids []shelf.Short, sample int) ([]*place.Keeper, [][]*place.Keeper, error) {
+func (x onlyKeepers) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := x.Index.Locate(ctx, ids, sample)
-	return place.Only(present, func(k *place.Keeper) bool {
+	return placement.Only(present, func(k *placement.Keeper) bool {
 		return slices.ContainsFunc(x.hosts, func(h *host) bool { return seal.KeyOf(h.cfg.Key) == k.Key })
 	}), holders, err
 }
@@ -51,15 +48,15 @@ func (x onlyKeepers) Locate(ctx context.Context, ids []shelf.Short, sample int) 
 func placeTwoShelves(s *swarm) *twoShelves {
 	const size = 1 << 20
 	a := s.authority()
-	client, err := archive.Dial(s.t.Context(), a.Link, a.Key, "")
+	caller, err := archive.Dial(s.t.Context(), a.Link, a.Key, "")
 	must(s.t, err)
-	s.t.Cleanup(func() { client.Close() })
-	u := &twoShelves{swarm: s, depositor: a.Depositor(client.Remote), content: noise(2 * size), second: s.keepers[3:6]}
+	s.t.Cleanup(func() { caller.Close() })
+	u := &twoShelves{swarm: s, depositor: a.Depositor(caller.Remote), content: noise(2 * size), second: s.keepers[3:6]}
 	u.depositor.Pause = tick / 3
 	u.entry = catalogue.Entry{Telescope: a.Telescope, Files: []catalogue.File{{Name: "night/frame.fits", Size: 2 * size, Time: 1e18, Hash: sha256.Sum256(u.content)}}}
 	for i, data := range slices.Collect(slices.Chunk(u.content, size)) {
-		load := &deposit.Load{Manifest: shelf.Describe(data), Read: spread.Bytes(data)}
-		confined := a.Depositor(client.Remote)
+		load := &client.Batch{Manifest: store.Describe(data), Read: client.BytesSource(data)}
+		confined := a.Depositor(caller.Remote)
 		confined.Pause, confined.Index = tick/3, onlyKeepers{confined.Index, s.keepers[3*i:][:3]}
 		must(s.t, confined.Place(s.t.Context(), load))
 		u.loads, u.secondID = append(u.loads, load), load.Manifest.ID()
@@ -165,7 +162,7 @@ func TestAnUploadThatWasNeverAcknowledgedIsEvictedAndSentAgain(t *testing.T) {
 	u.shrinkSecond()
 	u.await("they have evicted it", func() bool { return len(u.holding(u.secondID, nil)) == 0 })
 	u.commit()
-	if copies := len(u.holding(u.secondID, nil)); copies < place.Quorum {
+	if copies := len(u.holding(u.secondID, nil)); copies < placement.Quorum {
 		t.Fatalf("the file was archived with %d copies of its second shelf", copies)
 	}
 	u.expect(u.link, frame, u.content)
@@ -183,7 +180,7 @@ func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
 	}
 	time.Sleep(gossip.SettleTicks * tick)
 	n.fall()
-	leaving := []*host{keepers[half.Even], keepers[half.Parity]}
+	leaving := []*host{keepers[store.Even], keepers[store.Parity]}
 	for _, h := range leaving {
 		h.peer.Retire()
 	}
@@ -193,10 +190,10 @@ func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
 	}
 
 	n.link = n.linkTo(keepers[:]...)
-	steady := n.addSteady(half.MinBytes)
-	sleeper := n.addKeeper(func(h *host) { h.cfg.KeepBytes = half.MinBytes })
+	steady := n.addSteady(store.MinBytes)
+	sleeper := n.addKeeper(func(h *host) { h.cfg.KeepBytes = store.MinBytes })
 	n.awaitRetired(leaving...)
-	keepers[half.Odd].stop()
+	keepers[store.Odd].stop()
 	n.awaitFetch(n.linkTo(steady, sleeper))
 }
 
@@ -204,26 +201,26 @@ func TestADamagedHalfStaysUntilItCanBeMended(t *testing.T) {
 	n := newNight(t)
 	keepers := n.awaitHalves()
 	n.fall()
-	keepers[half.Even].stop()
-	damaged, id := keepers[half.Parity], n.halfID(half.Parity)
-	flip(t, damaged.shelfFile(id), 3*shelf.PieceBytes)
+	keepers[store.Even].stop()
+	damaged, id := keepers[store.Parity], n.halfID(store.Parity)
+	flip(t, damaged.shelfFile(id), 3*store.PieceBytes)
 	n.await("it finds the damage", func() bool { return damaged.peer.Status().Keeper.Damaged > 0 })
 	time.Sleep(gossip.SettleTicks * tick)
 	if len(n.holding(id, nil)) != 1 {
 		t.Fatal("the half's sound pieces were deleted")
 	}
-	keepers[half.Even].start()
-	n.awaitCopies(id, n.cut(half.Parity), 1)
+	keepers[store.Even].start()
+	n.awaitCopies(id, n.cut(store.Parity), 1)
 }
 
 func TestTheOnlySoundCopyStaysUntilTheOthersAreMended(t *testing.T) {
 	s := newSwarm(t, 4)
-	id, content := s.addFrame(64 * shelf.PieceBytes)
+	id, content := s.addFrame(64 * store.PieceBytes)
 	s.awaitCopies(id, content, 4)
 	time.Sleep(gossip.SettleTicks * tick) // so that all know who has a copy, and none offers one again
 	for _, h := range s.keepers[:3] {
 		h.stop() // a restart puts off its next reading of the disk
-		flip(t, h.shelfFile(id), 1+5*shelf.PieceBytes)
+		flip(t, h.shelfFile(id), 1+5*store.PieceBytes)
 		h.start()
 	}
 	s.keepers[3].peer.Retire()

@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"umbra/internal/archive/disk"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/registrar"
-	"umbra/internal/archive/station"
+	"umbra/internal/base/disk"
 )
 
 // The desk is where the operator adds files at the origin itself. The running
@@ -42,13 +42,13 @@ type deskAddress struct {
 
 // deskJob adds files, or else revokes the job's telescope.
 type deskJob struct {
-	station.Job
+	client.AddJob
 	Revoke bool `json:",omitempty"`
 }
 
 // deskLine is one line of the desk's reply. The last has End set.
 type deskLine struct {
-	station.Event
+	client.AddEvent
 	End     bool   `json:"end,omitempty"`
 	Failure string `json:"failure,omitempty"`
 }
@@ -115,7 +115,7 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
 		} else {
-			err = station.Add(request.Context(), job.Job, o.cfg.Link, r.Depositor(station.Patience), func(e station.Event) { send(deskLine{Event: e}) })
+			err = client.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(client.StationPatience), func(e client.AddEvent) { send(deskLine{AddEvent: e}) })
 		}
 		last := deskLine{End: true}
 		if err != nil {
@@ -133,19 +133,19 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 }
 
 // AddAtOrigin has the origin that runs on a data folder do a job.
-func AddAtOrigin(ctx context.Context, dataDir string, job station.Job, emit func(station.Event)) error {
+func AddAtOrigin(ctx context.Context, dataDir string, job client.AddJob, emit func(client.AddEvent)) error {
 	if err := job.Absolute(); err != nil {
 		return err
 	}
-	return atDesk(ctx, dataDir, deskJob{Job: job}, fmt.Errorf("no origin runs on %s; on another computer use --station", dataDir), emit)
+	return atDesk(ctx, dataDir, deskJob{AddJob: job}, fmt.Errorf("no origin runs on %s; on another computer use --station", dataDir), emit)
 }
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
 func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
-	return atDesk(ctx, dataDir, deskJob{station.Job{Telescope: telescope}, true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(station.Event) {})
+	return atDesk(ctx, dataDir, deskJob{client.AddJob{Telescope: telescope}, true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(client.AddEvent) {})
 }
 
-func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emit func(station.Event)) error {
+func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emit func(client.AddEvent)) error {
 	address, err := readDeskAddress(disk.Dir(filepath.Join(dataDir, Folder)))
 	if err != nil {
 		return errDown
@@ -177,6 +177,6 @@ func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emi
 		if line.Left != nil {
 			left = *line.Left
 		}
-		emit(line.Event)
+		emit(line.AddEvent)
 	}
 }

@@ -6,20 +6,20 @@ import (
 	"slices"
 	"testing"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
 )
 
 func TestKeeperThatDiscardsIsFoundAndReplaced(t *testing.T) {
-	s := newSwarm(t, place.FileCopies)
+	s := newSwarm(t, placement.FileCopies)
 	id, content := s.addFrame(1 << 20)
-	holders := s.awaitCopies(id, content, place.FileCopies)
+	holders := s.awaitCopies(id, content, placement.FileCopies)
 	s.addKeeper(nil)
-	s.awaitKeepers(place.FileCopies + 1)
+	s.awaitKeepers(placement.FileCopies + 1)
 	s.origin.stop()
 	holders[0].peer.Misbehave(true, false)
 	s.await("it has thrown the shelf away", func() bool { return !slices.Contains(s.holding(id, content), holders[0]) })
-	s.awaitCopies(id, content, place.FileCopies)
+	s.awaitCopies(id, content, placement.FileCopies)
 }
 
 func TestAckOfAKeeperThatDiscardsDoesNotCount(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/station"
+	"umbra/internal/archive/client"
+	"umbra/internal/base/disk"
 )
 
 // faultyDisk is a host's folder that can refuse all data, or fail to read shelves.
@@ -95,8 +95,8 @@ func TestTheOperatorAddsAndRevokesAtAnOriginThatStartedOnAFullDisk(t *testing.T)
 	s.awaitKeepers(3)
 	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "west") == nil })
 	content := noise(1000)
-	job := station.Job{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"frame": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.Event) {}))
+	job := client.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"frame": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(client.AddEvent) {}))
 	s.expect(s.link, "east/night/frame", content)
 }
 
@@ -107,10 +107,10 @@ func TestAStationThatCannotBeRecordedIsAuthorisedAllTheSame(t *testing.T) {
 	if !errors.Is(err, archive.ErrUnrecorded) {
 		t.Fatalf("the error is %v", err)
 	}
-	a, err := station.ParseAuthority(file)
+	a, err := client.ParseAuthority(file)
 	must(t, err)
-	job := station.Job{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, s.addAs(t.Context(), a, job, func(station.Event) {}))
+	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, s.addAs(t.Context(), a, job, func(client.AddEvent) {}))
 }
 
 func TestChunksThatARestartTookFromMemoryAreCountedAsLost(t *testing.T) {

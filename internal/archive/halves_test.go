@@ -12,10 +12,9 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
 )
 
@@ -24,7 +23,7 @@ import (
 type night struct {
 	*swarm
 	content  []byte
-	id       shelf.ID
+	id       store.ID
 	sleepers []*host
 }
 
@@ -32,12 +31,12 @@ const nightItem = "east/night/frame.fits"
 
 func newNight(t *testing.T) *night {
 	// An odd number of pieces, the last of them short.
-	n := &night{swarm: newSwarm(t, place.FileCopies), content: noise(half.MinBytes + 1000)}
-	n.id, n.sleepers = shelf.Describe(n.content).ID(), slices.Clone(n.keepers)
+	n := &night{swarm: newSwarm(t, placement.FileCopies), content: noise(store.MinBytes + 1000)}
+	n.id, n.sleepers = store.Describe(n.content).ID(), slices.Clone(n.keepers)
 	n.add(map[string][]byte{"frame.fits": n.content})
-	n.awaitCopies(n.id, n.content, place.FileCopies)
-	for range half.Kinds {
-		n.addSteady(half.MinBytes)
+	n.awaitCopies(n.id, n.content, placement.FileCopies)
+	for range store.Kinds {
+		n.addSteady(store.MinBytes)
 	}
 	n.awaitHalves()
 	n.origin.stop()
@@ -48,9 +47,9 @@ func (n *night) addSteady(room int64) *host {
 	return n.addKeeper(func(h *host) { h.cfg.AlwaysOn, h.cfg.KeepBytes = true, room })
 }
 
-func (n *night) cut(kind half.Kind) []byte {
-	m := shelf.Describe(n.content)
-	data, err := half.Cut(m, kind, func(pieces []int, sink func(int, []byte) error) (err error) {
+func (n *night) cut(kind store.HalfKind) []byte {
+	m := store.Describe(n.content)
+	data, err := store.CutHalf(m, kind, func(pieces []int, sink func(int, []byte) error) (err error) {
 		for _, piece := range pieces {
 			offset, length := m.Span(piece)
 			err = errors.Join(err, sink(piece, n.content[offset:][:length]))
@@ -61,12 +60,12 @@ func (n *night) cut(kind half.Kind) []byte {
 	return data
 }
 
-func (n *night) halfID(kind half.Kind) shelf.ID { return shelf.Describe(n.cut(kind)).ID() }
+func (n *night) halfID(kind store.HalfKind) store.ID { return store.Describe(n.cut(kind)).ID() }
 
 // awaitHalves returns, by kind, the one running keeper whose disk has that half.
-func (n *night) awaitHalves() (keepers [half.Kinds]*host) {
+func (n *night) awaitHalves() (keepers [store.Kinds]*host) {
 	n.t.Helper()
-	ids := []shelf.ID{n.halfID(half.Even), n.halfID(half.Odd), n.halfID(half.Parity)}
+	ids := []store.ID{n.halfID(store.Even), n.halfID(store.Odd), n.halfID(store.Parity)}
 	n.await("each half is kept once", func() bool {
 		for kind, id := range ids {
 			holding := n.holding(id, nil)
@@ -98,9 +97,9 @@ func (n *night) awaitFetch(link invite.Link) {
 }
 
 // hoursLater is an index that has not heard from anybody for an hour.
-type hoursLater struct{ fetch.Index }
+type hoursLater struct{ client.Index }
 
-func (x hoursLater) Locate(ctx context.Context, ids []shelf.Short, sample int) ([]*place.Keeper, [][]*place.Keeper, error) {
+func (x hoursLater) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := x.Index.Locate(ctx, ids, sample)
 	for _, k := range slices.Concat(holders...) {
 		k.Silence += time.Hour
@@ -113,13 +112,13 @@ func (n *night) awaitRead(link invite.Link) {
 	n.t.Helper()
 	var got bytes.Buffer
 	n.await("the file can be read", func() bool {
-		client, err := archive.Dial(n.t.Context(), link, nil, "")
+		caller, err := archive.Dial(n.t.Context(), link, nil, "")
 		must(n.t, err)
-		defer client.Close()
-		items, err := fetch.List(n.t.Context(), client, catalogue.Filter{Wanted: []string{nightItem}})
-		client.Fetcher.Index = hoursLater{client.Fetcher.Index}
+		defer caller.Close()
+		items, err := client.List(n.t.Context(), caller, catalogue.Filter{Wanted: []string{nightItem}})
+		caller.Fetcher.Index = hoursLater{caller.Fetcher.Index}
 		got.Reset()
-		return err == nil && len(items) == 1 && client.Fetcher.Copy(n.t.Context(), &got, items[0], nil) == nil
+		return err == nil && len(items) == 1 && caller.Fetcher.Copy(n.t.Context(), &got, items[0], nil) == nil
 	})
 	if !bytes.Equal(got.Bytes(), n.content) {
 		n.t.Fatal("it has other bytes than were added")
@@ -151,19 +150,19 @@ func TestAFalseHalfIsPassedByOrGivesAnError(t *testing.T) {
 	n := newNight(t)
 	keepers := n.awaitHalves()
 	n.fall()
-	forged := n.cut(half.Even)
-	forged[shelf.PieceBytes] ^= 1
-	liar, m := keepers[half.Even], shelf.Describe(forged)
+	forged := n.cut(store.Even)
+	forged[store.PieceBytes] ^= 1
+	liar, m := keepers[store.Even], store.Describe(forged)
 	liar.stop()
-	must(t, os.Remove(liar.shelfFile(n.halfID(half.Even))))
+	must(t, os.Remove(liar.shelfFile(n.halfID(store.Even))))
 	must(t, os.WriteFile(liar.shelfFile(m.ID()), append(m, forged...), 0o600))
 	liar.start()
 	link := n.linkTo(keepers[:]...)
 	n.awaitFetch(link)
 
-	keepers[half.Parity].stop()
+	keepers[store.Parity].stop()
 	dir := t.TempDir()
-	if err := n.getInto(dir, link, nightItem)[nightItem]; !errors.Is(err, fetch.ErrUnavailable) {
+	if err := n.getInto(dir, link, nightItem)[nightItem]; !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("with one true half the outcome is %v", err)
 	}
 	if _, err := os.Stat(filepath.Join(dir, nightItem)); err == nil {
@@ -176,36 +175,36 @@ func TestHalvesReplaceEachOtherAndThenTheHolders(t *testing.T) {
 	keepers := n.awaitHalves()
 	n.fall()
 	n.link = n.linkTo(keepers[:]...)
-	must(t, os.Remove(keepers[half.Odd].shelfFile(n.halfID(half.Odd))))
-	n.addSteady(half.MinBytes)
+	must(t, os.Remove(keepers[store.Odd].shelfFile(n.halfID(store.Odd))))
+	n.addSteady(store.MinBytes)
 	n.awaitHalves()
 
 	// Once a keeper of a half has the room, the file is made whole, and spreads again.
-	keepers[half.Even].stop()
-	keepers[half.Even].cfg.KeepBytes = pledge
-	keepers[half.Even].start()
-	for range place.Quorum - 1 {
+	keepers[store.Even].stop()
+	keepers[store.Even].cfg.KeepBytes = pledge
+	keepers[store.Even].start()
+	for range placement.Quorum - 1 {
 		n.addKeeper(nil)
 	}
-	n.awaitCopies(n.id, n.content, place.Quorum)
+	n.awaitCopies(n.id, n.content, placement.Quorum)
 }
 
 func TestACrowdedSteadyKeeperGivesWayToHalves(t *testing.T) {
-	n := &night{swarm: newSwarm(t, place.Quorum-1), content: noise(half.MinBytes)}
-	n.id = shelf.Describe(n.content).ID()
-	crowded := n.addSteady(half.MinBytes * 9 / 8)
-	n.awaitKeepers(place.Quorum)
+	n := &night{swarm: newSwarm(t, placement.Quorum-1), content: noise(store.MinBytes)}
+	n.id = store.Describe(n.content).ID()
+	crowded := n.addSteady(store.MinBytes * 9 / 8)
+	n.awaitKeepers(placement.Quorum)
 	n.add(map[string][]byte{"frame.fits": n.content})
-	for range place.FileCopies - place.Quorum {
+	for range placement.FileCopies - placement.Quorum {
 		n.addKeeper(nil)
 	}
-	n.awaitCopies(n.id, n.content, place.FileCopies)
-	for range half.Kinds {
-		n.addSteady(half.MinBytes)
+	n.awaitCopies(n.id, n.content, placement.FileCopies)
+	for range store.Kinds {
+		n.addSteady(store.MinBytes)
 	}
 	n.awaitHalves()
 	n.await("the crowded keeper has shed", func() bool { return !slices.Contains(n.holding(n.id, n.content), crowded) })
-	if copies := len(n.holding(n.id, n.content)); copies < place.FileCopies-1 {
+	if copies := len(n.holding(n.id, n.content)); copies < placement.FileCopies-1 {
 		t.Errorf("%d whole copies are left", copies)
 	}
 }

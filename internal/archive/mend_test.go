@@ -10,17 +10,17 @@ import (
 	"time"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // veteran gives a keeper a month of service, so that its absence is waited out for 36 hours.
 func veteran(h *host) {
 	broadcast := seal.Key(h.cfg.Link.Key)
-	saved := roster.New(broadcast, func(netip.AddrPort) bool { return true })
-	saved.Add(0, roster.Sign(h.cfg.Key, broadcast, 1, place.Keeper{Tenure: 30 * 24 * time.Hour}, nil), 0)
+	saved := membership.New(broadcast, func(netip.AddrPort) bool { return true })
+	saved.Add(0, membership.Sign(h.cfg.Key, broadcast, 1, placement.Keeper{Tenure: 30 * 24 * time.Hour}, nil), 0)
 	folder := filepath.Join(h.cfg.Dir, archive.Folder)
 	must(h.swarm.t, os.MkdirAll(folder, 0o700))
 	must(h.swarm.t, os.WriteFile(filepath.Join(folder, "roster"), saved.Save(0, time.Now()), 0o600))
@@ -55,12 +55,12 @@ func (h *host) backUp() (restore func()) {
 }
 
 func TestSleepersAreWaitedForButKeepersThatReturnEmptyAreReplaced(t *testing.T) {
-	s := veterans(t, place.FileCopies)
+	s := veterans(t, placement.FileCopies)
 	id, content := s.addFrame(1 << 20)
-	holders := s.awaitCopies(id, content, place.FileCopies)
+	holders := s.awaitCopies(id, content, placement.FileCopies)
 	s.addKeeper(nil)
-	s.awaitKeepers(place.FileCopies + 1)
-	s.await("every holder's record shows the shelf", func() bool { return s.claims(id) == place.FileCopies })
+	s.awaitKeepers(placement.FileCopies + 1)
+	s.await("every holder's record shows the shelf", func() bool { return s.claims(id) == placement.FileCopies })
 
 	for _, h := range holders[:3] {
 		h.stop()
@@ -73,7 +73,7 @@ func TestSleepersAreWaitedForButKeepersThatReturnEmptyAreReplaced(t *testing.T) 
 	for _, h := range holders[:3] {
 		h.forget()
 	}
-	s.awaitCopies(id, content, place.FileCopies)
+	s.awaitCopies(id, content, placement.FileCopies)
 }
 
 func TestCopiesLostToAnOldDiskAreReplaced(t *testing.T) {
@@ -122,10 +122,10 @@ func TestRotInTheCatalogueCostsNoCopy(t *testing.T) {
 }
 
 // claims counts the keepers whose own records, as the first keeper has them on disk, show a shelf.
-func (s *swarm) claims(id shelf.ID) int {
+func (s *swarm) claims(id store.ID) int {
 	data, _ := os.ReadFile(filepath.Join(s.keepers[0].cfg.Dir, archive.Folder, "roster"))
-	saved := roster.New(seal.Key(s.link.Key), func(netip.AddrPort) bool { return true })
+	saved := membership.New(seal.Key(s.link.Key), func(netip.AddrPort) bool { return true })
 	saved.Load(0, time.Now(), data)
-	_, holders := saved.View(0, []shelf.Short{id.Short()})
+	_, holders := saved.View(0, []store.Short{id.Short()})
 	return len(holders[0])
 }

@@ -6,28 +6,27 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/deposit"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/store"
 )
 
 // To a station, its own dead line looks the same as every other host being off.
 func TestAStationThatReachesNobodyDoesNotBlameTheKeepers(t *testing.T) {
 	s := newSwarm(t, 3)
 	a := s.authority()
-	client, err := archive.Dial(t.Context(), a.Link, a.Key, "")
+	caller, err := archive.Dial(t.Context(), a.Link, a.Key, "")
 	must(t, err)
-	defer client.Close()
-	depositor := a.Depositor(client.Remote)
+	defer caller.Close()
+	depositor := a.Depositor(caller.Remote)
 	depositor.Patience = 0
 	place := func() error {
 		data := noise(1000)
-		return depositor.Place(t.Context(), &deposit.Load{Manifest: shelf.Describe(data), Read: spread.Bytes(data)})
+		return depositor.Place(t.Context(), &client.Batch{Manifest: store.Describe(data), Read: client.BytesSource(data)})
 	}
 	s.await("a shelf is placed", func() bool { return place() == nil })
 
 	s.keepers[0].stop()
-	if err := place(); !errors.Is(err, spread.ErrTooFew) {
+	if err := place(); !errors.Is(err, client.ErrTooFew) {
 		t.Errorf("with one keeper off: %v", err)
 	}
 	var stopping sync.WaitGroup
@@ -35,7 +34,7 @@ func TestAStationThatReachesNobodyDoesNotBlameTheKeepers(t *testing.T) {
 		stopping.Go(h.stop)
 	}
 	stopping.Wait()
-	if err := place(); !errors.Is(err, deposit.ErrOffline) {
+	if err := place(); !errors.Is(err, client.ErrOffline) {
 		t.Errorf("with nobody in reach: %v", err)
 	}
 }

@@ -8,14 +8,13 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"umbra/internal/archive/browse"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/wait"
 	"umbra/internal/stream/chunk"
 )
@@ -28,7 +27,7 @@ type Event struct {
 	Size    int64      `json:"size"`
 	Seq     *uint64    `json:"seq,omitempty"`
 	Holders []Holder   `json:"holders"` // of any of its shelves
-	Shelves []shelf.ID `json:"shelves"`
+	Shelves []store.ID `json:"shelves"`
 	// ShelfHolders has each shelf's own holders, if there are several shelves.
 	ShelfHolders [][]Holder `json:"shelf_holders,omitempty"`
 }
@@ -40,7 +39,7 @@ type Holder struct {
 }
 
 // Holders names keepers, each once.
-func Holders(keepers []*place.Keeper) []Holder {
+func Holders(keepers []*placement.Keeper) []Holder {
 	holders := []Holder{}
 	for _, k := range keepers {
 		if h := (Holder{k.Key.String(), k.Host()}); !slices.Contains(holders, h) {
@@ -56,7 +55,7 @@ type Origin struct {
 	handler   http.Handler
 	feed      *registrar.Feed
 	registrar atomic.Pointer[registrar.Registrar]
-	own       atomic.Pointer[browse.Archive]
+	own       atomic.Pointer[httpSource]
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
 }
 
@@ -67,11 +66,11 @@ func NewOrigin(cfg Config) *Origin {
 		cfg.Disk = disk.Dir(filepath.Join(cfg.Dir, Folder)) // the registrar makes the folder, once the disk lets it
 	}
 	o := &Origin{cfg: cfg, feed: registrar.NewFeed()}
-	o.handler = browse.Handler(func(context.Context) (browse.Archive, error) {
+	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil
 		}
-		return browse.Archive{}, errStarting
+		return httpSource{}, errStarting
 	})
 	return o
 }

@@ -9,8 +9,8 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk/crashfs"
 	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk/crashfs"
 	"umbra/internal/base/health"
 )
 

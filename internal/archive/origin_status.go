@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/health"
 )
@@ -56,7 +56,7 @@ func (s *OriginStatus) worst(caughtUp bool) string {
 		return "starting"
 	case s.AtRisk > 0:
 		return "at-risk"
-	case s.Takers.Hosts < place.Quorum:
+	case s.Takers.Hosts < placement.Quorum:
 		return "few-hosts"
 	case s.ChunksWaiting > fewWaiting:
 		return "waiting"
@@ -85,7 +85,7 @@ func (o *Origin) warn(status Status) {
 		Text:   fmt.Sprintf("A second of the stream waits on this disk, and cannot be read (%v).", s.ReadError),
 		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
 	})
-	short, waiting := s.Surveyed && s.Takers.Hosts < place.Quorum, s.ChunksWaiting > fewWaiting
+	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
 	warnings.RaiseIf(short && (status.Keepers > 0 || waiting), fewHosts(s.Takers))
 	whileWaiting := "Enough keepers are up to take them. If the number does not fall, check the origin's internet connection."
 	if short {

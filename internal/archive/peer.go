@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"umbra/internal/archive/browse"
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/rpc"
@@ -26,7 +25,7 @@ type Peer struct {
 	pledge  keeper.Pledge
 	conduct conduct
 	keeper  atomic.Pointer[keeper.Keeper]
-	own     atomic.Pointer[browse.Archive]
+	own     atomic.Pointer[httpSource]
 	known   knownKeepers
 
 	pledged     chan struct{} // closed at the first pledge
@@ -46,7 +45,7 @@ func NewPeer(cfg Config) *Peer {
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	p := &Peer{cfg: cfg, pledged: make(chan struct{}), retired: make(chan struct{})}
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
-	p.handler = browse.Handler(p.reach)
+	p.handler = browseHandler(p.reach)
 	p.pledge.Conduct = &p.conduct
 	p.SetKeep(cfg.KeepBytes)
 	return p
@@ -175,29 +174,29 @@ func (p *Peer) warn(s keeper.Status) {
 
 // reach gives a keeper's own index, or else a client on the shared socket. A new
 // keeper's index is empty, so the client serves until the keeper has met another.
-func (p *Peer) reach(ctx context.Context) (browse.Archive, error) {
+func (p *Peer) reach(ctx context.Context) (httpSource, error) {
 	if k := p.keeper.Load(); k != nil && (k.Synced() || k.Catalogue.Totals().Items > 0) {
 		return *p.own.Load(), nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.stopped {
-		return browse.Archive{}, context.Canceled
+		return httpSource{}, context.Canceled
 	}
 	if p.client == nil {
 		socket, network := rpc.QUIC{Transport: p.cfg.Transport}, rpc.NewNetwork(p.cfg.Link)
 		network.Learnt = p.KnownKeepers
 		if err := resolve(ctx, socket, network); err != nil {
-			return browse.Archive{}, err
+			return httpSource{}, err
 		}
 		client, err := newClient(socket, network, p.cfg.Link, p.cfg.Key)
 		if err != nil {
-			return browse.Archive{}, err
+			return httpSource{}, err
 		}
 		p.client = client
 		p.client.Patience = pagePatience
 	}
-	return browse.Archive{Fetcher: p.client.Fetcher, Link: p.notingKeepers(p.client.Link)}, nil
+	return httpSource{Fetcher: p.client.Fetcher, Link: p.notingKeepers(p.client.Link)}, nil
 }
 
 // Status is cheap enough to call every second.

@@ -16,16 +16,16 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
 )
 
 const frame = "east/night/frame.fits"
 
-func (s *swarm) addFrame(size int) (shelf.ID, []byte) {
+func (s *swarm) addFrame(size int) (store.ID, []byte) {
 	s.t.Helper()
 	content := noise(size)
 	s.add(map[string][]byte{"frame.fits": content})
@@ -55,7 +55,7 @@ func TestAnyTwoHoldersAndTheOriginMayBeDown(t *testing.T) {
 		h.stop()
 	}
 	dir := t.TempDir()
-	if err := s.getInto(dir, link, frame)[frame]; !errors.Is(err, fetch.ErrUnavailable) || !strings.Contains(err.Error(), "3 do not answer") {
+	if err := s.getInto(dir, link, frame)[frame]; !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "3 do not answer") {
 		t.Fatalf("with all holders down: %v", err)
 	}
 	if left, _ := os.ReadDir(filepath.Join(dir, "east/night")); len(left) > 0 {
@@ -110,13 +110,13 @@ func TestPeersThatLostTheirDisksTogetherHideNothing(t *testing.T) {
 func TestItemOutlivesAllItsFirstHolders(t *testing.T) {
 	s := newSwarm(t, 6)
 	id, content := s.addFrame(1 << 20)
-	first := s.awaitCopies(id, content, place.FileCopies)
+	first := s.awaitCopies(id, content, placement.FileCopies)
 	s.origin.stop()
 	for _, h := range first {
 		link := s.freshLink()
 		s.addKeeper(func(h *host) { h.cfg.Link = link })
 		h.wipe()
-		s.awaitCopies(id, content, place.FileCopies)
+		s.awaitCopies(id, content, placement.FileCopies)
 	}
 	s.expect(s.freshLink(), frame, content)
 }
@@ -224,7 +224,7 @@ func TestChunksCostTheOriginNoUpload(t *testing.T) {
 	for seq := range uint64(10) {
 		data := noise(chunkBytes)
 		item := s.show(seq, data, s.keepers)
-		if e := s.archived(item); *e.Seq != seq || len(s.holding(e.Shelves[0], data)) < place.Quorum {
+		if e := s.archived(item); *e.Seq != seq || len(s.holding(e.Shelves[0], data)) < placement.Quorum {
 			t.Fatalf("%+v is on %d disks", e, len(s.holding(e.Shelves[0], data)))
 		}
 	}
@@ -269,9 +269,9 @@ func flip(t *testing.T, path string, fromEnd int) {
 
 func TestRotOnEveryCopyIsNeverServedAndIsMended(t *testing.T) {
 	s := newSwarm(t, 3)
-	id, content := s.addFrame(4 * shelf.PieceBytes)
+	id, content := s.addFrame(4 * store.PieceBytes)
 	for i, h := range s.keepers {
-		flip(t, h.shelfFile(id), 1+i*shelf.PieceBytes)
+		flip(t, h.shelfFile(id), 1+i*store.PieceBytes)
 	}
 	logs, _ := filepath.Glob(filepath.Join(s.keepers[0].cfg.Dir, archive.Folder, "catalogue/*"))
 	flip(t, logs[0], 70)
@@ -345,13 +345,13 @@ func TestStatusCountsOnlyHostsThatAnswerWithASoundCopy(t *testing.T) {
 	id, content := s.addFrame(1 << 20)
 	s.addKeeper(func(h *host) { h.cfg.Machine = "keeper0" })
 	s.awaitKeepers(4)
-	client, err := archive.Dial(t.Context(), s.link, nil, "")
+	caller, err := archive.Dial(t.Context(), s.link, nil, "")
 	must(t, err)
-	defer client.Close()
-	items, err := fetch.List(t.Context(), client, catalogue.Filter{})
+	defer caller.Close()
+	items, err := client.List(t.Context(), caller, catalogue.Filter{})
 	must(t, err)
 	copies := func(deep bool) int {
-		census, err := client.Fetcher.Count(t.Context(), items, deep)
+		census, err := caller.Fetcher.Count(t.Context(), items, deep)
 		must(t, err)
 		hosts, _ := census.Copies(items[0])
 		return hosts

@@ -8,9 +8,9 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/station"
+	"umbra/internal/archive/store"
 )
 
 func TestARevokedStationCanAddNothing(t *testing.T) {
@@ -27,12 +27,12 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 	s.origin.start()
 	late := s.addKeeper(nil)
 	s.await("both have caught up", func() bool { return s.origin.origin.Status().CaughtUp && late.peer.Status().CaughtUp })
-	client, err := archive.Dial(t.Context(), s.link, east.Key, "")
+	caller, err := archive.Dial(t.Context(), s.link, east.Key, "")
 	must(t, err)
-	defer client.Close()
+	defer caller.Close()
 	refusals := []error{s.registerAs(east), s.addOneAs(east)}
 	for _, h := range s.keepers {
-		_, err := rpc.Begin.Call(t.Context(), client.Endpoint, rpc.Contact{Addr: h.addr.AddrPort()}, rpc.Beginning{Manifest: shelf.Describe(noise(1)), Grant: east.Grant})
+		_, err := rpc.Begin.Call(t.Context(), caller.Endpoint, rpc.Contact{Addr: h.addr.AddrPort()}, rpc.Beginning{Manifest: store.Describe(noise(1)), Grant: east.Grant})
 		refusals = append(refusals, err)
 	}
 	for i, err := range refusals {
@@ -41,9 +41,9 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 		}
 	}
 
-	file, err := station.Authorise(s.origin.cfg.Key, s.link, "east 2")
+	file, err := client.Authorise(s.origin.cfg.Key, s.link, "east 2")
 	must(t, err)
-	successor, err := station.ParseAuthority(file)
+	successor, err := client.ParseAuthority(file)
 	must(t, err)
 	must(t, s.addOneAs(successor))
 	s.expect(s.link, frame, content)
@@ -54,7 +54,7 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 }
 
 // registerAs goes straight to the origin, past any keeper's refusal.
-func (s *swarm) registerAs(a station.Authority) error {
+func (s *swarm) registerAs(a client.Authority) error {
 	client, err := archive.Dial(s.t.Context(), s.link, a.Key, "")
 	must(s.t, err)
 	defer client.Close()
@@ -62,9 +62,9 @@ func (s *swarm) registerAs(a station.Authority) error {
 	return err
 }
 
-func (s *swarm) addOneAs(a station.Authority) error {
-	job := station.Job{Paths: []string{frames(s.t, map[string][]byte{"more": noise(10)})}, Receipt: s.t.TempDir() + "/receipt"}
-	return s.addAs(s.t.Context(), a, job, func(station.Event) {})
+func (s *swarm) addOneAs(a client.Authority) error {
+	job := client.AddJob{Paths: []string{frames(s.t, map[string][]byte{"more": noise(10)})}, Receipt: s.t.TempDir() + "/receipt"}
+	return s.addAs(s.t.Context(), a, job, func(client.AddEvent) {})
 }
 
 func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
@@ -73,9 +73,9 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			s := newSwarm(t, 3)
 			east := s.authority()
 			// As release 09c4f6f made them: with no record on the origin's disk.
-			file, err := station.Authorise(s.origin.cfg.Key, s.link, "west")
+			file, err := client.Authorise(s.origin.cfg.Key, s.link, "west")
 			must(t, err)
-			west, err := station.ParseAuthority(file)
+			west, err := client.ParseAuthority(file)
 			must(t, err)
 			must(t, s.addOneAs(west))
 			for range 3 {
@@ -109,7 +109,7 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			// The remedy works at once.
 			file, err = archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "north")
 			must(t, err)
-			north, err := station.ParseAuthority(file)
+			north, err := client.ParseAuthority(file)
 			must(t, err)
 			must(t, s.addOneAs(north))
 

@@ -20,20 +20,18 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/receipt"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/station"
+	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
 )
 
 func TestFilesOfEveryShapeComeBack(t *testing.T) {
 	s := newSwarm(t, 4)
 	files := map[string][]byte{
-		"empty": nil, "M42 [Hα] (1).fits": noise(shelf.PieceBytes), "deep/er/é.xml": noise(1000),
-		"video.ser": noise(shelf.MaxBytes + 12345), "twin a": []byte("same"), "twin b": []byte("same"),
+		"empty": nil, "M42 [Hα] (1).fits": noise(store.PieceBytes), "deep/er/é.xml": noise(1000),
+		"video.ser": noise(store.MaxBytes + 12345), "twin a": []byte("same"), "twin b": []byte("same"),
 	}
 	for i := range catalogue.MaxFiles + 10 {
 		files[fmt.Sprint("side/", i)] = noise(i * 7)
@@ -47,7 +45,7 @@ func TestFilesOfEveryShapeComeBack(t *testing.T) {
 	f, err := os.Open(path)
 	must(t, err)
 	defer f.Close()
-	r, err := receipt.Read(f)
+	r, err := client.ReadReceipt(f)
 	must(t, err)
 	dir := t.TempDir()
 	outcomes := s.getInto(dir, r.Link, "east")
@@ -92,14 +90,14 @@ func TestInterruptedAddAndGetResume(t *testing.T) {
 	}
 	s.awaitKeepers(3)
 	content := noise(size)
-	a, job := s.authority(), station.Job{Paths: []string{frames(t, map[string][]byte{"frame.fits": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	if err := s.addAs(ctx, a, job, func(station.Event) {}); err == nil {
+	a, job := s.authority(), client.AddJob{Paths: []string{frames(t, map[string][]byte{"frame.fits": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	if err := s.addAs(ctx, a, job, func(client.AddEvent) {}); err == nil {
 		t.Fatal("it was not interrupted")
 	}
 	if _, ok := s.event(frame); ok {
 		t.Fatal("archived when two thirds were sent")
 	}
-	must(t, s.addAs(t.Context(), a, job, func(station.Event) {}))
+	must(t, s.addAs(t.Context(), a, job, func(client.AddEvent) {}))
 	if copies := float64(received.Load()) / size; copies > 4.2 {
 		t.Errorf("the keepers received %.1f copies, where starting again would take 5", copies)
 	}
@@ -117,7 +115,7 @@ func TestInterruptedAddAndGetResume(t *testing.T) {
 	for _, h := range s.keepers {
 		flip(t, h.shelfFile(id), 1)
 	}
-	if err := s.getInto(dir, s.link, frame)[frame]; !errors.Is(err, fetch.ErrUnavailable) {
+	if err := s.getInto(dir, s.link, frame)[frame]; !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("with the last piece rotten everywhere: %v", err)
 	}
 	flip(t, s.keepers[0].shelfFile(id), 1)
@@ -134,8 +132,8 @@ func TestWatchWaitsUntilAFileIsQuiet(t *testing.T) {
 	dir := frames(t, map[string][]byte{"frame.fits": []byte("header")})
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
-	a, job := s.authority(), station.Job{Paths: []string{dir}, Receipt: filepath.Join(dir, "receipt"), Watch: true}
-	go func() { done <- s.addAs(ctx, a, job, func(station.Event) {}) }()
+	a, job := s.authority(), client.AddJob{Paths: []string{dir}, Receipt: filepath.Join(dir, "receipt"), Watch: true}
+	go func() { done <- s.addAs(ctx, a, job, func(client.AddEvent) {}) }()
 	var content []byte
 	for range 12 {
 		content = append(noise(10), content...)
@@ -183,7 +181,7 @@ func TestGetStaysInItsFolderAndOverwritesNothing(t *testing.T) {
 	dir = t.TempDir()
 	must(t, os.MkdirAll(filepath.Join(dir, "east/night"), 0o700))
 	must(t, os.WriteFile(filepath.Join(dir, frame), []byte("mine"), 0o600))
-	if err := s.getInto(dir, s.link)[frame]; !errors.Is(err, fetch.ErrDiffers) {
+	if err := s.getInto(dir, s.link)[frame]; !errors.Is(err, client.ErrDiffers) {
 		t.Fatal(err)
 	}
 	sameFile(t, filepath.Join(dir, frame), []byte("mine"))
@@ -194,7 +192,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 	genuine := s.authority()
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	entry := catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{Size: 1}}, Files: []catalogue.File{{Name: "x", Size: 1}}}
-	for name, a := range map[string]station.Authority{
+	for name, a := range map[string]client.Authority{
 		"none":        {Key: stranger},
 		"another's":   {Key: stranger, Grant: genuine.Grant},
 		"self-signed": {Key: stranger, Grant: catalogue.NewGrant(stranger, seal.KeyOf(stranger), "east")},
@@ -203,7 +201,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 		must(t, err)
 		defer client.Close()
 		keeper := rpc.Contact{Addr: s.keepers[0].addr.AddrPort()}
-		_, begin := rpc.Begin.Call(t.Context(), client.Endpoint, keeper, rpc.Beginning{Manifest: shelf.Describe([]byte("x")), Grant: a.Grant})
+		_, begin := rpc.Begin.Call(t.Context(), client.Endpoint, keeper, rpc.Beginning{Manifest: store.Describe([]byte("x")), Grant: a.Grant})
 		_, keep := rpc.KeepChunk.Call(t.Context(), client.Endpoint, keeper, rpc.ChunkRef{})
 		_, register := a.Depositor(client.Remote).Register(t.Context(), &entry)
 		for _, err := range []error{begin, keep, register} {
@@ -278,10 +276,10 @@ func TestOnlyTheOriginsScopeIsDialled(t *testing.T) {
 func TestAddAtTheOriginAndBrowseFromAnyPeer(t *testing.T) {
 	s := newSwarm(t, 3)
 	content := noise(2 << 20)
-	job := station.Job{Telescope: "east", Paths: []string{frames(t, map[string][]byte{`<b> "1".html`: content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.Event) {}))
+	job := client.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{`<b> "1".html`: content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(client.AddEvent) {}))
 	job.Paths = []string{s.origin.cfg.Dir}
-	if archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.Event) {}) == nil {
+	if archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(client.AddEvent) {}) == nil {
 		t.Error("the folder with the origin's key was not refused")
 	}
 	viewer := s.addKeeper(func(h *host) { h.cfg.KeepBytes = 0 })

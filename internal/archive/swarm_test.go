@@ -20,9 +20,8 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/station"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/health"
 	"umbra/internal/net/invite"
 	"umbra/internal/stream/chunk"
@@ -165,7 +164,7 @@ func (h *host) wipe() {
 	must(h.swarm.t, os.RemoveAll(filepath.Join(h.cfg.Dir, archive.Folder)))
 }
 
-func (h *host) shelfFile(id shelf.ID) string {
+func (h *host) shelfFile(id store.ID) string {
 	return filepath.Join(h.cfg.Dir, archive.Folder, "shelves", id.String())
 }
 
@@ -209,7 +208,7 @@ func (s *swarm) archived(item string) archive.Event {
 }
 
 // holding looks at the disks of the running keepers, not at what they say.
-func (s *swarm) holding(id shelf.ID, content []byte) (hosts []*host) {
+func (s *swarm) holding(id store.ID, content []byte) (hosts []*host) {
 	for _, h := range s.keepers {
 		if data, err := os.ReadFile(h.shelfFile(id)); err == nil && h.peer != nil && bytes.HasSuffix(data, content) {
 			hosts = append(hosts, h)
@@ -218,7 +217,7 @@ func (s *swarm) holding(id shelf.ID, content []byte) (hosts []*host) {
 	return hosts
 }
 
-func (s *swarm) awaitCopies(id shelf.ID, content []byte, count int) []*host {
+func (s *swarm) awaitCopies(id store.ID, content []byte, count int) []*host {
 	s.t.Helper()
 	s.await(fmt.Sprint(count, " copies"), func() bool { return len(s.holding(id, content)) >= count })
 	return s.holding(id, content)
@@ -254,47 +253,47 @@ func frames(t testing.TB, files map[string][]byte) string {
 	return dir
 }
 
-func (s *swarm) authority() station.Authority {
+func (s *swarm) authority() client.Authority {
 	file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "east")
 	must(s.t, err)
-	a, err := station.ParseAuthority(file)
+	a, err := client.ParseAuthority(file)
 	must(s.t, err)
 	return a
 }
 
-func (s *swarm) addAs(ctx context.Context, a station.Authority, job station.Job, emit func(station.Event)) error {
-	client, err := archive.Dial(ctx, a.Link, a.Key, "")
+func (s *swarm) addAs(ctx context.Context, a client.Authority, job client.AddJob, emit func(client.AddEvent)) error {
+	caller, err := archive.Dial(ctx, a.Link, a.Key, "")
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer caller.Close()
 	job.Telescope = a.Telescope
-	depositor := a.Depositor(client.Remote)
+	depositor := a.Depositor(caller.Remote)
 	depositor.Pause = tick / 3
-	return station.Add(ctx, job, a.Link, depositor, emit)
+	return client.Add(ctx, job, a.Link, depositor, emit)
 }
 
 // add archives files as east/night/NAME, and returns the receipt's path.
 func (s *swarm) add(files map[string][]byte) string {
 	s.t.Helper()
 	receipt := filepath.Join(s.t.TempDir(), "receipt")
-	must(s.t, s.addAs(s.t.Context(), s.authority(), station.Job{Paths: []string{frames(s.t, files)}, Receipt: receipt}, func(station.Event) {}))
+	must(s.t, s.addAs(s.t.Context(), s.authority(), client.AddJob{Paths: []string{frames(s.t, files)}, Receipt: receipt}, func(client.AddEvent) {}))
 	return receipt
 }
 
 // getInto fetches with a new client, and returns each item's outcome.
 func (s *swarm) getInto(dir string, link invite.Link, wanted ...string) map[string]error {
 	s.t.Helper()
-	client, err := archive.Dial(s.t.Context(), link, nil, "")
+	caller, err := archive.Dial(s.t.Context(), link, nil, "")
 	must(s.t, err)
-	defer client.Close()
-	items, err := fetch.List(s.t.Context(), client, catalogue.Filter{Wanted: wanted})
+	defer caller.Close()
+	items, err := client.List(s.t.Context(), caller, catalogue.Filter{Wanted: wanted})
 	must(s.t, err)
 	root, err := os.OpenRoot(dir)
 	must(s.t, err)
 	defer root.Close()
 	outcomes := map[string]error{}
-	download := fetch.Download{Fetcher: client.Fetcher, Root: root, Done: func(_ catalogue.Item, name string, err error) { outcomes[filepath.ToSlash(name)] = err }}
+	download := client.Download{Fetcher: caller.Fetcher, Root: root, Done: func(_ catalogue.Item, name string, err error) { outcomes[filepath.ToSlash(name)] = err }}
 	download.Run(s.t.Context(), items)
 	return outcomes
 }

@@ -6,11 +6,10 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // acknowledgeSecond has the origin collect the second shelf's acks. It signs
@@ -36,7 +35,7 @@ func TestKeepersRetireWithAShelfThatNoEntryLists(t *testing.T) {
 		h.peer.Retire()
 	}
 	u.awaitRetired(u.second...)
-	if copies := len(u.holding(u.secondID, u.content[len(u.content)/2:])); copies != place.Quorum {
+	if copies := len(u.holding(u.secondID, u.content[len(u.content)/2:])); copies != placement.Quorum {
 		t.Fatalf("they retired and left %d sound copies", copies)
 	}
 }
@@ -49,15 +48,15 @@ func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) 
 	defer client.Close()
 	offer := func(size int64) error {
 		to := rpc.Contact{Key: seal.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
-		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: shelf.Describe(noise(int(size)))})
+		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: store.Describe(noise(int(size)))})
 		return err
 	}
-	if err := offer(half.Size(half.MinBytes)); !errors.Is(err, rpc.ErrRefused) {
+	if err := offer(store.HalfSize(store.MinBytes)); !errors.Is(err, rpc.ErrRefused) {
 		t.Fatalf("a shelf that could pass for a half was answered with %v", err)
 	}
 	must(t, offer(pledge/16))
 	must(t, offer(pledge/16))
-	if err := offer(pledge / 16); !errors.Is(err, shelf.ErrFull) {
+	if err := offer(pledge / 16); !errors.Is(err, store.ErrFull) {
 		t.Fatalf("a third sixteenth of the pledge was answered with %v", err)
 	}
 }

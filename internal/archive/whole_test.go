@@ -18,9 +18,9 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk"
 	"umbra/internal/net/invite"
 )
 
@@ -31,11 +31,11 @@ func (s *swarm) list(link invite.Link, wanted ...string) ([]catalogue.Item, erro
 }
 
 func (s *swarm) listCovered(link invite.Link, wanted ...string) ([]catalogue.Item, catalogue.Coverage, error) {
-	client, err := archive.Dial(s.t.Context(), link, nil, "")
+	caller, err := archive.Dial(s.t.Context(), link, nil, "")
 	must(s.t, err)
-	defer client.Close()
-	client.Patience = tick
-	return fetch.ListCovered(s.t.Context(), client, catalogue.Filter{Wanted: wanted})
+	defer caller.Close()
+	caller.Patience = tick
+	return client.ListCovered(s.t.Context(), caller, catalogue.Filter{Wanted: wanted})
 }
 
 func (s *swarm) request(page http.Handler, path string) *httptest.ResponseRecorder {
@@ -100,7 +100,7 @@ func (s *swarm) expectDoubt(link invite.Link, page http.Handler, wanted ...strin
 			}
 		})
 	}
-	if items, err := s.list(link, wanted...); !errors.Is(err, fetch.ErrMayBeShort) {
+	if items, err := s.list(link, wanted...); !errors.Is(err, client.ErrMayBeShort) {
 		s.t.Errorf("asked for %q, it gave %d items and the error %v", wanted, len(items), err)
 	}
 }
@@ -233,7 +233,7 @@ func TestAListThatIsShortOfACheckpointNeverPasses(t *testing.T) {
 	}
 	time.Sleep(20 * tick) // the two agree, and hear no more news
 	s.expectDoubt(link, old[0].peer.Handler())
-	if items, err := s.list(link, frame); len(items) != 1 || !errors.Is(err, fetch.ErrMayBeShort) {
+	if items, err := s.list(link, frame); len(items) != 1 || !errors.Is(err, client.ErrMayBeShort) {
 		t.Errorf("by name it gave %d versions and the error %v", len(items), err)
 	}
 	if items, err := s.list(link, first); len(items) != 1 || err != nil {

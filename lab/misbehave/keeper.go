@@ -7,14 +7,14 @@ import (
 	"slices"
 	"sync"
 
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // Keeper is a keeper.Conduct that can lie. The zero value does not.
 type Keeper struct {
 	mu              sync.Mutex
 	discard, tamper bool
-	thrownAway      map[shelf.ID]bool // and still claimed
+	thrownAway      map[store.ID]bool // and still claimed
 }
 
 // Set has the keeper throw away what it acknowledges, or alter what it serves.
@@ -22,11 +22,11 @@ func (m *Keeper) Set(discard, tamper bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.discard, m.tamper = discard, tamper; !discard || m.thrownAway == nil {
-		m.thrownAway = map[shelf.ID]bool{}
+		m.thrownAway = map[store.ID]bool{}
 	}
 }
 
-func (m *Keeper) Claims(store *shelf.Store) []shelf.ID {
+func (m *Keeper) Claims(store *store.Store) []store.ID {
 	for _, id := range store.Held() {
 		m.Stored(store, id)
 	}
@@ -35,16 +35,16 @@ func (m *Keeper) Claims(store *shelf.Store) []shelf.ID {
 	return slices.AppendSeq(store.Held(), maps.Keys(m.thrownAway))
 }
 
-func (m *Keeper) Vouches(store *shelf.Store, id shelf.ID) bool {
+func (m *Keeper) Vouches(store *store.Store, id store.ID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.thrownAway[id] || store.Has(id)
 }
 
-func (m *Keeper) Stored(store *shelf.Store, id shelf.ID) {
+func (m *Keeper) Stored(shelves *store.Store, id store.ID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.discard && len(m.thrownAway) < shelf.MaxHeld && store.Drop(id) == nil {
+	if m.discard && len(m.thrownAway) < store.MaxHeld && shelves.Drop(id) == nil {
 		m.thrownAway[id] = true
 	}
 }

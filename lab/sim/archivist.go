@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/sim/coop"

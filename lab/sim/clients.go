@@ -16,27 +16,25 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/deposit"
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/station"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/director"
 )
 
-// A client is one `archive add` or `archive get`. The product reads and writes
+// A archiveClient is one `archive add` or `archive get`. The product reads and writes
 // real files for it, in a temporary folder. Only its host touches it until the end.
-type client struct {
+type archiveClient struct {
 	dir        string
 	notes      []string
 	fetches    []check.Fetch
 	unfinished string // how far an add has come, until it ends
 }
 
-func (s *simulation) newClient() *client {
-	c := new(client)
+func (s *simulation) newClient() *archiveClient {
+	c := new(archiveClient)
 	if s.scratch == "" {
 		s.scratch, s.failure = os.MkdirTemp("", "umbra-sim-")
 	}
@@ -45,7 +43,7 @@ func (s *simulation) newClient() *client {
 	return c
 }
 
-func (c *client) note(format string, args ...any) {
+func (c *archiveClient) note(format string, args ...any) {
 	c.notes = append(c.notes, fmt.Sprintf(format, args...))
 }
 
@@ -73,7 +71,7 @@ func (s *simulation) onNewClient(id check.HostID, job func(*archivist, ed25519.P
 func (s *simulation) Ingest(id check.HostID, files []director.File) {
 	s.telescopes++
 	c := s.newClient()
-	job := station.Job{Telescope: fmt.Sprint("scope-", s.telescopes), Paths: []string{filepath.Join(c.dir, "frames")}, Receipt: filepath.Join(c.dir, "receipt")}
+	job := client.AddJob{Telescope: fmt.Sprint("scope-", s.telescopes), Paths: []string{filepath.Join(c.dir, "frames")}, Receipt: filepath.Join(c.dir, "receipt")}
 	if s.failure == nil {
 		s.failure = s.writeFrames(job.Paths[0], files)
 	}
@@ -84,7 +82,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 	}
 	if id != check.OriginHost {
 		s.onNewClient(id, func(a *archivist, key ed25519.PrivateKey) {
-			authority := station.Authority{Grant: catalogue.NewGrant(s.key, seal.KeyOf(key), job.Telescope)}
+			authority := client.Authority{Grant: catalogue.NewGrant(s.key, seal.KeyOf(key), job.Telescope)}
 			fail(a.dial(a.ctx, s.link, key, func(client *archive.Client) error { return c.add(a, job, authority.Depositor(client.Remote)) }))
 		})
 		return
@@ -96,7 +94,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 			return
 		}
 		a := p.archivist
-		a.tasks.Go(func() { fail(c.add(a, job, a.registrar.Depositor(station.Patience))) })
+		a.tasks.Go(func() { fail(c.add(a, job, a.registrar.Depositor(client.StationPatience))) })
 		a.plan()
 	})
 }
@@ -126,12 +124,12 @@ func hashOf(r io.Reader) (string, error) {
 	return hex.EncodeToString(sum.Sum(nil)), err
 }
 
-func (c *client) add(a *archivist, job station.Job, depositor *deposit.Depositor) error {
+func (c *archiveClient) add(a *archivist, job client.AddJob, depositor *client.Depositor) error {
 	defer os.RemoveAll(c.dir)
 	a.adding++
 	defer func() { a.adding-- }()
 	began, archived := a.host.now, 0
-	err := station.Add(a.ctx, job, a.host.sim.link, depositor, func(e station.Event) {
+	err := client.Add(a.ctx, job, a.host.sim.link, depositor, func(e client.AddEvent) {
 		switch e.Event {
 		case "sent":
 			c.note("%s", director.SentNote(job.Telescope, *e.Total, (a.host.now-began).Seconds()))
@@ -159,7 +157,7 @@ func (s *simulation) Fetch(id check.HostID, names []string) {
 }
 
 // fetch judges by the files that are left, not by what the product says.
-func (c *client) fetch(ctx context.Context, a *archivist, link invite.Link, key ed25519.PrivateKey, names []string) {
+func (c *archiveClient) fetch(ctx context.Context, a *archivist, link invite.Link, key ed25519.PrivateKey, names []string) {
 	out := filepath.Join(c.dir, "out")
 	defer os.RemoveAll(out)
 	began, ended, said := a.host.now, map[string]time.Duration{}, map[string]error{}
@@ -183,11 +181,11 @@ func (c *client) fetch(ctx context.Context, a *archivist, link invite.Link, key 
 }
 
 // get is `umbra archive get`, less its output.
-func get(ctx context.Context, client *archive.Client, names []string, out string, done func(catalogue.Item, string, error)) (doubt error) {
+func get(ctx context.Context, caller *archive.Client, names []string, out string, done func(catalogue.Item, string, error)) (doubt error) {
 	var items []catalogue.Item
 	for wanted := range slices.Chunk(names, catalogue.MaxWanted) {
-		found, err := fetch.List(ctx, client, catalogue.Filter{Wanted: wanted})
-		if items, doubt = append(items, found...), cmp.Or(doubt, err); err != nil && !errors.Is(err, fetch.ErrMayBeShort) {
+		found, err := client.List(ctx, caller, catalogue.Filter{Wanted: wanted})
+		if items, doubt = append(items, found...), cmp.Or(doubt, err); err != nil && !errors.Is(err, client.ErrMayBeShort) {
 			return err
 		}
 	}
@@ -199,6 +197,6 @@ func get(ctx context.Context, client *archive.Client, names []string, out string
 		return err
 	}
 	defer root.Close()
-	(&fetch.Download{Fetcher: client.Fetcher, Root: root, Patience: fetch.Patience, Done: done}).Run(ctx, catalogue.Order(items))
+	(&client.Download{Fetcher: caller.Fetcher, Root: root, Patience: client.Patience, Done: done}).Run(ctx, catalogue.Order(items))
 	return doubt
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/lab/scenario"
 )
 
@@ -16,7 +16,7 @@ func TestAPopularFileSpreadsAndNoClientFails(t *testing.T) {
 	s.Fetches = []scenario.Fetch{{At: scenario.Fixed(29), Clients: clients, Count: 1, Of: scenario.OfLargest}}
 	r := play(t, s, Options{})
 	// With no extra copies, the file's usual holders would need this many simulated seconds at full speed.
-	const withoutCopies = clients * fileMB * 8 / (place.FileCopies * keeperMbps)
+	const withoutCopies = clients * fileMB * 8 / (placement.FileCopies * keeperMbps)
 	if r.WriteSummary(t.Output()); r.ViolationCount > 0 || r.Archive.Fetched != clients || r.Archive.FetchS.Max > withoutCopies*3/4 {
 		t.Errorf("all %d clients should have the file within %d s", clients, withoutCopies*3/4)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 )
@@ -21,7 +21,7 @@ type ledger struct {
 	// The director writes these, between windows.
 	keepers    map[seal.Key]check.PeerID
 	telescopes int
-	clients    []*client
+	clients    []*archiveClient
 	scratch    string // their folder; empty until there is one
 
 	// The origin's host writes these. Fetchers get no newer link once it is dead.
@@ -51,13 +51,13 @@ func (s *simulation) closeLedger() (copies map[string]int) {
 			s.checker.Fetched(f)
 		}
 	}
-	hosts := map[shelf.ID]int{}
+	hosts := map[store.ID]int{}
 	s.eachHost(func(h *host) {
-		var sound []shelf.ID
+		var sound []store.ID
 		for _, a := range h.archivists {
 			if a.process != nil {
-				held, _ := shelf.List(a.mount)
-				sound = append(sound, slices.DeleteFunc(held, func(id shelf.ID) bool { return slices.Contains(sound, id) || shelf.Check(a.mount, id) != nil })...)
+				held, _ := store.List(a.mount)
+				sound = append(sound, slices.DeleteFunc(held, func(id store.ID) bool { return slices.Contains(sound, id) || store.Check(a.mount, id) != nil })...)
 			}
 		}
 		for _, id := range sound {

@@ -16,7 +16,7 @@ import (
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/lab/check"

@@ -12,7 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 )
 
 const anyPort = "127.0.0.1:0"
@@ -25,12 +25,12 @@ func (t *trial) umbra() error {
 	if err != nil {
 		return err
 	}
-	for i := range place.Quorum {
+	for i := range placement.Quorum {
 		if _, err := t.node(fmt.Sprint("keeper-", i), "keep", origin.Link, "--keep", "1TB"); err != nil {
 			return err
 		}
 	}
-	if err := await(t.ctx, "the keepers", func() bool { return origin.keepers() == place.Quorum }); err != nil {
+	if err := await(t.ctx, "the keepers", func() bool { return origin.keepers() == placement.Quorum }); err != nil {
 		return err
 	}
 	station, out := filepath.Join(t.dir, "station"), filepath.Join(t.dir, "out")
@@ -100,7 +100,7 @@ func (t *trial) rsync() error {
 		return err
 	}
 	var adds []*exec.Cmd
-	for i := range place.Quorum {
+	for i := range placement.Quorum {
 		adds = append(adds, add(1+i))
 	}
 	return t.time(fmt.Sprint("rsync add x", len(adds)), adds...)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"umbra/internal/archive/disk"
+	"umbra/internal/base/disk"
 )
 
 const (

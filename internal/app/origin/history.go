@@ -18,7 +18,7 @@ import (
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
-	"umbra/internal/archive/disk"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/wait"
 )
 

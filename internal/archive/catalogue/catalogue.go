@@ -9,9 +9,9 @@ import (
 	"strings"
 	"sync"
 
-	"umbra/internal/archive/disk"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 )
 
 // MaxRuns bounds the logs in a catalogue. Only the origin's key can add one.
@@ -50,7 +50,7 @@ type Catalogue struct {
 	mu    sync.Mutex // guards what follows; never held across I/O
 	// ends holds for each run where every entry begins, and where the last ends.
 	ends    map[uint64][]int64
-	shelves map[shelf.Short]listed
+	shelves map[store.Short]listed
 	totals  Totals
 	revoked map[string]bool // telescopes, in lower case
 	had     Heads           // the most that was here before any damage
@@ -77,7 +77,7 @@ func (c *Catalogue) load() error {
 	if err != nil {
 		return err
 	}
-	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[shelf.Short]listed{}, revoked: map[string]bool{}}
+	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.Short]listed{}, revoked: map[string]bool{}}
 	found := map[uint64]int64{}
 	for _, name := range names {
 		var run uint64
@@ -175,7 +175,7 @@ func (c *Catalogue) Totals() Totals {
 }
 
 // Lists reports whether some entry has the shelf, and whether it is a chunk.
-func (c *Catalogue) Lists(id shelf.Short) (known, stream bool) {
+func (c *Catalogue) Lists(id store.Short) (known, stream bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l, known := c.shelves[id]
@@ -183,7 +183,7 @@ func (c *Catalogue) Lists(id shelf.Short) (known, stream bool) {
 }
 
 // Shelves lists every shelf, in no order.
-func (c *Catalogue) Shelves() []shelf.Short {
+func (c *Catalogue) Shelves() []store.Short {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.shelves))
@@ -249,10 +249,10 @@ func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err
 		return nil, nil
 	}
 	if int64(len(frames)+len(logMagic)) > c.room() || len(ends) == 1 && runs >= MaxRuns {
-		return nil, fmt.Errorf("%w for the catalogue", shelf.ErrFull)
+		return nil, fmt.Errorf("%w for the catalogue", store.ErrFull)
 	}
 	if err := writeLog(c.fs, run, ends[len(ends)-1], c.found[run], frames); err != nil {
-		return nil, shelf.WriteError(err)
+		return nil, store.WriteError(err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -303,7 +303,7 @@ func (c *Catalogue) Search(from Heads, m *Matcher, use func(Signed, []Item) bool
 }
 
 // Find returns the latest entry that lists a shelf, or nil.
-func (c *Catalogue) Find(id shelf.ID) (Signed, *Entry) {
+func (c *Catalogue) Find(id store.ID) (Signed, *Entry) {
 	signed, entry := c.FindShort(id.Short())
 	if entry == nil || !slices.ContainsFunc(entry.Shelves, func(s Shelf) bool { return s.ID == id }) {
 		return nil, nil
@@ -312,13 +312,13 @@ func (c *Catalogue) Find(id shelf.ID) (Signed, *Entry) {
 }
 
 // ListsChunk reports whether the latest entry for a shelf is the chunk of that name.
-func (c *Catalogue) ListsChunk(id shelf.ID, name string) bool {
+func (c *Catalogue) ListsChunk(id store.ID, name string) bool {
 	_, e := c.Find(id)
 	return e != nil && e.Telescope == Stream && e.Files[0].Name == name
 }
 
 // FindShort is Find for a shelf that is known only by the start of its name.
-func (c *Catalogue) FindShort(id shelf.Short) (signed Signed, entry *Entry) {
+func (c *Catalogue) FindShort(id store.Short) (signed Signed, entry *Entry) {
 	c.mu.Lock()
 	l, known := c.shelves[id]
 	c.mu.Unlock()

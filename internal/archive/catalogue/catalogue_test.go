@@ -12,9 +12,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/disk/crashfs"
 	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/crashfs"
 )
 
 var (

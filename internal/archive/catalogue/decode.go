@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"umbra/internal/archive/disk"
 	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk"
 )
 
 const (

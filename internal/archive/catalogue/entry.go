@@ -13,7 +13,7 @@ import (
 	"net/netip"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 const (
@@ -56,7 +56,7 @@ const cborArrayOfThree = 0x83
 // it; where it is now is for the keepers to say.
 type Shelf struct {
 	_       struct{} `cbor:",toarray"`
-	ID      shelf.ID
+	ID      store.ID
 	Size    int64
 	Holders []Holder
 }
@@ -89,7 +89,7 @@ func (e *Entry) Validate() error {
 	}
 	var balance int64
 	for _, s := range e.Shelves {
-		if s.Size < 0 || s.Size > shelf.MaxBytes || len(s.Holders) > MaxHolders {
+		if s.Size < 0 || s.Size > store.MaxBytes || len(s.Holders) > MaxHolders {
 			return errors.New("a shelf has too many bytes or holders")
 		}
 		balance += s.Size

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"testing"
 
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/disk/crashfs"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/crashfs"
 )
 
 func logBytes(log []Signed) []byte {
@@ -60,7 +60,7 @@ func TestAnErrorAtAnyStepCostsNoEntry(t *testing.T) {
 				_, appending := c.Append(log)
 				err = errors.Join(err, appending)
 			}
-			if struck = stop(); struck != errors.Is(err, cause) || cause == syscall.EMFILE && errors.Is(err, shelf.ErrDisk) {
+			if struck = stop(); struck != errors.Is(err, cause) || cause == syscall.EMFILE && errors.Is(err, store.ErrDisk) {
 				t.Fatalf("%v at step %d was reported as %v", cause, step, err)
 			}
 			if !bytes.HasPrefix(storedLog(fsys), before) {

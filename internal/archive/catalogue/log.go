@@ -9,7 +9,7 @@ import (
 	"io"
 	"os"
 
-	"umbra/internal/archive/disk"
+	"umbra/internal/base/disk"
 )
 
 // A log file is logMagic, then for each entry its length, its CRC-32C and its

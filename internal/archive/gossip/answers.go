@@ -12,12 +12,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -71,7 +71,7 @@ func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gos
 		size += len(news.Record)
 	}
 	if own := n.record.Load(); own != nil && size >= budget {
-		reply.News = append(reply.News, roster.News{Record: own.Raw})
+		reply.News = append(reply.News, membership.News{Record: own.Raw})
 	}
 	return reply, nil
 }
@@ -113,7 +113,7 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 	if !slices.IsSorted(request.Shelves) || len(request.Shelves) > rpc.MaxShelves {
 		return rpc.Located{}, rpc.ErrRefused
 	}
-	limit := roster.MaxKeepers
+	limit := membership.MaxKeepers
 	if n.IsOrigin() {
 		limit = originSample
 	}
@@ -121,8 +121,8 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 	sample := sampleFor(from.Key, present, min(max(request.Sample, 0), limit))
 
 	reply := rpc.Located{Sampled: len(sample), Holders: make([][]uint16, len(holders))}
-	places := map[*place.Keeper]uint16{}
-	list := func(k *place.Keeper) uint16 {
+	places := map[*placement.Keeper]uint16{}
+	list := func(k *placement.Keeper) uint16 {
 		if _, listed := places[k]; !listed {
 			places[k], reply.Keepers = uint16(len(reply.Keepers)), append(reply.Keepers, *k)
 		}
@@ -140,9 +140,9 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 }
 
 // likeliest keeps the claimants that count, those last heard from first.
-func likeliest(claimants []*place.Keeper) []*place.Keeper {
-	open := place.Only(claimants, func(k *place.Keeper) bool { return k.Open })
-	slices.SortFunc(open, func(a, b *place.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })
+func likeliest(claimants []*placement.Keeper) []*placement.Keeper {
+	open := placement.Only(claimants, func(k *placement.Keeper) bool { return k.Open })
+	slices.SortFunc(open, func(a, b *placement.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })
 	return open[:min(len(open), maxListed)]
 }
 
@@ -169,7 +169,7 @@ func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(cat
 }
 
 // Locate returns present keepers, and the likeliest holders of the sorted shelves.
-func (n *Node) Locate(_ context.Context, ids []shelf.Short, sample int) ([]*place.Keeper, [][]*place.Keeper, error) {
+func (n *Node) Locate(_ context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders := n.View(ids)
 	for i := range holders {
 		holders[i] = likeliest(holders[i])
@@ -179,12 +179,12 @@ func (n *Node) Locate(_ context.Context, ids []shelf.Short, sample int) ([]*plac
 
 // sampleFor gives one asker the same keepers each time, while they have room.
 // A station thus reuses its connections, and the origin's to the same keepers.
-func sampleFor(asker seal.Key, present []*place.Keeper, count int) []*place.Keeper {
-	lot := func(k *place.Keeper) uint64 {
+func sampleFor(asker seal.Key, present []*placement.Keeper, count int) []*placement.Keeper {
+	lot := func(k *placement.Keeper) uint64 {
 		return (binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(asker[:])) * 0x9e3779b97f4a7c15
 	}
-	room := func(k *place.Keeper) int64 { return min(k.Free, shelf.FileBytes(shelf.MaxBytes)) }
-	slices.SortFunc(present, func(a, b *place.Keeper) int {
+	room := func(k *placement.Keeper) int64 { return min(k.Free, store.FileBytes(store.MaxBytes)) }
+	slices.SortFunc(present, func(a, b *placement.Keeper) int {
 		return cmp.Or(cmp.Compare(room(b), room(a)), cmp.Compare(lot(a), lot(b)))
 	})
 	return present[:min(count, len(present))]

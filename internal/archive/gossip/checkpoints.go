@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk"
 )
 
 // The file is checkpointsMagic, then the signed checkpoints as a CBOR list.

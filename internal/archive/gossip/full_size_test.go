@@ -13,12 +13,12 @@ import (
 	"testing"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 	"umbra/internal/net/invite"
 )
 
@@ -41,14 +41,14 @@ func BenchmarkFullSize(b *testing.B) {
 	holder := func(k int) catalogue.Holder {
 		return catalogue.Holder{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(k >> 8), byte(k)}), 7400)}
 	}
-	n, held := open(), make([][]shelf.Short, keepers)
+	n, held := open(), make([][]store.Short, keepers)
 	var entries []catalogue.Signed
 	for i := range files {
 		name := fmt.Sprintf("2027-08-02/totality/Light_%06d_0.001s_Bin1 [Ha].fits", i)
 		s := catalogue.Shelf{ID: sha256.Sum256([]byte(name)), Size: fileBytes}
-		for nth := range place.FileCopies {
-			k := nth*keepers/place.FileCopies + rand.IntN(keepers/place.FileCopies)
-			if held[k] = append(held[k], s.ID.Short()); nth < place.Quorum {
+		for nth := range placement.FileCopies {
+			k := nth*keepers/placement.FileCopies + rand.IntN(keepers/placement.FileCopies)
+			if held[k] = append(held[k], s.ID.Short()); nth < placement.Quorum {
 				s.Holders = append(s.Holders, holder(k))
 			}
 		}
@@ -62,7 +62,7 @@ func BenchmarkFullSize(b *testing.B) {
 	for k, shelves := range held {
 		_, key, _ := ed25519.GenerateKey(nil)
 		slices.Sort(shelves)
-		n.Roster.Add(0, roster.Sign(key, seal.KeyOf(origin), 1, place.Keeper{Addr: holder(k).Addr, Open: true}, shelves), 0)
+		n.Roster.Add(0, membership.Sign(key, seal.KeyOf(origin), 1, placement.Keeper{Addr: holder(k).Addr, Open: true}, shelves), 0)
 	}
 	n.save()
 	entries, held = nil, nil
@@ -79,15 +79,15 @@ func BenchmarkFullSize(b *testing.B) {
 	})
 	b.Run("list", func(b *testing.B) {
 		for b.Loop() {
-			if items, err := fetch.List(b.Context(), n, catalogue.Filter{}); len(items) != files {
+			if items, err := client.List(b.Context(), n, catalogue.Filter{}); len(items) != files {
 				b.Fatal(len(items), err)
 			}
 		}
 	})
 	b.Run("find holders by name", func(b *testing.B) {
 		for b.Loop() {
-			items, _ := fetch.List(b.Context(), n, catalogue.Filter{Wanted: []string{"telescope 3/2027-08-02/totality/Light_099999_0.001s_Bin1 [Ha].fits"}})
-			if _, holders, _ := n.Locate(b.Context(), []shelf.Short{items[0].Entry.Shelves[0].ID.Short()}, 0); len(holders[0]) != place.FileCopies {
+			items, _ := client.List(b.Context(), n, catalogue.Filter{Wanted: []string{"telescope 3/2027-08-02/totality/Light_099999_0.001s_Bin1 [Ha].fits"}})
+			if _, holders, _ := n.Locate(b.Context(), []store.Short{items[0].Entry.Shelves[0].ID.Short()}, 0); len(holders[0]) != placement.FileCopies {
 				b.Fatal(holders)
 			}
 		}

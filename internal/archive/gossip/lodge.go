@@ -7,7 +7,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 const (

@@ -20,13 +20,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 )
 
@@ -55,7 +55,7 @@ type Config struct {
 	Socket  rpc.Socket
 	Key     ed25519.PrivateKey
 	Link    invite.Link
-	Machine place.Machine
+	Machine placement.Machine
 	// Fresh says that the broadcast began with this process, so nothing can be missing.
 	Fresh bool
 	Tick  time.Duration
@@ -69,7 +69,7 @@ type Node struct {
 	Self        seal.Key
 	Network     *rpc.Network
 	Endpoint    *rpc.Endpoint
-	Roster      *roster.Roster
+	Roster      *membership.Roster
 	Catalogue   *catalogue.Catalogue
 	Checkpoints catalogue.Checkpoints
 	Mux         *rpc.Mux
@@ -79,7 +79,7 @@ type Node struct {
 	clock    clock
 	room     func() int64
 	thrift   *rate.Limiter // bytes of answers; the origin's alone
-	record   atomic.Pointer[roster.Record]
+	record   atomic.Pointer[membership.Record]
 	observed atomic.Pointer[Sighting]
 	level    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
 	caughtUp atomic.Bool
@@ -101,13 +101,13 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n := &Node{Config: cfg, Env: task.Of(ctx), Self: seal.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
-	n.Roster = roster.New(broadcast, n.Network.Counts)
+	n.Roster = membership.New(broadcast, n.Network.Counts)
 	var err error
 	if n.Catalogue, err = catalogue.Open(cfg.FS, broadcast, room); err != nil {
 		return nil, err
 	}
 	loadRoster := func(data []byte) error { return n.Roster.Load(n.Now(), n.Env.Wall(), data) }
-	if err := n.loadFile(rosterFile, roster.MaxFileBytes, &n.saved, loadRoster); err != nil {
+	if err := n.loadFile(rosterFile, membership.MaxFileBytes, &n.saved, loadRoster); err != nil {
 		return nil, err
 	}
 	if err := n.loadFile(checkpointsFile, 2*catalogue.CheckpointBytes, &n.checkpointBytes, n.loadCheckpoints); err != nil {
@@ -166,19 +166,19 @@ func (n *Node) Ticks(count float64) time.Duration {
 }
 
 // Policy judges a chunk's or a file's shelf.
-func (n *Node) Policy(stream bool) place.Policy {
-	return place.Policy{Absent: n.Ticks(absentTicks), Copies: place.Copies(stream)}
+func (n *Node) Policy(stream bool) placement.Policy {
+	return placement.Policy{Absent: n.Ticks(absentTicks), Copies: placement.Copies(stream)}
 }
 
 // View returns the keepers that are present, and all who claim each of the sorted shelves.
-func (n *Node) View(ids []shelf.Short) (present []*place.Keeper, holders [][]*place.Keeper) {
+func (n *Node) View(ids []store.Short) (present []*placement.Keeper, holders [][]*placement.Keeper) {
 	n.Roster.Reached(n.Now(), n.Self)
 	keepers, holders := n.Roster.View(n.Now(), ids)
-	return place.Only(keepers, n.Policy(false).Present), holders
+	return placement.Only(keepers, n.Policy(false).Present), holders
 }
 
 // Hint counts a keeper as a holder while its own record is on the way.
-func (n *Node) Hint(key seal.Key, id shelf.ID) {
+func (n *Node) Hint(key seal.Key, id store.ID) {
 	if rec := n.Roster.Record(key); rec != nil {
 		n.Roster.Hint(key, id.Short(), n.Now()+n.Ticks(PublishTicks(rec.Count())+2*SettleTicks))
 	}
@@ -189,7 +189,7 @@ func (n *Node) Hint(key seal.Key, id shelf.ID) {
 func PublishTicks(shelves int) float64 { return 2 * (1 + float64(shelves)/500) }
 
 // Publish makes rec the record that this node gossips as its own.
-func (n *Node) Publish(rec *roster.Record) {
+func (n *Node) Publish(rec *membership.Record) {
 	n.record.Store(rec)
 	n.Roster.Add(n.Now(), rec, 0)
 }
@@ -205,7 +205,7 @@ func (n *Node) DiskBytes() int64 {
 // ArchiveLink names the present keepers that have served longest.
 func (n *Node) ArchiveLink() invite.Link {
 	present, _ := n.View(nil)
-	slices.SortFunc(present, func(a, b *place.Keeper) int {
+	slices.SortFunc(present, func(a, b *placement.Keeper) int {
 		return cmp.Or(cmp.Compare(b.Tenure/time.Hour, a.Tenure/time.Hour), cmp.Compare(b.Quota, a.Quota), a.Addr.Compare(b.Addr))
 	})
 	return n.Network.Link(present)

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 )
 
@@ -39,7 +39,7 @@ func (n *Node) partners() []rpc.Contact {
 	policy := n.Policy(false)
 	var present []rpc.Contact
 	silent := slices.DeleteFunc(n.Network.LearntKeepers(), func(c rpc.Contact) bool {
-		return slices.ContainsFunc(keepers, func(k *place.Keeper) bool { return k.Addr == c.Addr })
+		return slices.ContainsFunc(keepers, func(k *placement.Keeper) bool { return k.Addr == c.Addr })
 	})
 	for _, k := range keepers {
 		switch {

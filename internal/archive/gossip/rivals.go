@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 // maxContests are settled at once.
@@ -31,7 +31,7 @@ func (n *Node) settleRivals(ctx context.Context) {
 	}
 }
 
-func (n *Node) contest(ctx context.Context, rivals []*roster.Record) {
+func (n *Node) contest(ctx context.Context, rivals []*membership.Record) {
 	called, failures := n.Now(), make([]error, len(rivals))
 	calls := task.NewGroup(ctx)
 	for i, rec := range rivals {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -115,7 +115,7 @@ func (n *Node) spareOrigin(heads catalogue.Heads) bool {
 		n.seenHeads, n.seenAt = heads, n.Now()
 	}
 	present, _ := n.View(nil)
-	return n.Now()-n.seenAt < n.Ticks(SettleTicks) && slices.ContainsFunc(present, func(k *place.Keeper) bool { return k.Key != n.Self })
+	return n.Now()-n.seenAt < n.Ticks(SettleTicks) && slices.ContainsFunc(present, func(k *placement.Keeper) bool { return k.Key != n.Self })
 }
 
 // pullPatience ends one pull, so that a slow partner gives way to the next.
@@ -163,7 +163,7 @@ func (n *Node) hear(from rpc.Contact, raw []byte) {
 	if known := n.Roster.Record(from.Key); len(raw) == 0 || known != nil && string(known.Raw) == string(raw) {
 		return
 	}
-	if rec, err := roster.Parse(n.Endpoint.Broadcast, raw); err == nil && rec.Key == from.Key {
+	if rec, err := membership.Parse(n.Endpoint.Broadcast, raw); err == nil && rec.Key == from.Key {
 		n.Roster.Add(n.Now(), rec, 0)
 	}
 }

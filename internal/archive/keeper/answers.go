@@ -9,13 +9,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/keeper/agenda"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -34,7 +32,7 @@ const (
 func (k *Keeper) route() {
 	none := func(err error) (rpc.None, error) { return rpc.None{}, k.noteDisk(err) }
 
-	rpc.Manifest.Handle(k.Mux, func(_ context.Context, from rpc.Contact, id shelf.ID) ([]byte, error) {
+	rpc.Manifest.Handle(k.Mux, func(_ context.Context, from rpc.Contact, id store.ID) ([]byte, error) {
 		if k.store.Has(id) {
 			k.demand.count(k.Now(), id, from.Key) // a fetcher's first call
 		}
@@ -43,15 +41,15 @@ func (k *Keeper) route() {
 	rpc.Get.Handle(k.Mux, k.servePiece)
 	rpc.Get.Refer(k.Mux, k.turnAway)
 	rpc.Supply.Handle(k.Mux, k.servePiece)
-	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []shelf.ID) (rpc.Holding, error) {
+	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []store.ID) (rpc.Holding, error) {
 		reply := rpc.Holding{Machine: k.Machine, Shelves: make([]bool, len(ids))}
 		for i, id := range ids {
 			reply.Shelves[i] = k.pledge.Vouches(k.store, id)
 		}
 		return reply, nil
 	})
-	k.asked = rate.NewLimiter(askedScrubRate, shelf.MaxBytes)
-	rpc.Scrub.Handle(k.Mux, func(ctx context.Context, _ rpc.Contact, id shelf.ID) (rpc.None, error) {
+	k.asked = rate.NewLimiter(askedScrubRate, store.MaxBytes)
+	rpc.Scrub.Handle(k.Mux, func(ctx context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
 		return none(k.reread(ctx, id))
 	})
 	rpc.Put.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, f rpc.Flow) (rpc.None, error) {
@@ -60,7 +58,7 @@ func (k *Keeper) route() {
 	rpc.Pull.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, order rpc.Pulling) (rpc.None, error) {
 		return none(k.pull(ctx, from, order))
 	})
-	rpc.Seal.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, id shelf.ID) (rpc.None, error) {
+	rpc.Seal.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
 		defer k.pledge.Stored(k.store, id)
 		return none(k.store.Seal(id))
 	})
@@ -74,7 +72,7 @@ func (k *Keeper) route() {
 	rpc.Roll.Handle(k.Mux, k.answerRoll)
 	rpc.Restate.Handle(k.Mux, k.restate)
 	rpc.Begin.Handle(k.Mux, k.begin)
-	rpc.Halve.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, ref half.Ref) (rpc.None, error) {
+	rpc.Halve.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, ref store.HalfRef) (rpc.None, error) {
 		return none(k.keepHalf(ctx, from, ref))
 	})
 	rpc.Vouch.Handle(k.Mux, k.vouch)
@@ -93,12 +91,12 @@ func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) 
 }
 
 // reread checks a whole shelf because another peer asked.
-func (k *Keeper) reread(ctx context.Context, id shelf.ID) error {
+func (k *Keeper) reread(ctx context.Context, id store.ID) error {
 	return errors.Join(k.store.Scrub(id, func(bytes int) bool { return task.Pace(ctx, k.asked, bytes) == nil }), ctx.Err())
 }
 
 func (k *Keeper) noteDisk(err error) error {
-	if errors.Is(err, shelf.ErrDisk) {
+	if errors.Is(err, store.ErrDisk) {
 		if !k.unwritable() {
 			k.Log.Warn("the archive cannot be written", "err", err)
 		}
@@ -111,7 +109,7 @@ func (k *Keeper) noteDisk(err error) error {
 // accepting says why the keeper takes no new shelf, if so.
 func (k *Keeper) accepting() error {
 	if k.pledge.Retiring.Load() || k.unwritable() {
-		return shelf.ErrFull
+		return store.ErrFull
 	}
 	return nil
 }
@@ -128,15 +126,15 @@ func (k *Keeper) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge
 	}
 	p, err := k.read(challenge.Piece)
 	defer p.Release()
-	if errors.Is(err, shelf.ErrBusy) {
+	if errors.Is(err, store.ErrBusy) {
 		return proof, rpc.ErrBusy // out of descriptors, which says nothing of the copy
 	}
 	// A held shelf that lacks the piece is the empty one, whose proof is of nothing.
-	if err != nil && !errors.Is(err, shelf.ErrNotHeld) || !k.store.Has(challenge.Piece.Shelf) {
+	if err != nil && !errors.Is(err, store.ErrNotHeld) || !k.store.Has(challenge.Piece.Shelf) {
 		k.publish(true) // the auditor will look whether the record owns up
-		return proof, shelf.ErrNotHeld
+		return proof, store.ErrNotHeld
 	}
-	return shelf.Proof(challenge.Nonce, k.Self, p.Data), nil
+	return store.Proof(challenge.Nonce, k.Self, p.Data), nil
 }
 
 // authorised says why the caller is neither the origin nor one of its stations, if so.
@@ -149,30 +147,30 @@ func (k *Keeper) authorised(from rpc.Contact, grant catalogue.Grant) (err error)
 
 // takesFromKeeper says why another keeper may not put a copy of a shelf here, if so.
 // Anybody can be a keeper, so there are limits on copies and on shelves with no entry.
-func (k *Keeper) takesFromKeeper(m shelf.Manifest) error {
+func (k *Keeper) takesFromKeeper(m store.Manifest) error {
 	id := m.ID()
 	_, entry := k.Catalogue.Find(id)
 	if entry == nil {
-		if half.Resembles(m.Size()) {
+		if store.ResemblesHalf(m.Size()) {
 			// After a restart it would be served as a half, though nobody has checked its bytes.
 			return fmt.Errorf("%w: a shelf of a half's size needs an entry", rpc.ErrRefused)
 		}
 		used, _ := k.store.Usage()
 		begun := k.store.Arriving(id) || k.store.Size(id) > 0
 		if !begun && used-k.listedBytes.Load() >= k.pledge.Quota.Load()/unlistedShare {
-			return shelf.ErrFull
+			return store.ErrFull
 		}
 		return nil
 	}
-	_, holders := k.View([]shelf.Short{id.Short()})
-	if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+place.Quorum && !k.demand.isInvited(k.Now(), id) {
+	_, holders := k.View([]store.Short{id.Short()})
+	if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+placement.Quorum && !k.demand.isInvited(k.Now(), id) {
 		return fmt.Errorf("%w: the shelf has copies enough", rpc.ErrRefused)
 	}
 	return nil
 }
 
 func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginning) ([]bool, error) {
-	m, err := shelf.ParseManifest(offer.Manifest)
+	m, err := store.ParseManifest(offer.Manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -191,10 +189,10 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 		return k.store.Begin(m)
 	}
 	if err := k.accepting(); err != nil || k.guard.Leaving(id) {
-		return nil, shelf.ErrFull
+		return nil, store.ErrFull
 	}
 	have, err := k.store.Begin(m)
-	if errors.Is(err, shelf.ErrFull) || errors.Is(err, shelf.ErrBusy) {
+	if errors.Is(err, store.ErrFull) || errors.Is(err, store.ErrBusy) {
 		k.store.Sweep(crowdedTime)
 		have, err = k.store.Begin(m)
 	}
@@ -218,13 +216,13 @@ func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.Pulling) 
 		stored = k.store.Receive(ref.Shelf, ref.Index, f.Bytes, f.Length)
 		return stored
 	})
-	if err == nil || errors.Is(stored, shelf.ErrDisk) || errors.Is(stored, shelf.ErrNotHeld) {
+	if err == nil || errors.Is(stored, store.ErrDisk) || errors.Is(stored, store.ErrNotHeld) {
 		return stored
 	}
 	return rpc.ErrSource
 }
 
-func (k *Keeper) vouch(_ context.Context, _ rpc.Contact, ids []shelf.ID) (acks []rpc.Ack, err error) {
+func (k *Keeper) vouch(_ context.Context, _ rpc.Contact, ids []store.ID) (acks []rpc.Ack, err error) {
 	if len(ids) > rpc.MaxShelves {
 		return nil, rpc.ErrRefused
 	}
@@ -242,17 +240,17 @@ func (k *Keeper) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef)
 	}
 	c := k.pledge.chunks.await(ctx, ref)
 	if c == nil {
-		return nil, shelf.ErrNotHeld
+		return nil, store.ErrNotHeld
 	}
 	data := c.Bytes()
-	m := shelf.Describe(data)
+	m := store.Describe(data)
 	if err := k.noteDisk(k.store.Keep(m, data)); err != nil {
 		return nil, err
 	}
 	if err := k.noteDisk(k.guard.Promise(m.ID())); err != nil {
 		return nil, err
 	}
-	k.note(func(a *agenda.Agenda) { a.Stored(k.Now(), m.ID()) })
+	k.note(func(a *placement.RepairQueue) { a.Stored(k.Now(), m.ID()) })
 	k.pledge.Stored(k.store, m.ID())
 	return k.Endpoint.Ack(m.ID(), k.Machine), nil
 }

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // scrub finds the damage that nobody has asked for yet. tend then mends it.
 // Damage seldom comes alone, so any that turns up ends the rest.
 func (k *Keeper) scrub(ctx context.Context) {
-	pace := rate.NewLimiter(rate.Limit(scrubBytesPerTick/k.Tick.Seconds()), 4*shelf.PieceBytes)
+	pace := rate.NewLimiter(rate.Limit(scrubBytesPerTick/k.Tick.Seconds()), 4*store.PieceBytes)
 	paced := func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil }
 	due, retry, known := k.Now()+scrubRestTicks*k.Tick, k.Now(), int64(0)
 	for task.Sleep(ctx, k.Tick/3) {
@@ -52,7 +52,7 @@ func (k *Keeper) scrub(ctx context.Context) {
 			if ctx.Err() != nil {
 				return
 			}
-			if errors.Is(err, shelf.ErrDamaged) {
+			if errors.Is(err, store.ErrDamaged) {
 				k.Log.Warn("found a damaged shelf", "shelf", id, "err", err)
 			}
 		}
@@ -74,14 +74,14 @@ func (k *Keeper) audit(ctx context.Context) {
 		if !ok {
 			continue
 		}
-		_, holders := k.View([]shelf.Short{id.Short()})
+		_, holders := k.View([]store.Short{id.Short()})
 		policy := k.Policy(false)
-		others := place.Only(holders[0], func(other *place.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
+		others := placement.Only(holders[0], func(other *placement.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
 		if len(others) == 0 {
 			continue
 		}
 		other := others[k.Env.Rand().IntN(len(others))]
-		fails := func() bool { return errors.Is(k.challenge(ctx, other, id), spread.ErrProof) }
+		fails := func() bool { return errors.Is(k.challenge(ctx, other, id), client.ErrProof) }
 		if fails() && k.insists(ctx, other, id) && fails() {
 			k.Log.Warn("a keeper claims a shelf that it cannot show; its copies no longer count", "peer", other.Key)
 			k.Roster.Distrust(k.Now(), other.Key)
@@ -91,7 +91,7 @@ func (k *Keeper) audit(ctx context.Context) {
 
 // insists shows a keeper its record, and reports whether the one that it signs
 // in answer claims the shelf. Any other may be from before its disk went back.
-func (k *Keeper) insists(ctx context.Context, other *place.Keeper, id shelf.ID) bool {
+func (k *Keeper) insists(ctx context.Context, other *placement.Keeper, id store.ID) bool {
 	rec := k.Roster.Record(other.Key)
 	if rec == nil {
 		return false
@@ -101,7 +101,7 @@ func (k *Keeper) insists(ctx context.Context, other *place.Keeper, id shelf.ID) 
 		return false
 	}
 	// An answer that cannot replace the record leaves that as its word.
-	if own, err := roster.Parse(k.Endpoint.Broadcast, raw); err == nil && own.Key == other.Key {
+	if own, err := membership.Parse(k.Endpoint.Broadcast, raw); err == nil && own.Key == other.Key {
 		k.Roster.Add(k.Now(), own, 0)
 	}
 	rec = k.Roster.Record(other.Key)
@@ -110,7 +110,7 @@ func (k *Keeper) insists(ctx context.Context, other *place.Keeper, id shelf.ID) 
 
 // restate answers with a true record that is the one shown, or replaces it.
 func (k *Keeper) restate(_ context.Context, _ rpc.Contact, raw []byte) ([]byte, error) {
-	shown, err := roster.Parse(k.Endpoint.Broadcast, raw)
+	shown, err := membership.Parse(k.Endpoint.Broadcast, raw)
 	if err != nil || shown.Key != k.Self {
 		return nil, rpc.ErrRefused
 	}

@@ -3,22 +3,22 @@ package keeper
 import (
 	"io"
 
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // Conduct stands between a keeper's shelves and what it tells others of them.
 // Only the lab and the simulator have one that is not Honest.
 type Conduct interface {
-	Claims(*shelf.Store) []shelf.ID
-	Vouches(*shelf.Store, shelf.ID) bool
-	Stored(*shelf.Store, shelf.ID)
+	Claims(*store.Store) []store.ID
+	Vouches(*store.Store, store.ID) bool
+	Stored(*store.Store, store.ID)
 	Serving(piece io.Reader) io.Reader
 }
 
 // Honest tells what is there.
 type Honest struct{}
 
-func (Honest) Claims(store *shelf.Store) []shelf.ID         { return store.Held() }
-func (Honest) Vouches(store *shelf.Store, id shelf.ID) bool { return store.Has(id) }
-func (Honest) Stored(*shelf.Store, shelf.ID)                {}
+func (Honest) Claims(store *store.Store) []store.ID         { return store.Held() }
+func (Honest) Vouches(store *store.Store, id store.ID) bool { return store.Has(id) }
+func (Honest) Stored(*store.Store, store.ID)                {}
 func (Honest) Serving(piece io.Reader) io.Reader            { return piece }

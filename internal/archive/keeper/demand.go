@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -38,9 +38,9 @@ type demand struct {
 	reserving atomic.Bool // a round holds reservedSlots
 
 	mu      sync.Mutex
-	wanted  map[shelf.ID]*crowd
-	invited map[shelf.ID]time.Duration // until when, in node time
-	due     chan shelf.ID              // shelves to copy
+	wanted  map[store.ID]*crowd
+	invited map[store.ID]time.Duration // until when, in node time
+	due     chan store.ID              // shelves to copy
 }
 
 // crowd is the clients that asked for one shelf.
@@ -51,19 +51,19 @@ type crowd struct {
 }
 
 func newDemand() *demand {
-	return &demand{wanted: map[shelf.ID]*crowd{}, invited: map[shelf.ID]time.Duration{}, due: make(chan shelf.ID, maxWanted)}
+	return &demand{wanted: map[store.ID]*crowd{}, invited: map[store.ID]time.Duration{}, due: make(chan store.ID, maxWanted)}
 }
 
 // count notes a client that asked for a shelf.
-func (d *demand) count(now time.Duration, id shelf.ID, client seal.Key) {
+func (d *demand) count(now time.Duration, id store.ID, client seal.Key) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	stale := func(_ shelf.ID, c *crowd) bool { return !c.spreading && now-c.since > demandWindow }
+	stale := func(_ store.ID, c *crowd) bool { return !c.spreading && now-c.since > demandWindow }
 	c := d.wanted[id]
 	if c == nil || stale(id, c) {
 		if maps.DeleteFunc(d.wanted, stale); len(d.wanted) == maxWanted {
 			// A client that reads many shelves must not keep a crowd from being counted.
-			maps.DeleteFunc(d.wanted, func(_ shelf.ID, c *crowd) bool { return len(c.clients) < minCrowd })
+			maps.DeleteFunc(d.wanted, func(_ store.ID, c *crowd) bool { return len(c.clients) < minCrowd })
 		}
 		if len(d.wanted) == maxWanted {
 			return
@@ -77,7 +77,7 @@ func (d *demand) count(now time.Duration, id shelf.ID, client seal.Key) {
 }
 
 // overloaded queues a round of copying for a shelf that has a crowd, unless one is under way.
-func (d *demand) overloaded(id shelf.ID) {
+func (d *demand) overloaded(id store.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if c := d.wanted[id]; c != nil && !c.spreading && len(c.clients) >= minCrowd {
@@ -87,24 +87,24 @@ func (d *demand) overloaded(id shelf.ID) {
 }
 
 // copies is how many extra copies the clients counted so far call for.
-func (d *demand) copies(id shelf.ID) int {
+func (d *demand) copies(id store.ID) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return (len(d.wanted[id].clients) + clientsPerCopy - 1) / clientsPerCopy
 }
 
 // finish ends a round of copying. Another needs new refusals.
-func (d *demand) finish(id shelf.ID) {
+func (d *demand) finish(id store.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.wanted, id)
 }
 
 // invite records an invitation, unless the shelf has one or too many are open.
-func (d *demand) invite(now time.Duration, id shelf.ID) bool {
+func (d *demand) invite(now time.Duration, id store.ID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.invited, func(_ shelf.ID, until time.Duration) bool { return until <= now })
+	maps.DeleteFunc(d.invited, func(_ store.ID, until time.Duration) bool { return until <= now })
 	if _, open := d.invited[id]; open || len(d.invited) == maxInvitations {
 		return false
 	}
@@ -112,7 +112,7 @@ func (d *demand) invite(now time.Duration, id shelf.ID) bool {
 	return true
 }
 
-func (d *demand) isInvited(now time.Duration, id shelf.ID) bool {
+func (d *demand) isInvited(now time.Duration, id store.ID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return now < d.invited[id]
@@ -124,9 +124,9 @@ func (k *Keeper) turnAway(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Co
 		k.demand.count(k.Now(), ref.Shelf, from.Key)
 		k.demand.overloaded(ref.Shelf)
 	}
-	_, holders := k.View([]shelf.Short{ref.Shelf.Short()})
+	_, holders := k.View([]store.Short{ref.Shelf.Short()})
 	policy := k.Policy(false)
-	others := place.Only(holders[0], func(other *place.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
+	others := placement.Only(holders[0], func(other *placement.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
 	k.Env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, other := range others[:min(len(others), rpc.MaxReferrals)] {
 		contacts = append(contacts, rpc.To(other))
@@ -156,13 +156,13 @@ func (k *Keeper) meetDemand(ctx context.Context) {
 }
 
 // addCopies runs one round for a shelf, and returns the number of new holders.
-func (k *Keeper) addCopies(ctx context.Context, id shelf.ID) int {
+func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 	s, ok := k.look(id)
 	if !ok {
 		return 0
 	}
 	want := k.demand.copies(id)
-	candidates := place.Only(s.present, func(other *place.Keeper) bool {
+	candidates := placement.Only(s.present, func(other *placement.Keeper) bool {
 		return hasSpareRoom(other.Quota, other.Free, s.listed.Size) && !slices.Contains(s.others, other)
 	})
 	// Only a few are asked, because most may have a copy that gossip has not shown yet.
@@ -178,10 +178,10 @@ func (k *Keeper) addCopies(ctx context.Context, id shelf.ID) int {
 	defer tasks.Wait()
 	sending, sent := context.WithCancel(ctx)
 	defer sent()
-	return len(k.copyTo(ctx, s, spread.Job{
+	return len(k.copyTo(ctx, s, client.Upload{
 		Want: want, Avoid: slices.Concat(s.me, s.others),
-		Prepare: func(ctx context.Context, to *place.Keeper) error { return k.invite(ctx, s, to) },
-		Begun: func(*place.Keeper) {
+		Prepare: func(ctx context.Context, to *placement.Keeper) error { return k.invite(ctx, s, to) },
+		Begun: func(*placement.Keeper) {
 			tasks.Go(func() { k.demand.comeFirst(sending, k.Mux) })
 		},
 		Progress: func(bytes int64) {
@@ -201,7 +201,7 @@ func (d *demand) comeFirst(ctx context.Context, mux *rpc.Mux) {
 }
 
 // invite gives another keeper a shelf's entry, and asks it to take an extra copy.
-func (k *Keeper) invite(ctx context.Context, s standing, to *place.Keeper) error {
+func (k *Keeper) invite(ctx context.Context, s standing, to *placement.Keeper) error {
 	if err := k.lodger(s.signed)(ctx, to); err != nil {
 		return err
 	}
@@ -216,10 +216,10 @@ func (k *Keeper) invite(ctx context.Context, s standing, to *place.Keeper) error
 // hasSpareRoom reports whether a keeper that took an extra copy would still have
 // twice the free room at which it starts to give up surplus. That room is for new items.
 func hasSpareRoom(quota, free, size int64) bool {
-	return !place.Crowded(&place.Keeper{Quota: quota, Free: (free - shelf.FileBytes(size)) / 2})
+	return !placement.Crowded(&placement.Keeper{Quota: quota, Free: (free - store.FileBytes(size)) / 2})
 }
 
-func (k *Keeper) answerInvite(_ context.Context, from rpc.Contact, id shelf.ID) (rpc.Invited, error) {
+func (k *Keeper) answerInvite(_ context.Context, from rpc.Contact, id store.ID) (rpc.Invited, error) {
 	s, listed := k.look(id)
 	_, free := k.store.Usage()
 	switch {
@@ -228,7 +228,7 @@ func (k *Keeper) answerInvite(_ context.Context, from rpc.Contact, id shelf.ID) 
 	case k.store.Has(id):
 		return rpc.Invited{Held: true}, nil
 	case k.accepting() != nil || !hasSpareRoom(k.pledge.Quota.Load(), free, s.listed.Size):
-		return rpc.Invited{}, shelf.ErrFull
+		return rpc.Invited{}, store.ErrFull
 	case !k.demand.invite(k.Now(), id):
 		return rpc.Invited{}, rpc.ErrBusy
 	}

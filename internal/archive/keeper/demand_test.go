@@ -3,19 +3,19 @@ package keeper
 import (
 	"testing"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 func TestExtraCopiesLeaveRoomForNewItems(t *testing.T) {
 	for _, quota := range []int64{50e6, 500e6, 20e9} {
-		for _, size := range []int64{250e3, 5e6, shelf.MaxBytes} {
+		for _, size := range []int64{250e3, 5e6, store.MaxBytes} {
 			free := quota
 			for hasSpareRoom(quota, free, size) {
-				free -= shelf.FileBytes(size)
+				free -= store.FileBytes(size)
 			}
-			if free < quota/4 || place.Crowded(&place.Keeper{Quota: quota, Free: free}) || size < quota/2 && free == quota {
+			if free < quota/4 || placement.Crowded(&placement.Keeper{Quota: quota, Free: free}) || size < quota/2 && free == quota {
 				t.Errorf("copies of %d bytes leave %d of %d free", size, free, quota)
 			}
 		}
@@ -23,10 +23,10 @@ func TestExtraCopiesLeaveRoomForNewItems(t *testing.T) {
 }
 
 func TestOnlyACrowdStartsARoundOfCopies(t *testing.T) {
-	d, hot := newDemand(), shelf.ID{0xff, 0xff}
+	d, hot := newDemand(), store.ID{0xff, 0xff}
 	// One client that reads many shelves is no crowd, and hides none.
 	for i := range 2 * maxWanted {
-		id := shelf.ID{byte(i), byte(i >> 8)}
+		id := store.ID{byte(i), byte(i >> 8)}
 		for range minCrowd {
 			d.count(0, id, seal.Key{})
 		}

@@ -6,20 +6,19 @@ import (
 	"slices"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 // locate returns the keepers that are present, and out of the same view all
 // who claim each shelf or a half of it.
-func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*place.Keeper, known []place.Shelf) {
-	var shorts []shelf.Short
-	aliases := make([][]shelf.ID, len(wholes))
+func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*placement.Keeper, known []placement.Shelf) {
+	var shorts []store.Short
+	aliases := make([][]store.ID, len(wholes))
 	for i, s := range wholes {
-		shorts, aliases[i] = append(shorts, s.ID.Short()), half.Aliases(s.ID, s.Size)
+		shorts, aliases[i] = append(shorts, s.ID.Short()), store.HalfAliases(s.ID, s.Size)
 		for _, alias := range aliases[i] {
 			shorts = append(shorts, alias.Short())
 		}
@@ -27,16 +26,16 @@ func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*place.Keeper, kno
 	slices.Sort(shorts)
 	shorts = slices.Compact(shorts)
 	present, holders := k.View(shorts)
-	claimants := func(id shelf.ID) []*place.Keeper {
+	claimants := func(id store.ID) []*placement.Keeper {
 		i, _ := slices.BinarySearch(shorts, id.Short())
 		return holders[i]
 	}
-	known = make([]place.Shelf, len(wholes))
+	known = make([]placement.Shelf, len(wholes))
 	for i, s := range wholes {
-		known[i] = place.Shelf{ID: s.ID.Short(), Size: s.Size, Holders: claimants(s.ID)}
+		known[i] = placement.Shelf{ID: s.ID.Short(), Size: s.Size, Holders: claimants(s.ID)}
 		for kind, alias := range aliases[i] {
 			for _, other := range claimants(alias) {
-				known[i].Halves = append(known[i].Halves, place.Half{Keeper: other, Kind: half.Kind(kind)})
+				known[i].Halves = append(known[i].Halves, placement.Half{Keeper: other, Kind: store.HalfKind(kind)})
 			}
 		}
 	}
@@ -44,11 +43,11 @@ func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*place.Keeper, kno
 }
 
 // orderHalves has other keepers make halves, and reports whether all did.
-func (k *Keeper) orderHalves(ctx context.Context, s standing, halves []place.Half) bool {
+func (k *Keeper) orderHalves(ctx context.Context, s standing, halves []placement.Half) bool {
 	group := task.NewGroup(ctx)
 	for _, h := range halves {
 		group.Try(func() error {
-			ref := half.Ref{Whole: s.id, Kind: h.Kind}
+			ref := store.HalfRef{Whole: s.id, Kind: h.Kind}
 			err := k.lodger(s.signed)(ctx, h.Keeper)
 			if err == nil {
 				_, err = rpc.Halve.Call(ctx, k.Endpoint, rpc.To(h.Keeper), ref)
@@ -59,7 +58,7 @@ func (k *Keeper) orderHalves(ctx context.Context, s standing, halves []place.Hal
 				return err
 			}
 			k.Hint(h.Key, ref.Alias())
-			k.repaired.Add(half.Size(s.listed.Size))
+			k.repaired.Add(store.HalfSize(s.listed.Size))
 			return nil
 		})
 	}
@@ -68,20 +67,20 @@ func (k *Keeper) orderHalves(ctx context.Context, s standing, halves []place.Hal
 
 // keepHalf cuts the half here, from pieces that have been checked, so the
 // keeper that asks cannot make this one store anything false, nor without end.
-func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref half.Ref) error {
+func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfRef) error {
 	s, listed := k.look(ref.Whole)
-	if !listed || s.listed.Size < half.MinBytes || ref.Kind >= half.Kinds || k.Roster.Record(from.Key) == nil {
+	if !listed || s.listed.Size < store.MinBytes || ref.Kind >= store.Kinds || k.Roster.Record(from.Key) == nil {
 		return fmt.Errorf("%w: only a keeper can ask, for a half of a large listed shelf", rpc.ErrRefused)
 	}
-	if _, free := k.store.Usage(); k.accepting() != nil || free < shelf.FileBytes(half.Size(s.listed.Size)) {
-		return shelf.ErrFull
+	if _, free := k.store.Usage(); k.accepting() != nil || free < store.FileBytes(store.HalfSize(s.listed.Size)) {
+		return store.ErrFull
 	}
 	if !k.cutting.CompareAndSwap(false, true) {
 		return rpc.ErrBusy
 	}
 	defer k.cutting.Store(false)
-	held := func(alias shelf.ID) bool { return k.store.Size(k.halves.Resolve(alias)) > 0 }
-	if slices.ContainsFunc(half.Aliases(s.id, s.listed.Size), held) || !s.policy.TakesHalf(s.me, from.Key, ref.Kind, s.halves) {
+	held := func(alias store.ID) bool { return k.store.Size(k.halves.Resolve(alias)) > 0 }
+	if slices.ContainsFunc(store.HalfAliases(s.id, s.listed.Size), held) || !s.policy.TakesHalf(s.me, from.Key, ref.Kind, s.halves) {
 		return fmt.Errorf("%w: that half here would add no cover", rpc.ErrRefused)
 	}
 	source := k.fetcher.Source(s.listed, nil)
@@ -93,7 +92,7 @@ func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref half.Ref) e
 }
 
 // lookAtWhole is look for the shelf that a held half was cut from.
-func (k *Keeper) lookAtWhole(id shelf.ID) (standing, bool) {
+func (k *Keeper) lookAtWhole(id store.ID) (standing, bool) {
 	if h, ok := k.guard.Half(id); ok {
 		return k.look(h.Whole)
 	}
@@ -101,14 +100,14 @@ func (k *Keeper) lookAtWhole(id shelf.ID) (standing, bool) {
 }
 
 // cover replaces a lost half while all the holders sleep.
-func (k *Keeper) cover(ctx context.Context, id shelf.ID) bool {
+func (k *Keeper) cover(ctx context.Context, id store.ID) bool {
 	s, ok := k.lookAtWhole(id)
 	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.spreader.Draw).Halves)
 }
 
 // restore makes this keeper a holder of a shelf that has only halves left.
 // Repair then spreads it like any other.
-func (k *Keeper) restore(ctx context.Context, id shelf.ID) bool {
+func (k *Keeper) restore(ctx context.Context, id store.ID) bool {
 	s, ok := k.lookAtWhole(id)
 	if !ok || k.accepting() != nil {
 		return false

@@ -5,13 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"umbra/internal/archive/half"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper/deletion"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 // This file arranges for other keepers to take over a copy. Whether the copy
@@ -19,7 +18,7 @@ import (
 
 // shed gives up a surplus copy or half. If halves must take a copy's place, it
 // only has those made: it drops the copy in a later job, when all can know of them.
-func (k *Keeper) shed(ctx context.Context, id shelf.ID) bool {
+func (k *Keeper) shed(ctx context.Context, id store.ID) bool {
 	if _, isHalf := k.guard.Half(id); isHalf {
 		return k.handOver(ctx, id, true)
 	}
@@ -36,10 +35,10 @@ func (k *Keeper) shed(ctx context.Context, id shelf.ID) bool {
 
 // handOver finds successors for this keeper's copy or half, and reports whether
 // it was then deleted. A surplus copy goes only if the full number remains.
-func (k *Keeper) handOver(ctx context.Context, id shelf.ID, surplus bool) bool {
+func (k *Keeper) handOver(ctx context.Context, id store.ID, surplus bool) bool {
 	attempt := k.guard.Begin(id)
 	defer attempt.Close()
-	if attempt.Delete(place.Quorum, nil) == nil {
+	if attempt.Delete(placement.Quorum, nil) == nil {
 		return true // it was never acknowledged, so it needs no proofs
 	}
 	s, ok := k.lookAtCopy(id)
@@ -47,7 +46,7 @@ func (k *Keeper) handOver(ctx context.Context, id shelf.ID, surplus bool) bool {
 		return false
 	}
 	wanted := s.policy.Wanted(s.with(s.others).Without(k.Self))
-	least := place.Quorum
+	least := placement.Quorum
 	if surplus {
 		least = wanted
 	} else if s.signed == nil {
@@ -64,17 +63,17 @@ func (k *Keeper) handOver(ctx context.Context, id shelf.ID, surplus bool) bool {
 // and collects their proofs. Surplus copies go only to keepers that are roomy.
 func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s standing, wanted int, surplus bool) {
 	// One piece each is a cheap way to learn how many copies to make.
-	holders := gather(ctx, s.policy.Turns(s.id.Short(), s.others), wanted, func(other *place.Keeper) error {
+	holders := gather(ctx, s.policy.Turns(s.id.Short(), s.others), wanted, func(other *placement.Keeper) error {
 		return k.challenge(ctx, other, s.id)
 	})
 	if surplus {
-		s.present = place.Only(s.present, s.policy.Roomy)
+		s.present = placement.Only(s.present, s.policy.Roomy)
 	}
 	avoid := s.with(nil).Without(k.Self).HalfKeepers()
 	// Holders that fail the full proof are replaced, once.
 	for range 2 {
-		holders = append(holders, k.copyTo(ctx, s, spread.Job{Want: wanted - len(place.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
-		if len(place.Distinct(holders)) < place.Quorum {
+		holders = append(holders, k.copyTo(ctx, s, client.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
+		if len(placement.Distinct(holders)) < placement.Quorum {
 			return // spare them the reading
 		}
 		proved := k.collectProofs(ctx, attempt, s, holders, len(holders))
@@ -87,15 +86,15 @@ func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s
 
 // handOverHalf prefers a steady successor, then the proofs of the whole copies,
 // and as a last resort a successor that may switch off at night.
-func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s standing, kind half.Kind, least int, surplus bool) bool {
-	deleted := func(witnesses []*place.Keeper, hosts int) bool {
+func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s standing, kind store.HalfKind, least int, surplus bool) bool {
+	deleted := func(witnesses []*placement.Keeper, hosts int) bool {
 		k.collectProofs(ctx, attempt, s, witnesses, hosts)
 		return attempt.Delete(least, s.halves) == nil
 	}
-	passedTo := func(suits func(*place.Keeper) bool) bool {
-		candidates := place.Only(s.present, suits)
-		twins := place.Only(candidates, func(other *place.Keeper) bool {
-			return slices.Contains(s.halves, place.Half{Keeper: other, Kind: kind})
+	passedTo := func(suits func(*placement.Keeper) bool) bool {
+		candidates := placement.Only(s.present, suits)
+		twins := placement.Only(candidates, func(other *placement.Keeper) bool {
+			return slices.Contains(s.halves, placement.Half{Keeper: other, Kind: kind})
 		})
 		if deleted(twins, len(twins)) {
 			return true
@@ -103,19 +102,19 @@ func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s 
 		if surplus {
 			return false
 		}
-		taker := k.spreader.Draw(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), half.Size(s.listed.Size))
-		return taker != nil && s.signed != nil && k.orderHalves(ctx, s, []place.Half{{Keeper: taker, Kind: kind}}) && deleted([]*place.Keeper{taker}, 1)
+		taker := k.spreader.Draw(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), store.HalfSize(s.listed.Size))
+		return taker != nil && s.signed != nil && k.orderHalves(ctx, s, []placement.Half{{Keeper: taker, Kind: kind}}) && deleted([]*placement.Keeper{taker}, 1)
 	}
-	sleeps := func(other *place.Keeper) bool { return !s.policy.Steady(other) }
+	sleeps := func(other *placement.Keeper) bool { return !s.policy.Steady(other) }
 	holders := s.policy.Turns(s.id.Short(), s.others)
 	return passedTo(s.policy.Steady) || len(holders) >= least && deleted(holders, least) || !surplus && passedTo(sleeps)
 }
 
 // collectProofs makes a new challenge, and returns the keepers that proved their
 // copies. It stops asking once they are on so many hosts.
-func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s standing, witnesses []*place.Keeper, hosts int) []*place.Keeper {
+func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s standing, witnesses []*placement.Keeper, hosts int) []*placement.Keeper {
 	challenge := attempt.Challenge()
-	return gather(ctx, witnesses, hosts, func(other *place.Keeper) error {
+	return gather(ctx, witnesses, hosts, func(other *placement.Keeper) error {
 		if err := k.lodger(s.signed)(ctx, other); err != nil {
 			return err
 		}
@@ -124,7 +123,7 @@ func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s
 			return err
 		}
 		// Where halves differ, the wrong one may be this keeper's.
-		if err = attempt.Accept(other, proof); errors.Is(err, spread.ErrProof) && challenge.Half == nil {
+		if err = attempt.Accept(other, proof); errors.Is(err, client.ErrProof) && challenge.Half == nil {
 			k.Roster.Distrust(k.Now(), other.Key)
 		}
 		return err
@@ -133,8 +132,8 @@ func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s
 
 // gather tests keepers in order, as many at once as are missing, until those
 // that pass are on so many hosts. It returns those that passed.
-func gather(ctx context.Context, keepers []*place.Keeper, hosts int, test func(*place.Keeper) error) (passed []*place.Keeper) {
-	for missing := hosts; missing > 0 && len(keepers) > 0; missing = hosts - len(place.Distinct(passed)) {
+func gather(ctx context.Context, keepers []*placement.Keeper, hosts int, test func(*placement.Keeper) error) (passed []*placement.Keeper) {
+	for missing := hosts; missing > 0 && len(keepers) > 0; missing = hosts - len(placement.Distinct(passed)) {
 		batch := keepers[:min(missing, len(keepers))]
 		keepers = keepers[len(batch):]
 		errs := make([]error, len(batch))

@@ -11,14 +11,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"umbra/internal/archive/fetch"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/keeper/agenda"
 	"umbra/internal/archive/keeper/deletion"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 	"umbra/internal/stream/chunk"
 )
 
@@ -58,13 +56,13 @@ func (p *Pledge) Chunk(c *chunk.Chunk) { p.chunks.add(p.Env.Now(), c) }
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	*gossip.Node
-	fetcher  *fetch.Fetcher
+	fetcher  *client.Fetcher
 	pledge   *Pledge
 	spare    func() float64
-	store    *shelf.Store
-	halves   *half.Index
+	store    *store.Store
+	halves   *store.HalfIndex
 	guard    *deletion.Guard
-	spreader *spread.Spreader
+	spreader *client.Uploader
 	asked    *rate.Limiter // bytes read again because others asked
 	demand   *demand
 	self     self
@@ -80,31 +78,31 @@ type Keeper struct {
 	served, repaired, damaged atomic.Int64
 
 	mu     sync.Mutex
-	agenda agenda.Agenda
+	agenda placement.RepairQueue
 }
 
 // Open reads what is on disk.
 func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k := &Keeper{pledge: cfg.Pledge, spare: cfg.Spare, demand: newDemand()}
 	var err error
-	if k.store, err = shelf.Open(cfg.FS, k.shelfLimit); err != nil {
+	if k.store, err = store.Open(cfg.FS, k.shelfLimit); err != nil {
 		return nil, err
 	}
 	k.store.Env = task.Of(ctx)
-	k.halves = half.Open(k.store)
+	k.halves = store.OpenHalfIndex(k.store)
 	if k.Node, err = gossip.Open(ctx, cfg.Config, k.room); err != nil {
 		return nil, err
 	}
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
-		Holds: func(id shelf.ID) bool { return k.pledge.Vouches(k.store, id) },
+		Holds: func(id store.ID) bool { return k.pledge.Vouches(k.store, id) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	k.Added = k.added
-	k.spreader = spread.New(k.Endpoint, nil, restTicks*cfg.Tick)
-	k.fetcher = &fetch.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
+	k.spreader = client.NewUploader(k.Endpoint, nil, restTicks*cfg.Tick)
+	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.recall(k.Node, cfg.AlwaysOn)
 	k.route()
 	return k, nil
@@ -129,7 +127,7 @@ func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error 
 }
 
 // Store is for reading what the keeper holds.
-func (k *Keeper) Store() *shelf.Store { return k.store }
+func (k *Keeper) Store() *store.Store { return k.store }
 
 // unwritable reports whether a write failed lately. It lapses, so the next offer tries again.
 func (k *Keeper) unwritable() bool {

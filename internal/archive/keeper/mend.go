@@ -4,15 +4,14 @@ import (
 	"context"
 	"slices"
 
-	"umbra/internal/archive/fetch"
-	"umbra/internal/archive/half"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // mend heals a damaged shelf or half from the other keepers. If that fails and
 // the copy is not wanted here, it is handed over like a sound one.
-func (k *Keeper) mend(ctx context.Context, id shelf.ID) bool {
+func (k *Keeper) mend(ctx context.Context, id store.ID) bool {
 	err := k.rewrite(ctx, id)
 	if err == nil {
 		k.Log.Info("mended a damaged shelf", "shelf", id)
@@ -24,10 +23,10 @@ func (k *Keeper) mend(ctx context.Context, id shelf.ID) bool {
 	return true
 }
 
-func (k *Keeper) rewrite(ctx context.Context, id shelf.ID) error {
+func (k *Keeper) rewrite(ctx context.Context, id store.ID) error {
 	s, ok := k.lookAtCopy(id)
 	if !ok {
-		return fetch.ErrUnavailable
+		return client.ErrUnavailable
 	}
 	source := k.fetcher.Source(s.listed, nil)
 	manifest, err := source.Manifest(ctx)
@@ -45,12 +44,12 @@ func (k *Keeper) rewrite(ctx context.Context, id shelf.ID) error {
 		return rpc.ErrBusy
 	}
 	defer k.cutting.Store(false)
-	data, err := half.Cut(manifest, h.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
+	data, err := store.CutHalf(manifest, h.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
 	if err != nil {
 		return err
 	}
-	if manifest = shelf.Describe(data); manifest.ID() != id {
-		return shelf.ErrDamaged // this half was never the right one
+	if manifest = store.Describe(data); manifest.ID() != id {
+		return store.ErrDamaged // this half was never the right one
 	}
 	return k.store.Mend(manifest, func(piece int) ([]byte, error) {
 		offset, length := manifest.Span(piece)

@@ -8,8 +8,8 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 	"umbra/internal/stream/chunk"
 )
 
@@ -105,7 +105,7 @@ func (r *recent) all() []*chunk.Chunk {
 
 func (k *Keeper) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.Remembered, _ error) {
 	for _, c := range k.pledge.chunks.all() {
-		if id := shelf.Describe(c.Bytes()).ID(); !k.Catalogue.ListsChunk(id, catalogue.ChunkName(c.Run, c.Seq)) {
+		if id := store.Describe(c.Bytes()).ID(); !k.Catalogue.ListsChunk(id, catalogue.ChunkName(c.Run, c.Seq)) {
 			unlisted = append(unlisted, rpc.Remembered{Header: c.Header, Sig: c.Sig, Shelf: id})
 		}
 	}
@@ -118,5 +118,5 @@ func (k *Keeper) getRecent(_ context.Context, _ rpc.Contact, ref rpc.ChunkRef) (
 			return c.Bytes(), nil
 		}
 	}
-	return nil, shelf.ErrNotHeld
+	return nil, store.ErrNotHeld
 }

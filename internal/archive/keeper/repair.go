@@ -6,31 +6,30 @@ import (
 	"slices"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/keeper/agenda"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
+	"umbra/internal/archive/store"
 )
 
 // standing is a fresh look at one shelf.
 type standing struct {
-	id              shelf.ID
+	id              store.ID
 	signed          catalogue.Signed // nil if this keeper lacks the entry
 	listed          catalogue.Shelf
-	policy          place.Policy
-	present, others []*place.Keeper // others claim the shelf
-	me              []*place.Keeper // this keeper, if it counts
-	halves          []place.Half
+	policy          placement.Policy
+	present, others []*placement.Keeper // others claim the shelf
+	me              []*placement.Keeper // this keeper, if it counts
+	halves          []placement.Half
 }
 
 // with is the shelf as place sees it, given its holders.
-func (s standing) with(holders []*place.Keeper) place.Shelf {
-	return place.Shelf{ID: s.id.Short(), Size: s.listed.Size, Holders: holders, Halves: s.halves}
+func (s standing) with(holders []*placement.Keeper) placement.Shelf {
+	return placement.Shelf{ID: s.id.Short(), Size: s.listed.Size, Holders: holders, Halves: s.halves}
 }
 
-func (k *Keeper) look(id shelf.ID) (s standing, ok bool) {
+func (k *Keeper) look(id store.ID) (s standing, ok bool) {
 	signed, entry := k.Catalogue.Find(id)
 	if entry == nil {
 		return s, false
@@ -41,7 +40,7 @@ func (k *Keeper) look(id shelf.ID) (s standing, ok bool) {
 
 // lookAtCopy is look for a shelf on this disk, which needs no entry. For a half
 // it looks at the shelf that the half was cut from.
-func (k *Keeper) lookAtCopy(id shelf.ID) (standing, bool) {
+func (k *Keeper) lookAtCopy(id store.ID) (standing, bool) {
 	h, isHalf := k.guard.Half(id)
 	if isHalf {
 		id = h.Whole
@@ -61,16 +60,16 @@ func (k *Keeper) lookAtCopy(id shelf.ID) (standing, bool) {
 
 func (k *Keeper) standingOf(listed catalogue.Shelf, signed catalogue.Signed, stream bool) standing {
 	present, known := k.locate(listed)
-	isMe := func(other *place.Keeper) bool { return other.Key == k.Self }
+	isMe := func(other *placement.Keeper) bool { return other.Key == k.Self }
 	return standing{
 		id: listed.ID, signed: signed, policy: k.Policy(stream),
 		listed: listed, halves: known[0].Halves,
-		me: place.Only(present, isMe), present: slices.DeleteFunc(present, isMe), others: slices.DeleteFunc(known[0].Holders, isMe),
+		me: placement.Only(present, isMe), present: slices.DeleteFunc(present, isMe), others: slices.DeleteFunc(known[0].Holders, isMe),
 	}
 }
 
 // copyTo spreads a held shelf, and returns its new holders.
-func (k *Keeper) copyTo(ctx context.Context, s standing, job spread.Job) []*place.Keeper {
+func (k *Keeper) copyTo(ctx context.Context, s standing, job client.Upload) []*placement.Keeper {
 	manifest, err := k.store.Manifest(s.id)
 	if err != nil || job.Want <= 0 {
 		return nil
@@ -79,8 +78,8 @@ func (k *Keeper) copyTo(ctx context.Context, s standing, job spread.Job) []*plac
 		job.Prepare = k.lodger(s.signed)
 	}
 	job.Read = func(piece int, buf []byte) ([]byte, error) { return k.store.Piece(s.id, piece, buf) }
-	job.Dropped = func(other *place.Keeper, err error) {
-		if k.Log.Debug("a keeper did not take a copy", "peer", other.Key, "err", err); errors.Is(err, spread.ErrProof) {
+	job.Dropped = func(other *placement.Keeper, err error) {
+		if k.Log.Debug("a keeper did not take a copy", "peer", other.Key, "err", err); errors.Is(err, client.ErrProof) {
 			k.Roster.Distrust(k.Now(), other.Key)
 		}
 	}
@@ -94,7 +93,7 @@ func (k *Keeper) copyTo(ctx context.Context, s standing, job spread.Job) []*plac
 
 // repair adds the copies that a shelf lacks, unless its holders say that those
 // exist or are being made. They are pulled from all holders that answer.
-func (k *Keeper) repair(ctx context.Context, j agenda.Job) bool {
+func (k *Keeper) repair(ctx context.Context, j placement.RepairJob) bool {
 	s, ok := k.look(j.ID)
 	if !ok {
 		return false
@@ -103,20 +102,20 @@ func (k *Keeper) repair(ctx context.Context, j agenda.Job) bool {
 	if s, ok = k.look(j.ID); !ok || roll.busy(k.Self) && !j.Overdue {
 		return false
 	}
-	k.note(func(a *agenda.Agenda) { a.Copy(j.ID) })
+	k.note(func(a *placement.RepairQueue) { a.Copy(j.ID) })
 	holders := slices.Concat(s.me, slices.DeleteFunc(s.others, roll.lacks))
 	known := s.with(holders)
 	plan := s.policy.Plan(known, s.policy.Takers(s.present), k.spreader.Draw)
 	known.Halves = slices.Concat(known.Halves, plan.Halves)
-	added := k.copyTo(ctx, s, spread.Job{
-		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, place.Only(holders, roll.holds)), Avoid: s.policy.Taken(known),
+	added := k.copyTo(ctx, s, client.Upload{
+		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: s.policy.Taken(known),
 	})
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()
 }
 
 // lodger makes sure that a keeper has a shelf's entry, unless that is nil.
-func (k *Keeper) lodger(entry catalogue.Signed) func(context.Context, *place.Keeper) error {
-	return func(ctx context.Context, to *place.Keeper) error {
+func (k *Keeper) lodger(entry catalogue.Signed) func(context.Context, *placement.Keeper) error {
+	return func(ctx context.Context, to *placement.Keeper) error {
 		if entry == nil {
 			return nil
 		}
@@ -125,12 +124,12 @@ func (k *Keeper) lodger(entry catalogue.Signed) func(context.Context, *place.Kee
 }
 
 // challenge has another keeper prove a random piece of a shelf that both hold.
-func (k *Keeper) challenge(ctx context.Context, other *place.Keeper, id shelf.ID) error {
+func (k *Keeper) challenge(ctx context.Context, other *placement.Keeper, id store.ID) error {
 	manifest, err := k.store.Manifest(id)
 	if err != nil {
 		return err
 	}
-	return spread.Audit(ctx, k.Endpoint, rpc.To(other), manifest, func(piece int, buf []byte) ([]byte, error) {
+	return client.Audit(ctx, k.Endpoint, rpc.To(other), manifest, func(piece int, buf []byte) ([]byte, error) {
 		return k.store.Piece(id, piece, buf)
 	})
 }

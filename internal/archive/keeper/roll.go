@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/keeper/agenda"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 // rollPatience is how long a holder may delay a repair by its silence.
@@ -26,7 +24,7 @@ type roll map[seal.Key]*rpc.Rolled // nil for one that did not answer
 // A keeper counts as a new holder only on its own word.
 func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
 	called := roll{}
-	next := place.Only(s.present, func(other *place.Keeper) bool {
+	next := placement.Only(s.present, func(other *placement.Keeper) bool {
 		return slices.Contains(s.others, other) || slices.ContainsFunc(s.listed.Holders, func(h catalogue.Holder) bool { return h.Key == other.Key })
 	})
 	for range 2 {
@@ -52,11 +50,11 @@ func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
 				k.Hint(next[i].Key, s.id)
 				// A half is promised to nobody, so a holder's word for it will do.
 				for _, h := range reply.Halves[:min(len(reply.Halves), rpc.MaxRolled)] {
-					k.Hint(h.Keeper, half.Ref{Whole: s.id, Kind: h.Kind}.Alias())
+					k.Hint(h.Keeper, store.HalfRef{Whole: s.id, Kind: h.Kind}.Alias())
 				}
 			}
 		}
-		next = place.Only(s.present, func(other *place.Keeper) bool {
+		next = placement.Only(s.present, func(other *placement.Keeper) bool {
 			_, asked := called[other.Key]
 			return !asked && slices.Contains(named, other.Key)
 		})
@@ -64,30 +62,30 @@ func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
 	return called
 }
 
-func (r roll) holds(other *place.Keeper) bool { return r[other.Key] != nil && r[other.Key].Held }
-func (r roll) lacks(other *place.Keeper) bool { return r[other.Key] != nil && !r[other.Key].Held }
+func (r roll) holds(other *placement.Keeper) bool { return r[other.Key] != nil && r[other.Key].Held }
+func (r roll) lacks(other *placement.Keeper) bool { return r[other.Key] != nil && !r[other.Key].Held }
 
 // busy reports whether another holder is at work on the shelf.
 func (r roll) busy(self seal.Key) bool {
 	for key, reply := range r {
-		if reply != nil && reply.Held && agenda.Yields(self, key, agenda.Stage(reply.Stage)) {
+		if reply != nil && reply.Held && placement.Yields(self, key, placement.RepairStage(reply.Stage)) {
 			return true
 		}
 	}
 	return false
 }
 
-func (k *Keeper) answerRoll(_ context.Context, _ rpc.Contact, id shelf.ID) (reply rpc.Rolled, err error) {
+func (k *Keeper) answerRoll(_ context.Context, _ rpc.Contact, id store.ID) (reply rpc.Rolled, err error) {
 	if reply.Held = k.pledge.Vouches(k.store, id); !reply.Held {
 		k.publish(true)
 	}
 	// The stage is read first: a repair hints at its copies before it ends.
-	k.note(func(a *agenda.Agenda) { reply.Stage = uint8(a.Stage(id)) })
+	k.note(func(a *placement.RepairQueue) { reply.Stage = uint8(a.Stage(id)) })
 	_, known := k.locate(catalogue.Shelf{ID: id, Size: k.store.Size(id)})
 	for _, h := range known[0].Halves[:min(len(known[0].Halves), rpc.MaxRolled)] {
 		reply.Halves = append(reply.Halves, rpc.HalfAt{Keeper: h.Key, Kind: h.Kind})
 	}
-	present := place.Only(known[0].Holders, k.Policy(false).Present)
+	present := placement.Only(known[0].Holders, k.Policy(false).Present)
 	for _, other := range present[:min(len(present), rpc.MaxRolled)] {
 		reply.Holders = append(reply.Holders, other.Key)
 	}

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -33,7 +33,7 @@ type self struct {
 	open, tested bool
 	born, woke   time.Duration // in node time; born is before zero after a restart
 
-	record  *roster.Record
+	record  *membership.Record
 	signed  time.Duration
 	changes uint64 // of the store, at that time
 }
@@ -50,7 +50,7 @@ func (s *self) recall(node *gossip.Node, alwaysOn bool) {
 		}
 	}
 	if alwaysOn {
-		s.woke = -place.SteadyUptime
+		s.woke = -placement.SteadyUptime
 	}
 }
 
@@ -82,7 +82,7 @@ func (k *Keeper) publish(urgent bool) {
 		return
 	}
 	now, changes := k.Now(), k.store.Changes()
-	me := place.Keeper{
+	me := placement.Keeper{
 		Addr: s.addr, Machine: k.Machine, Open: s.open, Viewing: k.pledge.chunks.flowing(k.Env.Now(), now),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.born, Uptime: now - s.woke,
 	}
@@ -106,7 +106,7 @@ func (k *Keeper) publish(urgent bool) {
 			return
 		}
 	}
-	var shorts []shelf.Short
+	var shorts []store.Short
 	for _, id := range k.pledge.Claims(k.store) {
 		if h, ok := k.guard.Half(id); ok {
 			id = h.Alias()
@@ -114,7 +114,7 @@ func (k *Keeper) publish(urgent bool) {
 		shorts = append(shorts, id.Short())
 	}
 	slices.Sort(shorts)
-	s.record, s.signed, s.changes = roster.Sign(k.Key, k.Endpoint.Broadcast, version, me, shorts), now, changes
+	s.record, s.signed, s.changes = membership.Sign(k.Key, k.Endpoint.Broadcast, version, me, shorts), now, changes
 	k.Publish(s.record)
 }
 

@@ -5,10 +5,9 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/keeper/agenda"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -19,13 +18,13 @@ const (
 )
 
 // listed reports whether this keeper has a shelf's entry.
-func (k *Keeper) listed(id shelf.ID) bool {
+func (k *Keeper) listed(id store.ID) bool {
 	listed, _ := k.Catalogue.Lists(id.Short())
 	return listed
 }
 
 // note changes the agenda.
-func (k *Keeper) note(change func(*agenda.Agenda)) {
+func (k *Keeper) note(change func(*placement.RepairQueue)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	change(&k.agenda)
@@ -78,30 +77,30 @@ func (k *Keeper) tend(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) work(ctx context.Context, j agenda.Job) {
+func (k *Keeper) work(ctx context.Context, j placement.RepairJob) {
 	var wanted, done bool
-	if k.note(func(a *agenda.Agenda) { wanted = a.Begin(j) }); !wanted {
+	if k.note(func(a *placement.RepairQueue) { wanted = a.Begin(j) }); !wanted {
 		return
 	}
 	switch j.Kind {
-	case agenda.Mend:
+	case placement.Mend:
 		done = k.mend(ctx, j.ID)
-	case agenda.Repair:
+	case placement.Repair:
 		done = k.repair(ctx, j)
-	case agenda.HandOver:
+	case placement.HandOver:
 		done = k.handOver(ctx, j.ID, false)
 		k.stuck.Store(!done)
-	case agenda.Shed:
+	case placement.Shed:
 		done = k.shed(ctx, j.ID)
-	case agenda.Cover:
+	case placement.Cover:
 		done = k.cover(ctx, j.ID)
-	case agenda.Restore:
+	case placement.Restore:
 		done = k.restore(ctx, j.ID)
-	case agenda.Forget, agenda.Evict:
+	case placement.Forget, placement.Evict:
 		done = k.handOver(ctx, j.ID, false)
 	}
 	now, pace := k.Now(), k.pace()
-	k.note(func(a *agenda.Agenda) { a.End(now, pace, j.ID, done) })
+	k.note(func(a *placement.RepairQueue) { a.End(now, pace, j.ID, done) })
 }
 
 // excess is the bytes that must go, because the keeper is retiring, its pledge
@@ -113,20 +112,20 @@ func (k *Keeper) excess() int64 {
 	return k.headroom()/2 - k.room()
 }
 
-func (k *Keeper) pace() agenda.Pace {
+func (k *Keeper) pace() placement.RepairPace {
 	sound, _ := k.store.Count()
-	return agenda.Pace{
+	return placement.RepairPace{
 		Tick: k.Ticks(1), Base: k.Tick, Settle: k.Ticks(gossip.SettleTicks), Publish: k.Ticks(gossip.PublishTicks(sound)), Keepers: k.Roster.Len(),
 	}
 }
 
 // survey returns the jobs that are due.
-func (k *Keeper) survey() (jobs []agenda.Job) {
+func (k *Keeper) survey() (jobs []placement.RepairJob) {
 	if !k.Synced() {
 		return nil
 	}
 	now, held := k.Now(), k.store.Held()
-	scene := agenda.Scene{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]agenda.Shelf, len(held))}
+	scene := placement.RepairInput{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]placement.HeldShelf, len(held))}
 	wholes := make([]catalogue.Shelf, len(held))
 	var listedBytes int64
 	for i, id := range held {
@@ -141,7 +140,7 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 		}
 	}
 	k.listedBytes.Store(listedBytes)
-	var known []place.Shelf
+	var known []placement.Shelf
 	scene.Present, known = k.locate(wholes...)
 	for i := range known {
 		scene.Sound[i].Whole = known[i]
@@ -151,6 +150,6 @@ func (k *Keeper) survey() (jobs []agenda.Job) {
 	}
 	needs, pace := scene.Needs(), k.pace()
 	k.unlisted.Store(int64(scene.Unlisted()))
-	k.note(func(a *agenda.Agenda) { jobs = a.Due(now, pace, needs) })
+	k.note(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
 	return jobs
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
+	"umbra/internal/base/disk"
 	"umbra/internal/stream/chunk"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 // checkpointer signs this run's checkpoints. They name only entries that have

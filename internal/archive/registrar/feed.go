@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/disk/writeback"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
 )
 

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
 )
 
 // An origin that has lost its disk has also lost its revocations. So it honours
@@ -105,7 +105,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 			}
 		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
-		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(place.Distinct(r.possibleWitnesses(read))) < place.Quorum {
+		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.possibleWitnesses(read))) < placement.Quorum {
 			r.recovering.Store(false)
 			// The mark stays unless the history is on the disk. Then the next start only reads the keepers again.
 			if r.stream.spool.fs.Flush() {
@@ -118,7 +118,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 // possibleWitnesses are the unread keepers that may hold a revocation which is
 // missing here. It was made after the last checkpoint that is here whole, so
 // keepers that had left before then were not told.
-func (r *Registrar) possibleWitnesses(read map[seal.Key]bool) []*place.Keeper {
+func (r *Registrar) possibleWitnesses(read map[seal.Key]bool) []*placement.Keeper {
 	keepers, _ := r.Roster.View(r.Now(), nil)
 	var earlier []catalogue.Checkpoint
 	for _, c := range r.Checkpoints.All() {
@@ -130,5 +130,5 @@ func (r *Registrar) possibleWitnesses(read map[seal.Key]bool) []*place.Keeper {
 	leftBefore := func(silence time.Duration) bool {
 		return asOf != nil && silence-r.Policy(false).Absent > max(r.Now(), r.Env.Wall().Sub(*asOf))
 	}
-	return place.Only(keepers, func(k *place.Keeper) bool { return k.Open && !read[k.Key] && !leftBefore(k.Silence) })
+	return placement.Only(keepers, func(k *placement.Keeper) bool { return k.Open && !read[k.Key] && !leftBefore(k.Silence) })
 }

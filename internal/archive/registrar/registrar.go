@@ -16,13 +16,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/deposit"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -40,7 +39,7 @@ const (
 // shelf, at least three keepers on different hosts.
 type Archived struct {
 	Entry   *catalogue.Entry
-	Holders [][]*place.Keeper
+	Holders [][]*placement.Keeper
 }
 
 // Registrar is safe for concurrent use.
@@ -50,7 +49,7 @@ type Registrar struct {
 	// ack that arrives shows that strangers, and thus fetchers, can reach its sender.
 	asker      *rpc.Endpoint
 	closeAsker func()
-	spreader   *spread.Spreader
+	spreader   *client.Uploader
 	archived   func(Archived)
 	stream     *stream
 
@@ -78,7 +77,7 @@ func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Arch
 	if err != nil {
 		return nil, err
 	}
-	r := &Registrar{Node: node, archived: archived, spreader: spread.New(node.Endpoint, nil, restTicks*cfg.Tick)}
+	r := &Registrar{Node: node, archived: archived, spreader: client.NewUploader(node.Endpoint, nil, restTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
 	r.relay.turn = make(chan struct{}, 1)
@@ -105,31 +104,31 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
-func (r *Registrar) Depositor(patience time.Duration) *deposit.Depositor {
-	return &deposit.Depositor{Spreader: r.spreader, Index: notHere{r.Node}, Register: r.register, Pause: r.Tick / 3, Patience: patience}
+func (r *Registrar) Depositor(patience time.Duration) *client.Depositor {
+	return &client.Depositor{Spreader: r.spreader, Index: notHere{r.Node}, Register: r.register, Pause: r.Tick / 3, Patience: patience}
 }
 
 // notHere is the origin's index without the keepers on its own machine.
 type notHere struct{ *gossip.Node }
 
-func (n notHere) Locate(ctx context.Context, ids []shelf.Short, sample int) ([]*place.Keeper, [][]*place.Keeper, error) {
+func (n notHere) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := n.Node.Locate(ctx, ids, sample)
-	return place.Only(present, func(k *place.Keeper) bool { return k.Machine != n.Machine }), holders, err
+	return placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != n.Machine }), holders, err
 }
 
 // witness checks an ack, and returns its sender if that counts as a host. The
 // address is the one at which it answered, not one that anybody claimed.
-func (r *Registrar) witness(from rpc.Contact, ack rpc.Ack) (shelf.ID, *place.Keeper) {
+func (r *Registrar) witness(from rpc.Contact, ack rpc.Ack) (store.ID, *placement.Keeper) {
 	id, machine, err := ack.Open(from.Key, r.Self)
 	if err != nil || from.Key == r.Self || machine == r.Machine || !r.Network.Counts(from.Addr) || r.Roster.Distrusted(r.Now(), from.Key) {
 		return id, nil
 	}
-	return id, &place.Keeper{Key: from.Key, Addr: from.Addr, Machine: machine}
+	return id, &placement.Keeper{Key: from.Key, Addr: from.Addr, Machine: machine}
 }
 
 // collect asks the holders that an entry names for their acks.
-func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*place.Keeper {
-	asks := map[rpc.Contact][]shelf.ID{}
+func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placement.Keeper {
+	asks := map[rpc.Contact][]store.ID{}
 	var asked []rpc.Contact
 	for _, s := range e.Shelves {
 		for _, h := range s.Holders {
@@ -141,9 +140,9 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*place.
 	}
 	type claim struct {
 		from rpc.Contact
-		id   shelf.ID
+		id   store.ID
 	}
-	acked := map[claim]*place.Keeper{}
+	acked := map[claim]*placement.Keeper{}
 	var mu sync.Mutex
 	group := task.NewGroup(ctx)
 	group.SetLimit(maxAsking)
@@ -160,14 +159,14 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*place.
 		})
 	}
 	group.Wait()
-	holders := make([][]*place.Keeper, len(e.Shelves))
+	holders := make([][]*placement.Keeper, len(e.Shelves))
 	for i, s := range e.Shelves {
 		for _, h := range s.Holders {
 			if k := acked[claim{rpc.Contact{Key: h.Key, Addr: h.Addr}, s.ID}]; k != nil {
 				holders[i] = append(holders[i], k)
 			}
 		}
-		holders[i] = place.Distinct(holders[i])
+		holders[i] = placement.Distinct(holders[i])
 	}
 	return holders
 }
@@ -198,18 +197,18 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 	return reply, nil
 }
 
-func quorate(holders [][]*place.Keeper) bool {
-	return !slices.ContainsFunc(holders, func(keepers []*place.Keeper) bool { return len(keepers) < place.Quorum })
+func quorate(holders [][]*placement.Keeper) bool {
+	return !slices.ContainsFunc(holders, func(keepers []*placement.Keeper) bool { return len(keepers) < placement.Quorum })
 }
 
-func asHolders(keepers []*place.Keeper) (holders []catalogue.Holder) {
+func asHolders(keepers []*placement.Keeper) (holders []catalogue.Holder) {
 	for _, k := range keepers[:min(len(keepers), catalogue.MaxHolders)] {
 		holders = append(holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
 	}
 	return holders
 }
 
-func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*place.Keeper) {
+func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*placement.Keeper) {
 	r.checkpointer.sign(signed.Position())
 	r.unannounced.remove(signed.Position())
 	r.archived(Archived{e, holders})

@@ -7,9 +7,9 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 // relay makes a heap of entries cross the origin's uplink once. A holder needs
@@ -59,8 +59,8 @@ func (r *Registrar) unsent(last catalogue.Position) bool {
 
 // replicateEntry sends an entry to the holders of all its shelves, once to
 // each keeper. It returns, for each shelf, the holders that now have it durably.
-func (r *Registrar) replicateEntry(ctx context.Context, holders [][]*place.Keeper, entry catalogue.Signed) [][]*place.Keeper {
-	var keepers []*place.Keeper
+func (r *Registrar) replicateEntry(ctx context.Context, holders [][]*placement.Keeper, entry catalogue.Signed) [][]*placement.Keeper {
+	var keepers []*placement.Keeper
 	hasEntry := map[rpc.Contact]bool{}
 	for _, k := range slices.Concat(holders...) {
 		if _, seen := hasEntry[rpc.To(k)]; !seen {
@@ -70,15 +70,15 @@ func (r *Registrar) replicateEntry(ctx context.Context, holders [][]*place.Keepe
 	for _, k := range r.lodgeFiles(ctx, keepers, entry) {
 		hasEntry[rpc.To(k)] = true
 	}
-	counted := make([][]*place.Keeper, len(holders))
+	counted := make([][]*placement.Keeper, len(holders))
 	for i := range holders {
-		counted[i] = place.Only(holders[i], func(k *place.Keeper) bool { return hasEntry[rpc.To(k)] })
+		counted[i] = placement.Only(holders[i], func(k *placement.Keeper) bool { return hasEntry[rpc.To(k)] })
 	}
 	return counted
 }
 
 // lodgeFiles returns those of the keepers on which the entry is now durable.
-func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*place.Keeper, entry catalogue.Signed) []*place.Keeper {
+func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*placement.Keeper, entry catalogue.Signed) []*placement.Keeper {
 	at := entry.Position()
 	lodge := func(to rpc.Contact) error {
 		return r.Lodge(ctx, to, entry, gossip.Courier{Small: r.asker, Ahead: func(has uint32) *rpc.Contact {
@@ -113,5 +113,5 @@ func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*place.Keeper, ent
 		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(keepers, func(k *place.Keeper) bool { return k == nil })
+	return slices.DeleteFunc(keepers, func(k *placement.Keeper) bool { return k == nil })
 }

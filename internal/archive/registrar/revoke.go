@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 )
 
 // maxTold keepers get a revocation at once. The rest have it by gossip.
@@ -17,13 +17,13 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if err := catalogue.CheckTelescope(telescope); err != nil {
 		return err
 	}
-	signed, err := r.sign(catalogue.Revocation(telescope), make([][]*place.Keeper, 1))
+	signed, err := r.sign(catalogue.Revocation(telescope), make([][]*placement.Keeper, 1))
 	if err != nil {
 		return err
 	}
 	present, _ := r.View(nil)
-	present = place.Distinct(present[:min(len(present), 4*maxTold)])
-	if len(present) < place.Quorum || len(r.lodgeFiles(ctx, present[:min(len(present), maxTold)], signed)) < place.Quorum {
+	present = placement.Distinct(present[:min(len(present), 4*maxTold)])
+	if len(present) < placement.Quorum || len(r.lodgeFiles(ctx, present[:min(len(present), maxTold)], signed)) < placement.Quorum {
 		return errors.New("the origin now refuses the station, but fewer than three keepers could be told; they learn it when they next hear from the origin")
 	}
 	r.checkpointer.sign(signed.Position())

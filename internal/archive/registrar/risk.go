@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // maxRisksNamed bounds the catalogue's reads in a survey, and the size of /status.
@@ -22,7 +22,7 @@ type Risk struct {
 }
 
 // nameRisks describes the worst of the shelves, which are listed by their number of hosts.
-func (r *Registrar) nameRisks(byHosts [][]shelf.Short) (risks []Risk) {
+func (r *Registrar) nameRisks(byHosts [][]store.Short) (risks []Risk) {
 	for hosts, ids := range byHosts {
 		for _, id := range ids[:min(len(ids), maxRisksNamed-len(risks))] {
 			if _, entry := r.Catalogue.FindShort(id); entry != nil {

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
 	"umbra/internal/stream/chunk"
 )
 
@@ -28,7 +28,7 @@ func (s *stream) salvage(ctx context.Context) {
 	answered := map[seal.Key]bool{}
 	for tick := 1; tick <= salvageTicks && task.Sleep(ctx, s.Tick); tick++ {
 		present, _ := s.View(nil)
-		keepers := place.Only(present, func(k *place.Keeper) bool { return k.Open && !answered[k.Key] })
+		keepers := placement.Only(present, func(k *placement.Keeper) bool { return k.Open && !answered[k.Key] })
 		keepers = keepers[:min(len(keepers), salvagersAtOnce, maxSalvagers-len(answered))]
 		offers, failures := make([][]rpc.Remembered, len(keepers)), make([]error, len(keepers))
 		group := task.NewGroup(ctx)

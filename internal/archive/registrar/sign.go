@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/store"
 )
 
 // signer is the part of a Registrar that gives each entry its position in a log.
@@ -21,7 +21,7 @@ type signer struct {
 
 // sign returns the entry for these files. It is in the origin's own catalogue, but only
 // keepers make it durable: the origin's disk may take it later, or never.
-func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalogue.Signed, error) {
+func (r *Registrar) sign(e *catalogue.Entry, holders [][]*placement.Keeper) (catalogue.Signed, error) {
 	if err := r.versions.assign(r.Catalogue, e, r.Env.Wall()); err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (r *Registrar) sign(e *catalogue.Entry, holders [][]*place.Keeper) (catalog
 	// If this fails the entry has reached nobody, so its position is still free.
 	added, err := r.Catalogue.Append([]catalogue.Signed{signed})
 	if err != nil || len(added) == 0 {
-		return nil, fmt.Errorf("%w: %v", shelf.ErrDisk, err)
+		return nil, fmt.Errorf("%w: %v", store.ErrDisk, err)
 	}
 	next.Index++
 	return signed, nil

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/disk/writeback"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
@@ -106,7 +106,7 @@ func chunkName(file string) string { return strings.TrimSuffix(file, disk.TempSu
 // put stores a chunk, in memory until the disk takes it. It waits as writeback.FS.Put does.
 func (s *spool) put(item *spooled, wait time.Duration) error {
 	if waiting, _ := s.count(); waiting >= maxSpooled {
-		return shelf.ErrFull
+		return store.ErrFull
 	}
 	return s.fs.Put(spoolPath(item.File.Name), append([]byte(spoolMagic), seal.Encode(item)...), wait)
 }

@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/disk/crashfs"
-	"umbra/internal/archive/disk/writeback"
 	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
 )
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -103,9 +103,9 @@ func (r *Registrar) watch(ctx context.Context) {
 			s.PledgedBytes, s.FreeBytes = s.PledgedBytes+min(k.Quota, 1<<50), s.FreeBytes+min(k.Free, 1<<50)
 		}
 		policy := r.Policy(false)
-		byHosts := make([][]shelf.Short, place.Quorum)
+		byHosts := make([][]store.Short, placement.Quorum)
 		for i, claimants := range holders {
-			if hosts := len(place.Distinct(place.Only(claimants, policy.Present))); hosts < place.Quorum {
+			if hosts := len(placement.Distinct(placement.Only(claimants, policy.Present))); hosts < placement.Quorum {
 				s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])
 			}
 		}

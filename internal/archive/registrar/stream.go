@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/deposit"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/spread"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -34,7 +33,7 @@ type stream struct {
 	spool *spool
 
 	mu        sync.Mutex
-	committee place.Committee
+	committee placement.Committee
 }
 
 func newStream(r *Registrar, feed *Feed) *stream {
@@ -80,19 +79,19 @@ func (s *stream) live(ctx context.Context, c fed) {
 // ask has the committee store a chunk, and reports whether that archived it.
 func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool {
 	present, _ := s.View(nil)
-	present = place.Only(present, func(k *place.Keeper) bool { return k.Machine != s.Machine })
+	present = placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != s.Machine })
 	s.mu.Lock()
 	members := s.committee.Next(present, item.File.Size, s.Env.Rand())
 	s.mu.Unlock()
 
 	ctx, cancel := task.WithTimeout(ctx, livePatience)
 	defer cancel()
-	t := &tally{stream: s, item: item, manifest: shelf.Describe(item.Data), decided: make(chan struct{}), pending: len(members)}
+	t := &tally{stream: s, item: item, manifest: store.Describe(item.Data), decided: make(chan struct{}), pending: len(members)}
 	group := task.NewGroup(ctx)
 	for _, k := range members {
 		group.Go(func() {
 			err := t.member(ctx, rpc.To(k), ref)
-			if errors.Is(err, spread.ErrProof) {
+			if errors.Is(err, client.ErrProof) {
 				s.Log.Warn("a keeper acknowledged a chunk that it cannot show; its acks no longer count", "peer", k.Key)
 				s.Roster.Distrust(s.Now(), k.Key)
 			}
@@ -112,12 +111,12 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool 
 type tally struct {
 	*stream
 	item     *spooled
-	manifest shelf.Manifest
+	manifest store.Manifest
 	decided  chan struct{} // closed once signed is set, or never will be
 
 	mu            sync.Mutex
 	pending       int // members that have not answered the first round
-	acked, lodged []*place.Keeper
+	acked, lodged []*placement.Keeper
 	entry         *catalogue.Entry
 	signed        catalogue.Signed
 	archived      bool
@@ -137,7 +136,7 @@ func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) er
 	t.answered(k)
 	// The proof travels beside the entry, so it costs no time.
 	proved := make(chan error, 1)
-	task.Go(ctx, func() { proved <- spread.Audit(ctx, t.asker, to, t.manifest, spread.Bytes(t.item.Data)) })
+	task.Go(ctx, func() { proved <- client.Audit(ctx, t.asker, to, t.manifest, client.BytesSource(t.item.Data)) })
 	if task.Take(ctx, t.decided); t.signed == nil {
 		return task.Take(ctx, proved)
 	}
@@ -147,15 +146,15 @@ func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) er
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lodged = append(t.lodged, k)
-	if hosts := place.Distinct(t.lodged); !t.archived && len(hosts) >= place.Quorum {
+	if hosts := placement.Distinct(t.lodged); !t.archived && len(hosts) >= placement.Quorum {
 		t.archived = true
-		t.announce(t.signed, t.entry, [][]*place.Keeper{hosts})
+		t.announce(t.signed, t.entry, [][]*placement.Keeper{hosts})
 	}
 	return nil
 }
 
 // answered signs the entry at the ack that makes a quorum.
-func (t *tally) answered(k *place.Keeper) {
+func (t *tally) answered(k *placement.Keeper) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.pending--; k != nil {
@@ -164,13 +163,13 @@ func (t *tally) answered(k *place.Keeper) {
 	if t.entry != nil {
 		return
 	}
-	if hosts := place.Distinct(t.acked); len(hosts) >= place.Quorum {
+	if hosts := placement.Distinct(t.acked); len(hosts) >= placement.Quorum {
 		t.entry = &catalogue.Entry{
 			Telescope: catalogue.Stream, Files: []catalogue.File{t.item.File},
 			Shelves: []catalogue.Shelf{{ID: t.manifest.ID(), Size: t.manifest.Size()}},
 		}
 		var err error
-		if t.signed, err = t.sign(t.entry, [][]*place.Keeper{hosts}); err != nil {
+		if t.signed, err = t.sign(t.entry, [][]*placement.Keeper{hosts}); err != nil {
 			t.Log.Error("the catalogue cannot be written", "err", err)
 		}
 		close(t.decided)
@@ -213,22 +212,22 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 		return "", false
 	}
 	present, _ := s.View(nil)
-	roomy := place.Only(present, func(k *place.Keeper) bool { return k.Free > 0 && k.Machine != s.Machine })
-	if len(place.Distinct(roomy[:min(len(roomy), 64)])) < place.Quorum {
+	roomy := placement.Only(present, func(k *placement.Keeper) bool { return k.Free > 0 && k.Machine != s.Machine })
+	if len(placement.Distinct(roomy[:min(len(roomy), 64)])) < placement.Quorum {
 		return "", false
 	}
 	return s.spool.next()
 }
 
-func (s *stream) deposit(ctx context.Context, depositor *deposit.Depositor, file string) error {
+func (s *stream) deposit(ctx context.Context, depositor *client.Depositor, file string) error {
 	item, err := s.spool.read(file)
 	if err != nil {
 		return err
 	}
-	load := &deposit.Load{Manifest: shelf.Describe(item.Data), Read: spread.Bytes(item.Data)}
+	load := &client.Batch{Manifest: store.Describe(item.Data), Read: client.BytesSource(item.Data)}
 	if err := depositor.Place(ctx, load); err != nil {
 		return err
 	}
-	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*deposit.Load{load})
+	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*client.Batch{load})
 	return err
 }

@@ -1,7 +1,7 @@
 package registrar
 
 import (
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 )
 
 const (
@@ -20,8 +20,8 @@ type Takers struct {
 	Unreachable int `json:"unreachable"` // accept no connection from strangers
 }
 
-func (r *Registrar) countTakers(present []*place.Keeper) (t Takers) {
-	var able []*place.Keeper
+func (r *Registrar) countTakers(present []*placement.Keeper) (t Takers) {
+	var able []*placement.Keeper
 	for _, k := range present {
 		switch {
 		case k.Machine == r.Machine:
@@ -35,7 +35,7 @@ func (r *Registrar) countTakers(present []*place.Keeper) (t Takers) {
 		}
 	}
 	compared := able[:min(len(able), maxCompared)]
-	shared := len(compared) - len(place.Distinct(compared))
+	shared := len(compared) - len(placement.Distinct(compared))
 	t.Hosts, t.SameHost = len(able)-shared, t.SameHost+shared
 	return t
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/disk"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 )
 
 func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
@@ -20,7 +20,7 @@ func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
 	}
 	now, run := time.Now(), uint64(0)
 	add := func(content byte, after int64) int64 { // each call is a new run of the origin, a day earlier than the last
-		e := &catalogue.Entry{Telescope: "east", Added: after, Shelves: []catalogue.Shelf{{ID: shelf.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
+		e := &catalogue.Entry{Telescope: "east", Added: after, Shelves: []catalogue.Shelf{{ID: store.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
 		now, run = now.AddDate(0, 0, -1), run+1
 		if err := new(versions).assign(c, e, now); err != nil {
 			t.Fatal(err)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 const (

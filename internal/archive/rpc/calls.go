@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 	tiny       = 1 << 10
 	headsBytes = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
 	pageLimit  = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
-	newsLimit  = PageBytes + 2*roster.MaxRecordBytes + roster.MaxDigestBytes + headsBytes + 64<<10
+	newsLimit  = PageBytes + 2*membership.MaxRecordBytes + membership.MaxDigestBytes + headsBytes + 64<<10
 	prompt     = 10 * time.Second
 	patient    = 40 * time.Second
 )
@@ -37,27 +36,27 @@ var (
 
 	// Keepers answer these, for anybody.
 	Lodge    = Method[Lodging, uint32]{5, pageLimit, tiny, 16, 2 * prompt, 0}
-	Manifest = Method[shelf.ID, []byte]{6, tiny, shelf.MaxManifestBytes + tiny, 16, prompt, 0}
+	Manifest = Method[store.ID, []byte]{6, tiny, store.MaxManifestBytes + tiny, 16, prompt, 0}
 	Get      = Method[PieceRef, Flow]{7, tiny, pieceFrameBytes, 16, patient, 1}
 	Prove    = Method[Challenge, [32]byte]{8, tiny, tiny, 4, prompt, 0}
-	Held     = Method[[]shelf.ID, Holding]{9, MaxShelves*34 + tiny, MaxShelves + tiny, 4, prompt, 0}
-	Scrub    = Method[shelf.ID, None]{10, tiny, tiny, 1, 3 * patient, 0}
+	Held     = Method[[]store.ID, Holding]{9, MaxShelves*34 + tiny, MaxShelves + tiny, 4, prompt, 0}
+	Scrub    = Method[store.ID, None]{10, tiny, tiny, 1, 3 * patient, 0}
 
 	// A shelf is stored by Begin, then Put or Pull for each piece, then Seal.
-	Begin = Method[Beginning, []bool]{11, shelf.MaxManifestBytes + tiny, tiny, 8, prompt, 0}
+	Begin = Method[Beginning, []bool]{11, store.MaxManifestBytes + tiny, tiny, 8, prompt, 0}
 	Put   = Method[Flow, None]{12, pieceFrameBytes, tiny, 16, patient, 1}
 	Pull  = Method[Pulling, None]{13, tiny, tiny, 32, 2 * patient, 0}
-	Seal  = Method[shelf.ID, None]{14, tiny, tiny, 16, 2 * patient, 0}
+	Seal  = Method[store.ID, None]{14, tiny, tiny, 16, 2 * patient, 0}
 
 	// Supply is Get for a keeper that was told to Pull. It has its own slots and
 	// a long queue, so that a crowd of fetchers cannot stop new copies.
 	Supply = Method[PieceRef, Flow]{40, tiny, pieceFrameBytes, 16, patient, 1}
 
 	// A keeper fetches a listed shelf and keeps a half of it, when another keeper asks.
-	Halve = Method[half.Ref, None]{30, tiny, tiny, 4, 15 * time.Minute, 0}
+	Halve = Method[store.HalfRef, None]{30, tiny, tiny, 4, 15 * time.Minute, 0}
 
 	// Keepers answer these for the origin.
-	Vouch     = Method[[]shelf.ID, []Ack]{15, MaxShelves*34 + tiny, MaxShelves * 128, 8, prompt, 0}
+	Vouch     = Method[[]store.ID, []Ack]{15, MaxShelves*34 + tiny, MaxShelves * 128, 8, prompt, 0}
 	KeepChunk = Method[ChunkRef, Ack]{16, tiny, tiny, 16, prompt, 0}
 
 	// The origin answers this for stations.
@@ -82,7 +81,7 @@ type Gossiping struct {
 // Gossiped is what the caller lacked.
 type Gossiped struct {
 	_           struct{} `cbor:",toarray"`
-	News        []roster.News
+	News        []membership.News
 	Digest      []byte
 	Heads       catalogue.Heads
 	Checkpoints []catalogue.SignedCheckpoint
@@ -118,14 +117,14 @@ type Standing struct {
 // Locating asks who holds some shelves, given in rising order.
 type Locating struct {
 	_       struct{} `cbor:",toarray"`
-	Shelves []shelf.Short
+	Shelves []store.Short
 	Sample  int // how many present keepers to name besides
 }
 
 // Located is hearsay: only asking a keeper shows what it has.
 type Located struct {
 	_       struct{} `cbor:",toarray"`
-	Keepers []place.Keeper
+	Keepers []placement.Keeper
 	Sampled int        // the first so many are the sample
 	Holders [][]uint16 // for each shelf, places in Keepers
 }
@@ -150,14 +149,14 @@ type Lodging struct {
 // PieceRef names a piece.
 type PieceRef struct {
 	_     struct{} `cbor:",toarray"`
-	Shelf shelf.ID
+	Shelf store.ID
 	Index int
 }
 
 // Holding says which of the shelves asked about a keeper has.
 type Holding struct {
 	_       struct{} `cbor:",toarray"`
-	Machine place.Machine
+	Machine placement.Machine
 	Shelves []bool
 }
 
@@ -210,15 +209,15 @@ type Registered struct {
 type Ack []byte
 
 // Ack signs. The shelf must be durable.
-func (e *Endpoint) Ack(id shelf.ID, machine place.Machine) Ack {
+func (e *Endpoint) Ack(id store.ID, machine placement.Machine) Ack {
 	return seal.Ack.Sign(e.Key, e.Broadcast, append(id[:], machine[:]...))
 }
 
 // Open checks that the keeper signed the ack.
-func (a Ack) Open(keeper, broadcast seal.Key) (id shelf.ID, machine place.Machine, err error) {
+func (a Ack) Open(keeper, broadcast seal.Key) (id store.ID, machine placement.Machine, err error) {
 	body, err := seal.Ack.Open(keeper, broadcast, a)
 	if err != nil || len(body) != len(id)+len(machine) {
 		return id, machine, seal.ErrForged
 	}
-	return shelf.ID(body), place.Machine(body[len(id):]), nil
+	return store.ID(body), placement.Machine(body[len(id):]), nil
 }

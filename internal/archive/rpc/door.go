@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/placement"
+	"umbra/internal/base/task"
 )
 
 const maxInbound, maxInboundPerHost = 192, 64
@@ -47,7 +47,7 @@ func (v *visitor) flag() byte {
 }
 
 func (d *door) enter(ctx context.Context, from netip.AddrPort) (context.Context, error) {
-	host, _ := place.Network(from.Addr())
+	host, _ := placement.Network(from.Addr())
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 // Contact is where a peer is. A zero Key accepts whoever answers.
@@ -23,7 +23,7 @@ type Contact struct {
 }
 
 // To is a keeper's contact.
-func To(k *place.Keeper) Contact { return Contact{Key: k.Key, Addr: k.Addr} }
+func To(k *placement.Keeper) Contact { return Contact{Key: k.Key, Addr: k.Addr} }
 
 // Config says who an endpoint is, and whom it may call.
 type Config struct {

@@ -11,8 +11,8 @@ import (
 	"unicode"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 // A frame is a kind, a 32-bit length and that many bytes. A request's kind is
@@ -31,14 +31,14 @@ var (
 	ErrRefused     = errors.New("refused")
 	// ErrSource is a keeper's report that another did not give it a piece.
 	ErrSource = errors.New("the other holder did not deliver")
-	ErrBusy   = shelf.ErrBusy
+	ErrBusy   = store.ErrBusy
 
 	errOther    = errors.New("failed")
 	errTooLarge = errors.New("the message is too large")
 )
 
 // travelling are the errors that keep their identity on the wire, from 1 on.
-var travelling = []error{errOther, ErrRefused, ErrSource, ErrBusy, shelf.ErrNotHeld, shelf.ErrFull, shelf.ErrDisk, shelf.ErrDamaged}
+var travelling = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged}
 
 // remoteError is a peer's own answer, as against a failure to get one.
 type remoteError struct {
@@ -109,7 +109,7 @@ type strided struct {
 }
 
 func (w strided) Write(p []byte) (int, error) {
-	for stride := range slices.Chunk(p, shelf.StrideBytes) {
+	for stride := range slices.Chunk(p, store.StrideBytes) {
 		w.s.SetWriteDeadline(w.env.Now().Add(stridePatience))
 		if _, err := w.s.Write(stride); err != nil {
 			return 0, err
@@ -133,7 +133,7 @@ func writeMessage(env task.Env, s stream, kind byte, message any) error {
 	if err := writeFrame(env, s, kind, binary.BigEndian.AppendUint32(f.Shelf[:], uint32(f.Index)), f.Length); err != nil {
 		return err
 	}
-	n, err := shelf.Copy(strided{env, s}, f.Bytes)
+	n, err := store.Copy(strided{env, s}, f.Bytes)
 	if err == nil && n != int64(f.Length) {
 		err = io.ErrUnexpectedEOF
 	}
@@ -161,7 +161,7 @@ func (b *body) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	b.s.SetReadDeadline(b.env.Now().Add(stridePatience))
-	n, err := io.ReadFull(b.s, p[:min(int64(len(p)), shelf.StrideBytes, b.left)])
+	n, err := io.ReadFull(b.s, p[:min(int64(len(p)), store.StrideBytes, b.left)])
 	if b.left -= int64(n); b.left == 0 {
 		b.s.Read(make([]byte, 1))
 	} else if err == io.EOF {
@@ -187,9 +187,9 @@ func readMessage(r io.Reader, length int64, message any) error {
 		return seal.Decode(all, message)
 	}
 	if length < int64(pieceHeadBytes) || length > int64(pieceFrameBytes) {
-		return shelf.ErrDamaged
+		return store.ErrDamaged
 	}
 	head, err := readAll(r, int64(pieceHeadBytes))
-	*f = Flow{PieceRef{Shelf: shelf.ID(head), Index: int(int32(binary.BigEndian.Uint32(head[len(f.Shelf):])))}, int(length) - pieceHeadBytes, r}
+	*f = Flow{PieceRef{Shelf: store.ID(head), Index: int(int32(binary.BigEndian.Uint32(head[len(f.Shelf):])))}, int(length) - pieceHeadBytes, r}
 	return err
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 // Method is one kind of call, with its bounds.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/archive/place"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/placement"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/wire"
 )
@@ -120,7 +120,7 @@ func (n *Network) Loopback() net.IP {
 // and it would not go down with the origin.
 func (n *Network) Counts(addr netip.AddrPort) bool {
 	return n.Allowed(addr) && !slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool {
-		return place.SameNetwork(origin.Addr(), addr.Addr())
+		return placement.SameNetwork(origin.Addr(), addr.Addr())
 	})
 }
 
@@ -128,9 +128,9 @@ func (n *Network) Counts(addr netip.AddrPort) bool {
 const linkKeepers = 16
 
 // Link returns an archive link that names the first keepers, one to a host.
-func (n *Network) Link(keepers []*place.Keeper) invite.Link {
+func (n *Network) Link(keepers []*placement.Keeper) invite.Link {
 	link := invite.Link{Key: n.link.Key, Origins: n.link.Origins}
-	for _, k := range place.Distinct(keepers[:min(len(keepers), 4*linkKeepers)]) {
+	for _, k := range placement.Distinct(keepers[:min(len(keepers), 4*linkKeepers)]) {
 		link.Keepers = append(link.Keepers, invite.AddressOf(k.Addr))
 	}
 	for _, known := range n.link.Keepers {

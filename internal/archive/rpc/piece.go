@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // Flow is a piece of a shelf on the wire. Pieces are nearly all of the
@@ -18,22 +18,22 @@ type Flow struct {
 }
 
 const (
-	pieceHeadBytes  = len(shelf.ID{}) + 4
-	pieceFrameBytes = pieceHeadBytes + shelf.PieceBytes
+	pieceHeadBytes  = len(store.ID{}) + 4
+	pieceFrameBytes = pieceHeadBytes + store.PieceBytes
 )
 
 // Piece is a piece in memory, in a buffer that is used again.
 type Piece struct {
 	PieceRef
 	Data []byte
-	buf  *[shelf.PieceBytes]byte
+	buf  *[store.PieceBytes]byte
 }
 
-var buffers = sync.Pool{New: func() any { return new([shelf.PieceBytes]byte) }}
+var buffers = sync.Pool{New: func() any { return new([store.PieceBytes]byte) }}
 
 // ReadPiece has read fill a pooled buffer.
 func ReadPiece(ref PieceRef, read func(buf []byte) ([]byte, error)) (p Piece, err error) {
-	p = Piece{PieceRef: ref, buf: buffers.Get().(*[shelf.PieceBytes]byte)}
+	p = Piece{PieceRef: ref, buf: buffers.Get().(*[store.PieceBytes]byte)}
 	p.Data, err = read(p.buf[:])
 	return p, err
 }

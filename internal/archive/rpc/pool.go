@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 const (

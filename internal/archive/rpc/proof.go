@@ -3,22 +3,21 @@ package rpc
 import (
 	"crypto/sha256"
 
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // ProveAll has a keeper read its whole copy of a shelf and prove every piece.
 // The caller may delete its own copy on the strength of the answer.
-var ProveAll = Method[FullChallenge, FullProof]{47, tiny, shelf.MaxBytes/shelf.PieceBytes*(sha256.Size+2) + tiny, 8, patient, 0}
+var ProveAll = Method[FullChallenge, FullProof]{47, tiny, store.MaxBytes/store.PieceBytes*(sha256.Size+2) + tiny, 8, patient, 0}
 
 // FullChallenge asks for a shelf.Proof of each piece of a shelf.
 type FullChallenge struct {
 	_     struct{} `cbor:",toarray"`
-	Shelf shelf.ID
+	Shelf store.ID
 	Nonce [16]byte
 	// Half, if set, asks for the pieces of that half instead, which is all that
 	// a keeper of the half can check. A whole copy can answer, and so can the same half.
-	Half *half.Kind
+	Half *store.HalfKind
 }
 
 // FullProof comes from a keeper that has just found its copy sound, and is not giving it up.

@@ -16,7 +16,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/wire"
 )

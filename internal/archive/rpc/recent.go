@@ -3,7 +3,7 @@ package rpc
 import (
 	"crypto/ed25519"
 
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 	"umbra/internal/stream/chunk"
 )
 
@@ -18,5 +18,5 @@ var (
 type Remembered struct {
 	chunk.Header
 	Sig   [ed25519.SignatureSize]byte
-	Shelf shelf.ID
+	Shelf store.ID
 }

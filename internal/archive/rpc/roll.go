@@ -1,20 +1,19 @@
 package rpc
 
 import (
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/roster"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 )
 
 // MaxRolled is the most holders that a roll call names.
 const MaxRolled = 32
 
 // Roll asks a keeper about a shelf that the caller is about to repair.
-var Roll = Method[shelf.ID, Rolled]{20, tiny, MaxRolled*(34+36) + tiny, 16, prompt, 0}
+var Roll = Method[store.ID, Rolled]{20, tiny, MaxRolled*(34+36) + tiny, 16, prompt, 0}
 
 // Restate shows a keeper a record of its own. It answers with what it says now.
-var Restate = Method[[]byte, []byte]{22, roster.MaxRecordBytes + tiny, roster.MaxRecordBytes + tiny, 2, prompt, 0}
+var Restate = Method[[]byte, []byte]{22, membership.MaxRecordBytes + tiny, membership.MaxRecordBytes + tiny, 2, prompt, 0}
 
 // Rolled is a holder's own word on a shelf.
 type Rolled struct {
@@ -29,5 +28,5 @@ type Rolled struct {
 type HalfAt struct {
 	_      struct{} `cbor:",toarray"`
 	Keeper seal.Key
-	Kind   half.Kind
+	Kind   store.HalfKind
 }

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
-	"umbra/internal/archive/task"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 func endpoint(t *testing.T, broadcast seal.Key, mux *Mux) (*Endpoint, Contact) {
@@ -48,21 +48,21 @@ func endpoint(t *testing.T, broadcast seal.Key, mux *Mux) (*Endpoint, Contact) {
 
 func TestCallsReachOnlyTheNamedKeyAndBroadcast(t *testing.T) {
 	mux := NewMux()
-	Seal.Handle(mux, func(context.Context, Contact, shelf.ID) (None, error) {
-		return None{}, errors.Join(shelf.ErrDisk, errors.New("/home/private"))
+	Seal.Handle(mux, func(context.Context, Contact, store.ID) (None, error) {
+		return None{}, errors.Join(store.ErrDisk, errors.New("/home/private"))
 	})
 	Begin.Handle(mux, func(context.Context, Contact, Beginning) ([]bool, error) { return nil, nil })
 	_, server := endpoint(t, seal.Key{1}, mux)
 	client, _ := endpoint(t, seal.Key{1}, nil)
 	foreigner, _ := endpoint(t, seal.Key{2}, nil)
 
-	if _, err := Seal.Call(t.Context(), client, server, shelf.ID{}); !errors.Is(err, shelf.ErrDisk) || strings.Contains(err.Error(), "private") {
+	if _, err := Seal.Call(t.Context(), client, server, store.ID{}); !errors.Is(err, store.ErrDisk) || strings.Contains(err.Error(), "private") {
 		t.Errorf("an error should keep its kind and nothing else: %v", err)
 	}
-	if _, err := Seal.Call(t.Context(), client, Contact{Key: seal.Key{9}, Addr: server.Addr}, shelf.ID{}); !errors.Is(err, ErrUnreachable) {
+	if _, err := Seal.Call(t.Context(), client, Contact{Key: seal.Key{9}, Addr: server.Addr}, store.ID{}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("another key: %v", err)
 	}
-	if _, err := Seal.Call(t.Context(), foreigner, server, shelf.ID{}); !errors.Is(err, ErrUnreachable) {
+	if _, err := Seal.Call(t.Context(), foreigner, server, store.ID{}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("another broadcast: %v", err)
 	}
 	if _, err := Begin.Call(t.Context(), client, server, Beginning{Manifest: make([]byte, 8<<20)}); !errors.Is(err, ErrRefused) {
@@ -71,7 +71,7 @@ func TestCallsReachOnlyTheNamedKeyAndBroadcast(t *testing.T) {
 }
 
 func TestAFlowArrivesWholeOrFails(t *testing.T) {
-	data := bytes.Repeat([]byte("corona"), shelf.PieceBytes/6)
+	data := bytes.Repeat([]byte("corona"), store.PieceBytes/6)
 	mux := NewMux()
 	Get.Handle(mux, func(_ context.Context, _ Contact, ref PieceRef) (Flow, error) {
 		return Flow{ref, len(data), bytes.NewReader(data[:ref.Index])}, nil // a disk that gives out
@@ -80,7 +80,7 @@ func TestAFlowArrivesWholeOrFails(t *testing.T) {
 	_, server := endpoint(t, seal.Key{1}, mux)
 	client, _ := endpoint(t, seal.Key{1}, nil)
 
-	for _, given := range []int{0, shelf.StrideBytes, len(data) - 1, len(data)} {
+	for _, given := range []int{0, store.StrideBytes, len(data) - 1, len(data)} {
 		var p Piece
 		err := Get.Use(t.Context(), client, server, PieceRef{Index: given}, func(f Flow) (err error) {
 			p, err = f.Whole()
@@ -137,7 +137,7 @@ func FuzzFrame(f *testing.F) {
 	messages := func() []any {
 		return []any{
 			new(Gossiping), new(Gossiped), new(Searching), new(Found), new(Locating), new(Located), new(Probed), new(Lodging), new(Flow), new(PieceRef),
-			new(Holding), new(Challenge), new(Beginning), new(Pulling), new(ChunkRef), new(Registering), new(Registered), new([]Ack), new([]shelf.ID),
+			new(Holding), new(Challenge), new(Beginning), new(Pulling), new(ChunkRef), new(Registering), new(Registered), new([]Ack), new([]store.ID),
 		}
 	}
 	for _, m := range messages() {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"testing"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
 	"umbra/internal/net/wire"
 )
 
 func TestNoQUICDatagramIsOverTheLimit(t *testing.T) {
-	data := bytes.Repeat([]byte{7}, shelf.PieceBytes)
+	data := bytes.Repeat([]byte{7}, store.PieceBytes)
 	mux := NewMux()
 	Get.Handle(mux, func(context.Context, Contact, PieceRef) (Flow, error) { return Piece{Data: data}.Flow(), nil })
 	_, server := endpoint(t, seal.Key{1}, mux)

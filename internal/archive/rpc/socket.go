@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 )
 

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"umbra/internal/archive/disk"
+	"umbra/internal/base/disk"
 )
 
 // Disk belongs to one host. It is not safe for concurrent use.

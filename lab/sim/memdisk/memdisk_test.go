@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/disk/crashfs"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/crashfs"
 )
 
 // Each second one file changes, here and on the plain model that tests of durability use.

@@ -15,7 +15,7 @@ import (
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/lab/sim/coop"
 )

@@ -10,7 +10,7 @@ import (
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/task"
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/socket"
 	"umbra/lab/sim/coop"

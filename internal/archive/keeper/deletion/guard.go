@@ -6,12 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/half"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 )
 
 // ErrNotAllowed says that the rule keeps the copy.
@@ -21,12 +20,12 @@ var ErrNotAllowed = errors.New("too few other hosts have proved their copies")
 type Config struct {
 	Self   seal.Key
 	FS     disk.FS
-	Store  *shelf.Store
-	Halves *half.Index
+	Store  *store.Store
+	Halves *store.HalfIndex
 	// Holds reports whether the keeper has a complete copy with no known damage.
-	Holds func(shelf.ID) bool
+	Holds func(store.ID) bool
 	// Listed reports whether the keeper has a shelf's entry on its disk.
-	Listed func(shelf.ID) bool
+	Listed func(store.ID) bool
 	// Retiring reports whether the keeper is giving up all of its copies.
 	Retiring func() bool
 	// Now reads a clock that keeps running while the computer sleeps.
@@ -40,30 +39,30 @@ type Guard struct {
 	marks *marks
 
 	mu       sync.Mutex
-	attempts map[shelf.ID]int // that are open
+	attempts map[store.ID]int // that are open
 }
 
 // Open reads which shelves were never acknowledged.
 func Open(cfg Config) (*Guard, error) {
 	marks, err := openMarks(cfg.FS, cfg.Store)
-	return &Guard{cfg: cfg, marks: marks, attempts: map[shelf.ID]int{}}, err
+	return &Guard{cfg: cfg, marks: marks, attempts: map[store.ID]int{}}, err
 }
 
 // NoteUpload records that a shelf which has just begun to arrive was never acknowledged.
-func (g *Guard) NoteUpload(id shelf.ID) {
+func (g *Guard) NoteUpload(id store.ID) {
 	if !g.cfg.Listed(id) {
 		g.marks.add(id)
 	}
 }
 
 // Unacknowledged reports whether a shelf is known never to have been acknowledged or proved.
-func (g *Guard) Unacknowledged(id shelf.ID) bool { return g.marks.has(id) }
+func (g *Guard) Unacknowledged(id store.ID) bool { return g.marks.has(id) }
 
 // Sweep forgets the uploads that were abandoned or deleted.
 func (g *Guard) Sweep() { g.marks.sweep() }
 
 // Leaving reports whether this copy may be deleted soon.
-func (g *Guard) Leaving(id shelf.ID) bool {
+func (g *Guard) Leaving(id store.ID) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.attempts[id] > 0 || g.cfg.Retiring()
@@ -71,7 +70,7 @@ func (g *Guard) Leaving(id shelf.ID) bool {
 
 // Promise must succeed before the keeper acknowledges or proves a copy. From
 // then on the copy is deleted only on proofs from other hosts.
-func (g *Guard) Promise(id shelf.ID) error {
+func (g *Guard) Promise(id store.ID) error {
 	if err := g.staying(id); err != nil {
 		return err
 	}
@@ -83,12 +82,12 @@ func (g *Guard) Promise(id shelf.ID) error {
 }
 
 // staying looks at the store last, since an attempt closes after it has deleted.
-func (g *Guard) staying(id shelf.ID) error {
+func (g *Guard) staying(id store.ID) error {
 	if g.Leaving(id) {
 		return rpc.ErrBusy
 	}
 	if !g.cfg.Holds(id) {
-		return shelf.ErrNotHeld
+		return store.ErrNotHeld
 	}
 	return nil
 }
@@ -98,8 +97,8 @@ func (g *Guard) staying(id shelf.ID) error {
 // for concurrent use; the other methods are for one goroutine.
 type Attempt struct {
 	guard *Guard
-	id    shelf.ID
-	half  *half.Held // nil for a whole copy
+	id    store.ID
+	half  *store.HeldHalf // nil for a whole copy
 
 	mu        sync.Mutex
 	challenge rpc.FullChallenge
@@ -108,7 +107,7 @@ type Attempt struct {
 }
 
 // Begin opens an attempt, which the caller must Close.
-func (g *Guard) Begin(id shelf.ID) *Attempt {
+func (g *Guard) Begin(id store.ID) *Attempt {
 	a := &Attempt{guard: g, id: id}
 	if h, ok := g.Half(id); ok {
 		a.half = &h
@@ -122,7 +121,7 @@ func (g *Guard) Begin(id shelf.ID) *Attempt {
 
 // Half says what a held shelf is a half of. One that an entry lists is an item
 // like any other, whatever its bytes look like.
-func (g *Guard) Half(id shelf.ID) (half.Held, bool) {
+func (g *Guard) Half(id store.ID) (store.HeldHalf, bool) {
 	h, ok := g.cfg.Halves.Of(id)
 	return h, ok && !g.cfg.Listed(id)
 }
@@ -150,7 +149,7 @@ func (a *Attempt) Challenge() rpc.FullChallenge {
 }
 
 // Accept checks a keeper's answer to the latest challenge, and counts it if it is right.
-func (a *Attempt) Accept(from *place.Keeper, proof rpc.FullProof) error {
+func (a *Attempt) Accept(from *placement.Keeper, proof rpc.FullProof) error {
 	a.mu.Lock()
 	challenge := a.challenge
 	a.mu.Unlock()
@@ -167,7 +166,7 @@ func (a *Attempt) Accept(from *place.Keeper, proof rpc.FullProof) error {
 
 // Delete deletes the copy if the rule allows it. hosts is how many whole copies
 // the caller wants to remain, and halves are all that keepers claim of the shelf.
-func (a *Attempt) Delete(hosts int, halves []place.Half) error {
+func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	g := a.guard
 	a.mu.Lock()
 	defer a.mu.Unlock()

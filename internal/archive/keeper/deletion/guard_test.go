@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/half"
 	"umbra/internal/archive/keeper/deletion"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/store"
 )
 
 func always() bool { return true }
@@ -17,22 +17,22 @@ func always() bool { return true }
 // The model shows that the guard never deletes too much. These cases show that it deletes at all.
 func TestWhatMayBeDeleted(t *testing.T) {
 	for name, c := range map[string]struct {
-		own     half.Kind
-		others  []half.Kind
+		own     store.HalfKind
+		others  []store.HalfKind
 		hosts   int
 		pause   time.Duration
 		deleted bool
 	}{
-		"a copy beside three":            {own: whole, others: []half.Kind{whole, whole, whole}, deleted: true},
-		"a copy beside two":              {own: whole, others: []half.Kind{whole, whole}},
-		"a copy beside two and halves":   {own: whole, others: []half.Kind{whole, whole, half.Even, half.Odd}},
-		"a surplus copy beside too few":  {own: whole, others: []half.Kind{whole, whole, whole}, hosts: 4},
-		"a copy after a long pause":      {own: whole, others: []half.Kind{whole, whole, whole}, pause: deletion.MaxProofAge + 1},
-		"the even half beside three":     {own: half.Even, others: []half.Kind{whole, whole, whole}, deleted: true},
-		"the odd half beside three":      {own: half.Odd, others: []half.Kind{whole, whole, whole}, deleted: true},
-		"the parity half beside three":   {own: half.Parity, others: []half.Kind{whole, whole, whole}, deleted: true},
-		"a half beside the same half":    {own: half.Parity, others: []half.Kind{half.Parity}, deleted: true},
-		"a half beside the other halves": {own: half.Parity, others: []half.Kind{half.Even, half.Odd, whole}},
+		"a copy beside three":            {own: whole, others: []store.HalfKind{whole, whole, whole}, deleted: true},
+		"a copy beside two":              {own: whole, others: []store.HalfKind{whole, whole}},
+		"a copy beside two and halves":   {own: whole, others: []store.HalfKind{whole, whole, store.Even, store.Odd}},
+		"a surplus copy beside too few":  {own: whole, others: []store.HalfKind{whole, whole, whole}, hosts: 4},
+		"a copy after a long pause":      {own: whole, others: []store.HalfKind{whole, whole, whole}, pause: deletion.MaxProofAge + 1},
+		"the even half beside three":     {own: store.Even, others: []store.HalfKind{whole, whole, whole}, deleted: true},
+		"the odd half beside three":      {own: store.Odd, others: []store.HalfKind{whole, whole, whole}, deleted: true},
+		"the parity half beside three":   {own: store.Parity, others: []store.HalfKind{whole, whole, whole}, deleted: true},
+		"a half beside the same half":    {own: store.Parity, others: []store.HalfKind{store.Parity}, deleted: true},
+		"a half beside the other halves": {own: store.Parity, others: []store.HalfKind{store.Even, store.Odd, whole}},
 	} {
 		w := newWorld(t)
 		k := w.keepers[0]
@@ -51,8 +51,8 @@ func TestWhatMayBeDeleted(t *testing.T) {
 }
 
 func TestAHalfIsNotLeftToTheHostOfAnotherHalf(t *testing.T) {
-	a, b := &place.Keeper{Key: [32]byte{1}}, &place.Keeper{Key: [32]byte{2}}
-	if deletion.Allows(deletion.Case{Half: true, OtherHalves: []*place.Keeper{a}, Proofs: []deletion.Proof{{Keeper: b}}}) {
+	a, b := &placement.Keeper{Key: [32]byte{1}}, &placement.Keeper{Key: [32]byte{2}}
+	if deletion.Allows(deletion.Case{Half: true, OtherHalves: []*placement.Keeper{a}, Proofs: []deletion.Proof{{Keeper: b}}}) {
 		t.Error("the loss of that one host would cost two halves")
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"os"
 	"sync"
 
-	"umbra/internal/archive/disk"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
 )
 
 const marksDir = "unacknowledged"
@@ -17,19 +17,19 @@ const marksDir = "unacknowledged"
 // somebody, so a lost mark only keeps a shelf for longer.
 type marks struct {
 	fs    disk.FS
-	store *shelf.Store
+	store *store.Store
 
 	mu     sync.Mutex
-	marked map[shelf.ID]error // nil, or why the mark could not be removed durably
+	marked map[store.ID]error // nil, or why the mark could not be removed durably
 }
 
-func markName(id shelf.ID) string { return marksDir + "/" + id.String() }
+func markName(id store.ID) string { return marksDir + "/" + id.String() }
 
-func openMarks(fsys disk.FS, store *shelf.Store) (*marks, error) {
-	m := &marks{fs: fsys, store: store, marked: map[shelf.ID]error{}}
+func openMarks(fsys disk.FS, shelves *store.Store) (*marks, error) {
+	m := &marks{fs: fsys, store: shelves, marked: map[store.ID]error{}}
 	names, err := disk.Folder(fsys, marksDir)
 	for _, name := range names {
-		var id shelf.ID
+		var id store.ID
 		if id.UnmarshalText([]byte(name)) == nil {
 			m.marked[id] = nil
 		}
@@ -38,7 +38,7 @@ func openMarks(fsys disk.FS, store *shelf.Store) (*marks, error) {
 }
 
 // add marks a shelf that is still arriving. One that is complete may have been acknowledged.
-func (m *marks) add(id shelf.ID) {
+func (m *marks) add(id store.ID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, marked := m.marked[id]; marked || !m.store.Arriving(id) {
@@ -50,7 +50,7 @@ func (m *marks) add(id shelf.ID) {
 	}
 }
 
-func (m *marks) has(id shelf.ID) bool {
+func (m *marks) has(id store.ID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	_, marked := m.marked[id]
@@ -58,24 +58,24 @@ func (m *marks) has(id shelf.ID) bool {
 }
 
 // remove returns nil once the shelf has no mark, and no power cut can bring one back.
-func (m *marks) remove(id shelf.ID) error {
+func (m *marks) remove(id store.ID) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.removeLocked(id)
 }
 
-func (m *marks) removeLocked(id shelf.ID) error {
+func (m *marks) removeLocked(id store.ID) error {
 	if failed, marked := m.marked[id]; !marked || failed != nil {
 		return failed
 	}
 	if err := m.fs.Remove(markName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return shelf.WriteError(err)
+		return store.WriteError(err)
 	}
 	// A second sync after a failed one would prove nothing, so the failure is kept.
 	if err := m.fs.SyncDir(marksDir); disk.Exhausted(err) {
-		return shelf.WriteError(err) // the folder could not be opened, so no sync was tried
+		return store.WriteError(err) // the folder could not be opened, so no sync was tried
 	} else if err != nil {
-		m.marked[id] = shelf.WriteError(err)
+		m.marked[id] = store.WriteError(err)
 		return m.marked[id]
 	}
 	delete(m.marked, id)

@@ -15,13 +15,12 @@ import (
 
 	"pgregory.net/rapid"
 
-	"umbra/internal/archive/disk/crashfs"
-	"umbra/internal/archive/half"
 	"umbra/internal/archive/keeper/deletion"
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/seal"
-	"umbra/internal/archive/shelf"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk/crashfs"
 )
 
 // The model runs real guards and stores on model disks. It plays the network
@@ -31,23 +30,23 @@ import (
 
 const (
 	keeperCount = 6 // the last two share a host
-	whole       = half.Kinds
+	whole       = store.Kinds
 )
 
 // form is the bytes of the whole shelf or of one half.
 type form struct {
-	manifest shelf.Manifest
+	manifest store.Manifest
 	data     []byte
 }
 
 // forms has the three halves, and then the whole shelf of two pieces.
 var forms = func() (all [whole + 1]form) {
-	data := make([]byte, shelf.PieceBytes+100)
+	data := make([]byte, store.PieceBytes+100)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	all[whole] = form{shelf.Describe(data), data}
-	for kind := range half.Kinds {
-		cut, _ := half.Cut(all[whole].manifest, kind, all[whole].get)
-		all[kind] = form{shelf.Describe(cut), cut}
+	all[whole] = form{store.Describe(data), data}
+	for kind := range store.Kinds {
+		cut, _ := store.CutHalf(all[whole].manifest, kind, all[whole].get)
+		all[kind] = form{store.Describe(cut), cut}
 	}
 	return all
 }()
@@ -66,19 +65,19 @@ func (f form) get(pieces []int, sink func(int, []byte) error) (err error) {
 }
 
 type keeper struct {
-	*place.Keeper
+	*placement.Keeper
 	disk   *crashfs.FS
-	store  *shelf.Store
-	halves *half.Index
+	store  *store.Store
+	halves *store.HalfIndex
 	guard  *deletion.Guard
 
-	kind                     half.Kind // of what it holds, or last held
+	kind                     store.HalfKind // of what it holds, or last held
 	listed, retiring, cutOff bool
 	attempt                  *deletion.Attempt
 	challenge                rpc.FullChallenge
 }
 
-func (k *keeper) id() shelf.ID { return forms[k.kind].manifest.ID() }
+func (k *keeper) id() store.ID { return forms[k.kind].manifest.ID() }
 func (k *keeper) holds() bool  { return k.store.Size(k.id()) > 0 }
 func (k *keeper) path() string { return "shelves/" + k.id().String() }
 
@@ -121,16 +120,16 @@ func must(t rapid.TB, err error) {
 // start opens a keeper's disk as a new process does.
 func (w *world) start(t rapid.TB, k *keeper) {
 	var err error
-	k.store, err = shelf.Open(k.disk, func() int64 { return 1 << 30 })
+	k.store, err = store.Open(k.disk, func() int64 { return 1 << 30 })
 	must(t, err)
-	k.halves, k.attempt = half.Open(k.store), nil
+	k.halves, k.attempt = store.OpenHalfIndex(k.store), nil
 	if k.kind != whole && k.holds() {
 		// The index looks for labels only in shelves of real size.
 		must(t, k.halves.Keep(forms[whole].manifest, k.kind, forms[whole].get))
 	}
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Key, FS: k.disk, Store: k.store, Halves: k.halves, Holds: k.store.Has,
-		Listed:   func(id shelf.ID) bool { return k.listed && id == forms[whole].manifest.ID() },
+		Listed:   func(id store.ID) bool { return k.listed && id == forms[whole].manifest.ID() },
 		Retiring: func() bool { return k.retiring },
 		Now:      func() time.Duration { return w.now },
 	})
@@ -140,8 +139,8 @@ func (w *world) start(t rapid.TB, k *keeper) {
 func newWorld(t rapid.TB) *world {
 	w := new(world)
 	for i := range byte(keeperCount) {
-		k := &keeper{disk: crashfs.New(), kind: whole, Keeper: &place.Keeper{
-			Key: seal.Key{i + 1}, Machine: place.Machine{min(i, keeperCount-2)}, Addr: netip.MustParseAddrPort("127.0.0.1:1"),
+		k := &keeper{disk: crashfs.New(), kind: whole, Keeper: &placement.Keeper{
+			Key: seal.Key{i + 1}, Machine: placement.Machine{min(i, keeperCount-2)}, Addr: netip.MustParseAddrPort("127.0.0.1:1"),
 		}}
 		w.start(t, k)
 		w.keepers = append(w.keepers, k)
@@ -150,7 +149,7 @@ func newWorld(t rapid.TB) *world {
 }
 
 // give stores the whole shelf or a half on a keeper that has neither.
-func (w *world) give(t rapid.TB, k *keeper, kind half.Kind) {
+func (w *world) give(t rapid.TB, k *keeper, kind store.HalfKind) {
 	f := forms[whole]
 	if k.kind = kind; kind != whole {
 		must(t, k.halves.Keep(f.manifest, kind, f.get))
@@ -165,7 +164,7 @@ func (w *world) give(t rapid.TB, k *keeper, kind half.Kind) {
 func (w *world) acknowledge(k *keeper) {
 	if k.kind == whole && k.guard.Promise(k.id()) == nil {
 		w.acked = append(w.acked, k)
-		w.archived = w.archived || hosts(w.acked) >= place.Quorum
+		w.archived = w.archived || hosts(w.acked) >= placement.Quorum
 	}
 }
 
@@ -185,14 +184,14 @@ func (w *world) pick(t *rapid.T, test func(*keeper) bool) *keeper {
 }
 
 func hosts(keepers []*keeper) int {
-	machines := map[place.Machine]bool{}
+	machines := map[placement.Machine]bool{}
 	for _, k := range keepers {
 		machines[k.Machine] = true
 	}
 	return len(machines)
 }
 
-func (w *world) soundCopies(kind half.Kind) []*keeper {
+func (w *world) soundCopies(kind store.HalfKind) []*keeper {
 	return w.those(func(k *keeper) bool { return k.kind == kind && k.sound() })
 }
 
@@ -242,7 +241,7 @@ func (w *world) actions() map[string]func(*rapid.T) {
 		},
 		"halve": func(t *rapid.T) {
 			w.needSource(t)
-			w.give(t, w.pick(t, empty), half.Kind(rapid.IntRange(0, int(half.Parity)).Draw(t, "kind")))
+			w.give(t, w.pick(t, empty), store.HalfKind(rapid.IntRange(0, int(store.Parity)).Draw(t, "kind")))
 		},
 		"mend": func(t *rapid.T) {
 			w.needSource(t)
@@ -316,7 +315,7 @@ func (w *world) needSource(t *rapid.T) {
 }
 
 func (w *world) delete(t *rapid.T, k *keeper) {
-	w.finish(k, rapid.IntRange(0, place.FileCopies-1).Draw(t, "hosts"), func() bool { return rapid.IntRange(0, 9).Draw(t, "loss") < 9 })
+	w.finish(k, rapid.IntRange(0, placement.FileCopies-1).Draw(t, "hosts"), func() bool { return rapid.IntRange(0, 9).Draw(t, "loss") < 9 })
 }
 
 // deleteAtOnce lets nothing happen between the challenge and the deletion, so
@@ -328,10 +327,10 @@ func (w *world) deleteAtOnce(t *rapid.T, k *keeper) {
 	if w.delete(t, k); k.holds() || !counted {
 		return
 	}
-	safe := func(kind half.Kind) []*keeper {
+	safe := func(kind store.HalfKind) []*keeper {
 		return slices.DeleteFunc(w.soundCopies(kind), func(other *keeper) bool { return k.listed && !other.listed || other.retiring })
 	}
-	if wholes := hosts(safe(whole)); wholes < place.Quorum && (k.kind == whole || len(safe(k.kind)) == 0) {
+	if wholes := hosts(safe(whole)); wholes < placement.Quorum && (k.kind == whole || len(safe(k.kind)) == 0) {
 		t.Fatalf("a copy of kind %d was deleted, and %d hosts that stay have a sound copy and the entry", k.kind, wholes)
 	}
 	if k.kind == whole && !slices.ContainsFunc(w.keepers, func(k *keeper) bool { return k.attempt != nil }) {
@@ -342,7 +341,7 @@ func (w *world) deleteAtOnce(t *rapid.T, k *keeper) {
 // check is the promise: three hosts have the shelf, less those that were harmed.
 // So after two failures, and any number of deletions, it can still be fetched.
 func (w *world) check(t *rapid.T) {
-	if left := hosts(w.soundCopies(whole)); w.archived && left < place.Quorum-hosts(w.harmed) {
+	if left := hosts(w.soundCopies(whole)); w.archived && left < placement.Quorum-hosts(w.harmed) {
 		t.Fatalf("%d hosts have a sound copy, and only %d were harmed", left, hosts(w.harmed))
 	}
 }
@@ -353,9 +352,9 @@ func TestNoOrderOfEventsDeletesAnArchivedShelf(t *testing.T) {
 			t.Parallel()
 			rapid.Check(t, func(t *rapid.T) {
 				w := newWorld(t)
-				copies := place.Quorum
+				copies := placement.Quorum
 				if name == "with spare copies" {
-					copies = rapid.IntRange(place.Quorum+1, keeperCount).Draw(t, "copies")
+					copies = rapid.IntRange(placement.Quorum+1, keeperCount).Draw(t, "copies")
 				}
 				for _, k := range w.keepers[:copies] {
 					if w.give(t, k, whole); name != "from the upload on" {

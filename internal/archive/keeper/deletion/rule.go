@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/archive/place"
+	"umbra/internal/archive/placement"
 )
 
 // MaxProofAge is how long after the challenge a proof still counts. A keeper
@@ -32,7 +32,7 @@ type Case struct {
 	// Hosts is how many hosts must have a whole copy. The rule raises it to place.Quorum.
 	Hosts int
 	// OtherHalves are the keepers that claim halves of other kinds.
-	OtherHalves []*place.Keeper
+	OtherHalves []*placement.Keeper
 	// Proofs are the answers to one challenge, which was made Age ago.
 	Proofs []Proof
 	Age    time.Duration
@@ -41,7 +41,7 @@ type Case struct {
 // Proof is another keeper's checked answer: it has read every piece of its
 // copy, found each one sound, and is not giving the copy up.
 type Proof struct {
-	Keeper *place.Keeper
+	Keeper *placement.Keeper
 	Whole  bool // otherwise it has the same half as this keeper
 	Listed bool // it has the shelf's entry
 }
@@ -54,15 +54,15 @@ func Allows(c Case) bool {
 	if c.Age > MaxProofAge {
 		return false
 	}
-	var wholes []*place.Keeper
+	var wholes []*placement.Keeper
 	for _, p := range c.Proofs {
 		switch {
 		case c.Listed && !p.Listed: // the entry must stay as safe as the bytes
 		case p.Whole:
 			wholes = append(wholes, p.Keeper)
-		case c.Half && !slices.ContainsFunc(c.OtherHalves, func(k *place.Keeper) bool { return place.SameHost(k, p.Keeper) }):
+		case c.Half && !slices.ContainsFunc(c.OtherHalves, func(k *placement.Keeper) bool { return placement.SameHost(k, p.Keeper) }):
 			return true // the half has a successor on a host of its own
 		}
 	}
-	return len(place.Distinct(wholes)) >= max(c.Hosts, place.Quorum)
+	return len(placement.Distinct(wholes)) >= max(c.Hosts, placement.Quorum)
 }

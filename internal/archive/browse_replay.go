@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+	"umbra/internal/play"
+)
+
+// chunksOf returns the chunks of the show in the span that a request asks for.
+func (s *browser) chunksOf(r *http.Request, archive httpSource, life time.Duration) ([]catalogue.Item, error) {
+	chunks, _, err := s.chunks.get(r.Context(), archive, life)
+	if err == nil {
+		chunks, err = pick(chunks, r.URL.Query())
+	}
+	chunks, _ = catalogue.Show(chunks)
+	return chunks, err
+}
+
+// show says how many chunks the replay has, and how many of them it must leave out now.
+func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	chunks, err := s.chunksOf(r, archive, listingLife)
+	if err != nil {
+		return err
+	}
+	playable := s.availability.withoutUnavailable(r.Context(), archive, chunks)
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(map[string]int{"chunks": len(chunks), "unavailable": len(chunks) - len(playable)})
+	return nil
+}
+
+func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	life, isPlaylist := replayLife, strings.HasSuffix(r.URL.Path, ".m3u8")
+	if isPlaylist {
+		life = listingLife
+	}
+	chunks, err := s.chunksOf(r, archive, life)
+	if err != nil {
+		return err
+	}
+	// Players stop at a segment that fails, so the playlist leaves out those that would.
+	if isPlaylist && len(chunks) > 0 {
+		if chunks = s.availability.withoutUnavailable(r.Context(), archive, chunks); len(chunks) == 0 {
+			return fmt.Errorf("no part of the show can be fetched: %w", client.ErrUnavailable)
+		}
+	}
+	replay := play.Replay{Load: func(ctx context.Context, seq uint64) ([]byte, error) {
+		i := slices.IndexFunc(chunks, func(it catalogue.Item) bool { return it.Seq == seq })
+		if i < 0 {
+			return nil, errors.New("the archive has no such chunk")
+		}
+		var data bytes.Buffer
+		err := archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
+		return data.Bytes(), err
+	}}
+	for _, it := range chunks {
+		replay.Entries = append(replay.Entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time),
+			Keyframe: it.Start != catalogue.NoKeyframe, Break: it.Start == catalogue.Break})
+	}
+	replay.ServeHTTP(w, r)
+	return nil
+}

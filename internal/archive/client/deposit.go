@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+)
+
+// A deposit gets shelves onto three hosts and their entry signed, through
+// whatever fails on the way. Stations use it, and so does the origin itself.
+
+const (
+	// candidates is the working set of keepers. It is renewed every few pauses.
+	candidates   = 48
+	renewPauses  = 10
+	maxReplacing = 8 // shelves of one entry that get a new holder at once
+)
+
+// Depositor is safe for concurrent use.
+type Depositor struct {
+	Spreader *Uploader
+	Index    Index
+	// Suggest, if set, gives Index more keepers to ask.
+	Suggest func(...rpc.Contact)
+	// Register asks the origin to collect acks and sign.
+	Register func(context.Context, *catalogue.Entry) (rpc.Registered, error)
+	// Pause is the wait between tries. A step fails after Patience without progress.
+	Pause, Patience time.Duration
+
+	mu      sync.Mutex
+	sample  []*placement.Keeper
+	sampled time.Time
+}
+
+// Batch is one shelf on its way in.
+type Batch struct {
+	Manifest store.Manifest
+	Read     PieceSource
+	// Prefer are keepers that may have part of it from an earlier try.
+	Prefer []*placement.Keeper
+	// Begun, Progress and Waiting are optional. The first two are spread.Job's.
+	Begun    func(*placement.Keeper)
+	Progress func(bytes int64)
+	Waiting  func(reason error)
+
+	holders []*placement.Keeper
+	refused []*placement.Keeper // whose acks the origin did not count
+}
+
+func (l *Batch) wait(reason error) {
+	if l.Waiting != nil {
+		l.Waiting(reason)
+	}
+}
+
+// IsFinal reports whether trying again cannot help.
+func IsFinal(err error) bool {
+	_, source := errors.AsType[SourceError](err)
+	return source || errors.Is(err, rpc.ErrRefused)
+}
+
+// ErrOffline says that nobody at all answers, which points at this computer's own connection.
+var ErrOffline = errors.New("neither the origin nor any keeper answers: check this computer's internet connection")
+
+// unlessOffline returns err, which blames somebody else, only if some keeper or the origin can be reached.
+func (d *Depositor) unlessOffline(ctx context.Context, err error) error {
+	if _, _, probe := d.Index.Locate(ctx, nil, 0); errors.Is(probe, rpc.ErrUnreachable) || errors.Is(probe, ErrNobody) {
+		return ErrOffline
+	}
+	return err
+}
+
+// keepers returns the working set, and those who claim the shelf already.
+func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sample, claimants []*placement.Keeper, err error) {
+	d.mu.Lock()
+	sample = d.sample
+	count := 0
+	if age := task.Since(ctx, d.sampled); len(sample) == 0 || age > renewPauses*d.Pause || renew && age > d.Pause {
+		count, d.sampled = candidates, task.Now(ctx)
+	}
+	d.mu.Unlock()
+	present, holders, err := d.Index.Locate(ctx, []store.Short{id.Short()}, count)
+	if err != nil {
+		return sample, nil, err
+	}
+	if count > 0 {
+		d.mu.Lock()
+		d.sample, sample = present, present
+		d.mu.Unlock()
+	}
+	// A claimant counts only if it was heard from about as lately as those present.
+	lately := time.Minute
+	for _, k := range sample {
+		lately = max(lately, k.Silence)
+	}
+	return sample, placement.Only(holders[0], func(k *placement.Keeper) bool { return k.Silence <= lately }), nil
+}
+
+// Place makes the shelf durable on a quorum of hosts. The keepers themselves
+// make the further copies, once its entry exists.
+func (d *Depositor) Place(ctx context.Context, l *Batch) error {
+	deadline := task.Now(ctx).Add(d.Patience)
+	for try := 0; ; try++ {
+		sample, claimants, lookup := d.keepers(ctx, l.Manifest.ID(), try > 0)
+		var last error
+		added, err := d.Spreader.Run(ctx, Upload{
+			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
+			Want: placement.Quorum - len(l.holders), Seeds: l.holders,
+			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
+			Dropped: func(_ *placement.Keeper, err error) { last = err },
+		})
+		if l.holders = append(l.holders, added...); len(added) > 0 {
+			deadline = task.Now(ctx).Add(d.Patience)
+		}
+		if !errors.Is(err, ErrTooFew) {
+			return err
+		}
+		err = fmt.Errorf("%w: %d of the %d hosts needed have it", err, len(l.holders), placement.Quorum)
+		switch {
+		case lookup != nil && len(sample) == 0:
+			err = lookup
+		case errors.Is(last, rpc.ErrRefused) && len(l.holders) == 0:
+			return last
+		case lookup != nil || errors.Is(last, rpc.ErrUnreachable):
+			err = d.unlessOffline(ctx, err)
+		}
+		if task.Now(ctx).After(deadline) {
+			return err
+		}
+		l.wait(err)
+		if l.refused = nil; !task.Sleep(ctx, d.Pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Commit has the origin archive placed shelves, and replaces each holder
+// whose ack it does not count. entry needs only its telescope and its files,
+// and in Added the number of any earlier version that it must follow.
+func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*Batch) (rpc.Registered, error) {
+	deadline := task.Now(ctx).Add(d.Patience)
+	for try := 0; ; try++ {
+		entry.Shelves = nil
+		for _, l := range loads {
+			s := catalogue.Shelf{ID: l.Manifest.ID(), Size: l.Manifest.Size()}
+			for _, k := range l.holders {
+				s.Holders = append(s.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
+			}
+			entry.Shelves = append(entry.Shelves, s)
+		}
+		reply, err := d.Register(ctx, &entry)
+		switch {
+		case err == nil && reply.Entry != nil, IsFinal(err), ctx.Err() != nil:
+			return reply, errors.Join(err, ctx.Err())
+		case err == nil && len(reply.Holders) == len(loads):
+			if err := d.replace(ctx, loads, reply.Holders); err != nil {
+				return reply, err
+			}
+			err = errors.New("the origin cannot get acks from three hosts")
+		case errors.Is(err, rpc.ErrBusy):
+			deadline, try = task.Now(ctx).Add(d.Patience), 1 // waiting for a turn is no failure
+			loads[0].wait(errors.New("the origin is busy with other clients"))
+		default:
+			silent := errors.Is(err, rpc.ErrUnreachable)
+			if err = fmt.Errorf("the origin is needed to add files: %w", err); silent {
+				err = d.unlessOffline(ctx, err)
+			}
+			loads[0].wait(err)
+		}
+		if try >= placement.Quorum && task.Now(ctx).After(deadline) || try > 0 && !task.Sleep(ctx, d.Pause) {
+			return reply, errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+func (d *Depositor) replace(ctx context.Context, loads []*Batch, counted [][]catalogue.Holder) error {
+	group, ctx := task.WithGroup(ctx)
+	group.SetLimit(maxReplacing)
+	for i, l := range loads {
+		l.holders = slices.DeleteFunc(l.holders, func(k *placement.Keeper) bool {
+			if slices.ContainsFunc(counted[i], func(h catalogue.Holder) bool { return h.Key == k.Key }) {
+				return false
+			}
+			d.Spreader.Bench(k)
+			l.refused = append(l.refused, k)
+			return true
+		})
+		if len(l.holders) < placement.Quorum {
+			group.Try(func() error { return d.Place(ctx, l) })
+		}
+	}
+	return group.Wait()
+}

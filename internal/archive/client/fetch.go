@@ -1,0 +1,224 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
+)
+
+// A fetch finds items and brings them back from their holders. Every
+// byte that it hands on has been checked against the origin's signature, by way
+// of the entry, the shelf's manifest and the piece's hash.
+
+// Searcher knows what exists.
+type Searcher interface {
+	// Search gives use each entry that has items which match, perhaps twice.
+	// It returns what the result is complete for.
+	Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error)
+}
+
+// Index also knows where it is. It is a keeper's own copy, or a Remote.
+type Index interface {
+	Searcher
+	// Locate returns about so many keepers that are present, and for each of
+	// the sorted shelves those that claim it, the likeliest first.
+	Locate(ctx context.Context, ids []store.Short, sample int) (present []*placement.Keeper, holders [][]*placement.Keeper, err error)
+}
+
+// Fetcher is safe for concurrent use.
+type Fetcher struct {
+	Endpoint *rpc.Endpoint
+	Index    Index
+	// Local, if set, is tried before any other holder.
+	Local *store.Store
+	// Background work gives up after a few minutes of busy answers, and is tried
+	// again later. Any other fetch waits for as long as a holder says that it is busy.
+	Background bool
+
+	pace  atomic.Int64 // how long a piece has been taking, in nanoseconds
+	ahead allowance
+}
+
+// List returns the items that match, in order.
+func List(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, error) {
+	items, _, err := ListCovered(ctx, index, filter)
+	return items, err
+}
+
+// ListCovered is List, and also returns what the list is complete for.
+func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, catalogue.Coverage, error) {
+	var all []catalogue.Item
+	coverage, err := Search(ctx, index, filter, func(_ catalogue.Signed, items []catalogue.Item) { all = append(all, items...) })
+	return catalogue.Order(all), coverage, err
+}
+
+// Leads is for each shelf the keepers that claim it.
+type Leads map[store.Short][]*placement.Keeper
+
+// Leads locates all the shelves of some items at once.
+func (f *Fetcher) Leads(ctx context.Context, items []catalogue.Item) (Leads, error) {
+	var ids []store.Short
+	for _, it := range items {
+		for _, s := range it.Entry.Shelves {
+			ids = append(ids, s.ID.Short())
+		}
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	_, holders, err := f.Index.Locate(ctx, ids, 0)
+	leads := Leads{}
+	for i := range holders {
+		leads[ids[i]] = holders[i]
+	}
+	return leads, err
+}
+
+// contacts adds a shelf's first holders, whose records may not have spread yet.
+func (l Leads) contacts(s catalogue.Shelf) (contacts []rpc.Contact) {
+	for _, k := range l[s.ID.Short()] {
+		contacts = append(contacts, rpc.To(k))
+	}
+	for _, h := range s.Holders {
+		if c := (rpc.Contact{Key: h.Key, Addr: h.Addr}); !slices.Contains(contacts, c) {
+			contacts = append(contacts, c)
+		}
+	}
+	return contacts
+}
+
+// ErrUnavailable says that no holder of a shelf gave it.
+var ErrUnavailable = errors.New("all its holders are down or have lost it")
+
+// Source is one shelf and what is known of its holders. It is for one goroutine.
+type Source struct {
+	// again, if set, is asked before the shelf is given up. It waits for a while.
+	again func(context.Context) bool
+
+	fetcher  *Fetcher
+	shelf    catalogue.Shelf
+	holders  []*holder
+	manifest store.Manifest
+
+	halves [store.Kinds]*Source // looked for only if the holders sleep or have failed
+	isHalf bool
+}
+
+// Source sends nothing yet. leads may be nil.
+func (f *Fetcher) Source(s catalogue.Shelf, leads Leads) *Source {
+	source := &Source{fetcher: f, shelf: s}
+	if leads != nil && !source.asleep(leads) {
+		source.consider(leads)
+	}
+	return source
+}
+
+func (s *Source) consider(leads Leads) {
+	s.holders = append(s.holders, s.unknown(leads.contacts(s.shelf))...)
+}
+
+// unknown returns a holder for each contact that is new, while there are under maxHolders.
+func (s *Source) unknown(contacts []rpc.Contact) (added []*holder) {
+	for _, c := range contacts {
+		same := func(h *holder) bool { return h.contact == c }
+		if len(s.holders)+len(added) < maxHolders && !slices.ContainsFunc(s.holders, same) && !slices.ContainsFunc(added, same) {
+			added = append(added, &holder{contact: c, window: firstWindow, lacks: map[int]bool{}})
+		}
+	}
+	return added
+}
+
+// Manifest fetches the shelf's manifest, once.
+func (s *Source) Manifest(ctx context.Context) (store.Manifest, error) {
+	err := s.Pieces(ctx, nil, nil)
+	return s.manifest, err
+}
+
+// Pieces gives sink each of the pieces, verified, from many goroutines at
+// once. The data is sink's only until it returns.
+func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, data []byte) error) (err error) {
+	if pieces, err = s.takeLocal(pieces, sink); err != nil {
+		return err
+	}
+	// The second and third tries ask anew who holds it, and forgive failures.
+	const tries = 3
+	for try := 0; len(pieces) > 0 || s.manifest == nil; try++ {
+		if try == tries {
+			if s.again == nil || !s.again(ctx) {
+				return s.unavailable()
+			}
+			try = 1
+		}
+		if try > 0 || s.holders == nil {
+			s.ask(ctx, try)
+		}
+		lacking := len(pieces)
+		if pieces, err = s.rebuild(ctx, pieces, sink); err != nil {
+			return err
+		}
+		if pieces, err = s.gather(ctx, pieces, sink); err != nil {
+			return err
+		}
+		if len(pieces) < lacking || s.queued() && !s.fetcher.Background {
+			try = 0 // only tries that fail count
+		}
+	}
+	return nil
+}
+
+// ask finds out who holds the shelf and, if they sleep or have failed, who has its halves.
+func (s *Source) ask(ctx context.Context, try int) {
+	leads := s.locate(ctx)
+	s.consider(leads)
+	for _, h := range s.holders {
+		h.forgive(try == 1)
+	}
+	if try > 0 || s.asleep(leads) {
+		s.findHalves(ctx, leads)
+	}
+}
+
+// locate returns who claims the shelf or its halves, or nobody if the index fails.
+func (s *Source) locate(ctx context.Context) Leads {
+	wanted := []catalogue.Shelf{s.shelf}
+	for _, alias := range s.aliases() {
+		wanted = append(wanted, catalogue.Shelf{ID: alias})
+	}
+	leads, _ := s.fetcher.Leads(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	return leads
+}
+
+func (s *Source) takeLocal(pieces []int, sink func(int, []byte) error) (missing []int, err error) {
+	local := s.fetcher.Local
+	if local == nil {
+		return pieces, nil
+	}
+	if s.manifest == nil {
+		s.manifest, _ = local.Manifest(s.shelf.ID)
+	}
+	var buf []byte
+	for _, piece := range pieces {
+		if buf, err = local.Piece(s.shelf.ID, piece, buf); err != nil {
+			missing = append(missing, piece)
+		} else if err := sink(piece, buf); err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+func (s *Source) unavailable() error {
+	silent := 0
+	for _, h := range s.holders {
+		if errors.Is(h.failure, rpc.ErrUnreachable) {
+			silent++
+		}
+	}
+	return fmt.Errorf("%w: of %d known, %d do not answer and %d gave no sound copy", ErrUnavailable, len(s.holders), silent, len(s.holders)-silent)
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"umbra/internal/archive/membership"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+// glance drains those of the link's keepers that answer promptly. Those
+// that answered first may be cut off from the rest, and hear no news for that reason.
+func (s *search) glance(ctx context.Context) {
+	keepers := s.Network.Keepers()
+	ctx, cancel := task.WithTimeout(ctx, 2*originPatience)
+	defer cancel()
+	race(ctx, s.Remote, keepers, len(keepers), len(keepers), func(ctx context.Context, c rpc.Contact) (rpc.None, error) {
+		return rpc.None{}, s.drain(ctx, c)
+	})
+}
+
+// canvass drains the link's keepers, and every keeper that anybody thinks
+// present. It waits for each, since one that answers may have lost its disk.
+// An entry is on three hosts, so it reports whether fewer than three stayed silent.
+func (s *search) canvass(ctx context.Context) bool {
+	calls := task.NewGroup(ctx)
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		from    *placement.Keeper
+		keepers []placement.Keeper
+		err     error
+	}
+	results, slots := make(chan result, membership.MaxKeepers), make(chan struct{}, maxCounting)
+	asked, pending := map[rpc.Contact]bool{}, 0
+	// No one roster need be whole, so those of the first to be asked are merged.
+	ask := func(k *placement.Keeper, withRoster bool) {
+		c := rpc.To(k)
+		if asked[c] || s.heard[c] != nil && !withRoster || len(asked) == membership.MaxKeepers {
+			return
+		}
+		asked[c], pending = true, pending+1
+		calls.Go(func() {
+			task.Send(context.WithoutCancel(ctx), slots, struct{}{})
+			defer func() { <-slots }()
+			var located rpc.Located
+			err := rpc.WhileBusyUpTo(ctx, busyPatience/2, func() error { return s.drain(ctx, c) })
+			if err == nil && withRoster {
+				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.Locating{Sample: membership.MaxKeepers})
+			}
+			results <- result{k, located.Keepers, err}
+		})
+	}
+	for _, c := range s.Network.Keepers() {
+		ask(&placement.Keeper{Addr: c.Addr}, true)
+	}
+	withRosters := len(asked) + maxAsking
+	present, _, err := s.Locate(ctx, nil, membership.MaxKeepers)
+	for _, k := range present {
+		ask(k, len(asked) < withRosters)
+	}
+	var silent []*placement.Keeper
+	for ; pending > 0 && !s.settled(false); pending-- {
+		switch got := task.Take(ctx, results); {
+		case got.err == nil:
+			s.heard[rpc.To(got.from)] = got.from
+			for i := range got.keepers {
+				ask(&got.keepers[i], len(asked) < withRosters)
+			}
+		// A link's addresses come without keys, and may be long out of use.
+		case got.from.Key != [32]byte{} && s.heard[rpc.To(got.from)] == nil:
+			silent = append(silent, got.from)
+		}
+	}
+	// One that has moved, or given way to a new key on its host, is not waited for.
+	for _, k := range s.heard {
+		silent = slices.DeleteFunc(silent, func(old *placement.Keeper) bool { return old.Key == k.Key || membership.Rival(old, k) })
+	}
+	return err == nil && len(placement.Distinct(silent)) < placement.Quorum && len(s.heard) > 0
+}

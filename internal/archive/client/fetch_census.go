@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+)
+
+// maxCounting keepers are asked at once. Many may be off, at seconds each.
+const maxCounting = 128
+
+// Census is for each shelf the keepers that confirmed it just now.
+type Census map[store.ID][]*placement.Keeper
+
+// Count asks every keeper that claims a shelf of the items whether it has it.
+// With deep, each reads its whole copy before it answers.
+func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) (Census, error) {
+	leads, err := f.Leads(ctx, items)
+	if err != nil {
+		return nil, err
+	}
+	asks, listed := map[rpc.Contact][]store.ID{}, map[store.ID]bool{}
+	for _, it := range items {
+		for _, s := range it.Entry.Shelves {
+			if !listed[s.ID] {
+				listed[s.ID] = true
+				for _, c := range leads.contacts(s) {
+					asks[c] = append(asks[c], s.ID)
+				}
+			}
+		}
+	}
+	census := Census{}
+	var mu sync.Mutex
+	group := task.NewGroup(ctx)
+	group.SetLimit(maxCounting)
+	for contact, ids := range asks {
+		group.Try(func() error {
+			keeper := &placement.Keeper{Key: contact.Key, Addr: contact.Addr}
+			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
+				reply, err := rpc.Held.CallWhenFree(ctx, f.Endpoint, contact, batch, busyPatience)
+				if err != nil || len(reply.Shelves) != len(batch) {
+					break
+				}
+				keeper.Machine = reply.Machine
+				for i, id := range batch {
+					if reply.Shelves[i] && (!deep || f.scrubbed(ctx, contact, id)) {
+						mu.Lock()
+						census[id] = append(census[id], keeper)
+						mu.Unlock()
+					}
+				}
+			}
+			return nil
+		})
+	}
+	group.Wait()
+	for _, keepers := range census {
+		slices.SortFunc(keepers, func(a, b *placement.Keeper) int { return a.Addr.Compare(b.Addr) })
+	}
+	return census, ctx.Err()
+}
+
+func (f *Fetcher) scrubbed(ctx context.Context, keeper rpc.Contact, id store.ID) bool {
+	_, err := rpc.Scrub.CallWhenFree(ctx, f.Endpoint, keeper, id, busyPatience)
+	return err == nil
+}
+
+// Copies gives the hosts of an item's scarcest shelf, and the keepers of any.
+func (c Census) Copies(item catalogue.Item) (hosts int, holders []*placement.Keeper) {
+	for i, s := range item.Entry.Shelves {
+		if count := len(placement.Distinct(c[s.ID])); i == 0 || count < hosts {
+			hosts = count
+		}
+		for _, k := range c[s.ID] {
+			if !slices.Contains(holders, k) {
+				holders = append(holders, k)
+			}
+		}
+	}
+	return hosts, holders
+}

@@ -1,0 +1,308 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+)
+
+const (
+	// maxPieces are under way over all shelves, which bounds memory.
+	maxPieces  = 120
+	maxEntries = 32
+
+	// Patience lets gossip bring a holder's new address, or word of a holder that
+	// the entry does not name.
+	Patience   = 20 * time.Second
+	retryPause = 2 * time.Second
+)
+
+// Download writes items below one folder. A file gets its name only when it is
+// whole and verified, and what an interrupted run left is used again.
+type Download struct {
+	Fetcher *Fetcher
+	Root    *os.Root // nothing is written outside it, whatever names and symbolic links say
+	// Replace allows overwriting a file that has other bytes.
+	Replace bool
+	// Patience is how long to go on asking, from the first time that no known holder
+	// gives a shelf. It is for the whole run, not for each item.
+	Patience time.Duration
+	// Done hears of each item, from one goroutine at a time.
+	Done func(item catalogue.Item, name string, err error)
+	// Bytes counts what is in place.
+	Bytes atomic.Int64
+
+	stuck  atomic.Pointer[time.Time]
+	leads  Leads
+	pieces *semaphore.Weighted
+	report sync.Mutex
+	naming sync.Mutex // held from the look at a name until it is taken
+}
+
+type target struct {
+	catalogue.Item
+	name string
+}
+
+// Run fetches ordered items. One that fails does not stop the others.
+func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
+	d.leads, _ = d.Fetcher.Leads(ctx, items) // with no answer, the first holders remain
+	d.pieces = semaphore.NewWeighted(maxPieces)
+	var entries []*catalogue.Entry
+	targets := map[*catalogue.Entry][]target{}
+	system := systemOf(d.Root)
+	for i, name := range namesOn(system, items) {
+		e := items[i].Entry
+		if targets[e] == nil {
+			entries = append(entries, e)
+		}
+		t := target{items[i], name}
+		d.moveAside(system, t)
+		targets[e] = append(targets[e], t)
+	}
+	group := task.NewGroup(ctx)
+	group.SetLimit(maxEntries)
+	for _, e := range entries {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Try(func() error {
+			switch needed := slices.DeleteFunc(targets[e], d.settled); {
+			case len(needed) == 0:
+			case len(e.Files) == 1:
+				d.done(needed[0], d.large(ctx, needed[0]))
+			default:
+				d.packed(ctx, needed)
+			}
+			return nil
+		})
+	}
+	group.Wait()
+}
+
+// moveAside renames the file that an earlier run wrote for an item, if a newer
+// version or a folder has since taken the item's plain name.
+func (d *Download) moveAside(system string, t target) {
+	plain := filepath.FromSlash(plainName(system, t.Item))
+	if plain == t.name || Compare(d.Root, plain, t.Item) != nil {
+		return
+	}
+	// An item that was older, and then the newest again, is already under both names.
+	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) || Compare(d.Root, t.name, t.Item) == nil {
+		d.Root.Rename(plain, t.name) // if it fails, the item that wants the name reports the file in its way
+	}
+}
+
+func (d *Download) source(s catalogue.Shelf) *Source {
+	source := d.Fetcher.Source(s, d.leads)
+	source.again = func(ctx context.Context) bool {
+		now := task.Now(ctx)
+		d.stuck.CompareAndSwap(nil, &now)
+		return now.Sub(*d.stuck.Load()) < d.Patience && task.Sleep(ctx, retryPause)
+	}
+	return source
+}
+
+func (d *Download) done(t target, err error) {
+	d.report.Lock()
+	defer d.report.Unlock()
+	d.Done(t.Item, t.name, err)
+}
+
+// ErrDiffers says that a file is not the item of its name.
+var ErrDiffers = errors.New("the file here has other bytes")
+
+// Compare checks a file below root against an item.
+func Compare(root *os.Root, name string, item catalogue.Item) error {
+	if info, err := root.Stat(name); err != nil {
+		return err
+	} else if !info.Mode().IsRegular() || info.Size() != item.Size {
+		return ErrDiffers
+	}
+	f, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	sum := sha256.New()
+	if _, err := io.Copy(sum, f); err != nil {
+		return err
+	}
+	if [sha256.Size]byte(sum.Sum(nil)) != item.Hash {
+		return ErrDiffers
+	}
+	return nil
+}
+
+// settled reports on a target that needs no fetching, or must not be fetched.
+func (d *Download) settled(t target) bool {
+	err := Compare(d.Root, t.name, t.Item)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == ErrDiffers && d.Replace:
+		return false
+	case err == ErrDiffers:
+		err = fmt.Errorf("%w: move it away, or use --replace", err)
+	case err == nil:
+		d.Bytes.Add(t.Size)
+	}
+	d.done(t, err)
+	return true
+}
+
+// write has fill complete a partial file beside the target, and then names it.
+func (d *Download) write(t target, fill func(*os.File) error) error {
+	dir := filepath.Dir(t.name)
+	id := sha256.Sum256(append(t.Hash[:], t.name...))
+	partial := filepath.Join(dir, fmt.Sprintf(".umbra-%x.part", id[:8]))
+	f, err := d.Root.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.Root.MkdirAll(dir, 0o777); err == nil {
+			f, err = d.Root.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = fill(f)
+	info, statErr := f.Stat()
+	if statErr == nil && info.Size() > t.Size {
+		statErr = f.Truncate(t.Size)
+	}
+	if err = errors.Join(err, statErr, f.Close()); err != nil {
+		if info != nil && info.Size() == 0 {
+			d.Root.Remove(partial)
+		}
+		return err
+	}
+	d.Root.Chtimes(partial, time.Time{}, time.Unix(0, t.Time)) // some drives cannot; the bytes are what matters
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	// A disk that ignores case may have given the name to another item since it was found free.
+	if !d.Replace && Compare(d.Root, t.name, t.Item) == ErrDiffers {
+		d.Root.Remove(partial)
+		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
+	}
+	return d.Root.Rename(partial, t.name)
+}
+
+// packed fetches small files that share one shelf.
+func (d *Download) packed(ctx context.Context, targets []target) {
+	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(a.Offset, b.Offset) })
+	var pieces []int
+	for _, t := range targets {
+		pieces = piecesOf(pieces, t.Offset, t.Offset+t.Size)
+	}
+	s := targets[0].Entry.Shelves[0]
+	weight := int64(min(store.Pieces(s.Size), maxPieces))
+	if task.Acquire(ctx, d.pieces, weight) != nil {
+		return
+	}
+	defer d.pieces.Release(weight)
+	data := make([]byte, s.Size)
+	failure := d.source(s).Pieces(ctx, pieces, func(piece int, p []byte) error {
+		copy(data[piece*store.PieceBytes:], p)
+		return nil
+	})
+	for _, t := range targets {
+		content := data[t.Offset:][:t.Size]
+		if sha256.Sum256(content) != t.Hash {
+			d.done(t, cmp.Or(failure, errMisdescribed))
+			continue
+		}
+		d.Bytes.Add(t.Size)
+		d.done(t, d.write(t, func(f *os.File) error { _, err := f.Write(content); return err }))
+	}
+}
+
+// large fetches a file that has its shelves to itself, several at once. The
+// file's own hash follows behind them, while the bytes are still cached.
+func (d *Download) large(ctx context.Context, t target) error {
+	return d.write(t, func(f *os.File) error {
+		info, err := f.Stat()
+		if err != nil {
+			return err
+		}
+		group, ctx := task.WithGroup(ctx)
+		sum := sha256.New()
+		previous := make(chan struct{})
+		close(previous)
+		var offset int64
+		var writing sync.Mutex // the kernel lets one write at a time, and the others spin
+		for _, s := range t.Entry.Shelves {
+			weight := int64(min(store.Pieces(s.Size), maxFlying))
+			if err = task.Acquire(ctx, d.pieces, weight); err != nil {
+				break
+			}
+			start, before, hashed := offset, previous, make(chan struct{})
+			group.Try(func() error {
+				err := d.fillShelf(ctx, f, &writing, s, start, info.Size())
+				d.pieces.Release(weight)
+				if err != nil {
+					return err
+				}
+				if _, ok := task.Recv(ctx, before); !ok {
+					return ctx.Err()
+				}
+				defer close(hashed)
+				_, err = io.CopyBuffer(sum, io.NewSectionReader(f, start, s.Size), make([]byte, min(s.Size+1, store.PieceBytes)))
+				return err
+			})
+			offset, previous = offset+s.Size, hashed
+		}
+		if err := cmp.Or(group.Wait(), err); err != nil {
+			return err
+		}
+		if [sha256.Size]byte(sum.Sum(nil)) != t.Hash {
+			return errMisdescribed
+		}
+		return nil
+	})
+}
+
+// fillShelf makes f hold a shelf at start. The file's first old bytes are from an earlier run.
+func (d *Download) fillShelf(ctx context.Context, f *os.File, writing *sync.Mutex, s catalogue.Shelf, start, old int64) error {
+	if s.Size == 0 {
+		return nil
+	}
+	source := d.source(s)
+	pieces := piecesOf(nil, 0, s.Size)
+	if old > start {
+		m, err := source.Manifest(ctx)
+		if err != nil {
+			return err
+		}
+		buf := make([]byte, store.PieceBytes)
+		pieces = slices.DeleteFunc(pieces, func(piece int) bool {
+			offset, length := m.Span(piece)
+			n, _ := f.ReadAt(buf[:length], start+offset)
+			sound := m.Check(piece, buf[:n]) == nil
+			if sound {
+				d.Bytes.Add(int64(n))
+			}
+			return sound
+		})
+	}
+	return source.Pieces(ctx, pieces, func(piece int, data []byte) error {
+		writing.Lock()
+		defer writing.Unlock()
+		n, err := f.WriteAt(data, start+int64(piece)*store.PieceBytes)
+		d.Bytes.Add(int64(n))
+		return err
+	})
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"umbra/internal/archive/catalogue"
+)
+
+// ErrSuperseded says that a station's folder holds the newest version of an
+// item's name in place of the item. That is how an edited file should look.
+var ErrSuperseded = errors.New("a newer version has replaced it")
+
+// Folder checks items against files: those that a Download wrote, or those that
+// a station added. It is safe for concurrent use.
+type Folder struct {
+	root   *os.Root
+	names  map[*catalogue.File]string // where a Download of all the items puts each
+	newest map[string]func() bool     // by path: whether the station's file is the newest version
+
+	mu       sync.Mutex
+	listings map[string]map[string][]string // by folder and normal name: the names on disk
+}
+
+// NewFolder prepares to check ordered items.
+func NewFolder(root *os.Root, items []catalogue.Item) *Folder {
+	f := &Folder{root: root, names: map[*catalogue.File]string{}, newest: map[string]func() bool{}, listings: map[string]map[string][]string{}}
+	for i, name := range namesOn(runtime.GOOS, items) {
+		f.names[items[i].File] = filepath.ToSlash(name)
+		if i > 0 && items[i-1].Path() == items[i].Path() && f.newest[items[i].Path()] == nil {
+			newest := items[i-1]
+			f.newest[newest.Path()] = sync.OnceValue(func() bool { return f.compare(newest.Name, newest) == nil })
+		}
+	}
+	return f
+}
+
+// Verify looks for an item's bytes under each name that a Download may have
+// given it, and if none exists, under its name at the station.
+func (f *Folder) Verify(it catalogue.Item) error {
+	err := f.compare(f.names[it.File], it)
+	if err == nil {
+		return nil
+	}
+	// A Download of other items, or onto another drive, may have named it otherwise.
+	tried := []string{f.names[it.File]}
+	for _, system := range systems {
+		plain := plainName(system, it)
+		for _, name := range []string{plain, markedName(plain, it)} {
+			if !slices.Contains(tried, name) && f.compare(name, it) == nil {
+				return nil
+			}
+			tried = append(tried, name)
+		}
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = f.compare(it.Name, it)
+	if holdsNewest := f.newest[it.Path()]; err == ErrDiffers && holdsNewest != nil && holdsNewest() {
+		return ErrSuperseded
+	}
+	return err
+}
+
+// compare is Compare for a name that the disk may spell in another way.
+func (f *Folder) compare(name string, it catalogue.Item) error {
+	err := Compare(f.root, filepath.FromSlash(name), it)
+	if err == nil {
+		return nil
+	}
+	for _, spelling := range slices.DeleteFunc(f.spellings(name), func(s string) bool { return s == name }) {
+		if other := Compare(f.root, filepath.FromSlash(spelling), it); other == nil {
+			return nil
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = other
+		}
+	}
+	return err
+}
+
+// spellings returns the paths on disk that have the same normal form as name.
+func (f *Folder) spellings(name string) []string {
+	paths := []string{"."}
+	for part := range strings.SplitSeq(catalogue.NormalName(name), "/") {
+		var below []string
+		for _, dir := range paths {
+			for _, found := range f.list(dir)[part] {
+				below = append(below, path.Join(dir, found))
+			}
+		}
+		paths = below
+	}
+	return paths
+}
+
+// list reads a folder once. One that cannot be read offers no other spelling.
+func (f *Folder) list(dir string) map[string][]string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.listings[dir] == nil {
+		f.listings[dir] = map[string][]string{}
+		opened, err := f.root.OpenRoot(filepath.FromSlash(dir))
+		if err != nil {
+			return nil
+		}
+		defer opened.Close()
+		entries, _ := fs.ReadDir(opened.FS(), ".")
+		for _, entry := range entries {
+			normal := catalogue.NormalName(entry.Name())
+			f.listings[dir][normal] = append(f.listings[dir][normal], entry.Name())
+		}
+	}
+	return f.listings[dir]
+}

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+)
+
+const (
+	// maxCombined pieces are rebuilt from two halves at once, in memory.
+	maxCombined = 8
+	// offAfter is a silence that no keeper which is on has, at any size of roster.
+	offAfter = 15 * time.Minute
+)
+
+// aliases are the names under which keepers claim the shelf's halves.
+func (s *Source) aliases() []store.ID {
+	if s.isHalf {
+		return nil
+	}
+	return store.HalfAliases(s.shelf.ID, s.shelf.Size)
+}
+
+// asleep reports whether the shelf may have halves, and nobody has heard from
+// any of its holders lately. Finding that out by calling them takes seconds.
+func (s *Source) asleep(leads Leads) bool {
+	claimants := leads[s.shelf.ID.Short()]
+	return s.aliases() != nil && len(claimants) > 0 && !slices.ContainsFunc(claimants, func(k *placement.Keeper) bool { return k.Silence < offAfter })
+}
+
+// findHalves takes the first keeper to answer for each kind of half. Once two
+// have, it waits only briefly for a third.
+func (s *Source) findHalves(ctx context.Context, leads Leads) {
+	type find struct {
+		kind   store.HalfKind
+		source *Source
+		whole  store.Manifest
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	group, aliases, asked := task.NewGroup(ctx), s.aliases(), 0
+	defer group.Wait()
+	defer cancel()
+	for _, alias := range aliases {
+		asked += len(leads[alias.Short()])
+	}
+	finds := make(chan find, asked)
+	for kind, alias := range aliases {
+		for _, k := range leads[alias.Short()] {
+			group.Go(func() {
+				source, whole := s.openHalf(ctx, rpc.To(k), store.HalfKind(kind))
+				task.Send(ctx, finds, find{store.HalfKind(kind), source, whole})
+			})
+		}
+	}
+	s.halves = [store.Kinds]*Source{}
+	var deadline time.Time
+	for found := 0; asked > 0 && found < len(s.halves); asked-- {
+		f, ok := task.RecvBy(ctx, finds, deadline)
+		if !ok {
+			return
+		}
+		if f.source != nil && s.halves[f.kind] == nil {
+			s.halves[f.kind], s.manifest = f.source, f.whole
+			if found++; found == 2 {
+				deadline = task.Now(ctx).Add(hedgeAfter)
+			}
+		}
+	}
+}
+
+// openHalf returns a keeper's half, and the whole's manifest from its label, or nil.
+func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind store.HalfKind) (*Source, store.Manifest) {
+	raw, _ := rpc.Manifest.CallWhenFree(ctx, s.fetcher.Endpoint, keeper, store.HalfRef{Whole: s.shelf.ID, Kind: kind}.Alias(), busyPatience)
+	m, err := store.ParseManifest(raw)
+	if err != nil || m.Size() != store.HalfSize(s.shelf.Size) {
+		return nil, nil
+	}
+	own := catalogue.Shelf{ID: m.ID(), Size: m.Size(), Holders: []catalogue.Holder{{Key: keeper.Key, Addr: keeper.Addr}}}
+	source := s.fetcher.Source(own, Leads{})
+	source.isHalf = true
+	var whole store.Manifest
+	err = source.Pieces(ctx, []int{store.HalfPairs(s.shelf.Size)}, func(_ int, label []byte) (err error) {
+		whole, _, err = store.ParseHalfLabel(label)
+		return err
+	})
+	if err != nil || whole.ID() != s.shelf.ID || whole.Size() != s.shelf.Size {
+		return nil, nil
+	}
+	return source, whole
+}
+
+// rebuild returns the pieces that the halves did not give. A piece comes from
+// its own half or, failing that, from the two others.
+func (s *Source) rebuild(ctx context.Context, pieces []int, sink func(int, []byte) error) (missing []int, err error) {
+	if s.halves == [store.Kinds]*Source{} {
+		return pieces, nil
+	}
+	r := &rebuilding{Source: s, sink: sink, missing: slices.Clone(pieces)}
+	group, each := task.WithGroup(ctx)
+	for kind := range store.Parity {
+		group.Try(func() error { return unlessUnavailable(r.getter(each, kind)(r.lacking(kind), r.giver(kind))) })
+	}
+	err = group.Wait()
+	for kind := store.Even; kind < store.Parity && err == nil; kind++ {
+		err = unlessUnavailable(r.combine(ctx, kind))
+	}
+	return r.missing, err
+}
+
+func unlessUnavailable(err error) error {
+	if errors.Is(err, ErrUnavailable) {
+		return nil
+	}
+	return err
+}
+
+// rebuilding is one try at some pieces.
+type rebuilding struct {
+	*Source
+	sink func(int, []byte) error
+
+	mu      sync.Mutex
+	missing []int
+}
+
+// lacking gives the missing pieces that lie in one half, by their place in it.
+func (r *rebuilding) lacking(kind store.HalfKind) (pairs []int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, piece := range r.missing {
+		if store.HalfKind(piece%2) == kind {
+			pairs = append(pairs, piece/2)
+		}
+	}
+	return pairs
+}
+
+func (r *rebuilding) getter(ctx context.Context, kind store.HalfKind) store.PieceGetter {
+	return func(pairs []int, sink func(int, []byte) error) error {
+		if r.halves[kind] == nil {
+			return ErrUnavailable
+		}
+		return r.halves[kind].Pieces(ctx, pairs, sink)
+	}
+}
+
+// giver passes on the pieces of a half that prove to be the whole's.
+func (r *rebuilding) giver(kind store.HalfKind) func(int, []byte) error {
+	return func(pair int, padded []byte) error {
+		piece := 2*pair + int(kind)
+		_, length := r.manifest.Span(piece)
+		if r.manifest.Check(piece, padded[:length]) != nil {
+			return nil
+		}
+		r.mu.Lock()
+		r.missing = slices.DeleteFunc(r.missing, func(other int) bool { return other == piece })
+		r.mu.Unlock()
+		return r.sink(piece, padded[:length])
+	}
+}
+
+func (r *rebuilding) combine(ctx context.Context, kind store.HalfKind) error {
+	for pairs := range slices.Chunk(r.lacking(kind), maxCombined) {
+		data, err := store.CombineHalves(pairs, r.getter(ctx, store.Parity), r.getter(ctx, store.Odd-kind))
+		for i := 0; i < len(pairs) && err == nil; i++ {
+			err = r.giver(kind)(pairs[i], data[i*store.PieceBytes:])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"umbra/internal/archive/catalogue"
+)
+
+// maxPartBytes is the longest name of one file or folder that common disks take.
+const maxPartBytes = 255
+
+// systems are those whose rules for names differ.
+var systems = []string{"linux", "darwin", "windows"}
+
+// systemOf returns the system whose rules a folder's drive follows. A card or a
+// network drive can be stricter than the computer that it is mounted on.
+func systemOf(root *os.Root) string {
+	probe := ".umbra-" + rand.Text()
+	if runtime.GOOS == "windows" || root.WriteFile(probe, nil, 0o600) != nil {
+		return runtime.GOOS
+	}
+	defer root.Remove(probe)
+	if root.WriteFile(probe+":", nil, 0o600) != nil {
+		return "windows"
+	}
+	root.Remove(probe + ":")
+	if _, err := root.Lstat(strings.ToLower(probe)); err == nil {
+		return "darwin"
+	}
+	return runtime.GOOS
+}
+
+// namesOn gives each of the ordered items a path of its own below the folder.
+// Where the system would take several paths for the same one, a folder gets it,
+// or else the newest item. The others get their hash added.
+func namesOn(system string, items []catalogue.Item) []string {
+	key := func(name string) string { return name }
+	if system == "windows" || system == "darwin" {
+		key = catalogue.FoldName
+	}
+	names, order, taken := make([]string, len(items)), make([]int, len(items)), make(map[string]bool, len(items))
+	for i, it := range items {
+		names[i], order[i] = plainName(system, it), i
+		for dir := path.Dir(key(names[i])); dir != "." && !taken[dir]; dir = path.Dir(dir) {
+			taken[dir] = true
+		}
+	}
+	take := func(name string) bool {
+		free := !taken[key(name)]
+		taken[key(name)] = true
+		return free
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(items[b].Entry.Added, items[a].Entry.Added) })
+	// Plain names are given out first, since one of them may look like a marked name.
+	for _, i := range slices.DeleteFunc(order, func(i int) bool { return take(names[i]) }) {
+		plain := names[i]
+		names[i] = markedName(plain, items[i])
+		for n := 2; !take(names[i]); n++ {
+			names[i] = withSuffix(plain, fmt.Sprintf(".~%x-%d~", items[i].Hash[:4], n))
+		}
+	}
+	for i, name := range names {
+		names[i] = filepath.FromSlash(name)
+	}
+	return names
+}
+
+// plainName is an item's path in a form that the system accepts.
+func plainName(system string, it catalogue.Item) string {
+	parts := strings.Split(it.Path(), "/")
+	for i, part := range parts {
+		if system == "windows" {
+			part = forWindows(part)
+		}
+		if len(part) > maxPartBytes {
+			// The extension stays, so that programs still open the file.
+			sum, ext := sha256.Sum256([]byte(part)), path.Ext(part)
+			if len(ext) > maxPartBytes/2 {
+				ext = ""
+			}
+			part = withSuffix(part, fmt.Sprintf("~%x%s", sum[:4], ext))
+		}
+		parts[i] = part
+	}
+	return strings.Join(parts, "/")
+}
+
+// markedName is the path of an item whose plain name something else has.
+func markedName(plain string, it catalogue.Item) string {
+	return withSuffix(plain, fmt.Sprintf(".~%x~", it.Hash[:4]))
+}
+
+// withSuffix shortens a path's last part as far as it must to add the suffix.
+func withSuffix(name, suffix string) string {
+	dir, base := path.Split(name)
+	return dir + strings.ToValidUTF8(base[:min(len(base), maxPartBytes-len(suffix))], "") + suffix
+}
+
+// Windows refuses these characters, drops a last dot or space, and keeps these names for devices.
+var notOnWindows = regexp.MustCompile(`(?i)[\x00-\x1f\\:*?"<>|]|[. ]$|^(con|prn|aux|nul|conin\$|conout\$|(com|lpt)[0-9¹²³]) *(\.|$)`)
+
+// forWindows writes the first byte of each such thing as %XX.
+func forWindows(part string) string {
+	return notOnWindows.ReplaceAllStringFunc(part, func(bad string) string { return fmt.Sprintf("%%%02X%s", bad[0], bad[1:]) })
+}

@@ -1,0 +1,232 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+)
+
+const (
+	// maxAhead is the pieces that a Reader fetches at once, when read straight through.
+	maxAhead = 24
+	// sharedAhead is the pieces that all of a Fetcher's Readers may hold beyond one
+	// each. A Reader never waits for them: with none left it fetches piece by piece.
+	sharedAhead = 16 * maxAhead
+	// holdAhead is how long a Reader keeps pieces that have not been read, so that
+	// one which is paused or slow takes nothing from the others.
+	holdAhead = 2 * time.Second
+)
+
+// Reader reads one item from its holders, at any offset. Read from the start,
+// it gives the last bytes only if the whole has the item's SHA-256.
+type Reader struct {
+	ctx     context.Context
+	fetcher *Fetcher
+	leads   Leads
+	item    catalogue.Item
+	at      int64 // in the item
+
+	source *Source
+
+	mu       sync.Mutex // guards what follows against the timer that ends holdAhead
+	buffer   []byte
+	bufferAt int64 // in the entry's shelves, end to end
+	readTo   int64 // the same; where the last Read ended
+	filled   time.Time
+	ahead    int
+	borrowed int // of sharedAhead
+	stopHold func() bool
+
+	sum    hash.Hash // of the first summed bytes
+	summed int64
+}
+
+// Open sends nothing yet. leads may be nil.
+func (f *Fetcher) Open(ctx context.Context, item catalogue.Item, leads Leads) *Reader {
+	return &Reader{ctx: ctx, fetcher: f, leads: leads, item: item}
+}
+
+func (r *Reader) Seek(offset int64, whence int) (int64, error) {
+	offset += map[int]int64{io.SeekCurrent: r.at, io.SeekEnd: r.item.Size}[whence]
+	if offset < 0 {
+		return 0, errors.New("seek before the start")
+	}
+	r.at = offset
+	return offset, nil
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	if r.item.Size == 0 && r.item.Hash != sha256.Sum256(nil) {
+		return 0, errMisdescribed
+	}
+	if r.at >= r.item.Size {
+		return 0, io.EOF
+	}
+	task.Lock(r.ctx, &r.mu)
+	defer r.mu.Unlock()
+	at := r.item.Offset + r.at
+	if at < r.bufferAt || at >= r.bufferAt+int64(len(r.buffer)) {
+		if err := r.fill(at); err != nil {
+			r.buffer = nil
+			r.giveBack()
+			return 0, err
+		}
+	}
+	n := copy(p[:min(int64(len(p)), r.item.Size-r.at)], r.buffer[at-r.bufferAt:])
+	if r.readTo = at + int64(n); r.at+int64(n) == r.item.Size {
+		r.trim()
+	}
+	if r.at == 0 {
+		r.sum, r.summed = sha256.New(), 0
+	}
+	if r.sum != nil && r.at == r.summed {
+		r.sum.Write(p[:n])
+		if r.summed += int64(n); r.summed == r.item.Size && [sha256.Size]byte(r.sum.Sum(nil)) != r.item.Hash {
+			return 0, errMisdescribed
+		}
+	}
+	r.at += int64(n)
+	return n, nil
+}
+
+func (r *Reader) fill(at int64) error {
+	env := task.Of(r.ctx)
+	switch took := env.Since(r.filled); {
+	case len(r.buffer) == 0 || at != r.bufferAt+int64(len(r.buffer)):
+		r.ahead = 2
+	case took < holdAhead/4:
+		r.ahead = min(2*r.ahead, maxAhead)
+	case took > holdAhead/2:
+		r.ahead = max(r.ahead/2, 1)
+	}
+	r.giveBack()
+	r.borrowed = r.fetcher.ahead.borrow(r.ahead - 1)
+	var start int64
+	shelves := r.item.Entry.Shelves
+	for ; at >= start+shelves[0].Size; shelves = shelves[1:] {
+		start += shelves[0].Size
+	}
+	if r.source == nil || r.source.shelf.ID != shelves[0].ID {
+		r.source = r.fetcher.Source(shelves[0], r.leads)
+	}
+	from := (at - start) / store.PieceBytes * store.PieceBytes
+	to := min(from+int64(1+r.borrowed)*store.PieceBytes, r.item.Offset+r.item.Size-start, shelves[0].Size)
+	if cap(r.buffer) < int(to-from) || cap(r.buffer) > (1+r.borrowed)*store.PieceBytes {
+		r.buffer = make([]byte, to-from)
+	}
+	r.buffer, r.bufferAt = r.buffer[:to-from], start+from
+	defer r.hold(env)
+	return r.source.Pieces(r.ctx, piecesOf(nil, from, to), func(piece int, data []byte) error {
+		copy(r.buffer[int64(piece)*store.PieceBytes-from:], data)
+		return nil
+	})
+}
+
+// hold starts the time for which a buffer that was just filled is kept.
+func (r *Reader) hold(env task.Env) {
+	filled := env.Now()
+	r.filled, r.stopHold = filled, env.After(holdAhead, func() {
+		task.Lock(r.ctx, &r.mu)
+		defer r.mu.Unlock()
+		if r.filled.Equal(filled) {
+			r.trim()
+		}
+	})
+}
+
+// trim cuts the buffer down to the piece that was last read from.
+func (r *Reader) trim() {
+	if r.borrowed > 0 {
+		from := min(max(r.readTo-1-r.bufferAt, 0)/store.PieceBytes*store.PieceBytes, int64(len(r.buffer)))
+		r.buffer, r.bufferAt = slices.Clone(r.buffer[from:min(from+store.PieceBytes, int64(len(r.buffer)))]), r.bufferAt+from
+	}
+	r.giveBack()
+}
+
+func (r *Reader) giveBack() {
+	if r.stopHold != nil {
+		r.stopHold()
+	}
+	r.fetcher.ahead.borrow(-r.borrowed)
+	r.borrowed = 0
+}
+
+// allowance counts the pieces of sharedAhead that are in use.
+type allowance struct {
+	mu   sync.Mutex
+	used int
+}
+
+// borrow takes up to count pieces, and returns how many. A negative count gives them back.
+func (a *allowance) borrow(count int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	count = min(count, sharedAhead-a.used)
+	a.used += count
+	return count
+}
+
+// piecesOf appends the pieces that a span touches, but not the list's last again.
+func piecesOf(list []int, from, to int64) []int {
+	for piece := int(from / store.PieceBytes); from < to && piece < store.Pieces(to); piece++ {
+		if len(list) == 0 || list[len(list)-1] != piece {
+			list = append(list, piece)
+		}
+	}
+	return list
+}
+
+// errMisdescribed is the station's fault: the shelves are sound, but not the file that it named.
+var errMisdescribed = errors.New("the archived bytes do not have the SHA-256 that their station gave")
+
+// Copy writes a whole item to w.
+func (f *Fetcher) Copy(ctx context.Context, w io.Writer, item catalogue.Item, leads Leads) error {
+	_, err := io.Copy(w, f.Open(ctx, item, leads))
+	return err
+}
+
+// InOrder runs work on up to ahead items at once, and gives use each result in
+// the items' order. It stops at use's first error.
+func InOrder[Result any](ctx context.Context, items []catalogue.Item, ahead int, work func(context.Context, catalogue.Item) Result, use func(catalogue.Item, Result) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan chan Result, ahead)
+	group.Go(func() error {
+		defer close(queue)
+		for _, it := range items {
+			result := make(chan Result, 1)
+			select {
+			case queue <- result:
+				group.Go(func() error { result <- work(ctx, it); return nil })
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		next := 0
+		for pending := range queue {
+			result := <-pending
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err := use(items[next], result); err != nil {
+				return err
+			}
+			next++
+		}
+		return nil
+	})
+	return group.Wait()
+}

@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+	"umbra/internal/net/invite"
+)
+
+const (
+	// hedgeAfter a silence this long, the next informant is asked as well.
+	hedgeAfter = time.Second
+	// maxAsking informants are asked at once, and maxAsked for one answer.
+	maxAsking = 16
+	maxAsked  = 128
+	// meetSample keepers are learnt from whoever answers first.
+	meetSample    = 32
+	maxInformants = 256
+	// Silent peers are tried again for silentPatience, and those that fail otherwise for failurePatience.
+	silentPatience, failurePatience = 8 * time.Second, 30 * time.Second
+)
+
+// ErrNobody says that the link leads nowhere at present.
+var ErrNobody = errors.New("neither the origin nor any keeper in the link answers: check the network, or get a newer link from any keeper")
+
+// Remote is an Index for a peer that keeps nothing: it asks keepers. It spares
+// the origin, and takes nobody's word for what a signature or a hash can show.
+type Remote struct {
+	Endpoint *rpc.Endpoint
+	Network  *rpc.Network
+	// Patience is how long a search tries to be sure that it missed nothing. Zero is a minute.
+	Patience time.Duration
+
+	meeting sync.Mutex
+	mu      sync.Mutex
+	// informants are keepers to ask, those that answered last in front.
+	informants []rpc.Contact
+	met        time.Time
+	originGone time.Time // when it last failed to answer
+}
+
+// Suggest adds keepers to ask, such as a receipt's holders.
+func (r *Remote) Suggest(contacts ...rpc.Contact) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range contacts {
+		if len(r.informants) < maxInformants && !slices.ContainsFunc(r.informants, func(known rpc.Contact) bool { return known.Addr == c.Addr }) {
+			r.informants = append(r.informants, c)
+		}
+	}
+}
+
+// rank moves an informant to the front if it answered, and else to the back.
+func (r *Remote) rank(c rpc.Contact, answered bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.Index(r.informants, c); i >= 0 {
+		if r.informants = slices.Delete(r.informants, i, i+1); answered {
+			r.informants = slices.Insert(r.informants, 0, c)
+		} else {
+			r.informants = append(r.informants, c)
+		}
+	}
+}
+
+func (r *Remote) keepers() []rpc.Contact {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.informants[:min(len(r.informants), maxAsked)])
+}
+
+// meet finds keepers that are there now, unless it did so within a minute.
+func (r *Remote) meet(ctx context.Context) error {
+	task.Lock(ctx, &r.meeting)
+	defer r.meeting.Unlock()
+	if task.Since(ctx, r.met) < time.Minute {
+		return nil
+	}
+	r.Suggest(r.Network.Keepers()...)
+	for began := task.Now(ctx); ; {
+		// All at once: most of an old link may be dead, and each takes seconds to tell.
+		replies, err := race(ctx, r, slices.Concat(r.Network.Origins(), r.keepers()), maxAsking+invite.MaxOrigins, 1, r.locator(rpc.Locating{Sample: meetSample}))
+		if err == nil {
+			r.learn(replies[0])
+			r.met = task.Now(ctx)
+			return nil
+		}
+		if errors.Is(err, rpc.ErrBusy) {
+			return err
+		}
+		patience := failurePatience
+		if errors.Is(err, rpc.ErrUnreachable) {
+			patience = silentPatience
+		}
+		if task.Since(ctx, began) > patience || !task.Sleep(ctx, hedgeAfter) {
+			return errors.Join(ctx.Err(), ErrNobody)
+		}
+		r.Network.Resolve(ctx, r.Endpoint.Socket) // the link's names may lead elsewhere by now
+		r.Suggest(r.Network.Keepers()...)
+	}
+}
+
+// learn puts a reply's present keepers behind the first informant.
+func (r *Remote) learn(reply rpc.Located) {
+	r.mu.Lock()
+	first := min(1, len(r.informants))
+	rest := slices.Clone(r.informants[first:])
+	r.informants = r.informants[:first]
+	r.mu.Unlock()
+	for i := range reply.Sampled {
+		r.Suggest(rpc.To(&reply.Keepers[i]))
+	}
+	r.Suggest(rest...)
+}
+
+// race asks the first contacts, and a further one for each that fails and for
+// each silence. It ends with enough answers, or soon after the first.
+func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, first, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, failure error) {
+	type result struct {
+		from  rpc.Contact
+		reply Reply
+		err   error
+	}
+	calls := task.NewGroup(ctx)
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, asking := make(chan result, len(contacts)), 0
+	launch := func(count int) {
+		for ; count > 0 && len(contacts) > 0; count, contacts = count-1, contacts[1:] {
+			c := contacts[0]
+			asking++
+			calls.Go(func() {
+				reply, err := ask(ctx, c)
+				results <- result{c, reply, err}
+			})
+		}
+	}
+	silence := task.Now(ctx).Add(hedgeAfter)
+	var answered []rpc.Contact
+	failure = ErrNobody
+	for launch(first); asking > 0 && len(replies) < enough; {
+		if got, ok := task.RecvBy(context.WithoutCancel(ctx), results, silence); ok {
+			asking--
+			if got.err != nil {
+				if !errors.Is(failure, rpc.ErrBusy) {
+					failure = got.err
+				}
+				r.rank(got.from, false)
+				launch(1)
+				continue
+			}
+			if replies, answered = append(replies, got.reply), append(answered, got.from); len(replies) == 1 {
+				silence = task.Now(ctx).Add(hedgeAfter / 2)
+			}
+		} else if silence = task.Now(ctx).Add(hedgeAfter); len(replies) > 0 {
+			enough = 0
+		} else if asking < first+2 {
+			launch(1)
+		}
+	}
+	for _, c := range slices.Backward(answered) {
+		r.rank(c, true)
+	}
+	if len(replies) == 0 {
+		return nil, failure
+	}
+	return replies, nil
+}
+
+// consult races the keepers, and turns to the origin only if none answers. It
+// tries again for as long as any of them says that it is busy.
+func consult[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, err error) {
+	err = rpc.WhileBusy(ctx, func() (err error) {
+		replies, err = consultOnce(ctx, r, enough, ask)
+		return err
+	})
+	return replies, err
+}
+
+func consultOnce[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
+	if err := r.meet(ctx); err != nil {
+		return nil, err
+	}
+	replies, err := race(ctx, r, r.keepers(), enough, enough, ask)
+	if err != nil && !errors.Is(err, rpc.ErrBusy) {
+		replies, err = race(ctx, r, r.Network.Origins(), 1, 1, ask)
+	}
+	if err != nil {
+		task.Lock(ctx, &r.meeting)
+		r.met = time.Time{}
+		r.meeting.Unlock()
+		return nil, fmt.Errorf("no keeper answers: %w", err)
+	}
+	return replies, nil
+}
+
+func (r *Remote) locator(request rpc.Locating) func(context.Context, rpc.Contact) (rpc.Located, error) {
+	return func(ctx context.Context, c rpc.Contact) (rpc.Located, error) {
+		reply, err := rpc.Locate.Call(ctx, r.Endpoint, c, request)
+		outside := func(places []uint16) bool { return len(places) > 0 && int(slices.Max(places)) >= len(reply.Keepers) }
+		if err == nil && (reply.Sampled < 0 || reply.Sampled > len(reply.Keepers) || len(reply.Holders) != len(request.Shelves) || slices.ContainsFunc(reply.Holders, outside)) {
+			err = errors.New("the keeper's answer is malformed")
+		}
+		return reply, err
+	}
+}
+
+// Locate merges what two keepers say, since one may be behind.
+func (r *Remote) Locate(ctx context.Context, ids []store.Short, sample int) (present []*placement.Keeper, holders [][]*placement.Keeper, err error) {
+	add := func(list []*placement.Keeper, k *placement.Keeper) []*placement.Keeper {
+		if !r.Network.Allowed(k.Addr) || slices.ContainsFunc(list, func(known *placement.Keeper) bool { return known.Key == k.Key && known.Addr == k.Addr }) {
+			return list
+		}
+		return append(list, k)
+	}
+	holders = make([][]*placement.Keeper, len(ids))
+	for start := 0; start == 0 || start < len(ids); start += rpc.MaxShelves {
+		replies, err := consult(ctx, r, 2, r.locator(rpc.Locating{Shelves: ids[start:min(start+rpc.MaxShelves, len(ids))], Sample: sample}))
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, reply := range replies {
+			for i := range reply.Sampled {
+				present = add(present, &reply.Keepers[i])
+				r.Suggest(rpc.To(&reply.Keepers[i]))
+			}
+			for i, places := range reply.Holders {
+				for _, at := range places {
+					holders[start+i] = add(holders[start+i], &reply.Keepers[at])
+				}
+			}
+		}
+	}
+	return present, holders, nil
+}
+
+// Link returns an archive link that names keepers which are present now.
+func (r *Remote) Link(ctx context.Context) (invite.Link, error) {
+	present, _, err := r.Locate(ctx, nil, meetSample)
+	return r.Network.Link(present), err
+}

@@ -1,0 +1,369 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+const (
+	// witnesses are asked for the ends of the catalogue, in case one is behind.
+	witnesses = 3
+	// searchPatience lets keepers that have just started catch up.
+	searchPatience = time.Minute
+	// namedPatience bounds the look for a newer version of a file that has been found.
+	namedPatience = 2 * originPatience
+	// originPatience is how long a dead origin may delay a search, once a minute.
+	originPatience = 1200 * time.Millisecond
+)
+
+// ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
+var ErrMayBeShort = errors.New("too few keepers answer to tell whether the archive has more than was found; try again later, or with a newer link")
+
+var (
+	errEntriesMissing = fmt.Errorf("the origin signed entries that no peer in reach has: %w", ErrMayBeShort)
+	errHistoryLost    = fmt.Errorf("no peer in reach knows how the archive began, as after the origin lost its disk: %w", ErrMayBeShort)
+)
+
+type page struct {
+	rpc.Found
+	from    rpc.Contact
+	entries []*catalogue.Entry
+}
+
+type search struct {
+	*Remote
+	filter  catalogue.Filter
+	matcher *catalogue.Matcher
+	use     func(catalogue.Signed, []catalogue.Item)
+	heard   map[rpc.Contact]*placement.Keeper // in a canvass
+	// While the origin archives, each round of questions brings newer checkpoints.
+	// So the search keeps to those of its first round, and ends once it has their entries.
+	checkpoints catalogue.Checkpoints
+	targets     catalogue.Serials // nil during the first round
+
+	mu      sync.Mutex // guards what follows, and use
+	seen    map[catalogue.Position]bool
+	named   []catalogue.Item // kept only if the filter names items
+	reached catalogue.Heads  // the furthest that anybody has searched
+	// Whether anybody who answered said so. The origin's word on quiet outweighs the keepers'.
+	informed, quiet, originHeard bool
+	sure                         []rpc.Contact // the first keepers that were informed
+}
+
+// Own is the catalogue of the peer that searches.
+type Own struct {
+	Searcher
+	Standing rpc.Standing
+	Heads    catalogue.Heads // taken after Standing
+}
+
+// Search gives use each entry that has items which match, once. It returns
+// what the result is complete for, also with ErrMayBeShort.
+func (r *Remote) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	s, err := r.newSearch(filter, use)
+	if err != nil {
+		return catalogue.Coverage{}, err
+	}
+	err = s.run(ctx)
+	return s.coverage(), err
+}
+
+// SearchBeyond is Search for a peer that has a catalogue itself. It asks
+// others only for what may be missing there.
+func (r *Remote) SearchBeyond(ctx context.Context, own Own, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	s, err := r.newSearch(filter, use)
+	if err != nil {
+		return catalogue.Coverage{}, err
+	}
+	// If its own catalogue cannot be read, others are asked for all of it.
+	if _, err := own.Search(ctx, filter, s.give); err == nil {
+		s.reached, s.informed, s.quiet = own.Heads, own.Standing.Informed, own.Standing.Quiet
+	}
+	if err := errors.Join(s.learn(own.Standing), ctx.Err()); err != nil {
+		return catalogue.Coverage{}, err
+	}
+	if s.settled(false) || s.quiet && s.doubt() == nil && !s.unmatched() {
+		return s.coverage(), nil
+	}
+	if err = s.run(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrMayBeShort) {
+		err = s.verdict(ErrMayBeShort) // nobody answered, but what is here is worth showing
+	}
+	return s.coverage(), err
+}
+
+func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (*search, error) {
+	matcher, err := filter.Matcher()
+	return &search{
+		Remote: r, filter: filter, matcher: matcher, use: use,
+		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, heard: map[rpc.Contact]*placement.Keeper{},
+	}, err
+}
+
+// run asks in rounds, until it has no reason to think that it missed anything or its patience ends.
+func (s *search) run(ctx context.Context) error {
+	originIsUp := s.greetOrigin(ctx)
+	if err := s.pages(ctx, s.reached); err != nil {
+		return err
+	}
+	defer s.preferSure()
+	for began := task.Now(ctx); !s.settled(false); {
+		// What was archived a moment ago is only at the origin and on three keepers.
+		if origin, up := originIsUp(); up {
+			s.drain(ctx, origin)
+		}
+		enoughAnswered := s.askKeepers(ctx)
+		doubt := s.doubt()
+		if !enoughAnswered {
+			doubt = cmp.Or(doubt, ErrMayBeShort)
+		}
+		if s.verdict(doubt) == nil {
+			break
+		}
+		patience := cmp.Or(s.Patience, searchPatience)
+		if s.settled(true) {
+			patience = min(patience, 2*namedPatience)
+		}
+		if task.Since(ctx, began) > patience || !task.Sleep(ctx, hedgeAfter/2) {
+			return errors.Join(ctx.Err(), doubt)
+		}
+		// The origin may only have been slow, and by now others may know more.
+		s.targets = s.checkpoints.Serials()
+		originIsUp = func() (rpc.Contact, bool) { return s.findOrigin(ctx) }
+		s.pages(ctx, s.reached)
+	}
+	return ctx.Err()
+}
+
+// askKeepers asks as many keepers as the case needs. It reports false if news
+// is still spreading, and enough of them were silent to hold some by themselves.
+func (s *search) askKeepers(ctx context.Context) bool {
+	switch calm := s.quiet && s.doubt() == nil; {
+	case s.settled(false), calm && s.settled(true):
+		return true
+	case calm && !s.unmatched():
+		s.glance(ctx)
+		return true
+	case s.settled(true):
+		ctx, cancel := task.WithTimeout(ctx, namedPatience)
+		defer cancel()
+		return s.canvass(ctx)
+	}
+	return s.canvass(ctx) || s.quiet
+}
+
+// doubt returns the reason, if any, to think that entries are missing.
+func (s *search) doubt() error {
+	switch checkpoints := s.checkpoints.All(); {
+	case catalogue.Lacks(s.reached, checkpoints):
+		return errEntriesMissing
+	case catalogue.HistoryLost(s.reached, checkpoints):
+		return errHistoryLost
+	case !s.informed:
+		return ErrMayBeShort
+	}
+	return nil
+}
+
+// verdict turns a doubt into the search's error. A file that was asked for by
+// name and found is the newest as of the coverage, unless entries are known to be missing.
+func (s *search) verdict(doubt error) error {
+	switch {
+	case s.settled(false):
+		return nil
+	case catalogue.Lacks(s.reached, s.checkpoints.All()):
+		return errEntriesMissing
+	case s.settled(true):
+		return nil
+	}
+	return doubt
+}
+
+func (s *search) coverage() catalogue.Coverage {
+	return catalogue.Cover(s.reached, s.checkpoints.All())
+}
+
+// settled reports whether the filter names single items, and all have been
+// found. A file's name may have a newer version, so it counts only with names set.
+func (s *search) settled(names bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.filter.Settled(s.named, names)
+}
+
+// unmatched reports whether something that the filter names has not been found.
+func (s *search) unmatched() bool { return len(s.filter.Unmatched(s.named)) > 0 }
+
+// known is what to tell peers, so that they send only the checkpoints that this search still takes.
+func (s *search) known() catalogue.Serials {
+	known := s.checkpoints.Serials()
+	for run := range s.targets {
+		known[run] = math.MaxUint64
+	}
+	return known
+}
+
+func (s *search) learn(standing rpc.Standing) error {
+	_, err := s.checkpoints.Add(s.Endpoint.Broadcast, standing.Checkpoints...)
+	return err
+}
+
+// preferSure has the keepers that are informed asked first where things are.
+func (s *search) preferSure() {
+	for _, c := range slices.Backward(s.sure) {
+		s.Suggest(c)
+		s.rank(c, true)
+	}
+}
+
+// pages reads the catalogue from one keeper, and its first and last page from several.
+func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
+	for asked := witnesses; ; {
+		replies, err := consult(ctx, s.Remote, asked, s.ask(from))
+		if err != nil {
+			return err
+		}
+		for _, p := range replies {
+			s.take(p)
+		}
+		more := slices.IndexFunc(replies, func(p page) bool { return p.More })
+		switch {
+		case more >= 0:
+			from, asked = furthest(from, replies[more].Reached), 1
+		case asked == 1:
+			from, asked = furthest(from, replies[0].Reached), witnesses
+		default:
+			return nil
+		}
+	}
+}
+
+// drain takes all that one peer has beyond what anybody has shown.
+func (s *search) drain(ctx context.Context, from rpc.Contact) error {
+	s.mu.Lock()
+	reached := s.reached
+	s.mu.Unlock()
+	for {
+		p, err := s.ask(reached)(ctx, from)
+		if err != nil {
+			return err
+		}
+		if s.take(p); !p.More {
+			return nil
+		}
+		reached = furthest(reached, p.Reached)
+	}
+}
+
+func furthest(a, b catalogue.Heads) catalogue.Heads {
+	merged := maps.Clone(a)
+	for run, count := range b {
+		if _, known := merged[run]; known || len(merged) < catalogue.MaxRuns {
+			merged[run] = max(merged[run], count)
+		}
+	}
+	return merged
+}
+
+func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (page, error) {
+	return func(ctx context.Context, c rpc.Contact) (p page, err error) {
+		p.from = c
+		if p.Found, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.Searching{From: from, Filter: s.filter, Known: s.known()}); err != nil {
+			return p, err
+		}
+		if p.entries, err = catalogue.OpenAll(p.Entries, s.Endpoint.Broadcast); err != nil {
+			return p, err
+		}
+		if err := s.learn(p.Standing); err != nil {
+			return p, err
+		}
+		// Each page must get past a genuine entry, or a liar could page for ever.
+		if p.More && !slices.ContainsFunc(p.Entries, func(e catalogue.Signed) bool {
+			at := e.Position()
+			return at.Index >= from[at.Run] && at.Index < p.Reached[at.Run]
+		}) {
+			return p, errors.New("the keeper's pages do not advance")
+		}
+		return p, nil
+	}
+}
+
+// give passes an entry on, once.
+func (s *search) give(signed catalogue.Signed, items []catalogue.Item) {
+	if len(items) > 0 && !s.seen[signed.Position()] {
+		s.seen[signed.Position()] = true
+		if s.use(signed, items); len(s.filter.Wanted) > 0 {
+			s.named = append(s.named, items...)
+		}
+	}
+}
+
+func (s *search) take(p page) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, signed := range p.Entries {
+		s.give(signed, s.matcher.Pick(p.entries[i]))
+	}
+	if s.reached = furthest(s.reached, p.Reached); p.More {
+		return
+	}
+	s.informed = s.informed || p.Standing.Informed
+	if p.from.Key == s.Endpoint.Broadcast {
+		s.originHeard, s.quiet = true, p.Standing.Quiet
+		return
+	}
+	s.quiet = s.quiet || p.Standing.Quiet && !s.originHeard
+	if p.Standing.Informed && len(s.sure) < witnesses && !slices.Contains(s.sure, p.from) {
+		s.sure = append(s.sure, p.from)
+	}
+}
+
+func (r *Remote) findOrigin(ctx context.Context) (rpc.Contact, bool) {
+	origins := r.Network.Origins()
+	up, err := race(ctx, r, origins, len(origins), 1, func(ctx context.Context, c rpc.Contact) (rpc.Contact, error) {
+		_, err := rpc.Locate.Call(ctx, r.Endpoint, c, rpc.Locating{})
+		return c, err
+	})
+	if err != nil {
+		return rpc.Contact{}, false
+	}
+	return up[0], true
+}
+
+// greetOrigin starts to find out whether the origin answers promptly. The
+// function that it returns waits for that.
+func (r *Remote) greetOrigin(ctx context.Context) func() (rpc.Contact, bool) {
+	var origin rpc.Contact
+	var up bool
+	greeting := task.NewGroup(ctx)
+	greeting.Go(func() {
+		r.mu.Lock()
+		gone := task.Since(ctx, r.originGone) < time.Minute
+		r.mu.Unlock()
+		if gone {
+			return
+		}
+		ctx, cancel := task.WithTimeout(ctx, originPatience)
+		defer cancel()
+		if origin, up = r.findOrigin(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			r.mu.Lock()
+			r.originGone = task.Now(ctx)
+			r.mu.Unlock()
+		}
+	})
+	return func() (rpc.Contact, bool) {
+		greeting.Wait()
+		return origin, up
+	}
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+const (
+	// Holders count as crowded for crowdedFor after a busy answer. A piece is then
+	// late only after crowdedLate, since asking for it twice takes another client's turn.
+	crowdedFor, crowdedLate = 15 * time.Second, 8 * time.Second
+	// crowdedHolders is the fewest holders that a client tries at once.
+	crowdedHolders = 2
+	// A waiting client asks who holds the shelf about every locateEvery.
+	locateEvery = 8 * time.Second
+	// busyPatience is how long one try waits for busy holders. The next also looks for halves.
+	busyPatience = time.Minute
+)
+
+// waiting is the part of a gathering that deals with busy holders.
+type waiting struct {
+	since       time.Time // the start, or the last piece
+	lastBusy    time.Time
+	refusals    int       // busy answers since the last piece
+	pausedUntil time.Time // no further holder is tried before then
+	locateAt    time.Time // zero if no answer has been busy since the last look-up
+	locating    bool
+}
+
+// failed notes a call's error. Busy is no failure: the holder rests and goes to
+// the end of the list, and the keepers that it named go to the front.
+func (g *gathering) failed(h *holder, err error) {
+	if !errors.Is(err, rpc.ErrBusy) {
+		h.fail(err)
+		return
+	}
+	now := g.Now()
+	h.ready, h.window, h.failure, h.restUntil = false, firstWindow, err, now.Add(rpc.Backoff(g.Env, err, h.refusals))
+	// A client that hears only "busy" slows down, or the crowd's handshakes would fill the keepers' lines.
+	g.pausedUntil = now.Add(rpc.Backoff(g.Env, nil, g.refusals/4) / 4)
+	h.refusals, g.refusals, g.lastBusy = h.refusals+1, g.refusals+1, now
+	g.wanted = max(min(g.wanted, maxActive)-1, crowdedHolders)
+	if g.locateAt.IsZero() {
+		g.locateLater()
+	}
+	referred := g.unknown(rpc.AdviceIn(err).Others)
+	others := slices.DeleteFunc(g.holders, func(other *holder) bool { return other == h })
+	g.holders = slices.Concat(referred, others, []*holder{h})
+}
+
+// queued reports whether a holder that has not failed is still to be asked, as a busy one is.
+func (s *Source) queued() bool {
+	return slices.ContainsFunc(s.holders, func(h *holder) bool { return !h.out() && !h.ready })
+}
+
+// stalled reports whether holders have said only "busy" for busyPatience.
+func (g *gathering) stalled() bool {
+	return g.refusals > 0 && g.Since(g.since) > busyPatience && !slices.ContainsFunc(g.holders, func(h *holder) bool { return h.flying > 0 })
+}
+
+// lateAfter lengthens the wait for a piece while holders are crowded.
+func (g *gathering) lateAfter(usual time.Duration) time.Duration {
+	if g.Since(g.lastBusy) < crowdedFor {
+		return max(2*usual, crowdedLate)
+	}
+	return usual
+}
+
+func (g *gathering) locateLater() {
+	g.locateAt = g.Now().Add(time.Duration(float64(locateEvery) * (0.5 + g.Rand().Float64())))
+}
+
+// lookForMore asks the index for copies made since the wait began. It also
+// forgives holders that failed, since an overloaded one can seem silent.
+func (g *gathering) lookForMore() {
+	if g.locating || g.locateAt.IsZero() || g.Now().Before(g.locateAt) {
+		return
+	}
+	g.locating = true
+	g.calls.Go(func() {
+		leads := g.locate(g.ctx)
+		task.Send(g.ctx, g.results, func() {
+			g.locating, g.locateAt = false, time.Time{}
+			added := g.unknown(leads.contacts(g.shelf))
+			g.Rand().Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+			g.holders = slices.Concat(added, g.holders)
+			for _, h := range g.holders {
+				h.forgive(true)
+			}
+		})
+	})
+}

@@ -1,0 +1,298 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/base/task"
+	"umbra/internal/net/invite"
+)
+
+const (
+	// A file is read once it has been unchanged for this long.
+	onceQuiet, watchQuiet = 2 * time.Second, 5 * time.Second
+	rescan                = 500 * time.Millisecond
+	// scanDuty is the rest after a scan, as a multiple of its length.
+	scanDuty = 10
+	// maxRereads is how often a file may change under an unchanged size and time.
+	maxRereads = 3
+	// retryFailed is when a watcher tries a file again.
+	retryFailed = 30 * time.Second
+)
+
+// AddJob says what to add.
+type AddJob struct {
+	Telescope string
+	Paths     []string
+	// Receipt is the file that records what is archived. A file that it lists with the
+	// same bytes and time is not added again, unless the archive has a newer version of its name.
+	Receipt string
+	// Private are files and folders never to add.
+	Private []string
+	// Watch goes on adding new and changed files until the context ends.
+	Watch bool
+}
+
+// AddEvent is one line of a job's report.
+type AddEvent struct {
+	Event  string `json:"event"` // progress, waiting, sent, archived, skipped, failed or done
+	Item   string `json:"item,omitempty"`
+	SHA256 string `json:"sha256,omitempty"`
+	Size   *int64 `json:"size,omitempty"`
+	Error  string `json:"error,omitempty"`
+	// Sent of Total new bytes have reached a keeper.
+	Sent  *int64 `json:"sent,omitempty"`
+	Total *int64 `json:"total,omitempty"`
+	// Left files are not archived: they have failed, or are still to be added.
+	// It is in progress events, and in the event for the last file that was waiting.
+	Left *int `json:"left,omitempty"`
+	// Files of so many Bytes are archived, by this run or an earlier one.
+	Files   *int64 `json:"files,omitempty"`
+	Bytes   *int64 `json:"bytes,omitempty"`
+	Receipt string `json:"receipt,omitempty"`
+}
+
+type station struct {
+	AddJob
+	env          task.Env
+	link         invite.Link
+	depositor    *Depositor
+	receipt      *ReceiptWriter
+	placed       *placed
+	sums         sums
+	waitingFiles []file               // what the last scan left to add
+	changing     map[shelfSource]bool // for each of those, whether it was seen to change
+
+	sent, total atomic.Int64
+	unsent      atomic.Int64 // shelves of this pass that have not wholly left
+
+	mu            sync.Mutex // guards what follows, and puts events in line
+	emit          func(AddEvent)
+	versions      map[string][]catalogue.Item // the receipt's, by name
+	newest        map[string]catalogue.Item   // for each of those names, whichever receipt it was added with
+	hashes        map[file][sha256.Size]byte  // of the files that were found, where known
+	reported      map[version]bool
+	left          map[file]time.Time // files to add, and when each was first seen as it is
+	failed        map[file]time.Time
+	rereads       map[file]int
+	troubles      map[shelfSource]string // the last event of each file that had one
+	met           map[shelfSource]bool   // the files whose trouble the present scan has met
+	failedAndGone int                    // files that failed, and were then deleted
+	files, bytes  int64
+	waited        time.Time
+}
+
+// Absolute makes a job's paths mean the same from any working folder, and
+// fails on one that does not exist.
+func (j *AddJob) Absolute() (err error) {
+	for i, path := range j.Paths {
+		if _, err := os.Stat(path); err != nil {
+			return err
+		}
+		if j.Paths[i], err = filepath.Abs(path); err != nil {
+			return err
+		}
+	}
+	j.Receipt, err = filepath.Abs(j.Receipt)
+	return err
+}
+
+// Add runs a job. It fails if any file was not archived; running it again goes
+// on from where it stopped.
+func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor, emit func(AddEvent)) (err error) {
+	if err := errors.Join(catalogue.CheckTelescope(job.Telescope), job.Absolute()); err != nil {
+		return err
+	}
+	before, writer, err := OpenReceipt(job.Receipt, seal.Key(link.Key))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	s := &station{
+		AddJob: job, env: task.Of(ctx), link: link, depositor: depositor, emit: emit, receipt: writer, placed: readPlaced(job.Receipt + placedSuffix),
+		sums: readSums(job.Receipt + sumsSuffix), versions: map[string][]catalogue.Item{}, newest: map[string]catalogue.Item{}, reported: map[version]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[shelfSource]string{}, met: map[shelfSource]bool{},
+	}
+	for _, e := range before.Entries {
+		if e.Telescope == job.Telescope {
+			s.learn(e)
+		}
+	}
+	s.suggestHolders(before.Entries)
+	reporter := task.NewGroup(ctx)
+	reporting, stop := context.WithCancel(ctx)
+	reporter.Go(func() {
+		for task.Sleep(reporting, time.Second) {
+			s.progress()
+		}
+	})
+	err = s.passes(ctx)
+	stop()
+	reporter.Wait()
+	return s.finish(err)
+}
+
+func (s *station) passes(ctx context.Context) error {
+	if err := s.findLaterVersions(ctx); err != nil {
+		return err
+	}
+	for {
+		started := s.env.Now()
+		files := s.scan()
+		pause := max(rescan, scanDuty*s.env.Since(started))
+		s.reportGone(files)
+		s.forgetAllBut(files)
+		left := s.unarchived(ctx, files)
+		wereLeft := len(s.waitingFiles)
+		quiet, busy := s.sort(left)
+		if s.Watch && wereLeft == 0 && len(left) > 0 {
+			s.progress() // a watch through the origin must know at once that stopping would leave files out
+		}
+		if len(quiet) > 0 {
+			complete, err := s.pass(ctx, quiet)
+			if s.placed.close(complete); err != nil && (!s.Watch || IsFinal(err)) {
+				return err
+			}
+			if complete && len(quiet) == len(left) && !s.Watch {
+				return nil
+			}
+			pause = 0
+		} else if len(busy) > 0 {
+			s.waiting(fmt.Errorf("%s is still being written", busy[0].path))
+		} else if !s.Watch {
+			return nil
+		}
+		if !task.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *station) finish(err error) error {
+	if s.Watch && errors.Is(err, context.Canceled) {
+		err = nil // that is how a watch ends
+	}
+	failed := s.unfinished()
+	s.progress()
+	s.emit(AddEvent{Event: "done", Files: &s.files, Bytes: &s.bytes, Receipt: s.Receipt})
+	switch {
+	case errors.Is(err, context.Canceled):
+		return errors.New("interrupted: run the same command again to go on")
+	case errors.Is(err, rpc.ErrRefused):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w\nNothing is lost: run the same command again to go on", err)
+	case failed > 0:
+		return fmt.Errorf("not archived: %d of the files", failed)
+	}
+	return nil
+}
+
+// unfinished counts the files that have failed, or are still to be added. The
+// caller holds mu, or is the only task.
+func (s *station) unfinished() int {
+	count := s.failedAndGone
+	for _, event := range s.troubles {
+		if event == "failed" {
+			count++
+		}
+	}
+	for f := range s.left {
+		if s.troubles[f.source()] != "failed" {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *station) item(name string) string { return s.Telescope + "/" + name }
+
+// report says that a file is archived. Its hash is in hashes, and the caller holds mu.
+func (s *station) report(f file) {
+	sum := s.hashes[f]
+	s.reported[version{f.name, f.time, sum}] = true
+	_, wasLeft := s.left[f]
+	delete(s.left, f)
+	delete(s.failed, f)
+	delete(s.rereads, f)
+	delete(s.troubles, f.source())
+	s.files, s.bytes = s.files+1, s.bytes+f.size
+	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size}
+	if wasLeft && len(s.left) == 0 {
+		event.Left = new(s.unfinished())
+	}
+	s.emit(event)
+}
+
+// trouble reports a file as failed or skipped, but not again on every scan.
+func (s *station) trouble(at shelfSource, event string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.met[at] = true; s.troubles[at] != event {
+		s.troubles[at] = event
+		item := at.path // a path that was given, and cannot be found, has no name yet
+		if at.name != "" {
+			item = s.item(at.name)
+		}
+		s.emit(AddEvent{Event: event, Item: item, Error: err.Error()})
+	}
+}
+
+// forgetAllBut bounds what a watcher remembers of failures by what a scan found.
+func (s *station) forgetAllBut(files []file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer clear(s.met)
+	if len(s.failed)+len(s.rereads)+len(s.troubles) == 0 {
+		return
+	}
+	found := map[file]bool{}
+	for _, f := range files {
+		found[f], s.met[f.source()] = true, true
+	}
+	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return !found[f] })
+	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return !found[f] })
+	maps.DeleteFunc(s.troubles, func(at shelfSource, event string) bool {
+		if !s.met[at] && event == "failed" {
+			s.failedAndGone++
+		}
+		return !s.met[at]
+	})
+}
+
+func (s *station) fail(f file, err error) {
+	s.trouble(f.source(), "failed", err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed[f] = s.env.Now()
+	delete(s.left, f)
+}
+
+func (s *station) waiting(reason error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.env.Since(s.waited) > 10*time.Second {
+		s.waited = s.env.Now()
+		s.emit(AddEvent{Event: "waiting", Error: reason.Error()})
+	}
+}
+
+func (s *station) progress() { s.measure("progress") }
+
+func (s *station) measure(event string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.emit(AddEvent{Event: event, Sent: new(s.sent.Load()), Total: new(s.total.Load()), Left: new(s.unfinished())})
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/disk"
+	"umbra/internal/net/invite"
+)
+
+// A station adds a telescope's files to the archive. It only ever reads
+// them: the telescope keeps its own copy.
+
+const (
+	keyFileVersion  = 1
+	maxKeyFileBytes = 64 << 10
+	// StationPatience is how long a station goes on without progress before it gives up.
+	StationPatience = 2 * time.Minute
+	rest            = 20 * time.Second
+)
+
+// Authority is what the operator gives a station: a key, and the origin's
+// grant for it. It is a secret.
+type Authority struct {
+	Link      invite.Link
+	Telescope string
+	Key       ed25519.PrivateKey
+	Grant     catalogue.Grant
+}
+
+type keyFile struct {
+	Version int    `json:"umbra_station"`
+	Link    string `json:"link"`
+	Seed    []byte `json:"secret"`
+	Grant   []byte `json:"grant"`
+}
+
+// Authorise makes a key file for one telescope's station.
+func Authorise(origin ed25519.PrivateKey, link invite.Link, telescope string) ([]byte, error) {
+	if err := catalogue.CheckTelescope(telescope); err != nil {
+		return nil, err
+	}
+	if !link.Key.Equal(origin.Public()) {
+		return nil, errors.New("the link is of another broadcast than this origin's")
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	data, err := json.MarshalIndent(keyFile{keyFileVersion, link.String(), key.Seed(), catalogue.NewGrant(origin, seal.KeyOf(key), telescope)}, "", "\t")
+	return append(data, '\n'), err
+}
+
+// ReadAuthority reads a key file.
+func ReadAuthority(path string) (Authority, error) {
+	data, err := disk.ReadFile(disk.Dir(filepath.Dir(path)), filepath.Base(path), maxKeyFileBytes)
+	if err != nil {
+		return Authority{}, err
+	}
+	a, err := ParseAuthority(data)
+	if err != nil {
+		return a, fmt.Errorf("%s: %w", path, err)
+	}
+	return a, nil
+}
+
+// ParseAuthority checks a key file's grant against the key in its link.
+func ParseAuthority(data []byte) (a Authority, err error) {
+	var f keyFile
+	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil || json.Unmarshal(data, &f) != nil || f.Version != keyFileVersion || len(f.Seed) != ed25519.SeedSize {
+		return a, errors.New("not a station file of format 1: the operator makes one with 'umbra archive authorise'")
+	}
+	a.Key, a.Grant = ed25519.NewKeyFromSeed(f.Seed), f.Grant
+	if a.Link, err = invite.Parse(f.Link); err != nil {
+		return a, err
+	}
+	a.Telescope, err = a.Grant.Telescope(seal.Key(a.Link.Key), seal.KeyOf(a.Key))
+	return a, err
+}
+
+// Depositor adds through a client that has the station's key.
+func (a Authority) Depositor(remote *Remote) *Depositor {
+	remote.Patience = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
+	return &Depositor{
+		Spreader: NewUploader(remote.Endpoint, a.Grant, rest), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Patience: StationPatience,
+		Register: func(ctx context.Context, e *catalogue.Entry) (reply rpc.Registered, err error) {
+			err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
+			for _, origin := range remote.Network.Origins() {
+				if reply, err = rpc.Register.Call(ctx, remote.Endpoint, origin, rpc.Registering{Grant: a.Grant, Entry: *e}); !errors.Is(err, rpc.ErrUnreachable) {
+					break
+				}
+			}
+			resolving{remote}.after(ctx, err)
+			return reply, err
+		},
+	}
+}
+
+// resolving looks the link's names up again after each failure, so that a long
+// job follows the origin and the keepers to new addresses.
+type resolving struct{ *Remote }
+
+func (r resolving) after(ctx context.Context, err error) {
+	if err != nil && !IsFinal(err) {
+		r.Network.Resolve(ctx, r.Endpoint.Socket)
+	}
+}
+
+func (r resolving) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+	present, holders, err := r.Remote.Locate(ctx, ids, sample)
+	r.after(ctx, err)
+	return present, holders, err
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
+)
+
+// An upload puts a shelf on more keepers. Each piece leaves its source
+// once, for one of them, and the others are told to pull it from there. So the
+// new holders share the work, and all finish soon after the source does.
+
+// maxPushes is the pieces that leave a source at once, over all its shelves:
+// enough connections to fill a long path, too few to drown a modem's queue.
+const maxPushes = 20
+
+// ErrTooFew says that the candidates ran out.
+var ErrTooFew = errors.New("too few keepers with room can be reached")
+
+// Uploader is one source. It is safe for concurrent use.
+type Uploader struct {
+	endpoint *rpc.Endpoint
+	grant    catalogue.Grant
+	pushes   chan struct{}
+	picker
+}
+
+// NewUploader returns a spreader that shows grant, which only a station needs. It
+// passes over a keeper that failed for as long as rest.
+func NewUploader(endpoint *rpc.Endpoint, grant catalogue.Grant, rest time.Duration) *Uploader {
+	return &Uploader{endpoint: endpoint, grant: grant, pushes: make(chan struct{}, maxPushes), picker: newPicker(endpoint.Env, rest)}
+}
+
+// Upload is one shelf's spreading. Run calls Read and Prepare from many
+// goroutines, and the other functions from its own.
+type Upload struct {
+	Manifest store.Manifest
+	Read     PieceSource
+	// Seeds hold the whole shelf already.
+	Seeds []*placement.Keeper
+	// Want is how many more holders to find.
+	Want int
+	// Prefer are tried first, in order: they may have some of it already. Then
+	// keepers are drawn from Candidates, but none on a host of those to Avoid.
+	Prefer, Candidates, Avoid []*placement.Keeper
+	// Prepare, if set, runs before a keeper is offered the shelf.
+	Prepare func(context.Context, *placement.Keeper) error
+	// Begun and Dropped, if set, hear of each keeper that starts and that fails.
+	Begun   func(*placement.Keeper)
+	Dropped func(*placement.Keeper, error)
+	// Progress, if set, hears of the bytes that are on at least one keeper.
+	Progress func(bytes int64)
+}
+
+// Run returns the keepers on which the shelf is now durable, also on failure.
+func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	r := &uploadRun{Uploader: s, Upload: job, id: job.Manifest.ID(), ctx: ctx, results: make(chan func(), 1), calls: task.NewGroup(ctx), dropped: map[seal.Key]bool{}}
+	defer r.calls.Wait()
+	defer cancel()
+	for _, k := range job.Seeds {
+		r.members = append(r.members, &uploadTarget{keeper: k, seed: true, have: slices.Repeat([]bool{true}, job.Manifest.Pieces())})
+	}
+	for r.failure == nil {
+		r.recruit()
+		r.schedule()
+		if r.running == 0 {
+			break
+		}
+		if apply, ok := task.Recv(ctx, r.results); ok {
+			r.running--
+			apply()
+		} else {
+			r.failure = ctx.Err()
+		}
+	}
+	var holders []*placement.Keeper
+	for _, m := range r.members {
+		if !m.seed {
+			s.release(m.keeper, nil)
+		}
+		if m.sealed {
+			holders = append(holders, m.keeper)
+		}
+	}
+	if r.failure == nil && len(holders) < job.Want {
+		r.failure = ErrTooFew
+	}
+	return holders, r.failure
+}
+
+// uploadRun is the state of one job. Only Run's goroutine touches it: calls go out
+// through start, and their results come back as functions.
+type uploadRun struct {
+	*Uploader
+	Upload
+	id      store.ID
+	ctx     context.Context
+	members []*uploadTarget
+	dropped map[seal.Key]bool
+	results chan func()
+	calls   *task.Group
+	running int
+	placed  int64
+	failure error
+}
+
+func (r *uploadRun) start(call func() error, then func(error)) {
+	r.running++
+	r.calls.Go(func() {
+		err := call()
+		task.Send(r.ctx, r.results, func() { then(err) })
+	})
+}
+
+func (r *uploadRun) recruit() {
+	for len(r.members)-len(r.Seeds) < r.Want {
+		k, preferred := r.next()
+		if k == nil {
+			return
+		}
+		r.engage(k)
+		m := &uploadTarget{keeper: k, preferred: preferred, strikes: map[*uploadTarget]int{}}
+		r.members = append(r.members, m)
+		var have []bool
+		r.start(func() (err error) {
+			if r.Prepare != nil {
+				if err := r.Prepare(r.ctx, k); err != nil {
+					return err
+				}
+			}
+			have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.Beginning{Manifest: r.Manifest, Grant: r.grant})
+			if err == nil && len(have) != r.Manifest.Pieces() {
+				err = rpc.ErrRefused
+			}
+			return err
+		}, func(err error) {
+			if r.survives(m, err) {
+				m.have, m.coming, m.begun = have, make([]bool, len(have)), true
+				if r.Begun != nil {
+					r.Begun(k)
+				}
+			}
+		})
+	}
+}
+
+func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {
+	taken := slices.Clone(r.Avoid)
+	for _, m := range r.members {
+		taken = append(taken, m.keeper)
+	}
+	for len(r.Prefer) > 0 {
+		k, r.Prefer = r.Prefer[0], r.Prefer[1:]
+		if !r.dropped[k.Key] && !r.resting(k) && !slices.ContainsFunc(taken, func(t *placement.Keeper) bool { return placement.SameHost(k, t) }) {
+			return k, true
+		}
+	}
+	return r.Draw(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
+}
+
+// survives drops a keeper whose call failed, and reports whether it is still in.
+func (r *uploadRun) survives(m *uploadTarget, err error) bool {
+	if _, ours := errors.AsType[SourceError](err); ours || r.ctx.Err() != nil {
+		r.failure = errors.Join(r.ctx.Err(), err)
+		return false
+	}
+	if i := slices.Index(r.members, m); err != nil && i >= 0 {
+		r.members = slices.Delete(r.members, i, i+1)
+		r.dropped[m.keeper.Key] = true
+		r.release(m.keeper, err)
+		if r.Dropped != nil {
+			r.Dropped(m.keeper, err)
+		}
+	}
+	return slices.Contains(r.members, m)
+}
+
+func (r *uploadRun) push(to *placement.Keeper, piece int) error {
+	if !task.Send(r.ctx, r.pushes, struct{}{}) {
+		return r.ctx.Err()
+	}
+	defer func() { <-r.pushes }()
+	p, err := r.Read.piece(r.id, piece)
+	if err != nil {
+		return err
+	}
+	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), p.Flow())
+	// The keeper checks each piece, so the source is checked only on its word.
+	if errors.Is(err, store.ErrDamaged) && r.Manifest.Check(piece, p.Data) != nil {
+		return SourceError{store.ErrDamaged}
+	}
+	if err == nil {
+		p.Release()
+	}
+	return err
+}
+
+func (r *uploadRun) seal(k *placement.Keeper) error {
+	if _, err := rpc.Seal.Call(r.ctx, r.endpoint, rpc.To(k), r.id); err != nil {
+		return err
+	}
+	return Audit(r.ctx, r.endpoint, rpc.To(k), r.Manifest, r.Read)
+}

@@ -1,0 +1,192 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+)
+
+const (
+	// maxComing is the pieces on their way to one keeper.
+	maxComing = 12
+	// A keeper is trusted with firstPushWindow pieces that others wait for, and one
+	// more for each that it passes on. A weak uplink so gets few, and delays nobody.
+	firstPushWindow = 2
+	maxPushWindow   = 6
+	// maxStrikes failed pulls end one keeper's use as a source for another. So
+	// does one that took slowFailure: a second would hold the shelf up as long.
+	maxStrikes  = 2
+	slowFailure = 15 * time.Second
+	// usualPace is assumed of a keeper until it has passed on a piece. One that
+	// takes laggard times that, and times another's, is slow.
+	usualPace = time.Second
+	laggard   = 4
+)
+
+// uploadTarget is a seed, or a keeper that is getting the shelf.
+type uploadTarget struct {
+	keeper                 *placement.Keeper
+	seed, preferred        bool
+	begun, sealing, sealed bool
+
+	have, coming []bool // by piece
+	arriving     int    // calls that bring it a piece
+	giving       int    // pulls from it
+	given        int
+	took         time.Duration         // by its pulls, smoothed
+	strikes      map[*uploadTarget]int // by source
+}
+
+func (m *uploadTarget) has(piece int) bool    { return piece < len(m.have) && m.have[piece] }
+func (m *uploadTarget) awaits(piece int) bool { return piece < len(m.coming) && m.coming[piece] }
+func (m *uploadTarget) window() int           { return min(firstPushWindow+m.given, maxPushWindow) }
+func (m *uploadTarget) uses(from *uploadTarget) bool {
+	return from != m && m.strikes[from] < maxStrikes
+}
+
+func (m *uploadTarget) pace() time.Duration  { return cmp.Or(m.took, usualPace) }
+func (m *uploadTarget) delay() time.Duration { return m.pace() * time.Duration(maxPushWindow+m.giving) }
+
+// schedule starts whatever can start: one piece for each keeper in turn.
+func (r *uploadRun) schedule() {
+	r.report()
+	for moved := true; moved; {
+		moved = false
+		for _, m := range r.members {
+			if m.begun && !m.sealing && m.arriving < maxComing && r.advance(m) {
+				moved = true
+			}
+		}
+	}
+}
+
+func (r *uploadRun) advance(m *uploadTarget) bool {
+	fresh := -1 // a piece that m can get from no keeper, now or soon
+	for piece := range m.have {
+		if m.have[piece] || m.coming[piece] {
+			continue
+		}
+		source, soon := r.sourceOf(m, piece)
+		if source != nil && source.giving < source.window() {
+			r.bring(m, piece, source)
+			return true
+		}
+		if source == nil && !soon && fresh < 0 {
+			fresh = piece
+		}
+	}
+	switch {
+	case fresh >= 0 && r.backlog(m) < r.trust(m):
+		r.bring(m, fresh, nil)
+		return true
+	case !slices.Contains(m.have, false):
+		m.sealing = true
+		r.start(func() error { return r.seal(m.keeper) }, func(err error) { m.sealed = r.survives(m, err) })
+	}
+	return false
+}
+
+// sourceOf returns the keeper that would give m a piece soonest. With none, soon
+// says whether one is about to have it. A piece that is already on its way to a
+// keeper is left to come from there, unless a faster one has it: so a weak
+// uplink sends each piece once.
+func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, soon bool) {
+	var awaited *uploadTarget
+	for _, from := range r.members {
+		switch {
+		case !m.uses(from):
+		case from.has(piece) && (source == nil || from.delay() < source.delay()):
+			source = from
+		case from.awaits(piece):
+			awaited = from
+		case from.preferred && !from.begun:
+			soon = true
+		}
+	}
+	if source != nil && awaited != nil && source.pace() >= awaited.pace() {
+		source = nil
+	}
+	return source, soon || awaited != nil
+}
+
+// trust is how many pieces may wait on m to be passed on. One that is far
+// slower than another gets no more, and a source with upload to spare runs
+// further ahead of those that have proved fast.
+func (r *uploadRun) trust(m *uploadTarget) int {
+	if slices.ContainsFunc(r.members, func(other *uploadTarget) bool {
+		return other.begun && other.given > 0 && m.uses(other) && m.pace() > max(laggard*other.pace(), laggard*usualPace)
+	}) {
+		return 0
+	}
+	if len(r.pushes) < maxPushes/2 {
+		return firstPushWindow + 2*m.given
+	}
+	return m.window()
+}
+
+// backlog counts the pieces that only m has or awaits, while others look to it for them.
+func (r *uploadRun) backlog(m *uploadTarget) (count int) {
+	if !slices.ContainsFunc(r.members, func(other *uploadTarget) bool { return !other.seed && other.uses(m) }) {
+		return m.arriving
+	}
+	for piece := range m.have {
+		if (m.have[piece] || m.coming[piece]) && !slices.ContainsFunc(r.members, func(other *uploadTarget) bool { return other != m && other.has(piece) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// bring has m pull a piece from a source, or with none sends it the piece.
+func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
+	m.coming[piece] = true
+	m.arriving++
+	call := func() error { return r.push(m.keeper, piece) }
+	if source != nil {
+		source.giving++
+		call = func() error {
+			order := rpc.Pulling{Piece: rpc.PieceRef{Shelf: r.id, Index: piece}, From: rpc.To(source.keeper), Grant: r.grant}
+			_, err := rpc.Pull.Call(r.ctx, r.endpoint, rpc.To(m.keeper), order)
+			return err
+		}
+	}
+	started := r.env.Now()
+	r.start(call, func(err error) {
+		m.coming[piece] = false
+		m.arriving--
+		if source != nil {
+			source.giving--
+			if errors.Is(err, rpc.ErrSource) {
+				if m.strikes[source]++; r.env.Since(started) > slowFailure {
+					m.strikes[source] = maxStrikes
+				}
+				return
+			}
+			if err == nil {
+				source.given, source.took = source.given+1, (cmp.Or(source.took, r.env.Since(started))+r.env.Since(started))/2
+			}
+		}
+		m.have[piece] = r.survives(m, err)
+	})
+}
+
+func (r *uploadRun) report() {
+	if r.Progress == nil {
+		return
+	}
+	var placed int64
+	for piece := range r.Manifest.Pieces() {
+		if slices.ContainsFunc(r.members, func(m *uploadTarget) bool { return m.has(piece) }) {
+			_, length := r.Manifest.Span(piece)
+			placed += int64(length)
+		}
+	}
+	if placed != r.placed {
+		r.placed = placed
+		r.Progress(placed)
+	}
+}

@@ -1,0 +1,63 @@
+package membership
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/seal"
+)
+
+// A keeper that loses its disk loses its key too, and returns as a stranger.
+// Its old record would count for as long as a sleeper's. What gives it away is
+// a new key at its address, or on its machine, while the old key is silent.
+
+// Rival reports whether one of two keepers may be the other's successor.
+func Rival(a, b *placement.Keeper) bool {
+	return a.Addr == b.Addr || a.Machine == b.Machine && a.Addr.Addr() == b.Addr.Addr()
+}
+
+// A doubtful keeper is looked at again after retry, then twice that, up to maxDoublings times.
+const maxDoublings = 5
+
+// Rivals returns up to so many groups of keepers that share an address or a
+// machine, and are to be called now. In each, one was heard from within lately.
+// And one has just started or moved, or is silent and has not yet given way.
+func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]*Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stands := func(m *member) bool { return m.record.Open && !m.displaced() }
+	alive := func(m *member) bool { return !m.failing && now-m.heard < lately }
+	hosts := map[netip.Addr][]*member{}
+	for _, m := range r.list {
+		if stands(m) {
+			hosts[m.record.Addr.Addr()] = append(hosts[m.record.Addr.Addr()], m)
+		}
+	}
+	for _, m := range r.list {
+		near := hosts[m.record.Addr.Addr()]
+		if len(near) < 2 || len(groups) == most || !stands(m) || m.contests > 0 && (alive(m) || now < m.contestAt) || !r.counts(m.record.Addr) {
+			continue
+		}
+		near = slices.DeleteFunc(slices.Clone(near), func(other *member) bool { return !Rival(&m.record.Keeper, &other.record.Keeper) })
+		if len(near) < 2 || !slices.ContainsFunc(near, alive) {
+			continue
+		}
+		var group []*Record
+		for _, other := range near {
+			other.contestAt, group = now+retry<<min(other.contests, maxDoublings), append(group, other.record)
+			other.contests++
+		}
+		groups = append(groups, group[:min(len(group), maxPerHost)])
+	}
+	return groups
+}
+
+// Displace notes that a keeper did not answer a call made at that time, while
+// a rival did. Its copies do not count until somebody hears from it again.
+func (r *Roster) Displace(called time.Duration, key seal.Key) {
+	r.update(key, func(m *member) { m.ousted, m.oustedAt = true, called })
+}
+
+func (m *member) displaced() bool { return m.ousted && m.heard <= m.oustedAt }

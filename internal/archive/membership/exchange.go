@@ -1,0 +1,113 @@
+package membership
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"umbra/internal/archive/seal"
+	"umbra/internal/base/disk"
+)
+
+const (
+	// A digest has a line for each keeper: its tag, the low half of its
+	// record's version, and its silence in milliseconds.
+	lineBytes = 8 + 4 + 4
+	// MaxDigestBytes is the digest of a full roster.
+	MaxDigestBytes = MaxKeepers * lineBytes
+	// MaxFileBytes is a full roster as Save writes it.
+	MaxFileBytes = maxBytes + 1<<20
+
+	fileMagic = "UMBR\x00\x00\x00\x01" // and the format's version
+)
+
+// News is a record on its way from one roster to another.
+type News struct {
+	_       struct{} `cbor:",toarray"`
+	Record  []byte
+	Silence time.Duration
+}
+
+// Digest sums up the roster, so that a peer can tell what it lacks.
+func (r *Roster) Digest(now time.Duration) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	digest := make([]byte, 0, len(r.members)*lineBytes)
+	for _, m := range r.list {
+		digest = binary.BigEndian.AppendUint64(digest, uint64(tagOf(m.record.Key)))
+		digest = binary.BigEndian.AppendUint32(digest, uint32(m.record.Version))
+		digest = binary.BigEndian.AppendUint32(digest, uint32(min((now-m.heard).Milliseconds()+1, math.MaxUint32)))
+	}
+	return digest
+}
+
+// Compare takes in what a digest tells of who was heard from, and returns
+// about budget bytes of the records that its sender lacks. The digest was made
+// no earlier than made: were its travel not counted, a silence could be passed
+// to and fro and never grow.
+func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (news []News) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	current := map[*member]bool{}
+	for ; len(digest) >= lineBytes; digest = digest[lineBytes:] {
+		if m := r.members[tag(binary.BigEndian.Uint64(digest))]; m != nil {
+			current[m] = int32(binary.BigEndian.Uint32(digest[8:])-uint32(m.record.Version)) >= 0
+			m.heard = max(m.heard, made-time.Duration(binary.BigEndian.Uint32(digest[12:]))*time.Millisecond)
+		}
+	}
+	for m := range r.all(now) {
+		if !current[m] && budget > 0 {
+			news = append(news, News{Record: m.record.Raw, Silence: now - m.heard})
+			budget -= len(m.record.Raw)
+		}
+	}
+	return news
+}
+
+// Learn takes in news that was gathered no earlier than made. It stops at the
+// first record that is not genuine.
+func (r *Roster) Learn(now, made time.Duration, news []News) error {
+	for _, n := range news {
+		rec, err := Parse(r.broadcast, n.Record)
+		if err != nil {
+			return err
+		}
+		r.Add(now, rec, now-made+min(max(n.Silence, 0), maxMemory))
+	}
+	return nil
+}
+
+type file struct {
+	Saved int64 // Unix seconds
+	News  []News
+}
+
+// Save gives the roster as a file.
+func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
+	return append([]byte(fileMagic), seal.Encode(file{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})...)
+}
+
+// Load takes in what Save gave. The time between counts as silence, but
+// makes nobody forgotten: these addresses may be the only way back in.
+func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
+	if err := disk.CheckVersion(data, fileMagic); err != nil {
+		return err
+	}
+	var f file
+	if len(data) < len(fileMagic) || string(data[:len(fileMagic)]) != fileMagic || seal.Decode(data[len(fileMagic):], &f) != nil {
+		return errors.New("the list of keepers on disk is damaged")
+	}
+	off := min(max(wall.Sub(time.Unix(f.Saved, 0)), 0), maxMemory)
+	var failure error
+	for _, n := range f.News {
+		rec, err := Parse(r.broadcast, n.Record)
+		if err != nil {
+			failure = err
+			continue
+		}
+		r.Add(now, rec, 0)
+		r.update(rec.Key, func(m *member) { m.heard = now - off - min(max(n.Silence, 0), maxMemory) })
+	}
+	return failure
+}

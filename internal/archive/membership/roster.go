@@ -1,0 +1,282 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"math/bits"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/store"
+)
+
+const (
+	// MaxKeepers and maxBytes bound a roster. The longest silent give way.
+	MaxKeepers = 4096
+	maxBytes   = 32 << 20
+	// maxPerHost keeps one address from filling it.
+	maxPerHost = 16
+	maxHints   = 4096 // for one keeper
+
+	// A keeper is forgotten after a silence of its tenure, within these
+	// bounds, and much sooner if it held nothing.
+	minMemory   = 24 * time.Hour
+	maxMemory   = 30 * 24 * time.Hour
+	emptyMemory = 15 * time.Minute
+	// distrustFor is how long a keeper that failed an audit does not count.
+	distrustFor = 24 * time.Hour
+)
+
+// Roster is safe for concurrent use.
+type Roster struct {
+	broadcast seal.Key
+	counts    func(netip.AddrPort) bool
+
+	mu      sync.Mutex
+	members map[tag]*member
+	list    []*member // the same, in an order that depends on nothing but what the roster was told
+	bytes   int
+}
+
+// tag is the start of a key. Of two keys with one tag, the first is kept.
+type tag uint64
+
+func tagOf(key seal.Key) tag { return tag(binary.BigEndian.Uint64(key[:])) }
+
+type member struct {
+	index  int // in Roster.list
+	record *Record
+	heard  time.Duration // by anybody, as far as gossip tells
+
+	// What this peer found out for itself. It outranks gossip, and is not passed on.
+	failing         bool
+	firstFail       time.Duration
+	lastFail        time.Duration
+	distrustedUntil time.Duration
+	contests        int                           // calls to it and its rivals, since it last started or moved
+	contestAt       time.Duration                 // the earliest for the next
+	ousted          bool                          // it lost one,
+	oustedAt        time.Duration                 // at this time
+	hints           map[store.Short]time.Duration // acks that its record may not show yet; until when
+}
+
+// New returns an empty roster. A keeper whose address fails counts is not Open.
+func New(broadcast seal.Key, counts func(netip.AddrPort) bool) *Roster {
+	return &Roster{broadcast: broadcast, counts: counts, members: map[tag]*member{}}
+}
+
+func (r *Roster) find(key seal.Key) *member {
+	if m := r.members[tagOf(key)]; m != nil && m.record.Key == key {
+		return m
+	}
+	return nil
+}
+
+// update changes a known keeper.
+func (r *Roster) update(key seal.Key, change func(*member)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.find(key); m != nil {
+		change(m)
+	}
+}
+
+func forgotten(rec *Record, silence time.Duration) bool {
+	return silence > min(max(rec.Tenure, minMemory), maxMemory) || rec.Count() == 0 && silence > emptyMemory
+}
+
+// Add takes in a record whose keeper was heard from so long ago.
+func (r *Roster) Add(now time.Duration, rec *Record, silence time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard := now - max(silence, 0)
+	m := r.members[tagOf(rec.Key)]
+	switch {
+	case m == nil && (forgotten(rec, silence) || !r.roomOnHost(rec, heard)):
+		return
+	case m == nil:
+		m = &member{index: len(r.list), record: rec, heard: heard}
+		r.members[tagOf(rec.Key)], r.list = m, append(r.list, m)
+		r.bytes += len(rec.Raw)
+	case m.record.Key != rec.Key:
+		return
+	case rec.Version > m.record.Version:
+		if !placement.SameNetwork(rec.Addr.Addr(), m.record.Addr.Addr()) && !r.roomOnHost(rec, heard) {
+			r.remove(m)
+			return
+		}
+		if rec.Addr != m.record.Addr || rec.Open != m.record.Open || rec.Uptime < m.record.Uptime {
+			m.failing, m.contests = false, 0
+		}
+		if rec.Uptime < m.record.Uptime {
+			m.hints = nil // it may have restarted on an old disk
+		}
+		r.bytes += len(rec.Raw) - len(m.record.Raw)
+		m.record = rec
+		maps.DeleteFunc(m.hints, func(id store.Short, _ time.Duration) bool { return rec.Claims(id) })
+	}
+	m.heard = max(m.heard, heard)
+	for len(r.members) > MaxKeepers || r.bytes > maxBytes {
+		r.remove(slices.MinFunc(r.list, byWorth))
+	}
+}
+
+// byWorth puts first those that were found wanting, then the longest silent.
+func byWorth(a, b *member) int {
+	switch {
+	case a.failing != b.failing && a.failing, a.failing == b.failing && a.heard < b.heard:
+		return -1
+	case a.failing == b.failing && a.heard == b.heard:
+		return bytes.Compare(a.record.Key[:], b.record.Key[:])
+	}
+	return 1
+}
+
+func (r *Roster) roomOnHost(rec *Record, heard time.Duration) bool {
+	var neighbours []*member
+	for _, m := range r.list {
+		if placement.SameNetwork(m.record.Addr.Addr(), rec.Addr.Addr()) {
+			neighbours = append(neighbours, m)
+		}
+	}
+	if len(neighbours) < maxPerHost {
+		return true
+	}
+	least := slices.MinFunc(neighbours, byWorth)
+	if !least.failing && least.heard > heard-time.Minute {
+		return false
+	}
+	r.remove(least)
+	return true
+}
+
+func (r *Roster) remove(m *member) {
+	r.bytes -= len(m.record.Raw)
+	delete(r.members, tagOf(m.record.Key))
+	last := r.list[len(r.list)-1]
+	r.list[m.index], last.index = last, m.index
+	r.list = slices.Delete(r.list, len(r.list)-1, len(r.list))
+}
+
+// all goes round the members from a start that is as good as random, so that
+// taking the first few favours nobody.
+func (r *Roster) all(now time.Duration) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		start, _ := bits.Mul64(uint64(now)*0x9e3779b97f4a7c15, uint64(len(r.list)))
+		for i := range r.list {
+			if !yield(r.list[(int(start)+i)%len(r.list)]) {
+				return
+			}
+		}
+	}
+}
+
+// Expire drops what is too old to matter.
+func (r *Roster) Expire(now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range slices.Backward(r.list) {
+		maps.DeleteFunc(m.hints, func(_ store.Short, until time.Duration) bool { return until <= now })
+		if forgotten(m.record, now-m.heard) {
+			r.remove(m)
+		}
+	}
+}
+
+// Reached notes that the keeper answered at its address.
+func (r *Roster) Reached(now time.Duration, key seal.Key) {
+	r.update(key, func(m *member) { m.heard, m.failing = now, false })
+}
+
+// Missed notes that it did not. From the first miss to the last counts as
+// silence, whatever gossip says, so a keeper cannot be kept alive by hearsay.
+func (r *Roster) Missed(now time.Duration, key seal.Key) {
+	r.update(key, func(m *member) {
+		if !m.failing {
+			m.failing, m.firstFail = true, now
+		}
+		m.lastFail = now
+	})
+}
+
+// Disputed returns a keeper that this peer missed, though gossip has heard
+// from it since: the one that has waited longest for another try.
+func (r *Roster) Disputed() (rec *Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var oldest time.Duration
+	for _, m := range r.list {
+		if m.failing && m.record.Open && m.heard > m.lastFail && (rec == nil || m.lastFail < oldest) {
+			rec, oldest = m.record, m.lastFail
+		}
+	}
+	return rec
+}
+
+// Distrust stops counting a keeper that could not show what it claims.
+func (r *Roster) Distrust(now time.Duration, key seal.Key) {
+	r.update(key, func(m *member) { m.distrustedUntil = now + distrustFor })
+}
+
+// Distrusted reports whether a keeper has failed an audit lately.
+func (r *Roster) Distrusted(now time.Duration, key seal.Key) (distrusted bool) {
+	r.update(key, func(m *member) { distrusted = now < m.distrustedUntil })
+	return distrusted
+}
+
+// Hint counts a keeper as a holder until then, or until its record says so.
+func (r *Roster) Hint(key seal.Key, id store.Short, until time.Duration) {
+	r.update(key, func(m *member) {
+		if m.hints == nil {
+			m.hints = map[store.Short]time.Duration{}
+		}
+		if len(m.hints) < maxHints && !m.record.Claims(id) {
+			m.hints[id] = until
+		}
+	})
+}
+
+// Record returns a keeper's newest record, or nil.
+func (r *Roster) Record(key seal.Key) (rec *Record) {
+	r.update(key, func(m *member) { rec = m.record })
+	return rec
+}
+
+// Len is how many keepers are known.
+func (r *Roster) Len() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.members)
+}
+
+// View returns a copy of what is known of every keeper, and for each of the
+// sorted ids those among them that claim it.
+func (r *Roster) View(now time.Duration, ids []store.Short) (keepers []*placement.Keeper, holders [][]*placement.Keeper) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	copies := make([]placement.Keeper, len(r.members))
+	holders = make([][]*placement.Keeper, len(ids))
+	for m := range r.all(now) {
+		k := &copies[len(keepers)]
+		*k = m.record.Keeper
+		k.Silence = now - m.heard
+		if m.failing {
+			k.Silence = max(k.Silence, m.lastFail-m.firstFail)
+		}
+		k.Open = k.Open && now >= m.distrustedUntil && !m.displaced() && r.counts(k.Addr)
+		keepers = append(keepers, k)
+		m.record.claimed(ids, func(i int) { holders[i] = append(holders[i], k) })
+		for id := range m.hints {
+			if i, ok := slices.BinarySearch(ids, id); ok {
+				holders[i] = append(holders[i], k)
+			}
+		}
+	}
+	return keepers, holders
+}

@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"umbra/internal/archive/store"
+)
+
+const (
+	usualSpare = 4e6  // bits a second, for a keeper that cannot tell
+	ampleSpare = 16e6 // beyond this, one connection is the limit
+)
+
+// Choose draws one keeper for a shelf of the given size, on a host that none
+// of the taken is on. It returns nil if there is none. Room counts, so that
+// disks fill evenly, and so does upload, since a holder must pass its copy on.
+// share, if not nil, gives the part of a keeper's upload that this shelf would
+// get; zero rules it out.
+func Choose(candidates, taken []*Keeper, size int64, rng *rand.Rand, share func(*Keeper) float64) *Keeper {
+	var best *Keeper
+	var bestDraw float64
+	for _, k := range candidates {
+		part := 1.0
+		if share != nil {
+			part = share(k)
+		}
+		if part == 0 || !fits(k, size) {
+			continue
+		}
+		// The least of exponential draws picks in proportion to weight.
+		draw := rng.ExpFloat64() / weight(k, part)
+		if (best == nil || draw < bestDraw) && !onHostOf(k, taken) {
+			best, bestDraw = k, draw
+		}
+	}
+	return best
+}
+
+func fits(k *Keeper, size int64) bool { return k.Open && k.Free >= store.FileBytes(size) }
+
+// weight grows less than in proportion to room, so that one huge disk, or one
+// huge claim, does not draw every shelf.
+func weight(k *Keeper, part float64) float64 {
+	spare := min(float64(k.Spare), ampleSpare)
+	if spare <= 0 {
+		spare = usualSpare
+	}
+	spare *= part
+	free := min(float64(k.Free), 1e12)
+	return spare * spare * free / math.Sqrt(max(float64(k.Quota), free))
+}

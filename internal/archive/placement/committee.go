@@ -1,0 +1,73 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"umbra/internal/archive/seal"
+)
+
+const (
+	// CommitteeSize is how many keepers are asked to store each chunk. They
+	// have it from the tree, so a copy costs the origin only the asking.
+	CommitteeSize = 12
+	// rotateEvery chunks, the longest-serving member gives way. That spreads
+	// the stream over all keepers at one new connection in several seconds.
+	rotateEvery = 8
+	// benchChunks is how long a keeper that failed to answer is passed over.
+	benchChunks = 30
+)
+
+// Committee decides which keepers the origin asks for each chunk's acks.
+// The zero value is ready for use.
+type Committee struct {
+	members []seal.Key // longest-serving first
+	benched map[seal.Key]uint64
+	chunks  uint64
+}
+
+// Next returns the members for the next chunk, each on its own host, out of
+// the keepers that are present.
+func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keeper {
+	c.chunks++
+	for key, until := range c.benched {
+		if until <= c.chunks {
+			delete(c.benched, key)
+		}
+	}
+	able := Only(present, func(k *Keeper) bool { return k.Open && k.Viewing && k.Free > size })
+	fit := Only(able, func(k *Keeper) bool { return c.benched[k.Key] == 0 })
+	if c.chunks%rotateEvery == 0 && len(c.members) == CommitteeSize {
+		c.members = c.members[1:]
+	}
+	var members []*Keeper
+	for _, key := range c.members {
+		if i := slices.IndexFunc(fit, func(k *Keeper) bool { return k.Key == key }); i >= 0 {
+			members = append(members, fit[i])
+		}
+	}
+	members = Distinct(members)
+	// Where keepers are few, one that failed is better than an empty seat.
+	for _, pool := range [][]*Keeper{fit, able} {
+		for len(members) < CommitteeSize {
+			k := Choose(pool, members, size, rng, nil)
+			if k == nil {
+				break
+			}
+			members = append(members, k)
+		}
+	}
+	c.members = c.members[:0]
+	for _, k := range members {
+		c.members = append(c.members, k.Key)
+	}
+	return members
+}
+
+// Failed reports that a member gave no ack in time.
+func (c *Committee) Failed(key seal.Key) {
+	if c.benched == nil {
+		c.benched = map[seal.Key]uint64{}
+	}
+	c.benched[key] = c.chunks + benchChunks
+}

@@ -1,0 +1,104 @@
+// Package placement decides where copies go and when more are needed. It is pure:
+// keepers, the origin, stations and the models all ask the same functions.
+package placement
+
+import (
+	"encoding/hex"
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/seal"
+	"umbra/internal/net/wire"
+)
+
+// Machine is a keeper's own word for the computer that it runs on. It can
+// only merge hosts that addresses would tell apart.
+type Machine [8]byte
+
+// Keeper is what one peer knows of a keeper.
+type Keeper struct {
+	_       struct{} `cbor:",toarray"`
+	Key     seal.Key
+	Addr    netip.AddrPort // as others observe it
+	Machine Machine
+	Open    bool // a stranger can reach it
+	Viewing bool // it gets stream chunks from the tree
+	Quota   int64
+	Free    int64 // bytes that it will take now
+	Spare   int64 // bits a second that it can send beside the stream; 0 if unknown
+
+	Tenure  time.Duration // since it first pledged its disk
+	Uptime  time.Duration // since it last started or woke
+	Silence time.Duration // since anybody last heard from it
+}
+
+// Network is an IPv4 address or an IPv6 /64. Loopback tells nothing of a host.
+func Network(addr netip.Addr) (prefix netip.Prefix, telling bool) {
+	return wire.HostOf(addr), !addr.IsLoopback()
+}
+
+// Host names the keeper's host for people and programs.
+func (k *Keeper) Host() string {
+	switch prefix, telling := Network(k.Addr.Addr()); {
+	case !telling:
+		return "machine-" + hex.EncodeToString(k.Machine[:])
+	case prefix.IsSingleIP():
+		return prefix.Addr().String()
+	default:
+		return prefix.String()
+	}
+}
+
+// SameNetwork reports whether two addresses are known to be one host's.
+func SameNetwork(a, b netip.Addr) bool {
+	if x, y := a.As16(), b.As16(); [8]byte(x[:]) != [8]byte(y[:]) || a.Unmap().Is4() && x != y {
+		return false // the usual answer, and asked for each pair of a shelf's holders
+	}
+	first, telling := Network(a)
+	second, _ := Network(b)
+	return telling && first == second
+}
+
+// SameHost reports whether two keepers can be expected to fail together.
+func SameHost(a, b *Keeper) bool {
+	return a.Key == b.Key || a.Machine == b.Machine || SameNetwork(a.Addr.Addr(), b.Addr.Addr())
+}
+
+func onHostOf(k *Keeper, others []*Keeper) bool {
+	return slices.ContainsFunc(others, func(other *Keeper) bool { return SameHost(k, other) })
+}
+
+// Distinct keeps the first keeper of each host. Keepers that are tied only
+// through a third are one host too.
+func Distinct(keepers []*Keeper) []*Keeper {
+	firsts := make([]*Keeper, 0, len(keepers))
+	seen := make([]bool, len(keepers))
+	var mark func(i int)
+	mark = func(i int) {
+		seen[i] = true
+		for j := range keepers {
+			if !seen[j] && SameHost(keepers[i], keepers[j]) {
+				mark(j)
+			}
+		}
+	}
+	for i, k := range keepers {
+		if !seen[i] {
+			firsts = append(firsts, k)
+			mark(i)
+		}
+	}
+	return firsts
+}
+
+// Only returns the keepers that pass a test, and leaves its argument alone.
+func Only(keepers []*Keeper, passes func(*Keeper) bool) []*Keeper {
+	kept := make([]*Keeper, 0, len(keepers))
+	for _, k := range keepers {
+		if passes(k) {
+			kept = append(kept, k)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,147 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/store"
+)
+
+const (
+	// Quorum is how many hosts must have acknowledged a shelf for it to be archived.
+	Quorum = 3
+	// FileCopies and StreamCopies are the hosts that repair keeps a shelf on.
+	FileCopies   = 5
+	StreamCopies = 8
+	// FullCover is the Cover that repair aims for: any one steady keeper may leave at night.
+	FullCover = 2
+	// SteadyUptime marks a keeper that has stayed on through a whole night.
+	SteadyUptime = 20 * time.Hour
+
+	// maxGrace outlasts a night and the working day after it.
+	maxGrace = 36 * time.Hour
+	// steadyGrace is how long such a keeper may be cut off. Nights are short,
+	// so what it covered is covered anew long before its copies stop counting.
+	steadyGrace = 20 * time.Minute
+)
+
+// Copies is how many hosts a chunk's or a file's shelf should be on.
+func Copies(stream bool) int {
+	if stream {
+		return StreamCopies
+	}
+	return FileCopies
+}
+
+// Policy judges a shelf by its holders.
+type Policy struct {
+	// Absent is the silence after which a keeper is taken to be off.
+	Absent time.Duration
+	// Copies is how many hosts should hold the shelf.
+	Copies int
+}
+
+// Present reports whether a fetcher could reach the keeper now.
+func (p Policy) Present(k *Keeper) bool { return k.Open && k.Silence < p.Absent }
+
+// Expected reports whether the keeper's copies still count. The longer it has
+// served, the longer it is waited for: a viewer who kept for ten minutes has
+// left, and a keeper of a month is asleep. A copy that returns counts again.
+func (p Policy) Expected(k *Keeper) bool {
+	return k.Open && k.Silence < max(p.Absent, min(k.Tenure/4, maxGrace))
+}
+
+// Steady reports whether the keeper is likely to be on when others are off.
+func (p Policy) Steady(k *Keeper) bool {
+	return k.Open && k.Uptime >= SteadyUptime && k.Silence < max(p.Absent, steadyGrace)
+}
+
+// StaysOn reports whether a computer can be taken for steady before its keeper
+// has shown it: it has been on through a night, and has hardly slept since it started.
+func StaysOn(sinceBoot, awake time.Duration) bool {
+	return awake >= SteadyUptime && sinceBoot-awake < awake/50
+}
+
+// Half is one of a shelf's three halves, on a keeper.
+type Half struct {
+	*Keeper
+	Kind store.HalfKind
+}
+
+// Shelf is what one peer knows of a shelf.
+type Shelf struct {
+	ID      store.Short
+	Size    int64
+	Holders []*Keeper // claim all of it
+	Halves  []Half
+}
+
+// HalfKeepers returns those who claim a half.
+func (s Shelf) HalfKeepers() (keepers []*Keeper) {
+	for _, h := range s.Halves {
+		keepers = append(keepers, h.Keeper)
+	}
+	return keepers
+}
+
+func (s Shelf) keepers() []*Keeper { return slices.Concat(s.Holders, s.HalfKeepers()) }
+
+// Without is the shelf as it would be if a keeper had none of it.
+func (s Shelf) Without(key seal.Key) Shelf {
+	s.Holders = Only(s.Holders, func(k *Keeper) bool { return k.Key != key })
+	s.Halves = slices.DeleteFunc(slices.Clone(s.Halves), func(h Half) bool { return h.Key == key })
+	return s
+}
+
+// Verdict is what a shelf needs.
+type Verdict struct {
+	Present int // hosts that could serve all of it now
+	Short   int // hosts to add
+	Cover   int // how many steady keepers must leave before the night can hide it
+}
+
+// Margin orders repairs: the shelf with the least goes first.
+func (v Verdict) Margin() int { return v.Present + v.Cover }
+
+// Judge looks at everybody who claims a shelf, or a half of it.
+func (p Policy) Judge(holders []*Keeper, halves ...Half) Verdict {
+	expected := count(holders, halves, p.Expected)
+	return Verdict{
+		Present: count(holders, nil, p.Present).wholes,
+		Short:   max(0, p.wanted(expected)-expected.wholes),
+		Cover:   count(holders, halves, p.Steady).depth(),
+	}
+}
+
+// Wanted is how many whole copies the shelf needs beside the halves that are present.
+func (p Policy) Wanted(s Shelf) int { return p.wanted(count(s.Holders, s.Halves, p.Present)) }
+
+// wanted is how many whole copies there should be. Halves stand in for one at most.
+func (p Policy) wanted(t tally) int {
+	if t.halves >= 2 {
+		return p.Copies - 1
+	}
+	return p.Copies
+}
+
+// tally is what some of a shelf's keepers have, with each host counted once
+// and each kind of half once.
+type tally struct {
+	wholes, halves int
+	kinds          [store.Kinds]bool
+}
+
+func count(holders []*Keeper, halves []Half, counts func(*Keeper) bool) (t tally) {
+	hosts := Distinct(Only(holders, counts))
+	t.wholes = len(hosts)
+	for _, h := range halves {
+		if counts(h.Keeper) && !t.kinds[h.Kind] && !onHostOf(h.Keeper, hosts) {
+			t.halves, t.kinds[h.Kind], hosts = t.halves+1, true, append(hosts, h.Keeper)
+		}
+	}
+	return t
+}
+
+// depth is how many of the hosts must fail before the rest cannot give the shelf.
+func (t tally) depth() int { return t.wholes + max(0, t.halves-1) }

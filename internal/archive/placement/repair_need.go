@@ -1,0 +1,156 @@
+package placement
+
+import (
+	"slices"
+
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/store"
+)
+
+// The repair queue decides what a keeper's shelves need, and when. It is pure:
+// time and all that the keeper knows are passed in.
+
+// RepairKind is what is to be done with a shelf.
+type RepairKind uint8
+
+const (
+	Mend     RepairKind = iota + 1 // heal this keeper's damaged copy
+	Repair                         // add copies elsewhere
+	HandOver                       // give the copy or half up, since the pledge has no room for it
+	Shed                           // give up a surplus copy or half
+	Forget                         // delete an upload that was never acknowledged, and that no entry lists
+	Evict                          // the same, soon, since its room is wanted
+	Cover                          // add halves elsewhere, from this half and another
+	Restore                        // make a copy from halves, since no other is left
+)
+
+// HeldShelf is a sound shelf on this keeper's disk.
+type HeldShelf struct {
+	ID             store.ID
+	Bytes          int64 // on disk
+	Listed, Stream bool
+	// Unacknowledged says that the keeper is known never to have promised it to anybody.
+	Unacknowledged bool
+	// Whole is who claims it, out of the same view as Scene.Present. For a
+	// half that, Listed and Stream are of the shelf that it was cut from.
+	Whole  Shelf
+	IsHalf bool
+}
+
+// RepairInput is what a keeper knows at one moment.
+type RepairInput struct {
+	Self          seal.Key
+	Present       []*Keeper
+	Files, Chunks Policy
+	Excess        int64 // bytes that must go
+	Sound         []HeldShelf
+	Damaged       []store.ID
+}
+
+// RepairNeed is a shelf that needs something done.
+type RepairNeed struct {
+	ID      store.ID
+	Kind    RepairKind
+	Bytes   int64
+	Present int // hosts that could serve it now
+	Margin  int // the least goes first
+	Rank    int // holders whose turn to repair comes before this keeper's
+}
+
+// Needs looks over every shelf.
+func (s RepairInput) Needs() (needs []RepairNeed) {
+	for _, id := range s.Damaged {
+		needs = append(needs, RepairNeed{ID: id, Kind: Mend})
+	}
+	v := survey{RepairInput: s, takers: s.Files.Takers(s.Present)}
+	if i := slices.IndexFunc(s.Present, func(k *Keeper) bool { return k.Key == s.Self }); i >= 0 {
+		v.me = s.Present[i]
+	}
+	for _, held := range s.Sound {
+		if need := v.need(held); need.Kind != 0 {
+			needs = append(needs, need)
+		}
+	}
+	return needs
+}
+
+// Unlisted counts the shelves that are to be handed over and have no entry here.
+func (s RepairInput) Unlisted() (count int) {
+	for _, held := range s.Sound {
+		if !held.Listed && s.unlistedNeed(held) == HandOver {
+			count++
+		}
+	}
+	return count
+}
+
+type survey struct {
+	RepairInput         // Excess falls as shelves are picked to go
+	me          *Keeper // nil if this keeper does not count
+	takers      Takers
+}
+
+func (s *survey) need(held HeldShelf) RepairNeed {
+	need := RepairNeed{ID: held.ID, Bytes: held.Bytes}
+	if !held.Listed {
+		need.Kind, need.Margin = s.unlistedNeed(held), Quorum
+		return need
+	}
+	policy, whole := s.Files, held.Whole
+	if held.Stream {
+		policy = s.Chunks
+	}
+	if !held.IsHalf && s.me != nil && !slices.Contains(whole.Holders, s.me) {
+		whole.Holders = append(slices.Clip(whole.Holders), s.me)
+	}
+	verdict := policy.Judge(whole.Holders, whole.Halves...)
+	need.Present, need.Margin = verdict.Present, verdict.Margin()
+	switch {
+	case s.Excess > 0:
+		need.Kind, s.Excess = HandOver, s.Excess-held.Bytes
+	case held.IsHalf:
+		need.Kind = s.halfNeed(policy, whole)
+	case s.takers.MayHelp(verdict) && !policy.Plan(whole, s.takers, First).Empty():
+		turns := policy.Turns(whole.ID, whole.Holders)
+		if need.Kind, need.Rank = Repair, slices.Index(turns, s.me); need.Rank < 0 {
+			need.Rank = len(turns)
+		}
+	case s.me != nil && Crowded(s.me) && s.sheds(policy, whole):
+		need.Kind = Shed
+	}
+	return need
+}
+
+// unlistedNeed is for a shelf whose entry this keeper lacks. That shows nothing
+// by itself: the entry may be on its way. It does not lower Excess, since other
+// keepers take only a limited amount of such shelves, and so it may have to stay.
+func (s RepairInput) unlistedNeed(held HeldShelf) RepairKind {
+	switch {
+	case held.Unacknowledged && s.Excess > 0:
+		return Evict // its station will find another holder
+	case held.Unacknowledged:
+		return Forget
+	case s.Excess > 0:
+		return HandOver
+	}
+	return 0
+}
+
+// halfNeed leaves a shelf to its holders while any of them is present.
+func (s *survey) halfNeed(policy Policy, whole Shelf) RepairKind {
+	switch {
+	case s.me == nil:
+	case policy.Restorer(whole) == s.me:
+		return Restore
+	case policy.Deputy(whole) == s.me && !policy.Plan(whole, s.takers, First).Empty():
+		return Cover
+	case s.sheds(policy, whole) && !slices.Contains(whole.Holders, s.me):
+		return Shed
+	}
+	return 0
+}
+
+func (s *survey) sheds(policy Policy, whole Shelf) bool {
+	_, may := policy.Sheds(s.me, whole, s.takers, First)
+	return may
+}

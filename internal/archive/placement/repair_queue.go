@@ -1,0 +1,181 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/seal"
+	"umbra/internal/archive/store"
+)
+
+const (
+	// bytesPerTick is the least that a holder is taken to repair at: 250 kB a second.
+	bytesPerTick = 750e3
+	// A job that failed is tried again after a tick, then after two, up to eight.
+	maxDoublings = 3
+	// unlistedTime is how long an upload that was never acknowledged is kept. A station
+	// may need days for the rest of a large file.
+	unlistedTime = 14 * 24 * time.Hour
+)
+
+// RepairPace is how fast news travels among the keepers.
+type RepairPace struct {
+	Tick    time.Duration // a round of gossip, which grows with the roster
+	Base    time.Duration // the tick of a small roster
+	Settle  time.Duration // by then every roster has it, whatever went wrong
+	Publish time.Duration // before a keeper like this one signs for a new shelf
+	Keepers int
+}
+
+// spread is how long a signed record usually takes to reach everybody.
+func (p RepairPace) spread() time.Duration {
+	return time.Duration((1 + math.Log2(float64(1+p.Keepers))) * float64(p.Tick))
+}
+
+// RepairStage is how far a keeper is with the repair of a shelf.
+type RepairStage uint8
+
+const (
+	Idle   RepairStage = iota
+	Asking             // it is calling the roll of the other holders
+	Copying
+)
+
+// Yields reports whether a keeper that calls the roll leaves the repair to one
+// that answers. Of two that ask at once, exactly one goes on.
+func Yields(self, other seal.Key, theirs RepairStage) bool {
+	return theirs == Copying || theirs == Asking && bytes.Compare(other[:], self[:]) < 0
+}
+
+// RepairJob is a need whose time has come.
+type RepairJob struct {
+	RepairNeed
+	// Overdue says that the others have had their time, so it yields to none.
+	Overdue bool
+}
+
+// RepairQueue remembers since when each shelf has needed something. It has at most
+// one chore for each held shelf. The zero value is ready for use.
+type RepairQueue struct{ chores map[store.ID]*repairTask }
+
+type repairTask struct {
+	need   RepairNeed
+	since  time.Duration // when this kind of need was first seen
+	seen   time.Duration // when it was last seen
+	chunk  bool          // it came from the tree,
+	stored time.Duration // at this time
+	tries  int           // that failed
+	retry  time.Duration // the time of the next
+	stage  RepairStage
+}
+
+func (a *RepairQueue) chore(id store.ID) *repairTask {
+	if a.chores == nil {
+		a.chores = map[store.ID]*repairTask{}
+	}
+	if a.chores[id] == nil {
+		a.chores[id] = new(repairTask)
+	}
+	return a.chores[id]
+}
+
+// Stored notes a chunk that the tree brought.
+func (a *RepairQueue) Stored(now time.Duration, id store.ID) {
+	t := a.chore(id)
+	t.chunk, t.stored, t.seen = true, now, now
+}
+
+// Due takes in all the needs of a scene that was gathered from now on, and
+// returns those to act on, the scarcest first.
+func (a *RepairQueue) Due(now time.Duration, pace RepairPace, needs []RepairNeed) (jobs []RepairJob) {
+	for _, need := range needs {
+		t := a.chore(need.ID)
+		if need.Kind != t.need.Kind {
+			t.since = now
+		}
+		if need.Kind != t.need.Kind || need.Present < t.need.Present {
+			t.tries, t.retry = 0, 0
+		}
+		if t.need, t.seen = need, max(t.seen, now); t.stage == Idle && now >= t.retry && (t.tries > 0 || now-t.since >= t.wait(now, pace)) {
+			turn := pace.Settle/2 + time.Duration(float64(need.Bytes)/bytesPerTick*float64(pace.Base))
+			jobs = append(jobs, RepairJob{need, now-t.since > pace.Settle+time.Duration(1+need.Rank)*turn})
+		}
+	}
+	for id, t := range a.chores {
+		if t.seen < now && t.stage == Idle {
+			delete(a.chores, id)
+		}
+	}
+	slices.SortStableFunc(jobs, func(a, b RepairJob) int { return cmp.Compare(a.Margin, b.Margin) })
+	return jobs
+}
+
+// wait is how long a need must have stood.
+func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
+	switch t.need.Kind {
+	case Repair:
+		return t.repairWait(now, pace)
+	case Shed, Restore:
+		return pace.Settle
+	case Cover:
+		return pace.spread()
+	case Forget:
+		return unlistedTime
+	case Evict:
+		return pace.Settle // it may be part of a large file, whose entry comes by gossip
+	}
+	return 0
+}
+
+// repairWait is short for a shelf that has no host to spare. Any other waits
+// for news of copies that exist already. Whether a silent holder is replaced
+// at all is for place.Policy to say.
+func (t *repairTask) repairWait(now time.Duration, pace RepairPace) time.Duration {
+	rank := time.Duration(t.need.Rank)
+	// A new chunk is on a whole committee, of which its entry names only three.
+	unseen := t.chunk && now-t.stored < pace.Publish+pace.spread()
+	switch {
+	case t.need.Present < Quorum, t.need.Present == Quorum && !unseen:
+		return pace.Base/4 + rank*pace.Base // so two surveys must agree
+	case unseen:
+		return math.MaxInt64
+	}
+	return pace.spread() + 2*rank*pace.Tick
+}
+
+// Begin reports whether a job is still wanted and not under way. If so, End must follow.
+func (a *RepairQueue) Begin(j RepairJob) bool {
+	t := a.chores[j.ID]
+	if t == nil || t.stage != Idle || t.need.Kind != j.Kind {
+		return false
+	}
+	if t.stage = Asking; j.Kind != Repair {
+		t.stage = Copying // no other job calls the roll first
+	}
+	return true
+}
+
+// Copy notes that a job has got as far as copying.
+func (a *RepairQueue) Copy(id store.ID) { a.chores[id].stage = Copying }
+
+// End notes how a job went.
+func (a *RepairQueue) End(now time.Duration, pace RepairPace, id store.ID, done bool) {
+	if done {
+		delete(a.chores, id)
+		return
+	}
+	t := a.chores[id]
+	t.stage, t.retry = Idle, now+pace.Base<<min(t.tries, maxDoublings)
+	t.tries++
+}
+
+// Stage says how far this keeper is with making copies of a shelf.
+func (a *RepairQueue) Stage(id store.ID) RepairStage {
+	if t := a.chores[id]; t != nil && t.need.Kind != Mend {
+		return t.stage
+	}
+	return Idle
+}

@@ -1,5 +1,0 @@
-//go:build !unix && !windows
-
-package station
-
-func readChange(string) change { return change{} }

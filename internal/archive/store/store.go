@@ -1,0 +1,384 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
+)
+
+const (
+	shelvesDir  = "shelves"
+	incomingDir = "incoming"
+
+	// MaxHeld bounds the shelves of one keeper, and so the size of its record.
+	MaxHeld = 1 << 16
+)
+
+var (
+	ErrNotHeld = errors.New("this keeper does not hold the shelf")
+	ErrFull    = errors.New("this keeper has no room")
+	ErrBusy    = errors.New("this keeper is busy")
+)
+
+// Store is the shelves on one disk. The files are the only index: each is
+// named by its hash, and gets that name only when it is whole and synced.
+type Store struct {
+	Env task.Env // may be set before the first use
+
+	fs      disk.FS
+	limit   func() int64
+	changes atomic.Uint64
+
+	mu         sync.Mutex
+	files      map[ID]int64 // bytes on disk, of sound and damaged shelves
+	damaged    map[ID]bool  // not vouched for, but their sound pieces are served
+	unreadable map[ID]bool  // not vouched for until Scrub has read them, and never rewritten
+	incoming   map[ID]*incoming
+	used       int64 // by files and incoming
+}
+
+// Open lists the shelves in fsys. limit gives the bytes that they may take;
+// it is called with the store locked.
+func Open(fsys disk.FS, limit func() int64) (*Store, error) {
+	s := &Store{fs: fsys, limit: limit, files: map[ID]int64{}, damaged: map[ID]bool{}, unreadable: map[ID]bool{}, incoming: map[ID]*incoming{}}
+	unfinished, err := disk.Folder(fsys, incomingDir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range unfinished {
+		fsys.Remove(incomingDir + "/" + name)
+	}
+	if _, err := disk.Folder(fsys, shelvesDir); err != nil {
+		return nil, err
+	}
+	ids, err := List(fsys)
+	for _, id := range ids {
+		size, err := fsys.Size(fileName(id))
+		if err != nil {
+			return nil, err
+		}
+		s.files[id] = size
+		s.used += size
+	}
+	return s, err
+}
+
+// List names the shelf files in fsys, and changes nothing.
+func List(fsys disk.FS) (ids []ID, err error) {
+	names, err := fsys.ReadDir(shelvesDir)
+	for _, name := range names {
+		var id ID
+		if id.UnmarshalText([]byte(name)) == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+func fileName(id ID) string { return shelvesDir + "/" + id.String() }
+
+// Changes rises whenever the set of sound shelves changes.
+func (s *Store) Changes() uint64 { return s.changes.Load() }
+
+// Size is the bytes that a shelf takes here, or zero.
+func (s *Store) Size(id ID) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[id]
+}
+
+// Usage gives the bytes taken or reserved, and the bytes still free.
+func (s *Store) Usage() (used, free int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used, s.free()
+}
+
+func (s *Store) free() int64 {
+	if len(s.files)+len(s.incoming) >= MaxHeld {
+		return 0
+	}
+	return max(0, s.limit()-s.used)
+}
+
+// Count counts the shelves.
+func (s *Store) Count() (sound, damaged int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.files) - len(s.damaged), len(s.damaged)
+}
+
+// Held lists the sound shelves in order.
+func (s *Store) Held() []ID {
+	s.mu.Lock()
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.files)), s.doubtful)
+	s.mu.Unlock()
+	slices.SortFunc(ids, compareIDs)
+	return ids
+}
+
+// doubtful reports whether a shelf that is here is not vouched for. The caller holds s.mu.
+func (s *Store) doubtful(id ID) bool { return s.damaged[id] || s.unreadable[id] }
+
+func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
+
+// Any draws a sound shelf at random.
+func (s *Store) Any() (ID, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A random odd factor shuffles the names, whatever the order of the map.
+	factor, least, found := Short(s.Env.Rand().Uint64()|1), ID{}, false
+	for id := range s.files {
+		if !found || id.Short()*factor < least.Short()*factor {
+			least, found = id, true
+		}
+	}
+	return least, found && !s.doubtful(least)
+}
+
+// Damaged lists the shelves that await Mend.
+func (s *Store) Damaged() []ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(s.damaged), compareIDs)
+}
+
+// Unreadable lists the shelves whose last reading failed. They await Scrub.
+func (s *Store) Unreadable() []ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(s.unreadable), compareIDs)
+}
+
+// Has reports whether the shelf is durably here, as far as is known. It asks
+// the disk, so that a drive that has gone away is not vouched for.
+func (s *Store) Has(id ID) bool {
+	s.mu.Lock()
+	want, held := s.files[id]
+	held = held && !s.doubtful(id)
+	s.mu.Unlock()
+	if !held {
+		return false
+	}
+	size, err := s.fs.Size(fileName(id))
+	if err == nil && size != want {
+		err = ErrDamaged
+	}
+	return s.note(id, err) == nil
+}
+
+// note takes a shelf that could not be read out of those vouched for. Only wrong
+// or missing bytes are damage: after any other error the file may well be sound.
+func (s *Store) note(id ID, err error) error {
+	if err == nil {
+		return nil
+	}
+	if disk.Exhausted(err) {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, held := s.files[id]; !held || s.damaged[id] {
+		return err
+	}
+	if !s.unreadable[id] {
+		s.changes.Add(1)
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		s.damaged[id] = true
+		delete(s.unreadable, id)
+	} else {
+		s.unreadable[id] = true
+	}
+	return err
+}
+
+// Drop deletes a shelf.
+func (s *Store) Drop(id ID) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.fs.Remove(fileName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.used -= s.files[id]
+	delete(s.files, id)
+	delete(s.damaged, id)
+	delete(s.unreadable, id)
+	s.changes.Add(1)
+	return nil
+}
+
+// read runs use on a held shelf's file, and notes any failure.
+func (s *Store) read(id ID, use func(disk.File, Manifest) error) error {
+	s.mu.Lock()
+	_, held := s.files[id]
+	s.mu.Unlock()
+	if !held {
+		return ErrNotHeld
+	}
+	return s.note(id, readShelf(s.fs, id, use))
+}
+
+func readShelf(fsys disk.FS, id ID, use func(disk.File, Manifest) error) error {
+	f, err := fsys.OpenFile(fileName(id), os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	head := make([]byte, MaxManifestBytes)
+	n, err := f.ReadAt(head, 0)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if err := disk.CheckVersion(head[:n], magic); err != nil {
+		// The name is the manifest's hash, so it shows if only the version's bytes have rotted.
+		copy(head, magic)
+		if m, _ := ParseManifest(head[:n]); m.ID() != id {
+			return &fs.PathError{Op: "read", Path: fileName(id), Err: err}
+		}
+		return ErrDamaged
+	}
+	m, err := ParseManifest(head[:n])
+	if err != nil || m.ID() != id {
+		return ErrDamaged
+	}
+	return use(f, m)
+}
+
+// readPiece returns a verified piece, in buf if that is large enough.
+func readPiece(f disk.File, m Manifest, piece int, buf []byte) ([]byte, error) {
+	offset, length := m.Span(piece)
+	buf = slices.Grow(buf[:0], length)[:length]
+	if n, err := f.ReadAt(buf, int64(len(m))+offset); n < length && err != io.EOF {
+		return nil, err
+	} else if n < length {
+		return nil, ErrDamaged
+	}
+	return buf, m.Check(piece, buf)
+}
+
+// Manifest reads a held shelf's manifest.
+func (s *Store) Manifest(id ID) (manifest Manifest, err error) {
+	err = s.read(id, func(_ disk.File, m Manifest) error { manifest = m; return nil })
+	return manifest, err
+}
+
+// Piece reads and verifies a piece of a held or an incoming shelf, into buf if
+// that is large enough.
+func (s *Store) Piece(id ID, piece int, buf []byte) (data []byte, err error) {
+	if data, ok := s.incomingPiece(id, piece, buf); ok {
+		return data, nil
+	}
+	err = s.withPiece(id, piece, func(f disk.File, m Manifest) (err error) {
+		data, err = readPiece(f, m, piece, buf)
+		return err
+	})
+	return data, err
+}
+
+// withPiece is read for one piece. One that the shelf never had is the asker's fault, not damage.
+func (s *Store) withPiece(id ID, piece int, use func(disk.File, Manifest) error) error {
+	exists := false
+	err := s.read(id, func(f disk.File, m Manifest) error {
+		if exists = piece >= 0 && piece < m.Pieces(); !exists {
+			return nil
+		}
+		return use(f, m)
+	})
+	if err == nil && !exists {
+		return ErrNotHeld
+	}
+	return err
+}
+
+// Scrub reads a whole shelf. pause is called after each piece, and may return
+// false to give up without a verdict.
+func (s *Store) Scrub(id ID, pause func(bytes int) bool) error {
+	finished := true
+	err := s.read(id, func(f disk.File, m Manifest) error {
+		return checkAll(f, m, func(bytes int) bool { finished = pause == nil || pause(bytes); return finished })
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && finished && s.unreadable[id] {
+		delete(s.unreadable, id)
+		s.changes.Add(1)
+	}
+	return err
+}
+
+// Check reads a whole shelf file with no Store, and changes nothing.
+func Check(fsys disk.FS, id ID) error {
+	return readShelf(fsys, id, func(f disk.File, m Manifest) error { return checkAll(f, m, nil) })
+}
+
+func checkAll(f disk.File, m Manifest, pause func(int) bool) (err error) {
+	var buf []byte
+	for piece := range m.Pieces() {
+		if buf, err = readPiece(f, m, piece, buf); err != nil || pause != nil && !pause(len(buf)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Mend rewrites in place what is wrong with a damaged shelf, from pieces that
+// get supplies. Sound pieces are left alone, so a crash makes nothing worse.
+func (s *Store) Mend(m Manifest, get func(piece int) ([]byte, error)) error {
+	id := m.ID()
+	f, err := s.fs.OpenFile(fileName(id), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.WriteAt(m, 0); err != nil {
+		return err
+	}
+	var buf []byte
+	for piece := range m.Pieces() {
+		if buf, err = readPiece(f, m, piece, buf); err == nil {
+			continue
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		data, err := get(piece)
+		if err != nil {
+			return err
+		}
+		if err := writePiece(f, m, piece, data); err != nil {
+			return err
+		}
+	}
+	size := FileBytes(m.Size())
+	if err := errors.Join(f.Truncate(size), f.Sync(), s.fs.SyncDir(shelvesDir)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if before, held := s.files[id]; held {
+		s.used += size - before
+		s.files[id] = size
+		delete(s.damaged, id)
+		s.changes.Add(1)
+	}
+	return nil
+}
+
+func writePiece(f disk.File, m Manifest, piece int, data []byte) error {
+	if err := m.Check(piece, data); err != nil {
+		return err
+	}
+	offset, _ := m.Span(piece)
+	_, err := f.WriteAt(data, int64(len(m))+offset)
+	return err
+}
