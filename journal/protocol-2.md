@@ -51,13 +51,21 @@ The simulator, seed 1, with the first release's scenario files. Nothing was lost
 | The origin's peak of control traffic (Mbps) | 0.34 | 0.37 | 0.31 | 0.33 |
 | Overhead | 9.2% | 9.7% | 9.9% | 10.4% |
 
-In `stampede` at half scale, joins took as long (p99 15.4 s), but the origin's control traffic peaked at 3.54 Mbps, up from 2.95.
-Lag p99 rose from 1.57 to 1.77 s, and refusals from 0.28 to 0.44 a join. A summary now holds about 22 offers of free slots
-where it held about 36, which is a likely cause. The origin's control traffic is the price of the longer IDs.
+`stampede` at half scale, on seeds 1 and 2:
+
+| | Before | After |
+| --- | --- | --- |
+| Join p99 (s) | 15.4, 15.2 | 15.4, 15.7 |
+| Lag p99 (s) | 1.57, 1.74 | 1.77, 1.80 |
+| Refusals a join | 0.28, 0.39 | 0.44, 0.47 |
+| The origin's peak of control traffic (Mbps) | 2.95, 3.01 | 3.54, 3.64 |
+
+The control traffic is the price of the longer IDs and the bulletin. Lag and refusals are a little worse on both seeds, though by
+about as much as the seeds differ. A summary now holds fewer offers of free slots, which may be the cause. That was not tested.
 
 With real processes on loopback, two dual-stack relays fed all six IPv6-only viewers. With protocol 1 all six stayed queued.
 
-The simulator has no IPv6 and no MTU. Tests in `internal/tree` and `internal/archive/rpc` cover those.
+These runs had no IPv6 and no MTU. Tests cover IPv6 and the sizes of datagrams, but nothing was run over a real path with an MTU of 1,280.
 
 ## Wrong guesses
 
