@@ -13,17 +13,42 @@ const (
 	Unusable // never a peer: unspecified, multicast, broadcast, link-local
 )
 
-var sharedSpace = netip.MustParsePrefix("100.64.0.0/10") // carrier-grade NAT
+// specialPurpose lists the ranges that the internet does not route and that netip has no test for.
+// The ranges for documentation are left out: no real network uses them, and tests use them as public.
+var specialPurpose = []struct {
+	netip.Prefix
+	scope Scope
+}{
+	{netip.MustParsePrefix("0.0.0.0/8"), Unusable},
+	{netip.MustParsePrefix("100.64.0.0/10"), Private},  // carrier-grade NAT
+	{netip.MustParsePrefix("192.0.0.0/24"), Private},   // DS-Lite and 464XLAT
+	{netip.MustParsePrefix("192.88.99.0/24"), Private}, // 6to4 relays
+	{netip.MustParsePrefix("198.18.0.0/15"), Private},  // benchmarks, and some VPNs
+	{netip.MustParsePrefix("240.0.0.0/4"), Private},    // reserved, but used inside some clouds
+	{netip.MustParsePrefix("::/96"), Unusable},         // IPv4-compatible
+	{netip.MustParsePrefix("64:ff9b:1::/48"), Private}, // local NAT64
+	{netip.MustParsePrefix("100::/63"), Unusable},      // discard and dummy
+	{netip.MustParsePrefix("2001:2::/48"), Private},    // benchmarks
+	{netip.MustParsePrefix("2001:10::/28"), Unusable},  // ORCHID identifiers
+	{netip.MustParsePrefix("2001:20::/28"), Unusable},  // ORCHID version 2
+	{netip.MustParsePrefix("5f00::/16"), Private},      // segment routing
+	{netip.MustParsePrefix("fec0::/10"), Private},      // site-local
+}
 
 // ScopeOf classifies an address.
 func ScopeOf(a netip.Addr) Scope {
 	switch a = a.Unmap(); {
 	case a.IsLoopback():
 		return Loopback
-	case !a.IsGlobalUnicast() || a.Is4() && a.As4()[0] == 0:
+	case !a.IsGlobalUnicast():
 		return Unusable
-	case a.IsPrivate() || sharedSpace.Contains(a):
+	case a.IsPrivate():
 		return Private
+	}
+	for i := range specialPurpose {
+		if special := &specialPurpose[i]; special.Contains(a) {
+			return special.scope
+		}
 	}
 	return Public
 }
