@@ -10,6 +10,7 @@ import (
 
 // natPMP maps through NAT-PMP (RFC 6886). The library takes no context, so
 // each call is bounded by a timeout that covers three sends and a quick exit.
+// Repeating a request renews the mapping, or makes it again if the router has restarted.
 type natPMP struct {
 	client  *natpmp.Client
 	inside  uint16

@@ -37,7 +37,7 @@ func startMapper(t *testing.T, lease time.Duration) *mapper {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		quick := timing{lease: lease, firstRetry: 100 * time.Millisecond, lastRetry: time.Second}
+		quick := timing{lease: lease, check: time.Second, firstRetry: 100 * time.Millisecond, lastRetry: time.Second}
 		keep(ctx, log, ourPort, quick, func(a netip.AddrPort) { m.changes <- a })
 	})
 	m.stop = func() { cancel(); running.Wait() }
@@ -63,7 +63,7 @@ func (m *mapper) expect(want string) {
 	}
 }
 
-// expectRefusal waits until both protocols have been tried in vain.
+// expectRefusal waits until all protocols have been tried in vain.
 func (m *mapper) expectRefusal() {
 	m.t.Helper()
 	for !strings.Contains(receive(m.t, m.lines), `"no port mapping" via=UPnP`) {

@@ -21,17 +21,21 @@ type forwarding struct {
 // routerState is the fake router's settings and memory. Tests change it
 // through fakeRouter.with.
 type routerState struct {
-	natPMP, uPnP  bool
-	service       string // the WAN service's type
-	location      string // the host that search answers point to
-	outside       netip.Addr
-	onlyPermanent bool
+	pcp, natPMP, uPnP bool
+	longestLease      uint32                       // in seconds, for PCP and NAT-PMP
+	refuse            func(soapAction) (fault int) // may be nil
+	controlPath       string
+	service           string // the WAN service's type
+	location          string // the host that search answers point to
+	outside           netip.Addr
+	onlyPermanent     bool
 
-	table           map[uint16]forwarding // by outside port
-	neighbourVisits int
+	table                          map[uint16]forwarding // by outside port
+	neighbourVisits                int
+	searches, additions, deletions int
 }
 
-// fakeRouter speaks enough NAT-PMP, SSDP and SOAP to stand in for a home
+// fakeRouter speaks enough PCP, NAT-PMP, SSDP and SOAP to stand in for a home
 // router. It lives until the test process exits.
 type fakeRouter struct {
 	mu    sync.Mutex
@@ -46,10 +50,12 @@ func (r *fakeRouter) with(f func(*routerState)) {
 
 func startRouter() (*fakeRouter, error) {
 	r := &fakeRouter{state: routerState{
-		service:  "WANIPConnection:1",
-		location: routerIP,
-		outside:  netip.MustParseAddr("203.0.113.7"),
-		table:    map[uint16]forwarding{},
+		service:      "WANIPConnection:1",
+		location:     routerIP,
+		longestLease: 2,
+		controlPath:  "/up",
+		outside:      netip.MustParseAddr("203.0.113.7"),
+		table:        map[uint16]forwarding{},
 	}}
 	lan, err := net.InterfaceByName("lan")
 	if err != nil {
@@ -85,16 +91,42 @@ func (r *fakeRouter) answer(conn *net.UDPConn, reply func(*routerState, []byte, 
 }
 
 func (s *routerState) answerNATPMP(req []byte, from netip.Addr) []byte {
-	if !s.natPMP {
+	const unsupportedVersion = 1
+	switch {
+	case req[0] == 2 && s.pcp:
+		return s.answerPCP(req, from)
+	case !s.natPMP:
 		return nil
+	case req[0] != 0:
+		return []byte{0, req[1] | 0x80, 0, unsupportedVersion, 0, 0, 0, 1}
 	}
 	be := binary.BigEndian
 	reply := []byte{0, req[1] | 0x80, 0, 0, 0, 0, 0, 1}
 	if req[1] == 0 {
 		return append(reply, s.outside.AsSlice()...)
 	}
-	inside, outside, lease := be.Uint16(req[4:]), be.Uint16(req[6:]), be.Uint32(req[8:])
-	to := netip.AddrPortFrom(from, inside).String()
+	inside := be.Uint16(req[4:])
+	outside, lease := s.grant(netip.AddrPortFrom(from, inside).String(), be.Uint16(req[6:]), be.Uint32(req[8:]))
+	return be.AppendUint32(be.AppendUint16(be.AppendUint16(reply, inside), outside), lease)
+}
+
+// answerPCP reads the fields at the offsets that RFC 6887 gives, so as not to share the client's mistakes.
+func (s *routerState) answerPCP(req []byte, from netip.Addr) []byte {
+	if len(req) != 60 || req[1] != 1 || req[36] != 17 || netip.AddrFrom16([16]byte(req[8:])) != netip.AddrFrom16(from.As16()) {
+		return nil
+	}
+	be := binary.BigEndian
+	outside, lease := s.grant(netip.AddrPortFrom(from, be.Uint16(req[40:])).String(), be.Uint16(req[42:]), be.Uint32(req[4:]))
+	reply := append(be.AppendUint32([]byte{2, 0x81, 0, 0}, lease), make([]byte, 16)...)
+	addr := s.outside.As16()
+	return append(be.AppendUint16(append(reply, req[24:42]...), outside), addr[:]...)
+}
+
+// grant replaces a client's mapping, or deletes it if the lease is zero.
+func (s *routerState) grant(to string, outside uint16, lease uint32) (uint16, uint32) {
+	if lease == 0 {
+		s.deletions++
+	}
 	for port, row := range s.table {
 		if row.to == to {
 			delete(s.table, port)
@@ -104,16 +136,17 @@ func (s *routerState) answerNATPMP(req []byte, from netip.Addr) []byte {
 		for s.table[outside].to != "" {
 			outside++
 		}
-		lease = min(lease, 2) // a router may grant less than was asked
+		lease = min(lease, s.longestLease) // a router may grant less than was asked
 		s.table[outside] = forwarding{to, lease}
 	}
-	return be.AppendUint32(be.AppendUint16(be.AppendUint16(reply, inside), outside), lease)
+	return outside, lease
 }
 
 func (s *routerState) answerSearch(req []byte, _ netip.Addr) []byte {
 	if !s.uPnP || !strings.Contains(string(req), searchTarget) {
 		return nil
 	}
+	s.searches++
 	return fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nST: %s\r\nUSN: uuid:fake\r\nLOCATION: http://%s:5000/root.xml\r\n\r\n",
 		searchTarget, s.location)
 }
@@ -125,8 +158,8 @@ func (s *routerState) answerHTTP(w http.ResponseWriter, req *http.Request) {
 	if req.Method == http.MethodGet {
 		fmt.Fprintf(w, `<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList>
 			<service><serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType><controlURL>/down</controlURL></service>
-			<service><serviceType>urn:schemas-upnp-org:service:%s</serviceType><controlURL>/up</controlURL></service>
-			</serviceList></device></root>`, s.service)
+			<service><serviceType>urn:schemas-upnp-org:service:%s</serviceType><controlURL>%s</controlURL></service>
+			</serviceList></device></root>`, s.service, s.controlPath)
 		return
 	}
 	var call struct {
@@ -139,7 +172,7 @@ func (s *routerState) answerHTTP(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	body, fault := "<r><NewExternalIPAddress>0.0.0.0</NewExternalIPAddress></r>", 0
-	if req.URL.Path == "/up" {
+	if req.URL.Path == s.controlPath {
 		body, fault = s.perform(call.Body.Action)
 	}
 	if fault != 0 {
@@ -157,7 +190,7 @@ type soapAction struct {
 }
 
 func (s *routerState) perform(a soapAction) (body string, fault int) {
-	const invalidAction = 401
+	const invalidAction, noSuchEntry = 401, 714
 	switch {
 	case !strings.HasSuffix(a.XMLName.Space, s.service):
 		return "", invalidAction
@@ -167,8 +200,21 @@ func (s *routerState) perform(a soapAction) (body string, fault int) {
 		return "", invalidAction
 	case a.XMLName.Local == "DeletePortMapping":
 		delete(s.table, a.NewExternalPort)
+		s.deletions++
 		return "<r/>", 0
+	case a.XMLName.Local == "GetSpecificPortMappingEntry":
+		host, port, found := strings.Cut(s.table[a.NewExternalPort].to, ":")
+		if !found {
+			return "", noSuchEntry
+		}
+		return fmt.Sprintf(`<r><NewInternalPort>%s</NewInternalPort><NewInternalClient>%s</NewInternalClient>
+			<NewEnabled>1</NewEnabled><NewLeaseDuration>0</NewLeaseDuration></r>`, port, host), 0
+	case s.refuse != nil:
+		if fault := s.refuse(a); fault != 0 {
+			return "", fault
+		}
 	}
+	s.additions++
 	to := a.NewInternalClient + ":" + a.NewInternalPort
 	if row, taken := s.table[a.NewExternalPort]; taken && row.to != to {
 		return "", faultPortTaken

@@ -3,6 +3,7 @@ package portmap
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -23,9 +24,14 @@ const (
 	searchSends   = 3
 
 	// Fault codes of AddPortMapping.
-	faultPortTaken     = 718
-	faultOnlyPermanent = 725
-	maxMappingAttempts = 5
+	faultInvalidArguments = 402 // some routers answer so to any lease that is not permanent
+	faultPortTaken        = 718
+	faultSamePortOnly     = 724
+	faultOnlyPermanent    = 725
+	faultWildcardPortOnly = 727
+	faultNoPortAvailable  = 728
+	faultPortReserved     = 729 // by another mechanism, such as a rule set by hand
+	maxMappingAttempts    = 6
 )
 
 // connection is what the three kinds of WAN service have in common.
@@ -33,6 +39,8 @@ type connection interface {
 	AddPortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string,
 		inside uint16, client string, enabled bool, description string, leaseSeconds uint32) error
 	DeletePortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string) error
+	GetSpecificPortMappingEntryCtx(ctx context.Context, remote string, outside uint16, protocol string) (
+		inside uint16, client string, enabled bool, description string, leaseSeconds uint32, err error)
 	GetExternalIPAddressCtx(ctx context.Context) (string, error)
 }
 
@@ -42,10 +50,12 @@ type uPnP struct {
 	inside  uint16
 	outside uint16 // the port to ask for, and once granted, to remove
 	granted bool
+	addedAt time.Time
 
 	// Set by find.
 	wan   connection
 	local string // our address on the router's network
+	stale bool   // the last request failed: a router that restarts may move its service to another port
 }
 
 func newUPnP(gateway netip.Addr, port uint16) *uPnP {
@@ -55,32 +65,60 @@ func newUPnP(gateway netip.Addr, port uint16) *uPnP {
 func (*uPnP) String() string { return "UPnP" }
 
 func (r *uPnP) forward(ctx context.Context, lease time.Duration) (netip.AddrPort, time.Duration, error) {
-	if r.wan == nil {
+	if r.wan == nil || r.stale {
 		if err := r.find(ctx); err != nil {
 			return netip.AddrPort{}, 0, err
 		}
 	}
 	addr, err := outsideAddr(ctx, r.wan)
-	if err == nil {
+	// Routers may write each request to flash memory, so the mapping is only read until it is due or missing.
+	if err == nil && (time.Since(r.addedAt) >= lease/2 || r.owner(ctx) != r.client()) {
 		err = r.add(ctx, uint32(lease.Seconds()))
 	}
-	return netip.AddrPortFrom(addr, r.outside), lease, err
+	r.stale = err != nil
+	return netip.AddrPortFrom(addr, r.outside), lease - time.Since(r.addedAt), err
 }
 
+// client names this peer's socket as the router's table does.
+func (r *uPnP) client() string { return fmt.Sprint(r.local, ":", r.inside) }
+
+// owner returns the socket to which the router forwards the outside port, or "" if it names none.
+func (r *uPnP) owner(ctx context.Context) string {
+	port, host, _, _, _, err := r.wan.GetSpecificPortMappingEntryCtx(ctx, "", r.outside, "UDP")
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(host, ":", port)
+}
+
+// add asks for the mapping, and after a refusal asks again with what the fault code calls for.
 func (r *uPnP) add(ctx context.Context, leaseSeconds uint32) (err error) {
 	for range maxMappingAttempts {
 		err = r.wan.AddPortMappingCtx(ctx, "", r.outside, "UDP", r.inside, r.local, true, "umbra", leaseSeconds)
+		if err == nil {
+			r.granted, r.addedAt = true, time.Now()
+			return nil
+		}
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		if !refused {
-			r.granted = r.granted || err == nil
 			return err
 		}
 		switch fault.Detail.UPnPError.Errorcode {
-		case faultPortTaken:
-			// It belongs to another machine in the house: never remove it.
-			r.granted = false
-			r.outside = uint16(49152 + rand.N(16384))
-		case faultOnlyPermanent:
+		case faultPortTaken, faultPortReserved, faultNoPortAvailable:
+			// Some routers refuse to renew a mapping, and need it deleted first.
+			if r.owner(ctx) != r.client() || r.wan.DeletePortMappingCtx(ctx, "", r.outside, "UDP") != nil {
+				r.granted, r.outside = false, uint16(49152+rand.N(16384))
+			}
+		case faultSamePortOnly, faultWildcardPortOnly:
+			// The wildcard is never asked for: it would forward every UDP port to this computer.
+			if r.outside == r.inside {
+				return err
+			}
+			r.granted, r.outside = false, r.inside
+		case faultOnlyPermanent, faultInvalidArguments:
+			if leaseSeconds == 0 {
+				return err
+			}
 			leaseSeconds = 0
 		default:
 			return err
@@ -91,6 +129,10 @@ func (r *uPnP) add(ctx context.Context, leaseSeconds uint32) (err error) {
 
 func (r *uPnP) remove(ctx context.Context) error {
 	if !r.granted {
+		return nil
+	}
+	// After a restart, the router may have given the port to another machine.
+	if owner := r.owner(ctx); owner != "" && owner != r.client() {
 		return nil
 	}
 	return r.wan.DeletePortMappingCtx(ctx, "", r.outside, "UDP")
