@@ -16,10 +16,19 @@ import (
 // Serve fills, and writes straight to the socket once the limiter allows.
 // Having ReadBatch and WriteMsgUDP keeps quic-go on its batched, segmented path.
 type quicConn struct {
-	conn    *net.UDPConn
+	conn    udpConn
 	inbox   *inbox
 	limiter *limiter
 	inUse   atomic.Bool // until it is, QUIC datagrams are dropped and not queued
+}
+
+// udpConn is the part of net.UDPConn that quicConn uses.
+type udpConn interface {
+	syscall.Conn
+	LocalAddr() net.Addr
+	SetReadBuffer(bytes int) error
+	SetWriteBuffer(bytes int) error
+	WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, err error)
 }
 
 var _ quic.OOBCapablePacketConn = (*quicConn)(nil)
@@ -53,7 +62,7 @@ func (c *quicConn) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, e
 		if !c.limiter.wait(len(burst), (len(burst)+segment-1)/segment) {
 			break // lost, as in a full queue
 		}
-		if _, _, err := c.conn.WriteMsgUDP(burst, oob, addr); err != nil {
+		if _, _, err := c.conn.WriteMsgUDP(burst, oob, addr); err != nil && !isDatagramLoss(err) {
 			return 0, 0, err
 		}
 	}
