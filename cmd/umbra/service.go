@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,6 +154,8 @@ func installService(cmd *cobra.Command, c *service.Config) error {
 	if err := makeDataFolder(cmd); err != nil {
 		return err
 	}
+	running, setup := c.Executable, localSetup(c, cmd.Flag("data").Value.String())
+	c.Executable, c.UserName = cmp.Or(setup.program, running), setup.account
 	c.Option["SystemdScript"] = systemdUnit(c)
 	s, err := service.New(nil, c)
 	if err != nil {
@@ -160,6 +163,9 @@ func installService(cmd *cobra.Command, c *service.Config) error {
 	}
 	if err := s.Install(); err != nil {
 		return fmt.Errorf("cannot install %s (run 'umbra service uninstall' first if it exists): %w", serviceName, err)
+	}
+	if err := setup.apply(running, runSystemCommand); err != nil {
+		return fmt.Errorf("cannot install %s: %w", serviceName, errors.Join(err, s.Uninstall(), setup.undo(runSystemCommand)))
 	}
 	if err := s.Start(); err != nil {
 		return fmt.Errorf("%s is installed, but did not start: %w", serviceName, err)
@@ -179,6 +185,9 @@ func uninstallService(cmd *cobra.Command, _ []string) error {
 	stopErr := s.Stop() // fails if it is stopped already, which is no reason to leave it installed
 	if err := s.Uninstall(); err != nil {
 		return fmt.Errorf("cannot remove %s: %w", serviceName, errors.Join(stopErr, err))
+	}
+	if err := localSetup(serviceConfig(), "").undo(runSystemCommand); err != nil {
+		return fmt.Errorf("%s is removed, but its firewall rule or its copy of the program is left: %w", serviceName, err)
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), serviceName, "is removed. Its data folder is untouched.")
 	return nil

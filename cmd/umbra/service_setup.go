@@ -1,0 +1,112 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+
+	"github.com/kardianos/service"
+)
+
+// serviceSetup is what a system-wide service needs besides its entry with the service manager.
+// The zero value, for a user's own service and for Linux, asks for nothing.
+type serviceSetup struct {
+	account string
+	// program is where the program is copied to. Only administrators can write there, so
+	// no other user can put another program in its place.
+	program string
+	// The commands that give and take back the rights that the service needs.
+	grant, revoke [][]string
+}
+
+// setupFor returns the setup on the system goos for a keeper with the given data folder.
+func setupFor(goos string, c *service.Config, getenv func(string) string, data string) serviceSetup {
+	switch {
+	case goos == "windows":
+		// Windows makes this account for the service. It has no password, and an ordinary user's rights.
+		account := `NT SERVICE\` + serviceName
+		program := getenv("ProgramFiles") + `\` + serviceName + `\umbra.exe`
+		netsh, icacls := getenv("SystemRoot")+`\System32\netsh.exe`, getenv("SystemRoot")+`\System32\icacls.exe`
+		return serviceSetup{
+			account: account, program: program,
+			grant: [][]string{
+				{icacls, data, "/grant", account + ":(OI)(CI)M"},
+				{netsh, "advfirewall", "firewall", "add", "rule", "name=" + serviceName, "dir=in", "action=allow", "protocol=UDP", "program=" + program},
+			},
+			revoke: [][]string{{netsh, "advfirewall", "firewall", "delete", "rule", "name=" + serviceName}},
+		}
+	case goos == "darwin" && !isUserService(c):
+		const (
+			program  = "/Library/PrivilegedHelperTools/" + serviceName + "/umbra"
+			firewall = "/usr/libexec/ApplicationFirewall/socketfilterfw"
+			out, log = "/var/log/" + serviceName + ".out.log", "/var/log/" + serviceName + ".err.log"
+		)
+		account := getenv("SUDO_USER")
+		if account == "" || account == "root" {
+			account = "nobody"
+		}
+		return serviceSetup{
+			account: account, program: program,
+			grant: [][]string{
+				{"/usr/bin/touch", out, log},
+				{"/usr/sbin/chown", "-R", account, data, out, log},
+				{firewall, "--add", program},
+				{firewall, "--unblockapp", program},
+			},
+			revoke: [][]string{{firewall, "--remove", program}},
+		}
+	}
+	return serviceSetup{}
+}
+
+// localSetup is the setup on this computer. Undoing it needs no data folder.
+func localSetup(c *service.Config, data string) serviceSetup {
+	return setupFor(runtime.GOOS, c, os.Getenv, data)
+}
+
+// apply copies the running program into place and grants the rights. On Windows
+// the service must be registered first, because that makes its account.
+func (s serviceSetup) apply(running string, run func([]string) error) error {
+	if s.program == "" {
+		return nil
+	}
+	program, err := os.ReadFile(running)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(s.program), 0o755); err != nil {
+		return err
+	}
+	if running != s.program {
+		if err := os.WriteFile(s.program, program, 0o755); err != nil {
+			return err
+		}
+	}
+	for _, command := range s.grant {
+		if err := run(command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// undo removes the firewall rule and the copy of the program. One failure does not stop the rest.
+func (s serviceSetup) undo(run func([]string) error) (err error) {
+	if _, statErr := os.Stat(s.program); statErr != nil {
+		return nil // apply has not been run
+	}
+	for _, command := range s.revoke {
+		err = errors.Join(err, run(command))
+	}
+	return errors.Join(err, os.Remove(s.program), os.Remove(filepath.Dir(s.program)))
+}
+
+func runSystemCommand(command []string) error {
+	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", filepath.Base(command[0]), err, out)
+	}
+	return nil
+}
