@@ -171,7 +171,7 @@ func (r *uPnP) find(ctx context.Context) error {
 		}
 		// A DSL router lists several connections, of which one is up.
 		for _, wan := range r.connections(root) {
-			if addr, err := outsideAddr(ctx, wan); err == nil && !addr.IsUnspecified() {
+			if _, err := outsideAddr(ctx, wan); err == nil {
 				r.wan = wan
 				return nil
 			}
@@ -206,5 +206,9 @@ func outsideAddr(ctx context.Context, wan connection) (netip.Addr, error) {
 	if err != nil {
 		return netip.Addr{}, err
 	}
-	return netip.ParseAddr(text)
+	addr, err := netip.ParseAddr(text)
+	if addr.IsUnspecified() {
+		return addr, errors.New("the router's connection is down")
+	}
+	return addr, err
 }
