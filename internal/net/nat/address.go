@@ -15,12 +15,17 @@ const maxContacted = 48
 
 // address is what is known of the peer's address in one family. It assumes a NAT or a firewall until a stranger's datagram gets through.
 type address struct {
-	way wire.Way // without Via
+	way  wire.Way       // without Via
+	seen netip.AddrPort // by the origin; it differs from way.Addr while a mapped port is in use
 
 	testingSince unit.Instant
 	nonce        uint32
 	testAt       unit.Instant
 	backoff      unit.Backoff
+
+	// Tests alternate between the port that others see and the one that the router says it has mapped.
+	mappingTest  wire.Check // zero until the present mapping is first tested
+	testsMapping bool       // the last test was of the mapping
 
 	// A NAT lets in the hosts that this peer has sent to, so their datagrams prove nothing.
 	contacted []contacted
@@ -46,8 +51,9 @@ func (a *address) sentTo(now unit.Instant, host netip.Addr) {
 }
 
 func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) {
+	a.seen = addr
 	if addr.Addr() != a.way.Addr.Addr() {
-		a.testingSince = 0
+		a.testingSince, a.mappingTest = 0, wire.Check{}
 		a.assumeNAT(now)
 		a.sentTo(now, origin)
 	} else if a.open() {
@@ -69,35 +75,48 @@ func (a *address) seenByPeer(addr netip.AddrPort) (moved bool) {
 	return false
 }
 
-func (a *address) mapped(now unit.Instant, addr netip.AddrPort) {
-	switch {
-	case !addr.IsValid():
+// mappingChanged stops using the old mapping, and has the new one, if there is one, tested at once.
+func (a *address) mappingChanged(now unit.Instant, old netip.AddrPort) {
+	if old.IsValid() && a.open() && a.way.Addr == old {
+		a.way.Addr = a.seen
 		a.assumeNAT(now)
-	case addr.Addr() == a.way.Addr.Addr(): // otherwise there is another NAT beyond the router
-		a.way.Addr, a.way.Reach = addr, wire.Open
 	}
+	a.mappingTest, a.testsMapping, a.testAt, a.backoff = wire.Check{}, false, now, 0
 }
 
 func (a *address) assumeNAT(now unit.Instant) {
 	a.way.Reach, a.testAt, a.backoff = wire.Cone, now, 0
 }
 
-// dueTest returns the nonce that a stranger should be asked to send, if a test is due, and sets the time of the next.
-func (a *address) dueTest(now unit.Instant, random *rand.Rand) (nonce uint32, due bool) {
+// dueTest returns what a stranger should be asked to send, if a test is due, and sets the time of the next.
+func (a *address) dueTest(now unit.Instant, random *rand.Rand, mapped netip.AddrPort) *wire.Check {
 	if a.open() || now < a.testAt {
-		return 0, false
+		return nil
 	}
 	if a.testingSince == 0 {
 		a.testingSince, a.nonce = now, random.Uint32()
 	}
 	a.testAt = now.Add(a.backoff.Next(random, tuning.FirstReachTest, tuning.LastReachTest))
-	return a.nonce, true
+	// A mapping on another host than the one that others see has a second NAT beyond it.
+	a.testsMapping = !a.testsMapping && mapped.IsValid() && mapped.Addr() == a.way.Addr.Addr() && mapped != a.way.Addr
+	if !a.testsMapping {
+		return &wire.Check{Nonce: a.nonce}
+	}
+	if a.mappingTest.Addr != mapped {
+		a.mappingTest = wire.Check{Nonce: random.Uint32(), Addr: mapped}
+	}
+	return new(a.mappingTest)
 }
 
 func (a *address) testArrived(now unit.Instant, from netip.Addr, nonce uint32, connected bool) {
-	if a.testingSince != 0 && nonce == a.nonce && a.stranger(now, from, connected) {
-		a.way.Reach, a.contacted = wire.Open, nil
+	throughMapping := a.mappingTest.Addr.IsValid() && nonce == a.mappingTest.Nonce
+	if a.testingSince == 0 || nonce != a.nonce && !throughMapping || !a.stranger(now, from, connected) {
+		return
 	}
+	if throughMapping {
+		a.way.Addr = a.mappingTest.Addr
+	}
+	a.way.Reach, a.contacted = wire.Open, nil
 }
 
 // stranger reports whether no NAT could have let host in.

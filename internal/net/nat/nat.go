@@ -3,6 +3,7 @@
 package nat
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -17,6 +18,7 @@ type Reachability struct {
 	id identity.ID
 	// main is in the family over which the peer asks the origin for a place. Only a dual-stack peer learns the other.
 	main, other address
+	mapped      netip.AddrPort // what the router says that it forwards
 }
 
 // New returns the reachability of a peer that starts with the given assumption.
@@ -77,24 +79,27 @@ func (r *Reachability) SeenByPeer(addr netip.AddrPort) (moved bool) {
 }
 
 // Mapped says that the router now forwards this public IPv4 address to the peer's socket, or that it has stopped if addr is zero.
+// The address is used only once a stranger's datagram has come through it.
 func (r *Reachability) Mapped(now unit.Instant, addr netip.AddrPort) {
-	r.facing(addr.Addr()).mapped(now, addr)
+	r.facing(netip.IPv4Unspecified()).mappingChanged(now, r.mapped)
+	r.mapped = addr
 }
 
 // DueTest returns what to ask of a neighbour, if a test of one of the addresses is due, and otherwise nil.
 func (r *Reachability) DueTest(now unit.Instant, random *rand.Rand) *wire.Check {
-	dualStack := r.other.way.Addr.IsValid()
-	if nonce, due := r.main.dueTest(now, random); due && dualStack {
-		return &wire.Check{Nonce: nonce, Addr: r.main.way.Addr}
-	} else if due {
-		return &wire.Check{Nonce: nonce}
+	tested := &r.main
+	check := tested.dueTest(now, random, r.mapped)
+	if !r.other.way.Addr.IsValid() {
+		return check
 	}
-	if dualStack {
-		if nonce, due := r.other.dueTest(now, random); due {
-			return &wire.Check{Nonce: nonce, Addr: r.other.way.Addr}
-		}
+	if check == nil {
+		tested = &r.other
+		check = tested.dueTest(now, random, r.mapped)
 	}
-	return nil
+	if check != nil { // the lane may be in either family, so the address must be named
+		check.Addr = cmp.Or(check.Addr, tested.way.Addr)
+	}
+	return check
 }
 
 // TestArrived takes a datagram with a nonce. connected says whether the peer has a connection to its sender's host.
