@@ -8,8 +8,8 @@ import (
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/registrar"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -29,7 +29,7 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 	}
 	dir, err := disk.Make(filepath.Join(dataDir, Folder))
 	if err == nil {
-		err = registrar.RecordStation(dir, seal.KeyOf(authority.Key))
+		err = registrar.RecordStation(dir, identity.KeyOf(authority.Key))
 	}
 	if err != nil {
 		return file, fmt.Errorf("%w: %w", ErrUnrecorded, err)

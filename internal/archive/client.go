@@ -9,7 +9,7 @@ import (
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/socket"
 )
@@ -32,7 +32,7 @@ func resolve(ctx context.Context, socket rpc.Socket, network *rpc.Network) error
 }
 
 func newClient(socket rpc.Socket, network *rpc.Network, link invite.Link, key ed25519.PrivateKey) (*Client, error) {
-	endpoint, err := rpc.NewEndpoint(rpc.Config{Socket: socket, Key: key, Broadcast: seal.Key(link.Key), Allowed: network.Allowed, Linger: clientLinger})
+	endpoint, err := rpc.NewEndpoint(rpc.Config{Socket: socket, Key: key, Broadcast: identity.Key(link.Key), Allowed: network.Allowed, Linger: clientLinger})
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,8 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // evictionTime is twice as long as a keeper waits before it evicts an upload.
@@ -41,7 +41,7 @@ type onlyKeepers struct {
 func (x onlyKeepers) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := x.Index.Locate(ctx, ids, sample)
 	return placement.Only(present, func(k *placement.Keeper) bool {
-		return slices.ContainsFunc(x.hosts, func(h *host) bool { return seal.KeyOf(h.cfg.Key) == k.Key })
+		return slices.ContainsFunc(x.hosts, func(h *host) bool { return identity.KeyOf(h.cfg.Key) == k.Key })
 	}), holders, err
 }
 

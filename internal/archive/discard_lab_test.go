@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 func TestKeeperThatDiscardsIsFoundAndReplaced(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAckOfAKeeperThatDiscardsDoesNotCount(t *testing.T) {
 	}
 	for _, item := range items {
 		for _, h := range s.archived(item).Holders {
-			if h.Peer == seal.KeyOf(liar.cfg.Key).String() {
+			if h.Peer == identity.KeyOf(liar.cfg.Key).String() {
 				t.Errorf("%s counts the keeper that threw it away", item)
 			}
 		}

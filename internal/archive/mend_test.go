@@ -12,13 +12,13 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // veteran gives a keeper a month of service, so that its absence is waited out for 36 hours.
 func veteran(h *host) {
-	broadcast := seal.Key(h.cfg.Link.Key)
+	broadcast := identity.Key(h.cfg.Link.Key)
 	saved := membership.New(broadcast, func(netip.AddrPort) bool { return true })
 	saved.Add(0, membership.Sign(h.cfg.Key, broadcast, 1, placement.Keeper{Tenure: 30 * 24 * time.Hour}, nil), 0)
 	folder := filepath.Join(h.cfg.Dir, archive.Folder)
@@ -124,7 +124,7 @@ func TestRotInTheCatalogueCostsNoCopy(t *testing.T) {
 // claims counts the keepers whose own records, as the first keeper has them on disk, show a shelf.
 func (s *swarm) claims(id store.ID) int {
 	data, _ := os.ReadFile(filepath.Join(s.keepers[0].cfg.Dir, archive.Folder, "roster"))
-	saved := membership.New(seal.Key(s.link.Key), func(netip.AddrPort) bool { return true })
+	saved := membership.New(identity.Key(s.link.Key), func(netip.AddrPort) bool { return true })
 	saved.Load(0, time.Now(), data)
 	_, holders := saved.View(0, []store.Short{id.Short()})
 	return len(holders[0])

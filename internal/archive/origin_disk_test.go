@@ -9,9 +9,9 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/disk/crashfs"
 	"umbra/internal/base/health"
+	"umbra/internal/net/identity"
 )
 
 func (h *host) hasWarning(code string) bool {
@@ -73,7 +73,7 @@ func TestKeepersArchiveAllWhileTheOriginsDiskFails(t *testing.T) {
 			fsys.SetFault(nil)
 			close(mended)
 			s.await("the origin's own logs catch up", func() bool {
-				own, err := catalogue.Open(fsys.PowerLoss(nil), seal.Key(s.link.Key), nil)
+				own, err := catalogue.Open(fsys.PowerLoss(nil), identity.Key(s.link.Key), nil)
 				return err == nil && own.Totals().Items == int64(len(contents)+2) && !s.origin.hasWarning("archive-unwritten")
 			})
 			if lost := s.origin.origin.Status().Origin.ChunksLost; lost != 0 {

@@ -18,8 +18,8 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -74,7 +74,7 @@ func TestListHasAnEntryThatIsOnOneSurvivorOnly(t *testing.T) {
 	s.addFrame(1000)
 	s.origin.stop()
 	for _, h := range s.keepers {
-		if slices.ContainsFunc(s.archived(frame).Holders[:2], func(holder archive.Holder) bool { return holder.Peer == seal.KeyOf(h.cfg.Key).String() }) {
+		if slices.ContainsFunc(s.archived(frame).Holders[:2], func(holder archive.Holder) bool { return holder.Peer == identity.KeyOf(h.cfg.Key).String() }) {
 			h.stop()
 		}
 	}

@@ -22,8 +22,8 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -195,7 +195,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 	for name, a := range map[string]client.Authority{
 		"none":        {Key: stranger},
 		"another's":   {Key: stranger, Grant: genuine.Grant},
-		"self-signed": {Key: stranger, Grant: catalogue.NewGrant(stranger, seal.KeyOf(stranger), "east")},
+		"self-signed": {Key: stranger, Grant: catalogue.NewGrant(stranger, identity.KeyOf(stranger), "east")},
 	} {
 		client, err := archive.Dial(t.Context(), s.link, a.Key, "")
 		must(t, err)
@@ -230,7 +230,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 	}
 	// Naming holders that do not hold it archives nothing.
 	for _, h := range s.keepers {
-		entry.Shelves[0].Holders = append(entry.Shelves[0].Holders, catalogue.Holder{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
+		entry.Shelves[0].Holders = append(entry.Shelves[0].Holders, catalogue.Holder{Key: identity.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
 	}
 	if reply, err := genuine.Depositor(client.Remote).Register(t.Context(), &entry); err != nil || reply.Entry != nil || s.origin.origin.Status().Items > 0 {
 		t.Errorf("archived with no acks: %v", err)

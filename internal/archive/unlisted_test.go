@@ -8,8 +8,8 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // acknowledgeSecond has the origin collect the second shelf's acks. It signs
@@ -20,7 +20,7 @@ func (u *twoShelves) acknowledgeSecond() {
 		partial.Shelves = append(partial.Shelves, catalogue.Shelf{ID: load.Manifest.ID(), Size: load.Manifest.Size()})
 	}
 	for _, h := range u.second {
-		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: seal.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
+		partial.Shelves[1].Holders = append(partial.Shelves[1].Holders, catalogue.Holder{Key: identity.KeyOf(h.cfg.Key), Addr: h.addr.AddrPort()})
 	}
 	if reply, err := u.depositor.Register(u.t.Context(), &partial); err != nil || reply.Entry != nil || len(reply.Holders[1]) != 3 {
 		u.t.Fatalf("wanted three acks and no entry: %+v, %v", reply, err)
@@ -47,7 +47,7 @@ func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) 
 	must(t, err)
 	defer client.Close()
 	offer := func(size int64) error {
-		to := rpc.Contact{Key: seal.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
+		to := rpc.Contact{Key: identity.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
 		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: store.Describe(noise(int(size)))})
 		return err
 	}

@@ -19,8 +19,9 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -162,9 +163,9 @@ func (s *swarm) awaitCheckpointOnKeepers(after time.Time) {
 		s.await("a keeper has saved the checkpoint", func() bool {
 			data, _ := os.ReadFile(filepath.Join(h.cfg.Dir, archive.Folder, "checkpoints"))
 			var signed []catalogue.SignedCheckpoint
-			seal.Decode(data[min(len(data), 8):], &signed)
+			codec.Decode(data[min(len(data), 8):], &signed)
 			return h.peer == nil || slices.ContainsFunc(signed, func(c catalogue.SignedCheckpoint) bool {
-				point, err := c.Open(seal.Key(s.link.Key))
+				point, err := c.Open(identity.Key(s.link.Key))
 				return err == nil && point.To > after.UnixNano()
 			})
 		})

@@ -17,8 +17,8 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/director"
@@ -82,7 +82,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 	}
 	if id != check.OriginHost {
 		s.onNewClient(id, func(a *archivist, key ed25519.PrivateKey) {
-			authority := client.Authority{Grant: catalogue.NewGrant(s.key, seal.KeyOf(key), job.Telescope)}
+			authority := client.Authority{Grant: catalogue.NewGrant(s.key, identity.KeyOf(key), job.Telescope)}
 			fail(a.dial(a.ctx, s.link, key, func(client *archive.Client) error { return c.add(a, job, authority.Depositor(client.Remote)) }))
 		})
 		return

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 )
@@ -19,7 +19,7 @@ type ledger struct {
 	link      invite.Link
 
 	// The director writes these, between windows.
-	keepers    map[seal.Key]check.PeerID
+	keepers    map[identity.Key]check.PeerID
 	telescopes int
 	clients    []*archiveClient
 	scratch    string // their folder; empty until there is one
@@ -34,7 +34,7 @@ type ledger struct {
 func (s *simulation) openLedger() {
 	s.archiving = s.scenario.HasKeepers() || len(s.scenario.Ingests) > 0
 	s.link = invite.Link{Key: s.key.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: originName, Port: firstPort}}}
-	s.archiveLink, s.keepers, s.shelves = s.link, map[seal.Key]check.PeerID{}, map[string][]catalogue.Shelf{}
+	s.archiveLink, s.keepers, s.shelves = s.link, map[identity.Key]check.PeerID{}, map[string][]catalogue.Shelf{}
 }
 
 // closeLedger gives the checker the clients' results. It returns, for each

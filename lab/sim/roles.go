@@ -15,7 +15,6 @@ import (
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/registrar"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
@@ -69,7 +68,7 @@ func (p *process) startArchive(spec director.Process, origin netip.AddrPort) {
 	if !spec.IsOrigin() {
 		cfg.Key = s.keeperKey(p.identity)
 	}
-	if cfg.Socket = a.stack.Shared(port, seal.KeyOf(cfg.Key)); spec.IsOrigin() {
+	if cfg.Socket = a.stack.Shared(port, identity.KeyOf(cfg.Key)); spec.IsOrigin() {
 		a.startRegistrar(cfg)
 	} else {
 		a.startKeeper(cfg, spec)

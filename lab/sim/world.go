@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"time"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/net/identity"
 	"umbra/lab/check"
 	"umbra/lab/director"
@@ -126,7 +125,7 @@ func (s *simulation) Start(spec director.Process) {
 	}
 	s.holders[makerOf(p.identity)] = spec.ID
 	if spec.KeepBytes > 0 {
-		s.keepers[seal.KeyOf(s.keeperKey(p.identity))] = spec.Peer
+		s.keepers[identity.KeyOf(s.keeperKey(p.identity))] = spec.Peer
 	}
 	s.hostSpecs[spec.Host].newest = spec.ID
 	self, d, origin := p.identity, p.disk, s.originAddress()

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"sync"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 // MaxRuns bounds the logs in a catalogue. Only the origin's key can add one.
@@ -41,7 +41,7 @@ type Totals struct {
 // where each one and each shelf is, about 50 bytes a shelf.
 type Catalogue struct {
 	fs     disk.FS
-	origin seal.Key
+	origin identity.Key
 	room   func() int64
 
 	write sync.Mutex // held across a whole change, syncs included
@@ -65,7 +65,7 @@ type listed struct {
 // Open reads the logs in fsys up to the first damage in each; peers supply
 // the rest again. A log that cannot be read, or is of another version, is an
 // error and stays as it is. room gives the bytes by which the catalogue may still grow.
-func Open(fsys disk.FS, origin seal.Key, room func() int64) (*Catalogue, error) {
+func Open(fsys disk.FS, origin identity.Key, room func() int64) (*Catalogue, error) {
 	c := &Catalogue{fs: fsys, origin: origin, room: room, had: Heads{}, revoked: map[string]bool{}}
 	return c, c.load()
 }

@@ -12,14 +12,16 @@ import (
 
 	"pgregory.net/rapid"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
 var (
 	originKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	origin    = seal.KeyOf(originKey)
+	origin    = identity.KeyOf(originKey)
 )
 
 func unlimited() int64 { return 1 << 40 }
@@ -129,14 +131,14 @@ func TestFilter(t *testing.T) {
 // The fuzzer cannot forge a signature, so its bytes are signed for it: a
 // station chooses them, and the origin signs whatever passes Validate.
 func FuzzEntry(f *testing.F) {
-	f.Add(seal.Encode(entryOf("a/b")))
-	f.Add(seal.Encode(entryOf("../b")))
+	f.Add(codec.Encode(entryOf("a/b")))
+	f.Add(codec.Encode(entryOf("../b")))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if _, err := Signed(body).Open(origin); err == nil {
 			t.Fatal("it opened with no signature")
 		}
 		Grant(body).Telescope(origin, origin)
-		e, err := Signed(seal.Entry.Sign(originKey, origin, append(make([]byte, positionBytes), body...))).Open(origin)
+		e, err := Signed(sign.Entry.Sign(originKey, origin, append(make([]byte, positionBytes), body...))).Open(origin)
 		if err != nil {
 			return
 		}

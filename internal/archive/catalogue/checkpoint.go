@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -43,16 +45,16 @@ type SignedCheckpoint []byte
 
 // Sign is for the origin.
 func (c Checkpoint) Sign(origin ed25519.PrivateKey) SignedCheckpoint {
-	return seal.Checkpoint.Sign(origin, seal.KeyOf(origin), seal.Encode(c))
+	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), codec.Encode(c))
 }
 
 // Open checks the origin's signature.
-func (s SignedCheckpoint) Open(origin seal.Key) (c Checkpoint, err error) {
-	body, err := seal.Checkpoint.Open(origin, origin, s)
+func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
+	body, err := sign.Checkpoint.Open(origin, origin, s)
 	if err != nil {
 		return c, err
 	}
-	return c, seal.Decode(body, &c)
+	return c, codec.Decode(body, &c)
 }
 
 // Serials says which checkpoint of each run a peer has.
@@ -72,7 +74,7 @@ type heldCheckpoint struct {
 
 // Add verifies checkpoints, keeps those that are newer than its own, and
 // reports whether there were any.
-func (cs *Checkpoints) Add(origin seal.Key, signed ...SignedCheckpoint) (added bool, err error) {
+func (cs *Checkpoints) Add(origin identity.Key, signed ...SignedCheckpoint) (added bool, err error) {
 	if len(signed) > MaxCheckpoints {
 		return false, errors.New("too many checkpoints")
 	}

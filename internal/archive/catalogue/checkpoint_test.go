@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 func TestOnlyTheOriginsNewestCheckpointOfEachRunIsKept(t *testing.T) {
@@ -14,7 +14,7 @@ func TestOnlyTheOriginsNewestCheckpointOfEachRunIsKept(t *testing.T) {
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	var held Checkpoints
 	add := func(key ed25519.PrivateKey, c Checkpoint) bool {
-		added, _ := held.Add(seal.KeyOf(origin), c.Sign(key))
+		added, _ := held.Add(identity.KeyOf(origin), c.Sign(key))
 		return added
 	}
 	if !add(origin, Checkpoint{Run: 1, Serial: 2, Heads: Heads{1: 1}}) || add(origin, Checkpoint{Run: 1, Serial: 1}) || add(stranger, Checkpoint{Run: 1, Serial: 3}) {

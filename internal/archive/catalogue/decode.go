@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -45,7 +45,7 @@ func decodeAll(read func(emit func(Signed) bool) error, use func(Signed, *Entry)
 }
 
 // OpenAll is Open for many entries, on all cores.
-func OpenAll(signed []Signed, origin seal.Key) ([]*Entry, error) {
+func OpenAll(signed []Signed, origin identity.Key) ([]*Entry, error) {
 	return each(signed, func(s Signed) (*Entry, error) { return s.Open(origin) })
 }
 

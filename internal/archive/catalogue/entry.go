@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"net/netip"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -64,7 +66,7 @@ type Shelf struct {
 // Holder is a keeper, and the address at which it answered.
 type Holder struct {
 	_    struct{} `cbor:",toarray"`
-	Key  seal.Key
+	Key  identity.Key
 	Addr netip.AddrPort
 }
 
@@ -121,7 +123,7 @@ type Signed []byte
 // Sign is for the origin, which must never sign two entries for one position.
 func Sign(origin ed25519.PrivateKey, at Position, e *Entry) Signed {
 	body := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, at.Run), at.Index)
-	return seal.Entry.Sign(origin, seal.KeyOf(origin), append(body, seal.Encode(e)...))
+	return sign.Entry.Sign(origin, identity.KeyOf(origin), append(body, codec.Encode(e)...))
 }
 
 // Position is unverified, and zero for bytes that are too short to be an entry.
@@ -133,8 +135,8 @@ func (s Signed) Position() Position {
 }
 
 // Open checks the origin's signature and the entry's form.
-func (s Signed) Open(origin seal.Key) (*Entry, error) {
-	if _, err := seal.Entry.Open(origin, origin, s); err != nil {
+func (s Signed) Open(origin identity.Key) (*Entry, error) {
+	if _, err := sign.Entry.Open(origin, origin, s); err != nil {
 		return nil, err
 	}
 	e, err := s.decode()
@@ -146,31 +148,31 @@ func (s Signed) Open(origin seal.Key) (*Entry, error) {
 
 // decode is for bytes that Open has accepted before.
 func (s Signed) decode() (*Entry, error) {
-	if len(s) < positionBytes+seal.SigBytes || len(s) > MaxSignedBytes {
+	if len(s) < positionBytes+sign.Size || len(s) > MaxSignedBytes {
 		return nil, errors.New("an entry is cut short or too long")
 	}
-	body := s[positionBytes : len(s)-seal.SigBytes]
+	body := s[positionBytes : len(s)-sign.Size]
 	if bytes.HasPrefix(body, []byte{cborArrayOfThree}) {
 		var old entryV1
-		err := seal.Decode(body, &old)
+		err := codec.Decode(body, &old)
 		return &Entry{Telescope: old.Telescope, Shelves: old.Shelves, Files: old.Files}, err
 	}
 	e := new(Entry)
-	return e, seal.Decode(body, e)
+	return e, codec.Decode(body, e)
 }
 
 // Grant is the origin's leave for one station to add one telescope's files.
 type Grant []byte
 
 // NewGrant authorises the holder of a key.
-func NewGrant(origin ed25519.PrivateKey, station seal.Key, telescope string) Grant {
-	return seal.Grant.Sign(origin, seal.KeyOf(origin), append(station[:], telescope...))
+func NewGrant(origin ed25519.PrivateKey, station identity.Key, telescope string) Grant {
+	return sign.Grant.Sign(origin, identity.KeyOf(origin), append(station[:], telescope...))
 }
 
 // Telescope returns what the grant allows that station to add to.
-func (g Grant) Telescope(origin, station seal.Key) (string, error) {
-	body, err := seal.Grant.Open(origin, origin, g)
-	if err != nil || len(body) < len(station) || seal.Key(body) != station {
+func (g Grant) Telescope(origin, station identity.Key) (string, error) {
+	body, err := sign.Grant.Open(origin, origin, g)
+	if err != nil || len(body) < len(station) || identity.Key(body) != station {
 		return "", errors.New("the origin has not authorised this station")
 	}
 	telescope := string(body[len(station):])

@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"testing"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
 func TestEntriesOfVersion1OpenAndAreOlderThanLaterOnes(t *testing.T) {
@@ -12,8 +14,8 @@ func TestEntriesOfVersion1OpenAndAreOlderThanLaterOnes(t *testing.T) {
 	var items []Item
 	for i, added := range [][]any{nil, nil, {1}} {
 		files := []File{{Name: "frame", Time: []int64{8, 9, 7}[i], Hash: [32]byte{byte(i)}}}
-		body := append(make([]byte, positionBytes), seal.Encode(append([]any{"east", []Shelf{{}}, files}, added...))...)
-		e, err := Signed(seal.Entry.Sign(key, seal.KeyOf(key), body)).Open(seal.KeyOf(key))
+		body := append(make([]byte, positionBytes), codec.Encode(append([]any{"east", []Shelf{{}}, files}, added...))...)
+		e, err := Signed(sign.Entry.Sign(key, identity.KeyOf(key), body)).Open(identity.KeyOf(key))
 		if err != nil {
 			t.Fatal(err)
 		}

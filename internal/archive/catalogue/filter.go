@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
 )
 
 // MaxWanted bounds Filter.Wanted.
@@ -35,7 +35,7 @@ func (f Filter) MarshalCBOR() ([]byte, error) {
 	for i, want := range f.Wanted {
 		f.Wanted[i] = EscapeName(want)
 	}
-	return seal.Encode(plain(f)), nil
+	return codec.Encode(plain(f)), nil
 }
 
 // Matcher is a Filter made ready for many items.

@@ -3,7 +3,7 @@ package catalogue
 import (
 	"testing"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
 )
 
 func TestANameIsFoundHoweverItIsSpelt(t *testing.T) {
@@ -11,7 +11,7 @@ func TestANameIsFoundHoweverItIsSpelt(t *testing.T) {
 		e := &Entry{Telescope: stored, Files: []File{{Name: stored + "/" + stored + ".fits"}}}
 		for _, filter := range []Filter{{Name: typed}, {Name: typed + ".f*"}, {Telescope: typed}, {Wanted: []string{typed + "/" + typed}}} {
 			var sent Filter
-			if err := seal.Decode(seal.Encode(filter), &sent); err != nil {
+			if err := codec.Decode(codec.Encode(filter), &sent); err != nil {
 				t.Fatal(err)
 			}
 			for _, f := range []Filter{filter, sent} {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 // A revocation is an entry, so it spreads and lasts as entries do. It has the
@@ -38,7 +38,7 @@ func (c *Catalogue) Revoked(telescope string) bool {
 }
 
 // Admit returns the telescope that a station may add to.
-func (c *Catalogue) Admit(grant Grant, station seal.Key) (string, error) {
+func (c *Catalogue) Admit(grant Grant, station identity.Key) (string, error) {
 	telescope, err := grant.Telescope(c.origin, station)
 	if err == nil && c.Revoked(telescope) {
 		return "", fmt.Errorf("%w: ask for one under another name than %q", ErrRevoked, telescope)

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -84,7 +84,7 @@ func ReadReceipt(r io.Reader) (*Receipt, error) {
 		return receipt, nil
 	}
 	var err error
-	receipt.Entries, err = catalogue.OpenAll(receipt.Signed, seal.Key(receipt.Link.Key))
+	receipt.Entries, err = catalogue.OpenAll(receipt.Signed, identity.Key(receipt.Link.Key))
 	return receipt, err
 }
 
@@ -111,13 +111,13 @@ type ReceiptWriter struct {
 
 // OpenReceipt returns what a receipt file holds, and a writer for more. It creates the
 // file, and refuses one that is something else or of another broadcast.
-func OpenReceipt(path string, broadcast seal.Key) (*Receipt, *ReceiptWriter, error) {
+func OpenReceipt(path string, broadcast identity.Key) (*Receipt, *ReceiptWriter, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return nil, nil, err
 	}
 	r, err := ReadReceipt(f)
-	if err == nil && r.Link.Key != nil && seal.Key(r.Link.Key) != broadcast {
+	if err == nil && r.Link.Key != nil && identity.Key(r.Link.Key) != broadcast {
 		err = errors.New("it is a receipt of another broadcast")
 	}
 	if end, _ := f.Seek(0, io.SeekEnd); err == nil && end > 0 {

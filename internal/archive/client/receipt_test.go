@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -16,7 +16,7 @@ var origin = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // extend adds one entry to a receipt file, and returns the file's bytes.
 func extend(t testing.TB, path string, signer ed25519.PrivateKey) []byte {
-	before, w, err := OpenReceipt(path, seal.KeyOf(origin))
+	before, w, err := OpenReceipt(path, identity.KeyOf(origin))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestOtherFilesAndForgedEntriesAreRefused(t *testing.T) {
 		t.Error("a forged entry passed")
 	}
 	os.WriteFile(path, []byte("SIMPLE = T"), 0o600)
-	if _, _, err := OpenReceipt(path, seal.KeyOf(origin)); err == nil {
+	if _, _, err := OpenReceipt(path, identity.KeyOf(origin)); err == nil {
 		t.Error("a frame would have been appended to")
 	}
 }

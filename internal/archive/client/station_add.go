@@ -15,8 +15,8 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -115,7 +115,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor
 	if err := errors.Join(catalogue.CheckTelescope(job.Telescope), job.Absolute()); err != nil {
 		return err
 	}
-	before, writer, err := OpenReceipt(job.Receipt, seal.Key(link.Key))
+	before, writer, err := OpenReceipt(job.Receipt, identity.Key(link.Key))
 	if err != nil {
 		return err
 	}

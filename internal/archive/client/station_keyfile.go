@@ -15,9 +15,9 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -60,7 +60,7 @@ func Authorise(origin ed25519.PrivateKey, link invite.Link, telescope string) ([
 	if err != nil {
 		return nil, err
 	}
-	data, err := json.MarshalIndent(keyFile{keyFileVersion, link.String(), key.Seed(), catalogue.NewGrant(origin, seal.KeyOf(key), telescope)}, "", "\t")
+	data, err := json.MarshalIndent(keyFile{keyFileVersion, link.String(), key.Seed(), catalogue.NewGrant(origin, identity.KeyOf(key), telescope)}, "", "\t")
 	return append(data, '\n'), err
 }
 
@@ -88,7 +88,7 @@ func ParseAuthority(data []byte) (a Authority, err error) {
 	if a.Link, err = invite.Parse(f.Link); err != nil {
 		return a, err
 	}
-	a.Telescope, err = a.Grant.Telescope(seal.Key(a.Link.Key), seal.KeyOf(a.Key))
+	a.Telescope, err = a.Grant.Telescope(identity.Key(a.Link.Key), identity.KeyOf(a.Key))
 	return a, err
 }
 

@@ -13,9 +13,9 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -225,7 +225,7 @@ func (p *passing) commit(ctx context.Context, b fileBatch, sums []hash.Hash, loa
 	if err != nil {
 		return err
 	}
-	signed, err := reply.Entry.Open(seal.Key(p.link.Key))
+	signed, err := reply.Entry.Open(identity.Key(p.link.Key))
 	if err != nil || !slices.Equal(signed.Files, entry.Files) || len(reply.Holders) == 0 {
 		return errors.New("the origin signed something other than these files")
 	}

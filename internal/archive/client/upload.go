@@ -9,9 +9,9 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // An upload puts a shelf on more keepers. Each piece leaves its source
@@ -63,7 +63,7 @@ type Upload struct {
 // Run returns the keepers on which the shelf is now durable, also on failure.
 func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &uploadRun{Uploader: s, Upload: job, id: job.Manifest.ID(), ctx: ctx, results: make(chan func(), 1), calls: task.NewGroup(ctx), dropped: map[seal.Key]bool{}}
+	r := &uploadRun{Uploader: s, Upload: job, id: job.Manifest.ID(), ctx: ctx, results: make(chan func(), 1), calls: task.NewGroup(ctx), dropped: map[identity.Key]bool{}}
 	defer r.calls.Wait()
 	defer cancel()
 	for _, k := range job.Seeds {
@@ -105,7 +105,7 @@ type uploadRun struct {
 	id      store.ID
 	ctx     context.Context
 	members []*uploadTarget
-	dropped map[seal.Key]bool
+	dropped map[identity.Key]bool
 	results chan func()
 	calls   *task.Group
 	running int

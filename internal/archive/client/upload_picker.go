@@ -8,8 +8,8 @@ import (
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // picker adds to place.Choose what one source knows from its own transfers.
@@ -18,12 +18,12 @@ type picker struct {
 	rest time.Duration
 
 	mu      *sync.Mutex
-	engaged map[seal.Key]int          // shelves on their way to it
+	engaged map[identity.Key]int      // shelves on their way to it
 	benched map[rpc.Contact]time.Time // until when; a keeper that has moved starts afresh
 }
 
 func newPicker(env task.Env, rest time.Duration) picker {
-	return picker{env, rest, new(sync.Mutex), map[seal.Key]int{}, map[rpc.Contact]time.Time{}}
+	return picker{env, rest, new(sync.Mutex), map[identity.Key]int{}, map[rpc.Contact]time.Time{}}
 }
 
 // Draw is place.Choose without the keepers that failed lately, and with each

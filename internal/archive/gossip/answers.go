@@ -15,9 +15,9 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -179,7 +179,7 @@ func (n *Node) Locate(_ context.Context, ids []store.Short, sample int) ([]*plac
 
 // sampleFor gives one asker the same keepers each time, while they have room.
 // A station thus reuses its connections, and the origin's to the same keepers.
-func sampleFor(asker seal.Key, present []*placement.Keeper, count int) []*placement.Keeper {
+func sampleFor(asker identity.Key, present []*placement.Keeper, count int) []*placement.Keeper {
 	lot := func(k *placement.Keeper) uint64 {
 		return (binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(asker[:])) * 0x9e3779b97f4a7c15
 	}

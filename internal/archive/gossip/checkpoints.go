@@ -1,13 +1,12 @@
 package gossip
 
 import (
-	"bytes"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
-	"umbra/internal/base/disk"
+	"umbra/internal/base/codec"
+	"umbra/internal/net/identity"
 )
 
 // The file is checkpointsMagic, then the signed checkpoints as a CBOR list.
@@ -19,30 +18,20 @@ const (
 )
 
 func (n *Node) loadCheckpoints(data []byte) error {
-	if err := disk.CheckVersion(data, checkpointsMagic); err != nil {
-		return err
-	}
 	var signed []catalogue.SignedCheckpoint
-	if err := seal.Decode(bytes.TrimPrefix(data, []byte(checkpointsMagic)), &signed); err != nil {
+	if err := codec.DecodeFile(data, checkpointsMagic, &signed); err != nil {
 		return err
 	}
-	_, err := n.Checkpoints.Add(seal.Key(n.Link.Key), signed...)
+	_, err := n.Checkpoints.Add(identity.Key(n.Link.Key), signed...)
 	return err
 }
 
 // SaveCheckpoints writes the checkpoints if there is room. They are signed and
 // gossiped from memory, so a failure only matters after a restart.
 func (n *Node) SaveCheckpoints() {
-	signed := n.Checkpoints.Newer(nil)
-	data := append([]byte(checkpointsMagic), seal.Encode(signed)...)
-	if len(signed) == 0 || int64(len(data)) > n.room() {
-		return
+	if signed := n.Checkpoints.Newer(nil); len(signed) > 0 {
+		n.saveFile(checkpointsFile, codec.EncodeFile(checkpointsMagic, signed), &n.checkpointBytes)
 	}
-	if err := disk.WriteFile(n.FS, checkpointsFile, data); err != nil {
-		n.Log.Debug("cannot save the origin's checkpoints", "err", err)
-		return
-	}
-	n.checkpointBytes.Store(int64(len(data)))
 }
 
 // PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.

@@ -16,9 +16,9 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -62,9 +62,9 @@ func BenchmarkFullSize(b *testing.B) {
 	for k, shelves := range held {
 		_, key, _ := ed25519.GenerateKey(nil)
 		slices.Sort(shelves)
-		n.Roster.Add(0, membership.Sign(key, seal.KeyOf(origin), 1, placement.Keeper{Addr: holder(k).Addr, Open: true}, shelves), 0)
+		n.Roster.Add(0, membership.Sign(key, identity.KeyOf(origin), 1, placement.Keeper{Addr: holder(k).Addr, Open: true}, shelves), 0)
 	}
-	n.save()
+	n.saveRoster()
 	entries, held = nil, nil
 
 	b.Run("open", func(b *testing.B) {

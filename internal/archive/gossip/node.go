@@ -6,9 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math"
@@ -23,10 +20,10 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -66,7 +63,7 @@ type Config struct {
 type Node struct {
 	Config
 	Env         task.Env
-	Self        seal.Key
+	Self        identity.Key
 	Network     *rpc.Network
 	Endpoint    *rpc.Endpoint
 	Roster      *membership.Roster
@@ -97,8 +94,8 @@ type Node struct {
 
 // Open reads what is on disk. room gives the bytes by which that may grow.
 func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
-	broadcast := seal.Key(cfg.Link.Key)
-	n := &Node{Config: cfg, Env: task.Of(ctx), Self: seal.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
+	broadcast := identity.Key(cfg.Link.Key)
+	n := &Node{Config: cfg, Env: task.Of(ctx), Self: identity.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = membership.New(broadcast, n.Network.Counts)
@@ -115,7 +112,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	}
 	n.Endpoint, err = rpc.NewEndpoint(rpc.Config{
 		Socket: cfg.Socket, Key: cfg.Key, Broadcast: broadcast, Allowed: n.Network.Allowed, Linger: linger,
-		Dialled: func(key seal.Key, answered bool) {
+		Dialled: func(key identity.Key, answered bool) {
 			if answered {
 				n.Roster.Reached(n.Now(), key)
 			} else {
@@ -132,26 +129,6 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.level.Store(never)
 	n.route()
 	return n, nil
-}
-
-// loadFile reads a file whose content peers can supply again, and notes its size. It
-// passes over damage. It fails if the file may be sound, since the next save would replace it.
-func (n *Node) loadFile(name string, limit int64, size *atomic.Int64, load func([]byte) error) error {
-	data, err := disk.ReadFile(n.FS, name, limit)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
-		size.Store(int64(len(data)))
-		if err = load(data); err != nil && !errors.Is(err, disk.ErrVersion) {
-			n.Log.Warn("a damaged file will be learnt anew from peers", "file", name, "err", err)
-			return nil
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
 }
 
 // IsOrigin reports whether this node has the broadcast's own key.
@@ -178,7 +155,7 @@ func (n *Node) View(ids []store.Short) (present []*placement.Keeper, holders [][
 }
 
 // Hint counts a keeper as a holder while its own record is on the way.
-func (n *Node) Hint(key seal.Key, id store.ID) {
+func (n *Node) Hint(key identity.Key, id store.ID) {
 	if rec := n.Roster.Record(key); rec != nil {
 		n.Roster.Hint(key, id.Short(), n.Now()+n.Ticks(PublishTicks(rec.Count())+2*SettleTicks))
 	}
@@ -196,11 +173,6 @@ func (n *Node) Publish(rec *membership.Record) {
 
 // Synced reports whether the catalogue has been brought level with a peer's.
 func (n *Node) Synced() bool { return n.level.Load() != never }
-
-// DiskBytes is what the catalogue, the checkpoints and the roster take.
-func (n *Node) DiskBytes() int64 {
-	return n.Catalogue.Totals().DiskBytes + n.saved.Load() + n.checkpointBytes.Load()
-}
 
 // ArchiveLink names the present keepers that have served longest.
 func (n *Node) ArchiveLink() invite.Link {
@@ -224,7 +196,7 @@ func (n *Node) Run(ctx context.Context, admit *rate.Limiter, tasks ...func(conte
 	}
 	group.Wait()
 	n.Endpoint.Close()
-	n.save()
+	n.saveRoster()
 	n.SaveCheckpoints()
 	return nil
 }
@@ -238,7 +210,7 @@ func (n *Node) upkeep(ctx context.Context) {
 		// New addresses are saved at once: they are the way back in after a crash.
 		if tick%saveTicks == 0 || n.Roster.Len() > known {
 			known = n.Roster.Len()
-			n.save()
+			n.saveRoster()
 		}
 		// Checkpoints are saved at once for a new run, and otherwise now and then.
 		if serials := n.Checkpoints.Serials(); len(serials) > len(saved) || tick%checkpointSaveTicks == 0 && !maps.Equal(serials, saved) {
@@ -246,18 +218,6 @@ func (n *Node) upkeep(ctx context.Context) {
 			n.SaveCheckpoints()
 		}
 	}
-}
-
-func (n *Node) save() {
-	data := n.Roster.Save(n.Now(), n.Env.Wall())
-	if int64(len(data)) > n.room() {
-		return
-	}
-	if err := disk.WriteFile(n.FS, rosterFile, data); err != nil {
-		n.Log.Debug("cannot save the list of keepers", "err", err)
-		return
-	}
-	n.saved.Store(int64(len(data)))
 }
 
 // Sleep waits about so many ticks, and reports whether ctx is still live.

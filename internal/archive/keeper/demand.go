@@ -11,9 +11,9 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -46,7 +46,7 @@ type demand struct {
 // crowd is the clients that asked for one shelf.
 type crowd struct {
 	since     time.Duration // when the count began, in node time
-	clients   map[seal.Key]bool
+	clients   map[identity.Key]bool
 	spreading bool
 }
 
@@ -55,7 +55,7 @@ func newDemand() *demand {
 }
 
 // count notes a client that asked for a shelf.
-func (d *demand) count(now time.Duration, id store.ID, client seal.Key) {
+func (d *demand) count(now time.Duration, id store.ID, client identity.Key) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	stale := func(_ store.ID, c *crowd) bool { return !c.spreading && now-c.since > demandWindow }
@@ -68,7 +68,7 @@ func (d *demand) count(now time.Duration, id store.ID, client seal.Key) {
 		if len(d.wanted) == maxWanted {
 			return
 		}
-		c = &crowd{since: now, clients: map[seal.Key]bool{}}
+		c = &crowd{since: now, clients: map[identity.Key]bool{}}
 		d.wanted[id] = c
 	}
 	if len(c.clients) < clientsPerCopy*maxExtraCopies {

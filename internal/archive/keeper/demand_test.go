@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 func TestExtraCopiesLeaveRoomForNewItems(t *testing.T) {
@@ -28,12 +28,12 @@ func TestOnlyACrowdStartsARoundOfCopies(t *testing.T) {
 	for i := range 2 * maxWanted {
 		id := store.ID{byte(i), byte(i >> 8)}
 		for range minCrowd {
-			d.count(0, id, seal.Key{})
+			d.count(0, id, identity.Key{})
 		}
 		d.overloaded(id)
 	}
 	for client := range 5 * clientsPerCopy {
-		d.count(0, hot, seal.Key{byte(client)})
+		d.count(0, hot, identity.Key{byte(client)})
 		d.overloaded(hot)
 	}
 	if len(d.due) != 1 || <-d.due != hot || d.copies(hot) != 5 || len(d.wanted) > maxWanted {

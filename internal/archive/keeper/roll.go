@@ -8,9 +8,9 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // rollPatience is how long a holder may delay a repair by its silence.
@@ -18,7 +18,7 @@ const rollPatience = 2 * time.Second
 
 // roll is what a shelf's holders said when they were asked, which takes two
 // round trips where gossip takes many ticks.
-type roll map[seal.Key]*rpc.Rolled // nil for one that did not answer
+type roll map[identity.Key]*rpc.Rolled // nil for one that did not answer
 
 // callRoll asks a shelf's present and first holders, and then any others that they name.
 // A keeper counts as a new holder only on its own word.
@@ -41,7 +41,7 @@ func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
 		}
 		group.Wait()
 		cancel()
-		var named []seal.Key
+		var named []identity.Key
 		for i, reply := range replies {
 			if called[next[i].Key] = reply; reply == nil {
 				continue
@@ -66,7 +66,7 @@ func (r roll) holds(other *placement.Keeper) bool { return r[other.Key] != nil &
 func (r roll) lacks(other *placement.Keeper) bool { return r[other.Key] != nil && !r[other.Key].Held }
 
 // busy reports whether another holder is at work on the shelf.
-func (r roll) busy(self seal.Key) bool {
+func (r roll) busy(self identity.Key) bool {
 	for key, reply := range r {
 		if reply != nil && reply.Held && placement.Yields(self, key, placement.RepairStage(reply.Stage)) {
 			return true

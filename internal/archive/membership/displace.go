@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 // A keeper that loses its disk loses its key too, and returns as a stranger.
@@ -56,7 +56,7 @@ func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]
 
 // Displace notes that a keeper did not answer a call made at that time, while
 // a rival did. Its copies do not count until somebody hears from it again.
-func (r *Roster) Displace(called time.Duration, key seal.Key) {
+func (r *Roster) Displace(called time.Duration, key identity.Key) {
 	r.update(key, func(m *member) { m.ousted, m.oustedAt = true, called })
 }
 

@@ -2,12 +2,10 @@ package membership
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 	"time"
 
-	"umbra/internal/archive/seal"
-	"umbra/internal/base/disk"
+	"umbra/internal/base/codec"
 )
 
 const (
@@ -85,18 +83,15 @@ type file struct {
 
 // Save gives the roster as a file.
 func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
-	return append([]byte(fileMagic), seal.Encode(file{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})...)
+	return codec.EncodeFile(fileMagic, file{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})
 }
 
 // Load takes in what Save gave. The time between counts as silence, but
 // makes nobody forgotten: these addresses may be the only way back in.
 func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
-	if err := disk.CheckVersion(data, fileMagic); err != nil {
-		return err
-	}
 	var f file
-	if len(data) < len(fileMagic) || string(data[:len(fileMagic)]) != fileMagic || seal.Decode(data[len(fileMagic):], &f) != nil {
-		return errors.New("the list of keepers on disk is damaged")
+	if err := codec.DecodeFile(data, fileMagic, &f); err != nil {
+		return err
 	}
 	off := min(max(wall.Sub(time.Unix(f.Saved, 0)), 0), maxMemory)
 	var failure error

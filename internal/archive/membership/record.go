@@ -12,8 +12,10 @@ import (
 	"sort"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -34,35 +36,35 @@ type Record struct {
 }
 
 // Sign makes a keeper's own record. shelves must be sorted.
-func Sign(private ed25519.PrivateKey, broadcast seal.Key, version uint64, k placement.Keeper, shelves []store.Short) *Record {
-	k.Key, k.Silence = seal.KeyOf(private), 0
-	self := seal.Encode(&k)
+func Sign(private ed25519.PrivateKey, broadcast identity.Key, version uint64, k placement.Keeper, shelves []store.Short) *Record {
+	k.Key, k.Silence = identity.KeyOf(private), 0
+	self := codec.Encode(&k)
 	body := append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, version), uint16(len(self))), self...)
 	for _, id := range shelves {
 		body = binary.BigEndian.AppendUint64(body, uint64(id))
 	}
-	raw := seal.Record.Sign(private, broadcast, body)
+	raw := sign.Record.Sign(private, broadcast, body)
 	return &Record{Keeper: k, Version: version, Raw: raw, shelves: raw[prefixBytes+len(self) : len(body)]}
 }
 
 // Parse checks a record's form and signature, and keeps raw.
-func Parse(broadcast seal.Key, raw []byte) (*Record, error) {
+func Parse(broadcast identity.Key, raw []byte) (*Record, error) {
 	errForm := errors.New("a keeper's record is malformed")
-	if len(raw) < prefixBytes+seal.SigBytes || len(raw) > MaxRecordBytes {
+	if len(raw) < prefixBytes+sign.Size || len(raw) > MaxRecordBytes {
 		return nil, errForm
 	}
-	rest, length := raw[prefixBytes:len(raw)-seal.SigBytes], int(binary.BigEndian.Uint16(raw[8:]))
+	rest, length := raw[prefixBytes:len(raw)-sign.Size], int(binary.BigEndian.Uint16(raw[8:]))
 	if length > len(rest) || (len(rest)-length)%shortBytes != 0 {
 		return nil, errForm
 	}
 	r := &Record{Version: binary.BigEndian.Uint64(raw), Raw: raw, shelves: rest[length:]}
-	if err := seal.Decode(rest[:length], &r.Keeper); err != nil {
+	if err := codec.Decode(rest[:length], &r.Keeper); err != nil {
 		return nil, errForm
 	}
 	if min(r.Quota, r.Free, r.Spare, int64(r.Tenure), int64(r.Uptime)) < 0 || r.Addr.Addr().Zone() != "" {
 		return nil, errForm
 	}
-	if _, err := seal.Record.Open(r.Key, broadcast, raw); err != nil {
+	if _, err := sign.Record.Open(r.Key, broadcast, raw); err != nil {
 		return nil, err
 	}
 	return r, nil

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 
 // Roster is safe for concurrent use.
 type Roster struct {
-	broadcast seal.Key
+	broadcast identity.Key
 	counts    func(netip.AddrPort) bool
 
 	mu      sync.Mutex
@@ -47,7 +47,7 @@ type Roster struct {
 // tag is the start of a key. Of two keys with one tag, the first is kept.
 type tag uint64
 
-func tagOf(key seal.Key) tag { return tag(binary.BigEndian.Uint64(key[:])) }
+func tagOf(key identity.Key) tag { return tag(binary.BigEndian.Uint64(key[:])) }
 
 type member struct {
 	index  int // in Roster.list
@@ -67,11 +67,11 @@ type member struct {
 }
 
 // New returns an empty roster. A keeper whose address fails counts is not Open.
-func New(broadcast seal.Key, counts func(netip.AddrPort) bool) *Roster {
+func New(broadcast identity.Key, counts func(netip.AddrPort) bool) *Roster {
 	return &Roster{broadcast: broadcast, counts: counts, members: map[tag]*member{}}
 }
 
-func (r *Roster) find(key seal.Key) *member {
+func (r *Roster) find(key identity.Key) *member {
 	if m := r.members[tagOf(key)]; m != nil && m.record.Key == key {
 		return m
 	}
@@ -79,7 +79,7 @@ func (r *Roster) find(key seal.Key) *member {
 }
 
 // update changes a known keeper.
-func (r *Roster) update(key seal.Key, change func(*member)) {
+func (r *Roster) update(key identity.Key, change func(*member)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if m := r.find(key); m != nil {
@@ -190,13 +190,13 @@ func (r *Roster) Expire(now time.Duration) {
 }
 
 // Reached notes that the keeper answered at its address.
-func (r *Roster) Reached(now time.Duration, key seal.Key) {
+func (r *Roster) Reached(now time.Duration, key identity.Key) {
 	r.update(key, func(m *member) { m.heard, m.failing = now, false })
 }
 
 // Missed notes that it did not. From the first miss to the last counts as
 // silence, whatever gossip says, so a keeper cannot be kept alive by hearsay.
-func (r *Roster) Missed(now time.Duration, key seal.Key) {
+func (r *Roster) Missed(now time.Duration, key identity.Key) {
 	r.update(key, func(m *member) {
 		if !m.failing {
 			m.failing, m.firstFail = true, now
@@ -220,18 +220,18 @@ func (r *Roster) Disputed() (rec *Record) {
 }
 
 // Distrust stops counting a keeper that could not show what it claims.
-func (r *Roster) Distrust(now time.Duration, key seal.Key) {
+func (r *Roster) Distrust(now time.Duration, key identity.Key) {
 	r.update(key, func(m *member) { m.distrustedUntil = now + distrustFor })
 }
 
 // Distrusted reports whether a keeper has failed an audit lately.
-func (r *Roster) Distrusted(now time.Duration, key seal.Key) (distrusted bool) {
+func (r *Roster) Distrusted(now time.Duration, key identity.Key) (distrusted bool) {
 	r.update(key, func(m *member) { distrusted = now < m.distrustedUntil })
 	return distrusted
 }
 
 // Hint counts a keeper as a holder until then, or until its record says so.
-func (r *Roster) Hint(key seal.Key, id store.Short, until time.Duration) {
+func (r *Roster) Hint(key identity.Key, id store.Short, until time.Duration) {
 	r.update(key, func(m *member) {
 		if m.hints == nil {
 			m.hints = map[store.Short]time.Duration{}
@@ -243,7 +243,7 @@ func (r *Roster) Hint(key seal.Key, id store.Short, until time.Duration) {
 }
 
 // Record returns a keeper's newest record, or nil.
-func (r *Roster) Record(key seal.Key) (rec *Record) {
+func (r *Roster) Record(key identity.Key) (rec *Record) {
 	r.update(key, func(m *member) { rec = m.record })
 	return rec
 }

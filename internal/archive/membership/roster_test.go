@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
-var broadcast = seal.Key{1}
+var broadcast = identity.Key{1}
 
 func newRoster() *Roster { return New(broadcast, func(netip.AddrPort) bool { return true }) }
 
@@ -102,9 +103,9 @@ func TestSavedRosterAgesWhileOffButIsNotForgotten(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	raw := recordOf(1, 1, 1, 10, 20).Raw
-	f.Add(raw[:len(raw)-seal.SigBytes])
+	f.Add(raw[:len(raw)-sign.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		rec, err := Parse(broadcast, seal.Record.Sign(keyOf(1), broadcast, body))
+		rec, err := Parse(broadcast, sign.Record.Sign(keyOf(1), broadcast, body))
 		if err != nil {
 			return
 		}
@@ -112,7 +113,7 @@ func FuzzRecord(f *testing.F) {
 		r.Add(0, rec, 0)
 		_, holders := r.View(0, []store.Short{10, 20, 30, 40})
 		for _, claimants := range holders {
-			if len(claimants) > 1 || rec.Key != seal.KeyOf(keyOf(1)) {
+			if len(claimants) > 1 || rec.Key != identity.KeyOf(keyOf(1)) {
 				t.Fatal("one keeper counts twice, or as another")
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 // Committee decides which keepers the origin asks for each chunk's acks.
 // The zero value is ready for use.
 type Committee struct {
-	members []seal.Key // longest-serving first
-	benched map[seal.Key]uint64
+	members []identity.Key // longest-serving first
+	benched map[identity.Key]uint64
 	chunks  uint64
 }
 
@@ -65,9 +65,9 @@ func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keepe
 }
 
 // Failed reports that a member gave no ack in time.
-func (c *Committee) Failed(key seal.Key) {
+func (c *Committee) Failed(key identity.Key) {
 	if c.benched == nil {
-		c.benched = map[seal.Key]uint64{}
+		c.benched = map[identity.Key]uint64{}
 	}
 	c.benched[key] = c.chunks + benchChunks
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 )
 
@@ -19,7 +19,7 @@ type Machine [8]byte
 // Keeper is what one peer knows of a keeper.
 type Keeper struct {
 	_       struct{} `cbor:",toarray"`
-	Key     seal.Key
+	Key     identity.Key
 	Addr    netip.AddrPort // as others observe it
 	Machine Machine
 	Open    bool // a stranger can reach it

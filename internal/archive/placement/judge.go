@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -88,7 +88,7 @@ func (s Shelf) HalfKeepers() (keepers []*Keeper) {
 func (s Shelf) keepers() []*Keeper { return slices.Concat(s.Holders, s.HalfKeepers()) }
 
 // Without is the shelf as it would be if a keeper had none of it.
-func (s Shelf) Without(key seal.Key) Shelf {
+func (s Shelf) Without(key identity.Key) Shelf {
 	s.Holders = Only(s.Holders, func(k *Keeper) bool { return k.Key != key })
 	s.Halves = slices.DeleteFunc(slices.Clone(s.Halves), func(h Half) bool { return h.Key == key })
 	return s

@@ -3,8 +3,8 @@ package placement
 import (
 	"slices"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // The repair queue decides what a keeper's shelves need, and when. It is pure:
@@ -39,7 +39,7 @@ type HeldShelf struct {
 
 // RepairInput is what a keeper knows at one moment.
 type RepairInput struct {
-	Self          seal.Key
+	Self          identity.Key
 	Present       []*Keeper
 	Files, Chunks Policy
 	Excess        int64 // bytes that must go

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -46,7 +46,7 @@ const (
 
 // Yields reports whether a keeper that calls the roll leaves the repair to one
 // that answers. Of two that ask at once, exactly one goes on.
-func Yields(self, other seal.Key, theirs RepairStage) bool {
+func Yields(self, other identity.Key, theirs RepairStage) bool {
 	return theirs == Copying || theirs == Asking && bytes.Compare(other[:], self[:]) < 0
 }
 

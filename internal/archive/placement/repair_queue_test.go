@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 const tick = 3 * time.Second
@@ -17,7 +17,7 @@ var pace = RepairPace{Tick: tick, Base: tick, Settle: 15 * tick, Publish: 2 * ti
 func keepers(count int) (all []*Keeper) {
 	for i := range byte(count) {
 		all = append(all, &Keeper{
-			Key: seal.Key{i + 1}, Addr: netip.MustParseAddrPort("127.0.0.1:1"), Machine: Machine{i + 1},
+			Key: identity.Key{i + 1}, Addr: netip.MustParseAddrPort("127.0.0.1:1"), Machine: Machine{i + 1},
 			Open: true, Quota: 1 << 40, Free: 1 << 40, Tenure: 8 * time.Hour,
 		})
 	}
@@ -110,7 +110,7 @@ func TestRetriesSlowDownUntilTheShelfGetsScarcer(t *testing.T) {
 }
 
 func TestOfTwoThatAskAtOnceExactlyOneGoesOn(t *testing.T) {
-	a, b := seal.Key{1}, seal.Key{2}
+	a, b := identity.Key{1}, identity.Key{2}
 	if Yields(a, b, Asking) == Yields(b, a, Asking) || !Yields(a, b, Copying) || Yields(b, a, Idle) {
 		t.Fail()
 	}

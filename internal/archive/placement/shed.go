@@ -3,8 +3,8 @@ package placement
 import (
 	"slices"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // Crowded keepers look for copies to give up. A small one does so sooner, to
@@ -38,7 +38,7 @@ func (p Policy) Sheds(k *Keeper, s Shelf, takers Takers, draw Draw) (plan Plan, 
 // TakesHalf reports whether a keeper should make a half that another asks for.
 // self is empty if the keeper does not count. It must add cover for the night,
 // or take over from the asker. No half is made that over three keepers claim.
-func (p Policy) TakesHalf(self []*Keeper, asker seal.Key, kind store.HalfKind, halves []Half) bool {
+func (p Policy) TakesHalf(self []*Keeper, asker identity.Key, kind store.HalfKind, halves []Half) bool {
 	var twins []*Keeper
 	for _, h := range halves {
 		if h.Kind == kind && (p.Present(h.Keeper) || p.Steady(h.Keeper)) {

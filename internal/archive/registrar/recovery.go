@@ -11,9 +11,9 @@ import (
 	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // An origin that has lost its disk has also lost its revocations. So it honours
@@ -43,11 +43,13 @@ func markLostDisk(cfg gossip.Config) (lost bool, err error) {
 	return true, err
 }
 
-func stationFile(station seal.Key) string { return fmt.Sprintf("%s/%x", stationsFolder, station[:]) }
+func stationFile(station identity.Key) string {
+	return fmt.Sprintf("%s/%x", stationsFolder, station[:])
+}
 
 // RecordStation notes on the origin's disk that a station was authorised there.
 // Any later revocation is on the same disk, so its grant needs no keeper's word.
-func RecordStation(origin disk.FS, station seal.Key) error {
+func RecordStation(origin disk.FS, station identity.Key) error {
 	if _, err := disk.Folder(origin, stationsFolder); err != nil {
 		return err
 	}
@@ -55,7 +57,7 @@ func RecordStation(origin disk.FS, station seal.Key) error {
 }
 
 // admit checks that a station may add to a telescope.
-func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station seal.Key, telescope string) error {
+func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station identity.Key, telescope string) error {
 	for waited := 0; ; waited++ {
 		// Read first, so that Admit sees every revocation that recovery brought.
 		confirmed := !r.recovering.Load()
@@ -84,7 +86,7 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station se
 // recoverHistory reads keepers' catalogues until earlier runs are known again,
 // and too few keepers are left unread to hide a revocation, which is on three hosts.
 func (r *Registrar) recoverHistory(ctx context.Context) {
-	read := map[seal.Key]bool{}
+	read := map[identity.Key]bool{}
 	for r.recovering.Load() && task.Sleep(ctx, r.Tick/3) {
 		unread := r.possibleWitnesses(read)
 		r.Env.Rand().Shuffle(len(unread), func(i, j int) { unread[i], unread[j] = unread[j], unread[i] })
@@ -118,7 +120,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 // possibleWitnesses are the unread keepers that may hold a revocation which is
 // missing here. It was made after the last checkpoint that is here whole, so
 // keepers that had left before then were not told.
-func (r *Registrar) possibleWitnesses(read map[seal.Key]bool) []*placement.Keeper {
+func (r *Registrar) possibleWitnesses(read map[identity.Key]bool) []*placement.Keeper {
 	keepers, _ := r.Roster.View(r.Now(), nil)
 	var earlier []catalogue.Checkpoint
 	for _, c := range r.Checkpoints.All() {

@@ -9,9 +9,9 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 )
 
@@ -25,7 +25,7 @@ const (
 // salvage archives the last chunks of an earlier run that its spool did not get,
 // because the disk was full, slow or lost. Keepers that watched still have them in memory.
 func (s *stream) salvage(ctx context.Context) {
-	answered := map[seal.Key]bool{}
+	answered := map[identity.Key]bool{}
 	for tick := 1; tick <= salvageTicks && task.Sleep(ctx, s.Tick); tick++ {
 		present, _ := s.View(nil)
 		keepers := placement.Only(present, func(k *placement.Keeper) bool { return k.Open && !answered[k.Key] })

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
@@ -56,11 +56,11 @@ func spooledOf(c *chunk.Chunk) *spooled {
 }
 
 func parseSpooled(name string, raw []byte) (s spooled, err error) {
-	if err := disk.CheckVersion(raw, spoolMagic); err != nil {
+	err = codec.DecodeFile(raw, spoolMagic, &s)
+	if errors.Is(err, disk.ErrVersion) {
 		return s, err
 	}
-	if len(raw) < len(spoolMagic) || string(raw[:len(spoolMagic)]) != spoolMagic || seal.Decode(raw[len(spoolMagic):], &s) != nil ||
-		s.File.Name != name || s.File.Size != int64(len(s.Data)) || s.File.Hash != sha256.Sum256(s.Data) {
+	if err != nil || s.File.Name != name || s.File.Size != int64(len(s.Data)) || s.File.Hash != sha256.Sum256(s.Data) {
 		return s, errSpool
 	}
 	return s, nil
@@ -108,7 +108,7 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 	if waiting, _ := s.count(); waiting >= maxSpooled {
 		return store.ErrFull
 	}
-	return s.fs.Put(spoolPath(item.File.Name), append([]byte(spoolMagic), seal.Encode(item)...), wait)
+	return s.fs.Put(spoolPath(item.File.Name), codec.EncodeFile(spoolMagic, item), wait)
 }
 
 // markIfUnsaved leaves a mark for a chunk that is not archived, unless the disk has its bytes.

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/crashfs"
 	"umbra/internal/base/disk/writeback"
@@ -80,7 +80,7 @@ func TestAChunkOutlastsTheProcessBeforeAnySync(t *testing.T) {
 
 func TestAReadErrorOrAnotherVersionIsNoLoss(t *testing.T) {
 	item := testChunk()
-	path, raw := spoolPath(item.File.Name), append([]byte(spoolMagic), seal.Encode(item)...)
+	path, raw := spoolPath(item.File.Name), append([]byte(spoolMagic), codec.Encode(item)...)
 	for step, struck := 0, true; struck; step++ {
 		synctest.Test(t, func(t *testing.T) {
 			fsys := crashfs.New()
@@ -108,7 +108,7 @@ func TestAReadErrorOrAnotherVersionIsNoLoss(t *testing.T) {
 
 func FuzzSpooled(f *testing.F) {
 	item := testChunk()
-	f.Add(append([]byte(spoolMagic), seal.Encode(item)...))
+	f.Add(append([]byte(spoolMagic), codec.Encode(item)...))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if s, err := parseSpooled(item.File.Name, raw); err == nil && sha256.Sum256(s.Data) != s.File.Hash {
 			t.Fatal("damaged bytes would be archived")

@@ -6,7 +6,7 @@ import (
 
 	"umbra/internal/app/demo/clip"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
+	"umbra/internal/base/codec"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media/mediatest"
 )
@@ -23,9 +23,9 @@ func TestTheCatalogueRecordsHowAChunkStarts(t *testing.T) {
 		if want != catalogue.NoKeyframe {
 			c.Flags = chunk.Keyframe
 		}
-		raw := seal.Encode(spooledOf(c).File)
+		raw := codec.Encode(spooledOf(c).File)
 		var got catalogue.File
-		if err := seal.Decode(raw, &got); err != nil || got.Start != want || !bytes.HasSuffix(raw, []byte{stored}) {
+		if err := codec.Decode(raw, &got); err != nil || got.Start != want || !bytes.HasSuffix(raw, []byte{stored}) {
 			t.Errorf("start %d was stored as %x and read as %d (%v)", want, raw, got.Start, err)
 		}
 	}

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
 	_, key, _ := ed25519.GenerateKey(nil)
-	c, err := catalogue.Open(disk.Dir(t.TempDir()), seal.KeyOf(key), func() int64 { return math.MaxInt64 })
+	c, err := catalogue.Open(disk.Dir(t.TempDir()), identity.KeyOf(key), func() int64 { return math.MaxInt64 })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,13 +9,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 func TestABusyAnswerNamesOtherHolders(t *testing.T) {
 	t.Parallel()
 	// These are the longest contacts there are. Nobody dials them.
-	others := slices.Repeat([]Contact{{Key: seal.Key{7}, Addr: netip.MustParseAddrPort("[2001:db8::1]:65000")}}, MaxReferrals+1)
+	others := slices.Repeat([]Contact{{Key: identity.Key{7}, Addr: netip.MustParseAddrPort("[2001:db8::1]:65000")}}, MaxReferrals+1)
 	mux := NewMux()
 	Get.Handle(mux, func(context.Context, Contact, PieceRef) (Flow, error) { return Piece{}.Flow(), nil })
 	Get.Refer(mux, func(Contact, PieceRef) []Contact { return others })
@@ -23,8 +23,8 @@ func TestABusyAnswerNamesOtherHolders(t *testing.T) {
 	for range cap(slots) {
 		slots <- struct{}{}
 	}
-	_, server := endpoint(t, seal.Key{1}, mux)
-	client, _ := endpoint(t, seal.Key{1}, nil)
+	_, server := endpoint(t, identity.Key{1}, mux)
+	client, _ := endpoint(t, identity.Key{1}, nil)
 
 	answers := 0
 	err := WhileBusy(t.Context(), func() error {

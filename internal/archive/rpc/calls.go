@@ -7,8 +7,9 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/sign"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -210,14 +211,14 @@ type Ack []byte
 
 // Ack signs. The shelf must be durable.
 func (e *Endpoint) Ack(id store.ID, machine placement.Machine) Ack {
-	return seal.Ack.Sign(e.Key, e.Broadcast, append(id[:], machine[:]...))
+	return sign.Ack.Sign(e.Key, e.Broadcast, append(id[:], machine[:]...))
 }
 
 // Open checks that the keeper signed the ack.
-func (a Ack) Open(keeper, broadcast seal.Key) (id store.ID, machine placement.Machine, err error) {
-	body, err := seal.Ack.Open(keeper, broadcast, a)
+func (a Ack) Open(keeper, broadcast identity.Key) (id store.ID, machine placement.Machine, err error) {
+	body, err := sign.Ack.Open(keeper, broadcast, a)
 	if err != nil || len(body) != len(id)+len(machine) {
-		return id, machine, seal.ErrForged
+		return id, machine, sign.ErrForged
 	}
 	return store.ID(body), placement.Machine(body[len(id):]), nil
 }

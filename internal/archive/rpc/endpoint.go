@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // Contact is where a peer is. A zero Key accepts whoever answers.
 type Contact struct {
 	_    struct{} `cbor:",toarray"`
-	Key  seal.Key
+	Key  identity.Key
 	Addr netip.AddrPort
 }
 
@@ -29,13 +29,13 @@ func To(k *placement.Keeper) Contact { return Contact{Key: k.Key, Addr: k.Addr} 
 type Config struct {
 	Socket    Socket
 	Key       ed25519.PrivateKey
-	Broadcast seal.Key
+	Broadcast identity.Key
 	// Allowed guards every dial, since most addresses come from other peers.
 	Allowed func(netip.AddrPort) bool
 	// Linger is how long an unused connection stays open.
 	Linger time.Duration
 	// Dialled, if set, hears whether each peer that was dialled by key answered.
-	Dialled func(key seal.Key, answered bool)
+	Dialled func(key identity.Key, answered bool)
 }
 
 // Endpoint calls other peers, and may serve them. It is safe for concurrent use.

@@ -10,8 +10,8 @@ import (
 	"time"
 	"unicode"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/task"
 )
 
@@ -52,7 +52,7 @@ func (e *remoteError) Unwrap() error { return e.kind }
 func encodeError(err error) (kind byte, text []byte) {
 	i := max(0, slices.IndexFunc(travelling, func(known error) bool { return errors.Is(err, known) }))
 	if travelling[i] == ErrBusy {
-		return byte(i + 1), seal.Encode(AdviceIn(err))
+		return byte(i + 1), codec.Encode(AdviceIn(err))
 	}
 	if travelling[i] != ErrRefused {
 		err = travelling[i] // the rest can name paths on this peer's disk
@@ -66,7 +66,7 @@ func decodeError(kind byte, text []byte) error {
 	}
 	if travelling[kind-1] == ErrBusy {
 		busy := new(Busy)
-		if seal.Decode(text, busy) != nil {
+		if codec.Decode(text, busy) != nil {
 			return ErrBusy
 		}
 		return busy
@@ -128,7 +128,7 @@ func writeFrame(env task.Env, s stream, kind byte, first []byte, more int) error
 func writeMessage(env task.Env, s stream, kind byte, message any) error {
 	f, ok := message.(*Flow)
 	if !ok {
-		return writeFrame(env, s, kind, seal.Encode(message), 0)
+		return writeFrame(env, s, kind, codec.Encode(message), 0)
 	}
 	if err := writeFrame(env, s, kind, binary.BigEndian.AppendUint32(f.Shelf[:], uint32(f.Index)), f.Length); err != nil {
 		return err
@@ -184,7 +184,7 @@ func readMessage(r io.Reader, length int64, message any) error {
 		if err != nil {
 			return err
 		}
-		return seal.Decode(all, message)
+		return codec.Decode(all, message)
 	}
 	if length < int64(pieceHeadBytes) || length > int64(pieceFrameBytes) {
 		return store.ErrDamaged

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // Method is one kind of call, with its bounds.
@@ -27,17 +27,17 @@ func (m Method[Request, Reply]) Call(ctx context.Context, e *Endpoint, to Contac
 }
 
 // Ask is Call that also tells who answered.
-func (m Method[Request, Reply]) Ask(ctx context.Context, e *Endpoint, to Contact, request Request) (reply Reply, from seal.Key, err error) {
+func (m Method[Request, Reply]) Ask(ctx context.Context, e *Endpoint, to Contact, request Request) (reply Reply, from identity.Key, err error) {
 	err = m.call(ctx, e, to, request, &from, func(r Reply) error { reply = r; return nil })
 	return reply, from, err
 }
 
 // Use is Call that gives the reply to use, which can read a Flow.
 func (m Method[Request, Reply]) Use(ctx context.Context, e *Endpoint, to Contact, request Request, use func(Reply) error) error {
-	return m.call(ctx, e, to, request, new(seal.Key), use)
+	return m.call(ctx, e, to, request, new(identity.Key), use)
 }
 
-func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contact, request Request, from *seal.Key, use func(Reply) error) (err error) {
+func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contact, request Request, from *identity.Key, use func(Reply) error) (err error) {
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			err = ctx.Err()

@@ -15,8 +15,8 @@ import (
 
 	"github.com/quic-go/quic-go"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/wire"
 )
@@ -61,11 +61,11 @@ func (QUIC) Resolve(ctx context.Context, addresses []invite.Address) ([]netip.Ad
 	return invite.Resolve(ctx, addresses)
 }
 
-func newIdentity(key ed25519.PrivateKey, broadcast seal.Key) (Identity, error) {
+func newIdentity(key ed25519.PrivateKey, broadcast identity.Key) (Identity, error) {
 	// Only the key in a certificate is ever looked at, so no clock matters.
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	return Identity{seal.KeyOf(key), &tls.Config{
+	return Identity{identity.KeyOf(key), &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
 		NextProtos:         []string{"umbra-archive/1/" + hex.EncodeToString(broadcast[:8])},
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -76,13 +76,13 @@ func newIdentity(key ed25519.PrivateKey, broadcast seal.Key) (Identity, error) {
 	}}, err
 }
 
-func keyIn(state tls.ConnectionState) (seal.Key, error) {
+func keyIn(state tls.ConnectionState) (identity.Key, error) {
 	if len(state.PeerCertificates) == 1 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			return seal.Key(key), nil
+			return identity.Key(key), nil
 		}
 	}
-	return seal.Key{}, errors.New("the peer has no Ed25519 key")
+	return identity.Key{}, errors.New("the peer has no Ed25519 key")
 }
 
 func addrOf(addr net.Addr) netip.AddrPort {
@@ -106,16 +106,16 @@ func quicConfig(connectionWindow uint64) *quic.Config {
 
 func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error) {
 	c := new(quicConn)
-	identity := self.tls.Clone()
-	identity.VerifyConnection = func(state tls.ConnectionState) (err error) {
-		if c.key, err = keyIn(state); err == nil && to.Key != (seal.Key{}) && c.key != to.Key {
+	config := self.tls.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if c.key, err = keyIn(state); err == nil && to.Key != (identity.Key{}) && c.key != to.Key {
 			return ErrOtherPeer
 		}
 		return err
 	}
 	settings := quicConfig(clientWindow)
 	settings.KeepAlivePeriod = KeepAlive
-	conn, err := q.Transport.Dial(ctx, net.UDPAddrFromAddrPort(to.Addr), identity, settings)
+	conn, err := q.Transport.Dial(ctx, net.UDPAddrFromAddrPort(to.Addr), config, settings)
 	if refusal, ok := errors.AsType[*quic.TransportError](err); ok && refusal.ErrorCode == quic.ConnectionRefused {
 		return nil, ErrBusy
 	} else if err != nil {
@@ -154,7 +154,7 @@ func (l quicListener) Accept(ctx context.Context) (Conn, error) {
 
 type quicConn struct {
 	*quic.Conn
-	key seal.Key
+	key identity.Key
 }
 
 func (c *quicConn) Peer() Contact { return Contact{Key: c.key, Addr: addrOf(c.RemoteAddr())} }

@@ -2,8 +2,8 @@ package rpc
 
 import (
 	"umbra/internal/archive/membership"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // MaxRolled is the most holders that a roll call names.
@@ -19,14 +19,14 @@ var Restate = Method[[]byte, []byte]{22, membership.MaxRecordBytes + tiny, membe
 type Rolled struct {
 	_       struct{} `cbor:",toarray"`
 	Held    bool
-	Stage   uint8      // of its own work on the shelf: an agenda.Stage
-	Holders []seal.Key // the present keepers that it counts, even if it has no copy
-	Halves  []HalfAt   // and those that it counts on for halves
+	Stage   uint8          // of its own work on the shelf: an agenda.Stage
+	Holders []identity.Key // the present keepers that it counts, even if it has no copy
+	Halves  []HalfAt       // and those that it counts on for halves
 }
 
 // HalfAt says who has a half.
 type HalfAt struct {
 	_      struct{} `cbor:",toarray"`
-	Keeper seal.Key
+	Keeper identity.Key
 	Kind   store.HalfKind
 }

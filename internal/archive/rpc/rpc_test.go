@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
-func endpoint(t *testing.T, broadcast seal.Key, mux *Mux) (*Endpoint, Contact) {
+func endpoint(t *testing.T, broadcast identity.Key, mux *Mux) (*Endpoint, Contact) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	socket, closeSocket, err := OpenQUIC(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -43,7 +43,7 @@ func endpoint(t *testing.T, broadcast seal.Key, mux *Mux) (*Endpoint, Contact) {
 		group.Go(func() { serve(t.Context()) })
 		t.Cleanup(group.Wait)
 	}
-	return e, Contact{Key: seal.KeyOf(key), Addr: addrOf(socket.(QUIC).Transport.Conn.LocalAddr())}
+	return e, Contact{Key: identity.KeyOf(key), Addr: addrOf(socket.(QUIC).Transport.Conn.LocalAddr())}
 }
 
 func TestCallsReachOnlyTheNamedKeyAndBroadcast(t *testing.T) {
@@ -52,14 +52,14 @@ func TestCallsReachOnlyTheNamedKeyAndBroadcast(t *testing.T) {
 		return None{}, errors.Join(store.ErrDisk, errors.New("/home/private"))
 	})
 	Begin.Handle(mux, func(context.Context, Contact, Beginning) ([]bool, error) { return nil, nil })
-	_, server := endpoint(t, seal.Key{1}, mux)
-	client, _ := endpoint(t, seal.Key{1}, nil)
-	foreigner, _ := endpoint(t, seal.Key{2}, nil)
+	_, server := endpoint(t, identity.Key{1}, mux)
+	client, _ := endpoint(t, identity.Key{1}, nil)
+	foreigner, _ := endpoint(t, identity.Key{2}, nil)
 
 	if _, err := Seal.Call(t.Context(), client, server, store.ID{}); !errors.Is(err, store.ErrDisk) || strings.Contains(err.Error(), "private") {
 		t.Errorf("an error should keep its kind and nothing else: %v", err)
 	}
-	if _, err := Seal.Call(t.Context(), client, Contact{Key: seal.Key{9}, Addr: server.Addr}, store.ID{}); !errors.Is(err, ErrUnreachable) {
+	if _, err := Seal.Call(t.Context(), client, Contact{Key: identity.Key{9}, Addr: server.Addr}, store.ID{}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("another key: %v", err)
 	}
 	if _, err := Seal.Call(t.Context(), foreigner, server, store.ID{}); !errors.Is(err, ErrUnreachable) {
@@ -77,8 +77,8 @@ func TestAFlowArrivesWholeOrFails(t *testing.T) {
 		return Flow{ref, len(data), bytes.NewReader(data[:ref.Index])}, nil // a disk that gives out
 	})
 	Put.Handle(mux, func(context.Context, Contact, Flow) (None, error) { return None{}, nil })
-	_, server := endpoint(t, seal.Key{1}, mux)
-	client, _ := endpoint(t, seal.Key{1}, nil)
+	_, server := endpoint(t, identity.Key{1}, mux)
+	client, _ := endpoint(t, identity.Key{1}, nil)
 
 	for _, given := range []int{0, store.StrideBytes, len(data) - 1, len(data)} {
 		var p Piece
@@ -101,8 +101,8 @@ func TestAFlowArrivesWholeOrFails(t *testing.T) {
 // A first packet is caught on its way to one socket of the test's, and sent to
 // the server from another, which never answers: as from a forged address.
 func TestNoReplyToAnUnprovenAddressOutgrowsItsRequest(t *testing.T) {
-	_, server := endpoint(t, seal.Key{1}, NewMux())
-	client, _ := endpoint(t, seal.Key{1}, nil)
+	_, server := endpoint(t, identity.Key{1}, NewMux())
+	client, _ := endpoint(t, identity.Key{1}, nil)
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
@@ -160,7 +160,7 @@ func FuzzFrame(f *testing.F) {
 		if kind != 0 && strings.ContainsFunc(decodeError(kind, body).Error(), unicode.IsControl) {
 			t.Fatal("a peer's text reaches the terminal raw")
 		}
-		if _, _, err := Ack(body).Open(seal.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32))), seal.Key{}); err == nil {
+		if _, _, err := Ack(body).Open(identity.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32))), identity.Key{}); err == nil {
 			t.Fatal("an ack opened with no signature")
 		}
 		for i, m := range messages() {

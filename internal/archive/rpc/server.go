@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -60,7 +60,7 @@ func (e *Endpoint) Listen(mux *Mux, admit *rate.Limiter) (serve func(context.Con
 	}, nil
 }
 
-func (mux *Mux) serveConn(ctx context.Context, conn Conn, origin seal.Key) {
+func (mux *Mux) serveConn(ctx context.Context, conn Conn, origin identity.Key) {
 	calls := task.NewGroup(ctx)
 	defer conn.Close()
 	defer calls.Wait()

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 )
 
@@ -17,8 +17,8 @@ func TestNoQUICDatagramIsOverTheLimit(t *testing.T) {
 	data := bytes.Repeat([]byte{7}, store.PieceBytes)
 	mux := NewMux()
 	Get.Handle(mux, func(context.Context, Contact, PieceRef) (Flow, error) { return Piece{Data: data}.Flow(), nil })
-	_, server := endpoint(t, seal.Key{1}, mux)
-	client, _ := endpoint(t, seal.Key{1}, nil)
+	_, server := endpoint(t, identity.Key{1}, mux)
+	client, _ := endpoint(t, identity.Key{1}, nil)
 
 	relay, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
@@ -40,7 +40,7 @@ type Door func(ctx context.Context, from netip.AddrPort) (context.Context, error
 
 // Identity is what an end proves in a handshake.
 type Identity struct {
-	Key seal.Key
+	Key identity.Key
 	tls *tls.Config
 }
 

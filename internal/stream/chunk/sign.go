@@ -3,27 +3,24 @@ package chunk
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"slices"
+
+	"umbra/internal/base/sign"
 )
 
 // Domain keeps a signature over one kind of statement from passing for another.
-type Domain string
+type Domain = sign.Domain
 
 const (
 	sliceDomain Domain = "umbra slice 1"
 	chunkDomain Domain = "umbra chunk 1"
 )
 
-func statement(origin ed25519.PublicKey, d Domain, body []byte) []byte {
-	return slices.Concat([]byte(d), []byte{0}, origin, body)
-}
-
 // Signer signs for a broadcast's origin.
 type Signer struct{ Key ed25519.PrivateKey }
 
 // Statement signs body as a statement of kind d.
 func (s Signer) Statement(d Domain, body []byte) [ed25519.SignatureSize]byte {
-	return [ed25519.SignatureSize]byte(ed25519.Sign(s.Key, statement(s.Key.Public().(ed25519.PublicKey), d, body)))
+	return sign.Make(d, s.Key, s.Key.Public().(ed25519.PublicKey), body)
 }
 
 // Chunk signs the chunk that the parts make. It fills in h.Size and h.Hash.

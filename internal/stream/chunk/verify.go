@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 
+	"umbra/internal/base/sign"
 	"umbra/internal/base/unit"
 )
 
@@ -33,7 +34,7 @@ func (p *Proof) Open(v Verifier) (SliceHeader, error) {
 type keyVerifier struct{ origin ed25519.PublicKey }
 
 func (v keyVerifier) Statement(d Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
-	if !ed25519.Verify(v.origin, statement(v.origin, d, body), sig[:]) {
+	if !sign.Valid(d, v.origin, v.origin, body, sig) {
 		return ErrForged
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 var (
@@ -24,7 +24,7 @@ const firstTimeout = 200 * time.Millisecond
 type conn struct {
 	socket *Socket
 	id     connID
-	self   seal.Key
+	self   identity.Key
 	peer   rpc.Contact
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -46,7 +46,7 @@ type conn struct {
 	arrivals []*stream
 }
 
-func (k *Socket) newConn(id connID, self seal.Key, peer rpc.Contact) *conn {
+func (k *Socket) newConn(id connID, self identity.Key, peer rpc.Contact) *conn {
 	s := k.stack
 	c := &conn{socket: k, id: id, self: self, peer: peer, heard: s.host.Now(), sender: newSender(), streams: map[uint32]*stream{}}
 	c.ctx, c.cancel = context.WithCancel(s.life)
@@ -89,7 +89,7 @@ func (k *Socket) Dial(ctx context.Context, self rpc.Identity, to rpc.Contact) (r
 
 type listener struct {
 	socket   *Socket
-	self     seal.Key
+	self     identity.Key
 	door     rpc.Door
 	arrivals []*conn
 }
@@ -146,7 +146,7 @@ func (c *conn) shake(d *Datagram) bool {
 		c.greet(provenInitial)
 	case d.kind == refusal:
 		c.end(rpc.ErrBusy)
-	case d.kind == welcome && c.peer.Key != (seal.Key{}) && d.key != c.peer.Key:
+	case d.kind == welcome && c.peer.Key != (identity.Key{}) && d.key != c.peer.Key:
 		c.say(closing, refusalBytes)
 		c.end(rpc.ErrOtherPeer)
 	case d.kind == welcome:

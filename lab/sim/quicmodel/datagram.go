@@ -10,7 +10,7 @@ package quicmodel
 import (
 	"time"
 
-	"umbra/internal/archive/seal"
+	"umbra/internal/net/identity"
 )
 
 // Sizes of UDP payloads, as captured between two real endpoints.
@@ -56,7 +56,7 @@ type Datagram struct {
 
 	conn uint64
 	back bool // towards the end that dialled
-	key  seal.Key
+	key  identity.Key
 	frame
 	num uint32 // from 1; a repeat has a new one
 	ack ack    // if largest is not zero

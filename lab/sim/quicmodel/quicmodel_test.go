@@ -14,8 +14,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/lab/sim/coop"
 )
@@ -69,7 +69,7 @@ func (p *path) start(t *testing.T, index int, admit rate.Limit) {
 	t.Cleanup(e.tasks.Kill)
 	e.stack, p.ends[index] = NewStack(e, e.tasks), e
 	e.endpoint, _ = rpc.NewEndpoint(rpc.Config{
-		Socket: e.stack.Shared(1, seal.KeyOf(key)), Key: key, Linger: 4 * time.Second, Allowed: func(netip.AddrPort) bool { return true },
+		Socket: e.stack.Shared(1, identity.KeyOf(key)), Key: key, Linger: 4 * time.Second, Allowed: func(netip.AddrPort) bool { return true },
 	})
 	mux := rpc.NewMux()
 	rpc.Gossip.Handle(mux, func(_ context.Context, _ rpc.Contact, request rpc.Gossiping) (rpc.Gossiped, error) {
@@ -113,7 +113,7 @@ func (p *path) do(work func(context.Context)) time.Duration {
 	}
 }
 
-func (p *path) echo(ctx context.Context, key seal.Key, data []byte) error {
+func (p *path) echo(ctx context.Context, key identity.Key, data []byte) error {
 	reply, err := rpc.Gossip.Call(ctx, p.ends[0].endpoint, rpc.Contact{Key: key, Addr: address(1)}, rpc.Gossiping{Digest: data})
 	if err == nil && !slices.Equal(reply.Digest, data) {
 		return errors.New("other bytes came back")
@@ -121,7 +121,7 @@ func (p *path) echo(ctx context.Context, key seal.Key, data []byte) error {
 	return err
 }
 
-func (p *path) call(key seal.Key, data []byte) (took time.Duration, err error) {
+func (p *path) call(key identity.Key, data []byte) (took time.Duration, err error) {
 	took = p.do(func(ctx context.Context) { err = p.echo(ctx, key, data) })
 	return took, err
 }
@@ -132,7 +132,7 @@ func (p *path) call(key seal.Key, data []byte) (took time.Duration, err error) {
 func TestSmallCallsCostWhatTheyDoOnQUIC(t *testing.T) {
 	p := newPath(t, 0)
 	for i := range 5 {
-		if took, err := p.call(seal.Key{}, make([]byte, 30)); err != nil || took/(2*oneWay) != []time.Duration{3, 1}[min(i, 1)] {
+		if took, err := p.call(identity.Key{}, make([]byte, 30)); err != nil || took/(2*oneWay) != []time.Duration{3, 1}[min(i, 1)] {
 			t.Errorf("call %d took %v: %v", i, took, err)
 		}
 		p.do(func(ctx context.Context) { task.Sleep(ctx, time.Second) })
@@ -151,7 +151,7 @@ func TestMoreCallsThanStreamsGetThroughLoss(t *testing.T) {
 		for i := range 3 * rpc.MaxStreams {
 			data := make([]byte, 50*i)
 			rand.NewChaCha8([32]byte{byte(i)}).Read(data)
-			calls.Try(func() error { return p.echo(ctx, seal.Key{}, data) })
+			calls.Try(func() error { return p.echo(ctx, identity.Key{}, data) })
 		}
 		if err := calls.Wait(); err != nil {
 			t.Error(err)
@@ -164,7 +164,7 @@ func TestLossAndTheBudgetSetTheSpeed(t *testing.T) {
 		const calls, size = 20, 500_000
 		took := p.do(func(ctx context.Context) {
 			for range calls {
-				if err := p.echo(ctx, seal.Key{}, make([]byte, size)); err != nil {
+				if err := p.echo(ctx, identity.Key{}, make([]byte, size)); err != nil {
 					t.Error(err)
 				}
 			}
@@ -188,14 +188,14 @@ func TestLossAndTheBudgetSetTheSpeed(t *testing.T) {
 
 func TestFailuresTakeTheirTime(t *testing.T) {
 	for name, c := range map[string]struct {
-		key         seal.Key
+		key         identity.Key
 		warm        bool
 		then        func(*path)
 		least, most time.Duration
 		is          error
 	}{
 		"nobody there": {then: func(p *path) { p.loss = 1 }, least: rpc.HandshakePatience, most: rpc.HandshakePatience, is: rpc.ErrUnreachable},
-		"another key":  {key: seal.Key{1}, then: func(*path) {}, most: 4 * oneWay, is: rpc.ErrUnreachable},
+		"another key":  {key: identity.Key{1}, then: func(*path) {}, most: 4 * oneWay, is: rpc.ErrUnreachable},
 		"a shut door":  {then: func(p *path) { p.start(t, 1, 0) }, most: 4 * oneWay, is: rpc.ErrBusy},
 		"gone since":   {warm: true, then: func(p *path) { p.loss = 1 }, least: rpc.IdleTimeout - time.Second, most: rpc.IdleTimeout, is: errSilent},
 		"restarted":    {warm: true, then: func(p *path) { p.start(t, 1, rate.Inf) }, most: 2 * oneWay, is: errReset},

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/socket"
 	"umbra/lab/sim/coop"
@@ -71,12 +71,12 @@ type Socket struct {
 	stack    *Stack
 	port     uint16
 	shared   bool
-	key      seal.Key // that a shared one's resets are good for
+	key      identity.Key // that a shared one's resets are good for
 	listener *listener
 }
 
 // Shared opens the port that live traffic uses too.
-func (s *Stack) Shared(port uint16, key seal.Key) *Socket {
+func (s *Stack) Shared(port uint16, key identity.Key) *Socket {
 	s.sockets[port] = &Socket{stack: s, port: port, shared: true, key: key}
 	return s.sockets[port]
 }

@@ -8,9 +8,9 @@ import (
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 // ErrNotAllowed says that the rule keeps the copy.
@@ -18,7 +18,7 @@ var ErrNotAllowed = errors.New("too few other hosts have proved their copies")
 
 // Config is the keeper that a Guard works for.
 type Config struct {
-	Self   seal.Key
+	Self   identity.Key
 	FS     disk.FS
 	Store  *store.Store
 	Halves *store.HalfIndex

@@ -18,9 +18,9 @@ import (
 	"umbra/internal/archive/keeper/deletion"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/net/identity"
 )
 
 // The model runs real guards and stores on model disks. It plays the network
@@ -140,7 +140,7 @@ func newWorld(t rapid.TB) *world {
 	w := new(world)
 	for i := range byte(keeperCount) {
 		k := &keeper{disk: crashfs.New(), kind: whole, Keeper: &placement.Keeper{
-			Key: seal.Key{i + 1}, Machine: placement.Machine{min(i, keeperCount-2)}, Addr: netip.MustParseAddrPort("127.0.0.1:1"),
+			Key: identity.Key{i + 1}, Machine: placement.Machine{min(i, keeperCount-2)}, Addr: netip.MustParseAddrPort("127.0.0.1:1"),
 		}}
 		w.start(t, k)
 		w.keepers = append(w.keepers, k)

@@ -5,8 +5,8 @@ import (
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/seal"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // Prove answers another keeper's challenge by reading every piece of this
@@ -51,7 +51,7 @@ func (g *Guard) Prove(c rpc.FullChallenge, pace func(bytes int) error) (rpc.Full
 // check compares a proof with every sound piece of this keeper's own copy,
 // which is all that deleting it could lose. A piece that cannot be read may be
 // sound, so no proof is accepted then.
-func (a *Attempt) check(nonce [16]byte, from seal.Key, proof rpc.FullProof) error {
+func (a *Attempt) check(nonce [16]byte, from identity.Key, proof rpc.FullProof) error {
 	shelves := a.guard.cfg.Store
 	m, err := shelves.Manifest(a.id)
 	if err != nil {

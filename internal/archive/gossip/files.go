@@ -1,0 +1,49 @@
+package gossip
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+
+	"umbra/internal/base/disk"
+)
+
+// loadFile reads a file whose content peers can supply again, and notes its size. It
+// passes over damage. It fails if the file may be sound, since the next save would replace it.
+func (n *Node) loadFile(name string, limit int64, size *atomic.Int64, load func([]byte) error) error {
+	data, err := disk.ReadFile(n.FS, name, limit)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		size.Store(int64(len(data)))
+		if err = load(data); err != nil && !errors.Is(err, disk.ErrVersion) {
+			n.Log.Warn("a damaged file will be learnt anew from peers", "file", name, "err", err)
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// DiskBytes is what the catalogue, the checkpoints and the roster take.
+func (n *Node) DiskBytes() int64 {
+	return n.Catalogue.Totals().DiskBytes + n.saved.Load() + n.checkpointBytes.Load()
+}
+
+// saveFile writes a file that loadFile reads, if there is room, and notes its size.
+func (n *Node) saveFile(name string, data []byte, size *atomic.Int64) {
+	if int64(len(data)) > n.room() {
+		return
+	}
+	if err := disk.WriteFile(n.FS, name, data); err != nil {
+		n.Log.Debug("cannot save a file that peers can supply again", "file", name, "err", err)
+		return
+	}
+	size.Store(int64(len(data)))
+}
+
+func (n *Node) saveRoster() { n.saveFile(rosterFile, n.Roster.Save(n.Now(), n.Env.Wall()), &n.saved) }
