@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
@@ -34,12 +33,12 @@ func (s *search) canvass(ctx context.Context) bool {
 		keepers []placement.Keeper
 		err     error
 	}
-	results, slots := make(chan result, membership.MaxKeepers), make(chan struct{}, maxCounting)
+	results, slots := make(chan result, rpc.MaxKeepers), make(chan struct{}, maxCounting)
 	asked, pending := map[rpc.Contact]bool{}, 0
 	// No one roster need be whole, so those of the first to be asked are merged.
 	ask := func(k *placement.Keeper, withRoster bool) {
 		c := rpc.To(k)
-		if asked[c] || s.heard[c] != nil && !withRoster || len(asked) == membership.MaxKeepers {
+		if asked[c] || s.heard[c] != nil && !withRoster || len(asked) == rpc.MaxKeepers {
 			return
 		}
 		asked[c], pending = true, pending+1
@@ -49,7 +48,7 @@ func (s *search) canvass(ctx context.Context) bool {
 			var located rpc.Located
 			err := rpc.WhileBusyUpTo(ctx, busyPatience/2, func() error { return s.drain(ctx, c) })
 			if err == nil && withRoster {
-				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.Locating{Sample: membership.MaxKeepers})
+				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.Locating{Sample: rpc.MaxKeepers})
 			}
 			results <- result{k, located.Keepers, err}
 		})
@@ -58,7 +57,7 @@ func (s *search) canvass(ctx context.Context) bool {
 		ask(&placement.Keeper{Addr: c.Addr}, true)
 	}
 	withRosters := len(asked) + maxAsking
-	present, _, err := s.Locate(ctx, nil, membership.MaxKeepers)
+	present, _, err := s.Locate(ctx, nil, rpc.MaxKeepers)
 	for _, k := range present {
 		ask(k, len(asked) < withRosters)
 	}
@@ -77,7 +76,7 @@ func (s *search) canvass(ctx context.Context) bool {
 	}
 	// One that has moved, or given way to a new key on its host, is not waited for.
 	for _, k := range s.heard {
-		silent = slices.DeleteFunc(silent, func(old *placement.Keeper) bool { return old.Key == k.Key || membership.Rival(old, k) })
+		silent = slices.DeleteFunc(silent, func(old *placement.Keeper) bool { return old.Key == k.Key || placement.Rival(old, k) })
 	}
 	return err == nil && len(placement.Distinct(silent)) < placement.Quorum && len(s.heard) > 0
 }

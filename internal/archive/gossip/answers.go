@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -71,7 +70,7 @@ func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gos
 		size += len(news.Record)
 	}
 	if own := n.record.Load(); own != nil && size >= budget {
-		reply.News = append(reply.News, membership.News{Record: own.Raw})
+		reply.News = append(reply.News, rpc.News{Record: own.Raw})
 	}
 	return reply, nil
 }
@@ -113,7 +112,7 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 	if !slices.IsSorted(request.Shelves) || len(request.Shelves) > rpc.MaxShelves {
 		return rpc.Located{}, rpc.ErrRefused
 	}
-	limit := membership.MaxKeepers
+	limit := rpc.MaxKeepers
 	if n.IsOrigin() {
 		limit = originSample
 	}

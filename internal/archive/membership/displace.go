@@ -13,11 +13,6 @@ import (
 // Its old record would count for as long as a sleeper's. What gives it away is
 // a new key at its address, or on its machine, while the old key is silent.
 
-// Rival reports whether one of two keepers may be the other's successor.
-func Rival(a, b *placement.Keeper) bool {
-	return a.Addr == b.Addr || a.Machine == b.Machine && a.Addr.Addr() == b.Addr.Addr()
-}
-
 // A doubtful keeper is looked at again after retry, then twice that, up to maxDoublings times.
 const maxDoublings = 5
 
@@ -40,7 +35,7 @@ func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]
 		if len(near) < 2 || len(groups) == most || !stands(m) || m.contests > 0 && (alive(m) || now < m.contestAt) || !r.counts(m.record.Addr) {
 			continue
 		}
-		near = slices.DeleteFunc(slices.Clone(near), func(other *member) bool { return !Rival(&m.record.Keeper, &other.record.Keeper) })
+		near = slices.DeleteFunc(slices.Clone(near), func(other *member) bool { return !placement.Rival(&m.record.Keeper, &other.record.Keeper) })
 		if len(near) < 2 || !slices.ContainsFunc(near, alive) {
 			continue
 		}

@@ -5,33 +5,22 @@ import (
 	"math"
 	"time"
 
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/codec"
 )
 
 const (
-	// A digest has a line for each keeper: its tag, the low half of its
-	// record's version, and its silence in milliseconds.
-	lineBytes = 8 + 4 + 4
-	// MaxDigestBytes is the digest of a full roster.
-	MaxDigestBytes = MaxKeepers * lineBytes
 	// MaxFileBytes is a full roster as Save writes it.
 	MaxFileBytes = maxBytes + 1<<20
 
 	fileMagic = "UMBR\x00\x00\x00\x01" // and the format's version
 )
 
-// News is a record on its way from one roster to another.
-type News struct {
-	_       struct{} `cbor:",toarray"`
-	Record  []byte
-	Silence time.Duration
-}
-
 // Digest sums up the roster, so that a peer can tell what it lacks.
 func (r *Roster) Digest(now time.Duration) []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	digest := make([]byte, 0, len(r.members)*lineBytes)
+	digest := make([]byte, 0, len(r.members)*rpc.DigestLineBytes)
 	for _, m := range r.list {
 		digest = binary.BigEndian.AppendUint64(digest, uint64(tagOf(m.record.Key)))
 		digest = binary.BigEndian.AppendUint32(digest, uint32(m.record.Version))
@@ -44,11 +33,11 @@ func (r *Roster) Digest(now time.Duration) []byte {
 // about budget bytes of the records that its sender lacks. The digest was made
 // no earlier than made: were its travel not counted, a silence could be passed
 // to and fro and never grow.
-func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (news []News) {
+func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (news []rpc.News) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	current := map[*member]bool{}
-	for ; len(digest) >= lineBytes; digest = digest[lineBytes:] {
+	for ; len(digest) >= rpc.DigestLineBytes; digest = digest[rpc.DigestLineBytes:] {
 		if m := r.members[tag(binary.BigEndian.Uint64(digest))]; m != nil {
 			current[m] = int32(binary.BigEndian.Uint32(digest[8:])-uint32(m.record.Version)) >= 0
 			m.heard = max(m.heard, made-time.Duration(binary.BigEndian.Uint32(digest[12:]))*time.Millisecond)
@@ -56,7 +45,7 @@ func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (ne
 	}
 	for m := range r.all(now) {
 		if !current[m] && budget > 0 {
-			news = append(news, News{Record: m.record.Raw, Silence: now - m.heard})
+			news = append(news, rpc.News{Record: m.record.Raw, Silence: now - m.heard})
 			budget -= len(m.record.Raw)
 		}
 	}
@@ -65,7 +54,7 @@ func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (ne
 
 // Learn takes in news that was gathered no earlier than made. It stops at the
 // first record that is not genuine.
-func (r *Roster) Learn(now, made time.Duration, news []News) error {
+func (r *Roster) Learn(now, made time.Duration, news []rpc.News) error {
 	for _, n := range news {
 		rec, err := Parse(r.broadcast, n.Record)
 		if err != nil {
@@ -78,7 +67,7 @@ func (r *Roster) Learn(now, made time.Duration, news []News) error {
 
 type file struct {
 	Saved int64 // Unix seconds
-	News  []News
+	News  []rpc.News
 }
 
 // Save gives the roster as a file.

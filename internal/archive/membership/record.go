@@ -12,6 +12,7 @@ import (
 	"sort"
 
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/sign"
@@ -21,8 +22,6 @@ import (
 const (
 	prefixBytes = 8 + 2
 	shortBytes  = 8
-	// MaxRecordBytes holds a record with every shelf that a keeper may have.
-	MaxRecordBytes = 1024 + store.MaxHeld*shortBytes
 )
 
 // Record is a keeper's verified word about itself. It is immutable.
@@ -50,7 +49,7 @@ func Sign(private ed25519.PrivateKey, broadcast identity.Key, version uint64, k 
 // Parse checks a record's form and signature, and keeps raw.
 func Parse(broadcast identity.Key, raw []byte) (*Record, error) {
 	errForm := errors.New("a keeper's record is malformed")
-	if len(raw) < prefixBytes+sign.Size || len(raw) > MaxRecordBytes {
+	if len(raw) < prefixBytes+sign.Size || len(raw) > rpc.MaxRecordBytes {
 		return nil, errForm
 	}
 	rest, length := raw[prefixBytes:len(raw)-sign.Size], int(binary.BigEndian.Uint16(raw[8:]))

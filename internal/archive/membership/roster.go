@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 )
 
 const (
-	// MaxKeepers and maxBytes bound a roster. The longest silent give way.
-	MaxKeepers = 4096
-	maxBytes   = 32 << 20
+	// maxBytes and rpc.MaxKeepers bound a roster. Beyond them, the keepers that have been silent longest are dropped.
+	maxBytes = 32 << 20
 	// maxPerHost keeps one address from filling it.
 	maxPerHost = 16
 	maxHints   = 4096 // for one keeper
@@ -122,7 +122,7 @@ func (r *Roster) Add(now time.Duration, rec *Record, silence time.Duration) {
 		maps.DeleteFunc(m.hints, func(id store.Short, _ time.Duration) bool { return rec.Claims(id) })
 	}
 	m.heard = max(m.heard, heard)
-	for len(r.members) > MaxKeepers || r.bytes > maxBytes {
+	for len(r.members) > rpc.MaxKeepers || r.bytes > maxBytes {
 		r.remove(slices.MinFunc(r.list, byWorth))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
@@ -78,13 +79,13 @@ func TestRosterIsBounded(t *testing.T) {
 	if r.Len() != maxPerHost {
 		t.Errorf("one host has %d records", r.Len())
 	}
-	for n := range MaxKeepers + 50 {
+	for n := range rpc.MaxKeepers + 50 {
 		// Unsigned: Add takes what has been checked, and signing so many is slow.
 		rec := &Record{Keeper: placement.Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, byte(n >> 8), byte(n)}), 1)}}
 		binary.BigEndian.PutUint64(rec.Key[:], uint64(n))
 		r.Add(time.Duration(n), rec, 0)
 	}
-	if r.Len() != MaxKeepers {
+	if r.Len() != rpc.MaxKeepers {
 		t.Errorf("%d records", r.Len())
 	}
 }

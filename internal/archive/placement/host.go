@@ -102,3 +102,8 @@ func Only(keepers []*Keeper, passes func(*Keeper) bool) []*Keeper {
 	}
 	return kept
 }
+
+// Rival reports whether one of two keepers may be the other's successor.
+func Rival(a, b *Keeper) bool {
+	return a.Addr == b.Addr || a.Machine == b.Machine && a.Addr.Addr() == b.Addr.Addr()
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/sign"
@@ -18,10 +17,20 @@ const (
 	// MaxShelves is the most that one request names.
 	MaxShelves = 4096
 
+	// MaxKeepers is the most that a roster lists.
+	MaxKeepers = 4096
+	// MaxRecordBytes holds a keeper's record with every shelf that it may have, at 8 bytes each.
+	MaxRecordBytes = 1024 + store.MaxHeld*8
+	// DigestLineBytes is one keeper's line in a roster's digest: the start of its key, the low
+	// half of its record's version, and its silence in milliseconds.
+	DigestLineBytes = 8 + 4 + 4
+	// MaxDigestBytes is the digest of a full roster.
+	MaxDigestBytes = MaxKeepers * DigestLineBytes
+
 	tiny       = 1 << 10
 	headsBytes = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
 	pageLimit  = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
-	newsLimit  = PageBytes + 2*membership.MaxRecordBytes + membership.MaxDigestBytes + headsBytes + 64<<10
+	newsLimit  = PageBytes + 2*MaxRecordBytes + MaxDigestBytes + headsBytes + 64<<10
 	prompt     = 10 * time.Second
 	patient    = 40 * time.Second
 )
@@ -82,11 +91,18 @@ type Gossiping struct {
 // Gossiped is what the caller lacked.
 type Gossiped struct {
 	_           struct{} `cbor:",toarray"`
-	News        []membership.News
+	News        []News
 	Digest      []byte
 	Heads       catalogue.Heads
 	Checkpoints []catalogue.SignedCheckpoint
 	Observed    netip.AddrPort // the caller's address
+}
+
+// News is a record on its way from one roster to another.
+type News struct {
+	_       struct{} `cbor:",toarray"`
+	Record  []byte
+	Silence time.Duration
 }
 
 // Searching asks for the entries beyond From that have items which match.

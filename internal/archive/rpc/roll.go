@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 )
@@ -13,7 +12,7 @@ const MaxRolled = 32
 var Roll = Method[store.ID, Rolled]{20, tiny, MaxRolled*(34+36) + tiny, 16, prompt, 0}
 
 // Restate shows a keeper a record of its own. It answers with what it says now.
-var Restate = Method[[]byte, []byte]{22, membership.MaxRecordBytes + tiny, membership.MaxRecordBytes + tiny, 2, prompt, 0}
+var Restate = Method[[]byte, []byte]{22, MaxRecordBytes + tiny, MaxRecordBytes + tiny, 2, prompt, 0}
 
 // Rolled is a holder's own word on a shelf.
 type Rolled struct {
