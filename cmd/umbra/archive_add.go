@@ -80,7 +80,7 @@ func newArchiveAdd() *cobra.Command {
 				job.Receipt = cmp.Or(job.Receipt, filepath.Join(data, job.Telescope+".receipt"))
 				return archive.AddAtOrigin(cmd.Context(), data, job, emit)
 			}
-			authority, err := client.ReadAuthority(keyFile)
+			authority, err := client.ReadCredentials(keyFile)
 			if err != nil {
 				return err
 			}

@@ -89,7 +89,7 @@ func (p *picked) export(out string) (err error) {
 	for _, it := range p.items {
 		total += it.Size
 	}
-	leads, _ := p.Fetcher.Leads(p.cmd.Context(), p.items)
+	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	next, gaps := p.items[0].Seq, 0
 	gapUpTo := func(seq uint64) {
 		if seq > next {

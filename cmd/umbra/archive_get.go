@@ -58,7 +58,7 @@ func (p *picked) download(dir string, replace bool) error {
 	for _, it := range p.items {
 		total += it.Size
 	}
-	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Patience: client.Patience, Done: func(it catalogue.Item, name string, err error) {
+	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Timeout: client.DownloadTimeout, Done: func(it catalogue.Item, name string, err error) {
 		if p.cmd.Context().Err() == nil {
 			p.report("fetched", it, filepath.Join(dir, name), err)
 		}

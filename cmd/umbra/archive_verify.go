@@ -71,7 +71,7 @@ func (p *picked) verifyEach(check func(context.Context, catalogue.Item) error) e
 }
 
 func (p *picked) verifyArchive() error {
-	leads, _ := p.Fetcher.Leads(p.cmd.Context(), p.items)
+	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	if err := p.verifyEach(func(ctx context.Context, it catalogue.Item) error { return p.Fetcher.Copy(ctx, io.Discard, it, leads) }); err != nil {
 		return err
 	}

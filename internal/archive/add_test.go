@@ -213,7 +213,7 @@ func TestAStationFollowsTheOriginsNameToANewAddress(t *testing.T) {
 	address.Store(new(a.origin.addr.AddrPort()))
 
 	depositor := authority.Depositor(caller.Remote)
-	depositor.Pause, depositor.Patience = tick/3, patience/3
+	depositor.Pause, depositor.Timeout = tick/3, patience/3
 	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
 	must(t, client.Add(t.Context(), job, authority.Link, depositor, func(client.AddEvent) {}))
 	a.expectVersions("frame")
@@ -272,13 +272,13 @@ func TestAStationWaitsForABusyOriginBeyondItsPatience(t *testing.T) {
 	defer caller.Close()
 	depositor := authority.Depositor(caller.Remote)
 	register, refusals := depositor.Register, 0
-	depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.Registered, error) {
+	depositor.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
 		if refusals++; refusals <= 4 {
-			return rpc.Registered{}, rpc.ErrBusy
+			return rpc.RegisterReply{}, rpc.ErrBusy
 		}
 		return register(ctx, e)
 	}
-	depositor.Pause, depositor.Patience = tick/3, 0
+	depositor.Pause, depositor.Timeout = tick/3, 0
 	told := ""
 	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
 	must(t, client.Add(t.Context(), job, authority.Link, depositor, func(e client.AddEvent) { told += e.Error }))

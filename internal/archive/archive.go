@@ -26,8 +26,8 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -73,9 +73,9 @@ type Config struct {
 	Tick     time.Duration
 }
 
-func (c Config) node() (gossip.Config, error) {
+func (c Config) node() (membership.Config, error) {
 	if err := c.checkDir(); err != nil {
-		return gossip.Config{}, err
+		return membership.Config{}, err
 	}
 	var err error
 	dir := c.Disk
@@ -83,9 +83,9 @@ func (c Config) node() (gossip.Config, error) {
 		dir, err = disk.Make(filepath.Join(c.Dir, Folder))
 	}
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
-	return gossip.Config{
+	return membership.Config{
 		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh,
-		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, gossip.DefaultTick),
+		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, membership.DefaultTick),
 	}, err
 }
 
@@ -112,7 +112,7 @@ type Status struct {
 	Origin *OriginStatus  `json:"origin,omitempty"`
 }
 
-func (s *Status) fill(node *gossip.Node) {
+func (s *Status) fill(node *membership.Node) {
 	present, _ := node.View(nil)
 	totals := node.Catalogue.Totals()
 	s.Link = linkWithKeepers(node.ArchiveLink())
@@ -120,12 +120,12 @@ func (s *Status) fill(node *gossip.Node) {
 	s.PushedBytes = node.Endpoint.Pushed()
 }
 
-// pagePatience is how long a page waits to be sure of a list, before it shows it with a warning.
-const pagePatience = 3 * time.Second
+// pageTimeout is how long a page waits to be sure of a list, before it shows it with a warning.
+const pageTimeout = 3 * time.Second
 
-// browsing is the way into the archive for a peer that has a catalogue.
-func browsing(node *gossip.Node, local *store.Store) httpSource {
-	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Patience: pagePatience}}
+// ownSource is the way into the archive for a peer that has a catalogue.
+func ownSource(node *membership.Node, local *store.Store) httpSource {
+	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Timeout: pageTimeout}}
 	return httpSource{
 		Fetcher: &client.Fetcher{Endpoint: node.Endpoint, Index: index, Local: local},
 		Link:    func(context.Context) (invite.Link, error) { return node.ArchiveLink(), nil },
@@ -134,7 +134,7 @@ func browsing(node *gossip.Node, local *store.Store) httpSource {
 
 // ownIndex is a node's catalogue, with what others have that is too new to be in it.
 type ownIndex struct {
-	*gossip.Node
+	*membership.Node
 	remote *client.Remote
 }
 
@@ -143,7 +143,7 @@ func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(
 	for _, k := range present {
 		o.remote.Suggest(rpc.To(k))
 	}
-	return o.remote.SearchBeyond(ctx, client.Own{Searcher: o.Node, Standing: o.Standing(nil), Heads: o.Catalogue.Heads()}, filter, use)
+	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.SyncState(nil), Heads: o.Catalogue.Heads()}, filter, use)
 }
 
 // reopenPause is how long a disk that cannot be read is left alone.
@@ -151,7 +151,7 @@ const reopenPause = 5 * time.Second
 
 // open keeps trying, so that the stream goes on without the archive until its
 // disk is usable. It returns nil if ctx ends first.
-func open[Role any](ctx context.Context, cfg Config, try func(gossip.Config) (*Role, error)) *Role {
+func open[Role any](ctx context.Context, cfg Config, try func(membership.Config) (*Role, error)) *Role {
 	const code = "archive-disk"
 	for {
 		node, err := cfg.node()

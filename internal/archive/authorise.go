@@ -23,7 +23,7 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 	if err != nil {
 		return nil, err
 	}
-	authority, err := client.ParseAuthority(file)
+	authority, err := client.ParseCredentials(file)
 	if err != nil {
 		return nil, err
 	}

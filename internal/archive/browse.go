@@ -42,7 +42,7 @@ type httpSource struct {
 }
 
 type browser struct {
-	reach        func(context.Context) (httpSource, error)
+	source       func(context.Context) (httpSource, error)
 	files        listing
 	chunks       listing
 	availability availability
@@ -57,7 +57,7 @@ type failure struct {
 // browseHandler serves everything under /archive/. reach is called for each request,
 // so a peer that is never asked need set nothing up.
 func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler {
-	s := &browser{reach: reach}
+	s := &browser{source: reach}
 	s.availability.answers = map[store.ID]answer{}
 	s.files.filter.NoStream, s.chunks.filter.Telescope = true, catalogue.Stream
 	mux := http.NewServeMux()
@@ -66,7 +66,7 @@ func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler
 	} {
 		mux.HandleFunc("GET /archive/"+pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
-			archive, err := s.reach(r.Context())
+			archive, err := s.source(r.Context())
 			if err == nil {
 				err = serve(w, r, archive)
 			}

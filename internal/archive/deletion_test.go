@@ -11,14 +11,14 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 )
 
 // evictionTime is twice as long as a keeper waits before it evicts an upload.
-const evictionTime = 2 * gossip.SettleTicks * tick
+const evictionTime = 2 * membership.SettleTicks * tick
 
 // twoShelves is a station that adds one file of two shelves, step by step.
 // Keepers 0 to 2 get the first shelf, and keepers 3 to 5 the second.
@@ -27,7 +27,7 @@ type twoShelves struct {
 	depositor *client.Depositor
 	content   []byte
 	entry     catalogue.Entry
-	loads     []*client.Batch
+	loads     []*client.PendingShelf
 	secondID  store.ID
 	second    []*host
 }
@@ -38,7 +38,7 @@ type onlyKeepers struct {
 	hosts []*host
 }
 
-func (x onlyKeepers) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+func (x onlyKeepers) Locate(ctx context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := x.Index.Locate(ctx, ids, sample)
 	return placement.Only(present, func(k *placement.Keeper) bool {
 		return slices.ContainsFunc(x.hosts, func(h *host) bool { return identity.KeyOf(h.cfg.Key) == k.Key })
@@ -55,7 +55,7 @@ func placeTwoShelves(s *swarm) *twoShelves {
 	u.depositor.Pause = tick / 3
 	u.entry = catalogue.Entry{Telescope: a.Telescope, Files: []catalogue.File{{Name: "night/frame.fits", Size: 2 * size, Time: 1e18, Hash: sha256.Sum256(u.content)}}}
 	for i, data := range slices.Collect(slices.Chunk(u.content, size)) {
-		load := &client.Batch{Manifest: store.Describe(data), Read: client.BytesSource(data)}
+		load := &client.PendingShelf{Manifest: store.Describe(data), Read: client.BytesSource(data)}
 		confined := a.Depositor(caller.Remote)
 		confined.Pause, confined.Index = tick/3, onlyKeepers{confined.Index, s.keepers[3*i:][:3]}
 		must(s.t, confined.Place(s.t.Context(), load))
@@ -178,7 +178,7 @@ func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
 		h.cfg.Link = n.linkTo(keepers[:]...)
 		h.start()
 	}
-	time.Sleep(gossip.SettleTicks * tick)
+	time.Sleep(membership.SettleTicks * tick)
 	n.fall()
 	leaving := []*host{keepers[store.Even], keepers[store.Parity]}
 	for _, h := range leaving {
@@ -190,8 +190,8 @@ func TestHalvesAreHandedOverWhileTheWholeCopiesSleep(t *testing.T) {
 	}
 
 	n.link = n.linkTo(keepers[:]...)
-	steady := n.addSteady(store.MinBytes)
-	sleeper := n.addKeeper(func(h *host) { h.cfg.KeepBytes = store.MinBytes })
+	steady := n.addSteady(store.MinHalvedBytes)
+	sleeper := n.addKeeper(func(h *host) { h.cfg.KeepBytes = store.MinHalvedBytes })
 	n.awaitRetired(leaving...)
 	keepers[store.Odd].stop()
 	n.awaitFetch(n.linkTo(steady, sleeper))
@@ -205,7 +205,7 @@ func TestADamagedHalfStaysUntilItCanBeMended(t *testing.T) {
 	damaged, id := keepers[store.Parity], n.halfID(store.Parity)
 	flip(t, damaged.shelfFile(id), 3*store.PieceBytes)
 	n.await("it finds the damage", func() bool { return damaged.peer.Status().Keeper.Damaged > 0 })
-	time.Sleep(gossip.SettleTicks * tick)
+	time.Sleep(membership.SettleTicks * tick)
 	if len(n.holding(id, nil)) != 1 {
 		t.Fatal("the half's sound pieces were deleted")
 	}
@@ -217,7 +217,7 @@ func TestTheOnlySoundCopyStaysUntilTheOthersAreMended(t *testing.T) {
 	s := newSwarm(t, 4)
 	id, content := s.addFrame(64 * store.PieceBytes)
 	s.awaitCopies(id, content, 4)
-	time.Sleep(gossip.SettleTicks * tick) // so that all know who has a copy, and none offers one again
+	time.Sleep(membership.SettleTicks * tick) // so that all know who has a copy, and none offers one again
 	for _, h := range s.keepers[:3] {
 		h.stop() // a restart puts off its next reading of the disk
 		flip(t, h.shelfFile(id), 1+5*store.PieceBytes)

@@ -107,7 +107,7 @@ func TestAStationThatCannotBeRecordedIsAuthorisedAllTheSame(t *testing.T) {
 	if !errors.Is(err, archive.ErrUnrecorded) {
 		t.Fatalf("the error is %v", err)
 	}
-	a, err := client.ParseAuthority(file)
+	a, err := client.ParseCredentials(file)
 	must(t, err)
 	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
 	must(t, s.addAs(t.Context(), a, job, func(client.AddEvent) {}))

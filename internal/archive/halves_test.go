@@ -31,12 +31,12 @@ const nightItem = "east/night/frame.fits"
 
 func newNight(t *testing.T) *night {
 	// An odd number of pieces, the last of them short.
-	n := &night{swarm: newSwarm(t, placement.FileCopies), content: noise(store.MinBytes + 1000)}
+	n := &night{swarm: newSwarm(t, placement.FileCopies), content: noise(store.MinHalvedBytes + 1000)}
 	n.id, n.sleepers = store.Describe(n.content).ID(), slices.Clone(n.keepers)
 	n.add(map[string][]byte{"frame.fits": n.content})
 	n.awaitCopies(n.id, n.content, placement.FileCopies)
-	for range store.Kinds {
-		n.addSteady(store.MinBytes)
+	for range store.HalfKinds {
+		n.addSteady(store.MinHalvedBytes)
 	}
 	n.awaitHalves()
 	n.origin.stop()
@@ -63,7 +63,7 @@ func (n *night) cut(kind store.HalfKind) []byte {
 func (n *night) halfID(kind store.HalfKind) store.ID { return store.Describe(n.cut(kind)).ID() }
 
 // awaitHalves returns, by kind, the one running keeper whose disk has that half.
-func (n *night) awaitHalves() (keepers [store.Kinds]*host) {
+func (n *night) awaitHalves() (keepers [store.HalfKinds]*host) {
 	n.t.Helper()
 	ids := []store.ID{n.halfID(store.Even), n.halfID(store.Odd), n.halfID(store.Parity)}
 	n.await("each half is kept once", func() bool {
@@ -99,7 +99,7 @@ func (n *night) awaitFetch(link invite.Link) {
 // hoursLater is an index that has not heard from anybody for an hour.
 type hoursLater struct{ client.Index }
 
-func (x hoursLater) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+func (x hoursLater) Locate(ctx context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := x.Index.Locate(ctx, ids, sample)
 	for _, k := range slices.Concat(holders...) {
 		k.Silence += time.Hour
@@ -176,7 +176,7 @@ func TestHalvesReplaceEachOtherAndThenTheHolders(t *testing.T) {
 	n.fall()
 	n.link = n.linkTo(keepers[:]...)
 	must(t, os.Remove(keepers[store.Odd].shelfFile(n.halfID(store.Odd))))
-	n.addSteady(store.MinBytes)
+	n.addSteady(store.MinHalvedBytes)
 	n.awaitHalves()
 
 	// Once a keeper of a half has the room, the file is made whole, and spreads again.
@@ -190,17 +190,17 @@ func TestHalvesReplaceEachOtherAndThenTheHolders(t *testing.T) {
 }
 
 func TestACrowdedSteadyKeeperGivesWayToHalves(t *testing.T) {
-	n := &night{swarm: newSwarm(t, placement.Quorum-1), content: noise(store.MinBytes)}
+	n := &night{swarm: newSwarm(t, placement.Quorum-1), content: noise(store.MinHalvedBytes)}
 	n.id = store.Describe(n.content).ID()
-	crowded := n.addSteady(store.MinBytes * 9 / 8)
+	crowded := n.addSteady(store.MinHalvedBytes * 9 / 8)
 	n.awaitKeepers(placement.Quorum)
 	n.add(map[string][]byte{"frame.fits": n.content})
 	for range placement.FileCopies - placement.Quorum {
 		n.addKeeper(nil)
 	}
 	n.awaitCopies(n.id, n.content, placement.FileCopies)
-	for range store.Kinds {
-		n.addSteady(store.MinBytes)
+	for range store.HalfKinds {
+		n.addSteady(store.MinHalvedBytes)
 	}
 	n.awaitHalves()
 	n.await("the crowded keeper has shed", func() bool { return !slices.Contains(n.holding(n.id, n.content), crowded) })

@@ -19,8 +19,8 @@ import (
 // veteran gives a keeper a month of service, so that its absence is waited out for 36 hours.
 func veteran(h *host) {
 	broadcast := identity.Key(h.cfg.Link.Key)
-	saved := membership.New(broadcast, func(netip.AddrPort) bool { return true })
-	saved.Add(0, membership.Sign(h.cfg.Key, broadcast, 1, placement.Keeper{Tenure: 30 * 24 * time.Hour}, nil), 0)
+	saved := membership.NewRoster(broadcast, func(netip.AddrPort) bool { return true })
+	saved.Add(0, membership.SignRecord(h.cfg.Key, broadcast, 1, placement.Keeper{Tenure: 30 * 24 * time.Hour}, nil), 0)
 	folder := filepath.Join(h.cfg.Dir, archive.Folder)
 	must(h.swarm.t, os.MkdirAll(folder, 0o700))
 	must(h.swarm.t, os.WriteFile(filepath.Join(folder, "roster"), saved.Save(0, time.Now()), 0o600))
@@ -124,8 +124,8 @@ func TestRotInTheCatalogueCostsNoCopy(t *testing.T) {
 // claims counts the keepers whose own records, as the first keeper has them on disk, show a shelf.
 func (s *swarm) claims(id store.ID) int {
 	data, _ := os.ReadFile(filepath.Join(s.keepers[0].cfg.Dir, archive.Folder, "roster"))
-	saved := membership.New(identity.Key(s.link.Key), func(netip.AddrPort) bool { return true })
+	saved := membership.NewRoster(identity.Key(s.link.Key), func(netip.AddrPort) bool { return true })
 	saved.Load(0, time.Now(), data)
-	_, holders := saved.View(0, []store.Short{id.Short()})
+	_, holders := saved.View(0, []store.ShortID{id.Short()})
 	return len(holders[0])
 }

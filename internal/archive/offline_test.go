@@ -18,10 +18,10 @@ func TestAStationThatReachesNobodyDoesNotBlameTheKeepers(t *testing.T) {
 	must(t, err)
 	defer caller.Close()
 	depositor := a.Depositor(caller.Remote)
-	depositor.Patience = 0
+	depositor.Timeout = 0
 	place := func() error {
 		data := noise(1000)
-		return depositor.Place(t.Context(), &client.Batch{Manifest: store.Describe(data), Read: client.BytesSource(data)})
+		return depositor.Place(t.Context(), &client.PendingShelf{Manifest: store.Describe(data), Read: client.BytesSource(data)})
 	}
 	s.await("a shelf is placed", func() bool { return place() == nil })
 

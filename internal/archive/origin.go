@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
@@ -90,14 +90,14 @@ func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 // Run works until ctx ends.
 func (o *Origin) Run(ctx context.Context) error {
 	defer o.feed.Close()
-	r := open(ctx, o.cfg, func(node gossip.Config) (*registrar.Registrar, error) {
+	r := open(ctx, o.cfg, func(node membership.Config) (*registrar.Registrar, error) {
 		return registrar.Open(ctx, node, o.feed, o.announce)
 	})
 	if r == nil {
 		return nil
 	}
-	return r.Run(ctx, func(ctx context.Context) { o.serveDesk(ctx, r) }, func(ctx context.Context) {
-		o.own.Store(new(browsing(r.Node, nil)))
+	return r.Run(ctx, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) {
+		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
 			o.warn(o.Status())
 		}

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/health"
 	"umbra/internal/base/wait"
@@ -45,7 +45,7 @@ func NewPeer(cfg Config) *Peer {
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	p := &Peer{cfg: cfg, pledged: make(chan struct{}), retired: make(chan struct{})}
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
-	p.handler = browseHandler(p.reach)
+	p.handler = browseHandler(p.source)
 	p.pledge.Conduct = &p.conduct
 	p.SetKeep(cfg.KeepBytes)
 	return p
@@ -97,7 +97,7 @@ func (p *Peer) Run(ctx context.Context) error {
 
 // keep waits for the data folder, and runs a keeper until ctx ends or the folder's drive goes away.
 func (p *Peer) keep(ctx context.Context, retire func()) error {
-	k := open(ctx, p.cfg, func(node gossip.Config) (*keeper.Keeper, error) {
+	k := open(ctx, p.cfg, func(node membership.Config) (*keeper.Keeper, error) {
 		return keeper.Open(ctx, keeper.Config{Config: node, Pledge: &p.pledge, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn()})
 	})
 	if k == nil {
@@ -107,7 +107,7 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	return k.Run(ctx, func(ctx context.Context) {
-		p.own.Store(new(browsing(k.Node, k.Store())))
+		p.own.Store(new(ownSource(k.Node, k.Store())))
 		p.keeper.Store(k)
 		for wait.For(ctx, k.Tick/3) {
 			if p.cfg.checkDir() != nil {
@@ -172,9 +172,9 @@ func (p *Peer) warn(s keeper.Status) {
 	})
 }
 
-// reach gives a keeper's own index, or else a client on the shared socket. A new
+// source gives a keeper's own index, or else a client on the shared socket. A new
 // keeper's index is empty, so the client serves until the keeper has met another.
-func (p *Peer) reach(ctx context.Context) (httpSource, error) {
+func (p *Peer) source(ctx context.Context) (httpSource, error) {
 	if k := p.keeper.Load(); k != nil && (k.Synced() || k.Catalogue.Totals().Items > 0) {
 		return *p.own.Load(), nil
 	}
@@ -194,7 +194,7 @@ func (p *Peer) reach(ctx context.Context) (httpSource, error) {
 			return httpSource{}, err
 		}
 		p.client = client
-		p.client.Patience = pagePatience
+		p.client.Timeout = pageTimeout
 	}
 	return httpSource{Fetcher: p.client.Fetcher, Link: p.notingKeepers(p.client.Link)}, nil
 }

@@ -32,7 +32,7 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 	defer caller.Close()
 	refusals := []error{s.registerAs(east), s.addOneAs(east)}
 	for _, h := range s.keepers {
-		_, err := rpc.Begin.Call(t.Context(), caller.Endpoint, rpc.Contact{Addr: h.addr.AddrPort()}, rpc.Beginning{Manifest: store.Describe(noise(1)), Grant: east.Grant})
+		_, err := rpc.Begin.Call(t.Context(), caller.Endpoint, rpc.Contact{Addr: h.addr.AddrPort()}, rpc.BeginRequest{Manifest: store.Describe(noise(1)), Grant: east.Grant})
 		refusals = append(refusals, err)
 	}
 	for i, err := range refusals {
@@ -43,7 +43,7 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 
 	file, err := client.Authorise(s.origin.cfg.Key, s.link, "east 2")
 	must(t, err)
-	successor, err := client.ParseAuthority(file)
+	successor, err := client.ParseCredentials(file)
 	must(t, err)
 	must(t, s.addOneAs(successor))
 	s.expect(s.link, frame, content)
@@ -54,7 +54,7 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 }
 
 // registerAs goes straight to the origin, past any keeper's refusal.
-func (s *swarm) registerAs(a client.Authority) error {
+func (s *swarm) registerAs(a client.Credentials) error {
 	client, err := archive.Dial(s.t.Context(), s.link, a.Key, "")
 	must(s.t, err)
 	defer client.Close()
@@ -62,7 +62,7 @@ func (s *swarm) registerAs(a client.Authority) error {
 	return err
 }
 
-func (s *swarm) addOneAs(a client.Authority) error {
+func (s *swarm) addOneAs(a client.Credentials) error {
 	job := client.AddJob{Paths: []string{frames(s.t, map[string][]byte{"more": noise(10)})}, Receipt: s.t.TempDir() + "/receipt"}
 	return s.addAs(s.t.Context(), a, job, func(client.AddEvent) {})
 }
@@ -75,7 +75,7 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			// As release 09c4f6f made them: with no record on the origin's disk.
 			file, err := client.Authorise(s.origin.cfg.Key, s.link, "west")
 			must(t, err)
-			west, err := client.ParseAuthority(file)
+			west, err := client.ParseCredentials(file)
 			must(t, err)
 			must(t, s.addOneAs(west))
 			for range 3 {
@@ -109,7 +109,7 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			// The remedy works at once.
 			file, err = archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "north")
 			must(t, err)
-			north, err := client.ParseAuthority(file)
+			north, err := client.ParseCredentials(file)
 			must(t, err)
 			must(t, s.addOneAs(north))
 

@@ -192,7 +192,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 	genuine := s.authority()
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	entry := catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{Size: 1}}, Files: []catalogue.File{{Name: "x", Size: 1}}}
-	for name, a := range map[string]client.Authority{
+	for name, a := range map[string]client.Credentials{
 		"none":        {Key: stranger},
 		"another's":   {Key: stranger, Grant: genuine.Grant},
 		"self-signed": {Key: stranger, Grant: catalogue.NewGrant(stranger, identity.KeyOf(stranger), "east")},
@@ -201,7 +201,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 		must(t, err)
 		defer client.Close()
 		keeper := rpc.Contact{Addr: s.keepers[0].addr.AddrPort()}
-		_, begin := rpc.Begin.Call(t.Context(), client.Endpoint, keeper, rpc.Beginning{Manifest: store.Describe([]byte("x")), Grant: a.Grant})
+		_, begin := rpc.Begin.Call(t.Context(), client.Endpoint, keeper, rpc.BeginRequest{Manifest: store.Describe([]byte("x")), Grant: a.Grant})
 		_, keep := rpc.KeepChunk.Call(t.Context(), client.Endpoint, keeper, rpc.ChunkRef{})
 		_, register := a.Depositor(client.Remote).Register(t.Context(), &entry)
 		for _, err := range []error{begin, keep, register} {
@@ -210,7 +210,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 			}
 		}
 		forged := catalogue.Sign(stranger, catalogue.Position{Run: 1}, &entry)
-		if count, err := rpc.Lodge.Call(t.Context(), client.Endpoint, keeper, rpc.Lodging{Run: 1, Entries: []catalogue.Signed{forged}}); err == nil || count > 0 {
+		if count, err := rpc.Replicate.Call(t.Context(), client.Endpoint, keeper, rpc.ReplicateRequest{Run: 1, Entries: []catalogue.Signed{forged}}); err == nil || count > 0 {
 			t.Errorf("a keeper took a forged entry")
 		}
 	}

@@ -253,15 +253,15 @@ func frames(t testing.TB, files map[string][]byte) string {
 	return dir
 }
 
-func (s *swarm) authority() client.Authority {
+func (s *swarm) authority() client.Credentials {
 	file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "east")
 	must(s.t, err)
-	a, err := client.ParseAuthority(file)
+	a, err := client.ParseCredentials(file)
 	must(s.t, err)
 	return a
 }
 
-func (s *swarm) addAs(ctx context.Context, a client.Authority, job client.AddJob, emit func(client.AddEvent)) error {
+func (s *swarm) addAs(ctx context.Context, a client.Credentials, job client.AddJob, emit func(client.AddEvent)) error {
 	caller, err := archive.Dial(ctx, a.Link, a.Key, "")
 	if err != nil {
 		return err

@@ -48,10 +48,10 @@ func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) 
 	defer client.Close()
 	offer := func(size int64) error {
 		to := rpc.Contact{Key: identity.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
-		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.Beginning{Manifest: store.Describe(noise(int(size)))})
+		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.BeginRequest{Manifest: store.Describe(noise(int(size)))})
 		return err
 	}
-	if err := offer(store.HalfSize(store.MinBytes)); !errors.Is(err, rpc.ErrRefused) {
+	if err := offer(store.HalfSize(store.MinHalvedBytes)); !errors.Is(err, rpc.ErrRefused) {
 		t.Fatalf("a shelf that could pass for a half was answered with %v", err)
 	}
 	must(t, offer(pledge/16))

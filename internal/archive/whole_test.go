@@ -35,7 +35,7 @@ func (s *swarm) listCovered(link invite.Link, wanted ...string) ([]catalogue.Ite
 	caller, err := archive.Dial(s.t.Context(), link, nil, "")
 	must(s.t, err)
 	defer caller.Close()
-	caller.Patience = tick
+	caller.Timeout = tick
 	return client.ListCovered(s.t.Context(), caller, catalogue.Filter{Wanted: wanted})
 }
 

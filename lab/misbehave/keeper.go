@@ -35,7 +35,7 @@ func (m *Keeper) Claims(store *store.Store) []store.ID {
 	return slices.AppendSeq(store.Held(), maps.Keys(m.thrownAway))
 }
 
-func (m *Keeper) Vouches(store *store.Store, id store.ID) bool {
+func (m *Keeper) Confirms(store *store.Store, id store.ID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.thrownAway[id] || store.Has(id)

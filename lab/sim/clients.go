@@ -82,7 +82,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 	}
 	if id != check.OriginHost {
 		s.onNewClient(id, func(a *archivist, key ed25519.PrivateKey) {
-			authority := client.Authority{Grant: catalogue.NewGrant(s.key, identity.KeyOf(key), job.Telescope)}
+			authority := client.Credentials{Grant: catalogue.NewGrant(s.key, identity.KeyOf(key), job.Telescope)}
 			fail(a.dial(a.ctx, s.link, key, func(client *archive.Client) error { return c.add(a, job, authority.Depositor(client.Remote)) }))
 		})
 		return
@@ -94,7 +94,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 			return
 		}
 		a := p.archivist
-		a.tasks.Go(func() { fail(c.add(a, job, a.registrar.Depositor(client.StationPatience))) })
+		a.tasks.Go(func() { fail(c.add(a, job, a.registrar.Depositor(client.StationTimeout))) })
 		a.plan()
 	})
 }
@@ -197,6 +197,6 @@ func get(ctx context.Context, caller *archive.Client, names []string, out string
 		return err
 	}
 	defer root.Close()
-	(&client.Download{Fetcher: caller.Fetcher, Root: root, Patience: client.Patience, Done: done}).Run(ctx, catalogue.Order(items))
+	(&client.Download{Fetcher: caller.Fetcher, Root: root, Timeout: client.DownloadTimeout, Done: done}).Run(ctx, catalogue.Order(items))
 	return doubt
 }

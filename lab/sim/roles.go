@@ -12,8 +12,8 @@ import (
 	"time"
 
 	live "umbra/internal/app/peer"
-	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
@@ -63,7 +63,7 @@ func (p *process) startArchive(spec director.Process, origin netip.AddrPort) {
 	}
 	a := h.newArchivist(s.seed(seedArchivist, int(p.id)), origin)
 	p.archivist, a.process, a.mount = a, p, p.disk.archive.Mount()
-	cfg := gossip.Config{FS: a.mount, Key: s.key, Link: s.link, Fresh: p.id == 0, Tick: gossip.DefaultTick, Log: p.logger()}
+	cfg := membership.Config{FS: a.mount, Key: s.key, Link: s.link, Fresh: p.id == 0, Tick: membership.DefaultTick, Log: p.logger()}
 	binary.BigEndian.PutUint64(cfg.Machine[:], s.seed64(seedMachine, int(h.id)))
 	if !spec.IsOrigin() {
 		cfg.Key = s.keeperKey(p.identity)
@@ -83,7 +83,7 @@ func must(err error) {
 	}
 }
 
-func (a *archivist) startKeeper(cfg gossip.Config, spec director.Process) {
+func (a *archivist) startKeeper(cfg membership.Config, spec director.Process) {
 	pledge := &keeper.Pledge{Conduct: &a.conduct, Env: task.Of(a.ctx)}
 	a.pledge, a.chunk = pledge, pledge.Chunk
 	if d := a.process.disk; d.quota == 0 {
@@ -114,7 +114,7 @@ func (a *archivist) applyPledge() {
 
 // startRegistrar also tells the checker what the origin calls archived, and the
 // director the newest archive link. No other host writes either.
-func (a *archivist) startRegistrar(cfg gossip.Config) {
+func (a *archivist) startRegistrar(cfg membership.Config) {
 	feed := registrar.NewFeed()
 	a.chunk, a.unshown = feed.Chunk, feed.Unshown
 	a.main(func() {

@@ -50,7 +50,7 @@ type Catalogue struct {
 	mu    sync.Mutex // guards what follows; never held across I/O
 	// ends holds for each run where every entry begins, and where the last ends.
 	ends    map[uint64][]int64
-	shelves map[store.Short]listed
+	shelves map[store.ShortID]listed
 	totals  Totals
 	revoked map[string]bool // telescopes, in lower case
 	had     Heads           // the most that was here before any damage
@@ -77,7 +77,7 @@ func (c *Catalogue) load() error {
 	if err != nil {
 		return err
 	}
-	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.Short]listed{}, revoked: map[string]bool{}}
+	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, revoked: map[string]bool{}}
 	found := map[uint64]int64{}
 	for _, name := range names {
 		var run uint64
@@ -155,8 +155,8 @@ func (c *Catalogue) Heads() Heads {
 	return heads
 }
 
-// Cut reports whether damage has cost entries that no peer has supplied again.
-func (c *Catalogue) Cut() bool {
+// LostEntries reports whether damage has cost entries that no peer has supplied again.
+func (c *Catalogue) LostEntries() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for run, count := range c.had {
@@ -175,7 +175,7 @@ func (c *Catalogue) Totals() Totals {
 }
 
 // Lists reports whether some entry has the shelf, and whether it is a chunk.
-func (c *Catalogue) Lists(id store.Short) (known, stream bool) {
+func (c *Catalogue) Lists(id store.ShortID) (known, stream bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l, known := c.shelves[id]
@@ -183,7 +183,7 @@ func (c *Catalogue) Lists(id store.Short) (known, stream bool) {
 }
 
 // Shelves lists every shelf, in no order.
-func (c *Catalogue) Shelves() []store.Short {
+func (c *Catalogue) Shelves() []store.ShortID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.shelves))
@@ -318,7 +318,7 @@ func (c *Catalogue) ListsChunk(id store.ID, name string) bool {
 }
 
 // FindShort is Find for a shelf that is known only by the start of its name.
-func (c *Catalogue) FindShort(id store.Short) (signed Signed, entry *Entry) {
+func (c *Catalogue) FindShort(id store.ShortID) (signed Signed, entry *Entry) {
 	c.mu.Lock()
 	l, known := c.shelves[id]
 	c.mu.Unlock()

@@ -27,22 +27,22 @@ const (
 
 // Depositor is safe for concurrent use.
 type Depositor struct {
-	Spreader *Uploader
+	Uploader *Uploader
 	Index    Index
 	// Suggest, if set, gives Index more keepers to ask.
 	Suggest func(...rpc.Contact)
 	// Register asks the origin to collect acks and sign.
-	Register func(context.Context, *catalogue.Entry) (rpc.Registered, error)
+	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
 	// Pause is the wait between tries. A step fails after Patience without progress.
-	Pause, Patience time.Duration
+	Pause, Timeout time.Duration
 
 	mu      sync.Mutex
 	sample  []*placement.Keeper
 	sampled time.Time
 }
 
-// Batch is one shelf on its way in.
-type Batch struct {
+// PendingShelf is one shelf on its way in.
+type PendingShelf struct {
 	Manifest store.Manifest
 	Read     PieceSource
 	// Prefer are keepers that may have part of it from an earlier try.
@@ -56,7 +56,7 @@ type Batch struct {
 	refused []*placement.Keeper // whose acks the origin did not count
 }
 
-func (l *Batch) wait(reason error) {
+func (l *PendingShelf) wait(reason error) {
 	if l.Waiting != nil {
 		l.Waiting(reason)
 	}
@@ -88,7 +88,7 @@ func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sampl
 		count, d.sampled = candidates, task.Now(ctx)
 	}
 	d.mu.Unlock()
-	present, holders, err := d.Index.Locate(ctx, []store.Short{id.Short()}, count)
+	present, holders, err := d.Index.Locate(ctx, []store.ShortID{id.Short()}, count)
 	if err != nil {
 		return sample, nil, err
 	}
@@ -107,19 +107,19 @@ func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sampl
 
 // Place makes the shelf durable on a quorum of hosts. The keepers themselves
 // make the further copies, once its entry exists.
-func (d *Depositor) Place(ctx context.Context, l *Batch) error {
-	deadline := task.Now(ctx).Add(d.Patience)
+func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
+	deadline := task.Now(ctx).Add(d.Timeout)
 	for try := 0; ; try++ {
 		sample, claimants, lookup := d.keepers(ctx, l.Manifest.ID(), try > 0)
 		var last error
-		added, err := d.Spreader.Run(ctx, Upload{
+		added, err := d.Uploader.Run(ctx, Upload{
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
 			Want: placement.Quorum - len(l.holders), Seeds: l.holders,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
 			Dropped: func(_ *placement.Keeper, err error) { last = err },
 		})
 		if l.holders = append(l.holders, added...); len(added) > 0 {
-			deadline = task.Now(ctx).Add(d.Patience)
+			deadline = task.Now(ctx).Add(d.Timeout)
 		}
 		if !errors.Is(err, ErrTooFew) {
 			return err
@@ -146,11 +146,11 @@ func (d *Depositor) Place(ctx context.Context, l *Batch) error {
 // Commit has the origin archive placed shelves, and replaces each holder
 // whose ack it does not count. entry needs only its telescope and its files,
 // and in Added the number of any earlier version that it must follow.
-func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*Batch) (rpc.Registered, error) {
-	deadline := task.Now(ctx).Add(d.Patience)
+func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending []*PendingShelf) (rpc.RegisterReply, error) {
+	deadline := task.Now(ctx).Add(d.Timeout)
 	for try := 0; ; try++ {
 		entry.Shelves = nil
-		for _, l := range loads {
+		for _, l := range pending {
 			s := catalogue.Shelf{ID: l.Manifest.ID(), Size: l.Manifest.Size()}
 			for _, k := range l.holders {
 				s.Holders = append(s.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
@@ -161,20 +161,20 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*
 		switch {
 		case err == nil && reply.Entry != nil, IsFinal(err), ctx.Err() != nil:
 			return reply, errors.Join(err, ctx.Err())
-		case err == nil && len(reply.Holders) == len(loads):
-			if err := d.replace(ctx, loads, reply.Holders); err != nil {
+		case err == nil && len(reply.Holders) == len(pending):
+			if err := d.replace(ctx, pending, reply.Holders); err != nil {
 				return reply, err
 			}
 			err = errors.New("the origin cannot get acks from three hosts")
 		case errors.Is(err, rpc.ErrBusy):
-			deadline, try = task.Now(ctx).Add(d.Patience), 1 // waiting for a turn is no failure
-			loads[0].wait(errors.New("the origin is busy with other clients"))
+			deadline, try = task.Now(ctx).Add(d.Timeout), 1 // waiting for a turn is no failure
+			pending[0].wait(errors.New("the origin is busy with other clients"))
 		default:
 			silent := errors.Is(err, rpc.ErrUnreachable)
 			if err = fmt.Errorf("the origin is needed to add files: %w", err); silent {
 				err = d.unlessOffline(ctx, err)
 			}
-			loads[0].wait(err)
+			pending[0].wait(err)
 		}
 		if try >= placement.Quorum && task.Now(ctx).After(deadline) || try > 0 && !task.Sleep(ctx, d.Pause) {
 			return reply, errors.Join(err, ctx.Err())
@@ -182,15 +182,15 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, loads []*
 	}
 }
 
-func (d *Depositor) replace(ctx context.Context, loads []*Batch, counted [][]catalogue.Holder) error {
+func (d *Depositor) replace(ctx context.Context, pending []*PendingShelf, counted [][]catalogue.Holder) error {
 	group, ctx := task.WithGroup(ctx)
 	group.SetLimit(maxReplacing)
-	for i, l := range loads {
+	for i, l := range pending {
 		l.holders = slices.DeleteFunc(l.holders, func(k *placement.Keeper) bool {
 			if slices.ContainsFunc(counted[i], func(h catalogue.Holder) bool { return h.Key == k.Key }) {
 				return false
 			}
-			d.Spreader.Bench(k)
+			d.Uploader.BackOff(k)
 			l.refused = append(l.refused, k)
 			return true
 		})

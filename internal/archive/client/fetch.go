@@ -29,7 +29,7 @@ type Index interface {
 	Searcher
 	// Locate returns about so many keepers that are present, and for each of
 	// the sorted shelves those that claim it, the likeliest first.
-	Locate(ctx context.Context, ids []store.Short, sample int) (present []*placement.Keeper, holders [][]*placement.Keeper, err error)
+	Locate(ctx context.Context, ids []store.ShortID, sample int) (present []*placement.Keeper, holders [][]*placement.Keeper, err error)
 }
 
 // Fetcher is safe for concurrent use.
@@ -43,7 +43,7 @@ type Fetcher struct {
 	Background bool
 
 	pace  atomic.Int64 // how long a piece has been taking, in nanoseconds
-	ahead allowance
+	ahead readAheadPool
 }
 
 // List returns the items that match, in order.
@@ -59,12 +59,12 @@ func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) (
 	return catalogue.Order(all), coverage, err
 }
 
-// Leads is for each shelf the keepers that claim it.
-type Leads map[store.Short][]*placement.Keeper
+// Locations is for each shelf the keepers that claim it.
+type Locations map[store.ShortID][]*placement.Keeper
 
-// Leads locates all the shelves of some items at once.
-func (f *Fetcher) Leads(ctx context.Context, items []catalogue.Item) (Leads, error) {
-	var ids []store.Short
+// Locations locates all the shelves of some items at once.
+func (f *Fetcher) Locations(ctx context.Context, items []catalogue.Item) (Locations, error) {
+	var ids []store.ShortID
 	for _, it := range items {
 		for _, s := range it.Entry.Shelves {
 			ids = append(ids, s.ID.Short())
@@ -73,15 +73,15 @@ func (f *Fetcher) Leads(ctx context.Context, items []catalogue.Item) (Leads, err
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	_, holders, err := f.Index.Locate(ctx, ids, 0)
-	leads := Leads{}
+	locations := Locations{}
 	for i := range holders {
-		leads[ids[i]] = holders[i]
+		locations[ids[i]] = holders[i]
 	}
-	return leads, err
+	return locations, err
 }
 
 // contacts adds a shelf's first holders, whose records may not have spread yet.
-func (l Leads) contacts(s catalogue.Shelf) (contacts []rpc.Contact) {
+func (l Locations) contacts(s catalogue.Shelf) (contacts []rpc.Contact) {
 	for _, k := range l[s.ID.Short()] {
 		contacts = append(contacts, rpc.To(k))
 	}
@@ -99,28 +99,28 @@ var ErrUnavailable = errors.New("all its holders are down or have lost it")
 // Source is one shelf and what is known of its holders. It is for one goroutine.
 type Source struct {
 	// again, if set, is asked before the shelf is given up. It waits for a while.
-	again func(context.Context) bool
+	retry func(context.Context) bool
 
 	fetcher  *Fetcher
 	shelf    catalogue.Shelf
 	holders  []*holder
 	manifest store.Manifest
 
-	halves [store.Kinds]*Source // looked for only if the holders sleep or have failed
+	halves [store.HalfKinds]*Source // looked for only if the holders sleep or have failed
 	isHalf bool
 }
 
 // Source sends nothing yet. leads may be nil.
-func (f *Fetcher) Source(s catalogue.Shelf, leads Leads) *Source {
+func (f *Fetcher) Source(s catalogue.Shelf, locations Locations) *Source {
 	source := &Source{fetcher: f, shelf: s}
-	if leads != nil && !source.asleep(leads) {
-		source.consider(leads)
+	if locations != nil && !source.asleep(locations) {
+		source.addHolders(locations)
 	}
 	return source
 }
 
-func (s *Source) consider(leads Leads) {
-	s.holders = append(s.holders, s.unknown(leads.contacts(s.shelf))...)
+func (s *Source) addHolders(locations Locations) {
+	s.holders = append(s.holders, s.unknown(locations.contacts(s.shelf))...)
 }
 
 // unknown returns a holder for each contact that is new, while there are under maxHolders.
@@ -150,7 +150,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 	const tries = 3
 	for try := 0; len(pieces) > 0 || s.manifest == nil; try++ {
 		if try == tries {
-			if s.again == nil || !s.again(ctx) {
+			if s.retry == nil || !s.retry(ctx) {
 				return s.unavailable()
 			}
 			try = 1
@@ -174,24 +174,24 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 
 // ask finds out who holds the shelf and, if they sleep or have failed, who has its halves.
 func (s *Source) ask(ctx context.Context, try int) {
-	leads := s.locate(ctx)
-	s.consider(leads)
+	locations := s.locate(ctx)
+	s.addHolders(locations)
 	for _, h := range s.holders {
-		h.forgive(try == 1)
+		h.resetFailures(try == 1)
 	}
-	if try > 0 || s.asleep(leads) {
-		s.findHalves(ctx, leads)
+	if try > 0 || s.asleep(locations) {
+		s.findHalves(ctx, locations)
 	}
 }
 
 // locate returns who claims the shelf or its halves, or nobody if the index fails.
-func (s *Source) locate(ctx context.Context) Leads {
+func (s *Source) locate(ctx context.Context) Locations {
 	wanted := []catalogue.Shelf{s.shelf}
 	for _, alias := range s.aliases() {
 		wanted = append(wanted, catalogue.Shelf{ID: alias})
 	}
-	leads, _ := s.fetcher.Leads(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
-	return leads
+	locations, _ := s.fetcher.Locations(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	return locations
 }
 
 func (s *Source) takeLocal(pieces []int, sink func(int, []byte) error) (missing []int, err error) {

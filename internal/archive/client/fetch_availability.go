@@ -13,8 +13,8 @@ import (
 	"umbra/internal/base/task"
 )
 
-// availabilityPatience bounds a whole check. It is longer than a silent keeper is waited for.
-const availabilityPatience = rpc.HandshakePatience + 3*time.Second
+// availabilityTimeout bounds a whole check. It is longer than a silent keeper is waited for.
+const availabilityTimeout = rpc.HandshakeTimeout + 3*time.Second
 
 // Availability says for each shelf whether it can be fetched now. A shelf is
 // absent if that is not known, for example because its holders were too busy to answer.
@@ -48,7 +48,7 @@ func ShelvesOf(item catalogue.Item) (shelves []catalogue.Shelf) {
 // CheckAvailability asks one holder of each shelf whether it has it. The other
 // holders, and the keepers of halves, are asked only about shelves that this leaves in doubt.
 func (f *Fetcher) CheckAvailability(ctx context.Context, shelves []catalogue.Shelf) Availability {
-	ctx, cancel := task.WithTimeout(ctx, availabilityPatience)
+	ctx, cancel := task.WithTimeout(ctx, availabilityTimeout)
 	defer cancel()
 	c := &availabilityCheck{Fetcher: f, held: map[store.ID]bool{}, open: map[store.ID]int{}}
 	wanted := slices.Clone(shelves)
@@ -58,12 +58,12 @@ func (f *Fetcher) CheckAvailability(ctx context.Context, shelves []catalogue.She
 			wanted = append(wanted, catalogue.Shelf{ID: alias})
 		}
 	}
-	leads, err := f.Leads(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	locations, err := f.Locations(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
 
 	brief, cancelBrief := task.WithTimeout(ctx, hedgeAfter)
 	defer cancelBrief()
-	c.ask(brief, shelves, c.oneHolderEach(shelves, leads))
-	c.ask(ctx, shelves, c.allHolders(shelves, leads))
+	c.ask(brief, shelves, c.oneHolderEach(shelves, locations))
+	c.ask(ctx, shelves, c.allHolders(shelves, locations))
 
 	result := Availability{}
 	for _, s := range shelves {
@@ -92,10 +92,10 @@ func (c *availabilityCheck) available(s catalogue.Shelf) bool {
 }
 
 // oneHolderEach prefers keepers that are asked anyway, so that few are called.
-func (c *availabilityCheck) oneHolderEach(shelves []catalogue.Shelf, leads Leads) questions {
+func (c *availabilityCheck) oneHolderEach(shelves []catalogue.Shelf, locations Locations) questions {
 	asks := questions{}
 	for _, s := range shelves {
-		if holders := leads.contacts(s); len(holders) > 0 && !c.available(s) {
+		if holders := locations.contacts(s); len(holders) > 0 && !c.available(s) {
 			holder := holders[max(0, slices.IndexFunc(holders, func(h rpc.Contact) bool { return asks[h] != nil }))]
 			asks[holder] = append(asks[holder], s.ID)
 		}
@@ -103,17 +103,17 @@ func (c *availabilityCheck) oneHolderEach(shelves []catalogue.Shelf, leads Leads
 	return asks
 }
 
-func (c *availabilityCheck) allHolders(shelves []catalogue.Shelf, leads Leads) questions {
+func (c *availabilityCheck) allHolders(shelves []catalogue.Shelf, locations Locations) questions {
 	asks := questions{}
 	for _, s := range shelves {
 		if c.available(s) {
 			continue
 		}
-		for _, holder := range leads.contacts(s) {
+		for _, holder := range locations.contacts(s) {
 			asks[holder] = append(asks[holder], s.ID)
 		}
 		for _, alias := range store.HalfAliases(s.ID, s.Size) {
-			for _, k := range leads[alias.Short()] {
+			for _, k := range locations[alias.Short()] {
 				asks[rpc.To(k)] = append(asks[rpc.To(k)], alias)
 			}
 		}
@@ -158,9 +158,9 @@ func (c *availabilityCheck) ask(ctx context.Context, shelves []catalogue.Shelf, 
 func (c *availabilityCheck) askKeeper(ctx context.Context, keeper rpc.Contact, ids []store.ID, report func(id store.ID, held bool)) {
 	var silent error
 	for batch := range slices.Chunk(ids, rpc.MaxShelves) {
-		var reply rpc.Holding
+		var reply rpc.HeldReply
 		if silent == nil {
-			call, cancel := task.WithTimeout(ctx, rpc.HandshakePatience)
+			call, cancel := task.WithTimeout(ctx, rpc.HandshakeTimeout)
 			reply, silent = rpc.Held.Call(call, c.Endpoint, keeper, batch)
 			cancel()
 		}

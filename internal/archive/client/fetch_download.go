@@ -27,10 +27,10 @@ const (
 	maxPieces  = 120
 	maxEntries = 32
 
-	// Patience lets gossip bring a holder's new address, or word of a holder that
+	// DownloadTimeout lets gossip bring a holder's new address, or word of a holder that
 	// the entry does not name.
-	Patience   = 20 * time.Second
-	retryPause = 2 * time.Second
+	DownloadTimeout = 20 * time.Second
+	retryPause      = 2 * time.Second
 )
 
 // Download writes items below one folder. A file gets its name only when it is
@@ -40,19 +40,19 @@ type Download struct {
 	Root    *os.Root // nothing is written outside it, whatever names and symbolic links say
 	// Replace allows overwriting a file that has other bytes.
 	Replace bool
-	// Patience is how long to go on asking, from the first time that no known holder
+	// Timeout is how long to go on asking, from the first time that no known holder
 	// gives a shelf. It is for the whole run, not for each item.
-	Patience time.Duration
+	Timeout time.Duration
 	// Done hears of each item, from one goroutine at a time.
 	Done func(item catalogue.Item, name string, err error)
 	// Bytes counts what is in place.
 	Bytes atomic.Int64
 
-	stuck  atomic.Pointer[time.Time]
-	leads  Leads
-	pieces *semaphore.Weighted
-	report sync.Mutex
-	naming sync.Mutex // held from the look at a name until it is taken
+	stuck     atomic.Pointer[time.Time]
+	locations Locations
+	pieces    *semaphore.Weighted
+	report    sync.Mutex
+	naming    sync.Mutex // held from the look at a name until it is taken
 }
 
 type target struct {
@@ -62,7 +62,7 @@ type target struct {
 
 // Run fetches ordered items. One that fails does not stop the others.
 func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
-	d.leads, _ = d.Fetcher.Leads(ctx, items) // with no answer, the first holders remain
+	d.locations, _ = d.Fetcher.Locations(ctx, items) // with no answer, the first holders remain
 	d.pieces = semaphore.NewWeighted(maxPieces)
 	var entries []*catalogue.Entry
 	targets := map[*catalogue.Entry][]target{}
@@ -86,9 +86,9 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 			switch needed := slices.DeleteFunc(targets[e], d.settled); {
 			case len(needed) == 0:
 			case len(e.Files) == 1:
-				d.done(needed[0], d.large(ctx, needed[0]))
+				d.done(needed[0], d.fetchLarge(ctx, needed[0]))
 			default:
-				d.packed(ctx, needed)
+				d.fetchPacked(ctx, needed)
 			}
 			return nil
 		})
@@ -110,11 +110,11 @@ func (d *Download) moveAside(system string, t target) {
 }
 
 func (d *Download) source(s catalogue.Shelf) *Source {
-	source := d.Fetcher.Source(s, d.leads)
-	source.again = func(ctx context.Context) bool {
+	source := d.Fetcher.Source(s, d.locations)
+	source.retry = func(ctx context.Context) bool {
 		now := task.Now(ctx)
 		d.stuck.CompareAndSwap(nil, &now)
-		return now.Sub(*d.stuck.Load()) < d.Patience && task.Sleep(ctx, retryPause)
+		return now.Sub(*d.stuck.Load()) < d.Timeout && task.Sleep(ctx, retryPause)
 	}
 	return source
 }
@@ -201,8 +201,8 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 	return d.Root.Rename(partial, t.name)
 }
 
-// packed fetches small files that share one shelf.
-func (d *Download) packed(ctx context.Context, targets []target) {
+// fetchPacked fetches small files that share one shelf.
+func (d *Download) fetchPacked(ctx context.Context, targets []target) {
 	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(a.Offset, b.Offset) })
 	var pieces []int
 	for _, t := range targets {
@@ -230,9 +230,9 @@ func (d *Download) packed(ctx context.Context, targets []target) {
 	}
 }
 
-// large fetches a file that has its shelves to itself, several at once. The
+// fetchLarge fetches a file that has its shelves to itself, several at once. The
 // file's own hash follows behind them, while the bytes are still cached.
-func (d *Download) large(ctx context.Context, t target) error {
+func (d *Download) fetchLarge(ctx context.Context, t target) error {
 	return d.write(t, func(f *os.File) error {
 		info, err := f.Stat()
 		if err != nil {
@@ -245,7 +245,7 @@ func (d *Download) large(ctx context.Context, t target) error {
 		var offset int64
 		var writing sync.Mutex // the kernel lets one write at a time, and the others spin
 		for _, s := range t.Entry.Shelves {
-			weight := int64(min(store.Pieces(s.Size), maxFlying))
+			weight := int64(min(store.Pieces(s.Size), maxInFlight))
 			if err = task.Acquire(ctx, d.pieces, weight); err != nil {
 				break
 			}

@@ -31,14 +31,14 @@ func (s *Source) aliases() []store.ID {
 
 // asleep reports whether the shelf may have halves, and nobody has heard from
 // any of its holders lately. Finding that out by calling them takes seconds.
-func (s *Source) asleep(leads Leads) bool {
-	claimants := leads[s.shelf.ID.Short()]
+func (s *Source) asleep(locations Locations) bool {
+	claimants := locations[s.shelf.ID.Short()]
 	return s.aliases() != nil && len(claimants) > 0 && !slices.ContainsFunc(claimants, func(k *placement.Keeper) bool { return k.Silence < offAfter })
 }
 
 // findHalves takes the first keeper to answer for each kind of half. Once two
 // have, it waits only briefly for a third.
-func (s *Source) findHalves(ctx context.Context, leads Leads) {
+func (s *Source) findHalves(ctx context.Context, locations Locations) {
 	type find struct {
 		kind   store.HalfKind
 		source *Source
@@ -49,18 +49,18 @@ func (s *Source) findHalves(ctx context.Context, leads Leads) {
 	defer group.Wait()
 	defer cancel()
 	for _, alias := range aliases {
-		asked += len(leads[alias.Short()])
+		asked += len(locations[alias.Short()])
 	}
 	finds := make(chan find, asked)
 	for kind, alias := range aliases {
-		for _, k := range leads[alias.Short()] {
+		for _, k := range locations[alias.Short()] {
 			group.Go(func() {
 				source, whole := s.openHalf(ctx, rpc.To(k), store.HalfKind(kind))
 				task.Send(ctx, finds, find{store.HalfKind(kind), source, whole})
 			})
 		}
 	}
-	s.halves = [store.Kinds]*Source{}
+	s.halves = [store.HalfKinds]*Source{}
 	var deadline time.Time
 	for found := 0; asked > 0 && found < len(s.halves); asked-- {
 		f, ok := task.RecvBy(ctx, finds, deadline)
@@ -78,13 +78,13 @@ func (s *Source) findHalves(ctx context.Context, leads Leads) {
 
 // openHalf returns a keeper's half, and the whole's manifest from its label, or nil.
 func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind store.HalfKind) (*Source, store.Manifest) {
-	raw, _ := rpc.Manifest.CallWhenFree(ctx, s.fetcher.Endpoint, keeper, store.HalfRef{Whole: s.shelf.ID, Kind: kind}.Alias(), busyPatience)
+	raw, _ := rpc.Manifest.CallWhenFree(ctx, s.fetcher.Endpoint, keeper, store.HalfRef{Whole: s.shelf.ID, Kind: kind}.Alias(), busyTimeout)
 	m, err := store.ParseManifest(raw)
 	if err != nil || m.Size() != store.HalfSize(s.shelf.Size) {
 		return nil, nil
 	}
 	own := catalogue.Shelf{ID: m.ID(), Size: m.Size(), Holders: []catalogue.Holder{{Key: keeper.Key, Addr: keeper.Addr}}}
-	source := s.fetcher.Source(own, Leads{})
+	source := s.fetcher.Source(own, Locations{})
 	source.isHalf = true
 	var whole store.Manifest
 	err = source.Pieces(ctx, []int{store.HalfPairs(s.shelf.Size)}, func(_ int, label []byte) (err error) {
@@ -100,13 +100,13 @@ func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind store.Ha
 // rebuild returns the pieces that the halves did not give. A piece comes from
 // its own half or, failing that, from the two others.
 func (s *Source) rebuild(ctx context.Context, pieces []int, sink func(int, []byte) error) (missing []int, err error) {
-	if s.halves == [store.Kinds]*Source{} {
+	if s.halves == [store.HalfKinds]*Source{} {
 		return pieces, nil
 	}
 	r := &rebuilding{Source: s, sink: sink, missing: slices.Clone(pieces)}
 	group, each := task.WithGroup(ctx)
 	for kind := range store.Parity {
-		group.Try(func() error { return unlessUnavailable(r.getter(each, kind)(r.lacking(kind), r.giver(kind))) })
+		group.Try(func() error { return unlessUnavailable(r.getter(each, kind)(r.lacking(kind), r.verifyAndPass(kind))) })
 	}
 	err = group.Wait()
 	for kind := store.Even; kind < store.Parity && err == nil; kind++ {
@@ -152,8 +152,8 @@ func (r *rebuilding) getter(ctx context.Context, kind store.HalfKind) store.Piec
 	}
 }
 
-// giver passes on the pieces of a half that prove to be the whole's.
-func (r *rebuilding) giver(kind store.HalfKind) func(int, []byte) error {
+// verifyAndPass passes on the pieces of a half that prove to be the whole's.
+func (r *rebuilding) verifyAndPass(kind store.HalfKind) func(int, []byte) error {
 	return func(pair int, padded []byte) error {
 		piece := 2*pair + int(kind)
 		_, length := r.manifest.Span(piece)
@@ -171,7 +171,7 @@ func (r *rebuilding) combine(ctx context.Context, kind store.HalfKind) error {
 	for pairs := range slices.Chunk(r.lacking(kind), maxCombined) {
 		data, err := store.CombineHalves(pairs, r.getter(ctx, store.Parity), r.getter(ctx, store.Odd-kind))
 		for i := 0; i < len(pairs) && err == nil; i++ {
-			err = r.giver(kind)(pairs[i], data[i*store.PieceBytes:])
+			err = r.verifyAndPass(kind)(pairs[i], data[i*store.PieceBytes:])
 		}
 		if err != nil {
 			return err

@@ -31,11 +31,11 @@ const (
 // Reader reads one item from its holders, at any offset. Read from the start,
 // it gives the last bytes only if the whole has the item's SHA-256.
 type Reader struct {
-	ctx     context.Context
-	fetcher *Fetcher
-	leads   Leads
-	item    catalogue.Item
-	at      int64 // in the item
+	ctx       context.Context
+	fetcher   *Fetcher
+	locations Locations
+	item      catalogue.Item
+	at        int64 // in the item
 
 	source *Source
 
@@ -53,8 +53,8 @@ type Reader struct {
 }
 
 // Open sends nothing yet. leads may be nil.
-func (f *Fetcher) Open(ctx context.Context, item catalogue.Item, leads Leads) *Reader {
-	return &Reader{ctx: ctx, fetcher: f, leads: leads, item: item}
+func (f *Fetcher) Open(ctx context.Context, item catalogue.Item, locations Locations) *Reader {
+	return &Reader{ctx: ctx, fetcher: f, locations: locations, item: item}
 }
 
 func (r *Reader) Seek(offset int64, whence int) (int64, error) {
@@ -118,7 +118,7 @@ func (r *Reader) fill(at int64) error {
 		start += shelves[0].Size
 	}
 	if r.source == nil || r.source.shelf.ID != shelves[0].ID {
-		r.source = r.fetcher.Source(shelves[0], r.leads)
+		r.source = r.fetcher.Source(shelves[0], r.locations)
 	}
 	from := (at - start) / store.PieceBytes * store.PieceBytes
 	to := min(from+int64(1+r.borrowed)*store.PieceBytes, r.item.Offset+r.item.Size-start, shelves[0].Size)
@@ -162,14 +162,14 @@ func (r *Reader) giveBack() {
 	r.borrowed = 0
 }
 
-// allowance counts the pieces of sharedAhead that are in use.
-type allowance struct {
+// readAheadPool counts the pieces of sharedAhead that are in use.
+type readAheadPool struct {
 	mu   sync.Mutex
 	used int
 }
 
 // borrow takes up to count pieces, and returns how many. A negative count gives them back.
-func (a *allowance) borrow(count int) int {
+func (a *readAheadPool) borrow(count int) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	count = min(count, sharedAhead-a.used)
@@ -191,8 +191,8 @@ func piecesOf(list []int, from, to int64) []int {
 var errMisdescribed = errors.New("the archived bytes do not have the SHA-256 that their station gave")
 
 // Copy writes a whole item to w.
-func (f *Fetcher) Copy(ctx context.Context, w io.Writer, item catalogue.Item, leads Leads) error {
-	_, err := io.Copy(w, f.Open(ctx, item, leads))
+func (f *Fetcher) Copy(ctx context.Context, w io.Writer, item catalogue.Item, locations Locations) error {
+	_, err := io.Copy(w, f.Open(ctx, item, locations))
 	return err
 }
 

@@ -21,11 +21,11 @@ const (
 	// maxAsking informants are asked at once, and maxAsked for one answer.
 	maxAsking = 16
 	maxAsked  = 128
-	// meetSample keepers are learnt from whoever answers first.
-	meetSample    = 32
-	maxInformants = 256
-	// Silent peers are tried again for silentPatience, and those that fail otherwise for failurePatience.
-	silentPatience, failurePatience = 8 * time.Second, 30 * time.Second
+	// discoverSample keepers are learnt from whoever answers first.
+	discoverSample = 32
+	maxContacts    = 256
+	// Silent peers are tried again for silentTimeout, and those that fail otherwise for failureTimeout.
+	silentTimeout, failureTimeout = 8 * time.Second, 30 * time.Second
 )
 
 // ErrNobody says that the link leads nowhere at present.
@@ -36,13 +36,13 @@ var ErrNobody = errors.New("neither the origin nor any keeper in the link answer
 type Remote struct {
 	Endpoint *rpc.Endpoint
 	Network  *rpc.Network
-	// Patience is how long a search tries to be sure that it missed nothing. Zero is a minute.
-	Patience time.Duration
+	// Timeout is how long a search tries to be sure that it missed nothing. Zero is a minute.
+	Timeout time.Duration
 
-	meeting sync.Mutex
-	mu      sync.Mutex
-	// informants are keepers to ask, those that answered last in front.
-	informants []rpc.Contact
+	discovering sync.Mutex
+	mu          sync.Mutex
+	// contacts are keepers to ask, those that answered last in front.
+	contacts   []rpc.Contact
 	met        time.Time
 	originGone time.Time // when it last failed to answer
 }
@@ -52,8 +52,8 @@ func (r *Remote) Suggest(contacts ...rpc.Contact) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, c := range contacts {
-		if len(r.informants) < maxInformants && !slices.ContainsFunc(r.informants, func(known rpc.Contact) bool { return known.Addr == c.Addr }) {
-			r.informants = append(r.informants, c)
+		if len(r.contacts) < maxContacts && !slices.ContainsFunc(r.contacts, func(known rpc.Contact) bool { return known.Addr == c.Addr }) {
+			r.contacts = append(r.contacts, c)
 		}
 	}
 }
@@ -62,11 +62,11 @@ func (r *Remote) Suggest(contacts ...rpc.Contact) {
 func (r *Remote) rank(c rpc.Contact, answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.Index(r.informants, c); i >= 0 {
-		if r.informants = slices.Delete(r.informants, i, i+1); answered {
-			r.informants = slices.Insert(r.informants, 0, c)
+	if i := slices.Index(r.contacts, c); i >= 0 {
+		if r.contacts = slices.Delete(r.contacts, i, i+1); answered {
+			r.contacts = slices.Insert(r.contacts, 0, c)
 		} else {
-			r.informants = append(r.informants, c)
+			r.contacts = append(r.contacts, c)
 		}
 	}
 }
@@ -74,20 +74,20 @@ func (r *Remote) rank(c rpc.Contact, answered bool) {
 func (r *Remote) keepers() []rpc.Contact {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Clone(r.informants[:min(len(r.informants), maxAsked)])
+	return slices.Clone(r.contacts[:min(len(r.contacts), maxAsked)])
 }
 
-// meet finds keepers that are there now, unless it did so within a minute.
-func (r *Remote) meet(ctx context.Context) error {
-	task.Lock(ctx, &r.meeting)
-	defer r.meeting.Unlock()
+// discover finds keepers that are there now, unless it did so within a minute.
+func (r *Remote) discover(ctx context.Context) error {
+	task.Lock(ctx, &r.discovering)
+	defer r.discovering.Unlock()
 	if task.Since(ctx, r.met) < time.Minute {
 		return nil
 	}
 	r.Suggest(r.Network.Keepers()...)
 	for began := task.Now(ctx); ; {
 		// All at once: most of an old link may be dead, and each takes seconds to tell.
-		replies, err := race(ctx, r, slices.Concat(r.Network.Origins(), r.keepers()), maxAsking+invite.MaxOrigins, 1, r.locator(rpc.Locating{Sample: meetSample}))
+		replies, err := race(ctx, r, slices.Concat(r.Network.Origins(), r.keepers()), maxAsking+invite.MaxOrigins, 1, r.locator(rpc.LocateRequest{Sample: discoverSample}))
 		if err == nil {
 			r.learn(replies[0])
 			r.met = task.Now(ctx)
@@ -96,11 +96,11 @@ func (r *Remote) meet(ctx context.Context) error {
 		if errors.Is(err, rpc.ErrBusy) {
 			return err
 		}
-		patience := failurePatience
+		timeout := failureTimeout
 		if errors.Is(err, rpc.ErrUnreachable) {
-			patience = silentPatience
+			timeout = silentTimeout
 		}
-		if task.Since(ctx, began) > patience || !task.Sleep(ctx, hedgeAfter) {
+		if task.Since(ctx, began) > timeout || !task.Sleep(ctx, hedgeAfter) {
 			return errors.Join(ctx.Err(), ErrNobody)
 		}
 		r.Network.Resolve(ctx, r.Endpoint.Socket) // the link's names may lead elsewhere by now
@@ -109,11 +109,11 @@ func (r *Remote) meet(ctx context.Context) error {
 }
 
 // learn puts a reply's present keepers behind the first informant.
-func (r *Remote) learn(reply rpc.Located) {
+func (r *Remote) learn(reply rpc.LocateReply) {
 	r.mu.Lock()
-	first := min(1, len(r.informants))
-	rest := slices.Clone(r.informants[first:])
-	r.informants = r.informants[:first]
+	first := min(1, len(r.contacts))
+	rest := slices.Clone(r.contacts[first:])
+	r.contacts = r.contacts[:first]
 	r.mu.Unlock()
 	for i := range reply.Sampled {
 		r.Suggest(rpc.To(&reply.Keepers[i]))
@@ -176,18 +176,18 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 	return replies, nil
 }
 
-// consult races the keepers, and turns to the origin only if none answers. It
+// askKeepers races the keepers, and turns to the origin only if none answers. It
 // tries again for as long as any of them says that it is busy.
-func consult[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, err error) {
+func askKeepers[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, err error) {
 	err = rpc.WhileBusy(ctx, func() (err error) {
-		replies, err = consultOnce(ctx, r, enough, ask)
+		replies, err = askKeepersOnce(ctx, r, enough, ask)
 		return err
 	})
 	return replies, err
 }
 
-func consultOnce[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
-	if err := r.meet(ctx); err != nil {
+func askKeepersOnce[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
+	if err := r.discover(ctx); err != nil {
 		return nil, err
 	}
 	replies, err := race(ctx, r, r.keepers(), enough, enough, ask)
@@ -195,16 +195,16 @@ func consultOnce[Reply any](ctx context.Context, r *Remote, enough int, ask func
 		replies, err = race(ctx, r, r.Network.Origins(), 1, 1, ask)
 	}
 	if err != nil {
-		task.Lock(ctx, &r.meeting)
+		task.Lock(ctx, &r.discovering)
 		r.met = time.Time{}
-		r.meeting.Unlock()
+		r.discovering.Unlock()
 		return nil, fmt.Errorf("no keeper answers: %w", err)
 	}
 	return replies, nil
 }
 
-func (r *Remote) locator(request rpc.Locating) func(context.Context, rpc.Contact) (rpc.Located, error) {
-	return func(ctx context.Context, c rpc.Contact) (rpc.Located, error) {
+func (r *Remote) locator(request rpc.LocateRequest) func(context.Context, rpc.Contact) (rpc.LocateReply, error) {
+	return func(ctx context.Context, c rpc.Contact) (rpc.LocateReply, error) {
 		reply, err := rpc.Locate.Call(ctx, r.Endpoint, c, request)
 		outside := func(places []uint16) bool { return len(places) > 0 && int(slices.Max(places)) >= len(reply.Keepers) }
 		if err == nil && (reply.Sampled < 0 || reply.Sampled > len(reply.Keepers) || len(reply.Holders) != len(request.Shelves) || slices.ContainsFunc(reply.Holders, outside)) {
@@ -215,7 +215,7 @@ func (r *Remote) locator(request rpc.Locating) func(context.Context, rpc.Contact
 }
 
 // Locate merges what two keepers say, since one may be behind.
-func (r *Remote) Locate(ctx context.Context, ids []store.Short, sample int) (present []*placement.Keeper, holders [][]*placement.Keeper, err error) {
+func (r *Remote) Locate(ctx context.Context, ids []store.ShortID, sample int) (present []*placement.Keeper, holders [][]*placement.Keeper, err error) {
 	add := func(list []*placement.Keeper, k *placement.Keeper) []*placement.Keeper {
 		if !r.Network.Allowed(k.Addr) || slices.ContainsFunc(list, func(known *placement.Keeper) bool { return known.Key == k.Key && known.Addr == k.Addr }) {
 			return list
@@ -224,7 +224,7 @@ func (r *Remote) Locate(ctx context.Context, ids []store.Short, sample int) (pre
 	}
 	holders = make([][]*placement.Keeper, len(ids))
 	for start := 0; start == 0 || start < len(ids); start += rpc.MaxShelves {
-		replies, err := consult(ctx, r, 2, r.locator(rpc.Locating{Shelves: ids[start:min(start+rpc.MaxShelves, len(ids))], Sample: sample}))
+		replies, err := askKeepers(ctx, r, 2, r.locator(rpc.LocateRequest{Shelves: ids[start:min(start+rpc.MaxShelves, len(ids))], Sample: sample}))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -245,6 +245,6 @@ func (r *Remote) Locate(ctx context.Context, ids []store.Short, sample int) (pre
 
 // Link returns an archive link that names keepers which are present now.
 func (r *Remote) Link(ctx context.Context) (invite.Link, error) {
-	present, _, err := r.Locate(ctx, nil, meetSample)
+	present, _, err := r.Locate(ctx, nil, discoverSample)
 	return r.Network.Link(present), err
 }

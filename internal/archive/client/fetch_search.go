@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// witnesses are asked for the ends of the catalogue, in case one is behind.
-	witnesses = 3
-	// searchPatience lets keepers that have just started catch up.
-	searchPatience = time.Minute
-	// namedPatience bounds the look for a newer version of a file that has been found.
-	namedPatience = 2 * originPatience
-	// originPatience is how long a dead origin may delay a search, once a minute.
-	originPatience = 1200 * time.Millisecond
+	// peersCompared are asked for the ends of the catalogue, in case one is behind.
+	peersCompared = 3
+	// searchTimeout lets keepers that have just started catch up.
+	searchTimeout = time.Minute
+	// namedTimeout bounds the look for a newer version of a file that has been found.
+	namedTimeout = 2 * originTimeout
+	// originTimeout is how long a dead origin may delay a search, once a minute.
+	originTimeout = 1200 * time.Millisecond
 )
 
 // ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
@@ -37,7 +37,7 @@ var (
 )
 
 type page struct {
-	rpc.Found
+	rpc.SearchReply
 	from    rpc.Contact
 	entries []*catalogue.Entry
 }
@@ -59,14 +59,14 @@ type search struct {
 	reached catalogue.Heads  // the furthest that anybody has searched
 	// Whether anybody who answered said so. The origin's word on quiet outweighs the keepers'.
 	informed, quiet, originHeard bool
-	sure                         []rpc.Contact // the first keepers that were informed
+	syncedKeepers                []rpc.Contact // the first keepers that were informed
 }
 
-// Own is the catalogue of the peer that searches.
-type Own struct {
+// LocalCatalogue is the catalogue of the peer that searches.
+type LocalCatalogue struct {
 	Searcher
-	Standing rpc.Standing
-	Heads    catalogue.Heads // taken after Standing
+	SyncState rpc.SyncState
+	Heads     catalogue.Heads // taken after Standing
 }
 
 // Search gives use each entry that has items which match, once. It returns
@@ -82,23 +82,23 @@ func (r *Remote) Search(ctx context.Context, filter catalogue.Filter, use func(c
 
 // SearchBeyond is Search for a peer that has a catalogue itself. It asks
 // others only for what may be missing there.
-func (r *Remote) SearchBeyond(ctx context.Context, own Own, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	s, err := r.newSearch(filter, use)
 	if err != nil {
 		return catalogue.Coverage{}, err
 	}
 	// If its own catalogue cannot be read, others are asked for all of it.
 	if _, err := own.Search(ctx, filter, s.give); err == nil {
-		s.reached, s.informed, s.quiet = own.Heads, own.Standing.Informed, own.Standing.Quiet
+		s.reached, s.informed, s.quiet = own.Heads, own.SyncState.Informed, own.SyncState.Quiet
 	}
-	if err := errors.Join(s.learn(own.Standing), ctx.Err()); err != nil {
+	if err := errors.Join(s.learn(own.SyncState), ctx.Err()); err != nil {
 		return catalogue.Coverage{}, err
 	}
-	if s.settled(false) || s.quiet && s.doubt() == nil && !s.unmatched() {
+	if s.settled(false) || s.quiet && s.incompleteness() == nil && !s.unmatched() {
 		return s.coverage(), nil
 	}
 	if err = s.run(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrMayBeShort) {
-		err = s.verdict(ErrMayBeShort) // nobody answered, but what is here is worth showing
+		err = s.result(ErrMayBeShort) // nobody answered, but what is here is worth showing
 	}
 	return s.coverage(), err
 }
@@ -113,29 +113,29 @@ func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, [
 
 // run asks in rounds, until it has no reason to think that it missed anything or its patience ends.
 func (s *search) run(ctx context.Context) error {
-	originIsUp := s.greetOrigin(ctx)
+	originIsUp := s.probeOrigin(ctx)
 	if err := s.pages(ctx, s.reached); err != nil {
 		return err
 	}
-	defer s.preferSure()
+	defer s.preferSynced()
 	for began := task.Now(ctx); !s.settled(false); {
 		// What was archived a moment ago is only at the origin and on three keepers.
 		if origin, up := originIsUp(); up {
-			s.drain(ctx, origin)
+			s.readAll(ctx, origin)
 		}
 		enoughAnswered := s.askKeepers(ctx)
-		doubt := s.doubt()
+		doubt := s.incompleteness()
 		if !enoughAnswered {
 			doubt = cmp.Or(doubt, ErrMayBeShort)
 		}
-		if s.verdict(doubt) == nil {
+		if s.result(doubt) == nil {
 			break
 		}
-		patience := cmp.Or(s.Patience, searchPatience)
+		timeout := cmp.Or(s.Timeout, searchTimeout)
 		if s.settled(true) {
-			patience = min(patience, 2*namedPatience)
+			timeout = min(timeout, 2*namedTimeout)
 		}
-		if task.Since(ctx, began) > patience || !task.Sleep(ctx, hedgeAfter/2) {
+		if task.Since(ctx, began) > timeout || !task.Sleep(ctx, hedgeAfter/2) {
 			return errors.Join(ctx.Err(), doubt)
 		}
 		// The origin may only have been slow, and by now others may know more.
@@ -149,22 +149,22 @@ func (s *search) run(ctx context.Context) error {
 // askKeepers asks as many keepers as the case needs. It reports false if news
 // is still spreading, and enough of them were silent to hold some by themselves.
 func (s *search) askKeepers(ctx context.Context) bool {
-	switch calm := s.quiet && s.doubt() == nil; {
+	switch calm := s.quiet && s.incompleteness() == nil; {
 	case s.settled(false), calm && s.settled(true):
 		return true
 	case calm && !s.unmatched():
-		s.glance(ctx)
+		s.queryLinkKeepers(ctx)
 		return true
 	case s.settled(true):
-		ctx, cancel := task.WithTimeout(ctx, namedPatience)
+		ctx, cancel := task.WithTimeout(ctx, namedTimeout)
 		defer cancel()
-		return s.canvass(ctx)
+		return s.queryAllKeepers(ctx)
 	}
-	return s.canvass(ctx) || s.quiet
+	return s.queryAllKeepers(ctx) || s.quiet
 }
 
-// doubt returns the reason, if any, to think that entries are missing.
-func (s *search) doubt() error {
+// incompleteness returns the reason, if any, to think that entries are missing.
+func (s *search) incompleteness() error {
 	switch checkpoints := s.checkpoints.All(); {
 	case catalogue.Lacks(s.reached, checkpoints):
 		return errEntriesMissing
@@ -176,9 +176,9 @@ func (s *search) doubt() error {
 	return nil
 }
 
-// verdict turns a doubt into the search's error. A file that was asked for by
+// result turns a doubt into the search's error. A file that was asked for by
 // name and found is the newest as of the coverage, unless entries are known to be missing.
-func (s *search) verdict(doubt error) error {
+func (s *search) result(doubt error) error {
 	switch {
 	case s.settled(false):
 		return nil
@@ -214,14 +214,14 @@ func (s *search) known() catalogue.Serials {
 	return known
 }
 
-func (s *search) learn(standing rpc.Standing) error {
+func (s *search) learn(standing rpc.SyncState) error {
 	_, err := s.checkpoints.Add(s.Endpoint.Broadcast, standing.Checkpoints...)
 	return err
 }
 
-// preferSure has the keepers that are informed asked first where things are.
-func (s *search) preferSure() {
-	for _, c := range slices.Backward(s.sure) {
+// preferSynced has the keepers that are informed asked first where things are.
+func (s *search) preferSynced() {
+	for _, c := range slices.Backward(s.syncedKeepers) {
 		s.Suggest(c)
 		s.rank(c, true)
 	}
@@ -229,8 +229,8 @@ func (s *search) preferSure() {
 
 // pages reads the catalogue from one keeper, and its first and last page from several.
 func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
-	for asked := witnesses; ; {
-		replies, err := consult(ctx, s.Remote, asked, s.ask(from))
+	for asked := peersCompared; ; {
+		replies, err := askKeepers(ctx, s.Remote, asked, s.ask(from))
 		if err != nil {
 			return err
 		}
@@ -242,15 +242,15 @@ func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
 		case more >= 0:
 			from, asked = furthest(from, replies[more].Reached), 1
 		case asked == 1:
-			from, asked = furthest(from, replies[0].Reached), witnesses
+			from, asked = furthest(from, replies[0].Reached), peersCompared
 		default:
 			return nil
 		}
 	}
 }
 
-// drain takes all that one peer has beyond what anybody has shown.
-func (s *search) drain(ctx context.Context, from rpc.Contact) error {
+// readAll takes all that one peer has beyond what anybody has shown.
+func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
 	s.mu.Lock()
 	reached := s.reached
 	s.mu.Unlock()
@@ -279,13 +279,13 @@ func furthest(a, b catalogue.Heads) catalogue.Heads {
 func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (page, error) {
 	return func(ctx context.Context, c rpc.Contact) (p page, err error) {
 		p.from = c
-		if p.Found, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.Searching{From: from, Filter: s.filter, Known: s.known()}); err != nil {
+		if p.SearchReply, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known()}); err != nil {
 			return p, err
 		}
 		if p.entries, err = catalogue.OpenAll(p.Entries, s.Endpoint.Broadcast); err != nil {
 			return p, err
 		}
-		if err := s.learn(p.Standing); err != nil {
+		if err := s.learn(p.SyncState); err != nil {
 			return p, err
 		}
 		// Each page must get past a genuine entry, or a liar could page for ever.
@@ -318,21 +318,21 @@ func (s *search) take(p page) {
 	if s.reached = furthest(s.reached, p.Reached); p.More {
 		return
 	}
-	s.informed = s.informed || p.Standing.Informed
+	s.informed = s.informed || p.SyncState.Informed
 	if p.from.Key == s.Endpoint.Broadcast {
-		s.originHeard, s.quiet = true, p.Standing.Quiet
+		s.originHeard, s.quiet = true, p.SyncState.Quiet
 		return
 	}
-	s.quiet = s.quiet || p.Standing.Quiet && !s.originHeard
-	if p.Standing.Informed && len(s.sure) < witnesses && !slices.Contains(s.sure, p.from) {
-		s.sure = append(s.sure, p.from)
+	s.quiet = s.quiet || p.SyncState.Quiet && !s.originHeard
+	if p.SyncState.Informed && len(s.syncedKeepers) < peersCompared && !slices.Contains(s.syncedKeepers, p.from) {
+		s.syncedKeepers = append(s.syncedKeepers, p.from)
 	}
 }
 
 func (r *Remote) findOrigin(ctx context.Context) (rpc.Contact, bool) {
 	origins := r.Network.Origins()
 	up, err := race(ctx, r, origins, len(origins), 1, func(ctx context.Context, c rpc.Contact) (rpc.Contact, error) {
-		_, err := rpc.Locate.Call(ctx, r.Endpoint, c, rpc.Locating{})
+		_, err := rpc.Locate.Call(ctx, r.Endpoint, c, rpc.LocateRequest{})
 		return c, err
 	})
 	if err != nil {
@@ -341,9 +341,9 @@ func (r *Remote) findOrigin(ctx context.Context) (rpc.Contact, bool) {
 	return up[0], true
 }
 
-// greetOrigin starts to find out whether the origin answers promptly. The
+// probeOrigin starts to find out whether the origin answers promptly. The
 // function that it returns waits for that.
-func (r *Remote) greetOrigin(ctx context.Context) func() (rpc.Contact, bool) {
+func (r *Remote) probeOrigin(ctx context.Context) func() (rpc.Contact, bool) {
 	var origin rpc.Contact
 	var up bool
 	greeting := task.NewGroup(ctx)
@@ -354,7 +354,7 @@ func (r *Remote) greetOrigin(ctx context.Context) func() (rpc.Contact, bool) {
 		if gone {
 			return
 		}
-		ctx, cancel := task.WithTimeout(ctx, originPatience)
+		ctx, cancel := task.WithTimeout(ctx, originTimeout)
 		defer cancel()
 		if origin, up = r.findOrigin(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			r.mu.Lock()

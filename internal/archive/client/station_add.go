@@ -24,8 +24,8 @@ const (
 	// A file is read once it has been unchanged for this long.
 	onceQuiet, watchQuiet = 2 * time.Second, 5 * time.Second
 	rescan                = 500 * time.Millisecond
-	// scanDuty is the rest after a scan, as a multiple of its length.
-	scanDuty = 10
+	// scanRestFactor is the rest after a scan, as a multiple of its length.
+	scanRestFactor = 10
 	// maxRereads is how often a file may change under an unchanged size and time.
 	maxRereads = 3
 	// retryFailed is when a watcher tries a file again.
@@ -72,8 +72,8 @@ type station struct {
 	receipt      *ReceiptWriter
 	placed       *placed
 	sums         sums
-	waitingFiles []file               // what the last scan left to add
-	changing     map[shelfSource]bool // for each of those, whether it was seen to change
+	waitingFiles []file                // what the last scan left to add
+	changing     map[fileLocation]bool // for each of those, whether it was seen to change
 
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
@@ -87,9 +87,9 @@ type station struct {
 	left          map[file]time.Time // files to add, and when each was first seen as it is
 	failed        map[file]time.Time
 	rereads       map[file]int
-	troubles      map[shelfSource]string // the last event of each file that had one
-	met           map[shelfSource]bool   // the files whose trouble the present scan has met
-	failedAndGone int                    // files that failed, and were then deleted
+	troubles      map[fileLocation]string // the last event of each file that had one
+	met           map[fileLocation]bool   // the files whose trouble the present scan has met
+	failedAndGone int                     // files that failed, and were then deleted
 	files, bytes  int64
 	waited        time.Time
 }
@@ -123,7 +123,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor
 	s := &station{
 		AddJob: job, env: task.Of(ctx), link: link, depositor: depositor, emit: emit, receipt: writer, placed: readPlaced(job.Receipt + placedSuffix),
 		sums: readSums(job.Receipt + sumsSuffix), versions: map[string][]catalogue.Item{}, newest: map[string]catalogue.Item{}, reported: map[version]bool{},
-		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[shelfSource]string{}, met: map[shelfSource]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}
 	for _, e := range before.Entries {
 		if e.Telescope == job.Telescope {
@@ -151,7 +151,7 @@ func (s *station) passes(ctx context.Context) error {
 	for {
 		started := s.env.Now()
 		files := s.scan()
-		pause := max(rescan, scanDuty*s.env.Since(started))
+		pause := max(rescan, scanRestFactor*s.env.Since(started))
 		s.reportGone(files)
 		s.forgetAllBut(files)
 		left := s.unarchived(ctx, files)
@@ -237,7 +237,7 @@ func (s *station) report(f file) {
 }
 
 // trouble reports a file as failed or skipped, but not again on every scan.
-func (s *station) trouble(at shelfSource, event string, err error) {
+func (s *station) trouble(at fileLocation, event string, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.met[at] = true; s.troubles[at] != event {
@@ -264,7 +264,7 @@ func (s *station) forgetAllBut(files []file) {
 	}
 	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return !found[f] })
 	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return !found[f] })
-	maps.DeleteFunc(s.troubles, func(at shelfSource, event string) bool {
+	maps.DeleteFunc(s.troubles, func(at fileLocation, event string) bool {
 		if !s.met[at] && event == "failed" {
 			s.failedAndGone++
 		}

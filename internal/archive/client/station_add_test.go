@@ -12,7 +12,7 @@ func TestAWatcherForgetsFilesThatAreGoneButNotThatTheyFailed(t *testing.T) {
 	dir, events := t.TempDir(), 0
 	s := &station{
 		AddJob: AddJob{Telescope: "east", Paths: []string{dir}, Watch: true}, emit: func(AddEvent) { events++ },
-		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[shelfSource]string{}, met: map[shelfSource]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}
 	for _, name := range []string{"goes", "stays"} {
 		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {

@@ -27,14 +27,14 @@ import (
 const (
 	keyFileVersion  = 1
 	maxKeyFileBytes = 64 << 10
-	// StationPatience is how long a station goes on without progress before it gives up.
-	StationPatience = 2 * time.Minute
-	rest            = 20 * time.Second
+	// StationTimeout is how long a station goes on without progress before it gives up.
+	StationTimeout = 2 * time.Minute
+	keeperBackoff  = 20 * time.Second
 )
 
-// Authority is what the operator gives a station: a key, and the origin's
+// Credentials is what the operator gives a station: a key, and the origin's
 // grant for it. It is a secret.
-type Authority struct {
+type Credentials struct {
 	Link      invite.Link
 	Telescope string
 	Key       ed25519.PrivateKey
@@ -64,21 +64,21 @@ func Authorise(origin ed25519.PrivateKey, link invite.Link, telescope string) ([
 	return append(data, '\n'), err
 }
 
-// ReadAuthority reads a key file.
-func ReadAuthority(path string) (Authority, error) {
+// ReadCredentials reads a key file.
+func ReadCredentials(path string) (Credentials, error) {
 	data, err := disk.ReadFile(disk.Dir(filepath.Dir(path)), filepath.Base(path), maxKeyFileBytes)
 	if err != nil {
-		return Authority{}, err
+		return Credentials{}, err
 	}
-	a, err := ParseAuthority(data)
+	a, err := ParseCredentials(data)
 	if err != nil {
 		return a, fmt.Errorf("%s: %w", path, err)
 	}
 	return a, nil
 }
 
-// ParseAuthority checks a key file's grant against the key in its link.
-func ParseAuthority(data []byte) (a Authority, err error) {
+// ParseCredentials checks a key file's grant against the key in its link.
+func ParseCredentials(data []byte) (a Credentials, err error) {
 	var f keyFile
 	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil || json.Unmarshal(data, &f) != nil || f.Version != keyFileVersion || len(f.Seed) != ed25519.SeedSize {
@@ -93,14 +93,14 @@ func ParseAuthority(data []byte) (a Authority, err error) {
 }
 
 // Depositor adds through a client that has the station's key.
-func (a Authority) Depositor(remote *Remote) *Depositor {
-	remote.Patience = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
+func (a Credentials) Depositor(remote *Remote) *Depositor {
+	remote.Timeout = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
 	return &Depositor{
-		Spreader: NewUploader(remote.Endpoint, a.Grant, rest), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Patience: StationPatience,
-		Register: func(ctx context.Context, e *catalogue.Entry) (reply rpc.Registered, err error) {
+		Uploader: NewUploader(remote.Endpoint, a.Grant, keeperBackoff), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Timeout: StationTimeout,
+		Register: func(ctx context.Context, e *catalogue.Entry) (reply rpc.RegisterReply, err error) {
 			err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
 			for _, origin := range remote.Network.Origins() {
-				if reply, err = rpc.Register.Call(ctx, remote.Endpoint, origin, rpc.Registering{Grant: a.Grant, Entry: *e}); !errors.Is(err, rpc.ErrUnreachable) {
+				if reply, err = rpc.Register.Call(ctx, remote.Endpoint, origin, rpc.RegisterRequest{Grant: a.Grant, Entry: *e}); !errors.Is(err, rpc.ErrUnreachable) {
 					break
 				}
 			}
@@ -120,7 +120,7 @@ func (r resolving) after(ctx context.Context, err error) {
 	}
 }
 
-func (r resolving) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+func (r resolving) Locate(ctx context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := r.Remote.Locate(ctx, ids, sample)
 	r.after(ctx, err)
 	return present, holders, err

@@ -17,12 +17,12 @@ func FuzzParseAuthority(f *testing.F) {
 	origin := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	link := invite.Link{Key: origin.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: "example.org", Port: 1}}}
 	file, err := Authorise(origin, link, "east")
-	if _, parseErr := ParseAuthority(file); err != nil || parseErr != nil {
+	if _, parseErr := ParseCredentials(file); err != nil || parseErr != nil {
 		f.Fatal(err, parseErr)
 	}
 	f.Add(file)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if a, err := ParseAuthority(data); err == nil && a.Telescope != "east" {
+		if a, err := ParseCredentials(data); err == nil && a.Telescope != "east" {
 			t.Fatalf("a grant for %q was forged", a.Telescope)
 		}
 	})
@@ -33,7 +33,7 @@ func TestAStationFileOpensAsWindowsEditorsSaveIt(t *testing.T) {
 	file, _ := Authorise(origin, invite.Link{Key: origin.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: "example.org", Port: 1}}}, "east")
 	for _, form := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
 		saved, _ := form.NewEncoder().Bytes(bytes.ReplaceAll(file, []byte("\n"), []byte(" \r\n")))
-		if _, err := ParseAuthority(saved); err != nil {
+		if _, err := ParseCredentials(saved); err != nil {
 			t.Errorf("%v: %v", form, err)
 		}
 	}

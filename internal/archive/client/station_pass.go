@@ -30,9 +30,9 @@ const (
 	commitGrace = 500 * time.Millisecond
 )
 
-// passing is one pass over the files that are ready. One goroutine hashes them
+// addPass is one pass over the files that are ready. One goroutine hashes them
 // in order, a shelf at a time, and each shelf leaves as soon as it is hashed.
-type passing struct {
+type addPass struct {
 	*station
 	sending, placing chan struct{}
 	buf              []byte
@@ -43,7 +43,7 @@ type passing struct {
 // pass reports whether all the files were archived. It fails, and stops, on
 // trouble with the archive; trouble with a file costs only that file.
 func (s *station) pass(ctx context.Context, files []file) (complete bool, err error) {
-	p := &passing{station: s, began: s.env.Now(), sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing), buf: make([]byte, blockBytes)}
+	p := &addPass{station: s, began: s.env.Now(), sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing), buf: make([]byte, blockBytes)}
 	all := batches(files)
 	s.unsent.Store(0)
 	for _, b := range all {
@@ -65,7 +65,7 @@ func (s *station) pass(ctx context.Context, files []file) (complete bool, err er
 }
 
 // settle sorts out whose fault a batch's failure is.
-func (p *passing) settle(b fileBatch, err error) error {
+func (p *addPass) settle(b fileBatch, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -98,26 +98,26 @@ func (p *passing) settle(b fileBatch, err error) error {
 
 // begin hashes a batch and starts its shelves. It returns the function that
 // waits for them and has the origin archive the files.
-func (p *passing) begin(ctx context.Context, b fileBatch) (finish func() error) {
+func (p *addPass) begin(ctx context.Context, b fileBatch) (finish func() error) {
 	sums := make([]hash.Hash, len(b.files))
 	for i := range sums {
 		sums[i] = sha256.New()
 	}
-	var loads []*Batch
+	var pending []*PendingShelf
 	var sent atomic.Int64
 	shelves, shelfCtx := task.WithGroup(ctx)
 	for from := int64(0); from == 0 || from < b.size; from += store.MaxBytes {
-		if !enter(shelfCtx, p.placing) {
+		if !takeSlot(shelfCtx, p.placing) {
 			break
 		}
-		if !enter(shelfCtx, p.sending) {
+		if !takeSlot(shelfCtx, p.sending) {
 			<-p.placing
 			break
 		}
 		out := sync.OnceFunc(func() { <-p.sending })
 		load, err := p.load(ctx, b, from, sums)
 		if err == nil {
-			loads = append(loads, load)
+			pending = append(pending, load)
 			load.Progress = p.tracker(load.Manifest.Size(), &sent, out)
 		}
 		shelves.Try(func() error {
@@ -138,7 +138,7 @@ func (p *passing) begin(ctx context.Context, b fileBatch) (finish func() error) 
 	return func() error {
 		err := errors.Join(shelves.Wait(), ctx.Err())
 		if err == nil {
-			err = p.commit(ctx, b, sums, loads)
+			err = p.commit(ctx, b, sums, pending)
 		}
 		if err != nil {
 			p.total.Add(-b.size)
@@ -148,7 +148,7 @@ func (p *passing) begin(ctx context.Context, b fileBatch) (finish func() error) 
 	}
 }
 
-func enter(ctx context.Context, slots chan struct{}) bool {
+func takeSlot(ctx context.Context, slots chan struct{}) bool {
 	if !task.Send(ctx, slots, struct{}{}) {
 		return false
 	}
@@ -160,7 +160,7 @@ func enter(ctx context.Context, slots chan struct{}) bool {
 }
 
 // tracker follows one shelf's bytes out of the station, and calls out at the last.
-func (p *passing) tracker(size int64, batchSent *atomic.Int64, out func()) func(int64) {
+func (p *addPass) tracker(size int64, batchSent *atomic.Int64, out func()) func(int64) {
 	var last int64
 	whole := sync.OnceFunc(func() {
 		if out(); p.unsent.Add(-1) == 0 {
@@ -178,7 +178,7 @@ func (p *passing) tracker(size int64, batchSent *atomic.Int64, out func()) func(
 
 // load hashes the shelf that starts at from. The files' own hashes come from
 // the same reading, so they describe the very bytes that the pieces do.
-func (p *passing) load(ctx context.Context, b fileBatch, from int64, sums []hash.Hash) (*Batch, error) {
+func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash.Hash) (*PendingShelf, error) {
 	var builder store.Builder
 	to := min(from+store.MaxBytes, b.size)
 	err := b.each(from, to, func(index int, part io.Reader, length int64) error {
@@ -192,7 +192,7 @@ func (p *passing) load(ctx context.Context, b fileBatch, from int64, sums []hash
 		return nil, err
 	}
 	m := builder.Manifest()
-	return &Batch{
+	return &PendingShelf{
 		Manifest: m, Prefer: p.placed.before[m.ID()], Waiting: p.waiting,
 		Begun: func(k *placement.Keeper) { p.placed.add(m.ID(), k) },
 		Read: func(piece int, buf []byte) ([]byte, error) {
@@ -208,7 +208,7 @@ func (p *passing) load(ctx context.Context, b fileBatch, from int64, sums []hash
 	}, nil
 }
 
-func (p *passing) commit(ctx context.Context, b fileBatch, sums []hash.Hash, loads []*Batch) error {
+func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pending []*PendingShelf) error {
 	entry := catalogue.Entry{Telescope: p.Telescope}
 	for i, f := range b.files {
 		if err := f.unchanged(); err != nil {
@@ -221,7 +221,7 @@ func (p *passing) commit(ctx context.Context, b fileBatch, sums []hash.Hash, loa
 	commitCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer task.AfterFunc(ctx, func() { task.Sleep(commitCtx, commitGrace); cancel() })()
-	reply, err := p.depositor.Commit(commitCtx, entry, loads)
+	reply, err := p.depositor.Commit(commitCtx, entry, pending)
 	if err != nil {
 		return err
 	}

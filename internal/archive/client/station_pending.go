@@ -174,7 +174,7 @@ func (s *station) reportGone(found []file) {
 	if len(s.waitingFiles) == 0 {
 		return
 	}
-	sources, sizes := map[shelfSource]bool{}, map[uint64]int64{}
+	sources, sizes := map[fileLocation]bool{}, map[uint64]int64{}
 	for _, f := range found {
 		sources[f.source()], sizes[f.change.inode] = true, f.size
 	}
@@ -199,7 +199,7 @@ func (s *station) sort(files []file) (quiet, busy []file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.env.Now()
-	left, taken, changing := make(map[file]time.Time), map[string]bool{}, map[shelfSource]bool{}
+	left, taken, changing := make(map[file]time.Time), map[string]bool{}, map[fileLocation]bool{}
 	for _, f := range files {
 		since, before := s.left[f]
 		if !before {

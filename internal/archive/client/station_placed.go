@@ -26,7 +26,7 @@ type placed struct {
 	file *os.File
 }
 
-type placedFile struct {
+type placedLine struct {
 	Version int
 	Shelf   store.ID
 	Keeper  *placement.Keeper
@@ -41,7 +41,7 @@ func readPlaced(path string) *placed {
 	defer f.Close()
 	scanner := bufio.NewScanner(f)
 	for lines := 0; lines < maxPlaced && scanner.Scan(); lines++ {
-		var line placedFile
+		var line placedLine
 		if json.Unmarshal(scanner.Bytes(), &line) == nil && line.Version == 1 && line.Keeper != nil {
 			// The latest first: an earlier one may have been replaced because it failed.
 			p.before[line.Shelf] = append([]*placement.Keeper{line.Keeper}, p.before[line.Shelf]...)
@@ -56,7 +56,7 @@ func (p *placed) add(id store.ID, k *placement.Keeper) {
 	if p.file == nil {
 		p.file, _ = os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
 	}
-	json.NewEncoder(p.file).Encode(placedFile{1, id, k})
+	json.NewEncoder(p.file).Encode(placedLine{1, id, k})
 }
 
 // close forgets everything if nothing is left to resume.

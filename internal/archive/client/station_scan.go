@@ -34,10 +34,10 @@ type file struct {
 	change     change
 }
 
-// shelfSource tells apart the files that are given under one name.
-type shelfSource struct{ name, path string }
+// fileLocation tells apart the files that are given under one name.
+type fileLocation struct{ name, path string }
 
-func (f file) source() shelfSource { return shelfSource{f.name, f.path} }
+func (f file) source() fileLocation { return fileLocation{f.name, f.path} }
 
 func fileOf(name, path string, info fs.FileInfo) file {
 	return file{name, path, info.Size(), catalogue.Nanos(info.ModTime()), changeOf(path)}
@@ -63,7 +63,7 @@ func (s *station) scan() (files []file) {
 	for _, path := range s.Paths {
 		root, err := filepath.EvalSymlinks(path)
 		if err != nil {
-			s.trouble(shelfSource{path: path}, "failed", err)
+			s.trouble(fileLocation{path: path}, "failed", err)
 			continue
 		}
 		filepath.Walk(root, func(at string, info fs.FileInfo, err error) error {
@@ -76,19 +76,19 @@ func (s *station) scan() (files []file) {
 			switch {
 			case errors.Is(err, fs.ErrNotExist): // gone since its folder was read
 			case err != nil:
-				s.trouble(shelfSource{name, at}, "failed", err)
+				s.trouble(fileLocation{name, at}, "failed", err)
 			case slices.ContainsFunc(own, func(private fs.FileInfo) bool { return os.SameFile(private, info) }):
-				s.trouble(shelfSource{name, at}, passOver, errors.New("it is umbra's own, and may hold a key"))
+				s.trouble(fileLocation{name, at}, passOver, errors.New("it is umbra's own, and may hold a key"))
 				if info.IsDir() {
 					return filepath.SkipDir
 				}
 			case info.IsDir():
 			case !info.Mode().IsRegular():
-				s.trouble(shelfSource{name, at}, passOver, errors.New("it is a link or a device, not a file"))
+				s.trouble(fileLocation{name, at}, passOver, errors.New("it is a link or a device, not a file"))
 			case info.Size() > MaxFileBytes:
-				s.trouble(shelfSource{name, at}, "failed", errors.New("the largest file is 256 GiB"))
+				s.trouble(fileLocation{name, at}, "failed", errors.New("the largest file is 256 GiB"))
 			case catalogue.CheckName(name) != nil:
-				s.trouble(shelfSource{name, at}, "failed", catalogue.CheckName(name))
+				s.trouble(fileLocation{name, at}, "failed", catalogue.CheckName(name))
 			default:
 				files = append(files, fileOf(name, at, info))
 			}

@@ -67,10 +67,10 @@ func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, er
 	defer r.calls.Wait()
 	defer cancel()
 	for _, k := range job.Seeds {
-		r.members = append(r.members, &uploadTarget{keeper: k, seed: true, have: slices.Repeat([]bool{true}, job.Manifest.Pieces())})
+		r.targets = append(r.targets, &uploadTarget{keeper: k, seed: true, have: slices.Repeat([]bool{true}, job.Manifest.Pieces())})
 	}
 	for r.failure == nil {
-		r.recruit()
+		r.addTargets()
 		r.schedule()
 		if r.running == 0 {
 			break
@@ -83,11 +83,11 @@ func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, er
 		}
 	}
 	var holders []*placement.Keeper
-	for _, m := range r.members {
+	for _, m := range r.targets {
 		if !m.seed {
 			s.release(m.keeper, nil)
 		}
-		if m.sealed {
+		if m.committed {
 			holders = append(holders, m.keeper)
 		}
 	}
@@ -104,7 +104,7 @@ type uploadRun struct {
 	Upload
 	id      store.ID
 	ctx     context.Context
-	members []*uploadTarget
+	targets []*uploadTarget
 	dropped map[identity.Key]bool
 	results chan func()
 	calls   *task.Group
@@ -121,15 +121,15 @@ func (r *uploadRun) start(call func() error, then func(error)) {
 	})
 }
 
-func (r *uploadRun) recruit() {
-	for len(r.members)-len(r.Seeds) < r.Want {
+func (r *uploadRun) addTargets() {
+	for len(r.targets)-len(r.Seeds) < r.Want {
 		k, preferred := r.next()
 		if k == nil {
 			return
 		}
-		r.engage(k)
-		m := &uploadTarget{keeper: k, preferred: preferred, strikes: map[*uploadTarget]int{}}
-		r.members = append(r.members, m)
+		r.startUpload(k)
+		m := &uploadTarget{keeper: k, preferred: preferred, pullFailures: map[*uploadTarget]int{}}
+		r.targets = append(r.targets, m)
 		var have []bool
 		r.start(func() (err error) {
 			if r.Prepare != nil {
@@ -137,13 +137,13 @@ func (r *uploadRun) recruit() {
 					return err
 				}
 			}
-			have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.Beginning{Manifest: r.Manifest, Grant: r.grant})
+			have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.BeginRequest{Manifest: r.Manifest, Grant: r.grant})
 			if err == nil && len(have) != r.Manifest.Pieces() {
 				err = rpc.ErrRefused
 			}
 			return err
 		}, func(err error) {
-			if r.survives(m, err) {
+			if r.dropIfFailed(m, err) {
 				m.have, m.coming, m.begun = have, make([]bool, len(have)), true
 				if r.Begun != nil {
 					r.Begun(k)
@@ -155,33 +155,33 @@ func (r *uploadRun) recruit() {
 
 func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {
 	taken := slices.Clone(r.Avoid)
-	for _, m := range r.members {
+	for _, m := range r.targets {
 		taken = append(taken, m.keeper)
 	}
 	for len(r.Prefer) > 0 {
 		k, r.Prefer = r.Prefer[0], r.Prefer[1:]
-		if !r.dropped[k.Key] && !r.resting(k) && !slices.ContainsFunc(taken, func(t *placement.Keeper) bool { return placement.SameHost(k, t) }) {
+		if !r.dropped[k.Key] && !r.inBackoff(k) && !slices.ContainsFunc(taken, func(t *placement.Keeper) bool { return placement.SameHost(k, t) }) {
 			return k, true
 		}
 	}
 	return r.Draw(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
 }
 
-// survives drops a keeper whose call failed, and reports whether it is still in.
-func (r *uploadRun) survives(m *uploadTarget, err error) bool {
+// dropIfFailed drops a keeper whose call failed, and reports whether it is still in.
+func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
 	if _, ours := errors.AsType[SourceError](err); ours || r.ctx.Err() != nil {
 		r.failure = errors.Join(r.ctx.Err(), err)
 		return false
 	}
-	if i := slices.Index(r.members, m); err != nil && i >= 0 {
-		r.members = slices.Delete(r.members, i, i+1)
+	if i := slices.Index(r.targets, m); err != nil && i >= 0 {
+		r.targets = slices.Delete(r.targets, i, i+1)
 		r.dropped[m.keeper.Key] = true
 		r.release(m.keeper, err)
 		if r.Dropped != nil {
 			r.Dropped(m.keeper, err)
 		}
 	}
-	return slices.Contains(r.members, m)
+	return slices.Contains(r.targets, m)
 }
 
 func (r *uploadRun) push(to *placement.Keeper, piece int) error {
@@ -193,7 +193,7 @@ func (r *uploadRun) push(to *placement.Keeper, piece int) error {
 	if err != nil {
 		return err
 	}
-	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), p.Flow())
+	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), p.Stream())
 	// The keeper checks each piece, so the source is checked only on its word.
 	if errors.Is(err, store.ErrDamaged) && r.Manifest.Check(piece, p.Data) != nil {
 		return SourceError{store.ErrDamaged}
@@ -204,8 +204,8 @@ func (r *uploadRun) push(to *placement.Keeper, piece int) error {
 	return err
 }
 
-func (r *uploadRun) seal(k *placement.Keeper) error {
-	if _, err := rpc.Seal.Call(r.ctx, r.endpoint, rpc.To(k), r.id); err != nil {
+func (r *uploadRun) commit(k *placement.Keeper) error {
+	if _, err := rpc.Commit.Call(r.ctx, r.endpoint, rpc.To(k), r.id); err != nil {
 		return err
 	}
 	return Audit(r.ctx, r.endpoint, rpc.To(k), r.Manifest, r.Read)

@@ -14,12 +14,12 @@ import (
 
 // picker adds to place.Choose what one source knows from its own transfers.
 type picker struct {
-	env  task.Env
-	rest time.Duration
+	env     task.Env
+	backoff time.Duration
 
-	mu      *sync.Mutex
-	engaged map[identity.Key]int      // shelves on their way to it
-	benched map[rpc.Contact]time.Time // until when; a keeper that has moved starts afresh
+	mu        *sync.Mutex
+	uploading map[identity.Key]int      // shelves on their way to it
+	backedOff map[rpc.Contact]time.Time // until when; a keeper that has moved starts afresh
 }
 
 func newPicker(env task.Env, rest time.Duration) picker {
@@ -32,45 +32,45 @@ func (p picker) Draw(candidates, taken []*placement.Keeper, size int64) *placeme
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.env.Now()
-	maps.DeleteFunc(p.benched, func(_ rpc.Contact, until time.Time) bool { return !now.Before(until) })
+	maps.DeleteFunc(p.backedOff, func(_ rpc.Contact, until time.Time) bool { return !now.Before(until) })
 	return placement.Choose(candidates, taken, size, p.env.Rand(), func(k *placement.Keeper) float64 {
-		if _, benched := p.benched[rpc.To(k)]; benched {
+		if _, benched := p.backedOff[rpc.To(k)]; benched {
 			return 0
 		}
-		return 1 / float64(1+p.engaged[k.Key])
+		return 1 / float64(1+p.uploading[k.Key])
 	})
 }
 
-// Bench passes a keeper over for a while.
-func (p picker) Bench(k *placement.Keeper) { p.bench(k, p.rest) }
+// BackOff passes a keeper over for a while.
+func (p picker) BackOff(k *placement.Keeper) { p.backOffFor(k, p.backoff) }
 
-func (p picker) bench(k *placement.Keeper, d time.Duration) {
+func (p picker) backOffFor(k *placement.Keeper, d time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.benched[rpc.To(k)] = p.env.Now().Add(d)
+	p.backedOff[rpc.To(k)] = p.env.Now().Add(d)
 }
 
-func (p picker) resting(k *placement.Keeper) bool {
+func (p picker) inBackoff(k *placement.Keeper) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.env.Now().Before(p.benched[rpc.To(k)])
+	return p.env.Now().Before(p.backedOff[rpc.To(k)])
 }
 
-func (p picker) engage(k *placement.Keeper) {
+func (p picker) startUpload(k *placement.Keeper) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.engaged[k.Key]++
+	p.uploading[k.Key]++
 }
 
 func (p picker) release(k *placement.Keeper, failure error) {
 	if errors.Is(failure, rpc.ErrBusy) {
-		p.bench(k, p.rest/10)
+		p.backOffFor(k, p.backoff/10)
 	} else if failure != nil {
-		p.Bench(k)
+		p.BackOff(k)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.engaged[k.Key]--; p.engaged[k.Key] == 0 {
-		delete(p.engaged, k.Key)
+	if p.uploading[k.Key]--; p.uploading[k.Key] == 0 {
+		delete(p.uploading, k.Key)
 	}
 }

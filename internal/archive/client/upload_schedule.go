@@ -11,41 +11,41 @@ import (
 )
 
 const (
-	// maxComing is the pieces on their way to one keeper.
-	maxComing = 12
+	// maxArriving is the pieces on their way to one keeper.
+	maxArriving = 12
 	// A keeper is trusted with firstPushWindow pieces that others wait for, and one
 	// more for each that it passes on. A weak uplink so gets few, and delays nobody.
 	firstPushWindow = 2
 	maxPushWindow   = 6
-	// maxStrikes failed pulls end one keeper's use as a source for another. So
+	// maxPullFailures failed pulls end one keeper's use as a source for another. So
 	// does one that took slowFailure: a second would hold the shelf up as long.
-	maxStrikes  = 2
-	slowFailure = 15 * time.Second
+	maxPullFailures = 2
+	slowFailure     = 15 * time.Second
 	// usualPace is assumed of a keeper until it has passed on a piece. One that
 	// takes laggard times that, and times another's, is slow.
-	usualPace = time.Second
-	laggard   = 4
+	usualPace  = time.Second
+	slowFactor = 4
 )
 
 // uploadTarget is a seed, or a keeper that is getting the shelf.
 type uploadTarget struct {
-	keeper                 *placement.Keeper
-	seed, preferred        bool
-	begun, sealing, sealed bool
+	keeper                       *placement.Keeper
+	seed, preferred              bool
+	begun, committing, committed bool
 
 	have, coming []bool // by piece
 	arriving     int    // calls that bring it a piece
 	giving       int    // pulls from it
 	given        int
 	took         time.Duration         // by its pulls, smoothed
-	strikes      map[*uploadTarget]int // by source
+	pullFailures map[*uploadTarget]int // by source
 }
 
 func (m *uploadTarget) has(piece int) bool    { return piece < len(m.have) && m.have[piece] }
 func (m *uploadTarget) awaits(piece int) bool { return piece < len(m.coming) && m.coming[piece] }
 func (m *uploadTarget) window() int           { return min(firstPushWindow+m.given, maxPushWindow) }
 func (m *uploadTarget) uses(from *uploadTarget) bool {
-	return from != m && m.strikes[from] < maxStrikes
+	return from != m && m.pullFailures[from] < maxPullFailures
 }
 
 func (m *uploadTarget) pace() time.Duration  { return cmp.Or(m.took, usualPace) }
@@ -56,8 +56,8 @@ func (r *uploadRun) schedule() {
 	r.report()
 	for moved := true; moved; {
 		moved = false
-		for _, m := range r.members {
-			if m.begun && !m.sealing && m.arriving < maxComing && r.advance(m) {
+		for _, m := range r.targets {
+			if m.begun && !m.committing && m.arriving < maxArriving && r.advance(m) {
 				moved = true
 			}
 		}
@@ -80,12 +80,12 @@ func (r *uploadRun) advance(m *uploadTarget) bool {
 		}
 	}
 	switch {
-	case fresh >= 0 && r.backlog(m) < r.trust(m):
+	case fresh >= 0 && r.backlog(m) < r.forwardingLimit(m):
 		r.bring(m, fresh, nil)
 		return true
 	case !slices.Contains(m.have, false):
-		m.sealing = true
-		r.start(func() error { return r.seal(m.keeper) }, func(err error) { m.sealed = r.survives(m, err) })
+		m.committing = true
+		r.start(func() error { return r.commit(m.keeper) }, func(err error) { m.committed = r.dropIfFailed(m, err) })
 	}
 	return false
 }
@@ -96,7 +96,7 @@ func (r *uploadRun) advance(m *uploadTarget) bool {
 // uplink sends each piece once.
 func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, soon bool) {
 	var awaited *uploadTarget
-	for _, from := range r.members {
+	for _, from := range r.targets {
 		switch {
 		case !m.uses(from):
 		case from.has(piece) && (source == nil || from.delay() < source.delay()):
@@ -113,12 +113,12 @@ func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, 
 	return source, soon || awaited != nil
 }
 
-// trust is how many pieces may wait on m to be passed on. One that is far
+// forwardingLimit is how many pieces may wait on m to be passed on. One that is far
 // slower than another gets no more, and a source with upload to spare runs
 // further ahead of those that have proved fast.
-func (r *uploadRun) trust(m *uploadTarget) int {
-	if slices.ContainsFunc(r.members, func(other *uploadTarget) bool {
-		return other.begun && other.given > 0 && m.uses(other) && m.pace() > max(laggard*other.pace(), laggard*usualPace)
+func (r *uploadRun) forwardingLimit(m *uploadTarget) int {
+	if slices.ContainsFunc(r.targets, func(other *uploadTarget) bool {
+		return other.begun && other.given > 0 && m.uses(other) && m.pace() > max(slowFactor*other.pace(), slowFactor*usualPace)
 	}) {
 		return 0
 	}
@@ -130,11 +130,11 @@ func (r *uploadRun) trust(m *uploadTarget) int {
 
 // backlog counts the pieces that only m has or awaits, while others look to it for them.
 func (r *uploadRun) backlog(m *uploadTarget) (count int) {
-	if !slices.ContainsFunc(r.members, func(other *uploadTarget) bool { return !other.seed && other.uses(m) }) {
+	if !slices.ContainsFunc(r.targets, func(other *uploadTarget) bool { return !other.seed && other.uses(m) }) {
 		return m.arriving
 	}
 	for piece := range m.have {
-		if (m.have[piece] || m.coming[piece]) && !slices.ContainsFunc(r.members, func(other *uploadTarget) bool { return other != m && other.has(piece) }) {
+		if (m.have[piece] || m.coming[piece]) && !slices.ContainsFunc(r.targets, func(other *uploadTarget) bool { return other != m && other.has(piece) }) {
 			count++
 		}
 	}
@@ -149,7 +149,7 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 	if source != nil {
 		source.giving++
 		call = func() error {
-			order := rpc.Pulling{Piece: rpc.PieceRef{Shelf: r.id, Index: piece}, From: rpc.To(source.keeper), Grant: r.grant}
+			order := rpc.PullRequest{Piece: rpc.PieceRef{Shelf: r.id, Index: piece}, From: rpc.To(source.keeper), Grant: r.grant}
 			_, err := rpc.Pull.Call(r.ctx, r.endpoint, rpc.To(m.keeper), order)
 			return err
 		}
@@ -161,8 +161,8 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 		if source != nil {
 			source.giving--
 			if errors.Is(err, rpc.ErrSource) {
-				if m.strikes[source]++; r.env.Since(started) > slowFailure {
-					m.strikes[source] = maxStrikes
+				if m.pullFailures[source]++; r.env.Since(started) > slowFailure {
+					m.pullFailures[source] = maxPullFailures
 				}
 				return
 			}
@@ -170,7 +170,7 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 				source.given, source.took = source.given+1, (cmp.Or(source.took, r.env.Since(started))+r.env.Since(started))/2
 			}
 		}
-		m.have[piece] = r.survives(m, err)
+		m.have[piece] = r.dropIfFailed(m, err)
 	})
 }
 
@@ -180,7 +180,7 @@ func (r *uploadRun) report() {
 	}
 	var placed int64
 	for piece := range r.Manifest.Pieces() {
-		if slices.ContainsFunc(r.members, func(m *uploadTarget) bool { return m.has(piece) }) {
+		if slices.ContainsFunc(r.targets, func(m *uploadTarget) bool { return m.has(piece) }) {
 			_, length := r.Manifest.Span(piece)
 			placed += int64(length)
 		}

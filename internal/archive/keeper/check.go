@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A scrub reads scrubBytesPerTick (4 MB/s), then rests scrubDuty times as
+	// A scrub reads scrubBytesPerTick (4 MB/s), then rests scrubRestFactor times as
 	// long. So 20 GB is read about once a day, and 50 MB every few minutes.
 	scrubBytesPerTick = 12e6
-	scrubDuty         = 15
+	scrubRestFactor   = 15
 	scrubRestTicks    = 20
 )
 
@@ -56,7 +56,7 @@ func (k *Keeper) scrub(ctx context.Context) {
 				k.Log.Warn("found a damaged shelf", "shelf", id, "err", err)
 			}
 		}
-		due, known = k.Now()+max(scrubRestTicks*k.Tick, scrubDuty*(k.Now()-started)), k.damage()
+		due, known = k.Now()+max(scrubRestTicks*k.Tick, scrubRestFactor*(k.Now()-started)), k.damage()
 	}
 }
 
@@ -74,7 +74,7 @@ func (k *Keeper) audit(ctx context.Context) {
 		if !ok {
 			continue
 		}
-		_, holders := k.View([]store.Short{id.Short()})
+		_, holders := k.View([]store.ShortID{id.Short()})
 		policy := k.Policy(false)
 		others := placement.Only(holders[0], func(other *placement.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
 		if len(others) == 0 {
@@ -82,35 +82,35 @@ func (k *Keeper) audit(ctx context.Context) {
 		}
 		other := others[k.Env.Rand().IntN(len(others))]
 		fails := func() bool { return errors.Is(k.challenge(ctx, other, id), client.ErrProof) }
-		if fails() && k.insists(ctx, other, id) && fails() {
+		if fails() && k.stillClaims(ctx, other, id) && fails() {
 			k.Log.Warn("a keeper claims a shelf that it cannot show; its copies no longer count", "peer", other.Key)
 			k.Roster.Distrust(k.Now(), other.Key)
 		}
 	}
 }
 
-// insists shows a keeper its record, and reports whether the one that it signs
+// stillClaims shows a keeper its record, and reports whether the one that it signs
 // in answer claims the shelf. Any other may be from before its disk went back.
-func (k *Keeper) insists(ctx context.Context, other *placement.Keeper, id store.ID) bool {
+func (k *Keeper) stillClaims(ctx context.Context, other *placement.Keeper, id store.ID) bool {
 	rec := k.Roster.Record(other.Key)
 	if rec == nil {
 		return false
 	}
-	raw, err := rpc.Restate.Call(ctx, k.Endpoint, rpc.To(other), rec.Raw)
+	raw, err := rpc.RefreshRecord.Call(ctx, k.Endpoint, rpc.To(other), rec.Raw)
 	if err != nil {
 		return false
 	}
 	// An answer that cannot replace the record leaves that as its word.
-	if own, err := membership.Parse(k.Endpoint.Broadcast, raw); err == nil && own.Key == other.Key {
+	if own, err := membership.ParseRecord(k.Endpoint.Broadcast, raw); err == nil && own.Key == other.Key {
 		k.Roster.Add(k.Now(), own, 0)
 	}
 	rec = k.Roster.Record(other.Key)
 	return rec != nil && rec.Claims(id.Short())
 }
 
-// restate answers with a true record that is the one shown, or replaces it.
-func (k *Keeper) restate(_ context.Context, _ rpc.Contact, raw []byte) ([]byte, error) {
-	shown, err := membership.Parse(k.Endpoint.Broadcast, raw)
+// refreshRecord answers with a true record that is the one shown, or replaces it.
+func (k *Keeper) refreshRecord(_ context.Context, _ rpc.Contact, raw []byte) ([]byte, error) {
+	shown, err := membership.ParseRecord(k.Endpoint.Broadcast, raw)
 	if err != nil || shown.Key != k.Self {
 		return nil, rpc.ErrRefused
 	}

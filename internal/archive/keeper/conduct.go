@@ -10,7 +10,7 @@ import (
 // Only the lab and the simulator have one that is not Honest.
 type Conduct interface {
 	Claims(*store.Store) []store.ID
-	Vouches(*store.Store, store.ID) bool
+	Confirms(*store.Store, store.ID) bool
 	Stored(*store.Store, store.ID)
 	Serving(piece io.Reader) io.Reader
 }
@@ -18,7 +18,7 @@ type Conduct interface {
 // Honest tells what is there.
 type Honest struct{}
 
-func (Honest) Claims(store *store.Store) []store.ID         { return store.Held() }
-func (Honest) Vouches(store *store.Store, id store.ID) bool { return store.Has(id) }
-func (Honest) Stored(*store.Store, store.ID)                {}
-func (Honest) Serving(piece io.Reader) io.Reader            { return piece }
+func (Honest) Claims(store *store.Store) []store.ID          { return store.Held() }
+func (Honest) Confirms(store *store.Store, id store.ID) bool { return store.Has(id) }
+func (Honest) Stored(*store.Store, store.ID)                 {}
+func (Honest) Serving(piece io.Reader) io.Reader             { return piece }

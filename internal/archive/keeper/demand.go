@@ -27,8 +27,8 @@ const (
 	countingTime, roundPause = 500 * time.Millisecond, 5 * time.Second
 	// reservedSlots of the 16 for fetchers stay empty while a round's pieces leave, so that the copies come first.
 	reservedSlots = 12
-	// maxSpreading shelves are copied at once, out of the maxWanted whose demand is counted.
-	maxSpreading, maxWanted = 2, 256
+	// maxCopying shelves are copied at once, out of the maxWanted whose demand is counted.
+	maxCopying, maxWanted = 2, 256
 	// An invitation that was accepted is good for invitationLife. At most maxInvitations are open.
 	invitationLife, maxInvitations = 10 * time.Second, 16
 )
@@ -45,9 +45,9 @@ type demand struct {
 
 // crowd is the clients that asked for one shelf.
 type crowd struct {
-	since     time.Duration // when the count began, in node time
-	clients   map[identity.Key]bool
-	spreading bool
+	since   time.Duration // when the count began, in node time
+	clients map[identity.Key]bool
+	copying bool
 }
 
 func newDemand() *demand {
@@ -58,7 +58,7 @@ func newDemand() *demand {
 func (d *demand) count(now time.Duration, id store.ID, client identity.Key) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	stale := func(_ store.ID, c *crowd) bool { return !c.spreading && now-c.since > demandWindow }
+	stale := func(_ store.ID, c *crowd) bool { return !c.copying && now-c.since > demandWindow }
 	c := d.wanted[id]
 	if c == nil || stale(id, c) {
 		if maps.DeleteFunc(d.wanted, stale); len(d.wanted) == maxWanted {
@@ -80,8 +80,8 @@ func (d *demand) count(now time.Duration, id store.ID, client identity.Key) {
 func (d *demand) overloaded(id store.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if c := d.wanted[id]; c != nil && !c.spreading && len(c.clients) >= minCrowd {
-		c.spreading = true
+	if c := d.wanted[id]; c != nil && !c.copying && len(c.clients) >= minCrowd {
+		c.copying = true
 		d.due <- id // it has room for every shelf that is counted
 	}
 }
@@ -118,13 +118,13 @@ func (d *demand) isInvited(now time.Duration, id store.ID) bool {
 	return now < d.invited[id]
 }
 
-// turnAway counts a client that got no slot for a piece, and draws other holders for it to try.
-func (k *Keeper) turnAway(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
+// referElsewhere counts a client that got no slot for a piece, and draws other holders for it to try.
+func (k *Keeper) referElsewhere(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
 	if k.store.Has(ref.Shelf) {
 		k.demand.count(k.Now(), ref.Shelf, from.Key)
 		k.demand.overloaded(ref.Shelf)
 	}
-	_, holders := k.View([]store.Short{ref.Shelf.Short()})
+	_, holders := k.View([]store.ShortID{ref.Shelf.Short()})
 	policy := k.Policy(false)
 	others := placement.Only(holders[0], func(other *placement.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
 	k.Env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -138,7 +138,7 @@ func (k *Keeper) turnAway(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Co
 // are ordinary ones: a keeper that needs their room gives them up as surplus.
 func (k *Keeper) meetDemand(ctx context.Context) {
 	rounds := task.NewGroup(ctx)
-	rounds.SetLimit(maxSpreading)
+	rounds.SetLimit(maxCopying)
 	defer rounds.Wait()
 	for {
 		id, ok := task.Recv(ctx, k.demand.due)
@@ -157,7 +157,7 @@ func (k *Keeper) meetDemand(ctx context.Context) {
 
 // addCopies runs one round for a shelf, and returns the number of new holders.
 func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
-	s, ok := k.look(id)
+	s, ok := k.viewShelf(id)
 	if !ok {
 		return 0
 	}
@@ -167,7 +167,7 @@ func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 	})
 	// Only a few are asked, because most may have a copy that gossip has not shown yet.
 	for s.present = nil; len(s.present) < 2*want; {
-		taker := k.spreader.Draw(candidates, s.present, s.listed.Size)
+		taker := k.uploader.Draw(candidates, s.present, s.listed.Size)
 		if taker == nil {
 			break
 		}
@@ -182,7 +182,7 @@ func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 		Want: want, Avoid: slices.Concat(s.me, s.others),
 		Prepare: func(ctx context.Context, to *placement.Keeper) error { return k.invite(ctx, s, to) },
 		Begun: func(*placement.Keeper) {
-			tasks.Go(func() { k.demand.comeFirst(sending, k.Mux) })
+			tasks.Go(func() { k.demand.reserveSlots(sending, k.Mux) })
 		},
 		Progress: func(bytes int64) {
 			if bytes == s.listed.Size {
@@ -192,8 +192,8 @@ func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 	}))
 }
 
-// comeFirst keeps fetchers from most of their slots until ctx ends, unless another round does.
-func (d *demand) comeFirst(ctx context.Context, mux *rpc.Mux) {
+// reserveSlots keeps fetchers from most of their slots until ctx ends, unless another round does.
+func (d *demand) reserveSlots(ctx context.Context, mux *rpc.Mux) {
 	if d.reserving.CompareAndSwap(false, true) {
 		defer d.reserving.Store(false)
 		rpc.Get.Reserve(ctx, mux, reservedSlots)
@@ -201,8 +201,8 @@ func (d *demand) comeFirst(ctx context.Context, mux *rpc.Mux) {
 }
 
 // invite gives another keeper a shelf's entry, and asks it to take an extra copy.
-func (k *Keeper) invite(ctx context.Context, s standing, to *placement.Keeper) error {
-	if err := k.lodger(s.signed)(ctx, to); err != nil {
+func (k *Keeper) invite(ctx context.Context, s shelfView, to *placement.Keeper) error {
+	if err := k.entrySender(s.signed)(ctx, to); err != nil {
 		return err
 	}
 	reply, err := rpc.Invite.Call(ctx, k.Endpoint, rpc.To(to), s.id)
@@ -219,18 +219,18 @@ func hasSpareRoom(quota, free, size int64) bool {
 	return !placement.Crowded(&placement.Keeper{Quota: quota, Free: (free - store.FileBytes(size)) / 2})
 }
 
-func (k *Keeper) answerInvite(_ context.Context, from rpc.Contact, id store.ID) (rpc.Invited, error) {
-	s, listed := k.look(id)
+func (k *Keeper) answerInvite(_ context.Context, from rpc.Contact, id store.ID) (rpc.InviteReply, error) {
+	s, listed := k.viewShelf(id)
 	_, free := k.store.Usage()
 	switch {
 	case !listed || k.Roster.Record(from.Key) == nil:
-		return rpc.Invited{}, rpc.ErrRefused
+		return rpc.InviteReply{}, rpc.ErrRefused
 	case k.store.Has(id):
-		return rpc.Invited{Held: true}, nil
+		return rpc.InviteReply{Held: true}, nil
 	case k.accepting() != nil || !hasSpareRoom(k.pledge.Quota.Load(), free, s.listed.Size):
-		return rpc.Invited{}, store.ErrFull
+		return rpc.InviteReply{}, store.ErrFull
 	case !k.demand.invite(k.Now(), id):
-		return rpc.Invited{}, rpc.ErrBusy
+		return rpc.InviteReply{}, rpc.ErrBusy
 	}
-	return rpc.Invited{}, nil
+	return rpc.InviteReply{}, nil
 }

@@ -15,7 +15,7 @@ import (
 // locate returns the keepers that are present, and out of the same view all
 // who claim each shelf or a half of it.
 func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*placement.Keeper, known []placement.Shelf) {
-	var shorts []store.Short
+	var shorts []store.ShortID
 	aliases := make([][]store.ID, len(wholes))
 	for i, s := range wholes {
 		shorts, aliases[i] = append(shorts, s.ID.Short()), store.HalfAliases(s.ID, s.Size)
@@ -43,18 +43,18 @@ func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*placement.Keeper,
 }
 
 // orderHalves has other keepers make halves, and reports whether all did.
-func (k *Keeper) orderHalves(ctx context.Context, s standing, halves []placement.Half) bool {
+func (k *Keeper) orderHalves(ctx context.Context, s shelfView, halves []placement.Half) bool {
 	group := task.NewGroup(ctx)
 	for _, h := range halves {
 		group.Try(func() error {
 			ref := store.HalfRef{Whole: s.id, Kind: h.Kind}
-			err := k.lodger(s.signed)(ctx, h.Keeper)
+			err := k.entrySender(s.signed)(ctx, h.Keeper)
 			if err == nil {
-				_, err = rpc.Halve.Call(ctx, k.Endpoint, rpc.To(h.Keeper), ref)
+				_, err = rpc.MakeHalf.Call(ctx, k.Endpoint, rpc.To(h.Keeper), ref)
 			}
 			if err != nil {
 				k.Log.Debug("a keeper did not take a half", "peer", h.Key, "err", err)
-				k.spreader.Bench(h.Keeper)
+				k.uploader.BackOff(h.Keeper)
 				return err
 			}
 			k.Hint(h.Key, ref.Alias())
@@ -68,8 +68,8 @@ func (k *Keeper) orderHalves(ctx context.Context, s standing, halves []placement
 // keepHalf cuts the half here, from pieces that have been checked, so the
 // keeper that asks cannot make this one store anything false, nor without end.
 func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfRef) error {
-	s, listed := k.look(ref.Whole)
-	if !listed || s.listed.Size < store.MinBytes || ref.Kind >= store.Kinds || k.Roster.Record(from.Key) == nil {
+	s, listed := k.viewShelf(ref.Whole)
+	if !listed || s.listed.Size < store.MinHalvedBytes || ref.Kind >= store.HalfKinds || k.Roster.Record(from.Key) == nil {
 		return fmt.Errorf("%w: only a keeper can ask, for a half of a large listed shelf", rpc.ErrRefused)
 	}
 	if _, free := k.store.Usage(); k.accepting() != nil || free < store.FileBytes(store.HalfSize(s.listed.Size)) {
@@ -91,24 +91,24 @@ func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfR
 	return k.halves.Keep(whole, ref.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
 }
 
-// lookAtWhole is look for the shelf that a held half was cut from.
-func (k *Keeper) lookAtWhole(id store.ID) (standing, bool) {
+// viewWhole is look for the shelf that a held half was cut from.
+func (k *Keeper) viewWhole(id store.ID) (shelfView, bool) {
 	if h, ok := k.guard.Half(id); ok {
-		return k.look(h.Whole)
+		return k.viewShelf(h.Whole)
 	}
-	return standing{}, false
+	return shelfView{}, false
 }
 
-// cover replaces a lost half while all the holders sleep.
-func (k *Keeper) cover(ctx context.Context, id store.ID) bool {
-	s, ok := k.lookAtWhole(id)
-	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.spreader.Draw).Halves)
+// replaceHalf replaces a lost half while all the holders sleep.
+func (k *Keeper) replaceHalf(ctx context.Context, id store.ID) bool {
+	s, ok := k.viewWhole(id)
+	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.uploader.Draw).Halves)
 }
 
 // restore makes this keeper a holder of a shelf that has only halves left.
 // Repair then spreads it like any other.
 func (k *Keeper) restore(ctx context.Context, id store.ID) bool {
-	s, ok := k.lookAtWhole(id)
+	s, ok := k.viewWhole(id)
 	if !ok || k.accepting() != nil {
 		return false
 	}
@@ -128,7 +128,7 @@ func (k *Keeper) restore(ctx context.Context, id store.ID) bool {
 		err = source.Pieces(ctx, pieces, func(piece int, data []byte) error { return k.store.Put(s.id, piece, data) })
 	}
 	if err == nil {
-		err = k.store.Seal(s.id)
+		err = k.store.Commit(s.id)
 	}
 	if k.noteDisk(err) != nil {
 		k.Log.Debug("cannot restore a shelf from its halves yet", "shelf", s.id, "err", err)

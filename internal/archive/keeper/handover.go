@@ -16,17 +16,17 @@ import (
 // This file arranges for other keepers to take over a copy. Whether the copy
 // may then be deleted is decided by package deletion alone.
 
-// shed gives up a surplus copy or half. If halves must take a copy's place, it
+// dropSurplus gives up a surplus copy or half. If halves must take a copy's place, it
 // only has those made: it drops the copy in a later job, when all can know of them.
-func (k *Keeper) shed(ctx context.Context, id store.ID) bool {
+func (k *Keeper) dropSurplus(ctx context.Context, id store.ID) bool {
 	if _, isHalf := k.guard.Half(id); isHalf {
 		return k.handOver(ctx, id, true)
 	}
-	s, ok := k.look(id)
+	s, ok := k.viewShelf(id)
 	if !ok || len(s.me) == 0 {
 		return false
 	}
-	plan, may := s.policy.Sheds(s.me[0], s.with(slices.Concat(s.me, s.others)), s.policy.Takers(s.present), k.spreader.Draw)
+	plan, may := s.policy.MayDrop(s.me[0], s.with(slices.Concat(s.me, s.others)), s.policy.Takers(s.present), k.uploader.Draw)
 	if len(plan.Halves) > 0 {
 		return k.orderHalves(ctx, s, plan.Halves)
 	}
@@ -41,7 +41,7 @@ func (k *Keeper) handOver(ctx context.Context, id store.ID, surplus bool) bool {
 	if attempt.Delete(placement.Quorum, nil) == nil {
 		return true // it was never acknowledged, so it needs no proofs
 	}
-	s, ok := k.lookAtCopy(id)
+	s, ok := k.viewCopy(id)
 	if !ok {
 		return false
 	}
@@ -61,9 +61,9 @@ func (k *Keeper) handOver(ctx context.Context, id store.ID, surplus bool) bool {
 
 // handOverWhole tries to bring the shelf to the wanted number of other hosts,
 // and collects their proofs. Surplus copies go only to keepers that are roomy.
-func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s standing, wanted int, surplus bool) {
+func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s shelfView, wanted int, surplus bool) {
 	// One piece each is a cheap way to learn how many copies to make.
-	holders := gather(ctx, s.policy.Turns(s.id.Short(), s.others), wanted, func(other *placement.Keeper) error {
+	holders := checkUntilEnough(ctx, s.policy.RepairOrder(s.id.Short(), s.others), wanted, func(other *placement.Keeper) error {
 		return k.challenge(ctx, other, s.id)
 	})
 	if surplus {
@@ -86,9 +86,9 @@ func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s
 
 // handOverHalf prefers a steady successor, then the proofs of the whole copies,
 // and as a last resort a successor that may switch off at night.
-func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s standing, kind store.HalfKind, least int, surplus bool) bool {
-	deleted := func(witnesses []*placement.Keeper, hosts int) bool {
-		k.collectProofs(ctx, attempt, s, witnesses, hosts)
+func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s shelfView, kind store.HalfKind, least int, surplus bool) bool {
+	deleted := func(provers []*placement.Keeper, hosts int) bool {
+		k.collectProofs(ctx, attempt, s, provers, hosts)
 		return attempt.Delete(least, s.halves) == nil
 	}
 	passedTo := func(suits func(*placement.Keeper) bool) bool {
@@ -102,20 +102,20 @@ func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s 
 		if surplus {
 			return false
 		}
-		taker := k.spreader.Draw(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), store.HalfSize(s.listed.Size))
+		taker := k.uploader.Draw(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), store.HalfSize(s.listed.Size))
 		return taker != nil && s.signed != nil && k.orderHalves(ctx, s, []placement.Half{{Keeper: taker, Kind: kind}}) && deleted([]*placement.Keeper{taker}, 1)
 	}
 	sleeps := func(other *placement.Keeper) bool { return !s.policy.Steady(other) }
-	holders := s.policy.Turns(s.id.Short(), s.others)
+	holders := s.policy.RepairOrder(s.id.Short(), s.others)
 	return passedTo(s.policy.Steady) || len(holders) >= least && deleted(holders, least) || !surplus && passedTo(sleeps)
 }
 
 // collectProofs makes a new challenge, and returns the keepers that proved their
 // copies. It stops asking once they are on so many hosts.
-func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s standing, witnesses []*placement.Keeper, hosts int) []*placement.Keeper {
+func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s shelfView, provers []*placement.Keeper, hosts int) []*placement.Keeper {
 	challenge := attempt.Challenge()
-	return gather(ctx, witnesses, hosts, func(other *placement.Keeper) error {
-		if err := k.lodger(s.signed)(ctx, other); err != nil {
+	return checkUntilEnough(ctx, provers, hosts, func(other *placement.Keeper) error {
+		if err := k.entrySender(s.signed)(ctx, other); err != nil {
 			return err
 		}
 		proof, err := rpc.ProveAll.Call(ctx, k.Endpoint, rpc.To(other), challenge)
@@ -130,9 +130,9 @@ func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s
 	})
 }
 
-// gather tests keepers in order, as many at once as are missing, until those
+// checkUntilEnough tests keepers in order, as many at once as are missing, until those
 // that pass are on so many hosts. It returns those that passed.
-func gather(ctx context.Context, keepers []*placement.Keeper, hosts int, test func(*placement.Keeper) error) (passed []*placement.Keeper) {
+func checkUntilEnough(ctx context.Context, keepers []*placement.Keeper, hosts int, test func(*placement.Keeper) error) (passed []*placement.Keeper) {
 	for missing := hosts; missing > 0 && len(keepers) > 0; missing = hosts - len(placement.Distinct(passed)) {
 		batch := keepers[:min(missing, len(keepers))]
 		keepers = keepers[len(batch):]
@@ -152,6 +152,6 @@ func gather(ctx context.Context, keepers []*placement.Keeper, hosts int, test fu
 }
 
 func (k *Keeper) proveAll(ctx context.Context, _ rpc.Contact, challenge rpc.FullChallenge) (rpc.FullProof, error) {
-	proof, err := k.guard.Prove(challenge, func(bytes int) error { return task.Pace(ctx, k.asked, bytes) })
+	proof, err := k.guard.Prove(challenge, func(bytes int) error { return task.Pace(ctx, k.rereadLimit, bytes) })
 	return proof, k.noteDisk(err)
 }

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/keeper/deletion"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
@@ -26,13 +26,13 @@ const (
 	maxHeadroom   = 256 << 20
 	// connectionsPerSec bounds the CPU that strangers can take from a viewer.
 	connectionsPerSec = 100
-	// restTicks is how long a keeper that failed a transfer is passed over.
-	restTicks = 7
+	// backoffTicks is how long a keeper that failed a transfer is passed over.
+	backoffTicks = 7
 )
 
 // Config adds a pledge to what every gossiping peer needs.
 type Config struct {
-	gossip.Config
+	membership.Config
 	Pledge *Pledge
 	// Spare gives the Mbps that the stream leaves over, or 0 if that is unknown.
 	Spare func() float64
@@ -55,21 +55,21 @@ func (p *Pledge) Chunk(c *chunk.Chunk) { p.chunks.add(p.Env.Now(), c) }
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
-	*gossip.Node
-	fetcher  *client.Fetcher
-	pledge   *Pledge
-	spare    func() float64
-	store    *store.Store
-	halves   *store.HalfIndex
-	guard    *deletion.Guard
-	spreader *client.Uploader
-	asked    *rate.Limiter // bytes read again because others asked
-	demand   *demand
-	self     self
-	retired  atomic.Bool
-	unlisted atomic.Int64 // shelves that must go, and have no entry here
-	stuck    atomic.Bool  // the last hand-over failed
-	cutting  atomic.Bool  // a half is being made, in memory
+	*membership.Node
+	fetcher     *client.Fetcher
+	pledge      *Pledge
+	spare       func() float64
+	store       *store.Store
+	halves      *store.HalfIndex
+	guard       *deletion.Guard
+	uploader    *client.Uploader
+	rereadLimit *rate.Limiter // bytes read again because others asked
+	demand      *demand
+	self        self
+	retired     atomic.Bool
+	unlisted    atomic.Int64 // shelves that must go, and have no entry here
+	stuck       atomic.Bool  // the last hand-over failed
+	cutting     atomic.Bool  // a half is being made, in memory
 
 	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
 
@@ -77,8 +77,8 @@ type Keeper struct {
 	diskWasFull               atomic.Bool  // that failure was for lack of space
 	served, repaired, damaged atomic.Int64
 
-	mu     sync.Mutex
-	agenda placement.RepairQueue
+	mu    sync.Mutex
+	queue placement.RepairQueue
 }
 
 // Open reads what is on disk.
@@ -90,21 +90,21 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	}
 	k.store.Env = task.Of(ctx)
 	k.halves = store.OpenHalfIndex(k.store)
-	if k.Node, err = gossip.Open(ctx, cfg.Config, k.room); err != nil {
+	if k.Node, err = membership.Open(ctx, cfg.Config, k.room); err != nil {
 		return nil, err
 	}
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
-		Holds: func(id store.ID) bool { return k.pledge.Vouches(k.store, id) },
+		Holds: func(id store.ID) bool { return k.pledge.Confirms(k.store, id) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	k.Added = k.added
-	k.spreader = client.NewUploader(k.Endpoint, nil, restTicks*cfg.Tick)
+	k.uploader = client.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
-	k.self.recall(k.Node, cfg.AlwaysOn)
-	k.route()
+	k.self.restore(k.Node, cfg.AlwaysOn)
+	k.registerHandlers()
 	return k, nil
 }
 
@@ -123,7 +123,7 @@ func (k *Keeper) room() int64 {
 // Run keeps until ctx ends, with the caller's tasks beside its own.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
-	return k.Node.Run(ctx, rate.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.findSelf, k.tend, k.scrub, k.audit, k.meetDemand)...)
+	return k.Node.Run(ctx, rate.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, k.maintain, k.scrub, k.audit, k.meetDemand)...)
 }
 
 // Store is for reading what the keeper holds.
@@ -132,7 +132,7 @@ func (k *Keeper) Store() *store.Store { return k.store }
 // unwritable reports whether a write failed lately. It lapses, so the next offer tries again.
 func (k *Keeper) unwritable() bool {
 	failed := k.diskFailed.Load()
-	return failed != 0 && k.Now()-time.Duration(failed) < k.Ticks(restTicks)
+	return failed != 0 && k.Now()-time.Duration(failed) < k.Ticks(backoffTicks)
 }
 
 // Status is a keeper's figures.

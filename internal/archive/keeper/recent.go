@@ -19,10 +19,10 @@ const (
 	// The last chunks of earlier runs, up to maxEarlier, stay for earlierTime. The
 	// origin may have stopped before it could archive or save them.
 	maxEarlier, earlierTime = 4 * recentChunks, 15 * time.Minute
-	// chunkPatience is how far behind live a keeper may be and still help.
-	chunkPatience = 4 * time.Second
+	// chunkTimeout is how far behind live a keeper may be and still help.
+	chunkTimeout = 4 * time.Second
 	// A keeper says that it is viewing until the stream has failed it for this long.
-	flowPatience = 15 * time.Second
+	viewingTimeout = 15 * time.Second
 )
 
 // recent holds the last chunks that the tree brought.
@@ -54,16 +54,16 @@ func (r *recent) add(now time.Time, c *chunk.Chunk) {
 	}
 }
 
-// flowing gives a keeper that has been up only briefly the benefit of the doubt.
-func (r *recent) flowing(now time.Time, uptime time.Duration) bool {
+// receiving gives a keeper that has been up only briefly the benefit of the doubt.
+func (r *recent) receiving(now time.Time, uptime time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return uptime < flowPatience || now.Sub(r.last) < flowPatience
+	return uptime < viewingTimeout || now.Sub(r.last) < viewingTimeout
 }
 
 // await returns a chunk once it has come, or nil if it will not in time.
 func (r *recent) await(ctx context.Context, ref rpc.ChunkRef) *chunk.Chunk {
-	ctx, cancel := task.WithTimeout(ctx, chunkPatience)
+	ctx, cancel := task.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
 	for {
 		c, arrived := r.find(ref)
@@ -103,10 +103,10 @@ func (r *recent) all() []*chunk.Chunk {
 	return slices.Concat(r.earlier, r.ring[:min(r.count, recentChunks)])
 }
 
-func (k *Keeper) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.Remembered, _ error) {
+func (k *Keeper) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.RecentChunk, _ error) {
 	for _, c := range k.pledge.chunks.all() {
 		if id := store.Describe(c.Bytes()).ID(); !k.Catalogue.ListsChunk(id, catalogue.ChunkName(c.Run, c.Seq)) {
-			unlisted = append(unlisted, rpc.Remembered{Header: c.Header, Sig: c.Sig, Shelf: id})
+			unlisted = append(unlisted, rpc.RecentChunk{Header: c.Header, Sig: c.Sig, Shelf: id})
 		}
 	}
 	return unlisted, nil

@@ -22,17 +22,17 @@ const maxDoublings = 5
 func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]*Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	stands := func(m *member) bool { return m.record.Open && !m.displaced() }
+	counted := func(m *member) bool { return m.record.Open && !m.displaced() }
 	alive := func(m *member) bool { return !m.failing && now-m.heard < lately }
 	hosts := map[netip.Addr][]*member{}
 	for _, m := range r.list {
-		if stands(m) {
+		if counted(m) {
 			hosts[m.record.Addr.Addr()] = append(hosts[m.record.Addr.Addr()], m)
 		}
 	}
 	for _, m := range r.list {
 		near := hosts[m.record.Addr.Addr()]
-		if len(near) < 2 || len(groups) == most || !stands(m) || m.contests > 0 && (alive(m) || now < m.contestAt) || !r.counts(m.record.Addr) {
+		if len(near) < 2 || len(groups) == most || !counted(m) || m.rivalChecks > 0 && (alive(m) || now < m.nextRivalCheck) || !r.counts(m.record.Addr) {
 			continue
 		}
 		near = slices.DeleteFunc(slices.Clone(near), func(other *member) bool { return !placement.Rival(&m.record.Keeper, &other.record.Keeper) })
@@ -41,8 +41,8 @@ func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]
 		}
 		var group []*Record
 		for _, other := range near {
-			other.contestAt, group = now+retry<<min(other.contests, maxDoublings), append(group, other.record)
-			other.contests++
+			other.nextRivalCheck, group = now+retry<<min(other.rivalChecks, maxDoublings), append(group, other.record)
+			other.rivalChecks++
 		}
 		groups = append(groups, group[:min(len(group), maxPerHost)])
 	}
@@ -52,7 +52,7 @@ func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]
 // Displace notes that a keeper did not answer a call made at that time, while
 // a rival did. Its copies do not count until somebody hears from it again.
 func (r *Roster) Displace(called time.Duration, key identity.Key) {
-	r.update(key, func(m *member) { m.ousted, m.oustedAt = true, called })
+	r.update(key, func(m *member) { m.lostToRival, m.lostAt = true, called })
 }
 
-func (m *member) displaced() bool { return m.ousted && m.heard <= m.oustedAt }
+func (m *member) displaced() bool { return m.lostToRival && m.heard <= m.lostAt }

@@ -56,7 +56,7 @@ func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (ne
 // first record that is not genuine.
 func (r *Roster) Learn(now, made time.Duration, news []rpc.News) error {
 	for _, n := range news {
-		rec, err := Parse(r.broadcast, n.Record)
+		rec, err := ParseRecord(r.broadcast, n.Record)
 		if err != nil {
 			return err
 		}
@@ -65,27 +65,27 @@ func (r *Roster) Learn(now, made time.Duration, news []rpc.News) error {
 	return nil
 }
 
-type file struct {
+type rosterOnDisk struct {
 	Saved int64 // Unix seconds
 	News  []rpc.News
 }
 
 // Save gives the roster as a file.
 func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
-	return codec.EncodeFile(fileMagic, file{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})
+	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})
 }
 
 // Load takes in what Save gave. The time between counts as silence, but
 // makes nobody forgotten: these addresses may be the only way back in.
 func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
-	var f file
+	var f rosterOnDisk
 	if err := codec.DecodeFile(data, fileMagic, &f); err != nil {
 		return err
 	}
 	off := min(max(wall.Sub(time.Unix(f.Saved, 0)), 0), maxMemory)
 	var failure error
 	for _, n := range f.News {
-		rec, err := Parse(r.broadcast, n.Record)
+		rec, err := ParseRecord(r.broadcast, n.Record)
 		if err != nil {
 			failure = err
 			continue

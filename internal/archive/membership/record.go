@@ -1,7 +1,3 @@
-// Package membership says where things are. Each keeper signs a record of its
-// address and its shelves, and a roster is the newest record of every keeper
-// with how long ago it was heard from. Time is passed in, as a reading of any
-// clock that keeps running through sleep.
 package membership
 
 import (
@@ -34,8 +30,8 @@ type Record struct {
 	shelves []byte // part of Raw
 }
 
-// Sign makes a keeper's own record. shelves must be sorted.
-func Sign(private ed25519.PrivateKey, broadcast identity.Key, version uint64, k placement.Keeper, shelves []store.Short) *Record {
+// SignRecord makes a keeper's own record. shelves must be sorted.
+func SignRecord(private ed25519.PrivateKey, broadcast identity.Key, version uint64, k placement.Keeper, shelves []store.ShortID) *Record {
 	k.Key, k.Silence = identity.KeyOf(private), 0
 	self := codec.Encode(&k)
 	body := append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, version), uint16(len(self))), self...)
@@ -46,8 +42,8 @@ func Sign(private ed25519.PrivateKey, broadcast identity.Key, version uint64, k 
 	return &Record{Keeper: k, Version: version, Raw: raw, shelves: raw[prefixBytes+len(self) : len(body)]}
 }
 
-// Parse checks a record's form and signature, and keeps raw.
-func Parse(broadcast identity.Key, raw []byte) (*Record, error) {
+// ParseRecord checks a record's form and signature, and keeps raw.
+func ParseRecord(broadcast identity.Key, raw []byte) (*Record, error) {
 	errForm := errors.New("a keeper's record is malformed")
 	if len(raw) < prefixBytes+sign.Size || len(raw) > rpc.MaxRecordBytes {
 		return nil, errForm
@@ -72,20 +68,20 @@ func Parse(broadcast identity.Key, raw []byte) (*Record, error) {
 // Count is how many shelves the keeper claims.
 func (r *Record) Count() int { return len(r.shelves) / shortBytes }
 
-func (r *Record) shelf(i int) store.Short {
-	return store.Short(binary.BigEndian.Uint64(r.shelves[i*shortBytes:]))
+func (r *Record) shelf(i int) store.ShortID {
+	return store.ShortID(binary.BigEndian.Uint64(r.shelves[i*shortBytes:]))
 }
 
 // Claims reports whether the keeper says that it holds a shelf. One that lists
 // its shelves out of order only hides some of them.
-func (r *Record) Claims(id store.Short) bool {
+func (r *Record) Claims(id store.ShortID) bool {
 	i := sort.Search(r.Count(), func(i int) bool { return r.shelf(i) >= id })
 	return i < r.Count() && r.shelf(i) == id
 }
 
 // claimed calls found, in rising order, with the index of each of the sorted
 // ids that the keeper claims. It searches the longer list.
-func (r *Record) claimed(ids []store.Short, found func(int)) {
+func (r *Record) claimed(ids []store.ShortID, found func(int)) {
 	if len(ids) <= r.Count() {
 		for i, id := range ids {
 			if r.Claims(id) {

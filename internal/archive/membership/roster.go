@@ -59,15 +59,15 @@ type member struct {
 	firstFail       time.Duration
 	lastFail        time.Duration
 	distrustedUntil time.Duration
-	contests        int                           // calls to it and its rivals, since it last started or moved
-	contestAt       time.Duration                 // the earliest for the next
-	ousted          bool                          // it lost one,
-	oustedAt        time.Duration                 // at this time
-	hints           map[store.Short]time.Duration // acks that its record may not show yet; until when
+	rivalChecks     int                             // calls to it and its rivals, since it last started or moved
+	nextRivalCheck  time.Duration                   // the earliest for the next
+	lostToRival     bool                            // it lost one,
+	lostAt          time.Duration                   // at this time
+	hints           map[store.ShortID]time.Duration // acks that its record may not show yet; until when
 }
 
-// New returns an empty roster. A keeper whose address fails counts is not Open.
-func New(broadcast identity.Key, counts func(netip.AddrPort) bool) *Roster {
+// NewRoster returns an empty roster. A keeper whose address fails counts is not Open.
+func NewRoster(broadcast identity.Key, counts func(netip.AddrPort) bool) *Roster {
 	return &Roster{broadcast: broadcast, counts: counts, members: map[tag]*member{}}
 }
 
@@ -112,23 +112,23 @@ func (r *Roster) Add(now time.Duration, rec *Record, silence time.Duration) {
 			return
 		}
 		if rec.Addr != m.record.Addr || rec.Open != m.record.Open || rec.Uptime < m.record.Uptime {
-			m.failing, m.contests = false, 0
+			m.failing, m.rivalChecks = false, 0
 		}
 		if rec.Uptime < m.record.Uptime {
 			m.hints = nil // it may have restarted on an old disk
 		}
 		r.bytes += len(rec.Raw) - len(m.record.Raw)
 		m.record = rec
-		maps.DeleteFunc(m.hints, func(id store.Short, _ time.Duration) bool { return rec.Claims(id) })
+		maps.DeleteFunc(m.hints, func(id store.ShortID, _ time.Duration) bool { return rec.Claims(id) })
 	}
 	m.heard = max(m.heard, heard)
 	for len(r.members) > rpc.MaxKeepers || r.bytes > maxBytes {
-		r.remove(slices.MinFunc(r.list, byWorth))
+		r.remove(slices.MinFunc(r.list, dropFirst))
 	}
 }
 
-// byWorth puts first those that were found wanting, then the longest silent.
-func byWorth(a, b *member) int {
+// dropFirst puts first those that were found wanting, then the longest silent.
+func dropFirst(a, b *member) int {
 	switch {
 	case a.failing != b.failing && a.failing, a.failing == b.failing && a.heard < b.heard:
 		return -1
@@ -148,7 +148,7 @@ func (r *Roster) roomOnHost(rec *Record, heard time.Duration) bool {
 	if len(neighbours) < maxPerHost {
 		return true
 	}
-	least := slices.MinFunc(neighbours, byWorth)
+	least := slices.MinFunc(neighbours, dropFirst)
 	if !least.failing && least.heard > heard-time.Minute {
 		return false
 	}
@@ -182,7 +182,7 @@ func (r *Roster) Expire(now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range slices.Backward(r.list) {
-		maps.DeleteFunc(m.hints, func(_ store.Short, until time.Duration) bool { return until <= now })
+		maps.DeleteFunc(m.hints, func(_ store.ShortID, until time.Duration) bool { return until <= now })
 		if forgotten(m.record, now-m.heard) {
 			r.remove(m)
 		}
@@ -231,10 +231,10 @@ func (r *Roster) Distrusted(now time.Duration, key identity.Key) (distrusted boo
 }
 
 // Hint counts a keeper as a holder until then, or until its record says so.
-func (r *Roster) Hint(key identity.Key, id store.Short, until time.Duration) {
+func (r *Roster) Hint(key identity.Key, id store.ShortID, until time.Duration) {
 	r.update(key, func(m *member) {
 		if m.hints == nil {
-			m.hints = map[store.Short]time.Duration{}
+			m.hints = map[store.ShortID]time.Duration{}
 		}
 		if len(m.hints) < maxHints && !m.record.Claims(id) {
 			m.hints[id] = until
@@ -257,7 +257,7 @@ func (r *Roster) Len() int {
 
 // View returns a copy of what is known of every keeper, and for each of the
 // sorted ids those among them that claim it.
-func (r *Roster) View(now time.Duration, ids []store.Short) (keepers []*placement.Keeper, holders [][]*placement.Keeper) {
+func (r *Roster) View(now time.Duration, ids []store.ShortID) (keepers []*placement.Keeper, holders [][]*placement.Keeper) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	copies := make([]placement.Keeper, len(r.members))

@@ -16,15 +16,15 @@ import (
 
 var broadcast = identity.Key{1}
 
-func newRoster() *Roster { return New(broadcast, func(netip.AddrPort) bool { return true }) }
+func newRoster() *Roster { return NewRoster(broadcast, func(netip.AddrPort) bool { return true }) }
 
 func keyOf(n int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(n)))
 }
 
-func recordOf(n, host int, version uint64, shelves ...store.Short) *Record {
+func recordOf(n, host int, version uint64, shelves ...store.ShortID) *Record {
 	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)}), uint16(n+1))
-	return Sign(keyOf(n), broadcast, version, placement.Keeper{Addr: addr, Open: true}, shelves)
+	return SignRecord(keyOf(n), broadcast, version, placement.Keeper{Addr: addr, Open: true}, shelves)
 }
 
 // exchange is one round of gossip, whose messages take travel each way.
@@ -46,7 +46,7 @@ func TestNewestRecordWinsAndSilenceGrowsThroughGossip(t *testing.T) {
 		a, b = b, a
 	}
 	for _, r := range []*Roster{a, b} {
-		keepers, holders := r.View(now, []store.Short{10, 20})
+		keepers, holders := r.View(now, []store.ShortID{10, 20})
 		if len(holders[0]) != 0 || len(holders[1]) != 1 || keepers[0].Silence < time.Minute {
 			t.Errorf("holders %v, silence %v", holders, keepers[0].Silence)
 		}
@@ -106,13 +106,13 @@ func FuzzRecord(f *testing.F) {
 	raw := recordOf(1, 1, 1, 10, 20).Raw
 	f.Add(raw[:len(raw)-sign.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		rec, err := Parse(broadcast, sign.Record.Sign(keyOf(1), broadcast, body))
+		rec, err := ParseRecord(broadcast, sign.Record.Sign(keyOf(1), broadcast, body))
 		if err != nil {
 			return
 		}
 		r := newRoster()
 		r.Add(0, rec, 0)
-		_, holders := r.View(0, []store.Short{10, 20, 30, 40})
+		_, holders := r.View(0, []store.ShortID{10, 20, 30, 40})
 		for _, claimants := range holders {
 			if len(claimants) > 1 || rec.Key != identity.KeyOf(keyOf(1)) {
 				t.Fatal("one keeper counts twice, or as another")

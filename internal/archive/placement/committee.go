@@ -14,29 +14,29 @@ const (
 	// rotateEvery chunks, the longest-serving member gives way. That spreads
 	// the stream over all keepers at one new connection in several seconds.
 	rotateEvery = 8
-	// benchChunks is how long a keeper that failed to answer is passed over.
-	benchChunks = 30
+	// backoffChunks is how long a keeper that failed to answer is passed over.
+	backoffChunks = 30
 )
 
 // Committee decides which keepers the origin asks for each chunk's acks.
 // The zero value is ready for use.
 type Committee struct {
-	members []identity.Key // longest-serving first
-	benched map[identity.Key]uint64
-	chunks  uint64
+	members   []identity.Key // longest-serving first
+	backedOff map[identity.Key]uint64
+	chunks    uint64
 }
 
 // Next returns the members for the next chunk, each on its own host, out of
 // the keepers that are present.
 func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keeper {
 	c.chunks++
-	for key, until := range c.benched {
+	for key, until := range c.backedOff {
 		if until <= c.chunks {
-			delete(c.benched, key)
+			delete(c.backedOff, key)
 		}
 	}
 	able := Only(present, func(k *Keeper) bool { return k.Open && k.Viewing && k.Free > size })
-	fit := Only(able, func(k *Keeper) bool { return c.benched[k.Key] == 0 })
+	fit := Only(able, func(k *Keeper) bool { return c.backedOff[k.Key] == 0 })
 	if c.chunks%rotateEvery == 0 && len(c.members) == CommitteeSize {
 		c.members = c.members[1:]
 	}
@@ -66,8 +66,8 @@ func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keepe
 
 // Failed reports that a member gave no ack in time.
 func (c *Committee) Failed(key identity.Key) {
-	if c.benched == nil {
-		c.benched = map[identity.Key]uint64{}
+	if c.backedOff == nil {
+		c.backedOff = map[identity.Key]uint64{}
 	}
-	c.benched[key] = c.chunks + benchChunks
+	c.backedOff[key] = c.chunks + backoffChunks
 }

@@ -71,7 +71,7 @@ type Half struct {
 
 // Shelf is what one peer knows of a shelf.
 type Shelf struct {
-	ID      store.Short
+	ID      store.ShortID
 	Size    int64
 	Holders []*Keeper // claim all of it
 	Halves  []Half
@@ -118,21 +118,21 @@ func (p Policy) Judge(holders []*Keeper, halves ...Half) Verdict {
 func (p Policy) Wanted(s Shelf) int { return p.wanted(count(s.Holders, s.Halves, p.Present)) }
 
 // wanted is how many whole copies there should be. Halves stand in for one at most.
-func (p Policy) wanted(t tally) int {
+func (p Policy) wanted(t hostCount) int {
 	if t.halves >= 2 {
 		return p.Copies - 1
 	}
 	return p.Copies
 }
 
-// tally is what some of a shelf's keepers have, with each host counted once
+// hostCount is what some of a shelf's keepers have, with each host counted once
 // and each kind of half once.
-type tally struct {
+type hostCount struct {
 	wholes, halves int
-	kinds          [store.Kinds]bool
+	kinds          [store.HalfKinds]bool
 }
 
-func count(holders []*Keeper, halves []Half, counts func(*Keeper) bool) (t tally) {
+func count(holders []*Keeper, halves []Half, counts func(*Keeper) bool) (t hostCount) {
 	hosts := Distinct(Only(holders, counts))
 	t.wholes = len(hosts)
 	for _, h := range halves {
@@ -144,4 +144,4 @@ func count(holders []*Keeper, halves []Half, counts func(*Keeper) bool) (t tally
 }
 
 // depth is how many of the hosts must fail before the rest cannot give the shelf.
-func (t tally) depth() int { return t.wholes + max(0, t.halves-1) }
+func (t hostCount) depth() int { return t.wholes + max(0, t.halves-1) }

@@ -164,7 +164,7 @@ func (m *model) ingest() {
 			first = append(first, k)
 		}
 		file := len(m.shelves)
-		m.shelves = append(m.shelves, Shelf{ID: store.Short(file), Size: fileBytes})
+		m.shelves = append(m.shelves, Shelf{ID: store.ShortID(file), Size: fileBytes})
 		for _, k := range first {
 			m.store(file, k)
 		}
@@ -174,7 +174,7 @@ func (m *model) ingest() {
 
 // halvesOn returns a keeper that is on for each kind of half that has one.
 func (m *model) halvesOn(s Shelf) (keepers []*Keeper) {
-	for kind := range store.Kinds {
+	for kind := range store.HalfKinds {
 		if i := slices.IndexFunc(s.Halves, func(h Half) bool { return h.Kind == kind && m.on(h.Keeper) }); i >= 0 {
 			keepers = append(keepers, s.Halves[i].Keeper)
 		}
@@ -258,7 +258,7 @@ func (m *model) trimAndCount() {
 	for file := range m.shelves {
 		// A keeper looks at each shelf often, but every few hours is enough here.
 		if (file+m.hour)%5 == 0 {
-			if k, plan := m.policy.Shed(m.shelves[file], m.takers, m.draw); k != nil && m.carryOut(file, plan) {
+			if k, plan := m.policy.NextToDrop(m.shelves[file], m.takers, m.draw); k != nil && m.carryOut(file, plan) {
 				m.drop(file, k)
 				m.needy[file] = true
 			}

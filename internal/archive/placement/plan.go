@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// blindCopies of a file are kept present while no steady keeper can cover it.
-	blindCopies = FileCopies + Quorum
+	// uncoveredCopies of a file are kept present while no steady keeper can cover it.
+	uncoveredCopies = FileCopies + Quorum
 	// settledUptime marks a keeper that is not just passing through.
 	settledUptime = time.Hour
 )
@@ -29,7 +29,7 @@ func (p Policy) Takers(present []*Keeper) Takers {
 		all:      all,
 		steady:   Only(all, p.Steady),
 		sleepers: Only(all, func(k *Keeper) bool { return !p.Steady(k) }),
-		idle:     Only(all, func(k *Keeper) bool { return k.Uptime >= settledUptime && ample(k) }),
+		idle:     Only(all, func(k *Keeper) bool { return k.Uptime >= settledUptime && halfEmpty(k) }),
 	}
 }
 
@@ -38,8 +38,8 @@ func (t Takers) MayHelp(v Verdict) bool {
 	return v.Short > 0 || v.Cover < FullCover && len(t.steady)+len(t.idle) > 0
 }
 
-// ample keepers need not save room.
-func ample(k *Keeper) bool { return k.Free > k.Quota/2 }
+// halfEmpty keepers need not save room.
+func halfEmpty(k *Keeper) bool { return k.Free > k.Quota/2 }
 
 // reserve is a steady keeper's last room, which is for shelves with no cover.
 func reserve(k *Keeper) int64 { return k.Quota / 25 }
@@ -49,11 +49,11 @@ func (t Takers) sparing(size int64) []*Keeper {
 	return Only(t.steady, func(k *Keeper) bool { return k.Free > reserve(k)+size })
 }
 
-// Draw is Choose, with whatever its caller knows besides.
-type Draw func(candidates, taken []*Keeper, size int64) *Keeper
+// ChooseFunc is Choose, with whatever its caller knows besides.
+type ChooseFunc func(candidates, taken []*Keeper, size int64) *Keeper
 
-// First is the Draw for asking only whether anything can be done.
-func First(candidates, taken []*Keeper, size int64) *Keeper {
+// ChooseFirst is the Draw for asking only whether anything can be done.
+func ChooseFirst(candidates, taken []*Keeper, size int64) *Keeper {
 	for _, k := range candidates {
 		if fits(k, size) && !onHostOf(k, taken) {
 			return k
@@ -72,7 +72,7 @@ type Plan struct {
 func (p Plan) Empty() bool { return len(p.Wholes)+len(p.Halves) == 0 }
 
 // Plan covers a shelf for the night, and makes up its number of copies.
-func (p Policy) Plan(s Shelf, takers Takers, draw Draw) Plan {
+func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 	plan := p.cover(s, takers, draw)
 	// Whole copies are spread by a holder, so while all of those sleep only halves are added.
 	if !slices.ContainsFunc(s.Holders, p.Present) {
@@ -94,15 +94,15 @@ func (p Policy) Plan(s Shelf, takers Takers, draw Draw) Plan {
 	}
 	// Steady keepers' room is the scarce kind.
 	v.Present += add(v.Short, takers.sleepers, takers.all)
-	if v.Cover == 0 && p.Copies < blindCopies {
-		add(blindCopies-v.Present, takers.idle)
+	if v.Cover == 0 && p.Copies < uncoveredCopies {
+		add(uncoveredCopies-v.Present, takers.idle)
 	}
 	return plan
 }
 
 // cover adds a whole copy on a steady keeper while those have ample room, and
 // halves once they have not.
-func (p Policy) cover(s Shelf, takers Takers, draw Draw) Plan {
+func (p Policy) cover(s Shelf, takers Takers, draw ChooseFunc) Plan {
 	have := count(s.Holders, s.Halves, p.Steady)
 	if have.depth() >= FullCover || len(takers.steady) == 0 {
 		return Plan{}
@@ -117,7 +117,7 @@ func (p Policy) cover(s Shelf, takers Takers, draw Draw) Plan {
 	var plan Plan
 	if k := draw(candidates(s.Size), taken, s.Size); k != nil {
 		plan.Wholes = []*Keeper{k}
-		if have.halves == 0 && ample(k) {
+		if have.halves == 0 && halfEmpty(k) {
 			return plan
 		}
 	}
@@ -129,12 +129,12 @@ func (p Policy) cover(s Shelf, takers Takers, draw Draw) Plan {
 
 // halve picks keepers for the halves that would give full cover. It returns
 // nil unless they would add some.
-func halve(s Shelf, have tally, candidates, taken []*Keeper, draw Draw) (halves []Half) {
-	if s.Size < store.MinBytes {
+func halve(s Shelf, have hostCount, candidates, taken []*Keeper, draw ChooseFunc) (halves []Half) {
+	if s.Size < store.MinHalvedBytes {
 		return nil
 	}
 	before := have.depth()
-	for kind := range store.Kinds {
+	for kind := range store.HalfKinds {
 		if have.kinds[kind] || have.depth() >= FullCover {
 			continue
 		}

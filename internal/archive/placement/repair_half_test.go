@@ -16,7 +16,7 @@ func TestWhatTheKeepersOfHalvesDo(t *testing.T) {
 		keepers int // of the two that have a half
 	}{
 		"by day":                 {},
-		"by night":               {silence: time.Hour, kind: Cover, keepers: 1},
+		"by night":               {silence: time.Hour, kind: ReplaceHalf, keepers: 1},
 		"with no holder left":    {silence: 48 * time.Hour, kind: Restore, keepers: 1},
 		"retiring by night":      {silence: time.Hour, excess: 1, kind: HandOver, keepers: 2},
 		"retiring with the last": {silence: 48 * time.Hour, excess: 1, kind: HandOver, keepers: 2},
@@ -28,7 +28,7 @@ func TestWhatTheKeepersOfHalvesDo(t *testing.T) {
 		for _, k := range all[3:] {
 			k.Silence = c.silence
 		}
-		whole := Shelf{Size: store.MinBytes, Holders: all[3:], Halves: []Half{{Keeper: all[0], Kind: store.Even}, {Keeper: all[1], Kind: store.Parity}}}
+		whole := Shelf{Size: store.MinHalvedBytes, Holders: all[3:], Halves: []Half{{Keeper: all[0], Kind: store.Even}, {Keeper: all[1], Kind: store.Parity}}}
 		var got []RepairNeed
 		for _, self := range all[:2] {
 			got = append(got, RepairInput{

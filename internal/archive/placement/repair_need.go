@@ -14,14 +14,14 @@ import (
 type RepairKind uint8
 
 const (
-	Mend     RepairKind = iota + 1 // heal this keeper's damaged copy
-	Repair                         // add copies elsewhere
-	HandOver                       // give the copy or half up, since the pledge has no room for it
-	Shed                           // give up a surplus copy or half
-	Forget                         // delete an upload that was never acknowledged, and that no entry lists
-	Evict                          // the same, soon, since its room is wanted
-	Cover                          // add halves elsewhere, from this half and another
-	Restore                        // make a copy from halves, since no other is left
+	RepairDamaged RepairKind = iota + 1 // heal this keeper's damaged copy
+	AddCopies                           // add copies elsewhere
+	HandOver                            // give the copy or half up, since the pledge has no room for it
+	DropSurplus                         // give up a surplus copy or half
+	Forget                              // delete an upload that was never acknowledged, and that no entry lists
+	Evict                               // the same, soon, since its room is wanted
+	ReplaceHalf                         // add halves elsewhere, from this half and another
+	Restore                             // make a copy from halves, since no other is left
 )
 
 // HeldShelf is a sound shelf on this keeper's disk.
@@ -60,7 +60,7 @@ type RepairNeed struct {
 // Needs looks over every shelf.
 func (s RepairInput) Needs() (needs []RepairNeed) {
 	for _, id := range s.Damaged {
-		needs = append(needs, RepairNeed{ID: id, Kind: Mend})
+		needs = append(needs, RepairNeed{ID: id, Kind: RepairDamaged})
 	}
 	v := survey{RepairInput: s, takers: s.Files.Takers(s.Present)}
 	if i := slices.IndexFunc(s.Present, func(k *Keeper) bool { return k.Key == s.Self }); i >= 0 {
@@ -110,13 +110,13 @@ func (s *survey) need(held HeldShelf) RepairNeed {
 		need.Kind, s.Excess = HandOver, s.Excess-held.Bytes
 	case held.IsHalf:
 		need.Kind = s.halfNeed(policy, whole)
-	case s.takers.MayHelp(verdict) && !policy.Plan(whole, s.takers, First).Empty():
-		turns := policy.Turns(whole.ID, whole.Holders)
-		if need.Kind, need.Rank = Repair, slices.Index(turns, s.me); need.Rank < 0 {
+	case s.takers.MayHelp(verdict) && !policy.Plan(whole, s.takers, ChooseFirst).Empty():
+		turns := policy.RepairOrder(whole.ID, whole.Holders)
+		if need.Kind, need.Rank = AddCopies, slices.Index(turns, s.me); need.Rank < 0 {
 			need.Rank = len(turns)
 		}
-	case s.me != nil && Crowded(s.me) && s.sheds(policy, whole):
-		need.Kind = Shed
+	case s.me != nil && Crowded(s.me) && s.mayDrop(policy, whole):
+		need.Kind = DropSurplus
 	}
 	return need
 }
@@ -142,15 +142,15 @@ func (s *survey) halfNeed(policy Policy, whole Shelf) RepairKind {
 	case s.me == nil:
 	case policy.Restorer(whole) == s.me:
 		return Restore
-	case policy.Deputy(whole) == s.me && !policy.Plan(whole, s.takers, First).Empty():
-		return Cover
-	case s.sheds(policy, whole) && !slices.Contains(whole.Holders, s.me):
-		return Shed
+	case policy.HalfRepairer(whole) == s.me && !policy.Plan(whole, s.takers, ChooseFirst).Empty():
+		return ReplaceHalf
+	case s.mayDrop(policy, whole) && !slices.Contains(whole.Holders, s.me):
+		return DropSurplus
 	}
 	return 0
 }
 
-func (s *survey) sheds(policy Policy, whole Shelf) bool {
-	_, may := policy.Sheds(s.me, whole, s.takers, First)
+func (s *survey) mayDrop(policy Policy, whole Shelf) bool {
+	_, may := policy.MayDrop(s.me, whole, s.takers, ChooseFirst)
 	return may
 }

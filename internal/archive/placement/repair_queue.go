@@ -39,15 +39,15 @@ func (p RepairPace) spread() time.Duration {
 type RepairStage uint8
 
 const (
-	Idle   RepairStage = iota
-	Asking             // it is calling the roll of the other holders
+	Idle    RepairStage = iota
+	Polling             // it is calling the roll of the other holders
 	Copying
 )
 
 // Yields reports whether a keeper that calls the roll leaves the repair to one
 // that answers. Of two that ask at once, exactly one goes on.
 func Yields(self, other identity.Key, theirs RepairStage) bool {
-	return theirs == Copying || theirs == Asking && bytes.Compare(other[:], self[:]) < 0
+	return theirs == Copying || theirs == Polling && bytes.Compare(other[:], self[:]) < 0
 }
 
 // RepairJob is a need whose time has come.
@@ -59,7 +59,7 @@ type RepairJob struct {
 
 // RepairQueue remembers since when each shelf has needed something. It has at most
 // one chore for each held shelf. The zero value is ready for use.
-type RepairQueue struct{ chores map[store.ID]*repairTask }
+type RepairQueue struct{ tasks map[store.ID]*repairTask }
 
 type repairTask struct {
 	need   RepairNeed
@@ -72,19 +72,19 @@ type repairTask struct {
 	stage  RepairStage
 }
 
-func (a *RepairQueue) chore(id store.ID) *repairTask {
-	if a.chores == nil {
-		a.chores = map[store.ID]*repairTask{}
+func (a *RepairQueue) task(id store.ID) *repairTask {
+	if a.tasks == nil {
+		a.tasks = map[store.ID]*repairTask{}
 	}
-	if a.chores[id] == nil {
-		a.chores[id] = new(repairTask)
+	if a.tasks[id] == nil {
+		a.tasks[id] = new(repairTask)
 	}
-	return a.chores[id]
+	return a.tasks[id]
 }
 
 // Stored notes a chunk that the tree brought.
 func (a *RepairQueue) Stored(now time.Duration, id store.ID) {
-	t := a.chore(id)
+	t := a.task(id)
 	t.chunk, t.stored, t.seen = true, now, now
 }
 
@@ -92,7 +92,7 @@ func (a *RepairQueue) Stored(now time.Duration, id store.ID) {
 // returns those to act on, the scarcest first.
 func (a *RepairQueue) Due(now time.Duration, pace RepairPace, needs []RepairNeed) (jobs []RepairJob) {
 	for _, need := range needs {
-		t := a.chore(need.ID)
+		t := a.task(need.ID)
 		if need.Kind != t.need.Kind {
 			t.since = now
 		}
@@ -104,9 +104,9 @@ func (a *RepairQueue) Due(now time.Duration, pace RepairPace, needs []RepairNeed
 			jobs = append(jobs, RepairJob{need, now-t.since > pace.Settle+time.Duration(1+need.Rank)*turn})
 		}
 	}
-	for id, t := range a.chores {
+	for id, t := range a.tasks {
 		if t.seen < now && t.stage == Idle {
-			delete(a.chores, id)
+			delete(a.tasks, id)
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b RepairJob) int { return cmp.Compare(a.Margin, b.Margin) })
@@ -116,11 +116,11 @@ func (a *RepairQueue) Due(now time.Duration, pace RepairPace, needs []RepairNeed
 // wait is how long a need must have stood.
 func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
 	switch t.need.Kind {
-	case Repair:
+	case AddCopies:
 		return t.repairWait(now, pace)
-	case Shed, Restore:
+	case DropSurplus, Restore:
 		return pace.Settle
-	case Cover:
+	case ReplaceHalf:
 		return pace.spread()
 	case Forget:
 		return unlistedTime
@@ -148,33 +148,33 @@ func (t *repairTask) repairWait(now time.Duration, pace RepairPace) time.Duratio
 
 // Begin reports whether a job is still wanted and not under way. If so, End must follow.
 func (a *RepairQueue) Begin(j RepairJob) bool {
-	t := a.chores[j.ID]
+	t := a.tasks[j.ID]
 	if t == nil || t.stage != Idle || t.need.Kind != j.Kind {
 		return false
 	}
-	if t.stage = Asking; j.Kind != Repair {
+	if t.stage = Polling; j.Kind != AddCopies {
 		t.stage = Copying // no other job calls the roll first
 	}
 	return true
 }
 
 // Copy notes that a job has got as far as copying.
-func (a *RepairQueue) Copy(id store.ID) { a.chores[id].stage = Copying }
+func (a *RepairQueue) Copy(id store.ID) { a.tasks[id].stage = Copying }
 
 // End notes how a job went.
 func (a *RepairQueue) End(now time.Duration, pace RepairPace, id store.ID, done bool) {
 	if done {
-		delete(a.chores, id)
+		delete(a.tasks, id)
 		return
 	}
-	t := a.chores[id]
+	t := a.tasks[id]
 	t.stage, t.retry = Idle, now+pace.Base<<min(t.tries, maxDoublings)
 	t.tries++
 }
 
 // Stage says how far this keeper is with making copies of a shelf.
 func (a *RepairQueue) Stage(id store.ID) RepairStage {
-	if t := a.chores[id]; t != nil && t.need.Kind != Mend {
+	if t := a.tasks[id]; t != nil && t.need.Kind != RepairDamaged {
 		return t.stage
 	}
 	return Idle

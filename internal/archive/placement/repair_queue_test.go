@@ -38,7 +38,7 @@ func TestWhatNeedsRepair(t *testing.T) {
 		t.Errorf("with three holders asleep: %+v", got)
 	}
 	all[1].Open = false
-	if got := needs(all, all[:5]); len(got) != 1 || got[0].Kind != Repair || got[0].Present != 2 {
+	if got := needs(all, all[:5]); len(got) != 1 || got[0].Kind != AddCopies || got[0].Present != 2 {
 		t.Errorf("with one of them gone: %+v", got)
 	}
 	all[5].Machine = all[4].Machine
@@ -74,7 +74,7 @@ func TestAShelfWithNoHostToSpareDoesNotWaitForGossip(t *testing.T) {
 		if c.chunk {
 			a.Stored(0, store.ID{})
 		}
-		if waited, _ := firstDue(&a, 0, RepairNeed{Kind: Repair, Present: c.present, Rank: c.rank}); waited != c.seconds*time.Second {
+		if waited, _ := firstDue(&a, 0, RepairNeed{Kind: AddCopies, Present: c.present, Rank: c.rank}); waited != c.seconds*time.Second {
 			t.Errorf("%+v waited %v", c, waited)
 		}
 	}
@@ -82,10 +82,10 @@ func TestAShelfWithNoHostToSpareDoesNotWaitForGossip(t *testing.T) {
 
 func TestRetriesSlowDownUntilTheShelfGetsScarcer(t *testing.T) {
 	var a RepairQueue
-	need := RepairNeed{Kind: Repair, Present: 4}
+	need := RepairNeed{Kind: AddCopies, Present: 4}
 	now, job := firstDue(&a, 0, need)
 	for _, ticks := range []time.Duration{1, 2, 4, 8, 8} {
-		if !a.Begin(job) || a.Begin(job) || a.Stage(job.ID) != Asking || a.Due(now, pace, []RepairNeed{need}) != nil {
+		if !a.Begin(job) || a.Begin(job) || a.Stage(job.ID) != Polling || a.Due(now, pace, []RepairNeed{need}) != nil {
 			t.Fatal("a repair must begin exactly once, by calling the roll")
 		}
 		a.End(now, pace, job.ID, false)
@@ -104,14 +104,14 @@ func TestRetriesSlowDownUntilTheShelfGetsScarcer(t *testing.T) {
 	if waited, _ := firstDue(&a, now, need); waited != 0 {
 		t.Errorf("waited %v after the shelf lost two hosts", waited)
 	}
-	if a.Due(now+1, pace, nil); len(a.chores) != 0 {
+	if a.Due(now+1, pace, nil); len(a.tasks) != 0 {
 		t.Error("a need that has passed is remembered")
 	}
 }
 
 func TestOfTwoThatAskAtOnceExactlyOneGoesOn(t *testing.T) {
 	a, b := identity.Key{1}, identity.Key{2}
-	if Yields(a, b, Asking) == Yields(b, a, Asking) || !Yields(a, b, Copying) || Yields(b, a, Idle) {
+	if Yields(a, b, Polling) == Yields(b, a, Polling) || !Yields(a, b, Copying) || Yields(b, a, Idle) {
 		t.Fail()
 	}
 }

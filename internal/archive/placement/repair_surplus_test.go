@@ -14,7 +14,7 @@ func TestManyCrowdedHoldersOfAPopularShelfShedAtOnce(t *testing.T) {
 		shedding := 0
 		for _, self := range all {
 			scene := RepairInput{Self: self.Key, Present: all, Files: policy, Sound: []HeldShelf{{Bytes: 1, Listed: true, Whole: Shelf{Holders: all}}}}
-			if needs := scene.Needs(); len(needs) == 1 && needs[0].Kind == Shed {
+			if needs := scene.Needs(); len(needs) == 1 && needs[0].Kind == DropSurplus {
 				shedding++
 			}
 		}

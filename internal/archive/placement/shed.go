@@ -17,19 +17,19 @@ func (p Policy) Roomy(k *Keeper) bool {
 	return k.Free > reserve(k) && k.Tenure >= SteadyUptime && !p.Steady(k)
 }
 
-// Sheds reports whether a keeper should give up what it has of a shelf, and
+// MayDrop reports whether a keeper should give up what it has of a shelf, and
 // what must be added first. A shelf with over twice its number of copies, as a
 // popular one has, can lose many at once. Any other loses one at a time.
-func (p Policy) Sheds(k *Keeper, s Shelf, takers Takers, draw Draw) (plan Plan, may bool) {
+func (p Policy) MayDrop(k *Keeper, s Shelf, takers Takers, draw ChooseFunc) (plan Plan, may bool) {
 	if keep := 2 * p.Copies; len(s.Holders) > keep && Crowded(k) {
-		turns := p.Turns(s.ID, s.Holders)
+		turns := p.RepairOrder(s.ID, s.Holders)
 		if slices.Index(turns, k) >= keep {
 			if v := p.Judge(turns[:keep], s.Halves...); v.Short == 0 && (v.Cover >= FullCover || !p.Steady(k)) {
 				return Plan{}, true
 			}
 		}
 	}
-	if chosen, plan := p.Shed(s, takers, draw); chosen == k {
+	if chosen, plan := p.NextToDrop(s, takers, draw); chosen == k {
 		return plan, true
 	}
 	return Plan{}, false
@@ -51,17 +51,17 @@ func (p Policy) TakesHalf(self []*Keeper, asker identity.Key, kind store.HalfKin
 	return slices.ContainsFunc(self, p.Steady) && !slices.ContainsFunc(twins, p.Steady)
 }
 
-// Shed returns the one keeper that may give up what it has of a shelf, or nil,
+// NextToDrop returns the one keeper that may give up what it has of a shelf, or nil,
 // and what must be added first. It is crowded, or has a twin. Only a steady
 // keeper has anything added: its room is what other shelves need.
-func (p Policy) Shed(s Shelf, takers Takers, draw Draw) (*Keeper, Plan) {
-	if k := p.twin(s); k != nil {
+func (p Policy) NextToDrop(s Shelf, takers Takers, draw ChooseFunc) (*Keeper, Plan) {
+	if k := p.duplicateHalf(s); k != nil {
 		return k, Plan{}
 	}
-	if len(s.Holders) < p.Copies && len(s.Halves) <= int(store.Kinds) && !slices.ContainsFunc(s.Holders, p.Steady) {
+	if len(s.Holders) < p.Copies && len(s.Halves) <= int(store.HalfKinds) && !slices.ContainsFunc(s.Holders, p.Steady) {
 		return nil, Plan{} // as lean as a shelf gets
 	}
-	for _, k := range slices.Backward(p.Turns(s.ID, Only(s.keepers(), Crowded))) {
+	for _, k := range slices.Backward(p.RepairOrder(s.ID, Only(s.keepers(), Crowded))) {
 		if plan, ok := p.doWithout(k, s, takers, draw); ok {
 			return k, plan
 		}
@@ -69,13 +69,13 @@ func (p Policy) Shed(s Shelf, takers Takers, draw Draw) (*Keeper, Plan) {
 	return nil, Plan{}
 }
 
-// twin returns a keeper whose half a steady keeper has too, or nil. It adds no
+// duplicateHalf returns a keeper whose half a steady keeper has too, or nil. It adds no
 // cover, and keeps its host from taking the half that would.
-func (p Policy) twin(s Shelf) *Keeper {
+func (p Policy) duplicateHalf(s Shelf) *Keeper {
 	for _, h := range s.Halves {
 		better := func(other Half) bool {
 			return other.Kind == h.Kind && other.Key != h.Key && p.Present(other.Keeper) && p.Steady(other.Keeper) &&
-				(!p.Steady(h.Keeper) || lot(s.ID, other.Keeper) < lot(s.ID, h.Keeper))
+				(!p.Steady(h.Keeper) || drawOrder(s.ID, other.Keeper) < drawOrder(s.ID, h.Keeper))
 		}
 		if slices.ContainsFunc(s.Halves, better) && p.Present(h.Keeper) && !slices.Contains(s.Holders, h.Keeper) {
 			return h.Keeper
@@ -85,7 +85,7 @@ func (p Policy) twin(s Shelf) *Keeper {
 }
 
 // doWithout plans for a shelf to lose one of its keepers, if it can.
-func (p Policy) doWithout(k *Keeper, s Shelf, takers Takers, draw Draw) (plan Plan, ok bool) {
+func (p Policy) doWithout(k *Keeper, s Shelf, takers Takers, draw ChooseFunc) (plan Plan, ok bool) {
 	rest := s.Without(k.Key)
 	if len(rest.Holders) == len(s.Holders) { // it has only a half
 		v := p.Judge(rest.Holders, rest.Halves...)
@@ -111,7 +111,7 @@ func (p Policy) doWithout(k *Keeper, s Shelf, takers Takers, draw Draw) (plan Pl
 	if steady.depth() < least || missing != 1 {
 		return plan, steady.depth() >= least && missing <= 0
 	}
-	heir := draw(Only(takers.sleepers, p.Roomy), taken, s.Size)
-	plan.Wholes = []*Keeper{heir}
-	return plan, heir != nil
+	successor := draw(Only(takers.sleepers, p.Roomy), taken, s.Size)
+	plan.Wholes = []*Keeper{successor}
+	return plan, successor != nil
 }

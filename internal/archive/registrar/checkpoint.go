@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/base/task"
 )
 
@@ -14,7 +14,7 @@ import (
 // been called archived, which three hosts hold. An entry that was signed and
 // reached nobody would otherwise make every list short once the origin is gone.
 type checkpointer struct {
-	node  *gossip.Node
+	node  *membership.Node
 	began time.Time
 
 	mu     sync.Mutex
@@ -22,7 +22,7 @@ type checkpointer struct {
 	logs   uint64 // begun by this run
 }
 
-func newCheckpointer(node *gossip.Node, lostDisk bool) *checkpointer {
+func newCheckpointer(node *membership.Node, lostDisk bool) *checkpointer {
 	c := &checkpointer{node: node, began: node.Env.Now()}
 	c.latest = catalogue.Checkpoint{Run: catalogue.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk}
 	c.sign()

@@ -20,20 +20,20 @@ const (
 
 // Feed carries chunks from the live loop. It exists before the disk has been read.
 type Feed struct {
-	chunks chan fed
+	chunks chan queuedChunk
 	spool  atomic.Pointer[spool] // nil until the disk has been read
 	saved  atomic.Pointer[chunk.Chunk]
 	run    atomic.Uint64 // of the chunks that it gets
 	lost   atomic.Int64
 }
 
-type fed struct {
+type queuedChunk struct {
 	*chunk.Chunk
 	shown, saved bool
 }
 
 // NewFeed returns an empty feed.
-func NewFeed() *Feed { return &Feed{chunks: make(chan fed, maxQueued)} }
+func NewFeed() *Feed { return &Feed{chunks: make(chan queuedChunk, maxQueued)} }
 
 // open reads the spool, and returns the disk that the origin's archive is to
 // use: one on which no write fails or hangs. A later call returns the same.
@@ -75,12 +75,12 @@ func (f *Feed) Save(c *chunk.Chunk) {
 func (f *Feed) Lost() int64 { return f.lost.Load() }
 
 // Chunk never blocks.
-func (f *Feed) Chunk(c *chunk.Chunk) { f.add(fed{Chunk: c, shown: true}, maxQueued) }
+func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true}, maxQueued) }
 
 // Unshown takes a chunk that did not go down the tree. It leaves room for those that do.
-func (f *Feed) Unshown(c *chunk.Chunk) { f.add(fed{Chunk: c}, maxQueued*3/4) }
+func (f *Feed) Unshown(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c}, maxQueued*3/4) }
 
-func (f *Feed) add(c fed, room int) {
+func (f *Feed) add(c queuedChunk, room int) {
 	f.run.Store(c.Run)
 	c.saved = f.saved.CompareAndSwap(c.Chunk, nil)
 	if len(f.chunks) < room {

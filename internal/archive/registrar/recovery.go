@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
@@ -33,7 +33,7 @@ const (
 var errGrantUnconfirmed = errors.New("the origin lost its data folder, and cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
 
 // markLostDisk must come before the catalogue's folder is made.
-func markLostDisk(cfg gossip.Config) (lost bool, err error) {
+func markLostDisk(cfg membership.Config) (lost bool, err error) {
 	if !cfg.Fresh && !catalogue.Exists(cfg.FS) {
 		return true, disk.WriteFile(cfg.FS, lostDiskFile, nil)
 	}
@@ -88,7 +88,7 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 func (r *Registrar) recoverHistory(ctx context.Context) {
 	read := map[identity.Key]bool{}
 	for r.recovering.Load() && task.Sleep(ctx, r.Tick/3) {
-		unread := r.possibleWitnesses(read)
+		unread := r.unreadKeepers(read)
 		r.Env.Rand().Shuffle(len(unread), func(i, j int) { unread[i], unread[j] = unread[j], unread[i] })
 		unread = unread[:min(len(unread), maxRecovering)]
 		failures, calls := make([]error, len(unread)), task.NewGroup(ctx)
@@ -107,7 +107,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 			}
 		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
-		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.possibleWitnesses(read))) < placement.Quorum {
+		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.unreadKeepers(read))) < placement.Quorum {
 			r.recovering.Store(false)
 			// The mark stays unless the history is on the disk. Then the next start only reads the keepers again.
 			if r.stream.spool.fs.Flush() {
@@ -117,10 +117,10 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 	}
 }
 
-// possibleWitnesses are the unread keepers that may hold a revocation which is
+// unreadKeepers are the unread keepers that may hold a revocation which is
 // missing here. It was made after the last checkpoint that is here whole, so
 // keepers that had left before then were not told.
-func (r *Registrar) possibleWitnesses(read map[identity.Key]bool) []*placement.Keeper {
+func (r *Registrar) unreadKeepers(read map[identity.Key]bool) []*placement.Keeper {
 	keepers, _ := r.Roster.View(r.Now(), nil)
 	var earlier []catalogue.Checkpoint
 	for _, c := range r.Checkpoints.All() {

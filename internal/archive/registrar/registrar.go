@@ -17,7 +17,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -29,10 +29,10 @@ const (
 	// under 300 kbps however many keepers and fetchers there are.
 	// A crowd of fetchers uses the whole burst within a second, which costs about 2.5 Mbps.
 	connectionsPerSec, connectionBurst = 8, 48
-	// askerLinger keeps connections to a station's working set between its files.
-	askerLinger = 30 * time.Second
-	maxAsking   = 16 // holders of one entry at once
-	restTicks   = 7
+	// ackLinger keeps connections to a station's working set between its files.
+	ackLinger    = 30 * time.Second
+	maxAsking    = 16 // holders of one entry at once
+	backoffTicks = 7
 )
 
 // Archived says that an entry's items are archived. Holders has, for each
@@ -44,14 +44,14 @@ type Archived struct {
 
 // Registrar is safe for concurrent use.
 type Registrar struct {
-	*gossip.Node
-	// asker calls keepers from a port that none of them has written to. So an
+	*membership.Node
+	// ackEndpoint calls keepers from a port that none of them has written to. So an
 	// ack that arrives shows that strangers, and thus fetchers, can reach its sender.
-	asker      *rpc.Endpoint
-	closeAsker func()
-	spreader   *client.Uploader
-	archived   func(Archived)
-	stream     *stream
+	ackEndpoint      *rpc.Endpoint
+	closeAckEndpoint func()
+	uploader         *client.Uploader
+	archived         func(Archived)
+	stream           *stream
 
 	signer
 	relay relay
@@ -64,7 +64,7 @@ type Registrar struct {
 }
 
 // Open reads what is on disk. Chunks come through feed.
-func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Archived)) (*Registrar, error) {
+func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(Archived)) (*Registrar, error) {
 	var err error
 	if cfg.FS, err = feed.open(ctx, cfg.FS); err != nil {
 		return nil, err
@@ -73,22 +73,22 @@ func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Arch
 	if err != nil {
 		return nil, err
 	}
-	node, err := gossip.Open(ctx, cfg, func() int64 { return math.MaxInt64 })
+	node, err := membership.Open(ctx, cfg, func() int64 { return math.MaxInt64 })
 	if err != nil {
 		return nil, err
 	}
-	r := &Registrar{Node: node, archived: archived, spreader: client.NewUploader(node.Endpoint, nil, restTicks*cfg.Tick)}
+	r := &Registrar{Node: node, archived: archived, uploader: client.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
 	r.relay.turn = make(chan struct{}, 1)
 	r.stream = newStream(r, feed)
-	if r.asker, r.closeAsker, err = node.Endpoint.Beside(askerLinger); err != nil {
+	if r.ackEndpoint, r.closeAckEndpoint, err = node.Endpoint.OnNewPort(ackLinger); err != nil {
 		return nil, err
 	}
 	r.checkpointer = newCheckpointer(node, lostDisk)
-	rpc.Register.Handle(node.Mux, func(ctx context.Context, from rpc.Contact, request rpc.Registering) (rpc.Registered, error) {
+	rpc.Register.Handle(node.Mux, func(ctx context.Context, from rpc.Contact, request rpc.RegisterRequest) (rpc.RegisterReply, error) {
 		if err := r.admit(ctx, request.Grant, from.Key, request.Entry.Telescope); err != nil {
-			return rpc.Registered{}, err
+			return rpc.RegisterReply{}, err
 		}
 		return r.register(ctx, &request.Entry)
 	})
@@ -97,28 +97,28 @@ func Open(ctx context.Context, cfg gossip.Config, feed *Feed, archived func(Arch
 
 // Run works until ctx ends, with the caller's tasks beside its own.
 func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) error {
-	defer r.closeAsker()
+	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
-	admit := rate.NewLimiter(rate.Limit(connectionsPerSec*gossip.DefaultTick.Seconds()/r.Tick.Seconds()), connectionBurst)
+	admit := rate.NewLimiter(rate.Limit(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds()), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.checkpointer.run, r.recoverHistory)...)
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
 func (r *Registrar) Depositor(patience time.Duration) *client.Depositor {
-	return &client.Depositor{Spreader: r.spreader, Index: notHere{r.Node}, Register: r.register, Pause: r.Tick / 3, Patience: patience}
+	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: patience}
 }
 
-// notHere is the origin's index without the keepers on its own machine.
-type notHere struct{ *gossip.Node }
+// remoteIndex is the origin's index without the keepers on its own machine.
+type remoteIndex struct{ *membership.Node }
 
-func (n notHere) Locate(ctx context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+func (n remoteIndex) Locate(ctx context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders, err := n.Node.Locate(ctx, ids, sample)
 	return placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != n.Machine }), holders, err
 }
 
-// witness checks an ack, and returns its sender if that counts as a host. The
+// checkAck checks an ack, and returns its sender if that counts as a host. The
 // address is the one at which it answered, not one that anybody claimed.
-func (r *Registrar) witness(from rpc.Contact, ack rpc.Ack) (store.ID, *placement.Keeper) {
+func (r *Registrar) checkAck(from rpc.Contact, ack rpc.Ack) (store.ID, *placement.Keeper) {
 	id, machine, err := ack.Open(from.Key, r.Self)
 	if err != nil || from.Key == r.Self || machine == r.Machine || !r.Network.Counts(from.Addr) || r.Roster.Distrusted(r.Now(), from.Key) {
 		return id, nil
@@ -149,9 +149,9 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placem
 	for _, from := range asked {
 		ids := asks[from]
 		group.Go(func() {
-			acks, _ := rpc.Vouch.Call(ctx, r.asker, from, ids)
+			acks, _ := rpc.Acknowledge.Call(ctx, r.ackEndpoint, from, ids)
 			for _, ack := range acks[:min(len(acks), len(ids))] {
-				id, k := r.witness(from, ack)
+				id, k := r.checkAck(from, ack)
 				mu.Lock()
 				acked[claim{from, id}] = k
 				mu.Unlock()
@@ -171,7 +171,7 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placem
 	return holders
 }
 
-func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc.Registered, err error) {
+func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc.RegisterReply, err error) {
 	if err := e.Validate(); err != nil {
 		return reply, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
@@ -181,12 +181,12 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 			r.Hint(k.Key, e.Shelves[i].ID)
 		}
 	}
-	if quorate(holders) {
+	if hasQuorum(holders) {
 		signed, err := r.sign(e, holders)
 		if err != nil {
 			return reply, err
 		}
-		if holders = r.replicateEntry(ctx, holders, signed); quorate(holders) {
+		if holders = r.replicateEntry(ctx, holders, signed); hasQuorum(holders) {
 			reply.Entry = signed
 			r.announce(signed, e, holders)
 		}
@@ -197,7 +197,7 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 	return reply, nil
 }
 
-func quorate(holders [][]*placement.Keeper) bool {
+func hasQuorum(holders [][]*placement.Keeper) bool {
 	return !slices.ContainsFunc(holders, func(keepers []*placement.Keeper) bool { return len(keepers) < placement.Quorum })
 }
 

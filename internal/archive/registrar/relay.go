@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
@@ -24,7 +24,7 @@ type relay struct {
 	next  catalogue.Position // the first entry that it may lack
 }
 
-func (y *relay) lodged(k rpc.Contact, at catalogue.Position) {
+func (y *relay) replicated(k rpc.Contact, at catalogue.Position) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	// Of equals the latest is best, which shares the work among the keepers.
@@ -52,9 +52,9 @@ func (r *Registrar) unsent(last catalogue.Position) bool {
 			return false
 		}
 		size += len(s)
-		return size <= gossip.SmallLodge
+		return size <= membership.SmallBatchBytes
 	})
-	return size > gossip.SmallLodge
+	return size > membership.SmallBatchBytes
 }
 
 // replicateEntry sends an entry to the holders of all its shelves, once to
@@ -67,7 +67,7 @@ func (r *Registrar) replicateEntry(ctx context.Context, holders [][]*placement.K
 			keepers, hasEntry[rpc.To(k)] = append(keepers, k), false
 		}
 	}
-	for _, k := range r.lodgeFiles(ctx, keepers, entry) {
+	for _, k := range r.sendEntry(ctx, keepers, entry) {
 		hasEntry[rpc.To(k)] = true
 	}
 	counted := make([][]*placement.Keeper, len(holders))
@@ -77,11 +77,11 @@ func (r *Registrar) replicateEntry(ctx context.Context, holders [][]*placement.K
 	return counted
 }
 
-// lodgeFiles returns those of the keepers on which the entry is now durable.
-func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*placement.Keeper, entry catalogue.Signed) []*placement.Keeper {
+// sendEntry returns those of the keepers on which the entry is now durable.
+func (r *Registrar) sendEntry(ctx context.Context, keepers []*placement.Keeper, entry catalogue.Signed) []*placement.Keeper {
 	at := entry.Position()
-	lodge := func(to rpc.Contact) error {
-		return r.Lodge(ctx, to, entry, gossip.Courier{Small: r.asker, Ahead: func(has uint32) *rpc.Contact {
+	send := func(to rpc.Contact) error {
+		return r.Replicate(ctx, to, entry, membership.ReplicationPath{Small: r.ackEndpoint, Ahead: func(has uint32) *rpc.Contact {
 			if lead, count := r.relay.lead(at.Run); count > has {
 				return &lead
 			}
@@ -95,8 +95,8 @@ func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*placement.Keeper,
 		// The keeper that is ahead needs no catching up, so it is the quickest.
 		lead, count := r.relay.lead(at.Run)
 		for _, to := range []rpc.Contact{lead, rpc.To(keepers[0])}[1-min(count, 1):] {
-			if r.unsent(at) && lodge(to) == nil {
-				r.relay.lodged(to, at)
+			if r.unsent(at) && send(to) == nil {
+				r.relay.replicated(to, at)
 			}
 		}
 		<-r.relay.turn
@@ -105,8 +105,8 @@ func (r *Registrar) lodgeFiles(ctx context.Context, keepers []*placement.Keeper,
 	group.SetLimit(maxAsking)
 	for i, k := range keepers {
 		group.Go(func() {
-			if lodge(rpc.To(k)) == nil {
-				r.relay.lodged(rpc.To(k), at)
+			if send(rpc.To(k)) == nil {
+				r.relay.replicated(rpc.To(k), at)
 			} else {
 				keepers[i] = nil
 			}

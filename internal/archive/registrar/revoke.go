@@ -23,7 +23,7 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	}
 	present, _ := r.View(nil)
 	present = placement.Distinct(present[:min(len(present), 4*maxTold)])
-	if len(present) < placement.Quorum || len(r.lodgeFiles(ctx, present[:min(len(present), maxTold)], signed)) < placement.Quorum {
+	if len(present) < placement.Quorum || len(r.sendEntry(ctx, present[:min(len(present), maxTold)], signed)) < placement.Quorum {
 		return errors.New("the origin now refuses the station, but fewer than three keepers could be told; they learn it when they next hear from the origin")
 	}
 	r.checkpointer.sign(signed.Position())

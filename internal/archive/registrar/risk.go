@@ -22,7 +22,7 @@ type Risk struct {
 }
 
 // nameRisks describes the worst of the shelves, which are listed by their number of hosts.
-func (r *Registrar) nameRisks(byHosts [][]store.Short) (risks []Risk) {
+func (r *Registrar) nameRisks(byHosts [][]store.ShortID) (risks []Risk) {
 	for hosts, ids := range byHosts {
 		for _, id := range ids[:min(len(ids), maxRisksNamed-len(risks))] {
 			if _, entry := r.Catalogue.FindShort(id); entry != nil {

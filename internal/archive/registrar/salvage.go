@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A restarted origin asks up to maxSalvagers keepers, salvagersAtOnce in a tick, during its first salvageTicks.
-	maxSalvagers, salvagersAtOnce, salvageTicks = 48, 4, 200
+	// A restarted origin asks up to maxSalvageKeepers keepers, salvageAtOnce in a tick, during its first salvageTicks.
+	maxSalvageKeepers, salvageAtOnce, salvageTicks = 48, 4, 200
 	// Chunks whose files were damaged are looked for in the catalogue every lookupTicks.
 	lookupTicks = 10
 )
@@ -29,11 +29,11 @@ func (s *stream) salvage(ctx context.Context) {
 	for tick := 1; tick <= salvageTicks && task.Sleep(ctx, s.Tick); tick++ {
 		present, _ := s.View(nil)
 		keepers := placement.Only(present, func(k *placement.Keeper) bool { return k.Open && !answered[k.Key] })
-		keepers = keepers[:min(len(keepers), salvagersAtOnce, maxSalvagers-len(answered))]
-		offers, failures := make([][]rpc.Remembered, len(keepers)), make([]error, len(keepers))
+		keepers = keepers[:min(len(keepers), salvageAtOnce, maxSalvageKeepers-len(answered))]
+		offers, failures := make([][]rpc.RecentChunk, len(keepers)), make([]error, len(keepers))
 		group := task.NewGroup(ctx)
 		for i, k := range keepers {
-			group.Go(func() { offers[i], failures[i] = rpc.ListRecent.Call(ctx, s.asker, rpc.To(k), rpc.None{}) })
+			group.Go(func() { offers[i], failures[i] = rpc.ListRecent.Call(ctx, s.ackEndpoint, rpc.To(k), rpc.None{}) })
 		}
 		group.Wait()
 		for i, k := range keepers {
@@ -51,7 +51,7 @@ func (s *stream) salvage(ctx context.Context) {
 }
 
 // salvageChunk fetches a chunk into the spool, unless it is there or archived already.
-func (s *stream) salvageChunk(ctx context.Context, from rpc.Contact, offer rpc.Remembered) error {
+func (s *stream) salvageChunk(ctx context.Context, from rpc.Contact, offer rpc.RecentChunk) error {
 	name := catalogue.ChunkName(offer.Run, offer.Seq)
 	if offer.Run == s.feed.run.Load() {
 		return nil

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// surveyDuty is the rest after counting every shelf's holders, as a multiple
+	// surveyRestFactor is the rest after counting every shelf's holders, as a multiple
 	// of the time that it took.
-	surveyDuty = 100
+	surveyRestFactor = 100
 	// A survey that took over surveyCost for each shelf and keeper was held up by
 	// something else, and must not leave the figures stale for that.
 	surveyCost = 100 * time.Microsecond
@@ -103,7 +103,7 @@ func (r *Registrar) watch(ctx context.Context) {
 			s.PledgedBytes, s.FreeBytes = s.PledgedBytes+min(k.Quota, 1<<50), s.FreeBytes+min(k.Free, 1<<50)
 		}
 		policy := r.Policy(false)
-		byHosts := make([][]store.Short, placement.Quorum)
+		byHosts := make([][]store.ShortID, placement.Quorum)
 		for i, claimants := range holders {
 			if hosts := len(placement.Distinct(placement.Only(claimants, policy.Present))); hosts < placement.Quorum {
 				s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])
@@ -112,6 +112,6 @@ func (r *Registrar) watch(ctx context.Context) {
 		s.AtRiskShelves = r.nameRisks(byHosts)
 		r.survey.Store(&s)
 		took := min(task.Since(ctx, started), time.Duration(len(ids)+len(present))*surveyCost, time.Second)
-		rest = max(r.Tick/3, surveyDuty*took)
+		rest = max(r.Tick/3, surveyRestFactor*took)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -18,8 +18,8 @@ import (
 const (
 	// maxLive chunks wait for acks.
 	maxLive = 32
-	// livePatience is how long a chunk's committee has.
-	livePatience = 6 * time.Second
+	// liveTimeout is how long a chunk's committee has.
+	liveTimeout = 6 * time.Second
 	// retriers work through the spool.
 	retriers = 4
 )
@@ -58,7 +58,7 @@ func (s *stream) run(ctx context.Context) {
 	}
 }
 
-func (s *stream) live(ctx context.Context, c fed) {
+func (s *stream) live(ctx context.Context, c queuedChunk) {
 	item := spooledOf(c.Chunk)
 	var err error
 	if !c.saved {
@@ -84,9 +84,9 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool 
 	members := s.committee.Next(present, item.File.Size, s.Env.Rand())
 	s.mu.Unlock()
 
-	ctx, cancel := task.WithTimeout(ctx, livePatience)
+	ctx, cancel := task.WithTimeout(ctx, liveTimeout)
 	defer cancel()
-	t := &tally{stream: s, item: item, manifest: store.Describe(item.Data), decided: make(chan struct{}), pending: len(members)}
+	t := &chunkRound{stream: s, item: item, manifest: store.Describe(item.Data), decided: make(chan struct{}), pending: len(members)}
 	group := task.NewGroup(ctx)
 	for _, k := range members {
 		group.Go(func() {
@@ -107,24 +107,24 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool 
 	return t.archived
 }
 
-// tally follows one chunk through its two rounds: the bytes, then the entry.
-type tally struct {
+// chunkRound follows one chunk through its two rounds: the bytes, then the entry.
+type chunkRound struct {
 	*stream
 	item     *spooled
 	manifest store.Manifest
 	decided  chan struct{} // closed once signed is set, or never will be
 
-	mu            sync.Mutex
-	pending       int // members that have not answered the first round
-	acked, lodged []*placement.Keeper
-	entry         *catalogue.Entry
-	signed        catalogue.Signed
-	archived      bool
+	mu                sync.Mutex
+	pending           int // members that have not answered the first round
+	acked, replicated []*placement.Keeper
+	entry             *catalogue.Entry
+	signed            catalogue.Signed
+	archived          bool
 }
 
-func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) error {
-	ack, err := rpc.KeepChunk.Call(ctx, t.asker, to, ref)
-	id, k := t.witness(to, ack)
+func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) error {
+	ack, err := rpc.KeepChunk.Call(ctx, t.ackEndpoint, to, ref)
+	id, k := t.checkAck(to, ack)
 	if err == nil && (k == nil || id != t.manifest.ID()) {
 		err = errors.New("its ack does not count")
 	}
@@ -136,17 +136,17 @@ func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) er
 	t.answered(k)
 	// The proof travels beside the entry, so it costs no time.
 	proved := make(chan error, 1)
-	task.Go(ctx, func() { proved <- client.Audit(ctx, t.asker, to, t.manifest, client.BytesSource(t.item.Data)) })
+	task.Go(ctx, func() { proved <- client.Audit(ctx, t.ackEndpoint, to, t.manifest, client.BytesSource(t.item.Data)) })
 	if task.Take(ctx, t.decided); t.signed == nil {
 		return task.Take(ctx, proved)
 	}
-	if err := errors.Join(t.Lodge(ctx, to, t.signed, gossip.Courier{Small: t.asker}), task.Take(ctx, proved)); err != nil {
+	if err := errors.Join(t.Replicate(ctx, to, t.signed, membership.ReplicationPath{Small: t.ackEndpoint}), task.Take(ctx, proved)); err != nil {
 		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lodged = append(t.lodged, k)
-	if hosts := placement.Distinct(t.lodged); !t.archived && len(hosts) >= placement.Quorum {
+	t.replicated = append(t.replicated, k)
+	if hosts := placement.Distinct(t.replicated); !t.archived && len(hosts) >= placement.Quorum {
 		t.archived = true
 		t.announce(t.signed, t.entry, [][]*placement.Keeper{hosts})
 	}
@@ -154,7 +154,7 @@ func (t *tally) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRef) er
 }
 
 // answered signs the entry at the ack that makes a quorum.
-func (t *tally) answered(k *placement.Keeper) {
+func (t *chunkRound) answered(k *placement.Keeper) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.pending--; k != nil {
@@ -224,10 +224,10 @@ func (s *stream) deposit(ctx context.Context, depositor *client.Depositor, file 
 	if err != nil {
 		return err
 	}
-	load := &client.Batch{Manifest: store.Describe(item.Data), Read: client.BytesSource(item.Data)}
+	load := &client.PendingShelf{Manifest: store.Describe(item.Data), Read: client.BytesSource(item.Data)}
 	if err := depositor.Place(ctx, load); err != nil {
 		return err
 	}
-	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*client.Batch{load})
+	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*client.PendingShelf{load})
 	return err
 }

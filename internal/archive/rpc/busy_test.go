@@ -17,7 +17,7 @@ func TestABusyAnswerNamesOtherHolders(t *testing.T) {
 	// These are the longest contacts there are. Nobody dials them.
 	others := slices.Repeat([]Contact{{Key: identity.Key{7}, Addr: netip.MustParseAddrPort("[2001:db8::1]:65000")}}, MaxReferrals+1)
 	mux := NewMux()
-	Get.Handle(mux, func(context.Context, Contact, PieceRef) (Flow, error) { return Piece{}.Flow(), nil })
+	Get.Handle(mux, func(context.Context, Contact, PieceRef) (PieceStream, error) { return Piece{}.Stream(), nil })
 	Get.Refer(mux, func(Contact, PieceRef) []Contact { return others })
 	slots := mux.routes[Get.id].slots
 	for range cap(slots) {
@@ -28,7 +28,7 @@ func TestABusyAnswerNamesOtherHolders(t *testing.T) {
 
 	answers := 0
 	err := WhileBusy(t.Context(), func() error {
-		err := Get.Use(t.Context(), client, server, PieceRef{}, func(Flow) error { return nil })
+		err := Get.Use(t.Context(), client, server, PieceRef{}, func(PieceStream) error { return nil })
 		if answers++; answers == 1 {
 			if got := AdviceIn(err).Others; !errors.Is(err, ErrBusy) || !slices.Equal(got, others[:MaxReferrals]) {
 				t.Errorf("%v, with %v", err, got)

@@ -27,50 +27,50 @@ const (
 	// MaxDigestBytes is the digest of a full roster.
 	MaxDigestBytes = MaxKeepers * DigestLineBytes
 
-	tiny       = 1 << 10
-	headsBytes = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
-	pageLimit  = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
-	newsLimit  = PageBytes + 2*MaxRecordBytes + MaxDigestBytes + headsBytes + 64<<10
-	prompt     = 10 * time.Second
-	patient    = 40 * time.Second
+	smallMessage = 1 << 10
+	headsBytes   = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
+	pageLimit    = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
+	newsLimit    = PageBytes + 2*MaxRecordBytes + MaxDigestBytes + headsBytes + 64<<10
+	shortTimeout = 10 * time.Second
+	longTimeout  = 40 * time.Second
 )
 
 // The protocol. Each row gives the method's number, the largest request and
 // reply, the calls served at once, the wait for a reply, and 1 for bulk.
 var (
 	// Keepers and the origin answer these, for anybody.
-	Gossip = Method[Gossiping, Gossiped]{1, newsLimit, newsLimit, 8, prompt, 0}
-	Search = Method[Searching, Found]{2, 1<<20 + 2*headsBytes, pageLimit, 4, 2 * prompt, 0}
-	Locate = Method[Locating, Located]{3, MaxShelves*9 + tiny, 2 << 20, 8, prompt, 0}
-	Probe  = Method[None, Probed]{4, tiny, tiny, 4, 2 * prompt, 0}
+	Gossip = Method[GossipRequest, GossipReply]{1, newsLimit, newsLimit, 8, shortTimeout, 0}
+	Search = Method[SearchRequest, SearchReply]{2, 1<<20 + 2*headsBytes, pageLimit, 4, 2 * shortTimeout, 0}
+	Locate = Method[LocateRequest, LocateReply]{3, MaxShelves*9 + smallMessage, 2 << 20, 8, shortTimeout, 0}
+	Probe  = Method[None, ProbeReply]{4, smallMessage, smallMessage, 4, 2 * shortTimeout, 0}
 
 	// Keepers answer these, for anybody.
-	Lodge    = Method[Lodging, uint32]{5, pageLimit, tiny, 16, 2 * prompt, 0}
-	Manifest = Method[store.ID, []byte]{6, tiny, store.MaxManifestBytes + tiny, 16, prompt, 0}
-	Get      = Method[PieceRef, Flow]{7, tiny, pieceFrameBytes, 16, patient, 1}
-	Prove    = Method[Challenge, [32]byte]{8, tiny, tiny, 4, prompt, 0}
-	Held     = Method[[]store.ID, Holding]{9, MaxShelves*34 + tiny, MaxShelves + tiny, 4, prompt, 0}
-	Scrub    = Method[store.ID, None]{10, tiny, tiny, 1, 3 * patient, 0}
+	Replicate = Method[ReplicateRequest, uint32]{5, pageLimit, smallMessage, 16, 2 * shortTimeout, 0}
+	Manifest  = Method[store.ID, []byte]{6, smallMessage, store.MaxManifestBytes + smallMessage, 16, shortTimeout, 0}
+	Get       = Method[PieceRef, PieceStream]{7, smallMessage, pieceFrameBytes, 16, longTimeout, 1}
+	Prove     = Method[Challenge, [32]byte]{8, smallMessage, smallMessage, 4, shortTimeout, 0}
+	Held      = Method[[]store.ID, HeldReply]{9, MaxShelves*34 + smallMessage, MaxShelves + smallMessage, 4, shortTimeout, 0}
+	Scrub     = Method[store.ID, None]{10, smallMessage, smallMessage, 1, 3 * longTimeout, 0}
 
 	// A shelf is stored by Begin, then Put or Pull for each piece, then Seal.
-	Begin = Method[Beginning, []bool]{11, store.MaxManifestBytes + tiny, tiny, 8, prompt, 0}
-	Put   = Method[Flow, None]{12, pieceFrameBytes, tiny, 16, patient, 1}
-	Pull  = Method[Pulling, None]{13, tiny, tiny, 32, 2 * patient, 0}
-	Seal  = Method[store.ID, None]{14, tiny, tiny, 16, 2 * patient, 0}
+	Begin  = Method[BeginRequest, []bool]{11, store.MaxManifestBytes + smallMessage, smallMessage, 8, shortTimeout, 0}
+	Put    = Method[PieceStream, None]{12, pieceFrameBytes, smallMessage, 16, longTimeout, 1}
+	Pull   = Method[PullRequest, None]{13, smallMessage, smallMessage, 32, 2 * longTimeout, 0}
+	Commit = Method[store.ID, None]{14, smallMessage, smallMessage, 16, 2 * longTimeout, 0}
 
-	// Supply is Get for a keeper that was told to Pull. It has its own slots and
+	// GetForKeeper is Get for a keeper that was told to Pull. It has its own slots and
 	// a long queue, so that a crowd of fetchers cannot stop new copies.
-	Supply = Method[PieceRef, Flow]{40, tiny, pieceFrameBytes, 16, patient, 1}
+	GetForKeeper = Method[PieceRef, PieceStream]{40, smallMessage, pieceFrameBytes, 16, longTimeout, 1}
 
 	// A keeper fetches a listed shelf and keeps a half of it, when another keeper asks.
-	Halve = Method[store.HalfRef, None]{30, tiny, tiny, 4, 15 * time.Minute, 0}
+	MakeHalf = Method[store.HalfRef, None]{30, smallMessage, smallMessage, 4, 15 * time.Minute, 0}
 
 	// Keepers answer these for the origin.
-	Vouch     = Method[[]store.ID, []Ack]{15, MaxShelves*34 + tiny, MaxShelves * 128, 8, prompt, 0}
-	KeepChunk = Method[ChunkRef, Ack]{16, tiny, tiny, 16, prompt, 0}
+	Acknowledge = Method[[]store.ID, []Ack]{15, MaxShelves*34 + smallMessage, MaxShelves * 128, 8, shortTimeout, 0}
+	KeepChunk   = Method[ChunkRef, Ack]{16, smallMessage, smallMessage, 16, shortTimeout, 0}
 
 	// The origin answers this for stations.
-	Register = Method[Registering, Registered]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
+	Register = Method[RegisterRequest, RegisterReply]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
 )
 
 // None is an empty message.
@@ -78,8 +78,8 @@ type None struct {
 	_ struct{} `cbor:",toarray"`
 }
 
-// Gossiping opens an exchange of rosters.
-type Gossiping struct {
+// GossipRequest opens an exchange of rosters.
+type GossipRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Record []byte   // the caller's own, if it is a keeper
 	Digest []byte
@@ -88,8 +88,8 @@ type Gossiping struct {
 	Checkpoints []catalogue.SignedCheckpoint
 }
 
-// Gossiped is what the caller lacked.
-type Gossiped struct {
+// GossipReply is what the caller lacked.
+type GossipReply struct {
 	_           struct{} `cbor:",toarray"`
 	News        []News
 	Digest      []byte
@@ -105,57 +105,57 @@ type News struct {
 	Silence time.Duration
 }
 
-// Searching asks for the entries beyond From that have items which match.
-type Searching struct {
+// SearchRequest asks for the entries beyond From that have items which match.
+type SearchRequest struct {
 	_      struct{} `cbor:",toarray"`
 	From   catalogue.Heads
 	Filter catalogue.Filter
 	Known  catalogue.Serials
 }
 
-// Found is one page of entries.
-type Found struct {
-	_        struct{} `cbor:",toarray"`
-	Entries  []catalogue.Signed
-	Reached  catalogue.Heads // the From of the next page
-	More     bool
-	Standing Standing
+// SearchReply is one page of entries.
+type SearchReply struct {
+	_         struct{} `cbor:",toarray"`
+	Entries   []catalogue.Signed
+	Reached   catalogue.Heads // the From of the next page
+	More      bool
+	SyncState SyncState
 }
 
-// Standing is what a peer says about its own catalogue. Only the checkpoints
+// SyncState is what a peer says about its own catalogue. Only the checkpoints
 // say what a list is complete for. The rest tells a client whom else to ask.
-type Standing struct {
+type SyncState struct {
 	_           struct{}                     `cbor:",toarray"`
 	Checkpoints []catalogue.SignedCheckpoint // those that the caller lacks
 	Informed    bool                         // it has heard from another peer since it started
 	Quiet       bool                         // gossip has brought it nothing new for a while
 }
 
-// Locating asks who holds some shelves, given in rising order.
-type Locating struct {
+// LocateRequest asks who holds some shelves, given in rising order.
+type LocateRequest struct {
 	_       struct{} `cbor:",toarray"`
-	Shelves []store.Short
+	Shelves []store.ShortID
 	Sample  int // how many present keepers to name besides
 }
 
-// Located is hearsay: only asking a keeper shows what it has.
-type Located struct {
+// LocateReply is hearsay: only asking a keeper shows what it has.
+type LocateReply struct {
 	_       struct{} `cbor:",toarray"`
 	Keepers []placement.Keeper
 	Sampled int        // the first so many are the sample
 	Holders [][]uint16 // for each shelf, places in Keepers
 }
 
-// Probed tells a keeper how a stranger sees it.
-type Probed struct {
+// ProbeReply tells a keeper how a stranger sees it.
+type ProbeReply struct {
 	_        struct{} `cbor:",toarray"`
 	Observed netip.AddrPort
 	Reached  bool
 }
 
-// Lodging gives entries of one run. The reply is how many of that run's the
+// ReplicateRequest gives entries of one run. The reply is how many of that run's the
 // keeper now has durably.
-type Lodging struct {
+type ReplicateRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Run     uint64
 	Entries []catalogue.Signed
@@ -170,8 +170,8 @@ type PieceRef struct {
 	Index int
 }
 
-// Holding says which of the shelves asked about a keeper has.
-type Holding struct {
+// HeldReply says which of the shelves asked about a keeper has.
+type HeldReply struct {
 	_       struct{} `cbor:",toarray"`
 	Machine placement.Machine
 	Shelves []bool
@@ -184,16 +184,16 @@ type Challenge struct {
 	Nonce [16]byte
 }
 
-// Beginning offers a shelf. A station shows its grant; a keeper in the roster
+// BeginRequest offers a shelf. A station shows its grant; a keeper in the roster
 // needs none. The reply says which pieces are there.
-type Beginning struct {
+type BeginRequest struct {
 	_        struct{} `cbor:",toarray"`
 	Manifest []byte
 	Grant    catalogue.Grant
 }
 
-// Pulling has a keeper fetch a piece from another, so that it leaves its source once.
-type Pulling struct {
+// PullRequest has a keeper fetch a piece from another, so that it leaves its source once.
+type PullRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Piece PieceRef
 	From  Contact
@@ -206,16 +206,16 @@ type ChunkRef struct {
 	Run, Seq uint64
 }
 
-// Registering asks the origin to collect acks from the holders that an entry names.
-type Registering struct {
+// RegisterRequest asks the origin to collect acks from the holders that an entry names.
+type RegisterRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Grant catalogue.Grant
 	Entry catalogue.Entry
 }
 
-// Registered has an Entry if the files are archived. Either way Holders says,
+// RegisterReply has an Entry if the files are archived. Either way Holders says,
 // for each shelf, whose acks counted.
-type Registered struct {
+type RegisterReply struct {
 	_       struct{} `cbor:",toarray"`
 	Entry   catalogue.Signed
 	Holders [][]catalogue.Holder

@@ -51,7 +51,7 @@ type Endpoint struct {
 	busyAnswers atomic.Int64
 
 	mu      sync.Mutex
-	pool    map[Contact][]*link
+	pool    map[Contact][]*pooledConn
 	links   int
 	dialled uint64
 }
@@ -62,7 +62,7 @@ func NewEndpoint(cfg Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*link{}}
+	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*pooledConn{}}
 	e.life, e.stop = context.WithCancel(e.Env.Background())
 	return e, nil
 }
@@ -70,11 +70,11 @@ func NewEndpoint(cfg Config) (*Endpoint, error) {
 // Pushed counts the bytes of Put calls, as they leave.
 func (e *Endpoint) Pushed() int64 { return e.pushed.Load() }
 
-// Beside returns an endpoint like e on a new port of the same address, and the
+// OnNewPort returns an endpoint like e on a new port of the same address, and the
 // function that closes it. No router has seen a packet go to that port, so
 // whoever answers it can be reached by strangers.
-func (e *Endpoint) Beside(linger time.Duration) (*Endpoint, func(), error) {
-	socket, closeSocket, err := e.Socket.Beside()
+func (e *Endpoint) OnNewPort(linger time.Duration) (*Endpoint, func(), error) {
+	socket, closeSocket, err := e.Socket.OnNewPort()
 	if err != nil {
 		return nil, nil, err
 	}

@@ -22,8 +22,8 @@ const (
 	crowdedFlag  = 0x80
 	headBytes    = 5
 	maxErrorText = 400 // also holds a Busy with MaxReferrals IPv6 addresses
-	// A transfer may take any time, but each stride must come within stridePatience.
-	stridePatience = 20 * time.Second
+	// A transfer may take any time, but each stride must come within strideTimeout.
+	strideTimeout = 20 * time.Second
 )
 
 var (
@@ -37,8 +37,8 @@ var (
 	errTooLarge = errors.New("the message is too large")
 )
 
-// travelling are the errors that keep their identity on the wire, from 1 on.
-var travelling = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged}
+// wireErrors are the errors that keep their identity on the wire, from 1 on.
+var wireErrors = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged}
 
 // remoteError is a peer's own answer, as against a failure to get one.
 type remoteError struct {
@@ -50,28 +50,28 @@ func (e *remoteError) Error() string { return e.text }
 func (e *remoteError) Unwrap() error { return e.kind }
 
 func encodeError(err error) (kind byte, text []byte) {
-	i := max(0, slices.IndexFunc(travelling, func(known error) bool { return errors.Is(err, known) }))
-	if travelling[i] == ErrBusy {
+	i := max(0, slices.IndexFunc(wireErrors, func(known error) bool { return errors.Is(err, known) }))
+	if wireErrors[i] == ErrBusy {
 		return byte(i + 1), codec.Encode(AdviceIn(err))
 	}
-	if travelling[i] != ErrRefused {
-		err = travelling[i] // the rest can name paths on this peer's disk
+	if wireErrors[i] != ErrRefused {
+		err = wireErrors[i] // the rest can name paths on this peer's disk
 	}
 	return byte(i + 1), []byte(printable(err.Error()))
 }
 
 func decodeError(kind byte, text []byte) error {
-	if int(kind) > len(travelling) {
+	if int(kind) > len(wireErrors) {
 		kind = 1
 	}
-	if travelling[kind-1] == ErrBusy {
+	if wireErrors[kind-1] == ErrBusy {
 		busy := new(Busy)
 		if codec.Decode(text, busy) != nil {
 			return ErrBusy
 		}
 		return busy
 	}
-	return &remoteError{travelling[kind-1], printable(string(text))}
+	return &remoteError{wireErrors[kind-1], printable(string(text))}
 }
 
 // printable makes a peer's text safe for a terminal.
@@ -110,7 +110,7 @@ type strided struct {
 
 func (w strided) Write(p []byte) (int, error) {
 	for stride := range slices.Chunk(p, store.StrideBytes) {
-		w.s.SetWriteDeadline(w.env.Now().Add(stridePatience))
+		w.s.SetWriteDeadline(w.env.Now().Add(strideTimeout))
 		if _, err := w.s.Write(stride); err != nil {
 			return 0, err
 		}
@@ -126,7 +126,7 @@ func writeFrame(env task.Env, s stream, kind byte, first []byte, more int) error
 }
 
 func writeMessage(env task.Env, s stream, kind byte, message any) error {
-	f, ok := message.(*Flow)
+	f, ok := message.(*PieceStream)
 	if !ok {
 		return writeFrame(env, s, kind, codec.Encode(message), 0)
 	}
@@ -160,7 +160,7 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.left == 0 {
 		return 0, io.EOF
 	}
-	b.s.SetReadDeadline(b.env.Now().Add(stridePatience))
+	b.s.SetReadDeadline(b.env.Now().Add(strideTimeout))
 	n, err := io.ReadFull(b.s, p[:min(int64(len(p)), store.StrideBytes, b.left)])
 	if b.left -= int64(n); b.left == 0 {
 		b.s.Read(make([]byte, 1))
@@ -178,7 +178,7 @@ func readAll(r io.Reader, length int64) ([]byte, error) {
 
 // readMessage reads one of a length that the caller has bounded. It leaves a Flow's bytes in r.
 func readMessage(r io.Reader, length int64, message any) error {
-	f, ok := message.(*Flow)
+	f, ok := message.(*PieceStream)
 	if !ok {
 		all, err := readAll(r, length)
 		if err != nil {
@@ -190,6 +190,6 @@ func readMessage(r io.Reader, length int64, message any) error {
 		return store.ErrDamaged
 	}
 	head, err := readAll(r, int64(pieceHeadBytes))
-	*f = Flow{PieceRef{Shelf: store.ID(head), Index: int(int32(binary.BigEndian.Uint32(head[len(f.Shelf):])))}, int(length) - pieceHeadBytes, r}
+	*f = PieceStream{PieceRef{Shelf: store.ID(head), Index: int(int32(binary.BigEndian.Uint32(head[len(f.Shelf):])))}, int(length) - pieceHeadBytes, r}
 	return err
 }

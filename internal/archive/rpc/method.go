@@ -16,7 +16,7 @@ type Method[Request, Reply any] struct {
 	id                   byte
 	maxRequest, maxReply int
 	slots                int           // calls that a server works on at once
-	patience             time.Duration // for the reply to begin
+	timeout              time.Duration // for the reply to begin
 	bulk                 int           // 1 if it moves pieces
 }
 
@@ -52,7 +52,7 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 	defer e.release(to, l, m.bulk)
 	conn := l.conn
 	*from = conn.Peer().Key
-	opening, cancel := task.WithTimeout(ctx, m.patience)
+	opening, cancel := task.WithTimeout(ctx, m.timeout)
 	s, err := conn.Open(opening)
 	cancel()
 	if err != nil {
@@ -72,9 +72,9 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 	} else {
 		s.Close()
 	}
-	kind, rest, err := readHead(e.Env, s, m.patience)
+	kind, rest, err := readHead(e.Env, s, m.timeout)
 	if err == nil {
-		l.roomy.Store(kind&crowdedFlag == 0)
+		l.peerHasRoom.Store(kind&crowdedFlag == 0)
 		kind &^= crowdedFlag
 	}
 	if err == nil && rest.left > int64(max(m.maxReply, maxErrorText)) {
@@ -100,8 +100,8 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 // Handle has mux answer the method.
 func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context, from Contact, request Request) (Reply, error)) {
 	mux.routes[m.id] = route{
-		originOnly: m.id == Vouch.id || m.id == KeepChunk.id || m.id == ListRecent.id || m.id == GetRecent.id,
-		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), queueTime: m.patience / 2, pace: new(atomic.Int64),
+		originOnly: m.id == Acknowledge.id || m.id == KeepChunk.id || m.id == ListRecent.id || m.id == GetRecent.id,
+		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), queueTime: m.timeout / 2, pace: new(atomic.Int64),
 		answer: func(ctx context.Context, from Contact, body io.Reader, length int64) (any, error) {
 			var request Request
 			if err := readMessage(body, length, &request); err != nil {

@@ -14,7 +14,7 @@ import (
 	"umbra/internal/net/wire"
 )
 
-const resolvePatience = 5 * time.Second
+const resolveTimeout = 5 * time.Second
 
 // Network is what a link says about addresses: the ways in, and so where this
 // peer may be told to send.
@@ -40,7 +40,7 @@ func NewNetwork(link invite.Link) *Network {
 func (n *Network) Resolve(ctx context.Context, socket Socket) {
 	next := *n.resolved.Load()
 	look := func(addresses []invite.Address, into *[]netip.AddrPort) {
-		ctx, cancel := task.WithTimeout(ctx, resolvePatience)
+		ctx, cancel := task.WithTimeout(ctx, resolveTimeout)
 		defer cancel()
 		if found, err := socket.Resolve(ctx, addresses); err == nil {
 			*into = found
@@ -87,8 +87,8 @@ func (n *Network) learnt() []netip.AddrPort {
 	return n.Learnt()
 }
 
-// anchors are the addresses whose scope the broadcast has.
-func (n *Network) anchors() []netip.AddrPort {
+// trustedAddrs are the addresses whose scope the broadcast has.
+func (n *Network) trustedAddrs() []netip.AddrPort {
 	r := n.resolved.Load()
 	switch {
 	case len(r.origins) > 0:
@@ -101,13 +101,13 @@ func (n *Network) anchors() []netip.AddrPort {
 
 // Allowed reports whether an address is public, or in the origin's own scope.
 func (n *Network) Allowed(addr netip.AddrPort) bool {
-	return slices.ContainsFunc(n.anchors(), func(anchor netip.AddrPort) bool { return wire.ScopeOf(anchor.Addr()).Allows(addr) })
+	return slices.ContainsFunc(n.trustedAddrs(), func(anchor netip.AddrPort) bool { return wire.ScopeOf(anchor.Addr()).Allows(addr) })
 }
 
 // Loopback returns the address to send from if the whole broadcast is on this
 // machine, and else nil.
 func (n *Network) Loopback() net.IP {
-	switch anchors := n.anchors(); {
+	switch anchors := n.trustedAddrs(); {
 	case len(anchors) == 0 || slices.ContainsFunc(anchors, func(a netip.AddrPort) bool { return !a.Addr().IsLoopback() }):
 		return nil
 	case anchors[0].Addr().Is4():

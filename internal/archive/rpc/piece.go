@@ -8,10 +8,10 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// Flow is a piece of a shelf on the wire. Pieces are nearly all of the
+// PieceStream is a piece of a shelf on the wire. Pieces are nearly all of the
 // archive's traffic, so they travel as they are, and neither end has to hold one
 // whole. A Flow that was received can be read only until its handler returns.
-type Flow struct {
+type PieceStream struct {
 	PieceRef
 	Length int
 	Bytes  io.Reader
@@ -46,11 +46,13 @@ func (p *Piece) Release() {
 	p.Data, p.buf = nil, nil
 }
 
-// Flow is the piece, to be sent.
-func (p Piece) Flow() Flow { return Flow{p.PieceRef, len(p.Data), bytes.NewReader(p.Data)} }
+// Stream is the piece, to be sent.
+func (p Piece) Stream() PieceStream {
+	return PieceStream{p.PieceRef, len(p.Data), bytes.NewReader(p.Data)}
+}
 
 // Whole reads a Flow that was received.
-func (f Flow) Whole() (Piece, error) {
+func (f PieceStream) Whole() (Piece, error) {
 	return ReadPiece(f.PieceRef, func(buf []byte) ([]byte, error) {
 		n, err := io.ReadFull(f.Bytes, buf[:f.Length])
 		return buf[:n], err

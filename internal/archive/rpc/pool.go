@@ -14,23 +14,23 @@ import (
 )
 
 const (
-	maxLinks = 512
-	// bulkLinks is how many connections to one peer carry pieces side by side.
+	maxOutbound = 512
+	// bulkConns is how many connections to one peer carry pieces side by side.
 	// One gives only about 3 Mbps on a long path that loses 0.2%.
-	bulkLinks = 3
+	bulkConns = 3
 	// briefLinger is how long an unused connection stays open unless its peer
 	// has shown that it has connections to spare. It covers the gap between two calls.
 	briefLinger = 250 * time.Millisecond
 )
 
-// link is one outgoing connection. Calls go only over connections that this
+// pooledConn is one outgoing connection. Calls go only over connections that this
 // end dialled, so an answer always shows that the peer can be reached.
-type link struct {
-	number uint64        // in the order of dialling
-	ready  chan struct{} // closed once conn or err is set
-	conn   Conn
-	err    error
-	roomy  atomic.Bool // the last reply came without crowdedFlag
+type pooledConn struct {
+	number      uint64        // in the order of dialling
+	ready       chan struct{} // closed once conn or err is set
+	conn        Conn
+	err         error
+	peerHasRoom atomic.Bool // the last reply came without crowdedFlag
 
 	// Guarded by Endpoint.mu.
 	users, bulk int
@@ -38,25 +38,25 @@ type link struct {
 }
 
 // acquire returns an open connection to the peer, which the caller must release.
-func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*link, error) {
+func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledConn, error) {
 	if !e.Allowed(to.Addr) {
 		return nil, fmt.Errorf("%w: %v is outside this broadcast's network", ErrUnreachable, to.Addr)
 	}
 	e.mu.Lock()
-	var l *link
+	var l *pooledConn
 	if links := e.pool[to]; len(links) > 0 {
-		l = slices.MinFunc(links, func(a, b *link) int { return (a.bulk - b.bulk) * bulk })
-		if l.bulk*bulk > 0 && len(links) < bulkLinks && e.links < maxLinks/2 {
+		l = slices.MinFunc(links, func(a, b *pooledConn) int { return (a.bulk - b.bulk) * bulk })
+		if l.bulk*bulk > 0 && len(links) < bulkConns && e.links < maxOutbound/2 {
 			l = nil
 		}
 	}
 	if l == nil {
-		if e.links >= maxLinks {
+		if e.links >= maxOutbound {
 			e.mu.Unlock()
 			return nil, ErrBusy
 		}
 		e.dialled++
-		l = &link{number: e.dialled, ready: make(chan struct{})}
+		l = &pooledConn{number: e.dialled, ready: make(chan struct{})}
 		e.pool[to], e.links = append(e.pool[to], l), e.links+1
 		task.Go(e.life, func() { e.dial(to, l) })
 	}
@@ -74,7 +74,7 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*link, er
 	return l, nil
 }
 
-func (e *Endpoint) release(to Contact, l *link, bulk int) {
+func (e *Endpoint) release(to Contact, l *pooledConn, bulk int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if l.users, l.bulk = l.users-1, l.bulk-bulk; l.users > 0 {
@@ -84,7 +84,7 @@ func (e *Endpoint) release(to Contact, l *link, bulk int) {
 		l.stopIdle()
 	}
 	linger := e.Linger
-	if !l.roomy.Load() {
+	if !l.peerHasRoom.Load() {
 		linger = min(linger, briefLinger)
 	}
 	l.stopIdle = e.Env.After(linger, func() {
@@ -98,7 +98,7 @@ func (e *Endpoint) release(to Contact, l *link, bulk int) {
 }
 
 // unlist reports whether the link was still in the pool. The caller holds mu.
-func (e *Endpoint) unlist(to Contact, l *link) bool {
+func (e *Endpoint) unlist(to Contact, l *pooledConn) bool {
 	i := slices.Index(e.pool[to], l)
 	if i < 0 {
 		return false
@@ -110,13 +110,13 @@ func (e *Endpoint) unlist(to Contact, l *link) bool {
 	return true
 }
 
-func (e *Endpoint) hangUp(l *link) {
+func (e *Endpoint) hangUp(l *pooledConn) {
 	if task.Take(e.life, l.ready); l.conn != nil {
 		l.conn.Close()
 	}
 }
 
-func (e *Endpoint) dial(to Contact, l *link) {
+func (e *Endpoint) dial(to Contact, l *pooledConn) {
 	conn, err := e.Socket.Dial(e.life, e.self, to)
 	drop := func() {
 		e.mu.Lock()
@@ -147,7 +147,7 @@ func (e *Endpoint) Close() {
 	e.mu.Lock()
 	links := slices.Concat(slices.Collect(maps.Values(e.pool))...)
 	e.mu.Unlock()
-	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(links, func(a, b *pooledConn) int { return cmp.Compare(a.number, b.number) })
 	closing := task.NewGroup(e.life)
 	for _, l := range links {
 		closing.Go(func() { e.hangUp(l) })

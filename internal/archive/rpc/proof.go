@@ -8,7 +8,7 @@ import (
 
 // ProveAll has a keeper read its whole copy of a shelf and prove every piece.
 // The caller may delete its own copy on the strength of the answer.
-var ProveAll = Method[FullChallenge, FullProof]{47, tiny, store.MaxBytes/store.PieceBytes*(sha256.Size+2) + tiny, 8, patient, 0}
+var ProveAll = Method[FullChallenge, FullProof]{47, smallMessage, store.MaxBytes/store.PieceBytes*(sha256.Size+2) + smallMessage, 8, longTimeout, 0}
 
 // FullChallenge asks for a shelf.Proof of each piece of a shelf.
 type FullChallenge struct {

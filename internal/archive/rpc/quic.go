@@ -49,7 +49,7 @@ func OpenQUIC(local *net.UDPAddr) (Socket, func(), error) {
 	}, nil
 }
 
-func (q QUIC) Beside() (Socket, func(), error) {
+func (q QUIC) OnNewPort() (Socket, func(), error) {
 	local := *q.Transport.Conn.LocalAddr().(*net.UDPAddr)
 	local.Port = 0
 	return OpenQUIC(&local)
@@ -92,7 +92,7 @@ func addrOf(addr net.Addr) netip.AddrPort {
 
 func quicConfig(connectionWindow uint64) *quic.Config {
 	return &quic.Config{
-		HandshakeIdleTimeout:           HandshakePatience,
+		HandshakeIdleTimeout:           HandshakeTimeout,
 		MaxIdleTimeout:                 IdleTimeout,
 		MaxStreamReceiveWindow:         512 << 10,
 		InitialConnectionReceiveWindow: connectionWindow,
@@ -125,11 +125,11 @@ func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 	return c, nil
 }
 
-func (q QUIC) Listen(self Identity, door Door) (Listener, error) {
+func (q QUIC) Listen(self Identity, limit AdmitFunc) (Listener, error) {
 	// With a Retry first, no reply to an unproven address outgrows its request.
 	q.Transport.VerifySourceAddress = func(net.Addr) bool { return true }
 	q.Transport.ConnContext = func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-		return door(ctx, addrOf(client.RemoteAddr))
+		return limit(ctx, addrOf(client.RemoteAddr))
 	}
 	settings := quicConfig(serverWindow)
 	settings.MaxIncomingStreams = MaxStreams

@@ -10,12 +10,12 @@ import (
 // Keepers answer these for the origin. ListRecent names the chunks that a keeper has
 // in memory and its catalogue does not list. GetRecent gives the bytes of one.
 var (
-	ListRecent = Method[None, []Remembered]{60, tiny, 16 * tiny, 2, prompt, 0}
-	GetRecent  = Method[ChunkRef, []byte]{61, tiny, chunk.MaxSize + tiny, 1, patient, 1}
+	ListRecent = Method[None, []RecentChunk]{60, smallMessage, 16 * smallMessage, 2, shortTimeout, 0}
+	GetRecent  = Method[ChunkRef, []byte]{61, smallMessage, chunk.MaxSize + smallMessage, 1, longTimeout, 1}
 )
 
-// Remembered is a chunk's header with the origin's signature, and the shelf that its bytes make.
-type Remembered struct {
+// RecentChunk is a chunk's header with the origin's signature, and the shelf that its bytes make.
+type RecentChunk struct {
 	chunk.Header
 	Sig   [ed25519.SignatureSize]byte
 	Shelf store.ID

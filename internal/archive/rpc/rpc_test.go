@@ -48,24 +48,24 @@ func endpoint(t *testing.T, broadcast identity.Key, mux *Mux) (*Endpoint, Contac
 
 func TestCallsReachOnlyTheNamedKeyAndBroadcast(t *testing.T) {
 	mux := NewMux()
-	Seal.Handle(mux, func(context.Context, Contact, store.ID) (None, error) {
+	Commit.Handle(mux, func(context.Context, Contact, store.ID) (None, error) {
 		return None{}, errors.Join(store.ErrDisk, errors.New("/home/private"))
 	})
-	Begin.Handle(mux, func(context.Context, Contact, Beginning) ([]bool, error) { return nil, nil })
+	Begin.Handle(mux, func(context.Context, Contact, BeginRequest) ([]bool, error) { return nil, nil })
 	_, server := endpoint(t, identity.Key{1}, mux)
 	client, _ := endpoint(t, identity.Key{1}, nil)
 	foreigner, _ := endpoint(t, identity.Key{2}, nil)
 
-	if _, err := Seal.Call(t.Context(), client, server, store.ID{}); !errors.Is(err, store.ErrDisk) || strings.Contains(err.Error(), "private") {
+	if _, err := Commit.Call(t.Context(), client, server, store.ID{}); !errors.Is(err, store.ErrDisk) || strings.Contains(err.Error(), "private") {
 		t.Errorf("an error should keep its kind and nothing else: %v", err)
 	}
-	if _, err := Seal.Call(t.Context(), client, Contact{Key: identity.Key{9}, Addr: server.Addr}, store.ID{}); !errors.Is(err, ErrUnreachable) {
+	if _, err := Commit.Call(t.Context(), client, Contact{Key: identity.Key{9}, Addr: server.Addr}, store.ID{}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("another key: %v", err)
 	}
-	if _, err := Seal.Call(t.Context(), foreigner, server, store.ID{}); !errors.Is(err, ErrUnreachable) {
+	if _, err := Commit.Call(t.Context(), foreigner, server, store.ID{}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("another broadcast: %v", err)
 	}
-	if _, err := Begin.Call(t.Context(), client, server, Beginning{Manifest: make([]byte, 8<<20)}); !errors.Is(err, ErrRefused) {
+	if _, err := Begin.Call(t.Context(), client, server, BeginRequest{Manifest: make([]byte, 8<<20)}); !errors.Is(err, ErrRefused) {
 		t.Errorf("an oversized request: %v", err)
 	}
 }
@@ -73,16 +73,16 @@ func TestCallsReachOnlyTheNamedKeyAndBroadcast(t *testing.T) {
 func TestAFlowArrivesWholeOrFails(t *testing.T) {
 	data := bytes.Repeat([]byte("corona"), store.PieceBytes/6)
 	mux := NewMux()
-	Get.Handle(mux, func(_ context.Context, _ Contact, ref PieceRef) (Flow, error) {
-		return Flow{ref, len(data), bytes.NewReader(data[:ref.Index])}, nil // a disk that gives out
+	Get.Handle(mux, func(_ context.Context, _ Contact, ref PieceRef) (PieceStream, error) {
+		return PieceStream{ref, len(data), bytes.NewReader(data[:ref.Index])}, nil // a disk that gives out
 	})
-	Put.Handle(mux, func(context.Context, Contact, Flow) (None, error) { return None{}, nil })
+	Put.Handle(mux, func(context.Context, Contact, PieceStream) (None, error) { return None{}, nil })
 	_, server := endpoint(t, identity.Key{1}, mux)
 	client, _ := endpoint(t, identity.Key{1}, nil)
 
 	for _, given := range []int{0, store.StrideBytes, len(data) - 1, len(data)} {
 		var p Piece
-		err := Get.Use(t.Context(), client, server, PieceRef{Index: given}, func(f Flow) (err error) {
+		err := Get.Use(t.Context(), client, server, PieceRef{Index: given}, func(f PieceStream) (err error) {
 			p, err = f.Whole()
 			return err
 		})
@@ -92,7 +92,7 @@ func TestAFlowArrivesWholeOrFails(t *testing.T) {
 	}
 	// A keeper that has the piece does not read it. That must use up neither streams nor the window.
 	for range 2 * MaxStreams {
-		if _, err := Put.Call(t.Context(), client, server, Piece{Data: data}.Flow()); err != nil {
+		if _, err := Put.Call(t.Context(), client, server, Piece{Data: data}.Stream()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -136,14 +136,14 @@ func (*tape) SetWriteDeadline(time.Time) error { return nil }
 func FuzzFrame(f *testing.F) {
 	messages := func() []any {
 		return []any{
-			new(Gossiping), new(Gossiped), new(Searching), new(Found), new(Locating), new(Located), new(Probed), new(Lodging), new(Flow), new(PieceRef),
-			new(Holding), new(Challenge), new(Beginning), new(Pulling), new(ChunkRef), new(Registering), new(Registered), new([]Ack), new([]store.ID),
+			new(GossipRequest), new(GossipReply), new(SearchRequest), new(SearchReply), new(LocateRequest), new(LocateReply), new(ProbeReply), new(ReplicateRequest), new(PieceStream), new(PieceRef),
+			new(HeldReply), new(Challenge), new(BeginRequest), new(PullRequest), new(ChunkRef), new(RegisterRequest), new(RegisterReply), new([]Ack), new([]store.ID),
 		}
 	}
 	for _, m := range messages() {
 		var out tape
-		if flow, ok := m.(*Flow); ok {
-			*flow = Piece{Data: []byte("corona")}.Flow()
+		if flow, ok := m.(*PieceStream); ok {
+			*flow = Piece{Data: []byte("corona")}.Stream()
 		}
 		writeMessage(task.Env{}, &out, 1, m)
 		f.Add(out.Bytes())

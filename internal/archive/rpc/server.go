@@ -41,8 +41,8 @@ func NewMux() *Mux { return &Mux{routes: map[byte]route{}} }
 // Listen admits new connections at no more than the given rate. The function
 // that it returns serves until ctx ends, and then waits for the calls in hand.
 func (e *Endpoint) Listen(mux *Mux, admit *rate.Limiter) (serve func(context.Context), err error) {
-	door := &door{admit: admit, hosts: map[netip.Prefix]*visitor{}}
-	listener, err := e.Socket.Listen(e.self, door.enter)
+	limit := &connectionLimit{newConnections: admit, hosts: map[netip.Prefix]*hostUsage{}}
+	listener, err := e.Socket.Listen(e.self, limit.admit)
 	if err != nil {
 		return nil, err
 	}
@@ -66,34 +66,34 @@ func (mux *Mux) serveConn(ctx context.Context, conn Conn, origin identity.Key) {
 	defer calls.Wait()
 	defer task.AfterFunc(ctx, conn.Close)()
 	env := task.Of(ctx)
-	guest := conn.Context().Value(visitorKey{}).(*visitor)
-	var inHand atomic.Int32
+	usage := conn.Context().Value(hostUsageKey{}).(*hostUsage)
+	var active atomic.Int32
 	for {
 		waiting, cancel := task.WithTimeout(conn.Context(), maxQuiet)
 		s, err := conn.Accept(waiting)
 		cancel()
-		if err != nil && conn.Context().Err() == nil && inHand.Load() > 0 {
+		if err != nil && conn.Context().Err() == nil && active.Load() > 0 {
 			continue
 		}
 		if err != nil {
 			return
 		}
-		inHand.Add(1)
+		active.Add(1)
 		calls.Go(func() {
-			defer inHand.Add(-1)
+			defer active.Add(-1)
 			defer s.Close()
 			defer s.StopReading()
 			from := conn.Peer()
-			if err := mux.serveCall(env, s, from, from.Key == origin, guest); err != nil {
+			if err := mux.serveCall(env, s, from, from.Key == origin, usage); err != nil {
 				kind, text := encodeError(err)
-				writeFrame(env, s, kind|guest.flag(), text, 0)
+				writeFrame(env, s, kind|usage.flag(), text, 0)
 			}
 		})
 	}
 }
 
-func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, guest *visitor) error {
-	id, rest, err := readHead(env, s, stridePatience)
+func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, usage *hostUsage) error {
+	id, rest, err := readHead(env, s, strideTimeout)
 	r, known := mux.routes[id]
 	length := rest.left
 	if err != nil || !known || length > int64(r.maxRequest) || r.originOnly && !isOrigin {
@@ -112,7 +112,7 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, g
 	// A host may hold only half of a method's slots, so that stalling them stops nobody else.
 	queues := []chan struct{}{r.slots}
 	if !isOrigin && !from.Addr.Addr().IsLoopback() {
-		queues = []chan struct{}{guest.share(id, (cap(r.slots)+1)/2), r.slots}
+		queues = []chan struct{}{usage.share(id, (cap(r.slots)+1)/2), r.slots}
 	}
 	for _, slots := range queues {
 		if !task.Send(queued, slots, struct{}{}) {
@@ -127,7 +127,7 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, g
 	began := env.Now()
 	defer func() { r.pace.Add((int64(env.Since(began)) - r.pace.Load()) / 8) }()
 	reply, err := r.answer(s.Context(), from, request, length)
-	if err == nil && writeMessage(env, s, guest.flag(), reply) != nil {
+	if err == nil && writeMessage(env, s, usage.flag(), reply) != nil {
 		s.StopWriting()
 	}
 	return err

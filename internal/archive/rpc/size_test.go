@@ -16,7 +16,7 @@ import (
 func TestNoQUICDatagramIsOverTheLimit(t *testing.T) {
 	data := bytes.Repeat([]byte{7}, store.PieceBytes)
 	mux := NewMux()
-	Get.Handle(mux, func(context.Context, Contact, PieceRef) (Flow, error) { return Piece{Data: data}.Flow(), nil })
+	Get.Handle(mux, func(context.Context, Contact, PieceRef) (PieceStream, error) { return Piece{Data: data}.Stream(), nil })
 	_, server := endpoint(t, identity.Key{1}, mux)
 	client, _ := endpoint(t, identity.Key{1}, nil)
 
@@ -39,7 +39,7 @@ func TestNoQUICDatagramIsOverTheLimit(t *testing.T) {
 		}
 	}()
 	for range 4 {
-		if err := Get.Use(t.Context(), client, Contact{Addr: addrOf(relay.LocalAddr())}, PieceRef{}, func(f Flow) error {
+		if err := Get.Use(t.Context(), client, Contact{Addr: addrOf(relay.LocalAddr())}, PieceRef{}, func(f PieceStream) error {
 			_, err := f.Whole()
 			return err
 		}); err != nil {

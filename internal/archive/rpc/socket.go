@@ -15,10 +15,10 @@ import (
 
 // What a Socket keeps to.
 const (
-	HandshakePatience = 5 * time.Second
-	IdleTimeout       = 10 * time.Second
-	KeepAlive         = 2500 * time.Millisecond // by the end that dialled
-	MaxStreams        = 32                      // of one connection
+	HandshakeTimeout = 5 * time.Second
+	IdleTimeout      = 10 * time.Second
+	KeepAlive        = 2500 * time.Millisecond // by the end that dialled
+	MaxStreams       = 32                      // of one connection
 )
 
 // Socket is one UDP port and what runs on it: QUIC, or the simulator's model of it.
@@ -30,13 +30,13 @@ type Socket interface {
 	Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 	// Listen asks door about each connection, once its address is proven. The
 	// connection's context derives from the one that door returns.
-	Listen(self Identity, door Door) (Listener, error)
-	// Beside opens a new port of the same address, and gives the function that closes it.
-	Beside() (Socket, func(), error)
+	Listen(self Identity, limit AdmitFunc) (Listener, error)
+	// OnNewPort opens a new port of the same address, and gives the function that closes it.
+	OnNewPort() (Socket, func(), error)
 }
 
-// Door admits a connection, whose end is that of ctx, or fails.
-type Door func(ctx context.Context, from netip.AddrPort) (context.Context, error)
+// AdmitFunc admits a connection, whose end is that of ctx, or fails.
+type AdmitFunc func(ctx context.Context, from netip.AddrPort) (context.Context, error)
 
 // Identity is what an end proves in a handshake.
 type Identity struct {
@@ -71,5 +71,5 @@ type Stream interface {
 	Context() context.Context // ends with the writing
 }
 
-// Pushes reports whether a stream that begins so carries a piece to a keeper.
-func Pushes(head []byte) bool { return head[0] == Put.id }
+// CarriesPiece reports whether a stream that begins so carries a piece to a keeper.
+func CarriesPiece(head []byte) bool { return head[0] == Put.id }

@@ -22,12 +22,12 @@ const (
 	Even HalfKind = iota
 	Odd
 	Parity
-	Kinds // how many there are
+	HalfKinds // how many there are
 )
 
 const (
-	// MinBytes is the least shelf worth cutting, since a half is padded to whole pieces.
-	MinBytes = 16 * PieceBytes
+	// MinHalvedBytes is the least shelf worth cutting, since a half is padded to whole pieces.
+	MinHalvedBytes = 16 * PieceBytes
 
 	halfMagic = "UMBH\x00\x00\x00\x01" // and the format's version
 )
@@ -47,10 +47,10 @@ func (r HalfRef) Alias() ID {
 
 // HalfAliases returns that of each kind, or none for a shelf too small to cut.
 func HalfAliases(whole ID, size int64) (aliases []ID) {
-	if size < MinBytes {
+	if size < MinHalvedBytes {
 		return nil
 	}
-	for kind := range Kinds {
+	for kind := range HalfKinds {
 		aliases = append(aliases, HalfRef{Whole: whole, Kind: kind}.Alias())
 	}
 	return aliases
@@ -134,7 +134,7 @@ func CombineHalves(pairs []int, others ...PieceGetter) ([]byte, error) {
 
 // ParseHalfLabel reads a half's last piece.
 func ParseHalfLabel(label []byte) (whole Manifest, kind HalfKind, err error) {
-	if len(label) <= len(halfMagic) || string(label[:len(halfMagic)]) != halfMagic || HalfKind(label[len(halfMagic)]) >= Kinds {
+	if len(label) <= len(halfMagic) || string(label[:len(halfMagic)]) != halfMagic || HalfKind(label[len(halfMagic)]) >= HalfKinds {
 		return nil, 0, errors.New("not a half of format 1")
 	}
 	whole, err = ParseManifest(slices.Clone(label[len(halfMagic)+1:]))

@@ -25,7 +25,7 @@ type HalfIndex struct {
 // labelPieces says which piece is the label, by a half's bytes on disk.
 var labelPieces = sync.OnceValue(func() map[int64]int {
 	pieces := map[int64]int{}
-	for size := int64(MinBytes); size <= MaxBytes; size += PieceBytes {
+	for size := int64(MinHalvedBytes); size <= MaxBytes; size += PieceBytes {
 		pieces[FileBytes(HalfSize(size))] = HalfPairs(size)
 	}
 	return pieces

@@ -17,7 +17,7 @@ func piecesOf(data []byte) PieceGetter {
 }
 
 func TestAnyTwoHalvesGiveTheThird(t *testing.T) {
-	for _, size := range []int64{MinBytes, MinBytes + 1, MinBytes + PieceBytes, MinBytes + PieceBytes + 1} {
+	for _, size := range []int64{MinHalvedBytes, MinHalvedBytes + 1, MinHalvedBytes + PieceBytes, MinHalvedBytes + PieceBytes + 1} {
 		data := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(data)
 		whole, pairs := Describe(data), make([]int, HalfPairs(size))
@@ -25,8 +25,8 @@ func TestAnyTwoHalvesGiveTheThird(t *testing.T) {
 			pairs[i] = i
 		}
 		labelAt := len(pairs) * PieceBytes
-		var halves [Kinds][]byte
-		for kind := range Kinds {
+		var halves [HalfKinds][]byte
+		for kind := range HalfKinds {
 			halves[kind], _ = CutHalf(whole, kind, piecesOf(data))
 			m, labelled, err := ParseHalfLabel(halves[kind][labelAt:])
 			if err != nil || labelled != kind || m.ID() != whole.ID() || int64(len(halves[kind])) != HalfSize(size) {
@@ -39,8 +39,8 @@ func TestAnyTwoHalvesGiveTheThird(t *testing.T) {
 				t.Errorf("piece %d of %d bytes is not in its half", piece, size)
 			}
 		}
-		for kind := range Kinds {
-			got, _ := CombineHalves(pairs, piecesOf(halves[(kind+1)%Kinds]), piecesOf(halves[(kind+2)%Kinds]))
+		for kind := range HalfKinds {
+			got, _ := CombineHalves(pairs, piecesOf(halves[(kind+1)%HalfKinds]), piecesOf(halves[(kind+2)%HalfKinds]))
 			if !bytes.Equal(got, halves[kind][:labelAt]) {
 				t.Errorf("half %d of %d bytes does not follow from the others", kind, size)
 			}
@@ -53,7 +53,7 @@ func FuzzParseLabel(f *testing.F) {
 	f.Add([]byte(halfMagic + "\x03"))
 	f.Add([]byte(halfMagic))
 	f.Fuzz(func(t *testing.T, label []byte) {
-		if whole, kind, err := ParseHalfLabel(label); err == nil && (kind >= Kinds || whole.Size() > MaxBytes) {
+		if whole, kind, err := ParseHalfLabel(label); err == nil && (kind >= HalfKinds || whole.Size() > MaxBytes) {
 			t.Errorf("half %d of %d bytes", kind, whole.Size())
 		}
 	})

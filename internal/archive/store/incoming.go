@@ -162,14 +162,14 @@ func (s *Store) incomingPiece(id ID, piece int, buf []byte) ([]byte, bool) {
 	return data, err == nil
 }
 
-// Seal makes a whole shelf durable. Only after it succeeds may an ack be sent.
-func (s *Store) Seal(id ID) error {
+// Commit makes a whole shelf durable. Only after it succeeds may an ack be sent.
+func (s *Store) Commit(id ID) error {
 	s.mu.Lock()
 	in := s.incoming[id]
 	whole := in != nil && !slices.Contains(in.have, false)
 	s.mu.Unlock()
 	if whole {
-		if err := s.commit(id, in); err != nil {
+		if err := s.syncAndRename(id, in); err != nil {
 			return WriteError(err)
 		}
 	}
@@ -179,9 +179,9 @@ func (s *Store) Seal(id ID) error {
 	return nil
 }
 
-// commit puts the data first and then the name, so that the name never stands
+// syncAndRename puts the data first and then the name, so that the name never stands
 // for bytes that a crash can take back. Pieces are served all through both syncs.
-func (s *Store) commit(id ID, in *incoming) error {
+func (s *Store) syncAndRename(id ID, in *incoming) error {
 	in.writing.Lock()
 	defer in.writing.Unlock()
 	if in.file == nil {
@@ -259,5 +259,5 @@ func (s *Store) Keep(m Manifest, data []byte) error {
 			return err
 		}
 	}
-	return s.Seal(id)
+	return s.Commit(id)
 }

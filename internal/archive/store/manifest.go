@@ -28,10 +28,10 @@ var ErrDamaged = errors.New("the data does not match its hash")
 // ID is the SHA-256 of a shelf's manifest.
 type ID [sha256.Size]byte
 
-// Short is the start of an ID: enough to look a shelf up, never to verify it.
-type Short uint64
+// ShortID is the start of an ID: enough to look a shelf up, never to verify it.
+type ShortID uint64
 
-func (id ID) Short() Short   { return Short(binary.BigEndian.Uint64(id[:])) }
+func (id ID) Short() ShortID { return ShortID(binary.BigEndian.Uint64(id[:])) }
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
 // MarshalText gives an ID its form in JSON.

@@ -137,7 +137,7 @@ func (s *Store) Any() (ID, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A random odd factor shuffles the names, whatever the order of the map.
-	factor, least, found := Short(s.Env.Rand().Uint64()|1), ID{}, false
+	factor, least, found := ShortID(s.Env.Rand().Uint64()|1), ID{}, false
 	for id := range s.files {
 		if !found || id.Short()*factor < least.Short()*factor {
 			least, found = id, true

@@ -112,7 +112,7 @@ func TestStoreTakesOnlyTheRightBytesWithinItsLimit(t *testing.T) {
 			t.Errorf("piece 0 passed for %d: %v", piece, err)
 		}
 	}
-	if s.Put(m.ID(), 0, data[:PieceBytes]) != nil || s.Seal(m.ID()) == nil || s.Has(m.ID()) {
+	if s.Put(m.ID(), 0, data[:PieceBytes]) != nil || s.Commit(m.ID()) == nil || s.Has(m.ID()) {
 		t.Error("half a shelf was sealed")
 	}
 }
@@ -154,7 +154,7 @@ func TestBytesThatFlowInCountOnlyIfTheyAreThePiece(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, err := io.ReadAll(io.MultiReader(io.LimitReader(piece, 1000), readerFunc(func() { s.Seal(id) }), piece))
+	got, err := io.ReadAll(io.MultiReader(io.LimitReader(piece, 1000), readerFunc(func() { s.Commit(id) }), piece))
 	if held, _ := whole(s, id); err != nil || !bytes.Equal(got, data) || !bytes.Equal(held, data) {
 		t.Errorf("the piece was spoilt: %v", err)
 	}

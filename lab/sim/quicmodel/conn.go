@@ -90,11 +90,11 @@ func (k *Socket) Dial(ctx context.Context, self rpc.Identity, to rpc.Contact) (r
 type listener struct {
 	socket   *Socket
 	self     identity.Key
-	door     rpc.Door
+	door     rpc.AdmitFunc
 	arrivals []*conn
 }
 
-func (k *Socket) Listen(self rpc.Identity, door rpc.Door) (rpc.Listener, error) {
+func (k *Socket) Listen(self rpc.Identity, door rpc.AdmitFunc) (rpc.Listener, error) {
 	k.listener = &listener{socket: k, self: self.Key, door: door}
 	return k.listener, nil
 }
@@ -193,7 +193,7 @@ func (c *conn) receive(from netip.AddrPort, d *Datagram) {
 func (c *conn) advance(now time.Duration) time.Duration {
 	deadline := c.heard + rpc.IdleTimeout
 	if !c.open {
-		deadline = c.heard + rpc.HandshakePatience
+		deadline = c.heard + rpc.HandshakeTimeout
 	}
 	if now >= deadline {
 		c.end(errSilent)

@@ -72,8 +72,8 @@ func (p *path) start(t *testing.T, index int, admit rate.Limit) {
 		Socket: e.stack.Shared(1, identity.KeyOf(key)), Key: key, Linger: 4 * time.Second, Allowed: func(netip.AddrPort) bool { return true },
 	})
 	mux := rpc.NewMux()
-	rpc.Gossip.Handle(mux, func(_ context.Context, _ rpc.Contact, request rpc.Gossiping) (rpc.Gossiped, error) {
-		return rpc.Gossiped{Digest: request.Digest}, nil
+	rpc.Gossip.Handle(mux, func(_ context.Context, _ rpc.Contact, request rpc.GossipRequest) (rpc.GossipReply, error) {
+		return rpc.GossipReply{Digest: request.Digest}, nil
 	})
 	serve, _ := e.endpoint.Listen(mux, rate.NewLimiter(admit, 0))
 	e.tasks.Go(func() { serve(e.stack.life) })
@@ -114,7 +114,7 @@ func (p *path) do(work func(context.Context)) time.Duration {
 }
 
 func (p *path) echo(ctx context.Context, key identity.Key, data []byte) error {
-	reply, err := rpc.Gossip.Call(ctx, p.ends[0].endpoint, rpc.Contact{Key: key, Addr: address(1)}, rpc.Gossiping{Digest: data})
+	reply, err := rpc.Gossip.Call(ctx, p.ends[0].endpoint, rpc.Contact{Key: key, Addr: address(1)}, rpc.GossipRequest{Digest: data})
 	if err == nil && !slices.Equal(reply.Digest, data) {
 		return errors.New("other bytes came back")
 	}
@@ -194,7 +194,7 @@ func TestFailuresTakeTheirTime(t *testing.T) {
 		least, most time.Duration
 		is          error
 	}{
-		"nobody there": {then: func(p *path) { p.loss = 1 }, least: rpc.HandshakePatience, most: rpc.HandshakePatience, is: rpc.ErrUnreachable},
+		"nobody there": {then: func(p *path) { p.loss = 1 }, least: rpc.HandshakeTimeout, most: rpc.HandshakeTimeout, is: rpc.ErrUnreachable},
 		"another key":  {key: identity.Key{1}, then: func(*path) {}, most: 4 * oneWay, is: rpc.ErrUnreachable},
 		"a shut door":  {then: func(p *path) { p.start(t, 1, 0) }, most: 4 * oneWay, is: rpc.ErrBusy},
 		"gone since":   {warm: true, then: func(p *path) { p.loss = 1 }, least: rpc.IdleTimeout - time.Second, most: rpc.IdleTimeout, is: errSilent},

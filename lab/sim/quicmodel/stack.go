@@ -103,7 +103,7 @@ func (k *Socket) Resolve(_ context.Context, addresses []invite.Address) (found [
 	return found, nil
 }
 
-func (k *Socket) Beside() (rpc.Socket, func(), error) {
+func (k *Socket) OnNewPort() (rpc.Socket, func(), error) {
 	beside := k.stack.Open()
 	return beside, beside.Close, nil
 }

@@ -53,7 +53,7 @@ func (s *stream) SetWriteDeadline(t time.Time) error { s.writeBy = t; return nil
 func (s *stream) Write(p []byte) (int, error) {
 	c := s.conn
 	if s.writeErr == nil && len(p) > 0 {
-		s.push = s.push || c.id.dialled && s.sent+len(s.out) == 0 && rpc.Pushes(p)
+		s.push = s.push || c.id.dialled && s.sent+len(s.out) == 0 && rpc.CarriesPiece(p)
 		s.out = slices.Concat(s.out, p)
 		s.schedule()
 	}

@@ -30,7 +30,7 @@ import (
 
 const (
 	keeperCount = 6 // the last two share a host
-	whole       = store.Kinds
+	whole       = store.HalfKinds
 )
 
 // form is the bytes of the whole shelf or of one half.
@@ -44,7 +44,7 @@ var forms = func() (all [whole + 1]form) {
 	data := make([]byte, store.PieceBytes+100)
 	rand.NewChaCha8([32]byte{}).Read(data)
 	all[whole] = form{store.Describe(data), data}
-	for kind := range store.Kinds {
+	for kind := range store.HalfKinds {
 		cut, _ := store.CutHalf(all[whole].manifest, kind, all[whole].get)
 		all[kind] = form{store.Describe(cut), cut}
 	}

@@ -14,7 +14,7 @@ import (
 func (g *Guard) Prove(c rpc.FullChallenge, pace func(bytes int) error) (rpc.FullProof, error) {
 	shelves, id := g.cfg.Store, c.Shelf
 	proof := rpc.FullProof{Whole: c.Half == nil || g.cfg.Holds(id), Listed: g.cfg.Listed(id)}
-	if c.Half != nil && *c.Half >= store.Kinds {
+	if c.Half != nil && *c.Half >= store.HalfKinds {
 		return rpc.FullProof{}, rpc.ErrRefused
 	}
 	if !proof.Whole {

@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
@@ -68,7 +67,7 @@ func (n *Node) VisitOrigin(ctx context.Context) {
 func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	asked := n.Now()
 	n.Roster.Reached(asked, n.Self)
-	request := rpc.Gossiping{Digest: n.Roster.Digest(asked), Known: n.Checkpoints.Serials()}
+	request := rpc.GossipRequest{Digest: n.Roster.Digest(asked), Known: n.Checkpoints.Serials()}
 	if rec := n.record.Load(); rec != nil {
 		request.Record = rec.Raw
 	}
@@ -84,21 +83,21 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 		return err
 	}
 	n.Roster.Compare(now, asked, reply.Digest, 0)
-	n.observed.Store(&Sighting{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
+	n.observed.Store(&Observation{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
 
 	ahead := reply.Heads.Ahead(n.Catalogue.Heads())
-	spared := ahead && key == n.Endpoint.Broadcast && n.spareOrigin(reply.Heads)
-	if ahead && !spared {
+	leftToKeepers := ahead && key == n.Endpoint.Broadcast && n.leaveToKeepers(reply.Heads)
+	if ahead && !leftToKeepers {
 		if err = n.pull(ctx, with); errors.Is(err, rpc.ErrBusy) {
 			return err
 		}
 	}
 	// Checkpoints are taken last, so that a peer in mid-pull does not pass on old ones
 	// with no entries. They are taken even if the pull failed, so that it knows what it lacks.
-	if err = errors.Join(err, n.learnCheckpoints(reply.Checkpoints)); err != nil || spared {
+	if err = errors.Join(err, n.learnCheckpoints(reply.Checkpoints)); err != nil || leftToKeepers {
 		return err
 	}
-	n.level.Store(int64(asked))
+	n.lastSync.Store(int64(asked))
 	n.noteCaughtUp()
 	if key != n.Endpoint.Broadcast {
 		n.Roster.Expire(now) // only now: a peer that is cut off must not forget the way back
@@ -106,9 +105,9 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	return nil
 }
 
-// spareOrigin reports whether what the origin has more should be left for
+// leaveToKeepers reports whether what the origin has more should be left for
 // keepers to bring. The origin is asked only for what they have failed to.
-func (n *Node) spareOrigin(heads catalogue.Heads) bool {
+func (n *Node) leaveToKeepers(heads catalogue.Heads) bool {
 	n.seenMu.Lock()
 	defer n.seenMu.Unlock()
 	if !n.seenHeads.Ahead(n.Catalogue.Heads()) {
@@ -134,7 +133,7 @@ func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
 	defer cancel()
 	for {
 		before := n.Catalogue.Heads()
-		page, err := rpc.Search.Call(ctx, n.Endpoint, from, rpc.Searching{From: before, Known: n.Checkpoints.Serials()})
+		page, err := rpc.Search.Call(ctx, n.Endpoint, from, rpc.SearchRequest{From: before, Known: n.Checkpoints.Serials()})
 		if err != nil {
 			return err
 		}
@@ -159,11 +158,11 @@ func (n *Node) Append(entries []catalogue.Signed) error {
 	return err
 }
 
-func (n *Node) hear(from rpc.Contact, raw []byte) {
+func (n *Node) addSendersRecord(from rpc.Contact, raw []byte) {
 	if known := n.Roster.Record(from.Key); len(raw) == 0 || known != nil && string(known.Raw) == string(raw) {
 		return
 	}
-	if rec, err := membership.Parse(n.Endpoint.Broadcast, raw); err == nil && rec.Key == from.Key {
+	if rec, err := ParseRecord(n.Endpoint.Broadcast, raw); err == nil && rec.Key == from.Key {
 		n.Roster.Add(n.Now(), rec, 0)
 	}
 }

@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"net/netip"
@@ -19,17 +19,17 @@ const (
 	searchOdds = 4
 )
 
-// Sighting is this node's address as another peer saw it.
-type Sighting struct {
+// Observation is this node's address as another peer saw it.
+type Observation struct {
 	By   rpc.Contact // that peer, at the address where it answered
 	Addr netip.AddrPort
 }
 
 // Observed returns the latest sighting. It is nil until a peer has answered.
-func (n *Node) Observed() *Sighting { return n.observed.Load() }
+func (n *Node) Observed() *Observation { return n.observed.Load() }
 
 // alone reports whether no peer has answered lately.
-func (n *Node) alone() bool { return int64(n.Now()-n.Ticks(absentTicks)) > n.level.Load() }
+func (n *Node) alone() bool { return int64(n.Now()-n.Ticks(absentTicks)) > n.lastSync.Load() }
 
 // partners chooses whom to gossip with in this round. The link's addresses are
 // drawn apart from all others, so that a long list of old addresses cannot

@@ -13,28 +13,28 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// rollPatience is how long a holder may delay a repair by its silence.
-const rollPatience = 2 * time.Second
+// pollTimeout is how long a holder may delay a repair by its silence.
+const pollTimeout = 2 * time.Second
 
-// roll is what a shelf's holders said when they were asked, which takes two
+// pollResult is what a shelf's holders said when they were asked, which takes two
 // round trips where gossip takes many ticks.
-type roll map[identity.Key]*rpc.Rolled // nil for one that did not answer
+type pollResult map[identity.Key]*rpc.PollReply // nil for one that did not answer
 
-// callRoll asks a shelf's present and first holders, and then any others that they name.
+// pollHolders asks a shelf's present and first holders, and then any others that they name.
 // A keeper counts as a new holder only on its own word.
-func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
-	called := roll{}
+func (k *Keeper) pollHolders(ctx context.Context, s shelfView) pollResult {
+	called := pollResult{}
 	next := placement.Only(s.present, func(other *placement.Keeper) bool {
 		return slices.Contains(s.others, other) || slices.ContainsFunc(s.listed.Holders, func(h catalogue.Holder) bool { return h.Key == other.Key })
 	})
 	for range 2 {
-		next = next[:min(len(next), rpc.MaxRolled)]
-		replies := make([]*rpc.Rolled, len(next))
-		wave, cancel := task.WithTimeout(ctx, rollPatience)
+		next = next[:min(len(next), rpc.MaxPolled)]
+		replies := make([]*rpc.PollReply, len(next))
+		wave, cancel := task.WithTimeout(ctx, pollTimeout)
 		group := task.NewGroup(ctx)
 		for i, other := range next {
 			group.Go(func() {
-				if reply, err := rpc.Roll.Call(wave, k.Endpoint, rpc.To(other), s.id); err == nil {
+				if reply, err := rpc.PollHolder.Call(wave, k.Endpoint, rpc.To(other), s.id); err == nil {
 					replies[i] = &reply
 				}
 			})
@@ -49,7 +49,7 @@ func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
 			if named = append(named, reply.Holders...); reply.Held {
 				k.Hint(next[i].Key, s.id)
 				// A half is promised to nobody, so a holder's word for it will do.
-				for _, h := range reply.Halves[:min(len(reply.Halves), rpc.MaxRolled)] {
+				for _, h := range reply.Halves[:min(len(reply.Halves), rpc.MaxPolled)] {
 					k.Hint(h.Keeper, store.HalfRef{Whole: s.id, Kind: h.Kind}.Alias())
 				}
 			}
@@ -62,11 +62,15 @@ func (k *Keeper) callRoll(ctx context.Context, s standing) roll {
 	return called
 }
 
-func (r roll) holds(other *placement.Keeper) bool { return r[other.Key] != nil && r[other.Key].Held }
-func (r roll) lacks(other *placement.Keeper) bool { return r[other.Key] != nil && !r[other.Key].Held }
+func (r pollResult) holds(other *placement.Keeper) bool {
+	return r[other.Key] != nil && r[other.Key].Held
+}
+func (r pollResult) lacks(other *placement.Keeper) bool {
+	return r[other.Key] != nil && !r[other.Key].Held
+}
 
 // busy reports whether another holder is at work on the shelf.
-func (r roll) busy(self identity.Key) bool {
+func (r pollResult) busy(self identity.Key) bool {
 	for key, reply := range r {
 		if reply != nil && reply.Held && placement.Yields(self, key, placement.RepairStage(reply.Stage)) {
 			return true
@@ -75,18 +79,18 @@ func (r roll) busy(self identity.Key) bool {
 	return false
 }
 
-func (k *Keeper) answerRoll(_ context.Context, _ rpc.Contact, id store.ID) (reply rpc.Rolled, err error) {
-	if reply.Held = k.pledge.Vouches(k.store, id); !reply.Held {
+func (k *Keeper) answerPoll(_ context.Context, _ rpc.Contact, id store.ID) (reply rpc.PollReply, err error) {
+	if reply.Held = k.pledge.Confirms(k.store, id); !reply.Held {
 		k.publish(true)
 	}
 	// The stage is read first: a repair hints at its copies before it ends.
-	k.note(func(a *placement.RepairQueue) { reply.Stage = uint8(a.Stage(id)) })
+	k.withQueue(func(a *placement.RepairQueue) { reply.Stage = uint8(a.Stage(id)) })
 	_, known := k.locate(catalogue.Shelf{ID: id, Size: k.store.Size(id)})
-	for _, h := range known[0].Halves[:min(len(known[0].Halves), rpc.MaxRolled)] {
+	for _, h := range known[0].Halves[:min(len(known[0].Halves), rpc.MaxPolled)] {
 		reply.Halves = append(reply.Halves, rpc.HalfAt{Keeper: h.Key, Kind: h.Kind})
 	}
 	present := placement.Only(known[0].Holders, k.Policy(false).Present)
-	for _, other := range present[:min(len(present), rpc.MaxRolled)] {
+	for _, other := range present[:min(len(present), rpc.MaxPolled)] {
 		reply.Holders = append(reply.Holders, other.Key)
 	}
 	return reply, nil

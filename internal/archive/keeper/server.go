@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// pullPatience gives up on a holder that sends a piece at under 70 kbps.
-	pullPatience = 30 * time.Second
+	// pullTimeout gives up on a holder that sends a piece at under 70 kbps.
+	pullTimeout = 30 * time.Second
 	// An unfinished shelf waits resumeTime for its source to come back, or
 	// only crowdedTime if its room is wanted.
 	resumeTime  = time.Hour
@@ -29,7 +29,7 @@ const (
 	unlistedShare = 8
 )
 
-func (k *Keeper) route() {
+func (k *Keeper) registerHandlers() {
 	none := func(err error) (rpc.None, error) { return rpc.None{}, k.noteDisk(err) }
 
 	rpc.Manifest.Handle(k.Mux, func(_ context.Context, from rpc.Contact, id store.ID) ([]byte, error) {
@@ -39,60 +39,60 @@ func (k *Keeper) route() {
 		return k.store.Manifest(k.halves.Resolve(id))
 	})
 	rpc.Get.Handle(k.Mux, k.servePiece)
-	rpc.Get.Refer(k.Mux, k.turnAway)
-	rpc.Supply.Handle(k.Mux, k.servePiece)
-	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []store.ID) (rpc.Holding, error) {
-		reply := rpc.Holding{Machine: k.Machine, Shelves: make([]bool, len(ids))}
+	rpc.Get.Refer(k.Mux, k.referElsewhere)
+	rpc.GetForKeeper.Handle(k.Mux, k.servePiece)
+	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []store.ID) (rpc.HeldReply, error) {
+		reply := rpc.HeldReply{Machine: k.Machine, Shelves: make([]bool, len(ids))}
 		for i, id := range ids {
-			reply.Shelves[i] = k.pledge.Vouches(k.store, id)
+			reply.Shelves[i] = k.pledge.Confirms(k.store, id)
 		}
 		return reply, nil
 	})
-	k.asked = rate.NewLimiter(askedScrubRate, store.MaxBytes)
+	k.rereadLimit = rate.NewLimiter(askedScrubRate, store.MaxBytes)
 	rpc.Scrub.Handle(k.Mux, func(ctx context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
 		return none(k.reread(ctx, id))
 	})
-	rpc.Put.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, f rpc.Flow) (rpc.None, error) {
+	rpc.Put.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, f rpc.PieceStream) (rpc.None, error) {
 		return none(k.store.Receive(f.Shelf, f.Index, f.Bytes, f.Length))
 	})
-	rpc.Pull.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, order rpc.Pulling) (rpc.None, error) {
+	rpc.Pull.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, order rpc.PullRequest) (rpc.None, error) {
 		return none(k.pull(ctx, from, order))
 	})
-	rpc.Seal.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
+	rpc.Commit.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
 		defer k.pledge.Stored(k.store, id)
-		return none(k.store.Seal(id))
+		return none(k.store.Commit(id))
 	})
-	rpc.Lodge.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, request rpc.Lodging) (uint32, error) {
-		count, err := k.AnswerLodge(ctx, from, request)
+	rpc.Replicate.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, request rpc.ReplicateRequest) (uint32, error) {
+		count, err := k.AnswerReplicate(ctx, from, request)
 		return count, k.noteDisk(err)
 	})
 	rpc.Invite.Handle(k.Mux, k.answerInvite)
 	rpc.Prove.Handle(k.Mux, k.prove)
 	rpc.ProveAll.Handle(k.Mux, k.proveAll)
-	rpc.Roll.Handle(k.Mux, k.answerRoll)
-	rpc.Restate.Handle(k.Mux, k.restate)
+	rpc.PollHolder.Handle(k.Mux, k.answerPoll)
+	rpc.RefreshRecord.Handle(k.Mux, k.refreshRecord)
 	rpc.Begin.Handle(k.Mux, k.begin)
-	rpc.Halve.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, ref store.HalfRef) (rpc.None, error) {
+	rpc.MakeHalf.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, ref store.HalfRef) (rpc.None, error) {
 		return none(k.keepHalf(ctx, from, ref))
 	})
-	rpc.Vouch.Handle(k.Mux, k.vouch)
+	rpc.Acknowledge.Handle(k.Mux, k.acknowledge)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
 	rpc.ListRecent.Handle(k.Mux, k.listRecent)
 	rpc.GetRecent.Handle(k.Mux, k.getRecent)
 }
 
-func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.Flow, error) {
+func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.PieceStream, error) {
 	piece, err := k.store.Serve(ref.Shelf, ref.Index)
 	if err != nil {
-		return rpc.Flow{}, err
+		return rpc.PieceStream{}, err
 	}
 	k.served.Add(piece.Size())
-	return rpc.Flow{PieceRef: ref, Length: int(piece.Size()), Bytes: k.pledge.Serving(piece)}, nil
+	return rpc.PieceStream{PieceRef: ref, Length: int(piece.Size()), Bytes: k.pledge.Serving(piece)}, nil
 }
 
 // reread checks a whole shelf because another peer asked.
 func (k *Keeper) reread(ctx context.Context, id store.ID) error {
-	return errors.Join(k.store.Scrub(id, func(bytes int) bool { return task.Pace(ctx, k.asked, bytes) == nil }), ctx.Err())
+	return errors.Join(k.store.Scrub(id, func(bytes int) bool { return task.Pace(ctx, k.rereadLimit, bytes) == nil }), ctx.Err())
 }
 
 func (k *Keeper) noteDisk(err error) error {
@@ -162,14 +162,14 @@ func (k *Keeper) takesFromKeeper(m store.Manifest) error {
 		}
 		return nil
 	}
-	_, holders := k.View([]store.Short{id.Short()})
+	_, holders := k.View([]store.ShortID{id.Short()})
 	if policy := k.Policy(entry.Telescope == catalogue.Stream); policy.Judge(holders[0]).Present > policy.Copies+placement.Quorum && !k.demand.isInvited(k.Now(), id) {
 		return fmt.Errorf("%w: the shelf has copies enough", rpc.ErrRefused)
 	}
 	return nil
 }
 
-func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginning) ([]bool, error) {
+func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginRequest) ([]bool, error) {
 	m, err := store.ParseManifest(offer.Manifest)
 	if err != nil {
 		return nil, err
@@ -200,7 +200,7 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.Beginnin
 	return have, k.noteDisk(err)
 }
 
-func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.Pulling) error {
+func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.PullRequest) error {
 	ref := order.Piece
 	if !k.store.Lacks(ref.Shelf, ref.Index) {
 		return k.store.Put(ref.Shelf, ref.Index, nil) // succeeds if the piece is here
@@ -209,10 +209,10 @@ func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.Pulling) 
 	if rec := k.Roster.Record(order.From.Key); (rec == nil || rec.Addr != order.From.Addr) && k.authorised(from, order.Grant) != nil {
 		return rpc.ErrSource
 	}
-	ctx, cancel := task.WithTimeout(ctx, pullPatience)
+	ctx, cancel := task.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	var stored error
-	err := rpc.Supply.Use(ctx, k.Endpoint, order.From, ref, func(f rpc.Flow) error {
+	err := rpc.GetForKeeper.Use(ctx, k.Endpoint, order.From, ref, func(f rpc.PieceStream) error {
 		stored = k.store.Receive(ref.Shelf, ref.Index, f.Bytes, f.Length)
 		return stored
 	})
@@ -222,7 +222,7 @@ func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.Pulling) 
 	return rpc.ErrSource
 }
 
-func (k *Keeper) vouch(_ context.Context, _ rpc.Contact, ids []store.ID) (acks []rpc.Ack, err error) {
+func (k *Keeper) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (acks []rpc.Ack, err error) {
 	if len(ids) > rpc.MaxShelves {
 		return nil, rpc.ErrRefused
 	}
@@ -250,7 +250,7 @@ func (k *Keeper) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef)
 	if err := k.noteDisk(k.guard.Promise(m.ID())); err != nil {
 		return nil, err
 	}
-	k.note(func(a *placement.RepairQueue) { a.Stored(k.Now(), m.ID()) })
+	k.withQueue(func(a *placement.RepairQueue) { a.Stored(k.Now(), m.ID()) })
 	k.pledge.Stored(k.store, m.ID())
 	return k.Endpoint.Ack(m.ID(), k.Machine), nil
 }

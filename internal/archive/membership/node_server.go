@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"cmp"
@@ -33,31 +33,31 @@ const (
 	probesPerSec = 4
 )
 
-func (n *Node) route() {
-	n.thrift = rate.NewLimiter(rate.Inf, 0)
+func (n *Node) registerHandlers() {
+	n.answerLimit = rate.NewLimiter(rate.Inf, 0)
 	if n.IsOrigin() {
-		n.thrift = rate.NewLimiter(originBytesPerSec, originBurstBytes)
+		n.answerLimit = rate.NewLimiter(originBytesPerSec, originBurstBytes)
 	}
 	rpc.Gossip.Handle(n.Mux, n.answerGossip)
 	rpc.Search.Handle(n.Mux, n.answerSearch)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
 	probes := rate.NewLimiter(probesPerSec, 4*probesPerSec)
-	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, _ rpc.None) (rpc.Probed, error) {
+	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, _ rpc.None) (rpc.ProbeReply, error) {
 		if !probes.AllowN(n.Env.Now(), 1) {
-			return rpc.Probed{}, rpc.ErrBusy
+			return rpc.ProbeReply{}, rpc.ErrBusy
 		}
 		return n.dialBack(ctx, from)
 	})
 }
 
-func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gossiping) (rpc.Gossiped, error) {
-	n.hear(from, request.Record)
+func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.GossipRequest) (rpc.GossipReply, error) {
+	n.addSendersRecord(from, request.Record)
 	if from.Key == n.Endpoint.Broadcast {
 		n.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
 	}
 	now := n.Now()
 	n.Roster.Reached(now, n.Self)
-	reply := rpc.Gossiped{Checkpoints: n.Checkpoints.Newer(request.Known), Heads: n.Catalogue.Heads(), Observed: from.Addr}
+	reply := rpc.GossipReply{Checkpoints: n.Checkpoints.Newer(request.Known), Heads: n.Catalogue.Heads(), Observed: from.Addr}
 	budget := originNewsBytes
 	if !n.IsOrigin() {
 		budget, reply.Digest = rpc.PageBytes, n.Roster.Digest(now)
@@ -75,12 +75,12 @@ func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gos
 	return reply, nil
 }
 
-func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Searching) (rpc.Found, error) {
+func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.SearchRequest) (rpc.SearchReply, error) {
 	matcher, err := request.Filter.Matcher()
 	if err != nil {
-		return rpc.Found{}, err
+		return rpc.SearchReply{}, err
 	}
-	page := rpc.Found{Standing: n.Standing(request.Known), Reached: n.Catalogue.Heads()}
+	page := rpc.SearchReply{SyncState: n.SyncState(request.Known), Reached: n.Catalogue.Heads()}
 	size := 0
 	err = n.Catalogue.Search(request.From, matcher, func(s catalogue.Signed, _ []catalogue.Item) bool {
 		page.Entries, size = append(page.Entries, s), size+len(s)
@@ -88,7 +88,7 @@ func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Sear
 		return !page.More
 	})
 	if err != nil {
-		return rpc.Found{}, err
+		return rpc.SearchReply{}, err
 	}
 	if page.More {
 		// Runs are searched in rising order, so later ones are still to come.
@@ -96,21 +96,21 @@ func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Sear
 		maps.DeleteFunc(page.Reached, func(run uint64, _ uint32) bool { return run > last.Run })
 		page.Reached[last.Run] = last.Index + 1
 	}
-	return page, n.spend(ctx, size)
+	return page, n.waitForBudget(ctx, size)
 }
 
-func (n *Node) spend(ctx context.Context, bytes int) error {
+func (n *Node) waitForBudget(ctx context.Context, bytes int) error {
 	ctx, cancel := task.WithTimeout(ctx, 12*time.Second)
 	defer cancel()
-	if task.Pace(ctx, n.thrift, bytes) != nil {
+	if task.Pace(ctx, n.answerLimit, bytes) != nil {
 		return rpc.ErrBusy
 	}
 	return nil
 }
 
-func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.Locating) (rpc.Located, error) {
+func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.LocateRequest) (rpc.LocateReply, error) {
 	if !slices.IsSorted(request.Shelves) || len(request.Shelves) > rpc.MaxShelves {
-		return rpc.Located{}, rpc.ErrRefused
+		return rpc.LocateReply{}, rpc.ErrRefused
 	}
 	limit := rpc.MaxKeepers
 	if n.IsOrigin() {
@@ -119,7 +119,7 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 	present, holders := n.View(request.Shelves)
 	sample := sampleFor(from.Key, present, min(max(request.Sample, 0), limit))
 
-	reply := rpc.Located{Sampled: len(sample), Holders: make([][]uint16, len(holders))}
+	reply := rpc.LocateReply{Sampled: len(sample), Holders: make([][]uint16, len(holders))}
 	places := map[*placement.Keeper]uint16{}
 	list := func(k *placement.Keeper) uint16 {
 		if _, listed := places[k]; !listed {
@@ -131,15 +131,15 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 		list(k)
 	}
 	for i, claimants := range holders {
-		for _, k := range likeliest(claimants) {
+		for _, k := range bestHolders(claimants) {
 			reply.Holders[i] = append(reply.Holders[i], list(k))
 		}
 	}
-	return reply, n.spend(ctx, 100*len(reply.Keepers)+16*len(holders))
+	return reply, n.waitForBudget(ctx, 100*len(reply.Keepers)+16*len(holders))
 }
 
-// likeliest keeps the claimants that count, those last heard from first.
-func likeliest(claimants []*placement.Keeper) []*placement.Keeper {
+// bestHolders keeps the claimants that count, those last heard from first.
+func bestHolders(claimants []*placement.Keeper) []*placement.Keeper {
 	open := placement.Only(claimants, func(k *placement.Keeper) bool { return k.Open })
 	slices.SortFunc(open, func(a, b *placement.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })
 	return open[:min(len(open), maxListed)]
@@ -158,7 +158,7 @@ func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(cat
 		}
 		return ctx.Err() == nil
 	})
-	if err == nil && n.Catalogue.Cut() {
+	if err == nil && n.Catalogue.LostEntries() {
 		err = errors.New("damage has cost this peer's catalogue some entries")
 	}
 	if err = errors.Join(err, ctx.Err()); err != nil {
@@ -168,10 +168,10 @@ func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(cat
 }
 
 // Locate returns present keepers, and the likeliest holders of the sorted shelves.
-func (n *Node) Locate(_ context.Context, ids []store.Short, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
+func (n *Node) Locate(_ context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	present, holders := n.View(ids)
 	for i := range holders {
-		holders[i] = likeliest(holders[i])
+		holders[i] = bestHolders(holders[i])
 	}
 	return sampleFor(n.Self, present, sample), holders, nil
 }
@@ -179,26 +179,26 @@ func (n *Node) Locate(_ context.Context, ids []store.Short, sample int) ([]*plac
 // sampleFor gives one asker the same keepers each time, while they have room.
 // A station thus reuses its connections, and the origin's to the same keepers.
 func sampleFor(asker identity.Key, present []*placement.Keeper, count int) []*placement.Keeper {
-	lot := func(k *placement.Keeper) uint64 {
+	rank := func(k *placement.Keeper) uint64 {
 		return (binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(asker[:])) * 0x9e3779b97f4a7c15
 	}
 	room := func(k *placement.Keeper) int64 { return min(k.Free, store.FileBytes(store.MaxBytes)) }
 	slices.SortFunc(present, func(a, b *placement.Keeper) int {
-		return cmp.Or(cmp.Compare(room(b), room(a)), cmp.Compare(lot(a), lot(b)))
+		return cmp.Or(cmp.Compare(room(b), room(a)), cmp.Compare(rank(a), rank(b)))
 	})
 	return present[:min(count, len(present))]
 }
 
 // dialBack calls the asker at its proven address from a port that it never wrote to.
-func (n *Node) dialBack(ctx context.Context, asker rpc.Contact) (rpc.Probed, error) {
-	stranger, closeStranger, err := n.Endpoint.Beside(0)
+func (n *Node) dialBack(ctx context.Context, asker rpc.Contact) (rpc.ProbeReply, error) {
+	stranger, closeStranger, err := n.Endpoint.OnNewPort(0)
 	if err != nil {
-		return rpc.Probed{}, err
+		return rpc.ProbeReply{}, err
 	}
 	defer closeStranger()
 	_, err = rpc.Held.Call(ctx, stranger, asker, nil)
 	if err != nil && !errors.Is(err, rpc.ErrUnreachable) {
-		return rpc.Probed{}, rpc.ErrBusy
+		return rpc.ProbeReply{}, rpc.ErrBusy
 	}
-	return rpc.Probed{Observed: asker.Addr, Reached: err == nil}, nil
+	return rpc.ProbeReply{Observed: asker.Addr, Reached: err == nil}, nil
 }

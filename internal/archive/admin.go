@@ -28,42 +28,42 @@ import (
 // uplink. A job names files for it to read and publish, so the desk listens on
 // loopback only, and its secret is in the data folder beside the origin's key.
 const (
-	deskFile    = "desk.json"
+	adminFile   = "desk.json"
 	maxJobBytes = 8 << 20
 	// maxJobs is also the most connections, as each carries one job. More wait.
 	maxJobs = 64
 )
 
-type deskAddress struct {
+type adminAddress struct {
 	Version int    `json:"version"`
 	Addr    string `json:"addr"`
 	Secret  string `json:"secret"`
 }
 
-// deskJob adds files, or else revokes the job's telescope.
-type deskJob struct {
+// adminJob adds files, or else revokes the job's telescope.
+type adminJob struct {
 	client.AddJob
 	Revoke bool `json:",omitempty"`
 }
 
-// deskLine is one line of the desk's reply. The last has End set.
-type deskLine struct {
+// adminLine is one line of the desk's reply. The last has End set.
+type adminLine struct {
 	client.AddEvent
 	End     bool   `json:"end,omitempty"`
 	Failure string `json:"failure,omitempty"`
 }
 
-func readDeskAddress(fsys disk.FS) (address deskAddress, err error) {
-	data, err := disk.ReadFile(fsys, deskFile, 1<<10)
+func readAdminAddress(fsys disk.FS) (address adminAddress, err error) {
+	data, err := disk.ReadFile(fsys, adminFile, 1<<10)
 	if err == nil {
 		err = json.Unmarshal(data, &address)
 	}
 	return address, err
 }
 
-// listenAgain prefers the last run's port. A full disk still has that run's file, and commands go by it.
-func listenAgain(fsys disk.FS) (net.Listener, error) {
-	last, _ := readDeskAddress(fsys)
+// listenOnLastPort prefers the last run's port. A full disk still has that run's file, and commands go by it.
+func listenOnLastPort(fsys disk.FS) (net.Listener, error) {
+	last, _ := readAdminAddress(fsys)
 	addr, _ := netip.ParseAddrPort(last.Addr)
 	if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", addr.Port())); err == nil {
 		return listener, nil
@@ -72,25 +72,25 @@ func listenAgain(fsys disk.FS) (net.Listener, error) {
 }
 
 // admits accepts this run's secret, and the last run's for as long as the disk has not taken the new one.
-func (a deskAddress) admits(fsys disk.FS, request *http.Request) bool {
+func (a adminAddress) admits(fsys disk.FS, request *http.Request) bool {
 	matches := func(secret string) bool {
 		return secret != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(secret)) == 1
 	}
 	if matches(a.Secret) {
 		return true
 	}
-	onDisk, _ := readDeskAddress(fsys)
+	onDisk, _ := readAdminAddress(fsys)
 	return matches(onDisk.Secret)
 }
 
-func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
-	listener, err := listenAgain(o.cfg.Disk)
-	var address deskAddress
+func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
+	listener, err := listenOnLastPort(o.cfg.Disk)
+	var address adminAddress
 	if err == nil {
 		defer listener.Close()
-		address = deskAddress{1, listener.Addr().String(), rand.Text()}
+		address = adminAddress{1, listener.Addr().String(), rand.Text()}
 		data, _ := json.Marshal(address)
-		err = disk.WriteFile(r.FS, deskFile, data)
+		err = disk.WriteFile(r.FS, adminFile, data)
 	}
 	if err != nil {
 		r.Log.Warn("files cannot be added at the origin itself", "err", err)
@@ -99,7 +99,7 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 	var jobs sync.RWMutex // held for reading by each job
 	defer jobs.Lock()
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		var job deskJob
+		var job adminJob
 		if !address.admits(o.cfg.Disk, request) ||
 			json.NewDecoder(http.MaxBytesReader(w, request.Body, maxJobBytes)).Decode(&job) != nil || !jobs.TryRLock() {
 			http.Error(w, "refused", http.StatusForbidden)
@@ -107,7 +107,7 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 		}
 		defer jobs.RUnlock()
 		io.Copy(io.Discard, request.Body) // only then is a hang-up noticed
-		send := func(line deskLine) {
+		send := func(line adminLine) {
 			json.NewEncoder(w).Encode(line)
 			http.NewResponseController(w).Flush()
 		}
@@ -115,9 +115,9 @@ func (o *Origin) serveDesk(ctx context.Context, r *registrar.Registrar) {
 		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
 		} else {
-			err = client.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(client.StationPatience), func(e client.AddEvent) { send(deskLine{AddEvent: e}) })
+			err = client.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(client.StationTimeout), func(e client.AddEvent) { send(adminLine{AddEvent: e}) })
 		}
-		last := deskLine{End: true}
+		last := adminLine{End: true}
 		if err != nil {
 			last.Failure = err.Error()
 		}
@@ -137,16 +137,16 @@ func AddAtOrigin(ctx context.Context, dataDir string, job client.AddJob, emit fu
 	if err := job.Absolute(); err != nil {
 		return err
 	}
-	return atDesk(ctx, dataDir, deskJob{AddJob: job}, fmt.Errorf("no origin runs on %s; on another computer use --station", dataDir), emit)
+	return runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, fmt.Errorf("no origin runs on %s; on another computer use --station", dataDir), emit)
 }
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
 func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
-	return atDesk(ctx, dataDir, deskJob{client.AddJob{Telescope: telescope}, true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(client.AddEvent) {})
+	return runAtOrigin(ctx, dataDir, adminJob{client.AddJob{Telescope: telescope}, true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(client.AddEvent) {})
 }
 
-func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emit func(client.AddEvent)) error {
-	address, err := readDeskAddress(disk.Dir(filepath.Join(dataDir, Folder)))
+func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown error, emit func(client.AddEvent)) error {
+	address, err := readAdminAddress(disk.Dir(filepath.Join(dataDir, Folder)))
 	if err != nil {
 		return errDown
 	}
@@ -163,7 +163,7 @@ func atDesk(ctx context.Context, dataDir string, job deskJob, errDown error, emi
 	defer response.Body.Close()
 	left := 0 // files that a watch had not archived at its last report
 	for decoder := json.NewDecoder(response.Body); ; {
-		var line deskLine
+		var line adminLine
 		switch err := decoder.Decode(&line); {
 		case err != nil && ctx.Err() != nil && job.Watch && left == 0:
 			return nil

@@ -9,9 +9,9 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// mend heals a damaged shelf or half from the other keepers. If that fails and
+// repairDamaged heals a damaged shelf or half from the other keepers. If that fails and
 // the copy is not wanted here, it is handed over like a sound one.
-func (k *Keeper) mend(ctx context.Context, id store.ID) bool {
+func (k *Keeper) repairDamaged(ctx context.Context, id store.ID) bool {
 	err := k.rewrite(ctx, id)
 	if err == nil {
 		k.Log.Info("mended a damaged shelf", "shelf", id)
@@ -24,7 +24,7 @@ func (k *Keeper) mend(ctx context.Context, id store.ID) bool {
 }
 
 func (k *Keeper) rewrite(ctx context.Context, id store.ID) error {
-	s, ok := k.lookAtCopy(id)
+	s, ok := k.viewCopy(id)
 	if !ok {
 		return client.ErrUnavailable
 	}

@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"crypto/ed25519"
@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/net/identity"
@@ -19,15 +18,15 @@ func TestOldAddressesDoNotCrowdOutTheLinks(t *testing.T) {
 	n := &Node{
 		Config:  Config{Tick: DefaultTick},
 		Network: rpc.NewNetwork(invite.Link{Keepers: []invite.Address{invite.AddressOf(fresh)}}),
-		Roster:  membership.New(identity.Key{}, func(netip.AddrPort) bool { return true }),
+		Roster:  NewRoster(identity.Key{}, func(netip.AddrPort) bool { return true }),
 	}
-	n.level.Store(never)
+	n.lastSync.Store(never)
 	n.Network.Resolve(t.Context(), rpc.QUIC{})
 	var learnt []netip.AddrPort
 	for i := range byte(100) {
 		_, key, _ := ed25519.GenerateKey(nil)
 		old := placement.Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, i}), 7400), Open: true}
-		n.Roster.Add(0, membership.Sign(key, identity.Key{}, 1, old, nil), time.Duration(i)*time.Second)
+		n.Roster.Add(0, SignRecord(key, identity.Key{}, 1, old, nil), time.Duration(i)*time.Second)
 		learnt = append(learnt, netip.AddrPortFrom(old.Addr.Addr(), 7401))
 	}
 	n.Network.Learnt = func() []netip.AddrPort { return learnt }

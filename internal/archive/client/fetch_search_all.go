@@ -9,21 +9,21 @@ import (
 	"umbra/internal/base/task"
 )
 
-// glance drains those of the link's keepers that answer promptly. Those
+// queryLinkKeepers drains those of the link's keepers that answer promptly. Those
 // that answered first may be cut off from the rest, and hear no news for that reason.
-func (s *search) glance(ctx context.Context) {
+func (s *search) queryLinkKeepers(ctx context.Context) {
 	keepers := s.Network.Keepers()
-	ctx, cancel := task.WithTimeout(ctx, 2*originPatience)
+	ctx, cancel := task.WithTimeout(ctx, 2*originTimeout)
 	defer cancel()
 	race(ctx, s.Remote, keepers, len(keepers), len(keepers), func(ctx context.Context, c rpc.Contact) (rpc.None, error) {
-		return rpc.None{}, s.drain(ctx, c)
+		return rpc.None{}, s.readAll(ctx, c)
 	})
 }
 
-// canvass drains the link's keepers, and every keeper that anybody thinks
+// queryAllKeepers drains the link's keepers, and every keeper that anybody thinks
 // present. It waits for each, since one that answers may have lost its disk.
 // An entry is on three hosts, so it reports whether fewer than three stayed silent.
-func (s *search) canvass(ctx context.Context) bool {
+func (s *search) queryAllKeepers(ctx context.Context) bool {
 	calls := task.NewGroup(ctx)
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -45,10 +45,10 @@ func (s *search) canvass(ctx context.Context) bool {
 		calls.Go(func() {
 			task.Send(context.WithoutCancel(ctx), slots, struct{}{})
 			defer func() { <-slots }()
-			var located rpc.Located
-			err := rpc.WhileBusyUpTo(ctx, busyPatience/2, func() error { return s.drain(ctx, c) })
+			var located rpc.LocateReply
+			err := rpc.WhileBusyUpTo(ctx, busyTimeout/2, func() error { return s.readAll(ctx, c) })
 			if err == nil && withRoster {
-				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.Locating{Sample: rpc.MaxKeepers})
+				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.LocateRequest{Sample: rpc.MaxKeepers})
 			}
 			results <- result{k, located.Keepers, err}
 		})

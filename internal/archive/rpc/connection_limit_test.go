@@ -12,12 +12,12 @@ import (
 
 func TestTheDoorIsBoundedAndForgetsThoseWhoLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &door{admit: rate.NewLimiter(rate.Inf, 0), hosts: map[netip.Prefix]*visitor{}}
+		d := &connectionLimit{newConnections: rate.NewLimiter(rate.Inf, 0), hosts: map[netip.Prefix]*hostUsage{}}
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
 		admitted := func(host byte) (count int) {
 			for port := range uint16(2 * maxInbound) {
-				if _, err := d.enter(ctx, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), port)); err == nil {
+				if _, err := d.admit(ctx, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), port)); err == nil {
 					count++
 				} else if !errors.Is(err, ErrBusy) {
 					t.Fatal(err)

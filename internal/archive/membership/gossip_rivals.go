@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"context"
@@ -6,32 +6,31 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 )
 
-// maxContests are settled at once.
-const maxContests = 8
+// maxRivalChecks are settled at once.
+const maxRivalChecks = 8
 
-// settleRivals finds the keepers that have come back under a new key. Anybody
+// resolveRivals finds the keepers that have come back under a new key. Anybody
 // can claim an address, so only this peer's own calls decide.
-func (n *Node) settleRivals(ctx context.Context) {
-	contests := task.NewGroup(ctx)
-	defer contests.Wait()
+func (n *Node) resolveRivals(ctx context.Context) {
+	checks := task.NewGroup(ctx)
+	defer checks.Wait()
 	var running atomic.Int32
 	for n.Sleep(ctx, 1.0/3) {
-		for _, group := range n.Roster.Rivals(n.Now(), n.Ticks(absentTicks), n.Ticks(2), maxContests-int(running.Load())) {
+		for _, group := range n.Roster.Rivals(n.Now(), n.Ticks(absentTicks), n.Ticks(2), maxRivalChecks-int(running.Load())) {
 			running.Add(1)
-			contests.Go(func() {
+			checks.Go(func() {
 				defer running.Add(-1)
-				n.contest(ctx, group)
+				n.checkRivals(ctx, group)
 			})
 		}
 	}
 }
 
-func (n *Node) contest(ctx context.Context, rivals []*membership.Record) {
+func (n *Node) checkRivals(ctx context.Context, rivals []*Record) {
 	called, failures := n.Now(), make([]error, len(rivals))
 	calls := task.NewGroup(ctx)
 	for i, rec := range rivals {

@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"crypto/ed25519"
@@ -14,7 +14,6 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
@@ -41,7 +40,7 @@ func BenchmarkFullSize(b *testing.B) {
 	holder := func(k int) catalogue.Holder {
 		return catalogue.Holder{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(k >> 8), byte(k)}), 7400)}
 	}
-	n, held := open(), make([][]store.Short, keepers)
+	n, held := open(), make([][]store.ShortID, keepers)
 	var entries []catalogue.Signed
 	for i := range files {
 		name := fmt.Sprintf("2027-08-02/totality/Light_%06d_0.001s_Bin1 [Ha].fits", i)
@@ -62,7 +61,7 @@ func BenchmarkFullSize(b *testing.B) {
 	for k, shelves := range held {
 		_, key, _ := ed25519.GenerateKey(nil)
 		slices.Sort(shelves)
-		n.Roster.Add(0, membership.Sign(key, identity.KeyOf(origin), 1, placement.Keeper{Addr: holder(k).Addr, Open: true}, shelves), 0)
+		n.Roster.Add(0, SignRecord(key, identity.KeyOf(origin), 1, placement.Keeper{Addr: holder(k).Addr, Open: true}, shelves), 0)
 	}
 	n.saveRoster()
 	entries, held = nil, nil
@@ -87,7 +86,7 @@ func BenchmarkFullSize(b *testing.B) {
 	b.Run("find holders by name", func(b *testing.B) {
 		for b.Loop() {
 			items, _ := client.List(b.Context(), n, catalogue.Filter{Wanted: []string{"telescope 3/2027-08-02/totality/Light_099999_0.001s_Bin1 [Ha].fits"}})
-			if _, holders, _ := n.Locate(b.Context(), []store.Short{items[0].Entry.Shelves[0].ID.Short()}, 0); len(holders[0]) != placement.FileCopies {
+			if _, holders, _ := n.Locate(b.Context(), []store.ShortID{items[0].Entry.Shelves[0].ID.Short()}, 0); len(holders[0]) != placement.FileCopies {
 				b.Fatal(holders)
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/gossip"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
@@ -13,8 +13,8 @@ import (
 const (
 	// maxJobs shelves are copied or handed over at once.
 	maxJobs = 4
-	// surveyDuty is the rest after a survey, as a multiple of its length.
-	surveyDuty = 200
+	// surveyRestFactor is the rest after a survey, as a multiple of its length.
+	surveyRestFactor = 200
 )
 
 // listed reports whether this keeper has a shelf's entry.
@@ -23,11 +23,11 @@ func (k *Keeper) listed(id store.ID) bool {
 	return listed
 }
 
-// note changes the agenda.
-func (k *Keeper) note(change func(*placement.RepairQueue)) {
+// withQueue changes the agenda.
+func (k *Keeper) withQueue(change func(*placement.RepairQueue)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	change(&k.agenda)
+	change(&k.queue)
 }
 
 // added counts the first holders of a new entry's shelves, whose records are still on their way.
@@ -41,8 +41,8 @@ func (k *Keeper) added(e *catalogue.Entry) {
 	}
 }
 
-// tend looks over the shelves, and works through what they need.
-func (k *Keeper) tend(ctx context.Context) {
+// maintain looks over the shelves, and works through what they need.
+func (k *Keeper) maintain(ctx context.Context) {
 	workers := task.NewGroup(ctx)
 	defer workers.Wait()
 	slots := make(chan struct{}, maxJobs)
@@ -51,7 +51,7 @@ func (k *Keeper) tend(ctx context.Context) {
 		k.guard.Sweep()
 		started := task.Now(ctx)
 		jobs := k.survey()
-		rest := max(k.Ticks(1)/3, surveyDuty*min(task.Since(ctx, started), k.Ticks(1)/20))
+		rest := max(k.Ticks(1)/3, surveyRestFactor*min(task.Since(ctx, started), k.Ticks(1)/20))
 		// What has not begun by the next survey is judged afresh.
 		round, cancel := task.WithTimeout(ctx, rest)
 		for _, j := range jobs {
@@ -71,7 +71,7 @@ func (k *Keeper) tend(ctx context.Context) {
 		used, _ := k.store.Usage()
 		retired := k.pledge.Retiring.Load() && used == 0
 		if retired && !k.retired.Load() {
-			k.introduce(ctx) // so that nobody goes on counting its copies
+			k.announceNow(ctx) // so that nobody goes on counting its copies
 		}
 		k.retired.Store(retired)
 	}
@@ -79,28 +79,28 @@ func (k *Keeper) tend(ctx context.Context) {
 
 func (k *Keeper) work(ctx context.Context, j placement.RepairJob) {
 	var wanted, done bool
-	if k.note(func(a *placement.RepairQueue) { wanted = a.Begin(j) }); !wanted {
+	if k.withQueue(func(a *placement.RepairQueue) { wanted = a.Begin(j) }); !wanted {
 		return
 	}
 	switch j.Kind {
-	case placement.Mend:
-		done = k.mend(ctx, j.ID)
-	case placement.Repair:
+	case placement.RepairDamaged:
+		done = k.repairDamaged(ctx, j.ID)
+	case placement.AddCopies:
 		done = k.repair(ctx, j)
 	case placement.HandOver:
 		done = k.handOver(ctx, j.ID, false)
 		k.stuck.Store(!done)
-	case placement.Shed:
-		done = k.shed(ctx, j.ID)
-	case placement.Cover:
-		done = k.cover(ctx, j.ID)
+	case placement.DropSurplus:
+		done = k.dropSurplus(ctx, j.ID)
+	case placement.ReplaceHalf:
+		done = k.replaceHalf(ctx, j.ID)
 	case placement.Restore:
 		done = k.restore(ctx, j.ID)
 	case placement.Forget, placement.Evict:
 		done = k.handOver(ctx, j.ID, false)
 	}
 	now, pace := k.Now(), k.pace()
-	k.note(func(a *placement.RepairQueue) { a.End(now, pace, j.ID, done) })
+	k.withQueue(func(a *placement.RepairQueue) { a.End(now, pace, j.ID, done) })
 }
 
 // excess is the bytes that must go, because the keeper is retiring, its pledge
@@ -115,7 +115,7 @@ func (k *Keeper) excess() int64 {
 func (k *Keeper) pace() placement.RepairPace {
 	sound, _ := k.store.Count()
 	return placement.RepairPace{
-		Tick: k.Ticks(1), Base: k.Tick, Settle: k.Ticks(gossip.SettleTicks), Publish: k.Ticks(gossip.PublishTicks(sound)), Keepers: k.Roster.Len(),
+		Tick: k.Ticks(1), Base: k.Tick, Settle: k.Ticks(membership.SettleTicks), Publish: k.Ticks(membership.PublishTicks(sound)), Keepers: k.Roster.Len(),
 	}
 }
 
@@ -150,6 +150,6 @@ func (k *Keeper) survey() (jobs []placement.RepairJob) {
 	}
 	needs, pace := scene.Needs(), k.pace()
 	k.unlisted.Store(int64(scene.Unlisted()))
-	k.note(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
+	k.withQueue(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
 	return jobs
 }

@@ -13,48 +13,48 @@ import (
 
 const maxInbound, maxInboundPerHost = 192, 64
 
-// door counts inbound connections, from the first packet of a proven address.
-type door struct {
-	admit *rate.Limiter
-	mu    sync.Mutex
-	hosts map[netip.Prefix]*visitor
-	total int
+// connectionLimit counts inbound connections, from the first packet of a proven address.
+type connectionLimit struct {
+	newConnections *rate.Limiter
+	mu             sync.Mutex
+	hosts          map[netip.Prefix]*hostUsage
+	total          int
 }
 
-// visitor is one host's connections. It is in their contexts, under visitorKey.
-type visitor struct {
-	door        *door
+// hostUsage is one host's connections. It is in their contexts, under hostUsageKey.
+type hostUsage struct {
+	limit       *connectionLimit
 	connections int      // guarded by door.mu
 	shares      sync.Map // by method, the slots that the host may hold
 }
 
-type visitorKey struct{}
+type hostUsageKey struct{}
 
-func (v *visitor) share(method byte, slots int) chan struct{} {
+func (v *hostUsage) share(method byte, slots int) chan struct{} {
 	share, _ := v.shares.LoadOrStore(method, make(chan struct{}, slots))
 	return share.(chan struct{})
 }
 
 // flag is crowdedFlag once a quarter of the connections allowed to all hosts, or
 // to this one, are in use. The caller then closes its own as soon as it is idle.
-func (v *visitor) flag() byte {
-	v.door.mu.Lock()
-	defer v.door.mu.Unlock()
-	if v.door.total > maxInbound/4 || v.connections > maxInboundPerHost/4 {
+func (v *hostUsage) flag() byte {
+	v.limit.mu.Lock()
+	defer v.limit.mu.Unlock()
+	if v.limit.total > maxInbound/4 || v.connections > maxInboundPerHost/4 {
 		return crowdedFlag
 	}
 	return 0
 }
 
-func (d *door) enter(ctx context.Context, from netip.AddrPort) (context.Context, error) {
+func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (context.Context, error) {
 	host, _ := placement.Network(from.Addr())
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]
 	if v == nil {
-		v = &visitor{door: d}
+		v = &hostUsage{limit: d}
 	}
-	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.admit.AllowN(task.Now(ctx), 1) {
+	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.newConnections.AllowN(task.Now(ctx), 1) {
 		return nil, ErrBusy
 	}
 	d.hosts[host], d.total, v.connections = v, d.total+1, v.connections+1
@@ -65,5 +65,5 @@ func (d *door) enter(ctx context.Context, from netip.AddrPort) (context.Context,
 			delete(d.hosts, host)
 		}
 	})
-	return context.WithValue(ctx, visitorKey{}, v), nil
+	return context.WithValue(ctx, hostUsageKey{}, v), nil
 }

@@ -1,6 +1,10 @@
-// Package gossip keeps a roster and a catalogue in step with other peers', and
-// answers questions from them. Keepers and the origin each run one Node.
-package gossip
+// Package membership knows which keepers exist and what each one holds.
+//
+// Each keeper signs a Record of its address and its shelves. A Roster has the newest record of
+// every keeper, and how long ago anybody heard from it. Keepers and the origin each run one Node,
+// which gossips with other peers to keep its roster and its catalogue in sync with theirs, and
+// answers clients' questions from them.
+package membership
 
 import (
 	"cmp"
@@ -17,7 +21,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -66,23 +69,23 @@ type Node struct {
 	Self        identity.Key
 	Network     *rpc.Network
 	Endpoint    *rpc.Endpoint
-	Roster      *membership.Roster
+	Roster      *Roster
 	Catalogue   *catalogue.Catalogue
 	Checkpoints catalogue.Checkpoints
 	Mux         *rpc.Mux
 	// Added, if set before Run, hears of each entry that reaches the catalogue.
 	Added func(*catalogue.Entry)
 
-	clock    clock
-	room     func() int64
-	thrift   *rate.Limiter // bytes of answers; the origin's alone
-	record   atomic.Pointer[membership.Record]
-	observed atomic.Pointer[Sighting]
-	level    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
-	caughtUp atomic.Bool
-	lastNews atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
-	saved    atomic.Int64 // bytes of the roster's file
-	pulling  sync.Mutex
+	clock       clock
+	room        func() int64
+	answerLimit *rate.Limiter // bytes of answers; the origin's alone
+	record      atomic.Pointer[Record]
+	observed    atomic.Pointer[Observation]
+	lastSync    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
+	caughtUp    atomic.Bool
+	lastNews    atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
+	saved       atomic.Int64 // bytes of the roster's file
+	pulling     sync.Mutex
 
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
 	checkpointBytes atomic.Int64                               // of their file
@@ -98,13 +101,13 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n := &Node{Config: cfg, Env: task.Of(ctx), Self: identity.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
-	n.Roster = membership.New(broadcast, n.Network.Counts)
+	n.Roster = NewRoster(broadcast, n.Network.Counts)
 	var err error
 	if n.Catalogue, err = catalogue.Open(cfg.FS, broadcast, room); err != nil {
 		return nil, err
 	}
 	loadRoster := func(data []byte) error { return n.Roster.Load(n.Now(), n.Env.Wall(), data) }
-	if err := n.loadFile(rosterFile, membership.MaxFileBytes, &n.saved, loadRoster); err != nil {
+	if err := n.loadFile(rosterFile, MaxFileBytes, &n.saved, loadRoster); err != nil {
 		return nil, err
 	}
 	if err := n.loadFile(checkpointsFile, 2*catalogue.CheckpointBytes, &n.checkpointBytes, n.loadCheckpoints); err != nil {
@@ -126,8 +129,8 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	if n.Fresh {
 		n.lastNews.Store(never)
 	}
-	n.level.Store(never)
-	n.route()
+	n.lastSync.Store(never)
+	n.registerHandlers()
 	return n, nil
 }
 
@@ -148,7 +151,7 @@ func (n *Node) Policy(stream bool) placement.Policy {
 }
 
 // View returns the keepers that are present, and all who claim each of the sorted shelves.
-func (n *Node) View(ids []store.Short) (present []*placement.Keeper, holders [][]*placement.Keeper) {
+func (n *Node) View(ids []store.ShortID) (present []*placement.Keeper, holders [][]*placement.Keeper) {
 	n.Roster.Reached(n.Now(), n.Self)
 	keepers, holders := n.Roster.View(n.Now(), ids)
 	return placement.Only(keepers, n.Policy(false).Present), holders
@@ -166,13 +169,13 @@ func (n *Node) Hint(key identity.Key, id store.ID) {
 func PublishTicks(shelves int) float64 { return 2 * (1 + float64(shelves)/500) }
 
 // Publish makes rec the record that this node gossips as its own.
-func (n *Node) Publish(rec *membership.Record) {
+func (n *Node) Publish(rec *Record) {
 	n.record.Store(rec)
 	n.Roster.Add(n.Now(), rec, 0)
 }
 
 // Synced reports whether the catalogue has been brought level with a peer's.
-func (n *Node) Synced() bool { return n.level.Load() != never }
+func (n *Node) Synced() bool { return n.lastSync.Load() != never }
 
 // ArchiveLink names the present keepers that have served longest.
 func (n *Node) ArchiveLink() invite.Link {
@@ -185,13 +188,13 @@ func (n *Node) ArchiveLink() invite.Link {
 
 // Run serves and gossips until ctx ends. It runs the caller's tasks beside its
 // own, once it listens.
-func (n *Node) Run(ctx context.Context, admit *rate.Limiter, tasks ...func(context.Context)) error {
-	serve, err := n.Endpoint.Listen(n.Mux, admit)
+func (n *Node) Run(ctx context.Context, connections *rate.Limiter, tasks ...func(context.Context)) error {
+	serve, err := n.Endpoint.Listen(n.Mux, connections)
 	if err != nil {
 		return err
 	}
 	group := task.NewGroup(ctx)
-	for _, task := range append(tasks, serve, n.rounds, n.visitOrigin, n.upkeep, n.settleRivals) {
+	for _, task := range append(tasks, serve, n.rounds, n.visitOrigin, n.saveAndResolve, n.resolveRivals) {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
@@ -201,7 +204,7 @@ func (n *Node) Run(ctx context.Context, admit *rate.Limiter, tasks ...func(conte
 	return nil
 }
 
-func (n *Node) upkeep(ctx context.Context) {
+func (n *Node) saveAndResolve(ctx context.Context) {
 	saved := n.Checkpoints.Serials()
 	for tick, known := 1, 0; n.Sleep(ctx, 1); tick++ {
 		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.alone() {

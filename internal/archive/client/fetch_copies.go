@@ -15,13 +15,13 @@ import (
 // maxCounting keepers are asked at once. Many may be off, at seconds each.
 const maxCounting = 128
 
-// Census is for each shelf the keepers that confirmed it just now.
-type Census map[store.ID][]*placement.Keeper
+// CopyCount is for each shelf the keepers that confirmed it just now.
+type CopyCount map[store.ID][]*placement.Keeper
 
 // Count asks every keeper that claims a shelf of the items whether it has it.
 // With deep, each reads its whole copy before it answers.
-func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) (Census, error) {
-	leads, err := f.Leads(ctx, items)
+func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) (CopyCount, error) {
+	locations, err := f.Locations(ctx, items)
 	if err != nil {
 		return nil, err
 	}
@@ -30,13 +30,13 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 		for _, s := range it.Entry.Shelves {
 			if !listed[s.ID] {
 				listed[s.ID] = true
-				for _, c := range leads.contacts(s) {
+				for _, c := range locations.contacts(s) {
 					asks[c] = append(asks[c], s.ID)
 				}
 			}
 		}
 	}
-	census := Census{}
+	census := CopyCount{}
 	var mu sync.Mutex
 	group := task.NewGroup(ctx)
 	group.SetLimit(maxCounting)
@@ -44,7 +44,7 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 		group.Try(func() error {
 			keeper := &placement.Keeper{Key: contact.Key, Addr: contact.Addr}
 			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
-				reply, err := rpc.Held.CallWhenFree(ctx, f.Endpoint, contact, batch, busyPatience)
+				reply, err := rpc.Held.CallWhenFree(ctx, f.Endpoint, contact, batch, busyTimeout)
 				if err != nil || len(reply.Shelves) != len(batch) {
 					break
 				}
@@ -68,12 +68,12 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 }
 
 func (f *Fetcher) scrubbed(ctx context.Context, keeper rpc.Contact, id store.ID) bool {
-	_, err := rpc.Scrub.CallWhenFree(ctx, f.Endpoint, keeper, id, busyPatience)
+	_, err := rpc.Scrub.CallWhenFree(ctx, f.Endpoint, keeper, id, busyTimeout)
 	return err == nil
 }
 
 // Copies gives the hosts of an item's scarcest shelf, and the keepers of any.
-func (c Census) Copies(item catalogue.Item) (hosts int, holders []*placement.Keeper) {
+func (c CopyCount) Copies(item catalogue.Item) (hosts int, holders []*placement.Keeper) {
 	for i, s := range item.Entry.Shelves {
 		if count := len(placement.Distinct(c[s.ID])); i == 0 || count < hosts {
 			hosts = count

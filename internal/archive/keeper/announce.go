@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/archive/gossip"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
@@ -20,32 +19,32 @@ const (
 
 	// Reach is tested again after so many ticks, and sooner after a failure.
 	retestTicks, retryTicks = 200, 10
-	// doubters must all fail to reach a keeper before it believes them.
-	doubters = 3
+	// proberCount must all fail to reach a keeper before it believes them.
+	proberCount = 3
 	// A pause between two looks at the clock this long is a night's sleep.
-	asleep = 30 * time.Minute
+	sleepGap = 30 * time.Minute
 )
 
 // self is what a keeper says of itself.
 type self struct {
-	mu           sync.Mutex
-	addr         netip.AddrPort
-	open, tested bool
-	born, woke   time.Duration // in node time; born is before zero after a restart
+	mu                 sync.Mutex
+	addr               netip.AddrPort
+	open, tested       bool
+	firstPledged, woke time.Duration // in node time; born is before zero after a restart
 
 	record  *membership.Record
 	signed  time.Duration
 	changes uint64 // of the store, at that time
 }
 
-// recall takes the keeper's tenure from its own record in the saved roster. A
+// restore takes the keeper's tenure from its own record in the saved roster. A
 // computer that is always on makes it steady at once, unless that record shows
 // that the keeper itself is not.
-func (s *self) recall(node *gossip.Node, alwaysOn bool) {
+func (s *self) restore(node *membership.Node, alwaysOn bool) {
 	keepers, _ := node.Roster.View(node.Now(), nil)
 	for _, k := range keepers {
 		if k.Key == node.Self {
-			s.born = -k.Tenure - min(k.Silence, k.Tenure)
+			s.firstPledged = -k.Tenure - min(k.Silence, k.Tenure)
 			alwaysOn = alwaysOn && node.Policy(false).Steady(k)
 		}
 	}
@@ -63,7 +62,7 @@ func (s *self) reach() (open, tested bool) {
 // announce keeps the keeper's record current.
 func (k *Keeper) announce(ctx context.Context) {
 	for last := k.Now(); task.Sleep(ctx, k.Tick/3); last = k.Now() {
-		if now := k.Now(); now-last > asleep {
+		if now := k.Now(); now-last > sleepGap {
 			k.self.mu.Lock()
 			k.self.woke = now
 			k.self.mu.Unlock()
@@ -83,8 +82,8 @@ func (k *Keeper) publish(urgent bool) {
 	}
 	now, changes := k.Now(), k.store.Changes()
 	me := placement.Keeper{
-		Addr: s.addr, Machine: k.Machine, Open: s.open, Viewing: k.pledge.chunks.flowing(k.Env.Now(), now),
-		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.born, Uptime: now - s.woke,
+		Addr: s.addr, Machine: k.Machine, Open: s.open, Viewing: k.pledge.chunks.receiving(k.Env.Now(), now),
+		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	if k.accepting() == nil && k.Synced() {
 		_, me.Free = k.store.Usage()
@@ -96,7 +95,7 @@ func (k *Keeper) publish(urgent bool) {
 		version = max(version, known.Version+1)
 	}
 	if old := s.record; old != nil && (known == nil || known.Version <= old.Version) {
-		age, pace := now-s.signed, k.Ticks(gossip.PublishTicks(old.Count()))
+		age, pace := now-s.signed, k.Ticks(membership.PublishTicks(old.Count()))
 		switch {
 		case me.Addr != old.Addr, me.Open != old.Open, me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
 		case changes != s.changes && (urgent || age >= pace):
@@ -106,7 +105,7 @@ func (k *Keeper) publish(urgent bool) {
 			return
 		}
 	}
-	var shorts []store.Short
+	var shorts []store.ShortID
 	for _, id := range k.pledge.Claims(k.store) {
 		if h, ok := k.guard.Half(id); ok {
 			id = h.Alias()
@@ -114,13 +113,13 @@ func (k *Keeper) publish(urgent bool) {
 		shorts = append(shorts, id.Short())
 	}
 	slices.Sort(shorts)
-	s.record, s.signed, s.changes = membership.Sign(k.Key, k.Endpoint.Broadcast, version, me, shorts), now, changes
+	s.record, s.signed, s.changes = membership.SignRecord(k.Key, k.Endpoint.Broadcast, version, me, shorts), now, changes
 	k.Publish(s.record)
 }
 
-// findSelf learns the keeper's address and whether strangers can reach it, at
+// testReachability learns the keeper's address and whether strangers can reach it, at
 // the start, whenever a peer sees another address, and now and then.
-func (k *Keeper) findSelf(ctx context.Context) {
+func (k *Keeper) testReachability(ctx context.Context) {
 	var due time.Duration
 	seen := map[bool]netip.AddrPort{} // by whether it is IPv4
 	if last := k.Roster.Record(k.Self); last != nil {
@@ -146,15 +145,15 @@ func (k *Keeper) findSelf(ctx context.Context) {
 			due = k.Now() + retestTicks*k.Tick
 		}
 		if changed {
-			k.introduce(ctx)
+			k.announceNow(ctx)
 		} else {
 			k.Sleep(ctx, retryTicks) // peers that disagree on the address must not keep it testing
 		}
 	}
 }
 
-// introduce tells the origin and a few keepers at once, rather than in their turn.
-func (k *Keeper) introduce(ctx context.Context) {
+// announceNow tells the origin and a few keepers at once, rather than in their turn.
+func (k *Keeper) announceNow(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
 	if first := k.others(1); len(first) > 0 && !k.Synced() {
@@ -162,7 +161,7 @@ func (k *Keeper) introduce(ctx context.Context) {
 	}
 	k.publish(true)
 	group.Go(func() { k.VisitOrigin(ctx) })
-	others := k.others(doubters)
+	others := k.others(proberCount)
 	// The keeper that last answered may be the only one whose address is known.
 	if last := k.Observed(); last != nil && last.By.Key != k.Endpoint.Broadcast && !slices.Contains(others, last.By) {
 		others = append(others, last.By)
@@ -190,22 +189,22 @@ func (k *Keeper) others(count int) (contacts []rpc.Contact) {
 // IPv4 is best, since not every fetcher has IPv6. The addresses in the roster
 // may all be out of date, so the witness, which has just answered, is asked too:
 // first if it saw this keeper move, and else only if nobody else answers.
-func (k *Keeper) probe(ctx context.Context, witness rpc.Contact, moved bool) (verdict rpc.Probed, answered bool) {
-	probers := k.others(doubters)
-	if len(probers) < doubters {
+func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (verdict rpc.ProbeReply, answered bool) {
+	probers := k.others(proberCount)
+	if len(probers) < proberCount {
 		probers = append(probers, k.Network.Origins()...)
 	}
 	if moved {
-		probers = slices.DeleteFunc(probers, func(c rpc.Contact) bool { return c.Key == witness.Key })
-		probers = slices.Insert(probers, 0, witness)
+		probers = slices.DeleteFunc(probers, func(c rpc.Contact) bool { return c.Key == observer.Key })
+		probers = slices.Insert(probers, 0, observer)
 	}
-	if verdict, answered = k.probeFrom(ctx, probers); !answered && !slices.Contains(probers, witness) {
-		return k.probeFrom(ctx, []rpc.Contact{witness})
+	if verdict, answered = k.probeFrom(ctx, probers); !answered && !slices.Contains(probers, observer) {
+		return k.probeFrom(ctx, []rpc.Contact{observer})
 	}
 	return verdict, answered
 }
 
-func (k *Keeper) probeFrom(ctx context.Context, probers []rpc.Contact) (verdict rpc.Probed, answered bool) {
+func (k *Keeper) probeFrom(ctx context.Context, probers []rpc.Contact) (verdict rpc.ProbeReply, answered bool) {
 	for _, prober := range probers {
 		if verdict.Reached && !prober.Addr.Addr().Is4() {
 			continue

@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"time"
@@ -49,10 +49,10 @@ func (n *Node) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
 	return err
 }
 
-// Standing is what this peer says about its own catalogue in an answer. Take it
+// SyncState is what this peer says about its own catalogue in an answer. Take it
 // before reading the catalogue, so that the checkpoints are no newer than the entries.
-func (n *Node) Standing(known catalogue.Serials) rpc.Standing {
-	return rpc.Standing{Checkpoints: n.Checkpoints.Newer(known), Informed: n.informed() && !n.Catalogue.Cut(), Quiet: n.quiet()}
+func (n *Node) SyncState(known catalogue.Serials) rpc.SyncState {
+	return rpc.SyncState{Checkpoints: n.Checkpoints.Newer(known), Informed: n.informed() && !n.Catalogue.LostEntries(), Quiet: n.quiet()}
 }
 
 // informed reports whether this peer has compared its disk with another's since
@@ -63,7 +63,7 @@ func (n *Node) informed() bool { return n.Synced() || n.IsOrigin() && n.quiet() 
 // takes to spread. A keeper that has lost touch cannot tell.
 func (n *Node) quiet() bool {
 	now := n.Now()
-	inTouch := n.IsOrigin() || now-time.Duration(n.level.Load()) < n.Ticks(inTouchTicks)
+	inTouch := n.IsOrigin() || now-time.Duration(n.lastSync.Load()) < n.Ticks(inTouchTicks)
 	return inTouch && now-time.Duration(n.lastNews.Load()) > n.Ticks(SettleTicks)
 }
 
@@ -74,7 +74,7 @@ func (n *Node) CaughtUp() bool {
 	if n.IsOrigin() && n.quiet() {
 		n.noteCaughtUp()
 	}
-	return n.caughtUp.Load() && !n.Catalogue.Cut()
+	return n.caughtUp.Load() && !n.Catalogue.LostEntries()
 }
 
 func (n *Node) noteCaughtUp() {

@@ -1,4 +1,4 @@
-package gossip
+package membership
 
 import (
 	"context"
@@ -11,40 +11,40 @@ import (
 )
 
 const (
-	// SmallLodge is the bytes of entries that are cheaper to send than to avoid sending.
-	SmallLodge = 4 << 10
-	// maxLodgePages are sent to one keeper. Beyond that it has gossip to catch up by.
-	maxLodgePages = 16
+	// SmallBatchBytes is the bytes of entries that are cheaper to send than to avoid sending.
+	SmallBatchBytes = 4 << 10
+	// maxReplicatePages are sent to one keeper. Beyond that it has gossip to catch up by.
+	maxReplicatePages = 16
 	// relayPatience is how long a keeper spends catching up from another for the origin.
 	relayPatience = 8 * time.Second
 )
 
-// Courier says how entries get to a keeper.
-type Courier struct {
-	// Small carries up to SmallLodge bytes, and the node's own endpoint the rest.
+// ReplicationPath says how entries get to a keeper.
+type ReplicationPath struct {
+	// Small carries up to SmallBatchBytes bytes, and the node's own endpoint the rest.
 	Small *rpc.Endpoint
 	// Ahead, if set, names a keeper that has more than so many of the run's entries.
 	Ahead func(has uint32) *rpc.Contact
 }
 
-// Lodge makes an entry durable on a keeper, with all before it in its log that
+// Replicate makes an entry durable on a keeper, with all before it in its log that
 // the keeper lacks.
-func (n *Node) Lodge(ctx context.Context, to rpc.Contact, entry catalogue.Signed, by Courier) error {
+func (n *Node) Replicate(ctx context.Context, to rpc.Contact, entry catalogue.Signed, by ReplicationPath) error {
 	last := entry.Position()
-	request, size := rpc.Lodging{Run: last.Run}, 0
-	if len(entry) <= SmallLodge {
+	request, size := rpc.ReplicateRequest{Run: last.Run}, 0
+	if len(entry) <= SmallBatchBytes {
 		request.Entries = []catalogue.Signed{entry}
 	}
-	for range maxLodgePages {
+	for range maxReplicatePages {
 		via := by.Small
-		if size > SmallLodge {
+		if size > SmallBatchBytes {
 			via = n.Endpoint
 		}
-		has, err := rpc.Lodge.Call(ctx, via, to, request)
+		has, err := rpc.Replicate.Call(ctx, via, to, request)
 		if err != nil || has > last.Index {
 			return err
 		}
-		request, size = rpc.Lodging{Run: last.Run}, 0
+		request, size = rpc.ReplicateRequest{Run: last.Run}, 0
 		err = n.Catalogue.Read(catalogue.Position{Run: last.Run, Index: has}, func(s catalogue.Signed) bool {
 			request.Entries, size = append(request.Entries, s), size+len(s)
 			return size < rpc.PageBytes && s.Position() != last
@@ -52,17 +52,17 @@ func (n *Node) Lodge(ctx context.Context, to rpc.Contact, entry catalogue.Signed
 		if err != nil {
 			return err
 		}
-		if size > SmallLodge && by.Ahead != nil {
+		if size > SmallBatchBytes && by.Ahead != nil {
 			if from := by.Ahead(has); from != nil {
-				request, size, by.Ahead = rpc.Lodging{Run: last.Run, From: from}, 0, nil
+				request, size, by.Ahead = rpc.ReplicateRequest{Run: last.Run, From: from}, 0, nil
 			}
 		}
 	}
 	return errors.New("the keeper's catalogue is too far behind")
 }
 
-// AnswerLodge is a keeper's side of Lodge.
-func (n *Node) AnswerLodge(ctx context.Context, from rpc.Contact, request rpc.Lodging) (uint32, error) {
+// AnswerReplicate is a keeper's side of Lodge.
+func (n *Node) AnswerReplicate(ctx context.Context, from rpc.Contact, request rpc.ReplicateRequest) (uint32, error) {
 	if request.From != nil && from.Key == n.Endpoint.Broadcast {
 		ctx, cancel := task.WithTimeout(ctx, relayPatience)
 		defer cancel()

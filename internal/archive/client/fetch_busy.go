@@ -17,12 +17,12 @@ const (
 	crowdedHolders = 2
 	// A waiting client asks who holds the shelf about every locateEvery.
 	locateEvery = 8 * time.Second
-	// busyPatience is how long one try waits for busy holders. The next also looks for halves.
-	busyPatience = time.Minute
+	// busyTimeout is how long one try waits for busy holders. The next also looks for halves.
+	busyTimeout = time.Minute
 )
 
-// waiting is the part of a gathering that deals with busy holders.
-type waiting struct {
+// busyState is the part of a gathering that deals with busy holders.
+type busyState struct {
 	since       time.Time // the start, or the last piece
 	lastBusy    time.Time
 	refusals    int       // busy answers since the last piece
@@ -33,13 +33,13 @@ type waiting struct {
 
 // failed notes a call's error. Busy is no failure: the holder rests and goes to
 // the end of the list, and the keepers that it named go to the front.
-func (g *gathering) failed(h *holder, err error) {
+func (g *shelfFetch) failed(h *holder, err error) {
 	if !errors.Is(err, rpc.ErrBusy) {
 		h.fail(err)
 		return
 	}
 	now := g.Now()
-	h.ready, h.window, h.failure, h.restUntil = false, firstWindow, err, now.Add(rpc.Backoff(g.Env, err, h.refusals))
+	h.ready, h.window, h.failure, h.retryAt = false, firstWindow, err, now.Add(rpc.Backoff(g.Env, err, h.refusals))
 	// A client that hears only "busy" slows down, or the crowd's handshakes would fill the keepers' lines.
 	g.pausedUntil = now.Add(rpc.Backoff(g.Env, nil, g.refusals/4) / 4)
 	h.refusals, g.refusals, g.lastBusy = h.refusals+1, g.refusals+1, now
@@ -54,42 +54,42 @@ func (g *gathering) failed(h *holder, err error) {
 
 // queued reports whether a holder that has not failed is still to be asked, as a busy one is.
 func (s *Source) queued() bool {
-	return slices.ContainsFunc(s.holders, func(h *holder) bool { return !h.out() && !h.ready })
+	return slices.ContainsFunc(s.holders, func(h *holder) bool { return !h.givenUp() && !h.ready })
 }
 
-// stalled reports whether holders have said only "busy" for busyPatience.
-func (g *gathering) stalled() bool {
-	return g.refusals > 0 && g.Since(g.since) > busyPatience && !slices.ContainsFunc(g.holders, func(h *holder) bool { return h.flying > 0 })
+// stalled reports whether holders have said only "busy" for busyTimeout.
+func (g *shelfFetch) stalled() bool {
+	return g.refusals > 0 && g.Since(g.since) > busyTimeout && !slices.ContainsFunc(g.holders, func(h *holder) bool { return h.inFlight > 0 })
 }
 
 // lateAfter lengthens the wait for a piece while holders are crowded.
-func (g *gathering) lateAfter(usual time.Duration) time.Duration {
+func (g *shelfFetch) lateAfter(usual time.Duration) time.Duration {
 	if g.Since(g.lastBusy) < crowdedFor {
 		return max(2*usual, crowdedLate)
 	}
 	return usual
 }
 
-func (g *gathering) locateLater() {
+func (g *shelfFetch) locateLater() {
 	g.locateAt = g.Now().Add(time.Duration(float64(locateEvery) * (0.5 + g.Rand().Float64())))
 }
 
 // lookForMore asks the index for copies made since the wait began. It also
 // forgives holders that failed, since an overloaded one can seem silent.
-func (g *gathering) lookForMore() {
+func (g *shelfFetch) lookForMore() {
 	if g.locating || g.locateAt.IsZero() || g.Now().Before(g.locateAt) {
 		return
 	}
 	g.locating = true
 	g.calls.Go(func() {
-		leads := g.locate(g.ctx)
+		locations := g.locate(g.ctx)
 		task.Send(g.ctx, g.results, func() {
 			g.locating, g.locateAt = false, time.Time{}
-			added := g.unknown(leads.contacts(g.shelf))
+			added := g.unknown(locations.contacts(g.shelf))
 			g.Rand().Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
 			g.holders = slices.Concat(added, g.holders)
 			for _, h := range g.holders {
-				h.forgive(true)
+				h.resetFailures(true)
 			}
 		})
 	})
