@@ -11,6 +11,7 @@ import (
 // order of their times.
 
 type host struct {
+	line       HostID // the first host on its line. The upload and the useful processes of a line are kept there.
 	uploadMbps float64
 	rates      []rateChange // only for a host that was throttled
 	nat        bool
@@ -65,9 +66,12 @@ func (p *process) useful() bool {
 
 // AddHost records a new host and numbers it.
 func (c *Checker) AddHost(uploadMbps float64, behindNAT bool) HostID {
-	c.hosts = append(c.hosts, host{uploadMbps: uploadMbps, nat: behindNAT})
+	c.hosts = append(c.hosts, host{line: HostID(len(c.hosts)), uploadMbps: uploadMbps, nat: behindNAT})
 	return HostID(len(c.hosts) - 1)
 }
+
+// ShareLine records that a new host is on the line that another had first.
+func (c *Checker) ShareLine(id, first HostID) { c.hosts[id].line = first }
 
 // AddPeer numbers a new peer.
 func (c *Checker) AddPeer() PeerID {
@@ -106,7 +110,7 @@ func (c *Checker) Misbehave(at time.Duration, id ProcID, on bool) {
 	c.changeProcess(at, p, func() { p.dishonest = p.dishonest.set(at, on) })
 }
 
-// Throttle records a host's new upload.
+// Throttle records the new upload of a line, which is named by its first host.
 func (c *Checker) Throttle(at time.Duration, id HostID, mbps float64) {
 	h := &c.hosts[id]
 	c.changeHost(at, h, func() {
@@ -164,7 +168,7 @@ func (c *Checker) Shake(at time.Duration, s Shape, victims []ProcID) (below int)
 func (c *Checker) Fault(f report.Fault) { c.faults = append(c.faults, f) }
 
 func (c *Checker) changeProcess(at time.Duration, p *process, change func()) {
-	h := &c.hosts[p.host]
+	h := &c.hosts[c.hosts[p.host].line]
 	count := func(by int) {
 		if p.useful() {
 			h.useful += by

@@ -196,7 +196,7 @@ func (c *Checker) sampleDepths(s Shape, at time.Duration) depths {
 	sharers := make([]int32, len(c.hosts))
 	for id, depth := range s.Depth {
 		if depth > 0 {
-			sharers[c.procs[id].host]++
+			sharers[c.hosts[c.procs[id].host].line]++
 		}
 	}
 	var fanouts []int
@@ -204,7 +204,7 @@ func (c *Checker) sampleDepths(s Shape, at time.Duration) depths {
 		if depth <= 0 {
 			continue
 		}
-		host := c.procs[id].host
+		host := c.hosts[c.procs[id].host].line
 		mbps := c.hosts[host].uploadAt(at) / float64(sharers[host])
 		fanouts = append(fanouts, int(mbps/bestSlotMbps))
 		d.viewers++

@@ -55,7 +55,7 @@ func (d *Director) planIngest(index int, rng *rand.Rand) {
 	d.at(drawTime(in.At, rng), func() {
 		station := check.OriginHost
 		if in.UploadMbps > 0 {
-			station = d.addHost(Host{UploadMbps: in.UploadMbps, DownloadMbps: clientDownloadMbps, RTT: d.drawRTT(rng)}).ID
+			station = d.addHost(Host{UploadMbps: in.UploadMbps, DownloadMbps: clientDownloadMbps, Quality: drawQuality(d.scenario.Network, rng)}).ID
 		}
 		files := make([]File, in.Files)
 		for i := range files {
@@ -74,7 +74,7 @@ func (d *Director) planFetch(f scenario.Fetch, rng *rand.Rand) {
 		}
 		for range f.Clients {
 			names := wanted()
-			client := d.addHost(Host{UploadMbps: clientUploadMbps, DownloadMbps: clientDownloadMbps, RTT: d.drawRTT(rng)})
+			client := d.addHost(Host{UploadMbps: clientUploadMbps, DownloadMbps: clientDownloadMbps, Quality: drawQuality(d.scenario.Network, rng)})
 			d.world.Fetch(client.ID, names)
 		}
 	})

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
 
-// planCrowd draws a crowd's hosts and the time at which each peer arrives.
+// planCrowd draws a crowd's lines and the time at which each peer arrives.
 func (d *Director) planCrowd(c *scenario.Crowd, rng *rand.Rand) {
 	perHost := *c.PerHost
-	specs := make([]Host, (c.Count+perHost-1)/perHost)
+	hosts := make([]*host, (c.Count+perHost-1)/perHost)
+	specs := make([]Host, (len(hosts)+*c.PerLine-1) / *c.PerLine)
 	for i := range specs {
 		specs[i] = d.drawHost(c, rng)
 	}
@@ -27,12 +29,12 @@ func (d *Director) planCrowd(c *scenario.Crowd, rng *rand.Rand) {
 			slices.Reverse(specs)
 		}
 	}
-	hosts := make([]*host, len(specs))
+	seats := &seating{crowd: c, specs: specs}
 	for i, when := range times {
 		d.at(when, func() {
 			h := &hosts[i/perHost]
 			if *h == nil {
-				*h = d.addHost(specs[i/perHost])
+				*h = d.addSeated(seats, i/perHost)
 			}
 			d.start(d.addPeer(*h, c), false)
 		})
@@ -46,11 +48,12 @@ func (d *Director) drawHost(c *scenario.Crowd, rng *rand.Rand) Host {
 			break
 		}
 	}
-	h := Host{Crowd: c.Name, UploadMbps: tier.Mbps.Draw(rng), DownloadMbps: c.DownloadMbps.Draw(rng), RTT: d.drawRTT(rng)}
+	h := Host{Crowd: c.Name, UploadMbps: tier.Mbps.Draw(rng), DownloadMbps: c.DownloadMbps.Draw(rng), Quality: d.drawCrowdQuality(c, rng)}
+	h.Family = families[c.Family]
 	if hidden, symmetric := rng.Float64() < c.Unreachable, rng.Float64() < c.Symmetric; hidden && symmetric {
-		h.NAT = SymmetricNAT
+		h.NAT = netmodel.SymmetricNAT
 	} else if hidden {
-		h.NAT = ConeNAT
+		h.NAT = netmodel.ConeNAT
 	}
 	return h
 }
@@ -92,7 +95,7 @@ func (d *Director) churnOne(c *scenario.Churn, rng *rand.Rand) {
 		d.stop(p, scenario.Vanish)
 	}
 	if c.Replace {
-		d.start(d.addPeer(d.addHost(d.drawHost(p.crowd, rng)), p.crowd), false)
+		d.start(d.addPeer(d.addReplacement(p.crowd, rng), p.crowd), false)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"umbra/lab/check"
+	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
 
@@ -31,6 +32,8 @@ type Director struct {
 	peers    []*peer
 	cutOff   []cutOff
 	churning []*peer // the running peers that churn may pick
+
+	replacements map[*scenario.Crowd]*replacements
 }
 
 // cutOff is a partition of a whole site or machine, which holds for the hosts
@@ -42,11 +45,12 @@ type cutOff struct {
 
 type host struct {
 	Host
-	peers     []*peer
-	mutes     int
-	rivals    int
-	lost      bool // its machine is gone
-	throttles []float64
+	line, address *host // as in Host. Rivals and throttles are kept on the first host of a line.
+	peers         []*peer
+	mutes         int
+	rivals        int
+	lost          bool // its machine is gone
+	throttles     []float64
 }
 
 type peer struct {
@@ -76,7 +80,7 @@ func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
 	if err := errors.Join(refusals...); err != nil {
 		return nil, err
 	}
-	d := &Director{scenario: s, world: w, lab: lab, checker: c}
+	d := &Director{scenario: s, world: w, lab: lab, checker: c, replacements: map[*scenario.Crowd]*replacements{}}
 	for i := range s.Crowds {
 		d.planCrowd(&s.Crowds[i], draws(s, drawCrowd, i))
 	}
@@ -127,7 +131,11 @@ const OriginLead = 2 * time.Second
 func (d *Director) StartOrigin() {
 	d.now = -OriginLead
 	rng := draws(d.scenario, drawOrigin, 0)
-	h := d.addHost(Host{UploadMbps: d.scenario.Origin.UploadMbps, DownloadMbps: *d.scenario.Origin.DownloadMbps, RTT: d.drawRTT(rng)})
+	spec := Host{UploadMbps: d.scenario.Origin.UploadMbps, DownloadMbps: *d.scenario.Origin.DownloadMbps, Quality: drawQuality(d.scenario.Network, rng)}
+	if d.scenario.HasIPv6() {
+		spec.Family = netmodel.Dual
+	}
+	h := d.addHost(spec)
 	d.start(d.addPeer(h, nil), false)
 }
 
@@ -191,24 +199,6 @@ func draws(s *scenario.Scenario, purpose, index int) *rand.Rand {
 
 func drawTime(r scenario.Range, rng *rand.Rand) time.Duration {
 	return scenario.Seconds(r.Draw(rng)).D()
-}
-
-func (d *Director) drawRTT(rng *rand.Rand) time.Duration {
-	return drawTime(d.scenario.Network.RTTMs, rng) / 1000
-}
-
-func (d *Director) addHost(spec Host) *host {
-	spec.ID = d.checker.AddHost(spec.UploadMbps, spec.NAT != Open)
-	h := &host{Host: spec}
-	d.hosts = append(d.hosts, h)
-	d.world.AddHost(spec)
-	for _, cut := range d.cutOff {
-		if d.placedAt(spec.ID, cut.place) {
-			d.checker.Enclose(cut.partition, spec.ID)
-			d.world.Enclose(cut.partition, spec.ID)
-		}
-	}
-	return h
 }
 
 const bytesPerMB = 1e6

@@ -88,7 +88,7 @@ func (d *Director) inflict(f *scenario.Fault, victims []*peer, rng *rand.Rand) (
 			d.world.Heal(id)
 		}}
 	case scenario.Mute, scenario.Throttle, scenario.Compete, scenario.Readdress:
-		for _, id := range hostsOf(victims) {
+		for _, id := range d.sharedBy(f.Do, hostsOf(victims)) {
 			undo = append(undo, d.inflictOnHost(f, d.hosts[id], rng))
 		}
 	default:
@@ -103,6 +103,20 @@ func hostsOf(peers []*peer) []check.HostID {
 	var hosts []check.HostID
 	for _, p := range peers {
 		hosts = append(hosts, p.Host)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// sharedBy names, once each, the lines or the addresses of hosts, if the action is one on those.
+func (d *Director) sharedBy(do scenario.Action, hosts []check.HostID) []check.HostID {
+	for i, id := range hosts {
+		switch do {
+		case scenario.Throttle, scenario.Compete:
+			hosts[i] = d.hosts[id].Line
+		case scenario.Readdress:
+			hosts[i] = d.hosts[id].Address
+		}
 	}
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
@@ -146,7 +160,7 @@ func (d *Director) throttle(h *host, throttles []float64) {
 
 func (h *host) uploadMbps() float64 {
 	mbps := h.UploadMbps
-	for _, limit := range h.throttles {
+	for _, limit := range h.line.throttles {
 		mbps = min(mbps, limit)
 	}
 	return mbps

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/lab/check"
+	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
 
@@ -39,8 +40,10 @@ type World interface {
 	// Enclose puts a new host inside a standing partition.
 	Enclose(partition int, host check.HostID)
 	Mute(host check.HostID, on bool)
-	Throttle(host check.HostID, uploadMbps float64)
-	Readdress(host check.HostID)
+	// Throttle acts on a whole line, and Readdress on all the hosts at an address.
+	// Each names the first host that had it.
+	Throttle(line check.HostID, uploadMbps float64)
+	Readdress(address check.HostID)
 
 	// Ingest adds files from a station on a host, which may be the origin's.
 	Ingest(station check.HostID, files []File)
@@ -51,8 +54,8 @@ type World interface {
 // Lab is the part of a World that only real machines have. A World that is no
 // Lab cannot play compete.
 type Lab interface {
-	// Compete runs another upload in a host's household, or ends it.
-	Compete(host check.HostID, on bool)
+	// Compete runs another upload on a line, or ends it.
+	Compete(line check.HostID, on bool)
 }
 
 // The features of a scenario besides its faults.
@@ -63,23 +66,17 @@ const (
 	FeatureFetch  = "fetch"
 )
 
-// NAT is what stands between a host and the network.
-type NAT uint8
-
-const (
-	Open         NAT = iota
-	ConeNAT          // lets nothing in unasked, and keeps one port for all peers
-	SymmetricNAT     // also picks a new port for each peer
-)
-
-// Host is an address with its links.
+// Host is a computer with its line and its address.
 type Host struct {
-	ID           check.HostID
-	Crowd        string // empty for the origin, stations and fetch clients
-	UploadMbps   float64
-	DownloadMbps float64
-	RTT          time.Duration // a pair's round trip is the mean of the two hosts'
-	NAT          NAT
+	ID check.HostID
+	// Line and Address are the first host that had this one's line, and its public
+	// address. They are ID if it is the first itself, or shares nothing.
+	Line, Address check.HostID
+	Crowd         string // empty for the origin, stations and fetch clients
+	UploadMbps    float64
+	DownloadMbps  float64
+	netmodel.Quality
+	netmodel.Access
 }
 
 // Process is one start of a peer.

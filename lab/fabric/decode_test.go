@@ -67,7 +67,7 @@ func TestRivalFillsTheLineAndItsQueue(t *testing.T) {
 	for now := time.Duration(0); now < time.Minute; now += tick {
 		r.advance(now, p)
 	}
-	if got := p.takeTraffic(); got.RivalBytes < 58e6 || p.up.Backlog(time.Minute) < 200*time.Millisecond {
+	if got := p.takeTraffic(); got.RivalBytes < 58e6 || p.links.Up.Backlog(time.Minute) < 200*time.Millisecond {
 		t.Errorf("alone on 8 Mbps for a minute: %+v", got)
 	}
 }

@@ -55,20 +55,17 @@ type Traffic struct {
 
 // port is the switch's side of one host. Its shard owns it.
 type port struct {
-	tun      int // the device's descriptor
-	line     Line
-	up, down netmodel.Link
-	loss     netmodel.Loss
-	nat      *netmodel.NAT // nil on an open host
-	traffic  Traffic
+	tun     int // the device's descriptor
+	line    Line
+	links   netmodel.Line
+	nat     *netmodel.NAT // nil on an open host
+	traffic Traffic
 }
 
 func newPort(tun int, l Line) *port {
 	p := &port{
 		tun:     tun,
-		up:      netmodel.NewLink(l.UploadMbps, l.Queue),
-		down:    netmodel.NewLink(l.DownloadMbps, l.Queue),
-		loss:    netmodel.NewLoss(l.Loss, l.Seed),
+		links:   netmodel.NewLine(0, l.UploadMbps, l.DownloadMbps, netmodel.Quality{Queue: l.Queue}, l.Seed),
 		traffic: Traffic{Host: l.Address.Host()},
 	}
 	p.set(l)
@@ -79,8 +76,8 @@ func (p *port) set(l Line) {
 	if l.NAT && l.Address != p.line.Address {
 		p.nat = netmodel.NewNAT(l.Symmetric, l.Seed^uint64(l.Address)<<32)
 	}
-	p.up.SetRate(l.UploadMbps)
-	p.down.SetRate(l.DownloadMbps)
+	p.links.Up.SetRate(l.UploadMbps)
+	p.links.Down.SetRate(l.DownloadMbps)
 	p.line = l
 }
 
@@ -103,7 +100,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*b
 		datagram, left := rest[:min(s.segment, len(rest))], len(rest)
 		rest = rest[len(datagram):]
 		size := len(datagram) + netmodel.HeaderBytes
-		done, ok := p.up.Send(now, size)
+		done, ok := p.links.Up.Send(now, size)
 		if !ok {
 			p.traffic.Dropped += int64(size)
 			continue
@@ -112,7 +109,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*b
 		if kindOf[datagram[0]] == Archive && datagram[0] < quicHandshake && len(datagram) >= quicFull {
 			p.traffic.Full += int64(size)
 		}
-		if p.loss.Drops() || silent {
+		if p.links.Loses(p.line.Loss, p.line.Loss) || silent {
 			continue
 		}
 		at := done + p.delay()
@@ -139,7 +136,7 @@ func (p *port) download(b *bundle) bool {
 		return false
 	}
 	count := b.count()
-	train := p.down.SendTrain(b.first, len(b.payload())/count+netmodel.HeaderBytes, count)
+	train := p.links.Down.SendTrain(b.first, len(b.payload())/count+netmodel.HeaderBytes, count)
 	if train.Count == 0 {
 		return false
 	}
@@ -181,7 +178,7 @@ const (
 
 func (p *port) ping(now time.Duration) {
 	if len(p.traffic.Pings) < maxPings {
-		p.traffic.Pings = append(p.traffic.Pings, p.up.Backlog(now))
+		p.traffic.Pings = append(p.traffic.Pings, p.links.Up.Backlog(now))
 	}
 }
 

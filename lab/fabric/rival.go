@@ -25,10 +25,10 @@ func (r *rival) advance(now time.Duration, p *port) {
 		}
 	}
 	for float64(len(r.acks)) < r.window {
-		done, ok := p.up.Send(now, mtu)
+		done, ok := p.links.Up.Send(now, mtu)
 		if !ok {
 			if now >= r.recovered {
-				r.window, r.lostOnce, r.recovered = r.window/2, true, now+p.up.Backlog(now)+rivalRoundTrip
+				r.window, r.lostOnce, r.recovered = r.window/2, true, now+p.links.Up.Backlog(now)+rivalRoundTrip
 			}
 			return
 		}

@@ -13,12 +13,6 @@ const (
 	firstPort = 1024
 )
 
-// Endpoint is an IPv4 address, or any other number for a host, and a port.
-type Endpoint struct {
-	IP   uint32
-	Port uint16
-}
-
 // flow names a conversation by one of this host's ports and the far end.
 type flow struct {
 	far  Endpoint
@@ -37,22 +31,28 @@ type mapping struct {
 //
 // It allocates only when its table grows.
 type NAT struct {
-	symmetric bool
-	dice      dice
-	mappings  map[flow]mapping // by outer port
-	outer     map[flow]uint16  // by inner port; a cone leaves the far end zero
-	sweepAt   time.Duration
+	symmetric    bool
+	forwards     bool // each port that the host has sent from stays open to anyone
+	keepsPorts   bool // it is a firewall, which filters and does not translate
+	first, ports int  // the block that outer ports are drawn from
+	dice         dice
+	mappings     map[flow]mapping // by outer port
+	outer        map[flow]uint16  // by inner port; a cone leaves the far end zero
+	sweepAt      time.Duration
 }
 
 // NewNAT returns a NAT with no flows. Replacing a host's NAT with a new one
 // models a router that restarted.
 func NewNAT(symmetric bool, seed uint64) *NAT {
-	return &NAT{symmetric: symmetric, dice: dice(seed), mappings: map[flow]mapping{}, outer: map[flow]uint16{}}
+	return &NAT{symmetric: symmetric, first: firstPort, ports: 1<<16 - firstPort, dice: dice(seed), mappings: map[flow]mapping{}, outer: map[flow]uint16{}}
 }
 
 // Out opens or refreshes the flow from an inner port to a far end, and returns
 // the outer port that the far end sees. It returns false if the table is full.
 func (n *NAT) Out(now time.Duration, inner uint16, to Endpoint) (outer uint16, ok bool) {
+	if n.forwards {
+		to, now = Endpoint{}, 0 // one flow stands for all far ends, and never expires
+	}
 	if now >= n.sweepAt {
 		n.sweep(now)
 	}
@@ -64,7 +64,9 @@ func (n *NAT) Out(now time.Duration, inner uint16, to Endpoint) (outer uint16, o
 	}
 	if !known || n.symmetric && m.expires <= now {
 		delete(n.mappings, flow{to, outer})
-		outer = n.freePort(to)
+		if outer, ok = n.freePort(inner, to); !ok {
+			return 0, false
+		}
 		n.outer[key] = outer
 	}
 	n.mappings[flow{to, outer}] = mapping{expires: now + MappingLife, inner: inner}
@@ -74,6 +76,9 @@ func (n *NAT) Out(now time.Duration, inner uint16, to Endpoint) (outer uint16, o
 // In returns the inner port for a datagram that arrives at an outer port, or
 // false if the NAT drops it.
 func (n *NAT) In(now time.Duration, from Endpoint, outer uint16) (inner uint16, ok bool) {
+	if n.forwards {
+		from, now = Endpoint{}, 0
+	}
 	m := n.mappings[flow{from, outer}]
 	return m.inner, m.expires > now
 }
@@ -86,10 +91,13 @@ func (n *NAT) outerKey(inner uint16, to Endpoint) flow {
 }
 
 // freePort draws an outer port that is not in use towards the far end, and on
-// a cone belongs to no other inner port.
-func (n *NAT) freePort(to Endpoint) uint16 {
-	for {
-		port := uint16(firstPort + n.dice.next()%(1<<16-firstPort))
+// a cone belongs to no other inner port. It gives up when the block seems full.
+func (n *NAT) freePort(inner uint16, to Endpoint) (port uint16, ok bool) {
+	if n.keepsPorts {
+		return inner, true
+	}
+	for range n.ports {
+		port := uint16(n.first + int(n.dice.next()%uint64(n.ports)))
 		_, used := n.mappings[flow{to, port}]
 		if !n.symmetric {
 			for _, p := range n.outer {
@@ -97,9 +105,10 @@ func (n *NAT) freePort(to Endpoint) uint16 {
 			}
 		}
 		if !used {
-			return port
+			return port, true
 		}
 	}
+	return 0, false
 }
 
 // sweep forgets expired flows, and the outer ports that no flow uses any more.

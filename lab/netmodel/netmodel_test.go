@@ -40,9 +40,9 @@ func TestTrainEqualsSingleSends(t *testing.T) {
 
 func TestLossShare(t *testing.T) {
 	for _, share := range []float64{0, 0.02, 1} {
-		l, lost := NewLoss(share, 7), 0.0
+		l, lost := NewLine(0, 1, 1, Quality{}, 7), 0.0
 		for range 100000 {
-			if l.Drops() {
+			if l.Loses(share, share) {
 				lost++
 			}
 		}
@@ -69,14 +69,14 @@ func TestReach(t *testing.T) {
 }
 
 func TestNAT(t *testing.T) {
-	a, b := Endpoint{1, 10}, Endpoint{2, 10}
+	a, b := Endpoint{IP: 1, Port: 10}, Endpoint{IP: 2, Port: 10}
 	for _, symmetric := range []bool{false, true} {
 		n := NewNAT(symmetric, 3)
 		toA, _ := n.Out(0, 5000, a)
 		if _, ok := n.In(0, b, toA); ok {
 			t.Error("a stranger got in")
 		}
-		if _, ok := n.In(0, Endpoint{1, 11}, toA); ok {
+		if _, ok := n.In(0, Endpoint{IP: 1, Port: 11}, toA); ok {
 			t.Error("another port of a known address got in")
 		}
 		if toB, _ := n.Out(0, 5000, b); (toB != toA) != symmetric {
@@ -99,11 +99,11 @@ func TestNAT(t *testing.T) {
 func TestNATTableIsBounded(t *testing.T) {
 	n := NewNAT(true, 1)
 	for ip := range uint32(maxFlows + 1) {
-		if _, ok := n.Out(0, 1, Endpoint{ip, 1}); ok != (ip < maxFlows) {
+		if _, ok := n.Out(0, 1, Endpoint{IP: ip, Port: 1}); ok != (ip < maxFlows) {
 			t.Fatalf("flow %d: %v", ip, ok)
 		}
 	}
-	if _, ok := n.Out(MappingLife, 1, Endpoint{0, 2}); !ok {
+	if _, ok := n.Out(MappingLife, 1, Endpoint{IP: 0, Port: 2}); !ok {
 		t.Error("the table stayed full after its flows expired")
 	}
 }

@@ -1,30 +1,10 @@
 package netmodel
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Delay is the one-way delay between two hosts that drew these round trips.
 // The pair's round trip is the mean of the two.
 func Delay(rttA, rttB time.Duration) time.Duration { return (rttA + rttB) / 4 }
-
-// Loss drops each datagram independently. The zero value drops none.
-type Loss struct {
-	below uint64 // a draw under this is a loss
-	dice  dice
-}
-
-// NewLoss returns a source of losses that the seed alone decides.
-func NewLoss(share float64, seed uint64) Loss {
-	if share >= 1 {
-		return Loss{below: math.MaxUint64, dice: dice(seed)}
-	}
-	return Loss{below: uint64(share * (1 << 64)), dice: dice(seed)}
-}
-
-// Drops draws the fate of one datagram.
-func (l *Loss) Drops() bool { return l.dice.next() < l.below }
 
 // dice is a SplitMix64 generator: one word a host, which matters at a million
 // hosts, and neighbouring seeds give unrelated draws.
@@ -36,6 +16,10 @@ func (d *dice) next() uint64 {
 	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
 	z = (z ^ z>>27) * 0x94d049bb133111eb
 	return z ^ z>>31
+}
+
+func (d *dice) between(ends [2]time.Duration) time.Duration {
+	return ends[0] + time.Duration(d.next()%uint64(ends[1]-ends[0]+1))
 }
 
 // Reach is what faults have done to a host's connection. The zero value is a

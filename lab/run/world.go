@@ -11,6 +11,7 @@ import (
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/fabric"
+	"umbra/lab/netmodel"
 	"umbra/lab/part"
 	"umbra/lab/scenario"
 )
@@ -83,7 +84,7 @@ func (c *conductor) AddHost(h director.Host) {
 		*l = fabric.Line{
 			Address: fabric.AddressOf(int(h.ID)%fabric.MaxHosts, m.number), UploadMbps: h.UploadMbps, DownloadMbps: h.DownloadMbps,
 			Queue: network.Queue(), RoundTrip: h.RTT, Loss: network.Loss,
-			NAT: h.NAT != director.Open, Symmetric: h.NAT == director.SymmetricNAT,
+			NAT: h.NAT != netmodel.Open, Symmetric: h.NAT == netmodel.SymmetricNAT,
 			Seed: c.scenario.Seed<<24 + uint64(h.ID),
 		}
 	})

@@ -55,7 +55,7 @@ type Network struct {
 // Queue is the depth of each uplink's drop-tail queue.
 func (n Network) Queue() time.Duration { return Seconds(n.QueueMs / 1000).D() }
 
-// Crowd is a group of viewers. Parse fills in the defaults, so no pointer is nil.
+// Crowd is a group of viewers. Parse fills in the defaults, so no pointer is nil but some of Line's.
 type Crowd struct {
 	Name         string  `toml:"name"`
 	Count        int     `toml:"count"`
@@ -69,6 +69,7 @@ type Crowd struct {
 	KeepMB       float64 `toml:"keep_mb"`
 	Steady       bool    `toml:"steady,omitempty"` // its computers have been on through a night
 	Churns       *bool   `toml:"churns"`
+	Line
 }
 
 // The orders in which a crowd can arrive, and the ways churn picks a leaver.
@@ -192,6 +193,7 @@ func (s *Scenario) Complete() error {
 		orDefault(&c.DownloadMbps, new(Fixed(50)))
 		orDefault(&c.PerHost, new(1))
 		orDefault(&c.Churns, new(true))
+		c.Line.complete()
 	}
 	if c := s.Churn; c != nil {
 		orDefault(&c.Pick, PickUniform)

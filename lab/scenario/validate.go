@@ -59,9 +59,7 @@ func (s *Scenario) validate() error {
 	p.within("stream.keyframe_share", s.Stream.KeyframeShare, 0, 1)
 	p.within("origin.upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
 	p.within("origin.download_mbps", *s.Origin.DownloadMbps, minMbps, maxMbps)
-	p.span("network.rtt_ms", s.Network.RTTMs, 0, 10_000)
-	p.within("network.loss", s.Network.Loss, 0, 1)
-	p.within("network.queue_ms", s.Network.QueueMs, 1, 60_000)
+	s.Network.validate(p, "network.")
 	for _, limit := range s.Expect {
 		err := report.CheckLimit(limit)
 		p.require(err == nil, "expect: %v", err)
@@ -72,6 +70,7 @@ func (s *Scenario) validate() error {
 		p.require(c.Name == "" || !slices.Contains(names, c.Name), "the name %q is taken", c.Name)
 		names = append(names, c.Name)
 		c.validate(p)
+		c.Line.validate(p, s.Network)
 	}
 	p.table = ""
 	p.within("the number of viewers", float64(s.Viewers()), 0, maxViewers)

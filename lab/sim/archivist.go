@@ -31,8 +31,8 @@ type archivist struct {
 	role
 }
 
-// originName is the host in the link.
-const originName = "origin.invalid"
+// The hosts in the link. It has the second only if the origin has IPv6.
+const originName, originIPv6Name = "origin.invalid", "ipv6.origin.invalid"
 
 // Sockets of their own get ports from firstFreePort up, in turn.
 const firstFreePort = 32768
@@ -131,8 +131,11 @@ func (h *host) archivistAt(port uint16) *archivist {
 }
 
 func (a *archivist) Resolve(address invite.Address) netip.AddrPort {
-	if address.Host == originName {
+	switch address.Host {
+	case originName:
 		return a.origin
+	case originIPv6Name:
+		return inIPv6(a.origin)
 	}
 	return netip.AddrPortFrom(netip.MustParseAddr(address.Host), address.Port)
 }

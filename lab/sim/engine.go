@@ -20,7 +20,8 @@ import (
 //
 // There is no common queue of events. A host that has to run plays all that it
 // knows of in one go, which is about 2L of its time, while its Node is in the
-// cache. Hosts share nothing, and each orders its own events by time, sender and
+// cache. Hosts on one line are played together, from the mailbox of the first.
+// Lines share nothing, and each orders its own events by time, sender and
 // the sender's count, so neither the shards nor the cores can change a result.
 type engine struct {
 	shards     []*shard // 2^shardBits of them
@@ -53,7 +54,7 @@ const (
 func legOf(rtt time.Duration) time.Duration { return max(netmodel.Delay(rtt, 0), leastLeg) }
 
 func (e *engine) init(sc *scenario.Scenario, workers int) {
-	rtt := sc.Network.RTTMs
+	rtt := sc.RTTMs()
 	e.end, e.longestLeg = sc.Duration.D(), legOf(scenario.Seconds(rtt[1]).D()/1000)
 	if e.horizon = e.end; len(sc.Fetches) > 0 {
 		e.horizon = never

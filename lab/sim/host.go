@@ -9,21 +9,25 @@ import (
 	"umbra/lab/netmodel"
 )
 
-// host is an address, its links and its processes. Only its own events touch it.
+// host is a computer and its processes. Only the events of its line touch it.
 type host struct {
 	sim   *simulation
 	shard *shard
 	place int
 	id    check.HostID
-	ip    uint32
 	leg   time.Duration
 	now   time.Duration
 	sent  uint64 // letters
 
-	up, down netmodel.Link
-	loss     netmodel.Loss
-	reach    netmodel.Reach
-	nat      *netmodel.NAT // nil for an open host
+	line    *netmodel.Line // ownLine, or that of the first host on the line
+	ownLine netmodel.Line
+	quality uint16 // an index into world.qualities
+	onLine  uint8  // its place in the household
+	reach   netmodel.Reach
+	router  netmodel.Router
+
+	household []*host // of the first host on a line: all that are on it, in the order in which they came
+	alone     [1]*host
 
 	seats   []*process // by director.Process.Seat; nil where none runs
 	oneSeat [1]*process
@@ -33,48 +37,51 @@ type host struct {
 	lastPort   uint16
 }
 
-// play handles the host's events before a time, and returns when its next is.
+// play handles the events of the host's line before a time, and returns when its next is.
 func (h *host) play(m *mailbox, until time.Duration) (next time.Duration) {
+	on := h // the host whose event is being played
 	defer func() {
 		if cause := recover(); cause != nil {
-			h.crash(cause)
+			on.crash(cause)
 			next = h.play(m, until)
 		}
 	}()
 	for {
 		next = m.next()
 		var timer *process
-		for _, p := range h.seats {
-			if p != nil && p.wake < next {
-				next, timer = p.wake, p
-			}
-		}
 		var archiving *archivist
-		for _, a := range h.archivists {
-			if a.wake < next {
-				next, archiving = a.wake, a
+		for _, member := range h.household {
+			for _, p := range member.seats {
+				if p != nil && p.wake < next {
+					next, on, timer, archiving = p.wake, member, p, nil
+				}
+			}
+			for _, a := range member.archivists {
+				if a.wake < next {
+					next, on, archiving = a.wake, member, a
+				}
 			}
 		}
 		if next >= until {
 			return next
 		}
-		h.now, h.active = next, timer
-		if archiving != nil {
-			archiving.step()
-			continue
+		var l letter
+		if timer == nil && archiving == nil {
+			l = m.take()
+			on = h.household[l.event.onLine]
 		}
-		if timer != nil {
+		switch on.now, on.active = next, timer; {
+		case archiving != nil:
+			archiving.step()
+		case timer != nil:
 			h.shard.worker.work.Timers++
 			timer.advance()
-			continue
-		}
-		switch l := m.take(); {
 		case l.event.act != nil:
 			l.event.act()
 		case l.event.landed:
-			h.hand(l.event)
+			on.hand(l.event)
 		default:
-			h.land(m, l)
+			on.land(m, l)
 		}
 	}
 }
@@ -92,5 +99,5 @@ func (h *host) crash(cause any) {
 // after has the host do something later.
 func (h *host) after(at time.Duration, act func()) {
 	h.sent++
-	h.shard.deliver(h.place, letter{at: at, from: h.id, count: h.sent, event: &event{act: act}})
+	h.shard.deliver(h.place, letter{at: at, from: h.id, count: h.sent, event: &event{act: act, onLine: h.onLine}})
 }

@@ -34,6 +34,9 @@ type ledger struct {
 func (s *simulation) openLedger() {
 	s.archiving = s.scenario.HasKeepers() || len(s.scenario.Ingests) > 0
 	s.link = invite.Link{Key: s.key.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: originName, Port: firstPort}}}
+	if s.scenario.HasIPv6() {
+		s.link.Origins = append(s.link.Origins, invite.Address{Host: originIPv6Name, Port: firstPort})
+	}
 	s.archiveLink, s.keepers, s.shelves = s.link, map[identity.Key]check.PeerID{}, map[string][]catalogue.Shelf{}
 }
 

@@ -28,9 +28,10 @@ func (a *letter) before(b *letter) bool {
 // An event is a packet on its way, or else an act.
 type event struct {
 	act     func()
-	landed  bool // it has passed the receiver's NAT and downlink
-	port    uint16
-	ip      uint32 // to which it was sent
+	landed  bool  // it has passed the receiver's NAT and downlink
+	onLAN   bool  // it came from a host on the same line
+	onLine  uint8 // whose it is: a place in the household of the line's first host
+	to      netmodel.Endpoint
 	reach   netmodel.Reach
 	spacing time.Duration // between the datagrams of a train
 	size    int
@@ -38,7 +39,7 @@ type event struct {
 	packet  wire.Packet         // as the receiver gets it
 }
 
-// A mailbox is a host's events to come.
+// A mailbox is a line's events to come.
 type mailbox struct {
 	leg     time.Duration
 	letters []letter // in order

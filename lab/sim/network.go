@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -12,74 +11,76 @@ import (
 	"umbra/lab/sim/quicmodel"
 )
 
-// A host's address is public, and has its ID in the low three bytes. The first
-// byte changes when it is readdressed. A peer's port follows from its seat.
-const (
-	firstNetwork = 11
-	networks     = 89
-	hostMask     = 1<<24 - 1
-	firstPort    = 7000
-)
-
-func addressOf(id check.HostID, moves int) uint32 {
-	return uint32(firstNetwork+moves%networks)<<24 | uint32(id)
-}
-
-func addrPort(ip uint32, port uint16) netip.AddrPort {
-	var b [4]byte
-	binary.BigEndian.PutUint32(b[:], ip)
-	return netip.AddrPortFrom(netip.AddrFrom4(b), port)
-}
-
-func endpoint(a netip.AddrPort) netmodel.Endpoint {
-	if !a.Addr().Is4() {
-		return netmodel.Endpoint{IP: hostMask}
-	}
-	b := a.Addr().As4()
-	return netmodel.Endpoint{IP: binary.BigEndian.Uint32(b[:]), Port: a.Port()}
-}
-
 // fullSize is what each datagram of a train but the last takes on a link.
 const fullSize = wire.MaxDatagram + wire.IPOverhead
 
-// transmit puts a packet on the uplink. The datagrams of a train meet the queue
-// and the loss one by one, and each unbroken run of them travels on as a train.
+// A trip is the way of one packet from a host.
+type trip struct {
+	from, to netmodel.Endpoint
+	far      farEnd
+	onLAN    bool
+	link     *netmodel.Link // that it leaves by
+	at       time.Duration  // when it gets there
+}
+
+// depart begins a trip. It returns false if the host has no address in that family.
+func (h *host) depart(addr netip.AddrPort) (t trip, ok bool) {
+	t = trip{to: netmodel.EndpointOf(addr), link: &h.line.LAN, at: h.now}
+	if t.onLAN = h.router.OnLAN(t.to); !t.onLAN {
+		t.link, t.at = &h.line.Up, h.line.ReleaseUp(h.now)
+	}
+	return t, h.router.Family.Reaches(t.to)
+}
+
+// route takes a trip through the host's router, and reports whether it leads anywhere.
+func (h *host) route(t *trip, inner uint16) (ok bool) {
+	if t.from, ok = h.router.Out(h.now, inner, t.to); ok {
+		t.far, ok = h.farEndAt(t.to)
+	}
+	return ok
+}
+
+// loses draws the fate of one datagram that has left the host.
+func (h *host) loses(t *trip, size int) bool {
+	own, far := &h.sim.qualities[h.quality], &h.sim.qualities[t.far.quality]
+	return !t.onLAN && (h.line.Loses(own.Loss, far.Loss) || !own.Fits(size) || !far.Fits(size))
+}
+
+// transmit puts a packet on the uplink, or on the LAN. The datagrams of a train meet
+// the queue and the loss one by one, and each unbroken run of them travels on as a
+// train. With jitter each travels by itself, so that they can overtake each other.
 func (h *host) transmit(from *process, p *wire.Packet) {
-	count, size := p.Datagrams(), p.Size()
+	t, ok := h.depart(p.Addr)
+	if !ok {
+		return
+	}
+	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {
 		panic("a datagram is over wire.MaxDatagram")
 	}
-	train := h.up.SendTrain(h.now, fullSize, count-1)
+	train := t.link.SendTrain(t.at, fullSize+extra, count-1)
 	passed, lastAt := train.Count, time.Duration(0)
 	if passed == count-1 {
-		var ok bool
-		if lastAt, ok = h.up.Send(h.now, lastSize); ok {
+		if lastAt, ok = t.link.Send(t.at, lastSize+extra); ok {
 			passed++
 		}
 	}
 	if passed < count {
 		size, lastAt = passed*fullSize, train.At(passed-1)
 	}
-	h.account(p, passed, size, lastAt)
-
-	to := endpoint(p.Addr)
-	if passed == 0 {
+	if !t.onLAN {
+		h.account(p, passed, size+passed*extra, lastAt)
+	}
+	if passed == 0 || !h.route(&t, uint16(firstPort+from.seat)) {
 		return
 	}
-	port, ok := h.route(uint16(firstPort+from.seat), to)
-	if !ok {
-		return
-	}
-	for first, end := 0, 0; first < passed; first = end + 1 {
-		for end = first; end < passed && !h.loss.Drops(); {
-			end++
-		}
-		if end == first {
-			continue
+	sendRun := func(first, end int) {
+		if first == end {
+			return
 		}
 		e := h.shard.worker.newEvent()
-		e.landed, e.ip, e.port, e.reach, e.spacing, e.size, e.packet = false, to.IP, to.Port, h.reach, train.Gap, size, *p
+		e.spacing, e.size, e.packet = train.Gap, size, *p
 		left := lastAt
 		if end < passed {
 			left = train.At(end - 1)
@@ -88,47 +89,61 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 			e.packet = p.Cut(first, end-first)
 			e.size = e.packet.Size()
 		}
-		e.packet.Addr, e.packet.Local, e.packet.Remote = addrPort(h.ip, port), p.Remote, p.Local
+		e.packet.Local, e.packet.Remote = p.Remote, p.Local
 		switch p.Msg.(type) {
 		case *wire.Dial, *wire.Accept:
 			e.packet.Peer = from.identity
 		default:
 			e.packet.Remote, e.packet.Peer = 0, identity.ID{} // the wire does not carry them
 		}
-		h.post(left, e)
+		h.post(&t, left, e)
 	}
+	jitters := !t.onLAN && h.sim.qualities[h.quality].Jitter+h.sim.qualities[t.far.quality].Jitter > 0
+	first := 0
+	for i := range passed {
+		if h.loses(&t, min(fullSize, size-i*fullSize)+extra) {
+			sendRun(first, i)
+			first = i + 1
+		} else if jitters {
+			sendRun(i, i+1)
+			first = i + 1
+		}
+	}
+	sendRun(first, passed)
 }
 
-// route takes a datagram through the host's NAT, and reports whether it leads anywhere.
-func (h *host) route(inner uint16, to netmodel.Endpoint) (outer uint16, ok bool) {
-	if outer, ok = inner, true; h.nat != nil {
-		outer, ok = h.nat.Out(h.now, inner, to)
-	}
-	return outer, ok && int(to.IP&hostMask) < h.sim.hostCount
-}
-
-// post sends on an event that leaves the uplink at a time.
-func (h *host) post(left time.Duration, e *event) {
+// post sends on an event that leaves the host's link at a time.
+func (h *host) post(t *trip, left time.Duration, e *event) {
+	e.landed, e.onLAN, e.onLine, e.to, e.reach, e.packet.Addr = false, t.onLAN, t.far.onLine, t.to, h.reach, t.from.AddrPort()
 	h.sent++
-	receiver := check.HostID(e.ip & hostMask)
-	shard, _ := h.sim.locate(receiver)
-	outbox := &h.shard.worker.outboxes[h.sim.turn][shard]
-	*outbox = append(*outbox, letter{left + h.leg + h.sim.distance(h.id, receiver), h.id, receiver, h.sent, e})
+	if t.onLAN {
+		h.shard.deliver(h.place, letter{left + netmodel.LANDelay, h.id, t.far.line, h.sent, e})
+		return
+	}
+	s := h.sim
+	left += h.line.Jitter(s.qualities[h.quality].Jitter) + h.line.Jitter(s.qualities[t.far.quality].Jitter)
+	shard, _ := s.locate(t.far.line)
+	outbox := &h.shard.worker.outboxes[s.turn][shard]
+	*outbox = append(*outbox, letter{left + h.leg + s.distance(h.id, t.far.id), h.id, t.far.line, h.sent, e})
 }
 
 // transmitDatagram is transmit for the archive. It reports whether and when the uplink carried it.
 func (h *host) transmitDatagram(from uint16, addr netip.AddrPort, d *quicmodel.Datagram) (size int, left time.Duration, sent bool) {
-	size, to, work := d.Size+wire.IPOverhead, endpoint(addr), &h.shard.worker.work
+	t, ok := h.depart(addr)
+	if !ok {
+		return 0, 0, false
+	}
+	size, work := d.Size+wire.IPOverhead+t.to.ExtraBytes(), &h.shard.worker.work
 	work.Packets++
 	work.Datagrams++
-	if left, sent = h.up.Send(h.now, size); !sent {
+	if left, sent = t.link.Send(t.at, size); !sent {
 		work.QueueDrops++
-	} else if port, ok := h.route(from, to); ok && !h.loss.Drops() {
+	} else if h.route(&t, from) && !h.loses(&t, size) {
 		e := h.shard.worker.newEvent()
-		*e = event{ip: to.IP, port: to.Port, reach: h.reach, size: size, quic: d, packet: wire.Packet{Addr: addrPort(h.ip, port)}}
-		h.post(left, e)
+		*e = event{size: d.Size + wire.IPOverhead, quic: d}
+		h.post(&t, left, e)
 	}
-	return size, left, sent
+	return size, left, sent && !t.onLAN
 }
 
 // account counts the datagrams of a packet that the uplink carried, by a time.
@@ -156,12 +171,16 @@ func (h *host) account(p *wire.Packet, passed, size int, at time.Duration) {
 }
 
 // land takes a packet whose last datagram has just arrived through the host's
-// NAT and downlink.
+// router and downlink.
 func (h *host) land(m *mailbox, l letter) {
 	e := l.event
-	ok := e.ip == h.ip && e.reach.Passes(h.reach)
-	if ok && h.nat != nil {
-		e.port, ok = h.nat.In(h.now, endpoint(e.packet.Addr), e.port)
+	ok := e.reach.Passes(h.reach)
+	if ok {
+		e.to, ok = h.router.In(h.now, netmodel.EndpointOf(e.packet.Addr), e.to)
+	}
+	if ok && e.onLAN {
+		h.hand(e)
+		return
 	}
 	count, passed := 1, 0
 	if e.quic == nil {
@@ -169,11 +188,11 @@ func (h *host) land(m *mailbox, l letter) {
 	}
 	// A slower train leaves the downlink idle between its datagrams, and is through
 	// at the same time as one that comes at the downlink's own rate.
-	spacing := min(e.spacing, time.Duration(fullSize*8000/h.down.Mbps()))
+	spacing := min(e.spacing, time.Duration(fullSize*8000/h.line.Down.Mbps()))
 	for ok && passed < count {
 		toCome := count - 1 - passed
 		var done time.Duration
-		if done, ok = h.down.Send(h.now-time.Duration(toCome)*spacing, e.datagramSize(passed)); ok {
+		if done, ok = h.line.Down.Send(h.now-time.Duration(toCome)*spacing, e.datagramSize(passed)+e.to.ExtraBytes()); ok {
 			l.at = max(done, h.now)
 			passed++
 		} else {
@@ -187,7 +206,7 @@ func (h *host) land(m *mailbox, l letter) {
 	if passed < count {
 		e.packet = e.packet.Cut(0, passed)
 	}
-	e.landed = true
+	e.landed, l.at = true, h.line.ReleaseDown(l.at)
 	m.putBack(l)
 }
 
@@ -201,10 +220,10 @@ func (e *event) datagramSize(i int) int {
 // hand gives a landed packet to the process at its port.
 func (h *host) hand(e *event) {
 	if e.quic != nil {
-		if a := h.archivistAt(e.port); a != nil {
-			a.receive(e.port, e.packet.Addr, e.quic)
+		if a := h.archivistAt(e.to.Port); a != nil {
+			a.receive(e.to.Port, e.packet.Addr, e.quic)
 		}
-	} else if seat := int(e.port) - firstPort; seat >= 0 && seat < len(h.seats) && h.seats[seat] != nil {
+	} else if seat := int(e.to.Port) - firstPort; seat >= 0 && seat < len(h.seats) && h.seats[seat] != nil {
 		h.seats[seat].receive(&e.packet, e.size)
 	}
 	h.shard.worker.recycle(e)

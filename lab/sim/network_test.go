@@ -8,6 +8,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
 	"umbra/lab/director"
+	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
 
@@ -20,7 +21,11 @@ func wired(loss, queueMs float64) *simulation {
 	s.init(sc, 1)
 	s.shards[0].worker = s.workers[0]
 	for id, rtt := range []time.Duration{40 * time.Millisecond, 160 * time.Millisecond} {
-		s.AddHost(director.Host{ID: check.HostID(id), UploadMbps: fullSize * 8e-3, DownloadMbps: fullSize * 8e-2, RTT: rtt})
+		id := check.HostID(id)
+		s.AddHost(director.Host{
+			ID: id, Line: id, Address: id, UploadMbps: fullSize * 8e-3, DownloadMbps: fullSize * 8e-2,
+			Quality: netmodel.Quality{RTT: rtt, Loss: loss, Queue: sc.Network.Queue()},
+		})
 	}
 	return s
 }
@@ -30,7 +35,7 @@ func sendTrain(s *simulation, at time.Duration) (landed []letter) {
 	from, to, box := s.host(0), s.host(1), &s.shards[0].mailboxes[1]
 	from.now = at
 	from.transmit(&process{}, &wire.Packet{
-		Addr: addrPort(to.ip, firstPort), Num: 10,
+		Addr: netmodel.Endpoint{IP: to.router.Public, Port: firstPort}.AddrPort(), Num: 10,
 		Data: wire.Data{Count: fullTrain, Total: fullTrain, Bytes: make([]byte, fullTrain*wire.FragmentSize)},
 	})
 	s.turn ^= 1

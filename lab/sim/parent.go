@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
+	"umbra/lab/netmodel"
 )
 
 // streamSecond counts where a viewer's stream comes from, as the lab's switch does.
@@ -34,7 +35,7 @@ func (p *process) countStream(packet *wire.Packet, size int) {
 		second.all, second.fromParent = 0, 0
 	}
 	second.all += int32(size)
-	if check.HostID(endpoint(packet.Addr).IP&hostMask) == second.parentHost {
+	if sender, ok := p.host.farEndAt(netmodel.EndpointOf(packet.Addr)); ok && sender.id == second.parentHost {
 		second.fromParent += int32(size)
 	}
 }

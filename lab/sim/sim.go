@@ -65,7 +65,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 	s.memo = newMemo(s.key.Public().(ed25519.PublicKey), s.source)
 	s.init(sc, s.Workers)
 	defer s.hire()()
-	s.partitions = map[int]partition{}
+	s.partitions, s.shared = map[int]partition{}, map[check.HostID]*sharedAddress{}
 	d, err := director.New(sc, s, s.checker)
 	if err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func (s *simulation) seed64(purpose, index int) uint64 {
 }
 
 func (s *simulation) config(p *process, origin netip.AddrPort) tree.Config {
-	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: []netip.AddrPort{origin}, Verifier: s.memo, Tuning: s.Tuning}
+	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Verifier: s.memo, Tuning: s.Tuning}
 }
 
 func rateOf(mbps float64) unit.Rate { return unit.Mbps.Times(mbps) }

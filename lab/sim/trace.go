@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
+	"umbra/lab/netmodel"
 )
 
 func (p *process) trace(format string, args ...any) {
@@ -19,8 +20,8 @@ func (p *process) trace(format string, args ...any) {
 // tracePacket names the other end by the newest process on its host.
 func (p *process) tracePacket(direction string, packet *wire.Packet) {
 	other := packet.Addr.String()
-	if id, hosts := int(endpoint(packet.Addr).IP&hostMask), p.host.sim.hostSpecs; id < len(hosts) {
-		other = fmt.Sprint("p", hosts[id].newest)
+	if far, ok := p.host.farEndAt(netmodel.EndpointOf(packet.Addr)); ok {
+		other = fmt.Sprint("p", p.host.sim.hostSpecs[far.id].newest)
 	}
 	if d := packet.Data; packet.Msg == nil {
 		p.trace("%s %s #%d Data %v [%d+%d of %d] head %v", direction, other, packet.Num, d.Pos, d.First, d.Count, d.Total, d.Head)

@@ -3,7 +3,7 @@ package sim
 import (
 	"errors"
 	"math/bits"
-	"net/netip"
+	"slices"
 	"time"
 
 	"umbra/internal/net/identity"
@@ -19,6 +19,9 @@ type world struct {
 	actAt      time.Duration
 	acts       uint64
 	hostSpecs  []hostSpec
+	farEnds    []farEnd                        // by host
+	qualities  []netmodel.Quality              // each different one, without its round trip
+	shared     map[check.HostID]*sharedAddress // by the first host at the address
 	peers      []peer
 	holders    []check.ProcID // of the key that each process made: the last process to start with it
 	hostOf     []check.HostID // by process
@@ -28,8 +31,7 @@ type world struct {
 }
 
 type hostSpec struct {
-	nat    director.NAT
-	moves  int          // changes of address
+	moves  int          // changes of address, if it is the first host at one
 	newest check.ProcID // to start on it
 }
 
@@ -82,7 +84,7 @@ const directorID check.HostID = -1
 func (s *simulation) onHost(id check.HostID, act func(*host)) {
 	h := s.host(id)
 	s.acts++
-	h.shard.deliver(h.place, letter{at: s.actAt, from: directorID, count: s.acts, event: &event{act: func() { act(h) }}})
+	h.shard.deliver(h.place, letter{at: s.actAt, from: directorID, count: s.acts, event: &event{act: func() { act(h) }, onLine: h.onLine}})
 }
 
 // onProcess does nothing to a process that has crashed.
@@ -95,23 +97,37 @@ func (s *simulation) onProcess(spec director.Process, act func(*process)) {
 }
 
 func (s *simulation) AddHost(spec director.Host) {
-	s.hostSpecs = append(s.hostSpecs, hostSpec{nat: spec.NAT})
-	queue := s.scenario.Network.Queue()
-	h := &host{
-		sim: s, id: spec.ID, ip: addressOf(spec.ID, 0), leg: legOf(spec.RTT), nat: s.newNAT(spec.ID),
-		up: netmodel.NewLink(spec.UploadMbps, queue), down: netmodel.NewLink(spec.DownloadMbps, queue),
-		loss: netmodel.NewLoss(s.scenario.Network.Loss, s.seed64(seedLoss, int(spec.ID))),
-	}
-	h.seats = h.oneSeat[:]
+	s.hostSpecs = append(s.hostSpecs, hostSpec{})
+	h := &host{sim: s, id: spec.ID, leg: legOf(spec.RTT), quality: s.qualityIndex(spec.Quality), router: s.newRouter(spec.Access, spec.Address)}
+	h.seats, h.household = h.oneSeat[:], h.alone[:0]
 	s.add(h)
+	first := s.host(spec.Line)
+	if first == h {
+		h.ownLine = netmodel.NewLine(s.actAt, spec.UploadMbps, spec.DownloadMbps, spec.Quality, s.seed64(seedLoss, int(spec.ID)))
+	}
+	h.line, h.shard, h.place, h.onLine = &first.ownLine, first.shard, first.place, uint8(len(first.household))
+	first.household = append(first.household, h)
+	s.farEnds = append(s.farEnds, farEnd{id: h.id, line: first.id, onLine: h.onLine, quality: h.quality, shared: spec.SharesAddress() && spec.Address == h.id})
+	if !spec.SharesAddress() {
+		return
+	}
+	if spec.Address == h.id {
+		s.shared[h.id] = &sharedAddress{spec.Sharing, make([]*host, spec.PerAddress)}
+	}
+	s.shared[spec.Address].members[spec.Member] = h
 }
 
-func (s *simulation) newNAT(id check.HostID) *netmodel.NAT {
-	spec := s.hostSpecs[id]
-	if spec.nat == director.Open {
-		return nil
+func (s *simulation) qualityIndex(q netmodel.Quality) uint16 {
+	if q.RTT = 0; !slices.Contains(s.qualities, q) {
+		s.qualities = append(s.qualities, q)
 	}
-	return netmodel.NewNAT(spec.nat == director.SymmetricNAT, s.seed64(seedNAT, int(addressOf(id, spec.moves))))
+	return uint16(slices.Index(s.qualities, q))
+}
+
+// newRouter gives a host the present form of an address, which is named by its first host.
+func (s *simulation) newRouter(access netmodel.Access, address check.HostID) netmodel.Router {
+	public := addressOf(address, s.hostSpecs[address].moves)
+	return netmodel.NewRouter(access, public, s.seed64(seedNAT, int(public))+uint64(access.Member))
 }
 
 func (s *simulation) Start(spec director.Process) {
@@ -195,24 +211,27 @@ func (s *simulation) Mute(id check.HostID, on bool) {
 }
 
 func (s *simulation) Throttle(id check.HostID, mbps float64) {
-	s.onHost(id, func(h *host) { h.up.SetRate(mbps) })
+	s.onHost(id, func(h *host) { h.line.Up.SetRate(mbps) })
 }
 
-// originAddress is what the name in the link resolves to.
-func (s *simulation) originAddress() netip.AddrPort {
-	return addrPort(addressOf(check.OriginHost, s.hostSpecs[check.OriginHost].moves), firstPort)
-}
-
-// Readdress also empties the host's NAT. If it is the origin's, the name in the
-// link follows at once.
+// Readdress also empties the hosts' NATs. If the address is the origin's, the name
+// in the link follows at once.
 func (s *simulation) Readdress(id check.HostID) {
 	s.hostSpecs[id].moves++
-	ip, nat := addressOf(id, s.hostSpecs[id].moves), s.newNAT(id)
-	s.onHost(id, func(h *host) { h.ip, h.nat = ip, nat })
+	hosts := []*host{s.host(id)}
+	if address := s.shared[id]; address != nil {
+		hosts = address.members
+	}
+	for _, h := range hosts {
+		if h != nil {
+			router := s.newRouter(h.router.Access, id)
+			s.onHost(h.id, func(h *host) { h.router = router })
+		}
+	}
 	if id != check.OriginHost {
 		return
 	}
-	origins := []netip.AddrPort{s.originAddress()}
+	origins := s.origins(s.originAddress())
 	for other := range check.HostID(s.hostCount) {
 		s.onHost(other, func(h *host) {
 			for _, a := range h.archivists {

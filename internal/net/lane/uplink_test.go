@@ -15,22 +15,22 @@ import (
 const start = unit.Instant(time.Hour)
 
 // measure probes through a shaped link, and returns the figure, the time it took and the longest queue.
-func measure(mbps float64, loss netmodel.Loss) (upload unit.Rate, ample bool, took, queue time.Duration) {
+func measure(mbps float64, loss float64, seed uint64) (upload unit.Rate, ample bool, took, queue time.Duration) {
 	const floor, top = 2 * unit.Mbps, 42 * unit.Mbps
-	link, now := netmodel.NewLink(mbps, 100*ms), start
+	line, now := netmodel.NewLine(0, mbps, mbps, netmodel.Quality{Queue: 100 * ms}, seed), start
 	prober := NewProber(now, 0, floor, top)
 	for upload == 0 {
 		var timer Timer
 		for prober.Due() != unit.Never {
 			now = max(now, prober.Due())
-			queue = max(queue, link.Backlog(now.Sub(0)))
+			queue = max(queue, line.Up.Backlog(now.Sub(0)))
 			probe := prober.Next(now)
-			if left, ok := link.Send(now.Sub(0), probeSize); ok && !loss.Drops() {
+			if left, ok := line.Up.Send(now.Sub(0), probeSize); ok && !line.Loses(loss, loss) {
 				timer.Arrived(unit.Instant(left+oneWay), 1, probe)
 			}
 		}
 		_, answer := timer.Answer(timer.Due(), floor)
-		now = max(now, unit.Instant(link.Backlog(0))).Add(2 * oneWay)
+		now = max(now, unit.Instant(line.Up.Backlog(0))).Add(2 * oneWay)
 		upload, ample = prober.Answered(now, answer)
 	}
 	return upload, ample, now.Sub(start), queue
@@ -39,19 +39,19 @@ func measure(mbps float64, loss netmodel.Loss) (upload unit.Rate, ample bool, to
 func TestMeasuringIsQuickRightAndGentle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mbps := rapid.Float64Range(0.5, 36).Draw(t, "Mbps")
-		upload, ample, took, queue := measure(mbps, netmodel.Loss{})
+		upload, ample, took, queue := measure(mbps, 0, 0)
 		if math.Abs(upload.InMbps()/mbps-1) > 0.02 || ample || took > time.Second || mbps > 2 && queue > roundTime/2+2*probeStep {
 			t.Fatalf("measured %.2f in %v, with a queue of %v", upload.InMbps(), took, queue)
 		}
 	})
-	if upload, ample, _, _ := measure(1000, netmodel.Loss{}); !ample || upload != 42*unit.Mbps {
+	if upload, ample, _, _ := measure(1000, 0, 0); !ample || upload != 42*unit.Mbps {
 		t.Errorf("a gigabit measured %v; ample: %v", upload, ample)
 	}
 }
 
 func TestLossNeverMakesAFigureTooHigh(t *testing.T) {
 	for seed := range uint64(200) {
-		if upload, _, _, _ := measure(10, netmodel.NewLoss(0.02, seed)); upload.InMbps() > 10.1 || upload.InMbps() < 8 {
+		if upload, _, _, _ := measure(10, 0.02, seed); upload.InMbps() > 10.1 || upload.InMbps() < 8 {
 			t.Errorf("seed %d: 10 Mbps measured %.2f", seed, upload.InMbps())
 		}
 	}
