@@ -179,7 +179,7 @@ func TestConsoleWarnsOfAQueueAndOfASilentStream(t *testing.T) {
 	p := openPage(t, origin.HTTP)
 	p.waitText("warnings", "People waiting in the queue")
 	p.waitText("viewers", "1")
-	p.waitText("warnings", "The encoder sends no sound")
+	p.waitText("encoder-detail", "The stream has no sound")
 	p.look("console-queue")
 }
 

@@ -102,6 +102,12 @@ func encoderStalled() health.Warning {
 		Advice: "Check its camera and network, or start another encoder: it takes over at once."}
 }
 
+func pictureOverdue() health.Warning {
+	return health.Warning{Code: codeFrameRate, Severity: health.Degraded,
+		Text:   "The encoder's sound goes on, but no new picture has come. Viewers get neither until one does.",
+		Advice: "Check the camera. If it takes long exposures, repeat frames: in OBS set Video > FPS to 30. With ffmpeg use -vf fps=30."}
+}
+
 // rateAdvice leaves a tenth of the declared rate for sound and framing.
 func rateAdvice(declaredMbps float64) string {
 	video, sound := int(math.Round(declaredMbps*900)), min(96, int(declaredMbps*64))
@@ -143,7 +149,7 @@ func noKeyframeYet(src source) health.Warning {
 
 func frameRateTooLow(fps float64) health.Warning {
 	return health.Warning{Code: codeFrameRate, Severity: health.Degraded,
-		Text:   fmt.Sprintf("The encoder sends %g frames a second, so viewers' players keep running dry.", fps),
+		Text:   fmt.Sprintf("The encoder sends %g frames a second, so viewers' players keep stopping to wait.", fps),
 		Advice: "Repeat frames: in OBS set Video > FPS to 30. With ffmpeg use -vf fps=30."}
 }
 
@@ -180,12 +186,6 @@ func soundMoved(ahead time.Duration) health.Warning {
 	return health.Warning{Code: codeSoundClock, Severity: health.Notice,
 		Text:   fmt.Sprintf("The sound's timestamps are %v from the picture's, so the sound is played as it arrives.", ahead.Abs().Round(time.Second/10)),
 		Advice: "If it is out of step, let the encoder stamp both from one clock. With ffmpeg use -use_wallclock_as_timestamps 1 on both inputs."}
-}
-
-func noSoundTrack() health.Warning {
-	return health.Warning{Code: codeSilent, Severity: health.Notice,
-		Text:   "The encoder sends no sound, so viewers get only the picture.",
-		Advice: "If they should hear something, give the encoder an audio source. With ffmpeg add an audio input and use -c:a aac."}
 }
 
 func onlySilence() health.Warning {

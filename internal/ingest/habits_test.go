@@ -166,6 +166,23 @@ func TestASlowSilentCameraIsOfflineOnlyWhenItStops(t *testing.T) {
 	})
 }
 
+func TestACameraThatDiesWhileItsSoundGoesOnIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.camera("a")
+		c.soundFormat(media.Audio{Rate: 48000, Channels: 1})
+		for i := range 10 {
+			c.shoot(i == 0, frame)
+		}
+		for n := range media.Ticks(100) {
+			c.sound(stampAt(c.dts+n*aacFrame), []byte{1})
+			time.Sleep(media.Ticks(aacFrame).Duration())
+		}
+		r.wantWarning(codeFrameRate, "no new picture")
+		c.in.finish(c.session, io.EOF)
+	})
+}
+
 func TestAFileOfLongExposuresKeepsItsTimes(t *testing.T) {
 	t.Parallel()
 	source := encode(t, good+"-tune zerolatency -vf fps=1/5 -g 1 -t 25")

@@ -86,12 +86,18 @@ func (in *Ingest) isKey(s string) bool {
 // hasKey reports whether the key is a part of an address or of an SRT stream id, such as
 // "live/KEY?x=1" or "#!::r=KEY,m=publish".
 func (in *Ingest) hasKey(address string) bool {
-	if plain, err := url.PathUnescape(address); err == nil && plain != address && in.hasKey(plain) {
-		return true
+	for range 1 + maxEscapes {
+		parts := strings.FieldsFunc(address, func(r rune) bool { return strings.ContainsRune("/?&=,:;'\"\x00", r) || unicode.IsSpace(r) })
+		if in.isKey(address) || slices.ContainsFunc(parts, in.isKey) {
+			return true
+		}
+		address, _ = url.PathUnescape(address) // empty if it is not validly escaped
 	}
-	parts := strings.FieldsFunc(address, func(r rune) bool { return strings.ContainsRune("/?&=,:;'\"\x00", r) || unicode.IsSpace(r) })
-	return in.isKey(address) || slices.ContainsFunc(parts, in.isKey)
+	return false
 }
+
+// maxEscapes is how many times an address may have been percent-encoded: once by its user, and once by the encoder.
+const maxEscapes = 2
 
 // isHangUp reports whether err says only that the peer closed its connection or went away.
 func isHangUp(err error) bool {
@@ -127,12 +133,16 @@ func (in *Ingest) stalled(s *session) {
 	defer in.mu.Unlock()
 	if in.current == s && time.Since(s.lastAt) >= stallAfter {
 		in.cutter.close()
-		if s.exposing() {
-			in.cutter.sink.KeepAlive()
-			in.stall.Reset(stallAfter)
-		} else {
+		expected, overdue := s.awaitsPicture()
+		if !expected {
 			in.meter.stalled()
+			return
 		}
+		if overdue {
+			in.health.Raise(pictureOverdue()) // the meter clears it with the next chunk
+		}
+		in.cutter.sink.KeepAlive()
+		in.stall.Reset(stallAfter)
 	}
 }
 

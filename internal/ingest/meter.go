@@ -149,19 +149,14 @@ func (m *meter) chunk(facts chunkFacts) {
 	}
 }
 
-// judgeSound says why viewers hear nothing, if so.
+// judgeSound warns of a sound track that is silent or has stopped. Having no track is a choice, which Status shows.
 func (m *meter) judgeSound() {
 	recent := m.window[len(m.window)-meterSettle:]
 	hasTrack := m.now.Audio != ""
 	arrives := slices.ContainsFunc(recent, func(c measured) bool { return c.sound })
 	audible := slices.ContainsFunc(recent, func(c measured) bool { return c.audible })
 	m.health.RaiseIf(hasTrack && !arrives, soundStopped())
-	if hasTrack {
-		m.health.RaiseIf(arrives && !audible, onlySilence())
-	} else {
-		dropped := slices.ContainsFunc(m.health.List(), func(w health.Warning) bool { return w.Code == codeSoundDropped })
-		m.health.RaiseIf(!dropped, noSoundTrack())
-	}
+	m.health.RaiseIf(arrives && !audible, onlySilence())
 }
 
 // fps is rounded to a whole number above 5, where RTMP's millisecond times blur the interval.

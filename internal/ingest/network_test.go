@@ -138,7 +138,7 @@ func TestIdleConnectionsDoNotLockTheEncoderOut(t *testing.T) {
 	r := newRig(t)
 	addr := r.listenRTMP()
 	var idle []net.Conn
-	for range 3 * maxStrangers {
+	for range 3 * maxUnauthenticated {
 		conn, err := net.Dial("tcp", addr)
 		if err != nil {
 			t.Fatal(err)

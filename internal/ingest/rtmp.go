@@ -21,9 +21,9 @@ const (
 
 	// idleLimit drops an encoder that has sent nothing at all. Takeover does not wait for it.
 	idleLimit = time.Minute
-	// farewellTime lets a refused encoder read why, before closing resets the connection.
-	farewellTime = time.Second
-	acceptRetry  = 100 * time.Millisecond
+	// rejectTime lets a refused encoder read why, before closing resets the connection.
+	rejectTime  = time.Second
+	acceptRetry = 100 * time.Millisecond
 )
 
 // RTMPURL is the address, key included, for an encoder that reaches the listener at addr.
@@ -38,13 +38,13 @@ func (in *Ingest) ServeRTMP(ctx context.Context, ln net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
 
-	var door lobby
+	var waiting unauthenticated
 	for {
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
-			door.enter(conn)
-			running.Go(func() { in.serveRTMPConn(ctx, conn, &door) })
+			waiting.add(conn)
+			running.Go(func() { in.serveRTMPConn(ctx, conn, &waiting) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -56,7 +56,7 @@ func (in *Ingest) ServeRTMP(ctx context.Context, ln net.Listener) error {
 	}
 }
 
-func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, door *lobby) {
+func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *unauthenticated) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	src := source{"RTMP", conn.RemoteAddr().String()}
@@ -82,7 +82,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, door *lobby)
 		reject(conn, peer, "authentication failed")
 		peer = nil
 	}
-	door.leave(conn)
+	waiting.remove(conn)
 	if err != nil && limited.N < greetingBytes && ctx.Err() == nil { // one that sent nothing is only a port check
 		in.health.RaiseFor(connectionFailed(src, fmt.Errorf("it did not get as far as publishing by RTMP (%w)", err)), eventShownFor)
 	}
@@ -103,7 +103,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, door *lobby)
 
 // reject tells the encoder why it is refused, and gives it time to read that.
 func reject(conn net.Conn, peer *rtmp.Conn, reason string) {
-	conn.SetDeadline(time.Now().Add(farewellTime))
+	conn.SetDeadline(time.Now().Add(rejectTime))
 	peer.Reject(reason)
 	io.Copy(io.Discard, conn)
 }

@@ -20,10 +20,10 @@ const (
 	// maxSkew is how far a picture's time may stray from the wall clock's progress, or a sound's
 	// from the last picture's, before it is taken for a jump of the encoder's clock.
 	maxSkew = 3 * media.Second
-	// maxStumble is the largest step back that is a rounding fault of the encoder and not a jump.
-	maxStumble = media.Second / 10
-	// keyframePatience is how long a new encoder may send no keyframe before the operator is told.
-	keyframePatience = 3 * time.Second
+	// maxStepBack is the largest step back that is a rounding fault of the encoder and not a jump.
+	maxStepBack = media.Second / 10
+	// keyframeTimeout is how long a new encoder may send no keyframe before the operator is told.
+	keyframeTimeout = 3 * time.Second
 )
 
 // source names an encoder to the operator.
@@ -88,8 +88,8 @@ func (s *session) heard() {
 }
 
 func (s *session) awaitKeyframe() {
-	if time.Since(s.began) > keyframePatience {
-		s.in.health.RaiseFor(noKeyframeYet(s.source), keyframePatience)
+	if time.Since(s.began) > keyframeTimeout {
+		s.in.health.RaiseFor(noKeyframeYet(s.source), keyframeTimeout)
 	}
 }
 
@@ -172,11 +172,13 @@ func (s *session) isExposure(dts media.Ticks, sps *elementary.SPS) bool {
 	return step > 0 && step <= maxExposure && (s.pictures == 1 || step <= 2*max(sound, slices.Max(s.steps[:])))
 }
 
-// exposing reports whether the next picture can still be expected. The caller holds in.mu.
-func (s *session) exposing() bool {
+// awaitsPicture reports whether the next picture can still be expected, and whether it is overdue:
+// the camera has not been this slow lately, and only the sound shows that the encoder still works.
+// The caller holds in.mu.
+func (s *session) awaitsPicture() (expected, overdue bool) {
 	waited := media.TicksOf(time.Since(s.lastAt))
-	return waited <= maxExposure+media.Second &&
-		(waited < 2*slices.Max(s.steps[:]) || time.Since(s.waiting.heardAt) < stallAfter*3/4)
+	overdue = waited >= 2*slices.Max(s.steps[:])
+	return waited <= maxExposure+media.Second && (!overdue || time.Since(s.waiting.heardAt) < stallAfter*3/4), overdue
 }
 
 // place moves f from the encoder's clock to the timeline, and hands it to the cutter.
@@ -191,7 +193,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	}
 	now := time.Now()
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
-	jumped := step < -maxStumble || !exposed && step > min(maxStep, waited+maxSkew)
+	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
 	if in.current != s {
 		in.putOnAir(s)
 		s.waiting.dropBefore(f.DTS)

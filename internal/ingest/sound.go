@@ -17,9 +17,9 @@ const (
 	maxHeldTime     = media.Second
 	// maxWaitingSound bounds the AAC frames that wait for a picture. It covers maxExposure at 96 kHz.
 	maxWaitingSound = 2400
-	// clockPatience is how long sound that is far from the picture waits for the picture's clock to
+	// clockJumpWait is how long sound that is far from the picture waits for the picture's clock to
 	// make the same jump, before it is taken to have a clock of its own.
-	clockPatience = media.Second * 3 / 10
+	clockJumpWait = media.Second * 3 / 10
 )
 
 type heldPicture struct {
@@ -33,8 +33,8 @@ type waitingSound struct {
 	heardAt time.Time
 	offset  media.Ticks // from the sound's clock to the picture's
 
-	astray      bool        // the first frame is far from the picture
-	astraySince media.Ticks // the time of the picture that first found it so
+	far      bool        // the first frame is far from the picture
+	farSince media.Ticks // the time of the picture that first found it so
 }
 
 type soundFrame struct {
@@ -90,6 +90,10 @@ func (s *session) sound(stamp elementary.Stamp, data []byte) {
 	if s.audio == (media.Audio{}) || len(data) == 0 || !stamp.Known && s.soundClock.count == 0 {
 		return
 	}
+	if len(data) > elementary.MaxSoundBytes {
+		s.skipSound(errors.New("a frame is too large to be AAC"))
+		return
+	}
 	f := media.Frame{DTS: s.soundClock.next(s.audio, stamp.PTS, stamp.Known), Length: s.audio.Span(1), Data: data}
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
@@ -110,16 +114,16 @@ func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
 			w.offset = 0
 		case len(out) > 0 && f.DTS+w.offset+s.shift-out[len(out)-1].DTS <= 2*f.Length && f.DTS+w.offset > dts:
 			return out // it has only come early, and goes with a later picture
-		case !w.astray:
-			w.astray, w.astraySince = true, dts
+		case !w.far:
+			w.far, w.farSince = true, dts
 			return out
-		case abs(dts-w.astraySince) < clockPatience:
+		case abs(dts-w.farSince) < clockJumpWait:
 			return out
 		default:
-			w.offset = min(dts, max(w.astraySince, dts-step-maxSkew)) - f.DTS
+			w.offset = min(dts, max(w.farSince, dts-step-maxSkew)) - f.DTS
 			s.in.health.RaiseFor(soundMoved(-w.offset.Duration()), eventShownFor)
 		}
-		if w.astray = false; f.format == s.settings.Audio {
+		if w.far = false; f.format == s.settings.Audio {
 			f.DTS += w.offset + s.shift
 			out = append(out, f.Frame)
 		} else if f.format == s.audio {

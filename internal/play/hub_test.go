@@ -161,7 +161,7 @@ func TestAStuckClientHoldsNobodyUp(t *testing.T) {
 	stuck.Next()
 	for next := uint64(1); next <= chunks; {
 		switch rec, err := stuck.Next(); {
-		case err == nil && rec.Event == record.State: // it is told that it is behind
+		case err == nil && rec.Event == record.State && (rec.State == string(playout.Behind) || rec.State == string(playout.Live)):
 		case err == nil && rec.Event == record.Gap && rec.From == next:
 			gaps, next = gaps+1, rec.To+1
 		case err == nil && rec.Event == record.Chunk && rec.Seq == next:

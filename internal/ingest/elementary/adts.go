@@ -10,9 +10,11 @@ import (
 const (
 	adtsHeaderBytes = 7
 	adtsCRCBytes    = 2
-	// maxStrayBytes is how much may pass with no frame before the stream counts as damaged. It is
-	// the size of the largest frame, inside which a stream may start.
-	maxStrayBytes = 8 << 10
+	// MaxSoundBytes bounds one AAC frame. ADTS cannot state a larger size.
+	MaxSoundBytes = 8 << 10
+	// maxStrayBytes is how much may pass with no frame before the stream counts as damaged.
+	// A stream may start anywhere inside a frame.
+	maxStrayBytes = MaxSoundBytes
 )
 
 var adtsRates = []int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}

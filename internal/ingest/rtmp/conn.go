@@ -4,6 +4,7 @@ package rtmp
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -127,7 +128,8 @@ func (c *Conn) nextAggregated() (rawMessage, error) {
 	}
 	end := tagHeaderBytes + int(Uint24(tag[1:]))
 	c.aggregated = tag[min(len(tag), end+tagTrailerBytes):]
-	return rawMessage{tag[0], tagTime(tag) + c.aggregateShift, tag[tagHeaderBytes:end]}, nil
+	// The body is copied, so that a small frame which is kept does not keep the whole aggregate.
+	return rawMessage{tag[0], tagTime(tag) + c.aggregateShift, bytes.Clone(tag[tagHeaderBytes:end])}, nil
 }
 
 func tagTime(tag []byte) uint32 { return uint32(tag[7])<<24 | Uint24(tag[4:]) }

@@ -52,7 +52,8 @@ function describeSource(status) {
   if (encoder?.connected) {
     return [
       encoder.width ? `${encoder.width} × ${encoder.height} at ${Number(encoder.fps.toFixed(2))} fps` : "Connected",
-      `${encoder.protocol}${encoder.from ? ` from ${encoder.from}` : ""}. The tree is planned for ${mbps(stream_mbps)}.`,
+      `${encoder.protocol}${encoder.from ? ` from ${encoder.from}` : ""}. The tree is planned for ${mbps(stream_mbps)}.` +
+        (encoder.audio ? "" : " The stream has no sound, so viewers get only the picture."),
     ];
   }
   if (status.origin?.posting) return ["A program is the source", "It posts chunks to /source."];
