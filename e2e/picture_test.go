@@ -191,3 +191,28 @@ func TestPictureWithRareKeyframesAndNoSound(t *testing.T) {
 	eval[bool](p, "window.neverReloaded = true")
 	p.waitFresh("joining between keyframes")
 }
+
+// These encoders send an IDR frame only once, and the page is opened after it has left the playlist.
+func TestPictureWithOnlyRecoveryPoints(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string]string{
+		"intra refresh":             "intra-refresh=1",
+		"open GOP":                  "open-gop=1:bframes=3:b-adapt=0:b-pyramid=none",
+		"open GOP with a B-pyramid": "open-gop=1:bframes=3:b-adapt=0:b-pyramid=normal",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := startOrigin(t)
+			publishClock(t, origin.RTMPURL, "-x264-params", settings)
+			eventually(t, "the IDR frame to be long past", func() bool {
+				var s struct{ Encoder struct{ Chunks int } }
+				origin.getJSON("/status", &s)
+				return s.Encoder.Chunks > 6
+			})
+			p := openPage(t, startViewer(t, origin.Link).HTTP)
+			p.waitFresh("joining at a recovery point")
+			time.Sleep(3 * time.Second)
+			p.waitFresh("some more recovery points")
+		})
+	}
+}

@@ -49,9 +49,19 @@ about open GOP. Then we tried a viewer that joins 6 s late:
 | Open GOP | Exact pictures | A decoding error at each start |
 | Intra refresh | Exact pictures | Never starts |
 
-With a B-pyramid, ffmpeg logs that it cannot release a picture that it never had, and goes on. That
-is probably what stops Chromium. Making true IDR frames would mean rewriting every later slice
-header. So recovery points count only after 2.2 s with no IDR frame, and the warning stays.
+With a B-pyramid, the first P-frame releases reference pictures that a late decoder never had. ffmpeg
+logs that and goes on, and Chromium stops. With intra refresh, the recovery point says that the
+picture is complete only later, and Chromium does not start at such a point.
+
+| Option | Result |
+| --- | --- |
+| Make true IDR frames | Not built. Every later slice header would have to be rewritten. |
+| Take the releases out of the first slice headers | Not built. It changes the encoder's slices, and reordering can name missing pictures too. |
+| Put grey pictures with the missing frame numbers before the page's first segment, and mark each recovery point as complete | Chosen. Chromium had a live picture after 2.7 to 3.0 s with all three settings. |
+
+Only the page asks for this, so other players still get exact pictures. A jump within the page's
+buffer can still fail with a B-pyramid, and the page then loads afresh. So recovery points count only
+after 2.2 s with no IDR frame, and the warning stays.
 
 ## Sound
 

@@ -137,7 +137,7 @@ func keyframesTooRare(seconds, fps float64) health.Warning {
 
 func onlyRecoveryPoints() health.Warning {
 	return health.Warning{Code: codeKeyframes, Severity: health.Degraded,
-		Text:   "The encoder sends recovery points in place of IDR frames. A viewer who joins late may get no picture in a browser, and needs a player such as ffplay.",
+		Text:   "The encoder sends recovery points in place of IDR frames. A viewer who joins late may first see a partly grey picture, and older iPhones may show none.",
 		Advice: "Turn open GOP and intra refresh off in the encoder. With ffmpeg use -x264-params open-gop=0:intra-refresh=0."}
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
-	"umbra/internal/ingest/elementary"
 	"umbra/internal/ingest/rtmp"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 

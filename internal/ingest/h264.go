@@ -8,22 +8,14 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
-	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 
 // describe notes a picture's parameter sets, and returns the header of its first slice.
 func (s *session) describe(units [][]byte) (elementary.Slice, error) {
-	for _, unit := range units {
-		if isParameterSet(unit) {
-			s.sets.Add(unit)
-		}
-	}
+	s.sets.AddAll(units)
 	return s.sets.Slice(units[slices.IndexFunc(units, elementary.IsSlice)])
-}
-
-func isParameterSet(unit []byte) bool {
-	return elementary.TypeOf(unit) == h264.NALUTypeSPS || elementary.TypeOf(unit) == h264.NALUTypePPS
 }
 
 // normalise drops padding, and reports whether the picture is a keyframe: one at which a decoder can
@@ -43,7 +35,7 @@ func (s *session) normalise(units [][]byte, slice elementary.Slice, dts media.Ti
 	}
 	units = slices.DeleteFunc(units, func(unit []byte) bool {
 		kind := elementary.TypeOf(unit)
-		return kind == h264.NALUTypeAccessUnitDelimiter || kind == h264.NALUTypeFillerData || keyframe && isParameterSet(unit)
+		return kind == h264.NALUTypeAccessUnitDelimiter || kind == h264.NALUTypeFillerData || keyframe && elementary.IsParameterSet(unit)
 	})
 	if !keyframe {
 		return units, false

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 )
@@ -40,7 +40,7 @@ func TestEarlierParameterSetsStayValid(t *testing.T) {
 	source := encode(t, good+"-bf 0 -t 4")
 	p, other := programmeOf(mustPipeIn(t, source)), encodeProgramme(t, good+"-bf 0 -x264-params sps-id=1 -t 2")
 	copy(p.video[30:60], other.video[30:60])
-	without(p.video[60:], isParameterSet)
+	without(p.video[60:], elementary.IsParameterSet)
 	r := takeTS(t, bytes.NewReader(packTS(seeded(1), p)))
 	r.wantLateJoin(3, mediatest.Pictures(t, source), 30)
 }

@@ -2,7 +2,7 @@
 // it into chunks on one rising timeline. A frame passes through these files:
 //
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/   protocols, whose details stop here
-//	elementary/                                  whole pictures and AAC frames, found in byte streams
+//	../stream/elementary/                        whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, sound.go, pace.go       one encoder's frames, moved onto the timeline
 //	schedule.go, cutter.go                       chunks, written to the Sink
 //	meter.go, advice.go                          what the operator is told about them

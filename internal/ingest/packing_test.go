@@ -13,8 +13,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"umbra/internal/ingest/elementary"
 	"umbra/internal/ingest/rtmp"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 )

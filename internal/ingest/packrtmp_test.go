@@ -10,8 +10,8 @@ import (
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
-	"umbra/internal/ingest/elementary"
 	"umbra/internal/ingest/rtmp"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 
@@ -52,7 +52,7 @@ func packRTMP(rnd *rand.Rand, p programme) []byte {
 	messages := []rtmpMessage{{rtmp.Video, 0, []byte{0x17, 0, 0, 0, 0}}, {rtmp.Audio, 0, []byte{0xaf, 0}},
 		{rtmp.Video, 0, m.videoConfig(unitsOf(p.video[0]))}, {rtmp.Audio, 0, []byte{0xaf, 0, 0x11, 0x88}}}
 	for _, f := range p.video {
-		units := slices.DeleteFunc(unitsOf(f), func(unit []byte) bool { return isParameterSet(unit) && m.IntN(2) == 0 })
+		units := slices.DeleteFunc(unitsOf(f), func(unit []byte) bool { return elementary.IsParameterSet(unit) && m.IntN(2) == 0 })
 		size := len(units)
 		if m.unitByUnit {
 			size = 1

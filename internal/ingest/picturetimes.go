@@ -3,7 +3,7 @@ package ingest
 import (
 	"cmp"
 
-	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 

@@ -13,7 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"umbra/internal/app/demo/clip"
-	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 

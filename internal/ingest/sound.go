@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 

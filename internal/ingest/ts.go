@@ -8,8 +8,8 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
-	"umbra/internal/ingest/elementary"
 	"umbra/internal/ingest/tsdemux"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 

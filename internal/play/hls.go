@@ -107,7 +107,7 @@ func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
 				serveMP4(w, r, f.settings.Init)
 				return
 			} else if !isInit && f.number == number {
-				serveMP4(w, r, f.mp4)
+				serveSegment(w, r, *f.part, f.number)
 				return
 			}
 		}

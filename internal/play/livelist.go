@@ -2,7 +2,6 @@ package play
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"umbra/internal/stream/media"
@@ -33,7 +32,7 @@ type liveFile struct {
 	keyframe      bool
 	time          time.Time     // on the origin's clock
 	start, length time.Duration // start is the sum of the lengths before it
-	mp4           func() ([]byte, error)
+	part          *media.Segment
 }
 
 // liveList is the recent files, oldest first.
@@ -50,7 +49,7 @@ func filesOf(seq uint64, signed time.Time, seg *media.Segment, last *liveFile) (
 	for i, part := range seg.Split(count) {
 		// Starting from the chunk's number makes both sequences rise across restarts of this viewer.
 		f := &liveFile{number: seq, breaks: seq, init: seq, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
-			time: signed.Add(time.Duration(i) * length), length: length}
+			time: signed.Add(time.Duration(i) * length), length: length, part: part}
 		if last != nil {
 			f.number, f.breaks, f.init, f.start = last.number+1, last.breaks, last.init, last.start+last.length
 			if part.Break {
@@ -60,7 +59,6 @@ func filesOf(seq uint64, signed time.Time, seg *media.Segment, last *liveFile) (
 				f.init = f.number
 			}
 		}
-		f.mp4 = sync.OnceValues(func() ([]byte, error) { return part.MP4(uint32(f.number)) })
 		files, last = append(files, f), f
 	}
 	return files

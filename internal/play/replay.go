@@ -53,7 +53,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		serveMP4(w, r, seg.Settings.Init)
 	default:
 		seg.Break = seg.Break || rp.resumes(i)
-		serveMP4(w, r, func() ([]byte, error) { return seg.MP4(uint32(seq)) })
+		serveSegment(w, r, *seg, seq)
 	}
 }
 

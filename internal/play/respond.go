@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"umbra/internal/stream/elementary"
+	"umbra/internal/stream/media"
 )
 
 const (
@@ -46,6 +49,19 @@ func parseFileName(name string) (number uint64, isInit, ok bool) {
 	digits, ext, _ := strings.Cut(name, ".")
 	number, err := strconv.ParseUint(digits, 10, 64)
 	return number, ext == "mp4", err == nil && (ext == "mp4" || ext == "m4s")
+}
+
+// serveSegment answers with a media segment. umbra's pages add "browser=first" to the address of the
+// first segment that they load and "browser=next" to the others, so that they can start at a recovery point.
+func serveSegment(w http.ResponseWriter, r *http.Request, seg media.Segment, number uint64) {
+	switch r.URL.Query().Get("browser") {
+	case "first":
+		seg.Video = elementary.WithLeadIn(seg.Video)
+		fallthrough
+	case "next":
+		seg.Video = elementary.MarkComplete(seg.Video)
+	}
+	serveMP4(w, r, func() ([]byte, error) { return seg.MP4(uint32(number)) })
 }
 
 func serveMP4(w http.ResponseWriter, r *http.Request, write func() ([]byte, error)) {

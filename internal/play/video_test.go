@@ -260,10 +260,10 @@ func BenchmarkSecond(b *testing.B) {
 		h.Chunk(chunkOf(seq, data))
 		return h.reel.view().after(nil)
 	}
-	b.Run("shared", func(b *testing.B) {
+	b.Run("first HLS client", func(b *testing.B) {
 		for b.Loop() {
 			next()
-			h.reel.lastFile.mp4()
+			h.reel.lastFile.part.MP4(1)
 		}
 	})
 	b.Run("each TS client", func(b *testing.B) {

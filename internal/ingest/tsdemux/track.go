@@ -6,7 +6,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 
-	"umbra/internal/ingest/elementary"
+	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
 

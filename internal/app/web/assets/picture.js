@@ -5,6 +5,22 @@ const H264 = 'video/mp4; codecs="avc1.42E01E"';
 
 export const NO_H264 = "This browser cannot play H.264, the format of the video.";
 
+/**
+ * Tells umbra which segment a new decoder starts with. If the encoder sends no
+ * IDR frames, umbra adds to that one what a browser needs to start there.
+ * @returns {HlsConfig["xhrSetup"]}
+ */
+function markSegments() {
+  let first = "";
+  return (xhr, address) => {
+    const url = new URL(address, location.href);
+    if (!url.pathname.endsWith(".m4s")) return;
+    first ||= address;
+    url.searchParams.set("browser", address === first ? "first" : "next");
+    xhr.open("GET", url);
+  };
+}
+
 export class Picture {
   /** @type {Hls | undefined} */
   #hls;
@@ -41,7 +57,7 @@ export class Picture {
     this.failedSegmentMs = NaN;
     this.#drawn = NaN;
     if (Hls.isSupported()) {
-      this.#hls = new Hls(this.#config);
+      this.#hls = new Hls({ ...this.#config, xhrSetup: markSegments() });
       this.#hls.on(Hls.Events.ERROR, (_, error) => {
         this.failed ||= error.fatal;
         this.failedSegmentMs = error.frag?.programDateTime ?? NaN;

@@ -12,7 +12,7 @@ const (
 	// maxSetBytes bounds a parameter set. Real ones have under a thousand bytes.
 	maxSetBytes = 4 << 10
 	// headerBytes is enough of a NAL unit for the fields that are read here.
-	headerBytes = 32
+	headerBytes = 512
 
 	seiRecoveryPoint = 6
 )
@@ -61,6 +61,20 @@ func (s *ParameterSets) Add(unit []byte) {
 	}
 }
 
+// AddAll notes the parameter sets among a picture's units.
+func (s *ParameterSets) AddAll(units [][]byte) {
+	for _, unit := range units {
+		if IsParameterSet(unit) {
+			s.Add(unit)
+		}
+	}
+}
+
+// IsParameterSet reports whether the NAL unit is an SPS or a PPS.
+func IsParameterSet(unit []byte) bool {
+	return TypeOf(unit) == h264.NALUTypeSPS || TypeOf(unit) == h264.NALUTypePPS
+}
+
 // All returns every set, in an order that a decoder takes.
 func (s *ParameterSets) All() (units [][]byte) {
 	for _, set := range s.sps {
@@ -81,38 +95,61 @@ type Slice struct {
 	SPS        *SPS
 	PPS        []byte
 	IDR, Intra bool
+	// FrameNumber counts reference pictures. The two fields of a frame share it.
+	FrameNumber uint32
+	// Field says that the picture is one field of a frame, and Bottom says which.
+	Field, Bottom bool
 	// Order is the low OrderBits bits of the picture order count. OrderBits is 0 if none is sent.
 	Order, OrderBits uint32
 }
 
+// Kinds of slice, as in slice_type.
+const (
+	sliceP, sliceB, sliceI, sliceSP, sliceSI = 0, 1, 2, 3, 4
+)
+
 // Slice reads the header of a NAL unit for which IsSlice holds.
 func (s *ParameterSets) Slice(unit []byte) (Slice, error) {
-	f := fieldsOf(unit)
+	slice, _, err := s.readSlice(unit, fieldsOf(unit))
+	return slice, err
+}
+
+// readSlice reads f up to the picture order count.
+func (s *ParameterSets) readSlice(unit []byte, f *fields) (slice Slice, kind uint32, err error) {
 	f.golomb() // the first macroblock
 	kind, id := f.golomb()%5, f.golomb()
 	if f.err != nil || id >= uint32(len(s.pps)) {
-		return Slice{}, errors.New("its header cannot be read")
+		return slice, 0, errors.New("its header cannot be read")
 	}
 	set := s.pps[id]
 	if set == nil || s.sps[set.sps] == nil {
-		return Slice{}, ErrNoParameterSet
+		return slice, 0, ErrNoParameterSet
 	}
 	sps := s.sps[set.sps]
-	slice := Slice{SPS: sps, PPS: set.unit, IDR: TypeOf(unit) == h264.NALUTypeIDR, Intra: kind == 2 || kind == 4}
-	if sps.Err != nil || sps.PicOrderCntType != 0 || max(sps.Log2MaxFrameNumMinus4, sps.Log2MaxPicOrderCntLsbMinus4) > 12 {
-		return slice, nil
+	slice = Slice{SPS: sps, PPS: set.unit, IDR: TypeOf(unit) == h264.NALUTypeIDR, Intra: kind == sliceI || kind == sliceSI}
+	if !sps.usable() {
+		return slice, kind, nil
 	}
-	f.bits(sps.Log2MaxFrameNumMinus4 + 4)
-	if !sps.FrameMbsOnlyFlag && f.bits(1) == 1 {
-		f.bits(1) // which field
+	slice.FrameNumber = f.bits(sps.frameNumberBits())
+	if slice.Field = !sps.FrameMbsOnlyFlag && f.flag(); slice.Field {
+		slice.Bottom = f.flag()
 	}
 	if slice.IDR {
 		f.golomb()
 	}
-	slice.OrderBits = sps.Log2MaxPicOrderCntLsbMinus4 + 4
-	slice.Order = f.bits(slice.OrderBits)
-	return slice, nil
+	if sps.PicOrderCntType == 0 {
+		slice.OrderBits = sps.Log2MaxPicOrderCntLsbMinus4 + 4
+		slice.Order = f.bits(slice.OrderBits)
+	}
+	return slice, kind, nil
 }
+
+// usable reports whether slice headers can be read with this SPS.
+func (s *SPS) usable() bool {
+	return s.Err == nil && max(s.Log2MaxFrameNumMinus4, s.Log2MaxPicOrderCntLsbMinus4) <= 12
+}
+
+func (s *SPS) frameNumberBits() uint32 { return s.Log2MaxFrameNumMinus4 + 4 }
 
 // HasRecoveryPoint reports whether the NAL unit is an SEI that marks a recovery point.
 func HasRecoveryPoint(unit []byte) bool {
@@ -160,4 +197,13 @@ func (f *fields) bits(count uint32) uint32 {
 		n, f.err = bits.ReadBits(f.data, &f.pos, int(count))
 	}
 	return uint32(n)
+}
+
+func (f *fields) flag() bool { return f.bits(1) == 1 }
+
+// skip passes over count numbers. Signed and unsigned ones have the same length.
+func (f *fields) skip(count int) {
+	for range count {
+		f.golomb()
+	}
 }
