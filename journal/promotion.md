@@ -37,4 +37,4 @@ Now each parent times a 60 ms burst from each child that claims slots. Simulated
 | The 25 largest subtrees tamper, then withhold, boast and squat | 6,744 lost | 2 lost |
 | `totality`, all honest | Overhead 8.9%, p99 1.33 s | 9.3%, 1.33 s |
 
-A subtree's size still cannot be checked. The [threat model](../docs/threat-model.md) says so.
+A subtree's size still cannot be checked. The [threat model](../SECURITY.md) says so.

@@ -31,7 +31,7 @@ func contents(system, arch, version string) ([]file, error) {
 	if system == "windows" {
 		files[0].name += ".exe"
 	}
-	manual, err := output(nil, "git", "ls-files", "-z", "README.md", "LICENSE", "NOTICE.md", "docs")
+	manual, err := output(nil, "git", "ls-files", "-z", "LICENSE", ":(glob)*.md", "docs")
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,66 @@
+# The design journal
+
+Each entry records one decision: the problem, the options that were tried, and their numbers. Entries describe
+the code as it was then, so a path or a name in one may have changed since. The [manual](../README.md#docs)
+describes the product as it is today.
+
+## Background
+
+- [What umbra takes from earlier work](01-prior-work.md)
+- [The baseline that umbra is measured against](baseline.md)
+- [What breaks first at a million viewers](a-million.md)
+
+## Encoders, players and pages
+
+- [Reading encoders as byte streams](ingest-byte-streams.md)
+- [The last frames of an SRT stream](srt-last-frames.md)
+- [How a chunk is cut into MP4 fragments](fragments.md)
+- [Joining chunks into one stream for players](players.md)
+- [Keeping the browser's picture close to live](picture.md)
+- [The console's picture of the tree](console.md)
+
+## Sending the stream
+
+- [Sending a chunk in signed slices](slices.md), and [how large a slice should be](slice-size.md)
+- [Never using a chunk number twice](numbers.md)
+- [Paced UDP with repeats on request](transport.md)
+- [A Noise handshake in place of QUIC](handshake.md)
+- [What goes first on an uplink](uplink-order.md)
+- [A peer's event loop](peer-loop.md)
+- [Protocol 2](protocol-2.md)
+- [Port mapping](port-mapping.md)
+
+## The tree
+
+- [Finding a free slot](offers.md), and [the queue](admission.md)
+- [How many children a relay takes](fill-level.md)
+- [The least upload that carries a crowd](thin-crowds.md)
+- [Several viewers behind one uplink](shared-uplinks.md)
+- [Moving strong peers up](promotion.md), and [whether their age should count](capacity-and-age.md)
+- [How long a silent parent is given](silence-timeout.md)
+- [Recovery when the whole tree is late](late-recovery.md)
+- [When a tenth of the peers misbehave](bad-peers.md)
+
+## The archive
+
+- [Storing files in shelves](archive-shelves.md)
+- [Five copies, and halves for the night](archive-copies.md)
+- [One rule for every deletion](archive-deletion.md)
+- [Repairing without waiting for gossip](archive-urgency.md)
+- [Copying popular files on demand](archive-demand.md)
+- [When a list may be short](archive-doubt.md), and [what it is complete for](archive-checkpoints.md)
+- [Telling which files can be fetched](archive-availability.md)
+- [Which version of a name is the newest](version-order.md)
+- [How a viewer finds the archive](viewers-learn-keepers.md)
+- [When the origin's disk fails](origin-disk.md)
+- [The speed of adding and fetching](archive-speed.md)
+- [Why a keeper's memory grows](keeper-memory.md)
+
+## Testing
+
+- [The checker](checker.md)
+- [The lab's switch](lab-switch.md), and [the lab on many machines](lab-machines.md)
+- [The simulator's engine](simulator-engine.md), and [the archive in the simulator](simulator-archive.md)
+- [What random fault schedules found](random-faults.md)
+- [Tests that fail by chance](steady-tests.md)
+- [Sleep, other systems and Firefox](other-systems.md)
