@@ -5,8 +5,9 @@
 package fabric
 
 import (
-	"encoding/binary"
 	"net/netip"
+
+	"umbra/lab/netmodel"
 )
 
 const (
@@ -36,7 +37,7 @@ func (a Address) Next() Address {
 	return (firstOctet+(a>>24-firstOctet+1)%generations)<<24 | a&0xffffff
 }
 
-// Host is the number of the host that has or had this address.
+// Host is the number of the first host that had this address. Others may share it.
 func (a Address) Host() int { return int(a >> 8 & 0xffff) }
 
 func (a Address) machine() int { return int(a&0xff) - 1 }
@@ -45,10 +46,10 @@ func (a Address) inLab() bool { return a>>24-firstOctet < generations && a.machi
 
 // IP converts to the standard type.
 func (a Address) IP() netip.Addr {
-	var b [4]byte
-	binary.BigEndian.PutUint32(b[:], uint32(a))
-	return netip.AddrFrom4(b)
+	return netmodel.Endpoint{IP: uint32(a)}.AddrPort().Addr()
 }
 
-// homeAddress is what every host behind a NAT sees on its own interface.
-const homeAddress Address = 192<<24 | 168<<16 | 1<<8 | 2
+// InIPv6 returns the IPv6 address of the first host at this address.
+func (a Address) InIPv6() netip.Addr {
+	return netmodel.Access{}.Own(uint32(a), true).AddrPort().Addr()
+}

@@ -2,6 +2,7 @@ package fabric
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,11 @@ const (
 // shard owns a bundle at a time.
 type bundle struct {
 	from, to netmodel.Endpoint
-	host     int    // the receiver, once its shard has the bundle
-	sides    uint64 // the sender's partitions when it sent
+	host     int     // the receiver, once its shard has the bundle
+	sender   int     // a host
+	loss     float32 // of the sender's line
+	onLAN    bool    // it stays within one line
+	sides    uint64  // the sender's partitions when it sent
 	segment  int
 	// first and last are when those datagrams pass the stage they are in.
 	first, last time.Duration
@@ -36,6 +40,37 @@ type bundle struct {
 func (b *bundle) payload() []byte { return b.buf[frameHeader:] }
 
 func (b *bundle) count() int { return (len(b.payload()) + b.segment - 1) / b.segment }
+
+// headerBytes is what IP and UDP add to each of its datagrams.
+func (b *bundle) headerBytes() int { return netmodel.HeaderBytes + b.to.ExtraBytes() }
+
+// drop takes out the datagrams for which lost, given their size with headers, is true.
+func (b *bundle) drop(lost func(size int) bool) {
+	kept := frameHeader
+	for at := frameHeader; at < len(b.buf); at += b.segment {
+		if size := min(b.segment, len(b.buf)-at); !lost(size + b.headerBytes()) {
+			if kept != at {
+				copy(b.buf[kept:], b.buf[at:at+size])
+			}
+			kept += size
+		}
+	}
+	b.buf = b.buf[:kept]
+}
+
+// split passes on each datagram as a bundle of its own, and frees b.
+func (b *bundle) split(pass func(*bundle)) {
+	at, gap := b.first, (b.last-b.first)/time.Duration(max(b.count()-1, 1))
+	for datagram := range slices.Chunk(b.payload(), b.segment) {
+		one := newBundle(len(datagram))
+		buf := append(one.buf, datagram...)
+		*one = *b
+		one.buf, one.first, one.last = buf, at, at
+		pass(one)
+		at += gap
+	}
+	b.free()
+}
 
 // bundlePools recycles bundles by the power of two of their room. Without it
 // the switch would make as much garbage as it carries traffic.

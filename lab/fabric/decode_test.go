@@ -18,13 +18,16 @@ func sampleBundle() *bundle {
 
 func FuzzParseFrame(f *testing.F) {
 	f.Add(sampleBundle().frame())
+	inIPv6 := sampleBundle()
+	inIPv6.from.Suffix, inIPv6.to.Suffix = 1, 2
+	f.Add(inIPv6.frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		s, ok := parseFrame(frame)
 		if !ok || len(s.payload) > 1<<16 {
 			return
 		}
 		var passed []byte
-		p := newPort(-1, Line{UploadMbps: 10, DownloadMbps: 10, Queue: time.Hour})
+		p := newPort(0, -1, Line{UploadMbps: 10, DownloadMbps: 10, Quality: netmodel.Quality{Queue: time.Hour}}, nil)
 		p.upload(0, s, new([256]Kind), func(b *bundle) { passed = append(passed, b.payload()...) })
 		if !bytes.Equal(passed, s.payload) {
 			t.Fatalf("%d bytes became %d", len(s.payload), len(passed))
@@ -62,7 +65,7 @@ func TestWheelHoldsBundlesPastOneTurn(t *testing.T) {
 }
 
 func TestRivalFillsTheLineAndItsQueue(t *testing.T) {
-	p := newPort(-1, Line{UploadMbps: 8, DownloadMbps: 8, Queue: time.Second})
+	p := newPort(0, -1, Line{UploadMbps: 8, DownloadMbps: 8, Quality: netmodel.Quality{Queue: time.Second}}, nil)
 	var r rival
 	for now := time.Duration(0); now < time.Minute; now += tick {
 		r.advance(now, p)

@@ -2,6 +2,7 @@ package fabric
 
 import (
 	"encoding/binary"
+	"net/netip"
 
 	"umbra/lab/netmodel"
 )
@@ -10,11 +11,13 @@ import (
 // offloads on, one frame may stand for many UDP datagrams.
 const (
 	virtioHeader = 10
-	ipHeader     = 20
+	ipv4Header   = 20
+	ipv6Header   = 40
 	udpHeader    = 8
-	frameHeader  = virtioHeader + ipHeader + udpHeader
+	frameHeader  = virtioHeader + ipv6Header + udpHeader // at most
 	mtu          = 1500
-	maxSegment   = mtu - ipHeader - udpHeader
+	maxSegment   = mtu - ipv4Header - udpHeader
+	hopLimit     = 60
 
 	virtioNeedsChecksum = 1
 	virtioUDPSegments   = 5
@@ -29,20 +32,22 @@ type send struct {
 	payload  []byte
 }
 
-// parseFrame returns false for all but whole, non-empty UDP datagrams in IPv4.
+// parseFrame returns false for all but whole, non-empty UDP datagrams.
 func parseFrame(frame []byte) (send, bool) {
-	if len(frame) <= frameHeader {
-		return send{}, false
-	}
-	ip, udp := frame[virtioHeader:], frame[virtioHeader+ipHeader:]
-	fragment := binary.BigEndian.Uint16(ip[6:])&0x3fff != 0
-	if ip[0] != 0x45 || ip[9] != protocolUDP || fragment {
+	var to netip.Addr
+	var udp []byte
+	switch ip := frame[min(virtioHeader, len(frame)):]; {
+	case len(ip) > ipv4Header+udpHeader && ip[0] == 0x45 && ip[9] == protocolUDP && !isFragment(ip):
+		to, udp = netip.AddrFrom4([4]byte(ip[16:])), ip[ipv4Header:]
+	case len(ip) > ipv6Header+udpHeader && ip[0]>>4 == 6 && ip[6] == protocolUDP:
+		to, udp = netip.AddrFrom16([16]byte(ip[24:])), ip[ipv6Header:]
+	default:
 		return send{}, false
 	}
 	s := send{
 		fromPort: binary.BigEndian.Uint16(udp),
-		to:       netmodel.Endpoint{IP: binary.BigEndian.Uint32(ip[16:]), Port: binary.BigEndian.Uint16(udp[2:])},
-		payload:  frame[frameHeader:],
+		to:       netmodel.EndpointOf(netip.AddrPortFrom(to, binary.BigEndian.Uint16(udp[2:]))),
+		payload:  udp[udpHeader:],
 	}
 	s.segment = len(s.payload)
 	if frame[1] == virtioUDPSegments {
@@ -51,33 +56,50 @@ func parseFrame(frame []byte) (send, bool) {
 	return s, s.segment > 0 && s.segment <= maxSegment
 }
 
+func isFragment(ipv4 []byte) bool { return binary.BigEndian.Uint16(ipv4[6:])&0x3fff != 0 }
+
 // frame fills in the headers in front of the payload and returns the whole.
 // The UDP checksum is left partial, which the kernel takes on trust.
 func (b *bundle) frame() []byte {
 	size := len(b.payload())
 	clear(b.buf[:frameHeader])
-	virtio, ip, udp := b.buf, b.buf[virtioHeader:], b.buf[virtioHeader+ipHeader:]
+	ipHeader := ipv4Header + b.to.ExtraBytes()
+	virtio := b.buf[ipv6Header-ipHeader:]
+	ip, udp := virtio[virtioHeader:][:ipHeader], virtio[virtioHeader+ipHeader:]
 
 	virtio[0] = virtioNeedsChecksum
 	if size > b.segment {
 		virtio[1] = virtioUDPSegments
-		binary.NativeEndian.PutUint16(virtio[2:], ipHeader+udpHeader)
+		binary.NativeEndian.PutUint16(virtio[2:], uint16(ipHeader+udpHeader))
 		binary.NativeEndian.PutUint16(virtio[4:], uint16(b.segment))
 	}
-	binary.NativeEndian.PutUint16(virtio[6:], ipHeader) // where the checksum starts
-	binary.NativeEndian.PutUint16(virtio[8:], 6)        // and where in there it goes
+	binary.NativeEndian.PutUint16(virtio[6:], uint16(ipHeader)) // where the checksum starts
+	binary.NativeEndian.PutUint16(virtio[8:], 6)                // and where in there it goes
 
-	ip[0], ip[6], ip[8], ip[9] = 0x45, 0x40, 60, protocolUDP
-	binary.BigEndian.PutUint16(ip[2:], uint16(ipHeader+udpHeader+size))
-	binary.BigEndian.PutUint32(ip[12:], b.from.IP)
-	binary.BigEndian.PutUint32(ip[16:], b.to.IP)
-	binary.BigEndian.PutUint16(ip[10:], ^onesSum(ip[:ipHeader], 0))
-
+	addresses := b.writeIPHeader(ip, udpHeader+size)
 	binary.BigEndian.PutUint16(udp, b.from.Port)
 	binary.BigEndian.PutUint16(udp[2:], b.to.Port)
 	binary.BigEndian.PutUint16(udp[4:], uint16(udpHeader+size))
-	binary.BigEndian.PutUint16(udp[6:], onesSum(ip[12:ipHeader], uint32(protocolUDP+udpHeader+size)))
-	return b.buf
+	binary.BigEndian.PutUint16(udp[6:], onesSum(addresses, uint32(protocolUDP+udpHeader+size)))
+	return virtio
+}
+
+// writeIPHeader returns the part of the header that holds the two addresses.
+func (b *bundle) writeIPHeader(ip []byte, udpLength int) (addresses []byte) {
+	if b.to.IsIPv6() {
+		from, to := b.from.AddrPort().Addr().As16(), b.to.AddrPort().Addr().As16()
+		ip[0], ip[6], ip[7] = 0x60, protocolUDP, hopLimit
+		binary.BigEndian.PutUint16(ip[4:], uint16(udpLength))
+		copy(ip[8:], from[:])
+		copy(ip[24:], to[:])
+		return ip[8:]
+	}
+	ip[0], ip[6], ip[8], ip[9] = 0x45, 0x40, hopLimit, protocolUDP
+	binary.BigEndian.PutUint16(ip[2:], uint16(ipv4Header+udpLength))
+	binary.BigEndian.PutUint32(ip[12:], b.from.IP)
+	binary.BigEndian.PutUint32(ip[16:], b.to.IP)
+	binary.BigEndian.PutUint16(ip[10:], ^onesSum(ip, 0))
+	return ip[12:]
 }
 
 func onesSum(words []byte, sum uint32) uint16 {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -33,7 +35,7 @@ func (sw *Switch) AddHost(l Line) (*Host, error) {
 	}
 	if err != nil {
 		h.release()
-		return nil, fmt.Errorf("make host %d: %w", l.Address.Host(), err)
+		return nil, fmt.Errorf("make host %d: %w", l.Host, err)
 	}
 	return h, nil
 }
@@ -51,7 +53,7 @@ func (h *Host) create() (err error) {
 	if err := netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}); err != nil {
 		return fmt.Errorf("raise the loopback device: %w", err)
 	}
-	return h.setAddress(0)
+	return h.setAddresses(nil)
 }
 
 func (h *Host) openTUN() (err error) {
@@ -72,39 +74,56 @@ func (h *Host) openTUN() (err error) {
 	return nil
 }
 
-// setAddress gives the device its address and route, in place of old if that
-// is not zero.
-func (h *Host) setAddress(old Address) error {
+// ownAddresses are those that the host's device has, one for each of its families.
+func (l Line) ownAddresses() (own []netip.Prefix) {
+	for _, ipv6 := range []bool{false, true} {
+		if e := l.Own(uint32(l.Address), ipv6); l.Family.Reaches(e) {
+			addr := e.AddrPort().Addr()
+			bits := addr.BitLen()
+			if l.SharesLine() {
+				bits = bits * 3 / 4 // a prefix that holds its housemates
+			}
+			own = append(own, netip.PrefixFrom(addr, bits))
+		}
+	}
+	return own
+}
+
+// setAddresses gives the device its addresses and routes, in place of old.
+func (h *Host) setAddresses(old []netip.Prefix) error {
 	link, err := netlink.LinkByName(device)
 	if err != nil {
 		return err
 	}
-	single := func(a Address) *netlink.Addr {
-		return &netlink.Addr{IPNet: &net.IPNet{IP: a.IP().AsSlice(), Mask: net.CIDRMask(32, 32)}}
+	network := func(p netip.Prefix) *net.IPNet {
+		return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
 	}
-	own := h.line.Address
-	if h.line.NAT {
-		own = homeAddress
+	err = netlink.LinkSetUp(link)
+	for i, own := range h.line.ownAddresses() {
+		if slices.Contains(old, own) {
+			continue
+		}
+		err = errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: network(own), Flags: unix.IFA_F_NODAD}))
+		if old != nil {
+			err = errors.Join(err, netlink.AddrDel(link, &netlink.Addr{IPNet: network(old[i])}))
+		}
+		everywhere := network(netip.PrefixFrom(own.Addr(), 0).Masked())
+		err = errors.Join(err, netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: everywhere, Scope: netlink.SCOPE_LINK}))
 	}
-	err = errors.Join(netlink.LinkSetUp(link), netlink.AddrAdd(link, single(own)))
-	if old != 0 {
-		err = errors.Join(err, netlink.AddrDel(link, single(old)))
-	}
-	everywhere := &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
-	return errors.Join(err, netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: everywhere, Scope: netlink.SCOPE_LINK}))
+	return err
 }
 
 // SetLine changes the host's connection. Calls must not overlap. A host behind
-// a NAT cannot see that its address changed, but loses all its flows.
+// a NAT cannot see that its IPv4 address changed, but loses all its flows.
 func (h *Host) SetLine(l Line) error {
-	old := h.line.Address
+	old := h.line.ownAddresses()
 	h.line = l
-	s := h.sw.shard(old.Host())
+	s := h.sw.shard(l.Address.Host())
 	s.do(func() { s.set(l) })
-	if l.Address == old || l.NAT {
+	if slices.Equal(old, l.ownAddresses()) {
 		return nil
 	}
-	return h.Do(func() error { return h.setAddress(old) })
+	return h.Do(func() error { return h.setAddresses(old) })
 }
 
 // Do runs f inside the host. What f opens stays there; goroutines that it
@@ -140,7 +159,7 @@ func (h *Host) Dial(ctx context.Context, network, address string) (conn net.Conn
 // Close unplugs the host for good. That takes tens of milliseconds in the
 // kernel, so close many hosts at once.
 func (h *Host) Close() {
-	h.sw.unplug(h.line.Address.Host())
+	h.sw.unplug(h.line)
 	h.release()
 }
 

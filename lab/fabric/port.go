@@ -1,6 +1,7 @@
 package fabric
 
 import (
+	"math"
 	"time"
 
 	"umbra/lab/netmodel"
@@ -9,13 +10,14 @@ import (
 // Line describes a host's connection. Its address, rates, reach and rival may
 // change during a run.
 type Line struct {
+	Host int
+	// Address is the public one. The hosts that share it must be on one machine, and
+	// those that share a line must be given the same rates and rival.
 	Address                  Address
 	UploadMbps, DownloadMbps float64
-	Queue                    time.Duration
-	RoundTrip                time.Duration
-	Loss                     float64
-	NAT, Symmetric           bool
-	Reach                    netmodel.Reach
+	netmodel.Quality
+	netmodel.Access
+	Reach netmodel.Reach
 	// Rival runs a bulk upload beside the host's own traffic.
 	Rival bool
 	Seed  uint64
@@ -57,24 +59,26 @@ type Traffic struct {
 type port struct {
 	tun     int // the device's descriptor
 	line    Line
-	links   netmodel.Line
-	nat     *netmodel.NAT // nil on an open host
+	links   *netmodel.Line // shared with the other hosts on its line
+	router  netmodel.Router
 	traffic Traffic
 }
 
-func newPort(tun int, l Line) *port {
-	p := &port{
-		tun:     tun,
-		links:   netmodel.NewLine(0, l.UploadMbps, l.DownloadMbps, netmodel.Quality{Queue: l.Queue}, l.Seed),
-		traffic: Traffic{Host: l.Address.Host()},
+// newPort uses a housemate's links, or makes new ones if housemate is nil.
+func newPort(now time.Duration, tun int, l Line, housemate *port) *port {
+	p := &port{tun: tun, traffic: Traffic{Host: l.Host}}
+	if housemate != nil {
+		p.links = housemate.links
+	} else {
+		p.links = new(netmodel.NewLine(now, l.UploadMbps, l.DownloadMbps, l.Quality, l.Seed))
 	}
 	p.set(l)
 	return p
 }
 
 func (p *port) set(l Line) {
-	if l.NAT && l.Address != p.line.Address {
-		p.nat = netmodel.NewNAT(l.Symmetric, l.Seed^uint64(l.Address)<<32)
+	if l.Address != p.line.Address {
+		p.router = netmodel.NewRouter(l.Access, uint32(l.Address), l.Seed^uint64(l.Address)<<32)
 	}
 	p.links.Up.SetRate(l.UploadMbps)
 	p.links.Down.SetRate(l.DownloadMbps)
@@ -82,44 +86,36 @@ func (p *port) set(l Line) {
 }
 
 // delay is this host's half of the one-way delay to any other.
-func (p *port) delay() time.Duration { return netmodel.Delay(p.line.RoundTrip, 0) }
+func (p *port) delay() time.Duration { return netmodel.Delay(p.line.RTT, 0) }
 
-// upload takes one send through the NAT, the uplink and the path's loss, each
+// upload takes one send through the router and then the uplink or the LAN, each
 // datagram by itself, and passes on the survivors in bundles.
 func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*bundle)) {
-	from := netmodel.Endpoint{IP: uint32(p.line.Address), Port: s.fromPort}
-	if p.nat != nil {
-		var ok bool
-		if from.Port, ok = p.nat.Out(now, s.fromPort, s.to); !ok {
-			return
-		}
+	from, ok := p.router.Out(now, s.fromPort, s.to)
+	if !ok {
+		return
 	}
-	silent := !p.line.Reach.Passes(netmodel.Reach{Sides: p.line.Reach.Sides})
+	onLAN, silent := p.router.OnLAN(s.to), !p.line.Reach.Passes(netmodel.Reach{Sides: p.line.Reach.Sides})
+	span := bundleSpan
+	if p.line.Jitter > 0 && !onLAN {
+		span = math.MinInt64 // each datagram travels by itself
+	}
 	var b *bundle
 	for rest := s.payload; len(rest) > 0; {
 		datagram, left := rest[:min(s.segment, len(rest))], len(rest)
 		rest = rest[len(datagram):]
-		size := len(datagram) + netmodel.HeaderBytes
-		done, ok := p.links.Up.Send(now, size)
-		if !ok {
-			p.traffic.Dropped += int64(size)
+		at, ok := p.leave(now, datagram, s.to, onLAN, kindOf)
+		if !ok || silent {
 			continue
 		}
-		p.traffic.Sent[kindOf[datagram[0]]] += int64(size)
-		if kindOf[datagram[0]] == Archive && datagram[0] < quicHandshake && len(datagram) >= quicFull {
-			p.traffic.Full += int64(size)
-		}
-		if p.links.Loses(p.line.Loss, p.line.Loss) || silent {
-			continue
-		}
-		at := done + p.delay()
-		if b != nil && (at-b.first > bundleSpan || len(b.payload())+len(datagram) > maxBundle) {
+		if b != nil && (at-b.first > span || len(b.payload())+len(datagram) > maxBundle) {
 			pass(b)
 			b = nil
 		}
 		if b == nil {
 			b = newBundle(min(left, maxBundle))
 			b.from, b.to, b.sides, b.segment, b.first = from, s.to, p.line.Reach.Sides, s.segment, at
+			b.sender, b.loss, b.onLAN = p.line.Host, float32(p.line.Loss), onLAN
 		}
 		b.buf, b.last = append(b.buf, datagram...), at
 	}
@@ -128,29 +124,57 @@ func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*b
 	}
 }
 
+// leave returns when a datagram has come through this host's half of its path, or false if it does not.
+func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, onLAN bool, kindOf *[256]Kind) (at time.Duration, ok bool) {
+	size := len(datagram) + netmodel.HeaderBytes + to.ExtraBytes()
+	if onLAN {
+		at, ok = p.links.LAN.Send(now, size)
+		return at + netmodel.LANDelay, ok
+	}
+	if at, ok = p.links.Up.Send(p.links.ReleaseUp(now), size); !ok {
+		p.traffic.Dropped += int64(size)
+		return 0, false
+	}
+	p.traffic.Sent[kindOf[datagram[0]]] += int64(size)
+	if kindOf[datagram[0]] == Archive && datagram[0] < quicHandshake && len(datagram) >= quicFull {
+		p.traffic.Full += int64(size)
+	}
+	return at + p.delay() + p.links.Jitter(p.line.Jitter), p.line.Fits(size)
+}
+
+// approach applies the path's loss, and this host's MTU and jitter, to a bundle that
+// is on its way here. The loss is drawn at this end, which knows that of both lines.
+func (p *port) approach(b *bundle, pass func(*bundle)) {
+	b.drop(func(size int) bool { return p.links.Loses(float64(b.loss), p.line.Loss) || !p.line.Fits(size) })
+	if p.line.Jitter == 0 && b.count() > 0 {
+		pass(b)
+		return
+	}
+	b.split(func(one *bundle) {
+		one.first += p.links.Jitter(p.line.Jitter)
+		one.last = one.first
+		pass(one)
+	})
+}
+
 // download takes a bundle whose first datagram has arrived through the
-// partitions, the downlink and the NAT. It leaves in b what is to be delivered
+// partitions, the downlink and the router. It leaves in b what is to be delivered
 // and when, and returns false if that is nothing.
 func (p *port) download(b *bundle) bool {
-	if b.to.IP != uint32(p.line.Address) || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
+	if !b.onLAN && b.to.IP != p.router.Public || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
 		return false
 	}
-	count := b.count()
-	train := p.links.Down.SendTrain(b.first, len(b.payload())/count+netmodel.HeaderBytes, count)
-	if train.Count == 0 {
-		return false
-	}
-	b.buf = b.buf[:min(len(b.buf), frameHeader+train.Count*b.segment)]
-	b.last = max(train.At(train.Count-1), b.last+train.Gap)
-	if p.nat != nil {
-		inner, ok := p.nat.In(b.first, b.from, b.to.Port)
-		if !ok {
+	if !b.onLAN {
+		count := b.count()
+		train := p.links.Down.SendTrain(b.first, len(b.payload())/count+b.headerBytes(), count)
+		if train.Count == 0 {
 			return false
 		}
-		b.to = netmodel.Endpoint{IP: uint32(homeAddress), Port: inner}
+		b.buf = b.buf[:min(len(b.buf), frameHeader+train.Count*b.segment)]
+		b.last = p.links.ReleaseDown(max(train.At(train.Count-1), b.last+train.Gap))
 	}
-	b.downloaded = true
-	return true
+	b.to, b.downloaded = p.router.In(b.first, b.from, b.to)
+	return b.downloaded
 }
 
 // countDelivered notes who sent the stream data in a bundle.
@@ -158,7 +182,7 @@ func (p *port) countDelivered(b *bundle, kindOf *[256]Kind) {
 	var stream int
 	for at, payload := 0, b.payload(); at < len(payload); at += b.segment {
 		if kindOf[payload[at]] == Stream {
-			stream += min(b.segment, len(payload)-at) + netmodel.HeaderBytes
+			stream += min(b.segment, len(payload)-at) + b.headerBytes()
 		}
 	}
 	if stream == 0 {
@@ -167,7 +191,7 @@ func (p *port) countDelivered(b *bundle, kindOf *[256]Kind) {
 	if p.traffic.StreamFrom == nil {
 		p.traffic.StreamFrom = map[int]int64{}
 	}
-	p.traffic.StreamFrom[Address(b.from.IP).Host()] += int64(stream)
+	p.traffic.StreamFrom[b.sender] += int64(stream)
 }
 
 // pingEvery shares no rhythm with the chunks. maxPings bounds those kept.

@@ -13,15 +13,16 @@ const readsPerTick = 256
 // shard is one thread's share of the switch: some hosts' ports, and all the
 // bundles on their way to them. Other threads reach it only through its inbox.
 type shard struct {
-	sw      *Switch
-	epoll   int
-	ports   map[int]*port // by host
-	rivals  map[*port]*rival
-	wheel   wheel
-	outbox  [][]*bundle // by shard, handed over at the end of each tick
-	tunnel  *tunnelSender
-	load    Load
-	stopped bool
+	sw        *Switch
+	epoll     int
+	ports     map[int]*port   // by host
+	addresses map[int]sharers // by Address.Host
+	rivals    map[*port]*rival
+	wheel     wheel
+	outbox    [][]*bundle // by shard, handed over at the end of each tick
+	tunnel    *tunnelSender
+	load      Load
+	stopped   bool
 
 	mu    sync.Mutex
 	inbox []*bundle
@@ -33,7 +34,7 @@ func newShard(sw *Switch, shards int) (*shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &shard{sw: sw, epoll: epoll, ports: map[int]*port{}, rivals: map[*port]*rival{}, outbox: make([][]*bundle, shards)}
+	s := &shard{sw: sw, epoll: epoll, ports: map[int]*port{}, addresses: map[int]sharers{}, rivals: map[*port]*rival{}, outbox: make([][]*bundle, shards)}
 	s.wheel.next = int64(sw.now() / tick)
 	if sw.tunnel != nil {
 		s.tunnel = sw.tunnel.newSender()
@@ -75,7 +76,9 @@ func (s *shard) run() {
 		}
 		polled = now
 		for p, r := range s.rivals {
-			r.advance(now, p)
+			if s.addresses[p.line.Address.Host()].firstOnLine(p.line.Sharing) == p { // a line has one rival
+				r.advance(now, p)
+			}
 		}
 		s.handOver(now)
 
@@ -109,13 +112,23 @@ func (s *shard) read(p *port, polled time.Duration, scratch []byte, route func(*
 		}
 		// The frame may have waited since the last poll, so that is charged.
 		s.load.Lateness.Add(now - polled)
-		if out, ok := parseFrame(scratch[:n]); ok && Address(out.to.IP).inLab() {
+		if out, ok := parseFrame(scratch[:n]); ok && (Address(out.to.IP).inLab() || p.router.OnLAN(out.to)) {
 			p.upload(now, out, &s.sw.kindOf, route)
 		}
 	}
 }
 
 func (s *shard) route(b *bundle) {
+	if b.onLAN {
+		sender := s.ports[b.sender].line
+		if p := s.addresses[sender.Address.Host()].member(sender.MemberAt(b.to)); p != nil {
+			b.host = p.line.Host
+			s.wheel.add(b.first, b)
+		} else {
+			b.free()
+		}
+		return
+	}
 	to := Address(b.to.IP)
 	if to.machine() == s.sw.machine {
 		i := s.sw.shardOf(to.Host())
@@ -142,7 +155,7 @@ func (s *shard) handOver(now time.Duration) {
 
 // accept adds the receiver's half of the path's delay.
 func (s *shard) accept(b *bundle) {
-	p := s.ports[Address(b.to.IP).Host()]
+	p := s.addresses[Address(b.to.IP).Host()].at(b.to)
 	if p == nil {
 		b.free()
 		return
@@ -156,7 +169,7 @@ func (s *shard) accept(b *bundle) {
 	}
 	b.first += delay
 	b.last += delay
-	s.wheel.add(b.first, b)
+	p.approach(b, func(b *bundle) { s.wheel.add(b.first, b) })
 }
 
 // advance moves a bundle that is due into the downlink, or out of it to the host.

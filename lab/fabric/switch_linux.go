@@ -67,8 +67,8 @@ func NewSwitch(c Config) (*Switch, error) {
 	return sw, nil
 }
 
-// shardOf scatters the hosts, whose numbers on one machine may share a factor
-// with the number of shards.
+// shardOf scatters the addresses, whose numbers on one machine may share a factor
+// with the number of shards. All the hosts at an address are in one shard.
 func (sw *Switch) shardOf(host int) int {
 	return int(uint64(uint32(host)*0x9e3779b1) * uint64(len(sw.shards)) >> 32)
 }
@@ -76,20 +76,25 @@ func (sw *Switch) shardOf(host int) int {
 func (sw *Switch) shard(host int) *shard { return sw.shards[sw.shardOf(host)] }
 
 func (sw *Switch) plug(tun int, l Line) (err error) {
-	host := l.Address.Host()
-	s := sw.shard(host)
+	address := l.Address.Host()
+	s := sw.shard(address)
 	s.do(func() {
-		err = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, tun, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(host)})
-		if err == nil {
-			s.ports[host] = newPort(tun, l)
-			s.set(l)
+		err = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, tun, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.Host)})
+		if err != nil {
+			return
 		}
+		if s.addresses[address].ports == nil {
+			s.addresses[address] = newSharers(l.Sharing)
+		}
+		p := newPort(sw.now(), tun, l, s.addresses[address].firstOnLine(l.Sharing))
+		s.ports[l.Host], s.addresses[address].ports[l.Member] = p, p
+		s.set(l)
 	})
 	return err
 }
 
 func (s *shard) set(l Line) {
-	p := s.ports[l.Address.Host()]
+	p := s.ports[l.Host]
 	p.set(l)
 	if !l.Rival {
 		delete(s.rivals, p)
@@ -98,12 +103,16 @@ func (s *shard) set(l Line) {
 	}
 }
 
-func (sw *Switch) unplug(host int) {
-	s := sw.shard(host)
+func (sw *Switch) unplug(l Line) {
+	address := l.Address.Host()
+	s := sw.shard(address)
 	s.do(func() {
-		p := s.ports[host]
+		p := s.ports[l.Host]
 		_ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, p.tun, nil) // it was added
-		delete(s.ports, host)
+		if s.addresses[address].ports[l.Member] = nil; s.addresses[address].empty() {
+			delete(s.addresses, address)
+		}
+		delete(s.ports, l.Host)
 		delete(s.rivals, p)
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"umbra/lab/netmodel"
 )
 
 // TestMain runs the tests isolated where the machine allows it.
@@ -55,7 +57,10 @@ type testHost struct {
 }
 
 func addTestHost(t *testing.T, sw *Switch, id int, change func(*Line)) testHost {
-	l := Line{Address: AddressOf(id, sw.machine), UploadMbps: 100, DownloadMbps: 100, Queue: time.Second, RoundTrip: 40 * time.Millisecond}
+	l := Line{
+		Host: id, Address: AddressOf(id, sw.machine), UploadMbps: 100, DownloadMbps: 100,
+		Quality: netmodel.Quality{Queue: time.Second, RTT: 40 * time.Millisecond},
+	}
 	if change != nil {
 		change(&l)
 	}
@@ -63,9 +68,12 @@ func addTestHost(t *testing.T, sw *Switch, id int, change func(*Line)) testHost 
 	if err != nil {
 		t.Fatal(err)
 	}
-	th := testHost{Host: h}
+	th, network := testHost{Host: h}, "udp"
+	if l.Family == netmodel.IPv4 {
+		network = "udp4"
+	}
 	err = h.Do(func() (err error) {
-		th.UDPConn, err = net.ListenUDP("udp4", &net.UDPAddr{Port: 7000})
+		th.UDPConn, err = net.ListenUDP(network, &net.UDPAddr{Port: 7000})
 		return err
 	})
 	if err != nil {
@@ -154,7 +162,7 @@ func TestShapesDelaysAndCounts(t *testing.T) {
 
 func TestLosesSingleDatagramsOfASend(t *testing.T) {
 	sw := testSwitch(t, 0, nil)
-	a, b := addTestHost(t, sw, 1, func(l *Line) { l.Loss = 0.2 }), addTestHost(t, sw, 2, nil)
+	a, b := addTestHost(t, sw, 1, func(l *Line) { l.Loss = 0.3 }), addTestHost(t, sw, 2, func(l *Line) { l.Loss = 0.1 })
 	sendTrains(t, a, b.addr())
 	got := 0
 	for _, ok := b.hears(true); ok; _, ok = b.hears(got < 300) {
@@ -192,7 +200,7 @@ func TestFaultsCutTheRightPaths(t *testing.T) {
 
 func TestHolePunching(t *testing.T) {
 	sw := testSwitch(t, 0, nil)
-	home := func(l *Line) { l.NAT = true }
+	home := func(l *Line) { l.NAT = netmodel.ConeNAT }
 	open, a, b := addTestHost(t, sw, 1, nil), addTestHost(t, sw, 2, home), addTestHost(t, sw, 3, home)
 	expectPath(t, "unasked", open, a, a.addr(), false)
 	outerA := expectPath(t, "a to the open host", a, open, open.addr(), true)

@@ -3,6 +3,7 @@ package fabric
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -19,8 +20,9 @@ const (
 	// and never past tunnelMargin before the earliest that it could be due.
 	tunnelHold   = 8 * time.Millisecond
 	tunnelMargin = 8 * time.Millisecond
-	// recordHeader is two endpoints, sides, first, last, segment and size.
-	recordHeader = 6 + 6 + 8 + 8 + 8 + 2 + 2
+	// recordHeader is two endpoints, sides, first, last, segment, size, the
+	// endpoints' IPv6 suffixes, the sender and its loss.
+	recordHeader = 6 + 6 + 8 + 8 + 8 + 2 + 2 + 4 + 2 + 4
 )
 
 // Far is another machine of the lab.
@@ -138,6 +140,8 @@ func appendRecord(to []byte, b *bundle) []byte {
 	to = be.AppendUint64(to, b.sides)
 	to = be.AppendUint64(be.AppendUint64(to, uint64(b.first)), uint64(b.last))
 	to = be.AppendUint16(be.AppendUint16(to, uint16(b.segment)), uint16(len(b.payload())))
+	to = be.AppendUint16(be.AppendUint16(to, b.from.Suffix), b.to.Suffix)
+	to = be.AppendUint32(be.AppendUint16(to, uint16(b.sender)), math.Float32bits(b.loss))
 	return append(to, b.payload()...)
 }
 
@@ -150,8 +154,9 @@ func parseRecords(data []byte, pass func(*bundle)) {
 			return
 		}
 		b := newBundle(size)
-		b.from = netmodel.Endpoint{IP: be.Uint32(data), Port: be.Uint16(data[4:])}
-		b.to = netmodel.Endpoint{IP: be.Uint32(data[6:]), Port: be.Uint16(data[10:])}
+		b.from = netmodel.Endpoint{IP: be.Uint32(data), Port: be.Uint16(data[4:]), Suffix: be.Uint16(data[40:])}
+		b.to = netmodel.Endpoint{IP: be.Uint32(data[6:]), Port: be.Uint16(data[10:]), Suffix: be.Uint16(data[42:])}
+		b.sender, b.loss = int(be.Uint16(data[44:])), math.Float32frombits(be.Uint32(data[46:]))
 		b.sides, b.segment = be.Uint64(data[12:]), segment
 		b.first, b.last = time.Duration(be.Uint64(data[20:])), time.Duration(be.Uint64(data[28:]))
 		b.buf = append(b.buf, data[recordHeader:recordHeader+size]...)

@@ -37,7 +37,7 @@ type peer struct {
 }
 
 func (o SetLine) carryOut(p *Part) {
-	id := check.HostID(o.Line.Address.Host())
+	id := check.HostID(o.Line.Host)
 	if p.hosts[id] == nil {
 		h := &host{part: p, jobs: make(chan func() error, hostQueue), peers: map[check.PeerID]*peer{}}
 		p.hosts[id] = h

@@ -37,7 +37,11 @@ func (c *conductor) place() *machine {
 			best = m
 		}
 	}
-	best.hosts++
-	best.load.placed++
+	best.addHost()
 	return best
+}
+
+func (m *machine) addHost() {
+	m.hosts++
+	m.load.placed++
 }

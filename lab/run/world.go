@@ -36,8 +36,10 @@ func newWorld() world {
 type host struct {
 	machine *machine
 	line    fabric.Line
-	seats   int
-	station bool // it adds files to the archive
+	// The first host on a line, or at an address, lists all that are there.
+	onLine, atAddress []check.HostID
+	seats             int
+	station           bool // it adds files to the archive
 	// stream is the last second's stream data, by the host that sent it.
 	stream map[int]int64
 }
@@ -77,17 +79,25 @@ func (c *conductor) AddHost(h director.Host) {
 	if h.ID >= fabric.MaxHosts {
 		c.fail(fmt.Errorf("the lab has addresses for %d hosts, those that churn brings included", fabric.MaxHosts))
 	}
-	m := c.place()
-	network := c.scenario.Network
+	line := fabric.Line{
+		Host: int(h.ID) % fabric.MaxHosts, UploadMbps: h.UploadMbps, DownloadMbps: h.DownloadMbps,
+		Quality: h.Quality, Access: h.Access, Seed: c.scenario.Seed<<24 + uint64(h.ID),
+	}
+	var m *machine
+	if h.Address == h.ID {
+		m = c.place()
+		line.Address = fabric.AddressOf(line.Host, m.number)
+	} else {
+		m, line.Address = c.hosts[h.Address].machine, c.hosts[h.Address].line.Address
+		m.addHost()
+	}
+	if h.Line != h.ID {
+		line.UploadMbps, line.Rival = c.hosts[h.Line].line.UploadMbps, c.hosts[h.Line].line.Rival
+	}
 	c.hosts = append(c.hosts, &host{machine: m})
-	c.changeLine(h.ID, func(l *fabric.Line) {
-		*l = fabric.Line{
-			Address: fabric.AddressOf(int(h.ID)%fabric.MaxHosts, m.number), UploadMbps: h.UploadMbps, DownloadMbps: h.DownloadMbps,
-			Queue: network.Queue(), RoundTrip: h.RTT, Loss: network.Loss,
-			NAT: h.NAT != netmodel.Open, Symmetric: h.NAT == netmodel.SymmetricNAT,
-			Seed: c.scenario.Seed<<24 + uint64(h.ID),
-		}
-	})
+	c.hosts[h.Line].onLine = append(c.hosts[h.Line].onLine, h.ID)
+	c.hosts[h.Address].atAddress = append(c.hosts[h.Address].atAddress, h.ID)
+	c.changeLine(h.ID, func(l *fabric.Line) { *l = line })
 }
 
 func (c *conductor) Place(id check.HostID) (machine int, site string) {
@@ -100,6 +110,12 @@ func (c *conductor) changeLine(id check.HostID, change func(*fabric.Line)) {
 	c.order(id, part.SetLine{Line: c.hosts[id].line})
 }
 
+func (c *conductor) changeLines(ids []check.HostID, change func(*fabric.Line)) {
+	for _, id := range ids {
+		c.changeLine(id, change)
+	}
+}
+
 func (c *conductor) Start(p director.Process) {
 	h := c.hosts[p.Host]
 	h.seats = max(h.seats, p.Seat+1)
@@ -109,7 +125,7 @@ func (c *conductor) Start(p director.Process) {
 	c.procs, c.latest[p.Peer] = append(c.procs, p), p.ID
 	c.order(p.Host, part.Start{Process: p, At: c.now(), Link: c.link})
 	c.trace(c.now(), p.ID, "starts: peer %d, host %d at %v, upload %.1f Mbps, round trip %d ms, NAT %v (symmetric %v), keeps %d MB",
-		p.Peer, p.Host, h.line.Address.IP(), h.line.UploadMbps, h.line.RoundTrip.Milliseconds(), h.line.NAT, h.line.Symmetric, p.KeepBytes/1e6)
+		p.Peer, p.Host, h.line.Address.IP(), h.line.UploadMbps, h.line.RTT.Milliseconds(), h.line.NAT != netmodel.Open, h.line.NAT == netmodel.SymmetricNAT, p.KeepBytes/1e6)
 }
 
 func (c *conductor) Stop(p director.Process, how scenario.Action) {
@@ -170,13 +186,13 @@ func (c *conductor) Mute(id check.HostID, on bool) {
 }
 
 func (c *conductor) Compete(id check.HostID, on bool) {
-	c.changeLine(id, func(l *fabric.Line) { l.Rival = on })
+	c.changeLines(c.hosts[id].onLine, func(l *fabric.Line) { l.Rival = on })
 }
 
 func (c *conductor) Throttle(id check.HostID, uploadMbps float64) {
-	c.changeLine(id, func(l *fabric.Line) { l.UploadMbps = uploadMbps })
+	c.changeLines(c.hosts[id].onLine, func(l *fabric.Line) { l.UploadMbps = uploadMbps })
 }
 
 func (c *conductor) Readdress(id check.HostID) {
-	c.changeLine(id, func(l *fabric.Line) { l.Address = l.Address.Next() })
+	c.changeLines(c.hosts[id].atAddress, func(l *fabric.Line) { l.Address = l.Address.Next() })
 }

@@ -7,7 +7,10 @@ import (
 )
 
 // machineOf deals hosts to the machines in turn, as the lab does while they are idle.
-func (s *simulation) machineOf(id check.HostID) int { return int(id) % s.Sites.Machines() }
+// The hosts at one address are on one machine.
+func (s *simulation) machineOf(id check.HostID) int {
+	return int(s.hostSpecs[id].address) % s.Sites.Machines()
+}
 
 func (s *simulation) Place(id check.HostID) (machine int, site string) {
 	return s.machineOf(id), s.Sites.Name(s.machineOf(id))

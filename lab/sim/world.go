@@ -31,8 +31,9 @@ type world struct {
 }
 
 type hostSpec struct {
-	moves  int          // changes of address, if it is the first host at one
-	newest check.ProcID // to start on it
+	address check.HostID // the first host that had it
+	moves   int          // changes of address, if it is the first host at one
+	newest  check.ProcID // to start on it
 }
 
 type peer struct {
@@ -97,7 +98,7 @@ func (s *simulation) onProcess(spec director.Process, act func(*process)) {
 }
 
 func (s *simulation) AddHost(spec director.Host) {
-	s.hostSpecs = append(s.hostSpecs, hostSpec{})
+	s.hostSpecs = append(s.hostSpecs, hostSpec{address: spec.Address})
 	h := &host{sim: s, id: spec.ID, leg: legOf(spec.RTT), quality: s.qualityIndex(spec.Quality), router: s.newRouter(spec.Access, spec.Address)}
 	h.seats, h.household = h.oneSeat[:], h.alone[:0]
 	s.add(h)
