@@ -16,7 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"umbra/internal/base/machine"
+	"umbra/internal/net/ownaddr"
 )
 
 // startConsoleOrigin starts an origin whose console keeps its address over a restart.
@@ -272,7 +272,7 @@ func TestADoubleClickDoesNotEndTheBroadcast(t *testing.T) {
 
 func TestListenersForOtherComputersAreNamedForThem(t *testing.T) {
 	t.Parallel()
-	own, err := machine.Addresses()
+	own, err := ownaddr.Best()
 	if must(t, err); own[0].IsLoopback() {
 		t.Skip("this machine has no address but loopback")
 	}

@@ -15,9 +15,6 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// version is set by the release build.
-var version = "development"
-
 func main() { os.Exit(run()) }
 
 func run() int {
@@ -64,7 +61,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "umbra",
 		Short:         "A live broadcast that its viewers relay and keep",
-		Version:       version,
+		Version:       programVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		RunE:          func(cmd *cobra.Command, _ []string) error { return runDesktop(cmd) },

@@ -65,6 +65,9 @@ func (f *outputFlags) announce(w io.Writer, ready any, g greeting) {
 	}
 }
 
+// hooks is empty except in the lab's build: see lab.go.
+var hooks daemon.Hooks
+
 // serveFlags are those that origin, watch and keep share.
 type serveFlags struct {
 	outputFlags
@@ -92,7 +95,7 @@ func (f *serveFlags) start(cmd *cobra.Command, readsStdin bool, greet func(daemo
 	signal.Ignore(syscall.SIGPIPE)
 
 	options := f.options
-	options.Version = version
+	options.Version, options.Hooks = programVersion(), hooks
 	options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.level}))
 	options.Emit = func(event any) {
 		if ready, ok := event.(daemon.Ready); ok {

@@ -31,7 +31,7 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
-	"umbra/internal/archive/uptime"
+	"umbra/internal/base/clock"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/machine"
@@ -41,6 +41,9 @@ import (
 
 // Folder is the archive's place in a data folder.
 const Folder = "archive"
+
+// Conduct is how a keeper treats its shelves. Tests replace it to make a keeper lie.
+type Conduct = keeper.Conduct
 
 // Config is what a process gives its archive.
 type Config struct {
@@ -64,6 +67,8 @@ type Config struct {
 	Fresh bool
 	// Archived is called on the origin for each item, from many goroutines.
 	Archived func(Event)
+	// Conduct, if set, replaces a keeper's honest one.
+	Conduct Conduct
 
 	// Machine names the computer, AlwaysOn says that it stays on at night, and
 	// Tick is the unit of all waits. Only a test, which plays many hosts and
@@ -94,7 +99,7 @@ func (c Config) givenMachine() string { return cmp.Or(c.Machine, os.Getenv("UMBR
 
 // alwaysOn asks the system, whose past says nothing of a computer that is only played.
 func (c Config) alwaysOn() bool {
-	return c.AlwaysOn || c.givenMachine() == "" && placement.StaysOn(uptime.Read())
+	return c.AlwaysOn || c.givenMachine() == "" && placement.StaysOn(clock.Uptime())
 }
 
 // Status is the "archive" part of /status.

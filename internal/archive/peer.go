@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -23,7 +24,6 @@ type Peer struct {
 	cfg     Config
 	handler http.Handler
 	pledge  keeper.Pledge
-	conduct conduct
 	keeper  atomic.Pointer[keeper.Keeper]
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
@@ -46,7 +46,7 @@ func NewPeer(cfg Config) *Peer {
 	p := &Peer{cfg: cfg, pledged: make(chan struct{}), retired: make(chan struct{})}
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
 	p.handler = browseHandler(p.source)
-	p.pledge.Conduct = &p.conduct
+	p.pledge.Conduct = cmp.Or[Conduct](cfg.Conduct, keeper.Honest{})
 	p.SetKeep(cfg.KeepBytes)
 	return p
 }

@@ -42,7 +42,8 @@ type Options struct {
 	Version   string
 	Log       *slog.Logger
 	// Emit gets each event, from any goroutine: a Ready, and then those of the role.
-	Emit func(event any)
+	Emit  func(event any)
+	Hooks Hooks
 }
 
 // Ready is the first event.
@@ -73,8 +74,8 @@ type Archive interface {
 	Status() archive.Status
 }
 
-// Daemon is a process being put together. Its owner calls Open, sets Link,
-// Peer and Archive, calls Serve and adds routes and tasks, and calls Run and then Close.
+// Daemon is a process being put together. Its owner calls Open, sets Link and
+// Archive, calls NewPeer and Serve, adds routes and tasks, and calls Run and then Close.
 type Daemon struct {
 	Options
 	Dir      *datadir.Dir
@@ -87,7 +88,6 @@ type Daemon struct {
 	Archive  Archive
 	Web      *httpapi.Server
 
-	switches
 	role     Role
 	ports    ports
 	listener net.Listener
@@ -107,9 +107,6 @@ func Open(opts Options, role Role, dir *datadir.Dir) (*Daemon, error) {
 }
 
 func (d *Daemon) open() (err error) {
-	if err = d.startSwitches(); err != nil {
-		return err
-	}
 	if err = d.loadKey(); err != nil {
 		return err
 	}
@@ -130,12 +127,20 @@ func (d *Daemon) open() (err error) {
 	return err
 }
 
+// NewPeer sets Peer. It completes cfg with what every role shares. Link must be set.
+func (d *Daemon) NewPeer(cfg peer.Config) (err error) {
+	cfg.Socket, cfg.Broadcast, cfg.Wall, cfg.Filter = d.Socket, d.Link.Key, d.Hooks.Wall, d.Hooks.Filter
+	d.Peer, err = peer.New(cfg)
+	return err
+}
+
 // ArchiveConfig returns what every role gives its archive. Link must be set.
 func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:    d.FreshKey,
 		CheckDir: d.Dir.Check,
+		Conduct:  d.Hooks.Conduct,
 		Spare:    func() float64 { return d.Peer.Spare().InMbps() },
 		Archived: func(event archive.Event) { d.Emit(event) },
 	}
@@ -152,7 +157,9 @@ func (d *Daemon) Serve(guard httpapi.Guard, complete func(*httpapi.Status)) {
 		return s
 	})
 	d.Web.Handle("/archive/", d.Archive.Handler())
-	d.serveSwitches()
+	if d.Hooks.Serve != nil {
+		d.Hooks.Serve(d)
+	}
 }
 
 // Go adds a task, which Run starts. It should return when its context ends. An

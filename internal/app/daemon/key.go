@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"umbra/internal/app/datadir"
-	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 )
 
@@ -15,7 +14,7 @@ const newKeyNotice = 24 * time.Hour
 
 // loadKey replaces a peer's damaged key, which is only its name. An origin's is the broadcast itself.
 func (d *Daemon) loadKey() (err error) {
-	now := peer.Wall(time.Now())
+	now := d.Hooks.Wall(time.Now())
 	d.Key, d.FreshKey, err = d.Dir.Key(d.role.KeyFile, now)
 	if !errors.Is(err, datadir.ErrDamaged) {
 		return err

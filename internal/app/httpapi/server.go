@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"umbra/internal/base/machine"
+	"umbra/internal/net/ownaddr"
 )
 
 const (
@@ -47,11 +47,11 @@ func New(listener net.Listener, guard Guard, status func() Status) *Server {
 }
 
 // URL is the address to open on this machine.
-func (s *Server) URL() string { return "http://" + machine.LocalAddr(s.listener.Addr()).String() }
+func (s *Server) URL() string { return "http://" + ownaddr.Local(s.listener.Addr()).String() }
 
 // SharedURL is the address to open on another computer. It is URL if the server listens on one address only.
 func (s *Server) SharedURL() string {
-	return "http://" + machine.SharedAddr(s.listener.Addr()).String()
+	return "http://" + ownaddr.Shared(s.listener.Addr()).String()
 }
 
 // Guarded adds a route that only those whom the guard admits may use.

@@ -5,8 +5,8 @@ import (
 	"net"
 	"strings"
 
-	"umbra/internal/base/machine"
 	"umbra/internal/ingest"
+	"umbra/internal/net/ownaddr"
 )
 
 // openDoors starts listening for encoders.
@@ -19,7 +19,7 @@ func (o *origin) openDoors() error {
 		if err != nil {
 			return err
 		}
-		o.doors.RTMP = o.ingest.RTMPURL(machine.SharedAddr(listener.Addr()).String())
+		o.doors.RTMP = o.ingest.RTMPURL(ownaddr.Shared(listener.Addr()).String())
 		o.Go(func(ctx context.Context) error { return o.ingest.ServeRTMP(ctx, listener) })
 	}
 	if o.cfg.Stdin != nil {
@@ -40,7 +40,7 @@ func (o *origin) openDoors() error {
 		if err != nil {
 			return nil, err
 		}
-		o.doors.SRT = o.ingest.SRTURL(machine.SharedAddr(listener.Addr()).String())
+		o.doors.SRT = o.ingest.SRTURL(ownaddr.Shared(listener.Addr()).String())
 		o.Go(listener.Serve)
 		return listener.Addr(), nil
 	})

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"umbra/internal/base/health"
-	"umbra/internal/base/machine"
 	"umbra/internal/net/invite"
+	"umbra/internal/net/ownaddr"
 	"umbra/internal/net/wire"
 )
 
@@ -31,7 +31,7 @@ func (o *origin) makeLink() error {
 		ips := []netip.Addr{bound.Addr()}
 		if bound.Addr().IsUnspecified() {
 			var err error
-			if ips, err = machine.Addresses(); err != nil {
+			if ips, err = ownaddr.Best(); err != nil {
 				return fmt.Errorf("cannot list this machine's addresses, so give --advertise: %w", err)
 			}
 			o.Health.RaiseIf(!slices.ContainsFunc(ips, isPublic4), localLink)

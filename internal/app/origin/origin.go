@@ -142,11 +142,9 @@ func (o *origin) root() (err error) {
 		o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.SetKeepers(keepers) })
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropJudge{rate: o.cfg.Rate, health: o.Health}}
-	o.Peer, err = peer.New(peer.Config{
-		Socket:    o.Socket,
-		Key:       o.machineKey(),
-		Broadcast: o.Link.Key,
-		Sink:      signed(keep.Chunk),
+	err = o.NewPeer(peer.Config{
+		Key:  o.machineKey(),
+		Sink: signed(keep.Chunk),
 		Origin: &tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
@@ -155,7 +153,7 @@ func (o *origin) root() (err error) {
 			Restarted:  !o.FreshKey,
 			Reserved:   o.record.reserved(),
 			ReservedAt: o.record.reservedAt(),
-			Reserve:    o.record.reserve,
+			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Ended:      o.record.ended(),
 			Unshown:    keep.Unshown,
 		},

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"umbra/internal/app/datadir"
-	"umbra/internal/app/peer"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
@@ -69,8 +68,8 @@ func (r *record) reservedAt() unit.Instant {
 func (r *record) ended() bool { return r.current().Ended }
 
 // reserve is called under the peer's lock.
-func (r *record) reserve(seq uint64) {
-	r.update(func(s *remembered) { s.Reserved, s.At = max(s.Reserved, seq), peer.Wall(time.Now()).UTC() })
+func (r *record) reserve(seq uint64, now time.Time) {
+	r.update(func(s *remembered) { s.Reserved, s.At = max(s.Reserved, seq), now.UTC() })
 }
 
 func (r *record) setEnded(ended bool) (tried <-chan struct{}) {

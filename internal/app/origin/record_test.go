@@ -44,7 +44,7 @@ func TestTheRecordNeverWaitsForTheDiskAndCatchesUp(t *testing.T) {
 				}
 				go r.run(t.Context())
 				for seq := uint64(64); seq <= 192; seq += 64 {
-					r.reserve(seq)
+					r.reserve(seq, time.Now())
 					time.Sleep(time.Minute)
 				}
 				if r.setEnded(true); time.Since(began) != 3*time.Minute || !r.ended() || len(warnings.List()) != 1 {

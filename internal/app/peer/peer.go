@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/base/clock"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/socket"
@@ -42,6 +43,19 @@ type Config struct {
 	// One of Viewer and Origin is set. New fills in its Self, Seed and Verifier.
 	Viewer *tree.ViewerConfig
 	Origin *tree.OriginConfig
+	// Wall turns a reading of time.Now into the wall clock's time.
+	Wall func(time.Time) time.Time
+	// Filter, if not nil, makes a viewer's Filter.
+	Filter func(tree.ViewerConfig, tree.Env) Filter
+}
+
+// Filter stands between a node and its transport, so that a test build can alter the traffic.
+type Filter interface {
+	tree.Env
+	// Receive sees each packet before the node, and may keep it from the node.
+	Receive(unit.Instant, *wire.Packet) (taken bool)
+	// Advance does what is due, and returns when to call it next.
+	Advance(unit.Instant) unit.Instant
 }
 
 // Peer is safe for concurrent use.
@@ -53,8 +67,8 @@ type Peer struct {
 	mu          sync.Mutex // guards all below, and the socket's outbox
 	node        tree.Node
 	endpoint    *transport.Endpoint
-	switches    switches
-	clock       *clock
+	filter      Filter // usually nil
+	clock       *clock.Clock
 	now         unit.Instant // the latest time given to the node
 	armed       unit.Instant // when the alarm rings; zero once it has
 	spare       unit.Rate    // QUIC's limit
@@ -79,7 +93,7 @@ func New(cfg Config) (*Peer, error) {
 		socket:     cfg.Socket,
 		handedOver: make(chan struct{}),
 		endpoint:   transport.NewEndpoint(cfg.Key, cfg.Broadcast, cfg.Socket),
-		clock:      newClock(uptime),
+		clock:      clock.New(cfg.Wall),
 	}
 	if p.alarm, err = newAlarm(); err != nil {
 		return nil, err
@@ -88,13 +102,18 @@ func New(cfg Config) (*Peer, error) {
 		c.Self, c.Verifier = self, chunk.NewVerifier(cfg.Broadcast)
 		rand.Read(c.Seed[:])
 	}
-	p.now = p.clock.peek()
-	if e := (env{p.endpoint, cfg.Sink}); cfg.Origin != nil {
+	p.now = p.clock.Peek()
+	var e tree.Env = env{p.endpoint, cfg.Sink}
+	if cfg.Origin != nil {
 		complete(&cfg.Origin.Config)
 		p.node = tree.NewOrigin(p.now, *cfg.Origin, e)
 	} else {
 		complete(&cfg.Viewer.Config)
-		p.node = tree.NewViewer(p.now, *cfg.Viewer, p.switches.wrap(*cfg.Viewer, e))
+		if cfg.Filter != nil {
+			p.filter = cfg.Filter(*cfg.Viewer, e)
+			e = p.filter
+		}
+		p.node = tree.NewViewer(p.now, *cfg.Viewer, e)
 	}
 	p.socket.LimitQUIC(0)
 	return p, nil
@@ -188,7 +207,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 		}
 		p.now = max(p.now, now.Add(-waited))
 		p.endpoint.Receive(t, d, func(packet *wire.Packet) {
-			if !p.switches.intercept(p.now, packet) {
+			if p.filter == nil || !p.filter.Receive(p.now, packet) {
 				p.node.Receive(p.now, packet)
 			}
 		})
@@ -199,7 +218,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 
 // read returns the node's time, having told it first of any sleep.
 func (p *Peer) read(t time.Time) unit.Instant {
-	now, slept := p.clock.read(t)
+	now, slept := p.clock.Read(t)
 	if slept {
 		p.now, p.armed = now, 0
 		p.node.Woke(now)
@@ -215,13 +234,16 @@ func (p *Peer) advance() {
 	if bytes := p.socket.TakeQUICSent(); bytes > 0 {
 		p.node.Charge(p.now, bytes)
 	}
-	next := min(p.node.Advance(p.now), p.switches.advance(p.now))
+	next := p.node.Advance(p.now)
+	if p.filter != nil {
+		next = min(next, p.filter.Advance(p.now))
+	}
 	p.socket.Flush()
 
 	// An alarm that is early costs a wake-up, which is dearer than setting it.
 	if next != p.armed {
 		p.armed = next
-		now := p.clock.peek()
+		now := p.clock.Peek()
 		p.alarm.set(min(next.Sub(now), time.Hour))
 	}
 	if spare := p.node.SpareRate(); spare != p.spare {

@@ -85,12 +85,10 @@ func Run(ctx context.Context, cfg Config) error {
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
 
-	d.Peer, err = peer.New(peer.Config{
-		Socket:    d.Socket,
-		Key:       d.Key.Private(),
-		Broadcast: cfg.Link.Key,
-		Sink:      out,
-		Viewer:    &tree.ViewerConfig{Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless},
+	err = d.NewPeer(peer.Config{
+		Key:    d.Key.Private(),
+		Sink:   out,
+		Viewer: &tree.ViewerConfig{Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless},
 	})
 	if err != nil {
 		return err

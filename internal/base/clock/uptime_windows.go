@@ -1,4 +1,4 @@
-package uptime
+package clock
 
 import (
 	"time"
@@ -7,8 +7,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// Read returns zeros if the system does not say.
-func Read() (sinceBoot, awake time.Duration) {
+// Uptime returns how long the computer has been on, and how much of that it has
+// been awake. Both are zero if the system does not say.
+func Uptime() (sinceBoot, awake time.Duration) {
 	var ticks uint64 // of 100 ns
 	query := windows.NewLazySystemDLL("kernel32.dll").NewProc("QueryUnbiasedInterruptTime")
 	if ok, _, _ := query.Call(uintptr(unsafe.Pointer(&ticks))); ok == 0 {

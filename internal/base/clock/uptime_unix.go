@@ -1,6 +1,6 @@
 //go:build linux || darwin
 
-package uptime
+package clock
 
 import (
 	"time"
@@ -8,8 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Read returns zeros if the system does not say.
-func Read() (sinceBoot, awake time.Duration) {
+// Uptime returns how long the computer has been on, and how much of that it has
+// been awake. Both are zero if the system does not say.
+func Uptime() (sinceBoot, awake time.Duration) {
 	var with, without unix.Timespec
 	if unix.ClockGettime(withoutSleep, &without) != nil || unix.ClockGettime(withSleep, &with) != nil {
 		return 0, 0

@@ -1,4 +1,5 @@
-package machine
+// Package ownaddr chooses which of this computer's addresses to show to users and to put in links.
+package ownaddr
 
 import (
 	"cmp"
@@ -9,7 +10,7 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// perFamily is how many IPv4 addresses, and how many IPv6 addresses, Addresses returns.
+// perFamily is how many IPv4 addresses, and how many IPv6 addresses, Best returns.
 const perFamily = 2
 
 var (
@@ -19,19 +20,19 @@ var (
 	virtualNetworks = netip.MustParsePrefix("172.16.0.0/12")
 )
 
-// Addresses picks this machine's addresses that reach furthest in each family,
-// in an order that is the same at every start. Loopback is the last resort.
-func Addresses() ([]netip.Addr, error) {
+// Best returns this computer's public addresses in each family, or else its private
+// ones, in an order that is the same at every start. With neither, it returns loopback.
+func Best() ([]netip.Addr, error) {
 	own, err := net.InterfaceAddrs()
 	return widest(own), err
 }
 
-// LocalAddr turns a bound TCP or UDP address into one that this machine can dial.
-func LocalAddr(bound net.Addr) netip.AddrPort { return dialable(bound, nil) }
+// Local turns a bound TCP or UDP address into one that this machine can dial.
+func Local(bound net.Addr) netip.AddrPort { return dialable(bound, nil) }
 
-// SharedAddr turns a bound TCP or UDP address into one that other computers can
+// Shared turns a bound TCP or UDP address into one that other computers can
 // dial too, if it listens for them.
-func SharedAddr(bound net.Addr) netip.AddrPort {
+func Shared(bound net.Addr) netip.AddrPort {
 	own, _ := net.InterfaceAddrs() // without them, loopback is all that can be named
 	return dialable(bound, own)
 }

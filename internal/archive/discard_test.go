@@ -1,5 +1,3 @@
-//go:build lab
-
 package archive_test
 
 import (
@@ -8,24 +6,39 @@ import (
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/net/identity"
+	"umbra/lab/misbehave"
 )
 
+// newDishonestSwarm starts keepers that are honest until misbehave is called.
+func newDishonestSwarm(t *testing.T, keepers int) *swarm {
+	s := newSwarm(t, 0)
+	for range keepers {
+		s.addKeeper(func(h *host) { h.cfg.Conduct = new(misbehave.Keeper) })
+	}
+	s.awaitKeepers(keepers)
+	return s
+}
+
+func (h *host) misbehave(discard, tamper bool) {
+	h.cfg.Conduct.(*misbehave.Keeper).Set(discard, tamper)
+}
+
 func TestKeeperThatDiscardsIsFoundAndReplaced(t *testing.T) {
-	s := newSwarm(t, placement.FileCopies)
+	s := newDishonestSwarm(t, placement.FileCopies)
 	id, content := s.addFrame(1 << 20)
 	holders := s.awaitCopies(id, content, placement.FileCopies)
 	s.addKeeper(nil)
 	s.awaitKeepers(placement.FileCopies + 1)
 	s.origin.stop()
-	holders[0].peer.Misbehave(true, false)
+	holders[0].misbehave(true, false)
 	s.await("it has thrown the shelf away", func() bool { return !slices.Contains(s.holding(id, content), holders[0]) })
 	s.awaitCopies(id, content, placement.FileCopies)
 }
 
 func TestAckOfAKeeperThatDiscardsDoesNotCount(t *testing.T) {
-	s := newSwarm(t, 4)
+	s := newDishonestSwarm(t, 4)
 	liar := s.keepers[0]
-	liar.peer.Misbehave(true, false)
+	liar.misbehave(true, false)
 	s.addFrame(1 << 20)
 	items := []string{frame}
 	for seq := range uint64(5) {
@@ -41,9 +54,9 @@ func TestAckOfAKeeperThatDiscardsDoesNotCount(t *testing.T) {
 }
 
 func TestTamperingHoldersCostOnlyTime(t *testing.T) {
-	s := newSwarm(t, 3)
+	s := newDishonestSwarm(t, 3)
 	for _, h := range s.keepers[:2] {
-		h.peer.Misbehave(false, true)
+		h.misbehave(false, true)
 	}
 	_, content := s.addFrame(3 << 20)
 	s.expect(s.link, frame, content)

@@ -1,4 +1,4 @@
-package uptime
+package clock
 
 import "golang.org/x/sys/unix"
 

@@ -1,5 +1,0 @@
-package peer
-
-import "golang.org/x/sys/unix"
-
-const uptimeClock = unix.CLOCK_BOOTTIME

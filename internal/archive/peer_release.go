@@ -1,7 +1,0 @@
-//go:build !lab
-
-package archive
-
-import "umbra/internal/archive/keeper"
-
-type conduct = keeper.Honest
