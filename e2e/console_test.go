@@ -22,15 +22,7 @@ import (
 // startConsoleOrigin starts an origin whose console keeps its address over a restart.
 func startConsoleOrigin(t *testing.T, args ...string) *node {
 	t.Helper()
-	return startOrigin(t, append([]string{"--listen", ownPort(), "--http", ownPort()}, args...)...)
-}
-
-// startAgain starts a stopped node's command once more, with further flags.
-func (n *node) startAgain(args ...string) *node {
-	n.t.Helper()
-	cmd := exec.Command(umbraPath, slices.Concat(n.cmd.Args[1:], args)...)
-	cmd.Env = n.cmd.Env
-	return startNode(n.t, cmd)
+	return startOrigin(t, append([]string{"--listen", ownPort(t), "--http", ownPort(t)}, args...)...)
 }
 
 // postSeconds posts a chunk of each size, a second apart. A size of 0 is a second of silence.
@@ -222,7 +214,7 @@ func TestConsoleFollowsAnOriginThatComesBackChanged(t *testing.T) {
 	origin.kill()
 	secrets := fmt.Sprintf(`{"version":1,"record":{"token":%q,"stream_key":"anotherstreamkey"}}`, origin.Token)
 	must(t, os.WriteFile(filepath.Join(origin.data, "secrets.json"), []byte(secrets), 0o600))
-	reopened := origin.startAgain("--reopen", "--rtmp", ownPort())
+	reopened := origin.startAgain("--reopen", "--rtmp", ownPort(t))
 	eventually(t, "the new address for OBS", func() bool { return p.text("rtmp-server")+"/"+p.text("rtmp-key") == reopened.RTMPURL })
 	publish(t, reopened.RTMPURL)
 	p.waitText("state", "On air")

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+
+	"umbra/internal/app/daemon"
 )
 
 func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
@@ -21,7 +23,7 @@ func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
 		t.Errorf("%+v", ready)
 	}
 	for _, page := range ready.Viewers {
-		(&node{process: demo.process, HTTP: page}).waitState("live")
+		(&node{process: demo.process, Ready: daemon.Ready{HTTP: page}}).waitState("live")
 	}
 	demo.kill()
 	for _, page := range slices.Concat(ready.Viewers, ready.Keepers, []string{ready.Origin}) {

@@ -8,12 +8,12 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"umbra/internal/app/launch"
 	"umbra/internal/net/wire"
 )
 
@@ -22,11 +22,7 @@ import (
 func buildLab(t *testing.T) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "umbra")
-	build := exec.Command("go", "build", "-tags", "lab", "-o", path, "umbra/cmd/umbra")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	must(t, launch.Build(t.Context(), path, "lab"))
 	return path
 }
 

@@ -129,7 +129,7 @@ func TestPlayersPlayThroughFaults(t *testing.T) {
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			origin := startOrigin(t, "--listen", ownPort())
+			origin := startOrigin(t, "--listen", ownPort(t))
 			encoder := publishClock(t, origin.RTMPURL)
 			viewer := startViewer(t, origin.Link)
 			var screens []*screen

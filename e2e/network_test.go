@@ -71,7 +71,7 @@ func TestLinkWithAHostName(t *testing.T) {
 
 func TestBlockedUDPIsSaidPlainlyAndOutlived(t *testing.T) {
 	t.Parallel()
-	firewall, err := net.ListenPacket("udp", ownPort()) // swallows everything
+	firewall, err := net.ListenPacket("udp", ownPort(t)) // swallows everything
 	must(t, err)
 	defer firewall.Close()
 	origin := startOrigin(t, "--advertise", firewall.LocalAddr().String())

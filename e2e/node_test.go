@@ -1,44 +1,33 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/launch"
 	"umbra/internal/base/health"
+	"umbra/internal/base/testport"
 	"umbra/internal/net/invite"
 )
 
-// anyPort keeps every test on loopback, where umbra also asks no router for a port.
-const anyPort = "127.0.0.1:0"
+const anyPort = launch.AnyPort
 
-// ownPort is an address for a node that stays down for a while. It is below the
-// ports that the system hands out, so no other test's socket can take it meanwhile.
-func ownPort() string { return fmt.Sprint("127.0.0.1:", firstOwnPort+ownPorts.Add(1)) }
-
-var (
-	firstOwnPort = 10000 + rand.Int32N(6000) // keeps two runs on one machine apart
-	ownPorts     atomic.Int32
-)
+// ownPort is an address for a node that stays down for a while. No other test takes it meanwhile.
+func ownPort(t *testing.T) string { return fmt.Sprint("127.0.0.1:", testport.Reserve(t)) }
 
 // node is a running origin, viewer or keeper, with what its ready line said.
 type node struct {
 	*process
+	daemon.Ready
 	data string // its data folder
-
-	HTTP    string `json:"http"`
-	Link    string `json:"link"`
-	RTMPURL string `json:"rtmp_url"`
-	SRTURL  string `json:"srt_url"`
-	Token   string `json:"token"`
 }
 
 // status is the part of /status that tests look at.
@@ -54,34 +43,38 @@ type status struct {
 
 // umbra prepares a command with a home folder of its own.
 func umbra(t *testing.T, args ...string) *exec.Cmd {
-	home := t.TempDir()
-	cmd := exec.Command(umbraPath, args...)
-	cmd.Env = append(os.Environ(), "HOME="+home, "XDG_CONFIG_HOME=", "XDG_CACHE_HOME=", "XDG_DATA_HOME=")
-	return cmd
+	return launch.Host{Program: umbraPath, Home: t.TempDir()}.Command(context.Background(), args...)
 }
 
 // nodeCommand prepares a long-running command on loopback, as a machine of its
 // own. Later flags override earlier ones.
 func nodeCommand(t *testing.T, role string, args ...string) *exec.Cmd {
 	data := t.TempDir()
-	cmd := umbra(t, slices.Concat([]string{role, "--json", "--data", data, "--listen", anyPort, "--http", anyPort}, args)...)
-	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+data)
-	return cmd
+	return launch.Host{Program: umbraPath, Home: t.TempDir(), ID: data}.Node(context.Background(), data, role, args...)
 }
 
 // startNode runs cmd and waits for its ready line.
 func startNode(t *testing.T, cmd *exec.Cmd) *node {
 	t.Helper()
-	n := &node{process: start(t, cmd)}
+	n := &node{process: prepare(t, cmd)}
 	if i := slices.Index(cmd.Args, "--data"); i >= 0 {
 		n.data = cmd.Args[i+1]
 	}
-	eventually(t, "the ready line", func() bool { return strings.Contains(n.stdout.String(), "\n") || n.exited() })
-	ready, _, _ := strings.Cut(n.stdout.String(), "\n")
-	if err := json.Unmarshal([]byte(ready), n); err != nil {
-		t.Fatalf("%v printed %q as its ready line: %v", cmd.Args, ready, err)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var err error
+	if n.running, n.Ready, err = launch.StartNode(ctx, cmd); err != nil {
+		t.Fatalf("%v printed %q: %v", cmd.Args, n.stdout.String(), err)
 	}
 	return n
+}
+
+// startAgain starts a stopped node's command once more, with further flags.
+func (n *node) startAgain(args ...string) *node {
+	n.t.Helper()
+	cmd := exec.Command(umbraPath, slices.Concat(n.cmd.Args[1:], args)...)
+	cmd.Env = n.cmd.Env
+	return startNode(n.t, cmd)
 }
 
 func startOrigin(t *testing.T, args ...string) *node {
@@ -105,17 +98,12 @@ func startKeeper(t *testing.T, link string, args ...string) *node {
 func (n *node) restart() *node {
 	n.t.Helper()
 	n.kill()
-	args := slices.Clone(n.cmd.Args[1:])
-	if args[0] == "origin" {
-		link, err := invite.Parse(n.Link)
-		must(n.t, err)
-		args = append(args, "--listen", link.Origins[0].String())
-	} else {
-		args = append(args, "--http", n.hostOf(n.HTTP))
+	if n.cmd.Args[1] != "origin" {
+		return n.startAgain("--http", n.hostOf(n.HTTP))
 	}
-	cmd := exec.Command(umbraPath, args...)
-	cmd.Env = n.cmd.Env
-	return startNode(n.t, cmd)
+	link, err := invite.Parse(n.Link)
+	must(n.t, err)
+	return n.startAgain("--listen", link.Origins[0].String())
 }
 
 func (n *node) hostOf(address string) string {

@@ -115,7 +115,7 @@ func TestWhatWasPlayedIsArchivedAfterTheOriginIsKilled(t *testing.T) {
 	for _, kind := range []string{"no keepers", "no keepers", "keepers", "keepers", "wiped"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			origin := startOrigin(t, "--listen", ownPort())
+			origin := startOrigin(t, "--listen", ownPort(t))
 			var recordings []*recording
 			if kind == "no keepers" {
 				recordings = append(recordings, recordPlayed(t, startViewer(t, origin.Link)))
@@ -155,7 +155,7 @@ func smallDisk(t *testing.T) string {
 
 func TestTheShowAndItsArchiveGoOnWithTheOriginsDiskFull(t *testing.T) {
 	t.Parallel()
-	first, data := startOrigin(t, "--listen", ownPort()), smallDisk(t)
+	first, data := startOrigin(t, "--listen", ownPort(t)), smallDisk(t)
 	recordings := startWatchingKeepers(t, first)
 	station, frame := filepath.Join(t.TempDir(), "east.station"), filepath.Join(t.TempDir(), "frame.fits")
 	must(t, os.WriteFile(frame, bytes.Repeat([]byte("corona"), 50_000), 0o644))

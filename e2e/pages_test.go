@@ -54,7 +54,7 @@ func TestQueuedViewerIsTold(t *testing.T) {
 
 func TestViewerSaysWhyItCannotJoin(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--listen", ownPort())
+	origin := startOrigin(t, "--listen", ownPort(t))
 	origin.kill()
 	p := openPage(t, startViewer(t, origin.Link).HTTP)
 	p.waitText("curtain-detail", "UDP")

@@ -33,7 +33,7 @@ func (p *page) waitFresh(after string) {
 
 // startWatching puts the clock stream on a screen, one hop from the origin.
 func startWatching(t *testing.T, encoderOptions ...string) (origin, viewer *node, encoder *process, p *page) {
-	origin = startOrigin(t, "--listen", ownPort())
+	origin = startOrigin(t, "--listen", ownPort(t))
 	encoder = publishClock(t, origin.RTMPURL, encoderOptions...)
 	viewer = startViewer(t, origin.Link)
 	p = openPage(t, viewer.HTTP)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"umbra/internal/app/launch"
 )
 
 // patience bounds every wait. It is far above any promise, so that a busy
@@ -28,10 +31,8 @@ func buildAndRun(m *testing.M) int {
 	}
 	defer os.RemoveAll(dir)
 	umbraPath = filepath.Join(dir, "umbra")
-	build := exec.Command("go", "build", "-o", umbraPath, "umbra/cmd/umbra")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		fmt.Fprintf(os.Stderr, "building umbra: %v\n%s", err, out)
+	if err := launch.Build(context.Background(), umbraPath, ""); err != nil {
+		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
 	return m.Run()
@@ -89,26 +90,30 @@ type process struct {
 	t              *testing.T
 	cmd            *exec.Cmd
 	stdout, stderr transcript
-	done           chan struct{} // closed once it has exited
+	running        *launch.Process
 }
 
 // start runs cmd. Output that cmd does not send elsewhere is collected.
 func start(t *testing.T, cmd *exec.Cmd) *process {
 	t.Helper()
-	p := &process{t: t, cmd: cmd, done: make(chan struct{})}
+	p := prepare(t, cmd)
+	var err error
+	p.running, err = launch.Start(cmd)
+	must(t, err)
+	return p
+}
+
+// prepare returns a process that the caller has yet to start.
+func prepare(t *testing.T, cmd *exec.Cmd) *process {
+	p := &process{t: t, cmd: cmd}
 	if cmd.Stdout == nil {
 		cmd.Stdout = &p.stdout
 	}
 	cmd.Stderr = &p.stderr
-	cmd.WaitDelay = time.Second // a grandchild may hold the pipes open
-	dieWithParent(cmd)
-	must(t, cmd.Start())
-	go func() {
-		cmd.Wait()
-		close(p.done)
-	}()
 	t.Cleanup(func() {
-		p.kill()
+		if p.running != nil {
+			p.kill()
+		}
 		if log := p.stderr.String(); t.Failed() && log != "" {
 			t.Logf("%v logged:\n%s", cmd.Args, log[max(0, len(log)-3000):])
 		}
@@ -122,14 +127,11 @@ func (p *process) signal(sig os.Signal) {
 }
 
 // kill ends the process as a crash would.
-func (p *process) kill() {
-	p.cmd.Process.Kill()
-	<-p.done
-}
+func (p *process) kill() { p.running.Kill() }
 
 func (p *process) exited() bool {
 	select {
-	case <-p.done:
+	case <-p.running.Done:
 		return true
 	default:
 		return false

@@ -186,7 +186,7 @@ func TestPausedOriginDoesNotPassItsBacklogOffAsLive(t *testing.T) {
 
 func TestEndOutlastsARestartUntilReopened(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--listen", ownPort())
+	origin := startOrigin(t, "--listen", ownPort(t))
 	feed(t, origin, 'a')
 	viewer := startViewer(t, origin.Link)
 	viewer.waitState("live")

@@ -178,7 +178,7 @@ func TestAPledgeOverTheDrivesRoomIsPointedOut(t *testing.T) {
 
 func TestUDPIsNotBlamedWhenTheOriginIsSwitchedOff(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--listen", ownPort())
+	origin := startOrigin(t, "--listen", ownPort(t))
 	feed(t, origin, 'a')
 	viewer, keeper := startViewer(t, origin.Link), startKeeper(t, origin.Link)
 	viewer.waitState("live")
@@ -224,7 +224,7 @@ func TestABrowserWithoutH264IsTold(t *testing.T) {
 
 func TestAViewerThatNeverPlayedShowsTheEnd(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--listen", ownPort())
+	origin := startOrigin(t, "--listen", ownPort(t))
 	origin.kill()
 	p := openPage(t, startViewer(t, origin.Link).HTTP)
 	p.waitText("state", "Not connected")
@@ -319,7 +319,7 @@ func TestArchiveWithSomeHoldersOff(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t)
 	// The first comes back later, and can be found only at its old address.
-	early := append([]*node{startKeeper(t, origin.Link, "--listen", ownPort())}, startKeepers(t, origin, 2)...)
+	early := append([]*node{startKeeper(t, origin.Link, "--listen", ownPort(t))}, startKeepers(t, origin, 2)...)
 	archivedChunks := func() int {
 		var list struct{ Total int }
 		origin.getJSON("/archive/items?stream=1", &list)

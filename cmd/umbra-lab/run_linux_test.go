@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/app/launch"
 	"umbra/lab/fabric"
 	"umbra/lab/report"
 )
@@ -34,10 +35,8 @@ func TestRealProcesses(t *testing.T) {
 	// Each run builds umbra. With an empty cache, ten compilers at once would
 	// take a minute, and starve the runs that had begun.
 	for _, tags := range []string{"", "lab"} {
-		compile := exec.Command("go", "build", "-tags", tags, "-o", os.DevNull, "umbra/cmd/umbra")
-		compile.Env = append(os.Environ(), "CGO_ENABLED=0")
-		if out, err := compile.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
+		if err := launch.Build(t.Context(), os.DevNull, tags); err != nil {
+			t.Fatal(err)
 		}
 	}
 	t.Setenv(secretVariable, "a secret for the tests")

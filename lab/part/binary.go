@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"umbra/internal/app/launch"
 	"umbra/lab/fabric"
 )
 
@@ -26,11 +27,10 @@ type Binary struct {
 // OpenBinary opens the umbra at path. With no path it builds one, if the
 // working folder is in a checkout, and otherwise takes the one beside this program.
 func OpenBinary(ctx context.Context, path string, switches bool) (*os.File, error) {
-	const pkg = "umbra/cmd/umbra"
 	if path != "" {
 		return os.Open(path)
 	}
-	if exec.CommandContext(ctx, "go", "list", pkg).Run() != nil {
+	if exec.CommandContext(ctx, "go", "list", "umbra/cmd/umbra").Run() != nil {
 		self, err := os.Executable()
 		if err != nil {
 			return nil, err
@@ -46,15 +46,14 @@ func OpenBinary(ctx context.Context, path string, switches bool) (*os.File, erro
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	build := exec.CommandContext(ctx, "go", "build", "-o", dir)
+	path, tags := filepath.Join(dir, "umbra"), ""
 	if switches {
-		build.Args = append(build.Args, "-tags", "lab")
+		tags = "lab"
 	}
-	build.Args, build.Env = append(build.Args, pkg), append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("build umbra: %w\n%s", err, output)
+	if err := launch.Build(ctx, path, tags); err != nil {
+		return nil, err
 	}
-	return os.Open(filepath.Join(dir, "umbra"))
+	return os.Open(path)
 }
 
 // Install copies a binary into the isolated lab and closes it. Every start in

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"umbra/internal/app/launch"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/fabric"
@@ -94,7 +95,7 @@ func (o Start) start(h *host) error {
 func (o Start) arguments(s Setup, address fabric.Address, data string) []string {
 	rate := func(mbps float64) string { return fmt.Sprintf("%gMbps", mbps) }
 	port := fmt.Sprint(":", firstPort+o.Seat)
-	common := []string{"--json", "--data", data, "--listen", port, "--http", "127.0.0.1:0"}
+	common := []string{"--json", "--data", data, "--listen", port, "--http", launch.AnyPort}
 	if o.IsOrigin() {
 		return append([]string{"origin", "--advertise", address.IP().String() + port, "--rtmp", "off",
 			"--upload", rate(s.OriginMbps), "--stream", rate(s.Source.Stream.Mbps)}, common...)
@@ -115,10 +116,8 @@ func sizeOf(bytes int64) string { return fmt.Sprintf("%fMB", float64(bytes)/1e6)
 // command prepares a run of umbra on a host. It can write only to the lab's
 // own folders.
 func (p *Part) command(ctx context.Context, on check.HostID, home string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, p.Umbra.Path, args...)
-	cmd.Dir = home
-	cmd.Env = append(os.Environ(), "HOME="+home, "TMPDIR="+home, "XDG_CACHE_HOME=", "XDG_CONFIG_HOME=", "XDG_DATA_HOME=", "XDG_STATE_HOME=",
-		"GOMAXPROCS=1", fmt.Sprint("UMBRA_MACHINE_ID=lab-host-", on))
+	cmd := launch.Host{Program: p.Umbra.Path, Home: home, ID: fmt.Sprint("lab-host-", on)}.Command(ctx, args...)
+	cmd.Dir, cmd.Env = home, append(cmd.Env, "TMPDIR="+home, "GOMAXPROCS=1")
 	return cmd
 }
 

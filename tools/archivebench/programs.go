@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -12,16 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/launch"
 	"umbra/internal/archive/placement"
 )
 
-const anyPort = "127.0.0.1:0"
-
-// ready is the line that an origin or a keeper prints first.
-type ready struct{ HTTP, Link string }
-
 func (t *trial) umbra() error {
-	origin, err := t.node("origin", "origin", "--rtmp", anyPort)
+	origin, err := t.node("origin", "origin", "--rtmp", launch.AnyPort)
 	if err != nil {
 		return err
 	}
@@ -30,7 +26,7 @@ func (t *trial) umbra() error {
 			return err
 		}
 	}
-	if err := await(t.ctx, "the keepers", func() bool { return origin.keepers() == placement.Quorum }); err != nil {
+	if err := await(t.ctx, "the keepers", func() bool { return keepersOf(origin) == placement.Quorum }); err != nil {
 		return err
 	}
 	station, out := filepath.Join(t.dir, "station"), filepath.Join(t.dir, "out")
@@ -47,29 +43,18 @@ func (t *trial) umbra() error {
 	return t.compare(t.frames, filepath.Join(out, "bench", filepath.Base(t.frames)))
 }
 
-// node starts a long-running command as a machine of its own.
-func (t *trial) node(name string, args ...string) (r ready, err error) {
-	cmd := t.command(append(args, "--json", "--data", filepath.Join(t.dir, name), "--listen", anyPort, "--http", anyPort)...)
-	cmd.Env = append(os.Environ(), "UMBRA_MACHINE_ID="+name)
-	events := filepath.Join(t.dir, name+".json")
-	log, err := os.Create(events)
-	if err != nil {
-		return r, err
+// node starts an origin or a keeper as a host of its own.
+func (t *trial) node(name, role string, args ...string) (daemon.Ready, error) {
+	cmd := launch.Host{Program: t.program, Home: t.dir, ID: name}.Node(t.ctx, filepath.Join(t.dir, name), role, args...)
+	server, ready, err := launch.StartNode(t.ctx, cmd)
+	if err == nil {
+		t.servers[cmd.Process.Pid] = server
 	}
-	defer log.Close()
-	cmd.Stdout = log
-	if err := t.serve(cmd); err != nil {
-		return r, err
-	}
-	err = await(t.ctx, name+" to start", func() bool {
-		said, _ := os.ReadFile(events)
-		return json.NewDecoder(bytes.NewReader(said)).Decode(&r) == nil
-	})
-	return r, err
+	return ready, err
 }
 
-func (r ready) keepers() int {
-	response, err := http.Get(r.HTTP + "/status")
+func keepersOf(origin daemon.Ready) int {
+	response, err := http.Get(origin.HTTP + "/status")
 	if err != nil {
 		return 0
 	}
@@ -107,7 +92,7 @@ func (t *trial) rsync() error {
 }
 
 func (t *trial) rsyncDaemon(store string) (url string, err error) {
-	free, err := net.Listen("tcp", anyPort)
+	free, err := net.Listen("tcp", launch.AnyPort)
 	if err != nil {
 		return "", err
 	}

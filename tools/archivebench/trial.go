@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"umbra/internal/app/launch"
 )
 
 // trial is one program's turn at a workload.
@@ -21,13 +23,13 @@ type trial struct {
 	ctx     context.Context
 	program string
 	dir     string
-	servers []*exec.Cmd
+	servers map[int]*launch.Process // by process id
 }
 
 // in runs steps in a new folder, and leaves neither files nor processes behind.
 func (t *trial) in(ctx context.Context, dir, program string, steps func(*trial) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	t.ctx, t.dir, t.program = ctx, dir, program
+	t.ctx, t.dir, t.program, t.servers = ctx, dir, program, map[int]*launch.Process{}
 	err := os.Mkdir(dir, 0o755)
 	if err == nil {
 		err = steps(t)
@@ -40,15 +42,13 @@ func (t *trial) in(ctx context.Context, dir, program string, steps func(*trial) 
 }
 
 func (t *trial) command(args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(t.ctx, t.program, args...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return cmd
+	return launch.Host{Program: t.program, Home: t.dir}.Command(t.ctx, args...)
 }
 
 func (t *trial) serve(cmd *exec.Cmd) error {
-	err := cmd.Start()
+	server, err := launch.Start(cmd)
 	if err == nil {
-		t.servers = append(t.servers, cmd)
+		t.servers[cmd.Process.Pid] = server
 	}
 	return err
 }
@@ -59,17 +59,20 @@ func (t *trial) time(step string, commands ...*exec.Cmd) error {
 	syscall.Sync()
 	cpuBefore, _ := t.serverUsage()
 	complaints := make([]bytes.Buffer, len(commands))
+	var running []*launch.Process
 	began := time.Now()
 	for i, cmd := range commands {
 		cmd.Stderr = &complaints[i]
-		if err := cmd.Start(); err != nil {
+		p, err := launch.Start(cmd)
+		if err != nil {
 			return err
 		}
+		running = append(running, p)
 	}
 	var cpu time.Duration
 	var peakKB int64
 	for i, cmd := range commands {
-		if err := cmd.Wait(); err != nil {
+		if err := running[i].Wait(); err != nil {
 			return fmt.Errorf("%s: %w\n%s", step, err, &complaints[i])
 		}
 		cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
@@ -88,8 +91,8 @@ func megabytes(kibibytes int64) float64 { return float64(kibibytes) * 1024 / 1e6
 // children, and the most memory that one of the servers has ever had.
 func (t *trial) serverUsage() (cpu time.Duration, peakKB int64) {
 	const tick = 10 * time.Millisecond // USER_HZ is 100 on every Linux
-	for _, server := range t.servers {
-		proc := fmt.Sprintf("/proc/%d/", server.Process.Pid)
+	for pid := range t.servers {
+		proc := fmt.Sprintf("/proc/%d/", pid)
 		stat, _ := os.ReadFile(proc + "stat")
 		status, _ := os.ReadFile(proc + "status")
 		var n int64

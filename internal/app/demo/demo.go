@@ -29,8 +29,8 @@ const (
 	originUpload = "10Mbps"
 	peerUpload   = "7Mbps"
 
-	// formingTime is how long the demo waits for everyone to play before it shows what it has.
-	formingTime = 15 * time.Second
+	// playTimeout is how long the demo waits for everyone to play before it shows what it has.
+	playTimeout = 15 * time.Second
 )
 
 // Ready is the demo's one event.
@@ -54,44 +54,47 @@ func Run(ctx context.Context, program string, log io.Writer, announce func(Ready
 		return err
 	}
 	defer os.RemoveAll(folder)
-	c := &cast{program: program, folder: folder, log: log}
-	defer c.stop()
+	all := &processes{program: program, folder: folder, log: log}
+	defer all.stop()
 
-	if err := perform(ctx, c, announce); ctx.Err() == nil {
+	if err := broadcast(ctx, all, announce); ctx.Err() == nil {
 		return err
 	}
 	return nil // Ctrl+C reaches every process, so their errors mean nothing
 }
 
-func perform(ctx context.Context, c *cast, announce func(Ready)) error {
-	origin, err := c.start("origin", "origin", "--stdin", "--rtmp", "off", "--upload", originUpload)
+// broadcast starts the processes, announces them once they play, and feeds the origin until ctx ends.
+func broadcast(ctx context.Context, all *processes, announce func(Ready)) error {
+	origin, err := all.start(ctx, "origin", "origin", "--stdin", "--rtmp", "off", "--upload", originUpload)
 	if err != nil {
 		return err
 	}
-	show, ctx := errgroup.WithContext(ctx)
-	show.Go(func() error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
 		if err := clip.Stream(ctx, origin.stdin); err != nil {
 			return fmt.Errorf("the origin stopped taking the clip: %w", err)
 		}
 		return nil
 	})
-	show.Go(func() error {
+	tasks.Go(func() error {
 		ready := Ready{
 			Event: "ready", Origin: origin.HTTP, Link: origin.Link, Token: origin.Token,
 			Console: httpapi.ConsoleURL(origin.HTTP, origin.Token),
 		}
 		for i := range keepers + viewers {
-			name, args, pages := fmt.Sprint("viewer-", i-keepers+1), []string{"watch"}, &ready.Viewers
+			name, role, pages := fmt.Sprint("viewer-", i-keepers+1), "watch", &ready.Viewers
+			args := []string{origin.Link, "--max-upload", peerUpload}
 			if i < keepers {
-				name, args, pages = fmt.Sprint("keeper-", i+1), []string{"keep", "--keep", keep}, &ready.Keepers
+				name, role, pages = fmt.Sprint("keeper-", i+1), "keep", &ready.Keepers
+				args = append(args, "--keep", keep)
 			}
-			p, err := c.start(name, append(args, origin.Link, "--max-upload", peerUpload)...)
+			p, err := all.start(ctx, name, role, args...)
 			if err != nil || ctx.Err() != nil {
 				return err
 			}
 			*pages = append(*pages, p.HTTP)
 		}
-		for deadline := time.Now().Add(formingTime); !survey(ctx, &ready) && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(playTimeout); !pickDeepest(ctx, &ready) && time.Now().Before(deadline); {
 			if !wait.For(ctx, 200*time.Millisecond) {
 				return nil
 			}
@@ -99,11 +102,11 @@ func perform(ctx context.Context, c *cast, announce func(Ready)) error {
 		announce(ready)
 		return nil
 	})
-	return show.Wait()
+	return tasks.Wait()
 }
 
-// survey picks the deepest viewer for the player, and reports whether all play.
-func survey(ctx context.Context, ready *Ready) (allLive bool) {
+// pickDeepest sets the player to that of the deepest viewer, and reports whether all play.
+func pickDeepest(ctx context.Context, ready *Ready) (allLive bool) {
 	ready.HTTP, ready.Depth, allLive = ready.Viewers[0], 0, true
 	for _, page := range ready.Viewers {
 		s, err := statusOf(ctx, page)

@@ -1,11 +1,11 @@
-package e2e
+package launch
 
 import (
 	"os/exec"
 	"syscall"
 )
 
-// dieWithParent keeps a test that times out from leaving processes behind.
+// dieWithParent has the kernel kill cmd when this process ends, even by a crash or a timeout.
 func dieWithParent(cmd *exec.Cmd) {
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}

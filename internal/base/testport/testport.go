@@ -1,0 +1,45 @@
+// Package testport gives a test a loopback port that stays its own while nothing listens on it.
+package testport
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"testing"
+)
+
+// The ports and their locks lie above umbra's fixed ports, and below those that
+// the system hands out to a socket that asks for any (from 32768 up).
+const first, count = 16000, 8000
+
+// Reserve returns a port that is free for both TCP and UDP. Until the test ends it
+// listens on that number plus count, which keeps every other test, in this process
+// or another, from reserving the same port.
+func Reserve(t testing.TB) int {
+	t.Helper()
+	for range 1000 {
+		port := first + rand.IntN(count)
+		lock, err := net.Listen("tcp", address(port+count))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { lock.Close() })
+		if isFree(port) {
+			return port
+		}
+	}
+	t.Fatal("found no free port on loopback")
+	return 0
+}
+
+func address(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+func isFree(port int) bool {
+	tcp, err := net.Listen("tcp", address(port))
+	if err != nil {
+		return false
+	}
+	defer tcp.Close()
+	udp, err := net.ListenPacket("udp", address(port))
+	return err == nil && udp.Close() == nil
+}
