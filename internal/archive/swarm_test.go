@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/health"
+	"umbra/internal/base/testport"
 	"umbra/internal/net/invite"
 	"umbra/internal/stream/chunk"
 )
@@ -99,27 +99,13 @@ func (s *swarm) addKeeper(adjust func(*host)) *host {
 	return h
 }
 
-// Ports are dealt from below those that the system hands out, so that no other
-// socket takes a host's while it is stopped. A TCP listener on the same number
-// keeps other runs of these tests from dealing it, until the test ends.
-var (
-	firstPort  = rand.Int32N(12_000)
-	portsDealt atomic.Int32
-)
-
-func (h *host) listen() (socket *net.UDPConn, err error) {
-	if h.addr.Port != 0 {
-		return net.ListenUDP("udp", h.addr)
+// listen reserves a port for a host that has none, so that nothing takes it while the host is stopped.
+func (h *host) listen() (*net.UDPConn, error) {
+	port := h.addr.Port
+	if port == 0 {
+		port = testport.Reserve(h.swarm.t)
 	}
-	for tries := 0; socket == nil && tries < 100; tries++ {
-		port := int(4_000 + (firstPort+portsDealt.Add(1))%12_000)
-		var reservation net.Listener
-		if reservation, err = net.ListenTCP("tcp", &net.TCPAddr{IP: h.addr.IP, Port: port}); err == nil {
-			h.swarm.t.Cleanup(func() { reservation.Close() })
-			socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: h.addr.IP, Port: port})
-		}
-	}
-	return socket, err
+	return net.ListenUDP("udp", &net.UDPAddr{IP: h.addr.IP, Port: port})
 }
 
 func (h *host) start() {
