@@ -43,6 +43,11 @@ func TestDemoFromAReleaseOfAClone(t *testing.T) {
 	runIn(t, work, need(t, "git"), "clone", "--quiet", "--depth=1", "file://"+repository, "clone")
 	clone := filepath.Join(work, "clone")
 	runIn(t, clone, "go", "run", "./tools/release", "-out", work, "-version", "v0.0.1", runtime.GOOS+"/"+runtime.GOARCH)
+	commit := strings.TrimSpace(runIn(t, clone, "git", "rev-parse", "HEAD"))
+	runIn(t, clone, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-buildvcs=true", "-o", "../from-source", "./cmd/umbra")
+	if version := runIn(t, work, "./from-source", "--version"); version != "umbra version "+commit[:12]+"\n" {
+		t.Errorf("a build of commit %s says %q", commit, version)
+	}
 	must(t, os.RemoveAll(clone))
 	t.Parallel() // only now: the builds would starve the tests that watch a picture
 

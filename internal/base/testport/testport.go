@@ -9,8 +9,8 @@ import (
 )
 
 // The ports and their locks lie above umbra's fixed ports, and below those that
-// the system hands out to a socket that asks for any (from 32768 up).
-const first, count = 16000, 8000
+// the system hands out to a socket that asks for any (from 16384 up on some systems).
+const first, count = 10000, 3000
 
 // Reserve returns a port that is free for both TCP and UDP. Until the test ends it
 // listens on that number plus count, which keeps every other test, in this process
