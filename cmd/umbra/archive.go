@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -51,16 +50,14 @@ func (f *archiveFlags) add(cmd *cobra.Command) {
 // print writes event for a program, or the text, if any, for a person.
 func (f *archiveFlags) print(cmd *cobra.Command, event any, format string, args ...any) {
 	if f.json {
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetEscapeHTML(false)
-		encoder.Encode(event)
+		writeJSON(cmd.OutOrStdout(), event)
 	} else if format != "" {
-		fmt.Fprintln(cmd.OutOrStdout(), shown(fmt.Sprintf(format, args...)))
+		fmt.Fprintln(cmd.OutOrStdout(), printable(fmt.Sprintf(format, args...)))
 	}
 }
 
-// shown keeps a station's file names from commanding the terminal.
-func shown(text string) string {
+// printable escapes control characters, so that a station's file names cannot send commands to the terminal.
+func printable(text string) string {
 	if strings.ContainsFunc(text, unicode.IsControl) {
 		quoted := strconv.Quote(text)
 		return quoted[1 : len(quoted)-1]
@@ -159,7 +156,7 @@ type itemEvent struct {
 	AsOf   *time.Time `json:"as_of,omitempty"`
 }
 
-// picked is a command's items, and its tally of those that failed.
+// picked is the items that a command has selected, and the count of those that failed.
 type picked struct {
 	source
 	cmd    *cobra.Command
@@ -167,7 +164,7 @@ type picked struct {
 	items  []catalogue.Item
 	signed map[*catalogue.Entry]catalogue.Signed
 	failed int
-	// coverage is what the list of items is complete for.
+	// coverage says up to what time the list of items is known to be complete.
 	coverage catalogue.Coverage
 }
 
@@ -187,7 +184,7 @@ func (f *pickFlags) run(cmd *cobra.Command, args []string, use func(*picked) err
 
 func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func(*picked) error) error {
 	p := &picked{source: s, cmd: cmd, flags: f, signed: map[*catalogue.Entry]catalogue.Signed{}}
-	var doubt error
+	var incomplete error
 	for start := 0; start == 0 || start < len(wanted); start += catalogue.MaxWanted {
 		filter, err := f.filter(wanted[start:min(start+catalogue.MaxWanted, len(wanted))])
 		if err != nil {
@@ -203,7 +200,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		p.coverage = coverage
 		// What was found is still worth having, but the command must fail.
 		if errors.Is(err, client.ErrMayBeShort) && len(p.items) > 0 {
-			doubt = err
+			incomplete = err
 		} else if err != nil {
 			return err
 		}
@@ -212,8 +209,8 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 	}
 	p.items = catalogue.Order(p.items)
-	err := errors.Join(use(p), doubt)
-	p.printCoverage(len(wanted) > 0, doubt != nil)
+	err := errors.Join(use(p), incomplete)
+	p.printCoverage(len(wanted) > 0, incomplete != nil)
 	if cmd.Context().Err() != nil {
 		return errors.New("interrupted")
 	}
@@ -228,7 +225,7 @@ func (p *picked) fail(item string, err error) {
 	if p.flags.json {
 		p.flags.print(p.cmd, itemEvent{Event: "failed", Item: item, Error: err.Error(), AsOf: p.coverage.AsOf()}, "")
 	} else {
-		p.cmd.PrintErrln(shown(item + ": " + err.Error()))
+		p.cmd.PrintErrln(printable(item + ": " + err.Error()))
 	}
 }
 

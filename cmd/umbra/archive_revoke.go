@@ -12,7 +12,7 @@ func newArchiveRevoke() *cobra.Command {
 	var data, telescope string
 	cmd := &cobra.Command{
 		Use:   "revoke --data DIR --telescope NAME",
-		Short: "End every station's leave to add under a telescope's name, for good",
+		Short: "Stop every station from adding under a telescope's name, permanently",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			telescope = strings.TrimSpace(telescope)

@@ -21,10 +21,6 @@ func init() {
 	browser.Stdout = os.Stderr
 }
 
-// openBrowser shows url in the user's browser. It may not return until a
-// browser that it had to start is closed.
-func openBrowser(url string) error { return browser.OpenURL(url) }
-
 // runDesktop is umbra with no arguments, as after a double click: it asks for
 // a link, watches it and opens the player. The window closes when the program
 // exits, so an error leads back to the question instead.

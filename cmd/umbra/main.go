@@ -24,7 +24,7 @@ func run() int {
 	os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 
 	// The first signal asks for a clean exit, which hands children over. The
-	// second one gets the default treatment, so an impatient user is obeyed.
+	// second one ends the process at once.
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // the window was closed, and not under nohup
 		signals = append(signals, syscall.SIGHUP)

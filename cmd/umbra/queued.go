@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// queuedWrites is hours of an origin's log or events.
+	// queuedWrites is the length of the queue, which holds hours of an origin's log or events.
 	queuedWrites = 1 << 14
 	// writeWait is how long a write waits for an output that has kept up so far.
 	writeWait = 100 * time.Millisecond
@@ -16,7 +16,7 @@ const (
 	drainWait = 5 * time.Second
 )
 
-// queuedWriter keeps the origin going while its output does not, as when that
+// queuedWriter keeps the origin running while its output blocks, as when that
 // is a file on a disk that hangs. Writes keep their order, and never fail.
 type queuedWriter struct {
 	queue chan queuedWrite

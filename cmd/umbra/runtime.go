@@ -15,12 +15,12 @@ const (
 
 	// A viewer's heap is mostly slices, which hold no pointers, so collecting
 	// more often than the default 100% costs next to nothing. Above largeHeap,
-	// which a keeper that moves files has, it gets less room still.
+	// which a keeper that moves files has, it collects more often still.
 	usualGCPercent, leastGCPercent, mostGCPercent = 50, 25, 200
 	largeHeap                                     = 5 << 20
-	// The heap gets more room while collections come within hurried of each
-	// other, as at hundreds of Mbps, and less once they are calm apart.
-	hurried, calm = 40 * time.Millisecond, 100 * time.Millisecond
+	// The GC percentage rises while collections are less than frequentGC apart, as
+	// at hundreds of Mbps, and falls again once they are more than rareGC apart.
+	frequentGC, rareGC = 40 * time.Millisecond, 100 * time.Millisecond
 )
 
 func limitCores() {
@@ -29,7 +29,7 @@ func limitCores() {
 	}
 }
 
-// keepHeapSmall spends processor time on memory, but only while that is cheap.
+// keepHeapSmall collects garbage more often than the default, as long as that costs little processor time.
 func keepHeapSmall() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(usualGCPercent)
@@ -37,7 +37,7 @@ func keepHeapSmall() {
 	}
 }
 
-// paceCollections looks again after each collection.
+// paceCollections adjusts the GC percentage after each collection.
 func paceCollections(percent int) {
 	runtime.AddCleanup(new(*byte), func(since time.Time) {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
@@ -52,9 +52,9 @@ func paceCollections(percent int) {
 
 func nextGCPercent(percent int, interval time.Duration, liveBytes uint64) int {
 	switch {
-	case interval < hurried:
+	case interval < frequentGC:
 		return min(percent+10, mostGCPercent)
-	case interval < calm:
+	case interval < rareGC:
 		return percent
 	case liveBytes > largeHeap:
 		return max(percent/2, leastGCPercent)

@@ -13,9 +13,9 @@ func TestTheHeapHasRoomOnlyWhileCollectionsAreHurried(t *testing.T) {
 		live     uint64
 		want     int
 	}{
-		{"moving files unshaped", hurried / 2, 2 * largeHeap, mostGCPercent},
-		{"going on with room enough", hurried, 2 * largeHeap, mostGCPercent},
-		{"moving files over a home line", 2 * calm, 2 * largeHeap, leastGCPercent},
+		{"moving files unshaped", frequentGC / 2, 2 * largeHeap, mostGCPercent},
+		{"going on with room enough", frequentGC, 2 * largeHeap, mostGCPercent},
+		{"moving files over a home line", 2 * rareGC, 2 * largeHeap, leastGCPercent},
 		{"only watching", time.Second, largeHeap / 2, usualGCPercent},
 	} {
 		for range 20 {

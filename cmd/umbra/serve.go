@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"text/tabwriter"
 
+	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/daemon"
@@ -32,9 +33,14 @@ func (f *outputFlags) add(cmd *cobra.Command) {
 func (f *outputFlags) printJSON(w io.Writer, event any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	writeJSON(w, event)
+}
+
+// writeJSON prints one line. It ignores errors: a reader that has gone must not end a broadcast.
+func writeJSON(w io.Writer, event any) {
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
-	encoder.Encode(event) // a reader that has gone must not end the broadcast
+	encoder.Encode(event)
 }
 
 // greeting is what a person needs to know once a command is ready.
@@ -57,8 +63,8 @@ func (f *outputFlags) announce(w io.Writer, ready any, g greeting) {
 		table.Flush()
 	}
 	if f.open {
-		go func() {
-			if err := openBrowser(g.page); err != nil {
+		go func() { // a browser that had to be started may block this until it is closed
+			if err := browser.OpenURL(g.page); err != nil {
 				slog.Warn("no browser opened, so open the page yourself", "err", err)
 			}
 		}()
@@ -115,7 +121,7 @@ func (f *serveFlags) start(cmd *cobra.Command, readsStdin bool, greet func(daemo
 	go func() {
 		defer cancel()
 		if _, err := io.Copy(toRole, cmd.InOrStdin()); errors.Is(err, io.ErrClosedPipe) {
-			io.Copy(io.Discard, cmd.InOrStdin()) // the role wants no more, but the tether holds
+			io.Copy(io.Discard, cmd.InOrStdin()) // the role has stopped reading, but the end of the input must still be noticed
 		}
 	}()
 	return ctx, options, stdin

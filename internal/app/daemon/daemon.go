@@ -30,7 +30,7 @@ import (
 	"umbra/internal/tree"
 )
 
-// portMapDelay keeps the search for a router out of the way of the join.
+// portMapDelay puts off the search for a router until the viewer has joined.
 const portMapDelay = 3 * time.Second
 
 // Options are the settings that every role takes. An empty address means the role's default.
@@ -74,7 +74,7 @@ type Archive interface {
 	Status() archive.Status
 }
 
-// Daemon is a process being put together. Its owner calls Open, sets Link and
+// Daemon holds the parts of one process. Its owner calls Open, sets Link and
 // Archive, calls NewPeer and Serve, adds routes and tasks, and calls Run and then Close.
 type Daemon struct {
 	Options
@@ -177,8 +177,8 @@ func (d *Daemon) EachSecond(look func(context.Context, peer.Status)) {
 }
 
 // MapPort adds a task that asks the home router to forward the UDP port, and
-// tells the node and then mapped, if not nil. It asks nobody if the socket or
-// one of the link's origins is on loopback.
+// reports the outside address to the node and to mapped, which may be nil. It does
+// nothing if the socket or one of the link's origins is on loopback.
 func (d *Daemon) MapPort(origins []netip.AddrPort, mapped func(netip.AddrPort)) {
 	onLoopback := func(a netip.AddrPort) bool { return a.Addr().IsLoopback() }
 	if d.NoPortMap || onLoopback(d.Socket.Addr()) || slices.ContainsFunc(origins, onLoopback) {
@@ -198,9 +198,9 @@ func (d *Daemon) MapPort(origins []netip.AddrPort, mapped func(netip.AddrPort)) 
 }
 
 // Run emits ready, which it completes, and runs until ctx ends or a task fails.
-// The socket and the player outlast the tasks and the hand-over, which need them.
+// The peer and the HTTP server stop last, because the tasks and the hand-over of children need them.
 func (d *Daemon) Run(ctx context.Context, ready Ready) error {
-	ready.Peer = d.Peer.Status().Peer.String() // the first turn, which sends the first datagram
+	ready.Peer = d.Peer.Status().Peer.String() // this first call to the peer also sends its first datagram
 	ready.Event, ready.HTTP, ready.Link = "ready", cmp.Or(ready.HTTP, d.Web.URL()), d.Link.String()
 	if shared := d.Web.SharedURL(); shared != ready.HTTP {
 		ready.SharedHTTP = shared

@@ -12,7 +12,8 @@ import (
 // newKeyNotice is how long the page says that a damaged key was replaced.
 const newKeyNotice = 24 * time.Hour
 
-// loadKey replaces a peer's damaged key, which is only its name. An origin's is the broadcast itself.
+// loadKey reads the key, or makes one. A peer's damaged key is replaced, because it only
+// names the peer. An origin's is an error, because the broadcast's link depends on it.
 func (d *Daemon) loadKey() (err error) {
 	now := d.Hooks.Wall(time.Now())
 	d.Key, d.FreshKey, err = d.Dir.Key(d.role.KeyFile, now)

@@ -16,7 +16,7 @@ const portsFile = "ports.json"
 
 // Port describes one of a role's listeners.
 type Port struct {
-	Flag  string // which sets it
+	Flag  string // the name of the flag that sets it
 	Host  string // used if the flag is absent, or gives only a number
 	Usual uint16 // tried if the flag is absent; zero if there is none
 }
@@ -48,9 +48,9 @@ func (d *Daemon) savePorts() {
 // LastPort returns the port that an earlier process on this folder bound, or zero.
 func (d *Daemon) LastPort(p Port) uint16 { return d.ports.last[p.Flag] }
 
-// Bind calls listen with the address that a flag's value stands for. A port
-// that is named must be had. Otherwise the first free one of these will do: the
-// last start's, the usual one if the flag is absent, and any.
+// Bind calls listen with the address that a flag's value stands for. If the
+// value names a port, only that one is tried. Otherwise Bind takes the first free one
+// of these: the last start's port, the usual one if the flag is absent, and any port.
 func (d *Daemon) Bind(p Port, value string, listen func(addr string) (net.Addr, error)) error {
 	host, port, err := p.split(value)
 	if err != nil {

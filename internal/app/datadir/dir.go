@@ -90,7 +90,7 @@ func (d *Dir) Check() error {
 	if now, err := os.Stat(d.lock.Path()); err == nil && d.locked != nil && os.SameFile(now, d.locked) {
 		return nil
 	}
-	d.lock.Close() // a lock on a drive that has gone protects nothing
+	d.lock.Close() // the locked file was on a drive that is gone
 	if d.locked = nil; !Exists(d.Path) {
 		return fmt.Errorf("data folder %s: %w", d.Path, ErrGone)
 	}
@@ -120,7 +120,7 @@ func load(path string, record any) error {
 		return err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxRecordBytes)) // what is cut short decodes as damaged
+	text, err := io.ReadAll(io.LimitReader(file, maxRecordBytes)) // a longer file is cut short, and so counts as damaged
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func encode(record any) ([]byte, error) {
 }
 
 // Save replaces the named record, and returns once that would survive a power
-// cut. Callers take turns on one name.
+// cut. It must not be called concurrently for one name.
 func (d *Dir) Save(name string, record any) error {
 	text, err := encode(record)
 	if err != nil {
@@ -160,7 +160,7 @@ func (d *Dir) Save(name string, record any) error {
 	if err := d.Check(); err != nil {
 		return err // or the folder would be made anew, on the disk below the drive
 	}
-	// Open leaves syncing the folder into its parents to this, so that a viewer
+	// The folder's own entry is synced here and not in Open, so that a viewer
 	// joins without waiting for its disk.
 	folder, err := disk.Make(d.Path)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 // KeyFile is the name of a key's file, which also tells whose folder it is.
 type KeyFile string
 
-// An origin's key is the broadcast; a peer's is only its name.
+// An origin's key signs the broadcast and is part of its link. A peer's key only names the peer.
 const (
 	OriginKey KeyFile = "origin.key"
 	PeerKey   KeyFile = "peer.key"

@@ -26,7 +26,7 @@ func (d *Dir) Mark(name string, value any) (*Mark, error) {
 	return &Mark{path: filepath.Join(d.Path, name)}, nil
 }
 
-// Set stores value, which must fit markBytes. Callers take turns.
+// Set stores value, which must fit markBytes. It must not be called concurrently.
 func (m *Mark) Set(value any) error {
 	text, err := encode(value)
 	if err != nil {

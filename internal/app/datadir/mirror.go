@@ -18,9 +18,9 @@ func (d *Dir) SaveMirrored(name string, record any) error {
 	return d.Save(name, record)
 }
 
-// LoadMirrored is Load that turns to the second copy if the first is damaged or
-// missing. mend says that one of the two needs to be saved again.
-func (d *Dir) LoadMirrored(name string, record any) (mend bool, err error) {
+// LoadMirrored is Load that falls back on the second copy if the first is damaged or
+// missing. needsSave says that one of the two needs to be saved again.
+func (d *Dir) LoadMirrored(name string, record any) (needsSave bool, err error) {
 	path := filepath.Join(d.Path, name)
 	err = load(path, record)
 	missing := errors.Is(err, fs.ErrNotExist)

@@ -1,4 +1,4 @@
-// Package httpapi is the HTTP face that the origin, viewers and keepers share:
+// Package httpapi is the HTTP interface that the origin, viewers and keepers share:
 // /status, /metrics, and the guards in front of their controls.
 package httpapi
 
@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	maxConnections  = 1024 // a school's screens, several connections each
+	maxConnections  = 1024 // enough for a school's screens, with several connections each
 	maxHeaderBytes  = 16 << 10
 	maxControlBytes = 64 << 10
 	headerTimeout   = 10 * time.Second
 	idleTimeout     = time.Minute
-	// closeGrace lets a control's reply leave before the exit that it caused.
+	// closeGrace gives a control that ends the process time to send its reply.
 	closeGrace = 100 * time.Millisecond
 )
 
@@ -95,7 +95,7 @@ func Control[Body any](s *Server, name string, act func(Body) error) {
 	}))
 }
 
-// WriteJSON answers with a value that is stale at once.
+// WriteJSON answers with a value as JSON, and forbids caching it.
 func WriteJSON(w http.ResponseWriter, value any) {
 	body, err := json.Marshal(value)
 	if err != nil {
@@ -107,7 +107,7 @@ func WriteJSON(w http.ResponseWriter, value any) {
 	w.Write(append(body, '\n'))
 }
 
-// Serve answers requests until ctx ends, and then cuts the endless responses.
+// Serve answers requests until ctx ends, and then closes the connections that are still streaming.
 func (s *Server) Serve(ctx context.Context, log *slog.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// The cause of a drop is judged from the source's last judgedChunks. It is over
-	// once settledChunks in a row have fitted and none was dropped for quietFor.
-	judgedChunks, settledChunks = 10, 4
+	// The cause of a drop is worked out from the sizes of the source's last recentChunks. The warning
+	// is cleared once settledChunks in a row have fitted the rate and none was dropped for quietFor.
+	recentChunks, settledChunks = 10, 4
 	quietFor                    = 5 * time.Second
 	// A source that pauses for stallAfter has stalled. Drops within backlogFor of that come from its backlog.
 	stallAfter, backlogFor = 2 * time.Second, 20 * time.Second
@@ -22,9 +22,9 @@ const (
 	dropWarning = "over-budget"
 )
 
-// dropJudge tells the operator why the origin drops seconds of the source: they
+// dropReporter tells the operator why the origin drops seconds of the source: they
 // are too large, or they came all at once. It is safe for concurrent use.
-type dropJudge struct {
+type dropReporter struct {
 	rate   unit.Rate // as declared
 	health *health.Set
 
@@ -34,23 +34,23 @@ type dropJudge struct {
 	drops                       int
 }
 
-func (j *dropJudge) beginChunk(now time.Time) {
+func (j *dropReporter) beginChunk(now time.Time) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if !j.beganAt.IsZero() && now.Sub(j.beganAt) > stallAfter {
 		j.resumedAt = now
 	}
-	j.sizes, j.beganAt = append(newest(j.sizes, judgedChunks), 0), now
+	j.sizes, j.beganAt = append(newest(j.sizes, recentChunks), 0), now
 }
 
-func (j *dropJudge) write(size int) {
+func (j *dropReporter) write(size int) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.sizes[len(j.sizes)-1] += size
 }
 
 // check takes the number of chunks dropped so far, and raises or clears the warning.
-func (j *dropJudge) check(now time.Time, drops int) {
+func (j *dropReporter) check(now time.Time, drops int) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	switch {
@@ -62,7 +62,7 @@ func (j *dropJudge) check(now time.Time, drops int) {
 	}
 }
 
-func (j *dropJudge) cause(now time.Time) health.Warning {
+func (j *dropReporter) cause(now time.Time) health.Warning {
 	w := health.Warning{Code: dropWarning, Severity: health.Critical}
 	switch {
 	case j.tooLarge(j.sizes):
@@ -80,7 +80,7 @@ func (j *dropJudge) cause(now time.Time) health.Warning {
 
 // tooLarge reports whether these chunks would be dropped even if one came each second.
 // The last may be unfinished, so it is left out of the mean.
-func (j *dropJudge) tooLarge(sizes []int) bool {
+func (j *dropReporter) tooLarge(sizes []int) bool {
 	if len(sizes) == 0 {
 		return false
 	}

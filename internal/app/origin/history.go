@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// historyFile has one sample a line, as JSON. Lines that do not parse are passed over.
+	// historyFile has one sample a line, as JSON. Lines that do not parse are skipped.
 	historyFile     = "history.jsonl"
 	historySeconds  = 3600
 	maxHistoryBytes = 4 << 20
@@ -75,7 +75,7 @@ func (h *history) add(s sample) {
 	}
 }
 
-// appendSample keeps the hour before s. Later samples go too: the clock was set back.
+// appendSample keeps the hour before s. It also drops samples later than s, which exist if the clock was set back.
 func appendSample(samples []sample, s sample) []sample {
 	return append(samples[firstAfter(samples, s.TimeMS-historySeconds*1000):firstAfter(samples, s.TimeMS-1)], s)
 }

@@ -68,8 +68,8 @@ var localLink = health.Warning{
 	Advice: "Forward the UDP port to this machine, and restart with --advertise and the public address or a DNS name.",
 }
 
-// mapped tells the operator of a public address that the link lacks. The link
-// is out already, and never changes by itself.
+// mapped tells the operator of a public address that the router has opened and the
+// link lacks. It does not change the link, which may have been shared already.
 func (o *origin) mapped(outside netip.AddrPort) {
 	if outside.IsValid() && len(o.cfg.Advertise) == 0 && !slices.Contains(o.Link.Origins, invite.AddressOf(outside)) {
 		w := localLink

@@ -1,5 +1,5 @@
 // Package origin is the process that takes the encoder's stream, signs it and
-// roots the tree.
+// sends it to the first viewers.
 package origin
 
 import (
@@ -23,7 +23,7 @@ import (
 	"umbra/internal/tree"
 )
 
-// Off, as the value of Config.RTMP or Config.SRT, closes that door.
+// Off, as the value of Config.RTMP or Config.SRT, turns that listener off.
 const Off = "off"
 
 var (
@@ -50,17 +50,17 @@ type Config struct {
 
 type origin struct {
 	*daemon.Daemon
-	cfg     Config
-	secrets secrets
-	record  *record
-	source  *source
-	ingest  *ingest.Ingest
-	doors   doors
-	history *history
+	cfg        Config
+	secrets    secrets
+	record     *record
+	source     *source
+	ingest     *ingest.Ingest
+	ingestURLs ingestURLs
+	history    *history
 }
 
-// doors are the addresses for encoders. They hold the stream key.
-type doors struct {
+// ingestURLs are the addresses that encoders send to. They contain the stream key.
+type ingestURLs struct {
 	RTMP string `json:"rtmp_url"`
 	SRT  string `json:"srt_url"`
 }
@@ -80,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.root, o.openDoors} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.makeRoot, o.listenForEncoders} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.Go(o.record.run)
 	o.Go(o.history.run)
 	o.EachSecond(o.watcher())
-	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: o.doors.RTMP, SRTURL: o.doors.SRT, Token: o.secrets.Token})
+	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: o.ingestURLs.RTMP, SRTURL: o.ingestURLs.SRT, Token: o.secrets.Token})
 }
 
 const leastRate = 50 * unit.Kbps
@@ -127,8 +127,8 @@ func (o *origin) openDisk() (err error) {
 	return nil
 }
 
-// root makes the tree's root.
-func (o *origin) root() (err error) {
+// makeRoot sets up the origin's archive and its node, which is the root of the tree.
+func (o *origin) makeRoot() (err error) {
 	// The node learns from these only which kinds of address it may send to. A
 	// name may not resolve from inside, and then counts as public.
 	own, _ := invite.Resolve(context.Background(), o.Link.Origins)
@@ -141,10 +141,10 @@ func (o *origin) root() (err error) {
 		keepers := keep.SomeKeepers()
 		o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.SetKeepers(keepers) })
 	})
-	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropJudge{rate: o.cfg.Rate, health: o.Health}}
+	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.cfg.Rate, health: o.Health}}
 	err = o.NewPeer(peer.Config{
 		Key:  o.machineKey(),
-		Sink: signed(keep.Chunk),
+		Sink: chunkSink(keep.Chunk),
 		Origin: &tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
@@ -162,12 +162,12 @@ func (o *origin) root() (err error) {
 	return err
 }
 
-// signed takes each chunk that the origin signs.
-type signed func(*chunk.Chunk)
+// chunkSink is a playout.Sink that passes on the signed chunks and ignores the rest.
+type chunkSink func(*chunk.Chunk)
 
-func (s signed) Play(c *chunk.Chunk) { s(c) }
-func (signed) State(playout.State)   {}
-func (signed) Gap(_, _ uint64)       {}
+func (s chunkSink) Play(c *chunk.Chunk) { s(c) }
+func (chunkSink) State(playout.State)   {}
+func (chunkSink) Gap(_, _ uint64)       {}
 
 func (o *origin) route() {
 	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
@@ -179,13 +179,13 @@ func (o *origin) route() {
 	o.Web.Handle("GET /history", o.history)
 	o.Web.Guarded("POST /source", o.source)
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteJSON(w, o.doors)
+		httpapi.WriteJSON(w, o.ingestURLs)
 	}))
 	httpapi.Control(o.Web, "end", func(struct{}) error { o.end(); return nil })
 }
 
-// end gives the disk a moment first, so that a restart does not take the end back.
-// If the disk fails, the broadcast ends all the same, and the record warns of it.
+// end ends the broadcast. It first waits up to slowWrite for the disk to record that, so
+// that a restart does not undo it. If the disk fails, it raises a warning and still ends.
 func (o *origin) end() {
 	select {
 	case <-o.record.setEnded(true):

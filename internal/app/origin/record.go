@@ -23,17 +23,17 @@ const (
 // record is what the origin remembers across restarts. A change takes effect at
 // once and is written in the background, so the file may be old or missing.
 type record struct {
-	save   func(remembered) error
+	save   func(recordState) error
 	health *health.Set
 
 	changed chan struct{} // holds a value while state waits to be written
 
 	mu    sync.Mutex
-	state remembered
+	state recordState
 	tried chan struct{} // closed when the next write has succeeded or failed
 }
 
-type remembered struct {
+type recordState struct {
 	Reserved uint64         `json:"reserved"` // chunk numbers up to this may be in use
 	At       time.Time      `json:"reserved_at,omitzero"`
 	Ended    bool           `json:"ended"`
@@ -42,17 +42,17 @@ type remembered struct {
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {
 	r := &record{
-		save:   func(state remembered) error { return dir.Save(recordFile, state) },
+		save:   func(state recordState) error { return dir.Save(recordFile, state) },
 		health: warnings, changed: make(chan struct{}, 1), tried: make(chan struct{}),
 	}
-	// A damaged record is no worse than an empty disk.
+	// An origin can start safely without its record, so a damaged one is ignored.
 	if err := dir.Load(recordFile, &r.state); err != nil && !errors.Is(err, datadir.ErrDamaged) {
 		return nil, err
 	}
 	return r, nil
 }
 
-func (r *record) current() remembered {
+func (r *record) current() recordState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.state
@@ -69,15 +69,15 @@ func (r *record) ended() bool { return r.current().Ended }
 
 // reserve is called under the peer's lock.
 func (r *record) reserve(seq uint64, now time.Time) {
-	r.update(func(s *remembered) { s.Reserved, s.At = max(s.Reserved, seq), now.UTC() })
+	r.update(func(s *recordState) { s.Reserved, s.At = max(s.Reserved, seq), now.UTC() })
 }
 
 func (r *record) setEnded(ended bool) (tried <-chan struct{}) {
-	return r.update(func(s *remembered) { s.Ended = ended })
+	return r.update(func(s *recordState) { s.Ended = ended })
 }
 
 // update never blocks. The channel is closed once the disk has taken or refused the change.
-func (r *record) update(change func(*remembered)) (tried <-chan struct{}) {
+func (r *record) update(change func(*recordState)) (tried <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(&r.state)

@@ -34,7 +34,7 @@ func TestTheRecordNeverWaitsForTheDiskAndCatchesUp(t *testing.T) {
 				}
 				r, began := load(), time.Now()
 				save := r.save
-				r.save = func(state remembered) error {
+				r.save = func(state recordState) error {
 					if time.Since(began) < outage {
 						if err := fault(); err != nil {
 							return err

@@ -18,19 +18,19 @@ import (
 
 const (
 	readBytes = 64 << 10
-	// holdFor is how long a silent POST /source keeps the encoders off the air.
-	holdFor = 2 * time.Second
+	// postTimeout is how long a silent POST /source stays the active source before the encoders may take over.
+	postTimeout = 2 * time.Second
 )
 
 // source lets one feed at a time write to the node, so that two can never be
 // mixed in a chunk. A new POST /source takes over with its first chunk. The
-// encoders share one feed, which is on air whenever no POST is sending.
+// encoders share one feed, which is on air (the active one) whenever no POST is sending.
 type source struct {
 	peer   *peer.Peer
 	health *health.Set
 	ended  func() bool
 	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
-	drops  dropJudge
+	drops  dropReporter
 	posted atomic.Bool // the newest chunk came from a POST
 
 	// Guarded by the peer's lock.
@@ -39,14 +39,14 @@ type source struct {
 	heard   unit.Instant // when onAir last wrote
 }
 
-// feed is an encoder.Sink. Its writes count only while it is on air.
+// feed is an ingest.Sink. Its writes count only while it is on air.
 type feed struct {
 	*source
-	hangUp   func() // ends a POST; nil for the encoders' feed
-	replaced bool   // guarded by the peer's lock
+	disconnect func() // ends a POST; nil for the encoders' feed
+	replaced   bool   // guarded by the peer's lock
 }
 
-func (s *source) newFeed(hangUp func()) *feed { return &feed{source: s, hangUp: hangUp} }
+func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disconnect: disconnect} }
 
 func (f *feed) BeginChunk(keyframe bool) {
 	var contested bool
@@ -55,18 +55,18 @@ func (f *feed) BeginChunk(keyframe bool) {
 			return
 		}
 		if old := f.onAir; old != nil && old != f {
-			contested = now.Sub(f.heard) < holdFor
-			if contested && f.hangUp == nil {
+			contested = now.Sub(f.heard) < postTimeout
+			if contested && f.disconnect == nil {
 				return
 			}
-			if old.hangUp != nil {
+			if old.disconnect != nil {
 				old.replaced = true
-				old.hangUp()
+				old.disconnect()
 			}
 		}
 		f.abort(node)
 		f.onAir, f.inChunk, f.heard = f, true, now
-		f.posted.Store(f.hangUp != nil)
+		f.posted.Store(f.disconnect != nil)
 		f.drops.beginChunk(time.Now())
 		node.Slicer.BeginChunk(now, keyframe)
 	})

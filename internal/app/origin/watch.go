@@ -89,7 +89,7 @@ func (o *origin) countLosses(keep *archive.Origin) {
 	keep.CountLosses(earlier, 0)
 	o.EachSecond(func(_ context.Context, p peer.Status) {
 		if total := keep.CountLosses(earlier, p.Origin.DroppedChunks); total != o.record.current().Losses {
-			o.record.update(func(s *remembered) { s.Losses = total })
+			o.record.update(func(s *recordState) { s.Losses = total })
 		}
 	})
 }

@@ -25,11 +25,11 @@ import (
 )
 
 const (
-	// maxBackdate bounds how far a packet's time goes back to its arrival. That
-	// keeps probes exact on a busy machine, while after a long pause the node
-	// still judges what is live by the present.
+	// A packet is dated by its arrival in the kernel, which keeps upload measurements
+	// exact on a busy machine. maxBackdate limits that, so that after a long pause
+	// the node does not take old packets for live ones.
 	maxBackdate = 20 * time.Millisecond
-	// maxHandOver is a little over the node's own limit.
+	// maxHandOver bounds the wait for children to move. It is a little over the node's own limit.
 	maxHandOver = 4 * time.Second
 )
 
@@ -71,8 +71,8 @@ type Peer struct {
 	clock       *clock.Clock
 	now         unit.Instant // the latest time given to the node
 	armed       unit.Instant // when the alarm rings; zero once it has
-	spare       unit.Rate    // QUIC's limit
-	recentSpare RecentMean   // the limit dips whenever slices wait
+	spare       unit.Rate    // the upload that live traffic leaves over, which is QUIC's limit
+	recentSpare RecentMean   // of spare, which drops briefly whenever slices wait to be sent
 	quitting    bool
 	stopped     bool
 }
@@ -216,7 +216,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 	p.advance()
 }
 
-// read returns the node's time, having told it first of any sleep.
+// read returns the node's time. If the computer has slept, it tells the node.
 func (p *Peer) read(t time.Time) unit.Instant {
 	now, slept := p.clock.Read(t)
 	if slept {
@@ -226,7 +226,7 @@ func (p *Peer) read(t time.Time) unit.Instant {
 	return now
 }
 
-// advance ends a turn.
+// advance ends a turn: it runs the node, sends what that queued, and sets the alarm.
 func (p *Peer) advance() {
 	if p.stopped {
 		return
@@ -240,7 +240,7 @@ func (p *Peer) advance() {
 	}
 	p.socket.Flush()
 
-	// An alarm that is early costs a wake-up, which is dearer than setting it.
+	// The alarm is also moved to a later time, because a needless wake-up costs more than that call.
 	if next != p.armed {
 		p.armed = next
 		now := p.clock.Peek()

@@ -1,8 +1,13 @@
 package viewer
 
-import "umbra/internal/base/unit"
+import (
+	"encoding/json"
+	"errors"
 
-// These are the rules for which holds, a flag or the page: whichever was chosen later. They do no I/O.
+	"umbra/internal/base/unit"
+)
+
+// A setting can come from a flag or from the page, and the later choice wins. This file has those rules, and no I/O.
 
 // choices are what a person can set both with a flag and on the page.
 type choices struct {
@@ -20,6 +25,20 @@ type savedSettings struct {
 	// These are set when a value stands in for one that was lost, until the owner chooses again.
 	UploadLost bool `json:"max_upload_lost,omitempty"`
 	KeepLost   bool `json:"keep_lost,omitempty"`
+}
+
+// UnmarshalJSON refuses a negative pledge or limit, so that such a file counts as damaged.
+func (s *savedSettings) UnmarshalJSON(text []byte) error {
+	type fields savedSettings
+	var read fields
+	if err := json.Unmarshal(text, &read); err != nil {
+		return err
+	}
+	if read.Keep < 0 || read.MaxUpload < 0 {
+		return errors.New("a setting is negative")
+	}
+	*s = savedSettings(read)
+	return nil
 }
 
 // lastFlag is the value that a flag had when it was last given.
@@ -84,8 +103,8 @@ func retirement(now *choices, s *savedSettings) {
 	s.KeepFlag.Overruled, s.KeepLost = true, false
 }
 
-// servingUpload stands in for a keeper's lost limit. At the least upload, nobody could fetch its shelves.
-const servingUpload = unit.Mbps
+// lostKeeperUpload replaces the limit of a keeper that has lost its settings. At leastUpload, nobody could fetch its shelves.
+const lostKeeperUpload = unit.Mbps
 
 // replaceLostSettings gives the values that do the least harm: the flag's upload
 // or else a low one, and a pledge that fits the bytes already held.
@@ -95,7 +114,7 @@ func replaceLostSettings(cfg Config, held int64) savedSettings {
 	switch {
 	case now.MaxUpload > 0:
 	case held > 0:
-		now.MaxUpload = servingUpload
+		now.MaxUpload = lostKeeperUpload
 	default:
 		now.MaxUpload = leastUpload
 	}

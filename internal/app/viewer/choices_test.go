@@ -62,7 +62,7 @@ func TestLostSettingsNeitherLiftTheLimitNorShedShelves(t *testing.T) {
 	cfg := Config{Keep: new(int64(1e9))}
 	saved := replaceLostSettings(cfg, 4e9)
 	for range 2 {
-		if now := saved.start(cfg); now.MaxUpload != servingUpload || now.Keep-now.Keep/32 < 4e9 || !saved.UploadLost || !saved.KeepLost {
+		if now := saved.start(cfg); now.MaxUpload != lostKeeperUpload || now.Keep-now.Keep/32 < 4e9 || !saved.UploadLost || !saved.KeepLost {
 			t.Fatalf("%+v from %+v", now, saved)
 		}
 	}

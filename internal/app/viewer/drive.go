@@ -11,7 +11,7 @@ import (
 
 const driveCheckEvery = 3 * time.Second
 
-// checkPledgeFits refuses to raise the pledge above the size of the whole drive, which is a slip of the keyboard.
+// checkPledgeFits refuses to raise the pledge above the size of the whole drive, which must be a typing mistake.
 func (v *viewer) checkPledgeFits(pledge int64) error {
 	size, free, err := driveBytes(v.Dir.Path)
 	if err == nil && size > 0 && pledge > max(size, v.settings.read().Keep) {

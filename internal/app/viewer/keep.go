@@ -9,8 +9,8 @@ import (
 	"umbra/internal/base/wait"
 )
 
-// saveAgain is the pause after a write to the data folder has failed.
-const saveAgain = 5 * time.Second
+// retrySave is the pause after a write to the data folder has failed.
+const retrySave = 5 * time.Second
 
 // startKeeping sets up the viewer's part in the archive. exit ends the process.
 func (v *viewer) startKeeping(exit func()) {
@@ -23,10 +23,10 @@ func (v *viewer) startKeeping(exit func()) {
 	}
 	v.Go(v.watchDrive)
 	v.Go(func(ctx context.Context) error {
-		// An ack names its keeper, so the name must be on disk before the first.
+		// An acknowledgement names the keeper by its key, so the key must be on disk before the first is sent.
 		for err := v.SaveKey(); err != nil; err = v.SaveKey() {
-			v.Health.RaiseFor(unwritable(err), 2*saveAgain)
-			if !wait.For(ctx, saveAgain) {
+			v.Health.RaiseFor(unwritable(err), 2*retrySave)
+			if !wait.For(ctx, retrySave) {
 				return nil
 			}
 		}

@@ -13,9 +13,9 @@ import (
 
 const (
 	// outputQueue holds many seconds of events, and the queue's reader never
-	// waits longer than markPatience, so the node is never held up.
-	outputQueue  = 256
-	markPatience = 250 * time.Millisecond
+	// waits longer than markTimeout, so the node is never held up.
+	outputQueue = 256
+	markTimeout = 250 * time.Millisecond
 )
 
 // output is the node's playout.Sink. It notes each chunk's number on disk
@@ -32,8 +32,8 @@ type output struct {
 	health  *health.Set
 }
 
-// played is the last chunk played. A restarted viewer refuses lower numbers, and
-// needs the proof to move on an origin that has lost its own.
+// played is the last chunk played. A restarted viewer refuses lower numbers. It shows
+// the proof to an origin that has lost its record, which then skips past that number.
 type played struct {
 	Seq   uint64 `json:"seq"`
 	Proof []byte `json:"proof"`
@@ -80,8 +80,8 @@ func (o *output) Play(c *chunk.Chunk) {
 	}
 }
 
-// note gives up on a disk that hangs or is full, because the picture matters
-// more: a restarted viewer also starts at live, which is past all that it played.
+// note writes the mark, but does not hold up the picture for a disk that hangs or is full.
+// That is safe, because a restarted viewer starts at live, which is past all that it played.
 func (o *output) note(last played) {
 	select {
 	case o.marking <- struct{}{}:
@@ -96,11 +96,11 @@ func (o *output) note(last played) {
 		}
 		<-o.marking
 	}()
-	patience := time.NewTimer(markPatience)
-	defer patience.Stop() // or it would wake the process for nothing
+	timeout := time.NewTimer(markTimeout)
+	defer timeout.Stop() // or it would wake the process for nothing
 	select {
 	case <-noted:
-	case <-patience.C:
+	case <-timeout.C:
 	}
 }
 

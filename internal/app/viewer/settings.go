@@ -60,7 +60,7 @@ func ParseKeep(text string) (int64, error) {
 
 func (v *viewer) loadSettings() error {
 	s := &v.settings
-	mend, err := v.Dir.LoadMirrored(settingsFile, &s.saved)
+	needsSave, err := v.Dir.LoadMirrored(settingsFile, &s.saved)
 	if errors.Is(err, datadir.ErrDamaged) {
 		s.saved = replaceLostSettings(v.cfg, folderBytes(filepath.Join(v.Dir.Path, archive.Folder)))
 	} else if err != nil {
@@ -73,11 +73,11 @@ func (v *viewer) loadSettings() error {
 	}
 	s.now.Store(&now)
 	// A viewer that keeps nothing and has never used the page has nothing to save.
-	s.unsaved = mend || s.saved != before && (now.Keep > 0 || before != savedSettings{})
+	s.unsaved = needsSave || s.saved != before && (now.Keep > 0 || before != savedSettings{})
 	v.warnOfLostSettings()
 	// The first write is a task too, so that joining does not wait for the disk.
 	v.Go(func(ctx context.Context) error {
-		for ok := true; ok; ok = wait.For(ctx, saveAgain) {
+		for ok := true; ok; ok = wait.For(ctx, retrySave) {
 			s.changing.Lock()
 			v.saveSettings() // a failure raises a warning
 			s.changing.Unlock()

@@ -1,5 +1,5 @@
-// Package health holds a process's standing warnings as data, so that the log,
-// /status and the pages all tell the same story: what is wrong and what to do.
+// Package health holds a process's active warnings as data, so that the log,
+// /status and the pages all say the same: what is wrong and what to do.
 package health
 
 import (
@@ -46,10 +46,10 @@ type Warning struct {
 
 type entry struct {
 	Warning
-	expires time.Time // zero: stands until cleared
+	expires time.Time // zero: active until cleared
 }
 
-// Set is the warnings that stand now. It is safe for concurrent use.
+// Set is the warnings that are active now. It is safe for concurrent use.
 type Set struct {
 	log *slog.Logger
 
@@ -61,12 +61,12 @@ type Set struct {
 // NewSet returns an empty set that logs each change to log.
 func NewSet(log *slog.Logger) *Set { return &Set{log: log} }
 
-// Raise makes w stand until Clear. Raising a standing code again updates its
+// Raise makes w active until Clear. Raising an active code again updates its
 // text but logs only a change of severity, so it may be called on every check.
 func (s *Set) Raise(w Warning) { s.raise(entry{Warning: w}) }
 
 // RaiseFor is Raise for an event with no end of its own, such as a refused
-// connection: the warning lapses d after it was last raised.
+// connection: the warning expires d after it was last raised.
 func (s *Set) RaiseFor(w Warning, d time.Duration) {
 	s.raise(entry{Warning: w, expires: time.Now().Add(d)})
 }
@@ -80,11 +80,11 @@ func (s *Set) RaiseIf(bad bool, w Warning) {
 	}
 }
 
-// Clear withdraws the warning with this code, if it stands.
+// Clear withdraws the warning with this code, if it is active.
 func (s *Set) Clear(code string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dropLapsed()
+	s.dropExpired()
 	if i := s.index(code); i >= 0 {
 		s.entries = slices.Delete(s.entries, i, i+1)
 		s.log.Info("warning cleared", "code", code)
@@ -103,12 +103,12 @@ func (s *Set) isMuted(e entry) bool {
 	return slices.ContainsFunc(s.muted, func(prefix string) bool { return strings.HasPrefix(e.Code, prefix) })
 }
 
-// List returns the standing warnings, most severe first. It is never nil, so
+// List returns the active warnings, most severe first. It is never nil, so
 // that it encodes as a JSON list.
 func (s *Set) List() []Warning {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dropLapsed()
+	s.dropExpired()
 	list := make([]Warning, len(s.entries))
 	for i, e := range s.entries {
 		list[i] = e.Warning
@@ -124,7 +124,7 @@ func (s *Set) raise(e entry) {
 	if s.isMuted(e) {
 		return
 	}
-	s.dropLapsed()
+	s.dropExpired()
 	changed := true
 	if i := s.index(e.Code); i >= 0 {
 		changed = s.entries[i].Severity != e.Severity
@@ -146,7 +146,7 @@ func (s *Set) index(code string) int {
 	return slices.IndexFunc(s.entries, func(e entry) bool { return e.Code == code })
 }
 
-func (s *Set) dropLapsed() {
+func (s *Set) dropExpired() {
 	now := time.Now()
 	s.entries = slices.DeleteFunc(s.entries, func(e entry) bool {
 		return !e.expires.IsZero() && !now.Before(e.expires)

@@ -3,7 +3,7 @@
 //	umbra://KEY@ORIGIN[,ORIGIN...][/keepers/KEEPER[,KEEPER...]]
 //
 // KEY is the origin's public key, which alone names the broadcast. The
-// addresses are only hints: whatever answers there must prove itself. A link
+// addresses are only hints: whatever answers there must show a valid signature. A link
 // holds no character that a shell treats specially, so it needs no quotes.
 package invite
 

@@ -11,11 +11,11 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// baseWindow times the length of Lane.base is how long a path's least delay is
-// remembered: long enough to see through a standing queue, short enough for clocks that drift.
+// A path's least delay is remembered for four windows of baseWindow (see Lane.base). That is long
+// enough for a lasting queue not to pass for the path's own delay, and short enough for clock drift.
 const baseWindow = 45 * time.Second
 
-// Lane is one end's account of the datagrams in both directions.
+// Lane is one end's record of the datagrams in both directions.
 type Lane struct {
 	// RTT is the smoothed round trip.
 	RTT time.Duration
@@ -23,7 +23,7 @@ type Lane struct {
 	SentAt, HeardAt unit.Instant
 
 	next   uint32 // the number of the next datagram out
-	expect uint32 // and in
+	expect uint32 // the number of the next datagram expected in
 	seen   wire.Feedback
 
 	// One-way delays are in microseconds and relative to the first, as the clocks differ.
@@ -36,7 +36,7 @@ type Lane struct {
 
 func micros(t unit.Instant) uint32 { return uint32(t / 1000) }
 
-// Stamp numbers and times an outgoing sealed packet.
+// Stamp numbers and times an outgoing encrypted packet.
 func (l *Lane) Stamp(now unit.Instant, p *wire.Packet) {
 	p.Num, p.Sent = l.next, micros(now)
 	l.next += uint32(p.Datagrams())
@@ -46,7 +46,7 @@ func (l *Lane) Stamp(now unit.Instant, p *wire.Packet) {
 // WornOut reports that the lane must close before its numbers, which are nonces, run out.
 func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
 
-// Arrived takes an incoming sealed packet. It returns the numbers that were
+// Arrived takes an incoming encrypted packet. It returns the numbers that were
 // skipped to reach it, and whether it was itself skipped earlier.
 func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
 	l.timeArrival(now, p.Sent)

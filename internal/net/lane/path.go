@@ -8,24 +8,24 @@ import (
 )
 
 const (
-	// A path is strained when even its luckiest datagram queued for StrainQueue,
-	// or when it lost strainLoss of at least strainSample datagrams.
+	// A path is strained (overloaded) when every datagram of an interval queued for over
+	// StrainQueue, or when it lost the share strainLoss of at least strainSample datagrams.
 	StrainQueue  = 60 * time.Millisecond
 	strainLoss   = 0.2
 	strainSample = 20
 	// minInterval is the least time over which a delivery rate is taken.
 	minInterval = 90 * time.Millisecond
-	// A judgement of a path stands for this long.
+	// A path counts as strained for this long after the feedback that showed it.
 	judgementLasts = 700 * time.Millisecond
 
 	// One child is sent at most topSpeed times the stream's rate, and at least leastSpeed.
 	topSpeed   = 6.0
 	leastSpeed = 0.25
 	pathBurst  = 20 * time.Millisecond
-	// wholeSpeed is the least that carries the stream with its headers and its swings.
+	// wholeSpeed is the least multiple that carries the stream, with its headers and its variation.
 	wholeSpeed = 1.15
-	// A cut is to drainShare of what arrives, so that the queue empties. Feedback
-	// within cutShowsIn still tells of the rate before it, and causes no other.
+	// The rate is cut to drainShare of what arrives, so that the queue empties. Feedback
+	// within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
 	drainShare = 0.92
 	cutShowsIn = 600 * time.Millisecond
 	// The first feedback without strain raises the limit by firstGrowth. Each further
@@ -34,8 +34,8 @@ const (
 	growthSpeedUp = 1.5
 )
 
-// Path is what a parent knows of the way to one child, from the child's
-// feedback. It limits the rate to a child whose own downlink is the narrow part.
+// Path is what a parent knows of the network path to one child, from the child's
+// feedback. It limits the rate to a child whose own downlink is the bottleneck.
 type Path struct {
 	// Delivered is the rate at which the child last said it was receiving.
 	Delivered unit.Rate
@@ -54,7 +54,7 @@ func Lossy(got, lost uint32) bool {
 	return int32(lost) > 0 && got+lost >= strainSample && float64(lost) > strainLoss*float64(got+lost)
 }
 
-// Feedback takes the child's feedback, and reports whether it led to a new judgement.
+// Feedback takes the child's feedback, and reports whether it was used: feedback within minInterval of the last is not.
 func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bool {
 	if p.lastAt != 0 && now.Sub(p.lastAt) < minInterval {
 		return false

@@ -14,12 +14,12 @@ const (
 	// Each later one is paced for roundTime at overshoot times the last figure, so it
 	// queues for at most half of roundTime anywhere, the partner's downlink included.
 	roundTime = 160 * time.Millisecond
-	proofTime = 60 * time.Millisecond
+	proofTime = 60 * time.Millisecond // replaces roundTime in NewProof
 	overshoot = 1.35
 	// firstTop bounds the first paced round, as the rough figure can be far too high.
 	firstTop  = 24 * unit.Mbps
 	maxRounds = 6
-	// A round that arrives at keptUp of the rate at which it left has not found the top.
+	// A round that arrives at keptUp of the rate at which it left has not reached the line's limit.
 	keptUp = 0.9
 	// probeStep is how often a paced round sends.
 	probeStep = 2 * time.Millisecond
@@ -42,8 +42,8 @@ func NewProber(now unit.Instant, round uint8, floor, top unit.Rate) *Prober {
 	return &Prober{roundTime: roundTime, floor: floor, top: top, round: round, count: firstCount, left: firstCount, began: now}
 }
 
-// NewProof starts a measurement that only shows a partner a rate that is already known. It is
-// one short round, as whatever else the peer has to send waits for it.
+// NewProof starts a measurement that proves an already known rate to a partner. It is one
+// short round, because everything else that the peer has to send waits for it.
 func NewProof(now unit.Instant, round uint8, floor, rate unit.Rate) *Prober {
 	p := NewProber(now, round, floor, rate)
 	p.rounds, p.roundTime = maxRounds-1, proofTime
@@ -78,7 +78,7 @@ func (p *Prober) GiveUpAt() unit.Instant { return p.began.Add(roundTime + time.S
 func (p *Prober) Awaits(m *wire.Probed) bool { return m.Round == p.round && p.left == 0 }
 
 // Answered takes an awaited answer. It returns the upload, or zero if another round has begun.
-// The upload is ample if the top rate got through.
+// ample says that even the top rate got through, so the line may be faster still.
 func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, ample bool) {
 	got := probedRate(m)
 	next := min(got.Times(overshoot), firstTop)

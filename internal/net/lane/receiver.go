@@ -39,10 +39,10 @@ type partial struct {
 type gap struct {
 	wire.Range
 	asked int
-	due   unit.Instant // of the next asking
+	due   unit.Instant // of the next NACK
 }
 
-// Note takes what Lane.Arrived said of a packet.
+// Note records or closes a gap, from what Lane.Arrived returned for a packet.
 func (r *Receiver) Note(now unit.Instant, num uint32, skipped wire.Range, late bool) {
 	switch {
 	case late:
@@ -52,7 +52,7 @@ func (r *Receiver) Note(now unit.Instant, num uint32, skipped wire.Range, late b
 	case len(r.gaps) < wire.MaxNacks:
 		r.gaps = append(r.gaps, gap{Range: skipped, due: now.Add(r.reorder)})
 	default:
-		// Asking for a little too much beats forgetting a gap.
+		// There is no room for another gap, so the last one is widened to include it.
 		last := &r.gaps[len(r.gaps)-1]
 		last.Count, last.asked = uint16(min(skipped.From+uint32(skipped.Count)-last.From, 1<<16-1)), 0
 	}

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// remembered is how many trains a NACK can reach back: about three seconds' worth.
+	// remembered is how many trains (runs of fragments that were sent together) can still be repaired: about three seconds' worth.
 	remembered = 96
 	// maxRepairs bounds the runs waiting to be sent again.
 	maxRepairs = 64
+	// A child's head is the first slice that it lacks.
 	// A child whose head has not moved for stuckFor and two round trips is sent everything again from there.
 	stuckFor = 300 * time.Millisecond
 	// A child that asks to skip to live is not sent what is older than staleAfter.
@@ -42,7 +43,7 @@ type run struct {
 
 type train struct {
 	num          uint32
-	n            uint32 // the low half of its place
+	n            uint32 // the low half of its slice's position
 	first, count uint8
 	repaired     uint32 // a bit for each datagram
 }

@@ -16,7 +16,7 @@ const (
 	maxOpenRounds = 8
 )
 
-// Timer is the partner's side of measuring. It times anyone's first round, which is
+// Timer measures other peers' uploads by timing their probes. It times anyone's first round, which is
 // tiny, but lets only one peer at a time go on to paced ones. The zero value is ready.
 type Timer struct {
 	open          []round

@@ -22,25 +22,25 @@ const (
 	healAfter = 8 * time.Second
 	healEvery = 2 * time.Second
 	healStep  = 1.05
-	// A declared rate is an origin's, and everyone waits for it. It starts to grow back
-	// after declaredAfter, or twice as long each time that this ends in a cut, up to
-	// healAfter. Each step is then twice the last, up to declaredStep.
+	// An origin's declared rate grows back faster, because every viewer depends on it. That
+	// starts declaredAfter after a cut, or twice as late each time that it leads to another
+	// cut, up to healAfter. Each step is twice the last, up to a factor of declaredStep.
 	declaredAfter = 1500 * time.Millisecond
 	declaredEvery = 500 * time.Millisecond
 	declaredStep  = 1.4
-	// While viewers are going short, trying for more costs them little, and it starts after starvedAfter at the full step.
+	// If the children are falling behind anyway, growth starts after starvedAfter, at the full step.
 	starvedAfter = 750 * time.Millisecond
 )
 
-// Uplink is one pacer over all that a peer sends, and its belief about the rate that gets through.
+// Uplink paces all that a peer sends, and estimates the rate that gets through.
 type Uplink struct {
 	// Limit is the user's cap, or zero.
 	Limit unit.Rate
-	// Ample says that measuring never found the top, and nothing has since.
+	// Ample says that the measurement did not reach the line's limit, and there has been no congestion since.
 	Ample bool
-	// Needed says that the broadcast is short of room, so that a cut heals as a declared rate's does.
+	// Needed says that the broadcast is short of room, so the capacity grows back as fast as a declared rate.
 	Needed bool
-	// Starved says that the capacity is too little for those that it feeds to keep up.
+	// Starved says that the capacity is too low for the children to keep up.
 	Starved bool
 	// ProbeRate is the pace of the probes that are being sent, or zero. They are charged at
 	// that rate if it is above the capacity, so the stream waits only while they take the line.
@@ -55,7 +55,7 @@ type Uplink struct {
 	step     float64       // the last of those steps; zero before the first
 }
 
-// Declare sets a capacity that an operator vouches for. Zero declares nothing.
+// Declare sets a capacity that the operator has stated. Zero declares nothing.
 func (u *Uplink) Declare(r unit.Rate) {
 	u.Measured(r, false)
 	u.declared = r != 0

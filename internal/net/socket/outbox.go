@@ -8,8 +8,7 @@ const (
 	maxTrainBytes    = 60 << 10
 )
 
-// A train is datagrams on one path that the kernel can take in one piece: all
-// of segment bytes, but for a shorter last one.
+// In a train every datagram has segment bytes, except that the last may be shorter.
 type train struct {
 	path    Path
 	segment int
@@ -64,7 +63,7 @@ func (s *Socket) Flush() {
 }
 
 // SendFailure returns why the system refused a datagram of the last flush, if
-// it did. Its callers take turns with those of Queue and Flush.
+// it did.
 func (s *Socket) SendFailure() error { return s.outbox.failure }
 
 // sendSingly is the way that works everywhere: a call for each datagram, from

@@ -25,8 +25,8 @@ type arrival struct {
 	control []byte
 }
 
-// arrivals are pooled by their room, a power of two, so that a lone
-// acknowledgement does not take a train's.
+// arrivals are pooled by capacity, a power of two, so that a single
+// acknowledgement does not take a buffer that is large enough for a train.
 var arrivals [maxUDPBits + 1]sync.Pool
 
 func newArrival(size int) *arrival {

@@ -11,8 +11,8 @@ import (
 const MaxQUICWait = time.Second
 
 // limiter paces all QUIC connections together, in the order that they ask. The
-// rate drops whenever slices wait and comes back milliseconds later, so no
-// wait is booked in advance: the first in line looks again at each rise.
+// rate drops whenever slices wait and comes back milliseconds later, so the
+// first writer in line works out its wait again each time that the rate rises.
 type limiter struct {
 	sent   atomic.Int64
 	line   chan struct{} // holds a token while someone is first in line

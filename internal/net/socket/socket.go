@@ -1,6 +1,9 @@
 // Package socket is a peer's one UDP socket. It moves datagrams in batches,
 // and shares the port with QUIC: a datagram whose first byte is 0x40 or more
 // belongs to QUIC, and any other to the caller.
+//
+// A train is several datagrams on one path that the kernel sends or receives as
+// one buffer (UDP segmentation offload: GSO and GRO).
 package socket
 
 import (
@@ -23,7 +26,7 @@ const (
 	kernelBufferBytes = 4 << 20
 )
 
-// Path is the two ends of a datagram's way. Local is set only on a socket that
+// Path is a datagram's remote and local address. Local is set only on a socket that
 // listens on every address of a Linux host; answering from it keeps replies
 // acceptable to the firewall of whoever asked.
 type Path struct {
@@ -39,7 +42,7 @@ type Datagram struct {
 	Arrived int64
 }
 
-// ancillary is what the system says about a train beside its bytes.
+// ancillary is the system's control data for a train.
 type ancillary struct {
 	segment int // the size of each datagram but the last; zero for a lone one
 	local   netip.Addr
@@ -47,8 +50,8 @@ type ancillary struct {
 	ip      []byte // the IP layer's messages as they came, which quic-go reads itself
 }
 
-// Socket is safe for concurrent use, but for Queue and Flush, whose callers
-// take turns.
+// Socket is safe for concurrent use, except for Queue, Flush and SendFailure,
+// which the caller must serialise.
 type Socket struct {
 	conn   *net.UDPConn
 	system *system
@@ -110,9 +113,9 @@ func (s *Socket) Serve(handle func([]Datagram)) error {
 	return err
 }
 
-// sort routes the datagrams of a train. The kernel merges by sender alone, so
+// demux passes each datagram of a train to QUIC or to the caller. The kernel merges by sender alone, so
 // QUIC's and ours may lie side by side.
-func (s *Socket) sort(from netip.AddrPort, data []byte, about ancillary) {
+func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
 	segment := cmp.Or(about.segment, len(data))
 	for len(data) > 0 {
 		end := min(segment, len(data))

@@ -25,13 +25,13 @@ type system struct {
 	raw    syscall.RawConn
 	family int
 
-	in  [receiveBatch]envelope
-	out [maxTrains]envelope
+	in  [receiveBatch]messageBuffers
+	out [maxTrains]messageBuffers
 
 	inHeaders  [receiveBatch]messageHeader
 	outHeaders [maxTrains]messageHeader
 	sending    []train
-	sendAll    func(fd uintptr) // made once, because a closure is garbage
+	sendAll    func(fd uintptr) // made once, because each closure would allocate
 }
 
 // messageHeader is the kernel's struct mmsghdr.
@@ -40,14 +40,14 @@ type messageHeader struct {
 	length uint32
 }
 
-// envelope holds what one messageHeader points to.
-type envelope struct {
+// messageBuffers holds what one messageHeader points to.
+type messageBuffers struct {
 	vector  unix.Iovec
 	control [controlBytes]byte
 	address unix.RawSockaddrInet6
 }
 
-func (e *envelope) header(data []byte, addressBytes, controlBytes int) messageHeader {
+func (e *messageBuffers) header(data []byte, addressBytes, controlBytes int) messageHeader {
 	e.vector.Base = &data[0]
 	e.vector.SetLen(len(data))
 	h := unix.Msghdr{Name: (*byte)(unsafe.Pointer(&e.address)), Namelen: uint32(addressBytes), Iov: &e.vector, Control: &e.control[0]}
@@ -79,7 +79,7 @@ func newSystem(s *Socket) (*system, error) {
 	return y, optionErr
 }
 
-// receive stays inside one RawConn.Read for good. The poller is edge-triggered
+// receive stays inside one RawConn.Read until the socket closes. The poller is edge-triggered
 // and a short batch proves the queue empty, so no call is spent on EAGAIN.
 func (y *system) receive(batchDone func()) error {
 	buffers := make([]byte, receiveBatch*maxUDPBytes)
@@ -101,7 +101,7 @@ func (y *system) receive(batchDone func()) error {
 			filled = int(n)
 			for i := range filled {
 				h, e := &y.inHeaders[i], &y.in[i]
-				y.socket.sort(readAddress(&e.address), buffer(i)[:h.length], readControl(e.control[:h.Controllen]))
+				y.socket.demux(readAddress(&e.address), buffer(i)[:h.length], readControl(e.control[:h.Controllen]))
 			}
 			batchDone()
 			if filled < receiveBatch {

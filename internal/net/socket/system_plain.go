@@ -15,7 +15,7 @@ func (y *system) receive(batchDone func()) error {
 		if err != nil {
 			return err
 		}
-		y.socket.sort(unmap(from), buffer[:n], ancillary{})
+		y.socket.demux(unmap(from), buffer[:n], ancillary{})
 		batchDone()
 	}
 }

@@ -17,7 +17,7 @@ const MaxSize = 16 << 20
 // ErrForged reports bytes that the broadcast's origin did not sign.
 var ErrForged = errors.New("not signed by the origin")
 
-// Flags say what a chunk is to a player.
+// Flags tell a player what kind of chunk it has.
 type Flags uint8
 
 // Keyframe marks a chunk at which a player can start.

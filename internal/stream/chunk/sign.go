@@ -35,7 +35,7 @@ func (s Signer) Slice(h SliceHeader, payload []byte, ends *Chunk) *Slice {
 	size := Overhead + len(payload)
 	if ends != nil {
 		h.Marks |= Last
-		size += SealSize
+		size += TrailerSize
 	}
 	raw := append(h.appendTo(make([]byte, 0, size)), payload...)
 	if ends != nil {

@@ -9,12 +9,12 @@ import (
 	"umbra/internal/base/unit"
 )
 
-// Pos is a slice's place in the broadcast. The high half is the epoch, which rises
+// Pos is a slice's position in the broadcast. The high half is the epoch, which rises
 // whenever the chunk numbers jump; the low half counts the epoch's slices without holes.
-// Later slices compare greater, across runs too. Zero is no place.
+// Later slices compare greater, across runs too. Zero means none.
 type Pos uint64
 
-// FirstPos returns the place of an epoch's first slice.
+// FirstPos returns the position of an epoch's first slice.
 func FirstPos(epoch uint32) Pos { return Pos(epoch) << 32 }
 
 // Epoch returns the high half of p.
@@ -22,7 +22,7 @@ func (p Pos) Epoch() uint32 { return uint32(p >> 32) }
 
 func (p Pos) String() string { return fmt.Sprintf("%d.%d", p.Epoch(), uint32(p)) }
 
-// Marks say what a slice is to the tree.
+// Marks are a slice's flags.
 type Marks uint8
 
 // A slice without a payload is a tick: the origin signs one whenever it has had
@@ -38,8 +38,8 @@ const (
 	headerSize = 1 + 8 + 8 + 8 + 2 + 8 + 2
 	// Overhead is what every slice carries beside its payload.
 	Overhead = headerSize + ed25519.SignatureSize
-	// SealSize is what a Last slice carries on top of that.
-	SealSize = 8 + 1 + ed25519.SignatureSize
+	// TrailerSize is what a Last slice carries on top of that: the chunk's time, flags and signature.
+	TrailerSize = 8 + 1 + ed25519.SignatureSize
 	// ProofSize is the size of a Proof.
 	ProofSize = Overhead + sha256.Size
 )
@@ -64,23 +64,23 @@ type SliceHeader struct {
 // Slice is a verified part of a chunk. It is immutable and may be shared.
 type Slice struct {
 	SliceHeader
-	// Raw is the slice as it travels: header, payload, seal if Last, signature.
+	// Raw is the slice as it travels: header, payload, trailer if Last, signature.
 	Raw []byte
 }
 
-// ChunkStart returns the place of the first slice of the chunk.
+// ChunkStart returns the position of the first slice of the chunk.
 func (h *SliceHeader) ChunkStart() Pos { return h.Pos - Pos(h.Index) }
 
 // Payload returns the slice's share of the chunk's bytes.
 func (s *Slice) Payload() []byte {
 	body := bodyOf(s.Raw)
 	if s.Marks&Last != 0 {
-		return body[:len(body)-SealSize]
+		return body[:len(body)-TrailerSize]
 	}
 	return body
 }
 
-// Proof shows a slice's header to be the origin's, without the payload.
+// Proof is enough of a slice to check that the origin signed its header, without the payload.
 type Proof [ProofSize]byte
 
 // Proof returns the slice's header, the hash of its body and its signature.

@@ -41,7 +41,7 @@ func (v keyVerifier) Statement(d Domain, body []byte, sig [ed25519.SignatureSize
 }
 
 func (v keyVerifier) Slice(raw []byte) (*Slice, error) {
-	if len(raw) < Overhead || Marks(raw[0])&Last != 0 && len(raw) < Overhead+SealSize {
+	if len(raw) < Overhead || Marks(raw[0])&Last != 0 && len(raw) < Overhead+TrailerSize {
 		return nil, ErrForged
 	}
 	proof := proofOf(raw)
@@ -61,14 +61,14 @@ func (v keyVerifier) Chunk(slices []*Slice) (*Chunk, error) {
 		parts[i] = s.Payload()
 	}
 	last := slices[len(slices)-1]
-	seal := bodyOf(last.Raw)[len(last.Payload()):]
+	trailer := bodyOf(last.Raw)[len(last.Payload()):]
 	c := unsigned(Header{
 		Run:   last.Run,
 		Seq:   last.Seq,
-		Time:  unit.Instant(binary.BigEndian.Uint64(seal)),
-		Flags: Flags(seal[8]),
+		Time:  unit.Instant(binary.BigEndian.Uint64(trailer)),
+		Flags: Flags(trailer[8]),
 	}, parts)
-	copy(c.Sig[:], seal[9:])
+	copy(c.Sig[:], trailer[9:])
 	c.Proof = last.Proof()
 	if err := v.Statement(chunkDomain, c.signed(), c.Sig); err != nil {
 		return nil, err

@@ -15,12 +15,12 @@ const (
 	driftParts = 2000
 )
 
-// Clock reads the origin's time. It errs only forward, so it can make a viewer
+// Clock reads the origin's time. It may run ahead but never behind, so it can make a viewer
 // seem further from live than it is, but not nearer. The zero value is unset.
 //
-// Each run of the origin has a clock of its own, which may be hours off the last
-// one's. So the run that answers and the run whose slices are coming are timed
-// apart, and neither's times are ever read on the other's clock once both are known.
+// Each run (start) of the origin has a clock of its own, which may be hours off the
+// last one's. After a restart, answers come from the new run while slices of the old
+// one are still arriving, so Clock keeps a separate offset for each of the two.
 type Clock struct {
 	// Run is the run that last answered.
 	Run    uint64
@@ -28,18 +28,18 @@ type Clock struct {
 	set    bool
 	setAt  unit.Instant // local
 
-	stream streamClock
+	stream runClock
 }
 
-// streamClock times the run whose slices are coming.
-type streamClock struct {
-	run    uint64
-	offset time.Duration
-	set    bool
-	overBy unit.Instant // local; zero unless another run has answered since this one's slices began
+// runClock times the run whose slices are coming.
+type runClock struct {
+	run        uint64
+	offset     time.Duration
+	set        bool
+	replacedAt unit.Instant // local; zero unless another run has answered since this one's slices began
 }
 
-// Set takes the origin's signed time, from its answer to a question that left at asked.
+// Set takes the origin's signed time, from its answer to a request that was sent at asked.
 // It reports false if the answer took too long to be of use.
 func (c *Clock) Set(now, asked, origin unit.Instant, run uint64) bool {
 	if now.Sub(asked) > maxClockError {
@@ -53,15 +53,15 @@ func (c *Clock) Set(now, asked, origin unit.Instant, run uint64) bool {
 	}
 	c.Run, c.offset, c.set, c.setAt = run, offset, true, now
 	if s := &c.stream; s.run == run {
-		*s = streamClock{run: run, offset: c.offset, set: true}
-	} else if s.overBy == 0 {
-		s.overBy = now
+		*s = runClock{run: run, offset: c.offset, set: true}
+	} else if s.replacedAt == 0 {
+		s.replacedAt = now
 	}
 	return true
 }
 
 // Unset forgets the origin's time.
-func (c *Clock) Unset() { *c = Clock{stream: streamClock{run: c.stream.run}} }
+func (c *Clock) Unset() { *c = Clock{stream: runClock{run: c.stream.run}} }
 
 // Now returns the time of the run that last answered, or zero if the clock is unset.
 func (c *Clock) Now(now unit.Instant) unit.Instant {
@@ -71,12 +71,12 @@ func (c *Clock) Now(now unit.Instant) unit.Instant {
 	return now.Add(c.offset)
 }
 
-// saw takes the signed time of a slice of the stream, which cannot lie in the
+// noteSlice takes the signed time of a slice of the stream, which cannot lie in the
 // future. Until a new run answers, its clock is taken to be the last one's.
-func (c *Clock) saw(now, signed unit.Instant, run uint64) {
+func (c *Clock) noteSlice(now, signed unit.Instant, run uint64) {
 	s := &c.stream
 	if run != s.run {
-		*s = streamClock{run: run, offset: c.offset, set: c.set}
+		*s = runClock{run: run, offset: c.offset, set: c.set}
 	}
 	s.offset = max(s.offset, signed.Sub(now))
 }
@@ -88,8 +88,8 @@ func (c *Clock) age(now, t unit.Instant) time.Duration {
 		return unknownAge
 	}
 	age := now.Add(s.offset).Sub(t)
-	if s.overBy != 0 {
-		return max(age, now.Sub(s.overBy))
+	if s.replacedAt != 0 {
+		return max(age, now.Sub(s.replacedAt))
 	}
 	return age
 }

@@ -11,7 +11,7 @@ type announcement struct {
 	ended bool
 }
 
-// Announce takes the newest bulletin's word on whether the broadcast has ended.
+// Announce records whether the newest bulletin says that the broadcast has ended.
 func (p *Player) Announce(run uint64, ended bool) { p.announced = announcement{run, ended} }
 
 // ended reports whether the broadcast is over. The stream says so after its last chunk, so
@@ -20,10 +20,10 @@ func (p *Player) ended(now unit.Instant) bool {
 	tip, a := p.Store.tip, p.announced
 	marked := tip != nil && tip.Marks&chunk.Ended != 0
 	switch {
-	case a.run == 0 || p.Lateness(now) <= idleHolds:
+	case a.run == 0 || p.Lateness(now) <= idleMarkValid:
 		return marked
 	case tip != nil && tip.Run == a.run:
-		return marked || a.ended && p.Lateness(now) > hopeless
+		return marked || a.ended && p.Lateness(now) > giveUpAfter
 	}
 	return a.ended
 }

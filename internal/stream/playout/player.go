@@ -10,17 +10,17 @@ import (
 const (
 	// MaxLag is the promise: a viewer further than this from live says so.
 	MaxLag = 8 * time.Second
-	// hopeless is the age at which missing slices can no longer make a chunk in time.
-	hopeless = 6500 * time.Millisecond
-	// A viewer that has played nothing has nothing to lose by skipping, and does so sooner.
+	// giveUpAfter is the age at which missing slices can no longer make a chunk in time.
+	giveUpAfter = 6500 * time.Millisecond
+	// A viewer that has played nothing yet loses nothing by skipping to live, so it does so after firstChunkLate.
 	firstChunkLate = 2500 * time.Millisecond
 	// It skips only if that gains leastSkip. Otherwise a viewer with a late parent would give up each chunk for the next.
 	leastSkip = 1500 * time.Millisecond
-	// fresh is the age up to which a slice is worth skipping to.
-	fresh = 5500 * time.Millisecond
-	// idleHolds is the age up to which a slice shows that the source is idle. One
-	// that is cut off cannot know whether the source has come back.
-	idleHolds = 1700 * time.Millisecond
+	// maxSkipAge is the age up to which a slice is worth skipping to.
+	maxSkipAge = 5500 * time.Millisecond
+	// idleMarkValid is the age up to which a slice shows that the source is idle. A viewer
+	// that has had nothing newer cannot know whether the source has come back.
+	idleMarkValid = 1700 * time.Millisecond
 )
 
 // Player feeds a Sink from its Store.
@@ -64,7 +64,7 @@ func (p *Player) Lag(now unit.Instant) time.Duration {
 	return p.lag
 }
 
-// Lateness returns how far contiguous progress trails the origin.
+// Lateness returns the age of the newest slice that has no missing slice before it.
 func (p *Player) Lateness(now unit.Instant) time.Duration {
 	if p.Store.tip == nil {
 		return unknownAge
@@ -74,7 +74,7 @@ func (p *Player) Lateness(now unit.Instant) time.Duration {
 
 // Want returns the first slice that the viewer needs, or zero if it would rather skip to live.
 func (p *Player) Want(now unit.Instant) chunk.Pos {
-	if late := p.Lateness(now); late > hopeless || !p.Admitted() && late > firstChunkLate {
+	if late := p.Lateness(now); late > giveUpAfter || !p.Admitted() && late > firstChunkLate {
 		return 0
 	}
 	return p.Store.head
@@ -88,16 +88,16 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	if tip := p.Store.tip; tip != nil && s.Run != tip.Run && s.Run != p.announced.run {
 		p.announced = announcement{} // this run is newer than the bulletin
 	}
-	p.Clock.saw(now, s.Time, s.Run)
+	p.Clock.noteSlice(now, s.Time, s.Run)
 	return p.Store.Add(s, p.skipsTo(now, s))
 }
 
 // skipsTo reports whether the viewer gives up the slices that it lacks before this one's chunk.
 func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
-	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= fresh {
+	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= maxSkipAge {
 		return false
 	}
-	return p.Lateness(now) > hopeless || s.Time.Sub(p.Store.tip.Time) > leastSkip
+	return p.Lateness(now) > giveUpAfter || s.Time.Sub(p.Store.tip.Time) > leastSkip
 }
 
 // Advance plays what has become whole, and returns when the state could next change by itself.
@@ -110,7 +110,7 @@ func (p *Player) Advance(now unit.Instant) unit.Instant {
 	if p.Admitted() && (p.Clock.stream.run == p.run || !p.Clock.set) {
 		p.began = now.Add(-p.Clock.age(now, p.signed)) // the clock may have been set anew
 	}
-	state, holds := p.judge(now)
+	state, holds := p.currentState(now)
 	p.report(state)
 	if holds < 0 {
 		return unit.Never
@@ -141,13 +141,13 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	p.sink.Play(c)
 }
 
-// judge returns the true state, and how long it holds if nothing more comes (negative: for ever).
-func (p *Player) judge(now unit.Instant) (State, time.Duration) {
+// currentState returns the true state, and how long it holds if nothing more comes (for ever, if negative).
+func (p *Player) currentState(now unit.Instant) (State, time.Duration) {
 	if p.ended(now) {
 		return Ended, -1
 	}
 	if tip := p.Store.tip; tip != nil {
-		if left := idleHolds - p.Lateness(now); tip.Marks&chunk.Idle != 0 && left >= 0 {
+		if left := idleMarkValid - p.Lateness(now); tip.Marks&chunk.Idle != 0 && left >= 0 {
 			return SourceIdle, left
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// keepFor is how far back a Store can serve an orphan.
+	// keepFor is how long slices are kept, for a new child that has just lost its parent.
 	keepFor = 8 * time.Second
 	// maxHeld bounds a Store. It covers keepFor at chunk.MaxRate.
 	maxHeld = 1 << 13
@@ -21,16 +21,16 @@ type Store struct {
 	tip  *chunk.Slice   // the one before head, or the first to come after a jump
 }
 
-// Base returns the oldest place that the store can serve.
+// Base returns the oldest position that the store can serve.
 func (s *Store) Base() chunk.Pos { return s.base }
 
-// Head returns the first place after Base that the store lacks, or zero if it is empty.
+// Head returns the first position after Base that the store lacks, or zero if it is empty.
 func (s *Store) Head() chunk.Pos { return s.head }
 
-// End returns the place after the newest slice.
+// End returns the position after the newest slice.
 func (s *Store) End() chunk.Pos { return s.base + chunk.Pos(len(s.held)) }
 
-// Tip returns the slice that marks contiguous progress, or nil if the store is empty.
+// Tip returns the newest slice with none missing before it, or nil if the store is empty.
 func (s *Store) Tip() *chunk.Slice { return s.tip }
 
 // Newest returns the highest slice, or nil.

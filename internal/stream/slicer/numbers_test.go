@@ -9,11 +9,11 @@ import (
 )
 
 func TestNoRestartReusesANumber(t *testing.T) {
-	old := start(began, 1, trace{}).feedSeconds(10)
+	old := start(began, 1, usedNumber{}).feedSeconds(10)
 	oldDisk, stale := old.disk, old.last()
 	old.feedSeconds(90)
 	for name, c := range map[string]struct {
-		disk  trace
+		disk  usedNumber
 		back  time.Duration
 		shown *chunk.Slice
 	}{
@@ -21,11 +21,11 @@ func TestNoRestartReusesANumber(t *testing.T) {
 		"an old disk":                              {oldDisk, 0, nil},
 		"an old disk, the clock set back":          {oldDisk, time.Hour, nil},
 		"an old disk, with the clock of its time":  {oldDisk, 90 * time.Second, nil},
-		"a record that does not say when":          {trace{seq: oldDisk.seq}, 0, nil},
-		"an empty disk":                            {trace{}, 0, nil},
-		"an empty disk and clock":                  {trace{}, time.Hour, nil},
-		"an empty disk and clock, and a survivor":  {trace{}, time.Hour, old.last()},
-		"an empty disk and clock, and a stale one": {trace{}, time.Hour, stale},
+		"a record that does not say when":          {usedNumber{seq: oldDisk.seq}, 0, nil},
+		"an empty disk":                            {usedNumber{}, 0, nil},
+		"an empty disk and clock":                  {usedNumber{}, time.Hour, nil},
+		"an empty disk and clock, and a survivor":  {usedNumber{}, time.Hour, old.last()},
+		"an empty disk and clock, and a stale one": {usedNumber{}, time.Hour, stale},
 	} {
 		r := start(old.now.Add(-c.back), 2, c.disk)
 		if r.wait(listenFor - 1); c.shown != nil {
@@ -46,13 +46,13 @@ func TestBlindRestartsNeverShareANumber(t *testing.T) {
 	for seed := range uint64(40) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		wipes := seed%2 == 1
-		now, disks, used, highest := began, []trace{{}}, map[uint64]bool{}, uint64(0)
+		now, disks, used, highest := began, []usedNumber{{}}, map[uint64]bool{}, uint64(0)
 		for run := range 12 {
 			id, disk, back := dice.Uint64()|2, disks[dice.IntN(len(disks))], time.Duration(0)
 			if run == 0 {
 				id = 1
 			} else if wipes && dice.IntN(2) == 0 {
-				disk, back = trace{}, time.Duration(dice.IntN(3))*now.Sub(began)
+				disk, back = usedNumber{}, time.Duration(dice.IntN(3))*now.Sub(began)
 			}
 			r := start(now.Add(-back), id, disk)
 			r.feedSeconds(3 + dice.IntN(4))
@@ -73,7 +73,7 @@ func TestBlindRestartsNeverShareANumber(t *testing.T) {
 }
 
 func TestAClockThatStaysBeforeTheBroadcastReusesNoNumber(t *testing.T) {
-	first := start(began.Add(-24*time.Hour), 2, trace{}).feedSeconds(3)
+	first := start(began.Add(-24*time.Hour), 2, usedNumber{}).feedSeconds(3)
 	second := start(first.now, 1<<40, first.disk).feedSeconds(3)
 	third := start(second.now, 1<<41+12345, first.disk).feedSeconds(3)
 	if a, b := second.seqs(), third.seqs(); a[0] <= b[len(b)-1] && b[0] <= a[len(a)-1] {
@@ -83,12 +83,12 @@ func TestAClockThatStaysBeforeTheBroadcastReusesNoNumber(t *testing.T) {
 
 func TestALateWitnessOfNoUsableAgeSendsTwoRunsApart(t *testing.T) {
 	for _, off := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
-		lost := start(began.Add(3*time.Hour), 2, trace{}).feedSeconds(3)
+		lost := start(began.Add(3*time.Hour), 2, usedNumber{}).feedSeconds(3)
 		witness := lost.last()
-		lost.feedSeconds(3 * lease)
+		lost.feedSeconds(3 * blockSize)
 		var seqs []uint64
 		for _, run := range []uint64{1 << 40, 1<<41 + 12345} {
-			r := start(lost.now.Add(off), run, trace{1, began}).feedSeconds(3)
+			r := start(lost.now.Add(off), run, usedNumber{1, began}).feedSeconds(3)
 			r.Shown(r.now, witness.SliceHeader)
 			seqs = append(seqs, r.feedSeconds(1).last().Seq)
 		}
@@ -99,10 +99,10 @@ func TestALateWitnessOfNoUsableAgeSendsTwoRunsApart(t *testing.T) {
 }
 
 func TestALateWitnessMovesTheRunPastAllThatItImplies(t *testing.T) {
-	old := start(began.Add(time.Hour), 2, trace{}).feedSeconds(3)
+	old := start(began.Add(time.Hour), 2, usedNumber{}).feedSeconds(3)
 	stale := old.last()
-	old.feedSeconds(3 * lease)
-	r := start(old.now, 3, trace{1, began}).feedSeconds(3)
+	old.feedSeconds(3 * blockSize)
+	r := start(old.now, 3, usedNumber{1, began}).feedSeconds(3)
 	r.Shown(r.now, stale.SliceHeader)
 	if r.feedSeconds(1); r.last().Seq <= old.last().Seq || r.last().Pos <= old.last().Pos || r.Jumps != 1 {
 		t.Errorf("went on at %+v after %+v", r.last().SliceHeader, old.last().SliceHeader)
@@ -111,17 +111,17 @@ func TestALateWitnessMovesTheRunPastAllThatItImplies(t *testing.T) {
 
 // The disk takes nothing after the first second, through several restarts with no peer to ask.
 func TestSigningGoesOnWithAFullDiskAndNoRestartReusesANumber(t *testing.T) {
-	for name, r := range map[string]*rig{"a first run": start(began, 1, trace{}), "a run that has leapt": start(began.Add(time.Hour), 2, trace{})} {
+	for name, r := range map[string]*rig{"a first run": start(began, 1, usedNumber{}), "a run that has jumped": start(began.Add(time.Hour), 2, usedNumber{})} {
 		r.wait(listenFor)
 		r.feedSeconds(1)
-		for run, seconds := range []int{3 * lease, 1, 1, 2 * lease, 1} {
+		for run, seconds := range []int{3 * blockSize, 1, 1, 2 * blockSize, 1} {
 			before := len(r.chunks)
 			r.diskFull = true
 			if r.feedSeconds(seconds); len(r.chunks) != before+seconds {
 				t.Fatalf("%s: %d of %d chunks were signed", name, len(r.chunks)-before, seconds)
 			}
 			// A source that sends chunks far too fast must not outrun the clock.
-			for range 20 * lease {
+			for range 20 * blockSize {
 				r.feed(1, time.Millisecond)
 			}
 			highest := r.last().Seq

@@ -15,26 +15,26 @@ import (
 const (
 	// holdFor is how long bytes wait for their slice to fill. It adds no lag: a chunk's last bytes never wait.
 	holdFor = 55 * time.Millisecond
-	// tickAfter is the quiet after which an empty slice is signed.
+	// tickAfter is how long the origin goes without signing before it signs an empty slice (a tick).
 	tickAfter = 100 * time.Millisecond
-	// idleAfter is the quiet after which the source counts as idle.
+	// idleAfter is how long the source must be silent to count as idle.
 	idleAfter = 2500 * time.Millisecond
 	// maxOpen is how long a chunk may take; it could not be played in time after that.
 	maxOpen = 6 * time.Second
 
-	// The byte budget: this much over the declared rate, and a burst of this long.
+	// The source may send BudgetFactor times the declared rate, and get BudgetBurst ahead of that.
 	BudgetFactor = 1.1
 	BudgetBurst  = 2500 * time.Millisecond
-	// For this long after going over it, a source is expected to do so again.
-	warnedFor = 10 * time.Second
+	// For this long after going over that budget, a source is expected to do so again.
+	overBudgetFor = 10 * time.Second
 
 	// After the origin has been frozen for stalledAfter, what its source sends is a
 	// backlog, not live. It is not shown until chunks begin at least settleFor apart.
 	stalledAfter = 2 * time.Second
 	settleFor    = 400 * time.Millisecond
 	// After a shorter freeze the backlog is kept, and dated by when it must have been made.
-	heldUpAfter = 3 * tickAfter
-	chunkTime   = time.Second
+	delayedAfter = 3 * tickAfter
+	chunkTime    = time.Second
 )
 
 // Config configures a Slicer. See tree.OriginConfig for the fields that it shares.
@@ -68,12 +68,12 @@ type Slicer struct {
 	size     int // of its present one so far
 	idle     bool
 
-	warnedUntil unit.Instant
+	overBudgetUntil unit.Instant
 
 	settleAt                  unit.Instant
 	signedAt, wroteAt, seenAt unit.Instant
 	beganAt                   unit.Instant // of the source's newest chunk
-	heldFrom, heldUntil       unit.Instant // what begins before the second may be as old as the first
+	delayedFrom, delayedUntil unit.Instant // a chunk that begins before delayedUntil may be as old as delayedFrom
 
 	open    *openChunk // nil between chunks, and while one is being dropped
 	unshown unshown
@@ -98,7 +98,7 @@ func New(now unit.Instant, cfg Config) *Slicer {
 // Shown takes a verified header that a peer holds. If another run has reached this
 // run's numbers, the Slicer moves past them, which viewers see as a gap.
 func (s *Slicer) Shown(now unit.Instant, h chunk.SliceHeader) {
-	if h.Run != s.cfg.Run && s.numbers.shown(now, trace{h.Seq, h.Time}) {
+	if h.Run != s.cfg.Run && s.numbers.shown(now, usedNumber{h.Seq, h.Time}) {
 		// The source is not idle just because the jump costs it the chunk that it was in.
 		s.idle, s.open, s.unshown.open = s.idle && s.open == nil, nil, nil
 		s.Jumps++
@@ -110,8 +110,8 @@ func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
 	s.noticeStall(now)
 	s.AbortChunk()
 	s.lastSize, s.size, s.wroteAt = s.size, 0, now
-	if now < s.heldUntil {
-		s.beganAt = min(now, max(s.heldFrom, s.beganAt.Add(chunkTime)))
+	if now < s.delayedUntil {
+		s.beganAt = min(now, max(s.delayedFrom, s.beganAt.Add(chunkTime)))
 	} else {
 		s.beganAt = now
 	}
@@ -123,17 +123,17 @@ func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
 	switch header.Seq = s.numbers.seq; {
 	case s.cfg.Ended:
 	case !started:
-		s.idle = false // or that would be signed until the first chunk that is shown has ended
+		s.idle = false // otherwise slices would say "idle" until the first live chunk ends
 		s.unshown.begin(header)
-	case !s.numbers.secure(now):
+	case !s.numbers.reserveNext(now):
 		s.drop(now)                            // the source sends more than a block of chunks a second
 		s.numbers.seq = s.numbers.reserved + 2 // so that viewers get a gap
 	case now < s.settleAt:
 		s.settleAt, header.Time = now.Add(settleFor), min(now, s.unshown.madeAt)
 		s.unshown.begin(header)
 		s.numbers.seq++
-	case now < s.warnedUntil && s.budget.Backlog(now) > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
-		// A chunk like the last would not fit. Saving up lets some chunks through whole.
+	case now < s.overBudgetUntil && s.budget.Backlog(now) > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
+		// A chunk of the last one's size would not fit. Dropping it now leaves budget for a later one to go out whole.
 		s.drop(now)
 		s.numbers.seq++
 	default:
@@ -172,7 +172,7 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 
 func (s *Slicer) drop(now unit.Instant) {
 	s.Dropped++
-	s.idle, s.warnedUntil = false, now.Add(warnedFor)
+	s.idle, s.overBudgetUntil = false, now.Add(overBudgetFor)
 }
 
 // SignChunk returns the open chunk as EndChunk will release it, or nil if there is
@@ -204,13 +204,13 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 	s.cfg.OnChunk(whole)
 }
 
-// AbortChunk gives up the open chunk. Its number is spent.
+// AbortChunk gives up the open chunk. Its number is not used again.
 func (s *Slicer) AbortChunk() {
 	s.unshown.open = nil
 	s.skip()
 }
 
-// skip is AbortChunk for viewers only.
+// skip gives up the open chunk for viewers, but leaves any copy that is being gathered for the archive.
 func (s *Slicer) skip() {
 	if s.open != nil {
 		s.open = nil
@@ -239,7 +239,7 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 	}
 	if now >= s.due() {
 		s.signedAt = now
-		if s.numbers.secure(now) {
+		if s.numbers.reserveNext(now) {
 			s.sign(now, nil)
 		}
 	}
@@ -289,8 +289,8 @@ func (s *Slicer) noticeStall(now unit.Instant) {
 		}
 		s.skip()
 		s.settleAt = now.Add(settleFor)
-	} else if now.Sub(s.seenAt) > heldUpAfter {
-		s.heldFrom, s.heldUntil = s.seenAt, now.Add(settleFor)
+	} else if now.Sub(s.seenAt) > delayedAfter {
+		s.delayedFrom, s.delayedUntil = s.seenAt, now.Add(settleFor)
 	}
 	s.seenAt = now
 }

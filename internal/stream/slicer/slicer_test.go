@@ -27,7 +27,7 @@ var signer = chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedS
 type rig struct {
 	*Slicer
 	now      unit.Instant
-	disk     trace
+	disk     usedNumber
 	diskFull bool
 	unsafe   int // slices signed beyond what the disk had
 	slices   []*chunk.Slice
@@ -35,13 +35,13 @@ type rig struct {
 	unshown  []*chunk.Chunk
 }
 
-func start(now unit.Instant, run uint64, disk trace) *rig {
+func start(now unit.Instant, run uint64, disk usedNumber) *rig {
 	r := &rig{now: now, disk: disk}
 	r.Slicer = New(now, Config{
 		Signer: signer, Run: run, Rate: rate, SliceSize: sliceSize, Began: began, Restarted: run > 1, Reserved: disk.seq, ReservedAt: disk.at,
 		Reserve: func(seq uint64) {
 			if !r.diskFull {
-				r.disk = trace{seq, r.now}
+				r.disk = usedNumber{seq, r.now}
 			}
 		},
 		OnSlice: func(s *chunk.Slice) {
@@ -96,7 +96,7 @@ func TestSlicesAreWholeAndInOrder(t *testing.T) {
 	verifier := chunk.NewVerifier(signer.Key.Public().(ed25519.PublicKey))
 	const full = sliceSize - chunk.Overhead
 	rapid.Check(t, func(t *rapid.T) {
-		r := start(began, 1, trace{})
+		r := start(began, 1, usedNumber{})
 		for seq := uint64(1); seq <= 3; seq++ {
 			size := rapid.OneOf(rapid.IntRange(0, usual), rapid.SampledFrom([]int{full - 1, full, full + 1, 2 * full})).Draw(t, "size")
 			want := r.feed(size, rapid.SampledFrom([]time.Duration{0, time.Second}).Draw(t, "over"))
@@ -108,7 +108,7 @@ func TestSlicesAreWholeAndInOrder(t *testing.T) {
 			r.wait(time.Second)
 		}
 		for i, s := range r.slices {
-			if s.Pos != chunk.FirstPos(1)+chunk.Pos(i) || len(s.Raw) > sliceSize+chunk.SealSize || i > 0 && s.Time.Sub(r.slices[i-1].Time) > tickAfter+holdFor {
+			if s.Pos != chunk.FirstPos(1)+chunk.Pos(i) || len(s.Raw) > sliceSize+chunk.TrailerSize || i > 0 && s.Time.Sub(r.slices[i-1].Time) > tickAfter+holdFor {
 				t.Fatalf("slice %d is %+v, of %d bytes", i, s.SliceHeader, len(s.Raw))
 			}
 		}
@@ -117,7 +117,7 @@ func TestSlicesAreWholeAndInOrder(t *testing.T) {
 
 func TestTheTreeIsNeverFlooded(t *testing.T) {
 	for _, times := range []int{2, 3, 40} {
-		r := start(began, 1, trace{})
+		r := start(began, 1, usedNumber{})
 		for range 20 {
 			r.feed(times*usual, time.Second)
 		}
@@ -136,7 +136,7 @@ func TestTheTreeIsNeverFlooded(t *testing.T) {
 }
 
 func TestUsualSwingsAreWithinTheBudget(t *testing.T) {
-	r := start(began, 1, trace{})
+	r := start(began, 1, usedNumber{})
 	for i := range 30 {
 		r.feed(usual*[]int{150, 150, 150, 150, 150, 50, 50, 50, 50, 50}[i%10]/100, time.Second)
 	}
@@ -146,7 +146,7 @@ func TestUsualSwingsAreWithinTheBudget(t *testing.T) {
 }
 
 func TestIdleAndEndedAreSigned(t *testing.T) {
-	r := start(began, 1, trace{}).feedSeconds(1)
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
 	var marks []chunk.Marks
 	for _, step := range []func(){
 		func() { r.wait(idleAfter - tickAfter) },
@@ -163,7 +163,7 @@ func TestIdleAndEndedAreSigned(t *testing.T) {
 }
 
 func TestARestartedOriginWhoseSourceIsSendingNeverSignsIdle(t *testing.T) {
-	for _, s := range start(began.Add(time.Minute), 2, trace{1, began}).feedSeconds(4).slices {
+	for _, s := range start(began.Add(time.Minute), 2, usedNumber{1, began}).feedSeconds(4).slices {
 		if s.Marks&chunk.Idle != 0 {
 			t.Fatalf("%+v", s.SliceHeader)
 		}
@@ -172,7 +172,7 @@ func TestARestartedOriginWhoseSourceIsSendingNeverSignsIdle(t *testing.T) {
 
 func TestABacklogNeverPassesForLive(t *testing.T) {
 	for frozen, want := range map[int][]uint64{2: {1, 2, 3, 4, 5}, 5: {1, 8}} {
-		r := start(began, 1, trace{}).feedSeconds(1)
+		r := start(began, 1, usedNumber{}).feedSeconds(1)
 		r.now = r.now.Add(time.Duration(frozen) * time.Second)
 		for range frozen {
 			r.feed(1000, 0)
@@ -190,7 +190,7 @@ func TestABacklogNeverPassesForLive(t *testing.T) {
 }
 
 func TestAChunkThatNeverEndsIsGivenUp(t *testing.T) {
-	r := start(began, 1, trace{})
+	r := start(began, 1, usedNumber{})
 	r.feed(1000, maxOpen+time.Second)
 	if got := r.feedSeconds(1).seqs(); !slices.Equal(got, []uint64{2}) {
 		t.Errorf("got %v", got)

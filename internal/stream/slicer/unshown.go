@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// At most maxSalvage of stream is kept from one freeze. A chunk counts as at least leastCharge bytes.
-	maxSalvage  = time.Minute
+	// At most maxUnshown of stream is kept from one freeze. A chunk counts as at least leastCharge bytes.
+	maxUnshown  = time.Minute
 	leastCharge = 8 << 10
 )
 
@@ -20,13 +20,13 @@ type unshown struct {
 	room    int            // bytes that may still be gathered
 	open    *chunk.Chunk   // nil between chunks; its Seq is zero until the run has started
 	waiting []*chunk.Chunk // whole, but with no number yet
-	madeAt  unit.Instant   // when the next must have been begun
+	madeAt  unit.Instant   // the estimated start of the next chunk
 }
 
-// allow makes room for so much of the stream, which began then.
+// allow lets unshown gather the given length of stream, which began at from.
 func (s *Slicer) allow(from unit.Instant, length time.Duration) {
 	u := &s.unshown
-	u.room, u.madeAt = max(u.room, s.budgetRate().Bytes(min(length, maxSalvage)+BudgetBurst)), max(u.madeAt, from)
+	u.room, u.madeAt = max(u.room, s.budgetRate().Bytes(min(length, maxUnshown)+BudgetBurst)), max(u.madeAt, from)
 }
 
 // begin opens a chunk that has its number already, or zero.
@@ -59,13 +59,13 @@ func (s *Slicer) endUnshown() {
 	}
 }
 
-// started reports whether the run has its numbers. The first go to what came before.
+// started reports whether the run has its numbers. It gives the first ones to the chunks that came before that.
 func (s *Slicer) started(now unit.Instant) bool {
 	if !s.numbers.started(now) {
 		return false
 	}
 	number := func(c *chunk.Chunk) bool {
-		if !s.numbers.secure(now) {
+		if !s.numbers.reserveNext(now) {
 			return false
 		}
 		c.Seq, s.numbers.seq = s.numbers.seq, s.numbers.seq+1

@@ -8,7 +8,7 @@ import (
 )
 
 func TestWhatAFrozenOriginCannotShowGoesToTheArchive(t *testing.T) {
-	r := start(began, 1, trace{}).feedSeconds(1)
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
 	r.BeginChunk(r.now, true)
 	r.Write(r.now, make([]byte, 2*sliceSize))
 	r.wait(500 * time.Millisecond)
@@ -31,7 +31,7 @@ func TestWhatAFrozenOriginCannotShowGoesToTheArchive(t *testing.T) {
 }
 
 func TestWhatComesWhileARestartedOriginListensGoesToTheArchive(t *testing.T) {
-	before := start(began, 1, trace{}).feedSeconds(1)
+	before := start(began, 1, usedNumber{}).feedSeconds(1)
 	r := start(before.now, 2, before.disk)
 	sent := [][]byte{r.feed(usual, time.Second), r.feed(usual, time.Second)}
 	if r.feedSeconds(1); len(r.chunks) != 1 || len(r.unshown) != 2 {
@@ -49,7 +49,7 @@ func TestWhatComesWhileARestartedOriginListensGoesToTheArchive(t *testing.T) {
 
 func TestAFloodAfterAFreezeIsNotKept(t *testing.T) {
 	for _, size := range []int{0, usual} {
-		r := start(began, 1, trace{}).feedSeconds(1)
+		r := start(began, 1, usedNumber{}).feedSeconds(1)
 		r.now = r.now.Add(time.Hour)
 		for range 2000 {
 			r.feed(size, 0)

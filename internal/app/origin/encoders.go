@@ -9,8 +9,8 @@ import (
 	"umbra/internal/net/ownaddr"
 )
 
-// openDoors starts listening for encoders.
-func (o *origin) openDoors() error {
+// listenForEncoders starts listening for encoders.
+func (o *origin) listenForEncoders() error {
 	o.ingest = ingest.New(ingest.Config{
 		Sink: o.source.newFeed(nil), Key: o.secrets.StreamKey, Rate: o.cfg.Rate, Health: o.Health, Log: o.Log,
 	})
@@ -19,7 +19,7 @@ func (o *origin) openDoors() error {
 		if err != nil {
 			return err
 		}
-		o.doors.RTMP = o.ingest.RTMPURL(ownaddr.Shared(listener.Addr()).String())
+		o.ingestURLs.RTMP = o.ingest.RTMPURL(ownaddr.Shared(listener.Addr()).String())
 		o.Go(func(ctx context.Context) error { return o.ingest.ServeRTMP(ctx, listener) })
 	}
 	if o.cfg.Stdin != nil {
@@ -40,7 +40,7 @@ func (o *origin) openDoors() error {
 		if err != nil {
 			return nil, err
 		}
-		o.doors.SRT = o.ingest.SRTURL(ownaddr.Shared(listener.Addr()).String())
+		o.ingestURLs.SRT = o.ingest.SRTURL(ownaddr.Shared(listener.Addr()).String())
 		o.Go(listener.Serve)
 		return listener.Addr(), nil
 	})

@@ -16,21 +16,21 @@ import (
 )
 
 const (
-	// patience is how long the origin may stay silent before the user is told.
-	patience = 3 * time.Second
+	// maxSilence is how long the origin may stay silent before the user is told.
+	maxSilence = 3 * time.Second
 	// Names are looked up again less often as the silence goes on: a keeper may see years of it.
 	firstLookup, lastLookup = 5 * time.Second, 5 * time.Minute
 	noOriginCode            = "no-origin"
 	udpBlockedCode          = "udp-blocked"
 )
 
-// contact watches whether the origin can be reached, and says why not.
-type contact struct {
+// originCheck watches whether the origin can be reached, and says why not.
+type originCheck struct {
 	*viewer
 	origins   []netip.AddrPort
 	lookupErr error
 	lookedUp  time.Time
-	received  uint64    // datagrams, at the last look
+	received  uint64    // datagrams, at the last check
 	heard     time.Time // when that count last rose; zero if never
 }
 
@@ -42,16 +42,16 @@ func (v *viewer) watchOrigin(origins []netip.AddrPort, lookupErr error) {
 		})
 		return
 	}
-	c := &contact{viewer: v, origins: origins, lookupErr: lookupErr, lookedUp: time.Now()}
-	v.EachSecond(c.look)
+	c := &originCheck{viewer: v, origins: origins, lookupErr: lookupErr, lookedUp: time.Now()}
+	v.EachSecond(c.check)
 }
 
-func (c *contact) look(ctx context.Context, s peer.Status) {
+func (c *originCheck) check(ctx context.Context, s peer.Status) {
 	if s.Datagrams.Received > c.received {
 		c.received, c.heard = s.Datagrams.Received, time.Now()
 	}
 	// After the end the origin is expected to be switched off.
-	answers := s.Unanswered < patience && len(c.origins) > 0
+	answers := s.Unanswered < maxSilence && len(c.origins) > 0
 	if answers || s.State == playout.Ended {
 		c.Health.Clear(noOriginCode)
 		c.Health.Clear(udpBlockedCode)
@@ -71,7 +71,7 @@ func (c *contact) look(ctx context.Context, s peer.Status) {
 	}
 }
 
-func (c *contact) warn(w health.Warning) {
+func (c *originCheck) warn(w health.Warning) {
 	for _, code := range []string{noOriginCode, udpBlockedCode} {
 		if code != w.Code {
 			c.Health.Clear(code)
@@ -90,10 +90,10 @@ type silence struct {
 	keeperOnly   bool
 }
 
-func (c *contact) observe(s peer.Status) silence {
+func (c *originCheck) observe(s peer.Status) silence {
 	facts := silence{
 		lookupErr: c.lookupErr, sendErr: s.SendFailure, keeperOnly: c.cfg.Headless,
-		everHeard: !c.heard.IsZero(), othersAnswer: time.Since(c.heard) < patience,
+		everHeard: !c.heard.IsZero(), othersAnswer: time.Since(c.heard) < maxSilence,
 	}
 	if len(c.origins) > 0 {
 		facts.origin = c.origins[0]
@@ -105,7 +105,7 @@ func (c *contact) observe(s peer.Status) silence {
 	return facts
 }
 
-// explain suspects a firewall only if nothing has ever come in.
+// explain words the warning. It blames a firewall only if no datagram has ever arrived.
 func (s silence) explain() health.Warning {
 	w := health.Warning{Code: noOriginCode, Severity: health.Notice}
 	switch {
