@@ -98,13 +98,15 @@ func (c *Checker) countItems(out *report.Archive, byHash map[string]Claim, sourc
 }
 
 // unarchived counts the played chunks and the files that were never called
-// archived. An origin that restarts on its own disk is no excuse.
+// archived. An origin that stops or restarts with its disk intact is no excuse.
 func (c *Checker) unarchived(byHash map[string]Claim) (count int) {
 	excused := spans{{c.end - unsettled, forever}}
-	lives := c.peers[OriginPeer]
-	lastStop := c.procs[lives[len(lives)-1]].life.to // its disk is gone for the rest of the run
-	for _, lost := range append([]time.Duration{lastStop}, c.archive.harmed[OriginPeer]...) {
-		excused = union(excused, spans{{lost - unsettled, lost + 1}})
+	for _, at := range c.archive.harmed[OriginPeer] {
+		// A fault that takes the disk also stops the origin. Bytes that rot under a running one are no excuse.
+		running := func(id ProcID) bool { return spans{c.procs[id].life}.overlaps(span{at, at + 1}) }
+		if !slices.ContainsFunc(c.peers[OriginPeer], running) {
+			excused = union(excused, spans{{at - unsettled, at + 1}})
+		}
 	}
 	missing := make([]bool, c.seconds()+1) // by the source's index
 	for _, p := range c.procs {

@@ -79,7 +79,9 @@ func TestWhatCountsAsUnarchived(t *testing.T) {
 		"within 5 s before the disk is lost":    {17, func(r run) { r.Harm(at(22), OriginPeer); restart(r, false) }, 0},
 		"longer before the disk is lost":        {16, func(r run) { r.Harm(at(22), OriginPeer); restart(r, false) }, 1},
 		"after the disk is lost":                {24, func(r run) { r.Harm(at(22), OriginPeer); restart(r, false) }, 1},
-		"before the origin stops for good":      {20, func(r run) { r.Stop(at(22), 0) }, 0},
+		"before the origin stops for good":      {20, func(r run) { r.Stop(at(22), 0) }, 1},
+		"before bytes rot on its disk":          {20, func(r run) { r.Harm(at(22), OriginPeer) }, 1},
+		"before its disk is lost for good":      {20, func(r run) { r.Harm(at(22), OriginPeer); r.Stop(at(22), 0) }, 0},
 		"a file, and a chunk that nobody plays": {55, func(r run) { r.Added(Item{SHA256: "f", At: at(9)}); r.Added(Item{SHA256: "c", IsChunk: true}) }, 1},
 	} {
 		r := newRun()
