@@ -1,0 +1,83 @@
+package transcripts
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/conn"
+	"umbra/internal/net/lane"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	reportEvery = 100 * time.Millisecond
+	proofProbes = 12
+)
+
+// scripted is a peer that makes one request of a real node. If it gets the stream, it reports
+// whatever rank it was given. It never moves, even when it is asked to.
+type scripted struct {
+	host     *host
+	table    conn.Table
+	conn     *conn.Conn
+	attach   wire.Attach
+	settles  bool // it sends summaries
+	proves   bool // it shows its upload when asked
+	fed      bool
+	reportAt unit.Instant
+}
+
+func newScripted(h, of *host, attach wire.Attach) *scripted {
+	s := &scripted{host: h, attach: attach}
+	s.table.Config = conn.Config{Network: h, Rand: rand.New(rand.NewPCG(uint64(h.net.now), 0)), Uplink: new(lane.Uplink), Closed: func(unit.Instant, *conn.Conn) {}}
+	s.table.NAT = nat.New(h.id, wire.Open)
+	s.conn = s.table.Dial(h.net.now, of.offer())
+	return s
+}
+
+func (s *scripted) Receive(now unit.Instant, p *wire.Packet) {
+	if c := s.table.Receive(now, p); c != nil {
+		c.Arrived(now, p)
+	}
+	switch m := p.Msg.(type) {
+	case *wire.Accept:
+		s.table.Send(now, s.conn, &s.attach)
+	case *wire.Reply:
+		s.fed = m.Answer == wire.Granted && s.attach.Intent.Feeds()
+	case *wire.Heartbeat:
+		for left := proofProbes - 1; left >= 0 && m.Prove && s.proves; left-- {
+			s.table.Send(now, s.conn, &wire.Probe{Left: uint16(left)})
+		}
+	case *wire.Bye:
+		s.fed = false
+	}
+}
+
+func (s *scripted) Advance(now unit.Instant) unit.Instant {
+	if !s.fed {
+		return unit.Never
+	}
+	if now >= s.reportAt {
+		s.reportAt = now.Add(reportEvery)
+		s.table.Send(now, s.conn, &wire.Report{Feedback: s.conn.Feedback(now), Head: s.head(), Summary: s.summary()})
+	}
+	return s.reportAt
+}
+
+func (s *scripted) head() chunk.Pos {
+	if s.host.newest == 0 {
+		return s.attach.Head
+	}
+	return s.host.newest + 1
+}
+
+func (s *scripted) summary() *wire.Summary {
+	if !s.settles {
+		return nil
+	}
+	rank := s.attach.Rank
+	return &wire.Summary{Totals: wire.Totals{Size: rank.Size, Slots: uint32(rank.Slots), Safe: uint32(rank.Slots)}, Rank: rank, Self: s.attach.Self}
+}
