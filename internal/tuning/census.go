@@ -8,8 +8,12 @@ const (
 	// Relays pass on the counts of the last CountSeconds.
 	CountLife    = 4800 * time.Millisecond
 	CountSeconds = 5
-	// After CountSettles, the viewers who are cut off have asked the origin, and so are in the count.
-	CountSettles = OrphanRetry + 800*time.Millisecond
+	// A count takes about CountTravel from a viewer to the origin, once it is sent.
+	CountTravel = 800 * time.Millisecond
+	// An origin that has had no round for CountStall has missed counts.
+	CountStall = 1400 * time.Millisecond
+	// Peers that the origin does not answer send it about CrowdDatagrams a second at most, all together.
+	CrowdDatagrams = 50_000
 	// A queued joiner that is QueueOverdue late with its next question has left.
 	QueueOverdue = time.Second
 	// CountCells is the size of the origin's tables for counting those outside the tree. At 200,000 it errs by about 0.2%.

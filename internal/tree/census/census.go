@@ -16,6 +16,11 @@ import (
 	"umbra/internal/tuning"
 )
 
+// CrowdPause returns the pause at which the origin's line can take a datagram from each of so many peers.
+func CrowdPause(peers uint32) time.Duration {
+	return time.Second + time.Duration(peers)*time.Second/tuning.CrowdDatagrams
+}
+
 // secondOf returns the number of the second that holds a time on the origin's clock.
 func secondOf(origin unit.Instant) uint32 { return uint32(origin / unit.Instant(time.Second)) }
 

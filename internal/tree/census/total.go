@@ -35,7 +35,7 @@ func (t *Total) Round(now unit.Instant) {
 }
 
 func (t *Total) stalled(now unit.Instant) bool {
-	return t.listenedTo != 0 && now.Sub(t.listenedTo) > tuning.CountSettles/2
+	return t.listenedTo != 0 && now.Sub(t.listenedTo) > tuning.CountStall
 }
 
 // Receive takes a child's Count.
@@ -60,9 +60,11 @@ func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 		return nil
 	}
 	var best wire.People
+	stillWaiting := t.Queue.length(now) // those who left are noticed late as it is
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
 		p := t.peopleIn(second, most)
-		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= tuning.CountSettles
+		p.Queued += min(t.waiting.of(second).Queued, stillWaiting)
+		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(sum(p)), tuning.OrphanRetry)+tuning.CountTravel
 		if settled && sum(p) >= sum(best) || p.Watching >= best.Watching && p.Behind >= best.Behind && p.Queued >= best.Queued {
 			best = p
 		}
@@ -77,7 +79,7 @@ func (t *Total) peopleIn(second, most uint32) wire.People {
 	if d := &t.direct[second%wire.MaxTallies]; d.second == second {
 		p.Watching, p.Behind, p.Queued = p.Watching+rounded(d.watching), p.Behind+rounded(d.behind), p.Queued+rounded(d.queued)
 	}
-	return wire.People{Watching: min(p.Watching, most), Behind: min(p.Behind, most), Queued: p.Queued + t.waiting.of(second).Queued}
+	return wire.People{Watching: min(p.Watching, most), Behind: min(p.Behind, most), Queued: p.Queued}
 }
 
 func rounded(count float64) uint32 { return uint32(math.Round(min(count, wire.MaxCount))) }

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/census"
 	"umbra/internal/tuning"
 )
 
@@ -193,12 +194,7 @@ func (a *asker) longestRetry(now unit.Instant) time.Duration {
 	if position.Depth() == 1 {
 		return tuning.FirstRetry
 	}
-	return min(max(a.crowdRetry(), now.Sub(a.firstOpen)/5), tuning.LastRetry)
-}
-
-// crowdRetry is the pause at which the whole audience may write to the origin.
-func (a *asker) crowdRetry() time.Duration {
-	return time.Second + time.Duration(a.u.node.Position.Audience)*time.Second/50000
+	return min(max(census.CrowdPause(position.Audience), now.Sub(a.firstOpen)/5), tuning.LastRetry)
 }
 
 func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {

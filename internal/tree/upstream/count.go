@@ -38,7 +38,7 @@ func (c *counter) self(now unit.Instant) (p wire.People) {
 	return p
 }
 
-func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.trouble == silent }
+func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.trouble >= stuck }
 
 // advance needs no deadline of its own, because a node is called many times a second.
 func (c *counter) advance(now unit.Instant, round bool) {
@@ -59,7 +59,7 @@ func (c *counter) advance(now unit.Instant, round bool) {
 // report sends the origin the counts that no question has taken along. A large crowd waits longer, to spare the origin's line.
 func (c *counter) report(now unit.Instant) {
 	n := c.u.node
-	if now.Sub(c.passedAt) < max(tuning.OrphanRetry, c.u.asker.crowdRetry()) || !c.relay.Holds() || len(n.Conns.Origins) == 0 {
+	if now.Sub(c.passedAt) < census.CrowdPause(n.Position.Audience) || !c.relay.Holds() || len(n.Conns.Origins) == 0 {
 		return
 	}
 	c.passedAt = now
