@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -49,8 +50,14 @@ func newRandomCommand() *cobra.Command {
 		failures := map[string][]failure{} // by the kind of the run's first violation
 		var failed, demanded int
 		var owed, lost int64
+		var wrongFigures []string
 		err = sim.RunRandom(cmd.Context(), *first, *runs, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), options.Tuning, func(o sim.Outcome) {
 			owed, lost = owed+o.Report.Owed, lost+o.Report.Lost
+			for name, f := range o.Report.Figures {
+				if f.Wrong > 0 {
+					wrongFigures = append(wrongFigures, fmt.Sprintf("  seed %5d, %s: %s\n", o.Report.Seed, name, f))
+				}
+			}
 			if o.RecoveryDemanded {
 				demanded++
 			}
@@ -71,6 +78,9 @@ func newRandomCommand() *cobra.Command {
 			for _, f := range list[:min(len(list), shownSeeds)] {
 				fmt.Fprintf(out, "  umbra-lab replay %d  # %s\n", f.seed, f.Violation)
 			}
+		}
+		if slices.Sort(wrongFigures); len(wrongFigures) > 0 {
+			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(wrongFigures, ""))
 		}
 		fmt.Fprintf(out, "%d of %d runs failed; capacity allowed recovery in %d; %d of %d owed chunks lost\n", failed, *runs, demanded, lost, owed)
 		if failed > 0 {

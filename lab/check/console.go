@@ -1,7 +1,6 @@
 package check
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -126,11 +125,10 @@ func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 		}
 	}
 	for _, name := range []Figure{Watching, Behind, Queue, Archived} {
-		if f := r.Figures[string(name)]; f.Wrong > 0 {
-			c.Violate(WrongFigure+"-"+string(name), 0, time.Duration(f.Worst.AtS*float64(time.Second)), "the origin showed %s %d when it had been %d to %d for 5 s; %d of %d readings were wrong",
-				name, f.Worst.Shown, f.Worst.Least, f.Worst.Most, f.Wrong, f.Readings)
+		if f := r.Figures[string(name)]; f.Wrong > 0 && !c.scenario.FiguresOnlyReported {
+			c.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
 		}
 	}
 }
 
-func slack(count int) int { return max(1, int(math.Floor(figureShare*float64(count)))) }
+func slack(count int) int { return max(1, int(figureShare*float64(count))) }

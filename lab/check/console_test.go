@@ -1,6 +1,11 @@
 package check
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"umbra/lab/report"
+)
 
 func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 	// Ten viewers play. Five of them leave at 20 s.
@@ -36,8 +41,9 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 			c.fault(r)
 		}
 		r.SawFigure(0, at(c.when), c.figure, c.shown)
-		if got := r.Finish(Totals{}).Figures[string(c.figure)]; (got.Wrong > 0) != c.wrong {
-			t.Errorf("%s: %+v", name, got)
+		got := r.Finish(Totals{})
+		if slices.ContainsFunc(got.Violations, func(v report.Violation) bool { return v.Kind == WrongFigure }) != c.wrong {
+			t.Errorf("%s: %v", name, got.Figures)
 		}
 	}
 }

@@ -4,6 +4,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 )
 
@@ -79,10 +80,15 @@ type Figure struct {
 	Worst    Reading `json:"worst,omitzero"`
 }
 
+func (f Figure) String() string {
+	w := f.Worst
+	return fmt.Sprintf("%d of %d readings were wrong; at %.2f s the origin showed %d, when it had been %d to %d for 5 s", f.Wrong, f.Readings, w.AtS, w.Shown, w.Least, w.Most)
+}
+
 // Reading is what the origin showed, beside the range of true values in the 5 s before.
 type Reading struct {
 	AtS   float64 `json:"at_s"`
-	Shown int     `json:"shown"`
+	Shown int     `json:"shown"` // -1 if it said that it did not know
 	Least int     `json:"least"`
 	Most  int     `json:"most"`
 }

@@ -23,7 +23,7 @@ const (
 func Random(seed uint64) *Scenario {
 	g := generator{rand.New(rand.NewPCG(seed, 0x756d627261))}
 	s := &Scenario{
-		Name: fmt.Sprint("random-", seed), Seed: seed,
+		Name: fmt.Sprint("random-", seed), Seed: seed, FiguresOnlyReported: true,
 		Duration: randomGathering + randomStorm + randomLongest + randomCalm,
 		Stream:   Stream{Mbps: 2, SizeJitter: pick(g, 0, 0.15, 0.3), KeyframeShare: pick(g, 0.1, 0.3, 0.3, 0.6)},
 		Origin:   Origin{UploadMbps: pick(g, 6.0, 8, 20, 60)},

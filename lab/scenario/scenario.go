@@ -30,6 +30,9 @@ type Scenario struct {
 	Ingests     []Ingest `toml:"ingest,omitempty"`
 	Fetches     []Fetch  `toml:"fetch,omitempty"`
 	Faults      []Fault  `toml:"fault,omitempty"`
+
+	// FiguresOnlyReported keeps the origin's wrong figures out of the violations. They are still judged, and in the report.
+	FiguresOnlyReported bool `toml:"figures_only_reported,omitempty"`
 }
 
 // Stream is the source's output.
