@@ -60,10 +60,9 @@ func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 		return nil
 	}
 	var best wire.People
-	stillWaiting := t.Queue.length(now) // those who left are noticed late as it is
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
 		p := t.peopleIn(second, most)
-		p.Queued += min(t.waiting.of(second).Queued, stillWaiting)
+		p.Queued += t.waiting.of(second).Queued
 		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(sum(p)), tuning.OrphanRetry)+tuning.CountTravel
 		if settled && sum(p) >= sum(best) || p.Watching >= best.Watching && p.Behind >= best.Behind && p.Queued >= best.Queued {
 			best = p
