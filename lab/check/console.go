@@ -88,6 +88,17 @@ func (c *Checker) archivedItems() truth {
 	return truth{levels(least), levels(most)}
 }
 
+// originOutage is when the origin was down, frozen or itself cut off, and so may say that it does not know a figure.
+func (c *Checker) originOutage() spans {
+	outage := union(c.down(OriginPeer), c.hosts[OriginHost].muted)
+	for _, p := range c.partitions {
+		if slices.Contains(p.hosts, OriginHost) {
+			outage = union(outage, spans{p.span})
+		}
+	}
+	return outage
+}
+
 func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 	truths := map[Figure]truth{
 		Watching: c.peopleIn(viewers, []string{stateLive, stateIdle, stateEnded}),
@@ -101,7 +112,7 @@ func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 			lying = union(lying, v.lying.minus(spans{{v.life.to, forever}}))
 		}
 	}
-	outage := union(c.down(OriginPeer), c.hosts[OriginHost].muted)
+	outage := c.originOutage()
 	r.Figures = map[string]report.Figure{}
 	for _, id := range c.peers[OriginPeer] {
 		for _, seen := range c.procs[id].readings {
