@@ -3,7 +3,7 @@
 //
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/   protocols, whose details stop here
 //	../stream/elementary/                        whole pictures and AAC frames, found in byte streams
-//	session.go, h264.go, sound.go, pace.go       one encoder's frames, moved onto the timeline
+//	session.go, h264.go, fields.go, sound.go, pace.go  one encoder's frames, moved onto the timeline
 //	schedule.go, cutter.go                       chunks, written to the Sink
 //	meter.go, advice.go                          what the operator is told about them
 package ingest
@@ -150,6 +150,7 @@ func (in *Ingest) stalled(s *session) {
 func (in *Ingest) finish(s *session, err error) error {
 	defer s.cancel()
 	s.release()
+	s.takeFrames(s.fields.flush())
 	err = cmp.Or(s.err, err)
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -47,6 +47,7 @@ type session struct {
 	audio    media.Audio    // the latest sound format; it takes effect at the next keyframe
 	settings media.Settings // in effect
 	init     []byte         // settings' initialisation segment
+	fields   fieldPairer
 	times    pictureTimes
 	hadIDR   bool
 	lastIDR  media.Ticks
@@ -113,19 +114,26 @@ func (s *session) picture(stamp elementary.Stamp, units [][]byte) {
 	if s.holding {
 		s.hold(heldPicture{stamp, units})
 	} else if s.err == nil {
-		s.fail(s.takePicture(stamp, units))
+		switch slice, err := s.describe(units); {
+		case errors.Is(err, elementary.ErrNoParameterSet) && s.init == nil: // the stream was joined in the middle
+			s.awaitKeyframe()
+		case err != nil:
+			s.skip(err)
+		default:
+			s.takeFrames(s.fields.add(codedPicture{stamp, units, slice}))
+		}
 	}
 }
 
-func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) error {
-	slice, err := s.describe(units)
-	if errors.Is(err, elementary.ErrNoParameterSet) && s.init == nil { // the stream was joined in the middle
-		s.awaitKeyframe()
-		return nil
-	} else if err != nil {
-		s.skip(err)
-		return nil
+func (s *session) takeFrames(frames []codedPicture) {
+	for _, f := range frames {
+		if s.err == nil {
+			s.fail(s.takeFrame(f.stamp, f.units, f.slice))
+		}
 	}
+}
+
+func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elementary.Slice) (err error) {
 	lastDTS, interval := s.times.dts, s.times.interval
 	dts, pts := s.times.of(stamp, slice)
 	if s.picturesMayBeLost && (!slice.IDR || dts-lastDTS > interval*3/2) {
