@@ -68,6 +68,7 @@ func TestReplayFollowsAQuickChangeOfSettings(t *testing.T) {
 
 	p := openPage(t, viewer.HTTP+"/browse")
 	p.waitText("show-detail", "About")
+	p.waitText("show-as-of", "Complete as of")
 	p.tabTo("#play")
 	p.press(kb.Enter)
 	eventually(t, "the replay to reach the larger picture", func() bool {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,33 @@ func TestFullScreenSaysWhyThePictureStopped(t *testing.T) {
 	eventually(t, "the note to return to the stage", func() bool {
 		return eval[bool](p, `!document.getElementById("curtain").popover`) && p.seen("curtain")
 	})
+}
+
+// Chromium stands in for an iPhone, whose full screen shows only the video and its captions.
+func TestAnIPhonesFullScreenSaysWhyThePictureStopped(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	encoder := publish(t, origin.RTMPURL)
+	p := openPage(t, startViewer(t, origin.Link).HTTP)
+	p.waitText("state", "Live")
+	eval[bool](p, `Object.defineProperty(document.querySelector("video"), "webkitDisplayingFullscreen", {value: true}), true`)
+	caption := func() string {
+		return eval[string](p, `[...document.querySelector("video").textTracks].filter(track => track.mode === "showing")
+			.flatMap(track => [...track.activeCues]).map(cue => cue.text).join()`)
+	}
+	encoder.kill()
+	eventually(t, "a caption", func() bool { return strings.HasPrefix(caption(), "The source is offline") })
+	publish(t, origin.RTMPURL)
+	eventually(t, "the caption to go", func() bool { return caption() == "" })
+}
+
+// Its picture really is over 8 s old at times, so the page must not say "Live", nor blame the network.
+func TestASlowCameraIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	p := openPage(t, startViewer(t, origin.Link).HTTP)
+	publish(t, origin.RTMPURL, "-vf", "fps=1/9", "-g", "1", "-max_interleave_delta", "100000", "-b:v", "100k")
+	p.waitText("curtain-detail", "a new picture only every 9 seconds")
 }
 
 func TestASlowReaderOfPlayedIsNotToldLive(t *testing.T) {

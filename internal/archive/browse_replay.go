@@ -17,24 +17,28 @@ import (
 )
 
 // chunksOf returns the chunks of the show in the span that a request asks for.
-func (s *browser) chunksOf(r *http.Request, archive httpSource, life time.Duration) ([]catalogue.Item, error) {
-	chunks, _, err := s.chunks.get(r.Context(), archive, life)
+func (s *browser) chunksOf(r *http.Request, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
+	chunks, report, err := s.chunks.get(r.Context(), archive, life)
 	if err == nil {
 		chunks, err = pick(chunks, r.URL.Query())
 	}
 	chunks, _ = catalogue.Show(chunks)
-	return chunks, err
+	return chunks, report, err
 }
 
-// show says how many chunks the replay has, and how many of them it must leave out now.
+// show says how many chunks the replay has, how many of them it must leave out now, and as of when that list is complete.
 func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSource) error {
-	chunks, err := s.chunksOf(r, archive, listingLife)
+	chunks, report, err := s.chunksOf(r, archive, listingLife)
 	if err != nil {
 		return err
 	}
 	playable := s.availability.withoutUnavailable(r.Context(), archive, chunks)
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(map[string]int{"chunks": len(chunks), "unavailable": len(chunks) - len(playable)})
+	json.NewEncoder(w).Encode(struct {
+		Chunks      int `json:"chunks"`
+		Unavailable int `json:"unavailable"`
+		catalogue.CoverageReport
+	}{len(chunks), len(chunks) - len(playable), report})
 	return nil
 }
 
@@ -43,7 +47,7 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 	if isPlaylist {
 		life = listingLife
 	}
-	chunks, err := s.chunksOf(r, archive, life)
+	chunks, _, err := s.chunksOf(r, archive, life)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/play/record"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
@@ -49,6 +50,7 @@ type Hub struct {
 	chunks  int      // in events
 	bytes   int      // in events
 	status  Status
+	signed  unit.Instant // when the last chunk began, or zero if the stream has broken off since
 	closed  bool
 	changed chan struct{} // closed at the next event; nil while nobody waits
 }
@@ -74,6 +76,9 @@ type Status struct {
 	Gaps        uint64 `json:"gaps"`
 	LastGapFrom uint64 `json:"last_gap_from"`
 	LastGapTo   uint64 `json:"last_gap_to"`
+	// ChunkIntervalS is the time between the last two chunks at the origin, which is long with a slow
+	// camera. It is zero if a gap or a pause of the source lay between them.
+	ChunkIntervalS float64 `json:"chunk_interval_s"`
 	// Streams counts the clients of /played and /live.ts, and the HLS players that wait for a segment.
 	Streams int `json:"streams"`
 }
@@ -130,12 +135,19 @@ func (h *Hub) add(e event) {
 	case record.State:
 		if e.state == h.newest.state {
 			return
+		} else if e.state == playout.SourceIdle {
+			h.signed = 0
 		}
 	case record.Gap:
+		h.signed = 0
 		h.status.Gaps++
 		h.status.LastGapFrom, h.status.LastGapTo = e.from, e.to
 	case record.Chunk:
 		h.chunks, h.bytes = h.chunks+1, h.bytes+int(e.chunk.Size)
+		if h.status.ChunkIntervalS = 0; h.signed != 0 {
+			h.status.ChunkIntervalS = e.chunk.Time.Sub(h.signed).Seconds()
+		}
+		h.signed = e.chunk.Time
 	}
 	if h.newest.next == 0 {
 		h.first = e.from

@@ -13,5 +13,7 @@ declare global {
   interface HTMLMediaElement {
     /** Safari's: the playlist's date at position zero. */
     getStartDate?(): Date;
+    /** Safari's: whether the system's own full-screen player shows it. */
+    webkitDisplayingFullscreen?: boolean;
   }
 }

@@ -12,6 +12,7 @@ interface Warning {
 
 /** GET /status */
 interface Status {
+  player?: { chunk_interval_s: number };
   state: State;
   lag_s: number;
   wait_s: number;

@@ -3,7 +3,7 @@
 import { messageOf, request, send } from "./api.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
-import { bytes, count, plural, utc } from "./format.js";
+import { bytes, count, plural, utc, withUtcTimes } from "./format.js";
 import { offer } from "./forms.js";
 import "./replay.js";
 
@@ -54,7 +54,7 @@ function showListing({ items, total, telescopes, may_be_short, coverage }, filte
 
   const missing = items.filter((item) => item.available === false).length;
   say("unavailable", missing ? `${plural(missing, "file")} on this page cannot be fetched now, because no computer that keeps a copy answers. Try again later.` : "", "degraded");
-  write({ "as-of": coverage.replace(/\d{4}-\d\d-\d\dT[\d:]+(Z|[+-][\d:]+)/g, (time) => `${utc(time)} UTC`) });
+  write({ "as-of": withUtcTimes(coverage) });
   shown = { filters, total };
   showCommand();
 }

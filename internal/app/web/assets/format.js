@@ -32,3 +32,6 @@ export function roughly(s) {
 
 /** Astronomers keep UTC. @param {string | number} time */
 export const utc = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
+
+/** Rewrites the times in a sentence from umbra as the pages show them. @param {string} text */
+export const withUtcTimes = (text) => text.replace(/\d{4}-\d\d-\d\dT[\d:]+(Z|[+-][\d:]+)/g, (time) => `${utc(time)} UTC`);

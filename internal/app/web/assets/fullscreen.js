@@ -12,3 +12,23 @@ export function keepAboveFullScreen(video, note) {
     if (note.popover) note.showPopover?.();
   });
 }
+
+/**
+ * An iPhone's full screen shows nothing of the page, but it does show captions. So there the note is one.
+ * @param {HTMLVideoElement} video
+ * @returns {(note: string) => void} sets the note, which may be empty
+ */
+export function captionInFullScreen(video) {
+  /** @type {TextTrack | undefined} */
+  let track;
+  let shown = "";
+  return (note) => {
+    const text = video.webkitDisplayingFullscreen ? note.replaceAll("&", "&amp;").replaceAll("<", "&lt;") : "";
+    if (text === shown) return;
+    shown = text;
+    track ??= video.addTextTrack("captions", "Notes");
+    track.mode = "showing";
+    for (const cue of [...track.cues ?? []]) track.removeCue(cue);
+    if (text) track.addCue(new VTTCue(0, Number.MAX_SAFE_INTEGER, text));
+  };
+}

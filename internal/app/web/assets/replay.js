@@ -2,7 +2,7 @@
 
 import { messageOf, request } from "./api.js";
 import { find, say, show, write } from "./dom.js";
-import { plural, roughly, utc } from "./format.js";
+import { plural, roughly, utc, withUtcTimes } from "./format.js";
 import { NO_H264, Picture } from "./picture.js";
 
 const RETRY_MS = 2000;
@@ -31,10 +31,10 @@ let running = false;
 async function findShow() {
   try {
     /** @type {Listing} */
-    const { items: [first], total, may_be_short } = await request("/archive/items?stream=1&limit=1");
+    const { items: [first], total, may_be_short, coverage } = await request("/archive/items?stream=1&limit=1");
     if (first) {
       const doubt = may_be_short ? " Too few keepers answer to tell whether there is more." : "";
-      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC.${doubt}` });
+      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC.${doubt}`, "show-as-of": withUtcTimes(coverage) });
       return show({ play: true });
     }
     write({ "show-detail": "Nothing of the show has been archived yet." });
@@ -57,8 +57,9 @@ async function play() {
   reachedMs = NaN;
   cover("Asking the keepers…", false);
   try {
-    /** @type {{chunks: number, unavailable: number}} */
-    const { chunks, unavailable } = await request(`/archive/show${span}`);
+    /** @type {{chunks: number, unavailable: number, coverage: string}} */
+    const { chunks, unavailable, coverage } = await request(`/archive/show${span}`);
+    write({ "show-as-of": withUtcTimes(coverage) });
     if (unavailable === chunks) {
       return cover(`No computer that keeps ${span ? "the rest of the show" : "the show"} answers. Try again later.`, true);
     }

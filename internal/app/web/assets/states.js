@@ -1,6 +1,6 @@
 // What the player says, in plain words, for each state of umbra and of the picture.
 
-import { roughly } from "./format.js";
+import { plural, roughly } from "./format.js";
 import { NO_H264 } from "./picture.js";
 
 /** The promise is 8 s. The page speaks a little sooner, as it looks only now and then. */
@@ -8,6 +8,9 @@ const BEHIND_S = 7;
 
 /** Keyframes are seldom further apart than this, so the first picture has come by then. */
 const FIRST_PICTURE_S = 20;
+
+/** With pictures this far apart, the one on the screen gets old by itself. */
+const SLOW_CAMERA_S = 4;
 
 /** The codes of the warnings that explain why no stream comes. */
 const OBSTACLES = ["no-origin", "udp-blocked"];
@@ -55,7 +58,7 @@ export function describe(status, picture, { recentGap, blankS }) {
   if (!picture.decodable && !picture.showing) return WORDS.undecodable;
   if (status.state !== "live") return describeWait(status);
   if (picture.paused) return WORDS.paused;
-  if (picture.lagS > BEHIND_S) return WORDS.behind;
+  if (picture.lagS > BEHIND_S) return describeBehind(status);
   if (!picture.showing || Number.isNaN(picture.lagS)) return blankS > FIRST_PICTURE_S ? WORDS.blank : WORDS.starting;
   return recentGap ? WORDS.gap : WORDS.live;
 }
@@ -75,8 +78,9 @@ const WAITING_FOR = {
  * @param {Status} status
  * @returns {Words}
  */
-function describeWait({ state, warnings, wait_s, waiting_for }) {
-  const words = WORDS[state];
+function describeWait(status) {
+  const { state, warnings, wait_s, waiting_for } = status;
+  const words = state === "behind" ? describeBehind(status) : WORDS[state];
   // Nobody scrolls past an empty stage to learn that the origin cannot be reached.
   const obstacle = warnings.find((warning) => OBSTACLES.includes(warning.code));
   if (obstacle && state === "behind") return { ...words, detail: obstacle.text };
@@ -85,4 +89,15 @@ function describeWait({ state, warnings, wait_s, waiting_for }) {
   if (cause) return cause;
   if (state === "queued" && wait_s > 0) return { ...words, title: `${words.title}, for about ${roughly(wait_s)}` };
   return words;
+}
+
+/**
+ * Names a slow camera as the cause, for as long as its next picture is not overdue.
+ * @param {Status} status
+ * @returns {Words}
+ */
+function describeBehind({ player, lag_s }) {
+  const intervalS = player?.chunk_interval_s ?? 0;
+  if (intervalS < SLOW_CAMERA_S || lag_s > 2 * intervalS) return WORDS.behind;
+  return { ...WORDS.behind, detail: `The camera sends a new picture only every ${plural(intervalS, "second")}.` };
 }

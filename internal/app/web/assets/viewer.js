@@ -4,7 +4,7 @@ import { followStatus } from "./api.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { bytes, count, mbps, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
-import { keepAboveFullScreen } from "./fullscreen.js";
+import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
 import { LivePicture } from "./live.js";
 import { showSettings } from "./settings.js";
 import { describe } from "./states.js";
@@ -20,6 +20,7 @@ const video = find("picture", HTMLVideoElement);
 const picture = new LivePicture(video);
 const curtain = find("curtain", HTMLElement);
 keepAboveFullScreen(video, curtain);
+const caption = captionInFullScreen(video);
 
 /** @type {Status | null | undefined} undefined until the first answer or failure */
 let latest;
@@ -45,6 +46,7 @@ function showStage() {
     "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
   });
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over });
+  caption(words.title ? `${words.title}\n${words.detail}` : "");
   curtain.classList.toggle("note", uncovered);
   // Above a full screen, the link to the replay could be seen but not pressed.
   if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
