@@ -14,8 +14,8 @@ import (
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/launch"
 	"umbra/internal/base/health"
-	"umbra/internal/base/testport"
 	"umbra/internal/net/invite"
+	"umbra/lab/testport"
 )
 
 const anyPort = launch.AnyPort
@@ -72,7 +72,7 @@ func startNode(t *testing.T, cmd *exec.Cmd) *node {
 // startAgain starts a stopped node's command once more, with further flags.
 func (n *node) startAgain(args ...string) *node {
 	n.t.Helper()
-	cmd := exec.Command(umbraPath, slices.Concat(n.cmd.Args[1:], args)...)
+	cmd := exec.Command(n.cmd.Path, slices.Concat(n.cmd.Args[1:], args)...)
 	cmd.Env = n.cmd.Env
 	return startNode(n.t, cmd)
 }

@@ -15,14 +15,6 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// startAgain runs a stopped node's own command line, with no port named.
-func startAgain(t *testing.T, n *node, program string, env ...string) *node {
-	t.Helper()
-	cmd := umbra(t, n.cmd.Args[1:]...)
-	cmd.Path, cmd.Env = program, slices.Concat(n.cmd.Env, env)
-	return startNode(t, cmd)
-}
-
 // folderWithKeyOf returns a data folder that holds nothing but a copy of the origin's key.
 func folderWithKeyOf(t *testing.T, origin *node) string {
 	key, err := os.ReadFile(filepath.Join(origin.data, "origin.key"))
@@ -80,7 +72,8 @@ func restartOrigin(t *testing.T, labPath, disk string, skewS int) {
 		// Only the origin's own disk remembers a port that was picked at random.
 		first.cmd.Args = append(first.cmd.Args, "--listen", originAddress(t, first).String())
 	}
-	second := startAgain(t, first, labPath, fmt.Sprintf(`UMBRA_LAB={"skew_s":%d}`, skewS))
+	first.cmd.Path, first.cmd.Env = labPath, append(first.cmd.Env, fmt.Sprintf(`UMBRA_LAB={"skew_s":%d}`, skewS))
+	second := first.startAgain()
 	if second.Link != first.Link || second.Token != first.Token {
 		t.Fatalf("the link and token were %s %s, and are %s %s", first.Link, first.Token, second.Link, second.Token)
 	}
@@ -141,7 +134,7 @@ func TestRestartedViewerKeepsItsNameAndNeverGoesBack(t *testing.T) {
 			t.Fatalf("played %d after %d", chunks[0].seq, last)
 		}
 		last = chunks[len(chunks)-1].seq
-		viewer = startAgain(t, viewer, umbraPath)
+		viewer = viewer.startAgain()
 	}
 	if again := viewer.status().Peer; again != name {
 		t.Errorf("the viewer was %s and is %s", name, again)

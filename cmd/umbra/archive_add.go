@@ -2,63 +2,16 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/net/invite"
 )
-
-func newArchiveAuthorise() *cobra.Command {
-	var data, telescope, out string
-	cmd := &cobra.Command{
-		Use:     "authorise LINK --data DIR --telescope NAME --out FILE",
-		Aliases: []string{"authorize"},
-		Short:   "Make the file that lets one telescope's station add frames",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			link, err := invite.Parse(args[0])
-			if err != nil {
-				return err
-			}
-			key, err := datadir.ReadKey(data, datadir.OriginKey)
-			if err != nil {
-				return err
-			}
-			content, err := archive.Authorise(data, key.Private(), link, strings.TrimSpace(telescope))
-			if errors.Is(err, archive.ErrUnrecorded) {
-				cmd.PrintErrf("Warning: %v. That matters only while an origin that lost its folder cannot reach its earlier keepers.\n", err)
-			} else if err != nil {
-				return err
-			}
-			file, err := os.OpenFile(out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-			if err != nil {
-				return err
-			}
-			_, err = file.Write(content)
-			if err := errors.Join(err, file.Close()); err != nil {
-				return err
-			}
-			cmd.PrintErrf("Give %s to the station, privately: whoever has it can add that telescope's files.\n", out)
-			return nil
-		},
-	}
-	cmd.Flags().StringVar(&data, "data", "", "the origin's data `DIR`")
-	cmd.Flags().StringVar(&telescope, "telescope", "", "the `NAME` that its files will stand under")
-	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write")
-	for _, name := range []string{"data", "telescope", "out"} {
-		cmd.MarkFlagRequired(name)
-	}
-	return cmd
-}
 
 func newArchiveAdd() *cobra.Command {
 	var flags archiveFlags

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"sync"
@@ -29,7 +28,7 @@ func (f *archiveFlags) reportBusy(ctx context.Context, out io.Writer, busyAnswer
 				continue
 			}
 			if f.json {
-				json.NewEncoder(out).Encode(client.AddEvent{Event: "waiting", Error: busyText})
+				writeJSON(out, client.AddEvent{Event: "waiting", Error: busyText})
 			} else {
 				fmt.Fprintln(out, "waiting:", busyText)
 			}

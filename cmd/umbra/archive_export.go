@@ -85,10 +85,7 @@ func (p *picked) export(out string) (err error) {
 		bytes.Buffer
 		err error
 	}
-	var done, total int64
-	for _, it := range p.items {
-		total += it.Size
-	}
+	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
 	next, gaps := p.items[0].Seq, 0
 	gapUpTo := func(seq uint64) {

@@ -54,10 +54,7 @@ func (p *picked) download(dir string, replace bool) error {
 		return err
 	}
 	defer root.Close()
-	var total int64
-	for _, it := range p.items {
-		total += it.Size
-	}
+	total := p.totalBytes()
 	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Timeout: client.DownloadTimeout, Done: func(it catalogue.Item, name string, err error) {
 		if p.cmd.Context().Err() == nil {
 			p.report("fetched", it, filepath.Join(dir, name), err)

@@ -22,9 +22,9 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/health"
-	"umbra/internal/base/testport"
 	"umbra/internal/net/invite"
 	"umbra/internal/stream/chunk"
+	"umbra/lab/testport"
 )
 
 const (

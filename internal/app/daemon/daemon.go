@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -166,6 +167,16 @@ func (d *Daemon) Serve(guard httpapi.Guard, complete func(*httpapi.Status)) {
 // error from it ends the process.
 func (d *Daemon) Go(task func(context.Context) error) { d.tasks = append(d.tasks, task) }
 
+// SaveLater adds a task that saves a record which the process can do without. If that fails, it logs the warning.
+func (d *Daemon) SaveLater(name string, record any, warning string) {
+	d.Go(func(context.Context) error {
+		if err := d.Dir.Save(name, record); err != nil {
+			d.Log.Warn(warning, "err", err)
+		}
+		return nil
+	})
+}
+
 // EachSecond adds a task that looks at the peer's figures.
 func (d *Daemon) EachSecond(look func(context.Context, peer.Status)) {
 	d.Go(func(ctx context.Context) error {
@@ -216,11 +227,13 @@ func (d *Daemon) Run(ctx context.Context, ready Ready) error {
 	services.Go(func() error { defer quit(); return d.Peer.Run(serving) })
 	services.Go(func() error { defer quit(); return d.Web.Serve(serving, d.Log) })
 
+	if !maps.Equal(d.ports.last, d.ports.now) {
+		d.SaveLater(portsFile, d.ports.now, "the next start may pick other ports")
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range d.tasks {
 		tasks.Go(func() error { return task(ctx) })
 	}
-	tasks.Go(func() error { d.savePorts(); return nil })
 	<-ctx.Done()
 	d.Log.Info("stopping", "reason", context.Cause(ctx))
 	d.Peer.HandOver()

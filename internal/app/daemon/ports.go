@@ -36,15 +36,6 @@ func (d *Daemon) loadPorts() error {
 	return nil
 }
 
-func (d *Daemon) savePorts() {
-	if maps.Equal(d.ports.last, d.ports.now) {
-		return
-	}
-	if err := d.Dir.Save(portsFile, d.ports.now); err != nil {
-		d.Log.Warn("the next start may pick other ports", "err", err)
-	}
-}
-
 // LastPort returns the port that an earlier process on this folder bound, or zero.
 func (d *Daemon) LastPort(p Port) uint16 { return d.ports.last[p.Flag] }
 

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
@@ -22,12 +21,7 @@ func (o *origin) machineKey() ed25519.PrivateKey {
 		if errors.Is(err, fs.ErrNotExist) && o.record.reserved() != 0 {
 			key = o.Key
 		}
-		o.Go(func(context.Context) error {
-			if err := o.Dir.Save(string(datadir.MachineKey), key); err != nil {
-				o.Log.Warn("this computer's key was not written, so the next start makes another", "err", err)
-			}
-			return nil
-		})
+		o.SaveLater(string(datadir.MachineKey), key, "this computer's key was not written, so the next start makes another")
 	}
 	return key.Private()
 }

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/hex"
@@ -42,13 +41,8 @@ func (o *origin) loadSecrets() error {
 			return err
 		}
 		*s = secrets{Token: hex.EncodeToString(raw[:secretBytes]), StreamKey: hex.EncodeToString(raw[secretBytes:])}
-		o.Go(func(context.Context) error {
-			// The file is only there to be read and edited: the next start derives the same.
-			if err := o.Dir.Save(secretsFile, s); err != nil {
-				o.Log.Warn("the token and the stream key were not written", "err", err)
-			}
-			return nil
-		})
+		// The file is only there to be read and edited: the next start derives the same.
+		o.SaveLater(secretsFile, s, "the token and the stream key were not written")
 		return nil
 	}
 	for _, secret := range []string{s.Token, s.StreamKey} {

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+)
+
+// pickFlags choose items.
+type pickFlags struct {
+	archiveFlags
+	telescope, name, from, to string
+	stream                    bool
+}
+
+func (f *pickFlags) add(cmd *cobra.Command) {
+	f.archiveFlags.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.telescope, "telescope", "", "only this telescope's files")
+	flags.StringVar(&f.name, "name", "", "only names that hold this `TEXT`, lie in it as a folder, or match it as a glob")
+	flags.StringVar(&f.from, "from", "", "only from this `TIME` on, as in 2027-08-02T10:05 (UTC)")
+	flags.StringVar(&f.to, "to", "", "only up to the end of this `TIME`: a day, a minute or a second")
+	flags.BoolVar(&f.stream, "stream", false, "the stream's chunks too")
+}
+
+func (f *pickFlags) filter(wanted []string) (filter catalogue.Filter, err error) {
+	filter, err = catalogue.ParseFilter(f.telescope, f.name, f.from, f.to)
+	for _, want := range wanted {
+		filter.Wanted = append(filter.Wanted, filepath.ToSlash(want))
+	}
+	filter.NoStream = !f.stream && len(wanted) == 0 && !strings.EqualFold(filter.Telescope, catalogue.Stream)
+	return filter, err
+}
+
+// itemEvent reports on one item.
+type itemEvent struct {
+	Event  string     `json:"event"`
+	Item   string     `json:"item"`
+	SHA256 string     `json:"sha256,omitempty"`
+	Size   *int64     `json:"size,omitempty"`
+	Path   string     `json:"path,omitempty"`
+	Error  string     `json:"error,omitempty"`
+	AsOf   *time.Time `json:"as_of,omitempty"`
+}
+
+// picked is the items that a command has selected, and the count of those that failed.
+type picked struct {
+	source
+	cmd    *cobra.Command
+	flags  *pickFlags
+	items  []catalogue.Item
+	signed map[*catalogue.Entry]catalogue.Signed
+	failed int
+	// coverage says up to what time the list of items is known to be complete.
+	coverage catalogue.Coverage
+}
+
+// run opens SOURCE [ITEM...] and gives use the items. It fails if any ITEM is
+// unknown, or use reported a failure.
+func (f *pickFlags) run(cmd *cobra.Command, args []string, use func(*picked) error) error {
+	if _, err := f.filter(nil); err != nil {
+		return err
+	}
+	s, err := f.open(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return f.pick(cmd, s, args[1:], use)
+}
+
+func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func(*picked) error) error {
+	p := &picked{source: s, cmd: cmd, flags: f, signed: map[*catalogue.Entry]catalogue.Signed{}}
+	var incomplete error
+	for start := 0; start == 0 || start < len(wanted); start += catalogue.MaxWanted {
+		filter, err := f.filter(wanted[start:min(start+catalogue.MaxWanted, len(wanted))])
+		if err != nil {
+			return err
+		}
+		before := len(p.items)
+		coverage, err := client.Search(cmd.Context(), s.list, filter, func(signed catalogue.Signed, items []catalogue.Item) {
+			p.items, p.signed[items[0].Entry] = append(p.items, items...), signed
+		})
+		if start > 0 {
+			coverage = coverage.Within(p.coverage)
+		}
+		p.coverage = coverage
+		// What was found is still worth having, but the command must fail.
+		if errors.Is(err, client.ErrMayBeShort) && len(p.items) > 0 {
+			incomplete = err
+		} else if err != nil {
+			return err
+		}
+		for _, name := range filter.Unmatched(p.items[before:]) {
+			p.fail(name, cmp.Or(err, p.noSuchItem()))
+		}
+	}
+	p.items = catalogue.Order(p.items)
+	err := errors.Join(use(p), incomplete)
+	p.printCoverage(len(wanted) > 0, incomplete != nil)
+	if cmd.Context().Err() != nil {
+		return errors.New("interrupted")
+	}
+	if err == nil && p.failed > 0 {
+		err = fmt.Errorf("%s failed", count(p.failed, "item"))
+	}
+	return err
+}
+
+func (p *picked) totalBytes() (total int64) {
+	for _, it := range p.items {
+		total += it.Size
+	}
+	return total
+}
+
+func (p *picked) fail(item string, err error) {
+	p.failed++
+	if p.flags.json {
+		p.flags.print(p.cmd, itemEvent{Event: "failed", Item: item, Error: err.Error(), AsOf: p.coverage.AsOf()}, "")
+	} else {
+		p.cmd.PrintErrln(printable(item + ": " + err.Error()))
+	}
+}
+
+// report prints an item's outcome: event, or its failure.
+func (p *picked) report(event string, it catalogue.Item, path string, err error) {
+	if err != nil {
+		p.fail(it.Path(), err)
+		return
+	}
+	l := it.Listing()
+	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path, AsOf: p.coverage.AsOf()}, "%s %s", event, l.Item)
+}
+
+// fromReceipt reports whether the items are a receipt's, which says nothing of the rest of the archive.
+func (p *picked) fromReceipt() bool {
+	_, ok := p.list.(*client.Receipt)
+	return ok
+}
+
+func (p *picked) noSuchItem() error {
+	if p.fromReceipt() {
+		return errors.New("the receipt has no such item")
+	}
+	return p.coverage.NoSuch("item")
+}
+
+// printCoverage says on standard error what the list of items is complete for.
+func (p *picked) printCoverage(named, mayBeShort bool) {
+	if p.fromReceipt() {
+		return
+	}
+	report := p.coverage.Report(mayBeShort)
+	switch {
+	case !named || len(p.items) == 0:
+	case report.AsOf == nil || mayBeShort:
+		report.Text += " A file asked for by name may have a newer version."
+	default:
+		report.Text += " A file asked for by name is the newest version as of then."
+	}
+	if !p.flags.json {
+		p.cmd.PrintErrln(report.Text)
+		return
+	}
+	writeJSON(p.cmd.ErrOrStderr(), struct {
+		Event string `json:"event"`
+		catalogue.CoverageReport
+	}{"coverage", report})
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/archive"
+	"umbra/internal/net/invite"
+)
+
+func newArchiveAuthorise() *cobra.Command {
+	var data, telescope, out string
+	cmd := &cobra.Command{
+		Use:     "authorise LINK --data DIR --telescope NAME --out FILE",
+		Aliases: []string{"authorize"},
+		Short:   "Make the file that lets one telescope's station add frames",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			link, err := invite.Parse(args[0])
+			if err != nil {
+				return err
+			}
+			key, err := datadir.ReadKey(data, datadir.OriginKey)
+			if err != nil {
+				return err
+			}
+			content, err := archive.Authorise(data, key.Private(), link, strings.TrimSpace(telescope))
+			if errors.Is(err, archive.ErrUnrecorded) {
+				cmd.PrintErrf("Warning: %v. That matters only while an origin that lost its folder cannot reach its earlier keepers.\n", err)
+			} else if err != nil {
+				return err
+			}
+			file, err := os.OpenFile(out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if err != nil {
+				return err
+			}
+			_, err = file.Write(content)
+			if err := errors.Join(err, file.Close()); err != nil {
+				return err
+			}
+			cmd.PrintErrf("Give %s to the station, privately: whoever has it can add that telescope's files.\n", out)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&data, "data", "", "the origin's data `DIR`")
+	cmd.Flags().StringVar(&telescope, "telescope", "", "the `NAME` that its files will stand under")
+	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write")
+	for _, name := range []string{"data", "telescope", "out"} {
+		cmd.MarkFlagRequired(name)
+	}
+	return cmd
+}
+
+func newArchiveRevoke() *cobra.Command {
+	var data, telescope string
+	cmd := &cobra.Command{
+		Use:   "revoke --data DIR --telescope NAME",
+		Short: "Stop every station from adding under a telescope's name, permanently",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			telescope = strings.TrimSpace(telescope)
+			if err := archive.RevokeAtOrigin(cmd.Context(), data, telescope); err != nil {
+				return err
+			}
+			cmd.Printf("No station can add under %q any more. Its files stay in the archive.\n", telescope)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&data, "data", "", "the running origin's data `DIR`")
+	cmd.Flags().StringVar(&telescope, "telescope", "", "the `NAME` that was given to 'umbra archive authorise'")
+	cmd.MarkFlagRequired("data")
+	cmd.MarkFlagRequired("telescope")
+	return cmd
+}

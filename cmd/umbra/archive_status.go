@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/placement"
+)
+
+func newArchiveStatus() *cobra.Command {
+	var flags pickFlags
+	cmd := &cobra.Command{
+		Use:   "status SOURCE [ITEM...]",
+		Short: "Count each item's copies, by asking its holders now",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return flags.run(cmd, args, func(p *picked) error { return p.printCopies(false) })
+		},
+	}
+	flags.add(cmd)
+	return cmd
+}
+
+// printCopies asks the holders. With deep they read their copies, and an item
+// on too few hosts is a failure.
+func (p *picked) printCopies(deep bool) error {
+	census, err := p.Fetcher.Count(p.cmd.Context(), p.items, deep)
+	if err != nil {
+		return err
+	}
+	summary := struct {
+		Event       string `json:"event"`
+		Items       int    `json:"items"`
+		Bytes       int64  `json:"bytes"`
+		LeastCopies int    `json:"least_copies"`
+		AtRisk      int    `json:"at_risk"`     // on one or two hosts
+		Unavailable int    `json:"unavailable"` // on none that answers
+	}{Event: "summary", Items: len(p.items), Bytes: p.totalBytes()}
+	for i, it := range p.items {
+		copies, holders := census.Copies(it)
+		if i == 0 || copies < summary.LeastCopies {
+			summary.LeastCopies = copies
+		}
+		if copies == 0 {
+			summary.Unavailable++
+		} else if copies < placement.Quorum {
+			summary.AtRisk++
+		}
+		p.flags.print(p.cmd, struct {
+			itemRow
+			Copies  int              `json:"copies"`
+			Holders []archive.Holder `json:"holders"`
+		}{p.row(it), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), it.Path())
+		if deep && copies < placement.Quorum {
+			p.fail(it.Path(), fmt.Errorf("sound on only %s", count(copies, "host")))
+		}
+	}
+	p.flags.print(p.cmd, summary, "%s, %s: %d on fewer than %d hosts, %d on none that answers",
+		count(summary.Items, "item"), byteSize(summary.Bytes), summary.AtRisk+summary.Unavailable, placement.Quorum, summary.Unavailable)
+	return nil
+}
