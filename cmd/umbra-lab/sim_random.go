@@ -23,6 +23,29 @@ func init() { root.AddCommand(newRandomCommand(), newReplayCommand()) }
 // shownSeeds is how many failing seeds are spelled out for each kind of violation.
 const shownSeeds = 8
 
+// scheduleFlag chooses between the two families of random schedules.
+type scheduleFlag struct{ lines bool }
+
+func addScheduleFlag(cmd *cobra.Command) *scheduleFlag {
+	f := new(scheduleFlag)
+	cmd.Flags().BoolVar(&f.lines, "lines", false, "use the schedules with shortages and home lines, where no admitted viewer may lose a chunk to a joiner")
+	return f
+}
+
+func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
+	if f.lines {
+		return scenario.RandomLines(seed)
+	}
+	return scenario.Random(seed)
+}
+
+func (f *scheduleFlag) replayCommand() string {
+	if f.lines {
+		return "umbra-lab replay --lines"
+	}
+	return "umbra-lab replay"
+}
+
 func newRandomCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "random",
@@ -33,6 +56,7 @@ func newRandomCommand() *cobra.Command {
 	}
 	var tree treeFlags
 	tree.add(cmd)
+	schedules := addScheduleFlag(cmd)
 	runs := cmd.Flags().Int("runs", 1000, "how many seeds to play")
 	first := cmd.Flags().Uint64("first", 1, "the first `seed`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -51,7 +75,7 @@ func newRandomCommand() *cobra.Command {
 		var failed, demanded int
 		var owed, lost int64
 		var wrongFigures []string
-		err = sim.RunRandom(cmd.Context(), *first, *runs, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), options.Tuning, func(o sim.Outcome) {
+		err = sim.RunRandom(cmd.Context(), schedules.generate, *first, *runs, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), options.Tuning, func(o sim.Outcome) {
 			owed, lost = owed+o.Report.Owed, lost+o.Report.Lost
 			for name, f := range o.Report.Figures {
 				if f.Wrong > 0 {
@@ -76,7 +100,7 @@ func newRandomCommand() *cobra.Command {
 			slices.SortFunc(list, func(a, b failure) int { return cmp.Compare(a.seed, b.seed) })
 			fmt.Fprintf(out, "%s: %d runs\n", kind, len(list))
 			for _, f := range list[:min(len(list), shownSeeds)] {
-				fmt.Fprintf(out, "  umbra-lab replay %d  # %s\n", f.seed, f.Violation)
+				fmt.Fprintf(out, "  %s %d  # %s\n", schedules.replayCommand(), f.seed, f.Violation)
 			}
 		}
 		if slices.Sort(wrongFigures); len(wrongFigures) > 0 {
@@ -93,14 +117,14 @@ func newRandomCommand() *cobra.Command {
 
 func newReplayCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "replay SEED", Short: "Play one of the random fault schedules again", Args: cobra.ExactArgs(1)}
-	flags := addSimFlags(cmd)
+	flags, schedules := addSimFlags(cmd), addScheduleFlag(cmd)
 	show := cmd.Flags().Bool("print", false, "print it as a scenario file, and do not play it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		seed, err := strconv.ParseUint(args[0], 10, 63)
 		if err != nil {
 			return fmt.Errorf("the seed %q is not a whole number from 0 up", args[0])
 		}
-		s := scenario.Random(seed)
+		s := schedules.generate(seed)
 		if err := flags.prepare(s); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/lab/netmodel"
 	"umbra/lab/report"
 )
 
@@ -11,12 +12,14 @@ import (
 // order of their times.
 
 type host struct {
-	line       HostID // the first host on its line. The upload and the useful processes of a line are kept there.
-	uploadMbps float64
-	rates      []rateChange // only for a host that was throttled
-	nat        bool
-	useful     int // running processes that are honest and not paused
-	muted      spans
+	line         HostID // the first host on its line. The upload and the useful processes of a line are kept there.
+	uploadMbps   float64
+	rates        []rateChange // only for a host that was throttled
+	downloadMbps float64
+	access       netmodel.Access
+	nat          bool
+	useful       int // running processes that are honest and not paused
+	muted        spans
 }
 
 // rateChange says that the upload was mbps until a time.
@@ -70,8 +73,11 @@ func (c *Checker) AddHost(uploadMbps float64, behindNAT bool) HostID {
 	return HostID(len(c.hosts) - 1)
 }
 
-// ShareLine records that a new host is on the line that another had first.
-func (c *Checker) ShareLine(id, first HostID) { c.hosts[id].line = first }
+// Connect describes a new host's connection. line is the first host that had its line, which may be itself.
+func (c *Checker) Connect(id, line HostID, downloadMbps float64, access netmodel.Access) {
+	h := &c.hosts[id]
+	h.line, h.downloadMbps, h.access = line, downloadMbps, access
+}
 
 // AddPeer numbers a new peer.
 func (c *Checker) AddPeer() PeerID {

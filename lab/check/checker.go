@@ -21,7 +21,7 @@ import (
 
 // The three kinds of identifier are dense, and 0 is the origin's in each.
 type (
-	// HostID is an address and an uplink.
+	// HostID is a computer. Several may share a line or an address.
 	HostID int32
 	// PeerID is a data folder on a host. It outlives restarts.
 	PeerID int32
@@ -60,6 +60,7 @@ const (
 	SilentBehind    = "behind-unreported"
 	StaleReport     = "report-stands-too-long"
 	JoinerUntold    = "joiner-not-told"
+	LostToJoiner    = "lost-to-joiner"
 	FalseArchived   = "false-archived"
 	FetchFailed     = "promised-fetch-failed"
 	ItemLost        = "archived-item-lost"

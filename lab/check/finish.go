@@ -52,6 +52,9 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 	r.ViewersTried = len(viewers)
 	c.judgeNumbers()
 	t := c.judgeViewers(viewers)
+	if s.CheckJoiners {
+		c.judgeJoiners(t, viewers)
+	}
 	c.reportChunks(r, t)
 	c.reportCrowd(r, t, viewers)
 	c.reportJoins(r, viewers)

@@ -96,9 +96,9 @@ func (v viewer) countChunks(t *tally, measureFrom time.Duration) {
 	late := report.Late{Process: int(v.id)}
 	owed := 0
 	for _, s := range v.owed() {
-		for index := int((max(s.from, 0) + time.Second - 1) / time.Second); Due(index) < s.to; index++ {
+		for index := firstChunkFrom(s.from); Due(index) < s.to; index++ {
 			lag := v.lag(index)
-			lost := lag == 0 || lag > liveLimit
+			lost := !v.playedInTime(index)
 			t.seconds[index].count(lag, lost)
 			if Due(index) < measureFrom {
 				continue

@@ -61,7 +61,7 @@ func (d *Director) addSharingHost(spec Host, line, address *host) *host {
 	h.line, h.address = cmp.Or(line, h), cmp.Or(address, h)
 	h.ID = d.checker.AddHost(spec.UploadMbps, spec.NAT != netmodel.Open)
 	h.Line, h.Address = h.line.ID, h.address.ID
-	d.checker.ShareLine(h.ID, h.Line)
+	d.checker.Connect(h.ID, h.Line, h.DownloadMbps, h.Access)
 	d.hosts = append(d.hosts, h)
 	d.world.AddHost(h.Host)
 	for _, cut := range d.cutOff {

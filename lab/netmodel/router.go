@@ -21,6 +21,12 @@ type Access struct {
 // Translated reports whether the host's own IPv4 address is a private one.
 func (a Access) Translated() bool { return a.NAT != Open || a.SharesAddress() }
 
+// Meets reports whether two hosts can open a flow, if a third introduces them.
+func (a Access) Meets(b Access) bool {
+	inIPv4 := a.NAT == Open || b.NAT == Open || a.NAT == ConeNAT && b.NAT == ConeNAT
+	return a.Family != IPv4 && b.Family != IPv4 || a.Family != IPv6 && b.Family != IPv6 && inIPv4
+}
+
 // Own is the host's address as its socket sees it, in one family, under a public address.
 func (a Access) Own(public uint32, ipv6 bool) Endpoint {
 	switch {

@@ -4,10 +4,12 @@ package part
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"umbra/lab/check"
 	"umbra/lab/fabric"
+	"umbra/lab/netmodel"
 )
 
 const (
@@ -105,4 +107,13 @@ func (h *host) unplug() {
 		h.net.Close()
 		h.net = nil
 	}
+}
+
+// advertised lists an origin's addresses as --advertise takes them.
+func advertised(l fabric.Line, port int) string {
+	list := netip.AddrPortFrom(l.Address.IP(), uint16(port)).String()
+	if l.Family == netmodel.Dual {
+		list += "," + netip.AddrPortFrom(l.Address.InIPv6(), uint16(port)).String()
+	}
+	return list
 }

@@ -76,7 +76,7 @@ func (o Start) start(h *host) error {
 	pr := &process{Process: o.Process, part: p, net: h.net, disk: pe.disk, traits: make(chan director.Traits, 1), pledges: make(chan int64, 1)}
 	pr.ctx, pr.kill = context.WithCancel(p.ctx)
 	pe.process = pr
-	stdout, err := pr.launch(o.arguments(p.setup, h.line.Address, pe.disk.dir))
+	stdout, err := pr.launch(o.arguments(p.setup, h.line, pe.disk.dir))
 	if err != nil {
 		pr.kill()
 		return fmt.Errorf("start process %d: %w", o.ID, err)
@@ -92,12 +92,12 @@ func (o Start) start(h *host) error {
 	return nil
 }
 
-func (o Start) arguments(s Setup, address fabric.Address, data string) []string {
+func (o Start) arguments(s Setup, line fabric.Line, data string) []string {
 	rate := func(mbps float64) string { return fmt.Sprintf("%gMbps", mbps) }
 	port := fmt.Sprint(":", firstPort+o.Seat)
 	common := []string{"--json", "--data", data, "--listen", port, "--http", launch.AnyPort}
 	if o.IsOrigin() {
-		return append([]string{"origin", "--advertise", address.IP().String() + port, "--rtmp", "off",
+		return append([]string{"origin", "--advertise", advertised(line, firstPort+o.Seat), "--rtmp", "off",
 			"--upload", rate(s.OriginMbps), "--stream", rate(s.Source.Stream.Mbps)}, common...)
 	}
 	args := append([]string{"watch"}, common...)

@@ -39,7 +39,7 @@ func Random(seed uint64) *Scenario {
 		{
 			Name: "public", Count: count, Arrive: Range{g.between(0, 4), pick(g, 4.0, randomGathering, randomGathering+randomStorm)},
 			Order:       pick(g, OrderRandom, OrderRandom, WeakestFirst, StrongestFirst),
-			Upload:      []Tier{{0.35, Range{0.5, 2}}, {0.25, Range{2, 5}}, {0.2, Range{5, 10}}, {0.2, Range{10, 20}}},
+			Upload:      homeUploads(),
 			Unreachable: pick(g, 0, 0, 0.3, 0.75), Symmetric: 0.1, PerHost: new(pick(g, 1, 1, 1, 1, 2)),
 		},
 	}
@@ -67,6 +67,10 @@ func Random(seed uint64) *Scenario {
 		panic(err)
 	}
 	return s
+}
+
+func homeUploads() []Tier {
+	return []Tier{{0.35, Range{0.5, 2}}, {0.25, Range{2, 5}}, {0.2, Range{5, 10}}, {0.2, Range{10, 20}}}
 }
 
 type generator struct{ *rand.Rand }

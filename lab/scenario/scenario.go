@@ -33,6 +33,8 @@ type Scenario struct {
 
 	// FiguresOnlyReported keeps the origin's wrong figures out of the violations. They are still judged, and in the report.
 	FiguresOnlyReported bool `toml:"figures_only_reported,omitempty"`
+	// CheckJoiners makes it a violation that an admitted viewer loses a chunk to a joiner.
+	CheckJoiners bool `toml:"check_joiners,omitempty"`
 }
 
 // Stream is the source's output.

@@ -37,13 +37,20 @@ func TestDefaults(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	const fault = "[[fault]]\nat_s = 1\n"
 	for added, want := range map[string]string{
-		"colour = 3":                                               "colour",
-		"[weather]\nrain = 1":                                      "weather",
-		"per_host = 0":                                             "per_host",
-		"unreachable = nan":                                        "unreachable",
-		"download_mbps = [1, 2, 3]":                                "pair",
-		"download_mbps = [9, 2]":                                   "upper end",
-		`order = "tallest"`:                                        "tallest",
+		"colour = 3":                    "colour",
+		"[weather]\nrain = 1":           "weather",
+		"per_line = 0":                  "per_line",
+		"per_line = 2\nper_address = 3": "multiple",
+		"mtu = 9000":                    "mtu",
+		"family = 'ipv5'":               "ipv5",
+		"loss = 2":                      "loss",
+		"jitter_ms = -1":                "jitter_ms",
+		"stalls = { for_ms = 100 }":     "every_s",
+		"per_host = 0":                  "per_host",
+		"unreachable = nan":             "unreachable",
+		"download_mbps = [1, 2, 3]":     "pair",
+		"download_mbps = [9, 2]":        "upper end",
+		`order = "tallest"`:             "tallest",
 		"[churn]\nexits = { quit = 0.5, faint = 0.5 }":             "faint",
 		"[churn]\nexits = { quit = 0.5 }":                          "add up",
 		fault + "do = 'pledge'\nwho = 'random'":                    "mb",
@@ -79,6 +86,19 @@ func shipped(t testing.TB) []string {
 		t.Fatal("no scenarios found")
 	}
 	return paths
+}
+
+func TestRandomSchedulesWithLinesCanBeWrittenAndReadBack(t *testing.T) {
+	for seed := range uint64(100) {
+		s := RandomLines(seed)
+		written, err := toml.Marshal(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, err := Parse(written); err != nil || !reflect.DeepEqual(s, again) {
+			t.Fatalf("%v after writing\n%s", err, written)
+		}
+	}
 }
 
 // FuzzParse holds that what parses can be written and read back.

@@ -179,7 +179,8 @@ func (h *host) land(m *mailbox, l letter) {
 		e.to, ok = h.router.In(h.now, netmodel.EndpointOf(e.packet.Addr), e.to)
 	}
 	if ok && e.onLAN {
-		h.hand(e)
+		e.landed = true
+		m.putBack(l)
 		return
 	}
 	count, passed := 1, 0

@@ -54,9 +54,9 @@ type Outcome struct {
 	RecoveryDemanded bool
 }
 
-// RunRandom plays the random scenarios of count seeds, one on each worker. It
+// RunRandom plays the scenarios that generate makes of count seeds, one on each worker. It
 // calls done for each, one call at a time and in no set order.
-func RunRandom(ctx context.Context, first uint64, count, workers int, values *tuning.Values, done func(Outcome)) error {
+func RunRandom(ctx context.Context, generate func(seed uint64) *scenario.Scenario, first uint64, count, workers int, values *tuning.Values, done func(Outcome)) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var taken atomic.Int64
@@ -65,7 +65,7 @@ func RunRandom(ctx context.Context, first uint64, count, workers int, values *tu
 	for range workers {
 		running.Go(func() {
 			for i := taken.Add(1) - 1; i < int64(count); i = taken.Add(1) - 1 {
-				s := scenario.Random(first + uint64(i))
+				s := generate(first + uint64(i))
 				r, err := Run(ctx, s, Options{Workers: 1, Tuning: values})
 				if err != nil {
 					fail(err)

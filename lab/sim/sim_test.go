@@ -98,7 +98,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 		runs = 100
 	}
 	t.Logf("playing %d of the 300 seeds", runs)
-	err := RunRandom(t.Context(), 1, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
+	err := RunRandom(t.Context(), scenario.Random, 1, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		if o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"testing"
+
+	"umbra/lab/netmodel"
+	"umbra/lab/report"
+)
+
+// joinerCase is a full origin, a viewer of it that loses chunks 20 to 39, and a joiner.
+type joinerCase struct {
+	admittedAt, joinerMbps, downloadMbps float64
+	viewer, origin                       netmodel.Access
+	roomy                                bool
+	also                                 func(run)
+}
+
+func (c joinerCase) play() *report.Report {
+	r := newRun()
+	r.scenario.CheckJoiners = true
+	r.Connect(OriginHost, OriginHost, 1000, c.origin)
+	viewer := r.watcher(19)
+	r.Connect(1, 1, c.downloadMbps, c.viewer)
+	r.attach(viewer, 0, 0)
+	r.state(viewer, 27, stateBehind)
+	r.state(viewer, 41.5, stateLive)
+	r.outage(viewer)
+	for i := 0; i < 4 && !c.roomy; i++ {
+		r.attach(r.watcher(58), 0, 0)
+	}
+	joiner := r.start(c.admittedAt-1, c.joinerMbps)
+	r.attach(joiner, c.admittedAt, 0)
+	r.state(joiner, c.admittedAt, stateLive)
+	r.play(joiner, int(c.admittedAt), 58, 1.5)
+	if c.also != nil {
+		c.also(r)
+	}
+	return r.finish()
+}
+
+func TestALossIsBlamedOnAJoinerOnlyWithEvidence(t *testing.T) {
+	fault := func(r run) { r.Fault(report.Fault{AtS: 20}) }
+	departure := func(r run) {
+		relay := r.watcher(19)
+		r.attach(r.watcher(58), 0, relay)
+		r.Stop(at(20), relay)
+	}
+	for _, test := range []struct {
+		name   string
+		blamed bool
+		change func(*joinerCase)
+	}{
+		{"the parent has just taken a joiner", true, func(*joinerCase) {}},
+		{"a strong joiner is no excuse for that", true, func(c *joinerCase) { c.joinerMbps = 2 }},
+		{"the joiner came long before", false, func(c *joinerCase) { c.admittedAt = 4 }},
+		{"a fault came after the joiner", false, func(c *joinerCase) { c.also = fault }},
+		{"a relay left after the joiner came", false, func(c *joinerCase) { c.also = departure }},
+		{"there is room to spare", false, func(c *joinerCase) { c.roomy = true }},
+		{"the viewer's downlink is too narrow", false, func(c *joinerCase) { c.downloadMbps = 0.9 }},
+		{"the viewer's uplink is throttled", false, func(c *joinerCase) { c.also = func(r run) { r.Throttle(at(2), 1, 0.01) } }},
+		{"after a fault, a joiner is served first", true, func(c *joinerCase) { c.also, c.admittedAt = fault, 30 }},
+		{"that joiner brings room", false, func(c *joinerCase) { c.also, c.admittedAt, c.joinerMbps = fault, 30, 2 }},
+		{"that joiner came after the loss", false, func(c *joinerCase) { c.also, c.admittedAt = fault, 41 }},
+		{"its place is in another family", false, func(c *joinerCase) { c.also, c.admittedAt, c.viewer.Family = fault, 30, netmodel.IPv6 }},
+		{"its place is behind a NAT that the viewer cannot pass", false, func(c *joinerCase) {
+			c.also, c.admittedAt, c.viewer.NAT, c.origin.NAT = fault, 30, netmodel.SymmetricNAT, netmodel.ConeNAT
+		}},
+	} {
+		c := joinerCase{admittedAt: 18, joinerMbps: 0.5, downloadMbps: 50}
+		test.change(&c)
+		got := c.play().Violations
+		if blamed := len(got) == 1 && got[0].Kind == LostToJoiner && got[0].Process == 1; blamed != test.blamed || !blamed && len(got) > 0 {
+			t.Errorf("%s: got %v", test.name, got)
+		}
+	}
+}
+
+func TestSafeSlotsCountEachLineOnce(t *testing.T) {
+	r := newRun()
+	first := r.start(0, 10)
+	host := r.AddHost(10, false)
+	r.Connect(host, 1, 50, netmodel.Access{})
+	second := r.Start(at(5), r.AddPeer(), host, false)
+	r.Stop(at(10), first)
+	r.Stop(at(20), second)
+	timeline := r.finish().Timeline
+	for second, want := range map[int]int{2: 8, 7: 8, 15: 8, 25: 4} {
+		if got := timeline[second].SafeSlots; got != want {
+			t.Errorf("%d safe slots at %d s, want %d", got, second, want)
+		}
+	}
+}
