@@ -30,3 +30,11 @@ Under Wine 8 the demo left its temporary folder behind. There `os.RemoveAll` fai
 
 Firefox 153 needed no change. The page gave the picture's age as 1.2 to 2.9 s while live, through a new resolution and
 sound format, rare keyframes, restarts of the origin and the viewer, a gap, a pause and a hidden tab.
+
+## What the single runs covered
+
+The runs under qemu-user 7.2 (Linux arm64) and Wine 8 (Windows amd64) each had an origin fed over RTMP, three keepers and a viewer on
+loopback, beside a Linux amd64 viewer. Each played HLS, added and fetched files, and exported the show. The demo ran under Wine too.
+Wine 8 lacks two things that Go needs, so it was given `ProcessPrng` in a small DLL, and the program was built with a Go library that
+leaves out `SIO_UDP_NETRESET`. Firefox 153 on Linux was taken through the player, with restarts of the encoder, the origin and the
+viewer, and through the replay and the console.
