@@ -9,7 +9,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/health"
 	"umbra/internal/net/identity"
 )
@@ -29,7 +29,7 @@ func TestKeepersArchiveAllWhileTheOriginsDiskFails(t *testing.T) {
 		"hanging for reads too":    {reads: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, fsys, mended := newSwarm(t, 3), crashfs.New(), make(chan struct{})
+			s, fsys, mended := newSwarm(t, 3), fakedisk.New(), make(chan struct{})
 			fail := func(write bool) error {
 				if !write && !fault.reads {
 					return nil

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/sim/coop"
-	"umbra/lab/sim/memdisk"
 	"umbra/lab/sim/quicmodel"
 )
 
@@ -23,7 +23,7 @@ type archivist struct {
 	stack   *quicmodel.Stack
 	ctx     context.Context
 	stop    context.CancelFunc // as SIGTERM does
-	mount   *memdisk.Mount     // nil for a client
+	mount   *fakedisk.FS       // nil for a client
 	wake    time.Duration
 	origin  netip.AddrPort // what the name in the link resolves to
 	done    bool

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/registrar"
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
@@ -22,7 +23,6 @@ import (
 	"umbra/lab/director"
 	"umbra/lab/misbehave"
 	"umbra/lab/scenario"
-	"umbra/lab/sim/memdisk"
 )
 
 // role is what joins a keeper's or the origin's archive to its live part, as the daemon does.
@@ -59,7 +59,7 @@ func (p *process) startArchive(spec director.Process, origin netip.AddrPort) {
 		if s.scenario.Uses(scenario.Rollback) {
 			memory = rollbackAge
 		}
-		p.disk.archive = memdisk.New(func() time.Duration { return h.now }, memory)
+		p.disk.archive = fakedisk.NewWithHistory(func() time.Duration { return h.now }, memory)
 	}
 	a := h.newArchivist(s.seed(seedArchivist, int(p.id)), origin)
 	p.archivist, a.process, a.mount = a, p, p.disk.archive.Mount()

@@ -4,7 +4,7 @@
 //
 // Packets pass as values, neither encoded nor sealed, and are charged at their
 // size on the wire. The archive is the product's own code too, run as coroutines
-// (coop) on models of QUIC (quicmodel) and of a disk (memdisk).
+// (coop) on models of QUIC (quicmodel) and of a disk (fakedisk).
 package sim
 
 import (

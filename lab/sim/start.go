@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
@@ -14,7 +15,6 @@ import (
 	"umbra/lab/director"
 	"umbra/lab/misbehave"
 	"umbra/lab/scenario"
-	"umbra/lab/sim/memdisk"
 )
 
 // disk is what the daemon keeps in a peer's data folder. Only its host's events touch it.
@@ -24,7 +24,7 @@ type disk struct {
 	full     bool
 	quota    int64 // a keeper's pledge, in bytes
 	retiring bool
-	archive  *memdisk.Disk // nil until a keeper or the origin has started on it
+	archive  *fakedisk.FS // nil until a keeper or the origin has started on it
 }
 
 type reservation struct {

@@ -14,7 +14,7 @@ import (
 
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
 )
@@ -53,7 +53,7 @@ func TestLodgedEntriesSurvivePowerLossAtEveryStep(t *testing.T) {
 	logs := map[uint64][]Signed{1: logOf(1, 6), 2: logOf(2, 2)}
 	for steps, finished := 0, false; !finished; steps++ {
 		for _, restart := range []bool{false, true} {
-			fsys, acked := crashfs.New(), Heads{}
+			fsys, acked := fakedisk.New(), Heads{}
 			fsys.StopAfter(steps)
 			if c, err := Open(fsys, origin, unlimited); err == nil {
 				for _, batch := range [][]Signed{logs[1][:1], logs[1][1:4], logs[2], logs[1][4:]} {
@@ -93,7 +93,7 @@ func TestLodgedEntriesSurvivePowerLossAtEveryStep(t *testing.T) {
 func TestAnyOrderOfDeliveryGivesAPrefixOfEachLog(t *testing.T) {
 	all := slices.Concat(logOf(1, 4), logOf(2, 4))
 	rapid.Check(t, func(t *rapid.T) {
-		c, _ := Open(crashfs.New(), origin, unlimited)
+		c, _ := Open(fakedisk.New(), origin, unlimited)
 		want := Heads{}
 		for _, batch := range rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom(all), 0, 6), 0, 8).Draw(t, "batches") {
 			if _, err := c.Append(batch); err != nil {
@@ -162,7 +162,7 @@ func FuzzLog(f *testing.F) {
 	f.Add(log)
 	f.Add(log[:len(log)-9])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		fsys := crashfs.New()
+		fsys := fakedisk.New()
 		disk.Folder(fsys, logDir)
 		disk.WriteFile(fsys, logName(1), data)
 		c, err := Open(fsys, origin, unlimited)

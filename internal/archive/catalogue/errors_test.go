@@ -9,7 +9,7 @@ import (
 
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 )
 
 func logBytes(log []Signed) []byte {
@@ -20,8 +20,8 @@ func logBytes(log []Signed) []byte {
 	return raw
 }
 
-func diskWithLog(raw []byte) *crashfs.FS {
-	fsys := crashfs.New()
+func diskWithLog(raw []byte) *fakedisk.FS {
+	fsys := fakedisk.New()
 	disk.Folder(fsys, logDir)
 	disk.WriteFile(fsys, logName(1), raw)
 	return fsys

@@ -10,12 +10,12 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 )
 
 func TestFileThatItsStationMisdescribedIsNeverReadWhole(t *testing.T) {
 	data := bytes.Repeat([]byte("frame"), store.PieceBytes)
-	shelves, _ := store.Open(crashfs.New(), func() int64 { return 1 << 30 })
+	shelves, _ := store.Open(fakedisk.New(), func() int64 { return 1 << 30 })
 	m := store.Describe(data)
 	if err := shelves.Keep(m, data); err != nil {
 		t.Fatal(err)
@@ -34,7 +34,7 @@ func TestFileThatItsStationMisdescribedIsNeverReadWhole(t *testing.T) {
 func TestAPausedReaderGivesBackWhatItFetchedAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		data := bytes.Repeat([]byte("a frame"), 4*store.PieceBytes)
-		shelves, _ := store.Open(crashfs.New(), func() int64 { return 1 << 30 })
+		shelves, _ := store.Open(fakedisk.New(), func() int64 { return 1 << 30 })
 		m := store.Describe(data)
 		if err := shelves.Keep(m, data); err != nil {
 			t.Fatal(err)

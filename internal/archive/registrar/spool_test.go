@@ -13,7 +13,7 @@ import (
 
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
 )
@@ -23,7 +23,7 @@ func testChunk() *spooled {
 	return spooledOf(signer.Chunk(chunk.Header{Run: 1, Seq: 2}, [][]byte{bytes.Repeat([]byte("chunk"), 400)}))
 }
 
-func spoolOn(t *testing.T, fsys *crashfs.FS) (*spool, error) {
+func spoolOn(t *testing.T, fsys *fakedisk.FS) (*spool, error) {
 	return openSpool(writeback.New(t.Context(), fsys))
 }
 
@@ -31,7 +31,7 @@ func TestSpooledChunkIsWholeOrRefusedAfterPowerLoss(t *testing.T) {
 	item := testChunk()
 	for steps, written := 0, false; !written; steps++ {
 		synctest.Test(t, func(t *testing.T) {
-			fsys := crashfs.New()
+			fsys := fakedisk.New()
 			s, _ := spoolOn(t, fsys)
 			fsys.StopAfter(steps)
 			s.put(item, 0)
@@ -56,7 +56,7 @@ func TestSpooledChunkIsWholeOrRefusedAfterPowerLoss(t *testing.T) {
 // The process dies, and the system lives on, while the file waits for its sync.
 func TestAChunkOutlastsTheProcessBeforeAnySync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		item, fsys, writes, dead := testChunk(), crashfs.New(), 0, make(chan struct{})
+		item, fsys, writes, dead := testChunk(), fakedisk.New(), 0, make(chan struct{})
 		defer close(dead)
 		s, _ := spoolOn(t, fsys)
 		fsys.SetFault(func(bool) error {
@@ -83,7 +83,7 @@ func TestAReadErrorOrAnotherVersionIsNoLoss(t *testing.T) {
 	path, raw := spoolPath(item.File.Name), append([]byte(spoolMagic), codec.Encode(item)...)
 	for step, struck := 0, true; struck; step++ {
 		synctest.Test(t, func(t *testing.T) {
-			fsys := crashfs.New()
+			fsys := fakedisk.New()
 			disk.Folder(fsys, spoolDir)
 			disk.WriteFile(fsys, path, raw)
 			stop := fsys.FailOnce(step, syscall.EIO)

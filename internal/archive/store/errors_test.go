@@ -7,14 +7,14 @@ import (
 	"testing"
 
 	"umbra/internal/base/disk"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 )
 
 func openWithRoom(fsys disk.FS) (*Store, error) { return Open(fsys, func() int64 { return 1 << 30 }) }
 
 // diskWithShelf stores raw under a shelf's name.
-func diskWithShelf(id ID, raw []byte) *crashfs.FS {
-	fsys := crashfs.New()
+func diskWithShelf(id ID, raw []byte) *fakedisk.FS {
+	fsys := fakedisk.New()
 	disk.Folder(fsys, shelvesDir)
 	disk.WriteFile(fsys, fileName(id), raw)
 	return fsys

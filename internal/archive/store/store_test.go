@@ -10,7 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 )
 
 func content(size int, seed byte) []byte {
@@ -40,7 +40,7 @@ func TestAcksSurvivePowerLossAtEveryStep(t *testing.T) {
 	shelves := [][]byte{content(PieceBytes+100, 1), content(1000, 2), nil}
 	for steps, finished := 0, false; !finished; steps++ {
 		for _, restart := range []bool{false, true} {
-			fsys, acked := crashfs.New(), map[ID]bool{}
+			fsys, acked := fakedisk.New(), map[ID]bool{}
 			fsys.StopAfter(steps)
 			if s, err := Open(fsys, unlimited); err == nil {
 				for _, data := range shelves {
@@ -81,7 +81,7 @@ func TestAcksSurvivePowerLossAtEveryStep(t *testing.T) {
 }
 
 func TestFullDiskGivesNoAckAndRecovers(t *testing.T) {
-	fsys, data := crashfs.New(), content(1000, 1)
+	fsys, data := fakedisk.New(), content(1000, 1)
 	s, _ := Open(fsys, unlimited)
 	m := Describe(data)
 	for steps := range 5 {
@@ -100,7 +100,7 @@ func TestFullDiskGivesNoAckAndRecovers(t *testing.T) {
 func TestStoreTakesOnlyTheRightBytesWithinItsLimit(t *testing.T) {
 	data := content(2*PieceBytes, 1)
 	m := Describe(data)
-	s, _ := Open(crashfs.New(), func() int64 { return FileBytes(m.Size()) + 10 })
+	s, _ := Open(fakedisk.New(), func() int64 { return FileBytes(m.Size()) + 10 })
 	if _, err := s.Begin(m); err != nil {
 		t.Fatal(err)
 	}
@@ -130,7 +130,7 @@ func TestBytesThatFlowInCountOnlyIfTheyAreThePiece(t *testing.T) {
 	data, lie := content(PieceBytes, 1), content(PieceBytes, 2)
 	m := Describe(data)
 	id := m.ID()
-	s, _ := Open(crashfs.New(), unlimited)
+	s, _ := Open(fakedisk.New(), unlimited)
 	s.Begin(m)
 	for what, err := range map[string]error{
 		"other bytes":    s.Receive(id, 0, bytes.NewReader(lie), PieceBytes),
@@ -161,7 +161,7 @@ func TestBytesThatFlowInCountOnlyIfTheyAreThePiece(t *testing.T) {
 }
 
 func TestARottenPieceIsNotServedAndTheOthersAre(t *testing.T) {
-	fsys, data := crashfs.New(), content(PieceBytes+100, 1)
+	fsys, data := fakedisk.New(), content(PieceBytes+100, 1)
 	m := Describe(data)
 	s, _ := Open(fsys, unlimited)
 	s.Keep(m, data)

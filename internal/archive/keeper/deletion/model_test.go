@@ -19,7 +19,7 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/net/identity"
 )
 
@@ -66,7 +66,7 @@ func (f form) get(pieces []int, sink func(int, []byte) error) (err error) {
 
 type keeper struct {
 	*placement.Keeper
-	disk   *crashfs.FS
+	disk   *fakedisk.FS
 	store  *store.Store
 	halves *store.HalfIndex
 	guard  *deletion.Guard
@@ -139,7 +139,7 @@ func (w *world) start(t rapid.TB, k *keeper) {
 func newWorld(t rapid.TB) *world {
 	w := new(world)
 	for i := range byte(keeperCount) {
-		k := &keeper{disk: crashfs.New(), kind: whole, Keeper: &placement.Keeper{
+		k := &keeper{disk: fakedisk.New(), kind: whole, Keeper: &placement.Keeper{
 			Key: identity.Key{i + 1}, Machine: placement.Machine{min(i, keeperCount-2)}, Addr: netip.MustParseAddrPort("127.0.0.1:1"),
 		}}
 		w.start(t, k)
@@ -270,7 +270,7 @@ func (w *world) actions() map[string]func(*rapid.T) {
 			}
 			k := w.pick(t, anybody)
 			w.harm(k)
-			k.disk, k.listed = crashfs.New(), false
+			k.disk, k.listed = fakedisk.New(), false
 			w.start(t, k)
 		},
 		"rot": func(t *rapid.T) {

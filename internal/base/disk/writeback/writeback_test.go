@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"umbra/internal/base/disk"
-	"umbra/internal/base/disk/crashfs"
+	"umbra/internal/base/disk/fakedisk"
 )
 
 func sameFiles(got, want disk.FS) error {
@@ -40,7 +40,7 @@ func TestItReadsLikeAHealthyDiskAndCatchesUp(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			rng, base, plain := rand.New(rand.NewPCG(seed, 0)), crashfs.New(), crashfs.New()
+			rng, base, plain := rand.New(rand.NewPCG(seed, 0)), fakedisk.New(), fakedisk.New()
 			f := New(ctx, base)
 			faults := []func() error{
 				func() error { return nil },
@@ -67,7 +67,9 @@ func TestItReadsLikeAHealthyDiskAndCatchesUp(t *testing.T) {
 					case step == 0:
 						_, err = disk.Folder(fsys, "d")
 					case kind == 0:
-						err = fsys.Remove(name)
+						if err = fsys.Remove(name); fsys == plain && errors.Is(err, fs.ErrNotExist) {
+							err = nil // a write-behind disk cannot know this in time
+						}
 					case kind == 1:
 						err = disk.WriteFile(fsys, name, data)
 					default:
@@ -113,7 +115,7 @@ func TestMemoryIsBoundedAndTroubleIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		base, hang := crashfs.New(), make(chan struct{})
+		base, hang := fakedisk.New(), make(chan struct{})
 		base.SetFault(func(bool) error { <-hang; return syscall.EROFS })
 		f, data, taken := New(ctx, base), make([]byte, MaxBytes/32), 0
 		for f.Put(fmt.Sprint(taken), data, time.Second) == nil {

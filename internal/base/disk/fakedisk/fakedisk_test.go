@@ -1,4 +1,4 @@
-package memdisk
+package fakedisk
 
 import (
 	"bytes"
@@ -11,10 +11,9 @@ import (
 	"time"
 
 	"umbra/internal/base/disk"
-	"umbra/internal/base/disk/crashfs"
 )
 
-// Each second one file changes, here and on the plain model that tests of durability use.
+// Each second one file changes, here and in a real folder.
 func TestFilesAreAsOnAPlainDiskNowAndAfterARollback(t *testing.T) {
 	const memory = 30
 	names := []string{"a", "b", "c"}
@@ -27,7 +26,7 @@ func TestFilesAreAsOnAPlainDiskNowAndAfterARollback(t *testing.T) {
 	}
 	for seed := range uint64(50) {
 		var now time.Duration
-		rng, d, plain := rand.New(rand.NewPCG(seed, 0)), New(func() time.Duration { return now }, memory*time.Second), crashfs.New()
+		rng, d, plain := rand.New(rand.NewPCG(seed, 0)), NewWithHistory(func() time.Duration { return now }, memory*time.Second), disk.Dir(t.TempDir())
 		mount := d.Mount()
 		var history [][]byte
 		for range 80 {
@@ -35,7 +34,8 @@ func TestFilesAreAsOnAPlainDiskNowAndAfterARollback(t *testing.T) {
 			name, other, what, at := names[rng.IntN(3)], names[rng.IntN(3)], rng.IntN(8), rng.Int64N(20000)
 			data := bytes.Repeat([]byte{byte(rng.Uint32()), 1, 2}, 1+rng.IntN(3000))
 			for _, fsys := range []disk.FS{mount, plain} {
-				switch f, _ := fsys.OpenFile(name, os.O_RDWR|os.O_CREATE); what {
+				f, _ := fsys.OpenFile(name, os.O_RDWR|os.O_CREATE)
+				switch what {
 				case 0:
 					fsys.Rename(name, other)
 				case 1:
@@ -45,6 +45,7 @@ func TestFilesAreAsOnAPlainDiskNowAndAfterARollback(t *testing.T) {
 				default:
 					f.WriteAt(data, at)
 				}
+				f.Close()
 			}
 			if history = append(history, contents(plain)); !bytes.Equal(contents(mount), contents(plain)) {
 				t.Fatalf("seed %d differs after %v", seed, now)
@@ -58,7 +59,7 @@ func TestFilesAreAsOnAPlainDiskNowAndAfterARollback(t *testing.T) {
 
 func TestFaultsStayOnTheirOwnDisk(t *testing.T) {
 	now, data := func() time.Duration { return 0 }, bytes.Repeat([]byte("shared"), sharedBytes)
-	sick, sound := New(now, 0), New(now, 0)
+	sick, sound := NewWithHistory(now, 0), NewWithHistory(now, 0)
 	onSick, onSound := sick.Mount(), sound.Mount()
 	if err := errors.Join(disk.WriteFile(onSick, "f", data), disk.WriteFile(onSound, "f", data)); err != nil {
 		t.Fatal(err)
@@ -79,5 +80,20 @@ func TestFaultsStayOnTheirOwnDisk(t *testing.T) {
 	onSick.Unmount()
 	if err := onSick.Remove("g"); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("a dead process: %v", err)
+	}
+}
+
+func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
+	d := New()
+	if err := disk.WriteFile(d, "f", []byte("synced")); err != nil {
+		t.Fatal(err)
+	}
+	f, _ := d.OpenFile("f", os.O_RDWR)
+	f.WriteAt([]byte("changed, and longer"), 0)
+	d.OpenFile("new", os.O_RDWR|os.O_CREATE)
+	after := d.PowerLoss(nil)
+	names, _ := after.ReadDir(".")
+	if data, _ := disk.ReadFile(after, "f", 100); string(data) != "synced" || len(names) != 1 {
+		t.Errorf("found %q in a folder of %v", data, names)
 	}
 }

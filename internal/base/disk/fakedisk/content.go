@@ -1,4 +1,4 @@
-package memdisk
+package fakedisk
 
 import (
 	"io"
@@ -10,11 +10,6 @@ import (
 
 // sharedBytes is the least write that is worth looking for on other disks.
 const sharedBytes = 4 << 10
-
-type file struct {
-	content
-	named bool
-}
 
 // content is a value: what it has is never changed in place. Holes read as zeros.
 type content struct {
@@ -60,6 +55,14 @@ func (c content) with(p []byte, at int64) content {
 		return content{append(c.extents, e), e.end()}
 	}
 	return content{slices.Concat(c.between(0, at), []extent{e}, c.between(e.end(), math.MaxInt64)), max(c.size, e.end())}
+}
+
+// resized cuts the content short, or extends it with a hole.
+func (c content) resized(size int64) content {
+	if size == c.size {
+		return c
+	}
+	return content{c.between(0, size), size}
 }
 
 func (c content) read(p []byte, at int64) (n int, err error) {
