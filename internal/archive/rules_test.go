@@ -20,7 +20,6 @@ var instead = map[string]string{
 	"context.WithTimeout": "WithTimeout", "context.WithDeadline": "WithTimeout", "context.AfterFunc": "AfterFunc", "context.Background": "Env.Background",
 	"sync.WaitGroup": "NewGroup", "errgroup.Group": "NewGroup", "errgroup.WithContext": "WithGroup", "sync.Cond": "Recv", "sync.NewCond": "Recv", "io.Pipe": "Send",
 	"rand.IntN": "Rand", "rand.N": "Rand", "rand.Int64N": "Rand", "rand.Uint64": "Rand", "rand.Float64": "Rand", "rand.Shuffle": "Rand", "rand.Perm": "Rand",
-	".WaitN": "Pace", ".Allow": "Now, with AllowN",
 }
 
 func breach(node ast.Node) (use string) {
@@ -35,7 +34,6 @@ func breach(node ast.Node) (use string) {
 		if x, ok := n.X.(*ast.Ident); ok && instead[x.Name+"."+n.Sel.Name] != "" {
 			return instead[x.Name+"."+n.Sel.Name]
 		}
-		return instead["."+n.Sel.Name]
 	}
 	return ""
 }

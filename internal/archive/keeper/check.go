@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
@@ -26,7 +26,7 @@ const (
 // scrub finds the damage that nobody has asked for yet. tend then mends it.
 // Damage seldom comes alone, so any that turns up ends the rest.
 func (k *Keeper) scrub(ctx context.Context) {
-	pace := rate.NewLimiter(rate.Limit(scrubBytesPerTick/k.Tick.Seconds()), 4*store.PieceBytes)
+	pace := unit.NewLimiter(scrubBytesPerTick/k.Tick.Seconds(), 4*store.PieceBytes)
 	paced := func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil }
 	due, retry, known := k.Now()+scrubRestTicks*k.Tick, k.Now(), int64(0)
 	for task.Sleep(ctx, k.Tick/3) {

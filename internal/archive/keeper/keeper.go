@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper/deletion"
@@ -63,7 +63,7 @@ type Keeper struct {
 	halves      *store.HalfIndex
 	guard       *deletion.Guard
 	uploader    *client.Uploader
-	rereadLimit *rate.Limiter // bytes read again because others asked
+	rereadLimit *unit.Limiter // bytes read again because others asked
 	demand      *demand
 	self        self
 	retired     atomic.Bool
@@ -123,7 +123,7 @@ func (k *Keeper) room() int64 {
 // Run keeps until ctx ends, with the caller's tasks beside its own.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
-	return k.Node.Run(ctx, rate.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, k.maintain, k.scrub, k.audit, k.meetDemand)...)
+	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, k.maintain, k.scrub, k.audit, k.meetDemand)...)
 }
 
 // Store is for reading what the keeper holds.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
@@ -48,7 +48,7 @@ func (k *Keeper) registerHandlers() {
 		}
 		return reply, nil
 	})
-	k.rereadLimit = rate.NewLimiter(askedScrubRate, store.MaxBytes)
+	k.rereadLimit = unit.NewLimiter(askedScrubRate, store.MaxBytes)
 	rpc.Scrub.Handle(k.Mux, func(ctx context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
 		return none(k.reread(ctx, id))
 	})

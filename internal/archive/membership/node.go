@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
@@ -78,7 +78,7 @@ type Node struct {
 
 	clock       clock
 	room        func() int64
-	answerLimit *rate.Limiter // bytes of answers; the origin's alone
+	answerLimit *unit.Limiter // bytes of answers; the origin's alone
 	record      atomic.Pointer[Record]
 	observed    atomic.Pointer[Observation]
 	lastSync    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
@@ -188,7 +188,7 @@ func (n *Node) ArchiveLink() invite.Link {
 
 // Run serves and gossips until ctx ends. It runs the caller's tasks beside its
 // own, once it listens.
-func (n *Node) Run(ctx context.Context, connections *rate.Limiter, tasks ...func(context.Context)) error {
+func (n *Node) Run(ctx context.Context, connections *unit.Limiter, tasks ...func(context.Context)) error {
 	serve, err := n.Endpoint.Listen(n.Mux, connections)
 	if err != nil {
 		return err

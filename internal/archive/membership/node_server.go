@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
@@ -34,16 +34,15 @@ const (
 )
 
 func (n *Node) registerHandlers() {
-	n.answerLimit = rate.NewLimiter(rate.Inf, 0)
 	if n.IsOrigin() {
-		n.answerLimit = rate.NewLimiter(originBytesPerSec, originBurstBytes)
+		n.answerLimit = unit.NewLimiter(originBytesPerSec, originBurstBytes)
 	}
 	rpc.Gossip.Handle(n.Mux, n.answerGossip)
 	rpc.Search.Handle(n.Mux, n.answerSearch)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
-	probes := rate.NewLimiter(probesPerSec, 4*probesPerSec)
+	probes := unit.NewLimiter(probesPerSec, 4*probesPerSec)
 	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, _ rpc.None) (rpc.ProbeReply, error) {
-		if !probes.AllowN(n.Env.Now(), 1) {
+		if !probes.Allow(n.Env.Now()) {
 			return rpc.ProbeReply{}, rpc.ErrBusy
 		}
 		return n.dialBack(ctx, from)

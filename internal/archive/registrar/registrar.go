@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
@@ -99,7 +99,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
-	admit := rate.NewLimiter(rate.Limit(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds()), connectionBurst)
+	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.checkpointer.run, r.recoverHistory)...)
 }
 

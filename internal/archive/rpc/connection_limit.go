@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/base/task"
@@ -15,7 +15,7 @@ const maxInbound, maxInboundPerHost = 192, 64
 
 // connectionLimit counts inbound connections, from the first packet of a proven address.
 type connectionLimit struct {
-	newConnections *rate.Limiter
+	newConnections *unit.Limiter
 	mu             sync.Mutex
 	hosts          map[netip.Prefix]*hostUsage
 	total          int
@@ -54,7 +54,7 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 	if v == nil {
 		v = &hostUsage{limit: d}
 	}
-	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.newConnections.AllowN(task.Now(ctx), 1) {
+	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.newConnections.Allow(task.Now(ctx)) {
 		return nil, ErrBusy
 	}
 	d.hosts[host], d.total, v.connections = v, d.total+1, v.connections+1

@@ -6,13 +6,11 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
-
-	"golang.org/x/time/rate"
 )
 
 func TestTheDoorIsBoundedAndForgetsThoseWhoLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &connectionLimit{newConnections: rate.NewLimiter(rate.Inf, 0), hosts: map[netip.Prefix]*hostUsage{}}
+		d := &connectionLimit{newConnections: nil, hosts: map[netip.Prefix]*hostUsage{}}
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
 		admitted := func(host byte) (count int) {

@@ -13,8 +13,6 @@ import (
 	"time"
 	"unicode"
 
-	"golang.org/x/time/rate"
-
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
@@ -35,7 +33,7 @@ func endpoint(t *testing.T, broadcast identity.Key, mux *Mux) (*Endpoint, Contac
 	}
 	t.Cleanup(e.Close)
 	if mux != nil {
-		serve, err := e.Listen(mux, rate.NewLimiter(rate.Inf, 0))
+		serve, err := e.Listen(mux, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

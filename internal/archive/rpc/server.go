@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
@@ -40,7 +40,7 @@ func NewMux() *Mux { return &Mux{routes: map[byte]route{}} }
 
 // Listen admits new connections at no more than the given rate. The function
 // that it returns serves until ctx ends, and then waits for the calls in hand.
-func (e *Endpoint) Listen(mux *Mux, admit *rate.Limiter) (serve func(context.Context), err error) {
+func (e *Endpoint) Listen(mux *Mux, admit *unit.Limiter) (serve func(context.Context), err error) {
 	limit := &connectionLimit{newConnections: admit, hosts: map[netip.Prefix]*hostUsage{}}
 	listener, err := e.Socket.Listen(e.self, limit.admit)
 	if err != nil {

@@ -3,11 +3,13 @@ package task
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
+
+	"umbra/internal/base/unit"
 
 	"umbra/internal/base/wait"
 )
@@ -120,21 +122,21 @@ func awaitAcquire(ctx context.Context, s Scheduler, sem *semaphore.Weighted, n i
 
 var errTooSlow = errors.New("the rate allows too little before the deadline")
 
-// Pace is limiter.WaitN.
-func Pace(ctx context.Context, limiter *rate.Limiter, n int) error {
-	s := Of(ctx).Scheduler
-	if s == nil {
-		return limiter.WaitN(ctx, n)
+// Pace waits until the limiter allows n units. It fails at once if ctx would end before then.
+func Pace(ctx context.Context, limiter *unit.Limiter, n int) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	now := s.Now()
-	booked := limiter.ReserveN(now, n)
-	delay := booked.DelayFrom(now)
-	if deadline, ok := ctx.Deadline(); !booked.OK() || ok && deadline.Sub(now) < delay {
-		booked.CancelAt(now)
+	now, maxWait := Now(ctx), time.Duration(math.MaxInt64)
+	if deadline, ok := ctx.Deadline(); ok {
+		maxWait = deadline.Sub(now)
+	}
+	wait, ok := limiter.Reserve(now, n, maxWait)
+	if !ok {
 		return errTooSlow
 	}
-	if delay > 0 && !Sleep(ctx, delay) {
-		booked.CancelAt(s.Now())
+	if wait > 0 && !Sleep(ctx, wait) {
+		limiter.Refund(n)
 	}
 	return ctx.Err()
 }

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 )
 
 // Handshakes a second. The total keeps a flood to about a tenth of a core, and
@@ -20,19 +20,19 @@ const (
 // it needs no table that forged addresses could fill.
 type gate struct {
 	seed  maphash.Seed
-	total *rate.Limiter
-	hosts [hostBuckets]*rate.Limiter
+	total *unit.Limiter
+	hosts [hostBuckets]*unit.Limiter
 }
 
 func newGate() *gate {
-	return &gate{seed: maphash.MakeSeed(), total: rate.NewLimiter(totalHandshakes, totalHandshakes/2)}
+	return &gate{seed: maphash.MakeSeed(), total: unit.NewLimiter(totalHandshakes, totalHandshakes/2)}
 }
 
 func (g *gate) admits(now time.Time, from netip.Addr) bool {
 	host, _ := from.Prefix(min(from.BitLen(), 64)) // a whole IPv6 /64 is one host
 	bucket := &g.hosts[maphash.Comparable(g.seed, host)%hostBuckets]
 	if *bucket == nil {
-		*bucket = rate.NewLimiter(hostHandshakes, hostHandshakes)
+		*bucket = unit.NewLimiter(hostHandshakes, hostHandshakes)
 	}
-	return (*bucket).AllowN(now, 1) && g.total.AllowN(now, 1)
+	return (*bucket).Allow(now) && g.total.Allow(now)
 }

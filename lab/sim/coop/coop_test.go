@@ -13,7 +13,8 @@ import (
 
 	"go.uber.org/goleak"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
+
+	"umbra/internal/base/unit"
 
 	"umbra/internal/base/task"
 )
@@ -44,7 +45,7 @@ func story(ctx context.Context) (told []string) {
 	tell(task.AfterFunc(timed, func() { panic("stopped") })(), task.Of(ctx).After(time.Second, func() { panic("stopped") })())
 	tell(task.Sleep(timed, time.Second))
 	tell(task.RecvBy(timed, ended, began.Add(2*time.Second)))
-	limiter := rate.NewLimiter(1, 5)
+	limiter := unit.NewLimiter(1, 5)
 	tell(task.Pace(timed, limiter, 5), task.Pace(timed, limiter, 2) != nil)
 	tell(task.Sleep(timed, time.Hour), timed.Err(), task.Take(timed, ended))
 	tell(task.Pace(ctx, limiter, 3))

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
+	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
@@ -63,7 +63,7 @@ func (e *end) Send(_ uint16, _ netip.AddrPort, d *Datagram) {
 }
 
 // start starts an end, or starts it again after a crash.
-func (p *path) start(t *testing.T, index int, admit rate.Limit) {
+func (p *path) start(t *testing.T, index int, admit *unit.Limiter) {
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize))
 	e := &end{path: p, index: index, tasks: coop.New(func() time.Time { return time.Unix(0, int64(p.now)) }, [32]byte{})}
 	t.Cleanup(e.tasks.Kill)
@@ -75,14 +75,14 @@ func (p *path) start(t *testing.T, index int, admit rate.Limit) {
 	rpc.Gossip.Handle(mux, func(_ context.Context, _ rpc.Contact, request rpc.GossipRequest) (rpc.GossipReply, error) {
 		return rpc.GossipReply{Digest: request.Digest}, nil
 	})
-	serve, _ := e.endpoint.Listen(mux, rate.NewLimiter(admit, 0))
+	serve, _ := e.endpoint.Listen(mux, admit)
 	e.tasks.Go(func() { serve(e.stack.life) })
 }
 
 func newPath(t *testing.T, loss float64) *path {
 	p := &path{loss: loss, rng: rand.New(rand.NewPCG(1, 2))}
-	p.start(t, 0, rate.Inf)
-	p.start(t, 1, rate.Inf)
+	p.start(t, 0, nil)
+	p.start(t, 1, nil)
 	return p
 }
 
@@ -196,9 +196,9 @@ func TestFailuresTakeTheirTime(t *testing.T) {
 	}{
 		"nobody there": {then: func(p *path) { p.loss = 1 }, least: rpc.HandshakeTimeout, most: rpc.HandshakeTimeout, is: rpc.ErrUnreachable},
 		"another key":  {key: identity.Key{1}, then: func(*path) {}, most: 4 * oneWay, is: rpc.ErrUnreachable},
-		"a shut door":  {then: func(p *path) { p.start(t, 1, 0) }, most: 4 * oneWay, is: rpc.ErrBusy},
+		"a shut door":  {then: func(p *path) { p.start(t, 1, unit.NewLimiter(0, 0)) }, most: 4 * oneWay, is: rpc.ErrBusy},
 		"gone since":   {warm: true, then: func(p *path) { p.loss = 1 }, least: rpc.IdleTimeout - time.Second, most: rpc.IdleTimeout, is: errSilent},
-		"restarted":    {warm: true, then: func(p *path) { p.start(t, 1, rate.Inf) }, most: 2 * oneWay, is: errReset},
+		"restarted":    {warm: true, then: func(p *path) { p.start(t, 1, nil) }, most: 2 * oneWay, is: errReset},
 	} {
 		p := newPath(t, 0)
 		if c.warm {
