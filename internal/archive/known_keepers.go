@@ -2,11 +2,11 @@ package archive
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
 
+	"umbra/internal/base/task"
 	"umbra/internal/net/invite"
 )
 
@@ -66,16 +66,12 @@ func (o *Origin) SomeKeepers() []netip.AddrPort {
 	if r == nil {
 		return nil
 	}
-	draw := func(from []netip.AddrPort, count int) []netip.AddrPort {
-		rand.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
-		return from[:min(count, len(from))]
-	}
 	var all []netip.AddrPort
 	present, _ := r.View(nil)
 	for _, k := range present {
 		all = append(all, k.Addr)
 	}
-	return distinctAddrs(slices.Concat(draw(keeperAddrs(r.ArchiveLink()), longServingTold), draw(all, randomTold)))
+	return distinctAddrs(slices.Concat(task.Sample(r.Env, keeperAddrs(r.ArchiveLink()), longServingTold), task.Sample(r.Env, all, randomTold)))
 }
 
 // linkWithKeepers is empty for a link that would not work with the origin gone.

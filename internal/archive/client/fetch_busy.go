@@ -86,7 +86,7 @@ func (g *shelfFetch) lookForMore() {
 		task.Send(g.ctx, g.results, func() {
 			g.locating, g.locateAt = false, time.Time{}
 			added := g.unknown(locations.contacts(g.shelf))
-			g.Rand().Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+			task.Shuffle(g.Env, added)
 			g.holders = slices.Concat(added, g.holders)
 			for _, h := range g.holders {
 				h.resetFailures(true)

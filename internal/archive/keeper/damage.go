@@ -11,7 +11,7 @@ import (
 
 // repairDamaged heals a damaged shelf or half from the other keepers. If that fails and
 // the copy is not wanted here, it is handed over like a sound one.
-func (k *Keeper) repairDamaged(ctx context.Context, id store.ID) bool {
+func (k *repairer) repairDamaged(ctx context.Context, id store.ID) bool {
 	err := k.rewrite(ctx, id)
 	if err == nil {
 		k.Log.Info("mended a damaged shelf", "shelf", id)
@@ -23,7 +23,7 @@ func (k *Keeper) repairDamaged(ctx context.Context, id store.ID) bool {
 	return true
 }
 
-func (k *Keeper) rewrite(ctx context.Context, id store.ID) error {
+func (k *repairer) rewrite(ctx context.Context, id store.ID) error {
 	s, ok := k.viewCopy(id)
 	if !ok {
 		return client.ErrUnavailable

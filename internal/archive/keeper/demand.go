@@ -119,16 +119,13 @@ func (d *demand) isInvited(now time.Duration, id store.ID) bool {
 }
 
 // referElsewhere counts a client that got no slot for a piece, and draws other holders for it to try.
-func (k *Keeper) referElsewhere(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
+func (k *server) referElsewhere(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
 	if k.store.Has(ref.Shelf) {
 		k.demand.count(k.Now(), ref.Shelf, from.Key)
 		k.demand.overloaded(ref.Shelf)
 	}
-	_, holders := k.View([]store.ShortID{ref.Shelf.Short()})
-	policy := k.Policy(false)
-	others := placement.Only(holders[0], func(other *placement.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
-	k.Env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	for _, other := range others[:min(len(others), rpc.MaxReferrals)] {
+	others := k.otherHolders(ref.Shelf)
+	for _, other := range task.Sample(k.Env, others, rpc.MaxReferrals) {
 		contacts = append(contacts, rpc.To(other))
 	}
 	return contacts
@@ -219,7 +216,7 @@ func hasSpareRoom(quota, free, size int64) bool {
 	return !placement.Crowded(&placement.Keeper{Quota: quota, Free: (free - store.FileBytes(size)) / 2})
 }
 
-func (k *Keeper) answerInvite(_ context.Context, from rpc.Contact, id store.ID) (rpc.InviteReply, error) {
+func (k *server) answerInvite(_ context.Context, from rpc.Contact, id store.ID) (rpc.InviteReply, error) {
 	s, listed := k.viewShelf(id)
 	_, free := k.store.Usage()
 	switch {

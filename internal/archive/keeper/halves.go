@@ -5,45 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
 
-// locate returns the keepers that are present, and out of the same view all
-// who claim each shelf or a half of it.
-func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*placement.Keeper, known []placement.Shelf) {
-	var shorts []store.ShortID
-	aliases := make([][]store.ID, len(wholes))
-	for i, s := range wholes {
-		shorts, aliases[i] = append(shorts, s.ID.Short()), store.HalfAliases(s.ID, s.Size)
-		for _, alias := range aliases[i] {
-			shorts = append(shorts, alias.Short())
-		}
-	}
-	slices.Sort(shorts)
-	shorts = slices.Compact(shorts)
-	present, holders := k.View(shorts)
-	claimants := func(id store.ID) []*placement.Keeper {
-		i, _ := slices.BinarySearch(shorts, id.Short())
-		return holders[i]
-	}
-	known = make([]placement.Shelf, len(wholes))
-	for i, s := range wholes {
-		known[i] = placement.Shelf{ID: s.ID.Short(), Size: s.Size, Holders: claimants(s.ID)}
-		for kind, alias := range aliases[i] {
-			for _, other := range claimants(alias) {
-				known[i].Halves = append(known[i].Halves, placement.Half{Keeper: other, Kind: store.HalfKind(kind)})
-			}
-		}
-	}
-	return present, known
-}
-
 // orderHalves has other keepers make halves, and reports whether all did.
-func (k *Keeper) orderHalves(ctx context.Context, s shelfView, halves []placement.Half) bool {
+func (k *repairer) orderHalves(ctx context.Context, s shelfView, halves []placement.Half) bool {
 	group := task.NewGroup(ctx)
 	for _, h := range halves {
 		group.Try(func() error {
@@ -67,7 +36,7 @@ func (k *Keeper) orderHalves(ctx context.Context, s shelfView, halves []placemen
 
 // keepHalf cuts the half here, from pieces that have been checked, so the
 // keeper that asks cannot make this one store anything false, nor without end.
-func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfRef) error {
+func (k *server) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfRef) error {
 	s, listed := k.viewShelf(ref.Whole)
 	if !listed || s.listed.Size < store.MinHalvedBytes || ref.Kind >= store.HalfKinds || k.Roster.Record(from.Key) == nil {
 		return fmt.Errorf("%w: only a keeper can ask, for a half of a large listed shelf", rpc.ErrRefused)
@@ -91,23 +60,15 @@ func (k *Keeper) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfR
 	return k.halves.Keep(whole, ref.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
 }
 
-// viewWhole is look for the shelf that a held half was cut from.
-func (k *Keeper) viewWhole(id store.ID) (shelfView, bool) {
-	if h, ok := k.guard.Half(id); ok {
-		return k.viewShelf(h.Whole)
-	}
-	return shelfView{}, false
-}
-
 // replaceHalf replaces a lost half while all the holders sleep.
-func (k *Keeper) replaceHalf(ctx context.Context, id store.ID) bool {
+func (k *repairer) replaceHalf(ctx context.Context, id store.ID) bool {
 	s, ok := k.viewWhole(id)
 	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.uploader.Draw).Halves)
 }
 
 // restore makes this keeper a holder of a shelf that has only halves left.
 // Repair then spreads it like any other.
-func (k *Keeper) restore(ctx context.Context, id store.ID) bool {
+func (k *repairer) restore(ctx context.Context, id store.ID) bool {
 	s, ok := k.viewWhole(id)
 	if !ok || k.accepting() != nil {
 		return false

@@ -18,7 +18,7 @@ import (
 
 // dropSurplus gives up a surplus copy or half. If halves must take a copy's place, it
 // only has those made: it drops the copy in a later job, when all can know of them.
-func (k *Keeper) dropSurplus(ctx context.Context, id store.ID) bool {
+func (k *repairer) dropSurplus(ctx context.Context, id store.ID) bool {
 	if _, isHalf := k.guard.Half(id); isHalf {
 		return k.handOver(ctx, id, true)
 	}
@@ -35,7 +35,7 @@ func (k *Keeper) dropSurplus(ctx context.Context, id store.ID) bool {
 
 // handOver finds successors for this keeper's copy or half, and reports whether
 // it was then deleted. A surplus copy goes only if the full number remains.
-func (k *Keeper) handOver(ctx context.Context, id store.ID, surplus bool) bool {
+func (k *repairer) handOver(ctx context.Context, id store.ID, surplus bool) bool {
 	attempt := k.guard.Begin(id)
 	defer attempt.Close()
 	if attempt.Delete(placement.Quorum, nil) == nil {
@@ -61,7 +61,7 @@ func (k *Keeper) handOver(ctx context.Context, id store.ID, surplus bool) bool {
 
 // handOverWhole tries to bring the shelf to the wanted number of other hosts,
 // and collects their proofs. Surplus copies go only to keepers that are roomy.
-func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s shelfView, wanted int, surplus bool) {
+func (k *repairer) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s shelfView, wanted int, surplus bool) {
 	// One piece each is a cheap way to learn how many copies to make.
 	holders := checkUntilEnough(ctx, s.policy.RepairOrder(s.id.Short(), s.others), wanted, func(other *placement.Keeper) error {
 		return k.challenge(ctx, other, s.id)
@@ -86,7 +86,7 @@ func (k *Keeper) handOverWhole(ctx context.Context, attempt *deletion.Attempt, s
 
 // handOverHalf prefers a steady successor, then the proofs of the whole copies,
 // and as a last resort a successor that may switch off at night.
-func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s shelfView, kind store.HalfKind, least int, surplus bool) bool {
+func (k *repairer) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s shelfView, kind store.HalfKind, least int, surplus bool) bool {
 	deleted := func(provers []*placement.Keeper, hosts int) bool {
 		k.collectProofs(ctx, attempt, s, provers, hosts)
 		return attempt.Delete(least, s.halves) == nil
@@ -112,7 +112,7 @@ func (k *Keeper) handOverHalf(ctx context.Context, attempt *deletion.Attempt, s 
 
 // collectProofs makes a new challenge, and returns the keepers that proved their
 // copies. It stops asking once they are on so many hosts.
-func (k *Keeper) collectProofs(ctx context.Context, attempt *deletion.Attempt, s shelfView, provers []*placement.Keeper, hosts int) []*placement.Keeper {
+func (k *repairer) collectProofs(ctx context.Context, attempt *deletion.Attempt, s shelfView, provers []*placement.Keeper, hosts int) []*placement.Keeper {
 	challenge := attempt.Challenge()
 	return checkUntilEnough(ctx, provers, hosts, func(other *placement.Keeper) error {
 		if err := k.entrySender(s.signed)(ctx, other); err != nil {
@@ -151,7 +151,7 @@ func checkUntilEnough(ctx context.Context, keepers []*placement.Keeper, hosts in
 	return passed
 }
 
-func (k *Keeper) proveAll(ctx context.Context, _ rpc.Contact, challenge rpc.FullChallenge) (rpc.FullProof, error) {
+func (k *server) proveAll(ctx context.Context, _ rpc.Contact, challenge rpc.FullChallenge) (rpc.FullProof, error) {
 	proof, err := k.guard.Prove(challenge, func(bytes int) error { return task.Pace(ctx, k.rereadLimit, bytes) })
 	return proof, k.noteDisk(err)
 }

@@ -5,10 +5,12 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/base/disk"
 	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/client"
@@ -56,20 +58,19 @@ func (p *Pledge) Chunk(c *chunk.Chunk) { p.chunks.add(p.Env.Now(), c) }
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	*membership.Node
-	fetcher     *client.Fetcher
-	pledge      *Pledge
-	spare       func() float64
-	store       *store.Store
-	halves      *store.HalfIndex
-	guard       *deletion.Guard
-	uploader    *client.Uploader
-	rereadLimit *unit.Limiter // bytes read again because others asked
-	demand      *demand
-	self        self
-	retired     atomic.Bool
-	unlisted    atomic.Int64 // shelves that must go, and have no entry here
-	stuck       atomic.Bool  // the last hand-over failed
-	cutting     atomic.Bool  // a half is being made, in memory
+	fetcher  *client.Fetcher
+	pledge   *Pledge
+	spare    func() float64
+	store    *store.Store
+	halves   *store.HalfIndex
+	guard    *deletion.Guard
+	uploader *client.Uploader
+	demand   *demand
+	self     self
+	retired  atomic.Bool
+	unlisted atomic.Int64 // shelves that must go, and have no entry here
+	stuck    atomic.Bool  // the last hand-over failed
+	cutting  atomic.Bool  // a half is being made, in memory
 
 	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
 
@@ -104,7 +105,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k.uploader = client.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.restore(k.Node, cfg.AlwaysOn)
-	k.registerHandlers()
+	serve(k)
 	return k, nil
 }
 
@@ -123,7 +124,7 @@ func (k *Keeper) room() int64 {
 // Run keeps until ctx ends, with the caller's tasks beside its own.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
-	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, k.maintain, k.scrub, k.audit, k.meetDemand)...)
+	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, (&repairer{Keeper: k}).maintain, k.scrub, k.audit, k.meetDemand)...)
 }
 
 // Store is for reading what the keeper holds.
@@ -166,4 +167,24 @@ func (k *Keeper) Status() Status {
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
 		Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
 	}
+}
+
+// noteDisk remembers a failure to write, and returns err.
+func (k *Keeper) noteDisk(err error) error {
+	if errors.Is(err, store.ErrDisk) {
+		if !k.unwritable() {
+			k.Log.Warn("the archive cannot be written", "err", err)
+		}
+		k.diskWasFull.Store(disk.Full(err))
+		k.diskFailed.Store(int64(k.Now()) + 1)
+	}
+	return err
+}
+
+// accepting says why the keeper takes no new shelf, if so.
+func (k *Keeper) accepting() error {
+	if k.pledge.Retiring.Load() || k.unwritable() {
+		return store.ErrFull
+	}
+	return nil
 }

@@ -17,6 +17,10 @@ const (
 	surveyRestFactor = 200
 )
 
+// repairer keeps the keeper's shelves on enough hosts. It adds copies elsewhere, repairs
+// damaged ones here, and hands over those that must go.
+type repairer struct{ *Keeper }
+
 // listed reports whether this keeper has a shelf's entry.
 func (k *Keeper) listed(id store.ID) bool {
 	listed, _ := k.Catalogue.Lists(id.Short())
@@ -42,7 +46,7 @@ func (k *Keeper) added(e *catalogue.Entry) {
 }
 
 // maintain looks over the shelves, and works through what they need.
-func (k *Keeper) maintain(ctx context.Context) {
+func (k *repairer) maintain(ctx context.Context) {
 	workers := task.NewGroup(ctx)
 	defer workers.Wait()
 	slots := make(chan struct{}, maxJobs)
@@ -77,7 +81,7 @@ func (k *Keeper) maintain(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) work(ctx context.Context, j placement.RepairJob) {
+func (k *repairer) work(ctx context.Context, j placement.RepairJob) {
 	var wanted, done bool
 	if k.withQueue(func(a *placement.RepairQueue) { wanted = a.Begin(j) }); !wanted {
 		return
@@ -105,14 +109,14 @@ func (k *Keeper) work(ctx context.Context, j placement.RepairJob) {
 
 // excess is the bytes that must go, because the keeper is retiring, its pledge
 // has shrunk, or the catalogue needs their room.
-func (k *Keeper) excess() int64 {
+func (k *repairer) excess() int64 {
 	if k.pledge.Retiring.Load() {
 		return 1 << 62
 	}
 	return k.headroom()/2 - k.room()
 }
 
-func (k *Keeper) pace() placement.RepairPace {
+func (k *repairer) pace() placement.RepairPace {
 	sound, _ := k.store.Count()
 	return placement.RepairPace{
 		Tick: k.Ticks(1), Base: k.Tick, Settle: k.Ticks(membership.SettleTicks), Publish: k.Ticks(membership.PublishTicks(sound)), Keepers: k.Roster.Len(),
@@ -120,7 +124,7 @@ func (k *Keeper) pace() placement.RepairPace {
 }
 
 // survey returns the jobs that are due.
-func (k *Keeper) survey() (jobs []placement.RepairJob) {
+func (k *repairer) survey() (jobs []placement.RepairJob) {
 	if !k.Synced() {
 		return nil
 	}

@@ -22,7 +22,7 @@ type pollResult map[identity.Key]*rpc.PollReply // nil for one that did not answ
 
 // pollHolders asks a shelf's present and first holders, and then any others that they name.
 // A keeper counts as a new holder only on its own word.
-func (k *Keeper) pollHolders(ctx context.Context, s shelfView) pollResult {
+func (k *repairer) pollHolders(ctx context.Context, s shelfView) pollResult {
 	called := pollResult{}
 	next := placement.Only(s.present, func(other *placement.Keeper) bool {
 		return slices.Contains(s.others, other) || slices.ContainsFunc(s.listed.Holders, func(h catalogue.Holder) bool { return h.Key == other.Key })
@@ -79,7 +79,7 @@ func (r pollResult) busy(self identity.Key) bool {
 	return false
 }
 
-func (k *Keeper) answerPoll(_ context.Context, _ rpc.Contact, id store.ID) (reply rpc.PollReply, err error) {
+func (k *server) answerPoll(_ context.Context, _ rpc.Contact, id store.ID) (reply rpc.PollReply, err error) {
 	if reply.Held = k.pledge.Confirms(k.store, id); !reply.Held {
 		k.publish(true)
 	}

@@ -103,7 +103,7 @@ func (r *recent) all() []*chunk.Chunk {
 	return slices.Concat(r.earlier, r.ring[:min(r.count, recentChunks)])
 }
 
-func (k *Keeper) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.RecentChunk, _ error) {
+func (k *server) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.RecentChunk, _ error) {
 	for _, c := range k.pledge.chunks.all() {
 		if id := store.Describe(c.Bytes()).ID(); !k.Catalogue.ListsChunk(id, catalogue.ChunkName(c.Run, c.Seq)) {
 			unlisted = append(unlisted, rpc.RecentChunk{Header: c.Header, Sig: c.Sig, Shelf: id})
@@ -112,7 +112,7 @@ func (k *Keeper) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []
 	return unlisted, nil
 }
 
-func (k *Keeper) getRecent(_ context.Context, _ rpc.Contact, ref rpc.ChunkRef) ([]byte, error) {
+func (k *server) getRecent(_ context.Context, _ rpc.Contact, ref rpc.ChunkRef) ([]byte, error) {
 	for _, c := range k.pledge.chunks.all() {
 		if c.Run == ref.Run && c.Seq == ref.Seq {
 			return c.Bytes(), nil

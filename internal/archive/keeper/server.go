@@ -12,7 +12,6 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 )
 
@@ -29,7 +28,15 @@ const (
 	unlistedShare = 8
 )
 
-func (k *Keeper) registerHandlers() {
+// server answers the calls of other peers.
+type server struct {
+	*Keeper
+	rereadLimit *unit.Limiter // on the bytes that are read again because others asked
+}
+
+// serve adds the keeper's methods to its Mux.
+func serve(keeper *Keeper) {
+	k := &server{keeper, unit.NewLimiter(askedScrubRate, store.MaxBytes)}
 	none := func(err error) (rpc.None, error) { return rpc.None{}, k.noteDisk(err) }
 
 	rpc.Manifest.Handle(k.Mux, func(_ context.Context, from rpc.Contact, id store.ID) ([]byte, error) {
@@ -48,7 +55,6 @@ func (k *Keeper) registerHandlers() {
 		}
 		return reply, nil
 	})
-	k.rereadLimit = unit.NewLimiter(askedScrubRate, store.MaxBytes)
 	rpc.Scrub.Handle(k.Mux, func(ctx context.Context, _ rpc.Contact, id store.ID) (rpc.None, error) {
 		return none(k.reread(ctx, id))
 	})
@@ -81,7 +87,7 @@ func (k *Keeper) registerHandlers() {
 	rpc.GetRecent.Handle(k.Mux, k.getRecent)
 }
 
-func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.PieceStream, error) {
+func (k *server) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.PieceStream, error) {
 	piece, err := k.store.Serve(ref.Shelf, ref.Index)
 	if err != nil {
 		return rpc.PieceStream{}, err
@@ -91,36 +97,17 @@ func (k *Keeper) servePiece(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) 
 }
 
 // reread checks a whole shelf because another peer asked.
-func (k *Keeper) reread(ctx context.Context, id store.ID) error {
+func (k *server) reread(ctx context.Context, id store.ID) error {
 	return errors.Join(k.store.Scrub(id, func(bytes int) bool { return task.Pace(ctx, k.rereadLimit, bytes) == nil }), ctx.Err())
 }
 
-func (k *Keeper) noteDisk(err error) error {
-	if errors.Is(err, store.ErrDisk) {
-		if !k.unwritable() {
-			k.Log.Warn("the archive cannot be written", "err", err)
-		}
-		k.diskWasFull.Store(disk.Full(err))
-		k.diskFailed.Store(int64(k.Now()) + 1)
-	}
-	return err
-}
-
-// accepting says why the keeper takes no new shelf, if so.
-func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.unwritable() {
-		return store.ErrFull
-	}
-	return nil
-}
-
-func (k *Keeper) read(ref rpc.PieceRef) (rpc.Piece, error) {
+func (k *server) read(ref rpc.PieceRef) (rpc.Piece, error) {
 	return rpc.ReadPiece(ref, func(buf []byte) ([]byte, error) { return k.store.Piece(ref.Shelf, ref.Index, buf) })
 }
 
 // prove answers an audit of one piece, for a copy that is durable and is not
 // being given up. No deletion rests on this answer: that needs proveAll.
-func (k *Keeper) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge) (proof [32]byte, err error) {
+func (k *server) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge) (proof [32]byte, err error) {
 	if k.guard.Leaving(challenge.Piece.Shelf) {
 		return proof, rpc.ErrBusy
 	}
@@ -138,7 +125,7 @@ func (k *Keeper) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge
 }
 
 // authorised says why the caller is neither the origin nor one of its stations, if so.
-func (k *Keeper) authorised(from rpc.Contact, grant catalogue.Grant) (err error) {
+func (k *server) authorised(from rpc.Contact, grant catalogue.Grant) (err error) {
 	if from.Key != k.Endpoint.Broadcast {
 		_, err = k.Catalogue.Admit(grant, from.Key)
 	}
@@ -147,7 +134,7 @@ func (k *Keeper) authorised(from rpc.Contact, grant catalogue.Grant) (err error)
 
 // takesFromKeeper says why another keeper may not put a copy of a shelf here, if so.
 // Anybody can be a keeper, so there are limits on copies and on shelves with no entry.
-func (k *Keeper) takesFromKeeper(m store.Manifest) error {
+func (k *server) takesFromKeeper(m store.Manifest) error {
 	id := m.ID()
 	_, entry := k.Catalogue.Find(id)
 	if entry == nil {
@@ -169,7 +156,7 @@ func (k *Keeper) takesFromKeeper(m store.Manifest) error {
 	return nil
 }
 
-func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginRequest) ([]bool, error) {
+func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginRequest) ([]bool, error) {
 	m, err := store.ParseManifest(offer.Manifest)
 	if err != nil {
 		return nil, err
@@ -200,7 +187,7 @@ func (k *Keeper) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 	return have, k.noteDisk(err)
 }
 
-func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.PullRequest) error {
+func (k *server) pull(ctx context.Context, from rpc.Contact, order rpc.PullRequest) error {
 	ref := order.Piece
 	if !k.store.Lacks(ref.Shelf, ref.Index) {
 		return k.store.Put(ref.Shelf, ref.Index, nil) // succeeds if the piece is here
@@ -222,7 +209,7 @@ func (k *Keeper) pull(ctx context.Context, from rpc.Contact, order rpc.PullReque
 	return rpc.ErrSource
 }
 
-func (k *Keeper) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (acks []rpc.Ack, err error) {
+func (k *server) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (acks []rpc.Ack, err error) {
 	if len(ids) > rpc.MaxShelves {
 		return nil, rpc.ErrRefused
 	}
@@ -234,7 +221,7 @@ func (k *Keeper) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (
 	return acks, nil
 }
 
-func (k *Keeper) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef) (rpc.Ack, error) {
+func (k *server) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef) (rpc.Ack, error) {
 	if err := k.accepting(); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -50,22 +51,18 @@ func (n *Node) partners() []rpc.Contact {
 			silent = append(silent, rpc.To(k))
 		}
 	}
-	draw := func(from []rpc.Contact, count int) []rpc.Contact {
-		n.Env.Rand().Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
-		return from[:min(count, len(from))]
-	}
 	linked := n.Network.LinkKeepers()
 	if n.alone() || len(present) == 0 {
 		// Only the first few may find a free slot, so the order is random too.
-		all := slices.Concat(draw(linked, alonePartners), draw(present, alonePartners), draw(silent, alonePartners))
-		return draw(all, len(all))
+		all := slices.Concat(task.Sample(n.Env, linked, alonePartners), task.Sample(n.Env, present, alonePartners), task.Sample(n.Env, silent, alonePartners))
+		return task.Sample(n.Env, all, len(all))
 	}
-	partners := slices.Clone(draw(present, 1))
+	partners := slices.Clone(task.Sample(n.Env, present, 1))
 	if n.Env.Rand().IntN(searchOdds) == 0 {
 		linked = slices.DeleteFunc(linked, func(c rpc.Contact) bool {
 			return slices.ContainsFunc(present, func(known rpc.Contact) bool { return known.Addr == c.Addr })
 		})
-		partners = slices.Concat(partners, draw(silent, 1), draw(linked, 1))
+		partners = slices.Concat(partners, task.Sample(n.Env, silent, 1), task.Sample(n.Env, linked, 1))
 	}
 	if rec := n.Roster.Disputed(); rec != nil {
 		partners = append(partners, rpc.To(&rec.Keeper))

@@ -157,12 +157,3 @@ func (n *Node) Append(entries []catalogue.Signed) error {
 	}
 	return err
 }
-
-func (n *Node) addSendersRecord(from rpc.Contact, raw []byte) {
-	if known := n.Roster.Record(from.Key); len(raw) == 0 || known != nil && string(known.Raw) == string(raw) {
-		return
-	}
-	if rec, err := ParseRecord(n.Endpoint.Broadcast, raw); err == nil && rec.Key == from.Key {
-		n.Roster.Add(n.Now(), rec, 0)
-	}
-}

@@ -76,16 +76,15 @@ type Node struct {
 	// Added, if set before Run, hears of each entry that reaches the catalogue.
 	Added func(*catalogue.Entry)
 
-	clock       clock
-	room        func() int64
-	answerLimit *unit.Limiter // bytes of answers; the origin's alone
-	record      atomic.Pointer[Record]
-	observed    atomic.Pointer[Observation]
-	lastSync    atomic.Int64 // when it was last level with another peer, in node time; never if not yet
-	caughtUp    atomic.Bool
-	lastNews    atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
-	saved       atomic.Int64 // bytes of the roster's file
-	pulling     sync.Mutex
+	clock    clock
+	room     func() int64
+	record   atomic.Pointer[Record]
+	observed atomic.Pointer[Observation]
+	lastSync atomic.Int64 // when it was last level with another peer, in node time; never if not yet
+	caughtUp atomic.Bool
+	lastNews atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
+	saved    atomic.Int64 // bytes of the roster's file
+	pulling  sync.Mutex
 
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
 	checkpointBytes atomic.Int64                               // of their file
@@ -130,7 +129,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 		n.lastNews.Store(never)
 	}
 	n.lastSync.Store(never)
-	n.registerHandlers()
+	serve(n)
 	return n, nil
 }
 

@@ -1,9 +1,7 @@
 package membership
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -14,9 +12,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
-	"umbra/internal/net/identity"
 )
 
 const (
@@ -33,7 +29,15 @@ const (
 	probesPerSec = 4
 )
 
-func (n *Node) registerHandlers() {
+// server answers the calls that keepers and the origin have in common.
+type server struct {
+	*Node
+	answerLimit *unit.Limiter // on the bytes of answers; nil except at the origin
+}
+
+// serve adds those methods to the node's Mux.
+func serve(node *Node) {
+	n := &server{Node: node}
 	if n.IsOrigin() {
 		n.answerLimit = unit.NewLimiter(originBytesPerSec, originBurstBytes)
 	}
@@ -49,7 +53,7 @@ func (n *Node) registerHandlers() {
 	})
 }
 
-func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.GossipRequest) (rpc.GossipReply, error) {
+func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.GossipRequest) (rpc.GossipReply, error) {
 	n.addSendersRecord(from, request.Record)
 	if from.Key == n.Endpoint.Broadcast {
 		n.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
@@ -74,7 +78,7 @@ func (n *Node) answerGossip(_ context.Context, from rpc.Contact, request rpc.Gos
 	return reply, nil
 }
 
-func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.SearchRequest) (rpc.SearchReply, error) {
+func (n *server) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.SearchRequest) (rpc.SearchReply, error) {
 	matcher, err := request.Filter.Matcher()
 	if err != nil {
 		return rpc.SearchReply{}, err
@@ -98,7 +102,7 @@ func (n *Node) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Sear
 	return page, n.waitForBudget(ctx, size)
 }
 
-func (n *Node) waitForBudget(ctx context.Context, bytes int) error {
+func (n *server) waitForBudget(ctx context.Context, bytes int) error {
 	ctx, cancel := task.WithTimeout(ctx, 12*time.Second)
 	defer cancel()
 	if task.Pace(ctx, n.answerLimit, bytes) != nil {
@@ -107,7 +111,7 @@ func (n *Node) waitForBudget(ctx context.Context, bytes int) error {
 	return nil
 }
 
-func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.LocateRequest) (rpc.LocateReply, error) {
+func (n *server) answerLocate(ctx context.Context, from rpc.Contact, request rpc.LocateRequest) (rpc.LocateReply, error) {
 	if !slices.IsSorted(request.Shelves) || len(request.Shelves) > rpc.MaxShelves {
 		return rpc.LocateReply{}, rpc.ErrRefused
 	}
@@ -137,59 +141,8 @@ func (n *Node) answerLocate(ctx context.Context, from rpc.Contact, request rpc.L
 	return reply, n.waitForBudget(ctx, 100*len(reply.Keepers)+16*len(holders))
 }
 
-// bestHolders keeps the claimants that count, those last heard from first.
-func bestHolders(claimants []*placement.Keeper) []*placement.Keeper {
-	open := placement.Only(claimants, func(k *placement.Keeper) bool { return k.Open })
-	slices.SortFunc(open, func(a, b *placement.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })
-	return open[:min(len(open), maxListed)]
-}
-
-// Search gives use each entry of this peer's own catalogue with items that match.
-func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
-	matcher, err := filter.Matcher()
-	if err != nil {
-		return catalogue.Coverage{}, err
-	}
-	checkpoints, heads := n.Checkpoints.All(), n.Catalogue.Heads()
-	err = n.Catalogue.Search(nil, matcher, func(s catalogue.Signed, items []catalogue.Item) bool {
-		if len(items) > 0 {
-			use(s, items)
-		}
-		return ctx.Err() == nil
-	})
-	if err == nil && n.Catalogue.LostEntries() {
-		err = errors.New("damage has cost this peer's catalogue some entries")
-	}
-	if err = errors.Join(err, ctx.Err()); err != nil {
-		return catalogue.Coverage{}, err
-	}
-	return catalogue.Cover(heads, checkpoints), nil
-}
-
-// Locate returns present keepers, and the likeliest holders of the sorted shelves.
-func (n *Node) Locate(_ context.Context, ids []store.ShortID, sample int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
-	present, holders := n.View(ids)
-	for i := range holders {
-		holders[i] = bestHolders(holders[i])
-	}
-	return sampleFor(n.Self, present, sample), holders, nil
-}
-
-// sampleFor gives one asker the same keepers each time, while they have room.
-// A station thus reuses its connections, and the origin's to the same keepers.
-func sampleFor(asker identity.Key, present []*placement.Keeper, count int) []*placement.Keeper {
-	rank := func(k *placement.Keeper) uint64 {
-		return (binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(asker[:])) * 0x9e3779b97f4a7c15
-	}
-	room := func(k *placement.Keeper) int64 { return min(k.Free, store.FileBytes(store.MaxBytes)) }
-	slices.SortFunc(present, func(a, b *placement.Keeper) int {
-		return cmp.Or(cmp.Compare(room(b), room(a)), cmp.Compare(rank(a), rank(b)))
-	})
-	return present[:min(count, len(present))]
-}
-
 // dialBack calls the asker at its proven address from a port that it never wrote to.
-func (n *Node) dialBack(ctx context.Context, asker rpc.Contact) (rpc.ProbeReply, error) {
+func (n *server) dialBack(ctx context.Context, asker rpc.Contact) (rpc.ProbeReply, error) {
 	stranger, closeStranger, err := n.Endpoint.OnNewPort(0)
 	if err != nil {
 		return rpc.ProbeReply{}, err
@@ -200,4 +153,13 @@ func (n *Node) dialBack(ctx context.Context, asker rpc.Contact) (rpc.ProbeReply,
 		return rpc.ProbeReply{}, rpc.ErrBusy
 	}
 	return rpc.ProbeReply{Observed: asker.Addr, Reached: err == nil}, nil
+}
+
+func (n *server) addSendersRecord(from rpc.Contact, raw []byte) {
+	if known := n.Roster.Record(from.Key); len(raw) == 0 || known != nil && string(known.Raw) == string(raw) {
+		return
+	}
+	if rec, err := ParseRecord(n.Endpoint.Broadcast, raw); err == nil && rec.Key == from.Key {
+		n.Roster.Add(n.Now(), rec, 0)
+	}
 }

@@ -89,8 +89,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 	read := map[identity.Key]bool{}
 	for r.recovering.Load() && task.Sleep(ctx, r.Tick/3) {
 		unread := r.unreadKeepers(read)
-		r.Env.Rand().Shuffle(len(unread), func(i, j int) { unread[i], unread[j] = unread[j], unread[i] })
-		unread = unread[:min(len(unread), maxRecovering)]
+		unread = task.Sample(r.Env, unread, maxRecovering)
 		failures, calls := make([]error, len(unread)), task.NewGroup(ctx)
 		for i, k := range unread {
 			calls.Go(func() { failures[i] = r.Exchange(ctx, rpc.To(k)) })

@@ -97,3 +97,12 @@ func (e Env) start(f func()) {
 		go f()
 	}
 }
+
+// Shuffle puts a list in random order, and returns it.
+func Shuffle[T any](e Env, list []T) []T {
+	e.Rand().Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
+}
+
+// Sample shuffles a list, and returns at most count of its elements.
+func Sample[T any](e Env, list []T, count int) []T { return Shuffle(e, list)[:min(count, len(list))] }

@@ -5,66 +5,12 @@ import (
 	"context"
 	"errors"
 
-	"umbra/internal/base/unit"
-
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/task"
 )
-
-const (
-	// A scrub reads scrubBytesPerTick (4 MB/s), then rests scrubRestFactor times as
-	// long. So 20 GB is read about once a day, and 50 MB every few minutes.
-	scrubBytesPerTick = 12e6
-	scrubRestFactor   = 15
-	scrubRestTicks    = 20
-)
-
-// scrub finds the damage that nobody has asked for yet. tend then mends it.
-// Damage seldom comes alone, so any that turns up ends the rest.
-func (k *Keeper) scrub(ctx context.Context) {
-	pace := unit.NewLimiter(scrubBytesPerTick/k.Tick.Seconds(), 4*store.PieceBytes)
-	paced := func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil }
-	due, retry, known := k.Now()+scrubRestTicks*k.Tick, k.Now(), int64(0)
-	for task.Sleep(ctx, k.Tick/3) {
-		started := k.Now()
-		// A shelf that gave a read error counts again once all of it has been read.
-		if started >= retry {
-			for _, id := range k.store.Unreadable() {
-				if err := k.store.Scrub(id, paced); err != nil {
-					k.Log.Warn("cannot read a shelf; it is left as it is", "shelf", id, "err", err)
-					retry = k.Now() + scrubRestTicks*k.Tick
-				}
-			}
-		}
-		if started < due && k.damage() <= known {
-			continue
-		}
-		k.Catalogue.Check() // first, since mending needs the entries
-		// In random order, so that a keeper which is never up for long still covers all.
-		held := k.store.Held()
-		k.Env.Rand().Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
-		for _, id := range held {
-			err := k.store.Scrub(id, paced)
-			if ctx.Err() != nil {
-				return
-			}
-			if errors.Is(err, store.ErrDamaged) {
-				k.Log.Warn("found a damaged shelf", "shelf", id, "err", err)
-			}
-		}
-		due, known = k.Now()+max(scrubRestTicks*k.Tick, scrubRestFactor*(k.Now()-started)), k.damage()
-	}
-}
-
-// damage counts the shelves found damaged since the start, mended or not.
-func (k *Keeper) damage() int64 {
-	_, damaged := k.store.Count()
-	return k.damaged.Load() + int64(damaged)
-}
 
 // audit has one fellow holder prove one piece each tick. A keeper that cannot,
 // and goes on claiming the shelf, stops counting here, so its copies are replaced.
@@ -74,9 +20,7 @@ func (k *Keeper) audit(ctx context.Context) {
 		if !ok {
 			continue
 		}
-		_, holders := k.View([]store.ShortID{id.Short()})
-		policy := k.Policy(false)
-		others := placement.Only(holders[0], func(other *placement.Keeper) bool { return other.Key != k.Self && policy.Present(other) })
+		others := k.otherHolders(id)
 		if len(others) == 0 {
 			continue
 		}
@@ -109,7 +53,7 @@ func (k *Keeper) stillClaims(ctx context.Context, other *placement.Keeper, id st
 }
 
 // refreshRecord answers with a true record that is the one shown, or replaces it.
-func (k *Keeper) refreshRecord(_ context.Context, _ rpc.Contact, raw []byte) ([]byte, error) {
+func (k *server) refreshRecord(_ context.Context, _ rpc.Contact, raw []byte) ([]byte, error) {
 	shown, err := membership.ParseRecord(k.Endpoint.Broadcast, raw)
 	if err != nil || shown.Key != k.Self {
 		return nil, rpc.ErrRefused
@@ -127,4 +71,15 @@ func (k *Keeper) refreshRecord(_ context.Context, _ rpc.Contact, raw []byte) ([]
 		return nil, rpc.ErrBusy // it has yet to learn its address
 	}
 	return k.self.record.Raw, nil
+}
+
+// challenge has another keeper prove a random piece of a shelf that both hold.
+func (k *Keeper) challenge(ctx context.Context, other *placement.Keeper, id store.ID) error {
+	manifest, err := k.store.Manifest(id)
+	if err != nil {
+		return err
+	}
+	return client.Audit(ctx, k.Endpoint, rpc.To(other), manifest, func(piece int, buf []byte) ([]byte, error) {
+		return k.store.Piece(id, piece, buf)
+	})
 }
