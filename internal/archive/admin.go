@@ -23,10 +23,10 @@ import (
 	"umbra/internal/base/disk"
 )
 
-// The desk is where the operator adds files at the origin itself. The running
-// origin must do the sending, or it would compete with the stream for the
-// uplink. A job names files for it to read and publish, so the desk listens on
-// loopback only, and its secret is in the data folder beside the origin's key.
+// The admin API lets the operator add files and revoke stations at the origin itself. The running origin
+// must do the sending, or a second process would compete with the stream for the uplink. A job names files
+// for the origin to read and publish, so the API listens on loopback only, and needs a secret that is
+// stored in the data folder beside the origin's key.
 const (
 	adminFile   = "desk.json"
 	maxJobBytes = 8 << 20
@@ -46,7 +46,7 @@ type adminJob struct {
 	Revoke bool `json:",omitempty"`
 }
 
-// adminLine is one line of the desk's reply. The last has End set.
+// adminLine is one line of the admin API's reply. The last has End set.
 type adminLine struct {
 	client.AddEvent
 	End     bool   `json:"end,omitempty"`
@@ -61,7 +61,8 @@ func readAdminAddress(fsys disk.FS) (address adminAddress, err error) {
 	return address, err
 }
 
-// listenOnLastPort prefers the last run's port. A full disk still has that run's file, and commands go by it.
+// listenOnLastPort tries the last run's port first. If the disk is full, the address file cannot be
+// replaced, and commands will still use the old port.
 func listenOnLastPort(fsys disk.FS) (net.Listener, error) {
 	last, _ := readAdminAddress(fsys)
 	addr, _ := netip.ParseAddrPort(last.Addr)
@@ -106,7 +107,7 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 			return
 		}
 		defer jobs.RUnlock()
-		io.Copy(io.Discard, request.Body) // only then is a hang-up noticed
+		io.Copy(io.Discard, request.Body) // net/http notices a closed connection only after the body has been read
 		send := func(line adminLine) {
 			json.NewEncoder(w).Encode(line)
 			http.NewResponseController(w).Flush()

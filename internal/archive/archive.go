@@ -1,15 +1,28 @@
-// Package archive keeps everything shown, and every raw frame, on the peers.
-// This package is what a running origin or viewer sees of it. The work is below:
+// Package archive keeps everything shown, and every raw frame, on the peers' disks. A process uses
+// it through Origin, Peer or Client. The work is done by the packages below, each of which imports
+// only those above it in this list:
 //
-//	station -> deposit -> spread -> keeper   a file's way in
-//	registrar                                the origin: acks, entries, stream chunks
-//	fetch, browse                            the way out
-//	gossip, roster, catalogue                who has what, and what exists
-//	place                                    where copies go; pure
-//	task                                     goroutines and time, real or simulated
-//	shelf, receipt, disk, seal, rpc          formats and plumbing
+//	store       shelves on one disk, and their halves
+//	catalogue   what the archive holds: entries signed by the origin
+//	placement   which keepers get copies, how many, and when to repair; it does no I/O
+//	rpc         the calls between peers
+//	membership  which keepers exist and what they hold, kept in sync by gossip
+//	client      fetching, uploading, and adding a telescope's files
+//	keeper      a peer that stores, serves and repairs; only keeper/deletion deletes a shelf
+//	registrar   the origin's part: it collects acks and signs entries
 //
-// docs/archive-format.md gives the invariants.
+// Some words are used throughout:
+//
+//	shelf    up to 64 MiB that are stored together, and sent in pieces of 256 KiB
+//	half     one of three parts of a shelf, any two of which give it back
+//	entry    the origin's signed statement that some files are archived, and on which shelves
+//	listed   a shelf that some entry names
+//	roster   one peer's list of the keepers, with the shelves that each claims to hold
+//	present  a keeper that is reachable and was heard from recently
+//	steady   a keeper that stays on at night
+//	tick     one round of gossip, 3 s unless there are many keepers
+//
+// docs/archive-format.md gives the formats and the invariants.
 package archive
 
 import (
@@ -70,9 +83,8 @@ type Config struct {
 	// Conduct, if set, replaces a keeper's honest one.
 	Conduct Conduct
 
-	// Machine names the computer, AlwaysOn says that it stays on at night, and
-	// Tick is the unit of all waits. Only a test, which plays many hosts and
-	// days in one process, sets them.
+	// Machine names the computer, AlwaysOn says that it stays on at night, and Tick is the unit of all
+	// waits. Only tests set them, to run many hosts and days in one process.
 	Machine  string
 	AlwaysOn bool
 	Tick     time.Duration
@@ -94,10 +106,12 @@ func (c Config) node() (membership.Config, error) {
 	}, err
 }
 
-// givenMachine is empty unless one computer is playing several.
+// givenMachine returns the machine name that a test has set, so that one computer can act as several. It
+// is empty in normal use.
 func (c Config) givenMachine() string { return cmp.Or(c.Machine, os.Getenv("UMBRA_MACHINE_ID")) }
 
-// alwaysOn asks the system, whose past says nothing of a computer that is only played.
+// alwaysOn reports whether this computer stays on at night. The system's uptime is ignored if a test has
+// named the machine.
 func (c Config) alwaysOn() bool {
 	return c.AlwaysOn || c.givenMachine() == "" && placement.StaysOn(clock.Uptime())
 }
@@ -128,7 +142,7 @@ func (s *Status) fill(node *membership.Node) {
 // pageTimeout is how long a page waits to be sure of a list, before it shows it with a warning.
 const pageTimeout = 3 * time.Second
 
-// ownSource is the way into the archive for a peer that has a catalogue.
+// ownSource serves HTTP requests from the peer's own catalogue.
 func ownSource(node *membership.Node, local *store.Store) httpSource {
 	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Timeout: pageTimeout}}
 	return httpSource{
@@ -137,7 +151,8 @@ func ownSource(node *membership.Node, local *store.Store) httpSource {
 	}
 }
 
-// ownIndex is a node's catalogue, with what others have that is too new to be in it.
+// ownIndex searches the node's own catalogue, and asks other keepers for entries that have not reached it
+// yet.
 type ownIndex struct {
 	*membership.Node
 	remote *client.Remote
@@ -151,7 +166,7 @@ func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(
 	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.SyncState(nil), Heads: o.Catalogue.Heads()}, filter, use)
 }
 
-// reopenPause is how long a disk that cannot be read is left alone.
+// reopenPause is the wait between attempts to open an archive whose disk fails.
 const reopenPause = 5 * time.Second
 
 // open keeps trying, so that the stream goes on without the archive until its

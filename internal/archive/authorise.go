@@ -13,7 +13,8 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// ErrUnrecorded comes with a station file that is good all the same.
+// ErrUnrecorded says that the station was not recorded in the data folder. The station file that is
+// returned with it still works.
 var ErrUnrecorded = errors.New("the station could not be recorded in the origin's data folder")
 
 // Authorise makes a station's key file, and records the station in the origin's

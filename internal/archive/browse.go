@@ -25,8 +25,8 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// The browser serves the archive over HTTP, from any peer: the list, the
-// files with Range, and the show for replay.
+// This file serves the archive over HTTP, from any peer: the list of items, the files with Range requests,
+// and the show for replay.
 
 const (
 	defaultLimit, maxLimit = 200, 1000
@@ -35,7 +35,7 @@ const (
 	replayLife  = 10 * time.Minute
 )
 
-// httpSource is a peer's way into the archive.
+// httpSource is where the HTTP handlers get items and links from.
 type httpSource struct {
 	Fetcher *client.Fetcher
 	Link    func(context.Context) (invite.Link, error)
@@ -48,7 +48,7 @@ type browser struct {
 	availability availability
 }
 
-// failure is an error with its HTTP status. Any other is the network's fault.
+// failure is an error with its HTTP status. Any other error is answered with 503.
 type failure struct {
 	status int
 	error
@@ -117,7 +117,7 @@ func (l *listing) get(ctx context.Context, archive httpSource, life time.Duratio
 	if err != nil && (!short || len(items) == 0 || ctx.Err() != nil) {
 		return nil, report, err
 	}
-	// The longer it took to make, the longer it counts as fresh.
+	// A slow search is cached for longer, so that searches take at most a fifth of the time.
 	if l.items, l.report, l.made = items, coverage.Report(short), time.Now(); !short {
 		l.made = l.made.Add(4 * time.Since(started))
 	}
@@ -225,8 +225,8 @@ func (s *browser) file(w http.ResponseWriter, r *http.Request, archive httpSourc
 	if len(items) == 0 {
 		return failure{http.StatusNotFound, coverage.NoSuch("file")}
 	}
-	// A sum is only its station's word until the whole file has been read. So
-	// part of a file is served only if it is clear whose word that is.
+	// A station could give a false SHA-256, which shows only once the whole file has been read. So if
+	// several telescopes claim this hash and the URL does not say which is meant, Range is ignored.
 	named := slices.IndexFunc(items, func(it catalogue.Item) bool { return it.Path() == r.PathValue("name") })
 	item := items[max(0, named)]
 	if named < 0 && slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Entry.Telescope != item.Entry.Telescope }) {
@@ -243,7 +243,7 @@ func (s *browser) file(w http.ResponseWriter, r *http.Request, archive httpSourc
 	if _, err := reader.Read(make([]byte, 1)); err != nil && err != io.EOF {
 		return err
 	}
-	// Always a download: a file must never run as a page of this peer's.
+	// The file is always a download, so that a browser never runs it as one of this peer's pages.
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(item.Name)}))
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, item.Hash))

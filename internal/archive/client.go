@@ -14,7 +14,8 @@ import (
 	"umbra/internal/net/socket"
 )
 
-// clientLinger keeps a connection, and the speed that it has reached, between shelves.
+// clientLinger is how long an idle connection stays open, so that the next shelf does not start slowly on
+// a new one.
 const clientLinger = 8 * time.Second
 
 // Client reaches the archive by asking keepers, and keeps nothing.

@@ -18,8 +18,8 @@ const (
 	longServingTold, randomTold = 4, 12
 )
 
-// knownKeepers are a peer's ways into the archive beside its link. They are
-// hints: whatever answers there must still show the origin's signatures.
+// knownKeepers are the addresses of keepers that a peer has heard of, beyond those in its link. They need
+// not be trusted, because every answer is checked against the origin's signatures.
 type knownKeepers struct {
 	mu    sync.Mutex
 	addrs []netip.AddrPort
@@ -60,7 +60,7 @@ func (p *Peer) knownLink() invite.Link {
 	return link
 }
 
-// SomeKeepers draws present keepers for viewers to remember.
+// SomeKeepers picks keepers that are online, for viewers to remember.
 func (o *Origin) SomeKeepers() []netip.AddrPort {
 	r := o.registrar.Load()
 	if r == nil {

@@ -49,7 +49,7 @@ func Holders(keepers []*placement.Keeper) []Holder {
 	return holders
 }
 
-// Origin is the origin's part.
+// Origin is the archive as the origin's process uses it.
 type Origin struct {
 	cfg       Config
 	handler   http.Handler

@@ -18,8 +18,8 @@ import (
 
 var errStarting = errors.New("the archive is still starting")
 
-// Peer is a viewer's or a keeper's part. Until it has a pledge or is asked
-// something, it costs nothing.
+// Peer is the archive as a viewer's or a keeper's process uses it. It does nothing until it has a pledge
+// of disk or gets a request.
 type Peer struct {
 	cfg     Config
 	handler http.Handler
@@ -69,7 +69,7 @@ func (p *Peer) SetKeep(bytes int64) {
 	}
 }
 
-// Retire hands everything over. A later SetKeep calls that off.
+// Retire hands every shelf over to other keepers. A later SetKeep cancels that.
 func (p *Peer) Retire() {
 	p.pledge.Retiring.Store(true)
 	p.notePledged()
@@ -172,8 +172,8 @@ func (p *Peer) warn(s keeper.Status) {
 	})
 }
 
-// source gives a keeper's own index, or else a client on the shared socket. A new
-// keeper's index is empty, so the client serves until the keeper has met another.
+// source returns the keeper's own index if there is one, or else a client on the shared socket. A new
+// keeper's index is empty, so the client is used until that keeper has synced with another.
 func (p *Peer) source(ctx context.Context) (httpSource, error) {
 	if k := p.keeper.Load(); k != nil && (k.Synced() || k.Catalogue.Totals().Items > 0) {
 		return *p.own.Load(), nil

@@ -53,7 +53,7 @@ type Catalogue struct {
 	shelves map[store.ShortID]listed
 	totals  Totals
 	revoked map[string]bool // telescopes, in lower case
-	had     Heads           // the most that was here before any damage
+	had     Heads           // the greatest length that each log has had
 }
 
 type listed struct {
@@ -95,7 +95,8 @@ func (c *Catalogue) load() error {
 			}
 			return nil
 		}, func(s Signed, e *Entry) bool {
-			// One signature a log shows that the folder is this broadcast's.
+			// Checking the first signature of each log is enough to show that the folder belongs to this
+			// broadcast.
 			if s.Position().Index == 0 {
 				if _, err := s.Open(c.origin); err != nil {
 					return false
@@ -114,7 +115,7 @@ func (c *Catalogue) load() error {
 	for run, ends := range c.ends {
 		c.had[run] = max(c.had[run], uint32(len(ends)-1))
 	}
-	maps.Copy(c.revoked, fresh.revoked) // damage takes none back
+	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
 	c.ends, c.shelves, c.totals = fresh.ends, fresh.shelves, fresh.totals
 	return nil
 }
@@ -144,7 +145,7 @@ func (c *Catalogue) offsets(run uint64) []int64 {
 	return []int64{int64(len(logMagic))}
 }
 
-// Heads says what is durably here.
+// Heads returns how many entries of each log are synced to this disk.
 func (c *Catalogue) Heads() Heads {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -211,8 +212,8 @@ func (c *Catalogue) Append(entries []Signed) (added []*Entry, err error) {
 	return added, err
 }
 
-// recoverRun takes in some of the sound entries that lay behind damage which has
-// now been written over. They may be the only copies.
+// recoverRun reloads a batch of the intact entries that follow a damaged one, now that it has been
+// rewritten. They may be the only copies.
 func (c *Catalogue) recoverRun(run uint64) []*Entry {
 	c.mu.Lock()
 	ends := c.offsets(run)
@@ -278,7 +279,7 @@ func (c *Catalogue) Read(from Position, use func(Signed) bool) error {
 	return err
 }
 
-// Since is Read for all that lies beyond from.
+// Since calls Read on every log, starting at the given heads.
 func (c *Catalogue) Since(from Heads, use func(Signed) bool) error {
 	more := true
 	for _, run := range slices.Sorted(maps.Keys(c.Heads())) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// maxSpansSpelt spans are named one by one in a sentence.
+// maxSpansSpelt is the most spans that a message lists one by one.
 const maxSpansSpelt = 4
 
 // Span is a time for which a list has everything that one run archived.
@@ -57,7 +57,7 @@ func (c Coverage) AsOf() (latest *time.Time) {
 	return latest
 }
 
-// String says it in whole sentences.
+// String describes the coverage in whole sentences.
 func (c Coverage) String() string {
 	if len(c.Spans) == 0 {
 		return "No checkpoint of the origin covers this list, so it is unknown whether the archive has more."

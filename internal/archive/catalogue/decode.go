@@ -49,7 +49,7 @@ func OpenAll(signed []Signed, origin identity.Key) ([]*Entry, error) {
 	return each(signed, func(s Signed) (*Entry, error) { return s.Open(origin) })
 }
 
-// each leaves nil where decode failed.
+// each decodes entries in parallel. The result has nil where decoding failed.
 func each(signed []Signed, decode func(Signed) (*Entry, error)) ([]*Entry, error) {
 	entries := make([]*Entry, len(signed))
 	var group errgroup.Group

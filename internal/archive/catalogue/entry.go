@@ -54,8 +54,8 @@ type entryV1 struct {
 
 const cborArrayOfThree = 0x83
 
-// Shelf names a shelf and its first holders. They let a receipt alone reach
-// it; where it is now is for the keepers to say.
+// Shelf names a shelf and the keepers that first stored it. With those, a receipt is enough to fetch it.
+// Its current holders are in the keepers' records.
 type Shelf struct {
 	_       struct{} `cbor:",toarray"`
 	ID      store.ID
@@ -161,7 +161,7 @@ func (s Signed) decode() (*Entry, error) {
 	return e, codec.Decode(body, e)
 }
 
-// Grant is the origin's leave for one station to add one telescope's files.
+// Grant is the origin's signed permission for one station to add one telescope's files.
 type Grant []byte
 
 // NewGrant authorises the holder of a key.

@@ -88,8 +88,8 @@ func (m *Matcher) wants(it Item) bool {
 	return false
 }
 
-// names tries the text as it stands first, since real names hold brackets. Text
-// with a slash may also begin with the telescope, as an item's path does.
+// names matches the filter's Name. It tries plain text before a glob, because real file names contain
+// brackets. Text with a slash may also begin with the telescope, as an item's path does.
 func (m *Matcher) names(it Item) bool {
 	text := m.filter.Name
 	if text == "" {
@@ -126,9 +126,9 @@ func (f Filter) Unmatched(items []Item) []string {
 	return slices.DeleteFunc(slices.Clone(f.Wanted), func(want string) bool { return isIn(found, want) })
 }
 
-// Settled reports whether no further entry can add to what the filter asks
-// for: it names single items, and all are here. A folder is never settled. A
-// file's name may have a newer version, so it counts only with names set.
+// Settled reports whether a search can stop, because the filter names single items and all have been
+// found. A folder is never settled. A file asked for by name may have a newer version, so it counts as
+// found only if names is true.
 func (f Filter) Settled(items []Item, names bool) bool {
 	found := map[string]bool{}
 	for _, it := range items {
@@ -198,5 +198,5 @@ func parsePeriod(text string) (first, last int64, err error) {
 	return 0, 0, fmt.Errorf("%q is not a time like 2027-08-02, 2027-08-02T10:05 (UTC) or 2027-08-02T12:05:00+02:00", text)
 }
 
-// Nanos is Unix nanoseconds, held to the years that they can express.
+// Nanos returns Unix nanoseconds, clamped to the range of an int64.
 func Nanos(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }

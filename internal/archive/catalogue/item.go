@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Stream is the telescope under which the broadcast's own chunks stand.
+	// Stream is the reserved telescope name under which the broadcast's own chunks are listed.
 	Stream = "stream"
 
 	maxTelescopeBytes = 64

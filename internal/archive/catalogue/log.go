@@ -107,8 +107,9 @@ func tornIfShort(err error) error {
 	return err
 }
 
-// syncLog is for a log found at start-up. What a crashed process wrote may
-// still be only in the cache, and is about to be vouched for. It refuses a log of another version.
+// syncLog syncs a log that was found at start-up, and returns its size. What a crashed process wrote may
+// still be only in the system's cache, and this keeper is about to report it as durable. It refuses a log
+// of another version.
 func syncLog(fsys disk.FS, run uint64) (size int64, err error) {
 	f, err := fsys.OpenFile(logName(run), os.O_RDWR)
 	if err != nil {

@@ -9,9 +9,8 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// A revocation is an entry, so it spreads and lasts as entries do. It has the
-// form of an empty file among the stream's, which no station can register. It
-// names no data, needs no acks, and is never listed.
+// A revocation is stored as an entry, so it is replicated and kept like any other. It looks like an empty
+// file of the stream, which no station can register. It names no data, needs no acks, and is never listed.
 const revokedPrefix = "revoked/"
 
 // Revocation ends every grant for a telescope, given or yet to be given.

@@ -1,9 +1,8 @@
 package catalogue
 
-// Show threads one show through chunks that are in Order. Two origins on one key
-// can use the same numbers. As a viewer does, it stays with one run for as long
-// as that goes on unbroken, and never joins two without a gap. It reuses the
-// slice, and also returns how many chunks it left out.
+// Show picks one continuous show out of chunks sorted by Order. Two origins with one key can use the same
+// sequence numbers. Like a viewer, Show stays with one run until that has a gap, and switches runs only at
+// a gap. It reuses the slice, and also returns how many chunks it left out.
 func Show(chunks []Item) (show []Item, leftOut int) {
 	show = chunks[:0]
 	for _, it := range chunks {

@@ -15,11 +15,11 @@ import (
 	"umbra/internal/base/task"
 )
 
-// A deposit gets shelves onto three hosts and their entry signed, through
-// whatever fails on the way. Stations use it, and so does the origin itself.
+// A deposit uploads shelves to three hosts and has the origin sign their entry, retrying whatever fails.
+// Stations use it, and so does the origin itself.
 
 const (
-	// candidates is the working set of keepers. It is renewed every few pauses.
+	// A Depositor picks from a sample of so many keepers, and draws a new sample after renewPauses pauses.
 	candidates   = 48
 	renewPauses  = 10
 	maxReplacing = 8 // shelves of one entry that get a new holder at once
@@ -33,7 +33,7 @@ type Depositor struct {
 	Suggest func(...rpc.Contact)
 	// Register asks the origin to collect acks and sign.
 	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
-	// Pause is the wait between tries. A step fails after Patience without progress.
+	// Pause is the wait between tries. A step fails after Timeout without progress.
 	Pause, Timeout time.Duration
 
 	mu      sync.Mutex
@@ -41,13 +41,13 @@ type Depositor struct {
 	sampled time.Time
 }
 
-// PendingShelf is one shelf on its way in.
+// PendingShelf is a shelf that is being deposited.
 type PendingShelf struct {
 	Manifest store.Manifest
 	Read     PieceSource
 	// Prefer are keepers that may have part of it from an earlier try.
 	Prefer []*placement.Keeper
-	// Begun, Progress and Waiting are optional. The first two are spread.Job's.
+	// Begun, Progress and Waiting are optional. The first two are passed on to the Upload.
 	Begun    func(*placement.Keeper)
 	Progress func(bytes int64)
 	Waiting  func(reason error)
@@ -71,7 +71,7 @@ func IsFinal(err error) bool {
 // ErrOffline says that nobody at all answers, which points at this computer's own connection.
 var ErrOffline = errors.New("neither the origin nor any keeper answers: check this computer's internet connection")
 
-// unlessOffline returns err, which blames somebody else, only if some keeper or the origin can be reached.
+// unlessOffline returns ErrOffline if no peer at all can be reached, and otherwise err.
 func (d *Depositor) unlessOffline(ctx context.Context, err error) error {
 	if _, _, probe := d.Index.Locate(ctx, nil, 0); errors.Is(probe, rpc.ErrUnreachable) || errors.Is(probe, ErrNobody) {
 		return ErrOffline
@@ -79,7 +79,7 @@ func (d *Depositor) unlessOffline(ctx context.Context, err error) error {
 	return err
 }
 
-// keepers returns the working set, and those who claim the shelf already.
+// keepers returns the sample of keepers, and those that already claim to hold the shelf.
 func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sample, claimants []*placement.Keeper, err error) {
 	d.mu.Lock()
 	sample = d.sample
@@ -97,7 +97,8 @@ func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sampl
 		d.sample, sample = present, present
 		d.mu.Unlock()
 	}
-	// A claimant counts only if it was heard from about as lately as those present.
+	// A keeper that claims the shelf counts only if it was heard from about as recently as those in the
+	// sample.
 	lately := time.Minute
 	for _, k := range sample {
 		lately = max(lately, k.Silence)

@@ -13,18 +13,19 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// A fetch finds items and brings them back from their holders. Every
-// byte that it hands on has been checked against the origin's signature, by way
-// of the entry, the shelf's manifest and the piece's hash.
+// A fetch finds items and downloads them from their holders. Every byte that it returns has been verified:
+// the origin signs the entry, the entry has the hash of the shelf's manifest, and the manifest has the
+// hash of each piece.
 
-// Searcher knows what exists.
+// Searcher searches a catalogue.
 type Searcher interface {
 	// Search gives use each entry that has items which match, perhaps twice.
 	// It returns what the result is complete for.
 	Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error)
 }
 
-// Index also knows where it is. It is a keeper's own copy, or a Remote.
+// Index is a Searcher that can also find a shelf's holders. It is a keeper's own membership.Node, or a
+// Remote.
 type Index interface {
 	Searcher
 	// Locate returns about so many keepers that are present, and for each of
@@ -59,7 +60,7 @@ func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) (
 	return catalogue.Order(all), coverage, err
 }
 
-// Locations is for each shelf the keepers that claim it.
+// Locations maps each shelf to the keepers that claim to hold it.
 type Locations map[store.ShortID][]*placement.Keeper
 
 // Locations locates all the shelves of some items at once.
@@ -80,7 +81,8 @@ func (f *Fetcher) Locations(ctx context.Context, items []catalogue.Item) (Locati
 	return locations, err
 }
 
-// contacts adds a shelf's first holders, whose records may not have spread yet.
+// contacts returns the keepers that claim a shelf, and then the first holders from its entry, whose
+// records may not have spread yet.
 func (l Locations) contacts(s catalogue.Shelf) (contacts []rpc.Contact) {
 	for _, k := range l[s.ID.Short()] {
 		contacts = append(contacts, rpc.To(k))
@@ -98,7 +100,8 @@ var ErrUnavailable = errors.New("all its holders are down or have lost it")
 
 // Source is one shelf and what is known of its holders. It is for one goroutine.
 type Source struct {
-	// again, if set, is asked before the shelf is given up. It waits for a while.
+	// retry, if set, is called before giving up on the shelf. It may wait, and reports whether to try
+	// again.
 	retry func(context.Context) bool
 
 	fetcher  *Fetcher
@@ -106,11 +109,11 @@ type Source struct {
 	holders  []*holder
 	manifest store.Manifest
 
-	halves [store.HalfKinds]*Source // looked for only if the holders sleep or have failed
+	halves [store.HalfKinds]*Source // looked up only if the holders are offline or have failed
 	isHalf bool
 }
 
-// Source sends nothing yet. leads may be nil.
+// Source prepares to fetch a shelf, and sends nothing yet. locations may be nil.
 func (f *Fetcher) Source(s catalogue.Shelf, locations Locations) *Source {
 	source := &Source{fetcher: f, shelf: s}
 	if locations != nil && !source.asleep(locations) {
@@ -146,7 +149,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 	if pieces, err = s.takeLocal(pieces, sink); err != nil {
 		return err
 	}
-	// The second and third tries ask anew who holds it, and forgive failures.
+	// The second and third tries look the holders up again, and retry those that failed.
 	const tries = 3
 	for try := 0; len(pieces) > 0 || s.manifest == nil; try++ {
 		if try == tries {
@@ -172,7 +175,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 	return nil
 }
 
-// ask finds out who holds the shelf and, if they sleep or have failed, who has its halves.
+// ask looks up the shelf's holders. If they are offline or have failed, it also looks for its halves.
 func (s *Source) ask(ctx context.Context, try int) {
 	locations := s.locate(ctx)
 	s.addHolders(locations)

@@ -13,7 +13,7 @@ import (
 	"umbra/internal/base/task"
 )
 
-// availabilityTimeout bounds a whole check. It is longer than a silent keeper is waited for.
+// availabilityTimeout bounds a whole check. It is longer than the wait for one silent keeper.
 const availabilityTimeout = rpc.HandshakeTimeout + 3*time.Second
 
 // Availability says for each shelf whether it can be fetched now. A shelf is

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Holders count as crowded for crowdedFor after a busy answer. A piece is then
-	// late only after crowdedLate, since asking for it twice takes another client's turn.
+	// Holders count as overloaded for crowdedFor after a busy answer. During that time a piece is late
+	// only after crowdedLate, because asking a second holder for it would take a slot from another client.
 	crowdedFor, crowdedLate = 15 * time.Second, 8 * time.Second
 	// crowdedHolders is the fewest holders that a client tries at once.
 	crowdedHolders = 2
@@ -21,7 +21,7 @@ const (
 	busyTimeout = time.Minute
 )
 
-// busyState is the part of a gathering that deals with busy holders.
+// busyState is the part of a shelfFetch that deals with busy holders.
 type busyState struct {
 	since       time.Time // the start, or the last piece
 	lastBusy    time.Time
@@ -31,8 +31,8 @@ type busyState struct {
 	locating    bool
 }
 
-// failed notes a call's error. Busy is no failure: the holder rests and goes to
-// the end of the list, and the keepers that it named go to the front.
+// failed handles a call's error. A busy answer is not a failure: that holder is backed off and moved to
+// the end of the list, and the keepers that it recommended are put at the front.
 func (g *shelfFetch) failed(h *holder, err error) {
 	if !errors.Is(err, rpc.ErrBusy) {
 		h.fail(err)
@@ -40,7 +40,8 @@ func (g *shelfFetch) failed(h *holder, err error) {
 	}
 	now := g.Now()
 	h.ready, h.window, h.failure, h.retryAt = false, firstWindow, err, now.Add(rpc.Backoff(g.Env, err, h.refusals))
-	// A client that hears only "busy" slows down, or the crowd's handshakes would fill the keepers' lines.
+	// A client that gets only busy answers slows down. Otherwise the handshakes of many such clients would
+	// fill the keepers' connections.
 	g.pausedUntil = now.Add(rpc.Backoff(g.Env, nil, g.refusals/4) / 4)
 	h.refusals, g.refusals, g.lastBusy = h.refusals+1, g.refusals+1, now
 	g.wanted = max(min(g.wanted, maxActive)-1, crowdedHolders)
@@ -74,8 +75,8 @@ func (g *shelfFetch) locateLater() {
 	g.locateAt = g.Now().Add(time.Duration(float64(locateEvery) * (0.5 + g.Rand().Float64())))
 }
 
-// lookForMore asks the index for copies made since the wait began. It also
-// forgives holders that failed, since an overloaded one can seem silent.
+// lookForMore asks the index for copies made since the wait began. It also retries holders that failed,
+// since an overloaded one can seem to be offline.
 func (g *shelfFetch) lookForMore() {
 	if g.locating || g.locateAt.IsZero() || g.Now().Before(g.locateAt) {
 		return

@@ -12,10 +12,11 @@ import (
 	"umbra/internal/base/task"
 )
 
-// maxCounting keepers are asked at once. Many may be off, at seconds each.
+// maxCounting keepers are asked at once. It is high because each one that is offline takes seconds to time
+// out.
 const maxCounting = 128
 
-// CopyCount is for each shelf the keepers that confirmed it just now.
+// CopyCount maps each shelf to the keepers that have just confirmed that they hold it.
 type CopyCount map[store.ID][]*placement.Keeper
 
 // Count asks every keeper that claims a shelf of the items whether it has it.
@@ -72,7 +73,8 @@ func (f *Fetcher) scrubbed(ctx context.Context, keeper rpc.Contact, id store.ID)
 	return err == nil
 }
 
-// Copies gives the hosts of an item's scarcest shelf, and the keepers of any.
+// Copies returns the number of hosts that hold the item's least replicated shelf, and the keepers that
+// hold any of its shelves.
 func (c CopyCount) Copies(item catalogue.Item) (hosts int, holders []*placement.Keeper) {
 	for i, s := range item.Entry.Shelves {
 		if count := len(placement.Distinct(c[s.ID])); i == 0 || count < hosts {

@@ -27,7 +27,7 @@ const (
 	maxPieces  = 120
 	maxEntries = 32
 
-	// DownloadTimeout lets gossip bring a holder's new address, or word of a holder that
+	// DownloadTimeout is long enough for gossip to spread a holder's new address, or news of a holder that
 	// the entry does not name.
 	DownloadTimeout = 20 * time.Second
 	retryPause      = 2 * time.Second
@@ -40,19 +40,19 @@ type Download struct {
 	Root    *os.Root // nothing is written outside it, whatever names and symbolic links say
 	// Replace allows overwriting a file that has other bytes.
 	Replace bool
-	// Timeout is how long to go on asking, from the first time that no known holder
-	// gives a shelf. It is for the whole run, not for each item.
+	// Timeout is how long to keep retrying, from the first time that no known holder supplies a shelf. It
+	// applies to the whole run, not to each item.
 	Timeout time.Duration
-	// Done hears of each item, from one goroutine at a time.
+	// Done is called with each item's result, from one goroutine at a time.
 	Done func(item catalogue.Item, name string, err error)
-	// Bytes counts what is in place.
+	// Bytes counts the verified bytes that are in the folder.
 	Bytes atomic.Int64
 
 	stuck     atomic.Pointer[time.Time]
 	locations Locations
 	pieces    *semaphore.Weighted
 	report    sync.Mutex
-	naming    sync.Mutex // held from the look at a name until it is taken
+	naming    sync.Mutex // held between checking that a name is free and taking it
 }
 
 type target struct {
@@ -62,7 +62,7 @@ type target struct {
 
 // Run fetches ordered items. One that fails does not stop the others.
 func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
-	d.locations, _ = d.Fetcher.Locations(ctx, items) // with no answer, the first holders remain
+	d.locations, _ = d.Fetcher.Locations(ctx, items) // if this fails, the holders named in the entries are still tried
 	d.pieces = semaphore.NewWeighted(maxPieces)
 	var entries []*catalogue.Entry
 	targets := map[*catalogue.Entry][]target{}
@@ -150,7 +150,7 @@ func Compare(root *os.Root, name string, item catalogue.Item) error {
 	return nil
 }
 
-// settled reports on a target that needs no fetching, or must not be fetched.
+// settled reports whether a target is already there or must not be overwritten. If so, it calls Done.
 func (d *Download) settled(t target) bool {
 	err := Compare(d.Root, t.name, t.Item)
 	switch {
@@ -165,7 +165,7 @@ func (d *Download) settled(t target) bool {
 	return true
 }
 
-// write has fill complete a partial file beside the target, and then names it.
+// write calls fill to complete a temporary file beside the target, and then renames it.
 func (d *Download) write(t target, fill func(*os.File) error) error {
 	dir := filepath.Dir(t.name)
 	id := sha256.Sum256(append(t.Hash[:], t.name...))
@@ -230,8 +230,8 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target) {
 	}
 }
 
-// fetchLarge fetches a file that has its shelves to itself, several at once. The
-// file's own hash follows behind them, while the bytes are still cached.
+// fetchLarge fetches a file that fills one or more shelves, several shelves at once. Each is added to the
+// file's hash as soon as those before it are, while its bytes are still cached.
 func (d *Download) fetchLarge(ctx context.Context, t target) error {
 	return d.write(t, func(f *os.File) error {
 		info, err := f.Stat()

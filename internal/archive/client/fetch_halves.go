@@ -17,7 +17,7 @@ import (
 const (
 	// maxCombined pieces are rebuilt from two halves at once, in memory.
 	maxCombined = 8
-	// offAfter is a silence that no keeper which is on has, at any size of roster.
+	// A keeper that has been silent for offAfter is certainly offline, however large the roster is.
 	offAfter = 15 * time.Minute
 )
 
@@ -122,7 +122,7 @@ func unlessUnavailable(err error) error {
 	return err
 }
 
-// rebuilding is one try at some pieces.
+// rebuilding is one attempt to get some pieces from a shelf's halves.
 type rebuilding struct {
 	*Source
 	sink func(int, []byte) error
@@ -152,7 +152,8 @@ func (r *rebuilding) getter(ctx context.Context, kind store.HalfKind) store.Piec
 	}
 }
 
-// verifyAndPass passes on the pieces of a half that prove to be the whole's.
+// verifyAndPass returns a sink for a half's pieces. It passes on those that match the whole shelf's
+// manifest.
 func (r *rebuilding) verifyAndPass(kind store.HalfKind) func(int, []byte) error {
 	return func(pair int, padded []byte) error {
 		piece := 2*pair + int(kind)

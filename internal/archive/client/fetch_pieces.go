@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A holder is asked for firstWindow pieces at once, one more for each that
-	// comes within brisk, and one fewer for each that takes over twice that.
+	// A holder is first asked for firstWindow pieces at once. That grows by one for each piece that
+	// arrives within fastPiece, and shrinks by one for each that takes over twice as long.
 	firstWindow = 1
 	maxWindow   = 6
 	fastPiece   = 1500 * time.Millisecond
@@ -30,8 +30,8 @@ const (
 
 type holder struct {
 	contact rpc.Contact
-	// manifestPending is true while it is asked for the manifest, and ready once it
-	// has given it: only then is it trusted with pieces.
+	// manifestPending is true while the holder is being asked for the manifest. ready is true once it has
+	// supplied that, and only then is it asked for pieces.
 	manifestPending, ready bool
 	inFlight, window       int
 	lacks                  map[int]bool
@@ -52,7 +52,8 @@ func (h *holder) fail(err error) {
 	}
 }
 
-// resetFailures gives a holder another try. Waiting for a silent one takes seconds.
+// resetFailures gives a failed holder another try. One that never answered is included only if evenSilence
+// is true, because waiting for it takes seconds.
 func (h *holder) resetFailures(evenSilence bool) {
 	if h.givenUp() && (evenSilence || !errors.Is(h.failure, rpc.ErrUnreachable)) {
 		h.failures, h.ready = 0, false
@@ -71,9 +72,9 @@ type pieceRequest struct {
 	taken   atomic.Bool // a copy has gone to the sink
 }
 
-// shelfFetch is one try at some pieces. Holders take the next piece as they
-// finish the last, so each gives in proportion to its speed. Only gather's
-// goroutine touches it: results come back as functions.
+// shelfFetch is one attempt to fetch some pieces of a shelf. Each holder is asked for the next piece as it
+// finishes the last, so faster holders supply more. Only gather's goroutine uses this state: calls send
+// their results back as functions for it to run.
 type shelfFetch struct {
 	*Source
 	task.Env
@@ -84,7 +85,7 @@ type shelfFetch struct {
 	calls    *task.Group
 	running  int
 	progress time.Time
-	wanted   int // holders to have in play
+	wanted   int // how many holders to use at once
 	failure  error
 	busyState
 }
@@ -145,7 +146,8 @@ func (g *shelfFetch) start(h *holder, call func() (then func())) {
 	})
 }
 
-// requestManifests brings holders into play up to a count, and reports whether it did.
+// requestManifests asks further holders for the manifest until count are active, and reports whether it
+// asked any.
 func (g *shelfFetch) requestManifests(count int) (started bool) {
 	now := g.Now()
 	if now.Before(g.pausedUntil) {

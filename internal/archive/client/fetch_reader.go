@@ -52,7 +52,7 @@ type Reader struct {
 	summed int64
 }
 
-// Open sends nothing yet. leads may be nil.
+// Open returns a Reader of the item, and sends nothing yet. locations may be nil.
 func (f *Fetcher) Open(ctx context.Context, item catalogue.Item, locations Locations) *Reader {
 	return &Reader{ctx: ctx, fetcher: f, locations: locations, item: item}
 }
@@ -187,7 +187,7 @@ func piecesOf(list []int, from, to int64) []int {
 	return list
 }
 
-// errMisdescribed is the station's fault: the shelves are sound, but not the file that it named.
+// errMisdescribed says that the shelves are intact, but the station gave a wrong hash for the file.
 var errMisdescribed = errors.New("the archived bytes do not have the SHA-256 that their station gave")
 
 // Copy writes a whole item to w.

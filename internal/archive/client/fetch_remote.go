@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// hedgeAfter a silence this long, the next informant is asked as well.
+	// hedgeAfter is how long to wait for one keeper before asking the next as well.
 	hedgeAfter = time.Second
-	// maxAsking informants are asked at once, and maxAsked for one answer.
+	// maxAsking keepers are asked at once, and at most maxAsked for one question.
 	maxAsking = 16
 	maxAsked  = 128
 	// discoverSample keepers are learnt from whoever answers first.
@@ -28,11 +28,11 @@ const (
 	silentTimeout, failureTimeout = 8 * time.Second, 30 * time.Second
 )
 
-// ErrNobody says that the link leads nowhere at present.
+// ErrNobody says that no address in the link answers.
 var ErrNobody = errors.New("neither the origin nor any keeper in the link answers: check the network, or get a newer link from any keeper")
 
-// Remote is an Index for a peer that keeps nothing: it asks keepers. It spares
-// the origin, and takes nobody's word for what a signature or a hash can show.
+// Remote is an Index for a peer that has no catalogue of its own, and asks keepers. It asks the origin as
+// little as it can, and verifies every signature and hash in the answers.
 type Remote struct {
 	Endpoint *rpc.Endpoint
 	Network  *rpc.Network
@@ -41,7 +41,7 @@ type Remote struct {
 
 	discovering sync.Mutex
 	mu          sync.Mutex
-	// contacts are keepers to ask, those that answered last in front.
+	// contacts are the keepers to ask. Those that answered most recently come first.
 	contacts   []rpc.Contact
 	met        time.Time
 	originGone time.Time // when it last failed to answer
@@ -58,7 +58,7 @@ func (r *Remote) Suggest(contacts ...rpc.Contact) {
 	}
 }
 
-// rank moves an informant to the front if it answered, and else to the back.
+// rank moves a contact to the front of the list if it answered, and otherwise to the back.
 func (r *Remote) rank(c rpc.Contact, answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -77,7 +77,7 @@ func (r *Remote) keepers() []rpc.Contact {
 	return slices.Clone(r.contacts[:min(len(r.contacts), maxAsked)])
 }
 
-// discover finds keepers that are there now, unless it did so within a minute.
+// discover finds keepers that are online, unless it did so within the last minute.
 func (r *Remote) discover(ctx context.Context) error {
 	task.Lock(ctx, &r.discovering)
 	defer r.discovering.Unlock()
@@ -86,7 +86,7 @@ func (r *Remote) discover(ctx context.Context) error {
 	}
 	r.Suggest(r.Network.Keepers()...)
 	for began := task.Now(ctx); ; {
-		// All at once: most of an old link may be dead, and each takes seconds to tell.
+		// Ask all at once. Most addresses in an old link may be dead, and each takes seconds to time out.
 		replies, err := race(ctx, r, slices.Concat(r.Network.Origins(), r.keepers()), maxAsking+invite.MaxOrigins, 1, r.locator(rpc.LocateRequest{Sample: discoverSample}))
 		if err == nil {
 			r.learn(replies[0])
@@ -108,7 +108,7 @@ func (r *Remote) discover(ctx context.Context) error {
 	}
 }
 
-// learn puts a reply's present keepers behind the first informant.
+// learn adds the online keepers from a reply to the contacts, directly after the first.
 func (r *Remote) learn(reply rpc.LocateReply) {
 	r.mu.Lock()
 	first := min(1, len(r.contacts))
@@ -121,8 +121,8 @@ func (r *Remote) learn(reply rpc.LocateReply) {
 	r.Suggest(rest...)
 }
 
-// race asks the first contacts, and a further one for each that fails and for
-// each silence. It ends with enough answers, or soon after the first.
+// race asks the first few contacts at once. It asks one more for each failure, and for each hedgeAfter
+// without an answer. It returns once it has enough answers, or half of hedgeAfter after the first.
 func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, first, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, failure error) {
 	type result struct {
 		from  rpc.Contact
@@ -176,8 +176,8 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 	return replies, nil
 }
 
-// askKeepers races the keepers, and turns to the origin only if none answers. It
-// tries again for as long as any of them says that it is busy.
+// askKeepers puts a question to the keepers, and to the origin only if none of them answers. It tries
+// again for as long as any of them says that it is busy.
 func askKeepers[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, err error) {
 	err = rpc.WhileBusy(ctx, func() (err error) {
 		replies, err = askKeepersOnce(ctx, r, enough, ask)

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// peersCompared are asked for the ends of the catalogue, in case one is behind.
+	// peersCompared keepers are asked for the first and last page of a search, in case one is behind.
 	peersCompared = 3
-	// searchTimeout lets keepers that have just started catch up.
+	// searchTimeout is long enough for keepers that have just started to catch up.
 	searchTimeout = time.Minute
 	// namedTimeout bounds the look for a newer version of a file that has been found.
 	namedTimeout = 2 * originTimeout
@@ -47,7 +47,7 @@ type search struct {
 	filter  catalogue.Filter
 	matcher *catalogue.Matcher
 	use     func(catalogue.Signed, []catalogue.Item)
-	heard   map[rpc.Contact]*placement.Keeper // in a canvass
+	heard   map[rpc.Contact]*placement.Keeper // those that answered queryAllKeepers
 	// While the origin archives, each round of questions brings newer checkpoints.
 	// So the search keeps to those of its first round, and ends once it has their entries.
 	checkpoints catalogue.Checkpoints
@@ -57,7 +57,8 @@ type search struct {
 	seen    map[catalogue.Position]bool
 	named   []catalogue.Item // kept only if the filter names items
 	reached catalogue.Heads  // the furthest that anybody has searched
-	// Whether anybody who answered said so. The origin's word on quiet outweighs the keepers'.
+	// informed and quiet are true if any peer's SyncState said so. If the origin has answered, only its
+	// Quiet counts.
 	informed, quiet, originHeard bool
 	syncedKeepers                []rpc.Contact // the first keepers that were informed
 }
@@ -66,7 +67,7 @@ type search struct {
 type LocalCatalogue struct {
 	Searcher
 	SyncState rpc.SyncState
-	Heads     catalogue.Heads // taken after Standing
+	Heads     catalogue.Heads // read after SyncState
 }
 
 // Search gives use each entry that has items which match, once. It returns
@@ -111,7 +112,7 @@ func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, [
 	}, err
 }
 
-// run asks in rounds, until it has no reason to think that it missed anything or its patience ends.
+// run asks in rounds, until nothing suggests that entries are missing or the timeout ends.
 func (s *search) run(ctx context.Context) error {
 	originIsUp := s.probeOrigin(ctx)
 	if err := s.pages(ctx, s.reached); err != nil {
@@ -146,8 +147,9 @@ func (s *search) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// askKeepers asks as many keepers as the case needs. It reports false if news
-// is still spreading, and enough of them were silent to hold some by themselves.
+// askKeepers asks no keeper, those in the link, or all of them, depending on how likely it is that entries
+// are missing. It reports false if new entries are still spreading and three or more hosts were silent,
+// since those could be the only ones that have an entry.
 func (s *search) askKeepers(ctx context.Context) bool {
 	switch calm := s.quiet && s.incompleteness() == nil; {
 	case s.settled(false), calm && s.settled(true):
@@ -176,8 +178,9 @@ func (s *search) incompleteness() error {
 	return nil
 }
 
-// result turns a doubt into the search's error. A file that was asked for by
-// name and found is the newest as of the coverage, unless entries are known to be missing.
+// result decides whether a reason to think that entries are missing makes the search fail. If every file
+// that was asked for by name has been found, it fails only if a checkpoint proves that entries are
+// missing.
 func (s *search) result(doubt error) error {
 	switch {
 	case s.settled(false):
@@ -214,12 +217,13 @@ func (s *search) known() catalogue.Serials {
 	return known
 }
 
-func (s *search) learn(standing rpc.SyncState) error {
-	_, err := s.checkpoints.Add(s.Endpoint.Broadcast, standing.Checkpoints...)
+func (s *search) learn(state rpc.SyncState) error {
+	_, err := s.checkpoints.Add(s.Endpoint.Broadcast, state.Checkpoints...)
 	return err
 }
 
-// preferSynced has the keepers that are informed asked first where things are.
+// preferSynced moves the keepers that are in sync to the front, so that they are asked first where shelves
+// are.
 func (s *search) preferSynced() {
 	for _, c := range slices.Backward(s.syncedKeepers) {
 		s.Suggest(c)
@@ -249,7 +253,7 @@ func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
 	}
 }
 
-// readAll takes all that one peer has beyond what anybody has shown.
+// readAll reads from one peer every matching entry that this search has not seen yet.
 func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
 	s.mu.Lock()
 	reached := s.reached
@@ -288,7 +292,7 @@ func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (p
 		if err := s.learn(p.SyncState); err != nil {
 			return p, err
 		}
-		// Each page must get past a genuine entry, or a liar could page for ever.
+		// Each page must advance past a signed entry, or a dishonest keeper could send pages for ever.
 		if p.More && !slices.ContainsFunc(p.Entries, func(e catalogue.Signed) bool {
 			at := e.Position()
 			return at.Index >= from[at.Run] && at.Index < p.Reached[at.Run]

@@ -9,8 +9,8 @@ import (
 	"umbra/internal/base/task"
 )
 
-// queryLinkKeepers drains those of the link's keepers that answer promptly. Those
-// that answered first may be cut off from the rest, and hear no news for that reason.
+// queryLinkKeepers reads new entries from those of the link's keepers that answer promptly. The keepers
+// that answered first may be cut off from the rest, and so may know of no newer entries.
 func (s *search) queryLinkKeepers(ctx context.Context) {
 	keepers := s.Network.Keepers()
 	ctx, cancel := task.WithTimeout(ctx, 2*originTimeout)
@@ -20,9 +20,10 @@ func (s *search) queryLinkKeepers(ctx context.Context) {
 	})
 }
 
-// queryAllKeepers drains the link's keepers, and every keeper that anybody thinks
-// present. It waits for each, since one that answers may have lost its disk.
-// An entry is on three hosts, so it reports whether fewer than three stayed silent.
+// queryAllKeepers reads new entries from the link's keepers, and from every keeper that any roster shows
+// as online. It waits for all of them, because one that answers may have lost its disk. Every entry is on
+// three hosts, so the result is complete if fewer than three hosts stayed silent. It reports whether that
+// is so.
 func (s *search) queryAllKeepers(ctx context.Context) bool {
 	calls := task.NewGroup(ctx)
 	defer calls.Wait()
@@ -35,7 +36,7 @@ func (s *search) queryAllKeepers(ctx context.Context) bool {
 	}
 	results, slots := make(chan result, rpc.MaxKeepers), make(chan struct{}, maxCounting)
 	asked, pending := map[rpc.Contact]bool{}, 0
-	// No one roster need be whole, so those of the first to be asked are merged.
+	// Any one roster may be incomplete, so the rosters of the first keepers asked are merged.
 	ask := func(k *placement.Keeper, withRoster bool) {
 		c := rpc.To(k)
 		if asked[c] || s.heard[c] != nil && !withRoster || len(asked) == rpc.MaxKeepers {
@@ -74,7 +75,8 @@ func (s *search) queryAllKeepers(ctx context.Context) bool {
 			silent = append(silent, got.from)
 		}
 	}
-	// One that has moved, or given way to a new key on its host, is not waited for.
+	// Ignore a silent keeper that has answered at another address, or that a new key on its host has
+	// replaced.
 	for _, k := range s.heard {
 		silent = slices.DeleteFunc(silent, func(old *placement.Keeper) bool { return old.Key == k.Key || placement.Rival(old, k) })
 	}

@@ -28,7 +28,8 @@ const (
 	maxLineBytes   = 4 * catalogue.MaxSignedBytes
 )
 
-// line's Items are for people: only its Entry is believed.
+// receiptLine is one line of a receipt. Items is there for people to read, and programs use only the
+// signed Entry.
 type receiptLine struct {
 	Version int      `json:"umbra_receipt"`
 	Items   []string `json:"items"`

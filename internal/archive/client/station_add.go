@@ -24,7 +24,7 @@ const (
 	// A file is read once it has been unchanged for this long.
 	onceQuiet, watchQuiet = 2 * time.Second, 5 * time.Second
 	rescan                = 500 * time.Millisecond
-	// scanRestFactor is the rest after a scan, as a multiple of its length.
+	// scanRestFactor is the pause after a scan, as a multiple of the time that the scan took.
 	scanRestFactor = 10
 	// maxRereads is how often a file may change under an unchanged size and time.
 	maxRereads = 3
@@ -78,7 +78,7 @@ type station struct {
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
 
-	mu            sync.Mutex // guards what follows, and puts events in line
+	mu            sync.Mutex // guards what follows, and keeps events in order
 	emit          func(AddEvent)
 	versions      map[string][]catalogue.Item // the receipt's, by name
 	newest        map[string]catalogue.Item   // for each of those names, whichever receipt it was added with
@@ -88,7 +88,7 @@ type station struct {
 	failed        map[file]time.Time
 	rereads       map[file]int
 	troubles      map[fileLocation]string // the last event of each file that had one
-	met           map[fileLocation]bool   // the files whose trouble the present scan has met
+	met           map[fileLocation]bool   // the files in troubles that the current scan has seen
 	failedAndGone int                     // files that failed, and were then deleted
 	files, bytes  int64
 	waited        time.Time
@@ -236,7 +236,7 @@ func (s *station) report(f file) {
 	s.emit(event)
 }
 
-// trouble reports a file as failed or skipped, but not again on every scan.
+// trouble reports a file as failed or skipped, once and not on every scan.
 func (s *station) trouble(at fileLocation, event string, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -250,7 +250,8 @@ func (s *station) trouble(at fileLocation, event string, err error) {
 	}
 }
 
-// forgetAllBut bounds what a watcher remembers of failures by what a scan found.
+// forgetAllBut forgets the failures of files that the last scan did not find, so that a long watch does
+// not grow without limit.
 func (s *station) forgetAllBut(files []file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 // blockBytes are read and hashed at a time: enough to be worth a second core.
 const blockBytes = 8 * store.PieceBytes
 
-// hashes writes to a shelf's manifest and to a file's own hash side by side.
-// One after the other, they would be the slowest step on a fast network.
+// hashes feeds a shelf's manifest and a file's own hash in parallel. Done one after the other, hashing
+// would be the slowest step on a fast network.
 type hashes struct {
 	ctx         context.Context
 	shelf, file io.Writer // cannot fail

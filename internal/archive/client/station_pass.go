@@ -64,7 +64,8 @@ func (s *station) pass(ctx context.Context, files []file) (complete bool, err er
 	return err == nil && !p.incomplete.Load(), err
 }
 
-// settle sorts out whose fault a batch's failure is.
+// settle handles a batch's failure. It returns the error only if the archive is at fault, and not one of
+// the files.
 func (p *addPass) settle(b fileBatch, err error) error {
 	if err == nil {
 		return nil
@@ -159,7 +160,8 @@ func takeSlot(ctx context.Context, slots chan struct{}) bool {
 	return true
 }
 
-// tracker follows one shelf's bytes out of the station, and calls out at the last.
+// tracker returns a Progress function that counts one shelf's bytes as sent. It calls out once all have
+// been.
 func (p *addPass) tracker(size int64, batchSent *atomic.Int64, out func()) func(int64) {
 	var last int64
 	whole := sync.OnceFunc(func() {

@@ -34,7 +34,8 @@ type file struct {
 	change     change
 }
 
-// fileLocation tells apart the files that are given under one name.
+// fileLocation identifies a file by its name in the archive and its path, since several paths can have one
+// name.
 type fileLocation struct{ name, path string }
 
 func (f file) source() fileLocation { return fileLocation{f.name, f.path} }
@@ -119,7 +120,7 @@ func batches(files []file) (all []fileBatch) {
 	if len(pack.files) > 0 {
 		all = append(all, pack)
 	}
-	// The small go last, so that the uplink stays full to the end.
+	// Small batches go last, so that the uplink stays full to the end.
 	slices.SortStableFunc(all, func(a, b fileBatch) int { return cmp.Compare(min(b.size, store.MaxBytes), min(a.size, store.MaxBytes)) })
 	return all
 }
@@ -132,7 +133,7 @@ type fileError struct {
 
 func (e fileError) Unwrap() error { return e.error }
 
-// each gives use every file's part of a span of the batch's bytes, end to end.
+// each calls use with each file's part of a range of the batch, whose files are laid end to end.
 func (b fileBatch) each(from, to int64, use func(index int, part io.Reader, length int64) error) error {
 	var start int64
 	for i, f := range b.files {

@@ -18,14 +18,14 @@ import (
 // once, for one of them, and the others are told to pull it from there. So the
 // new holders share the work, and all finish soon after the source does.
 
-// maxPushes is the pieces that leave a source at once, over all its shelves:
-// enough connections to fill a long path, too few to drown a modem's queue.
+// maxPushes is the most pieces that one Uploader sends at once, over all its shelves. That is enough to
+// fill a path with a long round trip, and too few to overflow a home router's queue.
 const maxPushes = 20
 
 // ErrTooFew says that the candidates ran out.
 var ErrTooFew = errors.New("too few keepers with room can be reached")
 
-// Uploader is one source. It is safe for concurrent use.
+// Uploader sends shelves from this peer to keepers. It is safe for concurrent use.
 type Uploader struct {
 	endpoint *rpc.Endpoint
 	grant    catalogue.Grant
@@ -33,13 +33,13 @@ type Uploader struct {
 	picker
 }
 
-// NewUploader returns a spreader that shows grant, which only a station needs. It
-// passes over a keeper that failed for as long as rest.
+// NewUploader returns an Uploader that presents grant, which only a station needs. It avoids a keeper that
+// has failed for the time given.
 func NewUploader(endpoint *rpc.Endpoint, grant catalogue.Grant, rest time.Duration) *Uploader {
 	return &Uploader{endpoint: endpoint, grant: grant, pushes: make(chan struct{}, maxPushes), picker: newPicker(endpoint.Env, rest)}
 }
 
-// Upload is one shelf's spreading. Run calls Read and Prepare from many
+// Upload describes how one shelf is to be copied to more keepers. Run calls Read and Prepare from many
 // goroutines, and the other functions from its own.
 type Upload struct {
 	Manifest store.Manifest
@@ -53,10 +53,11 @@ type Upload struct {
 	Prefer, Candidates, Avoid []*placement.Keeper
 	// Prepare, if set, runs before a keeper is offered the shelf.
 	Prepare func(context.Context, *placement.Keeper) error
-	// Begun and Dropped, if set, hear of each keeper that starts and that fails.
+	// Begun and Dropped, if set, are called for each keeper that starts to receive, and for each that
+	// fails.
 	Begun   func(*placement.Keeper)
 	Dropped func(*placement.Keeper, error)
-	// Progress, if set, hears of the bytes that are on at least one keeper.
+	// Progress, if set, is called with the number of bytes that are on at least one keeper.
 	Progress func(bytes int64)
 }
 
@@ -167,7 +168,7 @@ func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {
 	return r.Draw(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
 }
 
-// dropIfFailed drops a keeper whose call failed, and reports whether it is still in.
+// dropIfFailed removes a target whose call failed, and reports whether the target is still in use.
 func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
 	if _, ours := errors.AsType[SourceError](err); ours || r.ctx.Err() != nil {
 		r.failure = errors.Join(r.ctx.Err(), err)
@@ -194,7 +195,7 @@ func (r *uploadRun) push(to *placement.Keeper, piece int) error {
 		return err
 	}
 	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), p.Stream())
-	// The keeper checks each piece, so the source is checked only on its word.
+	// The keeper checks every piece, so this peer checks its own copy only if the keeper reports damage.
 	if errors.Is(err, store.ErrDamaged) && r.Manifest.Check(piece, p.Data) != nil {
 		return SourceError{store.ErrDamaged}
 	}

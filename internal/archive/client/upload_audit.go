@@ -13,7 +13,7 @@ import (
 // ErrProof says that a keeper could not show a piece that it acknowledged.
 var ErrProof = errors.New("the keeper does not have what it acknowledged")
 
-// SourceError is a failure of a Reader, or a piece that is not what was hashed.
+// SourceError says that the uploader's own copy could not be read, or no longer matches its hash.
 type SourceError struct{ error }
 
 func (e SourceError) Unwrap() error { return e.error }
@@ -40,7 +40,7 @@ func (read PieceSource) piece(id store.ID, piece int) (rpc.Piece, error) {
 // with ErrProof if the keeper answers, but not with the proof.
 func Audit(ctx context.Context, endpoint *rpc.Endpoint, keeper rpc.Contact, m store.Manifest, read PieceSource) error {
 	challenge := rpc.Challenge{Piece: rpc.PieceRef{Shelf: m.ID()}}
-	rand.Read(challenge.Nonce[:]) // nothing follows from its value
+	rand.Read(challenge.Nonce[:]) // no decision depends on the value, so the simulator stays deterministic
 	want := store.Proof(challenge.Nonce, keeper.Key, nil)
 	if m.Pieces() > 0 {
 		p, err := read.piece(m.ID(), task.Rand(ctx).IntN(m.Pieces()))

@@ -12,7 +12,7 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// picker adds to place.Choose what one source knows from its own transfers.
+// picker chooses keepers with placement.Choose, and also uses what this peer's own uploads have shown.
 type picker struct {
 	env     task.Env
 	backoff time.Duration
@@ -26,22 +26,22 @@ func newPicker(env task.Env, rest time.Duration) picker {
 	return picker{env, rest, new(sync.Mutex), map[identity.Key]int{}, map[rpc.Contact]time.Time{}}
 }
 
-// Draw is place.Choose without the keepers that failed lately, and with each
-// keeper's upload shared among the shelves that are on their way to it.
+// Draw is placement.Choose without the keepers that failed recently. A keeper's upload rate is divided
+// among the shelves that are already on their way to it.
 func (p picker) Draw(candidates, taken []*placement.Keeper, size int64) *placement.Keeper {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.env.Now()
 	maps.DeleteFunc(p.backedOff, func(_ rpc.Contact, until time.Time) bool { return !now.Before(until) })
 	return placement.Choose(candidates, taken, size, p.env.Rand(), func(k *placement.Keeper) float64 {
-		if _, benched := p.backedOff[rpc.To(k)]; benched {
+		if _, failed := p.backedOff[rpc.To(k)]; failed {
 			return 0
 		}
 		return 1 / float64(1+p.uploading[k.Key])
 	})
 }
 
-// BackOff passes a keeper over for a while.
+// BackOff keeps a keeper from being chosen for a while.
 func (p picker) BackOff(k *placement.Keeper) { p.backOffFor(k, p.backoff) }
 
 func (p picker) backOffFor(k *placement.Keeper, d time.Duration) {

@@ -13,16 +13,16 @@ import (
 const (
 	// maxArriving is the pieces on their way to one keeper.
 	maxArriving = 12
-	// A keeper is trusted with firstPushWindow pieces that others wait for, and one
-	// more for each that it passes on. A weak uplink so gets few, and delays nobody.
+	// A keeper is first given only firstPushWindow pieces that other keepers are waiting to pull from it,
+	// and one more for each that it passes on. So a keeper with a slow uplink gets few, and delays nobody.
 	firstPushWindow = 2
 	maxPushWindow   = 6
-	// maxPullFailures failed pulls end one keeper's use as a source for another. So
-	// does one that took slowFailure: a second would hold the shelf up as long.
+	// A keeper stops pulling from another after maxPullFailures failed pulls, or after one that took
+	// slowFailure to fail.
 	maxPullFailures = 2
 	slowFailure     = 15 * time.Second
-	// usualPace is assumed of a keeper until it has passed on a piece. One that
-	// takes laggard times that, and times another's, is slow.
+	// A keeper is assumed to need usualPace to pass on a piece, until that has been measured. It counts as
+	// slow if it needs slowFactor times that, and also slowFactor times what another keeper needs.
 	usualPace  = time.Second
 	slowFactor = 4
 )
@@ -113,9 +113,8 @@ func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, 
 	return source, soon || awaited != nil
 }
 
-// forwardingLimit is how many pieces may wait on m to be passed on. One that is far
-// slower than another gets no more, and a source with upload to spare runs
-// further ahead of those that have proved fast.
+// forwardingLimit is how many pieces may wait on m to be passed on. A keeper that is far slower than
+// another gets no more. If this peer has upload to spare, keepers that have proved fast get more.
 func (r *uploadRun) forwardingLimit(m *uploadTarget) int {
 	if slices.ContainsFunc(r.targets, func(other *uploadTarget) bool {
 		return other.begun && other.given > 0 && m.uses(other) && m.pace() > max(slowFactor*other.pace(), slowFactor*usualPace)
@@ -141,7 +140,7 @@ func (r *uploadRun) backlog(m *uploadTarget) (count int) {
 	return count
 }
 
-// bring has m pull a piece from a source, or with none sends it the piece.
+// bring tells m to pull a piece from source. If source is nil, this peer sends the piece itself.
 func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 	m.coming[piece] = true
 	m.arriving++

@@ -19,27 +19,28 @@ const (
 
 	// Reach is tested again after so many ticks, and sooner after a failure.
 	retestTicks, retryTicks = 200, 10
-	// proberCount must all fail to reach a keeper before it believes them.
+	// A keeper concludes that it is unreachable only if proberCount peers all fail to reach it.
 	proberCount = 3
-	// A pause between two looks at the clock this long is a night's sleep.
+	// If the clock jumps by sleepGap, the computer has slept for the night, and the keeper's uptime starts
+	// again.
 	sleepGap = 30 * time.Minute
 )
 
-// self is what a keeper says of itself.
+// self is the state from which the keeper signs its record.
 type self struct {
 	mu                 sync.Mutex
 	addr               netip.AddrPort
 	open, tested       bool
-	firstPledged, woke time.Duration // in node time; born is before zero after a restart
+	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 
 	record  *membership.Record
 	signed  time.Duration
 	changes uint64 // of the store, at that time
 }
 
-// restore takes the keeper's tenure from its own record in the saved roster. A
-// computer that is always on makes it steady at once, unless that record shows
-// that the keeper itself is not.
+// restore reads how long this has been a keeper from its own record in the saved roster. On a computer
+// that is always on it counts as steady at once, unless that record shows that the keeper itself is not
+// always running.
 func (s *self) restore(node *membership.Node, alwaysOn bool) {
 	keepers, _ := node.Roster.View(node.Now(), nil)
 	for _, k := range keepers {
@@ -117,7 +118,7 @@ func (k *Keeper) publish(urgent bool) {
 	k.Publish(s.record)
 }
 
-// announceNow tells the origin and a few keepers at once, rather than in their turn.
+// announceNow sends a new record to the origin and a few keepers at once, without waiting for gossip.
 func (k *Keeper) announceNow(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()

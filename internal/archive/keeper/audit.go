@@ -12,8 +12,8 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// audit has one fellow holder prove one piece each tick. A keeper that cannot,
-// and goes on claiming the shelf, stops counting here, so its copies are replaced.
+// audit asks one other holder to prove one piece, every tick. A keeper that fails, and still claims the
+// shelf, no longer counts here, so its copies are replaced.
 func (k *Keeper) audit(ctx context.Context) {
 	for k.Sleep(ctx, 1) {
 		id, ok := k.store.Any()
@@ -33,8 +33,8 @@ func (k *Keeper) audit(ctx context.Context) {
 	}
 }
 
-// stillClaims shows a keeper its record, and reports whether the one that it signs
-// in answer claims the shelf. Any other may be from before its disk went back.
+// stillClaims asks a keeper for a fresh record, and reports whether that claims the shelf. The record in
+// the roster could be an honest one from before the keeper's disk was restored from a backup.
 func (k *Keeper) stillClaims(ctx context.Context, other *placement.Keeper, id store.ID) bool {
 	rec := k.Roster.Record(other.Key)
 	if rec == nil {
@@ -44,7 +44,7 @@ func (k *Keeper) stillClaims(ctx context.Context, other *placement.Keeper, id st
 	if err != nil {
 		return false
 	}
-	// An answer that cannot replace the record leaves that as its word.
+	// If the answer is not a newer valid record, the old record stands.
 	if own, err := membership.ParseRecord(k.Endpoint.Broadcast, raw); err == nil && own.Key == other.Key {
 		k.Roster.Add(k.Now(), own, 0)
 	}
@@ -52,7 +52,8 @@ func (k *Keeper) stillClaims(ctx context.Context, other *placement.Keeper, id st
 	return rec != nil && rec.Claims(id.Short())
 }
 
-// refreshRecord answers with a true record that is the one shown, or replaces it.
+// refreshRecord is given one of this keeper's own records. It returns that record if it is still true, and
+// otherwise a newer one.
 func (k *server) refreshRecord(_ context.Context, _ rpc.Contact, raw []byte) ([]byte, error) {
 	shown, err := membership.ParseRecord(k.Endpoint.Broadcast, raw)
 	if err != nil || shown.Key != k.Self {

@@ -6,8 +6,8 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// Conduct stands between a keeper's shelves and what it tells others of them.
-// Only the lab and the simulator have one that is not Honest.
+// Conduct decides what a keeper tells others about its shelves. It is always Honest, except when the lab
+// or the simulator tests a dishonest keeper.
 type Conduct interface {
 	Claims(*store.Store) []store.ID
 	Confirms(*store.Store, store.ID) bool
@@ -15,7 +15,7 @@ type Conduct interface {
 	Serving(piece io.Reader) io.Reader
 }
 
-// Honest tells what is there.
+// Honest reports the shelves as they are.
 type Honest struct{}
 
 func (Honest) Claims(store *store.Store) []store.ID          { return store.Held() }

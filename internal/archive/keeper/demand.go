@@ -17,13 +17,14 @@ import (
 )
 
 const (
-	// A holder that turns a client away makes extra copies of the shelf, if at least
-	// minCrowd clients have asked for it within demandWindow. It makes one for each
-	// clientsPerCopy of them, since the other holders see the same clients and do likewise.
+	// A holder that has to refuse a client makes extra copies of the shelf, if at least minCrowd clients
+	// have asked for it within demandWindow. It makes only one for every clientsPerCopy clients, because
+	// the other holders see the same clients and also make copies.
 	minCrowd, clientsPerCopy = 4, 6
 	demandWindow             = 15 * time.Second
 	maxExtraCopies           = 24 // in one round
-	// countingTime passes before a round, for the rest of a crowd to arrive, and roundPause after one that made no copy.
+	// A round of copying first waits countingTime, so that more of the clients are counted. A round that
+	// made no copy is followed by roundPause.
 	countingTime, roundPause = 500 * time.Millisecond, 5 * time.Second
 	// reservedSlots of the 16 for fetchers stay empty while a round's pieces leave, so that the copies come first.
 	reservedSlots = 12
@@ -118,7 +119,7 @@ func (d *demand) isInvited(now time.Duration, id store.ID) bool {
 	return now < d.invited[id]
 }
 
-// referElsewhere counts a client that got no slot for a piece, and draws other holders for it to try.
+// referElsewhere counts a client that was refused a piece, and picks other holders for it to try.
 func (k *server) referElsewhere(from rpc.Contact, ref rpc.PieceRef) (contacts []rpc.Contact) {
 	if k.store.Has(ref.Shelf) {
 		k.demand.count(k.Now(), ref.Shelf, from.Key)
@@ -189,7 +190,7 @@ func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 	}))
 }
 
-// reserveSlots keeps fetchers from most of their slots until ctx ends, unless another round does.
+// reserveSlots withholds reservedSlots from fetchers until ctx ends, unless another round already does.
 func (d *demand) reserveSlots(ctx context.Context, mux *rpc.Mux) {
 	if d.reserving.CompareAndSwap(false, true) {
 		defer d.reserving.Store(false)

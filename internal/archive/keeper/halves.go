@@ -34,8 +34,8 @@ func (k *repairer) orderHalves(ctx context.Context, s shelfView, halves []placem
 	return group.Wait() == nil
 }
 
-// keepHalf cuts the half here, from pieces that have been checked, so the
-// keeper that asks cannot make this one store anything false, nor without end.
+// keepHalf makes and stores a half at another keeper's request. It is cut here from verified pieces, so
+// the caller cannot make this keeper store false data. The checks below bound how many it can ask for.
 func (k *server) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfRef) error {
 	s, listed := k.viewShelf(ref.Whole)
 	if !listed || s.listed.Size < store.MinHalvedBytes || ref.Kind >= store.HalfKinds || k.Roster.Record(from.Key) == nil {
@@ -60,7 +60,7 @@ func (k *server) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfR
 	return k.halves.Keep(whole, ref.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
 }
 
-// replaceHalf replaces a lost half while all the holders sleep.
+// replaceHalf has a lost half made again while every holder of the whole shelf is offline.
 func (k *repairer) replaceHalf(ctx context.Context, id store.ID) bool {
 	s, ok := k.viewWhole(id)
 	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.uploader.Draw).Halves)

@@ -16,8 +16,8 @@ import (
 // This file arranges for other keepers to take over a copy. Whether the copy
 // may then be deleted is decided by package deletion alone.
 
-// dropSurplus gives up a surplus copy or half. If halves must take a copy's place, it
-// only has those made: it drops the copy in a later job, when all can know of them.
+// dropSurplus gives up a surplus copy or half. If halves must be made to replace the copy, it only orders
+// those. A later job drops the copy, once gossip has spread the news of the halves.
 func (k *repairer) dropSurplus(ctx context.Context, id store.ID) bool {
 	if _, isHalf := k.guard.Half(id); isHalf {
 		return k.handOver(ctx, id, true)
@@ -74,7 +74,7 @@ func (k *repairer) handOverWhole(ctx context.Context, attempt *deletion.Attempt,
 	for range 2 {
 		holders = append(holders, k.copyTo(ctx, s, client.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
 		if len(placement.Distinct(holders)) < placement.Quorum {
-			return // spare them the reading
+			return // deletion is impossible, so do not make the others read their copies
 		}
 		proved := k.collectProofs(ctx, attempt, s, holders, len(holders))
 		if len(proved) == len(holders) {

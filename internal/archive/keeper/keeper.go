@@ -42,8 +42,8 @@ type Config struct {
 	AlwaysOn bool
 }
 
-// Pledge is what the keeper's owner and the live stream tell it. It exists
-// before the disk has been read, so that neither has to wait for that.
+// Pledge carries the owner's settings and the live stream's chunks to the keeper. It exists before the
+// disk has been read, so that neither has to wait for that.
 type Pledge struct {
 	Quota    atomic.Int64 // bytes
 	Retiring atomic.Bool
@@ -121,7 +121,7 @@ func (k *Keeper) room() int64 {
 	return k.pledge.Quota.Load() - used - k.DiskBytes()
 }
 
-// Run keeps until ctx ends, with the caller's tasks beside its own.
+// Run runs the keeper and the caller's tasks until ctx ends.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
 	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, (&repairer{Keeper: k}).maintain, k.scrub, k.audit, k.meetDemand)...)
@@ -130,7 +130,8 @@ func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error 
 // Store is for reading what the keeper holds.
 func (k *Keeper) Store() *store.Store { return k.store }
 
-// unwritable reports whether a write failed lately. It lapses, so the next offer tries again.
+// unwritable reports whether a write failed within the last backoffTicks. After that, the next upload
+// tries the disk again.
 func (k *Keeper) unwritable() bool {
 	failed := k.diskFailed.Load()
 	return failed != 0 && k.Now()-time.Duration(failed) < k.Ticks(backoffTicks)
@@ -181,7 +182,7 @@ func (k *Keeper) noteDisk(err error) error {
 	return err
 }
 
-// accepting says why the keeper takes no new shelf, if so.
+// accepting returns an error if the keeper takes no new shelves now.
 func (k *Keeper) accepting() error {
 	if k.pledge.Retiring.Load() || k.unwritable() {
 		return store.ErrFull

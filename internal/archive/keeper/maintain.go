@@ -27,7 +27,7 @@ func (k *Keeper) listed(id store.ID) bool {
 	return listed
 }
 
-// withQueue changes the agenda.
+// withQueue calls change with the repair queue locked.
 func (k *Keeper) withQueue(change func(*placement.RepairQueue)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -45,7 +45,7 @@ func (k *Keeper) added(e *catalogue.Entry) {
 	}
 }
 
-// maintain looks over the shelves, and works through what they need.
+// maintain surveys the shelves again and again, and runs the jobs that they need.
 func (k *repairer) maintain(ctx context.Context) {
 	workers := task.NewGroup(ctx)
 	defer workers.Wait()
@@ -56,7 +56,7 @@ func (k *repairer) maintain(ctx context.Context) {
 		started := task.Now(ctx)
 		jobs := k.survey()
 		rest := max(k.Ticks(1)/3, surveyRestFactor*min(task.Since(ctx, started), k.Ticks(1)/20))
-		// What has not begun by the next survey is judged afresh.
+		// Jobs that have not begun by the next survey are dropped, and that survey decides again.
 		round, cancel := task.WithTimeout(ctx, rest)
 		for _, j := range jobs {
 			if !task.Send(round, slots, struct{}{}) {
@@ -129,11 +129,11 @@ func (k *repairer) survey() (jobs []placement.RepairJob) {
 		return nil
 	}
 	now, held := k.Now(), k.store.Held()
-	scene := placement.RepairInput{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]placement.HeldShelf, len(held))}
+	input := placement.RepairInput{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]placement.HeldShelf, len(held))}
 	wholes := make([]catalogue.Shelf, len(held))
 	var listedBytes int64
 	for i, id := range held {
-		s := &scene.Sound[i]
+		s := &input.Sound[i]
 		s.ID, s.Bytes, s.Unacknowledged = id, k.store.Size(id), k.guard.Unacknowledged(id)
 		wholes[i] = catalogue.Shelf{ID: id, Size: s.Bytes}
 		if h, ok := k.guard.Half(id); ok {
@@ -145,15 +145,15 @@ func (k *repairer) survey() (jobs []placement.RepairJob) {
 	}
 	k.listedBytes.Store(listedBytes)
 	var known []placement.Shelf
-	scene.Present, known = k.locate(wholes...)
+	input.Present, known = k.locate(wholes...)
 	for i := range known {
-		scene.Sound[i].Whole = known[i]
+		input.Sound[i].Whole = known[i]
 	}
-	if scene.Excess = k.excess(); scene.Excess <= 0 {
+	if input.Excess = k.excess(); input.Excess <= 0 {
 		k.stuck.Store(false)
 	}
-	needs, pace := scene.Needs(), k.pace()
-	k.unlisted.Store(int64(scene.Unlisted()))
+	needs, pace := input.Needs(), k.pace()
+	k.unlisted.Store(int64(input.Unlisted()))
 	k.withQueue(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
 	return jobs
 }

@@ -16,12 +16,12 @@ import (
 // pollTimeout is how long a holder may delay a repair by its silence.
 const pollTimeout = 2 * time.Second
 
-// pollResult is what a shelf's holders said when they were asked, which takes two
-// round trips where gossip takes many ticks.
+// pollResult is the holders' own answers about a shelf. Asking them takes two round trips, where gossip
+// would take many ticks.
 type pollResult map[identity.Key]*rpc.PollReply // nil for one that did not answer
 
-// pollHolders asks a shelf's present and first holders, and then any others that they name.
-// A keeper counts as a new holder only on its own word.
+// pollHolders asks a shelf's known holders whether they have it, and then any further holders that they
+// name. A keeper counts as a new holder only if it says so itself.
 func (k *repairer) pollHolders(ctx context.Context, s shelfView) pollResult {
 	called := pollResult{}
 	next := placement.Only(s.present, func(other *placement.Keeper) bool {
@@ -48,7 +48,7 @@ func (k *repairer) pollHolders(ctx context.Context, s shelfView) pollResult {
 			}
 			if named = append(named, reply.Holders...); reply.Held {
 				k.Hint(next[i].Key, s.id)
-				// A half is promised to nobody, so a holder's word for it will do.
+				// No guarantee depends on a half, so another holder's report of one is enough.
 				for _, h := range reply.Halves[:min(len(reply.Halves), rpc.MaxPolled)] {
 					k.Hint(h.Keeper, store.HalfRef{Whole: s.id, Kind: h.Kind}.Alias())
 				}
@@ -83,7 +83,8 @@ func (k *server) answerPoll(_ context.Context, _ rpc.Contact, id store.ID) (repl
 	if reply.Held = k.pledge.Confirms(k.store, id); !reply.Held {
 		k.publish(true)
 	}
-	// The stage is read first: a repair hints at its copies before it ends.
+	// Read the stage first. A repair records its new copies before it ends, so the caller sees either the
+	// repair or its result.
 	k.withQueue(func(a *placement.RepairQueue) { reply.Stage = uint8(a.Stage(id)) })
 	_, known := k.locate(catalogue.Shelf{ID: id, Size: k.store.Size(id)})
 	for _, h := range known[0].Halves[:min(len(known[0].Halves), rpc.MaxPolled)] {

@@ -49,10 +49,10 @@ func (k *Keeper) testReachability(ctx context.Context) {
 	}
 }
 
-// probe asks other peers to call back. One success is enough, and one over
-// IPv4 is best, since not every fetcher has IPv6. The addresses in the roster
-// may all be out of date, so the witness, which has just answered, is asked too:
-// first if it saw this keeper move, and else only if nobody else answers.
+// probe asks other peers to connect to this keeper. One success is enough, and IPv4 is preferred because
+// not every fetcher has IPv6. The roster's addresses may all be out of date, so the observer, which has
+// just answered, is asked too. It is asked first if it saw this keeper's address change, and otherwise
+// only if nobody else answers.
 func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (verdict rpc.ProbeReply, answered bool) {
 	probers := k.others(proberCount)
 	if len(probers) < proberCount {

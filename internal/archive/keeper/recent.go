@@ -54,7 +54,8 @@ func (r *recent) add(now time.Time, c *chunk.Chunk) {
 	}
 }
 
-// receiving gives a keeper that has been up only briefly the benefit of the doubt.
+// receiving reports whether chunks are arriving. A keeper that has only just started is assumed to be
+// receiving.
 func (r *recent) receiving(now time.Time, uptime time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

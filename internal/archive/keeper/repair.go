@@ -12,7 +12,7 @@ import (
 	"umbra/internal/archive/rpc"
 )
 
-// copyTo spreads a held shelf, and returns its new holders.
+// copyTo uploads a held shelf to other keepers, and returns those that now have it.
 func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*placement.Keeper {
 	manifest, err := k.store.Manifest(s.id)
 	if err != nil || job.Want <= 0 {
@@ -57,7 +57,8 @@ func (k *repairer) repair(ctx context.Context, j placement.RepairJob) bool {
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()
 }
 
-// entrySender makes sure that a keeper has a shelf's entry, unless that is nil.
+// entrySender returns a function that replicates an entry to another keeper. It does nothing if entry is
+// nil.
 func (k *Keeper) entrySender(entry catalogue.Signed) func(context.Context, *placement.Keeper) error {
 	return func(ctx context.Context, to *placement.Keeper) error {
 		if entry == nil {

@@ -18,8 +18,8 @@ const (
 	scrubRestTicks    = 20
 )
 
-// scrub finds the damage that nobody has asked for yet. tend then mends it.
-// Damage seldom comes alone, so any that turns up ends the rest.
+// scrub reads every shelf in the background to find damage, which the repairer then repairs. Damage seldom
+// comes alone, so if any is found during the pause, the next pass starts at once.
 func (k *Keeper) scrub(ctx context.Context) {
 	pace := unit.NewLimiter(scrubBytesPerTick/k.Tick.Seconds(), 4*store.PieceBytes)
 	paced := func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil }

@@ -18,8 +18,8 @@ import (
 const (
 	// pullTimeout gives up on a holder that sends a piece at under 70 kbps.
 	pullTimeout = 30 * time.Second
-	// An unfinished shelf waits resumeTime for its source to come back, or
-	// only crowdedTime if its room is wanted.
+	// An unfinished upload is kept for resumeTime in case its sender comes back, or only for crowdedTime
+	// if its room is needed.
 	resumeTime  = time.Hour
 	crowdedTime = time.Minute
 	// askedScrubRate bounds the reading that strangers can cause, in bytes a second.
@@ -118,13 +118,13 @@ func (k *server) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge
 	}
 	// A held shelf that lacks the piece is the empty one, whose proof is of nothing.
 	if err != nil && !errors.Is(err, store.ErrNotHeld) || !k.store.Has(challenge.Piece.Shelf) {
-		k.publish(true) // the auditor will look whether the record owns up
+		k.publish(true) // the auditor will check that the record no longer claims the shelf
 		return proof, store.ErrNotHeld
 	}
 	return store.Proof(challenge.Nonce, k.Self, p.Data), nil
 }
 
-// authorised says why the caller is neither the origin nor one of its stations, if so.
+// authorised returns an error unless the caller is the origin or a station with a valid grant.
 func (k *server) authorised(from rpc.Contact, grant catalogue.Grant) (err error) {
 	if from.Key != k.Endpoint.Broadcast {
 		_, err = k.Catalogue.Admit(grant, from.Key)
@@ -132,8 +132,8 @@ func (k *server) authorised(from rpc.Contact, grant catalogue.Grant) (err error)
 	return err
 }
 
-// takesFromKeeper says why another keeper may not put a copy of a shelf here, if so.
-// Anybody can be a keeper, so there are limits on copies and on shelves with no entry.
+// takesFromKeeper returns an error if another keeper may not put a copy of this shelf here. Anybody can be
+// a keeper, so the number of copies is limited, and so is the room for shelves that have no entry.
 func (k *server) takesFromKeeper(m store.Manifest) error {
 	id := m.ID()
 	_, entry := k.Catalogue.Find(id)
@@ -169,9 +169,9 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 		if err := k.takesFromKeeper(m); err != nil {
 			return nil, err
 		}
-		k.Hint(from.Key, id) // so that this keeper's roll call finds whoever is repairing
+		k.Hint(from.Key, id) // so that this keeper's poll of the holders includes the one that is repairing
 	}
-	// A copy from long ago is read again before it earns a fresh ack.
+	// A copy that is already here is verified again before it is acknowledged again.
 	if k.store.Has(id) && k.reread(ctx, id) == nil && !k.guard.Leaving(id) {
 		return k.store.Begin(m)
 	}

@@ -8,7 +8,7 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// shelfView is a fresh look at one shelf.
+// shelfView is what this keeper knows about one shelf and its holders, at one moment.
 type shelfView struct {
 	id              store.ID
 	signed          catalogue.Signed // nil if this keeper lacks the entry
@@ -19,7 +19,7 @@ type shelfView struct {
 	halves          []placement.Half
 }
 
-// with is the shelf as place sees it, given its holders.
+// with returns the shelf in the form that package placement takes, with the given holders.
 func (s shelfView) with(holders []*placement.Keeper) placement.Shelf {
 	return placement.Shelf{ID: s.id.Short(), Size: s.listed.Size, Holders: holders, Halves: s.halves}
 }
@@ -33,8 +33,8 @@ func (k *Keeper) viewShelf(id store.ID) (s shelfView, ok bool) {
 	return k.newView(listed, signed, entry.Telescope == catalogue.Stream), true
 }
 
-// viewCopy is look for a shelf on this disk, which needs no entry. For a half
-// it looks at the shelf that the half was cut from.
+// viewCopy is viewShelf for a shelf on this disk, which need not have an entry. For a half, it describes
+// the shelf that the half was cut from.
 func (k *repairer) viewCopy(id store.ID) (shelfView, bool) {
 	h, isHalf := k.guard.Half(id)
 	if isHalf {
@@ -63,7 +63,7 @@ func (k *Keeper) newView(listed catalogue.Shelf, signed catalogue.Signed, stream
 	}
 }
 
-// viewWhole is look for the shelf that a held half was cut from.
+// viewWhole is viewShelf for the shelf that a held half was cut from.
 func (k *repairer) viewWhole(id store.ID) (shelfView, bool) {
 	if h, ok := k.guard.Half(id); ok {
 		return k.viewShelf(h.Whole)

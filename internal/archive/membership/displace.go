@@ -9,16 +9,17 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// A keeper that loses its disk loses its key too, and returns as a stranger.
-// Its old record would count for as long as a sleeper's. What gives it away is
-// a new key at its address, or on its machine, while the old key is silent.
+// A keeper that loses its disk also loses its key, and returns under a new one. Its old record would go on
+// counting, as if the keeper were only switched off for the night. So if two keys share an address or a
+// machine, they are rivals: both are called, and one that stays silent while the other answers stops
+// counting.
 
-// A doubtful keeper is looked at again after retry, then twice that, up to maxDoublings times.
+// The wait between checks of a rival starts at retry, and doubles up to maxDoublings times.
 const maxDoublings = 5
 
-// Rivals returns up to so many groups of keepers that share an address or a
-// machine, and are to be called now. In each, one was heard from within lately.
-// And one has just started or moved, or is silent and has not yet given way.
+// Rivals returns at most the given number of groups of rivals that are due to be called. In each group,
+// one keeper was heard from within lately, and one has just started or moved, or is silent and still
+// counts.
 func (r *Roster) Rivals(now, lately, retry time.Duration, most int) (groups [][]*Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -16,7 +16,7 @@ const (
 	fileMagic = "UMBR\x00\x00\x00\x01" // and the format's version
 )
 
-// Digest sums up the roster, so that a peer can tell what it lacks.
+// Digest summarises the roster, so that a peer can tell which records this one lacks.
 func (r *Roster) Digest(now time.Duration) []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -29,10 +29,10 @@ func (r *Roster) Digest(now time.Duration) []byte {
 	return digest
 }
 
-// Compare takes in what a digest tells of who was heard from, and returns
-// about budget bytes of the records that its sender lacks. The digest was made
-// no earlier than made: were its travel not counted, a silence could be passed
-// to and fro and never grow.
+// Compare updates when each keeper was last heard from, using another peer's digest, and returns about
+// budget bytes of the records which that peer lacks. made is the earliest time at which the digest can
+// have been made. If time in transit were ignored, two peers could pass a dead keeper's silence to and fro
+// without it ever growing.
 func (r *Roster) Compare(now, made time.Duration, digest []byte, budget int) (news []rpc.News) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -75,8 +75,8 @@ func (r *Roster) Save(now time.Duration, wall time.Time) []byte {
 	return codec.EncodeFile(fileMagic, rosterOnDisk{wall.Unix(), r.Compare(now, now, nil, math.MaxInt)})
 }
 
-// Load takes in what Save gave. The time between counts as silence, but
-// makes nobody forgotten: these addresses may be the only way back in.
+// Load reads what Save returned. The time since then counts as silence, but no keeper is dropped for it,
+// because these addresses may be the only ones that still work.
 func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
 	var f rosterOnDisk
 	if err := codec.DecodeFile(data, fileMagic, &f); err != nil {

@@ -26,7 +26,7 @@ type Observation struct {
 	Addr netip.AddrPort
 }
 
-// Observed returns the latest sighting. It is nil until a peer has answered.
+// Observed returns the latest Observation. It is nil until a peer has answered.
 func (n *Node) Observed() *Observation { return n.observed.Load() }
 
 // alone reports whether no peer has answered lately.

@@ -10,11 +10,11 @@ import (
 	"umbra/internal/base/task"
 )
 
-// maxRivalChecks are settled at once.
+// maxRivalChecks groups of rivals are checked at once.
 const maxRivalChecks = 8
 
-// resolveRivals finds the keepers that have come back under a new key. Anybody
-// can claim an address, so only this peer's own calls decide.
+// resolveRivals finds keepers that have lost their disk and come back under a new key. Anybody can claim
+// an address, so only this peer's own calls decide which key is there now.
 func (n *Node) resolveRivals(ctx context.Context) {
 	checks := task.NewGroup(ctx)
 	defer checks.Wait()

@@ -63,7 +63,7 @@ func (n *Node) VisitOrigin(ctx context.Context) {
 	}
 }
 
-// Exchange brings the roster and the catalogue level with one peer's.
+// Exchange syncs the roster and the catalogue with one peer.
 func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	asked := n.Now()
 	n.Roster.Reached(asked, n.Self)
@@ -100,13 +100,14 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	n.lastSync.Store(int64(asked))
 	n.noteCaughtUp()
 	if key != n.Endpoint.Broadcast {
-		n.Roster.Expire(now) // only now: a peer that is cut off must not forget the way back
+		n.Roster.Expire(now) // only after a sync, so that a peer that is cut off keeps every address
 	}
 	return nil
 }
 
-// leaveToKeepers reports whether what the origin has more should be left for
-// keepers to bring. The origin is asked only for what they have failed to.
+// leaveToKeepers reports whether to wait for gossip to bring the origin's newer entries, which saves the
+// origin's uplink. They are fetched from the origin only if no keeper has supplied them within
+// SettleTicks.
 func (n *Node) leaveToKeepers(heads catalogue.Heads) bool {
 	n.seenMu.Lock()
 	defer n.seenMu.Unlock()
@@ -117,8 +118,8 @@ func (n *Node) leaveToKeepers(heads catalogue.Heads) bool {
 	return n.Now()-n.seenAt < n.Ticks(SettleTicks) && slices.ContainsFunc(present, func(k *placement.Keeper) bool { return k.Key != n.Self })
 }
 
-// pullPatience ends one pull, so that a slow partner gives way to the next.
-const pullPatience = time.Minute
+// pullTimeout ends one pull, so that a slow partner gives way to the next.
+const pullTimeout = time.Minute
 
 func (n *Node) pull(ctx context.Context, from rpc.Contact) error {
 	if !n.pulling.TryLock() {
@@ -129,7 +130,7 @@ func (n *Node) pull(ctx context.Context, from rpc.Contact) error {
 }
 
 func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
-	ctx, cancel := task.WithTimeout(ctx, pullPatience)
+	ctx, cancel := task.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	for {
 		before := n.Catalogue.Heads()

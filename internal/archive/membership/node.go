@@ -73,14 +73,14 @@ type Node struct {
 	Catalogue   *catalogue.Catalogue
 	Checkpoints catalogue.Checkpoints
 	Mux         *rpc.Mux
-	// Added, if set before Run, hears of each entry that reaches the catalogue.
+	// Added, if set before Run, is called for each entry that is added to the catalogue.
 	Added func(*catalogue.Entry)
 
 	clock    clock
 	room     func() int64
 	record   atomic.Pointer[Record]
 	observed atomic.Pointer[Observation]
-	lastSync atomic.Int64 // when it was last level with another peer, in node time; never if not yet
+	lastSync atomic.Int64 // when it last synced with another peer, in node time, or never
 	caughtUp atomic.Bool
 	lastNews atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
 	saved    atomic.Int64 // bytes of the roster's file
@@ -144,7 +144,7 @@ func (n *Node) Ticks(count float64) time.Duration {
 	return time.Duration(count * float64(n.Tick) * max(1, float64(n.Roster.Len())/keepersPerTick))
 }
 
-// Policy judges a chunk's or a file's shelf.
+// Policy returns the placement rules for a chunk's shelf if stream is true, and otherwise for a file's.
 func (n *Node) Policy(stream bool) placement.Policy {
 	return placement.Policy{Absent: n.Ticks(absentTicks), Copies: placement.Copies(stream)}
 }
@@ -156,7 +156,7 @@ func (n *Node) View(ids []store.ShortID) (present []*placement.Keeper, holders [
 	return placement.Only(keepers, n.Policy(false).Present), holders
 }
 
-// Hint counts a keeper as a holder while its own record is on the way.
+// Hint counts a keeper as a holder of a shelf until its own record has had time to say so.
 func (n *Node) Hint(key identity.Key, id store.ID) {
 	if rec := n.Roster.Record(key); rec != nil {
 		n.Roster.Hint(key, id.Short(), n.Now()+n.Ticks(PublishTicks(rec.Count())+2*SettleTicks))
@@ -173,7 +173,7 @@ func (n *Node) Publish(rec *Record) {
 	n.Roster.Add(n.Now(), rec, 0)
 }
 
-// Synced reports whether the catalogue has been brought level with a peer's.
+// Synced reports whether the catalogue has been synced with another peer's since the start.
 func (n *Node) Synced() bool { return n.lastSync.Load() != never }
 
 // ArchiveLink names the present keepers that have served longest.
@@ -209,7 +209,8 @@ func (n *Node) saveAndResolve(ctx context.Context) {
 		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.alone() {
 			n.Network.Resolve(ctx, n.Socket)
 		}
-		// New addresses are saved at once: they are the way back in after a crash.
+		// New keepers are saved at once, because after a crash their addresses may be the only ones that
+		// work.
 		if tick%saveTicks == 0 || n.Roster.Len() > known {
 			known = n.Roster.Len()
 			n.saveRoster()

@@ -49,18 +49,18 @@ func (n *Node) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
 	return err
 }
 
-// SyncState is what this peer says about its own catalogue in an answer. Take it
-// before reading the catalogue, so that the checkpoints are no newer than the entries.
+// SyncState tells a client how up to date this peer's catalogue is. Call it before reading the catalogue,
+// so that the checkpoints are no newer than the entries.
 func (n *Node) SyncState(known catalogue.Serials) rpc.SyncState {
 	return rpc.SyncState{Checkpoints: n.Checkpoints.Newer(known), Informed: n.informed() && !n.Catalogue.LostEntries(), Quiet: n.quiet()}
 }
 
-// informed reports whether this peer has compared its disk with another's since
-// it started. An origin may have no keeper, so it waits only until any would have called.
+// informed reports whether this peer has synced with another since it started. An origin may have no
+// keepers at all, so it counts as informed once any keeper would have had time to call.
 func (n *Node) informed() bool { return n.Synced() || n.IsOrigin() && n.quiet() }
 
-// quiet reports whether gossip has brought nothing new for as long as news
-// takes to spread. A keeper that has lost touch cannot tell.
+// quiet reports whether gossip has brought nothing new for as long as news takes to reach every keeper. It
+// is false for a keeper that has not synced recently, which cannot know.
 func (n *Node) quiet() bool {
 	now := n.Now()
 	inTouch := n.IsOrigin() || now-time.Duration(n.lastSync.Load()) < n.Ticks(inTouchTicks)

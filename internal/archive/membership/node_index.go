@@ -44,7 +44,8 @@ func (n *Node) Locate(_ context.Context, ids []store.ShortID, sample int) ([]*pl
 	return sampleFor(n.Self, present, sample), holders, nil
 }
 
-// bestHolders keeps the claimants that count, those last heard from first.
+// bestHolders returns the reachable keepers among those that claim a shelf, the most recently heard from
+// first.
 func bestHolders(claimants []*placement.Keeper) []*placement.Keeper {
 	open := placement.Only(claimants, func(k *placement.Keeper) bool { return k.Open })
 	slices.SortFunc(open, func(a, b *placement.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// The origin answers anybody, but thriftily: a few records or keepers to
-	// go on with, and pages of the catalogue within a steady budget.
+	// The origin answers anybody, but its uplink is needed for the stream. So it gives only a few records
+	// or keepers to start from, and limits the rate of catalogue pages.
 	originNewsBytes   = 1 << 10
 	originSample      = 16
 	originBytesPerSec = 24 << 10
@@ -25,7 +25,7 @@ const (
 
 	// maxListed holders are named for one shelf.
 	maxListed = 32
-	// Dial-backs cost the prober a socket and a handshake each.
+	// Each reachability test costs this peer a socket and a handshake.
 	probesPerSec = 4
 )
 
@@ -65,9 +65,11 @@ func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.G
 	if !n.IsOrigin() {
 		budget, reply.Digest = rpc.PageBytes, n.Roster.Digest(now)
 	}
-	// The request's travel cannot be timed from here, so it is overestimated.
+	// The request's time in transit is unknown here, so half a tick is assumed, which is too much and
+	// therefore safe.
 	reply.News = n.Roster.Compare(now, now-n.Ticks(0.5), request.Digest, budget)
-	// A keeper's own record is never crowded out: an audit's verdict rests on it.
+	// This keeper's own record is sent even if the reply is full, because audits of this keeper depend on
+	// it.
 	size := 0
 	for _, news := range reply.News {
 		size += len(news.Record)
@@ -141,7 +143,8 @@ func (n *server) answerLocate(ctx context.Context, from rpc.Contact, request rpc
 	return reply, n.waitForBudget(ctx, 100*len(reply.Keepers)+16*len(holders))
 }
 
-// dialBack calls the asker at its proven address from a port that it never wrote to.
+// dialBack tests whether strangers can reach the caller. It connects to the caller's verified address from
+// a new port, for which the caller's router can have no mapping.
 func (n *server) dialBack(ctx context.Context, asker rpc.Contact) (rpc.ProbeReply, error) {
 	stranger, closeStranger, err := n.Endpoint.OnNewPort(0)
 	if err != nil {

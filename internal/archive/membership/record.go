@@ -20,7 +20,7 @@ const (
 	shortBytes  = 8
 )
 
-// Record is a keeper's verified word about itself. It is immutable.
+// Record is a keeper's signed statement of its address, its room and its shelves. It is immutable.
 type Record struct {
 	placement.Keeper
 	Version uint64 // higher replaces lower

@@ -11,15 +11,17 @@ import (
 )
 
 const (
-	// SmallBatchBytes is the bytes of entries that are cheaper to send than to avoid sending.
+	// Up to SmallBatchBytes of entries are sent directly. For more, it is worth having the keeper get them
+	// from another.
 	SmallBatchBytes = 4 << 10
-	// maxReplicatePages are sent to one keeper. Beyond that it has gossip to catch up by.
+	// maxReplicatePages is the most pages sent to one keeper. One that is further behind must catch up by
+	// gossip.
 	maxReplicatePages = 16
-	// relayPatience is how long a keeper spends catching up from another for the origin.
-	relayPatience = 8 * time.Second
+	// relayTimeout is how long a keeper spends catching up from another for the origin.
+	relayTimeout = 8 * time.Second
 )
 
-// ReplicationPath says how entries get to a keeper.
+// ReplicationPath says how Replicate sends entries to a keeper.
 type ReplicationPath struct {
 	// Small carries up to SmallBatchBytes bytes, and the node's own endpoint the rest.
 	Small *rpc.Endpoint
@@ -61,10 +63,10 @@ func (n *Node) Replicate(ctx context.Context, to rpc.Contact, entry catalogue.Si
 	return errors.New("the keeper's catalogue is too far behind")
 }
 
-// AnswerReplicate is a keeper's side of Lodge.
+// AnswerReplicate is a keeper's side of Replicate.
 func (n *Node) AnswerReplicate(ctx context.Context, from rpc.Contact, request rpc.ReplicateRequest) (uint32, error) {
 	if request.From != nil && from.Key == n.Endpoint.Broadcast {
-		ctx, cancel := task.WithTimeout(ctx, relayPatience)
+		ctx, cancel := task.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		n.readFrom(ctx, *request.From) // if that fails, the origin sends them after all
 	}

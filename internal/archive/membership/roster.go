@@ -24,8 +24,8 @@ const (
 	maxPerHost = 16
 	maxHints   = 4096 // for one keeper
 
-	// A keeper is forgotten after a silence of its tenure, within these
-	// bounds, and much sooner if it held nothing.
+	// A keeper is forgotten once it has been silent for as long as it had been a keeper, but at least
+	// minMemory and at most maxMemory. One that held nothing is forgotten after emptyMemory.
 	minMemory   = 24 * time.Hour
 	maxMemory   = 30 * 24 * time.Hour
 	emptyMemory = 15 * time.Minute
@@ -54,19 +54,21 @@ type member struct {
 	record *Record
 	heard  time.Duration // by anybody, as far as gossip tells
 
-	// What this peer found out for itself. It outranks gossip, and is not passed on.
+	// The rest is what this peer has observed itself. It takes precedence over gossip, and is not passed
+	// on.
 	failing         bool
 	firstFail       time.Duration
 	lastFail        time.Duration
 	distrustedUntil time.Duration
 	rivalChecks     int                             // calls to it and its rivals, since it last started or moved
 	nextRivalCheck  time.Duration                   // the earliest for the next
-	lostToRival     bool                            // it lost one,
+	lostToRival     bool                            // it was silent while a rival answered
 	lostAt          time.Duration                   // at this time
 	hints           map[store.ShortID]time.Duration // acks that its record may not show yet; until when
 }
 
-// NewRoster returns an empty roster. A keeper whose address fails counts is not Open.
+// NewRoster returns an empty roster. counts reports whether copies at an address count. Keepers at other
+// addresses are treated as unreachable.
 func NewRoster(broadcast identity.Key, counts func(netip.AddrPort) bool) *Roster {
 	return &Roster{broadcast: broadcast, counts: counts, members: map[tag]*member{}}
 }
@@ -127,7 +129,8 @@ func (r *Roster) Add(now time.Duration, rec *Record, silence time.Duration) {
 	}
 }
 
-// dropFirst puts first those that were found wanting, then the longest silent.
+// dropFirst orders members for removal: those that failed to answer, then those that have been silent
+// longest.
 func dropFirst(a, b *member) int {
 	switch {
 	case a.failing != b.failing && a.failing, a.failing == b.failing && a.heard < b.heard:
@@ -164,8 +167,7 @@ func (r *Roster) remove(m *member) {
 	r.list = slices.Delete(r.list, len(r.list)-1, len(r.list))
 }
 
-// all goes round the members from a start that is as good as random, so that
-// taking the first few favours nobody.
+// all iterates over the members from a pseudo-random start, so that taking the first few favours nobody.
 func (r *Roster) all(now time.Duration) iter.Seq[*member] {
 	return func(yield func(*member) bool) {
 		start, _ := bits.Mul64(uint64(now)*0x9e3779b97f4a7c15, uint64(len(r.list)))
@@ -194,8 +196,8 @@ func (r *Roster) Reached(now time.Duration, key identity.Key) {
 	r.update(key, func(m *member) { m.heard, m.failing = now, false })
 }
 
-// Missed notes that it did not. From the first miss to the last counts as
-// silence, whatever gossip says, so a keeper cannot be kept alive by hearsay.
+// Missed notes that the keeper did not answer. The time from the first miss to the last counts as silence
+// whatever gossip says, so other peers cannot make a dead keeper seem alive.
 func (r *Roster) Missed(now time.Duration, key identity.Key) {
 	r.update(key, func(m *member) {
 		if !m.failing {

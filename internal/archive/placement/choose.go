@@ -12,11 +12,10 @@ const (
 	ampleSpare = 16e6 // beyond this, one connection is the limit
 )
 
-// Choose draws one keeper for a shelf of the given size, on a host that none
-// of the taken is on. It returns nil if there is none. Room counts, so that
-// disks fill evenly, and so does upload, since a holder must pass its copy on.
-// share, if not nil, gives the part of a keeper's upload that this shelf would
-// get; zero rules it out.
+// Choose picks a random keeper for a shelf of the given size, on a different host from all in taken. It
+// returns nil if there is none. Keepers with more room are likelier, so that disks fill evenly. So are
+// those with more upload, because a holder must pass its copy on. share, if not nil, gives the fraction of
+// a keeper's upload that this shelf would get; zero excludes the keeper.
 func Choose(candidates, taken []*Keeper, size int64, rng *rand.Rand, share func(*Keeper) float64) *Keeper {
 	var best *Keeper
 	var bestDraw float64
@@ -28,7 +27,7 @@ func Choose(candidates, taken []*Keeper, size int64, rng *rand.Rand, share func(
 		if part == 0 || !fits(k, size) {
 			continue
 		}
-		// The least of exponential draws picks in proportion to weight.
+		// Taking the smallest of these exponential draws picks each keeper in proportion to its weight.
 		draw := rng.ExpFloat64() / weight(k, part)
 		if (best == nil || draw < bestDraw) && !onHostOf(k, taken) {
 			best, bestDraw = k, draw

@@ -11,8 +11,8 @@ const (
 	// CommitteeSize is how many keepers are asked to store each chunk. They
 	// have it from the tree, so a copy costs the origin only the asking.
 	CommitteeSize = 12
-	// rotateEvery chunks, the longest-serving member gives way. That spreads
-	// the stream over all keepers at one new connection in several seconds.
+	// The longest-serving member is replaced every rotateEvery chunks. That spreads the stream over all
+	// keepers, and costs the origin one new connection in several seconds.
 	rotateEvery = 8
 	// backoffChunks is how long a keeper that failed to answer is passed over.
 	backoffChunks = 30
@@ -47,7 +47,7 @@ func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keepe
 		}
 	}
 	members = Distinct(members)
-	// Where keepers are few, one that failed is better than an empty seat.
+	// If there are too few keepers, ask those that failed recently too.
 	for _, pool := range [][]*Keeper{fit, able} {
 		for len(members) < CommitteeSize {
 			k := Choose(pool, members, size, rng, nil)

@@ -12,8 +12,8 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// Machine is a keeper's own word for the computer that it runs on. It can
-// only merge hosts that addresses would tell apart.
+// Machine identifies the computer that a keeper says it runs on. Keepers with one Machine count as one
+// host even if their addresses differ. A false one cannot make one address count as two hosts.
 type Machine [8]byte
 
 // Keeper is what one peer knows of a keeper.
@@ -33,7 +33,8 @@ type Keeper struct {
 	Silence time.Duration // since anybody last heard from it
 }
 
-// Network is an IPv4 address or an IPv6 /64. Loopback tells nothing of a host.
+// Network returns the part of an address that identifies a host: all of an IPv4 address, or the /64 of an
+// IPv6 one. telling is false for loopback, which identifies no host.
 func Network(addr netip.Addr) (prefix netip.Prefix, telling bool) {
 	return wire.HostOf(addr), !addr.IsLoopback()
 }
@@ -53,7 +54,7 @@ func (k *Keeper) Host() string {
 // SameNetwork reports whether two addresses are known to be one host's.
 func SameNetwork(a, b netip.Addr) bool {
 	if x, y := a.As16(), b.As16(); [8]byte(x[:]) != [8]byte(y[:]) || a.Unmap().Is4() && x != y {
-		return false // the usual answer, and asked for each pair of a shelf's holders
+		return false // a fast path, since this is called for each pair of a shelf's holders
 	}
 	first, telling := Network(a)
 	second, _ := Network(b)
@@ -69,8 +70,8 @@ func onHostOf(k *Keeper, others []*Keeper) bool {
 	return slices.ContainsFunc(others, func(other *Keeper) bool { return SameHost(k, other) })
 }
 
-// Distinct keeps the first keeper of each host. Keepers that are tied only
-// through a third are one host too.
+// Distinct returns the first keeper of each host. If A shares a host with B, and B with C, all three count
+// as one.
 func Distinct(keepers []*Keeper) []*Keeper {
 	firsts := make([]*Keeper, 0, len(keepers))
 	seen := make([]bool, len(keepers))

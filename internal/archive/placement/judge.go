@@ -14,15 +14,16 @@ const (
 	// FileCopies and StreamCopies are the hosts that repair keeps a shelf on.
 	FileCopies   = 5
 	StreamCopies = 8
-	// FullCover is the Cover that repair aims for: any one steady keeper may leave at night.
+	// FullCover is the Verdict.Cover that repair aims for. With 2, a shelf stays available through the
+	// night even if any one steady keeper leaves.
 	FullCover = 2
 	// SteadyUptime marks a keeper that has stayed on through a whole night.
 	SteadyUptime = 20 * time.Hour
 
-	// maxGrace outlasts a night and the working day after it.
+	// maxGrace is the longest that a silent keeper's copies count: a night and the working day after it.
 	maxGrace = 36 * time.Hour
-	// steadyGrace is how long such a keeper may be cut off. Nights are short,
-	// so what it covered is covered anew long before its copies stop counting.
+	// steadyGrace is how long a silent keeper still counts as steady. It is much shorter than maxGrace, so
+	// that other steady keepers take over its shelves within the same night.
 	steadyGrace = 20 * time.Minute
 )
 
@@ -34,7 +35,7 @@ func Copies(stream bool) int {
 	return FileCopies
 }
 
-// Policy judges a shelf by its holders.
+// Policy decides, from a shelf's holders, whether it needs more copies or can lose some.
 type Policy struct {
 	// Absent is the silence after which a keeper is taken to be off.
 	Absent time.Duration
@@ -45,9 +46,9 @@ type Policy struct {
 // Present reports whether a fetcher could reach the keeper now.
 func (p Policy) Present(k *Keeper) bool { return k.Open && k.Silence < p.Absent }
 
-// Expected reports whether the keeper's copies still count. The longer it has
-// served, the longer it is waited for: a viewer who kept for ten minutes has
-// left, and a keeper of a month is asleep. A copy that returns counts again.
+// Expected reports whether a keeper's copies still count. A silent keeper is waited for a quarter of the
+// time that it has been a keeper, up to maxGrace: one of ten minutes has probably left, and one of a month
+// is probably switched off for the night. If it returns later, its copies count again.
 func (p Policy) Expected(k *Keeper) bool {
 	return k.Open && k.Silence < max(p.Absent, min(k.Tenure/4, maxGrace))
 }
@@ -98,13 +99,13 @@ func (s Shelf) Without(key identity.Key) Shelf {
 type Verdict struct {
 	Present int // hosts that could serve all of it now
 	Short   int // hosts to add
-	Cover   int // how many steady keepers must leave before the night can hide it
+	Cover   int // how many steady keepers must leave before it is unavailable at night
 }
 
 // Margin orders repairs: the shelf with the least goes first.
 func (v Verdict) Margin() int { return v.Present + v.Cover }
 
-// Judge looks at everybody who claims a shelf, or a half of it.
+// Judge assesses a shelf, given all keepers that claim it or a half of it.
 func (p Policy) Judge(holders []*Keeper, halves ...Half) Verdict {
 	expected := count(holders, halves, p.Expected)
 	return Verdict{

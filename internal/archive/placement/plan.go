@@ -8,13 +8,14 @@ import (
 )
 
 const (
-	// uncoveredCopies of a file are kept present while no steady keeper can cover it.
+	// uncoveredCopies of a file are kept online while no steady keeper can take it, in the hope that some
+	// stay on at night.
 	uncoveredCopies = FileCopies + Quorum
 	// settledUptime marks a keeper that is not just passing through.
 	settledUptime = time.Hour
 )
 
-// Takers is the keepers that are present, by what they are good for.
+// Takers is the online keepers that have room, grouped by the kind of copy that they suit.
 type Takers struct {
 	all      []*Keeper
 	steady   []*Keeper
@@ -38,10 +39,11 @@ func (t Takers) MayHelp(v Verdict) bool {
 	return v.Short > 0 || v.Cover < FullCover && len(t.steady)+len(t.idle) > 0
 }
 
-// halfEmpty keepers need not save room.
+// halfEmpty reports whether over half of a keeper's pledge is free.
 func halfEmpty(k *Keeper) bool { return k.Free > k.Quota/2 }
 
-// reserve is a steady keeper's last room, which is for shelves with no cover.
+// reserve is the last 4% of a steady keeper's pledge. It is kept for shelves that no other steady keeper
+// has.
 func reserve(k *Keeper) int64 { return k.Quota / 25 }
 
 // sparing returns the steady keepers that can take a shelf and keep their reserve.
@@ -49,10 +51,10 @@ func (t Takers) sparing(size int64) []*Keeper {
 	return Only(t.steady, func(k *Keeper) bool { return k.Free > reserve(k)+size })
 }
 
-// ChooseFunc is Choose, with whatever its caller knows besides.
+// ChooseFunc picks a keeper as Choose does, and may also use what the caller knows.
 type ChooseFunc func(candidates, taken []*Keeper, size int64) *Keeper
 
-// ChooseFirst is the Draw for asking only whether anything can be done.
+// ChooseFirst takes the first keeper that fits. It is for checking cheaply whether any plan exists.
 func ChooseFirst(candidates, taken []*Keeper, size int64) *Keeper {
 	for _, k := range candidates {
 		if fits(k, size) && !onHostOf(k, taken) {
@@ -71,10 +73,11 @@ type Plan struct {
 // Empty reports whether the shelf needs nothing that the takers can give.
 func (p Plan) Empty() bool { return len(p.Wholes)+len(p.Halves) == 0 }
 
-// Plan covers a shelf for the night, and makes up its number of copies.
+// Plan picks the keepers that should get a copy or a half. It first keeps the shelf available at night, on
+// steady keepers, and then makes up the number of copies.
 func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 	plan := p.cover(s, takers, draw)
-	// Whole copies are spread by a holder, so while all of those sleep only halves are added.
+	// Only a holder can send a whole copy, so while all holders are offline only halves are added.
 	if !slices.ContainsFunc(s.Holders, p.Present) {
 		return Plan{Halves: plan.Halves}
 	}
@@ -92,7 +95,7 @@ func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 		}
 		return added
 	}
-	// Steady keepers' room is the scarce kind.
+	// Room on steady keepers is scarce, so prefer the others.
 	v.Present += add(v.Short, takers.sleepers, takers.all)
 	if v.Cover == 0 && p.Copies < uncoveredCopies {
 		add(uncoveredCopies-v.Present, takers.idle)
@@ -149,5 +152,5 @@ func halve(s Shelf, have hostCount, candidates, taken []*Keeper, draw ChooseFunc
 	return halves
 }
 
-// Taken returns the keepers whose hosts get nothing more of the shelf.
+// Taken returns the keepers that have the shelf or a half of it. Their hosts are given no more of it.
 func (p Policy) Taken(s Shelf) []*Keeper { return Only(s.keepers(), p.Expected) }

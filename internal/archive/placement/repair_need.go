@@ -31,8 +31,8 @@ type HeldShelf struct {
 	Listed, Stream bool
 	// Unacknowledged says that the keeper is known never to have promised it to anybody.
 	Unacknowledged bool
-	// Whole is who claims it, out of the same view as Scene.Present. For a
-	// half that, Listed and Stream are of the shelf that it was cut from.
+	// Whole lists the shelf's holders, as pointers into RepairInput.Present. For a half, Whole, Listed and
+	// Stream describe the shelf that it was cut from.
 	Whole  Shelf
 	IsHalf bool
 }
@@ -57,7 +57,7 @@ type RepairNeed struct {
 	Rank    int // holders whose turn to repair comes before this keeper's
 }
 
-// Needs looks over every shelf.
+// Needs returns what has to be done, for each shelf that needs anything.
 func (s RepairInput) Needs() (needs []RepairNeed) {
 	for _, id := range s.Damaged {
 		needs = append(needs, RepairNeed{ID: id, Kind: RepairDamaged})

@@ -8,8 +8,8 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// RepairOrder orders the present holders of a shelf. The first repairs it, and each
-// later one steps in if that has not happened: they need not agree.
+// RepairOrder orders the online holders of a shelf. The first repairs it, and each later one steps in if
+// that has not happened. So the holders need not agree on the order.
 func (p Policy) RepairOrder(id store.ShortID, holders []*Keeper) []*Keeper {
 	turns := Only(holders, p.Present)
 	slices.SortFunc(turns, func(a, b *Keeper) int { return cmp.Compare(drawOrder(id, a), drawOrder(id, b)) })
@@ -20,8 +20,8 @@ func drawOrder(id store.ShortID, k *Keeper) uint64 {
 	return (binary.BigEndian.Uint64(k.Key[:]) ^ uint64(id)) * 0x9e3779b97f4a7c15
 }
 
-// HalfRepairer returns the keeper of a half who sees to a shelf's cover while all its
-// holders are off, or nil.
+// HalfRepairer returns the keeper of a half that replaces lost halves while all holders of the whole shelf
+// are offline, or nil.
 func (p Policy) HalfRepairer(s Shelf) *Keeper {
 	if turns := p.halfRepairers(s); len(turns) > 0 {
 		return turns[0]

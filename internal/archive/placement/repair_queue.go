@@ -21,7 +21,7 @@ const (
 	unlistedTime = 14 * 24 * time.Hour
 )
 
-// RepairPace is how fast news travels among the keepers.
+// RepairPace says how long gossip takes to spread a change among the keepers.
 type RepairPace struct {
 	Tick    time.Duration // a round of gossip, which grows with the roster
 	Base    time.Duration // the tick of a small roster
@@ -40,25 +40,26 @@ type RepairStage uint8
 
 const (
 	Idle    RepairStage = iota
-	Polling             // it is calling the roll of the other holders
+	Polling             // it is polling the other holders
 	Copying
 )
 
-// Yields reports whether a keeper that calls the roll leaves the repair to one
-// that answers. Of two that ask at once, exactly one goes on.
+// Yields reports whether a keeper that is polling the holders should leave the repair to one that answers.
+// If two poll at once, exactly one goes on.
 func Yields(self, other identity.Key, theirs RepairStage) bool {
 	return theirs == Copying || theirs == Polling && bytes.Compare(other[:], self[:]) < 0
 }
 
-// RepairJob is a need whose time has come.
+// RepairJob is a need that has waited long enough to be acted on.
 type RepairJob struct {
 	RepairNeed
-	// Overdue says that the others have had their time, so it yields to none.
+	// Overdue says that the other holders have had time to repair the shelf, so this keeper no longer
+	// waits for them.
 	Overdue bool
 }
 
-// RepairQueue remembers since when each shelf has needed something. It has at most
-// one chore for each held shelf. The zero value is ready for use.
+// RepairQueue remembers since when each shelf has needed something. It has at most one task for each held
+// shelf. The zero value is ready for use.
 type RepairQueue struct{ tasks map[store.ID]*repairTask }
 
 type repairTask struct {
@@ -88,8 +89,8 @@ func (a *RepairQueue) Stored(now time.Duration, id store.ID) {
 	t.chunk, t.stored, t.seen = true, now, now
 }
 
-// Due takes in all the needs of a scene that was gathered from now on, and
-// returns those to act on, the scarcest first.
+// Due records all the needs found by a survey that began at now. It returns those to act on, starting with
+// the shelves that have the fewest copies.
 func (a *RepairQueue) Due(now time.Duration, pace RepairPace, needs []RepairNeed) (jobs []RepairJob) {
 	for _, need := range needs {
 		t := a.task(need.ID)
@@ -113,7 +114,7 @@ func (a *RepairQueue) Due(now time.Duration, pace RepairPace, needs []RepairNeed
 	return jobs
 }
 
-// wait is how long a need must have stood.
+// wait is how long a need must have lasted before it is acted on.
 func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
 	switch t.need.Kind {
 	case AddCopies:
@@ -130,9 +131,8 @@ func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
 	return 0
 }
 
-// repairWait is short for a shelf that has no host to spare. Any other waits
-// for news of copies that exist already. Whether a silent holder is replaced
-// at all is for place.Policy to say.
+// repairWait is short for a shelf that is on three hosts or fewer. For any other, it waits for gossip to
+// show copies that already exist. Policy decides whether a silent holder is replaced at all.
 func (t *repairTask) repairWait(now time.Duration, pace RepairPace) time.Duration {
 	rank := time.Duration(t.need.Rank)
 	// A new chunk is on a whole committee, of which its entry names only three.
@@ -153,7 +153,7 @@ func (a *RepairQueue) Begin(j RepairJob) bool {
 		return false
 	}
 	if t.stage = Polling; j.Kind != AddCopies {
-		t.stage = Copying // no other job calls the roll first
+		t.stage = Copying // only AddCopies polls the holders first
 	}
 	return true
 }

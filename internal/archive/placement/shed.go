@@ -7,12 +7,12 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// Crowded keepers look for copies to give up. A small one does so sooner, to
-// have room for whole shelves.
+// Crowded reports whether a keeper is so full that it should give up surplus copies. A small pledge is
+// crowded sooner, so that it keeps room for whole shelves.
 func Crowded(k *Keeper) bool { return k.Free <= max(k.Quota/8, min(2*store.MaxBytes, k.Quota/5)) }
 
-// Roomy reports whether a keeper may take what a steady one sheds: it has
-// room to spare, and sleeps but has shown that it comes back.
+// Roomy reports whether a keeper may take a copy that a steady keeper gives up. It must have room to
+// spare, and must be one that switches off at night but has shown that it comes back.
 func (p Policy) Roomy(k *Keeper) bool {
 	return k.Free > reserve(k) && k.Tenure >= SteadyUptime && !p.Steady(k)
 }
@@ -51,15 +51,15 @@ func (p Policy) TakesHalf(self []*Keeper, asker identity.Key, kind store.HalfKin
 	return slices.ContainsFunc(self, p.Steady) && !slices.ContainsFunc(twins, p.Steady)
 }
 
-// NextToDrop returns the one keeper that may give up what it has of a shelf, or nil,
-// and what must be added first. It is crowded, or has a twin. Only a steady
-// keeper has anything added: its room is what other shelves need.
+// NextToDrop returns the one keeper that may give up its copy or half of a shelf, or nil, and what must be
+// added elsewhere first. That keeper is crowded, or has a duplicate half. Something is added only to
+// relieve a steady keeper, because other shelves need its room.
 func (p Policy) NextToDrop(s Shelf, takers Takers, draw ChooseFunc) (*Keeper, Plan) {
 	if k := p.duplicateHalf(s); k != nil {
 		return k, Plan{}
 	}
 	if len(s.Holders) < p.Copies && len(s.Halves) <= int(store.HalfKinds) && !slices.ContainsFunc(s.Holders, p.Steady) {
-		return nil, Plan{} // as lean as a shelf gets
+		return nil, Plan{} // the shelf has nothing to spare
 	}
 	for _, k := range slices.Backward(p.RepairOrder(s.ID, Only(s.keepers(), Crowded))) {
 		if plan, ok := p.doWithout(k, s, takers, draw); ok {

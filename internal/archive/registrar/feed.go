@@ -18,7 +18,7 @@ const (
 	saveWait = 100 * time.Millisecond
 )
 
-// Feed carries chunks from the live loop. It exists before the disk has been read.
+// Feed carries chunks from the live stream to the registrar. It exists before the disk has been read.
 type Feed struct {
 	chunks chan queuedChunk
 	spool  atomic.Pointer[spool] // nil until the disk has been read
@@ -74,7 +74,7 @@ func (f *Feed) Save(c *chunk.Chunk) {
 // Lost counts the chunks of this run for which there was room neither on keepers nor here.
 func (f *Feed) Lost() int64 { return f.lost.Load() }
 
-// Chunk never blocks.
+// Chunk takes a chunk that went down the tree. It never blocks.
 func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true}, maxQueued) }
 
 // Unshown takes a chunk that did not go down the tree. It leaves room for those that do.

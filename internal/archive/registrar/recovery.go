@@ -19,7 +19,7 @@ import (
 // An origin that has lost its disk has also lost its revocations. So it honours
 // no earlier grant until it has read the keepers that could hold one.
 const (
-	// lostDiskFile is empty, and exists from a start on an empty disk until then.
+	// lostDiskFile is an empty file that exists from a start on an empty disk until that recovery is done.
 	// Its name is the one that the first release used.
 	lostDiskFile = "adrift"
 	// stationsFolder has an empty file for each station authorised on this disk.
@@ -32,7 +32,8 @@ const (
 
 var errGrantUnconfirmed = errors.New("the origin lost its data folder, and cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
 
-// markLostDisk must come before the catalogue's folder is made.
+// markLostDisk reports whether the origin is still recovering from a lost disk. If the disk is newly
+// empty, it records that. It must run before the catalogue's folder is made.
 func markLostDisk(cfg membership.Config) (lost bool, err error) {
 	if !cfg.Fresh && !catalogue.Exists(cfg.FS) {
 		return true, disk.WriteFile(cfg.FS, lostDiskFile, nil)
@@ -47,8 +48,8 @@ func stationFile(station identity.Key) string {
 	return fmt.Sprintf("%s/%x", stationsFolder, station[:])
 }
 
-// RecordStation notes on the origin's disk that a station was authorised there.
-// Any later revocation is on the same disk, so its grant needs no keeper's word.
+// RecordStation notes on the origin's disk that a station was authorised there. Any later revocation is on
+// the same disk, so the origin can accept the grant without asking the keepers.
 func RecordStation(origin disk.FS, station identity.Key) error {
 	if _, err := disk.Folder(origin, stationsFolder); err != nil {
 		return err
@@ -116,9 +117,9 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 	}
 }
 
-// unreadKeepers are the unread keepers that may hold a revocation which is
-// missing here. It was made after the last checkpoint that is here whole, so
-// keepers that had left before then were not told.
+// unreadKeepers returns the keepers, not yet read, that may hold a revocation which the origin lacks. Such
+// a revocation is newer than the last checkpoint whose entries are all here, so keepers that had left
+// before that checkpoint cannot have it.
 func (r *Registrar) unreadKeepers(read map[identity.Key]bool) []*placement.Keeper {
 	keepers, _ := r.Roster.View(r.Now(), nil)
 	var earlier []catalogue.Checkpoint

@@ -29,7 +29,7 @@ const (
 	// under 300 kbps however many keepers and fetchers there are.
 	// A crowd of fetchers uses the whole burst within a second, which costs about 2.5 Mbps.
 	connectionsPerSec, connectionBurst = 8, 48
-	// ackLinger keeps connections to a station's working set between its files.
+	// ackLinger keeps the connections to a station's keepers open between its files.
 	ackLinger    = 30 * time.Second
 	maxAsking    = 16 // holders of one entry at once
 	backoffTicks = 7
@@ -45,8 +45,9 @@ type Archived struct {
 // Registrar is safe for concurrent use.
 type Registrar struct {
 	*membership.Node
-	// ackEndpoint calls keepers from a port that none of them has written to. So an
-	// ack that arrives shows that strangers, and thus fetchers, can reach its sender.
+	// ackEndpoint calls keepers from a port that none of them has ever sent to, so their routers have no
+	// mapping for it. An ack that arrives thus also shows that strangers, such as fetchers, can reach the
+	// keeper.
 	ackEndpoint      *rpc.Endpoint
 	closeAckEndpoint func()
 	uploader         *client.Uploader
@@ -104,8 +105,8 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
-func (r *Registrar) Depositor(patience time.Duration) *client.Depositor {
-	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: patience}
+func (r *Registrar) Depositor(timeout time.Duration) *client.Depositor {
+	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout}
 }
 
 // remoteIndex is the origin's index without the keepers on its own machine.

@@ -12,10 +12,9 @@ import (
 	"umbra/internal/base/task"
 )
 
-// relay makes a heap of entries cross the origin's uplink once. A holder needs
-// the whole log up to its entry, and with thousands of small files that is
-// megabytes that gossip has not yet spread. So the origin sends new entries to
-// one keeper, and has the others catch up from there.
+// relay lets a large batch of entries cross the origin's uplink only once. A holder needs the whole log up
+// to its entry, and with thousands of small files that is megabytes which gossip has not spread yet. So
+// the origin sends new entries to one keeper, and tells the others to get them from there.
 type relay struct {
 	turn chan struct{} // held while new entries are being sent
 
@@ -27,7 +26,7 @@ type relay struct {
 func (y *relay) replicated(k rpc.Contact, at catalogue.Position) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	// Of equals the latest is best, which shares the work among the keepers.
+	// Among keepers that are equally far, take the latest, which shares the work among them.
 	if at.Index++; at.Run != y.next.Run || at.Index >= y.next.Index {
 		y.ahead, y.next = k, at
 	}

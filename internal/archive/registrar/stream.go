@@ -18,15 +18,15 @@ import (
 const (
 	// maxLive chunks wait for acks.
 	maxLive = 32
-	// liveTimeout is how long a chunk's committee has.
+	// liveTimeout is how long the committee has to acknowledge a chunk and its entry.
 	liveTimeout = 6 * time.Second
-	// retriers work through the spool.
+	// retriers is how many chunks from the spool are uploaded at once.
 	retriers = 4
 )
 
-// stream archives chunks. The keepers who watch have them from the tree, so the
-// origin sends only the question. A chunk for which that fails waits in the
-// spool, and is then deposited like a file.
+// stream archives chunks. Keepers that watch the broadcast already get them from the tree, so the origin
+// only asks them to store each one. If that fails, the chunk waits in the spool, and is then uploaded like
+// a file.
 type stream struct {
 	*Registrar
 	feed  *Feed
@@ -107,7 +107,8 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool 
 	return t.archived
 }
 
-// chunkRound follows one chunk through its two rounds: the bytes, then the entry.
+// chunkRound tracks the archiving of one chunk: first the acks for its bytes, then the replication of its
+// entry.
 type chunkRound struct {
 	*stream
 	item     *spooled
@@ -134,7 +135,7 @@ func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRe
 	}
 	t.Hint(k.Key, id)
 	t.answered(k)
-	// The proof travels beside the entry, so it costs no time.
+	// The audit runs while the entry is sent, so it adds no delay.
 	proved := make(chan error, 1)
 	task.Go(ctx, func() { proved <- client.Audit(ctx, t.ackEndpoint, to, t.manifest, client.BytesSource(t.item.Data)) })
 	if task.Take(ctx, t.decided); t.signed == nil {

@@ -12,7 +12,7 @@ const (
 	maxCompared = 512
 )
 
-// Takers sorts the keepers that are present by whether they can take more. Each is in one figure.
+// Takers counts the online keepers by whether they can take more data. Each keeper is in one count.
 type Takers struct {
 	Hosts       int `json:"hosts"`       // that can; archiving needs three
 	SameHost    int `json:"same_host"`   // share a host with one of those, or run on the origin's machine

@@ -61,9 +61,9 @@ func WhileBusy(ctx context.Context, try func() error) error {
 }
 
 // WhileBusyUpTo is WhileBusy for a caller that can do without the peer, which
-// may say "busy" for ever. After patience it returns the last try's error.
-func WhileBusyUpTo(ctx context.Context, patience time.Duration, try func() error) (err error) {
-	waiting, cancel := task.WithTimeout(ctx, patience)
+// may say "busy" for ever. After timeout it returns the last try's error.
+func WhileBusyUpTo(ctx context.Context, timeout time.Duration, try func() error) (err error) {
+	waiting, cancel := task.WithTimeout(ctx, timeout)
 	defer cancel()
 	WhileBusy(waiting, func() error {
 		err = try()
@@ -73,8 +73,8 @@ func WhileBusyUpTo(ctx context.Context, patience time.Duration, try func() error
 }
 
 // CallWhenFree is Call within WhileBusyUpTo.
-func (m Method[Request, Reply]) CallWhenFree(ctx context.Context, e *Endpoint, to Contact, request Request, patience time.Duration) (reply Reply, err error) {
-	err = WhileBusyUpTo(ctx, patience, func() (err error) {
+func (m Method[Request, Reply]) CallWhenFree(ctx context.Context, e *Endpoint, to Contact, request Request, timeout time.Duration) (reply Reply, err error) {
+	err = WhileBusyUpTo(ctx, timeout, func() (err error) {
 		reply, err = m.Call(ctx, e, to, request)
 		return err
 	})

@@ -52,14 +52,14 @@ var (
 	Held      = Method[[]store.ID, HeldReply]{9, MaxShelves*34 + smallMessage, MaxShelves + smallMessage, 4, shortTimeout, 0}
 	Scrub     = Method[store.ID, None]{10, smallMessage, smallMessage, 1, 3 * longTimeout, 0}
 
-	// A shelf is stored by Begin, then Put or Pull for each piece, then Seal.
+	// A shelf is stored by Begin, then Put or Pull for each piece, then Commit.
 	Begin  = Method[BeginRequest, []bool]{11, store.MaxManifestBytes + smallMessage, smallMessage, 8, shortTimeout, 0}
 	Put    = Method[PieceStream, None]{12, pieceFrameBytes, smallMessage, 16, longTimeout, 1}
 	Pull   = Method[PullRequest, None]{13, smallMessage, smallMessage, 32, 2 * longTimeout, 0}
 	Commit = Method[store.ID, None]{14, smallMessage, smallMessage, 16, 2 * longTimeout, 0}
 
-	// GetForKeeper is Get for a keeper that was told to Pull. It has its own slots and
-	// a long queue, so that a crowd of fetchers cannot stop new copies.
+	// GetForKeeper is Get for a keeper that was told to Pull. It has its own slots and a long queue, so
+	// that a crowd of fetchers cannot stop new copies.
 	GetForKeeper = Method[PieceRef, PieceStream]{40, smallMessage, pieceFrameBytes, 16, longTimeout, 1}
 
 	// A keeper fetches a listed shelf and keeps a half of it, when another keeper asks.
@@ -122,8 +122,8 @@ type SearchReply struct {
 	SyncState SyncState
 }
 
-// SyncState is what a peer says about its own catalogue. Only the checkpoints
-// say what a list is complete for. The rest tells a client whom else to ask.
+// SyncState is what a peer says about its own catalogue. Only the signed checkpoints prove what a list is
+// complete for. The other fields help a client to decide whom else to ask.
 type SyncState struct {
 	_           struct{}                     `cbor:",toarray"`
 	Checkpoints []catalogue.SignedCheckpoint // those that the caller lacks
@@ -138,7 +138,7 @@ type LocateRequest struct {
 	Sample  int // how many present keepers to name besides
 }
 
-// LocateReply is hearsay: only asking a keeper shows what it has.
+// LocateReply comes from gossip, and may be out of date. Only asking a keeper shows what it has.
 type LocateReply struct {
 	_       struct{} `cbor:",toarray"`
 	Keepers []placement.Keeper
@@ -177,7 +177,7 @@ type HeldReply struct {
 	Shelves []bool
 }
 
-// Challenge asks for a shelf.Proof.
+// Challenge asks for a store.Proof.
 type Challenge struct {
 	_     struct{} `cbor:",toarray"`
 	Piece PieceRef
@@ -221,11 +221,11 @@ type RegisterReply struct {
 	Holders [][]catalogue.Holder
 }
 
-// Ack is a keeper's signed word that a shelf is synced to its disk: the
-// shelf's ID, the keeper's machine, and the signature.
+// Ack is a keeper's signed statement that a shelf is synced to its disk. It holds the shelf's ID, the
+// keeper's machine, and the signature.
 type Ack []byte
 
-// Ack signs. The shelf must be durable.
+// Ack signs an ack. The shelf must be durable.
 func (e *Endpoint) Ack(id store.ID, machine placement.Machine) Ack {
 	return sign.Ack.Sign(e.Key, e.Broadcast, append(id[:], machine[:]...))
 }

@@ -13,7 +13,8 @@ import (
 
 const maxInbound, maxInboundPerHost = 192, 64
 
-// connectionLimit counts inbound connections, from the first packet of a proven address.
+// connectionLimit counts inbound connections in all and by host, from the moment that their address is
+// verified.
 type connectionLimit struct {
 	newConnections *unit.Limiter
 	mu             sync.Mutex
@@ -24,7 +25,7 @@ type connectionLimit struct {
 // hostUsage is one host's connections. It is in their contexts, under hostUsageKey.
 type hostUsage struct {
 	limit       *connectionLimit
-	connections int      // guarded by door.mu
+	connections int      // guarded by limit.mu
 	shares      sync.Map // by method, the slots that the host may hold
 }
 

@@ -30,11 +30,11 @@ type Config struct {
 	Socket    Socket
 	Key       ed25519.PrivateKey
 	Broadcast identity.Key
-	// Allowed guards every dial, since most addresses come from other peers.
+	// Allowed is checked before every dial, because most addresses come from other peers.
 	Allowed func(netip.AddrPort) bool
 	// Linger is how long an unused connection stays open.
 	Linger time.Duration
-	// Dialled, if set, hears whether each peer that was dialled by key answered.
+	// Dialled, if set, is told after each dial whether the peer answered.
 	Dialled func(key identity.Key, answered bool)
 }
 

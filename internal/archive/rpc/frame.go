@@ -37,7 +37,8 @@ var (
 	errTooLarge = errors.New("the message is too large")
 )
 
-// wireErrors are the errors that keep their identity on the wire, from 1 on.
+// wireErrors are the errors that errors.Is still recognises after they have crossed the network. They are
+// numbered from 1.
 var wireErrors = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged}
 
 // remoteError is a peer's own answer, as against a failure to get one.
@@ -102,7 +103,7 @@ func (c counted) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// strided writes in strides.
+// strided writes store.StrideBytes at a time, with a new deadline for each part.
 type strided struct {
 	env task.Env
 	s   stream
@@ -147,9 +148,9 @@ type body struct {
 	left int64
 }
 
-func readHead(env task.Env, s stream, patience time.Duration) (kind byte, rest *body, err error) {
+func readHead(env task.Env, s stream, timeout time.Duration) (kind byte, rest *body, err error) {
 	var head [headBytes]byte
-	s.SetReadDeadline(env.Now().Add(patience))
+	s.SetReadDeadline(env.Now().Add(timeout))
 	_, err = io.ReadFull(s, head[:])
 	return head[0], &body{env, s, int64(binary.BigEndian.Uint32(head[1:]))}, err
 }

@@ -113,9 +113,8 @@ func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context
 	}
 }
 
-// Refer is for a method that other keepers can answer as well, and comes after
-// Handle. A call then waits only briefly for a slot, and the busy answer names
-// the keepers that others returns.
+// Refer makes a method's busy answers name other keepers to try. A call then waits only briefly for a
+// slot. It must be called after Handle.
 func (m Method[Request, Reply]) Refer(mux *Mux, others func(from Contact, request Request) []Contact) {
 	r := mux.routes[m.id]
 	r.queueTime = referAfter

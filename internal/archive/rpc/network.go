@@ -16,8 +16,8 @@ import (
 
 const resolveTimeout = 5 * time.Second
 
-// Network is what a link says about addresses: the ways in, and so where this
-// peer may be told to send.
+// Network holds a link's resolved addresses. It also decides from them which addresses this peer may dial:
+// a public broadcast must not make it send into a private network.
 type Network struct {
 	// Learnt, if set before the first use, gives addresses of keepers that this
 	// peer has heard of in other ways. They are used like those in the link.
@@ -87,7 +87,7 @@ func (n *Network) learnt() []netip.AddrPort {
 	return n.Learnt()
 }
 
-// trustedAddrs are the addresses whose scope the broadcast has.
+// trustedAddrs are the addresses that show whether the broadcast is public, private or on loopback.
 func (n *Network) trustedAddrs() []netip.AddrPort {
 	r := n.resolved.Load()
 	switch {
@@ -124,7 +124,7 @@ func (n *Network) Counts(addr netip.AddrPort) bool {
 	})
 }
 
-// linkKeepers makes a link outlive most of them, and still fit a QR code.
+// linkKeepers is the most keepers in a link: enough that some will last, and few enough for a QR code.
 const linkKeepers = 16
 
 // Link returns an archive link that names the first keepers, one to a host.

@@ -10,7 +10,7 @@ import (
 // The caller may delete its own copy on the strength of the answer.
 var ProveAll = Method[FullChallenge, FullProof]{47, smallMessage, store.MaxBytes/store.PieceBytes*(sha256.Size+2) + smallMessage, 8, longTimeout, 0}
 
-// FullChallenge asks for a shelf.Proof of each piece of a shelf.
+// FullChallenge asks for a store.Proof of each piece of a shelf.
 type FullChallenge struct {
 	_     struct{} `cbor:",toarray"`
 	Shelf store.ID

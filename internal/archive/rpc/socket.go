@@ -13,7 +13,7 @@ import (
 	"umbra/internal/net/invite"
 )
 
-// What a Socket keeps to.
+// The timeouts and limits that every Socket must apply.
 const (
 	HandshakeTimeout = 5 * time.Second
 	IdleTimeout      = 10 * time.Second
@@ -26,16 +26,16 @@ type Socket interface {
 	// Env is the clock of its deadlines, and what its contexts carry.
 	Env() task.Env
 	Resolve(ctx context.Context, addresses []invite.Address) ([]netip.AddrPort, error)
-	// Dial fails with ErrBusy if the peer's door turns it away.
+	// Dial fails with ErrBusy if the peer is at its connection limit.
 	Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
-	// Listen asks door about each connection, once its address is proven. The
-	// connection's context derives from the one that door returns.
+	// Listen calls admit for each connection, once its address is verified. The connection's context
+	// derives from the one that admit returns.
 	Listen(self Identity, limit AdmitFunc) (Listener, error)
 	// OnNewPort opens a new port of the same address, and gives the function that closes it.
 	OnNewPort() (Socket, func(), error)
 }
 
-// AdmitFunc admits a connection, whose end is that of ctx, or fails.
+// AdmitFunc accepts or refuses a new connection. ctx ends when the connection does.
 type AdmitFunc func(ctx context.Context, from netip.AddrPort) (context.Context, error)
 
 // Identity is what an end proves in a handshake.

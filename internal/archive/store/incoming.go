@@ -37,7 +37,7 @@ type incoming struct {
 	// writing is held to write to file, and use for reading to read it. Ending it takes both, in that order.
 	writing sync.Mutex
 	use     sync.RWMutex
-	file    disk.File // nil once sealed or abandoned
+	file    disk.File // nil once committed or abandoned
 }
 
 func incomingName(id ID) string { return incomingDir + "/" + id.String() }
@@ -85,7 +85,7 @@ func (s *Store) arriving(id ID, piece int) (in *incoming, has bool) {
 	return in, in != nil && piece >= 0 && piece < len(in.have) && in.have[piece]
 }
 
-// Arriving reports whether the shelf has been begun, and is not yet sealed.
+// Arriving reports whether the shelf has been begun, and is not yet committed.
 func (s *Store) Arriving(id ID) bool {
 	in, _ := s.arriving(id, 0)
 	return in != nil
@@ -206,11 +206,11 @@ func (s *Store) syncAndRename(id ID, in *incoming) error {
 }
 
 // end takes a shelf out of incoming. The caller holds in.writing and has closed the file.
-func (s *Store) end(id ID, in *incoming, sealed bool) {
+func (s *Store) end(id ID, in *incoming, committed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.incoming, id)
-	if size := FileBytes(in.manifest.Size()); sealed {
+	if size := FileBytes(in.manifest.Size()); committed {
 		s.files[id] = size
 		s.changes.Add(1)
 	} else {

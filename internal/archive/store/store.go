@@ -41,8 +41,8 @@ type Store struct {
 
 	mu         sync.Mutex
 	files      map[ID]int64 // bytes on disk, of sound and damaged shelves
-	damaged    map[ID]bool  // not vouched for, but their sound pieces are served
-	unreadable map[ID]bool  // not vouched for until Scrub has read them, and never rewritten
+	damaged    map[ID]bool  // not reported as held, but their sound pieces are served
+	unreadable map[ID]bool  // not reported as held until Scrub has read them, and never rewritten
 	incoming   map[ID]*incoming
 	used       int64 // by files and incoming
 }
@@ -127,7 +127,7 @@ func (s *Store) Held() []ID {
 	return ids
 }
 
-// doubtful reports whether a shelf that is here is not vouched for. The caller holds s.mu.
+// doubtful reports whether a shelf that is here is not reported as held. The caller holds s.mu.
 func (s *Store) doubtful(id ID) bool { return s.damaged[id] || s.unreadable[id] }
 
 func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
@@ -136,7 +136,8 @@ func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 func (s *Store) Any() (ID, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// A random odd factor shuffles the names, whatever the order of the map.
+	// Take the least ID after multiplying by a random odd number. The result is random, and does not
+	// depend on the map's order.
 	factor, least, found := ShortID(s.Env.Rand().Uint64()|1), ID{}, false
 	for id := range s.files {
 		if !found || id.Short()*factor < least.Short()*factor {
@@ -161,7 +162,7 @@ func (s *Store) Unreadable() []ID {
 }
 
 // Has reports whether the shelf is durably here, as far as is known. It asks
-// the disk, so that a drive that has gone away is not vouched for.
+// the disk, so that a drive that has gone away is not reported as held.
 func (s *Store) Has(id ID) bool {
 	s.mu.Lock()
 	want, held := s.files[id]
@@ -177,8 +178,8 @@ func (s *Store) Has(id ID) bool {
 	return s.note(id, err) == nil
 }
 
-// note takes a shelf that could not be read out of those vouched for. Only wrong
-// or missing bytes are damage: after any other error the file may well be sound.
+// note records a failed read, so that the shelf is no longer reported as held. Only wrong or missing bytes
+// count as damage. After any other error the file may well be intact.
 func (s *Store) note(id ID, err error) error {
 	if err == nil {
 		return nil

@@ -56,7 +56,7 @@ func (s *Store) Serve(id ID, piece int) (bytes *io.SectionReader, err error) {
 }
 
 // served is a shelf's file, wherever it is by now. It is not kept open between
-// reads, so a slow peer hinders neither the shelf's sealing nor its deletion.
+// reads, so a slow peer hinders neither the shelf's commit nor its deletion.
 type served struct {
 	fs disk.FS
 	id ID
@@ -79,11 +79,11 @@ func (f served) ReadAt(p []byte, offset int64) (int, error) {
 	return file.ReadAt(p, offset)
 }
 
-// Receive is Put for a piece of so many bytes that are still to be read.
+// Receive is Put for a piece whose bytes are still to be read from r.
 //
-// They go into the file as they come, and count only once they have proved to
-// be the piece. One sender at a time may write so. Any other is heard out in
-// memory and then overtakes it, so a sender that stalls or lies holds nobody up.
+// The bytes are written to the file as they arrive, and count only once the whole piece has been verified.
+// Only one sender at a time may write in this way. A second sender's piece is read into memory and then
+// replaces the first, so a sender that stalls or sends wrong bytes delays nobody.
 func (s *Store) Receive(id ID, piece int, r io.Reader, length int) error {
 	in, has := s.arriving(id, piece)
 	if has || in == nil {

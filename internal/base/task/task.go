@@ -1,12 +1,10 @@
-// Package task is how the archive's code runs side by side, waits, reads the
-// clock and draws lots. Each call is the standard library's, unless the context
-// carries a Scheduler: then the same code runs in the simulator's time, and the
-// same way on every run.
+// Package task starts goroutines, waits, reads the clock and draws random numbers for the archive. Each
+// call does what the standard library does, unless the context carries a Scheduler. Then the same code
+// runs in the simulator's time, and in the same way on every run.
 //
-// So code that the simulator runs has no go statement, select or blocking
-// channel operation of its own, holds no sync.Mutex while it waits, and lets no
-// decision follow the order of a map. TestTheArchiveKeepsToTheRules looks for
-// what a parser can see of that.
+// So code that the simulator runs must have no go statement, select or blocking channel operation of its
+// own, must hold no sync.Mutex while it waits, and must let no decision depend on the order of a map.
+// TestTheArchiveKeepsToTheRules checks as much of that as a parser can.
 package task
 
 import (
@@ -27,8 +25,8 @@ type Scheduler interface {
 	Await(deadline time.Time, ready func() bool) bool
 }
 
-// Env is a context's clock and dice, for code that has no context at hand. The
-// zero value is the real ones.
+// Env is a context's clock and random source, for code that has no context at hand. The zero value uses
+// the real ones.
 type Env struct{ Scheduler Scheduler }
 
 type schedulerKey struct{}

@@ -32,8 +32,8 @@ type Config struct {
 	Now func() time.Duration
 }
 
-// Guard makes a keeper's promises and deletions, and keeps the two from
-// crossing. It is safe for concurrent use.
+// Guard makes sure that a keeper never acknowledges or proves a copy while it may be deleting it. It is
+// safe for concurrent use.
 type Guard struct {
 	cfg   Config
 	marks *marks
@@ -81,7 +81,8 @@ func (g *Guard) Promise(id store.ID) error {
 	return g.staying(id)
 }
 
-// staying looks at the store last, since an attempt closes after it has deleted.
+// staying returns an error unless the copy is here and is not about to be deleted. It checks the store
+// last, because an attempt is closed only after it has deleted.
 func (g *Guard) staying(id store.ID) error {
 	if g.Leaving(id) {
 		return rpc.ErrBusy
@@ -144,7 +145,7 @@ func (a *Attempt) Challenge() rpc.FullChallenge {
 	if a.half != nil {
 		a.challenge.Shelf, a.challenge.Half = a.half.Whole, &a.half.Kind
 	}
-	rand.Read(a.challenge.Nonce[:]) // no decision follows from its value
+	rand.Read(a.challenge.Nonce[:]) // no decision depends on the value, so the simulator stays deterministic
 	return a.challenge
 }
 

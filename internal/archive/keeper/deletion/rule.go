@@ -29,7 +29,7 @@ type Case struct {
 	// Unacknowledged says that this keeper has a record of never having
 	// acknowledged the copy to the origin or proved it to another keeper.
 	Unacknowledged bool
-	// Hosts is how many hosts must have a whole copy. The rule raises it to place.Quorum.
+	// Hosts is how many hosts must have a whole copy. The rule raises it to placement.Quorum.
 	Hosts int
 	// OtherHalves are the keepers that claim halves of other kinds.
 	OtherHalves []*placement.Keeper
