@@ -61,7 +61,15 @@ candidate after another sent the same slices on trial. Two changes to the produc
 | --- | --- |
 | Accept a later candidate after each failed trial ("Try accepting a later parent after each failed trial") | 3 of the first 7 seeds still failed |
 | Pause for 2 s after 1.8 s of failed trials ("Try pausing trials while the parent still delivers") | 2 of the first 9 still failed, and so did a new one. In seed 1961 a candidate sent on for 2 s after two Byes, which no viewer can prevent. Seed 87 recovered late. |
-| **Leave out what arrives beyond 1.1 times the stream's rate** | None of the 11 fails. A viewer that splits its stream among parents is still found. |
+| Leave out what arrives beyond 1.1 times the stream's rate | None of the 11 fails. A viewer that splits its stream among parents is still found. |
 
-The waste is real all the same: a displaced viewer can take the stream twice for 6 s before it finds a
-candidate within 300 ms of its parent.
+The third option was in use for an hour. It made the test laxer than its definition, and the waste was real, so the
+strict test was restored and the product changed. The figures are failures in 10,000 schedules without the archive.
+
+| Change, each on top of the last | Failures |
+| --- | --- |
+| None | 83 |
+| A candidate that is too far behind to be chosen refuses a planned move, and sends nothing | 46 |
+| After a failed trial, a viewer whose parent still delivers waits 2.2 s before the next | 8 |
+| A Bye is sent twice. An alarm is called off when the parent recovers: each new request had kept it standing. | 9 |
+| A viewer may skip to a slice as old as a relay may offer. The checker had also counted five seconds that were not in a row. | 1 of the 15 failing seeds still fails |

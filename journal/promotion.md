@@ -38,3 +38,17 @@ Now each parent times a 60 ms burst from each child that claims slots. Simulated
 | `totality`, all honest | Overhead 8.9%, p99 1.33 s | 9.3%, 1.33 s |
 
 A subtree's size still cannot be checked. The [threat model](../SECURITY.md) says so.
+
+## Weak relays that arrive one by one
+
+In `weak-first`, each relay with one slot took the last one's free slot, and the chain grew to 14 hops while leaves sat at
+the origin. The origin could also replace only one child every 5 s, the same as a home with two slots. Simulated, mean of 60 seeds:
+
+| Option | Deepest | Lag p99 | Join p99 | Seeds that queue wrongly: here, and in `shortage` |
+| --- | --- | --- | --- | --- |
+| Before | 12.3 | 2.03 s | 4.9 s | 11, 3 |
+| A relay with more slots displaces more often, and several at once | 10.4 | 1.88 s | 4.8 s | 3, 4 |
+| And a joiner with slots takes a weaker peer's place if that is one level higher | 9.6 | 1.75 s | 4.6 s | 1, 6 |
+| **The same, if it is two levels higher** | 9.8 | 1.79 s | 4.6 s | 2, 2 |
+
+`totality`, `branch` and `thin` did not change (32 seeds each, with the third option).

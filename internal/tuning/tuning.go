@@ -139,6 +139,9 @@ const (
 	TrialTime = 600 * time.Millisecond
 	// If it has sent an orphan nothing by HedgeAfter, the next candidate is asked as well.
 	HedgeAfter = 150 * time.Millisecond
+	// After a trial that only brought slices which the parent sent too, the next one waits for TrialPause.
+	// Each such trial doubles the viewer's download, and takes upload from a relay that has none to spare.
+	TrialPause = 2200 * time.Millisecond
 	// A planned move completes once the new parent delivers a slice within CloseEnough of the old one's.
 	CloseEnough = 300 * time.Millisecond
 	// An orphan that has found no free slot in PreemptAfter may take the place of a leaf that joined
@@ -226,8 +229,12 @@ const (
 	MatchedFor = 2 * time.Second
 	// A peer does not climb again for RestAfterMove, until the summaries show where it is.
 	RestAfterMove = 1500 * time.Millisecond
-	// When room is short, a relay displaces a child at most every TightDisplaceEvery. Each move needs one more feed for a moment.
+	// Each move needs one more feed for a moment, which a larger uplink makes up sooner. So a relay has one move
+	// under way for every SlotsPerMove slots. When room is short, it starts one for every two slots in TightDisplaceEvery.
+	SlotsPerMove       = 6
 	TightDisplaceEvery = 5 * time.Second
+	// A joiner that brings room takes a weaker peer's place if that is LeastLevelsGained above the best free slot.
+	LeastLevelsGained = 2
 	// A child that could not adopt the peer whose place it took counts as a leaf for DistrustFor.
 	DistrustFor = time.Minute
 )

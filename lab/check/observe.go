@@ -57,8 +57,9 @@ type record struct {
 	parents     []parentChange
 	readings    []reading // of an origin's figures
 	refusals    int
-	misreported int   // seconds on end in which too little came from the named parent
-	played      int64 // bytes, from measure_from_s
+	misreported int           // seconds on end in which too little came from the named parent
+	judgedAt    time.Duration // the end of the last second in which its stream was judged
+	played      int64         // bytes, from measure_from_s
 
 	// lags[i] is the lag of chunk firstIndex+i in ms, rounded up: 0 if it was
 	// not played, and longLag if it is in longLags.

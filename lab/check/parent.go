@@ -9,23 +9,21 @@ const (
 	misreportedSeconds = 5
 )
 
-// wireFactor is what a second of stream takes on the wire, over its nominal size.
-const wireFactor = 1.1
-
 // SawStream takes in one second in which a viewer named the same parent: the
 // bytes of stream that reached it, and those among them that the parent sent.
 // A second with under half of the stream, or of a dishonest viewer, is not judged.
-//
-// Bytes beyond one whole stream are left out. They are second copies, such as
-// those of a candidate on trial, and the viewer cannot stop others sending them.
 func (c *Checker) SawStream(id ProcID, at time.Duration, all, fromParent int64) (judged, agrees bool) {
 	const bytesPerMegabit = 1e6 / 8
 	p, nominal := c.procs[id], c.scenario.Stream.Mbps*bytesPerMegabit
 	if float64(all) < nominal/2 || p.dishonest.overlaps(span{at - time.Second, at + 1}) {
 		return false, false
 	}
-	stream := min(all, int64(wireFactor*nominal))
-	if 100*fromParent >= parentPercent*stream {
+	// A second that was not judged breaks the series.
+	if at-p.judgedAt > 1500*time.Millisecond {
+		p.misreported = 0
+	}
+	p.judgedAt = at
+	if 100*fromParent >= parentPercent*all {
 		p.misreported = 0
 		return true, true
 	}

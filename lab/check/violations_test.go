@@ -67,7 +67,7 @@ var records = []struct {
 	{"79% of the stream from the named parent for 5 s", TreeMisreported, func(r run) { fed(r, 79, 79, 79, 79, 79) }},
 	{"80% from the named parent", "", func(r run) { fed(r, 80, 80, 80, 80, 80, 80) }},
 	{"nothing from the named parent for 4 s, twice", "", func(r run) { fed(r, 0, 0, 0, 0, 100, 0, 0, 0, 0) }},
-	{"the whole stream from the named parent, and again from another", "", func(r run) { fedTwice(r, 100_000) }},
+	{"the whole stream from the named parent, and again from another", TreeMisreported, func(r run) { fedTwice(r, 100_000) }},
 	{"the whole stream from another, and most of it again from the named parent", TreeMisreported, func(r run) { fedTwice(r, 80_000) }},
 	{"an exit", SelfExit, func(r run) { r.Observe(Observation{Kind: SawExit, Proc: r.watcher(58), At: at(59)}) }},
 	{"archived on three hosts", "", func(r run) { r.keepers(); r.archived(1, 2, 3) }},

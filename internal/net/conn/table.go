@@ -278,6 +278,10 @@ func (t *Table) Close(now unit.Instant, c *Conn) { t.CloseWith(now, c, &wire.Bye
 func (t *Table) CloseWith(now unit.Instant, c *Conn, bye *wire.Bye) {
 	if c.state == open && t.Named(c.local) == c {
 		t.Send(now, c, bye)
+		// A peer that has just been heard may be sending the stream, and would go on for seconds if one Bye were lost.
+		if c.outgoing && now.Sub(c.HeardAt) < tuning.ReportGap {
+			t.Send(now, c, bye)
+		}
 	}
 	t.Drop(now, c)
 }

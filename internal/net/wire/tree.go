@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 )
@@ -34,6 +35,7 @@ type Attach struct {
 	Try    uint8         // echoed in the Reply
 	Head   chunk.Pos     // the first slice that the asker lacks; zero to start at live
 	Lead   time.Duration // for a Rescue: how far ahead of Head the other must be
+	Tip    unit.Instant  // for a planned move: the signed time of the slice before Head
 	Silent bool          // nothing is coming from the asker's parent
 	Rank   Rank
 	Self   Offer
@@ -50,6 +52,7 @@ func (m *Attach) code(c *coder) {
 	m.Rank.code(c)
 	m.Self.code(c)
 	m.Parent.code(c)
+	u64(c, &m.Tip)
 }
 
 // Answer is the outcome of an Attach.

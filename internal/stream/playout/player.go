@@ -17,7 +17,7 @@ const (
 	// It skips only if that gains leastSkip. Otherwise a viewer with a late parent would give up each chunk for the next.
 	leastSkip = 1500 * time.Millisecond
 	// maxSkipAge is the age up to which a slice is worth skipping to.
-	maxSkipAge = 5500 * time.Millisecond
+	maxSkipAge = 6300 * time.Millisecond
 	// idleMarkValid is the age up to which a slice shows that the source is idle. A viewer
 	// that has had nothing newer cannot know whether the source has come back.
 	idleMarkValid = 1700 * time.Millisecond

@@ -103,7 +103,7 @@ func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
 	if othersQueue {
 		count = 1
 	}
-	offers := c.reserve(nil, count)
+	offers := c.withHigherPlace(c.reserve(nil, count), slots)
 	open := chooser{c.Admission, c.now, nat.AtWorst(c.asker)}
 	if len(offers) > 0 && !nat.Compatible(&open.asker, &offers[0].Contact) && !nat.Compatible(&open.asker, &offers[len(offers)-1].Contact) {
 		offers = open.fill(offers, len(offers)+1, hasRoom)
@@ -112,9 +112,24 @@ func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
 		return nil
 	}
 	return c.fill(offers, 2*count-1+min(1, int(slots)), func(p *wire.Place) bool {
-		addsRoom := slots > p.Holder.Slots && (p.Holder.Size == 1 || slots > p.Holder.Slots+1 && p.Holder.Size < wire.MaxCount)
-		return p.Free > 0 || addsRoom || openOnly && p.Room > 0
+		return p.Free > 0 || addsRoom(slots, p) || openOnly && p.Room > 0
 	})
+}
+
+// withHigherPlace puts a weaker peer's place before the free slots, if a joiner that brings room would be
+// much higher there. Otherwise a trickle of weak relays would form a chain, each in the last one's free slot.
+func (c chooser) withHigherPlace(free []wire.Offer, slots uint8) []wire.Offer {
+	if slots == 0 {
+		return free
+	}
+	place, found := c.subtree.ReserveHighestPlace(c.now, func(p *wire.Place) bool {
+		higher := len(free) == 0 || int(p.Depth)+tuning.LeastLevelsGained <= int(free[0].Depth)
+		return higher && p.Holder.Size > 0 && addsRoom(slots, p) && nat.Compatible(&c.asker, &p.Contact)
+	})
+	if !found {
+		return free
+	}
+	return append([]wire.Offer{place.Offer}, free...)
 }
 
 // forOrphan names the origin itself now and then, free slots, relays with emergency headroom, and last the places of leaves.
@@ -135,6 +150,11 @@ func (c chooser) forMeasuring() []wire.Offer {
 		offers = append(offers, leaf)
 	}
 	return c.fill(offers, 2, func(p *wire.Place) bool { return p.Holder.Size > 0 || c.rand.IntN(4) == 0 })
+}
+
+// addsRoom reports whether a joiner with the given slots adds to the tree by taking a place and adopting its holder.
+func addsRoom(slots uint8, p *wire.Place) bool {
+	return slots > p.Holder.Slots && (p.Holder.Size == 1 || slots > p.Holder.Slots+1 && p.Holder.Size < wire.MaxCount)
 }
 
 func hasRoom(p *wire.Place) bool { return p.Room > 0 }

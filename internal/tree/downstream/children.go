@@ -114,9 +114,12 @@ func (cs *Children) room() int { return cs.node.EmergencySlots() - cs.Staying() 
 // mayDisplace reports whether a child may be made to give way to a better peer. For a moment that
 // takes one more feed, and when room is short there is little headroom to make the time up with.
 func (cs *Children) mayDisplace(now unit.Instant) bool {
-	p := &cs.node.Position
-	return now >= p.CalmUntil && !cs.backlogged(now) && (!p.Tight || now.Sub(cs.displacedAt) > tuning.TightDisplaceEvery)
+	p, pause := &cs.node.Position, tuning.TightDisplaceEvery/time.Duration(max(1, cs.node.Slots()/2))
+	return now >= p.CalmUntil && !cs.backlogged(now) && (!p.Tight || now.Sub(cs.displacedAt) > pause)
 }
+
+// movesAtOnce returns how many children may be on their way out while their successors are already fed.
+func (cs *Children) movesAtOnce() int { return max(1, cs.node.Slots()/tuning.SlotsPerMove) }
 
 // weakest returns the staying child with the least claim to its place among those that match, or nil.
 func (cs *Children) weakest(match func(*child) bool) (weakest *child) {

@@ -8,6 +8,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
+	"umbra/internal/tuning"
 )
 
 // ReserveSlots appends up to count free slots that match. Nobody else is sent to them.
@@ -94,6 +95,30 @@ func (st *Subtree) RandomPlace(now unit.Instant) (wire.Place, bool) {
 		return s.Places[i], true
 	}
 	return wire.Place{Offer: s.Fallbacks[i-len(s.Places)], Holder: unknown}, true
+}
+
+// ReserveHighestPlace returns the highest place that matches, among the node's own and those in its children's
+// summaries. Nobody else is sent to it for a moment.
+func (st *Subtree) ReserveHighestPlace(now unit.Instant, match func(*wire.Place) bool) (best wire.Place, found bool) {
+	consider := func(p *wire.Place) {
+		if (!found || p.Depth < best.Depth) && match(p) && !st.matcher.Taken(p) {
+			best, found = *p, true
+		}
+	}
+	if own := st.ownPlace(now); own != nil {
+		consider(own)
+	}
+	for _, ch := range st.children.list {
+		if ch.summary != nil && ch.staying() {
+			for i := range ch.summary.Places {
+				consider(&ch.summary.Places[i])
+			}
+		}
+	}
+	if found {
+		st.matcher.Reserve(best.ID, now.Add(tuning.JoinTime))
+	}
+	return best, found
 }
 
 // RandomLeaf draws a child, and returns it if it has no children itself.

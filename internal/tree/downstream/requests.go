@@ -79,13 +79,13 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	backlogged := cs.backlogged(now)
 	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker))
 	switch {
-	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+1:
+	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+cs.movesAtOnce():
 		return nil, false
 	case m.Lead > 0: // the asker is only late, and is still being fed, so it takes nothing from anyone
 		return nil, (cs.free(now) > 0 || borrows && m.Rank.Size > 1 && r.farBehind(m.Head)) && cs.Len() < most
 	case borrows && staying < most, cs.free(now) > 0 && cs.Len() <= most:
 		return nil, true
-	case staying > most || leaving > 1 || leaving > 0 && backlogged:
+	case staying > most || leaving > cs.movesAtOnce() || leaving > 0 && backlogged:
 		return nil, false
 	}
 	victim = cs.weakestMovable(asker)
@@ -97,9 +97,9 @@ func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, l
 	asker, holder, sinceLast := &m.Rank, &victim.rank, now.Sub(r.children.displacedAt)
 	switch {
 	case r.addsRoom(m, victim):
-		return leaving == 0 || asker.Slots > 1
+		return leaving < r.children.movesAtOnce() || asker.Slots > 1
 	case m.Intent == wire.Climb || m.Intent == wire.Displaced:
-		return leaving == 0 && r.children.mayDisplace(now) && promotion.Outranks(asker, holder, r.node.Tuning.Probation)
+		return leaving < r.children.movesAtOnce() && r.children.mayDisplace(now) && promotion.Outranks(asker, holder, r.node.Tuning.Probation)
 	case m.Intent >= wire.Rescue && asker.Size > 1:
 		// An orphan's size is only its word, so it cannot cost many viewers their place, or do so often.
 		return promotion.Weight(asker) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree && sinceLast > tuning.EvictEvery

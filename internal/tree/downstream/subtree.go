@@ -123,7 +123,7 @@ func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 		return &wire.Place{Offer: self}
 	}
 	ch := cs.weakestMovable(&nat.AnyHome)
-	if ch == nil || !self.Reachable() || cs.Staying() != cs.Len() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
+	if ch == nil || !self.Reachable() || cs.Len()-cs.Staying() >= cs.movesAtOnce() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
 		return nil
 	}
 	return &wire.Place{Offer: self, Holder: ch.rank}

@@ -16,7 +16,11 @@ import (
 	"umbra/internal/tuning"
 )
 
-const maxMatched = 64
+const (
+	maxMatched = 64
+	// noClimber is a route that no peer has.
+	noClimber = ^wire.Route(0)
+)
 
 // Matcher pairs the places and climbers of one subtree. In each round its node calls Begin,
 // adds places and climbers, and then calls Match and Trim.
@@ -42,7 +46,7 @@ func (m *Matcher) Begin(now unit.Instant, depth int, probation time.Duration) {
 
 // AddPlace adds a place, unless its slots are all promised to climbers.
 func (m *Matcher) AddPlace(p wire.Place) {
-	if !m.taken(&p) {
+	if !m.Taken(&p) {
 		m.places = append(m.places, p)
 	}
 }
@@ -54,7 +58,13 @@ func (m *Matcher) AddClimber(c wire.Climber) {
 	}
 }
 
-func (m *Matcher) taken(place *wire.Place) bool {
+// Reserve promises one of a relay's places to a joiner, until the given time.
+func (m *Matcher) Reserve(relay identity.ID, until unit.Instant) {
+	m.matched = bounded.Push(m.matched, match{relay, noClimber, until}, maxMatched)
+}
+
+// Taken reports whether the place's slots are all promised.
+func (m *Matcher) Taken(place *wire.Place) bool {
 	promised := 0
 	for _, p := range m.matched {
 		if p.place == place.ID {
@@ -74,7 +84,7 @@ func (m *Matcher) Match(now unit.Instant, own *wire.Place) (advice []wire.Advice
 		}
 		advice = append(advice, m.pair(now, climber, m.places[place].Offer))
 	}
-	if own == nil || own.Holder.Size == 0 || m.taken(own) {
+	if own == nil || own.Holder.Size == 0 || m.Taken(own) {
 		return advice
 	}
 	if i := m.strongest(func(c *wire.Climber) bool {
@@ -122,7 +132,7 @@ func (m *Matcher) pair(now unit.Instant, climber int, to wire.Offer) wire.Advice
 	c := m.climbers[climber]
 	m.matched = bounded.Push(m.matched, match{to.ID, c.Route, now.Add(tuning.MatchedFor)}, maxMatched)
 	m.climbers = slices.DeleteFunc(m.climbers, func(other wire.Climber) bool { return other.Route == c.Route })
-	m.places = slices.DeleteFunc(m.places, func(place wire.Place) bool { return m.taken(&place) })
+	m.places = slices.DeleteFunc(m.places, func(place wire.Place) bool { return m.Taken(&place) })
 	return wire.Advice{Route: c.Route, Depth: c.Depth, To: to}
 }
 

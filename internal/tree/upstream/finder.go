@@ -15,9 +15,10 @@ import (
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.
 type finder struct {
 	search
-	urgent    bool         // the parent is about to stop feeding this node
-	restUntil unit.Instant // the node does not climb before this
-	avoided   local.Blocklist
+	urgent     bool         // the parent is about to stop feeding this node
+	restUntil  unit.Instant // the node does not climb before this
+	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
+	avoided    local.Blocklist
 }
 
 func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
@@ -71,6 +72,15 @@ func (f *finder) advance(now unit.Instant) unit.Instant {
 		return unit.Never
 	}
 	f.retryDue(now)
+	if f.u.monitor.recovering && !f.urgent && f.hasAsked() {
+		return f.nextDue(now)
+	}
+	if f.u.monitor.recovering && !f.urgent {
+		return now.Add(time.Millisecond) // the monitor then calls the alarm off
+	}
+	if now < f.pauseUntil && !f.cutOff() && !f.hasAsked() {
+		return f.pauseUntil
+	}
 	next := min(f.steer(now), f.proceed(now))
 	if f.active && len(f.attempts) == 0 && next == unit.Never {
 		return now // every candidate was unusable, so steer again
@@ -93,7 +103,7 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		}
 		return now.Add(time.Second)
 	}
-	cutOff := trouble > slow || f.urgent
+	cutOff := f.cutOff()
 	if f.intent == wire.Rescue && cutOff && now.Sub(f.began) >= tuning.PreemptAfter {
 		f.intent = wire.Preempt
 	}
@@ -172,6 +182,19 @@ func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progr
 		f.adopt(now, l)
 	}
 }
+
+// trialFailed runs when a candidate has had its time to deliver.
+func (f *finder) trialFailed(now unit.Instant, l *link) {
+	if l.Peer.ID != f.u.node.Conns.OriginID {
+		f.avoid(now, l)
+	}
+	if l.feed.fed {
+		f.pauseUntil = now.Add(tuning.TrialPause)
+	}
+}
+
+// cutOff reports whether the parent has stopped delivering, or is about to.
+func (f *finder) cutOff() bool { return f.u.monitor.trouble > slow || f.urgent }
 
 // adopt makes l the parent, and only then lets the old one go.
 func (f *finder) adopt(now unit.Instant, l *link) {

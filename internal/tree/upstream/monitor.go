@@ -30,9 +30,10 @@ type monitor struct {
 
 // judgement is the part that starts again with each parent.
 type judgement struct {
-	trouble trouble
-	since   unit.Instant  // when it became the parent
-	lead    time.Duration // how far ahead a rescuer must be
+	trouble    trouble
+	recovering bool          // the parent is doing better than trouble says
+	since      unit.Instant  // when it became the parent
+	lead       time.Duration // how far ahead a rescuer must be
 
 	owedSince unit.Instant // it has had the next slice since then; zero if it has not
 	got, lost uint32       // the connection's counts at the last progress
@@ -110,12 +111,14 @@ func (m *monitor) watch(now unit.Instant) unit.Instant {
 		return drained
 	}
 	found, next := m.diagnose(now, l)
+	m.recovering = false
 	switch was := m.trouble; {
 	case found == was:
 	case found > slow && was <= slow || found != healthy && !finder.rescuing():
 		m.alarm(now, found)
 	case found < was && finder.rescuing() && finder.hasAsked():
-		// A failing parent can still get a slice through, so those who have been asked may finish.
+		// A failing parent can still get a slice through, so those who have been asked may finish. Nobody else is asked.
+		m.recovering = true
 		finder.clearQueue()
 	default:
 		if was == silent {
@@ -145,5 +148,5 @@ func (m *monitor) parentLost(now unit.Instant) {
 	if m.trouble <= slow {
 		m.alarm(now, silent)
 	}
-	m.trouble = silent
+	m.trouble, m.recovering = silent, false
 }

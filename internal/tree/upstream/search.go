@@ -162,8 +162,8 @@ func (s *search) retryDue(now unit.Instant) {
 			a.requests++
 			u.request(now, l, s.intent)
 		default:
-			if a.granted != 0 && l.Peer.ID != u.node.Conns.OriginID {
-				u.finder.avoid(now, l)
+			if a.granted != 0 {
+				u.finder.trialFailed(now, l)
 			}
 			u.parent.fallbacks.Remove(l.Peer.ID)
 			u.node.Conns.Close(now, l.Conn)
@@ -175,6 +175,10 @@ func (s *search) retryDue(now unit.Instant) {
 func (s *search) proceed(now unit.Instant) unit.Instant {
 	s.dialMore(now)
 	s.askNext(now)
+	return s.nextDue(now)
+}
+
+func (s *search) nextDue(now unit.Instant) unit.Instant {
 	next := unit.Never
 	for i := range s.attempts {
 		a := &s.attempts[i]

@@ -50,6 +50,8 @@ func (s source) CanServe(now unit.Instant, m *wire.Attach) bool {
 		return s.takesJoiners(now)
 	case !s.Flowing(now) || m.Head.Epoch() > store.Head().Epoch() || sameEpoch && m.Head < store.Base():
 		return false
+	case sameEpoch && m.Tip.Sub(store.Tip().Time) >= tuning.CloseEnough:
+		return false // a trial would only send the asker slices that it has, and it would not move
 	case m.Intent == wire.Climb:
 		return !s.Late(now)
 	case m.Intent < wire.Rescue || m.Head == 0:

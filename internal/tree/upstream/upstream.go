@@ -133,6 +133,9 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	m := &wire.Attach{Intent: intent, Try: l.try, Rank: u.claim.rank(now), Self: u.down.Subtree.SelfOffer(now), Parent: u.parent.last}
 	if intent.Feeds() {
 		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
+		if m.Head != 0 && intent < wire.Rescue && !u.finder.urgent {
+			m.Tip = u.node.Store.Tip().Time
+		}
 		if l.feed == nil {
 			l.feed = new(feed)
 		}
