@@ -25,6 +25,7 @@ var commands = map[string]func(*network, command){
 	"origin": (*network).startOrigin,
 	"join":   (*network).join,
 	"ask":    (*network).ask,
+	"flood":  (*network).flood,
 	"tree":   func(w *network, _ command) { w.printTree(w.hosts[0], "") },
 	"status": (*network).printStatus,
 	// run DURATION lets time pass.
@@ -55,6 +56,17 @@ var commands = map[string]func(*network, command){
 	"forge": func(_ *network, c command) { c.host().forges = true },
 	// withhold NAME makes the host say that it has the stream, and send none of it. A second one ends that.
 	"withhold": func(_ *network, c command) { c.host().withholds = !c.host().withholds },
+	// tamper NAME with=LIE changes what the viewer is sent from now on. See guide.
+	"tamper": func(_ *network, c command) { c.host().guide.lie = c.text("with") },
+	// renumber NAME gives the host a new address, and does not tell it.
+	"renumber": func(_ *network, c command) {
+		h := c.host()
+		h.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, h.addr.Addr().As4()[3]}), port)
+	},
+	// archive NAME above=RATE says whether the node would let the archive send more than that now.
+	"archive": func(w *network, c command) {
+		w.print("%s leaves the archive %s %s Mbps", c.subject(), moreOrLess(c.host().node.SpareRate() > c.rate("above", 0)), c.text("above"))
+	},
 	// pause NAME stops the process, and its datagrams wait for resume NAME.
 	"pause":  func(_ *network, c command) { c.host().paused = true },
 	"resume": func(_ *network, c command) { c.host().paused = false },
@@ -93,7 +105,7 @@ func (w *network) startOrigin(c command) {
 //
 //	slots=N, upload=RATE  its declared upload; by default too little to relay
 //	line=RATE             it declares nothing, and must measure this uplink
-//	under, knows, skew    see guide; knows=nobody is allowed
+//	under, knows, skew    see guide, as for tamper=LIE; knows=nobody is allowed
 //	nat=KIND              see host
 //	at=NAME               it shares that host's address
 //	dead-address          the first of the origin's addresses in its link does not work
@@ -111,7 +123,7 @@ func (w *network) join(c command) {
 	if c.has("dead-address") {
 		h.config.Origins = slices.Insert(h.config.Origins, 0, stranger)
 	}
-	h.guide = guide{under: c.named("under"), skew: c.duration("skew", 0)}
+	h.guide = guide{lie: c.text("tamper"), under: c.named("under"), skew: c.duration("skew", 0)}
 	if c.has("knows") {
 		h.guide.knows = []*host{}
 	}
@@ -166,6 +178,30 @@ func (w *network) ask(c command) {
 	}
 }
 
+// flood is "flood NAME to=NAME kind=KIND count=N". A scripted peer sends that many messages at once, and 100 ms pass.
+// The kind is dial, attach (on the connection of its last "ask"), ask, or outdated (an ask in another version).
+func (w *network) flood(c command) {
+	h, to := c.hostOrNew(), c.named("to")
+	if h.program == nil {
+		h.program = newScripted(h, to, wire.Attach{Try: 1, Intent: wire.Guest})
+	}
+	s := h.program.(*scripted)
+	for i := range int(c.number("count", 1)) {
+		switch c.text("kind") {
+		case "dial":
+			h.Send(&wire.Packet{Addr: to.addr, Local: wire.ConnID(i + 1), Msg: &wire.Dial{}})
+		case "attach":
+			s.attach.Try++
+			s.table.Send(w.now, s.conn, &s.attach)
+		case "ask":
+			s.table.SendPlain(w.now, to.addr, &wire.Ask{Version: wire.Version, Purpose: wire.ToJoin})
+		case "outdated":
+			s.table.SendPlain(w.now, to.addr, &wire.Ask{Version: wire.Version + 1, Purpose: wire.ToJoin})
+		}
+	}
+	w.run(100 * time.Millisecond)
+}
+
 // printTree prints each node's children by name, as the node itself sees them.
 func (w *network) printTree(h *host, indent string) {
 	w.print("%s%s", indent, h.name)
@@ -187,7 +223,7 @@ func (w *network) printStatus(c command) {
 	s := c.host().node.Status(w.now)
 	values := map[string]any{
 		"state": s.State, "parent": w.nameOf(s.Parent), "standby": w.nameOf(s.Standby), "depth": s.Depth, "slots": s.Slots,
-		"children": len(s.Children), "reach": reaches[s.Reach], "audience": s.Audience, "short-of-room": s.Tight,
+		"children": len(s.Children), "reach": reaches[s.Reach], "audience": s.Audience, "short-of-room": s.Tight, "address": s.Addr.Addr(),
 		"subtree-size": s.Subtree.Size, "subtree-slots": s.Subtree.Slots, "done": c.host().node.Done(),
 	}
 	var fields []string

@@ -54,6 +54,8 @@ func (l *log) sent(from, to *host, p *wire.Packet) {
 	a, b := from.name, to.name
 	l.add(kindOf(p), from, "%s sends %s: %s", a, b, kindOf(p))
 	switch m := p.Msg.(type) {
+	case nil:
+		l.add("stream", to, "%s sends %s the stream", a, b)
 	case *wire.Ask:
 		from.question = purposes[m.Purpose]
 		l.add("question", from, "%s asks the origin %s", a, from.question)

@@ -1,8 +1,11 @@
 package transcripts
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 )
@@ -12,6 +15,14 @@ type guide struct {
 	under *host         // the only place that the origin names when the viewer joins
 	knows []*host       // if not nil, the only peers that it hears of afterwards; the first becomes its standby
 	skew  time.Duration // added to the origin's time
+	// lie changes what the viewer gets:
+	//
+	//	signature  the origin's answers have a bad one
+	//	nonce      they answer some other question
+	//	private    they name a place at a private address
+	//	identity   they name a place with another peer's identity
+	//	loop       heartbeats list the viewer among its own ancestors
+	lie string
 }
 
 func (h *host) offer() (o wire.Offer) {
@@ -30,9 +41,23 @@ func (g *guide) rewrite(h *host, p *wire.Packet) {
 		} else if g.knows != nil {
 			m.Offers = nil
 		}
+		switch g.lie {
+		case "nonce":
+			m.Nonce++
+		case "private":
+			m.Offers[0].Addr = netip.MustParseAddrPort("192.168.1.1:7000")
+		case "identity":
+			m.Offers[0].ID = identity.OfExchangeKey([]byte("someone else"))
+		}
 		m.Time, m.Signature = m.Time.Add(g.skew), wire.Signature{}
 		m.Sig = chunk.Signer{Key: broadcastKey}.Statement(wire.WelcomeDomain, m.Signed())
+		if g.lie == "signature" {
+			m.Sig[0] ^= 1
+		}
 	case *wire.Heartbeat:
+		if g.lie == "loop" {
+			m.Path = slices.Insert(m.Path, 1, h.id.Tag())
+		}
 		g.limit(h, m)
 	case *wire.Reply:
 		g.limit(h, m.Heartbeat)

@@ -44,7 +44,9 @@ func (s *scripted) Receive(now unit.Instant, p *wire.Packet) {
 	}
 	switch m := p.Msg.(type) {
 	case *wire.Accept:
-		s.table.Send(now, s.conn, &s.attach)
+		if p.Local == s.conn.Name() {
+			s.table.Send(now, s.conn, &s.attach)
+		}
 	case *wire.Reply:
 		s.fed = m.Answer == wire.Granted && s.attach.Intent.Feeds()
 	case *wire.Heartbeat:
