@@ -20,12 +20,18 @@ type audit struct {
 	claim    unit.Rate    // in its newest summary
 	checked  unit.Rate    // the claim that the last audit was of
 	askedAt  unit.Instant // zero unless an audit is open
+	openedAt unit.Instant // askedAt before any postponement
 	failed   bool
 	closedAt unit.Instant // when an audit last ran out of time
 }
 
 // tested reports whether the parent has had its chance to test the present claim.
 func (a *audit) tested() bool { return a.claim <= a.checked.Times(tuning.AuditSlack) }
+
+// postponable reports whether an audit is open and may still be given more time.
+func (a *audit) postponable(now unit.Instant) bool {
+	return a.askedAt != 0 && now.Sub(a.openedAt) < tuning.PostponeAuditFor
+}
 
 func (au *auditor) onProbe(now unit.Instant, l *link, m *wire.Probe) {
 	if l.InUse() {
@@ -43,7 +49,7 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 		}
 		l := c.Role.(*link)
 		l.shown = max(l.shown, lane.Shown(answer, n.Rate))
-		if answer.Busy && l.child != nil && l.child.audit.askedAt != 0 {
+		if answer.Busy && l.child != nil && l.child.audit.postponable(now) {
 			l.child.audit.askedAt = now // it is not the child's fault that this node was timing someone else
 		}
 		n.Conns.Send(now, c, answer)
@@ -65,7 +71,7 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 	case a.askedAt == 0:
 		// When room is short, a newcomer's uplink is busy starting its own children.
 		if now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.since) > tuning.AuditTime) {
-			a.askedAt, ch.told.at = now, 0
+			a.askedAt, a.openedAt, ch.told.at = now, now, 0
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:
 		a.checked, a.askedAt, a.closedAt = a.claim, 0, now

@@ -149,6 +149,7 @@ func (w *network) join(c command) {
 //	parent=NAME, silent            its present parent, and that nothing comes from that
 //	reach=symmetric                what it says of its NAT
 //	unsettled, lying               it sends no summaries; it does not show its upload
+//	pestering                      it asks to be timed ten times a second
 func (w *network) ask(c command) {
 	h := c.hostOrNew()
 	m := wire.Attach{Try: 1, Self: h.offer(), Lead: c.duration("lead", 0), Silent: c.has("silent")}
@@ -170,7 +171,7 @@ func (w *network) ask(c command) {
 		m.Parent = parent.offer().Contact
 	}
 	s := newScripted(h, c.named("to"), m)
-	s.settles, s.proves = !c.has("unsettled"), !c.has("lying")
+	s.settles, s.proves, s.pesters = !c.has("unsettled"), !c.has("lying"), c.has("pestering")
 	h.program, h.node, h.newest = s, nil, 0
 	w.run(c.duration("wait", 300*time.Millisecond))
 	if !s.fed && m.Intent.Feeds() && !c.has("show") {

@@ -26,6 +26,7 @@ type scripted struct {
 	attach   wire.Attach
 	settles  bool // it sends summaries
 	proves   bool // it shows its upload when asked
+	pesters bool // it keeps the other end busy with bursts that are too short to prove anything
 	fed      bool
 	reportAt unit.Instant
 }
@@ -50,8 +51,8 @@ func (s *scripted) Receive(now unit.Instant, p *wire.Packet) {
 	case *wire.Reply:
 		s.fed = m.Answer == wire.Granted && s.attach.Intent.Feeds()
 	case *wire.Heartbeat:
-		for left := proofProbes - 1; left >= 0 && m.Prove && s.proves; left-- {
-			s.table.Send(now, s.conn, &wire.Probe{Left: uint16(left)})
+		if m.Prove && s.proves {
+			s.probe(now, proofProbes)
 		}
 	case *wire.Bye:
 		s.fed = false
@@ -65,8 +66,17 @@ func (s *scripted) Advance(now unit.Instant) unit.Instant {
 	if now >= s.reportAt {
 		s.reportAt = now.Add(reportEvery)
 		s.table.Send(now, s.conn, &wire.Report{Feedback: s.conn.Feedback(now), Head: s.head(), Summary: s.summary()})
+		if s.pesters {
+			s.probe(now, 2)
+		}
 	}
 	return s.reportAt
+}
+
+func (s *scripted) probe(now unit.Instant, count int) {
+	for left := count - 1; left >= 0; left-- {
+		s.table.Send(now, s.conn, &wire.Probe{Left: uint16(left)})
+	}
 }
 
 func (s *scripted) head() chunk.Pos {
