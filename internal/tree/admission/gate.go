@@ -166,6 +166,7 @@ func (g *gate) admits(j joiner) bool {
 	if j.slots > 0 || spare >= queue {
 		return true
 	}
+	// The more room there is for the length of the queue, the shorter the wait that is enough.
 	bar := time.Duration(float64(lines[j.line].longest)*(1-6*float64(spare)/float64(queue))) - time.Second
 	return spare > 0 && j.waited >= bar
 }

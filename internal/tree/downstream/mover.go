@@ -91,7 +91,7 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})
 	case ch.leaving() && now >= ch.leaveBy:
-		// It found no other place. Whoever came to take this one goes instead, unless more depend on it by now.
+		// The child found no other place. The newcomer that came for its slot goes instead, unless its subtree is now over twice as large.
 		ch.leaveBy = 0
 		for _, other := range mv.children.list {
 			if other.victim == ch {

@@ -17,7 +17,7 @@ type Viewer interface {
 	// Partners returns the neighbours that can time a burst, best first. Any may be nil.
 	Partners() [3]*conn.Conn
 	HasChildren() bool
-	// MeasureMissed says that a measurement failed, for the given time in a row. The partner is nil if it has gone.
+	// MeasureMissed says that a measurement failed, and how many have failed in a row. The partner is nil if it has gone.
 	MeasureMissed(now unit.Instant, partner *conn.Conn, misses int)
 	// MeasuredAtLeast gives a rate that the measurement under way will surely reach.
 	MeasuredAtLeast(now unit.Instant, upload unit.Rate)
@@ -59,7 +59,7 @@ func (m *Meter) Due(now unit.Instant) bool {
 }
 
 // allowed is false for most relays, because children wait while their parent measures.
-// Their feedback shows a figure that is too high, but not one that is too low.
+// The children's reports reveal a figure that is too high, so a relay measures only if it may be too low.
 func (m *Meter) allowed() bool { return !m.viewer.HasChildren() || m.doubted }
 
 // Doubt says that the figure may be too low, so that even a relay measures again.
@@ -144,7 +144,7 @@ func (m *Meter) miss(now unit.Instant) {
 	if !m.proving {
 		m.misses++
 		m.viewer.MeasureMissed(now, m.partner, m.misses)
-		m.due = now.Add(unit.Jitter(m.node.Rand, tuning.BusyPause*time.Duration(min(m.misses, 20))))
+		m.due = now.Add(unit.Jitter(m.node.Rand, tuning.BusyPause*time.Duration(min(m.misses, tuning.MostBusyPauses))))
 	}
 	m.stop()
 }

@@ -36,7 +36,7 @@ type asker struct {
 
 	doubtsAddress bool // a peer has reported an address that the origin has not
 	witness       *chunk.Proof
-	expectedSlots int // that the measurement under way will surely give
+	expectedSlots int // the least that the measurement under way will give
 
 	// From the last answer.
 	answered, queued bool
@@ -69,7 +69,7 @@ func (a *asker) askSoon(now unit.Instant) {
 // askForRescue asks for candidates, less often as the rescue goes on. When the origin fails, everyone
 // runs out of slices at once, so viewers whose parent is alive spread their questions by the size of the audience.
 func (a *asker) askForRescue(now, began unit.Instant, cutOff bool) {
-	pause := min(now.Sub(began)/5, tuning.OrphanRetry)
+	pause := min(now.Sub(began)/tuning.WaitPerRetry, tuning.OrphanRetry)
 	if !cutOff {
 		pause = tuning.OrphanRetry + a.crowdDelay()
 		if a.u.standby.link == nil && len(a.u.parent.fallbacks.All()) == 0 {
@@ -107,10 +107,10 @@ func (a *asker) clockAgrees() bool {
 	return tip != nil && tip.Run == a.u.player.Clock.Run
 }
 
-// checkAddress asks the origin for this node's address, at most every 10 s, after a peer has reported a new one.
+// checkAddress asks the origin for this node's address, after a peer has reported a new one.
 func (a *asker) checkAddress(now unit.Instant) {
 	a.doubtsAddress = true
-	a.clockAt = min(a.clockAt, max(now, a.notBefore.Add(10*time.Second)))
+	a.clockAt = min(a.clockAt, max(now, a.notBefore.Add(tuning.CheckAddressEvery)))
 }
 
 // expectSlots lets a joiner leave the queue on a rough upload figure, while the exact one is being taken.
@@ -176,8 +176,8 @@ func (a *asker) question(purpose wire.Purpose) *wire.Ask {
 		Slots: uint8(u.claim.reported(max(a.expectedSlots, n.SafeSlots()))),
 	}
 	self := n.Conns.NAT.Self()
-	// A peer that was admitted and has never connected to anyone may have a NAT that only open peers get through.
-	if u.claim.roundTrips == 0 && a.answered && !a.queued && n.Rand.IntN(4) > 0 {
+	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
+	if u.claim.roundTrips == 0 && a.answered && !a.queued && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
 		self = nat.AtWorst(self)
 	}
 	m.Reach, m.Other = self.Reach, self.Other
@@ -194,7 +194,7 @@ func (a *asker) longestRetry(now unit.Instant) time.Duration {
 	if position.Depth() == 1 {
 		return tuning.FirstRetry
 	}
-	return min(max(census.CrowdPause(position.Audience), now.Sub(a.firstOpen)/5), tuning.LastRetry)
+	return min(max(census.CrowdPause(position.Audience), now.Sub(a.firstOpen)/tuning.WaitPerRetry), tuning.LastRetry)
 }
 
 func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
@@ -236,7 +236,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	}
 }
 
-// round tells a joiner that has been kept waiting so, and keeps the clock set.
+// round marks a joiner that has waited long as queued, and keeps the clock set.
 func (a *asker) round(now unit.Instant) {
 	player := a.u.player
 	if player.Waiting == playout.Joining && now.Sub(a.born) > tuning.QueuedAfter {

@@ -1,8 +1,6 @@
 package upstream
 
 import (
-	"time"
-
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
 	"umbra/internal/net/nat"
@@ -91,7 +89,7 @@ func (s *standby) keep(now unit.Instant) {
 		}
 	}
 	if len(s.queue) > 0 {
-		s.backOff(now, time.Second, 16*time.Second)
+		s.backOff(now, tuning.FirstSearchPause, tuning.LastStandbyPause)
 	}
 }
 
@@ -122,7 +120,7 @@ func (h *host) keep(now unit.Instant) {
 		return
 	}
 	h.begin(now, wire.Guest)
-	h.backOff(now, time.Second, 8*time.Second)
+	h.backOff(now, tuning.FirstSearchPause, tuning.LastHostPause)
 	if unmeasured {
 		h.consider(u.asker.partners...)
 		return
@@ -144,10 +142,10 @@ func (m measured) Partners() [3]*conn.Conn {
 
 func (m measured) HasChildren() bool { return m.down.Children.Len() > 0 }
 
-// MeasureMissed replaces a queued joiner's host after three misses.
+// MeasureMissed replaces a queued joiner's host when measuring against it keeps failing.
 func (m measured) MeasureMissed(now unit.Instant, partner *conn.Conn, misses int) {
 	m.asker.expectedSlots = 0
-	if partner != nil && partner == m.host.link.conn() && m.parent.link == nil && misses%3 == 0 {
+	if partner != nil && partner == m.host.link.conn() && m.parent.link == nil && misses%tuning.MissesPerHost == 0 {
 		m.node.Conns.Close(now, partner)
 		m.host.retryAt = now
 	}
