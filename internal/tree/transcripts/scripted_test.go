@@ -26,7 +26,7 @@ type scripted struct {
 	attach   wire.Attach
 	settles  bool // it sends summaries
 	proves   bool // it shows its upload when asked
-	pesters bool // it keeps the other end busy with bursts that are too short to prove anything
+	pesters  bool // it keeps the other end busy with bursts that are too short to prove anything
 	fed      bool
 	reportAt unit.Instant
 }
