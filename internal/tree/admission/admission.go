@@ -75,7 +75,7 @@ func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w
 		w.Offers = c.forOrphan(m.Slots)
 	case wire.ToJoin:
 		j := a.gate.meet(now, from, m)
-		w.Shared, w.Ticket = j.shared, a.gate.ticket(now.Add(-j.waited))
+		w.Shared, w.Ticket = j.shared, a.gate.ticket(now, from.Addr(), now.Add(-j.waited))
 		if a.gate.admits(j) {
 			w.Offers = c.forJoiner(m.Slots, a.gate.total().lines[j.line].length() > 0)
 		}

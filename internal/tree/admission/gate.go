@@ -2,9 +2,7 @@ package admission
 
 import (
 	"crypto/ed25519"
-	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -139,12 +137,13 @@ func (g *gate) update(now unit.Instant, t *wire.Totals) {
 // meet checks a joiner's ticket, and chooses its queue.
 func (g *gate) meet(now unit.Instant, from netip.AddrPort, m *wire.Ask) joiner {
 	j := joiner{slots: m.Slots}
-	ticketed := m.Ticket.Issued != 0 && m.Ticket == g.ticket(m.Ticket.Issued)
+	ticketed := g.honours(now, from.Addr(), m.Ticket)
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
 	host := g.joinCounts.count(now, from, !ticketed)
-	j.shared = host.port != from.Port() && !from.Addr().IsLoopback()
+	// A ticket's holder was told at its first question whether it shares its host. A new port since then is its NAT's doing.
+	j.shared = !ticketed && host.port != from.Port() && !from.Addr().IsLoopback()
 	if host.joins > tuning.ManyJoins {
 		j.line = secondQueue
 	}
@@ -201,10 +200,4 @@ func (g *gate) enqueue(j joiner, w *wire.Welcome) {
 	}
 	l := &g.rounds[0].lines[j.line]
 	l.waiting, l.longest = l.waiting+w.Retry, max(l.longest, j.waited)
-}
-
-func (g *gate) ticket(issued unit.Instant) wire.Ticket {
-	mac := hmac.New(sha256.New, g.secret)
-	mac.Write(binary.BigEndian.AppendUint64(nil, uint64(issued)))
-	return wire.Ticket{Issued: issued, MAC: binary.BigEndian.Uint64(mac.Sum(nil))}
 }

@@ -46,7 +46,7 @@ func TestAJoinerIsNotCountedTwiceOnceItShows(t *testing.T) {
 
 func TestTheLongestWaitGoesFirstAndCannotBeForged(t *testing.T) {
 	g := testGate(92, 100)
-	first := g.ticket(start)
+	first := g.ticket(start, host(1).Addr(), start)
 	now := start.Add(time.Minute)
 	old := g.meet(now, host(1), &wire.Ask{Ticket: first})
 	for range 400 {
@@ -54,7 +54,7 @@ func TestTheLongestWaitGoesFirstAndCannotBeForged(t *testing.T) {
 	}
 	g.update(now, &wire.Totals{Size: 91, Slots: 80, Safe: 100})
 	newcomer := g.meet(now, host(2), &wire.Ask{})
-	forger := g.meet(now, host(3), &wire.Ask{Ticket: wire.Ticket{Issued: start - 1, MAC: first.MAC}})
+	forger := g.meet(now, host(1), &wire.Ask{Ticket: wire.Ticket{Issued: start - 1, MAC: first.MAC}})
 	if g.admits(newcomer) || g.admits(forger) || !g.admits(old) {
 		t.Errorf("admits newcomer %v, forger %v, oldest %v", g.admits(newcomer), g.admits(forger), g.admits(old))
 	}

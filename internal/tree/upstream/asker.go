@@ -59,6 +59,16 @@ func (a *asker) originAddr() netip.AddrPort {
 	return origins[a.target%len(origins)]
 }
 
+// tryNextAddress moves on to the origin's next address. A ticket is good only for the host that the
+// origin saw, so a queued joiner stays in one address family until that has been silent for LastRetry.
+func (a *asker) tryNextAddress(now unit.Instant) {
+	is4, stay := a.originAddr().Addr().Is4(), a.queued && now.Sub(a.firstOpen) < tuning.LastRetry
+	a.target++
+	for stay && a.originAddr().Addr().Is4() != is4 {
+		a.target++
+	}
+}
+
 // askSoon asks as soon as the origin's last answer allows.
 func (a *asker) askSoon(now unit.Instant) {
 	if a.due == 0 {
@@ -155,7 +165,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	if a.firstOpen == 0 {
 		a.firstOpen = now
 	} else {
-		a.target++
+		a.tryNextAddress(now)
 	}
 	m := a.question(purpose)
 	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
