@@ -3,19 +3,14 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/store"
-	"umbra/internal/base/disk"
 )
 
 // verifiedAtOnce items are read side by side.
@@ -89,23 +84,15 @@ func (p *picked) verifyFiles(dir string) error {
 }
 
 func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
-	folder := disk.Dir(filepath.Join(data, archive.Folder))
-	ids, err := store.List(folder)
-	if err != nil {
-		return fmt.Errorf("%s is not a keeper's folder, or its drive is not mounted: %w", data, err)
-	}
 	damaged := 0
-	for _, id := range ids {
-		if cmd.Context().Err() != nil {
-			return errors.New("interrupted")
-		}
-		// A running keeper may have handed it over since the list was made.
-		if err := store.Check(folder, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			damaged++
-			flags.print(cmd, map[string]any{"event": "failed", "shelf": id, "error": err.Error()}, "shelf %s: %v", id, err)
-		}
+	shelves, err := archive.CheckShelves(cmd.Context(), data, func(id string, err error) {
+		damaged++
+		flags.print(cmd, map[string]any{"event": "failed", "shelf": id, "error": err.Error()}, "shelf %s: %v", id, err)
+	})
+	if err != nil {
+		return err
 	}
-	flags.print(cmd, map[string]any{"event": "summary", "shelves": len(ids), "damaged": damaged}, "shelves: %d, damaged: %d", len(ids), damaged)
+	flags.print(cmd, map[string]any{"event": "summary", "shelves": shelves, "damaged": damaged}, "shelves: %d, damaged: %d", shelves, damaged)
 	if damaged > 0 {
 		return errors.New("some shelves are damaged: a running keeper mends them from other holders")
 	}

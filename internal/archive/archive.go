@@ -30,6 +30,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -190,4 +193,27 @@ func open[Role any](ctx context.Context, cfg Config, try func(membership.Config)
 			return nil
 		}
 	}
+}
+
+// Quorum is how many hosts must have an item for it to count as archived.
+const Quorum = placement.Quorum
+
+// CheckShelves reads every shelf in a keeper's data folder, and calls damaged for each that is not
+// intact. It returns how many shelves there are. The keeper may be running.
+func CheckShelves(ctx context.Context, dataDir string, damaged func(shelf string, err error)) (int, error) {
+	folder := disk.Dir(filepath.Join(dataDir, Folder))
+	ids, err := store.List(folder)
+	if err != nil {
+		return 0, fmt.Errorf("%s is not a keeper's folder, or its drive is not mounted: %w", dataDir, err)
+	}
+	for _, id := range ids {
+		if ctx.Err() != nil {
+			return 0, errors.New("interrupted")
+		}
+		// A running keeper may have handed it over since the list was made.
+		if err := store.Check(folder, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			damaged(id.String(), err)
+		}
+	}
+	return len(ids), nil
 }

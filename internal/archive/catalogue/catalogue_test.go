@@ -176,7 +176,7 @@ func FuzzFilter(f *testing.F) {
 	f.Add("East/a", "*[a-", "2027-08-02 10:05")
 	f.Fuzz(func(t *testing.T, wanted, name, from string) {
 		filter := Filter{Wanted: []string{wanted}, Name: name}
-		filter.From, _ = ParseTime(from)
+		filter.From, _ = parseTime(from)
 		if m, err := filter.Matcher(); err == nil {
 			if items := m.Pick(entryOf("a/b")); len(items) > 0 && len(filter.Unmatched(items)) > 0 {
 				t.Fatal("what matched is called unknown")

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// MaxCheckpoints bounds the runs whose checkpoints a peer keeps.
-	MaxCheckpoints = 256
+	// maxCheckpoints bounds the runs whose checkpoints a peer keeps.
+	maxCheckpoints = 256
 	// CheckpointBytes is about the most that one message or file holds of them.
 	CheckpointBytes = 64 << 10
 )
@@ -75,7 +75,7 @@ type heldCheckpoint struct {
 // Add verifies checkpoints, keeps those that are newer than its own, and
 // reports whether there were any.
 func (cs *Checkpoints) Add(origin identity.Key, signed ...SignedCheckpoint) (added bool, err error) {
-	if len(signed) > MaxCheckpoints {
+	if len(signed) > maxCheckpoints {
 		return false, errors.New("too many checkpoints")
 	}
 	for _, s := range signed {
@@ -98,7 +98,7 @@ func (cs *Checkpoints) keep(c heldCheckpoint) bool {
 		cs.byRun = map[RunID]heldCheckpoint{}
 	}
 	cs.byRun[c.Run] = c
-	if len(cs.byRun) <= MaxCheckpoints {
+	if len(cs.byRun) <= maxCheckpoints {
 		return true
 	}
 	// Dropping one only makes its span unknown. Runs that archived nothing go

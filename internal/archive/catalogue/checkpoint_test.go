@@ -24,10 +24,10 @@ func TestOnlyTheOriginsNewestCheckpointOfEachRunIsKept(t *testing.T) {
 		t.Error("it does not offer a peer just what that peer lacks")
 	}
 	// An origin that restarts in a loop pushes out no run that archived something.
-	for i := range 2 * MaxCheckpoints {
+	for i := range 2 * maxCheckpoints {
 		add(origin, Checkpoint{Run: RunID(2 + i), Serial: 1, To: int64(1 + i)})
 	}
-	if serials := held.Serials(); len(held.Newer(nil)) != MaxCheckpoints || serials[1] != 2 || serials[2*MaxCheckpoints+1] != 1 {
+	if serials := held.Serials(); len(held.Newer(nil)) != maxCheckpoints || serials[1] != 2 || serials[2*maxCheckpoints+1] != 1 {
 		t.Errorf("it holds %v", serials)
 	}
 }

@@ -148,24 +148,24 @@ func isIn(found map[string]bool, want string) bool {
 func ParseFilter(telescope, name, from, to string) (Filter, error) {
 	filter := Filter{Telescope: strings.TrimSpace(telescope), Name: strings.TrimSpace(name)}
 	var badFrom, badTo error
-	filter.From, badFrom = ParseTime(from)
-	filter.To, badTo = ParseEnd(to)
+	filter.From, badFrom = parseTime(from)
+	filter.To, badTo = parseEnd(to)
 	if filter.To != 0 && filter.From > filter.To {
 		return filter, fmt.Errorf("the span ends at %q, which is before its start at %q", to, from)
 	}
 	return filter, cmp.Or(badFrom, badTo)
 }
 
-// ParseTime reads RFC 3339, or a date with an optional time of day in UTC.
+// parseTime reads RFC 3339, or a date with an optional time of day in UTC.
 // It gives Unix nanoseconds, and zero for no text.
-func ParseTime(text string) (int64, error) {
+func parseTime(text string) (int64, error) {
 	first, _, err := parsePeriod(text)
 	return first, err
 }
 
-// ParseEnd is ParseTime for the end of a span, which includes all of the day,
+// parseEnd is parseTime for the end of a span, which includes all of the day,
 // minute or second that the text names.
-func ParseEnd(text string) (int64, error) {
+func parseEnd(text string) (int64, error) {
 	_, last, err := parsePeriod(text)
 	return last, err
 }

@@ -16,7 +16,7 @@ func TestASpanEndsWithAllOfTheDayMinuteOrSecondNamed(t *testing.T) {
 		"2027-08-02 00:00:07 utc": day + int64(8*time.Second) - 1,
 		"2027-08-02T00:00:07.25Z": day + int64(7250*time.Millisecond),
 	} {
-		if got, err := ParseEnd(text); got != want || err != nil {
+		if got, err := parseEnd(text); got != want || err != nil {
 			t.Errorf("ParseEnd(%q) = %d, %v; want %d", text, got, err, want)
 		}
 	}

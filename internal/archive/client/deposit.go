@@ -62,9 +62,9 @@ func (l *PendingShelf) wait(reason error) {
 	}
 }
 
-// IsFinal reports whether trying again cannot help.
-func IsFinal(err error) bool {
-	_, source := errors.AsType[SourceError](err)
+// isFinal reports whether trying again cannot help.
+func isFinal(err error) bool {
+	_, source := errors.AsType[sourceError](err)
 	return source || errors.Is(err, rpc.ErrRefused)
 }
 
@@ -73,7 +73,7 @@ var ErrOffline = errors.New("neither the origin nor any keeper answers: check th
 
 // unlessOffline returns ErrOffline if no peer at all can be reached, and otherwise err.
 func (d *Depositor) unlessOffline(ctx context.Context, err error) error {
-	if _, _, probe := d.Index.Locate(ctx, nil, 0); errors.Is(probe, rpc.ErrUnreachable) || errors.Is(probe, ErrNobody) {
+	if _, _, probe := d.Index.Locate(ctx, nil, 0); errors.Is(probe, rpc.ErrUnreachable) || errors.Is(probe, errNobody) {
 		return ErrOffline
 	}
 	return err
@@ -160,7 +160,7 @@ func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending [
 		}
 		reply, err := d.Register(ctx, &entry)
 		switch {
-		case err == nil && reply.Entry != nil, IsFinal(err), ctx.Err() != nil:
+		case err == nil && reply.Entry != nil, isFinal(err), ctx.Err() != nil:
 			return reply, errors.Join(err, ctx.Err())
 		case err == nil && len(reply.Holders) == len(pending):
 			if err := d.replace(ctx, pending, reply.Holders); err != nil {

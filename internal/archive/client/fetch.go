@@ -65,10 +65,21 @@ type Locations map[store.ShortID][]*placement.Keeper
 
 // Locations locates all the shelves of some items at once.
 func (f *Fetcher) Locations(ctx context.Context, items []catalogue.Item) (Locations, error) {
-	var ids []store.ShortID
+	var shelves []catalogue.Shelf
 	for _, it := range items {
-		for _, s := range it.Entry.Shelves {
-			ids = append(ids, s.ID.Short())
+		shelves = append(shelves, it.Entry.Shelves...)
+	}
+	return f.locate(ctx, shelves, false)
+}
+
+// locate looks up who claims the shelves and, if asked, who claims their halves.
+func (f *Fetcher) locate(ctx context.Context, shelves []catalogue.Shelf, withHalves bool) (Locations, error) {
+	var ids []store.ShortID
+	for _, s := range shelves {
+		if ids = append(ids, s.ID.Short()); withHalves {
+			for _, alias := range store.HalfAliases(s.ID, s.Size) {
+				ids = append(ids, alias.Short())
+			}
 		}
 	}
 	slices.Sort(ids)
@@ -175,6 +186,11 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 	return nil
 }
 
+// Getter returns Pieces, bound to ctx.
+func (s *Source) Getter(ctx context.Context) store.PieceGetter {
+	return func(pieces []int, sink func(int, []byte) error) error { return s.Pieces(ctx, pieces, sink) }
+}
+
 // ask looks up the shelf's holders. If they are offline or have failed, it also looks for its halves.
 func (s *Source) ask(ctx context.Context, try int) {
 	locations := s.locate(ctx)
@@ -189,11 +205,7 @@ func (s *Source) ask(ctx context.Context, try int) {
 
 // locate returns who claims the shelf or its halves, or nobody if the index fails.
 func (s *Source) locate(ctx context.Context) Locations {
-	wanted := []catalogue.Shelf{s.shelf}
-	for _, alias := range s.aliases() {
-		wanted = append(wanted, catalogue.Shelf{ID: alias})
-	}
-	locations, _ := s.fetcher.Locations(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	locations, _ := s.fetcher.locate(ctx, []catalogue.Shelf{s.shelf}, !s.isHalf)
 	return locations
 }
 

@@ -51,14 +51,10 @@ func (f *Fetcher) CheckAvailability(ctx context.Context, shelves []catalogue.She
 	ctx, cancel := task.WithTimeout(ctx, availabilityTimeout)
 	defer cancel()
 	c := &availabilityCheck{Fetcher: f, held: map[store.ID]bool{}, open: map[store.ID]int{}}
-	wanted := slices.Clone(shelves)
 	for _, s := range shelves {
 		c.held[s.ID] = f.Local != nil && f.Local.Has(s.ID)
-		for _, alias := range store.HalfAliases(s.ID, s.Size) {
-			wanted = append(wanted, catalogue.Shelf{ID: alias})
-		}
 	}
-	locations, err := f.Locations(ctx, []catalogue.Item{{Entry: &catalogue.Entry{Shelves: wanted}}})
+	locations, err := f.locate(ctx, shelves, true)
 
 	brief, cancelBrief := task.WithTimeout(ctx, hedgeAfter)
 	defer cancelBrief()

@@ -100,11 +100,11 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 // version or a folder has since taken the item's plain name.
 func (d *Download) moveAside(system string, t target) {
 	plain := filepath.FromSlash(plainName(system, t.Item))
-	if plain == t.name || Compare(d.Root, plain, t.Item) != nil {
+	if plain == t.name || compare(d.Root, plain, t.Item) != nil {
 		return
 	}
 	// An item that was older, and then the newest again, is already under both names.
-	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) || Compare(d.Root, t.name, t.Item) == nil {
+	if _, err := d.Root.Lstat(t.name); errors.Is(err, fs.ErrNotExist) || compare(d.Root, t.name, t.Item) == nil {
 		d.Root.Rename(plain, t.name) // if it fails, the item that wants the name reports the file in its way
 	}
 }
@@ -128,8 +128,8 @@ func (d *Download) done(t target, err error) {
 // ErrDiffers says that a file is not the item of its name.
 var ErrDiffers = errors.New("the file here has other bytes")
 
-// Compare checks a file below root against an item.
-func Compare(root *os.Root, name string, item catalogue.Item) error {
+// compare checks a file below root against an item.
+func compare(root *os.Root, name string, item catalogue.Item) error {
 	if info, err := root.Stat(name); err != nil {
 		return err
 	} else if !info.Mode().IsRegular() || info.Size() != item.Size {
@@ -152,7 +152,7 @@ func Compare(root *os.Root, name string, item catalogue.Item) error {
 
 // settled reports whether a target is already there or must not be overwritten. If so, it calls Done.
 func (d *Download) settled(t target) bool {
-	err := Compare(d.Root, t.name, t.Item)
+	err := compare(d.Root, t.name, t.Item)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), err == ErrDiffers && d.Replace:
 		return false
@@ -194,7 +194,7 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 	d.naming.Lock()
 	defer d.naming.Unlock()
 	// A disk that ignores case may have given the name to another item since it was found free.
-	if !d.Replace && Compare(d.Root, t.name, t.Item) == ErrDiffers {
+	if !d.Replace && compare(d.Root, t.name, t.Item) == ErrDiffers {
 		d.Root.Remove(partial)
 		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
 	}

@@ -72,12 +72,12 @@ func (f *Folder) Verify(it catalogue.Item) error {
 
 // compare is Compare for a name that the disk may spell in another way.
 func (f *Folder) compare(name string, it catalogue.Item) error {
-	err := Compare(f.root, filepath.FromSlash(name), it)
+	err := compare(f.root, filepath.FromSlash(name), it)
 	if err == nil {
 		return nil
 	}
 	for _, spelling := range slices.DeleteFunc(f.spellings(name), func(s string) bool { return s == name }) {
-		if other := Compare(f.root, filepath.FromSlash(spelling), it); other == nil {
+		if other := compare(f.root, filepath.FromSlash(spelling), it); other == nil {
 			return nil
 		} else if errors.Is(err, fs.ErrNotExist) {
 			err = other

@@ -28,8 +28,8 @@ const (
 	silentTimeout, failureTimeout = 8 * time.Second, 30 * time.Second
 )
 
-// ErrNobody says that no address in the link answers.
-var ErrNobody = errors.New("neither the origin nor any keeper in the link answers: check the network, or get a newer link from any keeper")
+// errNobody says that no address in the link answers.
+var errNobody = errors.New("neither the origin nor any keeper in the link answers: check the network, or get a newer link from any keeper")
 
 // Remote is an Index for a peer that has no catalogue of its own, and asks keepers. It asks the origin as
 // little as it can, and verifies every signature and hash in the answers.
@@ -101,7 +101,7 @@ func (r *Remote) discover(ctx context.Context) error {
 			timeout = silentTimeout
 		}
 		if task.Since(ctx, began) > timeout || !task.Sleep(ctx, hedgeAfter) {
-			return errors.Join(ctx.Err(), ErrNobody)
+			return errors.Join(ctx.Err(), errNobody)
 		}
 		r.Network.Resolve(ctx, r.Endpoint.Socket) // the link's names may lead elsewhere by now
 		r.Suggest(r.Network.Keepers()...)
@@ -146,7 +146,7 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 	}
 	silence := task.Now(ctx).Add(hedgeAfter)
 	var answered []rpc.Contact
-	failure = ErrNobody
+	failure = errNobody
 	for launch(first); asking > 0 && len(replies) < enough; {
 		if got, ok := task.RecvBy(context.WithoutCancel(ctx), results, silence); ok {
 			asking--

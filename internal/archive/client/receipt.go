@@ -44,8 +44,8 @@ type Receipt struct {
 	Entries []*catalogue.Entry
 }
 
-// ErrNotReceipt says that no line of a file is a receipt's.
-var ErrNotReceipt = errors.New("not a receipt of format 1")
+// errNotReceipt says that no line of a file is a receipt's.
+var errNotReceipt = errors.New("not a receipt of format 1")
 
 var lineStart = []byte(`{"umbra_receipt":1,`)
 
@@ -64,7 +64,7 @@ func ReadReceipt(r io.Reader) (*Receipt, error) {
 		if err != nil || badLink != nil || l.Version != receiptVersion {
 			// Even a first line may be torn, but it must start like one.
 			if len(receipt.Signed) == 0 && !bytes.HasPrefix(scanner.Bytes(), lineStart) && !bytes.HasPrefix(lineStart, scanner.Bytes()) {
-				return nil, ErrNotReceipt
+				return nil, errNotReceipt
 			}
 			continue
 		}
@@ -79,7 +79,7 @@ func ReadReceipt(r io.Reader) (*Receipt, error) {
 		receipt.Link, receipt.Signed = link, append(receipt.Signed, l.Entry)
 	}
 	if scanner.Err() != nil {
-		return nil, errors.Join(ErrNotReceipt, scanner.Err())
+		return nil, errors.Join(errNotReceipt, scanner.Err())
 	}
 	if len(receipt.Signed) == 0 {
 		return receipt, nil

@@ -162,7 +162,7 @@ func (s *station) passes(ctx context.Context) error {
 		}
 		if len(quiet) > 0 {
 			complete, err := s.pass(ctx, quiet)
-			if s.placed.close(complete); err != nil && (!s.Watch || IsFinal(err)) {
+			if s.placed.close(complete); err != nil && (!s.Watch || isFinal(err)) {
 				return err
 			}
 			if complete && len(quiet) == len(left) && !s.Watch {

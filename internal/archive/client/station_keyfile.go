@@ -115,7 +115,7 @@ func (a Credentials) Depositor(remote *Remote) *Depositor {
 type resolving struct{ *Remote }
 
 func (r resolving) after(ctx context.Context, err error) {
-	if err != nil && !IsFinal(err) {
+	if err != nil && !isFinal(err) {
 		r.Network.Resolve(ctx, r.Endpoint.Socket)
 	}
 }

@@ -72,7 +72,7 @@ func (p *addPass) settle(b fileBatch, err error) error {
 	}
 	p.incomplete.Store(true)
 	blamed, oneFile := errors.AsType[fileError](err)
-	_, source := errors.AsType[SourceError](err)
+	_, source := errors.AsType[sourceError](err)
 	switch {
 	case oneFile && !errors.Is(err, errChanged):
 		p.fail(blamed.file, blamed.error)

@@ -165,12 +165,12 @@ func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {
 			return k, true
 		}
 	}
-	return r.Draw(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
+	return r.Choose(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
 }
 
 // dropIfFailed removes a target whose call failed, and reports whether the target is still in use.
 func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
-	if _, ours := errors.AsType[SourceError](err); ours || r.ctx.Err() != nil {
+	if _, ours := errors.AsType[sourceError](err); ours || r.ctx.Err() != nil {
 		r.failure = errors.Join(r.ctx.Err(), err)
 		return false
 	}
@@ -197,7 +197,7 @@ func (r *uploadRun) push(to *placement.Keeper, piece int) error {
 	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), p.Stream())
 	// The keeper checks every piece, so this peer checks its own copy only if the keeper reports damage.
 	if errors.Is(err, store.ErrDamaged) && r.Manifest.Check(piece, p.Data) != nil {
-		return SourceError{store.ErrDamaged}
+		return sourceError{store.ErrDamaged}
 	}
 	if err == nil {
 		p.Release()

@@ -13,10 +13,10 @@ import (
 // ErrProof says that a keeper could not show a piece that it acknowledged.
 var ErrProof = errors.New("the keeper does not have what it acknowledged")
 
-// SourceError says that the uploader's own copy could not be read, or no longer matches its hash.
-type SourceError struct{ error }
+// sourceError says that the uploader's own copy could not be read, or no longer matches its hash.
+type sourceError struct{ error }
 
-func (e SourceError) Unwrap() error { return e.error }
+func (e sourceError) Unwrap() error { return e.error }
 
 // PieceSource gives a piece from the caller's own copy of a shelf, in buf if it likes.
 type PieceSource func(piece int, buf []byte) ([]byte, error)
@@ -31,7 +31,7 @@ func BytesSource(data []byte) PieceSource {
 func (read PieceSource) piece(id store.ID, piece int) (rpc.Piece, error) {
 	p, err := rpc.ReadPiece(rpc.PieceRef{Shelf: id, Index: piece}, func(buf []byte) ([]byte, error) { return read(piece, buf) })
 	if err != nil {
-		return p, SourceError{err}
+		return p, sourceError{err}
 	}
 	return p, nil
 }
@@ -48,7 +48,7 @@ func Audit(ctx context.Context, endpoint *rpc.Endpoint, keeper rpc.Contact, m st
 			return err
 		}
 		if err := m.Check(p.Index, p.Data); err != nil {
-			return SourceError{err}
+			return sourceError{err}
 		}
 		challenge.Piece, want = p.PieceRef, store.Proof(challenge.Nonce, keeper.Key, p.Data)
 		p.Release()

@@ -26,9 +26,9 @@ func newPicker(env task.Env, rest time.Duration) picker {
 	return picker{env, rest, new(sync.Mutex), map[identity.Key]int{}, map[rpc.Contact]time.Time{}}
 }
 
-// Draw is placement.Choose without the keepers that failed recently. A keeper's upload rate is divided
+// Choose is placement.Choose without the keepers that failed recently. A keeper's upload rate is divided
 // among the shelves that are already on their way to it.
-func (p picker) Draw(candidates, taken []*placement.Keeper, size int64) *placement.Keeper {
+func (p picker) Choose(candidates, taken []*placement.Keeper, size int64) *placement.Keeper {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.env.Now()

@@ -44,15 +44,12 @@ func (k *repairer) rewrite(ctx context.Context, id store.ID) error {
 		return rpc.ErrBusy
 	}
 	defer k.cutting.Store(false)
-	data, err := store.CutHalf(manifest, h.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
+	data, err := store.CutHalf(manifest, h.Kind, source.Getter(ctx))
 	if err != nil {
 		return err
 	}
 	if manifest = store.Describe(data); manifest.ID() != id {
 		return store.ErrDamaged // this half was never the right one
 	}
-	return k.store.Mend(manifest, func(piece int) ([]byte, error) {
-		offset, length := manifest.Span(piece)
-		return data[offset:][:length], nil
-	})
+	return k.store.Mend(manifest, func(piece int) ([]byte, error) { return client.BytesSource(data)(piece, nil) })
 }

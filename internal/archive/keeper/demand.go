@@ -165,7 +165,7 @@ func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 	})
 	// Only a few are asked, because most may have a copy that gossip has not shown yet.
 	for s.present = nil; len(s.present) < 2*want; {
-		taker := k.uploader.Draw(candidates, s.present, s.listed.Size)
+		taker := k.uploader.Choose(candidates, s.present, s.listed.Size)
 		if taker == nil {
 			break
 		}

@@ -57,13 +57,13 @@ func (k *server) keepHalf(ctx context.Context, from rpc.Contact, ref store.HalfR
 	if err != nil {
 		return rpc.ErrSource
 	}
-	return k.halves.Keep(whole, ref.Kind, func(pieces []int, sink func(int, []byte) error) error { return source.Pieces(ctx, pieces, sink) })
+	return k.halves.Keep(whole, ref.Kind, source.Getter(ctx))
 }
 
 // replaceHalf has a lost half made again while every holder of the whole shelf is offline.
 func (k *repairer) replaceHalf(ctx context.Context, id store.ID) bool {
 	s, ok := k.viewWhole(id)
-	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.uploader.Draw).Halves)
+	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.uploader.Choose).Halves)
 }
 
 // restore makes this keeper a holder of a shelf that has only halves left.

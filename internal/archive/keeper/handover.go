@@ -26,7 +26,7 @@ func (k *repairer) dropSurplus(ctx context.Context, id store.ID) bool {
 	if !ok || len(s.me) == 0 {
 		return false
 	}
-	plan, may := s.policy.MayDrop(s.me[0], s.with(slices.Concat(s.me, s.others)), s.policy.Takers(s.present), k.uploader.Draw)
+	plan, may := s.policy.MayDrop(s.me[0], s.with(slices.Concat(s.me, s.others)), s.policy.Takers(s.present), k.uploader.Choose)
 	if len(plan.Halves) > 0 {
 		return k.orderHalves(ctx, s, plan.Halves)
 	}
@@ -102,7 +102,7 @@ func (k *repairer) handOverHalf(ctx context.Context, attempt *deletion.Attempt, 
 		if surplus {
 			return false
 		}
-		taker := k.uploader.Draw(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), store.HalfSize(s.listed.Size))
+		taker := k.uploader.Choose(candidates, s.policy.Taken(s.with(s.others).Without(k.Self)), store.HalfSize(s.listed.Size))
 		return taker != nil && s.signed != nil && k.orderHalves(ctx, s, []placement.Half{{Keeper: taker, Kind: kind}}) && deleted([]*placement.Keeper{taker}, 1)
 	}
 	sleeps := func(other *placement.Keeper) bool { return !s.policy.Steady(other) }

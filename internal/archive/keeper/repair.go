@@ -49,7 +49,7 @@ func (k *repairer) repair(ctx context.Context, j placement.RepairJob) bool {
 	k.withQueue(func(a *placement.RepairQueue) { a.Copy(j.ID) })
 	holders := slices.Concat(s.me, slices.DeleteFunc(s.others, roll.lacks))
 	known := s.with(holders)
-	plan := s.policy.Plan(known, s.policy.Takers(s.present), k.uploader.Draw)
+	plan := s.policy.Plan(known, s.policy.Takers(s.present), k.uploader.Choose)
 	known.Halves = slices.Concat(known.Halves, plan.Halves)
 	added := k.copyTo(ctx, s, client.Upload{
 		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: s.policy.Taken(known),

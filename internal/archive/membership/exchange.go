@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxFileBytes is a full roster as Save writes it.
-	MaxFileBytes = maxBytes + 1<<20
+	// maxFileBytes is a full roster as Save writes it.
+	maxFileBytes = maxBytes + 1<<20
 
 	fileMagic = "UMBR\x00\x00\x00\x01" // and the format's version
 )

@@ -106,7 +106,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 		return nil, err
 	}
 	loadRoster := func(data []byte) error { return n.Roster.Load(n.Now(), n.Env.Wall(), data) }
-	if err := n.loadFile(rosterFile, MaxFileBytes, &n.saved, loadRoster); err != nil {
+	if err := n.loadFile(rosterFile, maxFileBytes, &n.saved, loadRoster); err != nil {
 		return nil, err
 	}
 	if err := n.loadFile(checkpointsFile, 2*catalogue.CheckpointBytes, &n.checkpointBytes, n.loadCheckpoints); err != nil {

@@ -3,7 +3,6 @@ package membership
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -55,9 +54,7 @@ func bestHolders(claimants []*placement.Keeper) []*placement.Keeper {
 // sampleFor gives one asker the same keepers each time, while they have room.
 // A station thus reuses its connections, and the origin's to the same keepers.
 func sampleFor(asker identity.Key, present []*placement.Keeper, count int) []*placement.Keeper {
-	rank := func(k *placement.Keeper) uint64 {
-		return (binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(asker[:])) * 0x9e3779b97f4a7c15
-	}
+	rank := func(k *placement.Keeper) uint64 { return placement.DrawOrder(store.ID(asker).Short(), k) }
 	room := func(k *placement.Keeper) int64 { return min(k.Free, store.FileBytes(store.MaxBytes)) }
 	slices.SortFunc(present, func(a, b *placement.Keeper) int {
 		return cmp.Or(cmp.Compare(room(b), room(a)), cmp.Compare(rank(a), rank(b)))

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// CommitteeSize is how many keepers are asked to store each chunk. They
+	// committeeSize is how many keepers are asked to store each chunk. They
 	// have it from the tree, so a copy costs the origin only the asking.
-	CommitteeSize = 12
+	committeeSize = 12
 	// The longest-serving member is replaced every rotateEvery chunks. That spreads the stream over all
 	// keepers, and costs the origin one new connection in several seconds.
 	rotateEvery = 8
@@ -37,7 +37,7 @@ func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keepe
 	}
 	able := Only(present, func(k *Keeper) bool { return k.Open && k.Viewing && k.Free > size })
 	fit := Only(able, func(k *Keeper) bool { return c.backedOff[k.Key] == 0 })
-	if c.chunks%rotateEvery == 0 && len(c.members) == CommitteeSize {
+	if c.chunks%rotateEvery == 0 && len(c.members) == committeeSize {
 		c.members = c.members[1:]
 	}
 	var members []*Keeper
@@ -49,7 +49,7 @@ func (c *Committee) Next(present []*Keeper, size int64, rng *rand.Rand) []*Keepe
 	members = Distinct(members)
 	// If there are too few keepers, ask those that failed recently too.
 	for _, pool := range [][]*Keeper{fit, able} {
-		for len(members) < CommitteeSize {
+		for len(members) < committeeSize {
 			k := Choose(pool, members, size, rng, nil)
 			if k == nil {
 				break

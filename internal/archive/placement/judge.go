@@ -14,9 +14,9 @@ const (
 	// FileCopies and StreamCopies are the hosts that repair keeps a shelf on.
 	FileCopies   = 5
 	StreamCopies = 8
-	// FullCover is the Verdict.Cover that repair aims for. With 2, a shelf stays available through the
+	// fullCover is the Verdict.Cover that repair aims for. With 2, a shelf stays available through the
 	// night even if any one steady keeper leaves.
-	FullCover = 2
+	fullCover = 2
 	// SteadyUptime marks a keeper that has stayed on through a whole night.
 	SteadyUptime = 20 * time.Hour
 

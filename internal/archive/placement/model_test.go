@@ -194,7 +194,7 @@ func (m *model) repair() {
 	var needs []need
 	for file := range m.needy {
 		s := m.shelves[file]
-		if v := m.policy.Judge(s.Holders, s.Halves...); v.Short == 0 && v.Cover >= FullCover {
+		if v := m.policy.Judge(s.Holders, s.Halves...); v.Short == 0 && v.Cover >= fullCover {
 			delete(m.needy, file)
 		} else if m.fetchable(s) {
 			needs = append(needs, need{file, v})

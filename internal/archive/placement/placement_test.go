@@ -48,7 +48,7 @@ func TestCommitteeChangesSlowlyAndDropsWhoFails(t *testing.T) {
 	for range 2000 {
 		members := c.Next(keepers, 250_000, rng)
 		joined := Only(members, func(k *Keeper) bool { return !slices.Contains(last, k) })
-		if len(Distinct(members)) != CommitteeSize || last != nil && len(joined) > 1 {
+		if len(Distinct(members)) != committeeSize || last != nil && len(joined) > 1 {
 			t.Fatalf("%d hosts, %d of them new", len(Distinct(members)), len(joined))
 		}
 		for _, k := range members {

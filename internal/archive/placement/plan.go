@@ -36,7 +36,7 @@ func (p Policy) Takers(present []*Keeper) Takers {
 
 // MayHelp is a quick test that fails for most shelves whose Plan would be empty.
 func (t Takers) MayHelp(v Verdict) bool {
-	return v.Short > 0 || v.Cover < FullCover && len(t.steady)+len(t.idle) > 0
+	return v.Short > 0 || v.Cover < fullCover && len(t.steady)+len(t.idle) > 0
 }
 
 // halfEmpty reports whether over half of a keeper's pledge is free.
@@ -54,8 +54,8 @@ func (t Takers) sparing(size int64) []*Keeper {
 // ChooseFunc picks a keeper as Choose does, and may also use what the caller knows.
 type ChooseFunc func(candidates, taken []*Keeper, size int64) *Keeper
 
-// ChooseFirst takes the first keeper that fits. It is for checking cheaply whether any plan exists.
-func ChooseFirst(candidates, taken []*Keeper, size int64) *Keeper {
+// chooseFirst takes the first keeper that fits. It is for checking cheaply whether any plan exists.
+func chooseFirst(candidates, taken []*Keeper, size int64) *Keeper {
 	for _, k := range candidates {
 		if fits(k, size) && !onHostOf(k, taken) {
 			return k
@@ -107,7 +107,7 @@ func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 // halves once they have not.
 func (p Policy) cover(s Shelf, takers Takers, draw ChooseFunc) Plan {
 	have := count(s.Holders, s.Halves, p.Steady)
-	if have.depth() >= FullCover || len(takers.steady) == 0 {
+	if have.depth() >= fullCover || len(takers.steady) == 0 {
 		return Plan{}
 	}
 	candidates := func(size int64) []*Keeper {
@@ -138,7 +138,7 @@ func halve(s Shelf, have hostCount, candidates, taken []*Keeper, draw ChooseFunc
 	}
 	before := have.depth()
 	for kind := range store.HalfKinds {
-		if have.kinds[kind] || have.depth() >= FullCover {
+		if have.kinds[kind] || have.depth() >= fullCover {
 			continue
 		}
 		if k := draw(candidates, taken, store.HalfSize(s.Size)); k != nil {

@@ -42,7 +42,7 @@ func TestCoverIsWholeUntilRoomIsShort(t *testing.T) {
 	} {
 		all, sleepers, steady := village(c.free)
 		s := Shelf{Size: c.size, Holders: append(sleepers[:5:5], steady[:c.steady]...), Halves: halvesOn(steady[:c.halved]...)}
-		if plan := files.Plan(s, files.Takers(all), ChooseFirst); len(plan.Wholes) != c.wholes || len(plan.Halves) != c.halves {
+		if plan := files.Plan(s, files.Takers(all), chooseFirst); len(plan.Wholes) != c.wholes || len(plan.Halves) != c.halves {
 			t.Errorf("%s: %d wholes and %d halves", name, len(plan.Wholes), len(plan.Halves))
 		}
 	}
@@ -71,7 +71,7 @@ func TestMoreCopiesAreKeptUntilSomebodyIsSteady(t *testing.T) {
 		for _, k := range sleepers {
 			k.Uptime = c.uptime
 		}
-		if plan := files.Plan(Shelf{Size: 30e6, Holders: sleepers[:5]}, files.Takers(sleepers), ChooseFirst); len(plan.Wholes) != c.more {
+		if plan := files.Plan(Shelf{Size: 30e6, Holders: sleepers[:5]}, files.Takers(sleepers), chooseFirst); len(plan.Wholes) != c.more {
 			t.Errorf("%+v: %d more", c, len(plan.Wholes))
 		}
 	}
@@ -80,11 +80,11 @@ func TestMoreCopiesAreKeptUntilSomebodyIsSteady(t *testing.T) {
 func TestOnlyOneOfTwoTwinsGivesUpItsHalf(t *testing.T) {
 	all, sleepers, steady := village(15)
 	s := Shelf{Size: 30e6, Holders: sleepers[:4], Halves: []Half{{steady[0], store.Odd}, {steady[1], store.Odd}}}
-	k, _ := files.NextToDrop(s, files.Takers(all), ChooseFirst)
+	k, _ := files.NextToDrop(s, files.Takers(all), chooseFirst)
 	if k != steady[0] && k != steady[1] {
 		t.Fatal("neither does")
 	}
-	if k, _ = files.NextToDrop(s.Without(k.Key), files.Takers(all), ChooseFirst); k != nil {
+	if k, _ = files.NextToDrop(s.Without(k.Key), files.Takers(all), chooseFirst); k != nil {
 		t.Error("both do")
 	}
 }

@@ -110,7 +110,7 @@ func (s *survey) need(held HeldShelf) RepairNeed {
 		need.Kind, s.Excess = HandOver, s.Excess-held.Bytes
 	case held.IsHalf:
 		need.Kind = s.halfNeed(policy, whole)
-	case s.takers.MayHelp(verdict) && !policy.Plan(whole, s.takers, ChooseFirst).Empty():
+	case s.takers.MayHelp(verdict) && !policy.Plan(whole, s.takers, chooseFirst).Empty():
 		turns := policy.RepairOrder(whole.ID, whole.Holders)
 		if need.Kind, need.Rank = AddCopies, slices.Index(turns, s.me); need.Rank < 0 {
 			need.Rank = len(turns)
@@ -142,7 +142,7 @@ func (s *survey) halfNeed(policy Policy, whole Shelf) RepairKind {
 	case s.me == nil:
 	case policy.Restorer(whole) == s.me:
 		return Restore
-	case policy.HalfRepairer(whole) == s.me && !policy.Plan(whole, s.takers, ChooseFirst).Empty():
+	case policy.HalfRepairer(whole) == s.me && !policy.Plan(whole, s.takers, chooseFirst).Empty():
 		return ReplaceHalf
 	case s.mayDrop(policy, whole) && !slices.Contains(whole.Holders, s.me):
 		return DropSurplus
@@ -151,6 +151,6 @@ func (s *survey) halfNeed(policy Policy, whole Shelf) RepairKind {
 }
 
 func (s *survey) mayDrop(policy Policy, whole Shelf) bool {
-	_, may := policy.MayDrop(s.me, whole, s.takers, ChooseFirst)
+	_, may := policy.MayDrop(s.me, whole, s.takers, chooseFirst)
 	return may
 }

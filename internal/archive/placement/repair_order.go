@@ -12,11 +12,12 @@ import (
 // that has not happened. So the holders need not agree on the order.
 func (p Policy) RepairOrder(id store.ShortID, holders []*Keeper) []*Keeper {
 	turns := Only(holders, p.Present)
-	slices.SortFunc(turns, func(a, b *Keeper) int { return cmp.Compare(drawOrder(id, a), drawOrder(id, b)) })
+	slices.SortFunc(turns, func(a, b *Keeper) int { return cmp.Compare(DrawOrder(id, a), DrawOrder(id, b)) })
 	return turns
 }
 
-func drawOrder(id store.ShortID, k *Keeper) uint64 {
+// DrawOrder gives each keeper a pseudo-random rank, which is different for each id and the same on every peer.
+func DrawOrder(id store.ShortID, k *Keeper) uint64 {
 	return (binary.BigEndian.Uint64(k.Key[:]) ^ uint64(id)) * 0x9e3779b97f4a7c15
 }
 
@@ -35,7 +36,7 @@ func (p Policy) Restorer(s Shelf) *Keeper {
 	if slices.ContainsFunc(s.Holders, p.Expected) {
 		return nil
 	}
-	return ChooseFirst(p.halfRepairers(s), nil, s.Size)
+	return chooseFirst(p.halfRepairers(s), nil, s.Size)
 }
 
 // halfRepairers is empty unless the halves, and only they, can give the shelf now.

@@ -24,7 +24,7 @@ func (p Policy) MayDrop(k *Keeper, s Shelf, takers Takers, draw ChooseFunc) (pla
 	if keep := 2 * p.Copies; len(s.Holders) > keep && Crowded(k) {
 		turns := p.RepairOrder(s.ID, s.Holders)
 		if slices.Index(turns, k) >= keep {
-			if v := p.Judge(turns[:keep], s.Halves...); v.Short == 0 && (v.Cover >= FullCover || !p.Steady(k)) {
+			if v := p.Judge(turns[:keep], s.Halves...); v.Short == 0 && (v.Cover >= fullCover || !p.Steady(k)) {
 				return Plan{}, true
 			}
 		}
@@ -75,7 +75,7 @@ func (p Policy) duplicateHalf(s Shelf) *Keeper {
 	for _, h := range s.Halves {
 		better := func(other Half) bool {
 			return other.Kind == h.Kind && other.Key != h.Key && p.Present(other.Keeper) && p.Steady(other.Keeper) &&
-				(!p.Steady(h.Keeper) || drawOrder(s.ID, other.Keeper) < drawOrder(s.ID, h.Keeper))
+				(!p.Steady(h.Keeper) || DrawOrder(s.ID, other.Keeper) < DrawOrder(s.ID, h.Keeper))
 		}
 		if slices.ContainsFunc(s.Halves, better) && p.Present(h.Keeper) && !slices.Contains(s.Holders, h.Keeper) {
 			return h.Keeper
@@ -89,7 +89,7 @@ func (p Policy) doWithout(k *Keeper, s Shelf, takers Takers, draw ChooseFunc) (p
 	rest := s.Without(k.Key)
 	if len(rest.Holders) == len(s.Holders) { // it has only a half
 		v := p.Judge(rest.Holders, rest.Halves...)
-		return plan, v.Short == 0 && v.Cover >= FullCover
+		return plan, v.Short == 0 && v.Cover >= fullCover
 	}
 	// Only copies that can be proved now make it safe to drop one.
 	present := count(rest.Holders, rest.Halves, p.Present)
@@ -98,12 +98,12 @@ func (p Policy) doWithout(k *Keeper, s Shelf, takers Takers, draw ChooseFunc) (p
 	}
 
 	steady, taken := count(rest.Holders, rest.Halves, p.Steady), p.Taken(s)
-	if steady.depth() < FullCover {
+	if steady.depth() < fullCover {
 		plan.Halves = halve(rest, steady, takers.sparing(store.HalfSize(s.Size)), taken, draw)
 		steady.halves += len(plan.Halves)
 		present.halves += len(plan.Halves)
 	}
-	least := FullCover
+	least := fullCover
 	if k.Free < reserve(k)/2+s.Size {
 		least = 1 // its last room must stay for shelves that have no cover
 	}

@@ -24,13 +24,13 @@ const (
 	// DigestLineBytes is one keeper's line in a roster's digest: the start of its key, the low
 	// half of its record's version, and its silence in milliseconds.
 	DigestLineBytes = 8 + 4 + 4
-	// MaxDigestBytes is the digest of a full roster.
-	MaxDigestBytes = MaxKeepers * DigestLineBytes
+	// maxDigestBytes is the digest of a full roster.
+	maxDigestBytes = MaxKeepers * DigestLineBytes
 
 	smallMessage = 1 << 10
 	headsBytes   = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
 	pageLimit    = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
-	newsLimit    = PageBytes + 2*MaxRecordBytes + MaxDigestBytes + headsBytes + 64<<10
+	newsLimit    = PageBytes + 2*MaxRecordBytes + maxDigestBytes + headsBytes + 64<<10
 	shortTimeout = 10 * time.Second
 	longTimeout  = 40 * time.Second
 )

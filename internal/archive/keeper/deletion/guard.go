@@ -13,8 +13,8 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// ErrNotAllowed says that the rule keeps the copy.
-var ErrNotAllowed = errors.New("too few other hosts have proved their copies")
+// errNotAllowed says that the rule keeps the copy.
+var errNotAllowed = errors.New("too few other hosts have proved their copies")
 
 // Config is the keeper that a Guard works for.
 type Config struct {
@@ -181,7 +181,7 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 		}
 	}
 	if !Allows(c) {
-		return ErrNotAllowed
+		return errNotAllowed
 	}
 	if err := g.cfg.Store.Drop(a.id); err != nil {
 		return err
