@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/placement"
 )
 
 func newArchiveStatus() *cobra.Command {
@@ -45,7 +44,7 @@ func (p *picked) printCopies(deep bool) error {
 		}
 		if copies == 0 {
 			summary.Unavailable++
-		} else if copies < placement.Quorum {
+		} else if copies < archive.Quorum {
 			summary.AtRisk++
 		}
 		p.flags.print(p.cmd, struct {
@@ -53,11 +52,11 @@ func (p *picked) printCopies(deep bool) error {
 			Copies  int              `json:"copies"`
 			Holders []archive.Holder `json:"holders"`
 		}{p.row(it), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), it.Path())
-		if deep && copies < placement.Quorum {
+		if deep && copies < archive.Quorum {
 			p.fail(it.Path(), fmt.Errorf("sound on only %s", count(copies, "host")))
 		}
 	}
 	p.flags.print(p.cmd, summary, "%s, %s: %d on fewer than %d hosts, %d on none that answers",
-		count(summary.Items, "item"), byteSize(summary.Bytes), summary.AtRisk+summary.Unavailable, placement.Quorum, summary.Unavailable)
+		count(summary.Items, "item"), byteSize(summary.Bytes), summary.AtRisk+summary.Unavailable, archive.Quorum, summary.Unavailable)
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"umbra/internal/archive"
 )
 
-func TestTheDeskHoldsOnlySoManyConnections(t *testing.T) {
+func TestTheAdminAPIHoldsOnlySoManyConnections(t *testing.T) {
 	const most = 64
 	s := newSwarm(t, 0)
 	var desk struct{ Addr string }

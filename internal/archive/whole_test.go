@@ -184,7 +184,7 @@ func TestAnOriginOnAnEmptyDiskAmongEmptyKeepersSaysThatItCannotTell(t *testing.T
 	s.awaitCovered(s.link, archived, 2)
 }
 
-func TestAnOriginOnAnOldDiskDoesNotVouchForWhatItForgot(t *testing.T) {
+func TestAnOriginOnAnOldDiskDoesNotCoverWhatItForgot(t *testing.T) {
 	s := newSwarm(t, 0)
 	archived := s.island(s.origin.backUp())
 	s.expectUnknown(s.link, s.origin.origin.Handler(), archived)
@@ -351,7 +351,7 @@ func TestCheckpointsNeedNoDisk(t *testing.T) {
 	}
 }
 
-func TestTwoOriginsOnOneKeyEachVouchForTheirOwnRun(t *testing.T) {
+func TestTwoOriginsOnOneKeyEachCoverTheirOwnRun(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.addFrame(1000)
 	// The second has keepers of its own, and no peer of one knows any of the other.

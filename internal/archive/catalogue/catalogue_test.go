@@ -49,7 +49,7 @@ func sameEntries(a, b []Signed) bool { return slices.EqualFunc(a, b, slices.Equa
 
 // As for shelves: the process stops at each step, may start again, and then
 // the power goes. What Heads showed at any time has been acknowledged.
-func TestLodgedEntriesSurvivePowerLossAtEveryStep(t *testing.T) {
+func TestAppendedEntriesSurvivePowerLossAtEveryStep(t *testing.T) {
 	logs := map[uint64][]Signed{1: logOf(1, 6), 2: logOf(2, 2)}
 	for steps, finished := 0, false; !finished; steps++ {
 		for _, restart := range []bool{false, true} {

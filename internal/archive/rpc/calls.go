@@ -1,14 +1,12 @@
 package rpc
 
 import (
-	"net/netip"
+	"crypto/sha256"
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/sign"
-	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
 )
 
 const (
@@ -17,6 +15,8 @@ const (
 	// MaxShelves is the most that one request names.
 	MaxShelves = 4096
 
+	// MaxPolled is the most holders that a poll asks, or that a reply names.
+	MaxPolled = 32
 	// MaxKeepers is the most that a roster lists.
 	MaxKeepers = 4096
 	// MaxRecordBytes holds a keeper's record with every shelf that it may have, at 8 bytes each.
@@ -65,176 +65,27 @@ var (
 	// A keeper fetches a listed shelf and keeps a half of it, when another keeper asks.
 	MakeHalf = Method[store.HalfRef, None]{30, smallMessage, smallMessage, 4, 15 * time.Minute, 0}
 
-	// Keepers answer these for the origin.
+	// PollHolder asks a keeper about a shelf that the caller is about to repair.
+	PollHolder = Method[store.ID, PollReply]{20, smallMessage, MaxPolled*(34+36) + smallMessage, 16, shortTimeout, 0}
+
+	// RefreshRecord sends a keeper one of its own records. It answers with its current one.
+	RefreshRecord = Method[[]byte, []byte]{22, MaxRecordBytes + smallMessage, MaxRecordBytes + smallMessage, 2, shortTimeout, 0}
+
+	// Invite asks a keeper to take an extra copy of a listed shelf that is in
+	// demand. If it agrees, it accepts a Begin however many copies there are.
+	Invite = Method[store.ID, InviteReply]{41, smallMessage, smallMessage, 8, shortTimeout, 0}
+
+	// ProveAll has a keeper read its whole copy of a shelf and prove every piece.
+	// The caller may delete its own copy on the strength of the answer.
+	ProveAll = Method[FullChallenge, FullProof]{47, smallMessage, store.MaxBytes/store.PieceBytes*(sha256.Size+2) + smallMessage, 8, longTimeout, 0}
+
+	// Keepers answer these for the origin. ListRecent names the chunks that a keeper has
+	// in memory and its catalogue does not list. GetRecent gives the bytes of one.
 	Acknowledge = Method[[]store.ID, []Ack]{15, MaxShelves*34 + smallMessage, MaxShelves * 128, 8, shortTimeout, 0}
 	KeepChunk   = Method[ChunkRef, Ack]{16, smallMessage, smallMessage, 16, shortTimeout, 0}
+	ListRecent  = Method[None, []RecentChunk]{60, smallMessage, 16 * smallMessage, 2, shortTimeout, 0}
+	GetRecent   = Method[ChunkRef, []byte]{61, smallMessage, chunk.MaxSize + smallMessage, 1, longTimeout, 1}
 
 	// The origin answers this for stations.
 	Register = Method[RegisterRequest, RegisterReply]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
 )
-
-// None is an empty message.
-type None struct {
-	_ struct{} `cbor:",toarray"`
-}
-
-// GossipRequest opens an exchange of rosters.
-type GossipRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Record []byte   // the caller's own, if it is a keeper
-	Digest []byte
-	Known  catalogue.Serials
-	// Checkpoints has the caller's own, if it is the origin.
-	Checkpoints []catalogue.SignedCheckpoint
-}
-
-// GossipReply is what the caller lacked.
-type GossipReply struct {
-	_           struct{} `cbor:",toarray"`
-	News        []News
-	Digest      []byte
-	Heads       catalogue.Heads
-	Checkpoints []catalogue.SignedCheckpoint
-	Observed    netip.AddrPort // the caller's address
-}
-
-// News is a record on its way from one roster to another.
-type News struct {
-	_       struct{} `cbor:",toarray"`
-	Record  []byte
-	Silence time.Duration
-}
-
-// SearchRequest asks for the entries beyond From that have items which match.
-type SearchRequest struct {
-	_      struct{} `cbor:",toarray"`
-	From   catalogue.Heads
-	Filter catalogue.Filter
-	Known  catalogue.Serials
-}
-
-// SearchReply is one page of entries.
-type SearchReply struct {
-	_         struct{} `cbor:",toarray"`
-	Entries   []catalogue.Signed
-	Reached   catalogue.Heads // the From of the next page
-	More      bool
-	SyncState SyncState
-}
-
-// SyncState is what a peer says about its own catalogue. Only the signed checkpoints prove what a list is
-// complete for. The other fields help a client to decide whom else to ask.
-type SyncState struct {
-	_           struct{}                     `cbor:",toarray"`
-	Checkpoints []catalogue.SignedCheckpoint // those that the caller lacks
-	Informed    bool                         // it has heard from another peer since it started
-	Quiet       bool                         // gossip has brought it nothing new for a while
-}
-
-// LocateRequest asks who holds some shelves, given in rising order.
-type LocateRequest struct {
-	_       struct{} `cbor:",toarray"`
-	Shelves []store.ShortID
-	Sample  int // how many present keepers to name besides
-}
-
-// LocateReply comes from gossip, and may be out of date. Only asking a keeper shows what it has.
-type LocateReply struct {
-	_       struct{} `cbor:",toarray"`
-	Keepers []placement.Keeper
-	Sampled int        // the first so many are the sample
-	Holders [][]uint16 // for each shelf, places in Keepers
-}
-
-// ProbeReply tells a keeper how a stranger sees it.
-type ProbeReply struct {
-	_        struct{} `cbor:",toarray"`
-	Observed netip.AddrPort
-	Reached  bool
-}
-
-// ReplicateRequest gives entries of one run. The reply is how many of that run's the
-// keeper now has durably.
-type ReplicateRequest struct {
-	_       struct{} `cbor:",toarray"`
-	Run     uint64
-	Entries []catalogue.Signed
-	// From, if the origin sets it, is a keeper to catch up from first.
-	From *Contact
-}
-
-// PieceRef names a piece.
-type PieceRef struct {
-	_     struct{} `cbor:",toarray"`
-	Shelf store.ID
-	Index int
-}
-
-// HeldReply says which of the shelves asked about a keeper has.
-type HeldReply struct {
-	_       struct{} `cbor:",toarray"`
-	Machine placement.Machine
-	Shelves []bool
-}
-
-// Challenge asks for a store.Proof.
-type Challenge struct {
-	_     struct{} `cbor:",toarray"`
-	Piece PieceRef
-	Nonce [16]byte
-}
-
-// BeginRequest offers a shelf. A station shows its grant; a keeper in the roster
-// needs none. The reply says which pieces are there.
-type BeginRequest struct {
-	_        struct{} `cbor:",toarray"`
-	Manifest []byte
-	Grant    catalogue.Grant
-}
-
-// PullRequest has a keeper fetch a piece from another, so that it leaves its source once.
-type PullRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Piece PieceRef
-	From  Contact
-	Grant catalogue.Grant
-}
-
-// ChunkRef asks a keeper to store a chunk that the tree brings it.
-type ChunkRef struct {
-	_        struct{} `cbor:",toarray"`
-	Run, Seq uint64
-}
-
-// RegisterRequest asks the origin to collect acks from the holders that an entry names.
-type RegisterRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Grant catalogue.Grant
-	Entry catalogue.Entry
-}
-
-// RegisterReply has an Entry if the files are archived. Either way Holders says,
-// for each shelf, whose acks counted.
-type RegisterReply struct {
-	_       struct{} `cbor:",toarray"`
-	Entry   catalogue.Signed
-	Holders [][]catalogue.Holder
-}
-
-// Ack is a keeper's signed statement that a shelf is synced to its disk. It holds the shelf's ID, the
-// keeper's machine, and the signature.
-type Ack []byte
-
-// Ack signs an ack. The shelf must be durable.
-func (e *Endpoint) Ack(id store.ID, machine placement.Machine) Ack {
-	return sign.Ack.Sign(e.Key, e.Broadcast, append(id[:], machine[:]...))
-}
-
-// Open checks that the keeper signed the ack.
-func (a Ack) Open(keeper, broadcast identity.Key) (id store.ID, machine placement.Machine, err error) {
-	body, err := sign.Ack.Open(keeper, broadcast, a)
-	if err != nil || len(body) != len(id)+len(machine) {
-		return id, machine, sign.ErrForged
-	}
-	return store.ID(body), placement.Machine(body[len(id):]), nil
-}

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 )
 
-func TestTheDoorIsBoundedAndForgetsThoseWhoLeft(t *testing.T) {
+func TestInboundConnectionsAreLimitedUntilTheyClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &connectionLimit{newConnections: nil, hosts: map[netip.Prefix]*hostUsage{}}
 		ctx, leave := context.WithCancel(t.Context())
