@@ -19,7 +19,7 @@ read about 1.5 s too high: the origin's clock is set from one round trip, and er
 
 ## arm64 and Windows
 
-[What ran](../docs/install.md) worked unchanged, with one exception. Under Wine, `archive get` reported both
+[What ran](#what-the-single-runs-covered) worked unchanged, with one exception. Under Wine, `archive get` reported both
 `A.fits` and `a.fits` as fetched and kept one, since each found its name free before the other took it. Names with a colon,
 as in a time of day, could not be fetched at all. Such names are now changed, and a name is looked at again
 just before it is taken.
