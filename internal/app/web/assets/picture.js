@@ -17,7 +17,7 @@ function markSegments() {
     if (!url.pathname.endsWith(".m4s")) return;
     first ||= address;
     url.searchParams.set("browser", address === first ? "first" : "next");
-    xhr.open("GET", url);
+    xhr.open("GET", url.href);
   };
 }
 
