@@ -146,6 +146,7 @@ func (w *network) join(c command) {
 //	free=N                         the slots that it offers; by default none
 //	behind=DURATION                the age of the first slice that it lacks; by default 300 ms, except for a joiner
 //	lead=DURATION                  it is only late, and wants a parent that is this far ahead
+//	ahead=DURATION                 it has the stream, and says that its newest slice is this far ahead of live
 //	parent=NAME, silent            its present parent, and that nothing comes from that
 //	reach=symmetric                what it says of its NAT
 //	unsettled, lying               it sends no summaries; it does not show its upload
@@ -166,6 +167,9 @@ func (w *network) ask(c command) {
 	}
 	if m.Intent != wire.Join {
 		m.Head = w.sliceAt(w.now.Add(-c.duration("behind", 300*time.Millisecond)))
+	}
+	if c.has("ahead") {
+		m.Tip = w.now.Add(c.duration("ahead", 0))
 	}
 	if parent := c.named("parent"); parent != nil {
 		m.Parent = parent.offer().Contact
