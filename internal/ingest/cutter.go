@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A fragment's header costs some 250 bytes, so frames share one, within these limits. Only the
-	// end of a chunk decides its lag: holdPercent of the time that is left is what a link filled to
-	// 70% can still make up, so the last frames leave singly.
+	// A fragment's header costs some 250 bytes, so frames wait to share one, within these limits.
+	// A frame waits for at most holdPercent of the time left in its chunk. A link that is 70% full
+	// can make that up before the chunk ends, so the wait adds no lag.
 	maxHold      = media.Second / 10
 	holdPercent  = 40
 	maxHeldBytes = 32 << 10
@@ -70,7 +70,7 @@ func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBrea
 		c.sink.BeginChunk(f.IDR)
 		c.write(media.Head(init, isBreak))
 	}
-	f.Length = c.rhythm.interval()
+	f.Length = c.frameRate.interval()
 	c.video = append(c.video, f)
 	c.heldBytes += len(f.Data)
 
@@ -107,7 +107,7 @@ func (c *cutter) close() {
 	c.flush()
 	c.open = false
 	c.sink.EndChunk()
-	c.facts.length, c.facts.interval = c.end()-c.start, c.rhythm.interval()
+	c.facts.length, c.facts.interval = c.end()-c.start, c.frameRate.interval()
 	c.facts.gop = max(c.gop, c.end()-c.lastIDR)
 	c.closed(c.facts)
 }

@@ -1,11 +1,11 @@
 // Package ingest takes a stream from OBS, ffmpeg or the like, over RTMP, SRT or a pipe, and turns
 // it into chunks on one rising timeline. A frame passes through these files:
 //
-//	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/   protocols, whose details stop here
-//	../stream/elementary/                        whole pictures and AAC frames, found in byte streams
+//	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
+//	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go, pace.go  one encoder's frames, moved onto the timeline
-//	schedule.go, cutter.go                       chunks, written to the Sink
-//	meter.go, advice.go                          what the operator is told about them
+//	schedule.go, cutter.go                             chunks, written to the Sink
+//	meter.go, advice.go                                what the operator is told about them
 package ingest
 
 import (

@@ -14,23 +14,23 @@ const (
 	// maxStretch is how much longer a chunk may be in order to end just before an IDR frame.
 	maxStretch = media.Second / 4
 
-	// A chunk that is cut short at an IDR frame runs up a debt against one chunk a second, which the
-	// origin's numbering relies on. Above repayDebt chunks are a little longer; above maxDebt
-	// nothing is cut short, except at a break.
+	// The origin's numbering relies on at most one chunk a second. The debt is the time by which chunks
+	// that were cut short at an IDR frame have run ahead of that. Above repayDebt, chunks are made a
+	// little longer. Above maxDebt, none is cut short, except at a break.
 	repayDebt = media.Second
 	maxDebt   = 2 * media.Second
 )
 
 // schedule decides where chunks begin and end, from the pictures' DTS alone.
 //
-// A chunk ends with its last picture, not with the first of the next: the pictures' rhythm says
+// A chunk ends with its last picture, not with the first of the next: the frame rate says
 // that no other will fit. That takes one picture's time off every viewer's lag.
 type schedule struct {
-	rhythm  rhythm
-	lastDTS media.Ticks
-	lastIDR media.Ticks
-	gop     media.Ticks // between the last two IDR frames; zero if unknown
-	debt    media.Ticks
+	frameRate frameRate
+	lastDTS   media.Ticks
+	lastIDR   media.Ticks
+	gop       media.Ticks // between the last two IDR frames; zero if unknown
+	debt      media.Ticks
 
 	// The chunk that is open, or the last one.
 	keyframe        bool
@@ -38,17 +38,17 @@ type schedule struct {
 }
 
 // end is the DTS expected of the next picture.
-func (s *schedule) end() media.Ticks { return s.lastDTS + s.rhythm.interval() }
+func (s *schedule) end() media.Ticks { return s.lastDTS + s.frameRate.interval() }
 
 // left is the time from the next picture to the open chunk's end.
 func (s *schedule) left() media.Ticks { return s.deadline - s.end() }
 
 // full reports whether the open chunk has had its last picture.
-func (s *schedule) full() bool { return s.left() < s.rhythm.interval()/2 }
+func (s *schedule) full() bool { return s.left() < s.frameRate.interval()/2 }
 
 // endsBefore reports whether f belongs to the next chunk although the open one is not full.
 func (s *schedule) endsBefore(f media.Frame) bool {
-	at := f.DTS + s.rhythm.interval()/2
+	at := f.DTS + s.frameRate.interval()/2
 	// Players start only where a chunk starts on an IDR frame, so chunks fall into step with them.
 	return at > s.deadline || f.IDR && (f.DTS >= s.shortest() || !s.keyframe && s.debt < maxDebt)
 }
@@ -58,15 +58,15 @@ func (s *schedule) shortest() media.Ticks {
 	if s.debt >= maxDebt {
 		return s.start + chunkLength
 	}
-	return s.start + chunkLength - s.rhythm.interval()/2
+	return s.start + chunkLength - s.frameRate.interval()/2
 }
 
 // add notes the next picture. first says that it begins a chunk.
 func (s *schedule) add(f media.Frame, first, isBreak bool) {
 	if isBreak {
-		s.rhythm, s.gop = rhythm{}, 0
+		s.frameRate, s.gop = frameRate{}, 0
 	} else {
-		s.rhythm.add(f.DTS - s.lastDTS)
+		s.frameRate.add(f.DTS - s.lastDTS)
 		if f.IDR {
 			s.gop = f.DTS - s.lastIDR
 		}
@@ -86,15 +86,15 @@ func (s *schedule) add(f media.Frame, first, isBreak bool) {
 	}
 }
 
-// rhythm expects the next picture after the median of the last few intervals, so that a dropped
+// frameRate expects the next picture after the median of the last few intervals, so that a dropped
 // frame or a timestamp rounded to milliseconds does not mislead it.
-type rhythm struct {
+type frameRate struct {
 	steps  [5]media.Ticks
 	seen   int
 	median media.Ticks
 }
 
-func (r *rhythm) add(step media.Ticks) {
+func (r *frameRate) add(step media.Ticks) {
 	r.steps[r.seen%len(r.steps)] = step
 	r.seen++
 	steps := r.steps
@@ -103,4 +103,4 @@ func (r *rhythm) add(step media.Ticks) {
 	r.median = sorted[(len(sorted)-1)/2]
 }
 
-func (r *rhythm) interval() media.Ticks { return cmp.Or(r.median, usualInterval) }
+func (r *frameRate) interval() media.Ticks { return cmp.Or(r.median, usualInterval) }

@@ -50,7 +50,7 @@ func parsePlaylistRequest(query url.Values) (playlistRequest, error) {
 // N exists, which saves a polling player half a second on average.
 func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	req, err := parsePlaylistRequest(r.URL.Query())
-	view := h.reel.view()
+	view := h.cache.view()
 	if err == nil && len(view.files) > 0 && !view.ended() && req.wanted > view.files.last().number+furthestAhead {
 		err = fmt.Errorf("_HLS_msn is too far ahead: the last segment is %d", view.files.last().number)
 	}
@@ -71,7 +71,7 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), limit)
 	defer cancel()
 	for !view.files.reaches(req.wanted) && !view.ended() && (strict || view.problem == nil) && h.wait(ctx, view.at) == nil {
-		view = h.reel.view()
+		view = h.cache.view()
 	}
 	switch {
 	case len(view.files) == 0:
@@ -102,7 +102,7 @@ func (v view) playlist(forPage bool) playlist {
 
 func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
 	if number, isInit, ok := parseFileName(r.PathValue("file")); ok {
-		for _, f := range h.reel.view().files {
+		for _, f := range h.cache.view().files {
 			if isInit && f.init == number {
 				serveMP4(w, r, f.settings.Init)
 				return

@@ -40,7 +40,7 @@ type event struct {
 // use, and State, Gap and Chunk never wait for a client.
 type Hub struct {
 	streams chan struct{} // one token for each response that maxStreams counts
-	reel    reel
+	cache   segmentCache
 
 	mu      sync.Mutex
 	events  []event
@@ -87,7 +87,7 @@ type Status struct {
 func New() *Hub {
 	start := position{state: playout.Joining}
 	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: start, newest: start}
-	h.reel.hub = h
+	h.cache.hub = h
 	return h
 }
 

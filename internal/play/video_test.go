@@ -106,7 +106,7 @@ func TestPlaylistReachesBackToARareKeyframe(t *testing.T) {
 	var first uint64
 	for seq := range uint64(40) {
 		s.Chunk(chunkOf(seq, second(t, seq, seq%8 == 0 && seq < 25)))
-		listed := s.reel.view().files.window()
+		listed := s.cache.view().files.window()
 		if listed[0].number < first || listed.fromEnd(0) > longestPlaylist {
 			t.Fatalf("after chunk %d the list is %d from %d", seq, len(listed), listed[0].number)
 		}
@@ -196,16 +196,16 @@ func TestTSIsNeverSilentForLong(t *testing.T) {
 func TestASlowTSClientResumesOnAKeyframe(t *testing.T) {
 	s := serve(t)
 	s.play(1)
-	last := s.reel.view().after(nil)
+	last := s.cache.view().after(nil)
 	for seq := uint64(2); seq < 20; seq++ {
 		s.Chunk(chunkOf(seq, second(t, seq, seq == 10)))
-		s.reel.view()
+		s.cache.view()
 	}
-	if seg := s.reel.view().after(last); seg != nil {
+	if seg := s.cache.view().after(last); seg != nil {
 		t.Errorf("it was given segment %d", seg.number)
 	}
 	s.play(20)
-	if seg := s.reel.view().after(last); seg == nil || seg.number != 20 {
+	if seg := s.cache.view().after(last); seg == nil || seg.number != 20 {
 		t.Errorf("it was given %v", seg)
 	}
 }
@@ -258,12 +258,12 @@ func BenchmarkSecond(b *testing.B) {
 	next := func() *segment {
 		seq++
 		h.Chunk(chunkOf(seq, data))
-		return h.reel.view().after(nil)
+		return h.cache.view().after(nil)
 	}
 	b.Run("first HLS client", func(b *testing.B) {
 		for b.Loop() {
 			next()
-			h.reel.lastFile.part.MP4(1)
+			h.cache.lastFile.part.MP4(1)
 		}
 	})
 	b.Run("each TS client", func(b *testing.B) {

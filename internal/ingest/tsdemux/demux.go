@@ -62,7 +62,7 @@ func (d *Demuxer) Write(data []byte) error {
 	return d.err
 }
 
-// packets takes the whole packets in data, and returns what is left. It finds their rhythm again
+// packets takes the whole packets in data, and returns what is left. It finds their boundaries again
 // after a torn one, as when an encoder is killed and another continues on the same pipe.
 func (d *Demuxer) packets(data []byte, atEnd bool) []byte {
 	for d.err == nil {

@@ -1,5 +1,5 @@
 // Package elementary finds H.264 pictures and AAC frames in their byte streams, wherever a
-// container has cut those streams. It does no I/O and has no clock.
+// container has cut those streams, and lets a browser start at a recovery point. It does no I/O and has no clock.
 package elementary
 
 import "umbra/internal/stream/media"

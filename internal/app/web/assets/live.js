@@ -18,7 +18,7 @@ const LOOK_EVERY_MS = 100;
 // The picture is lost if it trails the chunks that umbra has by this much
 // (a browser's own player starts 6 to 15 s behind, and would do so again)...
 const LOST_BEYOND_S = Hls.isSupported() ? 5 : 18;
-// ...for this long. Any cause is mended the same way, by loading afresh.
+// ...for this long. Whatever the cause, the page then loads the playlist again.
 const RELOAD_AFTER_MS = 4000;
 const RETRY_AFTER_MS = 1000;
 

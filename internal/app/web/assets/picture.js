@@ -36,7 +36,7 @@ export class Picture {
     this.video = video;
     // The segments are fMP4 already, so a worker would have nothing to do.
     this.#config = { enableWorker: false, backBufferLength: 30, ...config };
-    /** Set when playback has given up; only load mends it. */
+    /** Set when playback has given up; only load clears it. */
     this.failed = false;
     /** The source time of the segment that the last error was about; NaN if unknown. */
     this.failedSegmentMs = NaN;

@@ -24,7 +24,7 @@ const caption = captionInFullScreen(video);
 
 /** @type {Status | null | undefined} undefined until the first answer or failure */
 let latest;
-/** Gaps from before the page was opened are no news. */
+/** Gaps from before the page was opened are not reported. */
 let gapsSeen = Infinity;
 let gapAt = -Infinity;
 /** Since when the stream has been live with no picture. */

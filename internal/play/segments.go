@@ -24,9 +24,9 @@ type segment struct {
 	number uint64 // counts from the first chunk's, with no holes
 }
 
-// reel is the hub's recent chunks as segments. All players share it, and it moves only when one of
+// segmentCache is the hub's recent chunks as segments. All players share it, and it moves only when one of
 // them looks.
-type reel struct {
+type segmentCache struct {
 	hub *Hub
 
 	mu       sync.Mutex
@@ -36,7 +36,7 @@ type reel struct {
 	lastFile *liveFile
 }
 
-// view is the reel at one moment.
+// view is the cache at one moment.
 type view struct {
 	segments []*segment // for /live.ts
 	files    liveList   // for HLS
@@ -46,8 +46,8 @@ type view struct {
 
 func (v view) ended() bool { return v.at.state == playout.Ended }
 
-// view brings the reel up to date. The result is the caller's to keep.
-func (r *reel) view() view {
+// view brings the cache up to date. The result is the caller's to keep.
+func (r *segmentCache) view() view {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for {
@@ -65,7 +65,7 @@ func (r *reel) view() view {
 	}
 }
 
-func (r *reel) add(c *chunk.Chunk) {
+func (r *segmentCache) add(c *chunk.Chunk) {
 	content, err := media.Parse(c.Bytes())
 	if r.current.problem = err; err != nil {
 		return
@@ -88,7 +88,7 @@ func (r *reel) add(c *chunk.Chunk) {
 }
 
 // after returns the segment that a continuous stream should send after last, or nil if it must
-// wait. A client that is new (last is nil), or has fallen off the reel, goes on from a recent keyframe.
+// wait. A client that is new (last is nil), or has fallen too far behind, goes on from a recent keyframe.
 func (v view) after(last *segment) *segment {
 	if last != nil {
 		if seg := v.find(last.number + 1); seg != nil {
