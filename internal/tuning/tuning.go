@@ -121,11 +121,6 @@ const (
 	TooLateToRelay = 6 * time.Second
 	// A viewer that is FarBehind will soon lose chunks, so it may use a relay's emergency headroom.
 	FarBehind = 4 * time.Second
-	// Each false alarm lengthens the timeouts by PatienceStep, up to MaxPatience, which
-	// adapts them to an uneven line. Each heartbeat shortens them again by PatienceFade.
-	PatienceStep = 40 * time.Millisecond
-	PatienceFade = 2 * time.Millisecond
-	MaxPatience  = 600 * time.Millisecond
 	// A peer that failed as a parent is avoided for AvoidFor.
 	AvoidFor = 20 * time.Second
 )

@@ -15,6 +15,9 @@ import (
 // enough for a lasting queue not to pass for the path's own delay, and short enough for clock drift.
 const baseWindow = 45 * time.Second
 
+// On a path with a round trip of over longPath, a lost request or repair costs so much time that each is sent once more.
+const longPath = 200 * time.Millisecond
+
 // Lane is one end's record of the datagrams in both directions.
 type Lane struct {
 	// RTT is the smoothed round trip.
@@ -25,6 +28,8 @@ type Lane struct {
 	next   uint32 // the number of the next datagram out
 	expect uint32 // the number of the next datagram expected in
 	seen   wire.Feedback
+	losses overdue
+	uneven unevenness
 
 	// One-way delays are in microseconds and relative to the first, as the clocks differ.
 	first     uint32
@@ -49,50 +54,60 @@ func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
 // Arrived takes an incoming encrypted packet. It returns the numbers that were
 // skipped to reach it, and whether it was itself skipped earlier.
 func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
-	l.timeArrival(now, p.Sent)
+	late = p.Num < l.expect
+	l.uneven.note(now, p.Sent, l.aboveBase(l.timeArrival(now, p.Sent)), late)
 	count := uint32(p.Datagrams())
 	l.seen.Got += count
 	if p.Msg == nil {
 		l.seen.Bytes += uint32(p.Size())
 	}
-	if p.Num < l.expect {
-		l.seen.Lost -= count
+	if late {
+		l.losses.came(p.Num, count)
 		return wire.Range{}, true
 	}
 	gap := min(p.Num-l.expect, math.MaxUint16)
-	l.seen.Lost += gap
 	l.expect = p.Num + count
+	l.losses.skip(now, gap, l.expect, l.Reorder())
 	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false
 }
 
-func (l *Lane) timeArrival(now unit.Instant, sent uint32) {
+func (l *Lane) timeArrival(now unit.Instant, sent uint32) (delay int32) {
 	if l.baseUntil == 0 {
 		l.first, l.baseUntil = micros(now)-sent, now.Add(baseWindow)
 	}
-	delay := int32(micros(now) - sent - l.first)
+	delay = int32(micros(now) - sent - l.first)
 	if now >= l.baseUntil {
 		copy(l.base[1:], l.base[:])
 		l.base[0], l.baseUntil = delay, now.Add(baseWindow)
 	}
 	l.base[0], l.least = min(l.base[0], delay), min(l.least, delay)
 	l.echo, l.HeardAt = sent, now
+	return delay
 }
 
+func (l *Lane) aboveBase(delay int32) time.Duration {
+	return time.Duration(int64(delay)-int64(min(l.base[0], l.base[1], l.base[2], l.base[3]))) * time.Microsecond
+}
+
+// Reorder returns how long a skipped datagram may still come, going by the path's recent past.
+func (l *Lane) Reorder() time.Duration { return l.uneven.reorder.Value() }
+
 // Queue returns the least queueing delay that incoming datagrams have met since the last Feedback.
+// It leaves out as much as the path's stalls cause, because sending less would not shorten those.
 func (l *Lane) Queue() time.Duration {
 	if l.least == math.MaxInt32 {
 		return 0
 	}
-	return time.Duration(int64(l.least)-int64(min(l.base[0], l.base[1], l.base[2], l.base[3]))) * time.Microsecond
+	return max(0, l.aboveBase(l.least)-l.uneven.stall.Value())
 }
 
-// Counts returns how many incoming datagrams have come and have been skipped so far.
-func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.seen.Lost }
+// Counts returns how many incoming datagrams have come and have been lost so far.
+func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.losses.lost }
 
 // Feedback returns what to tell the other end, and starts a new interval.
 func (l *Lane) Feedback(now unit.Instant) wire.Feedback {
 	f := l.seen
-	f.Queue, f.Echo = l.Queue(), l.echo+micros(now)-micros(l.HeardAt)
+	f.Lost, f.Queue, f.Echo = l.losses.lost, l.Queue(), l.echo+micros(now)-micros(l.HeardAt)
 	l.least = math.MaxInt32
 	return f
 }

@@ -16,16 +16,14 @@ const (
 	// A gap is asked for nackTimes times, nackAgain apart, in case a NACK is lost. The sender repairs it once.
 	nackTimes = 2
 	nackAgain = 25 * time.Millisecond
-	// On a path that reorders, a gap is left to close by itself for up to maxReorder.
-	reorderStep = 2 * time.Millisecond
-	maxReorder  = 30 * time.Millisecond
+	// maxGaps bounds the gaps that are waited for. A path that reorders has many that close by themselves.
+	maxGaps = 64
 )
 
 // Receiver is the child's end of a lane that carries the stream. The zero value is ready.
 type Receiver struct {
 	partials []partial
 	gaps     []gap
-	reorder  time.Duration
 }
 
 type partial struct {
@@ -39,18 +37,22 @@ type partial struct {
 type gap struct {
 	wire.Range
 	asked int
+	times int          // that it is to be asked for
 	due   unit.Instant // of the next NACK
 }
 
-// Note records or closes a gap, from what Lane.Arrived returned for a packet.
-func (r *Receiver) Note(now unit.Instant, num uint32, skipped wire.Range, late bool) {
+// Note records or closes a gap, from what l.Arrived returned for a packet. A gap is not asked for while it may close by itself.
+func (r *Receiver) Note(now unit.Instant, l *Lane, num uint32, skipped wire.Range, late bool) {
 	switch {
 	case late:
-		r.reorder = min(r.reorder+reorderStep, maxReorder)
 		r.fill(num)
 	case skipped.Count == 0:
-	case len(r.gaps) < wire.MaxNacks:
-		r.gaps = append(r.gaps, gap{Range: skipped, due: now.Add(r.reorder)})
+	case len(r.gaps) < maxGaps:
+		g := gap{Range: skipped, times: nackTimes, due: now.Add(l.Reorder())}
+		if l.RTT > longPath {
+			g.times++
+		}
+		r.gaps = append(r.gaps, g)
 	default:
 		// There is no room for another gap, so the last one is widened to include it.
 		last := &r.gaps[len(r.gaps)-1]
@@ -68,7 +70,7 @@ func (r *Receiver) fill(num uint32) {
 	before.Count = uint16(num - before.From)
 	after.From, after.Count = num+1, after.Count-before.Count-1
 	parts := slices.DeleteFunc([]gap{before, after}, func(g gap) bool { return g.Count == 0 })
-	if len(r.gaps)-1+len(parts) <= wire.MaxNacks {
+	if len(r.gaps)-1+len(parts) <= maxGaps {
 		r.gaps = slices.Replace(r.gaps, i, i+1, parts...)
 	}
 }
@@ -89,12 +91,12 @@ func (r *Receiver) Nacks(now unit.Instant) (nacks []wire.Range) {
 		return nil
 	}
 	for i := range r.gaps {
-		if g := &r.gaps[i]; now >= g.due || g.asked > 0 {
+		if g := &r.gaps[i]; (now >= g.due || g.asked > 0) && len(nacks) < wire.MaxNacks {
 			nacks = append(nacks, g.Range)
 			g.asked, g.due = g.asked+1, now.Add(nackAgain)
 		}
 	}
-	r.gaps = slices.DeleteFunc(r.gaps, func(g gap) bool { return g.asked >= nackTimes })
+	r.gaps = slices.DeleteFunc(r.gaps, func(g gap) bool { return g.asked >= g.times })
 	return nacks
 }
 

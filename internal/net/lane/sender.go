@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// remembered is how many trains (runs of fragments that were sent together) can still be repaired: about three seconds' worth.
-	remembered = 96
+	// remembered is how many trains (runs of fragments that were sent together) can still be repaired: about five seconds' worth.
+	// A child that is catching up is sent that many within a long round trip.
+	remembered = 160
 	// maxRepairs bounds the runs waiting to be sent again.
 	maxRepairs = 64
 	// A child's head is the first slice that it lacks.
@@ -29,6 +30,7 @@ type Sender struct {
 	head     chunk.Pos // the child's
 	headAt   unit.Instant
 	deferred bool
+	long     bool // the round trip is over longPath
 	repairs  []run
 
 	sent  [remembered]train
@@ -127,13 +129,18 @@ func (s *Sender) Nacked(lost wire.Range) {
 		if t.repaired&mask != mask {
 			t.repaired |= mask
 			pos := chunk.FirstPos(s.cursor.Epoch()) | chunk.Pos(t.n)
-			s.queue(run{pos: pos, first: t.first + uint8(from-t.num), count: uint8(to - from), again: true})
+			r := run{pos: pos, first: t.first + uint8(from-t.num), count: uint8(to - from), again: true}
+			// A longer run is more likely lost to a full queue, which a second copy would only add to.
+			if s.queue(r); s.long && r.count == 1 {
+				s.queue(r)
+			}
 		}
 	}
 }
 
 // Reported takes the child's head. Zero means that it has given up what it lacks.
 func (s *Sender) Reported(now unit.Instant, head chunk.Pos, rtt time.Duration, store *playout.Store) {
+	s.long = rtt > longPath
 	switch {
 	case head == 0:
 		if next := store.From(s.cursor); next != nil && store.Tip().Time.Sub(next.Time) > staleAfter {

@@ -115,7 +115,7 @@ func (x *transfer) arrive(p wire.Packet) {
 	}
 	there := x.now.Add(childAhead)
 	skipped, late := x.child.Arrived(there, &p)
-	x.receiver.Note(there, p.Num, skipped, late)
+	x.receiver.Note(there, &x.child, p.Num, skipped, late)
 	if raw := x.receiver.Assemble(&p.Data); raw != nil {
 		s := x.made[p.Data.Pos]
 		x.wrongBytes = x.wrongBytes || !bytes.Equal(raw, s.Raw)
@@ -176,7 +176,7 @@ func TestAParentCannotFillAChildsMemory(t *testing.T) {
 	for i := range 10_000 {
 		p := &wire.Packet{Num: uint32(3 * i), Data: wire.Data{Pos: chunk.Pos(i), Count: 1, Total: wire.MaxFragments, Bytes: make([]byte, wire.FragmentSize)}}
 		skipped, late := l.Arrived(1, p)
-		r.Note(1, p.Num, skipped, late)
+		r.Note(1, &l, p.Num, skipped, late)
 		r.Assemble(&p.Data)
 	}
 	if nacks := r.Nacks(unit.Instant(time.Second)); len(r.partials) > maxPartial || len(nacks) != wire.MaxNacks {

@@ -50,6 +50,8 @@ var commands = map[string]func(*network, command){
 		h := c.host()
 		h.up.rate, h.down.rate = c.rate("up", h.up.rate), c.rate("down", h.down.rate)
 	},
+	// stall NAME for=DURATION makes the host's line hold all datagrams for that long. No time passes.
+	"stall": func(w *network, c command) { c.host().stalledTill = w.now.Add(c.duration("for", 0)) },
 	// limit NAME up=RATE sets the most that the user lets the viewer send.
 	"limit": func(w *network, c command) { c.host().node.(*tree.Viewer).SetMaxUpload(w.now, c.rate("up", 0)) },
 	// forge NAME makes the host corrupt the stream that it sends.
@@ -108,12 +110,14 @@ func (w *network) startOrigin(c command) {
 //	under, knows, skew    see guide, as for tamper=LIE; knows=nobody is allowed
 //	nat=KIND              see host
 //	at=NAME               it shares that host's address
+//	delay=DURATION        its line adds that much, each way
 //	dead-address          the first of the origin's addresses in its link does not work
 //	wait=DURATION         the time to let pass
 func (w *network) join(c command) {
 	h := c.hostOrNew()
 	h.config.Seed[2]++
 	h.config.Upload, h.nat = c.upload(streamRate/2), c.text("nat")
+	h.delay = c.duration("delay", 0)
 	if c.has("line") {
 		h.config.Upload, h.up.rate = 0, c.rate("line", 0)
 	}

@@ -97,6 +97,9 @@ type host struct {
 	up, down link
 	paused   bool
 
+	delay       time.Duration // added to each datagram that it sends or is sent
+	stalledTill unit.Instant  // its line holds all datagrams until then
+
 	nat    string           // "", "none", "cone" or "symmetric"; the first is like "none", but its first reach test succeeds
 	sentTo []netip.AddrPort // what its NAT has seen
 
@@ -183,8 +186,8 @@ func (h *host) Send(p *wire.Packet) {
 		if h.withholds && one.Msg == nil {
 			one.Msg = &wire.Pulse{Head: one.Data.Head}
 		}
-		if left, ok := h.up.pass(w.now, one.Size()); ok {
-			w.schedule(datagram{due: left.Add(latency), to: to, toPort: p.Addr.Port(), packet: one})
+		if left, ok := h.up.pass(max(w.now, h.stalledTill), one.Size()); ok {
+			w.schedule(datagram{due: left.Add(latency + h.delay + to.delay), to: to, toPort: p.Addr.Port(), packet: one})
 		}
 	}
 }
@@ -203,6 +206,9 @@ func (w *network) deliver(d datagram) {
 	h, p := d.to, &d.packet
 	switch {
 	case !h.letsIn(&d):
+	case w.now < h.stalledTill:
+		d.due = h.stalledTill
+		w.schedule(d)
 	case !d.arrived:
 		if d.due, d.arrived = h.down.pass(w.now, p.Size()); d.arrived {
 			w.schedule(d)

@@ -39,6 +39,13 @@ func (f *finder) restart(now unit.Instant, intent wire.Intent) {
 
 func (f *finder) rescue(now unit.Instant) { f.restart(now, wire.Rescue) }
 
+// callOff ends a rescue at once, unless the parent has asked this node to leave.
+func (f *finder) callOff(now unit.Instant) {
+	if !f.urgent {
+		f.end(now)
+	}
+}
+
 // onLeave starts a move that the parent asks for.
 func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 	if l != f.u.parent.link {
@@ -104,7 +111,7 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		return now.Add(time.Second)
 	}
 	cutOff := f.cutOff()
-	if f.intent == wire.Rescue && cutOff && now.Sub(f.began) >= tuning.PreemptAfter {
+	if f.intent == wire.Rescue && cutOff && now.Sub(f.began) >= tuning.PreemptAfter+tuning.MoveTrips*u.line.distance() {
 		f.intent = wire.Preempt
 	}
 	if now >= f.retryAt {

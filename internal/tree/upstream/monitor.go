@@ -22,9 +22,9 @@ const (
 // monitor judges the parent, and starts a rescue when it fails.
 type monitor struct {
 	u          *Upstream
-	progressAt unit.Instant  // when the node last got the next slice that it lacked
-	caughtUp   bool          // the node has once been level with a parent
-	patience   time.Duration // added to each timeout, after false alarms
+	progressAt unit.Instant // when the node last got the next slice that it lacked
+	caughtUp   bool         // the node has once been level with a parent
+	newSliceAt unit.Instant // when it last got any slice that it lacked
 	judgement
 }
 
@@ -50,20 +50,28 @@ func (m *monitor) progressed(now unit.Instant) {
 	}
 }
 
-// flowing reports whether the node is getting the stream.
+// flowing reports whether the node is getting the stream. Later slices show that it is, while a lost one is being repaired.
 func (m *monitor) flowing(now unit.Instant) bool {
-	return m.u.parent.link != nil && m.trouble < stuck && now.Sub(m.progressAt) < 2*m.u.node.Tuning.Silence
+	limit := m.u.node.Tuning.Silence + m.u.line.silence()
+	return m.u.parent.link != nil && m.trouble < stuck && now.Sub(m.newSliceAt) < limit && now.Sub(m.progressAt) < limit+m.repairTime()
+}
+
+// repairTime returns how much longer than on a usual line a lost slice may take to arrive.
+func (m *monitor) repairTime() time.Duration {
+	return tuning.RepairTrips * m.u.line.distance()
 }
 
 func (m *monitor) late(now unit.Instant) bool {
-	return m.u.player.Lateness(now) > tuning.LateAfter+time.Duration(m.u.node.Position.Depth())*tuning.LatePerLevel
+	depth := time.Duration(m.u.node.Position.Depth())
+	usual := tuning.LateAfter + depth*tuning.LatePerLevel
+	return m.u.player.Lateness(now) > max(usual, min(usual+depth*m.u.line.distance(), tuning.FarBehind))
 }
 
 // diagnose returns what is wrong with the parent, and when that could next get worse.
 func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 	n := m.u.node
-	silentAt, stuckAt := l.HeardAt.Add(n.Tuning.Silence+m.patience), m.stuckAt(now, l)
-	starvedAt := max(m.progressAt, m.since).Add(tuning.StarvedAfter + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
+	silentAt, stuckAt := l.HeardAt.Add(m.u.line.silence()), m.stuckAt(now, l)
+	starvedAt := max(m.progressAt, m.since).Add(tuning.StarvedAfter + m.repairTime() + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
 	if now >= m.compareAt {
 		lateness := m.u.player.Lateness(now)
 		m.isSlow = m.compareAt != 0 && m.late(now) && lateness > m.lateness-tuning.SlowFor/20 && m.u.asker.clockAgrees()
@@ -95,10 +103,11 @@ func (m *monitor) stuckAt(now unit.Instant, l *link) unit.Instant {
 	if m.owedSince == 0 {
 		m.owedSince = now
 	}
+	patience := m.u.line.patience() + l.Reorder()
 	if got, lost := l.Counts(); lane.Lossy(got-m.got, (lost-m.lost)/2) {
-		return m.owedSince.Add(tuning.LossyStuckAfter + m.patience)
+		return m.owedSince.Add(tuning.LossyStuckAfter + patience)
 	}
-	return m.owedSince.Add(tuning.StuckAfter + 2*l.RTT + m.patience)
+	return m.owedSince.Add(tuning.StuckAfter + 2*l.RTT + patience)
 }
 
 // watch starts a rescue when the parent fails, and calls it off if the parent recovers first.
@@ -116,15 +125,16 @@ func (m *monitor) watch(now unit.Instant) unit.Instant {
 	case found == was:
 	case found > slow && was <= slow || found != healthy && !finder.rescuing():
 		m.alarm(now, found)
+	case was == silent && found <= slow:
+		// The pause was a stall, perhaps of this node's own line. A move would gain nothing.
+		m.u.node.Counters.FalseAlarms++
+		m.trouble = healthy
+		finder.callOff(now)
 	case found < was && finder.rescuing() && finder.hasAsked():
 		// A failing parent can still get a slice through, so those who have been asked may finish. Nobody else is asked.
 		m.recovering = true
 		finder.clearQueue()
 	default:
-		if was == silent {
-			m.u.node.Counters.FalseAlarms++
-			m.patience = min(m.patience+tuning.PatienceStep, tuning.MaxPatience)
-		}
 		if m.trouble = found; found != slow {
 			m.lead = 0
 		}

@@ -65,7 +65,7 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 	}
 	head := store.Head()
 	if u.player.Add(now, slice) {
-		u.node.Rate = slice.Rate
+		u.node.Rate, u.monitor.newSliceAt = slice.Rate, now
 		u.down.Stored(now, slice)
 	}
 	progress := store.Head() != head
@@ -93,7 +93,6 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 		return
 	}
 	news := n.Follow(now, m)
-	u.monitor.patience = max(0, u.monitor.patience-tuning.PatienceFade)
 	p.fallbacks.Add(now, m.Fallbacks)
 	if m.Prove {
 		u.Meter.Prove(now, l.Conn)

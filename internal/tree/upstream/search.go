@@ -46,14 +46,14 @@ func (a *attempt) unanswered(now unit.Instant) bool {
 }
 
 // due returns when the attempt is next to be repeated or given up.
-func (a *attempt) due() unit.Instant {
+func (s *search) due(a *attempt) unit.Instant {
 	switch l := a.link; {
 	case l.Dialling():
 		return l.SentAt.Add(tuning.RedialAfter)
 	case a.granted != 0:
-		return a.granted.Add(tuning.TrialTime + 2*l.RTT)
+		return a.granted.Add(tuning.TrialTime + 2*l.RTT + s.u.line.patience())
 	case a.requests > 0:
-		return l.askedAt.Add(l.RTT + l.RTT/4 + tuning.RequestSlack)
+		return l.askedAt.Add(l.RTT + l.RTT/4 + tuning.RequestSlack + s.u.line.patience())
 	}
 	return unit.Never
 }
@@ -155,7 +155,7 @@ func (s *search) retryDue(now unit.Instant) {
 	u := s.u
 	for i := len(s.attempts) - 1; i >= 0; i-- {
 		switch a, l := &s.attempts[i], s.attempts[i].link; {
-		case now < a.due():
+		case now < s.due(a):
 		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt:
 			u.node.Conns.Redial(now, l.Conn)
 		case !l.Dialling() && a.granted == 0 && a.requests < tuning.MaxRequests:
@@ -182,7 +182,7 @@ func (s *search) nextDue(now unit.Instant) unit.Instant {
 	next := unit.Never
 	for i := range s.attempts {
 		a := &s.attempts[i]
-		if next = min(next, a.due()); s.hedgeAt(a) > now {
+		if next = min(next, s.due(a)); s.hedgeAt(a) > now {
 			next = min(next, s.hedgeAt(a))
 		}
 	}

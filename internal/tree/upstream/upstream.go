@@ -29,6 +29,7 @@ type Upstream struct {
 	verifier chunk.Verifier
 
 	parent    parent
+	line      line
 	monitor   monitor
 	finder    finder
 	standby   standby
@@ -45,6 +46,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.node, u.down, u.player, u.verifier = node, down, player, verifier
 	u.Meter = measure.New(node, measured{u})
 	u.parent = parent{u: u}
+	u.line = line{u: u}
 	u.monitor = monitor{u: u}
 	u.finder = finder{search: search{u: u}}
 	u.standby = standby{booking{search: search{u: u}}}
@@ -94,8 +96,11 @@ func (u *Upstream) searches() [3]*search {
 // Receive handles a packet on a connection that this node has dialled.
 func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	l := c.Role.(*link)
+	if l == u.parent.link {
+		u.line.heard(now, now.Sub(l.HeardAt))
+	}
 	if skipped, late := c.Arrived(now, p); l.feed != nil {
-		l.feed.Note(now, p.Num, skipped, late)
+		l.feed.Note(now, &l.Lane, p.Num, skipped, late)
 	}
 	switch m := p.Msg.(type) {
 	case nil:
