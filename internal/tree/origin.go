@@ -103,9 +103,8 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 
 func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	n := &o.node
-	o.census.ReceiveBatches(now, m.Batches)
+	o.census.ReceiveAsk(now, m)
 	if n.Quitting || m.Purpose == wire.ToBeCounted || !o.admission.Affords(now, m.Purpose) {
-		o.census.Queue.Note(now, from, m, nil)
 		return
 	}
 	if m.Newest != nil {
@@ -124,7 +123,6 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	} else if w.Ended {
 		w.Retry, w.Wait, w.Offers = max(w.Retry, tuning.EndedRetry), 0, nil
 	}
-	o.census.Queue.Note(now, from, m, w)
 	w.Sig = o.signer.Statement(wire.WelcomeDomain, w.Signed())
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, from, w)

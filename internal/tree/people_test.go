@@ -1,6 +1,7 @@
 package tree_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -133,5 +134,73 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 			}
 		})
 		w.expectPeople("while it cannot play", wire.People{Queued: 1})
+	}
+}
+
+// unanswered is a node that gets no answer from the origin.
+type unanswered struct{ tree.Node }
+
+func (n unanswered) Receive(now unit.Instant, p *wire.Packet) {
+	if _, answer := p.Msg.(*wire.Welcome); !answer {
+		n.Node.Receive(now, p)
+	}
+}
+
+func TestJoinersThatSeldomAskLeaveTheQueueAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	w.join(2, hasIPv4, leafUpload, false)
+	var joiners []*machine
+	for i := range 400 { // enough for long pauses at so small an origin
+		m := w.add(hasIPv4, leafUpload)
+		m.addrs[0] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(i >> 8), byte(i)}), 7000)
+		m.config.Seed[2] = byte(i >> 8)
+		if m.Node = tree.NewViewer(w.now, tree.ViewerConfig{Config: m.config}, m); i%4 == 0 {
+			m.Node = unanswered{m.Node} // it never learns the time
+		}
+		joiners = append(joiners, m)
+	}
+	w.pass(25 * time.Second)
+	if p := w.people(); p.Queued < 398 || p.Queued > 402 {
+		t.Errorf("the origin counts %+v, with 400 waiting", p)
+	}
+	for _, m := range joiners {
+		m.Node = nil
+	}
+	w.pass(5 * time.Second)
+	w.expectPeople("5 s after they have left", wire.People{Watching: 2})
+}
+
+// wrongClock is an origin whose clock is off.
+type wrongClock struct {
+	*tree.Origin
+	by time.Duration
+}
+
+func (o wrongClock) Receive(now unit.Instant, p *wire.Packet) { o.Origin.Receive(now.Add(o.by), p) }
+func (o wrongClock) Advance(now unit.Instant) unit.Instant    { return o.Origin.Advance(now.Add(o.by)) }
+
+func TestViewersAreCountedOnANewClockBeforeTheyHaveAskedForIt(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{-40 * time.Second, 40 * time.Second} {
+		w := newInternet(t)
+		for range 3 {
+			w.join(4, hasIPv4, 5*streamRate, false)
+		}
+		w.broadcast(5, streamRate, nil)
+		for _, m := range w.hosts[1:] {
+			if m.Status(w.now).Depth > 1 { // in a large crowd, they ask only minutes later
+				m.Node = unanswered{m.Node}
+			}
+		}
+		w.now = w.now.Add(by)
+		w.startOrigin(true)
+		w.now = w.now.Add(-by)
+		origin := w.origin()
+		w.hosts[0].Node = wrongClock{origin, by}
+		w.pass(5 * time.Second)
+		if p := origin.Status(w.now.Add(by)).Origin.People; p == nil || p.Watching+p.Behind != 12 {
+			t.Errorf("with a clock that is off by %v, the origin counts %+v of 12 viewers", by, p)
+		}
 	}
 }

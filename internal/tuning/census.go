@@ -14,8 +14,9 @@ const (
 	CountStall = 1400 * time.Millisecond
 	// Peers that the origin does not answer send it about CrowdDatagrams a second at most, all together.
 	CrowdDatagrams = 50_000
-	// A queued joiner that is QueueOverdue late with its next question has left.
-	QueueOverdue = time.Second
+	// A queued joiner sends its counts at least every QueueReport. The longest queues take up to LongQueueReport.
+	QueueReport     = 2 * time.Second
+	LongQueueReport = 3 * time.Second
 	// CountCells is the size of the origin's tables for counting those outside the tree. At 200,000 it errs by about 0.2%.
 	CountCells = 1 << 18
 )

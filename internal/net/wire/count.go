@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // People counts viewers by their state. A keeper with no player is in none of the three.
 type People struct {
 	Watching uint32 // playing, or connected while the source sends nothing
@@ -45,4 +47,16 @@ type Batch struct {
 func (m *Batch) code(c *coder) {
 	u32(c, &m.ID)
 	m.Tally.code(c)
+}
+
+// Waiter is a queued joiner that cannot number the seconds, because the origin has not answered it yet.
+// The origin counts its ID once in each second of its wait.
+type Waiter struct {
+	ID     uint32
+	Waited time.Duration
+}
+
+func (m *Waiter) code(c *coder) {
+	u32(c, &m.ID)
+	c.millis(&m.Waited)
 }

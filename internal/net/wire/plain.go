@@ -20,7 +20,7 @@ const (
 	ToJoin     Purpose = iota
 	ToReattach         // an admitted viewer has found no parent; it never queues
 	ToSetClock
-	ToBeCounted // it only brings Batches, and is not answered
+	ToBeCounted // it only brings counts, and is neither padded nor answered
 )
 
 // askSize pads an Ask beyond the largest Welcome, so the origin amplifies nothing.
@@ -41,17 +41,16 @@ func (m *Ticket) code(c *coder) {
 
 // Ask is all that a viewer sends the origin to find a slot or learn the time.
 type Ask struct {
-	Version   uint8
-	Nonce     uint64
-	Purpose   Purpose
-	Slots     uint8 // that the asker would bring
-	Reach     Reach
-	Ticket    Ticket
-	Newest    *chunk.Proof  // the asker's newest slice, for an origin that has lost its disk
-	Keeper    bool          // the asker has no player, so it is not counted as a person
-	Uncounted time.Duration // until the next question, if the asker is queued and cannot count itself
-	Batches   []Batch       // the people in the asker's subtree, while it has no parent
-	Other     *Way          // the asker's way in the address family that it is not asking over
+	Version uint8
+	Nonce   uint64
+	Purpose Purpose
+	Slots   uint8 // that the asker would bring
+	Reach   Reach
+	Ticket  Ticket
+	Newest  *chunk.Proof // the asker's newest slice, for an origin that has lost its disk
+	Waiter  *Waiter      // the asker, if it is queued and has yet to learn the time
+	Batches []Batch      // the people in the asker's subtree, while it has no parent
+	Other   *Way         // the asker's way in the address family that it is not asking over
 }
 
 func (*Ask) kind() kind { return kindAsk }
@@ -63,11 +62,12 @@ func (m *Ask) code(c *coder) {
 	u8(c, &m.Reach)
 	m.Ticket.code(c)
 	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })
-	c.flag(&m.Keeper)
-	c.millis(&m.Uncounted)
+	optional(c, &m.Waiter, (*Waiter).code)
 	list(c, &m.Batches, MaxTallies, (*Batch).code)
 	optional(c, &m.Other, (*Way).code)
-	c.padTo(askSize)
+	if m.Purpose != ToBeCounted {
+		c.padTo(askSize)
+	}
 }
 
 // Verdict is the origin's answer to an Ask.

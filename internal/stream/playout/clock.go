@@ -33,10 +33,11 @@ type Clock struct {
 
 // runClock times the run whose slices are coming.
 type runClock struct {
-	run        uint64
-	offset     time.Duration
-	set        bool
-	replacedAt unit.Instant // local; zero unless another run has answered since this one's slices began
+	run         uint64
+	offset      time.Duration
+	set         bool
+	sliceOffset time.Duration // the largest by which a slice's time has led its arrival
+	replacedAt  unit.Instant  // local; zero unless another run has answered since this one's slices began
 }
 
 // Set takes the origin's signed time, from its answer to a request that was sent at asked.
@@ -71,13 +72,23 @@ func (c *Clock) Now(now unit.Instant) unit.Instant {
 	return now.Add(c.offset)
 }
 
+// Latest is like Now, but follows a new run that feeds the stream before it has answered.
+// It then runs behind by the time that slices take to arrive.
+func (c *Clock) Latest(now unit.Instant) unit.Instant {
+	if s := &c.stream; s.set && s.run != c.Run && s.replacedAt == 0 {
+		return now.Add(s.sliceOffset)
+	}
+	return c.Now(now)
+}
+
 // noteSlice takes the signed time of a slice of the stream, which cannot lie in the
 // future. Until a new run answers, its clock is taken to be the last one's.
 func (c *Clock) noteSlice(now, signed unit.Instant, run uint64) {
 	s := &c.stream
 	if run != s.run {
-		*s = runClock{run: run, offset: c.offset, set: c.set}
+		*s = runClock{run: run, offset: c.offset, set: c.set, sliceOffset: signed.Sub(now)}
 	}
+	s.sliceOffset = max(s.sliceOffset, signed.Sub(now))
 	s.offset = max(s.offset, signed.Sub(now))
 }
 

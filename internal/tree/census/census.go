@@ -4,8 +4,6 @@
 // their way to the origin, and each is passed on exactly once: to the parent of the moment, or with a question
 // to the origin if there is no parent. A subtree that moves is therefore never counted twice. A relay that
 // dies loses the counts that it held, so the origin shows the fullest of the last few seconds.
-//
-// Joiners in the queue may ask less often than that, so the origin counts them by their questions.
 package census
 
 import (

@@ -3,7 +3,6 @@ package census
 import (
 	"math"
 	"math/rand/v2"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -38,20 +37,19 @@ func TestLostAndRepeatedMessagesAndAMoveCountOnce(t *testing.T) {
 func TestALargeCrowdOutsideTheTreeIsCountedToOnePercent(t *testing.T) {
 	const crowd = 200_000
 	total, random := new(Total), rand.New(rand.NewPCG(1, 2))
-	for i := range crowd {
+	for range crowd {
 		batch := []wire.Batch{{ID: random.Uint32(), Tally: wire.Tally{Second: secondOf(start), People: wire.People{Behind: 1}}}}
-		from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 7000)
+		waiter := &wire.Waiter{ID: random.Uint32(), Waited: time.Minute}
 		for range 2 {
-			total.ReceiveBatches(start, batch)
-			total.Queue.Note(start, from, &wire.Ask{}, &wire.Welcome{Verdict: wire.Queued, Retry: time.Minute})
+			total.ReceiveAsk(start, &wire.Ask{Batches: batch})
+			total.ReceiveAsk(start, &wire.Ask{Waiter: waiter})
 		}
 	}
-	total.Round(start)
 	p := total.People(start, wire.MaxCount)
 	if math.Abs(float64(p.Behind)/crowd-1) > 0.01 || math.Abs(float64(p.Queued)/crowd-1) > 0.01 {
 		t.Errorf("counted %+v, with %d behind and as many queued", p, crowd)
 	}
-	if left := total.Queue.length(start.Add(62 * time.Second)); left != 0 {
-		t.Errorf("%d are still queued after all are overdue", left)
+	if left := total.People(start.Add(5*time.Second), wire.MaxCount); *left != (wire.People{}) {
+		t.Errorf("5 s after all have gone, the origin counts %+v", left)
 	}
 }

@@ -60,8 +60,10 @@ func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.C
 	return &wire.Count{Complete: parent.complete, Tallies: parent.passed.list(r.second)}
 }
 
-// Holds reports whether any counts wait to be passed on.
-func (r *Relay) Holds() bool { return len(r.held.list(r.second)) > 0 }
+// Holds reports whether any counts wait to be passed on, or to be repeated.
+func (r *Relay) Holds() bool {
+	return len(r.held.list(r.second)) > 0 || slices.ContainsFunc(r.batches, func(b wire.Batch) bool { return current(b.Second, r.second) })
+}
 
 // Batches returns what a viewer with no parent tells the origin. Earlier batches are repeated, in case a question was lost.
 func (r *Relay) Batches(random *rand.Rand) []wire.Batch {

@@ -11,10 +11,7 @@ import (
 
 // Total is the origin's part of the count. Its size is fixed.
 type Total struct {
-	Queue Queue
-
 	fromTree tallies
-	waiting  tallies // the Queue as each second began
 	direct   [wire.MaxTallies]batchSum
 	// The origin has been listening from listenedFrom until listenedTo without a break.
 	listenedFrom, listenedTo unit.Instant
@@ -23,13 +20,10 @@ type Total struct {
 // Restarted says that there may be an audience already, which the origin has yet to hear from.
 func (t *Total) Restarted(now unit.Instant) { t.listenedFrom = now }
 
-// Round notes that the origin is running, and reads the queue in the first round of each second.
+// Round notes that the origin is running.
 func (t *Total) Round(now unit.Instant) {
 	if t.stalled(now) {
 		t.listenedFrom = now
-	}
-	if secondOf(now) != secondOf(t.listenedTo) {
-		t.waiting.of(secondOf(now)).Queued = t.Queue.length(now)
 	}
 	t.listenedTo = now
 }
@@ -43,17 +37,27 @@ func (t *Total) Receive(now unit.Instant, from *Link, m *wire.Count) {
 	from.receive(secondOf(now), m, &t.fromTree)
 }
 
-// ReceiveBatches takes the counts of a viewer that has no parent.
-func (t *Total) ReceiveBatches(now unit.Instant, batches []wire.Batch) {
-	for _, b := range batches {
-		if current(b.Second, secondOf(now)) {
-			t.direct[b.Second%wire.MaxTallies].add(b)
+// ReceiveAsk takes the counts of a viewer that has no parent.
+func (t *Total) ReceiveAsk(now unit.Instant, m *wire.Ask) {
+	for _, b := range m.Batches {
+		t.addBatch(now, b)
+	}
+	if w := m.Waiter; w != nil {
+		for second := secondOf(now.Add(-min(w.Waited, tuning.CountLife))); second <= secondOf(now); second++ {
+			t.addBatch(now, wire.Batch{ID: w.ID, Tally: wire.Tally{Second: second, People: wire.People{Queued: 1}}})
 		}
 	}
 }
 
+func (t *Total) addBatch(now unit.Instant, b wire.Batch) {
+	if current(b.Second, secondOf(now)) {
+		t.direct[b.Second%wire.MaxTallies].add(b)
+	}
+}
+
 // People returns the figures of the fullest recent second, or nil if the origin has not listened for long enough to know them.
-// Those who are cut off take longest to be heard from, so a young second is used only if none of its figures is lower.
+// Those who are cut off take longest to be heard from, so a young second is used only if neither watching nor behind is lower.
+// The queue reports at a pace of its own, so its fullest second is chosen separately.
 // Peers may lie, so no more than most of them are believed to be watching, or behind.
 func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 	if t.stalled(now) || now.Sub(t.listenedFrom) < tuning.CountLife {
@@ -62,16 +66,16 @@ func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 	var best wire.People
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
 		p := t.peopleIn(second, most)
-		p.Queued += t.waiting.of(second).Queued
-		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(sum(p)), tuning.OrphanRetry)+tuning.CountTravel
-		if settled && sum(p) >= sum(best) || p.Watching >= best.Watching && p.Behind >= best.Behind && p.Queued >= best.Queued {
-			best = p
+		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(admitted(p)), tuning.OrphanRetry)+tuning.CountTravel
+		if settled && admitted(p) >= admitted(best) || p.Watching >= best.Watching && p.Behind >= best.Behind {
+			best.Watching, best.Behind = p.Watching, p.Behind
 		}
+		best.Queued = max(best.Queued, p.Queued)
 	}
 	return &best
 }
 
-func sum(p wire.People) uint32 { return p.Watching + p.Behind + p.Queued }
+func admitted(p wire.People) uint32 { return p.Watching + p.Behind }
 
 func (t *Total) peopleIn(second, most uint32) wire.People {
 	p := *t.fromTree.of(second)

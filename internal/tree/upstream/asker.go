@@ -169,7 +169,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	}
 	m := a.question(purpose)
 	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
-	a.u.counter.addTo(now, a.due, m)
+	a.u.counter.addTo(now, m)
 	a.open = bounded.Push(a.open, question{m.Nonce, now, a.target}, maxOpenQuestions)
 	n.Counters.Asks++
 	n.Conns.SendPlain(now, a.originAddr(), m)
@@ -222,7 +222,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	a.answered, a.queued = true, m.Verdict == wire.Queued
 	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
 	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
-	u.counter.onWelcome(now, m)
+	u.counter.onWelcome(m)
 	u.claim.sharesUplink = u.claim.sharesUplink || m.Shared
 	n.Rate, n.Conns.OriginID = m.Rate, m.Origin
 	if n.Bulletins.Answered(&m.Bulletin) {

@@ -1,6 +1,9 @@
 package upstream
 
 import (
+	"net/netip"
+	"time"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
@@ -14,13 +17,18 @@ type counter struct {
 	relay    census.Relay
 	person   bool
 	passedAt unit.Instant // when counts last went to a parent or to the origin
-	// The origin counts this joiner by its questions until then.
-	notedUntil unit.Instant
-	longPause  bool // the origin's last answer told it to wait long
+
+	// From the origin's last answer.
+	answeredAt netip.AddrPort
+	retry      time.Duration // zero unless it queued the viewer
+
+	// The origin counts a joiner that is queued before it has learnt the time. waitingSince is zero for any other.
+	waiterID     uint32
+	waitingSince unit.Instant
 }
 
 // self returns the viewer's own part of the count.
-func (c *counter) self(now unit.Instant) (p wire.People) {
+func (c *counter) self() (p wire.People) {
 	u := c.u
 	if !c.person || u.node.Quitting {
 		return p
@@ -31,9 +39,7 @@ func (c *counter) self(now unit.Instant) (p wire.People) {
 	case playout.Behind:
 		p.Behind = 1
 	case playout.Queued:
-		if now >= c.notedUntil {
-			p.Queued = 1
-		}
+		p.Queued = 1
 	}
 	return p
 }
@@ -43,8 +49,10 @@ func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.t
 // advance needs no deadline of its own, because a node is called many times a second.
 func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
-	if origin := u.player.Clock.Now(now); c.relay.Due(origin) {
-		c.relay.CountSelf(origin, c.self(now))
+	if origin := u.player.Clock.Latest(now); c.relay.Due(origin) {
+		c.relay.CountSelf(origin, c.self())
+	} else if origin == 0 && c.waitingSince == 0 && c.self().Queued > 0 {
+		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
 	}
 	if c.cutOff() {
 		c.report(now)
@@ -56,31 +64,54 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	}
 }
 
-// report sends the origin the counts that no question has taken along. A large crowd waits longer, to spare the origin's line.
+// report sends the origin the counts that no question has taken along.
 func (c *counter) report(now unit.Instant) {
 	n := c.u.node
-	if now.Sub(c.passedAt) < census.CrowdPause(n.Position.Audience) || !c.relay.Holds() || len(n.Conns.Origins) == 0 {
+	if now.Sub(c.passedAt) < c.pause() || c.waitingSince == 0 && !c.relay.Holds() {
 		return
 	}
+	m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted}
+	c.addTo(now, m)
 	c.passedAt = now
-	n.Conns.SendPlain(now, c.u.asker.originAddr(), &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted, Batches: c.relay.Batches(n.Rand)})
-}
-
-// addTo gives the origin the counts that have no parent to go to. Unless it is answered, the question is repeated at next.
-func (c *counter) addTo(now, next unit.Instant, m *wire.Ask) {
-	u := c.u
-	if m.Keeper = !c.person; c.cutOff() {
-		m.Batches, c.passedAt = c.relay.Batches(u.node.Rand), now
-	}
-	if u.player.State() == playout.Queued && (u.player.Clock.Now(now) == 0 || c.longPause) {
-		m.Uncounted, c.notedUntil = next.Sub(now), next.Add(tuning.QueueOverdue)
+	for _, to := range n.Conns.Origins {
+		if to == c.u.asker.originAddr() || !c.addressWorks() {
+			n.Conns.SendPlain(now, to, m)
+		}
 	}
 }
 
-// onWelcome follows what census.Queue does with the same answer.
-func (c *counter) onWelcome(now unit.Instant, m *wire.Welcome) {
-	if c.longPause = m.Verdict == wire.Queued && census.LongPause(m.Retry); c.longPause {
-		c.notedUntil = now.Add(m.Retry + tuning.QueueOverdue)
+// addressWorks reports whether the origin's address in use is the one that last answered. Any other may be out of this node's reach.
+func (c *counter) addressWorks() bool { return c.answeredAt == c.u.asker.originAddr() }
+
+// pause is the time between reports. It grows with the queue or the audience, to spare the origin's line.
+func (c *counter) pause() time.Duration {
+	if c.retry > 0 || c.waitingSince != 0 {
+		return max(tuning.QueueReport, c.retry/(tuning.MostQueueRetry/tuning.LongQueueReport))
+	}
+	return census.CrowdPause(c.u.node.Position.Audience)
+}
+
+// addTo gives the origin the counts that have no parent to go to.
+func (c *counter) addTo(now unit.Instant, m *wire.Ask) {
+	if c.cutOff() {
+		m.Batches = c.relay.Batches(c.u.node.Rand)
+	}
+	if c.addressWorks() {
+		c.passedAt = now
+	}
+	if c.waitingSince != 0 {
+		m.Waiter = &wire.Waiter{ID: c.waiterID, Waited: min(now.Sub(c.waitingSince), tuning.CountLife)}
+	}
+}
+
+func (c *counter) onWelcome(m *wire.Welcome) {
+	c.answeredAt = c.u.asker.originAddr()
+	if c.retry = 0; m.Verdict == wire.Queued {
+		c.retry = min(m.Retry, tuning.MostQueueRetry)
+	}
+	if c.waitingSince != 0 {
+		c.waitingSince = 0
+		c.relay.CountSelf(m.Time, wire.People{}) // the origin has counted the viewer in that second
 	}
 }
 
