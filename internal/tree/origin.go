@@ -144,15 +144,15 @@ func (o *Origin) people(now unit.Instant) *wire.People {
 func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
-		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.admission.Spare()), Tight: p.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
-		Watching: o.watching,
+		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.admission.Spare()), Tight: o.admission.Tight(), Ended: o.Slicer.Ended(), Keepers: o.named,
+		Watching: o.watching, Scarce: p.Scarce,
 	}
 }
 
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == n.Position.Tight && last.Ended == o.Slicer.Ended() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.admission.Tight() && last.Scarce == n.Position.Scarce && last.Ended == o.Slicer.Ended() {
 		return
 	}
 	keepers := slices.Clone(n.Position.Keepers)

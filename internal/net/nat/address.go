@@ -62,14 +62,14 @@ func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin net
 	a.way.Addr = addr
 }
 
-func (a *address) seenByPeer(addr netip.AddrPort) (moved bool) {
+func (a *address) seenByPeer(addr netip.AddrPort, isOrigin bool) (moved bool) {
 	switch {
 	case addr.Addr() != a.way.Addr.Addr():
 		return true
 	case a.open():
 	case addr.Port() != a.way.Addr.Port():
 		a.way.Reach = wire.Symmetric
-	default:
+	case !isOrigin: // even a symmetric NAT keeps the port that the origin saw for the origin
 		a.way.Reach = wire.Cone
 	}
 	return false

@@ -74,8 +74,8 @@ func (r *Reachability) ForgetOther() { r.other = address{} }
 
 // SeenByPeer takes the peer's address as another peer saw it, and reports whether that is on
 // another host. Only the origin is believed about a new host, so the caller should then ask it.
-func (r *Reachability) SeenByPeer(addr netip.AddrPort) (moved bool) {
-	return r.facing(addr.Addr()).seenByPeer(addr)
+func (r *Reachability) SeenByPeer(addr netip.AddrPort, isOrigin bool) (moved bool) {
+	return r.facing(addr.Addr()).seenByPeer(addr, isOrigin)
 }
 
 // Mapped says that the router now forwards this public IPv4 address to the peer's socket, or that it has stopped if addr is zero.

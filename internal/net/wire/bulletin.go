@@ -20,6 +20,7 @@ type Bulletin struct {
 	Ended    bool             // the operator has ended the broadcast
 	Keepers  []netip.AddrPort // a few of the archive's
 	Watching uint32           // people; zero if not known
+	Scarce   ReachClasses     // are short of room while others have more: keep the slots that they can reach for them
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -31,6 +32,7 @@ func (m *Bulletin) fields(c *coder) {
 	c.flag(&m.Ended)
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 	u32(c, &m.Watching)
+	u8(c, &m.Scarce)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

@@ -183,7 +183,7 @@ func TestNoAnswerToAStrangerIsLargerThanTheQuestion(t *testing.T) {
 
 func TestAWelcomesSignatureCoversEveryField(t *testing.T) {
 	whole := newFiller(1, true).packet(kindWelcome).Msg.(*Welcome)
-	whole.Verdict, whole.Shared = Queued, true
+	whole.Verdict, whole.Shared, whole.MayUseScarce = Queued, true, true
 	for field := range reflect.TypeFor[Welcome]().Fields() {
 		altered := *whole
 		reflect.ValueOf(&altered).Elem().FieldByIndex(field.Index).SetZero()

@@ -96,6 +96,8 @@ type Welcome struct {
 	Ticket   Ticket
 	Shared   bool    // another joiner has lately come from the asker's host
 	Offers   []Offer // best first; one with the Origin's ID is reached where the Ask went
+	// MayUseScarce says that the joiner has been counted against the room of a class in Scarce.
+	MayUseScarce bool
 	Signature
 }
 
@@ -117,6 +119,7 @@ func (m *Welcome) codeSigned(c *coder) {
 	c.seconds(&m.Wait)
 	m.Ticket.code(c)
 	c.offers(&m.Offers)
+	c.flag(&m.MayUseScarce)
 }
 
 // Sizes of the two Noise IX messages, with empty payloads.

@@ -68,6 +68,8 @@ type Totals struct {
 	MaxDepth uint8
 	LagSum   time.Duration // of the peers' newest chunks
 	MaxLag   time.Duration
+	Barred   [ReachClassCount]Share // the slots that each class cannot reach
+	Confined ReachClasses           // the classes that are some peer's only one
 }
 
 // Summary is a child's bounded account of its subtree.
@@ -109,6 +111,11 @@ func (m *Totals) code(c *coder) {
 		u8(c, &m.MaxDepth)
 		scaled(c, &m.LagSum, time.Millisecond, 5)
 		c.millis(&m.MaxLag)
+		for i := range m.Barred {
+			u32(c, &m.Barred[i].Safe)
+			u32(c, &m.Barred[i].Used)
+		}
+		u8(c, &m.Confined)
 	})
 }
 

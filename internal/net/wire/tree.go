@@ -40,6 +40,8 @@ type Attach struct {
 	Rank   Rank
 	Self   Offer
 	Parent Contact // the asker's present parent, if any
+	// MayUseScarce repeats what the origin's Welcome said.
+	MayUseScarce bool
 }
 
 func (*Attach) kind() kind { return kindAttach }
@@ -53,6 +55,7 @@ func (m *Attach) code(c *coder) {
 	m.Self.code(c)
 	m.Parent.code(c)
 	u64(c, &m.Tip)
+	c.flag(&m.MayUseScarce)
 }
 
 // Answer is the outcome of an Attach.

@@ -50,7 +50,7 @@ func TestTheLongestWaitGoesFirstAndCannotBeForged(t *testing.T) {
 	now := start.Add(time.Minute)
 	old := g.meet(now, host(1), &wire.Ask{Ticket: first})
 	for range 400 {
-		g.enqueue(old, &wire.Welcome{})
+		g.enqueue(old, &wire.Welcome{}, g.retryRate)
 	}
 	g.update(now, &wire.Totals{Size: 91, Slots: 80, Safe: 100})
 	newcomer := g.meet(now, host(2), &wire.Ask{})
@@ -70,7 +70,7 @@ func TestACrowdedHostWaitsBehindOthersAndGetsWhatTheyLeave(t *testing.T) {
 	for range 400 {
 		squatter = g.meet(start, host(1), &wire.Ask{})
 		squatter.waited = time.Minute
-		g.enqueue(squatter, &wire.Welcome{})
+		g.enqueue(squatter, &wire.Welcome{}, g.retryRate)
 	}
 	for i := range 4 {
 		g.meet(start, host(10+i), &wire.Ask{})

@@ -16,6 +16,7 @@ type mover struct {
 	children *Children
 	subtree  *Subtree
 
+	freedAt       unit.Instant // when a child was last asked to leave a scarce slot
 	overfullSince unit.Instant // zero while the children fit the usual slots
 }
 
@@ -25,7 +26,11 @@ func (mv *mover) dismiss(now unit.Instant, ch *child, urgent bool, first []wire.
 	if ch.urgent {
 		return
 	}
-	offers := append(first, mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)...)
+	mv.sendTo(now, ch, urgent, append(first, mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)...))
+}
+
+// sendTo asks a child to move to one of the given places.
+func (mv *mover) sendTo(now unit.Instant, ch *child, urgent bool, offers []wire.Offer) {
 	if len(offers) == 0 && !urgent {
 		ch.leaveBy = 0
 		return
@@ -64,6 +69,7 @@ func (mv *mover) shed(now unit.Instant) {
 	for cs.room() < 0 {
 		mv.dismiss(now, cs.weakest(func(*child) bool { return true }), true, nil)
 	}
+	mv.freeScarceSlot(now)
 	if cs.Staying() <= mv.node.Slots() {
 		mv.overfullSince = 0
 		return

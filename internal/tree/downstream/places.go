@@ -36,10 +36,15 @@ func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, rank *wire.Ra
 // suggest returns places for a peer that cannot be here, highest first. If the peer
 // is a child, none of them is in its own subtree, as far as this node can tell.
 func (st *Subtree) suggest(rank *wire.Rank, peer *wire.Contact, ch *child) []wire.Offer {
+	return st.suggestSparing(0, rank, peer, ch)
+}
+
+// suggestSparing is suggest without the relays that the spared classes can reach.
+func (st *Subtree) suggestSparing(spared wire.ReachClasses, rank *wire.Rank, peer *wire.Contact, ch *child) []wire.Offer {
 	n := st.node
 	var offers []wire.Offer
 	add := func(o *wire.Offer) {
-		if nat.Compatible(peer, &o.Contact) && !local.Lists(offers, o.ID) && (ch == nil || o.ID != ch.id()) {
+		if nat.Compatible(peer, &o.Contact) && !nat.Serves(&o.Contact, spared) && !local.Lists(offers, o.ID) && (ch == nil || o.ID != ch.id()) {
 			offers = append(offers, *o)
 		}
 	}

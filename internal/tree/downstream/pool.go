@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
@@ -49,17 +50,21 @@ func (p *pool) expire(now unit.Instant) {
 }
 
 // pass takes out the best offers: at least one, and more until they add up to slots or take up room bytes.
-func (p *pool) pass(now unit.Instant, slots float64, room int) []wire.Offer {
-	var offers []wire.Offer
-	for i := range p.entries[:min(len(p.entries), wire.MaxFreeList)] {
-		e := &p.entries[i]
-		if room -= e.Size(); room < 0 || i > 0 && slots <= 0 {
-			break
+// Those that a scarce class can use go first, and do not count towards slots, because the origin needs all of them.
+func (p *pool) pass(now unit.Instant, slots float64, room int, scarce wire.ReachClasses) (offers []wire.Offer) {
+	take := func(e *pooled) bool {
+		if len(offers) == wire.MaxFreeList || room < e.Size() {
+			return false
 		}
-		offers = append(offers, e.aged(now))
-		slots -= float64(e.Free)
+		offers, room = append(offers, e.aged(now)), room-e.Size()
+		return true
 	}
-	p.entries = slices.Delete(p.entries, 0, len(offers))
+	p.entries = slices.DeleteFunc(p.entries, func(e pooled) bool { return nat.Serves(&e.Contact, scarce) && take(&e) })
+	passed := 0
+	for ; passed < len(p.entries) && (passed == 0 || slots > 0) && take(&p.entries[passed]); passed++ {
+		slots -= float64(p.entries[passed].Free)
+	}
+	p.entries = slices.Delete(p.entries, 0, passed)
 	return offers
 }
 

@@ -24,11 +24,11 @@ func TestAnOfferIsPassedOnOnceAndHighestFirst(t *testing.T) {
 		p.add(start, offerOf(identity.ID{Name: identity.Name(id + 1)}, depth, 1), tuning.MaxPooled)
 	}
 	for _, want := range []uint8{2, 5, 7} {
-		if got := p.pass(start, 0, wire.MaxDatagram); len(got) != 1 || got[0].Depth != want {
+		if got := p.pass(start, 0, wire.MaxDatagram, 0); len(got) != 1 || got[0].Depth != want {
 			t.Fatalf("passed %+v, not the offer at depth %d", got, want)
 		}
 	}
-	if got := p.pass(start, 10, wire.MaxDatagram); got != nil {
+	if got := p.pass(start, 10, wire.MaxDatagram, 0); got != nil {
 		t.Errorf("passed %+v again", got)
 	}
 }

@@ -33,7 +33,7 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 		reply.Answer = r.grantClient(l, m)
 	} else if reply.Answer = r.grantStream(now, l, m); reply.Answer == wire.Granted {
 		reply.Heartbeat, reply.Swap = r.subtree.heartbeat(now, l.child), l.child.victim != nil
-	} else if reply.Answer == wire.Full && m.Intent != wire.Climb {
+	} else if reply.Answer == wire.Full && m.Intent != wire.Climb && (m.Intent != wire.Join || r.mayHaveSlot(m, &l.Peer.Contact)) {
 		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, &m.Rank)
 	}
 	r.node.Conns.Send(now, l.Conn, reply)
@@ -77,19 +77,23 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	leaving := cs.count(func(ch *child) bool { return ch.leaving() && !ch.overdue(now) })
 	// Headroom that children are catching up with is not lent.
 	backlogged := cs.backlogged(now)
-	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker))
+	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker) && r.node.Position.Scarce == 0)
+	free := cs.free(now) > 0 && r.mayHaveSlot(m, asker)
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+cs.movesAtOnce():
 		return nil, false
 	case m.Lead > 0: // the asker is only late, and is still being fed, so it takes nothing from anyone
-		return nil, (cs.free(now) > 0 || borrows && m.Rank.Size > 1 && r.farBehind(m.Head)) && cs.Len() < most
-	case borrows && staying < most, cs.free(now) > 0 && cs.Len() <= most:
+		return nil, (free || borrows && m.Rank.Size > 1 && r.farBehind(m.Head)) && cs.Len() < most
+	case borrows && staying < most, free && cs.Len() <= most:
 		return nil, true
 	case staying > most || leaving > cs.movesAtOnce() || leaving > 0 && backlogged:
 		return nil, false
 	}
-	victim = cs.weakestMovable(asker)
-	return victim, victim != nil && r.mayReplace(now, m, victim, leaving)
+	if victim = cs.weakestMovable(asker); victim != nil && r.mayReplace(now, m, victim, leaving) {
+		return victim, true
+	}
+	victim = r.scarceVictim(now, m, asker, leaving)
+	return victim, victim != nil
 }
 
 // mayReplace reports whether the asker may have a child's place, while the given number of others are leaving.

@@ -79,6 +79,11 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 			t.Slots, t.Safe = t.Slots+min(s.Slots, most), t.Safe+min(s.Safe, most)
 			t.Depths, t.MaxDepth = t.Depths+s.Depths, max(t.MaxDepth, s.MaxDepth)
 			t.LagSum, t.MaxLag = t.LagSum+s.LagSum, max(t.MaxLag, s.MaxLag)
+			t.Confined |= s.Confined | nat.OnlyClass(&ch.link.Peer.Contact)
+			for class, barred := range s.Barred {
+				t.Barred[class].Safe += min(barred.Safe, s.Safe, most)
+				t.Barred[class].Used += min(barred.Used, s.Size-1)
+			}
 		}
 	}
 	st.totals = t
@@ -119,7 +124,7 @@ func (st *Subtree) Promote(now unit.Instant, self *wire.Rank) {
 // ownPlace returns a free slot of this node's, or else the slot of its weakest child, or nil.
 func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 	cs, self := st.children, st.SelfOffer(now)
-	if self.Free > 0 {
+	if self.Free > 0 && !st.keepsSlots() {
 		return &wire.Place{Offer: self}
 	}
 	ch := cs.weakestMovable(&nat.AnyHome)
@@ -179,7 +184,7 @@ func (st *Subtree) Summary(now unit.Instant, rank wire.Rank) *wire.Summary {
 		}
 	}
 	if s.Trim(); len(st.pool.entries) > 0 {
-		s.Free = st.pool.pass(now, st.node.Position.Demand*st.RoundLength().Seconds(), s.FreeRoom())
+		s.Free = st.pool.pass(now, st.node.Position.Demand*st.RoundLength().Seconds(), s.FreeRoom(), st.node.Position.Scarce)
 	}
 	return s
 }

@@ -20,8 +20,10 @@ type Position struct {
 	Audience uint32
 	// Demand is how many free slots a second this subtree should offer.
 	Demand float64
-	// Tight says that the broadcast is short of room.
+	// Tight says that the broadcast is short of room, or that a class which can reach this node is.
 	Tight bool
+	// Scarce holds the classes of viewer that are short of room while others have more.
+	Scarce wire.ReachClasses
 	// CalmUntil is when the branch may plan moves again after a repair.
 	CalmUntil unit.Instant
 	// Queue is the delay that this node's datagrams meet on the way to its parent.

@@ -177,6 +177,9 @@ func (w *network) ask(c command) {
 	}
 	if parent := c.named("parent"); parent != nil {
 		m.Parent = parent.offer().Contact
+		if parent.nat == "cone" {
+			m.Parent.Reach = wire.Cone
+		}
 	}
 	s := newScripted(h, c.named("to"), m)
 	s.settles, s.proves, s.pesters = !c.has("unsettled"), !c.has("lying"), c.has("pestering")

@@ -40,6 +40,7 @@ type asker struct {
 
 	// From the last answer.
 	answered, queued bool
+	mayUseScarce     bool
 	rtt, wait        time.Duration
 	ticket           wire.Ticket
 	partners         []wire.Offer // to measure against while there is no parent
@@ -219,7 +220,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		return
 	}
 	a.open, a.due, a.backoff, a.firstOpen, a.target = slices.Delete(a.open, 0, i+1), 0, 0, 0, q.target
-	a.answered, a.queued = true, m.Verdict == wire.Queued
+	a.answered, a.queued, a.mayUseScarce = true, m.Verdict == wire.Queued, m.MayUseScarce
 	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
 	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
 	u.counter.onWelcome(m)

@@ -1,6 +1,9 @@
 package upstream
 
-import "umbra/internal/net/wire"
+import (
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+)
 
 // onBulletin takes the bulletin in a parent's heartbeat, if there is one, and reports whether the children should hear of it at once.
 func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
@@ -8,13 +11,15 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
 	if m != nil && b.Relayed(m, u.node.Store.Tip(), u.verifier) {
 		u.followBulletin()
 	}
-	return b.Signed != before && (before == nil || b.Signed.Tight != before.Tight || b.Signed.Ended != before.Ended)
+	return b.Signed != before && (before == nil || b.Signed.Tight != before.Tight || b.Signed.Scarce != before.Scarce || b.Signed.Ended != before.Ended)
 }
 
 // followBulletin acts on the newest bulletin.
 func (u *Upstream) followBulletin() {
 	n, newest := u.node, &u.node.Bulletins.Newest
-	n.Position.Audience, n.Position.Tight = newest.Audience, newest.Tight
+	self := n.Conns.NAT.Self()
+	n.Position.Audience, n.Position.Scarce = newest.Audience, newest.Scarce
+	n.Position.Tight = newest.Tight || nat.Serves(&self, newest.Scarce)
 	n.SetKeepers(newest.Keepers)
 	u.player.Announce(newest.Run, newest.Ended)
 }

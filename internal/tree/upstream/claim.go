@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
@@ -31,9 +32,13 @@ func (c *claim) noteRoundTrip(rtt time.Duration) {
 // reported returns how many of its slots the node lets the origin count on. Peers behind one uplink
 // each measure all of it, so all but the first report little more than they feed. That is not needed
 // if the user has set the peer's share, or if measuring never found the uplink's top.
+// A relay behind a symmetric NAT reports only what it feeds, because few joiners can reach it.
 func (c *claim) reported(slots int) int {
 	n, feeds := c.u.node, c.u.down.Children.Staying()
+	self := n.Conns.NAT.Self()
 	switch {
+	case nat.NeedsOpen(&self):
+		return min(slots, feeds)
 	case !c.sharesUplink || n.Uplink.Limit != 0 || n.Uplink.Ample:
 		return slots
 	case n.ID.Name%tuning.SharedUplinkTrust == 0 && c.u.parent.link != nil:
@@ -60,6 +65,13 @@ func (c *claim) totals(now unit.Instant) wire.Totals {
 	t := wire.Totals{
 		Size: 1, Slots: uint32(c.reported(n.UsualSlots())), Safe: uint32(c.reported(n.SafeSlots())),
 		Depths: uint32(depth), MaxDepth: uint8(depth), LagSum: lag, MaxLag: lag,
+	}
+	self, _ := c.u.Source().Advertise(now)
+	served := nat.ServedBy(&self)
+	for class := range wire.ReachClassCount {
+		if !served.Has(class) {
+			t.Barred[class] = wire.Share{Safe: t.Safe, Used: uint32(c.u.down.Children.Settled())}
+		}
 	}
 	if player.State() == playout.Behind {
 		t.Behind = 1

@@ -138,6 +138,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	m := &wire.Attach{Intent: intent, Try: l.try, Rank: u.claim.rank(now), Self: u.down.Subtree.SelfOffer(now), Parent: u.parent.last}
 	if intent.Feeds() {
 		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
+		m.MayUseScarce = u.asker.mayUseScarce
 		if m.Head != 0 && intent < wire.Rescue && !u.finder.urgent {
 			m.Tip = u.node.Store.Tip().Time
 		}
@@ -162,7 +163,7 @@ func (u *Upstream) onReply(now unit.Instant, l *link, m *wire.Reply) {
 		u.claim.noteRoundTrip(l.RTT)
 	}
 	l.askedAt, l.Peer.Depth = 0, m.Depth
-	if u.node.Conns.NAT.SeenByPeer(m.Observed) {
+	if u.node.Conns.NAT.SeenByPeer(m.Observed, l.Peer.ID == u.node.Conns.OriginID) {
 		u.asker.checkAddress(now)
 	}
 	switch {
