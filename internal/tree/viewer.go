@@ -34,6 +34,7 @@ func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 
 func (v *Viewer) closed(now unit.Instant, c *conn.Conn) {
 	v.down.Closed(c)
+	v.up.Meter.Closed(c)
 	v.up.Closed(now, c)
 }
 
@@ -44,10 +45,19 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	}
 	if m, ok := p.Msg.(*wire.Welcome); ok {
 		v.up.OnWelcome(now, m)
-	} else if c := v.node.Conns.Receive(now, p); c != nil && c.Outgoing() {
+		return
+	}
+	c := v.node.Conns.Receive(now, p)
+	if c == nil {
+		return
+	}
+	if c.Outgoing() {
 		v.up.Receive(now, c, p)
-	} else if c != nil {
+	} else {
 		v.down.Receive(now, c, p)
+	}
+	if m, ok := p.Msg.(*wire.Probed); ok { // both parents and children time this node's probes
+		v.up.Meter.OnProbed(now, c, m)
 	}
 }
 

@@ -47,6 +47,7 @@ type Uplink struct {
 	ProbeRate unit.Rate
 
 	measured, capacity unit.Rate // zero until known
+	probedAt           unit.Instant
 	cutAt, healAt      unit.Instant
 	bucket             unit.Bucket
 
@@ -86,7 +87,7 @@ func (u *Uplink) Reduced() bool { return u.capacity < u.measured }
 
 // Congested takes the rate that got through while the uplink was overloaded, and reports whether it cut the capacity.
 func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
-	if u.capacity == 0 || now.Sub(u.cutAt) < cutEvery {
+	if u.capacity == 0 || now.Sub(u.cutAt) < cutEvery || now.Sub(u.probedAt) < cutShowsIn {
 		return false
 	}
 	// The first cut is mild, as one bad interval may be chance.
@@ -106,6 +107,9 @@ func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
 	u.cutAt, u.healAt, u.step, u.Ample = now, now.Add(u.wait), 0, false
 	return true
 }
+
+// Probed says that a probe has been sent. The delay that probes cause is no reason to cut the capacity.
+func (u *Uplink) Probed(now unit.Instant) { u.probedAt = now }
 
 // Heal lets a reduced capacity grow back.
 func (u *Uplink) Heal(now unit.Instant) {

@@ -13,6 +13,7 @@ type auditor struct {
 	node     *local.Node
 	children *Children
 	timer    lane.Timer
+	downlink unit.Rate // the fastest burst that this node has timed, which its downlink therefore carries
 }
 
 // audit is the check of one child's claim.
@@ -33,12 +34,6 @@ func (a *audit) postponable(now unit.Instant) bool {
 	return a.askedAt != 0 && now.Sub(a.openedAt) < tuning.PostponeAuditFor
 }
 
-func (au *auditor) onProbe(now unit.Instant, l *link, m *wire.Probe) {
-	if l.InUse() {
-		au.timer.Arrived(now, l.Name(), m)
-	}
-}
-
 func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 	n := au.node
 	for now >= au.timer.Due() {
@@ -47,9 +42,13 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 		if c == nil {
 			continue
 		}
-		l := c.Role.(*link)
-		l.shown = max(l.shown, lane.Shown(answer, n.Rate))
-		if answer.Busy && l.child != nil && l.child.audit.postponable(now) {
+		shown := lane.Shown(answer, n.Rate)
+		au.downlink = max(au.downlink, shown)
+		l, incoming := c.Role.(*link)
+		if incoming {
+			l.shown = max(l.shown, shown)
+		}
+		if incoming && answer.Busy && l.child != nil && l.child.audit.postponable(now) {
 			l.child.audit.askedAt = now // it is not the child's fault that this node was timing someone else
 		}
 		n.Conns.Send(now, c, answer)
@@ -75,7 +74,11 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:
 		a.checked, a.askedAt, a.closedAt = a.claim, 0, now
-		a.failed = shown < min(a.claim, au.node.Uplink.Capacity()).Times(tuning.AuditFailsBelow)
+		carried := max(au.downlink, au.node.Rate)
+		if au.node.Uplink.Declared() || !xDown {
+			carried = au.node.Uplink.Capacity()
+		}
+		a.failed = shown < min(a.claim, carried).Times(tuning.AuditFailsBelow)
 	}
 }
 

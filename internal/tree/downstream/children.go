@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
@@ -92,6 +93,14 @@ func (cs *Children) count(match func(*child) bool) (count int) {
 }
 
 func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }
+
+// FullLoad returns the connections to the children, and whether they take all the node's slots and keep up.
+func (cs *Children) FullLoad(now unit.Instant) (conns []*conn.Conn, full bool) {
+	for _, ch := range cs.list {
+		conns = append(conns, ch.link.Conn)
+	}
+	return conns, cs.Staying() == cs.Len() && cs.Len() >= cs.node.Slots() && !cs.backlogged(now)
+}
 
 // HoldSlot keeps a slot for a moment, for a displaced peer that is on its way.
 func (cs *Children) HoldSlot(now unit.Instant) { cs.heldUntil = now.Add(tuning.HoldSlotFor) }

@@ -103,7 +103,9 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 			d.source.Count(now, &l.counted, m)
 		}
 	case *wire.Probe:
-		d.auditor.onProbe(now, l, m)
+		if l.InUse() {
+			d.TimeProbe(now, c, m)
+		}
 	case *wire.Bye:
 		d.onBye(now, l, m)
 	}
@@ -154,6 +156,11 @@ func (d *Downstream) Stored(now unit.Instant, s *chunk.Slice) {
 
 // Send sends what the uplink allows, and returns when there may be more to send.
 func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.sender.send(now) }
+
+// TimeProbe takes a probe from a neighbour that is measuring its upload.
+func (d *Downstream) TimeProbe(now unit.Instant, c *conn.Conn, m *wire.Probe) {
+	d.auditor.timer.Arrived(now, c.Name(), m)
+}
 
 // AnswerProbes tells peers that are measuring their upload what arrived, and returns when to call it next.
 func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.auditor.answerProbes(now) }

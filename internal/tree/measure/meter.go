@@ -2,6 +2,7 @@
 package measure
 
 import (
+	"math"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -17,6 +18,8 @@ type Viewer interface {
 	// Partners returns the neighbours that can time a burst, best first. Any may be nil.
 	Partners() [3]*conn.Conn
 	HasChildren() bool
+	// FullLoad returns the connections to the node's children, and whether they take all its slots and keep up.
+	FullLoad(now unit.Instant) (children []*conn.Conn, full bool)
 	// MeasureMissed says that a measurement failed, and how many have failed in a row. The partner is nil if it has gone.
 	MeasureMissed(now unit.Instant, partner *conn.Conn, misses int)
 	// MeasuredAtLeast gives a rate that the measurement under way will surely reach.
@@ -31,8 +34,9 @@ type Meter struct {
 	viewer Viewer
 
 	prober  *lane.Prober // nil unless a measurement is under way
-	partner *conn.Conn
+	panel   panel
 	proving bool // the measurement is for a parent's audit, and changes nothing here
+	wide    bool // it is with all neighbours
 	round   uint8
 	misses  int
 
@@ -42,13 +46,16 @@ type Meter struct {
 	provedAt unit.Instant
 	best     unit.Rate // the highest figure so far
 	doubted  bool      // there is a reason to think that the present figure is too low
+	// widest is the largest panel that has timed the node. It is without limit once a larger one has found no more upload.
+	widest int
+	wideAt unit.Instant // when a larger panel may next be tried
 }
 
 // New returns a Meter that measures as soon as it has a partner, unless the upload was declared.
 func New(node *local.Node, viewer Viewer) Meter { return Meter{node: node, viewer: viewer} }
 
-// Partner returns the neighbour that is timing this node, or nil.
-func (m *Meter) Partner() *conn.Conn { return m.partner }
+// TimedBy reports whether a neighbour is timing this node.
+func (m *Meter) TimedBy(c *conn.Conn) bool { return m.panel.has(c) }
 
 // Running reports whether a measurement is under way.
 func (m *Meter) Running() bool { return m.prober != nil }
@@ -81,8 +88,8 @@ func (m *Meter) repeatLater(now unit.Instant) {
 
 // Closed says that a connection has closed.
 func (m *Meter) Closed(c *conn.Conn) {
-	if m.partner == c {
-		m.partner = nil
+	if m.panel.has(c) {
+		m.panel = panel{}
 	}
 }
 
@@ -90,7 +97,7 @@ func (m *Meter) Closed(c *conn.Conn) {
 func (m *Meter) Prove(now unit.Instant, parent *conn.Conn) {
 	if upload := m.node.Uplink.Capacity(); m.prober == nil && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
 		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, upload)
-		m.partner, m.proving, m.provedAt = parent, true, now
+		m.panel.partners, m.proving, m.provedAt = []*conn.Conn{parent}, true, now
 	}
 }
 
@@ -102,7 +109,7 @@ func (m *Meter) nextRound() uint8 {
 
 // Advance sends the probes that are due, and returns when to call it next.
 func (m *Meter) Advance(now unit.Instant) unit.Instant {
-	if m.prober != nil && (m.partner == nil || now >= m.prober.GiveUpAt() || !m.allowed() && !m.proving) {
+	if m.prober != nil && (m.panel.partners == nil || now >= m.prober.GiveUpAt() || !m.allowed() && !m.proving && !m.wide) {
 		m.miss(now)
 	}
 	if m.prober == nil && m.Due(now) {
@@ -116,7 +123,11 @@ func (m *Meter) Advance(now unit.Instant) unit.Instant {
 	}
 	m.node.Uplink.ProbeRate = m.prober.Rate()
 	for now >= m.prober.Due() {
-		m.node.Conns.Send(now, m.partner, m.prober.Next(now))
+		partner, probe := m.panel.deal(m.prober.Next(now))
+		m.node.Conns.Send(now, partner, probe)
+		if xHold {
+			m.node.Uplink.Probed(now)
+		}
 	}
 	m.node.Uplink.ProbeRate = 0
 	return min(m.prober.Due(), m.prober.GiveUpAt())
@@ -128,22 +139,51 @@ func (m *Meter) start(now unit.Instant) {
 	if n.Position.Queue > lane.StrainQueue {
 		return
 	}
-	for i := 0; i < len(partners) && m.partner == nil; i++ {
-		m.partner = partners[(i+m.misses)%len(partners)]
-	}
-	if m.partner != nil {
-		// An upload under the stream's rate gives no slot, and one over top gives no more.
-		top := n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.MaxSlots + 1)))
-		m.prober = lane.NewProber(now, m.nextRound(), min(n.Rate, top), top)
+	for i := range partners {
+		if c := partners[(i+m.misses)%len(partners)]; c != nil {
+			// An upload under the stream's rate gives no slot.
+			m.prober, m.panel.partners = lane.NewProber(now, m.nextRound(), min(n.Rate, m.top()), m.top()), []*conn.Conn{c}
+			return
+		}
 	}
 }
 
-func (m *Meter) stop() { m.prober, m.partner, m.proving = nil, nil, false }
+// top returns the upload above which more gives no further slot.
+func (m *Meter) top() unit.Rate {
+	n := m.node
+	return n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.MaxSlots + 1)))
+}
+
+// Round measures with all neighbours at once, if the broadcast needs more slots and this node may have some. Its figure
+// may only be the downlink of those that timed it. With more slots it gets more children, and so a larger panel.
+func (m *Meter) Round(now unit.Instant) {
+	n, upload := m.node, m.node.Uplink.Capacity()
+	if m.prober != nil || !n.Position.Tight && !xAlways || now < m.wideAt || n.Quitting || n.Uplink.Declared() || n.Uplink.Reduced() ||
+		upload < n.Rate/2 || upload >= m.top() || n.Position.Queue > lane.StrainQueue {
+		return
+	}
+	partners, full := m.viewer.FullLoad(now)
+	for _, c := range m.viewer.Partners() {
+		if c != nil {
+			partners = append(partners, c)
+		}
+	}
+	if full && len(partners) > max(1, m.widest) {
+		m.prober, m.panel.partners, m.wide = lane.NewProberFrom(now, m.nextRound(), upload, m.top()), partners, true
+		m.wideAt = now.Add(time.Second)
+	}
+}
+
+func (m *Meter) stop() { m.prober, m.panel, m.proving, m.wide = nil, panel{}, false, false }
 
 func (m *Meter) miss(now unit.Instant) {
-	if !m.proving {
+	if !m.proving && !m.wide {
+		var partner *conn.Conn
+		if m.panel.partners != nil {
+			partner = m.panel.partners[0]
+		}
 		m.misses++
-		m.viewer.MeasureMissed(now, m.partner, m.misses)
+		m.viewer.MeasureMissed(now, partner, m.misses)
 		m.due = now.Add(unit.Jitter(m.node.Rand, tuning.BusyPause*time.Duration(min(m.misses, tuning.MostBusyPauses))))
 	}
 	m.stop()
@@ -152,10 +192,13 @@ func (m *Meter) miss(now unit.Instant) {
 // OnProbed takes a partner's timing of one round.
 func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 	switch {
-	case m.prober == nil || c != m.partner:
-	case answer.Busy:
+	case m.prober == nil || !m.panel.has(c):
+	case answer.Busy && !m.wide:
 		m.miss(now)
 	case m.prober.Awaits(answer):
+		if answer = m.panel.add(c, answer); answer == nil {
+			return
+		}
 		switch upload, ample := m.prober.Answered(now, answer); {
 		case upload != 0 && m.proving:
 			m.stop()
@@ -169,6 +212,15 @@ func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 
 func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	n := m.node
+	if m.wide {
+		m.widest = len(m.panel.partners)
+		if upload < n.Uplink.Capacity().Times(xGain) {
+			m.widest = math.MaxInt
+			m.stop()
+			return
+		}
+		upload = upload.Times(xSafe)
+	}
 	m.stop()
 	if m.viewer.HasChildren() {
 		upload = max(upload, n.Uplink.Capacity()) // one bad round must not cost children their place

@@ -110,7 +110,7 @@ func (h *host) keep(now unit.Instant) {
 	unmeasured := (u.asker.queued || u.finder.intent == wire.Preempt) && u.detached() && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.EmergencySlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
 	if l := h.link; l != nil {
-		if unmeasured || l.Conn == u.Meter.Partner() || hidden && nat.CanIntroduce(&l.Peer.Contact) {
+		if unmeasured || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
 			h.renew(now, wire.Guest)
 			return
 		}
@@ -138,6 +138,11 @@ type measured struct{ *Upstream }
 
 func (m measured) Partners() [3]*conn.Conn {
 	return [3]*conn.Conn{m.parent.link.conn(), m.standby.link.conn(), m.host.link.conn()}
+}
+
+func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
+	children, full := m.down.Children.FullLoad(now)
+	return children, full && m.monitor.flowing(now) && m.monitor.trouble == healthy
 }
 
 func (m measured) HasChildren() bool { return m.down.Children.Len() > 0 }

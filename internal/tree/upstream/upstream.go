@@ -115,8 +115,10 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		u.finder.onLeave(now, l, m)
 	case *wire.Advice:
 		u.finder.onAdvice(now, l, m)
-	case *wire.Probed:
-		u.Meter.OnProbed(now, c, m)
+	case *wire.Probe:
+		if l == u.parent.link {
+			u.down.TimeProbe(now, c, m)
+		}
 	case *wire.Bye:
 		u.node.Conns.Drop(now, c)
 	}
@@ -192,7 +194,6 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 	}
 	u.standby.release(l)
 	u.host.release(l)
-	u.Meter.Closed(c)
 	if u.parent.link == l {
 		u.parent.link = nil
 		u.monitor.parentLost(now)
@@ -226,6 +227,7 @@ func (u *Upstream) Round(now unit.Instant) {
 		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
 	}
 	u.asker.round(now)
+	u.Meter.Round(now)
 	u.waiting.round(now)
 	u.dualStack.round(now)
 }
