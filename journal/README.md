@@ -39,6 +39,7 @@ describes the product as it is today.
 - [Moving strong peers up](promotion.md), and [whether their age should count](capacity-and-age.md)
 - [How long a silent parent is given](silence-timeout.md)
 - [Recovery when the whole tree is late](late-recovery.md)
+- [Uploads that are wider than any downlink](narrow-downlinks.md)
 - [When a tenth of the peers misbehave](bad-peers.md)
 
 ## The archive

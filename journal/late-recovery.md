@@ -27,7 +27,7 @@ All figures are simulated, without the archive. The variants are in the commit "
 | **All five changes** | 20,000 | 44 | 4 | 3 | 158,605 |
 
 An earlier trial on 150 seeds had found no gain from late relays ([random-faults.md](random-faults.md)). It was too small to see one.
-Shedding children while room is short, accepting any displaced peer, and skipping to slices up to 6.3 s old changed nothing beyond the noise.
+Shedding children while room is short and accepting any displaced peer changed nothing beyond the noise. Skipping to slices up to 6.3 s old lost 2% fewer chunks, and was taken later, because a relay may offer slices that are 6 s old.
 
 The rate of late recoveries fell from about 6 to about 1.5 in 10,000, and not to zero. In those that were read, the origin has two
 slots and a relay with one slot has come to carry most of the crowd.

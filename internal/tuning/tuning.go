@@ -107,6 +107,8 @@ const (
 	// trips, or within LossyStuckAfter if much of what it sends is being lost.
 	StuckAfter      = 250 * time.Millisecond
 	LossyStuckAfter = 170 * time.Millisecond
+	// The first of those also allows for a queue on the way, of up to MostQueueAllowed.
+	MostQueueAllowed = 500 * time.Millisecond
 	// A parent that has nothing new is given StarvedAfter, and StarvedPerLevel more for each level
 	// of depth. The peer just below a break thus repairs it before its descendants act.
 	StarvedAfter    = 1200 * time.Millisecond
@@ -121,6 +123,11 @@ const (
 	TooLateToRelay = 6 * time.Second
 	// A viewer that is FarBehind will soon lose chunks, so it may use a relay's emergency headroom.
 	FarBehind = 4 * time.Second
+	// A viewer judges its own downlink over DownlinkInterval, which is longer than a keyframe's burst. After finding it full, it
+	// does not blame its parent for DownlinkFullFor. For DownlinkMemory it does not climb, and has new parents start at that rate.
+	DownlinkInterval = 400 * time.Millisecond
+	DownlinkFullFor  = 3 * time.Second
+	DownlinkMemory   = 30 * time.Second
 	// A peer that failed as a parent is avoided for AvoidFor.
 	AvoidFor = 20 * time.Second
 )
@@ -244,12 +251,18 @@ const (
 	QuickRemeasure = 4 * time.Second
 	// A figure under DoubtBelow of the best one so far may have been taken during a passing fault.
 	DoubtBelow = 0.7
+	// A test for more upload sends at HeadroomStep times the figure, and must show HeadroomGain times it. One that
+	// does not is repeated after one to two HeadroomPause, HeadroomTries times in all, because a keyframe can spoil it.
+	HeadroomStep  = 2
+	HeadroomGain  = 1.15
+	HeadroomPause = time.Second
+	HeadroomTries = 3
 	// BusyPause is the wait for each time in a row that a partner was busy or silent.
 	BusyPause = 200 * time.Millisecond
 	// A parent believes a child's claim up to AuditSlack times what it has timed itself.
 	AuditSlack = 1.3
 	// A child has AuditTime to show its upload. It fails if it shows under AuditFailsBelow of its
-	// claim and of the parent's own upload, which the parent's downlink surely carries.
+	// claim and of what the parent knows that its own downlink carries.
 	AuditTime       = 5 * time.Second
 	AuditFailsBelow = 0.55
 	// A child that failed is tested again after AuditAgainAfter, because loss or a busy line can fail an honest one.

@@ -36,6 +36,7 @@ type Lane struct {
 	base      [4]int32 // the least in each of the last windows, newest first
 	baseUntil unit.Instant
 	least     int32 // since the last feedback
+	newest    int32
 	echo      uint32
 }
 
@@ -81,7 +82,7 @@ func (l *Lane) timeArrival(now unit.Instant, sent uint32) (delay int32) {
 		l.base[0], l.baseUntil = delay, now.Add(baseWindow)
 	}
 	l.base[0], l.least = min(l.base[0], delay), min(l.least, delay)
-	l.echo, l.HeardAt = sent, now
+	l.newest, l.echo, l.HeardAt = delay, sent, now
 	return delay
 }
 
@@ -99,6 +100,11 @@ func (l *Lane) Queue() time.Duration {
 		return 0
 	}
 	return max(0, l.aboveBase(l.least)-l.uneven.stall.Value())
+}
+
+// NewestQueue returns the queueing delay of the last datagram that came.
+func (l *Lane) NewestQueue() time.Duration {
+	return l.aboveBase(l.newest)
 }
 
 // Counts returns how many incoming datagrams have come and have been lost so far.

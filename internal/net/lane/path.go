@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -28,6 +29,13 @@ const (
 	// within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
 	drainShare = 0.92
 	cutShowsIn = 600 * time.Millisecond
+	// What arrives is averaged over about rateMemory, because one interval may hold only a few slices.
+	rateMemory = 400 * time.Millisecond
+	// A queue under deepQueue keeps a narrow line busy and costs little, so on a line that carries most of the stream
+	// it does not cut the rate below the stream's.
+	// A deeper one is given drainTime to empty.
+	deepQueue = 300 * time.Millisecond
+	drainTime = 2 * time.Second
 	// The first feedback without strain raises the limit by firstGrowth. Each further
 	// one raises it growthSpeedUp times as much, up to a doubling.
 	firstGrowth   = 0.1
@@ -40,13 +48,18 @@ type Path struct {
 	// Delivered is the rate at which the child last said it was receiving.
 	Delivered unit.Rate
 
-	last      wire.Feedback
-	lastAt    unit.Instant
-	strained  bool
-	limit     unit.Rate // zero while nothing has shown one
-	growth    float64   // the share by which the limit last rose
-	holdUntil unit.Instant
-	bucket    unit.Bucket
+	last     wire.Feedback
+	lastAt   unit.Instant
+	strained bool
+	lossy    bool
+	queue    time.Duration
+	// bytes and span are what arrived lately and over how long, with older intervals counting less.
+	bytes, span float64
+	carried     unit.Rate // what arrived while the path was last strained
+	limit       unit.Rate // zero while nothing has shown one
+	growth      float64   // the share by which the limit last rose
+	holdUntil   unit.Instant
+	bucket      unit.Bucket
 }
 
 // Lossy reports whether so many datagrams were lost that it cannot be chance.
@@ -61,9 +74,16 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	}
 	if p.lastAt != 0 {
 		p.Delivered = unit.RateOf(int(f.Bytes-p.last.Bytes), now.Sub(p.lastAt))
-		p.strained = f.Queue > StrainQueue || Lossy(f.Got-p.last.Got, f.Lost-p.last.Lost)
+		p.queue, p.lossy = f.Queue, Lossy(f.Got-p.last.Got, f.Lost-p.last.Lost)
+		p.strained = f.Queue > StrainQueue || p.lossy
+		interval := now.Sub(p.lastAt).Seconds()
+		kept := math.Exp(-interval / rateMemory.Seconds())
+		p.bytes, p.span = p.bytes*kept+float64(f.Bytes-p.last.Bytes), p.span*kept+interval
 	}
 	p.last, p.lastAt = *f, now
+	if !p.strained && p.limit != 0 {
+		p.limit = max(p.limit, p.carried) // the queue has emptied
+	}
 	if !p.strained && p.limit != 0 && now >= p.holdUntil {
 		p.growth = min(max(firstGrowth, p.growth*growthSpeedUp), 1)
 		if p.limit = p.limit.Times(1 + p.growth); p.limit > stream.Times(topSpeed) {
@@ -85,10 +105,21 @@ func (p *Path) Slow(stream unit.Rate) {
 		return
 	}
 	p.holdUntil, p.growth = p.lastAt.Add(cutShowsIn), 0
-	if fits := p.Delivered.Times(drainShare); p.limit == 0 {
-		p.limit = max(fits, stream.Times(wholeSpeed))
-	} else {
-		p.limit = max(min(p.limit.Times(drainShare), fits), p.limit/2, stream.Times(leastSpeed))
+	first := p.limit == 0
+	p.carried = unit.Rate(8 * p.bytes / p.span)
+	if whole := stream.Times(wholeSpeed); first || !p.lossy && p.queue < deepQueue && p.carried > stream/2 {
+		p.carried = max(p.carried, whole)
+		p.limit = max(p.carried.Times(drainShare), whole)
+		return
+	}
+	p.limit = max(p.carried.Times(min(drainShare, 1-p.queue.Seconds()/drainTime.Seconds())), p.limit/2, stream.Times(leastSpeed))
+}
+
+// StartAt limits a new path to the rate that the child says its line carries, unless that is zero.
+func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
+	if rate != 0 {
+		p.carried = max(rate, stream.Times(wholeSpeed))
+		p.limit, p.holdUntil = p.carried, now.Add(cutShowsIn)
 	}
 }
 

@@ -16,8 +16,6 @@ const (
 	roundTime = 160 * time.Millisecond
 	proofTime = 60 * time.Millisecond // replaces roundTime in NewProof
 	overshoot = 1.35
-	// After a round that got through, the next is stepUp times as fast.
-	stepUp = 1.5
 	// firstTop bounds the first paced round, as the rough figure can be far too high.
 	firstTop  = 24 * unit.Mbps
 	maxRounds = 6
@@ -49,13 +47,6 @@ func NewProber(now unit.Instant, round uint8, floor, top unit.Rate) *Prober {
 func NewProof(now unit.Instant, round uint8, floor, rate unit.Rate) *Prober {
 	p := NewProber(now, round, floor, rate)
 	p.rounds, p.roundTime = maxRounds-1, proofTime
-	return p
-}
-
-// NewProberFrom starts a measurement that looks for more than a rate which is known to get through.
-func NewProberFrom(now unit.Instant, round uint8, known, top unit.Rate) *Prober {
-	p := NewProber(now, round, 0, top)
-	p.nextRound(now, known.Times(stepUp))
 	return p
 }
 
@@ -103,7 +94,7 @@ func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, a
 		if got >= p.top.Times(keptUp) {
 			return p.top, true
 		}
-		next = got.Times(stepUp)
+		next = got.Times(1.5)
 	}
 	p.nextRound(now, next)
 	return 0, false

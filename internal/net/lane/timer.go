@@ -14,6 +14,8 @@ const (
 	// A peer that goes on to paced rounds has the Timer to itself until it has been quiet for reserveFor.
 	reserveFor    = 220 * time.Millisecond
 	maxOpenRounds = 8
+	// A burst beside the stream gets well over half of a downlink that limits it.
+	outpacedBy = 2
 )
 
 // Timer measures other peers' uploads by timing their probes. It times anyone's first round, which is
@@ -22,7 +24,11 @@ type Timer struct {
 	open          []round
 	reserved      wire.ConnID
 	reservedUntil unit.Instant
+	fastest       unit.Rate
 }
+
+// Fastest returns the highest rate that the Timer has timed, which this peer's downlink therefore carries.
+func (t *Timer) Fastest() unit.Rate { return t.fastest }
 
 type round struct {
 	from        wire.ConnID
@@ -30,10 +36,12 @@ type round struct {
 	count       int
 	first, last unit.Instant
 	due         unit.Instant
+	whole       bool          // its last probe has come
+	queue       time.Duration // that this one met
 }
 
-// Arrived takes a probe.
-func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe) {
+// Arrived takes a probe, which has queued on its way for the given time.
+func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe, queue time.Duration) {
 	i := slices.IndexFunc(t.open, func(r round) bool { return r.from == from && r.number == m.Round })
 	if i < 0 {
 		if i = len(t.open); i == maxOpenRounds {
@@ -44,7 +52,7 @@ func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe) {
 	r := &t.open[i]
 	r.count, r.last, r.due = r.count+1, now, now.Add(roundQuiet)
 	if m.Left == 0 {
-		r.due = now
+		r.due, r.whole, r.queue = now, true, queue
 	}
 	if from == t.reserved {
 		t.reservedUntil = now.Add(reserveFor)
@@ -65,7 +73,9 @@ func (t *Timer) Answer(now unit.Instant, floor unit.Rate) (wire.ConnID, *wire.Pr
 	i := slices.IndexFunc(t.open, func(r round) bool { return now >= r.due })
 	r := t.open[i]
 	t.open = slices.Delete(t.open, i, i+1)
-	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.last.Sub(r.first)}
+	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.last.Sub(r.first), Whole: r.whole, Queue: r.queue}
+	t.fastest = max(t.fastest, Shown(m, floor))
+	m.Outpaced = t.fastest > probedRate(m).Times(outpacedBy)
 	if probedRate(m) >= floor {
 		if m.Busy = r.from != t.reserved && now < t.reservedUntil; !m.Busy {
 			t.reserved, t.reservedUntil = r.from, now.Add(reserveFor)

@@ -42,11 +42,9 @@ type Uplink struct {
 	Needed bool
 	// Starved says that the capacity is too low for the children to keep up.
 	Starved bool
-	// ProbeRate is the pace of the probes that are being sent, or zero. They are charged at
-	// that rate if it is above the capacity, so the stream waits only while they take the line.
-	ProbeRate unit.Rate
 
 	measured, capacity unit.Rate // zero until known
+	probeRate          unit.Rate // zero except within Probing
 	probedAt           unit.Instant
 	cutAt, healAt      unit.Instant
 	bucket             unit.Bucket
@@ -108,8 +106,13 @@ func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
 	return true
 }
 
-// Probed says that a probe has been sent. The delay that probes cause is no reason to cut the capacity.
-func (u *Uplink) Probed(now unit.Instant) { u.probedAt = now }
+// Probing calls send, which sends a probe of a burst at the given rate. The probe is charged at that rate if it is above the
+// capacity, so the stream waits only while the burst takes the line. The delay that it causes is no reason to cut the capacity.
+func (u *Uplink) Probing(now unit.Instant, rate unit.Rate, send func()) {
+	u.probeRate, u.probedAt = rate, now
+	send()
+	u.probeRate = 0
+}
 
 // Heal lets a reduced capacity grow back.
 func (u *Uplink) Heal(now unit.Instant) {
@@ -133,7 +136,7 @@ func (u *Uplink) Heal(now unit.Instant) {
 // Charge counts bytes that have been sent.
 func (u *Uplink) Charge(now unit.Instant, bytes int) {
 	if r := u.Capacity(); r > 0 {
-		u.bucket.Charge(now, max(r.Times(paceShare), u.ProbeRate), bytes)
+		u.bucket.Charge(now, max(r.Times(paceShare), u.probeRate), bytes)
 	}
 }
 

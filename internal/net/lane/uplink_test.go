@@ -26,7 +26,7 @@ func measure(mbps float64, loss float64, seed uint64) (upload unit.Rate, ample b
 			queue = max(queue, line.Up.Backlog(now.Sub(0)))
 			probe := prober.Next(now)
 			if left, ok := line.Up.Send(now.Sub(0), probeSize); ok && !line.Loses(loss, loss) {
-				timer.Arrived(unit.Instant(left+oneWay), 1, probe)
+				timer.Arrived(unit.Instant(left+oneWay), 1, probe, 0)
 			}
 		}
 		_, answer := timer.Answer(timer.Due(), floor)
@@ -60,8 +60,8 @@ func TestLossNeverMakesAFigureTooHigh(t *testing.T) {
 func TestOnePeerIsMeasuredAtATime(t *testing.T) {
 	var timer Timer
 	round := func(from wire.ConnID, at time.Duration) bool {
-		timer.Arrived(start.Add(at), from, &wire.Probe{Left: 1})
-		timer.Arrived(start.Add(at+ms), from, &wire.Probe{})
+		timer.Arrived(start.Add(at), from, &wire.Probe{Left: 1}, 0)
+		timer.Arrived(start.Add(at+ms), from, &wire.Probe{}, 0)
 		_, answer := timer.Answer(timer.Due(), unit.Mbps)
 		return answer.Busy
 	}
@@ -147,4 +147,38 @@ func TestANewFigureForgivesTheProbes(t *testing.T) {
 	if u.Measured(15*unit.Mbps, false); u.ReadyAt(now) != now {
 		t.Errorf("data must wait %v", u.ReadyAt(now).Sub(now))
 	}
+}
+
+// testHeadroom sends a burst at twice the known rate through an uplink, to neighbours whose downlinks are all narrow.
+func testHeadroom(upMbps, downMbps float64, known unit.Rate, neighbours int) (upload unit.Rate) {
+	deep := netmodel.Quality{Queue: time.Second}
+	own, test := netmodel.NewLine(0, upMbps, upMbps, deep, 0), NewHeadroomTest(start, 0, 2*known, neighbours)
+	timers, lines := make([]Timer, neighbours), make([]netmodel.Line, neighbours)
+	for i := range lines {
+		lines[i] = netmodel.NewLine(0, downMbps, downMbps, deep, 0)
+	}
+	idle := unit.Mbps.Times(upMbps).Time(probeSize) + unit.Mbps.Times(downMbps).Time(probeSize)
+	for test.Due() != unit.Never {
+		now := test.Due()
+		to, probe := test.Next(now)
+		left, _ := own.Up.Send(now.Sub(0), probeSize)
+		arrived, _ := lines[to].Down.Send(left, probeSize)
+		timers[to].Arrived(unit.Instant(arrived), 1, probe, arrived-now.Sub(0)-idle)
+	}
+	for i := range timers {
+		_, answer := timers[i].Answer(timers[i].Due(), unit.Mbps)
+		upload, _ = test.Answered(i, answer)
+	}
+	return upload
+}
+
+func TestHeadroomIsFoundThroughNarrowDownlinksAndNeverOverstated(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		up, down := rapid.Float64Range(2, 40).Draw(t, "up"), rapid.Float64Range(2.5, 5).Draw(t, "down")
+		known := unit.Mbps.Times(rapid.Float64Range(2, up).Draw(t, "known"))
+		got := testHeadroom(up, down, known, rapid.IntRange(2, 8).Draw(t, "neighbours")).InMbps()
+		if want := min(up, 2*known.InMbps()); got > 1.05*up || got < 0.85*want {
+			t.Fatalf("it found %.2f Mbps, not %.2f", got, want)
+		}
+	})
 }

@@ -97,6 +97,11 @@ type Probed struct {
 	Count uint16
 	Span  time.Duration
 	Busy  bool // the receiver was measuring someone else
+	// Whole says that the round's last probe came, and Queue is then how long that one queued on its way.
+	Whole bool
+	Queue time.Duration
+	// Outpaced says that the receiver has timed a much faster peer, so its own downlink was not the limit.
+	Outpaced bool
 }
 
 func (*Probed) kind() kind { return kindProbed }
@@ -105,6 +110,9 @@ func (m *Probed) code(c *coder) {
 	u16(c, &m.Count)
 	scaled(c, &m.Span, time.Microsecond, 3)
 	c.flag(&m.Busy)
+	c.flag(&m.Whole)
+	c.millis(&m.Queue)
+	c.flag(&m.Outpaced)
 }
 
 // Check asks a neighbour to have a third peer Punch at the sender, to see whether strangers get through.

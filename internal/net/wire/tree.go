@@ -42,6 +42,8 @@ type Attach struct {
 	Parent Contact // the asker's present parent, if any
 	// MayUseScarce repeats what the origin's Welcome said.
 	MayUseScarce bool
+	// Downlink is the most that the asker has found its own line to carry, or zero if that has not been full lately.
+	Downlink unit.Rate
 }
 
 func (*Attach) kind() kind { return kindAttach }
@@ -56,6 +58,7 @@ func (m *Attach) code(c *coder) {
 	m.Parent.code(c)
 	u64(c, &m.Tip)
 	c.flag(&m.MayUseScarce)
+	c.rate(&m.Downlink)
 }
 
 // Answer is the outcome of an Attach.

@@ -13,7 +13,6 @@ type auditor struct {
 	node     *local.Node
 	children *Children
 	timer    lane.Timer
-	downlink unit.Rate // the fastest burst that this node has timed, which its downlink therefore carries
 }
 
 // audit is the check of one child's claim.
@@ -42,11 +41,9 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 		if c == nil {
 			continue
 		}
-		shown := lane.Shown(answer, n.Rate)
-		au.downlink = max(au.downlink, shown)
 		l, incoming := c.Role.(*link)
 		if incoming {
-			l.shown = max(l.shown, shown)
+			l.shown = max(l.shown, lane.Shown(answer, n.Rate))
 		}
 		if incoming && answer.Busy && l.child != nil && l.child.audit.postponable(now) {
 			l.child.audit.askedAt = now // it is not the child's fault that this node was timing someone else
@@ -74,8 +71,9 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:
 		a.checked, a.askedAt, a.closedAt = a.claim, 0, now
-		carried := max(au.downlink, au.node.Rate)
-		if au.node.Uplink.Declared() || !xDown {
+		// A child can show no more than this node's downlink carries. An operator's line receives at least what it sends.
+		carried := max(au.timer.Fastest(), au.node.Rate)
+		if au.node.Uplink.Declared() {
 			carried = au.node.Uplink.Capacity()
 		}
 		a.failed = shown < min(a.claim, carried).Times(tuning.AuditFailsBelow)

@@ -159,7 +159,7 @@ func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.sender.send(
 
 // TimeProbe takes a probe from a neighbour that is measuring its upload.
 func (d *Downstream) TimeProbe(now unit.Instant, c *conn.Conn, m *wire.Probe) {
-	d.auditor.timer.Arrived(now, c.Name(), m)
+	d.auditor.timer.Arrived(now, c.Name(), m, c.NewestQueue())
 }
 
 // AnswerProbes tells peers that are measuring their upload what arrived, and returns when to call it next.

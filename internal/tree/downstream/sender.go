@@ -25,6 +25,8 @@ type sender struct {
 func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.Uplink.Capacity() - n.Rate.Times(tuning.WireCost*float64(s.children.Len()))
+	ch.path.StartAt(now, m.Downlink, n.Rate)
+	ch.narrow = m.Downlink != 0
 	switch {
 	case m.Head != 0:
 		ch.out.Start(now, min(m.Head, store.End()))
@@ -140,8 +142,9 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 
 // onStrain acts on a child's report of delay or loss. If most children say the same, or this node's
 // parent sees it too, the bottleneck is this node's uplink. Otherwise only that child is slowed.
+// Children that have found their own downlink full say nothing about the uplink.
 func (s *sender) onStrain(now unit.Instant, reporter *child) (congested bool) {
-	strained, heard := 0, 0
+	strained, narrow, heard := 0, 0, 0
 	var delivered unit.Rate
 	for _, ch := range s.children.list {
 		if !ch.suspect() {
@@ -150,9 +153,12 @@ func (s *sender) onStrain(now unit.Instant, reporter *child) (congested bool) {
 		}
 		if ch.path.Strained(now) {
 			strained++
+			if ch.narrow {
+				narrow++
+			}
 		}
 	}
-	if strained >= 2 && 2*strained > heard || s.node.Position.Queue > lane.StrainQueue && 2*strained >= heard {
+	if unexplained := strained - narrow; unexplained >= 2 && 2*unexplained > heard-narrow || s.node.Position.Queue > lane.StrainQueue && 2*strained >= heard {
 		return s.node.Uplink.Congested(now, delivered)
 	}
 	reporter.path.Slow(s.node.Rate)

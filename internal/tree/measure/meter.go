@@ -2,7 +2,7 @@
 package measure
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -34,9 +34,8 @@ type Meter struct {
 	viewer Viewer
 
 	prober  *lane.Prober // nil unless a measurement is under way
-	panel   panel
+	partner *conn.Conn
 	proving bool // the measurement is for a parent's audit, and changes nothing here
-	wide    bool // it is with all neighbours
 	round   uint8
 	misses  int
 
@@ -46,19 +45,20 @@ type Meter struct {
 	provedAt unit.Instant
 	best     unit.Rate // the highest figure so far
 	doubted  bool      // there is a reason to think that the present figure is too low
-	// widest is the largest panel that has timed the node. It is without limit once a larger one has found no more upload.
-	widest int
-	wideAt unit.Instant // when a larger panel may next be tried
+
+	headroom headroom
 }
 
 // New returns a Meter that measures as soon as it has a partner, unless the upload was declared.
 func New(node *local.Node, viewer Viewer) Meter { return Meter{node: node, viewer: viewer} }
 
 // TimedBy reports whether a neighbour is timing this node.
-func (m *Meter) TimedBy(c *conn.Conn) bool { return m.panel.has(c) }
+func (m *Meter) TimedBy(c *conn.Conn) bool {
+	return m.partner == c || slices.Contains(m.headroom.neighbours, c)
+}
 
 // Running reports whether a measurement is under way.
-func (m *Meter) Running() bool { return m.prober != nil }
+func (m *Meter) Running() bool { return m.prober != nil || m.headroom.test != nil }
 
 // Due reports whether a measurement should start.
 func (m *Meter) Due(now unit.Instant) bool {
@@ -88,16 +88,18 @@ func (m *Meter) repeatLater(now unit.Instant) {
 
 // Closed says that a connection has closed.
 func (m *Meter) Closed(c *conn.Conn) {
-	if m.panel.has(c) {
-		m.panel = panel{}
+	if m.partner == c {
+		m.partner = nil
+	} else if m.TimedBy(c) {
+		m.headroom.test, m.headroom.neighbours = nil, nil
 	}
 }
 
 // Prove shows the parent the upload that this node claims, with one short burst.
 func (m *Meter) Prove(now unit.Instant, parent *conn.Conn) {
-	if upload := m.node.Uplink.Capacity(); m.prober == nil && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
+	if upload := m.node.Uplink.Capacity(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
 		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, upload)
-		m.panel.partners, m.proving, m.provedAt = []*conn.Conn{parent}, true, now
+		m.partner, m.proving, m.provedAt = parent, true, now
 	}
 }
 
@@ -109,7 +111,10 @@ func (m *Meter) nextRound() uint8 {
 
 // Advance sends the probes that are due, and returns when to call it next.
 func (m *Meter) Advance(now unit.Instant) unit.Instant {
-	if m.prober != nil && (m.panel.partners == nil || now >= m.prober.GiveUpAt() || !m.allowed() && !m.proving && !m.wide) {
+	if m.headroom.test != nil {
+		return m.advanceHeadroom(now)
+	}
+	if m.prober != nil && (m.partner == nil || now >= m.prober.GiveUpAt() || !m.allowed() && !m.proving) {
 		m.miss(now)
 	}
 	if m.prober == nil && m.Due(now) {
@@ -121,31 +126,14 @@ func (m *Meter) Advance(now unit.Instant) unit.Instant {
 	if m.prober == nil {
 		return unit.Never
 	}
-	m.node.Uplink.ProbeRate = m.prober.Rate()
 	for now >= m.prober.Due() {
-		partner, probe := m.panel.deal(m.prober.Next(now))
-		m.node.Conns.Send(now, partner, probe)
-		if xHold {
-			m.node.Uplink.Probed(now)
-		}
+		m.sendProbe(now, m.partner, m.prober.Next(now), m.prober.Rate())
 	}
-	m.node.Uplink.ProbeRate = 0
 	return min(m.prober.Due(), m.prober.GiveUpAt())
 }
 
-func (m *Meter) start(now unit.Instant) {
-	n, partners := m.node, m.viewer.Partners()
-	// While the uplink is already queueing, someone else in the home needs it.
-	if n.Position.Queue > lane.StrainQueue {
-		return
-	}
-	for i := range partners {
-		if c := partners[(i+m.misses)%len(partners)]; c != nil {
-			// An upload under the stream's rate gives no slot.
-			m.prober, m.panel.partners = lane.NewProber(now, m.nextRound(), min(n.Rate, m.top()), m.top()), []*conn.Conn{c}
-			return
-		}
-	}
+func (m *Meter) sendProbe(now unit.Instant, to *conn.Conn, probe *wire.Probe, rate unit.Rate) {
+	m.node.Uplink.Probing(now, rate, func() { m.node.Conns.Send(now, to, probe) })
 }
 
 // top returns the upload above which more gives no further slot.
@@ -154,36 +142,27 @@ func (m *Meter) top() unit.Rate {
 	return n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.MaxSlots + 1)))
 }
 
-// Round measures with all neighbours at once, if the broadcast needs more slots and this node may have some. Its figure
-// may only be the downlink of those that timed it. With more slots it gets more children, and so a larger panel.
-func (m *Meter) Round(now unit.Instant) {
-	n, upload := m.node, m.node.Uplink.Capacity()
-	if m.prober != nil || !n.Position.Tight && !xAlways || now < m.wideAt || n.Quitting || n.Uplink.Declared() || n.Uplink.Reduced() ||
-		upload < n.Rate/2 || upload >= m.top() || n.Position.Queue > lane.StrainQueue {
+func (m *Meter) start(now unit.Instant) {
+	n, partners := m.node, m.viewer.Partners()
+	// While the uplink is already queueing, someone else in the home needs it.
+	if n.Position.Queue > lane.StrainQueue {
 		return
 	}
-	partners, full := m.viewer.FullLoad(now)
-	for _, c := range m.viewer.Partners() {
-		if c != nil {
-			partners = append(partners, c)
-		}
+	for i := 0; i < len(partners) && m.partner == nil; i++ {
+		m.partner = partners[(i+m.misses)%len(partners)]
 	}
-	if full && len(partners) > max(1, m.widest) {
-		m.prober, m.panel.partners, m.wide = lane.NewProberFrom(now, m.nextRound(), upload, m.top()), partners, true
-		m.wideAt = now.Add(time.Second)
+	if m.partner != nil {
+		// An upload under the stream's rate gives no slot.
+		m.prober = lane.NewProber(now, m.nextRound(), min(n.Rate, m.top()), m.top())
 	}
 }
 
-func (m *Meter) stop() { m.prober, m.panel, m.proving, m.wide = nil, panel{}, false, false }
+func (m *Meter) stop() { m.prober, m.partner, m.proving = nil, nil, false }
 
 func (m *Meter) miss(now unit.Instant) {
-	if !m.proving && !m.wide {
-		var partner *conn.Conn
-		if m.panel.partners != nil {
-			partner = m.panel.partners[0]
-		}
+	if !m.proving {
 		m.misses++
-		m.viewer.MeasureMissed(now, partner, m.misses)
+		m.viewer.MeasureMissed(now, m.partner, m.misses)
 		m.due = now.Add(unit.Jitter(m.node.Rand, tuning.BusyPause*time.Duration(min(m.misses, tuning.MostBusyPauses))))
 	}
 	m.stop()
@@ -192,17 +171,17 @@ func (m *Meter) miss(now unit.Instant) {
 // OnProbed takes a partner's timing of one round.
 func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 	switch {
-	case m.prober == nil || !m.panel.has(c):
-	case answer.Busy && !m.wide:
+	case m.headroom.test != nil:
+		m.onHeadroomAnswer(now, c, answer)
+	case m.prober == nil || c != m.partner:
+	case answer.Busy:
 		m.miss(now)
 	case m.prober.Awaits(answer):
-		if answer = m.panel.add(c, answer); answer == nil {
-			return
-		}
 		switch upload, ample := m.prober.Answered(now, answer); {
 		case upload != 0 && m.proving:
 			m.stop()
 		case upload != 0:
+			m.headroom.expect(!answer.Outpaced && !ample)
 			m.finish(now, upload, ample)
 		case !m.proving:
 			m.viewer.MeasuredAtLeast(now, m.prober.Rate()/2)
@@ -212,15 +191,6 @@ func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 
 func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	n := m.node
-	if m.wide {
-		m.widest = len(m.panel.partners)
-		if upload < n.Uplink.Capacity().Times(xGain) {
-			m.widest = math.MaxInt
-			m.stop()
-			return
-		}
-		upload = upload.Times(xSafe)
-	}
 	m.stop()
 	if m.viewer.HasChildren() {
 		upload = max(upload, n.Uplink.Capacity()) // one bad round must not cost children their place

@@ -84,7 +84,7 @@ func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 		return stuck, silentAt
 	case now >= starvedAt:
 		return starved, min(silentAt, stuckAt)
-	case m.isSlow:
+	case m.isSlow && !m.u.downlink.full(now):
 		return slow, min(silentAt, stuckAt, starvedAt)
 	}
 	return healthy, min(silentAt, stuckAt, starvedAt)
@@ -107,7 +107,8 @@ func (m *monitor) stuckAt(now unit.Instant, l *link) unit.Instant {
 	if got, lost := l.Counts(); lane.Lossy(got-m.got, (lost-m.lost)/2) {
 		return m.owedSince.Add(tuning.LossyStuckAfter + patience)
 	}
-	return m.owedSince.Add(tuning.StuckAfter + 2*l.RTT + patience)
+	queue := min(l.NewestQueue(), tuning.MostQueueAllowed) // a lost datagram and its repair both wait in it
+	return m.owedSince.Add(tuning.StuckAfter + 2*l.RTT + patience + 2*queue)
 }
 
 // watch starts a rescue when the parent fails, and calls it off if the parent recovers first.

@@ -36,6 +36,7 @@ type Upstream struct {
 	host      host
 	asker     asker
 	claim     claim
+	downlink  downlink
 	counter   counter
 	waiting   waiting
 	dualStack dualStack
@@ -104,6 +105,7 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	}
 	switch m := p.Msg.(type) {
 	case nil:
+		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate)
 		u.parent.onData(now, l, &p.Data)
 	case *wire.Pulse:
 		u.parent.onHead(now, l, m.Head)
@@ -144,6 +146,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		if m.Head != 0 && intent < wire.Rescue && !u.finder.urgent {
 			m.Tip = u.node.Store.Tip().Time
 		}
+		m.Downlink = u.downlink.limit(now)
 		if l.feed == nil {
 			l.feed = new(feed)
 		}
@@ -214,7 +217,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 func (u *Upstream) Round(now unit.Instant) {
 	u.down.Subtree.Update(now, u.claim.totals(now))
 	var climber *wire.Rank
-	if u.finder.mayClimb(now) && u.node.Uplink.Capacity() != 0 {
+	if u.finder.mayClimb(now) && u.downlink.limit(now) == 0 && u.node.Uplink.Capacity() != 0 {
 		climber = new(u.claim.rank(now))
 	}
 	u.down.Subtree.Promote(now, climber)

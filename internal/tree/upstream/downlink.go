@@ -1,0 +1,43 @@
+package upstream
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
+	"umbra/internal/tuning"
+)
+
+// downlink notices when the viewer's own line is the bottleneck: all that arrives has queued, and it is more than the
+// stream's rate. Another parent would be no faster then, and taking the stream twice during a trial would only add to the queue.
+type downlink struct {
+	since unit.Instant // the present interval began then
+	bytes int
+	queue time.Duration // the least that a datagram met in it
+
+	fullAt unit.Instant
+	rate   unit.Rate // at which the stream arrived then
+}
+
+func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, stream unit.Rate) {
+	d.bytes, d.queue = d.bytes+bytes, min(d.queue, queue)
+	if span := now.Sub(d.since); span >= tuning.DownlinkInterval {
+		if rate := unit.RateOf(d.bytes, span); d.queue > lane.StrainQueue && rate >= stream.Times(tuning.WireCost) {
+			d.fullAt, d.rate = now, rate
+		}
+		d.since, d.bytes, d.queue = now, 0, time.Hour
+	}
+}
+
+// full reports whether the line has been full lately.
+func (d *downlink) full(now unit.Instant) bool {
+	return d.fullAt != 0 && now.Sub(d.fullAt) < tuning.DownlinkFullFor
+}
+
+// limit returns the rate at which a new parent should start to send, or zero if there is none.
+func (d *downlink) limit(now unit.Instant) unit.Rate {
+	if d.fullAt == 0 || now.Sub(d.fullAt) > tuning.DownlinkMemory {
+		return 0
+	}
+	return d.rate
+}
