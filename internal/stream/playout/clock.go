@@ -24,7 +24,8 @@ const (
 type Clock struct {
 	// Run is the run that last answered.
 	Run    uint64
-	offset time.Duration // its clock less the local one
+	offset time.Duration // its clock less the local one, at most
+	least  time.Duration // and at least
 	set    bool
 	setAt  unit.Instant // local
 
@@ -50,9 +51,9 @@ func (c *Clock) Set(now, asked, origin unit.Instant, run uint64) bool {
 	// earlier figure from the same run is kept if it falls inside.
 	least, offset := origin.Sub(now), origin.Sub(asked)
 	if earlier := c.offset + now.Sub(c.setAt)/driftParts; c.set && c.Run == run && earlier >= least {
-		offset = min(offset, earlier)
+		least, offset = max(least, min(c.least-now.Sub(c.setAt)/driftParts, offset)), min(offset, earlier)
 	}
-	c.Run, c.offset, c.set, c.setAt = run, offset, true, now
+	c.Run, c.offset, c.least, c.set, c.setAt = run, offset, least, true, now
 	if s := &c.stream; s.run == run {
 		*s = runClock{run: run, offset: c.offset, set: true}
 	} else if s.replacedAt == 0 {
@@ -72,13 +73,16 @@ func (c *Clock) Now(now unit.Instant) unit.Instant {
 	return now.Add(c.offset)
 }
 
-// Latest is like Now, but follows a new run that feeds the stream before it has answered.
-// It then runs behind by the time that slices take to arrive.
-func (c *Clock) Latest(now unit.Instant) unit.Instant {
-	if s := &c.stream; s.set && s.run != c.Run && s.replacedAt == 0 {
+// Reached returns a time that the newest run's clock has already passed, or zero if the clock is unset.
+// A new run that feeds the stream before it has answered is timed by its slices.
+func (c *Clock) Reached(now unit.Instant) unit.Instant {
+	switch s := &c.stream; {
+	case s.set && s.run != c.Run && s.replacedAt == 0:
 		return now.Add(s.sliceOffset)
+	case c.set:
+		return now.Add(c.least)
 	}
-	return c.Now(now)
+	return 0
 }
 
 // noteSlice takes the signed time of a slice of the stream, which cannot lie in the

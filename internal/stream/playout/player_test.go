@@ -216,3 +216,14 @@ func TestAJoinerWithALateParentFinishesItsFirstChunk(t *testing.T) {
 		t.Errorf("it played %v, and not the first chunk", v.output)
 	}
 }
+
+func TestReachedIsNeverAheadOfTheOrigin(t *testing.T) {
+	o := origin{run: 1}
+	var c Clock
+	// The origin was paused, and answers after 2 s.
+	now, want := localEpoch.Add(2*time.Second), o.clock(2*time.Second)
+	c.Set(now, localEpoch, want, o.run)
+	if got := c.Reached(now); got != want {
+		t.Errorf("it is %v off", got.Sub(want))
+	}
+}

@@ -49,7 +49,7 @@ func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.t
 // advance needs no deadline of its own, because a node is called many times a second.
 func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
-	if origin := u.player.Clock.Latest(now); c.relay.Due(origin) {
+	if origin := u.player.Clock.Reached(now); c.relay.Due(origin) {
 		c.relay.CountSelf(origin, c.self())
 	} else if origin == 0 && c.waitingSince == 0 && c.self().Queued > 0 {
 		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
