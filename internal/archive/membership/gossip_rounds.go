@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -17,24 +18,41 @@ const (
 	maxExchanges = 8
 	// All keepers together visit the origin about once in originTicks.
 	originTicks = 0.7
+	// hurriedTicks is the pause between the rounds of an origin that is catching up.
+	hurriedTicks = 0.15
 )
 
 func (n *Node) rounds(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
-	slots := make(chan struct{}, maxExchanges)
-	for ok := true; ok; ok = n.Sleep(ctx, 1) {
+	var mu sync.Mutex
+	underWay := map[rpc.Contact]bool{}
+	for ok := true; ok; ok = n.Sleep(ctx, n.roundTicks()) {
 		for _, partner := range n.partners() {
-			select {
-			case slots <- struct{}{}:
+			mu.Lock()
+			free := len(underWay) < maxExchanges && !underWay[partner]
+			if free {
+				underWay[partner] = true
+			}
+			mu.Unlock()
+			if free {
 				group.Go(func() {
-					defer func() { <-slots }()
 					n.Exchange(ctx, partner)
+					mu.Lock()
+					defer mu.Unlock()
+					delete(underWay, partner)
 				})
-			default:
 			}
 		}
 	}
+}
+
+// roundTicks is the pause between rounds. It is short while a restarted origin cannot tell its operator what is archived.
+func (n *Node) roundTicks() float64 {
+	if n.IsOrigin() && !n.Fresh && !n.caughtUp.Load() && n.Now() < n.Ticks(SettleTicks) {
+		return hurriedTicks
+	}
+	return 1
 }
 
 // visitOrigin is how an origin with an empty disk learns of the keepers.
