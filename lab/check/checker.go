@@ -1,10 +1,12 @@
-// Package check judges a run from outside, by its own clock and the source's
-// own bytes. The director tells it what the scenario did, and a world (the lab
-// or the simulator) tells it what was seen. Times count from the first chunk.
+// Package check tests a run against umbra's promises. It uses its own clock and
+// its own copy of the source's bytes. Package director tells it what the scenario
+// did, and the lab or the simulator tells it what each process played. Times count
+// from the first chunk.
 //
-// What a viewer is owed depends on what happens up to 8 s later, so order and
-// content are judged as observations come, and timing at the end, from a record
-// of two bytes a chunk. Observations may therefore arrive late, as long as each
+// It checks the order and content of chunks as they are observed. It checks their
+// timing only at the end, because a fault up to 8 s later can excuse a late chunk.
+// For that it keeps two bytes for each chunk that a viewer played.
+// Observations may therefore arrive late, as long as each
 // process's records from /played keep their order.
 //
 // A Checker has no lock. Observe and SawStream may run concurrently for different

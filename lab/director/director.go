@@ -1,7 +1,7 @@
-// Package director turns a scenario and its seed into acts: hosts, arrivals,
-// churn, faults and their undoing, ingests and fetches. It plays them on a
-// World and tells the checker. It has no clock, and times count from the first
-// chunk.
+// Package director decides, from a scenario and its seed, what happens when: which
+// peers arrive and leave, which faults begin and end, and which files are added and
+// fetched. It has a World (the lab or the simulator) carry out each step, and tells
+// the checker of it. It reads no clock, and times count from the first chunk.
 package director
 
 import (

@@ -1,4 +1,4 @@
-// Package misbehave makes an honest tree.Node dishonest from outside, by
+// Package misbehave wraps an unchanged tree.Node to make it act dishonestly, by
 // rewriting its packets and by running more nodes beside it. The simulator and
 // the lab build of umbra use it; the released binary does not link it.
 package misbehave

@@ -3,8 +3,8 @@
 // them, so the two agree on what a network does.
 //
 // Nothing here reads a clock or takes a lock. Instants are durations since any
-// fixed start. Every value belongs to one host, so a shard that owns the host
-// owns the value.
+// fixed start. Every value belongs to one host, and only the goroutine that
+// handles that host may use it.
 package netmodel
 
 import "time"

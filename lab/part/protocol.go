@@ -4,7 +4,7 @@
 // the umbra processes on them. The conductor (package run) sends it orders and
 // gets back what it saw. A run on one machine has one part, in the same process.
 //
-// Orders are the acts of a scenario and nothing else. No order names a program,
+// An order can only ask for a step of a scenario. No order names a program,
 // a flag or a path: a part runs only the umbra that its operator gave it, and
 // only inside its own hosts.
 package part

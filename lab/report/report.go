@@ -1,4 +1,4 @@
-// Package report is what a run of the lab or the simulator leaves behind.
+// Package report holds and writes the results of a run of the lab or the simulator.
 // docs/scenarios.md defines each key. Times are seconds from the first chunk.
 package report
 

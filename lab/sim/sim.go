@@ -2,8 +2,8 @@
 // datagram, in simulated time. A run depends on the scenario and its seed alone,
 // whatever the number of cores.
 //
-// Packets pass as values, neither encoded nor sealed, and are charged at their
-// size on the wire. The archive is the product's own code too, run as coroutines
+// Packets pass as values, neither encoded nor encrypted, but each takes up its real
+// size on a link. The archive is the product's own code too, run as coroutines
 // (coop) on models of QUIC (quicmodel) and of a disk (fakedisk).
 package sim
 

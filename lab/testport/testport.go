@@ -1,4 +1,4 @@
-// Package testport gives a test a loopback port that stays its own while nothing listens on it.
+// Package testport reserves a loopback port for a test, so that no other test takes it even while nothing listens on it.
 package testport
 
 import (
