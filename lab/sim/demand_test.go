@@ -8,6 +8,7 @@ import (
 )
 
 func TestAPopularFileSpreadsAndNoClientFails(t *testing.T) {
+	skipUnderRace(t)
 	t.Parallel()
 	const clients, fileMB, keeperMbps = 120, 2, 6
 	s := smallArchive(t, 40)
@@ -24,6 +25,7 @@ func TestAPopularFileSpreadsAndNoClientFails(t *testing.T) {
 
 // The crowd is larger than the origin admits at once, and a station starts to add just after it.
 func TestACrowdAndAStationFinishWhileHoldersCrash(t *testing.T) {
+	skipUnderRace(t)
 	t.Parallel()
 	const clients, files = 150, 3
 	s := smallArchive(t, 20,

@@ -26,6 +26,13 @@ func play(t testing.TB, s *scenario.Scenario, options Options) *report.Report {
 	return r
 }
 
+// skipUnderRace is for long runs, which the race detector makes 20 times as slow. scripts/test also runs them without it.
+func skipUnderRace(t *testing.T) {
+	if raceDetector {
+		t.Skip("SKIPPED: this run is too long for -race")
+	}
+}
+
 func TestSmokeLosesNothing(t *testing.T) {
 	t.Parallel()
 	r := play(t, load(t, "smoke"), Options{})
@@ -91,14 +98,14 @@ func TestFaultsBite(t *testing.T) {
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
-	runs := 300
+	first, runs := uint64(1), 300
 	if testing.Short() || raceDetector {
-		runs = 10
+		first, runs = 2, 10 // seed 1 has a large file, which takes minutes under -race
 	} else if runtime.GOMAXPROCS(0) < 4 {
 		runs = 100
 	}
 	t.Logf("playing %d of the 300 seeds", runs)
-	err := RunRandom(t.Context(), scenario.Random, 1, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
+	err := RunRandom(t.Context(), scenario.Random, first, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		if o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
