@@ -27,11 +27,14 @@ const (
 type transfer struct {
 	rng  *rand.Rand
 	loss float64
-	// lossesAreSingle spares reports and repairs, because losing one of those must cost a second round trip.
+	// lossesAreSingle spares NACKs and repairs from chance, because losing one of those must cost more time.
 	lossesAreSingle bool
-	jitter          time.Duration
-	now             unit.Instant
-	flying          []flight
+	// drops, if set, loses datagrams by plan. It is told whether each one is a NACK or a repair.
+	drops  func(p *wire.Packet, mends bool) bool
+	extra  time.Duration // is added to oneWay
+	jitter time.Duration
+	now    unit.Instant
+	flying []flight
 
 	parent, child Lane
 	sender        Sender
@@ -50,10 +53,10 @@ type flight struct {
 }
 
 func (x *transfer) fly(p wire.Packet, mends bool) (arrives bool) {
-	if x.rng.Float64() < x.loss && !(mends && x.lossesAreSingle) {
+	if x.rng.Float64() < x.loss && !(mends && x.lossesAreSingle) || x.drops != nil && x.drops(&p, mends) {
 		return false
 	}
-	x.flying = append(x.flying, flight{x.now.Add(oneWay + time.Duration(x.rng.Int64N(int64(x.jitter)+1))), p})
+	x.flying = append(x.flying, flight{x.now.Add(oneWay + x.extra + time.Duration(x.rng.Int64N(int64(x.jitter)+1))), p})
 	return true
 }
 
@@ -62,6 +65,7 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 	x.rng, x.now, x.made = rand.New(rand.NewPCG(seed, 0)), unit.Instant(time.Hour), map[chunk.Pos]*chunk.Slice{}
 	first := chunk.FirstPos(1)
 	x.sender.Start(x.now, first)
+	x.child.RTT = 2 * (oneWay + x.extra)
 	for step := range count*30 + int(linger/ms) {
 		x.now = x.now.Add(ms)
 		if n := step / 30; step%30 == 0 {
@@ -79,7 +83,8 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 			x.arrive(x.flying[0].packet)
 		}
 		if there := x.now.Add(childAhead); there >= x.receiver.NackDue() || step%250 == 0 {
-			x.fly(wire.Packet{Msg: &wire.Report{Feedback: x.child.Feedback(there), Head: max(first, x.got.Head()), Nacks: x.receiver.Nacks(there)}}, true)
+			m := &wire.Report{Feedback: x.child.Feedback(there), Head: max(first, x.got.Head()), Nacks: x.receiver.Nacks(there)}
+			x.fly(wire.Packet{Msg: m}, len(m.Nacks) > 0)
 		}
 		x.send()
 	}
@@ -107,7 +112,7 @@ func (x *transfer) arrive(p wire.Packet) {
 		if m.Got > 0 {
 			x.parent.Echoed(x.now, &m.Feedback)
 		}
-		x.sender.Reported(x.now, m.Head, 2*oneWay, &x.store)
+		x.sender.Reported(x.now, m.Head, x.child.RTT, &x.store)
 		for _, r := range m.Nacks {
 			x.sender.Nacked(r)
 		}
@@ -139,21 +144,88 @@ func TestEverySliceArrivesWhateverThePathDoes(t *testing.T) {
 }
 
 func TestALossCostsOneDatagramAndOneRoundTrip(t *testing.T) {
-	x := &transfer{loss: 0.005, lossesAreSingle: true}
-	x.run(1, 1000, time.Second)
-	if _, seen := x.child.Counts(); x.lost < 10 || x.repaired != x.lost || int(seen) != x.lost || x.slowest > 3*oneWay+35*ms {
-		t.Errorf("%d lost, %d seen lost and %d repaired; the slowest slice took %v", x.lost, seen, x.repaired, x.slowest)
+	for seed := uint64(1); seed <= 5; seed++ {
+		x := &transfer{loss: 0.005, lossesAreSingle: true}
+		x.run(seed, 1000, time.Second)
+		if _, seen := x.child.Counts(); x.lost < 10 || x.repaired != x.lost || int(seen) != x.lost || x.slowest > 3*oneWay+35*ms {
+			t.Errorf("seed %d: %d lost, %d seen lost and %d repaired; the slowest slice took %v", seed, x.lost, seen, x.repaired, x.slowest)
+		}
+		if rtt := x.parent.RTT; rtt < 2*oneWay || rtt > 2*oneWay+2*ms {
+			t.Errorf("seed %d: the round trip is taken to be %v", seed, rtt)
+		}
 	}
-	if rtt := x.parent.RTT; rtt < 2*oneWay || rtt > 2*oneWay+2*ms {
-		t.Errorf("the round trip is taken to be %v", rtt)
+}
+
+func TestWhatALostNackOrRepairCosts(t *testing.T) {
+	const far = 260 * ms
+	for name, c := range map[string]struct {
+		extra          time.Duration
+		nacks, repairs int // how many are lost
+		oneWays        time.Duration
+		pause          time.Duration
+		repaired       int
+	}{
+		"a NACK is repeated at once":            {nacks: 1, oneWays: 3, pause: nackAgain, repaired: 1},
+		"a repair is asked for again":           {repairs: 1, oneWays: 5, pause: 30 * ms, repaired: 2},
+		"a long path has a third NACK":          {extra: far, nacks: 2, oneWays: 3, pause: 2 * nackAgain, repaired: 2},
+		"a long path has a second of each copy": {extra: far, repairs: 1, oneWays: 3, repaired: 4},
+	} {
+		x := &transfer{extra: c.extra, drops: func(p *wire.Packet, mends bool) bool {
+			if !mends {
+				return p.Msg == nil && p.Num == 20
+			}
+			left := &c.repairs
+			if p.Msg != nil {
+				left = &c.nacks
+			}
+			*left--
+			return *left >= 0
+		}}
+		x.run(1, 100, time.Second)
+		if limit := c.oneWays*(oneWay+c.extra) + c.pause + 35*ms; x.got.Head() < chunk.FirstPos(1)+100 || x.slowest > limit || x.repaired > c.repaired {
+			t.Errorf("%s: %d repaired; the slowest slice took %v, and the limit is %v", name, x.repaired, x.slowest, limit)
+		}
 	}
 }
 
 func TestReorderingIsNotTakenForLoss(t *testing.T) {
-	x := &transfer{jitter: 10 * ms}
+	for _, jitter := range []time.Duration{10 * ms, 60 * ms, 150 * ms} {
+		x := &transfer{jitter: jitter}
+		x.run(1, 1000, time.Second)
+		if _, seen := x.child.Counts(); x.repaired > x.sent/100 || seen != 0 {
+			t.Errorf("with a jitter of %v, %d of %d datagrams were sent again, and %d count as lost", jitter, x.repaired, x.sent, seen)
+		}
+	}
+}
+
+func TestLossIsCountedOnAPathThatReorders(t *testing.T) {
+	x := &transfer{jitter: 60 * ms, loss: 0.05}
 	x.run(1, 1000, time.Second)
-	if x.repaired > x.sent/100 {
-		t.Errorf("%d of %d datagrams were sent again", x.repaired, x.sent)
+	if _, seen := x.child.Counts(); int(seen) > x.lost || int(seen) < x.lost-3 {
+		t.Errorf("%d were lost, and %d count as lost", x.lost, seen)
+	}
+}
+
+func TestAStallIsNotTakenForAQueue(t *testing.T) {
+	for name, c := range map[string]struct {
+		delays []time.Duration // of datagrams that leave 30 ms apart
+		queue  time.Duration   // at the last
+	}{
+		"a stall":                    {[]time.Duration{0, 0, 300 * ms, 275 * ms}, 0},
+		"a queue that grows":         {[]time.Duration{0, 25 * ms, 50 * ms, 75 * ms, 100 * ms}, 100 * ms},
+		"a queue that grows quickly": {[]time.Duration{0, 70 * ms, 140 * ms, 210 * ms}, 140 * ms},
+	} {
+		var parent, child Lane
+		var got time.Duration
+		for i, delay := range c.delays {
+			now, p := unit.Instant(time.Hour).Add(time.Duration(i)*30*ms), wire.Packet{Msg: &wire.Pulse{}}
+			parent.Stamp(now, &p)
+			child.Arrived(now.Add(oneWay+delay), &p)
+			got = child.Feedback(now.Add(oneWay + delay)).Queue
+		}
+		if got != c.queue {
+			t.Errorf("%s is taken for a queue of %v", name, got)
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type Player struct {
 	Clock Clock
 	// Waiting is the state to report until the stream comes.
 	Waiting State
+	// RepairTime is how much longer than usual a lost slice takes to arrive on this line. A joiner waits that much longer before it skips.
+	RepairTime time.Duration
 	// Played is the newest chunk played, perhaps by an earlier process.
 	Played       uint64
 	Chunks, Gaps int
@@ -74,7 +76,7 @@ func (p *Player) Lateness(now unit.Instant) time.Duration {
 
 // Want returns the first slice that the viewer needs, or zero if it would rather skip to live.
 func (p *Player) Want(now unit.Instant) chunk.Pos {
-	if late := p.Lateness(now); late > giveUpAfter || !p.Admitted() && late > firstChunkLate {
+	if late := p.Lateness(now); late > giveUpAfter || !p.Admitted() && late > firstChunkLate+p.RepairTime {
 		return 0
 	}
 	return p.Store.head
@@ -97,7 +99,7 @@ func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
 	if p.Want(now) != 0 || p.Clock.age(now, s.Time) >= maxSkipAge {
 		return false
 	}
-	return p.Lateness(now) > giveUpAfter || s.Time.Sub(p.Store.tip.Time) > leastSkip
+	return p.Lateness(now) > giveUpAfter || s.Time.Sub(p.Store.tip.Time) > leastSkip+p.RepairTime
 }
 
 // Advance plays what has become whole, and returns when the state could next change by itself.

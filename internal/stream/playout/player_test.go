@@ -207,6 +207,17 @@ func TestASlowAnswerDoesNotSpoilAGoodClock(t *testing.T) {
 	}
 }
 
+func TestAJoinerOnALongLineWaitsLongerForARepair(t *testing.T) {
+	o := origin{run: 1, first: 1}
+	first, next, third := o.chunk(0), o.chunk(1), o.chunk(2)
+	v := newViewer(0)
+	v.RepairTime = 1200 * time.Millisecond
+	v.ask(o).until(2).get(first[0]).until(3).get(next[0]).until(4).get(third[0]).until(4.2).get(first[1])
+	if v.Played != 1 {
+		t.Errorf("it played %v, and not the first chunk", v.output)
+	}
+}
+
 func TestAJoinerWithALateParentFinishesItsFirstChunk(t *testing.T) {
 	o := origin{run: 1, first: 1}
 	first, next := o.chunk(0), o.chunk(1)

@@ -36,3 +36,6 @@ func (l *line) silence() time.Duration { return l.u.node.Tuning.Silence + l.pati
 func (l *line) distance() time.Duration {
 	return tuning.Distance(cmp.Or(l.u.claim.roundTrip, l.u.asker.rtt))
 }
+
+// repairTime returns how much longer than on a usual line a lost slice may take to arrive.
+func (l *line) repairTime() time.Duration { return tuning.RepairTrips * l.distance() }

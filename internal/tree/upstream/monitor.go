@@ -53,25 +53,22 @@ func (m *monitor) progressed(now unit.Instant) {
 // flowing reports whether the node is getting the stream. Later slices show that it is, while a lost one is being repaired.
 func (m *monitor) flowing(now unit.Instant) bool {
 	limit := m.u.node.Tuning.Silence + m.u.line.silence()
-	return m.u.parent.link != nil && m.trouble < stuck && now.Sub(m.newSliceAt) < limit && now.Sub(m.progressAt) < limit+m.repairTime()
+	return m.u.parent.link != nil && m.trouble < stuck && now.Sub(m.newSliceAt) < limit && now.Sub(m.progressAt) < limit+m.u.line.repairTime()
 }
 
-// repairTime returns how much longer than on a usual line a lost slice may take to arrive.
-func (m *monitor) repairTime() time.Duration {
-	return tuning.RepairTrips * m.u.line.distance()
-}
-
+// late reports whether the node trails the origin by more than its depth and its line explain.
 func (m *monitor) late(now unit.Instant) bool {
-	depth := time.Duration(m.u.node.Position.Depth())
+	depth, line := time.Duration(m.u.node.Position.Depth()), &m.u.line
 	usual := tuning.LateAfter + depth*tuning.LatePerLevel
-	return m.u.player.Lateness(now) > max(usual, min(usual+depth*m.u.line.distance(), tuning.FarBehind))
+	far := min(usual+(depth+1)*line.distance(), tuning.FarBehind+line.repairTime())
+	return m.u.player.Lateness(now) > max(usual, far)
 }
 
 // diagnose returns what is wrong with the parent, and when that could next get worse.
 func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 	n := m.u.node
 	silentAt, stuckAt := l.HeardAt.Add(m.u.line.silence()), m.stuckAt(now, l)
-	starvedAt := max(m.progressAt, m.since).Add(tuning.StarvedAfter + m.repairTime() + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
+	starvedAt := max(m.progressAt, m.since).Add(tuning.StarvedAfter + m.u.line.repairTime() + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
 	if now >= m.compareAt {
 		lateness := m.u.player.Lateness(now)
 		m.isSlow = m.compareAt != 0 && m.late(now) && lateness > m.lateness-tuning.SlowFor/20 && m.u.asker.clockAgrees()
@@ -146,7 +143,7 @@ func (m *monitor) watch(now unit.Instant) unit.Instant {
 func (m *monitor) alarm(now unit.Instant, t trouble) {
 	m.trouble, m.lead = t, 0
 	if t == slow {
-		m.lead = tuning.SlowLead
+		m.lead = tuning.SlowLead + m.u.line.distance()
 	}
 	if t > slow {
 		m.u.node.Counters.Alarms++

@@ -222,6 +222,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	}
 	u.down.Subtree.Promote(now, climber)
 	u.finder.avoided.Expire(now)
+	u.player.RepairTime = u.line.repairTime()
 	u.parent.reportAll(now)
 	u.counter.advance(now, true)
 	u.standby.keep(now)
