@@ -204,3 +204,22 @@ func TestViewersAreCountedOnANewClockBeforeTheyHaveAskedForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedOriginFailsNoneOfManyHonestChildren(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	w.hosts[0].config.Upload = 30 * streamRate
+	w.startOrigin(false)
+	for range 20 {
+		w.join(1, hasIPv4, 5*streamRate, false)
+	}
+	w.broadcast(10, streamRate, nil)
+	before := w.origin().Status(w.now).Origin.Spare
+	w.startOrigin(true)
+	w.broadcast(10, streamRate, nil)
+	w.broadcast(40, streamRate, func() {
+		if spare := w.origin().Status(w.now).Origin.Spare; spare < before {
+			t.Fatalf("there is room for %d, and was for %d before the restart", spare, before)
+		}
+	})
+}

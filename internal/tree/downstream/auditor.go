@@ -1,6 +1,8 @@
 package downstream
 
 import (
+	"time"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
@@ -21,6 +23,7 @@ type audit struct {
 	checked  unit.Rate    // the claim that the last audit was of
 	askedAt  unit.Instant // zero unless an audit is open
 	openedAt unit.Instant // askedAt before any postponement
+	rivals   int          // the most other audits that were open with it
 	failed   bool
 	closedAt unit.Instant // when an audit last ran out of time
 }
@@ -29,8 +32,9 @@ type audit struct {
 func (a *audit) tested() bool { return a.claim <= a.checked.Times(tuning.AuditSlack) }
 
 // postponable reports whether an audit is open and may still be given more time.
+// Children are timed one at a time, so each rival adds a turn.
 func (a *audit) postponable(now unit.Instant) bool {
-	return a.askedAt != 0 && now.Sub(a.openedAt) < tuning.PostponeAuditFor
+	return a.askedAt != 0 && now.Sub(a.openedAt) < tuning.PostponeAuditFor+time.Duration(a.rivals)*tuning.ProveEvery
 }
 
 func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
@@ -46,7 +50,9 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 			l.shown = max(l.shown, lane.Shown(answer, n.Rate))
 		}
 		if incoming && answer.Busy && l.child != nil && l.child.audit.postponable(now) {
-			l.child.audit.askedAt = now // it is not the child's fault that this node was timing someone else
+			a := &l.child.audit
+			a.askedAt = now // it is not the child's fault that this node was timing someone else
+			a.rivals = max(a.rivals, au.children.count(func(ch *child) bool { return ch != l.child && ch.audit.askedAt != 0 }))
 		}
 		n.Conns.Send(now, c, answer)
 	}
@@ -67,7 +73,7 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 	case a.askedAt == 0:
 		// When room is short, a newcomer's uplink is busy starting its own children.
 		if now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.since) > tuning.AuditTime) {
-			a.askedAt, a.openedAt, ch.told.at = now, now, 0
+			a.askedAt, a.openedAt, a.rivals, ch.told.at = now, now, 0, 0
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:
 		a.checked, a.askedAt, a.closedAt = a.claim, 0, now
@@ -91,6 +97,7 @@ func (au *auditor) believe(ch *child, s *wire.Summary) *wire.Summary {
 	if a.failed {
 		kept = wire.Summary{Totals: wire.Totals{Size: 1}, Rank: s.Rank, Self: wire.Offer{Contact: s.Self.Contact, Depth: s.Self.Depth}}
 		kept.Rank.Slots = 0
+		kept.LagSum, kept.Depths = s.LagSum/time.Duration(s.Size), s.Depths/s.Size // or it would pull the means down
 	}
 	kept.Rank.Upload = min(a.claim, most)
 	kept.Rank.Slots = min(kept.Rank.Slots, uint8(au.node.SlotsIn(most, au.node.Tuning.SlotCost)))
