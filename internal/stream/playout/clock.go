@@ -13,6 +13,8 @@ const (
 	unknownAge = time.Hour
 	// Two clocks drift apart by at most one part in driftParts.
 	driftParts = 2000
+	// Slices show the time once they have not gained on the local clock for steadyFor. Until then they may be a backlog.
+	steadyFor = 500 * time.Millisecond
 )
 
 // Clock reads the origin's time. It may run ahead but never behind, so it can make a viewer
@@ -38,6 +40,7 @@ type runClock struct {
 	offset      time.Duration
 	set         bool
 	sliceOffset time.Duration // the largest by which a slice's time has led its arrival
+	gainedAt    unit.Instant  // local; when that last grew by a large step, until it is steady
 	replacedAt  unit.Instant  // local; zero unless another run has answered since this one's slices began
 }
 
@@ -77,7 +80,7 @@ func (c *Clock) Now(now unit.Instant) unit.Instant {
 // A new run that feeds the stream before it has answered is timed by its slices.
 func (c *Clock) Reached(now unit.Instant) unit.Instant {
 	switch s := &c.stream; {
-	case s.set && s.run != c.Run && s.replacedAt == 0:
+	case s.set && s.run != c.Run && s.replacedAt == 0 && now.Sub(s.gainedAt) >= steadyFor:
 		return now.Add(s.sliceOffset)
 	case c.set:
 		return now.Add(c.least)
@@ -90,7 +93,10 @@ func (c *Clock) Reached(now unit.Instant) unit.Instant {
 func (c *Clock) noteSlice(now, signed unit.Instant, run uint64) {
 	s := &c.stream
 	if run != s.run {
-		*s = runClock{run: run, offset: c.offset, set: c.set, sliceOffset: signed.Sub(now)}
+		*s = runClock{run: run, offset: c.offset, set: c.set, sliceOffset: signed.Sub(now), gainedAt: now}
+	}
+	if now.Sub(s.gainedAt) < steadyFor && signed.Sub(now) > s.sliceOffset+steadyFor/10 {
+		s.gainedAt = now
 	}
 	s.sliceOffset = max(s.sliceOffset, signed.Sub(now))
 	s.offset = max(s.offset, signed.Sub(now))

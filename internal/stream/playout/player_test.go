@@ -238,3 +238,16 @@ func TestReachedIsNeverAheadOfTheOrigin(t *testing.T) {
 		t.Errorf("it is %v off", got.Sub(want))
 	}
 }
+
+func TestANewRunsBacklogDoesNotSetTheTimeBack(t *testing.T) {
+	o := origin{run: 1}
+	var c Clock
+	c.Set(localEpoch, localEpoch, o.clock(0), o.run)
+	for i := range 10 { // five seconds of slices arrive in one
+		passed := time.Duration(i) * 100 * time.Millisecond
+		now := localEpoch.Add(passed)
+		if c.noteSlice(now, o.clock(5*passed-5*time.Second), o.run+1); c.Reached(now) != o.clock(passed) {
+			t.Fatalf("after %v it is %v off", passed, c.Reached(now).Sub(o.clock(passed)))
+		}
+	}
+}
