@@ -29,6 +29,7 @@ const (
 type Prober struct {
 	floor, top unit.Rate
 	roundTime  time.Duration
+	jitter     time.Duration // of the path, in a proof
 
 	round          uint8
 	rounds         int
@@ -43,10 +44,10 @@ func NewProber(now unit.Instant, round uint8, floor, top unit.Rate) *Prober {
 }
 
 // NewProof starts a measurement that proves an already known rate to a partner. It is one
-// short round, because everything else that the peer has to send waits for it.
-func NewProof(now unit.Instant, round uint8, floor, rate unit.Rate) *Prober {
+// short round, because everything else that the peer has to send waits for it. It must outlast the path's jitter, though.
+func NewProof(now unit.Instant, round uint8, floor, rate unit.Rate, jitter time.Duration) *Prober {
 	p := NewProber(now, round, floor, rate)
-	p.rounds, p.roundTime = maxRounds-1, proofTime
+	p.rounds, p.roundTime, p.jitter = maxRounds-1, proofTime+jitter, jitter
 	return p
 }
 
@@ -81,6 +82,9 @@ func (p *Prober) Awaits(m *wire.Probed) bool { return m.Round == p.round && p.le
 // ample says that even the top rate got through, so the line may be faster still.
 func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, ample bool) {
 	got := probedRate(m)
+	if p.rate == 0 {
+		got = probedRate(&wire.Probed{Count: m.Count, Span: m.Span - p.jitter})
+	}
 	next := min(got.Times(overshoot), firstTop)
 	if p.rate == 0 && got < p.floor {
 		return max(got, leastCapacity), false

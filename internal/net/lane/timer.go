@@ -16,6 +16,8 @@ const (
 	maxOpenRounds = 8
 	// A burst beside the stream gets well over half of a downlink that limits it.
 	outpacedBy = 2
+	// Allowing for jitter raises a rate at most mostCorrection times, because a liar can reorder its probes.
+	mostCorrection = 2
 )
 
 // Timer measures other peers' uploads by timing their probes. It times anyone's first round, which is
@@ -38,6 +40,26 @@ type round struct {
 	due         unit.Instant
 	whole       bool          // its last probe has come
 	queue       time.Duration // that this one met
+	spacing     spacing
+}
+
+// mayGrow reports whether probes may still come that the last one has overtaken.
+func (r *round) mayGrow() bool {
+	return r.count < firstCount || r.spacing.reordered && r.count <= int(r.spacing.highest)
+}
+
+// span returns how long the round took, without the path's jitter. A first round is too short to average
+// that out, so it is given the rate floor if that is within its error, and the paced rounds then decide.
+func (r *round) span(floor unit.Rate) time.Duration {
+	whole := r.last.Sub(r.first)
+	if !r.spacing.reordered {
+		return whole
+	}
+	fitted, stdErr := r.spacing.span()
+	if r.count <= firstCount {
+		return min(whole, max(fitted-2*stdErr, floor.Time((r.count-1)*probeSize)-time.Millisecond))
+	}
+	return min(whole, max(fitted, whole/mostCorrection))
 }
 
 // Arrived takes a probe, which has queued on its way for the given time.
@@ -51,8 +73,12 @@ func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe, queue
 	}
 	r := &t.open[i]
 	r.count, r.last, r.due = r.count+1, now, now.Add(roundQuiet)
+	r.spacing.add(m.Left, now.Sub(r.first))
 	if m.Left == 0 {
-		r.due, r.whole, r.queue = now, true, queue
+		r.whole, r.queue = true, queue
+	}
+	if r.whole && !r.mayGrow() {
+		r.due = now
 	}
 	if from == t.reserved {
 		t.reservedUntil = now.Add(reserveFor)
@@ -73,7 +99,7 @@ func (t *Timer) Answer(now unit.Instant, floor unit.Rate) (wire.ConnID, *wire.Pr
 	i := slices.IndexFunc(t.open, func(r round) bool { return now >= r.due })
 	r := t.open[i]
 	t.open = slices.Delete(t.open, i, i+1)
-	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.last.Sub(r.first), Whole: r.whole, Queue: r.queue}
+	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.span(floor), Whole: r.whole, Queue: r.queue}
 	t.fastest = max(t.fastest, Shown(m, floor))
 	m.Outpaced = t.fastest > probedRate(m).Times(outpacedBy)
 	if probedRate(m) >= floor {

@@ -98,7 +98,7 @@ func (m *Meter) Closed(c *conn.Conn) {
 // Prove shows the parent the upload that this node claims, with one short burst.
 func (m *Meter) Prove(now unit.Instant, parent *conn.Conn) {
 	if upload := m.node.Uplink.Capacity(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
-		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, upload)
+		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, upload, parent.Reorder())
 		m.partner, m.proving, m.provedAt = parent, true, now
 	}
 }
