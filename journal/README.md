@@ -37,7 +37,7 @@ describes the product as it is today.
 - [The least upload that carries a crowd](thin-crowds.md)
 - [Several viewers behind one uplink](shared-uplinks.md)
 - [Moving strong peers up](promotion.md), and [whether their age should count](capacity-and-age.md)
-- [How long a silent parent is given](silence-timeout.md)
+- [How long a silent parent is given](silence-timeout.md), and [timeouts that follow the line](adaptive-timeouts.md)
 - [Recovery when the whole tree is late](late-recovery.md)
 - [Uploads that are wider than any downlink](narrow-downlinks.md)
 - [When a tenth of the peers misbehave](bad-peers.md)

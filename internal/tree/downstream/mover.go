@@ -92,7 +92,7 @@ func (mv *mover) shed(now unit.Instant) {
 // followUp deals with a child that has not settled, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	switch {
-	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime+tuning.RepairTrips*tuning.Distance(ch.link.RTT), ch.urgent && now >= ch.leaveBy:
+	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime, ch.urgent && now >= ch.leaveBy:
 		mv.node.Conns.Close(now, ch.link.Conn)
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})
