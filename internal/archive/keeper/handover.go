@@ -33,6 +33,18 @@ func (k *repairer) dropSurplus(ctx context.Context, id store.ID) bool {
 	return may && k.handOver(ctx, id, true)
 }
 
+// makeRoom gives up a copy without replacing it, if a quorum of other hosts proves theirs.
+func (k *repairer) makeRoom(ctx context.Context, id store.ID) bool {
+	attempt := k.guard.Begin(id)
+	defer attempt.Close()
+	s, ok := k.viewShelf(id)
+	if !ok {
+		return false
+	}
+	k.collectProofs(ctx, attempt, s, s.policy.RepairOrder(id.Short(), s.others), placement.Quorum)
+	return attempt.Delete(placement.Quorum, s.halves) == nil
+}
+
 // handOver finds successors for this keeper's copy or half, and reports whether
 // it was then deleted. A surplus copy goes only if the full number remains.
 func (k *repairer) handOver(ctx context.Context, id store.ID, surplus bool) bool {

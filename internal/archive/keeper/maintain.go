@@ -96,6 +96,8 @@ func (k *repairer) work(ctx context.Context, j placement.RepairJob) {
 		k.stuck.Store(!done)
 	case placement.DropSurplus:
 		done = k.dropSurplus(ctx, j.ID)
+	case placement.MakeRoom:
+		done = k.makeRoom(ctx, j.ID)
 	case placement.ReplaceHalf:
 		done = k.replaceHalf(ctx, j.ID)
 	case placement.Restore:

@@ -12,13 +12,15 @@ import (
 	"umbra/internal/archive/rpc"
 )
 
-// copyTo uploads a held shelf to other keepers, and returns those that now have it.
+// copyTo uploads a held shelf to other keepers, and returns those that now have it. A keeper's last room
+// is used only to bring the job's seeds up to a quorum.
 func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*placement.Keeper {
 	manifest, err := k.store.Manifest(s.id)
 	if err != nil || job.Want <= 0 {
 		return nil
 	}
-	if job.Manifest, job.Candidates = manifest, s.present; job.Prepare == nil {
+	job.Candidates = placement.Only(s.present, func(other *placement.Keeper) bool { return placement.FitsExtra(other, manifest.Size()) })
+	if job.Manifest = manifest; job.Prepare == nil {
 		job.Prepare = k.entrySender(s.signed)
 	}
 	job.Read = func(piece int, buf []byte) ([]byte, error) { return k.store.Piece(s.id, piece, buf) }
@@ -28,6 +30,13 @@ func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*
 		}
 	}
 	added, _ := k.uploader.Run(ctx, job)
+	job.Seeds = slices.Concat(job.Seeds, added)
+	job.Want = min(job.Want-len(added), placement.Quorum-len(placement.Distinct(job.Seeds)))
+	if job.Want > 0 && len(job.Candidates) < len(s.present) {
+		job.Prefer, job.Candidates = nil, s.present
+		more, _ := k.uploader.Run(ctx, job)
+		added = append(added, more...)
+	}
 	for _, other := range added {
 		k.Hint(other.Key, s.id)
 		k.repaired.Add(manifest.Size())

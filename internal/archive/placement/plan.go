@@ -21,6 +21,7 @@ type Takers struct {
 	steady   []*Keeper
 	sleepers []*Keeper // all that are not steady
 	idle     []*Keeper // settled, and with room for copies beyond the usual
+	withRoom int       // see hostsWithRoom
 }
 
 // Takers sorts the keepers that are present. One sorting serves many shelves.
@@ -28,6 +29,7 @@ func (p Policy) Takers(present []*Keeper) Takers {
 	all := Only(present, func(k *Keeper) bool { return k.Free > 0 })
 	return Takers{
 		all:      all,
+		withRoom: hostsWithRoom(all),
 		steady:   Only(all, p.Steady),
 		sleepers: Only(all, func(k *Keeper) bool { return !p.Steady(k) }),
 		idle:     Only(all, func(k *Keeper) bool { return k.Uptime >= settledUptime && halfEmpty(k) }),
@@ -76,7 +78,13 @@ func (p Plan) Empty() bool { return len(p.Wholes)+len(p.Halves) == 0 }
 // Plan picks the keepers that should get a copy or a half. It first keeps the shelf available at night, on
 // steady keepers, and then makes up the number of copies.
 func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
-	plan := p.cover(s, takers, draw)
+	extra := extraOnly(draw)
+	coverDraw := draw
+	// Cover for the night may use a keeper's last room, if a quorum of other hosts keeps theirs.
+	if takers.withRoom <= Quorum && count(s.Holders, nil, p.Present).wholes >= Quorum {
+		coverDraw = extra
+	}
+	plan := p.cover(s, takers, coverDraw)
 	// Only a holder can send a whole copy, so while all holders are offline only halves are added.
 	if !slices.ContainsFunc(s.Holders, p.Present) {
 		return Plan{Halves: plan.Halves}
@@ -86,7 +94,10 @@ func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 	add := func(missing int, from ...[]*Keeper) (added int) {
 		for _, candidates := range from {
 			for ; added < missing; added++ {
-				k := draw(candidates, taken, s.Size)
+				k := extra(candidates, taken, s.Size)
+				if k == nil && v.Present+added < Quorum {
+					k = draw(candidates, taken, s.Size)
+				}
 				if k == nil {
 					break
 				}

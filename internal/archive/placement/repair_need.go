@@ -18,6 +18,7 @@ const (
 	AddCopies                           // add copies elsewhere
 	HandOver                            // give the copy or half up, since the pledge has no room for it
 	DropSurplus                         // give up a surplus copy or half
+	MakeRoom                            // give up a copy beyond the quorum, since new items need its room
 	Forget                              // delete an upload that was never acknowledged, and that no entry lists
 	Evict                               // the same, soon, since its room is wanted
 	ReplaceHalf                         // add halves elsewhere, from this half and another
@@ -65,6 +66,9 @@ func (s RepairInput) Needs() (needs []RepairNeed) {
 	v := survey{RepairInput: s, takers: s.Files.Takers(s.Present)}
 	if i := slices.IndexFunc(s.Present, func(k *Keeper) bool { return k.Key == s.Self }); i >= 0 {
 		v.me = s.Present[i]
+		if NearlyFull(v.me) && v.takers.withRoom < Quorum {
+			v.toFree = lastRoom(v.me) - v.me.Free + 1
+		}
 	}
 	for _, held := range s.Sound {
 		if need := v.need(held); need.Kind != 0 {
@@ -88,6 +92,7 @@ type survey struct {
 	RepairInput         // Excess falls as shelves are picked to go
 	me          *Keeper // nil if this keeper does not count
 	takers      Takers
+	toFree      int64 // bytes that new items need; it falls as shelves are picked to go
 }
 
 func (s *survey) need(held HeldShelf) RepairNeed {
@@ -117,6 +122,8 @@ func (s *survey) need(held HeldShelf) RepairNeed {
 		}
 	case s.me != nil && Crowded(s.me) && s.mayDrop(policy, whole):
 		need.Kind = DropSurplus
+	case s.toFree > 0 && policy.nextToMakeRoom(whole) == s.me:
+		need.Kind, s.toFree = MakeRoom, s.toFree-held.Bytes
 	}
 	return need
 }

@@ -121,7 +121,7 @@ func (t *repairTask) wait(now time.Duration, pace RepairPace) time.Duration {
 		return t.repairWait(now, pace)
 	case DropSurplus, Restore:
 		return pace.Settle
-	case ReplaceHalf:
+	case ReplaceHalf, MakeRoom:
 		return pace.spread()
 	case Forget:
 		return unlistedTime

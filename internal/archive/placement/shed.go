@@ -9,7 +9,7 @@ import (
 
 // Crowded reports whether a keeper is so full that it should give up surplus copies. A small pledge is
 // crowded sooner, so that it keeps room for whole shelves.
-func Crowded(k *Keeper) bool { return k.Free <= max(k.Quota/8, min(2*store.MaxBytes, k.Quota/5)) }
+func Crowded(k *Keeper) bool { return k.Free <= max(k.Quota/8, lastRoom(k)) }
 
 // Roomy reports whether a keeper may take a copy that a steady keeper gives up. It must have room to
 // spare, and must be one that switches off at night but has shown that it comes back.
