@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,6 +19,10 @@ const (
 	firstWindow = 1
 	maxWindow   = 6
 	fastPiece   = 1500 * time.Millisecond
+	// On a long path that loses packets, the connection is slow and the holder is not. So the window also
+	// grows, up to one piece for each connection, while pieces take under sharedSlowdown times as long as
+	// one that was fetched alone.
+	sharedSlowdown = 1.5
 	// maxInFlight pieces of one shelf are under way, from at most maxActive holders.
 	maxInFlight = 20
 	maxActive   = 6
@@ -34,6 +39,7 @@ type holder struct {
 	// supplied that, and only then is it asked for pieces.
 	manifestPending, ready bool
 	inFlight, window       int
+	alone                  time.Duration // the time of a piece that was the only one asked for, smoothed
 	lacks                  map[int]bool
 	failures               int
 	failure                error
@@ -205,7 +211,7 @@ func (g *shelfFetch) assign() {
 }
 
 func (g *shelfFetch) get(h *holder, e *pieceRequest) {
-	started, manifest := g.Now(), g.manifest
+	started, manifest, alone := g.Now(), g.manifest, h.window == firstWindow
 	h.inFlight, e.copies, e.started = h.inFlight+1, e.copies+1, started
 	g.start(h, func() func() {
 		var p rpc.Piece
@@ -230,7 +236,7 @@ func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 			case won:
 				g.requests = slices.DeleteFunc(g.requests, func(other *pieceRequest) bool { return other == e })
 				g.failure, g.progress, g.since = sinkErr, g.Now(), g.Now()
-				g.delivered(h, took)
+				g.delivered(h, took, alone)
 			case e.taken.Load():
 				h.window = firstWindow
 			case errors.Is(err, store.ErrDamaged):
@@ -242,11 +248,16 @@ func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 	})
 }
 
-func (g *shelfFetch) delivered(h *holder, took time.Duration) {
+func (g *shelfFetch) delivered(h *holder, took time.Duration, alone bool) {
 	h.failures, h.refusals, g.refusals = 0, 0, 0
+	if alone {
+		h.alone = (cmp.Or(h.alone, took) + took) / 2
+	}
 	if took < fastPiece {
 		g.wanted = max(g.wanted, min(g.wanted+1, g.usualHolders()))
 		h.window = min(h.window+1, maxWindow)
+	} else if h.window <= rpc.BulkConns && g.lastBusy.IsZero() && float64(took) < sharedSlowdown*float64(h.alone) {
+		h.window = min(h.window+1, rpc.BulkConns)
 	} else if took > 2*fastPiece {
 		h.window = max(h.window-1, firstWindow)
 	}

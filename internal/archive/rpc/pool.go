@@ -15,9 +15,9 @@ import (
 
 const (
 	maxOutbound = 512
-	// bulkConns is how many connections to one peer carry pieces side by side.
+	// BulkConns is how many connections to one peer carry pieces side by side.
 	// One gives only about 3 Mbps on a long path that loses 0.2%.
-	bulkConns = 3
+	BulkConns = 3
 	// briefLinger is how long an unused connection stays open unless its peer
 	// has shown that it has connections to spare. It covers the gap between two calls.
 	briefLinger = 250 * time.Millisecond
@@ -37,6 +37,15 @@ type pooledConn struct {
 	stopIdle    func() bool
 }
 
+// Connect waits until a connection to the peer is open, for a call that follows at once.
+func (e *Endpoint) Connect(ctx context.Context, to Contact) error {
+	l, err := e.acquire(ctx, to, 0)
+	if err == nil {
+		e.release(to, l, 0)
+	}
+	return err
+}
+
 // acquire returns an open connection to the peer, which the caller must release.
 func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledConn, error) {
 	if !e.Allowed(to.Addr) {
@@ -46,7 +55,7 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 	var l *pooledConn
 	if links := e.pool[to]; len(links) > 0 {
 		l = slices.MinFunc(links, func(a, b *pooledConn) int { return (a.bulk - b.bulk) * bulk })
-		if l.bulk*bulk > 0 && len(links) < bulkConns && e.links < maxOutbound/2 {
+		if l.bulk*bulk > 0 && len(links) < BulkConns && e.links < maxOutbound/2 {
 			l = nil
 		}
 	}
