@@ -73,15 +73,19 @@ func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, er
 	for r.failure == nil {
 		r.addTargets()
 		r.schedule()
-		if r.running == 0 {
+		if r.running == 0 || r.count(func(m *uploadTarget) bool { return m.committed }) >= r.Want {
 			break
 		}
-		if apply, ok := task.Recv(ctx, r.results); ok {
+		if apply, ok := task.RecvBy(ctx, r.results, r.nextLate()); ok {
 			r.running--
 			apply()
 		} else {
 			r.failure = ctx.Err()
+			r.setAsideLate()
 		}
+	}
+	for _, m := range r.late {
+		s.release(m.keeper, rpc.ErrBusy) // it may only be slow, so it is passed over briefly
 	}
 	var holders []*placement.Keeper
 	for _, m := range r.targets {
@@ -106,6 +110,7 @@ type uploadRun struct {
 	id      store.ID
 	ctx     context.Context
 	targets []*uploadTarget
+	late    []*uploadTarget // still being dialled, and no longer counted on
 	dropped map[identity.Key]bool
 	results chan func()
 	calls   *task.Group
@@ -122,52 +127,6 @@ func (r *uploadRun) start(call func() error, then func(error)) {
 	})
 }
 
-func (r *uploadRun) addTargets() {
-	for len(r.targets)-len(r.Seeds) < r.Want {
-		k, preferred := r.next()
-		if k == nil {
-			return
-		}
-		r.startUpload(k)
-		m := &uploadTarget{keeper: k, preferred: preferred, pullFailures: map[*uploadTarget]int{}}
-		r.targets = append(r.targets, m)
-		var have []bool
-		r.start(func() (err error) {
-			if r.Prepare != nil {
-				if err := r.Prepare(r.ctx, k); err != nil {
-					return err
-				}
-			}
-			have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.BeginRequest{Manifest: r.Manifest, Grant: r.grant})
-			if err == nil && len(have) != r.Manifest.Pieces() {
-				err = rpc.ErrRefused
-			}
-			return err
-		}, func(err error) {
-			if r.dropIfFailed(m, err) {
-				m.have, m.coming, m.begun = have, make([]bool, len(have)), true
-				if r.Begun != nil {
-					r.Begun(k)
-				}
-			}
-		})
-	}
-}
-
-func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {
-	taken := slices.Clone(r.Avoid)
-	for _, m := range r.targets {
-		taken = append(taken, m.keeper)
-	}
-	for len(r.Prefer) > 0 {
-		k, r.Prefer = r.Prefer[0], r.Prefer[1:]
-		if !r.dropped[k.Key] && !r.inBackoff(k) && !slices.ContainsFunc(taken, func(t *placement.Keeper) bool { return placement.SameHost(k, t) }) {
-			return k, true
-		}
-	}
-	return r.Choose(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
-}
-
 // dropIfFailed removes a target whose call failed, and reports whether the target is still in use.
 func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
 	if _, ours := errors.AsType[sourceError](err); ours || r.ctx.Err() != nil {
@@ -176,13 +135,18 @@ func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
 	}
 	if i := slices.Index(r.targets, m); err != nil && i >= 0 {
 		r.targets = slices.Delete(r.targets, i, i+1)
-		r.dropped[m.keeper.Key] = true
-		r.release(m.keeper, err)
-		if r.Dropped != nil {
-			r.Dropped(m.keeper, err)
-		}
+		r.drop(m.keeper, err)
 	}
 	return slices.Contains(r.targets, m)
+}
+
+// drop keeps a keeper that failed out of the rest of the job.
+func (r *uploadRun) drop(k *placement.Keeper, err error) {
+	r.dropped[k.Key] = true
+	r.release(k, err)
+	if r.Dropped != nil {
+		r.Dropped(k, err)
+	}
 }
 
 func (r *uploadRun) push(to *placement.Keeper, piece int) error {

@@ -32,6 +32,7 @@ type uploadTarget struct {
 	keeper                       *placement.Keeper
 	seed, preferred              bool
 	begun, committing, committed bool
+	lateAt                       time.Time // when to dial another keeper as well; zero once this one has answered
 
 	have, coming []bool // by piece
 	arriving     int    // calls that bring it a piece

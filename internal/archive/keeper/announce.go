@@ -122,8 +122,11 @@ func (k *Keeper) publish(urgent bool) {
 func (k *Keeper) announceNow(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
-	if first := k.others(1); len(first) > 0 && !k.Synced() {
-		k.Exchange(ctx, first[0]) // so that the first record can offer room
+	if !k.Synced() { // a record offers room only after a sync
+		task.Hedge(ctx, k.hedgeDelay(), append(k.others(proberCount), k.Network.Origins()...), func(ctx context.Context, with rpc.Contact) bool {
+			k.Exchange(ctx, with)
+			return k.Synced()
+		})
 	}
 	k.publish(true)
 	group.Go(func() { k.VisitOrigin(ctx) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"umbra/internal/archive/rpc"
@@ -52,7 +53,7 @@ func (k *Keeper) testReachability(ctx context.Context) {
 // probe asks other peers to connect to this keeper. One success is enough, and IPv4 is preferred because
 // not every fetcher has IPv6. The roster's addresses may all be out of date, so the observer, which has
 // just answered, is asked too. It is asked first if it saw this keeper's address change, and otherwise
-// only if nobody else answers.
+// only if nobody else has answered.
 func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (verdict rpc.ProbeReply, answered bool) {
 	probers := k.others(proberCount)
 	if len(probers) < proberCount {
@@ -62,24 +63,31 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 		probers = slices.DeleteFunc(probers, func(c rpc.Contact) bool { return c.Key == observer.Key })
 		probers = slices.Insert(probers, 0, observer)
 	}
-	if verdict, answered = k.probeFrom(ctx, probers); !answered && !slices.Contains(probers, observer) {
-		return k.probeFrom(ctx, []rpc.Contact{observer})
+	lastResort := !slices.Contains(probers, observer)
+	if lastResort {
+		probers = append(probers, observer)
 	}
+	var mu sync.Mutex
+	task.Hedge(ctx, k.hedgeDelay(), probers, func(ctx context.Context, prober rpc.Contact) bool {
+		mu.Lock()
+		needless := verdict.Reached && !prober.Addr.Addr().Is4() || answered && lastResort && prober == observer
+		mu.Unlock()
+		if needless {
+			return false
+		}
+		reply, err := rpc.Probe.Call(ctx, k.Endpoint, prober, rpc.None{})
+		if err != nil || !k.Network.Allowed(reply.Observed) || reply.Observed.Addr().Zone() != "" {
+			return false
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if !verdict.Reached || reply.Reached && !verdict.Observed.Addr().Is4() {
+			verdict, answered = reply, true
+		}
+		return verdict.Reached && verdict.Observed.Addr().Is4()
+	})
 	return verdict, answered
 }
 
-func (k *Keeper) probeFrom(ctx context.Context, probers []rpc.Contact) (verdict rpc.ProbeReply, answered bool) {
-	for _, prober := range probers {
-		if verdict.Reached && !prober.Addr.Addr().Is4() {
-			continue
-		}
-		reply, err := rpc.Probe.Call(ctx, k.Endpoint, prober, rpc.None{})
-		if err != nil || !k.Network.Allowed(reply.Observed) || reply.Observed.Addr().Zone() != "" || verdict.Reached && !reply.Reached {
-			continue
-		}
-		if verdict, answered = reply, true; reply.Reached && reply.Observed.Addr().Is4() {
-			break
-		}
-	}
-	return verdict, answered
-}
+// hedgeDelay is how long to wait for a peer, which may be dead, before asking the next as well.
+func (k *Keeper) hedgeDelay() time.Duration { return k.Tick / 4 }

@@ -18,6 +18,9 @@ const (
 	// Any other peer tries a silent keeper and an address from the link in one round
 	// of searchOdds, which is how the two sides of a healed partition find each other.
 	searchOdds = 4
+	// A small group tries more often, so that together its keepers search about this often in a round.
+	// A keeper that returns after all that it knew have left can be found in no other way.
+	groupSearches = 4
 )
 
 // Observation is this node's address as another peer saw it.
@@ -58,7 +61,7 @@ func (n *Node) partners() []rpc.Contact {
 		return task.Sample(n.Env, all, len(all))
 	}
 	partners := slices.Clone(task.Sample(n.Env, present, 1))
-	if n.Env.Rand().IntN(searchOdds) == 0 {
+	if n.Env.Rand().IntN(min(searchOdds, 1+len(present)/groupSearches)) == 0 {
 		linked = slices.DeleteFunc(linked, func(c rpc.Contact) bool {
 			return slices.ContainsFunc(present, func(known rpc.Contact) bool { return known.Addr == c.Addr })
 		})

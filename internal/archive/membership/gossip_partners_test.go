@@ -37,3 +37,22 @@ func TestOldAddressesDoNotCrowdOutTheLinks(t *testing.T) {
 		}
 	}
 }
+
+// A keeper that returns after all that it knew have left waits to be called.
+func TestASmallGroupCallsASilentKeeperInEveryRound(t *testing.T) {
+	n := &Node{
+		Config:  Config{Tick: DefaultTick},
+		Network: rpc.NewNetwork(invite.Link{}),
+		Roster:  NewRoster(identity.Key{}, func(netip.AddrPort) bool { return true }),
+	}
+	for i, silence := range []time.Duration{0, 0, 10 * time.Minute} {
+		_, key, _ := ed25519.GenerateKey(nil)
+		k := placement.Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), 7400), Open: true}
+		n.Roster.Add(0, SignRecord(key, identity.Key{}, 1, k, nil), silence)
+	}
+	for range 20 {
+		if partners := n.partners(); !slices.ContainsFunc(partners, func(c rpc.Contact) bool { return c.Addr.Addr().As4()[3] == 2 }) {
+			t.Fatalf("it calls only %v", partners)
+		}
+	}
+}

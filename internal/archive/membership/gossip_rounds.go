@@ -20,6 +20,8 @@ const (
 	originTicks = 0.7
 	// hurriedTicks is the pause between the rounds of an origin that is catching up.
 	hurriedTicks = 0.15
+	// A new keeper offers no room until it has synced, so it waits only this long for keepers that may be dead.
+	firstSyncTicks = 0.5
 )
 
 func (n *Node) rounds(ctx context.Context) {
@@ -102,6 +104,9 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	}
 	n.Roster.Compare(now, asked, reply.Digest, 0)
 	n.observed.Store(&Observation{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
+	if key != n.Endpoint.Broadcast {
+		n.metKeeper.Store(true)
+	}
 
 	ahead := reply.Heads.Ahead(n.Catalogue.Heads())
 	leftToKeepers := ahead && key == n.Endpoint.Broadcast && n.leaveToKeepers(reply.Heads)
@@ -125,7 +130,7 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 
 // leaveToKeepers reports whether to wait for gossip to bring the origin's newer entries, which saves the
 // origin's uplink. They are fetched from the origin only if no keeper has supplied them within
-// SettleTicks.
+// SettleTicks, or within firstSyncTicks if this peer has yet to sync and no keeper has answered it.
 func (n *Node) leaveToKeepers(heads catalogue.Heads) bool {
 	n.seenMu.Lock()
 	defer n.seenMu.Unlock()
@@ -133,7 +138,11 @@ func (n *Node) leaveToKeepers(heads catalogue.Heads) bool {
 		n.seenHeads, n.seenAt = heads, n.Now()
 	}
 	present, _ := n.View(nil)
-	return n.Now()-n.seenAt < n.Ticks(SettleTicks) && slices.ContainsFunc(present, func(k *placement.Keeper) bool { return k.Key != n.Self })
+	wait := n.Ticks(SettleTicks)
+	if !n.Synced() && !n.metKeeper.Load() {
+		wait = n.Ticks(firstSyncTicks)
+	}
+	return n.Now()-n.seenAt < wait && slices.ContainsFunc(present, func(k *placement.Keeper) bool { return k.Key != n.Self })
 }
 
 // pullTimeout ends one pull, so that a slow partner gives way to the next.

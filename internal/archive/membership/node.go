@@ -60,6 +60,8 @@ type Config struct {
 	Fresh bool
 	Tick  time.Duration
 	Log   *slog.Logger
+	// ClockOffset, if set, is added to the wall clock.
+	ClockOffset func() time.Duration
 }
 
 // Node is safe for concurrent use.
@@ -76,15 +78,16 @@ type Node struct {
 	// Added, if set before Run, is called for each entry that is added to the catalogue.
 	Added func(*catalogue.Entry)
 
-	clock    clock
-	room     func() int64
-	record   atomic.Pointer[Record]
-	observed atomic.Pointer[Observation]
-	lastSync atomic.Int64 // when it last synced with another peer, in node time, or never
-	caughtUp atomic.Bool
-	lastNews atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
-	saved    atomic.Int64 // bytes of the roster's file
-	pulling  sync.Mutex
+	clock     clock
+	room      func() int64
+	record    atomic.Pointer[Record]
+	observed  atomic.Pointer[Observation]
+	lastSync  atomic.Int64 // when it last synced with another peer, in node time, or never
+	caughtUp  atomic.Bool
+	metKeeper atomic.Bool  // a keeper has answered since the start
+	lastNews  atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
+	saved     atomic.Int64 // bytes of the roster's file
+	pulling   sync.Mutex
 
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
 	checkpointBytes atomic.Int64                               // of their file
@@ -98,6 +101,7 @@ type Node struct {
 func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	broadcast := identity.Key(cfg.Link.Key)
 	n := &Node{Config: cfg, Env: task.Of(ctx), Self: identity.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
+	n.Env.ClockOffset = cfg.ClockOffset
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = NewRoster(broadcast, n.Network.Counts)

@@ -27,14 +27,18 @@ type Scheduler interface {
 
 // Env is a context's clock and random source, for code that has no context at hand. The zero value uses
 // the real ones.
-type Env struct{ Scheduler Scheduler }
+type Env struct {
+	Scheduler Scheduler
+	// ClockOffset, if set, is added to the real wall clock. Tests use it to give a process a wrong date.
+	ClockOffset func() time.Duration
+}
 
 type schedulerKey struct{}
 
 // Of returns the Env that ctx carries.
 func Of(ctx context.Context) Env {
 	s, _ := ctx.Value(schedulerKey{}).(Scheduler)
-	return Env{s}
+	return Env{Scheduler: s}
 }
 
 // Background returns a context that carries e, and never ends.
@@ -57,6 +61,9 @@ func (e Env) Since(t time.Time) time.Duration { return e.Now().Sub(t) }
 func (e Env) Wall() time.Time {
 	if e.Scheduler != nil {
 		return e.Scheduler.Wall()
+	}
+	if e.ClockOffset != nil {
+		return time.Now().Round(0).Add(e.ClockOffset())
 	}
 	return time.Now().Round(0)
 }
