@@ -122,3 +122,28 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 		})
 	}
 }
+
+func TestAStationThatIsRevokedDuringAnUploadIsToldSo(t *testing.T) {
+	s := newSwarm(t, 2) // so the shelf reaches two hosts, and waits for a third
+	station := s.authority()
+	caller, err := archive.Dial(t.Context(), s.link, station.Key, "")
+	must(t, err)
+	defer caller.Close()
+	depositor, content := station.Depositor(caller.Remote), noise(1000)
+	depositor.Pause, depositor.Timeout = tick/3, patience
+	shelf := &client.PendingShelf{Manifest: store.Describe(content), Read: client.BytesSource(content)}
+	revoked := false
+	shelf.Waiting = func(error) {
+		if revoked || len(s.holding(shelf.Manifest.ID(), content)) < 2 {
+			return
+		}
+		s.addKeeper(nil)
+		s.await("three keepers have the revocation", func() bool {
+			return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, station.Telescope) == nil
+		})
+		revoked = true
+	}
+	if err := depositor.Place(t.Context(), shelf); !errors.Is(err, rpc.ErrRefused) || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the station was told: %v", err)
+	}
+}

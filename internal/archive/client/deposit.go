@@ -33,6 +33,8 @@ type Depositor struct {
 	Suggest func(...rpc.Contact)
 	// Register asks the origin to collect acks and sign.
 	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
+	// CheckGrant, if set, asks the origin whether this station may still add.
+	CheckGrant func(context.Context) error
 	// Pause is the wait between tries. A step fails after Timeout without progress.
 	Pause, Timeout time.Duration
 
@@ -110,14 +112,20 @@ func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sampl
 // make the further copies, once its entry exists.
 func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 	deadline := task.Now(ctx).Add(d.Timeout)
+	var refusal error // the latest, from any try
 	for try := 0; ; try++ {
 		sample, claimants, lookup := d.keepers(ctx, l.Manifest.ID(), try > 0)
 		var last error
+		refused := false
 		added, err := d.Uploader.Run(ctx, Upload{
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
 			Want: placement.Quorum - len(l.holders), Seeds: l.holders,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
-			Dropped: func(_ *placement.Keeper, err error) { last = err },
+			Dropped: func(_ *placement.Keeper, err error) {
+				if last = err; errors.Is(err, rpc.ErrRefused) {
+					refused, refusal = true, err
+				}
+			},
 		})
 		if l.holders = append(l.holders, added...); len(added) > 0 {
 			deadline = task.Now(ctx).Add(d.Timeout)
@@ -125,12 +133,18 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		if !errors.Is(err, ErrTooFew) {
 			return err
 		}
+		// One keeper's refusal may be a lie, so only the origin's ends the job.
+		if refused && d.CheckGrant != nil {
+			if err := d.CheckGrant(ctx); isFinal(err) {
+				return err
+			}
+		}
 		err = fmt.Errorf("%w: %d of the %d hosts needed have it", err, len(l.holders), placement.Quorum)
 		switch {
 		case lookup != nil && len(sample) == 0:
 			err = lookup
-		case errors.Is(last, rpc.ErrRefused) && len(l.holders) == 0:
-			return last
+		case refusal != nil:
+			err = fmt.Errorf("%w; a keeper said: %v", err, refusal)
 		case lookup != nil || errors.Is(last, rpc.ErrUnreachable):
 			err = d.unlessOffline(ctx, err)
 		}

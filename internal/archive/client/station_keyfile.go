@@ -97,17 +97,26 @@ func (a Credentials) Depositor(remote *Remote) *Depositor {
 	remote.Timeout = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
 	return &Depositor{
 		Uploader: NewUploader(remote.Endpoint, a.Grant, keeperBackoff), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Timeout: StationTimeout,
-		Register: func(ctx context.Context, e *catalogue.Entry) (reply rpc.RegisterReply, err error) {
-			err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
-			for _, origin := range remote.Network.Origins() {
-				if reply, err = rpc.Register.Call(ctx, remote.Endpoint, origin, rpc.RegisterRequest{Grant: a.Grant, Entry: *e}); !errors.Is(err, rpc.ErrUnreachable) {
-					break
-				}
-			}
-			resolving{remote}.after(ctx, err)
-			return reply, err
+		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
+			return callOrigin(ctx, remote, rpc.Register, rpc.RegisterRequest{Grant: a.Grant, Entry: *e})
+		},
+		CheckGrant: func(ctx context.Context) error {
+			_, err := callOrigin(ctx, remote, rpc.CheckGrant, a.Grant)
+			return err
 		},
 	}
+}
+
+// callOrigin calls the origin at the first of its addresses that answers.
+func callOrigin[Request, Reply any](ctx context.Context, remote *Remote, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+	err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
+	for _, origin := range remote.Network.Origins() {
+		if reply, err = method.Call(ctx, remote.Endpoint, origin, request); !errors.Is(err, rpc.ErrUnreachable) {
+			break
+		}
+	}
+	resolving{remote}.after(ctx, err)
+	return reply, err
 }
 
 // resolving looks the link's names up again after each failure, so that a long

@@ -93,6 +93,12 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		}
 		return r.register(ctx, &request.Entry)
 	})
+	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (rpc.None, error) {
+		if _, err := r.Catalogue.Admit(grant, from.Key); err != nil {
+			return rpc.None{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		}
+		return rpc.None{}, nil
+	})
 	return r, nil
 }
 
