@@ -85,6 +85,8 @@ type Config struct {
 	Archived func(Event)
 	// Conduct, if set, replaces a keeper's honest one.
 	Conduct Conduct
+	// ClockOffset, if set, is added to the wall clock.
+	ClockOffset func() time.Duration
 
 	// Machine names the computer, AlwaysOn says that it stays on at night, and Tick is the unit of all
 	// waits. Only tests set them, to run many hosts and days in one process.
@@ -105,7 +107,7 @@ func (c Config) node() (membership.Config, error) {
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return membership.Config{
 		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh,
-		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, membership.DefaultTick),
+		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, membership.DefaultTick), ClockOffset: c.ClockOffset,
 	}, err
 }
 

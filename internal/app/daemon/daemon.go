@@ -139,11 +139,12 @@ func (d *Daemon) NewPeer(cfg peer.Config) (err error) {
 func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
-		Fresh:    d.FreshKey,
-		CheckDir: d.Dir.Check,
-		Conduct:  d.Hooks.Conduct,
-		Spare:    func() float64 { return d.Peer.Spare().InMbps() },
-		Archived: func(event archive.Event) { d.Emit(event) },
+		Fresh:       d.FreshKey,
+		CheckDir:    d.Dir.Check,
+		Conduct:     d.Hooks.Conduct,
+		ClockOffset: d.Hooks.ClockOffset,
+		Spare:       func() float64 { return d.Peer.Spare().InMbps() },
+		Archived:    func(event archive.Event) { d.Emit(event) },
 	}
 }
 
