@@ -8,7 +8,7 @@ import (
 	"umbra/internal/archive/store"
 )
 
-// Four pledges of 10 MiB hold ten files three times each, but only nine files four times each.
+// Four pledges of 10 MiB have room for nine files of 1 MiB four times each. A tenth fits only in place of fourth copies.
 func TestFourthCopiesGiveWayToNewFiles(t *testing.T) {
 	s := newSwarm(t, 0)
 	for range 4 {

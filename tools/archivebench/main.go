@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command archivebench times `umbra archive add` and `get` beside rsync, on
+// Command archivebench times `umbra archive add`, `get` and `ls` beside rsync, on
 // loopback: an origin and three keepers against one rsync daemon. Every file
 // that comes back is compared with what went in.
 //
@@ -34,7 +34,7 @@ func main() {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	fmt.Printf("%-28s %8s %8s %8s %11s %9s\n", "", "wall s", "CPU s", "peak MB", "servers CPU", "peak MB")
+	fmt.Printf("%-34s %8s %8s %8s %11s %9s\n", "", "wall s", "CPU s", "peak MB", "servers CPU", "peak MB")
 	for _, load := range []workload{
 		{fmt.Sprint(*megabytes, " MB"), int(min(*megabytes, 1)), *megabytes * 1e6, *megabytes * 1e6},
 		{fmt.Sprint(*files, " files"), *files, leastSmall, mostSmall},

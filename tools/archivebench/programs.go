@@ -3,30 +3,35 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/launch"
+	"umbra/internal/archive"
 	"umbra/internal/archive/placement"
 )
 
 func (t *trial) umbra() error {
-	origin, err := t.node("origin", "origin", "--rtmp", launch.AnyPort)
+	originLife, stopOrigin := context.WithCancel(t.ctx)
+	defer stopOrigin()
+	origin, err := t.node(originLife, "origin", "origin", "--rtmp", launch.AnyPort)
 	if err != nil {
 		return err
 	}
 	for i := range placement.Quorum {
-		if _, err := t.node(fmt.Sprint("keeper-", i), "keep", origin.Link, "--keep", "1TB"); err != nil {
+		if _, err := t.node(t.ctx, fmt.Sprint("keeper-", i), "keep", origin.Link, "--keep", "1TB"); err != nil {
 			return err
 		}
 	}
-	if err := await(t.ctx, "the keepers", func() bool { return keepersOf(origin) == placement.Quorum }); err != nil {
+	if err := await(t.ctx, "the keepers", func() bool { return archiveOf(origin).Keepers == placement.Quorum }); err != nil {
 		return err
 	}
 	station, out := filepath.Join(t.dir, "station"), filepath.Join(t.dir, "out")
@@ -40,28 +45,41 @@ func (t *trial) umbra() error {
 	if err := t.time("umbra get", t.command("archive", "get", origin.Link, "--telescope", "bench", "--out", out)); err != nil {
 		return err
 	}
-	return t.compare(t.frames, filepath.Join(out, "bench", filepath.Base(t.frames)))
+	if err := t.compare(t.frames, filepath.Join(out, "bench", filepath.Base(t.frames))); err != nil {
+		return err
+	}
+	if err := t.time("umbra ls", t.command("archive", "ls", origin.Link)); err != nil {
+		return err
+	}
+	link := archiveOf(origin).Link
+	stopOrigin()
+	if err := t.time("ls, origin off", t.command("archive", "ls", link)); err != nil {
+		return err
+	}
+	name := path.Join("bench", filepath.Base(t.frames), fileName(0))
+	return t.time("get one, origin off", t.command("archive", "get", link, name, "--out", filepath.Join(t.dir, "one")))
 }
 
 // node starts an origin or a keeper as a host of its own.
-func (t *trial) node(name, role string, args ...string) (daemon.Ready, error) {
-	cmd := launch.Host{Program: t.program, Home: t.dir, ID: name}.Node(t.ctx, filepath.Join(t.dir, name), role, args...)
-	server, ready, err := launch.StartNode(t.ctx, cmd)
+func (t *trial) node(ctx context.Context, name, role string, args ...string) (daemon.Ready, error) {
+	cmd := launch.Host{Program: t.program, Home: t.dir, ID: name}.Node(ctx, filepath.Join(t.dir, name), role, args...)
+	server, ready, err := launch.StartNode(ctx, cmd)
 	if err == nil {
 		t.servers[cmd.Process.Pid] = server
 	}
 	return ready, err
 }
 
-func keepersOf(origin daemon.Ready) int {
+// archiveOf returns the archive's status, or the zero value if the origin does not answer.
+func archiveOf(origin daemon.Ready) archive.Status {
 	response, err := http.Get(origin.HTTP + "/status")
 	if err != nil {
-		return 0
+		return archive.Status{}
 	}
 	defer response.Body.Close()
-	var status struct{ Archive struct{ Keepers int } }
+	var status struct{ Archive archive.Status }
 	json.NewDecoder(response.Body).Decode(&status)
-	return status.Archive.Keepers
+	return status.Archive
 }
 
 // rsync makes one synced copy, and then as many at once as umbra does.

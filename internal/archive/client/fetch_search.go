@@ -24,8 +24,6 @@ const (
 	searchTimeout = time.Minute
 	// namedTimeout bounds the look for a newer version of a file that has been found.
 	namedTimeout = 2 * originTimeout
-	// originTimeout is how long a dead origin may delay a search, once a minute.
-	originTimeout = 1200 * time.Millisecond
 )
 
 // ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
@@ -114,11 +112,18 @@ func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, [
 
 // run asks in rounds, until nothing suggests that entries are missing or the timeout ends.
 func (s *search) run(ctx context.Context) error {
-	originIsUp := s.probeOrigin(ctx)
+	probe := s.probeOrigin(ctx)
+	originIsUp := func() (rpc.Contact, bool) {
+		task.Take(ctx, probe.done)
+		return probe.origin, probe.up
+	}
 	if err := s.pages(ctx, s.reached); err != nil {
 		return err
 	}
 	defer s.preferSynced()
+	if s.keepersSuffice(ctx, probe) {
+		return nil
+	}
 	for began := task.Now(ctx); !s.settled(false); {
 		// What was archived a moment ago is only at the origin and on three keepers.
 		if origin, up := originIsUp(); up {
@@ -330,44 +335,5 @@ func (s *search) take(p page) {
 	s.quiet = s.quiet || p.SyncState.Quiet && !s.originHeard
 	if p.SyncState.Informed && len(s.syncedKeepers) < peersCompared && !slices.Contains(s.syncedKeepers, p.from) {
 		s.syncedKeepers = append(s.syncedKeepers, p.from)
-	}
-}
-
-func (r *Remote) findOrigin(ctx context.Context) (rpc.Contact, bool) {
-	origins := r.Network.Origins()
-	up, err := race(ctx, r, origins, len(origins), 1, func(ctx context.Context, c rpc.Contact) (rpc.Contact, error) {
-		_, err := rpc.Locate.Call(ctx, r.Endpoint, c, rpc.LocateRequest{})
-		return c, err
-	})
-	if err != nil {
-		return rpc.Contact{}, false
-	}
-	return up[0], true
-}
-
-// probeOrigin starts to find out whether the origin answers promptly. The
-// function that it returns waits for that.
-func (r *Remote) probeOrigin(ctx context.Context) func() (rpc.Contact, bool) {
-	var origin rpc.Contact
-	var up bool
-	greeting := task.NewGroup(ctx)
-	greeting.Go(func() {
-		r.mu.Lock()
-		gone := task.Since(ctx, r.originGone) < time.Minute
-		r.mu.Unlock()
-		if gone {
-			return
-		}
-		ctx, cancel := task.WithTimeout(ctx, originTimeout)
-		defer cancel()
-		if origin, up = r.findOrigin(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			r.mu.Lock()
-			r.originGone = task.Now(ctx)
-			r.mu.Unlock()
-		}
-	})
-	return func() (rpc.Contact, bool) {
-		greeting.Wait()
-		return origin, up
 	}
 }
