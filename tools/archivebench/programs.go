@@ -20,14 +20,12 @@ import (
 )
 
 func (t *trial) umbra() error {
-	originLife, stopOrigin := context.WithCancel(t.ctx)
-	defer stopOrigin()
-	origin, err := t.node(originLife, "origin", "origin", "--rtmp", launch.AnyPort)
+	origin, stopOrigin, err := t.node("origin", "origin", "--rtmp", launch.AnyPort)
 	if err != nil {
 		return err
 	}
 	for i := range placement.Quorum {
-		if _, err := t.node(t.ctx, fmt.Sprint("keeper-", i), "keep", origin.Link, "--keep", "1TB"); err != nil {
+		if _, _, err := t.node(fmt.Sprint("keeper-", i), "keep", origin.Link, "--keep", "1TB"); err != nil {
 			return err
 		}
 	}
@@ -61,13 +59,18 @@ func (t *trial) umbra() error {
 }
 
 // node starts an origin or a keeper as a host of its own.
-func (t *trial) node(ctx context.Context, name, role string, args ...string) (daemon.Ready, error) {
+func (t *trial) node(name, role string, args ...string) (ready daemon.Ready, stop func(), err error) {
+	ctx, cancel := context.WithCancel(t.ctx)
 	cmd := launch.Host{Program: t.program, Home: t.dir, ID: name}.Node(ctx, filepath.Join(t.dir, name), role, args...)
 	server, ready, err := launch.StartNode(ctx, cmd)
 	if err == nil {
 		t.servers[cmd.Process.Pid] = server
 	}
-	return ready, err
+	return ready, func() {
+		cancel()
+		server.Wait()
+		delete(t.servers, cmd.Process.Pid)
+	}, err
 }
 
 // archiveOf returns the archive's status, or the zero value if the origin does not answer.

@@ -121,6 +121,10 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
 			Want: placement.Quorum - len(l.holders), Seeds: l.holders,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
+			Renew: func(ctx context.Context) []*placement.Keeper {
+				sample, _, _ := d.keepers(ctx, l.Manifest.ID(), true)
+				return sample
+			},
 			Dropped: func(_ *placement.Keeper, err error) {
 				if last = err; errors.Is(err, rpc.ErrRefused) {
 					refused, refusal = true, err

@@ -39,8 +39,8 @@ func NewUploader(endpoint *rpc.Endpoint, grant catalogue.Grant, rest time.Durati
 	return &Uploader{endpoint: endpoint, grant: grant, pushes: make(chan struct{}, maxPushes), picker: newPicker(endpoint.Env, rest)}
 }
 
-// Upload describes how one shelf is to be copied to more keepers. Run calls Read and Prepare from many
-// goroutines, and the other functions from its own.
+// Upload describes how one shelf is to be copied to more keepers. Run calls Read, Renew and Prepare from
+// many goroutines, and the other functions from its own.
 type Upload struct {
 	Manifest store.Manifest
 	Read     PieceSource
@@ -51,6 +51,8 @@ type Upload struct {
 	// Prefer are tried first, in order: they may have some of it already. Then
 	// keepers are drawn from Candidates, but none on a host of those to Avoid.
 	Prefer, Candidates, Avoid []*placement.Keeper
+	// Renew, if set, gives newer Candidates. It is called while the only ones left have yet to answer.
+	Renew func(context.Context) []*placement.Keeper
 	// Prepare, if set, runs before a keeper is offered the shelf.
 	Prepare func(context.Context, *placement.Keeper) error
 	// Begun and Dropped, if set, are called for each keeper that starts to receive, and for each that
@@ -107,16 +109,17 @@ func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, er
 type uploadRun struct {
 	*Uploader
 	Upload
-	id      store.ID
-	ctx     context.Context
-	targets []*uploadTarget
-	late    []*uploadTarget // still being dialled, and no longer counted on
-	dropped map[identity.Key]bool
-	results chan func()
-	calls   *task.Group
-	running int
-	placed  int64
-	failure error
+	id       store.ID
+	ctx      context.Context
+	targets  []*uploadTarget
+	late     []*uploadTarget // still being dialled, and no longer counted on
+	dropped  map[identity.Key]bool
+	results  chan func()
+	calls    *task.Group
+	running  int
+	renewing bool
+	placed   int64
+	failure  error
 }
 
 func (r *uploadRun) start(call func() error, then func(error)) {

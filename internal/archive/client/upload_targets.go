@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
 )
 
 // A roster shows a dead keeper as present for half a minute, and a dial takes seconds to fail. So an upload
@@ -25,6 +26,7 @@ func (r *uploadRun) addTargets() {
 	for len(r.targets)-len(r.Seeds) < r.Want {
 		k, preferred := r.next()
 		if k == nil {
+			r.renewCandidates()
 			return
 		}
 		r.startUpload(k)
@@ -32,6 +34,21 @@ func (r *uploadRun) addTargets() {
 		r.targets = append(r.targets, m)
 		r.start(func() error { return r.endpoint.Connect(r.ctx, rpc.To(k)) }, func(err error) { r.dialled(m, err) })
 	}
+}
+
+// renewCandidates looks for keepers that have started since the job did, for as long as some are late.
+func (r *uploadRun) renewCandidates() {
+	if r.Renew == nil || r.renewing || len(r.late) == 0 {
+		return
+	}
+	var candidates []*placement.Keeper
+	r.renewing = true
+	r.start(func() error {
+		if task.Sleep(r.ctx, hedgeAfter) {
+			candidates = r.Renew(r.ctx)
+		}
+		return nil
+	}, func(error) { r.Candidates, r.renewing = candidates, false })
 }
 
 func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -31,12 +32,13 @@ const (
 // server answers the calls of other peers.
 type server struct {
 	*Keeper
-	rereadLimit *unit.Limiter // on the bytes that are read again because others asked
+	rereadLimit       *unit.Limiter // on the bytes that are read again because others asked
+	admittingUnlisted sync.Mutex    // so that offers which come at once cannot each pass the limit on unlisted shelves
 }
 
 // serve adds the keeper's methods to its Mux.
 func serve(keeper *Keeper) {
-	k := &server{keeper, unit.NewLimiter(askedScrubRate, store.MaxBytes)}
+	k := &server{Keeper: keeper, rereadLimit: unit.NewLimiter(askedScrubRate, store.MaxBytes)}
 	none := func(err error) (rpc.None, error) { return rpc.None{}, k.noteDisk(err) }
 
 	rpc.Manifest.Handle(k.Mux, func(_ context.Context, from rpc.Contact, id store.ID) ([]byte, error) {
@@ -165,6 +167,10 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 	if why := k.authorised(from, offer.Grant); why != nil {
 		if k.Roster.Record(from.Key) == nil {
 			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, why)
+		}
+		if !k.listed(id) && k.store.Size(id) == 0 {
+			task.Lock(ctx, &k.admittingUnlisted)
+			defer k.admittingUnlisted.Unlock()
 		}
 		if err := k.takesFromKeeper(m); err != nil {
 			return nil, err
