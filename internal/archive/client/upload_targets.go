@@ -32,7 +32,10 @@ func (r *uploadRun) addTargets() {
 		r.startUpload(k)
 		m := &uploadTarget{keeper: k, preferred: preferred, lateAt: r.env.Now().Add(hedgeAfter), pullFailures: map[*uploadTarget]int{}}
 		r.targets = append(r.targets, m)
-		r.start(func() error { return r.endpoint.Connect(r.ctx, rpc.To(k)) }, func(err error) { r.dialled(m, err) })
+		r.start(func() error {
+			_, err := rpc.Held.Call(r.ctx, r.endpoint, rpc.To(k), nil) // an open connection alone may lead to a dead keeper
+			return err
+		}, func(err error) { r.dialled(m, err) })
 	}
 }
 

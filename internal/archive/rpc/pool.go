@@ -37,15 +37,6 @@ type pooledConn struct {
 	stopIdle    func() bool
 }
 
-// Connect waits until a connection to the peer is open, for a call that follows at once.
-func (e *Endpoint) Connect(ctx context.Context, to Contact) error {
-	l, err := e.acquire(ctx, to, 0)
-	if err == nil {
-		e.release(to, l, 0)
-	}
-	return err
-}
-
 // acquire returns an open connection to the peer, which the caller must release.
 func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledConn, error) {
 	if !e.Allowed(to.Addr) {
