@@ -41,7 +41,7 @@ func (c *Checker) SawFigure(origin ProcID, at time.Duration, figure Figure, valu
 }
 
 // Lie records that a process began or ceased to make false claims about the tree.
-// While any does, the origin cannot know how many people there are.
+// While any does, the origin may count people who do not exist. It must still count those who do.
 func (c *Checker) Lie(at time.Duration, id ProcID, on bool) {
 	c.procs[id].lying = c.procs[id].lying.set(at, on)
 }
@@ -88,9 +88,14 @@ func (c *Checker) archivedItems() truth {
 	return truth{levels(least), levels(most)}
 }
 
-// originOutage is when the origin was down, frozen or itself cut off, and so may say that it does not know a figure.
-func (c *Checker) originOutage() spans {
-	outage := union(c.down(OriginPeer), c.hosts[OriginHost].muted)
+// originOutage is when the origin may say that it does not know a figure: while it was down or frozen,
+// and for the archive's figure, which it must confirm with a keeper, also while it was cut off.
+func (c *Checker) originOutage(f Figure) spans {
+	outage := c.down(OriginPeer)
+	if f != Archived {
+		return outage
+	}
+	outage = union(outage, c.hosts[OriginHost].muted)
 	for _, p := range c.partitions {
 		if slices.Contains(p.hosts, OriginHost) {
 			outage = union(outage, spans{p.span})
@@ -112,7 +117,10 @@ func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 			lying = union(lying, v.lying.minus(spans{{v.life.to, forever}}))
 		}
 	}
-	outage := c.originOutage()
+	outages := map[Figure]spans{}
+	for f := range truths {
+		outages[f] = c.originOutage(f)
+	}
 	r.Figures = map[string]report.Figure{}
 	for _, id := range c.peers[OriginPeer] {
 		for _, seen := range c.procs[id].readings {
@@ -120,10 +128,12 @@ func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 			least, most := c.during(truths[seen.figure], recent)
 			off := max(0, least-seen.value-slack(least), seen.value-most-slack(most))
 			switch {
-			case seen.value == NotKnown && outage.overlaps(recent), seen.figure != Archived && lying.overlaps(recent):
+			case seen.value == NotKnown && outages[seen.figure].overlaps(recent):
 				continue
 			case seen.value == NotKnown:
 				off = max(1, least)
+			case seen.figure != Archived && seen.value > most && lying.overlaps(recent):
+				continue
 			}
 			f := r.Figures[string(seen.figure)]
 			if f.Readings++; off > 0 {

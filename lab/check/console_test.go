@@ -29,6 +29,9 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 		"cut off":               {40, Watching, 2, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, false},
 		"more than the cut off": {40, Watching, 0, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, true},
 		"while a peer lies":     {40, Watching, 99, func(r run) { r.Lie(at(30), 6, true) }, false},
+		"too few beside a liar": {40, Watching, 2, func(r run) { r.Lie(at(30), 6, true) }, true},
+		"unknown when cut off":  {40, Watching, NotKnown, cutOffOrigin, true},
+		"archive not confirmed": {40, Archived, NotKnown, cutOffOrigin, false},
 		"a liar that has left":  {40, Watching, 99, func(r run) { r.Lie(at(10), 1, true) }, true},
 	} {
 		r := newRun()
@@ -52,3 +55,5 @@ func pauseOrigin(r run) {
 	r.Pause(at(28), 0, true)
 	r.Pause(at(30), 0, false)
 }
+
+func cutOffOrigin(r run) { r.Partition(at(30), []HostID{OriginHost}) }
