@@ -10,9 +10,7 @@ import (
 
 const (
 	// A round is answered after its last datagram, or after this much quiet.
-	roundQuiet = 90 * time.Millisecond
-	// A peer that goes on to paced rounds has the Timer to itself until it has been quiet for reserveFor.
-	reserveFor    = 220 * time.Millisecond
+	roundQuiet    = 90 * time.Millisecond
 	maxOpenRounds = 8
 	// A burst beside the stream gets well over half of a downlink that limits it.
 	outpacedBy = 2
@@ -21,12 +19,11 @@ const (
 )
 
 // Timer measures other peers' uploads by timing their probes. It times anyone's first round, which is
-// tiny, but lets only one peer at a time go on to paced ones. The zero value is ready.
+// tiny, but lets only a few peers at a time go on to paced ones. The zero value is ready.
 type Timer struct {
-	open          []round
-	reserved      wire.ConnID
-	reservedUntil unit.Instant
-	fastest       unit.Rate
+	open    []round
+	turns   turns
+	fastest unit.Rate
 }
 
 // Fastest returns the highest rate that the Timer has timed, which this peer's downlink therefore carries.
@@ -80,9 +77,7 @@ func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe, queue
 	if r.whole && !r.mayGrow() {
 		r.due = now
 	}
-	if from == t.reserved {
-		t.reservedUntil = now.Add(reserveFor)
-	}
+	t.turns.extend(now, from)
 }
 
 // Due returns when Answer has something.
@@ -102,10 +97,10 @@ func (t *Timer) Answer(now unit.Instant, floor unit.Rate) (wire.ConnID, *wire.Pr
 	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.span(floor), Whole: r.whole, Queue: r.queue}
 	t.fastest = max(t.fastest, Shown(m, floor))
 	m.Outpaced = t.fastest > probedRate(m).Times(outpacedBy)
-	if probedRate(m) >= floor {
-		if m.Busy = r.from != t.reserved && now < t.reservedUntil; !m.Busy {
-			t.reserved, t.reservedUntil = r.from, now.Add(reserveFor)
-		}
+	if rate := probedRate(m); r.count > firstCount && t.turns.spoiled(now, r.from, rate) {
+		m.Busy = true
+	} else if rate >= floor {
+		m.Busy = !t.turns.take(now, r.from, rate)
 	}
 	return r.from, m
 }

@@ -57,19 +57,6 @@ func TestLossNeverMakesAFigureTooHigh(t *testing.T) {
 	}
 }
 
-func TestOnePeerIsMeasuredAtATime(t *testing.T) {
-	var timer Timer
-	round := func(from wire.ConnID, at time.Duration) bool {
-		timer.Arrived(start.Add(at), from, &wire.Probe{Left: 1}, 0)
-		timer.Arrived(start.Add(at+ms), from, &wire.Probe{}, 0)
-		_, answer := timer.Answer(timer.Due(), unit.Mbps)
-		return answer.Busy
-	}
-	if round(1, 0) || !round(2, 100*ms) || round(1, 200*ms) || round(2, 210*ms+reserveFor) {
-		t.Error("the wrong peer was told that the timer is busy")
-	}
-}
-
 func TestTheUsersLimitHoldsInEverySecond(t *testing.T) {
 	const slice = 8300
 	for _, limit := range []unit.Rate{2600 * unit.Kbps, 5 * unit.Mbps, 30 * unit.Mbps} {
