@@ -182,8 +182,12 @@ const (
 	PriorityTime    = 150 * time.Millisecond
 	// A newcomer, and a small child that must leave, is served Yield after the others.
 	Yield = 100 * time.Millisecond
-	// On an overbooked uplink, a child that must leave yields more to a sibling whose subtree is Outweighs times its own.
-	Outweighs = 8
+	// On an overbooked uplink, a child that must leave is served OverbookedYield after
+	// the others. It yields PriorityBacklog to a sibling whose subtree is Outweighs times its own.
+	OverbookedYield = 700 * time.Millisecond
+	Outweighs       = 8
+	// When room is short, a joiner that may relay waits for the next chunk, unless it can catch up in JoinerCatchUp.
+	JoinerCatchUp = 300 * time.Millisecond
 	// A joiner starts at the chunk before the newest if it can have that one whole sooner: when the
 	// newest is younger than YoungChunk, and the relay has QuickStart times the stream's rate to spare.
 	YoungChunk = 650 * time.Millisecond
@@ -251,6 +255,10 @@ const (
 	QuickRemeasure = 4 * time.Second
 	// A figure under DoubtBelow of the best one so far may have been taken during a passing fault.
 	DoubtBelow = 0.7
+	// A figure is the uplink's own if its last probe queued for TellingQueue, and for
+	// TellingRatio times as long as what the partner got from others at that moment.
+	TellingQueue = 30 * time.Millisecond
+	TellingRatio = 4
 	// A test for more upload sends at HeadroomStep times the figure, and must show HeadroomGain times it. One that
 	// does not is repeated after one to two HeadroomPause, HeadroomTries times in all, because a keyframe can spoil it.
 	HeadroomStep  = 2

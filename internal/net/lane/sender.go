@@ -26,6 +26,7 @@ const (
 // Sender is the parent's end of a lane that carries the stream. It sends slices
 // in the order in which the parent gets them, so a hole upstream holds nothing up.
 type Sender struct {
+	first    chunk.Pos // where the stream began
 	cursor   chunk.Pos // every held slice before it has been sent or queued
 	head     chunk.Pos // the child's
 	headAt   unit.Instant
@@ -52,7 +53,7 @@ type train struct {
 
 // Start makes from the next slice to send.
 func (s *Sender) Start(now unit.Instant, from chunk.Pos) {
-	s.cursor, s.head, s.headAt, s.deferred = from, from, now, false
+	s.first, s.cursor, s.head, s.headAt, s.deferred = from, from, from, now, false
 }
 
 // Defer makes the Sender start with the next chunk that begins.
@@ -60,6 +61,9 @@ func (s *Sender) Defer() { s.deferred = true }
 
 // Deferred reports whether the Sender is still waiting for that chunk.
 func (s *Sender) Deferred() bool { return s.deferred }
+
+// StartsAfter reports whether the stream begins later than the given slice, so that the child will never get it.
+func (s *Sender) StartsAfter(pos chunk.Pos) bool { return s.deferred || pos < s.first }
 
 // Stored tells the Sender of a slice that the parent has just got.
 func (s *Sender) Stored(now unit.Instant, slice *chunk.Slice) {

@@ -100,7 +100,7 @@ type Probed struct {
 	// Whole says that the round's last probe came, and Queue is then how long that one queued on its way.
 	Whole bool
 	Queue time.Duration
-	// Outpaced says that the receiver has timed a much faster peer, so its own downlink was not the limit.
+	// Outpaced says that the receiver's own downlink was not the limit: it has timed a much faster peer, or only the probes queued.
 	Outpaced bool
 }
 

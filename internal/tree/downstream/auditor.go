@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/conn"
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
@@ -54,9 +55,33 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 			a.askedAt = now // it is not the child's fault that this node was timing someone else
 			a.rivals = max(a.rivals, au.children.count(func(ch *child) bool { return ch != l.child && ch.audit.askedAt != 0 }))
 		}
+		answer.Outpaced = answer.Outpaced || au.queuedElsewhere(now, c, answer.Queue)
 		n.Conns.Send(now, c, answer)
 	}
 	return au.timer.Due()
+}
+
+// queuedElsewhere reports whether the given delay of a round's last probe arose before this node's downlink.
+// A queue there would also have held up what came from the node's parent or children at that moment.
+func (au *auditor) queuedElsewhere(now unit.Instant, prober *conn.Conn, queue time.Duration) bool {
+	if queue < tuning.TellingQueue {
+		return false
+	}
+	for c := range au.node.Conns.All() {
+		if c != prober && au.steady(c) && now.Sub(c.HeardAt) <= au.node.Tuning.Pulse && c.NewestQueue() < queue/tuning.TellingRatio {
+			return true
+		}
+	}
+	return false
+}
+
+// steady reports whether c leads to the parent or to a settled child, so that its usual delay is known.
+func (au *auditor) steady(c *conn.Conn) bool {
+	if l, incoming := c.Role.(*link); incoming {
+		return l.child != nil && l.child.summary != nil
+	}
+	p := &au.node.Position
+	return p.Depth() > 0 && c.Peer.ID.Tag() == p.Path[p.Depth()-1]
 }
 
 // audit opens or closes the check of a child's claim.

@@ -121,6 +121,9 @@ func (cs *Children) free(now unit.Instant) int {
 // room returns the slots that an orphan may have.
 func (cs *Children) room() int { return cs.node.EmergencySlots() - cs.Staying() }
 
+// overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
+func (cs *Children) overbooked() bool { return len(cs.list) > cs.node.EmergencySlots() }
+
 // mayDisplace reports whether a child may be made to give way to a better peer. For a moment that
 // takes one more feed, and when room is short there is little headroom to make the time up with.
 func (cs *Children) mayDisplace(now unit.Instant) bool {
@@ -143,6 +146,16 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 
 func (cs *Children) weakestMovable(to *wire.Contact) *child {
 	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
+}
+
+// lightestMovable returns the staying child whose move takes the fewest viewers further from the origin, or nil.
+func (cs *Children) lightestMovable() *child {
+	for _, last := range slices.Backward(cs.list) {
+		if last.staying() && last.movable(&nat.AnyHome) {
+			return cs.weakest(func(ch *child) bool { return ch.rank.Size == last.rank.Size && ch.movable(&nat.AnyHome) })
+		}
+	}
+	return nil
 }
 
 // fromRandom returns all children, beginning with a random one.

@@ -41,12 +41,13 @@ func (mv *mover) sendTo(now unit.Instant, ch *child, urgent bool, offers []wire.
 
 // displaceVictim moves the child whose place a newcomer takes, once the newcomer has settled: to a slot
 // of the newcomer's, or to the slot that the newcomer left. A newcomer can adopt it only once it has the stream.
+// Others may get to those slots first, so an overbooked relay asks again with each of the newcomer's summaries.
 func (mv *mover) displaceVictim(now unit.Instant, newcomer *child, hasStream bool) {
 	victim := newcomer.victim
-	if newcomer.summary == nil || victim == nil || newcomer.displaced || newcomer.adopts && (newcomer.summary.Self.Room == 0 || !hasStream) {
+	if newcomer.summary == nil || victim == nil || newcomer.displaced && (!victim.leaving() || !mv.children.overbooked()) ||
+		newcomer.adopts && (newcomer.summary.Self.Room == 0 || !hasStream) {
 		return
 	}
-	newcomer.displaced = true
 	var offers []wire.Offer
 	if newcomer.intent == wire.Climb && newcomer.oldParent.ID != victim.id() {
 		offers = append(offers, newcomer.oldParent)
@@ -56,7 +57,11 @@ func (mv *mover) displaceVictim(now unit.Instant, newcomer *child, hasStream boo
 	} else if self.Room > 0 {
 		offers = append(offers, self)
 	}
-	mv.dismiss(now, victim, false, offers)
+	leaveBy := victim.leaveBy
+	if mv.dismiss(now, victim, false, offers); newcomer.displaced {
+		victim.leaveBy = leaveBy // it gets no more time
+	}
+	newcomer.displaced = true
 }
 
 // shed brings the number of children back to what the upload feeds.
@@ -83,7 +88,7 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.overfullSince = now
 	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
 		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
-		if ch := cs.weakestMovable(&nat.AnyHome); ch != nil {
+		if ch := cs.lightestMovable(); ch != nil {
 			mv.dismiss(now, ch, false, nil)
 		}
 	}

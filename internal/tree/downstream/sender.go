@@ -1,6 +1,7 @@
 package downstream
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -27,14 +28,15 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	spare := n.Uplink.Capacity() - n.Rate.Times(tuning.WireCost*float64(s.children.Len()))
 	ch.path.StartAt(now, m.Downlink, n.Rate)
 	ch.narrow = m.Downlink != 0
+	tightJoin := m.Intent == wire.Join && n.Position.Tight
 	switch {
 	case m.Head != 0:
 		ch.out.Start(now, min(m.Head, store.End()))
-	case store.Head() == 0, m.Intent == wire.Join && n.Position.Tight && (m.Rank.Slots > 0 || m.Rank.Upload == 0):
-		// When room is short a backlog takes seconds to clear, and the joiner's own children would inherit it.
+	case store.Head() == 0, tightJoin && (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !s.catchesUpSoon(spare):
+		// When room is short a backlog can take seconds to clear, and the joiner's own children would inherit it.
 		ch.out.Start(now, store.End())
 		ch.out.Defer()
-	case m.Intent == wire.Join && spare >= n.Rate.Times(tuning.QuickStart):
+	case m.Intent == wire.Join && !tightJoin && spare >= n.Rate.Times(tuning.QuickStart):
 		ch.out.Start(now, store.LiveStart(tuning.YoungChunk))
 	default:
 		ch.out.Start(now, store.LiveStart(0))
@@ -55,6 +57,13 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 		priority := min(tuning.PriorityBacklog, time.Duration(float64(tuning.PriorityTime)*float64(n.Uplink.Capacity())/float64(n.Rate)))
 		ch.handicap = max(0, store.Tip().Time.Sub(first.Time)-priority)
 	}
+}
+
+// catchesUpSoon reports whether the spare upload would soon bring a new child from the start of the newest chunk to live.
+func (s *sender) catchesUpSoon(spare unit.Rate) bool {
+	store, rate := s.node.Store, s.node.Rate
+	backlog := store.Tip().Time.Sub(store.From(store.LiveStart(0)).Time)
+	return spare >= rate.Times(tuning.QuickStart) && rate.Bytes(backlog) < (spare-rate.Times(tuning.WireCost)).Bytes(tuning.JoinerCatchUp)
 }
 
 // send sends what the pacer allows, and a pulse to each child that would otherwise hear nothing.
@@ -121,9 +130,14 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	switch {
 	case ch.suspect(), ch.overdue(now):
 		return tip.Time.Add(time.Hour)
-	// The uplink may be overbooked until a child that must leave has gone.
-	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && len(children) > s.node.EmergencySlots():
+	// A child cannot move to its successor while it lacks slices that the successor will never have.
+	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
+		return next.Time
+	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
+	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():
 		return turn.Add(tuning.PriorityBacklog)
+	case ch.leaving() && s.children.overbooked():
+		return turn.Add(tuning.OverbookedYield)
 	case ch.leaving() && ch.rank.Size < tuning.LargeSubtree:
 		return turn.Add(tuning.Yield)
 	}
