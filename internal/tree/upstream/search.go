@@ -227,9 +227,23 @@ func (s *search) askNext(now unit.Instant) {
 		}
 	}
 	for i := 0; i < len(s.attempts) && room > 0; i++ {
-		if a := &s.attempts[i]; !a.link.Dialling() && a.requests == 0 {
+		if a := &s.attempts[i]; !a.link.Dialling() && a.requests == 0 && !s.joinerWaits(now, i) {
 			a.requests, room = 1, room-1
 			s.u.request(now, a.link, s.intent)
 		}
 	}
+}
+
+// joinerWaits reports whether a joiner that brings room should not ask the i-th candidate yet. It can take a weaker peer's
+// place only once its upload is measured, and it prefers such a place to a much lower one that happened to answer first.
+func (s *search) joinerWaits(now unit.Instant, i int) bool {
+	if s.intent != wire.Join {
+		return false
+	}
+	if s.u.asker.expectedSlots > 0 && s.u.Meter.Running() {
+		return true
+	}
+	return s.u.node.SafeSlots() > 0 && slices.ContainsFunc(s.attempts[:i], func(a attempt) bool {
+		return a.link.Dialling() && !a.unanswered(now) && int(a.link.Peer.Depth)+tuning.LeastLevelsGained <= int(s.attempts[i].link.Peer.Depth)
+	})
 }
