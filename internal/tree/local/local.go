@@ -30,6 +30,8 @@ type Node struct {
 	Bulletins Bulletins
 	Rounds    Rounds
 	Counters  Counters
+	// Ration, unless it is nil, bounds the children of a node that may share its line with another relay.
+	Ration *int
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

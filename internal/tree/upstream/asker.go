@@ -184,7 +184,7 @@ func (a *asker) question(purpose wire.Purpose) *wire.Ask {
 	u, n := a.u, a.u.node
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: n.Rand.Uint64(), Purpose: purpose, Ticket: a.ticket, Newest: a.witness,
-		Slots: uint8(u.claim.reported(max(a.expectedSlots, n.SafeSlots()))),
+		Slots: uint8(u.claim.reported(n.Rationed(max(a.expectedSlots, n.SafeSlots())))),
 	}
 	self := n.Conns.NAT.Self()
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
@@ -224,7 +224,8 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
 	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
 	u.counter.onWelcome(m)
-	u.claim.sharesUplink = u.claim.sharesUplink || m.Shared
+	u.sharing.later = u.sharing.later || m.Shared
+	u.sharing.apply()
 	n.Rate, n.Conns.OriginID = m.Rate, m.Origin
 	if n.Bulletins.Answered(&m.Bulletin) {
 		u.followBulletin()

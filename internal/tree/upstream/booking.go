@@ -137,7 +137,7 @@ func (h *host) keep(now unit.Instant) {
 type measured struct{ *Upstream }
 
 func (m measured) Partners() [3]*conn.Conn {
-	return [3]*conn.Conn{m.parent.link.conn(), m.standby.link.conn(), m.host.link.conn()}
+	return [3]*conn.Conn{m.sharing.beyondLine(m.parent.link.conn()), m.sharing.beyondLine(m.standby.link.conn()), m.sharing.beyondLine(m.host.link.conn())}
 }
 
 func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {

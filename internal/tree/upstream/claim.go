@@ -7,7 +7,6 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
-	"umbra/internal/tuning"
 )
 
 // maxRoundTrips is how many round trips the mean is over.
@@ -18,8 +17,6 @@ type claim struct {
 	u *Upstream
 	// trustedSince is when it joined, or last failed its children.
 	trustedSince unit.Instant
-	// sharesUplink says that another peer joined from the same address before this one.
-	sharesUplink bool
 	roundTrip    time.Duration // the mean, to peers that were not chosen for being near
 	roundTrips   int
 }
@@ -29,22 +26,13 @@ func (c *claim) noteRoundTrip(rtt time.Duration) {
 	c.roundTrip += (min(rtt, time.Second) - c.roundTrip) / time.Duration(c.roundTrips)
 }
 
-// reported returns how many of its slots the node lets the origin count on. Peers behind one uplink
-// each measure all of it, so all but the first report little more than they feed. That is not needed
-// if the user has set the peer's share, or if measuring never found the uplink's top.
-// A relay behind a symmetric NAT reports only what it feeds, because few joiners can reach it.
+// reported returns how many of its slots the node lets the origin count on. A relay
+// behind a symmetric NAT reports only what it feeds, because few joiners can reach it.
 func (c *claim) reported(slots int) int {
-	n, feeds := c.u.node, c.u.down.Children.Staying()
-	self := n.Conns.NAT.Self()
-	switch {
-	case nat.NeedsOpen(&self):
-		return min(slots, feeds)
-	case !c.sharesUplink || n.Uplink.Limit != 0 || n.Uplink.Ample:
-		return slots
-	case n.ID.Name%tuning.SharedUplinkTrust == 0 && c.u.parent.link != nil:
-		return min(slots, feeds+1)
+	if self := c.u.node.Conns.NAT.Self(); nat.NeedsOpen(&self) {
+		return min(slots, c.u.down.Children.Staying())
 	}
-	return min(slots, feeds)
+	return c.u.sharing.reported(slots)
 }
 
 // rank returns the node's claim to a place near the origin.

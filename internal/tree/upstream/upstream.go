@@ -37,6 +37,7 @@ type Upstream struct {
 	asker     asker
 	claim     claim
 	downlink  downlink
+	sharing   sharing
 	counter   counter
 	waiting   waiting
 	dualStack dualStack
@@ -55,6 +56,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.asker = asker{u: u, born: now, due: now, witness: witness}
 	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
+	u.sharing = sharing{u: u}
 	u.waiting = waiting{u: u}
 	u.counter = counter{u: u, person: person}
 	u.finder.begin(now, wire.Join)
@@ -215,6 +217,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 
 // Round sums up the subtree, reports it to the parent, and keeps the other connections in order.
 func (u *Upstream) Round(now unit.Instant) {
+	u.sharing.round(now)
 	u.down.Subtree.Update(now, u.claim.totals(now))
 	var climber *wire.Rank
 	if u.finder.mayClimb(now) && u.downlink.limit(now) == 0 && u.node.Uplink.Capacity() != 0 {
