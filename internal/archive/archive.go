@@ -34,7 +34,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -113,7 +112,7 @@ func (c Config) node() (membership.Config, error) {
 
 // givenMachine returns the machine name that a test has set, so that one computer can act as several. It
 // is empty in normal use.
-func (c Config) givenMachine() string { return cmp.Or(c.Machine, os.Getenv("UMBRA_MACHINE_ID")) }
+func (c Config) givenMachine() string { return cmp.Or(c.Machine, machine.Given()) }
 
 // alwaysOn reports whether this computer stays on at night. The system's uptime is ignored if a test has
 // named the machine.

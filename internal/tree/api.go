@@ -86,6 +86,8 @@ type ViewerConfig struct {
 	Witness *chunk.Proof
 	// Keeper says that nobody watches here, so the node is left out of the count of people.
 	Keeper bool
+	// Line tells the machine's line from others at its public address.
+	Line wire.Line
 }
 
 // OriginConfig configures NewOrigin. The clock given to an origin is the

@@ -25,7 +25,7 @@ func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 	v := new(Viewer)
 	v.init(cfg.Config, env, &local.ViewerLimits, wire.Cone, v.closed)
 	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
-	v.node.Store = &v.player.Store
+	v.node.Store, v.node.Line = &v.player.Store, cfg.Line
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
 	v.down.Init(&v.node, v.up.Source())

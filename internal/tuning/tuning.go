@@ -89,9 +89,6 @@ const (
 	OriginReserve = 0.06
 	// WireCost is the stream's rate on the wire, as a multiple of its own.
 	WireCost = 1.085
-	// Of the peers that share an uplink with an earlier one, one in SharedUplinkTrust reports a slot
-	// that is not in use. That is more than OrphanReserve, so the tree still grows where they share only an address.
-	SharedUplinkTrust = 4
 	// A slot is held for HoldSlotFor for a displaced peer that is on its way to it.
 	HoldSlotFor = 2 * time.Second
 	// MaxClients bounds the peers that use one relay as their standby, and also its guests.

@@ -3,6 +3,7 @@ package sim
 import (
 	"net/netip"
 
+	"umbra/internal/net/wire"
 	"umbra/lab/check"
 	"umbra/lab/netmodel"
 )
@@ -79,3 +80,6 @@ func (s *simulation) origins(origin netip.AddrPort) []netip.AddrPort {
 	}
 	return []netip.AddrPort{origin}
 }
+
+// lineName tells the host's line from the others at its address, as its router's hardware address would.
+func (h *host) lineName() wire.Line { return wire.Line(h.router.FirstOnLine() + 1) }

@@ -96,7 +96,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	} else {
 		// A viewer has only a monotonic clock, whose zero is anywhere in the past.
 		p.epoch = unit.Instant(s.seed64(seedClock, int(p.id))>>8) + 1
-		p.node = tree.NewViewer(p.now(), tree.ViewerConfig{Config: s.config(p, origin), Played: d.played}, front{p})
+		p.node = tree.NewViewer(p.now(), tree.ViewerConfig{Config: s.config(p, origin), Played: d.played, Line: h.lineName()}, front{p})
 	}
 	p.startArchive(spec, origin)
 	p.alter(spec.Traits, origin)

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
+	"umbra/internal/net/ownline"
 	"umbra/internal/play"
 	"umbra/internal/tree"
 )
@@ -86,9 +87,12 @@ func Run(ctx context.Context, cfg Config) error {
 	defer out.stop()
 
 	err = d.NewPeer(peer.Config{
-		Key:    d.Key.Private(),
-		Sink:   out,
-		Viewer: &tree.ViewerConfig{Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless},
+		Key:  d.Key.Private(),
+		Sink: out,
+		Viewer: &tree.ViewerConfig{
+			Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
+			Line: ownline.Name(d.Link.Key),
+		},
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ package machine
 
 import (
 	"crypto/rand"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
@@ -12,6 +13,9 @@ import (
 // ID is the same for all processes on one computer, and differs between
 // computers whatever they are called. Hash it before anybody else sees it.
 var ID = sync.OnceValue(func() string { return orRandom(systemID()) })
+
+// Given returns the name that a test has set, so that one computer can act as several. It is otherwise empty.
+func Given() string { return os.Getenv("UMBRA_MACHINE_ID") }
 
 // orRandom keeps the computers that have no id from all counting as one. Two
 // processes on such a computer are still tied together by their address.

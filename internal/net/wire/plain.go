@@ -39,6 +39,9 @@ func (m *Ticket) code(c *coder) {
 	})
 }
 
+// Line tells apart the lines behind one public address. Viewers on one line have the same value. Zero is for all that do not know theirs.
+type Line uint16
+
 // Ask is all that a viewer sends the origin to find a slot or learn the time.
 type Ask struct {
 	Version uint8
@@ -51,6 +54,7 @@ type Ask struct {
 	Waiter  *Waiter      // the asker, if it is queued and has yet to learn the time
 	Batches []Batch      // the people in the asker's subtree, while it has no parent
 	Other   *Way         // the asker's way in the address family that it is not asking over
+	Line    Line
 }
 
 func (*Ask) kind() kind { return kindAsk }
@@ -66,6 +70,7 @@ func (m *Ask) code(c *coder) {
 	list(c, &m.Batches, MaxTallies, (*Batch).code)
 	optional(c, &m.Other, (*Way).code)
 	if m.Purpose != ToBeCounted {
+		u16(c, &m.Line)
 		c.padTo(askSize)
 	}
 }
@@ -94,7 +99,7 @@ type Welcome struct {
 	Retry    time.Duration // ask again no sooner
 	Wait     time.Duration // a guess at the time left in the queue; zero if unknown
 	Ticket   Ticket
-	Shared   bool    // another joiner has lately come from the asker's host
+	Shared   bool    // another joiner has come from the asker's line
 	Offers   []Offer // best first; one with the Origin's ID is reached where the Ask went
 	// MayUseScarce says that the joiner has been counted against the room of a class in Scarce.
 	MayUseScarce bool

@@ -23,6 +23,7 @@ type gate struct {
 	known      uint32 // the most viewers that there can be
 	secret     []byte
 	joinCounts joinCounts
+	lines      firstOnLine
 	retryRate  int // Asks a second from the queue
 }
 
@@ -42,7 +43,7 @@ type joiner struct {
 
 func newGate(key ed25519.PrivateKey, retryRate int) gate {
 	secret := sha256.Sum256(append([]byte("umbra ticket 1"), key.Seed()...))
-	g := gate{secret: secret[:], joinCounts: joinCounts{secret: secret}, retryRate: max(1, retryRate)}
+	g := gate{secret: secret[:], joinCounts: joinCounts{secret: secret}, lines: firstOnLine{secret: secret}, retryRate: max(1, retryRate)}
 	for class := range wire.ReachClassCount {
 		g.classes[class].class = class
 	}
@@ -107,8 +108,8 @@ func (g *gate) meet(now unit.Instant, from netip.AddrPort, m *wire.Ask) joiner {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
 	host := g.joinCounts.count(now, from, !ticketed)
-	// A ticket's holder was told at its first question whether it shares its host. A new port since then is its NAT's doing.
-	j.shared = !ticketed && host.port != from.Port() && !from.Addr().IsLoopback()
+	// A ticket's holder was told at its first question whether it shares its line. A new port since then is its NAT's doing.
+	j.shared = !ticketed && !from.Addr().IsLoopback() && g.lines.taken(from, m.Line)
 	if host.joins > tuning.ManyJoins {
 		j.line = secondQueue
 	}

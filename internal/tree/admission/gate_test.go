@@ -124,6 +124,19 @@ func TestOnlyAHostsLaterPortsShareItsUplink(t *testing.T) {
 	}
 }
 
+func TestLinesAtOneAddressAreToldApart(t *testing.T) {
+	g := testGate(50, 100)
+	for port, c := range []struct {
+		line   wire.Line
+		shared bool
+	}{{7, false}, {8, false}, {7, true}, {0, false}, {0, true}} {
+		from := netip.AddrPortFrom(host(1).Addr(), uint16(7000+port))
+		if got := g.meet(start.Add(time.Duration(port)*time.Hour), from, &wire.Ask{Line: c.line}).shared; got != c.shared {
+			t.Errorf("joiner %d: shared is %v", port, got)
+		}
+	}
+}
+
 func TestALieAboutTheAudienceDoesNotCloseTheGate(t *testing.T) {
 	g := testGate(50, 100)
 	g.update(start.Add(tuning.InheritFor), &wire.Totals{Size: wire.MaxCount, Slots: 80, Safe: 100})

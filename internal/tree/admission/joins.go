@@ -1,12 +1,9 @@
 package admission
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"net/netip"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
 
@@ -22,7 +19,6 @@ type joinCounts struct {
 
 type hostCount struct {
 	tag   uint16 // more of the host's hash
-	port  uint16 // of its first joiner
 	joins uint8  // exact up to the first over tuning.ManyJoins
 }
 
@@ -37,10 +33,8 @@ func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, first bool) ho
 		}
 		c.halvedAt = now
 	}
-	addr := wire.HostOf(from.Addr()).Addr().As16()
-	sum := sha256.Sum256(append(c.secret[:], addr[:]...))
-	cell := &c.cells[binary.BigEndian.Uint32(sum[:])%joinCells]
-	host := hostCount{tag: binary.BigEndian.Uint16(sum[4:]), port: from.Port()}
+	index, tag := cellOf(c.secret, from.Addr(), 0)
+	cell, host := &c.cells[index], hostCount{tag: tag}
 	if cell.tag == host.tag && cell.joins > 0 {
 		host = *cell
 	}
@@ -49,7 +43,7 @@ func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, first bool) ho
 	}
 	switch {
 	case host.joins > tuning.ManyJoins:
-		*cell = hostCount{host.tag, host.port, 2 * (tuning.ManyJoins + 1)} // its count stays high for as long as it keeps asking
+		*cell = hostCount{host.tag, 2 * (tuning.ManyJoins + 1)} // its count stays high for as long as it keeps asking
 	case first && cell.joins <= tuning.ManyJoins:
 		*cell = host
 	}

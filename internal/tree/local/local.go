@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/lane"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 )
@@ -30,8 +31,10 @@ type Node struct {
 	Bulletins Bulletins
 	Rounds    Rounds
 	Counters  Counters
-	// Ration, unless it is nil, bounds the children of a node that may share its line with another relay.
-	Ration *int
+	// Line tells the node's line from others at its public address.
+	Line wire.Line
+	// MostChildren, unless it is nil, bounds the slots of a node that shares its line with an earlier viewer.
+	MostChildren *int
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

@@ -37,10 +37,10 @@ func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
 }
 
 // UsualSlots returns how many children the node takes while the broadcast has room enough.
-func (n *Node) UsualSlots() int { return n.Rationed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SlotCost)) }
+func (n *Node) UsualSlots() int { return n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SlotCost)) }
 
 // SafeSlots returns how many it takes when room is short.
-func (n *Node) SafeSlots() int { return n.Rationed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost)) }
+func (n *Node) SafeSlots() int { return n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost)) }
 
 // Slots returns how many it takes now.
 func (n *Node) Slots() int {
@@ -52,13 +52,13 @@ func (n *Node) Slots() int {
 
 // EmergencySlots returns how many it feeds for a few seconds, when peers have lost their parent.
 func (n *Node) EmergencySlots() int {
-	return max(n.Slots(), n.Rationed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.EmergencyCost)))
+	return max(n.Slots(), n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.EmergencyCost)))
 }
 
-// Rationed returns slots, or the node's ration if that is less.
-func (n *Node) Rationed(slots int) int {
-	if n.Ration == nil {
+// Allowed returns slots, or MostChildren if that is less.
+func (n *Node) Allowed(slots int) int {
+	if n.MostChildren == nil {
 		return slots
 	}
-	return min(slots, *n.Ration)
+	return min(slots, *n.MostChildren)
 }

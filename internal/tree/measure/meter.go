@@ -199,7 +199,7 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	m.misses, m.best = 0, max(m.best, upload)
 	m.doubted = !ample && upload < m.best.Times(tuning.DoubtBelow)
 	// A partner that was stalled makes a figure too low. Checking a low one costs only a few datagrams.
-	if m.due = unit.Never; n.SlotsIn(upload, n.Tuning.SlotCost) == 0 && (n.Ration != nil || n.Slots() == 0) || m.doubted {
+	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
 		m.repeatLater(now)
 	}
 	n.Rounds.Now(now)

@@ -184,14 +184,14 @@ func (a *asker) question(purpose wire.Purpose) *wire.Ask {
 	u, n := a.u, a.u.node
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: n.Rand.Uint64(), Purpose: purpose, Ticket: a.ticket, Newest: a.witness,
-		Slots: uint8(u.claim.reported(n.Rationed(max(a.expectedSlots, n.SafeSlots())))),
+		Slots: uint8(u.claim.reported(n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
 	}
 	self := n.Conns.NAT.Self()
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
 	if u.claim.roundTrips == 0 && a.answered && !a.queued && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
 		self = nat.AtWorst(self)
 	}
-	m.Reach, m.Other = self.Reach, self.Other
+	m.Reach, m.Other, m.Line = self.Reach, self.Other, n.Line
 	if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 		m.Newest = new(newest.Proof())
 	}
@@ -224,8 +224,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
 	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
 	u.counter.onWelcome(m)
-	u.sharing.later = u.sharing.later || m.Shared
-	u.sharing.apply()
+	u.sharing.onWelcome(m)
 	n.Rate, n.Conns.OriginID = m.Rate, m.Origin
 	if n.Bulletins.Answered(&m.Bulletin) {
 		u.followBulletin()

@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"slices"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
 	"umbra/internal/net/nat"
@@ -110,7 +112,7 @@ func (h *host) keep(now unit.Instant) {
 	unmeasured := (u.asker.queued || u.finder.intent == wire.Preempt) && u.detached() && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.EmergencySlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
 	if l := h.link; l != nil {
-		if unmeasured || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
+		if unmeasured && !u.sharing.onLAN(l.Conn) || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
 			h.renew(now, wire.Guest)
 			return
 		}
@@ -137,11 +139,13 @@ func (h *host) keep(now unit.Instant) {
 type measured struct{ *Upstream }
 
 func (m measured) Partners() [3]*conn.Conn {
-	return [3]*conn.Conn{m.sharing.beyondLine(m.parent.link.conn()), m.sharing.beyondLine(m.standby.link.conn()), m.sharing.beyondLine(m.host.link.conn())}
+	usable := m.sharing.beyondLine
+	return [3]*conn.Conn{usable(m.parent.link.conn()), usable(m.standby.link.conn()), usable(m.host.link.conn())}
 }
 
 func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
 	children, full := m.down.Children.FullLoad(now)
+	children = slices.DeleteFunc(children, func(c *conn.Conn) bool { return m.sharing.beyondLine(c) == nil })
 	return children, full && m.monitor.flowing(now) && m.monitor.trouble == healthy
 }
 

@@ -32,7 +32,7 @@ func (c *claim) reported(slots int) int {
 	if self := c.u.node.Conns.NAT.Self(); nat.NeedsOpen(&self) {
 		return min(slots, c.u.down.Children.Staying())
 	}
-	return c.u.sharing.reported(slots)
+	return slots
 }
 
 // rank returns the node's claim to a place near the origin.

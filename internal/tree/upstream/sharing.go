@@ -5,105 +5,88 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
-var (
-	xSpread = time.Duration(unit.X("SPREAD", 4) * 1e9)
-	xStep   = time.Duration(unit.X("STEP", 1.5) * 1e9)
-	xPause  = time.Duration(unit.X("PAUSE", 60) * 1e9)
-	xTrust  = uint64(unit.X("TRUST", 4))
-	xCount  = int(unit.X("COUNT", 1))
-	xQ = time.Duration(unit.X("Q", 1) * 1e6)
-	xBusy = time.Duration(unit.X("BUSY", 60)*1e9)
-	xEarly = unit.X("EARLY",1)>0
-	xSlow = unit.X("SLOW",60)
-	xObs = time.Duration(unit.X("OBS",0)*1e9)
-	xYield = time.Duration(unit.X("YIELD",60)*1e6)
-	xOff    = unit.X("OFF", 0) > 0
-	xHalf   = unit.X("HALF", 1) > 0
-	xAhead  = int(unit.X("AHEAD", 1))
-)
-
+// sharing keeps the viewers on one line from taking more children together than the line carries. Each of them measures
+// the whole line, so the first to join relays for all. The others take children only on trial, one more at a time,
+// when room is short and the line seems unused. That is so if the first has left, or cannot relay.
 type sharing struct {
-	u       *Upstream
-	busyAt unit.Instant
-	slow bool
+	u *Upstream
+	// later says that another viewer joined from the same line before this one.
 	later   bool
 	allowed int
-	raiseAt unit.Instant
-	cutAt   unit.Instant
-	pause   unit.Backoff
-	restUntil unit.Instant
+	raiseAt unit.Instant // when the next trial begins; zero if none is planned
+
+	// After congestion, no trial is planned before restUntil.
+	cutAt, restUntil unit.Instant
+	rest             unit.Backoff
 }
 
+// limited reports whether the node takes children only on trial. That is not
+// needed if the user has set its share, or if measuring never found the line's top.
 func (s *sharing) limited() bool {
 	uplink := &s.u.node.Uplink
 	return s.later && uplink.Limit == 0 && !uplink.Ample
 }
 
-func (s *sharing) round(now unit.Instant) {
-	n, feeds := s.u.node, s.u.down.Children.Staying()
-	if feeds == 0 && n.Position.Queue >= xQ {
-		s.busyAt = now
-		if !s.slow {
- s.allowed = 0
+func (s *sharing) onWelcome(m *wire.Welcome) {
+	s.later = s.later || m.Shared
+	s.allow(s.allowed)
 }
+
+func (s *sharing) allow(children int) {
+	s.allowed, s.u.node.MostChildren = children, nil
+	if s.limited() {
+		s.u.node.MostChildren = &s.allowed
 	}
-	busy := s.busyAt != 0 && now.Sub(s.busyAt) < xBusy
+}
+
+func (s *sharing) round(now unit.Instant) {
+	n, feeds, allowed := s.u.node, s.u.down.Children.Staying(), s.allowed
 	switch {
 	case !s.limited():
-		s.allowed = feeds
-	case n.Position.Queue > xYield:
+		allowed = feeds
+	case n.Position.Queue > lane.StrainQueue:
 		s.congested(now)
-	case xOff || !n.Position.Tight && (!xEarly || busy) || feeds < s.allowed || now < s.restUntil || s.u.parent.link == nil:
-		s.raiseAt = 0
-	case s.raiseAt == 0 && s.allowed == 0:
-		s.raiseAt = now.Add(xObs+time.Duration(n.Rand.Int64N(int64(xSpread))))
-		s.slow = false
-	case s.raiseAt == 0:
-		s.raiseAt = now.Add(xStep)
-	case now >= s.raiseAt && s.allowed == 0 && busy && !s.slow:
-		s.raiseAt, s.slow = now.Add(time.Duration(n.Rand.Float64()*xSlow*1e9)), true
-	case now >= s.raiseAt:
-		s.allowed, s.raiseAt = s.allowed+1, 0
-	}
-	s.apply()
-}
-
-func (s *sharing) apply() {
-	s.u.node.Ration = nil
-	if s.limited() {
-		s.u.node.Ration = &s.allowed
-	}
-}
-
-func (s *sharing) congested(now unit.Instant) {
-	if !s.limited() || now.Sub(s.cutAt) < time.Second {
 		return
+	case feeds == 0 && n.Position.Queue >= tuning.UsedLineQueue:
+		allowed, s.raiseAt = 0, 0 // somebody else is sending
+	case !n.Position.Tight || feeds < allowed || now < s.restUntil || s.u.parent.link == nil:
+		s.raiseAt = 0
+	case s.raiseAt == 0 && allowed == 0:
+		// The random part keeps the viewers on a line from starting together.
+		s.raiseAt = now.Add(tuning.UnusedLineFor + time.Duration(n.Rand.Int64N(int64(tuning.FirstTrialSpread))))
+	case s.raiseAt == 0:
+		s.raiseAt = now.Add(tuning.NextTrialAfter)
+	case now >= s.raiseAt:
+		allowed, s.raiseAt = allowed+1, 0
 	}
-	feeds := s.u.down.Children.Staying()
-	if xHalf {
-		s.allowed = feeds / 2
-	} else {
-		s.allowed = max(0, feeds-1)
-	}
-	s.cutAt, s.raiseAt, s.restUntil = now, 0, now.Add(s.pause.Next(s.u.node.Rand, xPause, 10*xPause))
-	s.apply()
+	s.allow(allowed)
 }
 
-func (s *sharing) reported(slots int) int {
-	if !s.limited() || s.allowed >= xCount || uint64(s.u.node.ID.Name)%xTrust == 0 {
-		return slots
+// congested gives up half the children, so that the first viewer on the line keeps its own.
+func (s *sharing) congested(now unit.Instant) {
+	if s.limited() && now.Sub(s.cutAt) >= tuning.HeartbeatEvery {
+		s.cutAt, s.raiseAt, s.restUntil = now, 0, now.Add(s.rest.Next(s.u.node.Rand, tuning.FirstTrialRest, tuning.LastTrialRest))
+		s.allow(s.u.down.Children.Staying() / 2)
 	}
-	return min(slots, s.u.down.Children.Staying())
 }
 
-// beyondLine returns c, or nil if its peer is at this node's own address and so may be on the same LAN.
+// beyondLine returns c, or nil if a burst on c would not leave the LAN, and so would not measure the line.
+// That does not matter if the node's parent and standby are on the LAN too, because then so is most of the audience.
 func (s *sharing) beyondLine(c *conn.Conn) *conn.Conn {
-	own := wire.HostOf(s.u.node.Conns.NAT.Self().Addr.Addr())
-	if c != nil && own.Contains(c.Peer.Addr.Addr()) && !own.Contains(s.u.asker.originAddr().Addr()) {
+	u := s.u
+	if s.onLAN(c) && !(s.onLAN(u.parent.link.conn()) && s.onLAN(u.standby.link.conn())) {
 		return nil
 	}
 	return c
+}
+
+// onLAN reports whether a peer has this node's own address and is very near. If the origin has that address too, there is no line to measure.
+func (s *sharing) onLAN(c *conn.Conn) bool {
+	own := wire.HostOf(s.u.node.Conns.NAT.Self().Addr.Addr())
+	return c != nil && c.RTT < tuning.LANRoundTrip && own.Contains(c.Peer.Addr.Addr()) && !own.Contains(s.u.asker.originAddr().Addr())
 }

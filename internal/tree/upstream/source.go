@@ -14,7 +14,11 @@ type source struct{ *Upstream }
 func (s source) Flowing(now unit.Instant) bool { return s.monitor.flowing(now) }
 func (s source) Late(now unit.Instant) bool    { return s.monitor.late(now) }
 func (s source) Fallbacks() []wire.Offer       { return s.parent.fallbacks.All() }
-func (s source) Congested(now unit.Instant)    { s.Meter.UploadFailed(now); s.sharing.congested(now) }
+
+func (s source) Congested(now unit.Instant) {
+	s.Meter.UploadFailed(now)
+	s.sharing.congested(now)
+}
 
 // Deserted forgets an upload figure that has proved too high to feed anyone.
 func (s source) Deserted(now unit.Instant) {
