@@ -47,6 +47,7 @@ describes the product as it is today.
 - [Storing files in shelves](archive-shelves.md)
 - [Five copies, and halves for the night](archive-copies.md)
 - [One rule for every deletion](archive-deletion.md)
+- [Making room for new items, and not waiting for dead keepers](archive-room.md)
 - [Repairing without waiting for gossip](archive-urgency.md)
 - [Copying popular files on demand](archive-demand.md)
 - [When a list may be short](archive-doubt.md), and [what it is complete for](archive-checkpoints.md)
