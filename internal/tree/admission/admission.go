@@ -79,7 +79,9 @@ func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w
 		w.Offers = c.forOrphan(m.Slots)
 	case wire.ToJoin:
 		j := a.gate.meet(now, from, m)
-		a.gate.noteNeed(now, &c.asker)
+		if j.waited >= tuning.NeedShowsAfter {
+			a.gate.noteNeed(now, &c.asker)
+		}
 		w.Shared, w.Ticket = j.shared, a.gate.ticket(now, from.Addr(), now.Add(-j.waited))
 		if queue := c.admit(j, w); queue != nil {
 			queue.enqueue(j, w, a.gate.retryRate)
