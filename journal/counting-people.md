@@ -11,27 +11,34 @@ The checker was written first. It holds each figure to 2%, or one viewer, of som
 | Sums of the newest summaries, and the estimated queue | 99 of 100 |
 | Each viewer counts itself once a second, and each count is passed on once. The whole queue is counted by its questions. | 13 of 100 (8 of them the archive's figure) |
 | The same, but a joiner counts itself unless it asks seldom or has no clock, and the archive's figure is unknown until the origin has caught up | 8 of 300 |
-| **The same, and a peer with no parent writes to the origin each second** | 17 of 600: 7 archived, 5 queue, 5 watching |
+| The same, and a peer with no parent writes to the origin each second | 17 of 600: 7 archived, 5 queue, 5 watching. At a later commit, 14 of 600. |
+| **Every joiner counts itself, in datagrams that are not padded, on a clock that is never ahead** | 10 of 582, with a stricter checker: 5 archived, 0 queue, 4 watching, 1 behind |
 
 Not built: a filter over the sums cannot tell a move from a departure, and a sketch of identities that is good to 2% at 200,000
 takes several datagrams for each report.
 
 A count that is passed on once is never too high, only too low when a relay dies with it. So the origin need not know whether a
-second is complete: it shows the fullest of the last five. The fullest value of each figure by itself would also meet the limit, but the
-three would then add up to a false peak whenever viewers fall behind.
+second is complete: it shows the fullest of the last five. Watching and behind come from the same second, or they would add up to a false
+peak whenever viewers fall behind. The queue reports more slowly, so its second is chosen separately: taken with the others, it read 4% low.
 
-It costs each viewer about two small datagrams a second, and the origin 1.3 MB whatever the crowd.
+It costs each viewer about two small datagrams a second, and the origin 0.3 MB whatever the crowd. A queue of 50,000 sends the
+origin about 17,000 datagrams a second, or 20 Mbps by calculation. That is the price of noticing within 5 s that a joiner has left.
 
-A wrong guess: taking the lower of the queue table's old and present length, to notice leavers sooner. In a queue of 2,580 the pause
-hovers around the point where joiners count themselves, and the figure was 14% low. Without it the worst reading is 2.1% high.
+The table of queued addresses lost. It kept a joiner that had left for up to 24 s, and read 2.1% high in `shortage --scale 8`.
+Taking the lower of its old and present length made it 14% low.
+
+Two wrong guesses about the clock. The viewer's own clock may run 2.5 s ahead after a slow answer, which kept old counts on show.
+And a new run's first slices may be a backlog: numbering the seconds by them counted 7 of 42 viewers twice.
 
 In the simulator no reading was wrong in `cold-rush` and `stampede` at over 10,000 viewers, or in `cut` at 4,000. With real processes
-none was in `smoke`, or in `shortage` at a tenth.
+none was in `smoke`, or in `shortage` at a tenth. With the last option none was in `eclipse --scale 0.25`, in
+`shortage --scale 8`, or among 8,000 viewers whose origin restarted with its clock 20 s back.
 
 What is left, and why a wrong figure fails no random schedule yet:
-- Relays that fail or are throttled in several seconds in a row lose counts in each of them, and the figure dips for one reading.
-- A restarted origin can take over 5 s to be sure of the archive's figure, and says "at least" meanwhile.
-- After the origin's disk was wiped, that figure stayed 2 to 4 above the items announced (seeds 171 and 397; 333 is alike).
-- In a long queue, a joiner that leaves is noticed only when its next question is overdue. Squatters that had left stayed in it for 24 s (seed 579).
-- After a restart with a clock that is seconds off, viewers are not counted until they have asked for the time. In a crowd of
-  200,000 that takes minutes. This follows from the design, and was not measured.
+- Counts that are on a link when it fails are lost. While the origin or large relays are throttled or flooded, that can happen in each
+  of several seconds, and the figure dips. Sending them again would count some twice.
+- A restarted origin says "at least" until a keeper has confirmed its catalogue. That takes over 5 s when most keepers are down too.
+- A restarted origin also counts the entries that its last run signed but did not live to announce, usually 1 to 4. Three hosts had
+  acknowledged each, the archive lists them, and the eight that were traced ended on 5 to 8 hosts. So they are archived, but
+  the checker knows only of announcements. An origin that has lost its disk cannot tell the two kinds apart, so the checker needs its
+  own record of the keepers' disks over time.
