@@ -114,7 +114,7 @@ func (m *Meter) Advance(now unit.Instant) unit.Instant {
 	if m.headroom.test != nil {
 		return m.advanceHeadroom(now)
 	}
-	if m.prober != nil && (m.partner == nil || now >= m.prober.GiveUpAt() || !m.allowed() && !m.proving) {
+	if m.prober != nil && (m.partner == nil || now >= m.giveUpAt() || !m.allowed() && !m.proving) {
 		m.miss(now)
 	}
 	if m.prober == nil && m.Due(now) {
@@ -129,7 +129,12 @@ func (m *Meter) Advance(now unit.Instant) unit.Instant {
 	for now >= m.prober.Due() {
 		m.sendProbe(now, m.partner, m.prober.Next(now), m.prober.Rate())
 	}
-	return min(m.prober.Due(), m.prober.GiveUpAt())
+	return min(m.prober.Due(), m.giveUpAt())
+}
+
+// giveUpAt returns when the partner's answer is overdue.
+func (m *Meter) giveUpAt() unit.Instant {
+	return m.prober.GiveUpAt().Add(tuning.Distance(m.partner.RTT))
 }
 
 func (m *Meter) sendProbe(now unit.Instant, to *conn.Conn, probe *wire.Probe, rate unit.Rate) {
