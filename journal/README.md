@@ -35,6 +35,7 @@ describes the product as it is today.
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [How many children a relay takes](fill-level.md)
 - [The least upload that carries a crowd](thin-crowds.md)
+- [Counting room by who can reach it](room-by-reach.md)
 - [Several viewers behind one uplink](shared-uplinks.md)
 - [Moving strong peers up](promotion.md), and [whether their age should count](capacity-and-age.md)
 - [How long a silent parent is given](silence-timeout.md), and [timeouts that follow the line](adaptive-timeouts.md)
