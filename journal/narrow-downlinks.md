@@ -35,3 +35,17 @@ With everyone admitted, those on 2.6 Mbps lost chunks. The stream needs 2.2.
 
 The last cause showed in a trace. A late viewer tried another parent, which sent at six times the stream's rate into the full
 line. That made it later, so it tried another.
+
+## A line that is slower than the stream
+
+Such a viewer cost nobody else a chunk, but it blamed each parent in turn, and was never told the cause once it had played.
+The test had 242 ordinary viewers, and 60 with downlinks of 0.5 to 2.1 Mbps (seed 1).
+
+| Design | Moves a minute watched | Overhead | Wrong parent named |
+| --- | --- | --- | --- |
+| Blame the parent | 6.1 | 44% | 29 |
+| Blame the line after three senders with a backlog, and forget that at the first sender without one | 2.7 | 29% | 10 |
+| **The same, and forget it only after a second of keeping up** | 2.5 | 27% | 1 |
+
+The second design forgot too soon, because a viewer that skips ahead is level with its parent for a moment. Seeds 2 and 3 name
+a wrong parent 0 and 2 times. In those cases the parent took the child's losses for its own and sent it away.

@@ -36,7 +36,7 @@ type Status struct {
 	Tight      bool          // the broadcast is short of room
 	Subtree    wire.Totals   // this node and all below it; an origin does not count itself
 	Wait       time.Duration // a guess at the time left in the queue; zero if unknown
-	WaitingFor WaitCause     // empty unless the state is Queued
+	WaitingFor WaitCause     // empty unless the state is Queued or Behind
 	// Unanswered is how long the origin has left this viewer's questions unanswered.
 	Unanswered time.Duration
 	Keepers    []netip.AddrPort // those that a bulletin last named
@@ -47,7 +47,7 @@ type Status struct {
 // ChildStatus describes one child.
 type ChildStatus = downstream.ChildStatus
 
-// WaitCause says why a viewer has not played yet.
+// WaitCause says why a viewer is not playing.
 type WaitCause = upstream.WaitCause
 
 // Counters only rise.

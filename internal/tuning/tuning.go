@@ -125,6 +125,16 @@ const (
 	DownlinkInterval = 400 * time.Millisecond
 	DownlinkFullFor  = 3 * time.Second
 	DownlinkMemory   = 30 * time.Second
+	// A viewer blames its own line when SlowLineSenders peers have each had BacklogSlices waiting for it, and in SlowLineIntervals
+	// several at once got no more through. Rates within a factor of SameRate count as equal. It then tries another parent
+	// only every SlowLinePause, in case it was mistaken.
+	SlowLineSenders   = 3
+	BacklogSlices     = 5
+	SlowLineIntervals = 4
+	SameRate          = 1.12
+	SlowLinePause     = 10 * time.Second
+	// One that has kept up with its senders for LevelFor has a line that is fast enough.
+	LevelFor = time.Second
 	// A peer that failed as a parent is avoided for AvoidFor.
 	AvoidFor = 20 * time.Second
 )

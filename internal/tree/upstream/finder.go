@@ -198,10 +198,21 @@ func (f *finder) trialFailed(now unit.Instant, l *link) {
 	if l.feed.fed {
 		f.pauseUntil = now.Add(tuning.TrialPause)
 	}
+	f.pauseOnSlowLine(now)
+}
+
+// pauseOnSlowLine puts off the next trial if the node's own line is too slow, because no other parent could do better.
+func (f *finder) pauseOnSlowLine(now unit.Instant) {
+	if f.u.shortfall.proven() {
+		f.pauseUntil = now.Add(tuning.SlowLinePause)
+	}
 }
 
 // cutOff reports whether the parent has stopped delivering, or is about to.
-func (f *finder) cutOff() bool { return f.u.monitor.trouble > slow || f.urgent }
+func (f *finder) cutOff() bool {
+	trouble := f.u.monitor.trouble
+	return f.urgent || trouble == silent || trouble == stuck && !f.u.shortfall.proven()
+}
 
 // adopt makes l the parent, and only then lets the old one go.
 func (f *finder) adopt(now unit.Instant, l *link) {
@@ -217,6 +228,7 @@ func (f *finder) adopt(now unit.Instant, l *link) {
 	old := u.parent.replace(l)
 	u.monitor.judgement = judgement{since: now}
 	f.end(now)
+	f.pauseOnSlowLine(now)
 	f.urgent, f.backoff, f.retryAt, f.restUntil = false, 0, 0, now.Add(tuning.RestAfterMove)
 	// The peer that gives way to this node gets a slot here, or else the one that this node leaves.
 	adoptsVictim := l.feed.swap && u.down.Children.Staying() < n.Slots()

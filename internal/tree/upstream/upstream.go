@@ -38,6 +38,7 @@ type Upstream struct {
 	claim     claim
 	downlink  downlink
 	sharing   sharing
+	shortfall shortfall
 	counter   counter
 	waiting   waiting
 	dualStack dualStack
@@ -108,6 +109,7 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	switch m := p.Msg.(type) {
 	case nil:
 		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate)
+		u.shortfall.arrived(now, l.Peer.ID, p, u.node.Store.Head(), u.node.Rate)
 		u.parent.onData(now, l, &p.Data)
 	case *wire.Pulse:
 		u.parent.onHead(now, l, m.Head)

@@ -6,7 +6,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// WaitCause says why a viewer has not played yet. The values are those of /status.
+// WaitCause says why a viewer is not playing. The values are those of /status.
 type WaitCause string
 
 // Causes.
@@ -37,9 +37,11 @@ func (w *waiting) round(now unit.Instant) {
 	}
 }
 
-// WaitCause returns why the viewer says that it is queued, or nothing if it does not.
+// WaitCause returns why the viewer says that it is queued or behind, or nothing if it does not know.
 func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	switch w := &u.waiting; {
+	case u.shortfall.proven() && u.monitor.trouble != silent && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
+		return ForDownload
 	case u.player.State() != playout.Queued:
 		return ""
 	case u.parent.last.ID.IsZero() && u.asker.queued:

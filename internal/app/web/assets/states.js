@@ -64,7 +64,7 @@ export function describe(status, picture, { recentGap, blankS }) {
 }
 
 /**
- * Why a viewer that has not played yet is waiting, when it is not for want of room.
+ * Why a viewer is not playing, when it is not for want of room.
  * @type {Record<string, Words | undefined>}
  */
 const WAITING_FOR = {
