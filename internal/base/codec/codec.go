@@ -2,7 +2,6 @@
 package codec
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/fxamacker/cbor/v2"
@@ -36,13 +35,13 @@ func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 // EncodeFile gives the bytes of a file: magic, which names its kind and version, and then v.
 func EncodeFile(magic string, v any) []byte { return append([]byte(magic), Encode(v)...) }
 
-// DecodeFile reads what EncodeFile gave. It fails with disk.ErrVersion if the file is of another version.
+// DecodeFile reads what EncodeFile gave. It fails with disk.ErrVersion if the file is of a later version.
 func DecodeFile(data []byte, magic string, v any) error {
 	if err := disk.CheckVersion(data, magic); err != nil {
 		return err
 	}
-	body, found := bytes.CutPrefix(data, []byte(magic))
-	if !found || Decode(body, v) != nil {
+	// The contents have checks of their own, so damage to the magic alone costs nothing.
+	if len(data) < len(magic) || Decode(data[len(magic):], v) != nil {
 		return ErrDamaged
 	}
 	return nil

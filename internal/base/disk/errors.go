@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"errors"
 	"runtime"
 	"syscall"
@@ -9,12 +10,20 @@ import (
 // ErrVersion says that a file is of a known kind, in a format that this program does not read.
 var ErrVersion = errors.New("another version of umbra wrote this file; run that version or a later one")
 
-// magicKind is the letters at the start of a file's magic. Its version follows them.
-const magicKind = 4
+// A file's magic is four letters that name its kind, and then its version in four bytes.
+// No format will pass maxVersion, so a higher number is damage.
+const (
+	magicKind  = 4
+	maxVersion = 15
+)
 
-// CheckVersion returns ErrVersion if raw begins with the letters of magic and another version.
+// CheckVersion returns ErrVersion if raw begins with the letters of magic and a later version.
 func CheckVersion(raw []byte, magic string) error {
-	if len(raw) >= len(magic) && string(raw[:magicKind]) == magic[:magicKind] && string(raw[:len(magic)]) != magic {
+	if len(raw) < len(magic) || string(raw[:magicKind]) != magic[:magicKind] {
+		return nil
+	}
+	version, known := binary.BigEndian.Uint32(raw[magicKind:]), binary.BigEndian.Uint32([]byte(magic[magicKind:]))
+	if version > known && version <= maxVersion {
 		return ErrVersion
 	}
 	return nil
