@@ -125,9 +125,10 @@ const (
 	DownlinkInterval = 400 * time.Millisecond
 	DownlinkFullFor  = 3 * time.Second
 	DownlinkMemory   = 30 * time.Second
-	// A viewer blames its own line when SlowLineSenders peers have each had BacklogSlices waiting for it, and in SlowLineIntervals
-	// several at once got no more through. Rates within a factor of SameRate count as equal. It then tries another parent
-	// only every SlowLinePause, in case it was mistaken.
+	// A viewer blames its own line when SlowLineSenders peers have each had BacklogSlices waiting for it, and the stream has come
+	// too slowly for SlowLineAfter. It does so sooner if, in SlowLineIntervals, several peers at once got no more through. Rates
+	// within a factor of SameRate count as equal. It then tries another parent only every SlowLinePause, in case it was mistaken.
+	SlowLineAfter     = 10 * time.Second
 	SlowLineSenders   = 3
 	BacklogSlices     = 5
 	SlowLineIntervals = 4

@@ -12,11 +12,12 @@ import (
 )
 
 // shortfall notices when the viewer's own line cannot carry the stream. Several peers have had plenty to send,
-// and even two of them at once have always got the same rate through, which is less than the stream's.
+// and the stream has still come too slowly. It is sure sooner if two of them at once get no more through than one.
 type shortfall struct {
+	enoughAt  unit.Instant // when the stream last came fast enough
 	backlogAt unit.Instant // when a sender last had plenty to send
 	senders   []identity.ID
-	ceiling   unit.Rate // the highest rate since the stream last came fast enough
+	ceiling   unit.Rate // the most that has got through lately
 	reached   int       // intervals in which several senders together got just that rate through
 
 	intervalAt unit.Instant
@@ -26,6 +27,9 @@ type shortfall struct {
 }
 
 func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, head chunk.Pos, stream unit.Rate) {
+	if s.intervalAt == 0 {
+		s.intervalAt, s.enoughAt = now, now
+	}
 	if p.Data.Head >= head+tuning.BacklogSlices {
 		if s.backlogAt = now; !slices.Contains(s.senders, from) {
 			s.senders = bounded.Push(s.senders, from, tuning.SlowLineSenders)
@@ -44,15 +48,20 @@ func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
 	switch {
 	// A viewer that has just skipped ahead is level for a moment, whatever its line.
 	case rate >= stream.Times(tuning.WireCost) || now.Sub(s.backlogAt) >= tuning.LevelFor:
-		s.senders, s.ceiling, s.reached = s.senders[:0], 0, 0
+		s.enoughAt, s.senders, s.ceiling, s.reached = now, s.senders[:0], 0, 0
+	case s.proven():
 	case rate > s.ceiling.Times(tuning.SameRate):
 		s.ceiling, s.reached = rate, 0
-	case rate.Times(tuning.SameRate) >= s.ceiling && s.changes > 1:
+	case s.changes <= 1:
+	case rate.Times(tuning.SameRate) >= s.ceiling:
 		s.reached++
+	default:
+		s.ceiling = (s.ceiling + rate) / 2 // the line may have slowed down since
 	}
 }
 
 // proven reports whether the line is to blame.
 func (s *shortfall) proven() bool {
-	return len(s.senders) == tuning.SlowLineSenders && s.reached >= tuning.SlowLineIntervals
+	return len(s.senders) == tuning.SlowLineSenders &&
+		(s.reached >= tuning.SlowLineIntervals || s.intervalAt.Sub(s.enoughAt) >= tuning.SlowLineAfter)
 }
