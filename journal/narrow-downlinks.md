@@ -46,9 +46,9 @@ The test had 242 ordinary viewers, and 60 with downlinks of 0.5 to 2.1 Mbps (see
 | Blame the parent | 6.1 | 44% | 29 |
 | Blame the line after three senders with a backlog, and forget that at the first sender without one | 2.7 | 29% | 10 |
 | The same, and forget it only after a second of keeping up | 2.5 | 27% | 1 |
-| **The same, but only after 10 s, or when two senders at once get no more through** | 2.7 | 28% | 0 |
+| **The same, but only after 10 s, or when two senders at once get no more through** | 3.1 | 29% | 3 |
 
 The second design forgot too soon, because a viewer that skips ahead is level with its parent for a moment. The third was wrong
 in `households`, where three overloaded parents in a row are common: viewers with fast lines blamed them for about 120 seconds
-in each run, and the runs lost 5 to 50 chunks after admission. The last blames no fast line there. On other seeds it still names
-a wrong parent up to three times. The parent takes the child's losses for its own, and sends it away.
+in each run, and the runs lost 5 to 50 chunks after admission. The last blames no fast line there. On other seeds it names
+a wrong parent up to four times. The parent takes the child's losses for its own, and sends it away.
