@@ -52,3 +52,59 @@ the origin. The origin could also replace only one child every 5 s, the same as 
 | **The same, if it is two levels higher** | 9.8 | 1.79 s | 4.6 s | 2, 2 |
 
 `totality`, `branch` and `thin` did not change (32 seeds each, with the third option).
+
+## A rush on a thin tree
+
+With the rules above, `weak-first` still missed its limits on most seeds. Traces of the slowest joins, the latest chunks and the
+deepest paths showed six causes. Each row adds to the one before, in the simulator. Other work landed between the rows, so
+only large differences mean much.
+
+| Cause, and what was done | Seeds | Lag p99 | Join p99 | Deepest |
+| --- | --- | --- | --- | --- |
+| Before | 8 | 1.75 s | 4.6 s | 9.4 |
+| An overbooked relay shared its backlog among all children, and then needed seconds to clear it. Now the child that must leave takes it away. | 16 | 1.58 s | 4.6 s | 9.3 |
+| A joiner waited for the next chunk even under an idle relay. Now it starts at once if it can catch up in 300 ms. Median join 2.5 to 2.2 s. | 16 | 1.59 s | 4.6 s | 9.6 |
+| Strong joiners were told "busy" four or five times, because a peer timed one upload at once. Now it times up to four. | 16 | 1.61 s | 4.1 s | 9.1 |
+| (The test for more upload arrived. Every full relay ran it three times. Alone, it gave 2.05 s, 4.9 s and 10.7.) | 16 | 1.87 s | 4.2 s | 9.9 |
+| A partner now says when only the probes queued, and not its own stream. No test is needed then. | 24 | 1.67 s | 4.0 s | 10.3 |
+| A joiner asked before it was measured, or asked the relay that answered first, and so missed the higher place. Now it waits. | 16, first 98 s | | 3.9 s | 8.6 |
+| One joiner that guessed at a strict NAT made open relays keep their slots, in 4 runs of 16. Now it must have waited 3 s. | 24 | **1.56 s** | **3.8 s** | **8.8** |
+
+In the last row the worst seeds have 1.63 s, 4.3 s and 13 hops. Join p99 is over 4 s on 4 seeds of 24, and the depth is over 9 on 5.
+With the trickle spread over 180 s, at least 84% of the safe slots were in use at each 10 s mark while joiners queued (seed 1).
+
+These did not help, with 8 to 24 seeds each:
+
+| Option | Result |
+| --- | --- |
+| Start at once whenever the chunk is under 350 ms old | Lag p99 2.33 s, join p99 5.2 s. Each level adds its backlog to the last one's. |
+| Leave the queue on the rough figure when the partner is busy | Join p99 5.0 s against 4.5 s. An unmeasured joiner uses a slot and offers none. |
+| Change partner after one "busy", not three | 4.16 s against 4.15 s |
+| Ask the origin again after two refusals, or after ten places | 4.16 s against 4.04 s, and 3.98 s against 3.82 s |
+| Let the leaving child yield a whole second, whatever its size | It can get nothing at all, and lost chunks on about 1 seed in 16. |
+| Name no used-up offers; do not reserve the origin's own place; count a free slot as a higher place | No clear change |
+| Displace no subtree larger than the joiner's slots, or twice them | Deepest 8.8 and 8.6, against 8.7 and 8.6 |
+| Let a leaf that has queued for long wait for the next chunk | Lag p99 1.76 s against 1.74 s (first 98 s) |
+
+`shortage` gained too. On 8 seeds before and 16 after, lag p99 went from 1.90 to 1.52 s, and one joiner in all was queued wrongly, against 15.
+What is left of that comes from the strong crowd: room grows by a tenth each second, and a new relay needs about 3 s to be measured,
+be counted and play. At `--scale 8`, release 09c4f6f queued 1,118 wrongly and this design 1,402 (one seed each, before the last two rows).
+The likely cause is the origin's budget for answers, which lets each of 2,500 queued joiners ask only every 10 s.
+
+## The worst seeds of `branch`
+
+The three seeds in eight that come near or over a lag p99 of 1.6 s are those where the two faults at 220 s hit different children of the
+origin. The whole audience then has no stream. Three orphans fit at the origin, and the others attach below them one after another, for up
+to 1.6 s. Their backlog then passes down through relays that have lent their headroom. The other five seeds have a p99 of 1.42 to 1.49 s
+and a p99.9 of at most 1.62 s. This is not solved. A short scenario with only that fault gave these means of 16 seeds:
+
+| Option | Lag p99 of the first chunk | Of the sixth |
+| --- | --- | --- |
+| **As it is** | 2.51 s | 1.84 s |
+| Serve large subtrees first while there is a backlog | 2.53 s | 1.69 s |
+| Lend no headroom once a large subtree is 0.4 s behind | 2.51 s | 1.72 s |
+| Both, the first more gently | 2.56 s | 1.65 s |
+
+None lowers the peak, so none was kept. Nor did retrying a large orphan's fallbacks after 250 ms. Serving large subtrees first at all
+times was much worse on `branch` itself: p99 1.74 s against 1.55 s, because small subtrees then wait at every level. Taking borrowed
+headroom back from the smallest subtree, and not from the weakest peer, was kept. It left the lag alone, and the deepest path went from 9.4 to 8.9.

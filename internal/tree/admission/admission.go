@@ -200,7 +200,7 @@ func (c chooser) forOrphan(slots uint8) []wire.Offer {
 	return c.fill(offers, wire.MaxOffers, func(p *wire.Place) bool { return p.Holder.Size <= 1 })
 }
 
-// forMeasuring names peers for a queued joiner to measure its upload against. Each times one joiner at once,
+// forMeasuring names peers for a queued joiner to measure its upload against. Each times only a few joiners at once,
 // so the origin's own leaves are named too: a tree that is all leaves has no other place to draw than the origin's.
 func (c chooser) forMeasuring() []wire.Offer {
 	var offers []wire.Offer
