@@ -40,6 +40,14 @@ On seeds 1 to 5, the chunks lost after admission were 396, 45, 30, 62 and 1,506 
 With 200 IPv6-only viewers that cannot relay, and 30 dual-stack relays, the peak rose from about 550 to about 610 viewers. Nothing
 was lost after admission either way.
 
+## Small trees
+
+A tree of under 13 slots has no reserve, and an orphan is in no summary, so joiners were let in to the slots that orphans needed.
+Two changes took the first 200 schedules of `umbra-lab random --lines` from 30 with a chunk lost to a joiner to 23. The origin keeps up to
+four more slots while orphans are asking, and relays lend no headroom to joiners while room is short. Keeping up to another 8% did no
+better. The 23 are not solved. In those that we looked at earlier, an orphan took seconds to find a place, or a relay
+shed an older viewer after it had taken a newcomer.
+
 ## What it costs
 
 Fewer viewers watch at the peak, because 8% of the open slots stay free. A newcomer behind a symmetric NAT is refused once

@@ -322,6 +322,8 @@ const (
 	MostQueueRetry  = time.Minute
 	// OrphanReserve is the share of the safe slots that joiners never get, so that orphans always find one.
 	OrphanReserve = 0.08
+	// While orphans are asking for places, up to MostOrphanSlots more are kept for them. A small tree has almost no reserve.
+	MostOrphanSlots = 4
 	// One address must not take all the room. After ManyJoins joins from an address, its further joiners wait
 	// in a second queue, which is served after the first. One joiner's first question may arrive a few times.
 	ManyJoins = 4

@@ -25,6 +25,7 @@ type account struct {
 }
 
 type gateRound struct {
+	orphans        int     // questions from viewers that have lost their parent
 	admitted, weak int     // let in; and of those, the ones not known to bring a slot
 	pending, owed  float64 // of those, the ones that are not in the summaries yet; and the slots that they take, net
 	lines          [2]line
@@ -48,7 +49,7 @@ func (l line) length() int { return int(l.waiting / windowTime) }
 
 func (a *account) total() (sum gateRound) {
 	for _, r := range a.rounds {
-		sum.weak, sum.owed = sum.weak+r.weak, sum.owed+r.owed
+		sum.weak, sum.owed, sum.orphans = sum.weak+r.weak, sum.owed+r.owed, sum.orphans+r.orphans
 		for i, l := range r.lines {
 			sum.lines[i] = line{sum.lines[i].waiting + l.waiting, max(sum.lines[i].longest, l.longest)}
 		}
@@ -100,6 +101,8 @@ func (a *account) update(now unit.Instant, size, slots, safe uint32) {
 // admits lets in at once a joiner that brings room. Others come in as room allows, those that have waited longest first.
 func (a *account) admits(j joiner) bool {
 	spare, lines := a.spare(), a.total().lines
+	// Orphans are not in the summaries, so their slots look free. Anyone can claim to be one, hence the bound.
+	spare -= min(a.total().orphans, tuning.MostOrphanSlots)
 	if j.line == secondQueue {
 		spare -= lines[firstQueue].length() + int(min(a.wanted, tuning.FirstQueueReserve*float64(a.safe))) + a.newRoom()
 	}

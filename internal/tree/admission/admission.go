@@ -76,6 +76,7 @@ func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w
 	case wire.ToReattach:
 		a.gate.heardOf()
 		a.gate.noteNeed(now, &c.asker)
+		a.gate.rounds[0].orphans++
 		w.Offers = c.forOrphan(m.Slots)
 	case wire.ToJoin:
 		j := a.gate.meet(now, from, m)
@@ -151,7 +152,7 @@ func (c chooser) suits(relay *wire.Contact) bool {
 // are few and are all that some peers can reach, so others are named first. But one open relay
 // is always included, because a newcomer cannot know yet what it can reach. If that relay has no slot for it, it learns its NAT there.
 func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
-	count, openOnly := 2, nat.NeedsOpen(&c.asker) && c.gate.scarce == 0
+	count, openOnly := 2, nat.NeedsOpen(&c.asker) && c.gate.scarce == 0 && !c.gate.tight
 	if othersQueue {
 		count = 1
 	}

@@ -77,7 +77,7 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	leaving := cs.count(func(ch *child) bool { return ch.leaving() && !ch.overdue(now) })
 	// Headroom that children are catching up with is not lent.
 	backlogged := cs.backlogged(now)
-	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker) && r.node.Position.Scarce == 0)
+	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker) && !r.node.Position.Tight)
 	free := cs.free(now) > 0 && r.mayHaveSlot(m, asker)
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+cs.movesAtOnce():
