@@ -61,7 +61,8 @@ func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {
 
 // keepersSuffice reports whether a search for named files can end without waiting any longer for the
 // origin. That is so if the origin is much slower than the keepers were, and all keepers then answer.
-// Any newer version would be on three of them. It is tried only where the keepers are few.
+// Any newer version would be on three of them, unless they have long been cut off from its holders. In that
+// case their checkpoints are old too, and so is the search's coverage. It is tried only where the keepers are few.
 func (s *search) keepersSuffice(ctx context.Context, probe *originProbe) bool {
 	wait := max(originTimeout/4, 3*task.Since(ctx, probe.began))
 	if !s.settled(true) || s.settled(false) || len(s.keepers()) >= discoverSample || probe.endsBy(ctx, probe.began.Add(wait)) {
