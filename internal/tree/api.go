@@ -81,12 +81,12 @@ type ViewerConfig struct {
 	Config
 	// Played is the last chunk that an earlier process played, or zero.
 	Played uint64
-	// Witness is the proof of a slice that an earlier process had, or nil. It is shown
-	// to the origin, which may have lost its numbers, until the stream has passed Played.
+	// Witness is the proof of a slice that an earlier process had, or nil. From it, an origin that has lost its disk
+	// learns which chunk numbers are used. The viewer sends it until it has a slice of chunk Played or a later one.
 	Witness *chunk.Proof
 	// Keeper says that nobody watches here, so the node is left out of the count of people.
 	Keeper bool
-	// Line tells the machine's line from others at its public address.
+	// Line identifies the machine's internet connection, among others that share its public address.
 	Line wire.Line
 }
 

@@ -12,7 +12,7 @@ const (
 	CountTravel = 800 * time.Millisecond
 	// An origin that has had no round for CountStall has missed counts.
 	CountStall = 1400 * time.Millisecond
-	// Peers that the origin does not answer send it about CrowdDatagrams a second at most, all together.
+	// When the origin does not answer, peers slow down so that together they send it at most about CrowdDatagrams a second.
 	CrowdDatagrams = 50_000
 	// A queued joiner sends its counts at least every QueueReport. The longest queues take up to LongQueueReport.
 	QueueReport     = 2 * time.Second

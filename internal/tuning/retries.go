@@ -4,19 +4,20 @@ import "time"
 
 // Trying again.
 const (
-	// A viewer that has waited for some time pauses that time over WaitPerRetry between its questions to the origin.
+	// The pause between a viewer's questions to the origin is the time that it has waited so far, divided by WaitPerRetry.
 	WaitPerRetry = 5
 	// A viewer asks the origin for its own address at most every CheckAddressEvery, because any peer can claim that it has changed.
 	CheckAddressEvery = 10 * time.Second
-	// A joiner that has reached no peer states its own reach in one question of OwnReachOneIn, in case the cause is not its NAT.
+	// A joiner that has reached no peer tells the origin that it is behind a symmetric NAT. The cause may be
+	// something else, so in one question out of OwnReachOneIn it reports the kind of NAT that it has observed.
 	OwnReachOneIn = 4
-	// A search for a standby or a host is repeated after FirstSearchPause, and then less and less often.
-	// The pause is shorter for a host, because a viewer cannot relay until it has one.
-	FirstSearchPause = time.Second
-	LastStandbyPause = 16 * time.Second
-	LastHostPause    = 8 * time.Second
-	// A queued joiner looks for another host after MissesPerHost failed measurements.
-	MissesPerHost = 3
+	// A search for a standby or an assistant is repeated after FirstSearchPause, and then less and less often.
+	// The pause is shorter for an assistant, because a viewer behind a NAT cannot relay until it has one.
+	FirstSearchPause   = time.Second
+	LastStandbyPause   = 16 * time.Second
+	LastAssistantPause = 8 * time.Second
+	// A queued joiner looks for another assistant after MissesPerAssistant failed measurements.
+	MissesPerAssistant = 3
 	// The wait after a failed measurement stops growing at MostBusyPauses times BusyPause.
 	MostBusyPauses = 20
 	// A parent that is busy timing others postpones an audit for at most PostponeAuditFor, because a liar can keep it busy.

@@ -2,7 +2,8 @@ package tuning
 
 import "time"
 
-// Slots that a class of viewer is short of.
+// Scarce slots. Viewers fall into classes by the relays that they can reach: over IPv4, over IPv4 from behind
+// a symmetric NAT, or over IPv6 (see wire.ReachClass). Slots are scarce when a class that can reach them is short of room.
 const (
 	// They are kept for the class only if the tree has at least ScarceMargin more slots to spare than the class has.
 	ScarceMargin = 2

@@ -12,7 +12,7 @@ import (
 type Values struct {
 	// A child takes this many times the stream's rate out of a relay's upload: usually, when
 	// the broadcast is short of room, and when it has lost its parent. The stream itself takes
-	// 1.07 times its rate on the wire, and the rest lets children catch up.
+	// WireCost times its rate on the wire, and the rest lets children catch up.
 	SlotCost, SafeCost, EmergencyCost float64
 	// Pulse is how long a parent may send nothing before it sends a sign of life.
 	Pulse time.Duration
@@ -75,7 +75,7 @@ const (
 	// less and less often, up to LastReachTest. Most such peers are behind a NAT for good.
 	FirstReachTest = 500 * time.Millisecond
 	LastReachTest  = 5 * time.Minute
-	// A NAT may let a host in for NATMemory after the last datagram to it.
+	// A NAT may let datagrams in from an address for NATMemory after the last one was sent to it.
 	NATMemory = 5 * time.Minute
 	// A relay that no stranger has reached after IntroducerAfter finds an open peer to introduce it.
 	IntroducerAfter = 500 * time.Millisecond
@@ -91,7 +91,8 @@ const (
 	WireCost = 1.085
 	// A slot is held for HoldSlotFor for a displaced peer that is on its way to it.
 	HoldSlotFor = 2 * time.Second
-	// MaxClients bounds the peers that use one relay as their standby, and also its guests.
+	// MaxClients bounds the peers that use one relay as their standby, and also those that use it as
+	// their assistant, to time their upload or to introduce others to them.
 	MaxClients = 32
 	// One connection's requests are answered at AttachRate a second, in bursts of AttachBurst.
 	AttachRate  = 10
@@ -160,7 +161,7 @@ const (
 	Seniority    = 3 * time.Second
 	// After a repair, the branch below it plans no moves for CalmFor, so that it can catch up.
 	CalmFor = 6 * time.Second
-	// A standby or a host is asked again every RenewEvery, and given up if it has not confirmed for RenewLimit.
+	// A standby or an assistant is asked again every RenewEvery, and given up if it has not confirmed for RenewLimit.
 	RenewEvery = 2 * time.Second
 	RenewLimit = 3500 * time.Millisecond
 	// A peer that a heartbeat named is forgotten after ListedFor, if newer ones have come.
@@ -188,7 +189,7 @@ const (
 	// child gets no more than the uplink sends in PriorityTime, so that the siblings hardly notice.
 	PriorityBacklog = time.Second
 	PriorityTime    = 150 * time.Millisecond
-	// A newcomer, and a small child that must leave, is served Yield after the others.
+	// Slices for a new child, or for a small one that must leave, are sent as if they were newer by Yield, so the other children go first.
 	Yield = 100 * time.Millisecond
 	// On an overbooked uplink, a child that must leave is served OverbookedYield after
 	// the others. It yields PriorityBacklog to a sibling whose subtree is Outweighs times its own.
@@ -239,7 +240,7 @@ const (
 	LeastGain = 2
 	// MatchesPerRound bounds the moves that one node starts.
 	MatchesPerRound = 4
-	// A place or a climber that has been matched is left alone for MatchedFor, the time that a move takes.
+	// Once a peer has been told to move up to a place, neither is used for another move for MatchedFor, the time that a move takes.
 	MatchedFor = 2 * time.Second
 	// A peer does not climb again for RestAfterMove, until the summaries show where it is.
 	RestAfterMove = 1500 * time.Millisecond

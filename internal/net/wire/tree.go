@@ -23,7 +23,7 @@ const (
 	Rescue                  // the same, and only from a peer that has newer data
 	Preempt                 // a Rescue that has failed for a while: a newer leaf gives way
 	Standby                 // a promise to consider a Rescue
-	Guest                   // only a lane, for measuring or for introductions
+	Guest                   // only a lane to an assistant, which times the guest's upload or introduces others to it
 )
 
 // Feeds reports whether the intent asks for the stream.

@@ -28,7 +28,7 @@ type gateRound struct {
 	orphans        int     // questions from viewers that have lost their parent
 	admitted, weak int     // let in; and of those, the ones not known to bring a slot
 	pending, owed  float64 // of those, the ones that are not in the summaries yet; and the slots that they take, net
-	lines          [2]line
+	queues         [2]queueTally
 	room           int // as the round began
 }
 
@@ -39,19 +39,20 @@ const (
 	secondQueue
 )
 
-type line struct {
+// queueTally is what the answers to one queue's joiners add up to.
+type queueTally struct {
 	waiting time.Duration // sum of the pauses given to its joiners
 	longest time.Duration // the longest wait seen
 }
 
 // length estimates how many are waiting: by Little's law, the pauses handed out over the time that took.
-func (l line) length() int { return int(l.waiting / windowTime) }
+func (q queueTally) length() int { return int(q.waiting / windowTime) }
 
 func (a *account) total() (sum gateRound) {
 	for _, r := range a.rounds {
 		sum.weak, sum.owed, sum.orphans = sum.weak+r.weak, sum.owed+r.owed, sum.orphans+r.orphans
-		for i, l := range r.lines {
-			sum.lines[i] = line{sum.lines[i].waiting + l.waiting, max(sum.lines[i].longest, l.longest)}
+		for i, q := range r.queues {
+			sum.queues[i] = queueTally{sum.queues[i].waiting + q.waiting, max(sum.queues[i].longest, q.longest)}
 		}
 	}
 	return sum
@@ -59,8 +60,8 @@ func (a *account) total() (sum gateRound) {
 
 // queue estimates how many are waiting in all.
 func (a *account) queue() int {
-	lines := a.total().lines
-	return lines[firstQueue].length() + lines[secondQueue].length()
+	queues := a.total().queues
+	return queues[firstQueue].length() + queues[secondQueue].length()
 }
 
 // spare returns how many more joiners without upload the tree can take.
@@ -100,18 +101,18 @@ func (a *account) update(now unit.Instant, size, slots, safe uint32) {
 
 // admits lets in at once a joiner that brings room. Others come in as room allows, those that have waited longest first.
 func (a *account) admits(j joiner) bool {
-	spare, lines := a.spare(), a.total().lines
+	spare, queues := a.spare(), a.total().queues
 	// Orphans are not in the summaries, so their slots look free. Anyone can claim to be one, hence the bound.
 	spare -= min(a.total().orphans, tuning.MostOrphanSlots)
-	if j.line == secondQueue {
-		spare -= lines[firstQueue].length() + int(min(a.wanted, tuning.FirstQueueReserve*float64(a.safe))) + a.newRoom()
+	if j.queue == secondQueue {
+		spare -= queues[firstQueue].length() + int(min(a.wanted, tuning.FirstQueueReserve*float64(a.safe))) + a.newRoom()
 	}
-	queue := max(1, lines[j.line].length())
+	queue := max(1, queues[j.queue].length())
 	if j.slots > 0 || spare >= queue {
 		return true
 	}
 	// The more room there is for the length of the queue, the shorter the wait that is enough.
-	bar := time.Duration(float64(lines[j.line].longest)*(1-6*float64(spare)/float64(queue))) - time.Second
+	bar := time.Duration(float64(queues[j.queue].longest)*(1-6*float64(spare)/float64(queue))) - time.Second
 	return spare > 0 && j.waited >= bar
 }
 
@@ -129,9 +130,9 @@ func (a *account) count(j joiner) {
 // enqueue fills in the answer to a joiner that must wait.
 func (a *account) enqueue(j joiner, w *wire.Welcome, retryRate int) {
 	total := a.total()
-	own, before := total.lines[j.line], 0
-	if j.line == secondQueue {
-		before = total.lines[firstQueue].length()
+	own, before := total.queues[j.queue], 0
+	if j.queue == secondQueue {
+		before = total.queues[firstQueue].length()
 	}
 	w.Verdict = wire.Queued
 	w.Retry = min(max(time.Duration(before+own.length())*time.Second/time.Duration(retryRate), tuning.LeastQueueRetry), tuning.MostQueueRetry)
@@ -139,6 +140,6 @@ func (a *account) enqueue(j joiner, w *wire.Welcome, retryRate int) {
 		ahead := float64(before) + float64(own.length())*max(0, 1-float64(j.waited)/float64(own.longest+1))
 		w.Wait = w.Retry + time.Duration(ahead/float64(total.weak)*float64(windowTime))
 	}
-	l := &a.rounds[0].lines[j.line]
-	l.waiting, l.longest = l.waiting+w.Retry, max(l.longest, j.waited)
+	q := &a.rounds[0].queues[j.queue]
+	q.waiting, q.longest = q.waiting+w.Retry, max(q.longest, j.waited)
 }

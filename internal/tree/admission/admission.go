@@ -109,7 +109,7 @@ func (c chooser) admit(j joiner, w *wire.Welcome) (queue *account) {
 	if !g.admits(j) {
 		return &g.account
 	}
-	othersQueue, among := g.total().lines[j.line].length() > 0, nat.ClassesOf(&c.asker)
+	othersQueue, among := g.total().queues[j.queue].length() > 0, nat.ClassesOf(&c.asker)
 	if !confined {
 		if w.Offers = c.sparing(g.scarce).forJoiner(j.slots, othersQueue); len(w.Offers) > 0 {
 			return nil

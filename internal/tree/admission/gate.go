@@ -36,7 +36,7 @@ type classAccount struct {
 // joiner is what the gate knows of one asker.
 type joiner struct {
 	slots  uint8
-	line   int
+	queue  int // firstQueue or secondQueue
 	shared bool
 	waited time.Duration // as its ticket shows
 }
@@ -111,7 +111,7 @@ func (g *gate) meet(now unit.Instant, from netip.AddrPort, m *wire.Ask) joiner {
 	// A ticket's holder was told at its first question whether it shares its line. A new port since then is its NAT's doing.
 	j.shared = !ticketed && !from.Addr().IsLoopback() && g.lines.taken(from, m.Line)
 	if host.joins > tuning.ManyJoins {
-		j.line = secondQueue
+		j.queue = secondQueue
 	}
 	if !ticketed && host.joins <= tuning.ManyJoins {
 		g.wanted++

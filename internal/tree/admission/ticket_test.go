@@ -24,7 +24,7 @@ func TestATicketWorksForItsHostUntilItExpires(t *testing.T) {
 		g, holder := testGate(92, 100), netip.MustParseAddrPort(c.holder)
 		g.meet(start, holder, &wire.Ask{})
 		j := g.meet(start.Add(c.after), netip.MustParseAddrPort(c.from), &wire.Ask{Ticket: g.ticket(start, holder.Addr(), start)})
-		if (j.waited == c.after) != c.good || j.shared || j.line != firstQueue {
+		if (j.waited == c.after) != c.good || j.shared || j.queue != firstQueue {
 			t.Errorf("%s: %+v", name, j)
 		}
 	}

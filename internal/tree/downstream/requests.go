@@ -12,7 +12,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// requests answers peers that ask this node to be their parent, their standby or their host.
+// requests answers peers that ask this node to be their parent, their standby or their assistant.
 type requests struct {
 	node     *local.Node
 	source   Source
@@ -129,7 +129,7 @@ func (r *requests) addsRoom(m *wire.Attach, holder *child) bool {
 	return holder.rank.Size == 1 && m.Rank.Slots > holder.rank.Slots || r.node.Position.Tight && m.Rank.Slots > holder.rank.Slots+1
 }
 
-// grantClient answers a request to be a standby, or to host a guest.
+// grantClient answers a request to be a standby, or to be the assistant of a guest.
 //
 // Standbys are overbooked, because different parents seldom fail together. But siblings lose
 // their parent at the same moment, so the children of one parent may book only the room that there is.

@@ -11,7 +11,7 @@ type Limits struct {
 	// Reserve is the share of the upload that is not counted for slots.
 	Reserve            float64
 	MinSlots, MaxSlots int
-	// MaxClients bounds the peers that use the node as their standby, and also its guests.
+	// MaxClients bounds the peers that use the node as their standby, and also those that use it as their assistant.
 	MaxClients int
 	// MaxPooled bounds the offers of free slots that the node holds.
 	MaxPooled int

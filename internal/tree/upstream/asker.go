@@ -241,7 +241,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		u.finder.takeOffers(m.Offers)
 	case wire.Queued:
 		u.player.Waiting = playout.Queued
-		u.host.keep(now)
+		u.assistant.keep(now)
 	default:
 		u.player.Waiting = playout.Refused
 	}

@@ -103,28 +103,28 @@ func (s *standby) parentChanged(now unit.Instant) {
 	s.retryAt = 0
 }
 
-// host is a peer that has this node as its guest. A node with no place needs one to time
+// assistant is a peer that keeps a connection to this node (see wire.Guest). A node with no place needs one to time
 // its upload, and a relay behind a NAT needs an open one to introduce others to it.
-type host struct{ booking }
+type assistant struct{ booking }
 
-func (h *host) keep(now unit.Instant) {
-	u, n := h.u, h.u.node
+func (a *assistant) keep(now unit.Instant) {
+	u, n := a.u, a.u.node
 	unmeasured := (u.asker.queued || u.finder.intent == wire.Preempt) && u.detached() && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.EmergencySlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
-	if l := h.link; l != nil {
+	if l := a.link; l != nil {
 		if unmeasured && !u.sharing.onLAN(l.Conn) || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
-			h.renew(now, wire.Guest)
+			a.renew(now, wire.Guest)
 			return
 		}
 		n.Conns.Close(now, l.Conn)
 	}
-	if h.active || now < h.retryAt || !unmeasured && !hidden {
+	if a.active || now < a.retryAt || !unmeasured && !hidden {
 		return
 	}
-	h.begin(now, wire.Guest)
-	h.backOff(now, tuning.FirstSearchPause, tuning.LastHostPause)
+	a.begin(now, wire.Guest)
+	a.backOff(now, tuning.FirstSearchPause, tuning.LastAssistantPause)
 	if unmeasured {
-		h.consider(u.asker.partners...)
+		a.consider(u.asker.partners...)
 		return
 	}
 	introducers := append(u.parent.fallbacks.Best(), u.parent.link.Peer)
@@ -132,7 +132,7 @@ func (h *host) keep(now unit.Instant) {
 		introducers[i] = nat.IntroducerAt(o)
 	}
 	n.Rand.Shuffle(len(introducers), func(i, j int) { introducers[i], introducers[j] = introducers[j], introducers[i] })
-	h.consider(introducers...)
+	a.consider(introducers...)
 }
 
 // measured is the node as its Meter sees it.
@@ -140,7 +140,7 @@ type measured struct{ *Upstream }
 
 func (m measured) Partners() [3]*conn.Conn {
 	usable := m.sharing.beyondLine
-	return [3]*conn.Conn{usable(m.parent.link.conn()), usable(m.standby.link.conn()), usable(m.host.link.conn())}
+	return [3]*conn.Conn{usable(m.parent.link.conn()), usable(m.standby.link.conn()), usable(m.assistant.link.conn())}
 }
 
 func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
@@ -151,12 +151,12 @@ func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
 
 func (m measured) HasChildren() bool { return m.down.Children.Len() > 0 }
 
-// MeasureMissed replaces a queued joiner's host when measuring against it keeps failing.
+// MeasureMissed replaces a queued joiner's assistant when measuring against it keeps failing.
 func (m measured) MeasureMissed(now unit.Instant, partner *conn.Conn, misses int) {
 	m.asker.expectedSlots = 0
-	if partner != nil && partner == m.host.link.conn() && m.parent.link == nil && misses%tuning.MissesPerHost == 0 {
+	if partner != nil && partner == m.assistant.link.conn() && m.parent.link == nil && misses%tuning.MissesPerAssistant == 0 {
 		m.node.Conns.Close(now, partner)
-		m.host.retryAt = now
+		m.assistant.retryAt = now
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, 
 
 func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
 	switch {
-	// A viewer that has just skipped ahead is level for a moment, whatever its line.
+	// A viewer that has just skipped ahead has no backlog for a moment, whatever its line.
 	case rate >= stream.Times(tuning.WireCost) || now.Sub(s.backlogAt) >= tuning.LevelFor:
 		s.enoughAt, s.senders, s.ceiling, s.reached = now, s.senders[:0], 0, 0
 	case s.proven():

@@ -33,7 +33,7 @@ type Upstream struct {
 	monitor   monitor
 	finder    finder
 	standby   standby
-	host      host
+	assistant assistant
 	asker     asker
 	claim     claim
 	downlink  downlink
@@ -53,7 +53,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.monitor = monitor{u: u}
 	u.finder = finder{search: search{u: u}}
 	u.standby = standby{booking{search: search{u: u}}}
-	u.host = host{booking{search: search{u: u}}}
+	u.assistant = assistant{booking{search: search{u: u}}}
 	u.asker = asker{u: u, born: now, due: now, witness: witness}
 	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
@@ -94,7 +94,7 @@ func (l *link) id() identity.ID {
 }
 
 func (u *Upstream) searches() [3]*search {
-	return [3]*search{&u.finder.search, &u.standby.search, &u.host.search}
+	return [3]*search{&u.finder.search, &u.standby.search, &u.assistant.search}
 }
 
 // Receive handles a packet on a connection that this node has dialled.
@@ -136,7 +136,7 @@ func (u *Upstream) OnWelcome(now unit.Instant, m *wire.Welcome) {
 	u.dualStack.onWelcome(now, m)
 }
 
-// request asks the peer on l to be a parent, a standby or a host.
+// request asks the peer on l to be a parent, a standby or an assistant.
 func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	l.try++
 	if l.askedAt == 0 || intent != l.asked {
@@ -180,13 +180,13 @@ func (u *Upstream) onReply(now unit.Instant, l *link, m *wire.Reply) {
 		u.finder.answered(now, l, m)
 	case u.standby.awaits(l):
 		u.standby.answered(now, l, m)
-	case u.host.awaits(l):
-		u.host.answered(now, l, m)
+	case u.assistant.awaits(l):
+		u.assistant.answered(now, l, m)
 	case m.Answer != wire.Granted:
 		u.node.Conns.Close(now, l.Conn)
 	default:
 		u.standby.renewed(now, l)
-		u.host.renewed(now, l)
+		u.assistant.renewed(now, l)
 	}
 }
 
@@ -200,7 +200,7 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 		s.forget(l)
 	}
 	u.standby.release(l)
-	u.host.release(l)
+	u.assistant.release(l)
 	if u.parent.link == l {
 		u.parent.link = nil
 		u.monitor.parentLost(now)
@@ -212,7 +212,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	u.counter.advance(now, false)
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
-		u.finder.advance(now), u.standby.advance(now), u.host.advance(now),
+		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),
 		u.asker.advance(now), u.parent.sendNacks(now),
 	)
 }
@@ -231,7 +231,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.parent.reportAll(now)
 	u.counter.advance(now, true)
 	u.standby.keep(now)
-	u.host.keep(now)
+	u.assistant.keep(now)
 	if u.parent.link != nil {
 		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
 	}
