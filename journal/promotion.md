@@ -91,6 +91,11 @@ What is left of that comes from the strong crowd: room grows by a tenth each sec
 be counted and play. At `--scale 8`, release 09c4f6f queued 1,118 wrongly and this design 1,402 (one seed each, before the last two rows).
 The likely cause is the origin's budget for answers, which lets each of 2,500 queued joiners ask only every 10 s.
 
+One seed of `shortage` still lost four chunks. A test for more upload had left a queue of 90 ms in a relay's modem. The relay was full, so
+the queue stayed, was taken for congestion, and cost a child its place. Holding the stream back after every test ended that, but raised
+the lag p99 of `weak-first` from 1.55 to 1.62 s (8 seeds). **Holding it back only while the uplink is busy** gave 1.59 s (24 seeds), and
+`shortage` met every limit on 32 seeds, against 29 before. `weak-first` then met every limit on 19 seeds of 24.
+
 ## The worst seeds of `branch`
 
 The three seeds in eight that come near or over a lag p99 of 1.6 s are those where the two faults at 220 s hit different children of the

@@ -48,6 +48,15 @@ func (t *HeadroomTest) Next(now unit.Instant) (int, *wire.Probe) {
 	return int(m.Left), &wire.Probe{Round: m.Round}
 }
 
+// Queue returns the delay that the burst left in the uplink, or zero if no neighbour could tell.
+func (t *HeadroomTest) Queue() time.Duration {
+	if t.best == 0 {
+		return 0
+	}
+	bytes := t.burst.count * probeSize
+	return min(max(0, t.best.Time(bytes)-t.burst.rate.Time(bytes)), 2*headroomTime)
+}
+
 // Answered takes a neighbour's answer. Once all have answered, it returns a rate that the uplink surely carries.
 func (t *HeadroomTest) Answered(neighbour int, m *wire.Probed) (upload unit.Rate, done bool) {
 	if !t.burst.Awaits(m) || t.answered[neighbour] {

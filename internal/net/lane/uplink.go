@@ -114,6 +114,14 @@ func (u *Uplink) Probing(now unit.Instant, rate unit.Rate, send func()) {
 	u.probeRate = 0
 }
 
+// Drain holds the stream back for the queue that a burst has caused, if the uplink is still
+// busy. That queue would otherwise stay, and later be taken for congestion.
+func (u *Uplink) Drain(now unit.Instant, queue time.Duration) {
+	if u.bucket.Backlog(now) >= refill {
+		u.Charge(now, u.Capacity().Bytes(queue))
+	}
+}
+
 // Heal lets a reduced capacity grow back.
 func (u *Uplink) Heal(now unit.Instant) {
 	eager := u.declared && u.Starved

@@ -169,3 +169,18 @@ func TestHeadroomIsFoundThroughNarrowDownlinksAndNeverOverstated(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyABusyUplinkWaitsForABurstsQueue(t *testing.T) {
+	var idle, busy Uplink
+	idle.Measured(5*unit.Mbps, false)
+	busy.Measured(5*unit.Mbps, false)
+	busy.Charge(start, 8300)
+	idle.Drain(start, 90*ms)
+	busy.Drain(start, 90*ms)
+	if wait := idle.ReadyAt(start).Sub(start); wait != 0 {
+		t.Errorf("an idle uplink waits for %v", wait)
+	}
+	if wait := busy.ReadyAt(start).Sub(start); wait < 90*ms {
+		t.Errorf("a busy uplink waits for only %v", wait)
+	}
+}

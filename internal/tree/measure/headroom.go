@@ -71,6 +71,7 @@ func (m *Meter) onHeadroomAnswer(now unit.Instant, c *conn.Conn, answer *wire.Pr
 
 func (m *Meter) endHeadroom(now unit.Instant, upload unit.Rate) {
 	n, h := m.node, &m.headroom
+	n.Uplink.Drain(now, h.test.Queue())
 	h.test, h.neighbours = nil, nil
 	if upload < n.Uplink.Capacity().Times(tuning.HeadroomGain) {
 		h.tries, h.notBefore = h.tries-1, now.Add(tuning.HeadroomPause+unit.Jitter(n.Rand, tuning.HeadroomPause))
