@@ -94,7 +94,7 @@ The likely cause is the origin's budget for answers, which lets each of 2,500 qu
 One seed of `shortage` still lost four chunks. A test for more upload had left a queue of 90 ms in a relay's modem. The relay was full, so
 the queue stayed, was taken for congestion, and cost a child its place. Holding the stream back after every test ended that, but raised
 the lag p99 of `weak-first` from 1.55 to 1.62 s (8 seeds). **Holding it back only while the uplink is busy** gave 1.59 s (24 seeds), and
-`shortage` met every limit on 32 seeds, against 29 before. `weak-first` then met every limit on 19 seeds of 24.
+`shortage` met every limit on 32 seeds, against 29 before. `weak-first` then met every limit on 20 seeds of 24. Which seeds miss changes with any change to the tree.
 
 ## The worst seeds of `branch`
 
