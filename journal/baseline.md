@@ -16,7 +16,7 @@ Real processes, 1,000 viewers on four machines of 8 cores, seed 1:
 
 That `totality` run was flagged overloaded for one stall of 101 ms. An earlier run of the same tree (d0dcbd3)
 was not, and gave 1.20 / 1.41 / 1.55 s. It had one `behind-unreported` of 0.00 s, which was the checker's
-rounding (see [the checker](checker.md)). The alternating runs on one machine are in [the figures](../docs/figures.md).
+rounding (see [the checker](checker.md)). The alternating runs on one machine are in [the figures of the first release](first-release-figures.md).
 
 What it missed: `homes` lost 0.0004 of its chunks, with a join p99 of 10.5 s, and `shortage` queued 132 viewers
 wrongly, with a lag p99 of 3.1 s. Nobody could join over a round trip of more than 400 ms.
