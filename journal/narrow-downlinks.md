@@ -52,3 +52,18 @@ The second design forgot too soon, because a viewer that skips ahead is level wi
 in `households`, where three overloaded parents in a row are common: viewers with fast lines blamed them for about 120 seconds
 in each run, and the runs lost 5 to 50 chunks after admission. The last blames no fast line there. On other seeds it names
 a wrong parent up to four times. The parent takes the child's losses for its own, and sends it away.
+
+## Real processes did far worse than the simulator
+
+`narrow` met its limits in the simulator, and lost 0.4% on real processes. Its first 30 viewers alone showed why (22 s, seed 1
+and then seeds 1 to 3).
+
+| Design | Lost | Lag p99 |
+| --- | --- | --- |
+| As it was | 18% | 8.1 s |
+| A child that is catching up says nothing about the parent's uplink | 0 | 3.1 to 5.0 s |
+| **The same, and a first burst that arrives in groups is not believed** | 0 | 1.2 to 1.3 s |
+
+Most of the origin's children were filling their own downlinks at once, so it cut its 60 Mbps to 2. And the lab hands over datagrams
+in groups, as network cards and Wi-Fi do, which the simulator does not. Eight probes then seemed to take no time, and the next
+round of 24 Mbps blocked the partner's downlink for a second. The first guess was that the probes caused the cut too. A trace showed the catching up.

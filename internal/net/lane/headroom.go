@@ -26,7 +26,7 @@ type HeadroomTest struct {
 // NewHeadroomTest starts a test at the given rate, with two or more neighbours.
 func NewHeadroomTest(now unit.Instant, round uint8, rate unit.Rate, neighbours int) *HeadroomTest {
 	t := &HeadroomTest{burst: Prober{roundTime: headroomTime, top: rate, round: round}, answered: make([]bool, neighbours)}
-	t.burst.nextRound(now, rate)
+	t.burst.nextRound(now, rate, false)
 	return t
 }
 

@@ -25,6 +25,8 @@ const (
 	pathBurst  = 20 * time.Millisecond
 	// wholeSpeed is the least multiple that carries the stream, with its headers and its variation.
 	wholeSpeed = 1.15
+	// The stream's own variation does not reach catchUpSpeed for long.
+	catchUpSpeed = 1.27
 	// The rate is cut to drainShare of what arrives, so that the queue empties. Feedback
 	// within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
 	drainShare = 0.92
@@ -96,6 +98,11 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 // Strained reports whether the path has just been found overloaded.
 func (p *Path) Strained(now unit.Instant) bool {
 	return p.strained && now.Sub(p.lastAt) < judgementLasts
+}
+
+// CatchingUp reports whether the child has lately been receiving much faster than the stream comes.
+func (p *Path) CatchingUp(stream unit.Rate) bool {
+	return p.span > 0 && unit.Rate(8*p.bytes/p.span) >= stream.Times(catchUpSpeed)
 }
 
 // Slow lowers the rate to this child to just under what it has been getting. The

@@ -17,7 +17,10 @@ const (
 	proofTime = 60 * time.Millisecond // replaces roundTime in NewProof
 	overshoot = 1.35
 	// firstTop bounds the first paced round, as the rough figure can be far too high.
-	firstTop  = 24 * unit.Mbps
+	firstTop = 24 * unit.Mbps
+	// A rough figure above firstTop usually means that the datagrams were handed over together. The next round
+	// then lasts only scoutTime and gives another rough figure, so that it cannot block a narrow downlink for long.
+	scoutTime = 25 * time.Millisecond
 	maxRounds = 6
 	// A round that arrives at keptUp of the rate at which it left has not reached the line's limit.
 	keptUp = 0.9
@@ -34,6 +37,7 @@ type Prober struct {
 	round          uint8
 	rounds         int
 	rate           unit.Rate // of this round; zero in the first
+	scouting       bool      // this round lasts only scoutTime
 	count, left    int
 	began, endedAt unit.Instant
 }
@@ -89,7 +93,8 @@ func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, a
 	if p.rate == 0 && got < p.floor {
 		return max(got, leastCapacity), false
 	}
-	if p.rate != 0 {
+	scout := p.rate == 0 && got > firstTop && p.rounds == 0
+	if p.rate != 0 && !p.scouting {
 		sent := min(p.rate, unit.RateOf((p.count-1)*probeSize, max(p.endedAt.Sub(p.began), time.Microsecond)))
 		got = max(min(got, p.rate), leastCapacity)
 		if got < sent.Times(keptUp) || p.rounds >= maxRounds {
@@ -100,15 +105,19 @@ func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, a
 		}
 		next = got.Times(1.5)
 	}
-	p.nextRound(now, next)
+	p.nextRound(now, next, scout)
 	return 0, false
 }
 
-func (p *Prober) nextRound(now unit.Instant, rate unit.Rate) {
+func (p *Prober) nextRound(now unit.Instant, rate unit.Rate, scout bool) {
+	length := p.roundTime
+	if p.scouting = scout; scout {
+		length = scoutTime
+	}
 	p.round++
 	p.rounds++
 	p.rate, p.began = min(rate, p.top), now
-	p.count = max(firstCount+1, p.rate.Bytes(p.roundTime)/probeSize)
+	p.count = max(firstCount+1, p.rate.Bytes(length)/probeSize)
 	p.left = p.count
 }
 

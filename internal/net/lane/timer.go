@@ -16,6 +16,8 @@ const (
 	outpacedBy = 2
 	// Allowing for jitter raises a rate at most mostCorrection times, because a liar can reorder its probes.
 	mostCorrection = 2
+	// Probes that arrive within sameMoment were handed over together.
+	sameMoment = 200 * time.Microsecond
 )
 
 // Timer measures other peers' uploads by timing their probes. It times anyone's first round, which is
@@ -33,6 +35,7 @@ type round struct {
 	from        wire.ConnID
 	number      uint8
 	count       int
+	withFirst   int // of those, how many came at the same moment as the first, which is one of them
 	first, last unit.Instant
 	due         unit.Instant
 	whole       bool          // its last probe has come
@@ -49,6 +52,10 @@ func (r *round) mayGrow() bool {
 // that out, so it is given the rate floor if that is within its error, and the paced rounds then decide.
 func (r *round) span(floor unit.Rate) time.Duration {
 	whole := r.last.Sub(r.first)
+	if !r.spacing.reordered && r.count <= firstCount && r.count > r.withFirst {
+		// Network cards and Wi-Fi hand over several datagrams at once. Those that came with the first took no time that was seen.
+		return whole * time.Duration(r.count-1) / time.Duration(r.count-r.withFirst)
+	}
 	if !r.spacing.reordered {
 		return whole
 	}
@@ -70,6 +77,9 @@ func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe, queue
 	}
 	r := &t.open[i]
 	r.count, r.last, r.due = r.count+1, now, now.Add(roundQuiet)
+	if now.Sub(r.first) <= sameMoment {
+		r.withFirst++
+	}
 	r.spacing.add(m.Left, now.Sub(r.first))
 	if m.Left == 0 {
 		r.whole, r.queue = true, queue

@@ -156,7 +156,8 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 
 // onStrain acts on a child's report of delay or loss. If most children say the same, or this node's
 // parent sees it too, the bottleneck is this node's uplink. Otherwise only that child is slowed.
-// Children that have found their own downlink full say nothing about the uplink.
+// Children that have found their own downlink full say nothing about the uplink. Nor do those that are
+// catching up, as that can fill a downlink too. They count once they have been slowed and the delay remains.
 func (s *sender) onStrain(now unit.Instant, reporter *child) (congested bool) {
 	strained, narrow, heard := 0, 0, 0
 	var delivered unit.Rate
@@ -167,7 +168,7 @@ func (s *sender) onStrain(now unit.Instant, reporter *child) (congested bool) {
 		}
 		if ch.path.Strained(now) {
 			strained++
-			if ch.narrow {
+			if ch.narrow || ch.path.CatchingUp(s.node.Rate) {
 				narrow++
 			}
 		}
