@@ -44,3 +44,18 @@ One run of each build on real processes: an origin, 8 keepers and one file, on t
 "No such item" at first gave only the end of the last span. The independent check found that false for an item archived between two spans, so it now names them.
 
 The run above showed another wrong guess: that keepers' visits to the origin would fetch checkpoints often enough. Eight keepers that had started together made no visit for 8 s. The origin now also sends its checkpoint with its own round of gossip.
+
+## Part of a log without its keepers
+
+Random schedule 7110 was the one of 10,000 in which a search missed an item whose holder was up. The origin had lost its disk, and met only
+empty keepers. An earlier keeper then repaired a chunk to one of them, and so sent it 4 of the old log's 7 entries, but no roster.
+That log counted as history, every known keeper answered, and the search ended 8 s before gossip joined the two groups.
+The origin's recovery of revocations rests on the same evidence.
+
+The first guesses were clock skew and slow gossip. Both came from the violation's time, which was the end of a download 49 s after the search.
+
+| Option | Result |
+| --- | --- |
+| Count no log as history without a checkpoint | Not built. Logs of the first release have none. |
+| The receiver gossips with the sender first | Not built. It fails if the sender cannot be called. |
+| The sender adds its roster when the receiver takes nothing without it | Built. It costs at most two more round trips and one more page, only in that case. Schedule 7110 then fetches the item at 23 s. |

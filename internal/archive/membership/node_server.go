@@ -23,6 +23,9 @@ const (
 	originBytesPerSec = 24 << 10
 	originBurstBytes  = 2 << 20
 
+	// A request's time in transit is unknown, so transitTicks is assumed, which is too much and therefore safe.
+	transitTicks = 0.5
+
 	// maxListed holders are named for one shelf.
 	maxListed = 32
 	// Each reachability test costs this peer a socket and a handshake.
@@ -65,19 +68,20 @@ func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.G
 	if !n.IsOrigin() {
 		budget, reply.Digest = rpc.PageBytes, n.Roster.Digest(now)
 	}
-	// The request's time in transit is unknown here, so half a tick is assumed, which is too much and
-	// therefore safe.
-	reply.News = n.Roster.Compare(now, now-n.Ticks(0.5), request.Digest, budget)
-	// This keeper's own record is sent even if the reply is full, because audits of this keeper depend on
-	// it.
-	size := 0
-	for _, news := range reply.News {
-		size += len(news.Record)
-	}
-	if own := n.record.Load(); own != nil && size >= budget {
-		reply.News = append(reply.News, rpc.News{Record: own.Raw})
-	}
+	reply.News = n.withOwnRecord(n.Roster.Compare(now, now-n.Ticks(transitTicks), request.Digest, budget), budget)
 	return reply, nil
+}
+
+// withOwnRecord adds this keeper's own record to news that has used up its budget of bytes, and so may
+// lack it. Audits of this keeper depend on that record.
+func (n *Node) withOwnRecord(news []rpc.News, budget int) []rpc.News {
+	for _, item := range news {
+		budget -= len(item.Record)
+	}
+	if own := n.record.Load(); own != nil && budget <= 0 {
+		return append(news, rpc.News{Record: own.Raw})
+	}
+	return news
 }
 
 func (n *server) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.SearchRequest) (rpc.SearchReply, error) {

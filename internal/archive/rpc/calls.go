@@ -30,7 +30,8 @@ const (
 	smallMessage = 1 << 10
 	headsBytes   = catalogue.MaxRuns*16 + 2*catalogue.CheckpointBytes
 	pageLimit    = PageBytes + catalogue.MaxSignedBytes + headsBytes + 32<<10
-	newsLimit    = PageBytes + 2*MaxRecordBytes + maxDigestBytes + headsBytes + 64<<10
+	rosterLimit  = PageBytes + 2*MaxRecordBytes
+	newsLimit    = rosterLimit + maxDigestBytes + headsBytes + 64<<10
 	shortTimeout = 10 * time.Second
 	longTimeout  = 40 * time.Second
 )
@@ -45,7 +46,7 @@ var (
 	Probe  = Method[None, ProbeReply]{4, smallMessage, smallMessage, 4, 2 * shortTimeout, 0}
 
 	// Keepers answer these, for anybody.
-	Replicate = Method[ReplicateRequest, uint32]{5, pageLimit, smallMessage, 16, 2 * shortTimeout, 0}
+	Replicate = Method[ReplicateRequest, uint32]{5, pageLimit + rosterLimit, smallMessage, 16, 2 * shortTimeout, 0}
 	Manifest  = Method[store.ID, []byte]{6, smallMessage, store.MaxManifestBytes + smallMessage, 16, shortTimeout, 0}
 	Get       = Method[PieceRef, PieceStream]{7, smallMessage, pieceFrameBytes, 16, longTimeout, 1}
 	Prove     = Method[Challenge, [32]byte]{8, smallMessage, smallMessage, 4, shortTimeout, 0}

@@ -102,6 +102,8 @@ type ReplicateRequest struct {
 	Entries []catalogue.Signed
 	// From, if the origin sets it, is a keeper to catch up from first.
 	From *Contact
+	// Roster is a keeper's own. It is sent if the last request's entries were not taken without it.
+	Roster []News
 }
 
 // PieceRef names a piece.
