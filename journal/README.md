@@ -67,4 +67,5 @@ describes the product as it is today.
 - [The simulator's engine](simulator-engine.md), and [the archive in the simulator](simulator-archive.md)
 - [What random fault schedules found](random-faults.md)
 - [Tests that fail by chance](steady-tests.md)
+- [Switching each rule of the tree off](switching-rules-off.md)
 - [Sleep, other systems and Firefox](other-systems.md)
