@@ -38,6 +38,7 @@ describes the product as it is today.
 - [The least upload that carries a crowd](thin-crowds.md)
 - [Counting room by who can reach it](room-by-reach.md)
 - [Several viewers behind one uplink](shared-uplinks.md)
+- [Those who are watching come before joiners](viewers-before-joiners.md)
 - [Moving strong peers up](promotion.md), and [whether their age should count](capacity-and-age.md)
 - [How long a silent parent is given](silence-timeout.md), and [timeouts that follow the line](adaptive-timeouts.md)
 - [Recovery when the whole tree is late](late-recovery.md)

@@ -325,6 +325,12 @@ const (
 	OrphanReserve = 0.08
 	// While orphans are asking for places, up to MostOrphanSlots more are kept for them. A small tree has almost no reserve.
 	MostOrphanSlots = 4
+	// While room is short and a viewer is cut off, CutOffReserve of the safe slots are kept instead, up to MostCutOffSlots.
+	// One question may stand for a whole subtree, and a new relay cannot serve an orphan until that skips to live.
+	CutOffReserve   = 1.0 / 3
+	MostCutOffSlots = 32
+	// When room is short, a relay that has refused an orphan takes no newcomer without upload for AwaitOrphanFor.
+	AwaitOrphanFor = OrphanRetry + 500*time.Millisecond
 	// One address must not take all the room. After ManyJoins joins from an address, its further joiners wait
 	// in a second queue, which is served after the first. One joiner's first question may arrive a few times.
 	ManyJoins = 4

@@ -110,7 +110,7 @@ type Rank struct {
 	Upload unit.Rate // as other peers measured it; zero if not yet
 	Slots  uint8
 	Size   uint32        // of its subtree, itself included; zero stands for an empty slot
-	Age    time.Duration // since it joined, or last failed its children
+	Age    time.Duration // since it started playing, or last failed its children
 	Hop    time.Duration // the round trip that it adds to a path
 }
 

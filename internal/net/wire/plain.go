@@ -55,6 +55,7 @@ type Ask struct {
 	Batches []Batch      // the people in the asker's subtree, while it has no parent
 	Other   *Way         // the asker's way in the address family that it is not asking over
 	Line    Line
+	CutOff  bool // the asker has been watching, and is about to lose chunks
 }
 
 func (*Ask) kind() kind { return kindAsk }
@@ -71,6 +72,7 @@ func (m *Ask) code(c *coder) {
 	optional(c, &m.Other, (*Way).code)
 	if m.Purpose != ToBeCounted {
 		u16(c, &m.Line)
+		c.flag(&m.CutOff)
 		c.padTo(askSize)
 	}
 }

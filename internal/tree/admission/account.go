@@ -26,6 +26,7 @@ type account struct {
 
 type gateRound struct {
 	orphans        int     // questions from viewers that have lost their parent
+	cutOff         int     // of those, the ones from viewers that are about to lose chunks
 	admitted, weak int     // let in; and of those, the ones not known to bring a slot
 	pending, owed  float64 // of those, the ones that are not in the summaries yet; and the slots that they take, net
 	queues         [2]queueTally
@@ -51,6 +52,7 @@ func (q queueTally) length() int { return int(q.waiting / windowTime) }
 func (a *account) total() (sum gateRound) {
 	for _, r := range a.rounds {
 		sum.weak, sum.owed, sum.orphans = sum.weak+r.weak, sum.owed+r.owed, sum.orphans+r.orphans
+		sum.cutOff += r.cutOff
 		for i, q := range r.queues {
 			sum.queues[i] = queueTally{sum.queues[i].waiting + q.waiting, max(sum.queues[i].longest, q.longest)}
 		}
@@ -99,11 +101,21 @@ func (a *account) update(now unit.Instant, size, slots, safe uint32) {
 	a.tight = fill > tuning.TightFill || a.tight && fill > tuning.AmpleFill && now.Sub(a.pressedAt) < tuning.EaseAfter
 }
 
+// keptForOrphans returns the slots, beyond the reserve, that joiners without upload may not have now. Orphans
+// are not in the summaries, so their slots look free. Anyone can claim to be one, hence the bounds.
+func (a *account) keptForOrphans() int {
+	total := a.total()
+	kept := min(total.orphans, tuning.MostOrphanSlots)
+	if a.tight && total.cutOff > 0 {
+		kept = max(kept, min(int(tuning.CutOffReserve*float64(a.safe)), tuning.MostCutOffSlots))
+	}
+	return kept
+}
+
 // admits lets in at once a joiner that brings room. Others come in as room allows, those that have waited longest first.
 func (a *account) admits(j joiner) bool {
 	spare, queues := a.spare(), a.total().queues
-	// Orphans are not in the summaries, so their slots look free. Anyone can claim to be one, hence the bound.
-	spare -= min(a.total().orphans, tuning.MostOrphanSlots)
+	spare -= a.keptForOrphans()
 	if j.queue == secondQueue {
 		spare -= queues[firstQueue].length() + int(min(a.wanted, tuning.FirstQueueReserve*float64(a.safe))) + a.newRoom()
 	}

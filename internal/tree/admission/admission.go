@@ -76,7 +76,7 @@ func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w
 	case wire.ToReattach:
 		a.gate.heardOf()
 		a.gate.noteNeed(now, &c.asker)
-		a.gate.rounds[0].orphans++
+		a.gate.noteOrphan(&c.asker, m.CutOff)
 		w.Offers = c.forOrphan(m.Slots)
 	case wire.ToJoin:
 		j := a.gate.meet(now, from, m)

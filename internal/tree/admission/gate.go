@@ -90,6 +90,23 @@ func (g *gate) noteNeed(now unit.Instant, asker *wire.Contact) {
 	}
 }
 
+// noteOrphan records a question from a viewer that is looking for a new parent. If the viewer is
+// cut off, room is kept for it among the slots that it can reach.
+func (g *gate) noteOrphan(asker *wire.Contact, cutOff bool) {
+	g.rounds[0].orphans++
+	if !cutOff {
+		return
+	}
+	if !nat.Confined(asker, g.scarce) {
+		g.rounds[0].cutOff++
+	}
+	for class := range wire.ReachClassCount {
+		if nat.ClassesOf(asker).Has(class) {
+			g.classes[class].rounds[0].cutOff++
+		}
+	}
+}
+
 // scarceAccount returns the account of the scarce class, among the given ones, that has the most room. It is nil if there is none.
 func (g *gate) scarceAccount(among wire.ReachClasses) (best *classAccount) {
 	for class := range wire.ReachClassCount {

@@ -32,6 +32,34 @@ func TestTheGateKeepsAReserveForOrphans(t *testing.T) {
 	}
 }
 
+func TestJoinersWaitWhileAViewerIsCutOff(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		size, safe     uint32
+		cutOff, admits bool
+	}{
+		{"the viewer is still fed", 75, 100, false, true},
+		{"the viewer is cut off", 75, 100, true, false},
+		{"room is not short", 65, 100, true, true},
+		{"the tree is large", 750, 1000, true, true},
+	} {
+		g := testGate(test.size, test.safe)
+		g.noteOrphan(&wire.Contact{Way: wire.Way{Addr: host(1)}}, test.cutOff)
+		if got := g.admits(joiner{}); got != test.admits {
+			t.Errorf("%s: a joiner without upload is admitted: %v", test.name, got)
+		}
+		if !g.admits(joiner{slots: 1}) {
+			t.Errorf("%s: a joiner that brings a slot was queued", test.name)
+		}
+		for round := range window {
+			g.update(start.Add(time.Duration(round+1)*tuning.QuickRound), &wire.Totals{Size: test.size, Slots: test.safe * 4 / 5, Safe: test.safe})
+		}
+		if !g.admits(joiner{}) {
+			t.Errorf("%s: joiners still wait after the viewer has stopped asking", test.name)
+		}
+	}
+}
+
 func TestAJoinerIsNotCountedTwiceOnceItShows(t *testing.T) {
 	g := testGate(50, 100)
 	for range 10 {

@@ -144,6 +144,17 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 	return weakest
 }
 
+// firstToShed returns the child that goes when the upload no longer feeds all: the newest leaf, or else the weakest child.
+func (cs *Children) firstToShed() *child {
+	first := cs.weakest(func(*child) bool { return true })
+	for _, ch := range cs.list {
+		if ch.staying() && ch.rank.Size == 1 && (first.rank.Size > 1 || ch.rank.Age < first.rank.Age) {
+			first = ch
+		}
+	}
+	return first
+}
+
 func (cs *Children) weakestMovable(to *wire.Contact) *child {
 	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
 }

@@ -72,7 +72,7 @@ func (mv *mover) shed(now unit.Instant) {
 	}
 	cs.noteBacklog(now)
 	for cs.room() < 0 {
-		mv.dismiss(now, cs.weakest(func(*child) bool { return true }), true, nil)
+		mv.dismiss(now, cs.firstToShed(), true, nil)
 	}
 	mv.freeScarceSlot(now)
 	if cs.Staying() <= mv.node.Slots() {

@@ -20,6 +20,8 @@ type requests struct {
 	subtree  *Subtree
 	sender   *sender
 	mover    *mover
+
+	orphanDueBy unit.Instant // an orphan that was refused asks again by then, if it has found no other place
 }
 
 func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
@@ -36,7 +38,18 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 	} else if reply.Answer == wire.Full && m.Intent != wire.Climb && (m.Intent != wire.Join || r.mayHaveSlot(m, &l.Peer.Contact)) {
 		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, &m.Rank)
 	}
+	if refused := reply.Answer == wire.Full || reply.Answer == wire.Stale; refused && orphaned(m) {
+		r.orphanDueBy = now.Add(tuning.AwaitOrphanFor)
+	}
 	r.node.Conns.Send(now, l.Conn, reply)
+}
+
+// newcomer reports whether the asker has yet to start playing, or started within the last second.
+func newcomer(m *wire.Attach) bool { return m.Intent == wire.Join || m.Rank.Age == 0 }
+
+// orphaned reports whether the asker has been playing, and is no longer fed.
+func orphaned(m *wire.Attach) bool {
+	return (m.Intent == wire.Rescue || m.Intent == wire.Preempt) && m.Lead == 0 && !newcomer(m)
 }
 
 func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.Answer {
@@ -81,6 +94,8 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	free := cs.free(now) > 0 && r.mayHaveSlot(m, asker)
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+cs.movesAtOnce():
+		return nil, false
+	case newcomer(m) && m.Rank.Slots == 0 && r.node.Position.Tight && now < r.orphanDueBy:
 		return nil, false
 	case m.Lead > 0: // the asker is only late, and is still being fed, so it takes nothing from anyone
 		return nil, (free || borrows && m.Rank.Size > 1 && r.farBehind(m.Head)) && cs.Len() < most

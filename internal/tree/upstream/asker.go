@@ -168,7 +168,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	} else {
 		a.tryNextAddress(now)
 	}
-	m := a.question(purpose)
+	m := a.question(now, purpose)
 	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
 	a.u.counter.addTo(now, m)
 	a.open = bounded.Push(a.open, question{m.Nonce, now, a.target}, maxOpenQuestions)
@@ -180,7 +180,7 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	return a.due
 }
 
-func (a *asker) question(purpose wire.Purpose) *wire.Ask {
+func (a *asker) question(now unit.Instant, purpose wire.Purpose) *wire.Ask {
 	u, n := a.u, a.u.node
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: n.Rand.Uint64(), Purpose: purpose, Ticket: a.ticket, Newest: a.witness,
@@ -192,6 +192,7 @@ func (a *asker) question(purpose wire.Purpose) *wire.Ask {
 		self = nat.AtWorst(self)
 	}
 	m.Reach, m.Other, m.Line = self.Reach, self.Other, n.Line
+	m.CutOff = purpose == wire.ToReattach && u.finder.losingChunks(now)
 	if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 		m.Newest = new(newest.Proof())
 	}

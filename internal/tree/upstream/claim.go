@@ -15,7 +15,7 @@ const maxRoundTrips = 16
 // claim is what a viewer tells others of itself.
 type claim struct {
 	u *Upstream
-	// trustedSince is when it joined, or last failed its children.
+	// trustedSince is when it started playing, or last failed its children.
 	trustedSince unit.Instant
 	roundTrip    time.Duration // the mean, to peers that were not chosen for being near
 	roundTrips   int
@@ -35,6 +35,21 @@ func (c *claim) reported(slots int) int {
 	return slots
 }
 
+// newcomer reports whether the node has yet to start playing.
+func (c *claim) newcomer() bool {
+	state := c.u.player.State()
+	return state == playout.Joining || state == playout.Queued
+}
+
+// age returns how long the node has been playing and has not failed its children.
+// Time in the queue does not count, so that it gives no seniority over those who were watching.
+func (c *claim) age(now unit.Instant) time.Duration {
+	if c.newcomer() {
+		c.trustedSince = now
+	}
+	return now.Sub(c.trustedSince)
+}
+
 // rank returns the node's claim to a place near the origin.
 func (c *claim) rank(now unit.Instant) wire.Rank {
 	n := c.u.node
@@ -43,7 +58,7 @@ func (c *claim) rank(now unit.Instant) wire.Rank {
 		slots = c.reported(n.SafeSlots()) // a joiner's rank matters only when room is short
 	}
 	size := max(1, c.u.down.Subtree.Totals().Size)
-	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint8(slots), Size: size, Age: now.Sub(c.trustedSince), Hop: c.roundTrip}
+	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint8(slots), Size: size, Age: c.age(now), Hop: c.roundTrip}
 }
 
 // totals returns the node's own part of its subtree's figures.

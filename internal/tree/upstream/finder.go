@@ -104,6 +104,10 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		}
 		return unit.Never
 	}
+	// A newcomer that has lost its parent, and what it had of its first chunk, is a joiner again.
+	if u.claim.newcomer() && u.detached() && u.player.Want(now) == 0 && !f.hasAsked() {
+		f.intent = wire.Join
+	}
 	if f.intent == wire.Join {
 		if len(f.queue) == 0 && !slices.ContainsFunc(f.attempts, func(a attempt) bool { return !a.unanswered(now) }) {
 			u.asker.askSoon(now)
@@ -111,7 +115,7 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		return now.Add(time.Second)
 	}
 	cutOff := f.cutOff()
-	if f.intent == wire.Rescue && cutOff && now.Sub(f.began) >= tuning.PreemptAfter+tuning.MoveTrips*u.line.distance() {
+	if f.intent == wire.Rescue && cutOff && !u.claim.newcomer() && now.Sub(f.began) >= tuning.PreemptAfter+tuning.MoveTrips*u.line.distance() {
 		f.intent = wire.Preempt
 	}
 	if now >= f.retryAt {
@@ -212,6 +216,13 @@ func (f *finder) pauseOnSlowLine(now unit.Instant) {
 func (f *finder) cutOff() bool {
 	trouble := f.u.monitor.trouble
 	return f.urgent || trouble == silent || trouble == stuck && !f.u.shortfall.proven()
+}
+
+// losingChunks reports whether a viewer that has been playing gets nothing, or is far behind through no fault of its own line.
+func (f *finder) losingChunks(now unit.Instant) bool {
+	u := f.u
+	farBehind := !u.shortfall.proven() && u.player.Lateness(now) > tuning.FarBehind
+	return !u.claim.newcomer() && (f.cutOff() || u.monitor.trouble == starved || farBehind)
 }
 
 // adopt makes l the parent, and only then lets the old one go.

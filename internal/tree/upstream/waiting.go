@@ -44,7 +44,7 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ForDownload
 	case u.player.State() != playout.Queued:
 		return ""
-	case u.parent.last.ID.IsZero() && u.asker.queued:
+	case u.parent.link == nil && u.asker.queued:
 		return ForRoom
 	case w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
 		return ForSource
