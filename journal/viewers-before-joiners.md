@@ -23,9 +23,10 @@ All figures are simulated, on seeds 1 to 400. One run differs from the next by c
 
 Pre-empting asks two relays at once, and on a narrow downlink their trials crowded out the parent. The bound of a third
 limits what a viewer that lies, or that nobody can serve, costs the queue. The price is that joiners wait a little longer:
-chunks owed and not played, those of the queued included, rose by 1.7%.
+chunks owed and not played, those of the queued included, rose by 1.7% on these seeds.
 
-On seeds 1001 to 1200, which played no part in the choice, the failing runs fell from 14 to 8. So it is not cured. Among those left:
+On seeds 1001 to 1800, which played no part in the choice, the runs with `lost-to-joiner` fell from 71 to 41. So it is not cured.
+These causes were seen among the failures left on the first 400 seeds:
 
 - A relay in a tiny tree finds no stranger to prove that it is open, so viewers behind a symmetric NAT are never sent to it.
 - A relay that overloads its uplink sends away a leaf that is already late, and relays that are catching up refuse it.
