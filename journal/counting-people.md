@@ -34,6 +34,10 @@ In the simulator no reading was wrong in `cold-rush` and `stampede` at over 10,0
 none was in `smoke`, or in `shortage` at a tenth. With the last option none was in `eclipse --scale 0.25`, in
 `shortage --scale 8`, or among 8,000 viewers whose origin restarted with its clock 20 s back.
 
+A lost count was made good only by the next one to the same parent, so a move could lose it for good. In 4,000 schedules without the
+archive, 60 had a wrong figure. Repeating the counts to a parent that is being left made that 54, and showing each second for 4.9 s in
+place of 4.8 s made it 47. Both are kept. Repeating them in every round gave 48 at 4.8 s, but costs every viewer more datagrams.
+
 What is left, and why a wrong figure fails no random schedule yet:
 - Counts that are on a link when it fails are lost. While the origin or large relays are throttled or flooded, that can happen in each
   of several seconds, and the figure dips. Sending them again would count some twice.

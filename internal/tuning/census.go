@@ -6,7 +6,7 @@ import "time"
 const (
 	// The origin shows a second's count until it is CountLife old, which keeps its figures within 5 s of the truth.
 	// Relays pass on the counts of the last CountSeconds.
-	CountLife    = 4800 * time.Millisecond
+	CountLife    = 4900 * time.Millisecond
 	CountSeconds = 5
 	// A count takes about CountTravel from a viewer to the origin, once it is sent.
 	CountTravel = 800 * time.Millisecond
