@@ -36,7 +36,12 @@ none was in `smoke`, or in `shortage` at a tenth. With the last option none was 
 
 A lost count was made good only by the next one to the same parent, so a move could lose it for good. In 4,000 schedules without the
 archive, 60 had a wrong figure. Repeating the counts to a parent that is being left made that 54, and showing each second for 4.9 s in
-place of 4.8 s made it 47. Both are kept. Repeating them in every round gave 48 at 4.8 s, but costs every viewer more datagrams.
+place of 4.8 s made it 47. Repeating them in every round gave 48 at 4.8 s, but costs every viewer more datagrams.
+
+Only the 4.9 s is kept. The repeat is in the commit "Repeat the counts of people to a parent that is being left". Its gain is within
+chance, and with it two of the six schedules in `scenarios/recovery` failed. One had a wrong figure. In the other a whole branch
+stayed 6.1 to 6.7 s late for 15 s, too early to skip and too loaded to catch up. The extra datagram causes neither fault: any change
+moves every later event, so both faults are still there for other seeds to find.
 
 What is left, and why a wrong figure fails no random schedule yet:
 - Counts that are on a link when it fails are lost. While the origin or large relays are throttled or flooded, that can happen in each

@@ -60,14 +60,6 @@ func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.C
 	return &wire.Count{Complete: parent.complete, Tallies: parent.passed.list(r.second)}
 }
 
-// Last returns all that was passed to a parent that the viewer now leaves, or nil. No later Count would make up for one that was lost.
-func (r *Relay) Last(parent *Link) *wire.Count {
-	if tallies := parent.passed.list(r.second); len(tallies) > 0 {
-		return &wire.Count{Complete: parent.complete, Tallies: tallies}
-	}
-	return nil
-}
-
 // Holds reports whether any counts wait to be passed on, or to be repeated.
 func (r *Relay) Holds() bool {
 	return len(r.held.list(r.second)) > 0 || slices.ContainsFunc(r.batches, func(b wire.Batch) bool { return current(b.Second, r.second) })

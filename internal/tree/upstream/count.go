@@ -64,13 +64,6 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	}
 }
 
-// leave repeats the counts that went to a parent, just before the connection to it is closed.
-func (c *counter) leave(now unit.Instant, old *link) {
-	if m := c.relay.Last(&old.counted); m != nil {
-		c.u.node.Conns.Send(now, old.Conn, m)
-	}
-}
-
 // report sends the origin the counts that no question has taken along.
 func (c *counter) report(now unit.Instant) {
 	n := c.u.node

@@ -250,7 +250,6 @@ func (f *finder) adopt(now unit.Instant, l *link) {
 		if trouble == stuck || trouble == slow {
 			f.avoid(now, old)
 		}
-		u.counter.leave(now, old)
 		n.Conns.CloseWith(now, old.Conn, &wire.Bye{Failed: trouble == stuck, Swap: l.feed.swap && !adoptsVictim})
 	}
 	u.parent.onHeartbeat(now, l, l.feed.heartbeat)
