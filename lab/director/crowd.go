@@ -29,16 +29,34 @@ func (d *Director) planCrowd(c *scenario.Crowd, rng *rand.Rand) {
 			slices.Reverse(specs)
 		}
 	}
-	seats := &seating{crowd: c, specs: specs}
-	for i, when := range times {
-		d.at(when, func() {
-			h := &hosts[i/perHost]
-			if *h == nil {
-				*h = d.addSeated(seats, i/perHost)
-			}
-			d.start(d.addPeer(*h, c), false)
-		})
+	seats := &seating{crowd: c, specs: specs, inLink: map[int]int{}}
+	hostOf := func(peer int) *host {
+		h := &hosts[peer/perHost]
+		if *h == nil {
+			*h = d.addSeated(seats, peer/perHost)
+		}
+		return *h
 	}
+	for _, peer := range earliest(times, c.InLink) {
+		seats.inLink[peer/perHost]++
+		d.namedHosts = append(d.namedHosts, func() { hostOf(peer) })
+	}
+	for i, when := range times {
+		d.at(when, func() { d.start(d.addPeer(hostOf(i), c), false) })
+	}
+}
+
+// earliest returns the indexes of the n earliest times.
+func earliest(times []time.Duration, n int) []int {
+	if n == 0 {
+		return nil
+	}
+	order := make([]int, len(times))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(times[a], times[b]) })
+	return order[:n]
 }
 
 func (d *Director) drawHost(c *scenario.Crowd, rng *rand.Rand) Host {
@@ -49,7 +67,7 @@ func (d *Director) drawHost(c *scenario.Crowd, rng *rand.Rand) Host {
 		}
 	}
 	h := Host{Crowd: c.Name, UploadMbps: tier.Mbps.Draw(rng), DownloadMbps: c.DownloadMbps.Draw(rng), Quality: d.drawCrowdQuality(c, rng)}
-	h.Family = families[c.Family]
+	h.Family, h.NoUDP = families[c.Family], !*c.UDP
 	if hidden, symmetric := rng.Float64() < c.Unreachable, rng.Float64() < c.Symmetric; hidden && symmetric {
 		h.NAT = netmodel.SymmetricNAT
 	} else if hidden {

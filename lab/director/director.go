@@ -33,6 +33,7 @@ type Director struct {
 	cutOff   []cutOff
 	churning []*peer // the running peers that churn may pick
 
+	namedHosts   []func() // each adds a host that the link names, and so must exist before anyone comes
 	replacements map[*scenario.Crowd]*replacements
 }
 
@@ -108,11 +109,20 @@ func features(s *scenario.Scenario) []string {
 	for _, f := range s.Faults {
 		list = append(list, string(f.Do), string(f.Who.Kind()))
 	}
-	if slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Unreachable > 0 }) {
-		list = append(list, FeatureNAT)
+	for _, c := range s.Crowds {
+		list = append(list, string(c.Kind))
+		if c.Unreachable > 0 {
+			list = append(list, FeatureNAT)
+		}
+		if c.Steady {
+			list = append(list, FeatureSteady)
+		}
+		if !*c.UDP {
+			list = append(list, FeatureNoUDP)
+		}
 	}
-	if slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Steady }) {
-		list = append(list, FeatureSteady)
+	if s.Backup != nil {
+		list = append(list, FeatureBackup)
 	}
 	if len(s.Ingests) > 0 {
 		list = append(list, FeatureIngest)
@@ -127,7 +137,7 @@ func features(s *scenario.Scenario) []string {
 // OriginLead is how long before the first chunk the origin counts as started.
 const OriginLead = 2 * time.Second
 
-// StartOrigin adds the origin's host and starts it. It comes before any Step.
+// StartOrigin adds the origin's host and starts it, and adds the hosts that the link names. It comes before any Step.
 func (d *Director) StartOrigin() {
 	d.now = -OriginLead
 	rng := draws(d.scenario, drawOrigin, 0)
@@ -137,6 +147,9 @@ func (d *Director) StartOrigin() {
 	}
 	h := d.addHost(spec)
 	d.start(d.addPeer(h, nil), false)
+	for _, add := range d.namedHosts {
+		add()
+	}
 }
 
 // Step plays every act that is due by now, and records it as done now. It
@@ -206,7 +219,7 @@ const bytesPerMB = 1e6
 func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
 	p := &peer{Process: Process{Peer: d.checker.AddPeer(), Host: h.ID, Seat: len(h.peers)}, crowd: crowd, churnIndex: -1}
 	if crowd != nil {
-		p.KeepBytes, p.Steady = int64(crowd.KeepMB*bytesPerMB), crowd.Steady
+		p.Kind, p.KeepBytes, p.Steady = crowd.Kind, int64(crowd.KeepMB*bytesPerMB), crowd.Steady
 	}
 	if p.KeepBytes > 0 {
 		d.checker.Keeps(p.Peer)

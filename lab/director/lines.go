@@ -13,9 +13,10 @@ import (
 // The hosts themselves may come in any order.
 type seating struct {
 	crowd     *scenario.Crowd
-	specs     []Host  // by line
-	lines     []*host // the first host to come on each line
-	addresses []*host // the first to come at each address
+	specs     []Host      // by line
+	inLink    map[int]int // Host.InLink, by the host's number
+	lines     []*host     // the first host to come on each line
+	addresses []*host     // the first to come at each address
 }
 
 // addSeated adds the host of that number, whose line has been drawn.
@@ -23,6 +24,7 @@ func (d *Director) addSeated(s *seating, number int) *host {
 	perLine, perAddress := *s.crowd.PerLine, *s.crowd.PerAddress
 	line, address := grownTo(&s.lines, number/perLine), grownTo(&s.addresses, number/perAddress)
 	spec := s.specs[number/perLine]
+	spec.InLink = s.inLink[number]
 	spec.Sharing = netmodel.Sharing{PerAddress: uint16(perAddress), PerLine: uint16(perLine), Member: uint16(number % perAddress)}
 	h := d.addSharingHost(spec, *line, *address)
 	*line, *address = h.line, h.address

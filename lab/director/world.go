@@ -13,7 +13,7 @@ import (
 // wait for a process: the next act may be due.
 type World interface {
 	// Refuses names why the world cannot play a feature, or returns nil. The
-	// features are each `do`, each kind of `who`, and the Feature constants.
+	// features are each `do`, each kind of `who`, each crowd's `kind`, and the Feature constants.
 	Refuses(feature string) error
 
 	// AddHost comes before any other call that names the host. IDs rise by one.
@@ -64,6 +64,8 @@ const (
 	FeatureSteady = "steady"
 	FeatureIngest = "ingest"
 	FeatureFetch  = "fetch"
+	FeatureBackup = "backup"
+	FeatureNoUDP  = "udp = false"
 )
 
 // Host is a computer with its line and its address.
@@ -75,6 +77,8 @@ type Host struct {
 	Crowd         string // empty for the origin, stations and fetch clients
 	UploadMbps    float64
 	DownloadMbps  float64
+	NoUDP         bool // only TCP gets out
+	InLink        int  // the link names its first seats, this many, as entry peers
 	netmodel.Quality
 	netmodel.Access
 }
@@ -84,9 +88,10 @@ type Process struct {
 	ID        check.ProcID
 	Peer      check.PeerID
 	Host      check.HostID
-	Seat      int   // which of its host's peers this is, from 0
-	KeepBytes int64 // on its command line, which no fault changes
-	Steady    bool  // its computer has been on through a night
+	Kind      scenario.Kind // empty for an origin
+	Seat      int           // which of its host's peers this is, from 0
+	KeepBytes int64         // on its command line, which no fault changes
+	Steady    bool          // its computer has been on through a night
 	Traits
 }
 

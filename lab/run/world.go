@@ -58,6 +58,10 @@ func (c *conductor) Refuses(feature string) error {
 	switch {
 	case feature == director.FeatureSteady:
 		return errors.New("only the simulator can pretend that a computer has been on through a night")
+	case feature == director.FeatureBackup:
+		return errors.New("the lab has no backup origin")
+	case scenario.Kind(feature).InBrowser() || feature == director.FeatureNoUDP:
+		return errors.New("the lab has no browsers")
 	case c.NoArchive && slices.Contains(archival, feature):
 		return errors.New("it needs the archive, which --no-archive leaves out")
 	case slices.Contains(SwitchedActions, action) && !c.each(func(m *machine) bool { return m.switches })():

@@ -67,6 +67,7 @@ type Who string
 // The kinds of Who.
 const (
 	WhoOrigin         Who = "origin"
+	WhoBackup         Who = "backup"
 	WhoRandom         Who = "random"
 	WhoDepth          Who = "depth"
 	WhoLargestSubtree Who = "largest-subtree"
@@ -88,6 +89,9 @@ func (w Who) Crowd() string { return strings.TrimPrefix(string(w), "crowd:") }
 
 // IsPlace reports whether w names a machine or a site.
 func (w Who) IsPlace() bool { return w.Kind() == WhoMachine || w.Kind() == WhoSite }
+
+// IsOrigin reports whether w names the origin or the backup origin.
+func (w Who) IsOrigin() bool { return w == WhoOrigin || w == WhoBackup }
 
 // Site is the NAME of site:NAME.
 func (w Who) Site() string { return strings.TrimPrefix(string(w), "site:") }

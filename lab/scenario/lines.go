@@ -14,6 +14,7 @@ type Line struct {
 	JitterMs   float64  `toml:"jitter_ms,omitempty"`
 	Stalls     *Stalls  `toml:"stalls,inline,omitempty"`
 	MTU        *int     `toml:"mtu"`
+	UDP        *bool    `toml:"udp"` // false: only TCP gets out
 	Family     string   `toml:"family"`
 	PerLine    *int     `toml:"per_line"`
 	PerAddress *int     `toml:"per_address"`
@@ -37,6 +38,7 @@ const DefaultMTU = 1500
 
 func (l *Line) complete() {
 	orDefault(&l.MTU, new(DefaultMTU))
+	orDefault(&l.UDP, new(true))
 	orDefault(&l.Family, IPv4)
 	orDefault(&l.PerLine, new(1))
 	orDefault(&l.PerAddress, new(*l.PerLine))

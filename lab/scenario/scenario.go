@@ -24,6 +24,7 @@ type Scenario struct {
 	Expect      []string `toml:"expect,omitempty"` // limits on the report's figures
 	Stream      Stream   `toml:"stream"`
 	Origin      Origin   `toml:"origin"`
+	Backup      *Backup  `toml:"backup,omitempty"`
 	Network     Network  `toml:"network"`
 	Crowds      []Crowd  `toml:"crowd"`
 	Churn       *Churn   `toml:"churn,omitempty"`
@@ -50,6 +51,11 @@ type Origin struct {
 	DownloadMbps *float64 `toml:"download_mbps"`
 }
 
+// Backup is a second origin on a host of its own. It gets the same source, and the link names it.
+type Backup struct {
+	UploadMbps float64 `toml:"upload_mbps"`
+}
+
 // Network holds what all paths have in common.
 type Network struct {
 	RTTMs   Range   `toml:"rtt_ms"`
@@ -64,6 +70,8 @@ func (n Network) Queue() time.Duration { return Seconds(n.QueueMs / 1000).D() }
 type Crowd struct {
 	Name         string  `toml:"name"`
 	Count        int     `toml:"count"`
+	Kind         Kind    `toml:"kind"`
+	InLink       int     `toml:"in_link,omitempty"` // the link names this many, the first to arrive, as entry peers
 	Arrive       Range   `toml:"arrive_s"`
 	Order        string  `toml:"order"`
 	Upload       []Tier  `toml:"upload,inline"`
@@ -76,6 +84,20 @@ type Crowd struct {
 	Churns       *bool   `toml:"churns"`
 	Line
 }
+
+// Kind says what the people of a crowd run.
+type Kind string
+
+// The kinds. docs/scenarios.md says what each does.
+const (
+	Program Kind = "program"
+	Relay   Kind = "relay"
+	Browser Kind = "browser"
+	Phone   Kind = "phone"
+)
+
+// InBrowser reports whether the kind is a page in a browser, with nothing installed.
+func (k Kind) InBrowser() bool { return k == Browser || k == Phone }
 
 // The orders in which a crowd can arrive, and the ways churn picks a leaver.
 const (
@@ -194,6 +216,7 @@ func (s *Scenario) Complete() error {
 	orDefault(&s.Origin.DownloadMbps, new(1000.0))
 	for i := range s.Crowds {
 		c := &s.Crowds[i]
+		orDefault(&c.Kind, Program)
 		orDefault(&c.Order, OrderRandom)
 		orDefault(&c.DownloadMbps, new(Fixed(50)))
 		orDefault(&c.PerHost, new(1))
@@ -242,7 +265,9 @@ func (s *Scenario) Viewers() int {
 // Scale multiplies every crowd's count, leaving at least one viewer in each.
 func (s *Scenario) Scale(factor float64) error {
 	for i := range s.Crowds {
-		s.Crowds[i].Count = max(1, int(math.Round(float64(s.Crowds[i].Count)*factor)))
+		c := &s.Crowds[i]
+		c.Count = max(1, int(math.Round(float64(c.Count)*factor)))
+		c.InLink = min(c.InLink, c.Count)
 	}
 	return s.validate()
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"umbra/internal/net/invite"
 	"umbra/lab/report"
 )
 
@@ -59,21 +60,26 @@ func (s *Scenario) validate() error {
 	p.within("stream.keyframe_share", s.Stream.KeyframeShare, 0, 1)
 	p.within("origin.upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
 	p.within("origin.download_mbps", *s.Origin.DownloadMbps, minMbps, maxMbps)
+	if s.Backup != nil {
+		p.within("backup.upload_mbps", s.Backup.UploadMbps, minMbps, maxMbps)
+	}
 	s.Network.validate(p, "network.")
 	for _, limit := range s.Expect {
 		err := report.CheckLimit(limit)
 		p.require(err == nil, "expect: %v", err)
 	}
 	var names []string
+	inLink := 0
 	for i, c := range s.Crowds {
 		p.table = fmt.Sprintf("crowd %d: ", i+1)
 		p.require(c.Name == "" || !slices.Contains(names, c.Name), "the name %q is taken", c.Name)
-		names = append(names, c.Name)
+		names, inLink = append(names, c.Name), inLink+c.InLink
 		c.validate(p)
 		c.Line.validate(p, s.Network)
 	}
 	p.table = ""
 	p.within("the number of viewers", float64(s.Viewers()), 0, maxViewers)
+	p.within("the sum of in_link", float64(inLink), 0, invite.MaxEntries)
 	if s.Churn != nil {
 		p.table = "churn: "
 		s.Churn.validate(p)
@@ -99,12 +105,17 @@ func (s *Scenario) validate() error {
 	for i, f := range s.Faults {
 		p.table = fmt.Sprintf("fault %d: ", i+1)
 		f.validate(p, names)
+		p.require(f.Who != WhoBackup || s.Backup != nil, "who is %q, and there is no [backup]", f.Who)
 	}
 	return errors.Join(p.found...)
 }
 
 func (c *Crowd) validate(p *problems) {
 	p.within("count", float64(c.Count), 0, maxViewers)
+	oneOf(p, "kind", c.Kind, Program, Relay, Browser, Phone)
+	p.within("in_link", float64(c.InLink), 0, float64(c.Count))
+	p.require(!c.Kind.InBrowser() || c.InLink == 0, "a %s has no address that a link could name: leave in_link out", c.Kind)
+	p.require(!c.Kind.InBrowser() || c.KeepMB == 0, "a %s cannot keep the archive: leave keep_mb out", c.Kind)
 	p.span("arrive_s", c.Arrive, 0, maxSeconds)
 	oneOf(p, "order", c.Order, OrderRandom, WeakestFirst, StrongestFirst)
 	sum := 0.0
@@ -148,7 +159,7 @@ func (f *Fault) validate(p *problems, crowds []string) {
 	case WhoCrowd:
 		p.require(slices.Contains(crowds, f.Who.Crowd()), "who is %q, and no crowd has that name", f.Who)
 	default:
-		oneOf(p, "who", f.Who, WhoOrigin, WhoRandom, "depth:N", WhoLargestSubtree, WhoStrongest, "crowd:NAME", WhoHolders, "machine:N", "site:NAME")
+		oneOf(p, "who", f.Who, WhoOrigin, WhoBackup, WhoRandom, "depth:N", WhoLargestSubtree, WhoStrongest, "crowd:NAME", WhoHolders, "machine:N", "site:NAME")
 	}
 	p.require(f.Count == 0 || f.Share == 0, "give count or share, not both")
 	p.within("count", float64(f.Count), 0, maxViewers)
@@ -168,8 +179,8 @@ func (f *Fault) validate(p *problems, crowds []string) {
 	} else {
 		p.require(f.MB == Range{}, "mb goes with pledge only")
 	}
-	p.require(f.Who != WhoOrigin || !slices.Contains(Controls, f.Do), "the origin cannot %s: it is no keeper", f.Do)
+	p.require(!f.Who.IsOrigin() || !slices.Contains(Controls, f.Do), "the origin cannot %s: it is no keeper", f.Do)
 	p.span("offset_s", f.Offset, -1e9, 1e9)
 	p.require((f.Do == Skew) == (f.Offset != Range{}), "skew needs offset_s, and nothing else takes it")
-	p.require(f.Who != WhoOrigin || !slices.Contains(Misbehaviours, f.Do), "the origin cannot %s: every promise rests on it", f.Do)
+	p.require(!f.Who.IsOrigin() || !slices.Contains(Misbehaviours, f.Do), "the origin cannot %s: every promise rests on it", f.Do)
 }

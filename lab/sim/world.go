@@ -72,7 +72,16 @@ func (w *world) processOf(id identity.ID) check.ProcID {
 	return w.holders[makerOf(id)]
 }
 
-func (s *simulation) Refuses(string) error { return nil }
+func (s *simulation) Refuses(feature string) error {
+	switch feature {
+	case director.FeatureBackup:
+		return errors.New("the simulator has no backup origin")
+
+	case string(scenario.Browser), string(scenario.Phone), director.FeatureNoUDP:
+		return errors.New("the simulator has no browsers")
+	}
+	return nil
+}
 
 func (s *simulation) host(id check.HostID) *host {
 	shard, place := s.locate(id)

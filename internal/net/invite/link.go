@@ -1,6 +1,6 @@
 // Package invite reads and writes the link that leads to a broadcast:
 //
-//	umbra://KEY@ORIGIN[,ORIGIN...][/keepers/KEEPER[,KEEPER...]]
+//	umbra://KEY@ORIGIN[,ORIGIN...][/entry/PEER[,PEER...]][/keepers/KEEPER[,KEEPER...]]
 //
 // KEY is the origin's public key, which alone names the broadcast. The
 // addresses are only hints: whatever answers there must show a valid signature. A link
@@ -18,12 +18,14 @@ import (
 
 const (
 	scheme        = "umbra://"
+	entriesMarker = "/entry/"
 	keepersMarker = "/keepers/"
 	version       = 1
 	checksumBytes = 2
 
-	// MaxOrigins and MaxKeepers bound the addresses in one link.
+	// MaxOrigins, MaxEntries and MaxKeepers bound the addresses in one link.
 	MaxOrigins = 8
+	MaxEntries = 32
 	MaxKeepers = 64
 	maxText    = 32 << 10
 )
@@ -36,6 +38,7 @@ var keyText = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding
 type Link struct {
 	Key     ed25519.PublicKey
 	Origins []Address // may be empty in an archive link
+	Entries []Address // peers that answer joiners in the origin's place
 	Keepers []Address // any one is enough to reach the archive
 }
 
@@ -48,6 +51,9 @@ func (l Link) ID() string {
 // String gives the link's one canonical form.
 func (l Link) String() string {
 	text := scheme + l.ID() + "@" + joinAddresses(l.Origins)
+	if len(l.Entries) > 0 {
+		text += entriesMarker + joinAddresses(l.Entries)
+	}
 	if len(l.Keepers) > 0 {
 		text += keepersMarker + joinAddresses(l.Keepers)
 	}
@@ -75,6 +81,7 @@ func Parse(text string) (Link, error) {
 func parseBare(text string) (Link, error) {
 	id, rest, _ := strings.Cut(text, "@")
 	origins, keepers, _ := strings.Cut(rest, keepersMarker)
+	origins, entries, _ := strings.Cut(origins, entriesMarker)
 
 	var link Link
 	var err error
@@ -83,6 +90,9 @@ func parseBare(text string) (Link, error) {
 	}
 	if link.Origins, err = parseAddresses(origins, MaxOrigins); err != nil {
 		return Link{}, fmt.Errorf("the link's origin: %w", err)
+	}
+	if link.Entries, err = parseAddresses(entries, MaxEntries); err != nil {
+		return Link{}, fmt.Errorf("the link's entry peers: %w", err)
 	}
 	if link.Keepers, err = parseAddresses(keepers, MaxKeepers); err != nil {
 		return Link{}, fmt.Errorf("the link's keepers: %w", err)
