@@ -66,6 +66,8 @@ type Config struct {
 	Seed [32]byte
 	// Origins are the addresses in the link. Their scope decides which addresses the node will send to.
 	Origins []netip.AddrPort
+	// Entries are the entry peers that the link names. A joiner asks them for a place before it asks the origin.
+	Entries []netip.AddrPort
 	// Verifier checks against the broadcast's key.
 	Verifier chunk.Verifier
 	// Upload, if not zero, is taken as the uplink's rate and is not measured. An origin needs it.
@@ -86,6 +88,8 @@ type ViewerConfig struct {
 	Witness *chunk.Proof
 	// Keeper says that nobody watches here, so the node is left out of the count of people.
 	Keeper bool
+	// Leaf says that the viewer never relays, as on a phone or a metered line.
+	Leaf bool
 	// Line identifies the machine's internet connection, among others that share its public address.
 	Line wire.Line
 }

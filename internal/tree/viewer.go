@@ -23,7 +23,11 @@ type Viewer struct {
 // NewViewer returns a viewer that starts to join at its first Advance.
 func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 	v := new(Viewer)
-	v.init(cfg.Config, env, &local.ViewerLimits, wire.Cone, v.closed)
+	limits := &local.ViewerLimits
+	if cfg.Leaf {
+		limits = &local.LeafLimits
+	}
+	v.init(cfg.Config, env, limits, wire.Cone, v.closed)
 	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
 	v.node.Store, v.node.Line = &v.player.Store, cfg.Line
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)

@@ -83,8 +83,8 @@ const (
 
 // Slots.
 const (
-	// MaxSlots bounds how many viewers lose their parent when one home goes away.
-	MaxSlots = 16
+	// MaxSlots is about what one core can feed.
+	MaxSlots = 2000
 	// OriginReserve is the share of the origin's upload that is kept for answers and is not counted for slots.
 	OriginReserve = 0.06
 	// WireCost is the stream's rate on the wire, as a multiple of its own.
@@ -256,6 +256,8 @@ const (
 
 // Measuring uploads.
 const (
+	// A measurement stops at the upload that feeds ProbedSlots children, so that its bursts stay small.
+	ProbedSlots = 16
 	// A figure that may be too low is taken again after FirstRemeasure, and then less and less often, up to LastRemeasure.
 	FirstRemeasure = 15 * time.Second
 	LastRemeasure  = 10 * time.Minute

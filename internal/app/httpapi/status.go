@@ -170,7 +170,7 @@ func relaysOf(climbers []wire.Climber) (relays []Relay) {
 	for _, c := range climbers {
 		r := Relay{Size: c.Rank.Size, UploadMbps: c.Rank.Upload.InMbps()}
 		for route := c.Route; route != 0; {
-			var seat uint8
+			var seat uint16
 			seat, route = route.Next()
 			r.Route = append(r.Route, int(seat))
 		}

@@ -17,8 +17,8 @@ import (
 	"umbra/internal/tuning"
 )
 
-// maxConns bounds a node's connections. The low byte of a connection's name is its index.
-const maxConns = 256
+// maxConns bounds a node's connections. The low bits of a connection's name are its index.
+const maxConns = 4096
 
 // Network is how a Table sends. Its methods must not block or call back into the node.
 type Network interface {
@@ -136,7 +136,7 @@ func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
 		i = int(idle.local % maxConns)
 		t.Drop(now, idle)
 	}
-	name := (1+t.Rand.Uint32N(1<<24-1))*maxConns + uint32(i)
+	name := (1+t.Rand.Uint32N(1<<32/maxConns-1))*maxConns + uint32(i)
 	c := &Conn{local: wire.ConnID(name), Peer: peer, state: s, outgoing: s == dialling, dialledAt: now}
 	c.HeardAt = now
 	t.conns[i] = c

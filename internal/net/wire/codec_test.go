@@ -196,7 +196,7 @@ func TestAWelcomesSignatureCoversEveryField(t *testing.T) {
 func TestValuesOutOfRangeSaturate(t *testing.T) {
 	var got Packet
 	sent := Packet{Msg: &Attach{Rank: Rank{Upload: 1e6 * unit.Mbps, Age: 1000 * time.Hour, Hop: -time.Second}}}
-	want := Rank{Upload: 655_350 * unit.Kbps, Age: 65535 * time.Second}
+	want := Rank{Upload: (1<<24 - 1) * 10 * unit.Kbps, Age: 65535 * time.Second}
 	if err := got.Decode(sent.Append(nil)); err != nil || got.Msg.(*Attach).Rank != want {
 		t.Errorf("got %+v, %v", got.Msg, err)
 	}

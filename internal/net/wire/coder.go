@@ -111,7 +111,7 @@ func scaled[T time.Duration | unit.Rate](c *coder, v *T, step T, width int) {
 
 func (c *coder) millis(d *time.Duration)  { scaled(c, d, time.Millisecond, 2) }
 func (c *coder) seconds(d *time.Duration) { scaled(c, d, time.Second, 2) }
-func (c *coder) rate(r *unit.Rate)        { scaled(c, r, 10*unit.Kbps, 2) }
+func (c *coder) rate(r *unit.Rate)        { scaled(c, r, 10*unit.Kbps, 3) }
 
 func (c *coder) flag(v *bool) {
 	var b uint8

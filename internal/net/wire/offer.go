@@ -82,8 +82,8 @@ func (m *Contact) code(c *coder) {
 type Offer struct {
 	Contact
 	Depth uint8         // of the relay; the origin's is 0
-	Free  uint8         // slots for anyone
-	Room  uint8         // children that it could feed at a pinch, for orphans
+	Free  uint16        // slots for anyone
+	Room  uint16        // children that it could feed at a pinch, for orphans
 	Age   time.Duration // how long the offer has been travelling
 }
 
@@ -91,8 +91,8 @@ func (m *Offer) code(c *coder) {
 	c.record(short, func(c *coder) {
 		m.Contact.code(c)
 		u8(c, &m.Depth)
-		u8(c, &m.Free)
-		u8(c, &m.Room)
+		u16(c, &m.Free)
+		u16(c, &m.Room)
 		c.millis(&m.Age)
 	})
 }
@@ -108,7 +108,7 @@ func (c *coder) offers(o *[]Offer) { list(c, o, MaxOffers, (*Offer).code) }
 // Rank is a peer's claim to a place near the root.
 type Rank struct {
 	Upload unit.Rate // as other peers measured it; zero if not yet
-	Slots  uint8
+	Slots  uint16
 	Size   uint32        // of its subtree, itself included; zero stands for an empty slot
 	Age    time.Duration // since it started playing, or last failed its children
 	Hop    time.Duration // the round trip that it adds to a path
@@ -117,7 +117,7 @@ type Rank struct {
 func (m *Rank) code(c *coder) {
 	c.record(short, func(c *coder) {
 		c.rate(&m.Upload)
-		u8(c, &m.Slots)
+		u16(c, &m.Slots)
 		u32(c, &m.Size)
 		c.seconds(&m.Age)
 		c.millis(&m.Hop)

@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the protocol's. An origin answers another version with Outdated.
-const Version = 2
+const Version = 3
 
 // Purpose is why a peer asks the origin.
 type Purpose uint8
@@ -47,7 +47,7 @@ type Ask struct {
 	Version uint8
 	Nonce   uint64
 	Purpose Purpose
-	Slots   uint8 // that the asker would bring
+	Slots   uint16 // that the asker would bring
 	Reach   Reach
 	Ticket  Ticket
 	Newest  *chunk.Proof // the asker's newest slice, for an origin that has lost its disk
@@ -63,7 +63,7 @@ func (m *Ask) code(c *coder) {
 	u8(c, &m.Version)
 	u64(c, &m.Nonce)
 	u8(c, &m.Purpose)
-	u8(c, &m.Slots)
+	u16(c, &m.Slots)
 	u8(c, &m.Reach)
 	m.Ticket.code(c)
 	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })

@@ -6,19 +6,33 @@ import "time"
 // the way, first in the low bits. Zero is the peer itself.
 type Route uint64
 
-const seatBits = 6
+// A low seat takes narrowSeat bits. A higher one, which only a very fast relay has, takes wideSeat bits and sets the bit wideMark.
+const (
+	narrowSeat = 6
+	wideSeat   = 12
+	wideMark   = 1 << (narrowSeat - 1)
+)
 
 // MaxSeat is the highest seat; the lowest is 1.
-const MaxSeat = 1<<seatBits - 1
+const MaxSeat = 1<<(wideSeat-1) - 1
 
 // Through returns the route from the parent of the peer that r starts at, which
-// sits in seat. It fails if that is more than ten hops.
-func (r Route) Through(seat uint8) (Route, bool) {
-	return r<<seatBits | Route(seat), r>>(9*seatBits) == 0
+// sits in seat. It fails if the route does not fit, which ten low seats do.
+func (r Route) Through(seat uint16) (Route, bool) {
+	code, width := Route(seat), narrowSeat
+	if seat >= wideMark {
+		code, width = code/wideMark<<narrowSeat|wideMark|code%wideMark, wideSeat
+	}
+	return r<<width | code, r>>(10*narrowSeat-width) == 0
 }
 
 // Next returns the first seat on r, and the route from there.
-func (r Route) Next() (uint8, Route) { return uint8(r & MaxSeat), r >> seatBits }
+func (r Route) Next() (uint16, Route) {
+	if r&wideMark == 0 {
+		return uint16(r % wideMark), r >> narrowSeat
+	}
+	return uint16(r%(1<<wideSeat)>>narrowSeat*wideMark + r%wideMark), r >> wideSeat
+}
 
 // Climber is a peer that would like a higher place.
 type Climber struct {

@@ -8,18 +8,22 @@ import (
 
 func TestARouteLeadsBackDown(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		seats := rapid.SliceOfN(rapid.Uint8Range(1, MaxSeat), 0, 11).Draw(t, "seats, from the bottom")
+		seats := rapid.SliceOfN(rapid.Uint16Range(1, MaxSeat), 0, 11).Draw(t, "seats, from the bottom")
 		var route Route
+		low := 0 // a high seat takes the room of two low ones
 		for i, seat := range seats {
+			if low++; seat >= wideMark {
+				low++
+			}
 			var ok bool
-			if route, ok = route.Through(seat); ok != (i < 10) {
+			if route, ok = route.Through(seat); ok != (low <= 10) {
 				t.Fatalf("hop %d fits: %v", i+1, ok)
 			} else if !ok {
 				return
 			}
 		}
 		for i := len(seats) - 1; i >= 0; i-- {
-			var seat uint8
+			var seat uint16
 			if seat, route = route.Next(); seat != seats[i] {
 				t.Fatalf("hop %d is seat %d", i, seat)
 			}

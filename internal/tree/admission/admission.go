@@ -151,7 +151,7 @@ func (c chooser) suits(relay *wire.Contact) bool {
 // forJoiner names two free slots, or one while others queue, and adds places to fall back on. Open relays
 // are few and are all that some peers can reach, so others are named first. But one open relay
 // is always included, because a newcomer cannot know yet what it can reach. If that relay has no slot for it, it learns its NAT there.
-func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
+func (c chooser) forJoiner(slots uint16, othersQueue bool) []wire.Offer {
 	count, openOnly := 2, nat.NeedsOpen(&c.asker) && c.gate.scarce == 0 && !c.gate.tight
 	if othersQueue {
 		count = 1
@@ -171,7 +171,7 @@ func (c chooser) forJoiner(slots uint8, othersQueue bool) []wire.Offer {
 
 // withHigherPlace puts a weaker peer's place before the free slots, if a joiner that brings room would be
 // much higher there. Otherwise a trickle of weak relays would form a chain, each in the last one's free slot.
-func (c chooser) withHigherPlace(free []wire.Offer, slots uint8) []wire.Offer {
+func (c chooser) withHigherPlace(free []wire.Offer, slots uint16) []wire.Offer {
 	if slots == 0 {
 		return free
 	}
@@ -186,7 +186,7 @@ func (c chooser) withHigherPlace(free []wire.Offer, slots uint8) []wire.Offer {
 }
 
 // forOrphan names the origin itself now and then, free slots, relays with emergency headroom, and last the places of leaves.
-func (c chooser) forOrphan(slots uint8) []wire.Offer {
+func (c chooser) forOrphan(slots uint16) []wire.Offer {
 	var offers []wire.Offer
 	if self := c.subtree.SelfOffer(c.now); self.Room > 0 || slots > 1 && c.gate.tight || c.rand.IntN(4) == 0 {
 		offers = append(offers, self)
@@ -212,7 +212,7 @@ func (c chooser) forMeasuring() []wire.Offer {
 }
 
 // addsRoom reports whether a joiner with the given slots adds to the tree by taking a place and adopting its holder.
-func addsRoom(slots uint8, p *wire.Place) bool {
+func addsRoom(slots uint16, p *wire.Place) bool {
 	return slots > p.Holder.Slots && (p.Holder.Size == 1 || slots > p.Holder.Slots+1 && p.Holder.Size < wire.MaxCount)
 }
 

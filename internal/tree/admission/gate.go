@@ -35,7 +35,7 @@ type classAccount struct {
 
 // joiner is what the gate knows of one asker.
 type joiner struct {
-	slots  uint8
+	slots  uint16
 	queue  int // firstQueue or secondQueue
 	shared bool
 	waited time.Duration // as its ticket shows

@@ -125,6 +125,6 @@ func (au *auditor) believe(ch *child, s *wire.Summary) *wire.Summary {
 		kept.LagSum, kept.Depths = s.LagSum/time.Duration(s.Size), s.Depths/s.Size // or it would pull the means down
 	}
 	kept.Rank.Upload = min(a.claim, most)
-	kept.Rank.Slots = min(kept.Rank.Slots, uint8(au.node.SlotsIn(most, au.node.Tuning.SlotCost)))
+	kept.Rank.Slots = min(kept.Rank.Slots, uint16(au.node.SlotsIn(most, au.node.Tuning.SlotCost)))
 	return &kept
 }

@@ -20,7 +20,7 @@ import (
 // child is a peer that this node feeds.
 type child struct {
 	link    *link
-	seat    uint8 // its number among its siblings, for routes
+	seat    uint16 // its number among its siblings, for routes
 	since   unit.Instant
 	rank    wire.Rank
 	summary *wire.Summary // nil until it has settled here
@@ -184,7 +184,7 @@ func (cs *Children) fromRandom() iter.Seq[*child] {
 	}
 }
 
-func (cs *Children) inSeat(seat uint8) *child {
+func (cs *Children) inSeat(seat uint16) *child {
 	if i := slices.IndexFunc(cs.list, func(ch *child) bool { return ch.seat == seat }); i >= 0 {
 		return cs.list[i]
 	}

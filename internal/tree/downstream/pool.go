@@ -20,7 +20,7 @@ type pooled struct {
 	wire.Offer
 	issued unit.Instant
 	// How many of the slots have been given to joiners, and when last.
-	reserved   uint8
+	reserved   uint16
 	reservedAt unit.Instant
 }
 

@@ -12,7 +12,7 @@ import (
 
 const start = unit.Instant(time.Hour)
 
-func offerOf(id identity.ID, depth, free uint8) wire.Offer {
+func offerOf(id identity.ID, depth uint8, free uint16) wire.Offer {
 	return wire.Offer{Contact: wire.Contact{ID: id}, Depth: depth, Free: free}
 }
 

@@ -22,7 +22,7 @@ type Subtree struct {
 	matcher promotion.Matcher
 
 	offeredAt   unit.Instant // when the node last put its own free slots in the pool
-	offeredFree uint8
+	offeredFree uint16
 }
 
 // Totals returns the figures of the last round.
@@ -33,7 +33,7 @@ func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 	contact, hasRoom := st.source.Advertise(now)
 	o := wire.Offer{Contact: contact, Depth: uint8(st.node.Position.Depth())}
 	if hasRoom && !st.node.Quitting {
-		o.Free, o.Room = uint8(st.children.free(now)), uint8(max(0, st.children.room()))
+		o.Free, o.Room = uint16(st.children.free(now)), uint16(max(0, st.children.room()))
 		if st.children.backlogged(now) {
 			o.Room = o.Free
 		}
@@ -54,7 +54,7 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 	}
 	ch.summary, ch.rank = s, s.Rank
 	nat.Describe(&ch.link.Peer.Contact, s.Self.Contact)
-	ch.rank.Size, ch.rank.Slots = s.Size, min(s.Rank.Slots, uint8(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
+	ch.rank.Size, ch.rank.Slots = s.Size, min(s.Rank.Slots, uint16(min(tuning.MaxSlots, s.Rank.Upload/n.Rate)))
 	if st.children.distrusted.Has(ch.id()) {
 		ch.rank.Slots = 0
 	}
@@ -74,7 +74,7 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	st.children.sort()
 	for _, ch := range st.children.list {
 		if s := ch.summary; s != nil {
-			most := s.Size * tuning.MaxSlots
+			most := s.Size * tuning.ProbedSlots
 			t.Size, t.Behind = min(t.Size+s.Size, wire.MaxCount), t.Behind+min(s.Behind, s.Size)
 			t.Slots, t.Safe = t.Slots+min(s.Slots, most), t.Safe+min(s.Safe, most)
 			t.Depths, t.MaxDepth = t.Depths+s.Depths, max(t.MaxDepth, s.MaxDepth)

@@ -2,7 +2,6 @@ package local
 
 import (
 	"umbra/internal/base/unit"
-	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
 
@@ -17,11 +16,12 @@ type Limits struct {
 	MaxPooled int
 }
 
-// The limits of each kind of node. An origin leaves three seats for children that are being replaced.
+// The limits of each kind of node.
 var (
+	LeafLimits   = Limits{MaxPooled: tuning.MaxPooled}
 	ViewerLimits = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients, MaxPooled: tuning.MaxPooled}
 	OriginLimits = Limits{
-		Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: wire.MaxSeat - 3,
+		Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: tuning.MaxSlots,
 		MaxClients: 2 * tuning.MaxClients, MaxPooled: tuning.MaxPooledAtOrigin,
 	}
 )

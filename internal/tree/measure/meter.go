@@ -62,7 +62,7 @@ func (m *Meter) Running() bool { return m.prober != nil || m.headroom.test != ni
 
 // Due reports whether a measurement should start.
 func (m *Meter) Due(now unit.Instant) bool {
-	return now >= m.due && !m.node.Uplink.Declared() && m.allowed() && m.node.Rate != 0 && !m.node.Quitting
+	return now >= m.due && !m.node.Uplink.Declared() && m.node.Limits.MaxSlots > 0 && m.allowed() && m.node.Rate != 0 && !m.node.Quitting
 }
 
 // allowed is false for most relays, because children wait while their parent measures.
@@ -144,7 +144,7 @@ func (m *Meter) sendProbe(now unit.Instant, to *conn.Conn, probe *wire.Probe, ra
 // top returns the upload above which more gives no further slot.
 func (m *Meter) top() unit.Rate {
 	n := m.node
-	return n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.MaxSlots + 1)))
+	return n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.ProbedSlots + 1)))
 }
 
 func (m *Meter) start(now unit.Instant) {

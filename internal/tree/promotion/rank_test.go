@@ -13,7 +13,7 @@ import (
 func TestTwoPeersNeverOutrankEachOther(t *testing.T) {
 	ranks := rapid.Custom(func(t *rapid.T) wire.Rank {
 		return wire.Rank{
-			Slots: rapid.Uint8Range(0, tuning.MaxSlots).Draw(t, "slots"),
+			Slots: rapid.Uint16Range(0, tuning.MaxSlots).Draw(t, "slots"),
 			Size:  rapid.Uint32Range(1, 1000).Draw(t, "size"),
 			Age:   time.Duration(rapid.IntRange(0, 60).Draw(t, "age")) * time.Second,
 			Hop:   time.Duration(rapid.IntRange(0, 1000).Draw(t, "hop")) * time.Millisecond,

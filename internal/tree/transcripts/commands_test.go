@@ -163,8 +163,8 @@ func (w *network) ask(c command) {
 			m.Intent = intent
 		}
 	}
-	m.Rank = wire.Rank{Upload: c.upload(streamRate / 2), Slots: uint8(c.number("slots", 0)), Size: uint32(c.number("size", 1)), Age: c.duration("age", 0), Hop: 2 * latency}
-	m.Self.Free = uint8(c.number("free", 0))
+	m.Rank = wire.Rank{Upload: c.upload(streamRate / 2), Slots: uint16(c.number("slots", 0)), Size: uint32(c.number("size", 1)), Age: c.duration("age", 0), Hop: 2 * latency}
+	m.Self.Free = uint16(c.number("free", 0))
 	m.Self.Room, m.Self.Depth = m.Self.Free, c.named("to").offer().Depth+1
 	if c.text("reach") == "symmetric" {
 		m.Self.Reach = wire.Symmetric

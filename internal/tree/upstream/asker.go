@@ -184,7 +184,7 @@ func (a *asker) question(now unit.Instant, purpose wire.Purpose) *wire.Ask {
 	u, n := a.u, a.u.node
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: n.Rand.Uint64(), Purpose: purpose, Ticket: a.ticket, Newest: a.witness,
-		Slots: uint8(u.claim.reported(n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
+		Slots: uint16(u.claim.reported(n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
 	}
 	self := n.Conns.NAT.Self()
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.

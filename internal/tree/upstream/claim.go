@@ -58,7 +58,7 @@ func (c *claim) rank(now unit.Instant) wire.Rank {
 		slots = c.reported(n.SafeSlots()) // a joiner's rank matters only when room is short
 	}
 	size := max(1, c.u.down.Subtree.Totals().Size)
-	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint8(slots), Size: size, Age: c.age(now), Hop: c.roundTrip}
+	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint16(slots), Size: size, Age: c.age(now), Hop: c.roundTrip}
 }
 
 // totals returns the node's own part of its subtree's figures.
