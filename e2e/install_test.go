@@ -142,13 +142,8 @@ func TestNoArgumentsAsksForALinkAndOpensThePlayer(t *testing.T) {
 	}
 }
 
-// No service is installed: the test starts the unit's command as systemd would.
-func TestServiceUnitStartsAKeeper(t *testing.T) {
-	t.Parallel()
-	origin := startOrigin(t)
-	const data = `my "100%" $disk`
-	describe := umbra(t, "service", "print", origin.Link, "--data", data, "--keep", "2 gb", "--listen", anyPort, "--http", anyPort)
-	describe.Dir = t.TempDir()
+// startUnit starts the command of the unit that describe prints, as systemd would. No service is installed.
+func startUnit(t *testing.T, describe *exec.Cmd) *node {
 	unit, err := describe.Output()
 	must(t, err)
 
@@ -160,7 +155,16 @@ func TestServiceUnitStartsAKeeper(t *testing.T) {
 	}
 	cmd := exec.Command(words[0], append(words[1:], "--json")...)
 	cmd.Dir = "/"
-	keeper := startNode(t, cmd)
+	return startNode(t, cmd)
+}
+
+func TestServiceUnitStartsAKeeper(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	const data = `my "100%" $disk`
+	describe := umbra(t, "service", "print", origin.Link, "--data", data, "--keep", "2 gb", "--listen", anyPort, "--http", anyPort)
+	describe.Dir = t.TempDir()
+	keeper := startUnit(t, describe)
 	openPage(t, keeper.HTTP).waitText("quota", "2 GB lent")
 	if _, err := os.Stat(filepath.Join(describe.Dir, data)); err != nil {
 		t.Errorf("the keeper did not use the folder that was named: %v", err)

@@ -74,6 +74,7 @@ func newRootCommand() *cobra.Command {
 		newOriginCommand(),
 		newWatchCommand(),
 		newKeepCommand(),
+		newRelayCommand(),
 		newArchiveCommand(),
 		newServiceCommand(),
 	)

@@ -31,6 +31,7 @@ func newOriginCommand() *cobra.Command {
 	flags.StringVar(&cfg.SRT, "srt", "", "UDP `ADDR` for SRT encoders (default off)")
 	stdin := flags.Bool("stdin", false, "read MPEG-TS from standard input")
 	flags.StringSliceVar(&cfg.Advertise, "advertise", nil, "`HOST` or HOST:PORT for the link, repeatable (default this machine's addresses)")
+	flags.StringSliceVar(&cfg.Entries, "entry", nil, "`HOST` or HOST:PORT of a relay for the link to name, so that joiners ask there; repeatable (default port 7400)")
 	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -26,18 +26,25 @@ const (
 )
 
 // serviceFlags are the flags of "umbra keep" that make sense with nobody at the keyboard.
-var serviceFlags = []string{"data", "keep", "max-upload", "listen", "http", "no-portmap"}
+// relayFlags are those that "umbra relay" has besides.
+var (
+	serviceFlags = []string{"data", "keep", "max-upload", "listen", "http", "no-portmap"}
+	relayFlags   = []string{"upload"}
+)
+
+// relayArgument stands before the link in the arguments of a service that runs a relay.
+const relayArgument = "--relay"
 
 func newServiceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "service",
-		Short: "Run a keeper in the background, also after a restart",
+		Short: "Run a keeper or a relay in the background, also after a restart",
 		// Without these, cobra answers a mistyped subcommand with the help and success.
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(
-		keeperServiceCommand("install", "Install a keeper as a service, and start it", installService),
+		keeperServiceCommand("install", "Install a keeper or a relay as a service, and start it", installService),
 		keeperServiceCommand("print", "Print the systemd unit that install would write", func(cmd *cobra.Command, c *service.Config) error {
 			// The unit may be meant for another computer, so this is no failure.
 			if err := makeDataFolder(cmd); err != nil {
@@ -73,19 +80,28 @@ func newServiceCommand() *cobra.Command {
 // as "umbra keep" checks them, so that a mistake shows now and not in a log.
 func keeperServiceCommand(name, short string, act func(*cobra.Command, *service.Config) error) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " LINK --data DIR --keep SIZE", Short: short, Args: cobra.ExactArgs(1)}
-	keep := newKeepCommand()
+	cmd.Example = fmt.Sprintf("  umbra service %s LINK --data eclipse --keep 200GB\n  umbra service %[1]s LINK --data eclipse --relay --upload 900Mbps", name)
+	keep, relay := newKeepCommand(), newRelayCommand()
 	for _, flag := range serviceFlags {
 		cmd.Flags().AddFlag(keep.Flag(flag))
 	}
-	cmd.Flag("http").Usage = "`ADDR` for the keeper's page (default " + servicePage + ")"
+	for _, flag := range relayFlags {
+		cmd.Flags().AddFlag(relay.Flag(flag))
+	}
+	isRelay := cmd.Flags().Bool("relay", false, "run 'umbra relay', which needs no --keep")
+	cmd.Flag("listen").Usage = "UDP `ADDR` for peers (default every address, and a free port for a keeper or port 7400 for a relay)"
+	cmd.Flag("http").Usage = "`ADDR` for the page (default " + servicePage + ")"
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		link, err := invite.Parse(args[0])
 		if err != nil {
 			return err
 		}
 		flags := cmd.Flags()
-		if cmd.Flag("data").Value.String() == "" || !flags.Changed("keep") {
-			return errors.New("a keeper needs --data DIR and --keep SIZE")
+		if cmd.Flag("data").Value.String() == "" || !flags.Changed("keep") && !*isRelay {
+			return errors.New("a keeper needs --data DIR and --keep SIZE, and a relay needs --data DIR and --relay")
+		}
+		if i := slices.IndexFunc(relayFlags, flags.Changed); i >= 0 && !*isRelay {
+			return fmt.Errorf("--%s goes with --relay", relayFlags[i])
 		}
 		// The service starts in another folder.
 		data, err := filepath.Abs(cmd.Flag("data").Value.String())
@@ -99,7 +115,10 @@ func keeperServiceCommand(name, short string, act func(*cobra.Command, *service.
 
 		c := serviceConfig()
 		c.Arguments = []string{"service", "run", link.String()}
-		for _, flag := range serviceFlags {
+		if *isRelay {
+			c.Arguments, c.Description = slices.Insert(c.Arguments, 2, relayArgument), "Carries viewers of an umbra broadcast"
+		}
+		for _, flag := range slices.Concat(serviceFlags, relayFlags) {
 			if flags.Changed(flag) {
 				c.Arguments = append(c.Arguments, "--"+flag+"="+cmd.Flag(flag).Value.String())
 			}
@@ -193,7 +212,7 @@ func uninstallService(cmd *cobra.Command, _ []string) error {
 	return nil
 }
 
-// keeperService runs "umbra keep" under the service manager.
+// keeperService runs "umbra keep" or "umbra relay" under the service manager.
 type keeperService struct {
 	args []string
 	stop func() // returns once the keeper has finished
@@ -205,10 +224,14 @@ func (k *keeperService) Start(service.Service) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	k.stop = func() { cancel(); <-done }
+	command, args := "keep", k.args
+	if len(args) > 0 && args[0] == relayArgument {
+		command, args = "relay", args[1:]
+	}
 	go func() {
 		defer close(done)
-		if err := runCommand(ctx, slices.Concat([]string{"keep", "--" + waitForDataFlag}, k.args)); err != nil {
-			slog.Error("the keeper failed", "err", err)
+		if err := runCommand(ctx, slices.Concat([]string{command, "--" + waitForDataFlag}, args)); err != nil {
+			slog.Error("the service failed", "err", err)
 			os.Exit(1) // so that the manager tries again
 		}
 	}()

@@ -16,7 +16,7 @@ func newWatchCommand() *cobra.Command {
 		Short:   "Watch a broadcast, and relay it to others",
 		Example: "  umbra watch umbra://KEY@eclipse.example.org:7400 --max-upload 10Mbps --open",
 	}
-	run := addViewerFlags(cmd, "default a folder under the user's settings")
+	run := addViewerFlags(cmd, "default a folder under the user's settings", "every address, a free port")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return run(args, viewer.Config{}, func(r daemon.Ready) greeting {
 			return greeting{r.HTTP, [][2]string{{"Player", r.HTTP}, {"VLC or mpv", r.HTTP + "/live.ts"}, {"On other computers", r.SharedHTTP}}}
@@ -25,11 +25,11 @@ func newWatchCommand() *cobra.Command {
 	return cmd
 }
 
-// addViewerFlags registers what watch and keep share. The function that it
+// addViewerFlags registers what watch, keep and relay share. The function that it
 // returns completes a configuration from them, and runs it.
-func addViewerFlags(cmd *cobra.Command, data string) func([]string, viewer.Config, func(daemon.Ready) greeting) error {
+func addViewerFlags(cmd *cobra.Command, data, listen string) func([]string, viewer.Config, func(daemon.Ready) greeting) error {
 	var serve serveFlags
-	serve.add(cmd, data, "every address, a free port", "127.0.0.1, a free port")
+	serve.add(cmd, data, listen, "127.0.0.1, a free port")
 	maxUpload := addParsedFlag(cmd, "max-upload", "", viewer.ParseMaxUpload, "never send faster than `RATE`, such as 5Mbps")
 	keep := addParsedFlag(cmd, "keep", "", viewer.ParseKeep, "keep up to `SIZE` of the archive, such as 20GB")
 

@@ -94,10 +94,15 @@ func New() *Hub {
 // Register adds /played, /live.ts, /live.m3u8 and its files under /live/. The server must have no
 // WriteTimeout: the handlers set their own deadlines.
 func (h *Hub) Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET /played", h.counted(h.servePlayed))
+	h.RegisterPlayed(mux)
 	mux.HandleFunc("GET /live.ts", h.counted(h.serveTS))
 	mux.HandleFunc("GET /live.m3u8", h.counted(h.servePlaylist))
 	mux.HandleFunc("GET /live/{file}", h.serveFile)
+}
+
+// RegisterPlayed adds /played alone.
+func (h *Hub) RegisterPlayed(mux *http.ServeMux) {
+	mux.HandleFunc("GET /played", h.counted(h.servePlayed))
 }
 
 // State reports the viewer's state. Repeating the present one does nothing.

@@ -24,6 +24,9 @@ interface Status {
   subtree: Subtree;
   counters: { chunks: number; gaps: number };
   upload_mbps: number;
+  slots: number;
+  reach: string;
+  addr: string;
   max_upload_mbps: number;
   stream_mbps: number;
   can_control: boolean;

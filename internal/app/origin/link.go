@@ -13,7 +13,7 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// makeLink names the addresses that the operator gave, or else the socket's.
+// makeLink names the addresses that the operator gave, or else the socket's, and the entry peers.
 func (o *origin) makeLink() error {
 	bound := o.Socket.Addr()
 	o.Link.Key = o.Key.Public()
@@ -39,6 +39,16 @@ func (o *origin) makeLink() error {
 		for _, ip := range ips {
 			o.Link.Origins = append(o.Link.Origins, invite.AddressOf(netip.AddrPortFrom(ip, bound.Port())))
 		}
+	}
+	if len(o.cfg.Entries) > invite.MaxEntries {
+		return fmt.Errorf("--entry takes at most %d addresses", invite.MaxEntries)
+	}
+	for _, text := range o.cfg.Entries {
+		address, err := advertised(text, invite.UsualPort)
+		if err != nil {
+			return fmt.Errorf("--entry: %w", err)
+		}
+		o.Link.Entries = append(o.Link.Entries, address)
 	}
 	if last := o.LastPort(role.UDP); last != 0 && last != bound.Port() && len(o.cfg.Advertise) == 0 {
 		o.Health.Raise(health.Warning{

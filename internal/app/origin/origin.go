@@ -30,7 +30,7 @@ var (
 	role = daemon.Role{
 		Name:    "origin",
 		KeyFile: datadir.OriginKey,
-		UDP:     daemon.Port{Flag: "listen", Usual: 7400},
+		UDP:     daemon.Port{Flag: "listen", Usual: invite.UsualPort},
 		HTTP:    daemon.Port{Flag: "http", Host: "127.0.0.1", Usual: 7480},
 	}
 	rtmpPort = daemon.Port{Flag: "rtmp", Host: "127.0.0.1", Usual: 1935}
@@ -43,6 +43,7 @@ type Config struct {
 	RTMP, SRT string
 	Stdin     io.ReadCloser // MPEG-TS, if not nil; closed when no more of it is wanted
 	Advertise []string      // hosts for the link, each with or without a port
+	Entries   []string      // likewise, the entry peers for the link
 	Upload    unit.Rate
 	Rate      unit.Rate // the stream's
 	Reopen    bool      // take back an earlier "end broadcast"

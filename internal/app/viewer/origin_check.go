@@ -36,7 +36,7 @@ type originCheck struct {
 
 func (v *viewer) watchOrigin(origins []netip.AddrPort, lookupErr error) {
 	if len(v.Link.Origins) == 0 {
-		v.Health.RaiseIf(!v.cfg.Headless, health.Warning{
+		v.Health.RaiseIf(!v.cfg.Headless || v.cfg.Relay, health.Warning{
 			Code: noOriginCode, Severity: health.Notice,
 			Text: "This link leads only to the archive, so there is no live picture.",
 		})
@@ -92,7 +92,7 @@ type silence struct {
 
 func (c *originCheck) observe(s peer.Status) silence {
 	facts := silence{
-		lookupErr: c.lookupErr, sendErr: s.SendFailure, keeperOnly: c.cfg.Headless,
+		lookupErr: c.lookupErr, sendErr: s.SendFailure, keeperOnly: c.cfg.Headless && !c.cfg.Relay,
 		everHeard: !c.heard.IsZero(), othersAnswer: time.Since(c.heard) < maxSilence,
 	}
 	if len(c.origins) > 0 {

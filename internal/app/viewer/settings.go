@@ -68,7 +68,7 @@ func (v *viewer) loadSettings() error {
 	}
 	before := s.saved
 	now := s.saved.start(v.cfg)
-	if v.cfg.Headless && now.Keep == 0 && !now.Retiring {
+	if v.cfg.Headless && !v.cfg.Relay && now.Keep == 0 && !now.Retiring {
 		return errors.New("a keeper needs --keep SIZE, the most disk that it may use")
 	}
 	s.now.Store(&now)

@@ -1,5 +1,5 @@
 // Package viewer is the process that watches and relays a broadcast, and may
-// keep part of its archive. A keeper is the same without the player.
+// keep part of its archive. Keepers and relays are the same without the player.
 package viewer
 
 import (
@@ -33,6 +33,10 @@ type Config struct {
 	Keep      *int64
 	// Headless makes a keeper: it relays too, but serves no player.
 	Headless bool
+	// Relay makes a headless peer a relay: it need keep nothing, and listens on the usual port.
+	Relay bool
+	// Upload, if not zero, is what the connection can send, which is then not measured.
+	Upload unit.Rate
 	// Retire hands the kept data over to other keepers, and then exits.
 	Retire bool
 	// WaitForData waits for an existing data folder, and never makes one.
@@ -90,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Key:  d.Key.Private(),
 		Sink: out,
 		Viewer: &tree.ViewerConfig{
-			Config: tree.Config{Origins: origins, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
+			Config: tree.Config{Origins: origins, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
 			Line: ownline.Name(d.Link.Key),
 		},
 	})
@@ -110,7 +114,9 @@ func (cfg Config) role(origins []netip.AddrPort) daemon.Role {
 		UDP:     daemon.Port{Flag: "listen"},
 		HTTP:    daemon.Port{Flag: "http", Host: "127.0.0.1"},
 	}
-	if cfg.Headless {
+	if cfg.Relay {
+		role.Name, role.UDP.Usual = "relay", invite.UsualPort
+	} else if cfg.Headless {
 		role.Name = "keeper"
 	}
 	if ip := cfg.loopback(origins); ip.IsValid() {
@@ -150,7 +156,9 @@ func (v *viewer) route() {
 			s.Player = v.hub.Status()
 		}
 	})
-	if v.cfg.Headless {
+	if v.cfg.Relay {
+		v.serveRelay()
+	} else if v.cfg.Headless {
 		v.Web.Handle("/", web.Handler(web.Keeper))
 	} else {
 		v.Web.Handle("/", web.Handler(web.Viewer))

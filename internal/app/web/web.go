@@ -23,6 +23,7 @@ const (
 	Viewer  Page = "pages/viewer.html"
 	Console Page = "pages/console.html"
 	Keeper  Page = "pages/keeper.html"
+	Relay   Page = "pages/relay.html"
 
 	browse Page = "pages/browse.html"
 )
@@ -47,8 +48,8 @@ func Handler(home Page) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", home.serve)
 	mux.HandleFunc("GET /browse", browse.serve)
-	if home == Viewer {
-		mux.HandleFunc("GET /keeper", Keeper.serve) // a viewer may keep too
+	if home == Viewer || home == Relay {
+		mux.HandleFunc("GET /keeper", Keeper.serve) // either may keep too
 	}
 	mux.HandleFunc("GET /assets/{name}", serveAsset)
 	mux.HandleFunc("GET /assets/vendor/{name}", serveAsset)

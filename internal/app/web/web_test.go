@@ -26,6 +26,7 @@ func TestEachRoleServesItsOwnPageUnderThePolicy(t *testing.T) {
 		{Viewer, "/keeper", "keeper.js"},
 		{Console, "/", "console.js"},
 		{Keeper, "/", "keeper.js"},
+		{Relay, "/", "relay.js"},
 		{Keeper, "/browse", "browse.js"},
 	} {
 		w := get(Handler(c.home), c.path)

@@ -23,6 +23,9 @@ const (
 	version       = 1
 	checksumBytes = 2
 
+	// UsualPort is the UDP port that origins and relays try first, so that firewall rules and links can name it.
+	UsualPort = 7400
+
 	// MaxOrigins, MaxEntries and MaxKeepers bound the addresses in one link.
 	MaxOrigins = 8
 	MaxEntries = 32

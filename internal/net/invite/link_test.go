@@ -12,6 +12,7 @@ import (
 var sample = Link{
 	Key:     bytes.Repeat([]byte{7}, 32),
 	Origins: []Address{{"eclipse.example.org", 7400}, {"2001:db8::1", 7400}, {"192.0.2.1", 1}},
+	Entries: []Address{{"relay.example.org", 7400}, {"2001:db8::2", 7401}},
 	Keepers: []Address{{"198.51.100.2", 65535}},
 }
 
@@ -56,6 +57,7 @@ func TestErrorsSayWhatIsWrong(t *testing.T) {
 		head + "@example.org:70000":   "needs a port",
 		head + "@https://example.org": "not a web address",
 		head + "@1.2.3:7400":          "neither an IP address nor a host name",
+		head + "@a:1/entry/b":         "entry peers",
 		head + "@0.0.0.0:7400":        "not the address of one host",
 		head + "@" + strings.Repeat("a:1,", 8) + "a:1": "limit is 8",
 	} {

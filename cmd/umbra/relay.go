@@ -1,0 +1,31 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/viewer"
+)
+
+func newRelayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "relay LINK",
+		Short: "Carry viewers and answer joiners from a server, with no player",
+		Long: "Carries viewers and answers joiners, with no player. It is meant for a volunteer's server.\n\n" +
+			"Open its UDP port in the firewall. The operator can then name it in the link, with 'umbra origin --entry'.",
+		Example: "  umbra relay umbra://KEY@eclipse.example.org:7400 --upload 900Mbps",
+	}
+	run := addViewerFlags(cmd, "default a folder under the user's settings", "every address, port 7400")
+	upload := addParsedFlag(cmd, "upload", "", viewer.ParseUpload, "the `RATE` that this server's connection can send (default measured)")
+	waitForData := addWaitForDataFlag(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		cfg := viewer.Config{Headless: true, Relay: true, WaitForData: *waitForData}
+		if upload.value != nil {
+			cfg.Upload = *upload.value
+		}
+		return run(args, cfg, func(r daemon.Ready) greeting {
+			return greeting{r.HTTP, [][2]string{{"Relay's page", r.HTTP}, {"On other computers", r.SharedHTTP}, {"UDP port to open", r.Listen}}}
+		})
+	}
+	return cmd
+}

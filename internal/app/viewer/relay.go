@@ -1,0 +1,36 @@
+package viewer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"umbra/internal/app/peer"
+	"umbra/internal/app/web"
+	"umbra/internal/base/health"
+	"umbra/internal/base/quantity"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+// ParseUpload reads what a relay's connection can send.
+func ParseUpload(text string) (unit.Rate, error) {
+	rate, err := quantity.Rate(text)
+	if err == nil && rate < leastUpload {
+		return 0, errors.New("that is too little to feed anybody: give the connection's whole upload, such as 900Mbps")
+	}
+	return rate, err
+}
+
+// serveRelay adds a relay's page and its warning. Of the player's addresses it has only /played, for monitoring.
+func (v *viewer) serveRelay() {
+	v.Web.Handle("/", web.Handler(web.Relay))
+	v.hub.RegisterPlayed(v.Web.ServeMux)
+	v.EachSecond(func(_ context.Context, s peer.Status) {
+		v.Health.RaiseIf(s.Reach == wire.Cone || s.Reach == wire.Symmetric, health.Warning{
+			Code: "relay-not-open", Severity: health.Degraded,
+			Text:   "A firewall or a router keeps others from calling this relay. It cannot answer joiners, and some viewers cannot use it.",
+			Advice: fmt.Sprintf("Open or forward UDP port %d.", v.Socket.Addr().Port()),
+		})
+	})
+}
