@@ -1,5 +1,5 @@
 // Package socket is a peer's one UDP socket. It moves datagrams in batches,
-// and shares the port with QUIC: a datagram whose first byte is 0x40 or more
+// and shares the port with QUIC: a datagram whose first byte has the bit 0x40
 // belongs to QUIC, and any other to the caller.
 //
 // A train is several datagrams on one path that the kernel sends or receives as
@@ -15,32 +15,24 @@ import (
 	"sync/atomic"
 
 	"github.com/quic-go/quic-go"
+
+	"umbra/internal/net/datagram"
 )
 
 const (
-	firstQUICByte = 0x40
-	maxUDPBits    = 16
-	maxUDPBytes   = 1 << maxUDPBits
+	quicBit     = 0x40 // RFC 9000 calls it the fixed bit
+	maxUDPBits  = 16
+	maxUDPBytes = 1 << maxUDPBits
 	// kernelBufferBytes covers a pause of a second at a strong relay's rate.
 	// The system may grant less, which only costs repairs.
 	kernelBufferBytes = 4 << 20
 )
 
-// Path is a datagram's remote and local address. Local is set only on a socket that
-// listens on every address of a Linux host; answering from it keeps replies
-// acceptable to the firewall of whoever asked.
-type Path struct {
-	Remote netip.AddrPort
-	Local  netip.Addr
-}
-
-// Datagram is one received datagram. Data is valid until the handler returns.
-type Datagram struct {
-	Path
-	Data []byte
-	// Arrived is the kernel's wall clock at arrival, in Unix nanoseconds, or zero if unknown.
-	Arrived int64
-}
+// The socket's callers know these by its name.
+type (
+	Path     = datagram.Path
+	Datagram = datagram.Datagram
+)
 
 // ancillary is the system's control data for a train.
 type ancillary struct {
@@ -119,10 +111,10 @@ func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
 	segment := cmp.Or(about.segment, len(data))
 	for len(data) > 0 {
 		end := min(segment, len(data))
-		if data[0] < firstQUICByte {
-			s.received = append(s.received, Datagram{Path{from, about.local}, data[:end:end], about.arrived})
+		if data[0]&quicBit == 0 {
+			s.received = append(s.received, Datagram{Path: Path{Remote: from, Local: about.local}, Data: data[:end:end], Arrived: about.arrived})
 		} else {
-			for end < len(data) && data[end] >= firstQUICByte {
+			for end < len(data) && data[end]&quicBit != 0 {
 				end = min(end+segment, len(data))
 			}
 			if s.shared.inUse.Load() {

@@ -54,7 +54,7 @@ func TestDatagramsKeepTheirBoundsAndOrder(t *testing.T) {
 			for range 60 {
 				sizes = append(sizes, 500)
 			}
-			content := func(i int) []byte { return bytes.Repeat([]byte{byte(i % firstQUICByte)}, sizes[i]) }
+			content := func(i int) []byte { return bytes.Repeat([]byte{byte(i % quicBit)}, sizes[i]) }
 			for i, size := range sizes {
 				copy(from.Queue(Path{Remote: a.Addr()}, size), content(i))
 				copy(from.Queue(Path{Remote: b.Addr()}, size), content(i))

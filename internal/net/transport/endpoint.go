@@ -8,7 +8,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"umbra/internal/net/socket"
+	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // Outbox takes datagrams: it returns room for one, to be filled at once.
 type Outbox interface {
-	Queue(path socket.Path, size int) []byte
+	Queue(path datagram.Path, size int) []byte
 }
 
 // Counters only rise.
@@ -46,7 +46,7 @@ type Endpoint struct {
 	dials, accepts *gate
 
 	// Set while a received packet is being handled, for whatever answers it.
-	arrival socket.Path
+	arrival datagram.Path
 	dial    *wire.Dial
 
 	// Reused, so that a datagram makes no garbage.
@@ -68,7 +68,7 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 }
 
 // Receive opens a datagram in place, and calls handle if it is a valid packet.
-func (e *Endpoint) Receive(now time.Time, d socket.Datagram, handle func(*wire.Packet)) {
+func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire.Packet)) {
 	p := &e.received
 	var ok bool
 	if len(d.Data) > 0 && wire.IsSealed(d.Data[0]) {
@@ -85,10 +85,10 @@ func (e *Endpoint) Receive(now time.Time, d socket.Datagram, handle func(*wire.P
 	e.arrival = d.Path
 	e.dial, _ = p.Msg.(*wire.Dial)
 	handle(p)
-	e.arrival, e.dial = socket.Path{}, nil
+	e.arrival, e.dial = datagram.Path{}, nil
 }
 
-func (e *Endpoint) openSealed(d socket.Datagram, p *wire.Packet) bool {
+func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
 	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.MaxDatagram {
 		return false
 	}
@@ -107,7 +107,7 @@ func (e *Endpoint) openSealed(d socket.Datagram, p *wire.Packet) bool {
 	return true
 }
 
-func (e *Endpoint) openPlain(now time.Time, d socket.Datagram, p *wire.Packet) bool {
+func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
 	switch m := p.Msg.(type) {
 	case *wire.Dial:
 		if !e.dials.admits(now, d.Remote.Addr()) {
@@ -153,7 +153,7 @@ func (e *Endpoint) Send(p *wire.Packet) {
 		}
 		e.sending.Msg = &s.accept
 	}
-	path := socket.Path{Remote: p.Addr}
+	path := datagram.Path{Remote: p.Addr}
 	if e.arrival.Remote == p.Addr {
 		path = e.arrival
 	}
@@ -167,7 +167,7 @@ func (e *Endpoint) sendSealed(p *wire.Packet) {
 	if s == nil || !s.keyed() {
 		return
 	}
-	path := socket.Path{Remote: p.Addr, Local: s.localAddr}
+	path := datagram.Path{Remote: p.Addr, Local: s.localAddr}
 	for i := range p.Datagrams() {
 		e.sending = p.Cut(i, 1)
 		if !s.claim(e.sending.Num) {

@@ -138,9 +138,9 @@ const (
 // Classify tells a datagram's class from its first byte.
 func Classify(first byte) Class {
 	switch {
-	case first >= 0x40:
+	case first&0x40 != 0:
 		return QUIC
-	case first == sealedStream:
+	case first == sealedStream || first >= 0x80: // to a browser, the stream goes as RTP
 		return Stream
 	}
 	return Control
