@@ -30,7 +30,7 @@ func (n *node) keeping() keeping {
 // control posts to a viewer's control, and insists on the answer's status.
 func (n *node) control(name, body string, want int) string {
 	n.t.Helper()
-	code, answer := post(n.t, n.HTTP+"/control/"+name, "", strings.NewReader(body))
+	code, answer := post(n.t, n.HTTP+"/control/"+name, n.Token, strings.NewReader(body))
 	if code != want {
 		n.t.Fatalf("%s %s: %d %s, want %d", name, body, code, answer, want)
 	}

@@ -129,7 +129,7 @@ func TestNoArgumentsAsksForALinkAndOpensThePlayer(t *testing.T) {
 	io.WriteString(keyboard, " \""+origin.Link+"\" \r\n")
 	eventually(t, "the browser to be opened", func() bool {
 		address, _ := os.ReadFile(opened)
-		viewer.HTTP = strings.TrimSpace(string(address))
+		viewer.HTTP, _, _ = strings.Cut(string(address), "/#token=")
 		return viewer.HTTP != ""
 	})
 	viewer.waitState("source-idle")

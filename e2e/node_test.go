@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/launch"
 	"umbra/internal/base/health"
 	"umbra/internal/net/invite"
@@ -105,6 +106,9 @@ func (n *node) restart() *node {
 	must(n.t, err)
 	return n.startAgain("--listen", link.Origins[0].String())
 }
+
+// ownPage is the address that unlocks the node's controls.
+func (n *node) ownPage() string { return httpapi.OwnerURL(n.HTTP, n.Token) }
 
 func (n *node) hostOf(address string) string {
 	u, err := url.Parse(address)

@@ -17,7 +17,7 @@ func TestViewerSettingsByKeyboard(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t)
 	viewer := startViewer(t, origin.Link)
-	p := openPage(t, viewer.HTTP)
+	p := openPage(t, viewer.ownPage())
 	p.waitText("curtain-title", "The source is offline")
 	p.look("viewer-waiting")
 
@@ -85,7 +85,7 @@ func TestOtherSitesCannotChangeSettings(t *testing.T) {
 	}
 	// A site that points its own name at the viewer is same-origin to the browser.
 	p.visit(named(viewer.HTTP))
-	p.waitText("guest", "only on the computer that runs umbra")
+	p.waitText("guest", "Only the owner")
 	if code := eval[int](p, post, "", "cors", "application/json"); code != http.StatusForbidden {
 		t.Errorf("under another name the control answered %d", code)
 	}
@@ -93,9 +93,9 @@ func TestOtherSitesCannotChangeSettings(t *testing.T) {
 		t.Fatalf("another site changed the limit to %v Mbps", got)
 	}
 
-	// The same request from umbra's own page works, so the ones above were well formed.
+	// The same request with the token works, so the ones above were well formed.
 	p.visit(viewer.HTTP)
-	eval[int](p, post, "", "cors", "text/plain")
+	eval[int](p, strings.Replace(post, "headers: {", `headers: {Authorization: "Bearer `+viewer.Token+`", `, 1), "", "cors", "text/plain")
 	eventually(t, "the page's own request to count", func() bool { return viewer.status().MaxUploadMbps == 1 })
 }
 
@@ -205,7 +205,7 @@ func TestArchiveAndKeeperPages(t *testing.T) {
 		t.Errorf("the replay shows no frame of this test's show: its age reads %v", age)
 	}
 
-	p = openPage(t, keepers[0].HTTP)
+	p = openPage(t, keepers[0].ownPage())
 	p.waitText("state", "Keeping")
 	p.waitText("quota", "1 GB lent")
 	p.look("keeper")

@@ -205,7 +205,7 @@ func TestSettingsFromThePageOutlastARestartButFlagsDoNot(t *testing.T) {
 	viewer := startViewer(t, origin.Link)
 	set := func(control, body string, want int) {
 		t.Helper()
-		if code, answer := post(t, viewer.HTTP+"/control/"+control, "", strings.NewReader(body)); code != want {
+		if code, answer := post(t, viewer.HTTP+"/control/"+control, viewer.Token, strings.NewReader(body)); code != want {
 			t.Fatalf("%s %s: %d %s", control, body, code, answer)
 		}
 	}

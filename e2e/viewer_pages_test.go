@@ -146,7 +146,7 @@ func TestRaisingTheLimitLetsMorePeopleIn(t *testing.T) {
 			startViewer(t, origin.Link, "--max-upload", "100kbps").waitState("live")
 			waiting := startViewer(t, origin.Link, "--max-upload", "100kbps")
 			waiting.waitState("queued")
-			p := openPage(t, relay.HTTP)
+			p := openPage(t, relay.ownPage())
 			p.waitText("carrying", "1 person")
 			p.enter("upload-rate", limit)
 			waiting.waitState("live")
@@ -158,7 +158,7 @@ func TestRaisingTheLimitLetsMorePeopleIn(t *testing.T) {
 func TestSettingsMeanWhatWasTyped(t *testing.T) {
 	t.Parallel()
 	viewer := startViewer(t, startOrigin(t).Link)
-	p := openPage(t, viewer.HTTP)
+	p := openPage(t, viewer.ownPage())
 	p.enter("upload-rate", "0")
 	p.waitText("upload-result", "to nobody")
 	p.waitText("upload-limit", "Limited to 0.1 Mbps")
@@ -198,7 +198,7 @@ func TestSettingsMeanWhatWasTyped(t *testing.T) {
 
 func TestAPledgeOverTheDrivesRoomIsPointedOut(t *testing.T) {
 	t.Parallel()
-	p := openPage(t, startKeeper(t, startOrigin(t).Link, "--keep", "9999TB").HTTP)
+	p := openPage(t, startKeeper(t, startOrigin(t).Link, "--keep", "9999TB").ownPage())
 	p.waitText("warnings", "The drive has room for only")
 	p.enter("keep-size", "0.01")
 	eventually(t, "the warning to go", func() bool { return p.text("warnings") == "" })

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/demo"
+	"umbra/internal/app/httpapi"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -26,10 +27,11 @@ func newDemoCommand() *cobra.Command {
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), "Starting an origin, 20 viewers and 4 keepers. Ctrl+C ends them.")
 		return demo.Run(cmd.Context(), program, cmd.ErrOrStderr(), func(r demo.Ready) {
-			output.announce(cmd.OutOrStdout(), r, greeting{r.HTTP, [][2]string{
-				{fmt.Sprintf("Player, %d hops down", r.Depth), r.HTTP},
+			own := func(page string) string { return httpapi.OwnerURL(page, r.Tokens[page]) }
+			output.announce(cmd.OutOrStdout(), r, greeting{own(r.HTTP), [][2]string{
+				{fmt.Sprintf("Player, %d hops down", r.Depth), own(r.HTTP)},
 				{"Console", r.Console},
-				{"A keeper", r.Keepers[0]},
+				{"A keeper", own(r.Keepers[0])},
 				{"Link", r.Link},
 			}})
 		})

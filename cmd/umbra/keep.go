@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/viewer"
 )
 
@@ -29,7 +30,8 @@ func newKeepCommand() *cobra.Command {
 			return errors.New("a keeper needs --data DIR, a folder for what it keeps")
 		}
 		return run(args, viewer.Config{Headless: true, Retire: *retire, WaitForData: *waitForData}, func(r daemon.Ready) greeting {
-			return greeting{r.HTTP, [][2]string{{"Keeper's page", r.HTTP}, {"On other computers", r.SharedHTTP}, {"Data", r.Data}}}
+			own := httpapi.OwnerURL(r.HTTP, r.Token)
+			return greeting{own, [][2]string{{"Keeper's page", r.HTTP}, {"With settings (secret)", own}, {"On other computers", r.SharedHTTP}, {"Data", r.Data}}}
 		})
 	}
 	return cmd

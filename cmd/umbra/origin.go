@@ -54,7 +54,7 @@ func newOriginCommand() *cobra.Command {
 }
 
 func greetOperator(r daemon.Ready) greeting {
-	console := httpapi.ConsoleURL(r.HTTP, r.Token)
+	console := httpapi.OwnerURL(r.HTTP, r.Token)
 	return greeting{console, [][2]string{
 		{"Link to share", r.Link},
 		{"Console (secret)", console},

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/viewer"
 )
 
@@ -24,7 +25,8 @@ func newRelayCommand() *cobra.Command {
 			cfg.Upload = *upload.value
 		}
 		return run(args, cfg, func(r daemon.Ready) greeting {
-			return greeting{r.HTTP, [][2]string{{"Relay's page", r.HTTP}, {"On other computers", r.SharedHTTP}, {"UDP port to open", r.Listen}}}
+			own := httpapi.OwnerURL(r.HTTP, r.Token)
+			return greeting{own, [][2]string{{"Relay's page", r.HTTP}, {"With settings (secret)", own}, {"On other computers", r.SharedHTTP}, {"UDP port to open", r.Listen}}}
 		})
 	}
 	return cmd

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/httpapi"
 	"umbra/internal/net/invite"
 )
 
@@ -47,8 +48,12 @@ func newServiceCommand() *cobra.Command {
 		keeperServiceCommand("install", "Install a keeper or a relay as a service, and start it", installService),
 		keeperServiceCommand("print", "Print the systemd unit that install would write", func(cmd *cobra.Command, c *service.Config) error {
 			// The unit may be meant for another computer, so this is no failure.
-			if err := makeDataFolder(cmd); err != nil {
+			if _, err := makeDataFolder(cmd); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "umbra: %v\nThe service will wait until 'umbra keep' has been run on that folder once.\n", err)
+			}
+			setup := setupFor("linux", c, os.Getenv, cmd.Flag("data").Value.String())
+			if c.UserName = setup.account; c.UserName != "" {
+				fmt.Fprintf(cmd.ErrOrStderr(), "umbra: the unit runs as the user %s, which must exist and own the data folder.\n", c.UserName)
 			}
 			_, err := fmt.Fprint(cmd.OutOrStdout(), systemdUnit(c))
 			return err
@@ -150,27 +155,34 @@ func serviceConfig() *service.Config {
 }
 
 // makeDataFolder makes the folder now, while somebody is there to see that its
-// drive is mounted. The service itself only ever waits for it.
-func makeDataFolder(cmd *cobra.Command) error {
+// drive is mounted. The service itself only ever waits for it. It returns the token
+// for the keeper's page, which a service has no window to print.
+func makeDataFolder(cmd *cobra.Command) (token string, err error) {
 	path := cmd.Flag("data").Value.String()
-	if datadir.Exists(path) {
-		return nil
-	}
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
-		return fmt.Errorf("mount the drive for the data folder, or make the folder above it: %w", err)
+		return "", fmt.Errorf("mount the drive for the data folder, or make the folder above it: %w", err)
 	}
 	dir, err := datadir.Open(path)
-	if err != nil {
-		return err
+	if errors.Is(err, datadir.ErrInUse) { // by a keeper that was started by hand, and has saved its token
+		secrets, _, err := (&datadir.Dir{Path: path}).PeerSecrets()
+		return secrets.Token, err
+	} else if err != nil {
+		return "", err
 	}
-	return dir.Close()
+	defer dir.Close()
+	secrets, fresh, err := dir.PeerSecrets()
+	if fresh {
+		err = dir.Save(datadir.SecretsFile, secrets)
+	}
+	return secrets.Token, err
 }
 
 func installService(cmd *cobra.Command, c *service.Config) error {
 	if runtime.GOOS == "linux" && service.Platform() != "linux-systemd" {
 		return errors.New("this system does not run systemd: have its service manager start 'umbra keep'")
 	}
-	if err := makeDataFolder(cmd); err != nil {
+	token, err := makeDataFolder(cmd)
+	if err != nil {
 		return err
 	}
 	running, setup := c.Executable, localSetup(c, cmd.Flag("data").Value.String())
@@ -189,7 +201,8 @@ func installService(cmd *cobra.Command, c *service.Config) error {
 	if err := s.Start(); err != nil {
 		return fmt.Errorf("%s is installed, but did not start: %w", serviceName, err)
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%s is installed and started. Its page is at http://%s\n", serviceName, cmd.Flag("http").Value)
+	fmt.Fprintf(cmd.OutOrStdout(), "%s is installed and started. Its page, with its settings (secret), is at %s\n",
+		serviceName, httpapi.OwnerURL("http://"+cmd.Flag("http").Value.String(), token))
 	if runtime.GOOS == "linux" && isUserService(c) {
 		fmt.Fprintln(cmd.OutOrStdout(), "To keep it running while you are logged out: loginctl enable-linger")
 	}

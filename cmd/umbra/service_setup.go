@@ -6,17 +6,18 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 
 	"github.com/kardianos/service"
 )
 
 // serviceSetup is what a system-wide service needs besides its entry with the service manager.
-// The zero value, for a user's own service and for Linux, asks for nothing.
+// The zero value, for a user's own service, asks for nothing.
 type serviceSetup struct {
 	account string
 	// program is where the program is copied to. Only administrators can write there, so
-	// no other user can put another program in its place.
+	// no other user can put another program in its place. On Linux it stays where it is.
 	program string
 	// The commands that give and take back the rights that the service needs.
 	grant, revoke [][]string
@@ -58,9 +59,36 @@ func setupFor(goos string, c *service.Config, getenv func(string) string, data s
 			},
 			revoke: [][]string{{firewall, "--remove", program}},
 		}
+	case goos == "linux" && !isUserService(c):
+		return linuxSetup(c.Executable, getenv("SUDO_USER"), data)
 	}
 	return serviceSetup{}
 }
+
+// linuxSetup runs the keeper as the user who called sudo, or else as an account of its own.
+func linuxSetup(program, sudoUser, data string) serviceSetup {
+	s := serviceSetup{account: sudoUser}
+	if sudoUser == "" || sudoUser == "root" {
+		s.account = serviceName
+		s.grant = [][]string{{"systemd-sysusers", "--inline", "u " + serviceName + ` - "umbra keeper"`}}
+	}
+	// The folder may be a whole drive, so only umbra's own files in it change hands.
+	s.grant = append(s.grant, []string{"chown", s.account, data})
+	entries, _ := os.ReadDir(data)
+	for _, entry := range entries {
+		if keeperFile.MatchString(entry.Name()) {
+			s.grant = append(s.grant, []string{"chown", "-R", s.account, filepath.Join(data, entry.Name())})
+		}
+	}
+	// These fail now, and not in a log, if the program or the folder lies where that user cannot reach it.
+	s.grant = append(s.grant,
+		[]string{"runuser", "-u", s.account, "--", program, "--version"},
+		[]string{"runuser", "-u", s.account, "--", "touch", filepath.Join(data, "lock")})
+	return s
+}
+
+// keeperFile matches what a keeper puts in its data folder.
+var keeperFile = regexp.MustCompile(`^(lock|archive|peer\.key|(secrets|settings|ports|played-\w+|keepers-\w+)\.json(\.copy)?)$`)
 
 // localSetup is the setup on this computer. Undoing it needs no data folder.
 func localSetup(c *service.Config, data string) serviceSetup {
@@ -70,27 +98,28 @@ func localSetup(c *service.Config, data string) serviceSetup {
 // apply copies the running program into place and grants the rights. On Windows
 // the service must be registered first, because that makes its account.
 func (s serviceSetup) apply(running string, run func([]string) error) error {
-	if s.program == "" {
-		return nil
-	}
-	program, err := os.ReadFile(running)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(s.program), 0o755); err != nil {
-		return err
-	}
-	if running != s.program {
-		if err := os.WriteFile(s.program, program, 0o755); err != nil {
+	if s.program != "" && s.program != running {
+		if err := copyProgram(running, s.program); err != nil {
 			return err
 		}
 	}
 	for _, command := range s.grant {
 		if err := run(command); err != nil {
-			return err
+			return fmt.Errorf("giving the user %s the program and the data folder: %w", s.account, err)
 		}
 	}
 	return nil
+}
+
+func copyProgram(from, to string) error {
+	program, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(to), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(to, program, 0o755)
 }
 
 // undo removes the firewall rule and the copy of the program. One failure does not stop the rest.

@@ -47,11 +47,33 @@ func TestServiceSetupIsUndoneEvenIfACommandFails(t *testing.T) {
 	refused := errors.New("refused")
 	run := func(command []string) error { ran = append(ran, command...); return refused }
 	err := s.apply(running, run)
-	if copied, _ := os.ReadFile(s.program); err != refused || string(copied) != "program" {
+	if copied, _ := os.ReadFile(s.program); !errors.Is(err, refused) || string(copied) != "program" {
 		t.Errorf("apply: %v, and the copy holds %q", err, copied)
 	}
 	err = s.undo(run)
 	if _, statErr := os.Stat(folder); !errors.Is(err, refused) || statErr == nil || !slices.Equal(ran, []string{"open", "close"}) {
 		t.Errorf("undo: %v; the folder: %v; commands: %v", err, statErr, ran)
+	}
+}
+
+func TestTheLinuxServiceDoesNotRunAsRoot(t *testing.T) {
+	data := t.TempDir()
+	for _, name := range []string{"peer.key", "settings.json.copy", "holiday.json"} {
+		if err := os.WriteFile(filepath.Join(data, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for sudoUser, account := range map[string]string{"": serviceName, "root": serviceName, "ada": "ada"} {
+		c := &service.Config{Executable: "/usr/local/bin/umbra"}
+		s := setupFor("linux", c, func(string) string { return sudoUser }, data)
+		c.UserName = s.account
+		if unit := systemdUnit(c); !strings.Contains(unit, "\nUser="+account+"\n") {
+			t.Errorf("with SUDO_USER=%q the unit is:\n%s", sudoUser, unit)
+		}
+		commands := fmt.Sprint(s.grant)
+		if strings.Contains(commands, "sysusers") != (account == serviceName) || strings.Contains(commands, "holiday") ||
+			!strings.Contains(commands, "peer.key") || !strings.Contains(commands, "settings.json.copy") {
+			t.Errorf("with SUDO_USER=%q it runs %s", sudoUser, commands)
+		}
 	}
 }

@@ -17,23 +17,23 @@ func systemdUnit(c *service.Config) string {
 		// Variables are expanded in the arguments only.
 		command += " " + systemdWord(strings.ReplaceAll(arg, "$", "$$"))
 	}
-	target := "multi-user.target"
+	target, user := "multi-user.target", "User="+strings.ReplaceAll(c.UserName, "%", "%%")+"\n"
 	if isUserService(c) {
-		target = "default.target"
+		target, user = "default.target", ""
 	}
 	return fmt.Sprintf(`[Unit]
 Description=%s
 After=network.target
 
 [Service]
-ExecStart=%s
+%sExecStart=%s
 Restart=on-failure
 RestartSec=30
 NoNewPrivileges=yes
 
 [Install]
 WantedBy=%s
-`, c.Description, command, target)
+`, c.Description, user, command, target)
 }
 
 // systemdWord quotes one word of a command line. It also hides braces, since

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/viewer"
 	"umbra/internal/net/invite"
 )
@@ -19,7 +20,8 @@ func newWatchCommand() *cobra.Command {
 	run := addViewerFlags(cmd, "default a folder under the user's settings", "every address, a free port")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return run(args, viewer.Config{}, func(r daemon.Ready) greeting {
-			return greeting{r.HTTP, [][2]string{{"Player", r.HTTP}, {"VLC or mpv", r.HTTP + "/live.ts"}, {"On other computers", r.SharedHTTP}}}
+			own := httpapi.OwnerURL(r.HTTP, r.Token)
+			return greeting{own, [][2]string{{"Player", r.HTTP}, {"With settings (secret)", own}, {"VLC or mpv", r.HTTP + "/live.ts"}, {"On other computers", r.SharedHTTP}}}
 		})
 	}
 	return cmd

@@ -18,7 +18,10 @@ const retireLimit = 2 * patience
 // control uses one of a keeper's own controls, as its owner would.
 func (w *world) control(p *peer, name, body string) {
 	client := http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Post("http://"+p.http+"/control/"+name, "application/json", strings.NewReader(body))
+	request, err := http.NewRequest("POST", "http://"+p.http+"/control/"+name, strings.NewReader(body))
+	must(w.t, err)
+	request.Header.Set("Authorization", "Bearer "+p.token)
+	response, err := client.Do(request)
 	must(w.t, err)
 	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
 		w.t.Fatalf("%s: %s: %s", p.name, name, response.Status)

@@ -40,6 +40,7 @@ type world struct {
 
 // peer is a data folder, its addresses, and its present process.
 type peer struct {
+	token string // unlocks its controls
 	*history
 	role, data, listen, http string
 	args                     []string
@@ -163,6 +164,7 @@ func (w *world) start(p *peer) *peer {
 	if w.link == "" {
 		w.link, w.token = ready.Link, ready.Token
 	}
+	p.token = ready.Token
 	exited := make(chan struct{})
 	l.id, p.life, p.cmd, p.exited = ready.Peer, l, cmd, exited
 	w.write(func(now time.Duration) { w.lives = append(w.lives, l); p.stopped.set(now, false) })

@@ -44,6 +44,8 @@ type Ready struct {
 	Token   string   `json:"token"`
 	Viewers []string `json:"viewers"`
 	Keepers []string `json:"keepers"`
+	// Tokens has the token that unlocks each viewer's and keeper's settings, by its page.
+	Tokens map[string]string `json:"tokens"`
 }
 
 // Run runs program, which is umbra, in every role until ctx ends. It leaves no
@@ -79,7 +81,7 @@ func broadcast(ctx context.Context, all *processes, announce func(Ready)) error 
 	tasks.Go(func() error {
 		ready := Ready{
 			Event: "ready", Origin: origin.HTTP, Link: origin.Link, Token: origin.Token,
-			Console: httpapi.ConsoleURL(origin.HTTP, origin.Token),
+			Console: httpapi.OwnerURL(origin.HTTP, origin.Token), Tokens: map[string]string{},
 		}
 		for i := range keepers + viewers {
 			name, role, pages := fmt.Sprint("viewer-", i-keepers+1), "watch", &ready.Viewers
@@ -92,7 +94,7 @@ func broadcast(ctx context.Context, all *processes, announce func(Ready)) error 
 			if err != nil || ctx.Err() != nil {
 				return err
 			}
-			*pages = append(*pages, p.HTTP)
+			*pages, ready.Tokens[p.HTTP] = append(*pages, p.HTTP), p.Token
 		}
 		for deadline := time.Now().Add(playTimeout); !pickDeepest(ctx, &ready) && time.Now().Before(deadline); {
 			if !wait.For(ctx, 200*time.Millisecond) {

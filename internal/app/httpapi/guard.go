@@ -3,8 +3,6 @@ package httpapi
 import (
 	"crypto/subtle"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"strings"
 )
 
@@ -26,37 +24,28 @@ func (r *Refusal) write(w http.ResponseWriter) {
 	http.Error(w, r.reason, r.code)
 }
 
-// TokenGuard admits whoever shows the token.
+// TokenGuard admits whoever shows the origin's token.
 func TokenGuard(token string) Guard {
+	return requireToken(token, &Refusal{http.StatusUnauthorized, "this needs the origin's token, as 'Authorization: Bearer TOKEN'"})
+}
+
+// OwnerGuard admits whoever shows a viewer's or keeper's token. Where a request comes from proves
+// nothing: a web server or a tunnel on the same computer passes strangers' requests on from loopback.
+func OwnerGuard(token string) Guard {
+	return requireToken(token, &Refusal{http.StatusForbidden,
+		"only the owner may change settings: open the secret address that umbra printed, or send its token as 'Authorization: Bearer TOKEN'"})
+}
+
+func requireToken(token string, refusal *Refusal) Guard {
 	return func(r *http.Request) *Refusal {
 		words := strings.Fields(r.Header.Get("Authorization"))
 		if len(words) != 2 || !strings.EqualFold(words[0], "Bearer") ||
 			subtle.ConstantTimeCompare([]byte(words[1]), []byte(token)) != 1 {
-			return &Refusal{http.StatusUnauthorized, "this needs the origin's token, as 'Authorization: Bearer TOKEN'"}
+			return refusal
 		}
 		return nil
 	}
 }
 
-var crossOrigin = http.NewCrossOriginProtection()
-
-// OwnerGuard admits programs on this machine and this peer's own page in a
-// browser on this machine. Each of its three checks stops a different caller.
-func OwnerGuard(r *http.Request) *Refusal {
-	if client, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !client.Addr().IsLoopback() {
-		return &Refusal{http.StatusForbidden, "settings can be changed only on the computer that runs umbra"}
-	}
-	// A page whose own name has been pointed at 127.0.0.1 passes for same-origin
-	// in the browser, but still sends that name.
-	host := (&url.URL{Host: r.Host}).Hostname()
-	if ip, _ := netip.ParseAddr(host); !ip.IsLoopback() && !strings.EqualFold(host, "localhost") {
-		return &Refusal{http.StatusForbidden, "to change settings, open this page as localhost or 127.0.0.1"}
-	}
-	if crossOrigin.Check(r) != nil {
-		return &Refusal{http.StatusForbidden, "another web page may not change umbra's settings"}
-	}
-	return nil
-}
-
-// ConsoleURL is the origin's page with the token in the fragment, which a browser never sends or logs.
-func ConsoleURL(base, token string) string { return base + "/#token=" + token }
+// OwnerURL is a page's address with the token in the fragment, which a browser never sends or logs.
+func OwnerURL(base, token string) string { return base + "/#token=" + token }

@@ -41,16 +41,20 @@ func ask(s *Server, method, url, from, body string, headers ...string) *httptest
 	return w
 }
 
+// No address or header stands in for the token, because a proxy on the same computer can send them all.
 func TestOwnerGuard(t *testing.T) {
-	const local, lan = "127.0.0.1:5000", "192.168.1.9:5000"
+	const local, lan, owner = "127.0.0.1:5000", "192.168.1.9:5000", "Authorization: Bearer secret"
 	for _, c := range []struct {
 		name, from, host string
 		headers          []string
 		admitted         bool
 	}{
-		{"a program", local, "127.0.0.1:80", nil, true},
-		{"own page", local, "LocalHost:80", []string{"Sec-Fetch-Site: same-origin"}, true},
-		{"own page on IPv6, old browser", "[::1]:5000", "[::1]:80", []string{"Origin: http://[::1]:80"}, true},
+		{"the owner's program", local, "127.0.0.1:80", []string{owner}, true},
+		{"the owner on another computer", lan, "192.168.1.2:80", []string{owner}, true},
+		{"a visitor through a proxy", local, "127.0.0.1:80", nil, false},
+		{"a visitor's page through a proxy", local, "LocalHost:80", []string{"Sec-Fetch-Site: same-origin"}, false},
+		{"a visitor through a tunnel on IPv6", "[::1]:5000", "[::1]:80", []string{"Origin: http://[::1]:80"}, false},
+		{"a wrong token", local, "127.0.0.1:80", []string{owner + "s"}, false},
 		{"another site", local, "127.0.0.1:80", []string{"Sec-Fetch-Site: cross-site"}, false},
 		{"another local port", local, "localhost:80", []string{"Sec-Fetch-Site: same-site"}, false},
 		{"another site, old browser", local, "127.0.0.1:80", []string{"Origin: http://example.org"}, false},
@@ -60,20 +64,19 @@ func TestOwnerGuard(t *testing.T) {
 		{"a screen on the LAN", lan, "192.168.1.2:80", []string{"Sec-Fetch-Site: same-origin"}, false},
 		{"a LAN host that claims to be local", lan, "localhost", []string{"X-Forwarded-For: 127.0.0.1"}, false},
 	} {
-		s, uses := testServer(OwnerGuard)
+		s, uses := testServer(OwnerGuard("secret"))
 		w := ask(s, "POST", "http://"+c.host+"/control/set", c.from, `{"value":1}`, c.headers...)
 		if (*uses == 1) != c.admitted || (w.Code == http.StatusForbidden) == c.admitted {
 			t.Errorf("%s: status %d, %d uses", c.name, w.Code, *uses)
 		}
-	}
-	s, uses := testServer(OwnerGuard)
-	if ask(s, "GET", "http://localhost/control/set", local, ""); *uses != 0 {
-		t.Error("a GET, which any page can cause, changed a setting")
-	}
-	for from, want := range map[string]string{local: `"can_control":true`, lan: `"can_control":false`} {
-		if body := ask(s, "GET", "http://localhost/status", from, "").Body.String(); !strings.Contains(body, want) {
-			t.Errorf("from %s: %s", from, body)
+		body := ask(s, "GET", "http://"+c.host+"/status", c.from, "", c.headers...).Body.String()
+		if strings.Contains(body, `"can_control":true`) != c.admitted {
+			t.Errorf("%s: %s", c.name, body)
 		}
+	}
+	s, uses := testServer(OwnerGuard("secret"))
+	if ask(s, "GET", "http://localhost/control/set", local, "", owner); *uses != 0 {
+		t.Error("a GET changed a setting")
 	}
 }
 
@@ -91,16 +94,16 @@ func TestTokenGuard(t *testing.T) {
 }
 
 func TestBadControlBodiesChangeNothing(t *testing.T) {
-	s, uses := testServer(OwnerGuard)
+	s, uses := testServer(OwnerGuard("secret"))
 	for _, body := range []string{"{", `{"valu":1}`, `{"value":"1"}`, `{"value":-1}`, strings.Repeat(" ", maxControlBytes) + "{}"} {
-		if w := ask(s, "POST", "http://localhost/control/set", "127.0.0.1:1", body); w.Code != http.StatusBadRequest || *uses != 0 {
+		if w := ask(s, "POST", "http://localhost/control/set", "127.0.0.1:1", body, "Authorization: Bearer secret"); w.Code != http.StatusBadRequest || *uses != 0 {
 			t.Errorf("%.20q: status %d, %d uses", body, w.Code, *uses)
 		}
 	}
 }
 
 func TestMetricsFollowStatus(t *testing.T) {
-	s, _ := testServer(OwnerGuard)
+	s, _ := testServer(OwnerGuard("secret"))
 	body := ask(s, "GET", "/metrics", "", "").Body.String()
 	for _, line := range []string{
 		"umbra_depth 3\n", "umbra_children 2\n", `umbra_state{state="live"} 1`, "umbra_counters_gaps 0\n",

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	secretsFile = "secrets.json"
+	secretsFile = datadir.SecretsFile
 	secretBytes = 16
 	// What SRT takes as a passphrase.
 	leastSecret, longestSecret = 10, 79

@@ -101,10 +101,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	v.route()
+	token, err := v.loadToken()
+	if err != nil {
+		return err
+	}
+	v.route(token)
 	v.watchOrigin(origins, lookupErr)
 	d.MapPort(origins, nil)
-	return d.Run(ctx, daemon.Ready{})
+	return d.Run(ctx, daemon.Ready{Token: token})
 }
 
 func (cfg Config) role(origins []netip.AddrPort) daemon.Role {
@@ -149,8 +153,17 @@ func (cfg Config) loopback(origins []netip.AddrPort) (listen netip.Addr) {
 	return listen
 }
 
-func (v *viewer) route() {
-	v.Serve(httpapi.OwnerGuard, func(s *httpapi.Status) {
+// loadToken returns the secret with which the owner changes settings. It outlasts restarts, and so do open pages.
+func (v *viewer) loadToken() (string, error) {
+	secrets, fresh, err := v.Dir.PeerSecrets()
+	if fresh {
+		v.SaveLater(datadir.SecretsFile, secrets, "the next start will print another secret address")
+	}
+	return secrets.Token, err
+}
+
+func (v *viewer) route(token string) {
+	v.Serve(httpapi.OwnerGuard(token), func(s *httpapi.Status) {
 		s.MaxUploadMbps = v.settings.read().MaxUpload.InMbps()
 		if !v.cfg.Headless {
 			s.Player = v.hub.Status()

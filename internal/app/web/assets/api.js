@@ -38,10 +38,11 @@ export async function request(...args) {
 /**
  * Calls render with /status each second for ever, and with null while umbra does not answer.
  * @param {(status: Status | null) => void} render
+ * @param {{value: string}} [token] with the right one, the status says can_control
  */
-export async function followStatus(render) {
-  const status = await request("/status", { timeoutMs: STATUS_TIMEOUT_MS }).catch(() => null);
-  setTimeout(() => followStatus(render), POLL_MS);
+export async function followStatus(render, token) {
+  const status = await request("/status", { token: token?.value, timeoutMs: STATUS_TIMEOUT_MS }).catch(() => null);
+  setTimeout(() => followStatus(render, token), POLL_MS);
   render(status);
 }
 

@@ -3,24 +3,17 @@
 import { messageOf, request } from "./api.js";
 import { find, say, show } from "./dom.js";
 import { offer, onConfirm, onSubmit } from "./forms.js";
+import { Token } from "./token.js";
 
-const STORED = "umbra-token";
-
-let token = sessionStorage.getItem(STORED) ?? "";
+/** It lasts only as long as the tab, because it can end the broadcast. */
+export const token = new Token(sessionStorage, () => (triedRun = undefined));
 /** The origin's run for which the token was last tried. @type {string | undefined} */
 let triedRun;
 
-/** @param {string} candidate */
-async function accepts(candidate) {
-  return /^[!-~]+$/.test(candidate) && (await request("/status", { token: candidate })).can_control;
-}
-
-/** Shows the controls and the encoder's addresses, which hold the stream key. @param {string} accepted */
-async function unlock(accepted) {
+/** Shows the controls and the encoder's addresses, which hold the stream key. */
+async function unlock() {
   /** @type {{rtmp_url?: string, srt_url?: string}} */
-  const { rtmp_url: rtmp = "", srt_url: srt = "" } = await request("/control/ingest", { token: accepted });
-  token = accepted;
-  sessionStorage.setItem(STORED, token);
+  const { rtmp_url: rtmp = "", srt_url: srt = "" } = await request("/control/ingest", { token: token.value });
   // OBS asks for the two halves of the address separately.
   const cut = rtmp.lastIndexOf("/");
   offer("rtmp-server", rtmp.slice(0, cut));
@@ -31,8 +24,7 @@ async function unlock(accepted) {
 
 /** @param {string} reason */
 function lock(reason) {
-  token = "";
-  sessionStorage.removeItem(STORED);
+  token.forget();
   show({ unlock: true, unlocked: false });
   say("unlock-result", reason, "critical");
 }
@@ -41,7 +33,7 @@ function lock(reason) {
 async function retryToken(run) {
   triedRun = run;
   try {
-    if (await accepts(token)) await unlock(token);
+    if (await token.try(token.value)) await unlock();
     else lock("The origin does not take this page's token. Enter the one that it printed at its last start.");
   } catch (error) {
     triedRun = undefined;
@@ -60,27 +52,16 @@ export function showControls(status) {
     say("end-result", "", "plain");
   }
   find("end-button", HTMLButtonElement).disabled = !canEnd;
-  if (restarted && token) retryToken(run);
+  if (restarted && token.value) retryToken(run);
   else if (restarted) triedRun = run;
 }
 
-// The origin prints its console's address with the token after the #, which
-// browsers never send. It must not stay on a screen that may be shared.
-function takeToken() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
-  history.replaceState(null, "", location.pathname);
-  if (given) [token, triedRun] = [given, undefined];
-}
-
-takeToken();
-addEventListener("hashchange", takeToken);
 onSubmit("unlock", async () => {
-  const candidate = find("token", HTMLInputElement).value.trim();
-  if (!await accepts(candidate)) throw new Error("That is not this origin's token. The origin prints it when it starts.");
-  await unlock(candidate);
+  if (!await token.try(find("token", HTMLInputElement).value)) throw new Error("That is not this origin's token. The origin prints it when it starts.");
+  await unlock();
   return "";
 });
 onConfirm("end", async () => {
-  await request("/control/end", { body: {}, token });
+  await request("/control/end", { body: {}, token: token.value });
   return "";
 });

@@ -1,10 +1,10 @@
 // The keeper's page.
 
-import { followStatus, request } from "./api.js";
+import { followStatus } from "./api.js";
 import { find, say, show, write } from "./dom.js";
 import { bytes, count } from "./format.js";
 import { offer, onConfirm } from "./forms.js";
-import { showSettings } from "./settings.js";
+import { control, showSettings, token } from "./settings.js";
 import { showWarnings } from "./warnings.js";
 
 /**
@@ -66,9 +66,9 @@ followStatus((status) => {
   showSettings(status);
   if (status.archive) showArchive(status.archive, status.can_control);
   retired = !!status.archive?.keeper?.retired;
-});
+}, token);
 
 onConfirm("retire", async () => {
-  await request("/control/retire", { body: {} });
+  await control("retire", {});
   return "";
 });

@@ -3,9 +3,16 @@
 import { request } from "./api.js";
 import { find, show, write } from "./dom.js";
 import { confirmed, onSubmit } from "./forms.js";
+import { Token } from "./token.js";
 
 /** The lowest limit that umbra takes. Watching needs this much, and nothing is left to pass on. */
 const LEAST_UPLOAD_MBPS = 0.1;
+
+/** The browser remembers it, so that the owner's bookmark of the plain address has the settings too. */
+export const token = new Token(localStorage);
+
+/** Changes a setting. @param {string} name @param {object} body */
+export const control = (name, body) => request(`/control/${name}`, { body, token: token.value });
 
 const uploadField = find("upload-rate", HTMLInputElement);
 const keepField = find("keep-size", HTMLInputElement);
@@ -27,9 +34,14 @@ function amount(field, unit) {
 /** @param {string} text a number, with or without a unit */
 const isZero = (text) => /^(?=.*0)[0.]+\s*[a-z/]*$/i.test(text);
 
+onSubmit("unlock", async () => {
+  if (!await token.try(find("token", HTMLInputElement).value)) throw new Error("That is not this umbra's secret address. It prints that when it starts.");
+  return "";
+});
+
 onSubmit("upload", async () => {
   const rate = amount(uploadField, "Mbps");
-  await request("/control/max-upload", { body: { rate: isZero(rate) ? `${LEAST_UPLOAD_MBPS}Mbps` : rate } });
+  await control("max-upload", { rate: isZero(rate) ? `${LEAST_UPLOAD_MBPS}Mbps` : rate });
   if (isZero(rate)) return `You pass the stream to nobody. umbra still sends up to ${LEAST_UPLOAD_MBPS} Mbps, which it needs to receive.`;
   return /^(none)?$/i.test(rate) ? "The limit is lifted." : "The limit is set.";
 });
@@ -38,7 +50,7 @@ onSubmit("keep", async () => {
   const size = amount(keepField, "GB");
   if (isZero(size) && !keeping) return "You lend no disk.";
   if (isZero(size) && !await confirmed("retire-dialog")) return "";
-  await request("/control/keep", { body: { size } });
+  await control("keep", { size });
   return isZero(size) ? "Retiring. Leave umbra running until all is handed over." : "Saved. Thank you.";
 });
 

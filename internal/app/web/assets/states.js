@@ -25,17 +25,18 @@ const USE_ANOTHER_PLAYER = "Try another browser, or VLC with the address at the 
  * @property {string} [detail]
  */
 
-/** @type {Record<State | "unanswered" | "starting" | "paused" | "gap" | "undecodable" | "blank" | "missed", Words>} */
+/** @type {Record<State | "unanswered" | "starting" | "paused" | "gap" | "undecodable" | "blank" | "missed" | "displaced", Words>} */
 const WORDS = {
   "joining": { label: "Joining", tone: "notice", title: "Finding you a place", detail: "Looking for another viewer who can pass you the stream." },
   "queued": { label: "In the queue", tone: "notice", title: "You are in the queue", detail: "Every place is taken just now. The picture starts by itself when one opens." },
-  "refused": { label: "Refused", tone: "critical", title: "This umbra cannot join", detail: "The broadcast uses another version of umbra. Install the one that its organisers name." },
+  "refused": { label: "Refused", tone: "critical", title: "This umbra needs an upgrade", detail: "The broadcast uses another version of umbra. Install the one that its organisers name." },
   "starting": { label: "Starting", tone: "notice", title: "Here it comes", detail: "The stream has arrived. Waiting for its first whole picture." },
   "blank": { label: "No picture", tone: "degraded", title: "The stream arrives, but shows no picture", detail: `It may have no video, or video that this browser cannot play. ${USE_ANOTHER_PLAYER}` },
   "undecodable": { label: "No picture", tone: "critical", title: "No picture in this browser", detail: `${NO_H264} ${USE_ANOTHER_PLAYER}` },
   "live": { label: "Live", tone: "good" },
   "gap": { label: "Live, after a gap", tone: "degraded", title: "A moment was lost", detail: "Part of the stream never arrived, so the picture skips it." },
   "behind": { label: "Behind", tone: "degraded", title: "This is not live", detail: "The stream is late or cut off. The picture will catch up by itself." },
+  "displaced": { label: "Waiting for a place", tone: "degraded", title: "Waiting for a place", detail: "You lost your place, and every other one is taken just now. The picture starts again by itself when one opens." },
   "paused": { label: "Paused", tone: "plain", title: "Paused", detail: "Press play to return to live." },
   "source-idle": { label: "Source offline", tone: "degraded", title: "The source is offline", detail: "You are connected, but no picture is being sent. It starts again by itself." },
   "ended": { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "Thank you for watching, and for passing it on." },
@@ -54,7 +55,7 @@ const WORDS = {
 export function describe(status, picture, { recentGap, blankS }) {
   if (!status) return WORDS.unanswered;
   if (status.state === "ended") return status.counters.chunks ? WORDS.ended : WORDS.missed;
-  if (status.state === "refused") return WORDS.refused;
+  if (status.state === "refused" || status.warnings.some(({ code }) => code === "outdated")) return WORDS.refused;
   if (!picture.decodable && !picture.showing) return WORDS.undecodable;
   if (status.state !== "live") return describeWait(status);
   if (picture.paused) return WORDS.paused;
@@ -85,6 +86,7 @@ function describeWait(status) {
   const obstacle = warnings.find((warning) => OBSTACLES.includes(warning.code));
   if (obstacle && state === "behind") return { ...words, detail: obstacle.text };
   if (obstacle) return { label: "Not connected", tone: obstacle.severity, title: "No live picture", detail: obstacle.text };
+  if (state === "behind" && waiting_for === "room") return WORDS.displaced;
   const cause = WAITING_FOR[waiting_for ?? ""];
   if (cause) return cause;
   if (state === "queued" && wait_s > 0) return { ...words, title: `${words.title}, for about ${roughly(wait_s)}` };

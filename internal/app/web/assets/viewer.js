@@ -6,7 +6,7 @@ import { bytes, count, mbps, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
 import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
 import { LivePicture } from "./live.js";
-import { showSettings } from "./settings.js";
+import { showSettings, token } from "./settings.js";
 import { describe } from "./states.js";
 import { showWarnings } from "./warnings.js";
 
@@ -96,11 +96,18 @@ followStatus((status) => {
     offer("link", status.link);
   }
   showStage();
-});
+}, token);
 setInterval(showStage, STAGE_REFRESH_MS);
 
 offer("other-players", new URL("/live.ts", location.href).href);
 find("sound", HTMLButtonElement).addEventListener("click", () => {
   video.muted = false;
   video.focus();
+});
+// The video takes the space bar only while it has the focus, which it lacks on a fresh page.
+addEventListener("keydown", (event) => {
+  if (event.key !== " " || event.target !== document.body || !video.controls) return;
+  event.preventDefault();
+  if (video.paused) video.play().catch(() => {});
+  else video.pause();
 });

@@ -1,0 +1,47 @@
+// The secret that unlocks a page's controls. umbra prints the page's address with the
+// token after the #, which browsers never send.
+
+import { request } from "./api.js";
+
+/** Finds the token in what was typed or pasted: the token itself, or an address that holds it. @param {string} text */
+const tokenIn = (text) => /[#&]token=([^&\s]+)/.exec(text)?.[1] ?? text.trim();
+
+export class Token {
+  static #KEY = "umbra-token";
+  #storage;
+
+  /**
+   * @param {Storage} storage where it is remembered
+   * @param {() => void} [onNew] called when the address brings another token to a page that is open
+   */
+  constructor(storage, onNew) {
+    this.#storage = storage;
+    this.#takeFromAddress();
+    addEventListener("hashchange", () => this.#takeFromAddress() && onNew?.());
+  }
+
+  get value() {
+    return this.#storage.getItem(Token.#KEY) ?? "";
+  }
+
+  forget() {
+    this.#storage.removeItem(Token.#KEY);
+  }
+
+  /** Asks umbra about a token, and keeps it if it is the right one. @param {string} text a token, or an address with one */
+  async try(text) {
+    const token = tokenIn(text);
+    const accepted = /^[!-~]+$/.test(token) && (await request("/status", { token })).can_control;
+    if (accepted) this.#storage.setItem(Token.#KEY, token);
+    return accepted;
+  }
+
+  // The token must not stay on a screen that may be shared.
+  #takeFromAddress() {
+    const given = new URLSearchParams(location.hash.slice(1)).get("token");
+    if (!given || !/^[!-~]+$/.test(given)) return false;
+    history.replaceState(null, "", location.pathname);
+    this.#storage.setItem(Token.#KEY, given);
+    return true;
+  }
+}
