@@ -25,24 +25,25 @@ import (
 // station files, receipts, and under said/ what that build printed about them.
 // The script beside each data.tar.gz in testdata shows how it was made.
 type release struct {
-	t   *testing.T
-	dir string
+	t        *testing.T
+	dir      string
+	basePort int
 }
 
-// releasePorts are the ports that the stored links, station files and rosters name.
-var releasePorts = map[string]int{"origin": 9401, "keeper1": 9402, "keeper2": 9403, "keeper3": 9404, "viewer": 9405}
+// releasePorts are the ports that the stored links, station files and rosters name, counted from a release's base.
+var releasePorts = map[string]int{"origin": 1, "keeper1": 2, "keeper2": 3, "keeper3": 4, "viewer": 5}
 
-func unpackRelease(t *testing.T, name string) release {
+func unpackRelease(t *testing.T, name string, basePort int) release {
 	// The ports are fixed, so runs on one machine take turns by holding one more.
 	var turn net.Listener
 	for deadline := time.Now().Add(4 * patience); turn == nil; time.Sleep(100 * time.Millisecond) {
 		var err error
-		if turn, err = net.Listen("tcp", "127.0.0.1:9400"); time.Now().After(deadline) {
+		if turn, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort)); time.Now().After(deadline) {
 			must(t, err)
 		}
 	}
 	t.Cleanup(func() { turn.Close() })
-	r := release{t, t.TempDir()}
+	r := release{t, t.TempDir(), basePort}
 	must(t, exec.Command("tar", "-C", r.dir, "-xzf", filepath.Join("testdata", name, "data.tar.gz")).Run())
 	return r
 }
@@ -65,7 +66,7 @@ func (r release) identity(name string) (id identity) {
 // start runs today's build on one of the folders, and checks that it is the same peer as before.
 func (r release) start(name, role string, args ...string) *node {
 	r.t.Helper()
-	cmd := umbra(r.t, slices.Concat([]string{role, "--json", "--data", r.path(name), "--http", anyPort, "--listen", fmt.Sprint("127.0.0.1:", releasePorts[name])}, args)...)
+	cmd := umbra(r.t, slices.Concat([]string{role, "--json", "--data", r.path(name), "--http", anyPort, "--listen", fmt.Sprint("127.0.0.1:", r.basePort+releasePorts[name])}, args)...)
 	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+name)
 	n := startNode(r.t, cmd)
 	if got, want := (identity{n.Link, n.status().Peer, n.Token}), r.identity(name); got != want {
@@ -132,7 +133,41 @@ func (r release) serves(link string, want map[string]storedItem) {
 func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
 	need(t, "ffmpeg")
-	r := unpackRelease(t, "release-1")
+	unpackRelease(t, "release-1", 9400).opensWhole()
+}
+
+// This release added checkpoints, and entries that order the versions of a name.
+func TestDataOfTheSecondReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	r := unpackRelease(t, "release-2", 9410)
+	r.opensWhole()
+
+	ls := umbra(t, "archive", "ls", r.said("archive-link"), "--json")
+	var coverage bytes.Buffer
+	ls.Stderr = &coverage
+	must(t, ls.Run())
+	var then, now struct {
+		Spans []struct {
+			Run      string
+			From, To time.Time
+		} `json:"complete_for"`
+	}
+	must(t, json.Unmarshal([]byte(r.said("coverage.json")), &then))
+	must(t, json.NewDecoder(&coverage).Decode(&now))
+	if len(then.Spans) != 2 || len(now.Spans) != 3 {
+		t.Fatalf("the list was complete for %v, and after one more run it is for %v", then, now)
+	}
+	for i, span := range then.Spans {
+		if got := now.Spans[i]; got.Run != span.Run || got.To.Before(span.To) || got.From.Sub(span.From).Abs() > time.Second {
+			t.Errorf("the span %v is now %v", span, got)
+		}
+	}
+}
+
+// opensWhole runs today's build on all the stored data, and leaves its processes running.
+func (r release) opensWhole() {
+	t := r.t
 	link, archiveLink := r.identity("origin").Link, r.said("archive-link")
 	archived := storedItems(t, []byte(r.said("ls.json")))
 	inReceipt := maps.Clone(archived)
