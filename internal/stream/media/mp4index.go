@@ -1,3 +1,5 @@
+//go:build !js
+
 package media
 
 import (
@@ -117,8 +119,6 @@ func (b box) write(w *mp4.Writer) error {
 	_, err := w.EndBox()
 	return err
 }
-
-const fixedOne = 1 << 16 // 1 as a 16.16 fixed-point number
 
 var (
 	version1       = mp4.FullBox{Version: 1} // 64-bit times, and signed delays

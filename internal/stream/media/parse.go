@@ -2,12 +2,11 @@ package media
 
 import (
 	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
 // ErrNotMedia is Parse's answer for opaque chunks, such as those of POST /source may be.
@@ -18,6 +17,8 @@ const (
 	MaxSpan = 30 * Second
 	// maxDTS keeps all sums of times far from overflow. It is some 12,000 years.
 	maxDTS = 1 << 55
+	// maxFrames bounds a track's frames in one chunk, far above what any camera makes in MaxSpan.
+	maxFrames = 1 << 16
 )
 
 // Parse takes a chunk apart. The frames point into data.
@@ -49,29 +50,17 @@ func Parse(data []byte) (Content, error) {
 	return c, nil
 }
 
-// boxSize returns the size of the box that data starts with if it is whole and has this name, else 0.
-func boxSize(data []byte, name string) int {
-	if len(data) < 8 || string(data[4:8]) != name {
-		return 0
-	}
-	if size := binary.BigEndian.Uint32(data); size >= 8 && uint64(size) <= uint64(len(data)) {
-		return int(size)
-	}
-	return 0
-}
-
-func parseInit(data []byte) (Settings, error) {
-	var init fmp4.Init
-	if err := init.Unmarshal(bytes.NewReader(data)); err != nil {
-		return Settings{}, err
-	}
-	var s Settings
-	for _, track := range init.Tracks {
-		switch codec := track.Codec.(type) {
-		case *codecs.H264:
-			s.SPS, s.PPS = codec.SPS, codec.PPS
-		case *codecs.MPEG4Audio:
-			s.Audio = AudioOf(codec.Config)
+func parseInit(data []byte) (s Settings, err error) {
+	moov := (&reader{rest: data}).find("moov")
+	for trak := moov.find("trak"); trak.err == nil; trak = moov.find("trak") {
+		descriptions := trak.find("mdia").find("minf").find("stbl").find("stsd")
+		descriptions.take(8)
+		if boxSize(descriptions.rest, "avc1") > 0 {
+			s.SPS, s.PPS = parseVideo(descriptions.find("avc1"))
+		} else if boxSize(descriptions.rest, "mp4a") > 0 {
+			if s.Audio, err = parseAudio(descriptions.find("mp4a")); err != nil {
+				return Settings{}, err
+			}
 		}
 	}
 	if len(s.SPS) == 0 || len(s.PPS) == 0 {
@@ -80,20 +69,49 @@ func parseInit(data []byte) (Settings, error) {
 	return s, nil
 }
 
-func (c *Content) readFragments(data []byte) error {
-	var parts fmp4.Parts
-	if err := parts.Unmarshal(data); err != nil {
-		return err
+func parseVideo(avc1 *reader) (sps, pps []byte) {
+	avc1.take(78)
+	config := avc1.find("avcC")
+	config.take(6)
+	sps = config.take(config.number(2))
+	config.take(1)
+	return bytes.Clone(sps), bytes.Clone(config.take(config.number(2))) // they outlive the chunk
+}
+
+func parseAudio(mp4a *reader) (Audio, error) {
+	mp4a.take(28)
+	r := mp4a.find("esds")
+	r.take(4)
+	// Three descriptors lie one inside the other. Each has a tag, a size, and so many bytes of its own.
+	for _, own := range []uint64{3, 13, 0} {
+		r.take(1)
+		size := uint64(0)
+		for more := true; more; {
+			b := r.number(1)
+			size, more = size<<7|b&0x7f, b >= 0x80
+		}
+		r = &reader{rest: r.take(size)}
+		r.take(own)
 	}
-	for _, part := range parts {
-		for _, track := range part.Tracks {
-			switch track.ID {
-			case videoTrack:
-				c.Video = appendFrames(c.Video, track)
-			case audioTrack:
-				c.Audio = appendFrames(c.Audio, track)
+	var config mpeg4audio.AudioSpecificConfig
+	err := config.Unmarshal(r.rest)
+	return AudioOf(config), err
+}
+
+func (c *Content) readFragments(data []byte) error {
+	for len(data) > 0 {
+		header := boxSize(data, "moof")
+		size := header + boxSize(data[header:], "mdat")
+		if header == 0 || size == header {
+			return errCutShort
+		}
+		moof := &reader{rest: data[boxHeader:header]}
+		for traf := moof.find("traf"); traf.err == nil; traf = moof.find("traf") {
+			if err := c.readTrack(traf, data[:size]); err != nil {
+				return err
 			}
 		}
+		data = data[size:]
 	}
 	if len(c.Video) == 0 {
 		return errors.New("no picture")
@@ -115,17 +133,40 @@ func (c *Content) readFragments(data []byte) error {
 	return nil
 }
 
-func appendFrames(frames []Frame, track *fmp4.PartTrack) []Frame {
-	dts := Ticks(track.BaseTime)
-	for _, s := range track.Samples {
-		frames = append(frames, Frame{
-			DTS:    dts,
-			Delay:  Ticks(s.PTSOffset),
-			Length: Ticks(s.Duration),
-			IDR:    track.ID == videoTrack && !s.IsNonSyncSample,
-			Data:   s.Payload,
-		})
-		dts += Ticks(s.Duration)
+// readTrack adds the frames that a traf box lists. Their bytes are in fragment.
+func (c *Content) readTrack(traf *reader, fragment []byte) error {
+	header, start := traf.find("tfhd"), traf.find("tfdt")
+	flags, id := header.number(4), header.number(4)
+	header.optional(flags&hasBaseOffset, 8, 0)
+	header.optional(flags&hasDescription, 4, 0)
+	usualLength, usualSize, usualFlags := header.optional(flags&hasUsualLength, 4, 0), header.optional(flags&hasUsualSize, 4, 0), header.optional(flags&hasUsualFlags, 4, 0)
+	timeBytes := uint64(4)
+	if start.number(4)&wideVersion != 0 {
+		timeBytes = 8
 	}
-	return frames
+	dts := Ticks(start.number(timeBytes))
+	if err := cmp.Or(header.err, start.err); err != nil || id != videoTrack && id != audioTrack {
+		return err
+	}
+	frames := &c.Audio
+	if id == videoTrack {
+		frames = &c.Video
+	}
+	for run := traf.find("trun"); run.err == nil; run = traf.find("trun") {
+		flags, count, data := run.number(4), run.number(4), &reader{rest: fragment}
+		data.take(run.optional(flags&runHasOffset, 4, uint64(len(fragment))))
+		frameFlags := run.optional(flags&runHasFirstFlags, 4, usualFlags)
+		for range count {
+			f := Frame{DTS: dts, Length: Ticks(run.optional(flags&runHasLengths, 4, usualLength)), Data: data.take(run.optional(flags&runHasSizes, 4, usualSize))}
+			f.IDR = run.optional(flags&runHasFlags, 4, frameFlags)&noKeyframe == 0 && id == videoTrack
+			f.Delay = Ticks(int32(run.optional(flags&runHasDelays, 4, 0)))
+			if len(f.Data) == 0 || run.err != nil {
+				return errCutShort
+			} else if len(*frames) == maxFrames {
+				return errors.New("too many frames")
+			}
+			*frames, dts, frameFlags = append(*frames, f), dts+f.Length, usualFlags
+		}
+	}
+	return nil
 }
