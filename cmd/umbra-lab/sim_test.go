@@ -58,7 +58,6 @@ func TestSimulatorCommands(t *testing.T) {
 	run(exitViolation, "MISSED    lag_s.p99 <= 0.5: lag_s.p99 is 1.", "sim", expecting("lag_s.p99 <= 0.5"))
 	run(exitUnplayable, `no figure "lag_s.p98"`, "sim", expecting("lag_s.p98 <= 8"))
 
-	run(exitUnplayable, `cannot play "compete"`, "sim", "../../scenarios/household.toml")
 	run(exitUnplayable, "weather", "sim", write("unknown.toml", "weather = 1"))
 	run(exitUnplayable, "Loudness", "sim", smoke, "--tune", "Loudness=11")
 	run(exitUnplayable, "missing", "sim", smoke, "--report", in("missing/r.json"))

@@ -22,7 +22,6 @@ import (
 type Director struct {
 	scenario *scenario.Scenario
 	world    World
-	lab      Lab // nil in the simulator
 	checker  *check.Checker
 
 	now      time.Duration
@@ -49,7 +48,7 @@ type host struct {
 	line, address *host // as in Host. Rivals and throttles are kept on the first host of a line.
 	peers         []*peer
 	mutes         int
-	rivals        int
+	rivals        map[scenario.Action]int
 	lost          bool // its machine is gone
 	throttles     []float64
 }
@@ -67,21 +66,16 @@ type peer struct {
 
 // New plans a run. It fails, naming each feature, if the world cannot play it.
 func New(s *scenario.Scenario, w World, c *check.Checker) (*Director, error) {
-	lab, _ := w.(Lab)
 	var refusals []error
 	for _, feature := range features(s) {
-		err := w.Refuses(feature)
-		if lab == nil && feature == string(scenario.Compete) {
-			err = errors.New("it needs real processes")
-		}
-		if err != nil {
+		if err := w.Refuses(feature); err != nil {
 			refusals = append(refusals, fmt.Errorf("cannot play %q: %w", feature, err))
 		}
 	}
 	if err := errors.Join(refusals...); err != nil {
 		return nil, err
 	}
-	d := &Director{scenario: s, world: w, lab: lab, checker: c, replacements: map[*scenario.Crowd]*replacements{}}
+	d := &Director{scenario: s, world: w, checker: c, replacements: map[*scenario.Crowd]*replacements{}}
 	for i := range s.Crowds {
 		d.planCrowd(&s.Crowds[i], draws(s, drawCrowd, i))
 	}
@@ -142,6 +136,7 @@ func (d *Director) StartOrigin() {
 	d.now = -OriginLead
 	rng := draws(d.scenario, drawOrigin, 0)
 	spec := Host{UploadMbps: d.scenario.Origin.UploadMbps, DownloadMbps: *d.scenario.Origin.DownloadMbps, Quality: drawQuality(d.scenario.Network, rng)}
+	spec.Uplink = shaperOf(d.scenario.Origin.Shaper)
 	if d.scenario.HasIPv6() {
 		spec.Family = netmodel.Dual
 	}

@@ -55,6 +55,7 @@ func (w *diary) Place(check.HostID) (int, string)       { return 0, "" }
 func (w *diary) Heal(id int)                            { w.note("heal", id) }
 func (w *diary) Mute(h check.HostID, on bool)           { w.note("mute", h, on) }
 func (w *diary) Throttle(h check.HostID, mbps float64)  { w.note("throttle", h, mbps) }
+func (w *diary) Compete(h check.HostID, down, on bool)  { w.note("compete", h, down, on) }
 func (w *diary) Readdress(h check.HostID)               { w.note("readdress", h) }
 func (w *diary) Fetch(h check.HostID, names []string)   { w.note("fetch", h, names) }
 func (w *diary) Ingest(h check.HostID, files []File) {
@@ -101,6 +102,7 @@ func TestFaults(t *testing.T) {
 	for faults, want := range map[string]string{
 		`{at_s=10, do="kill", who="largest-subtree", every_s=30}`:                                                            "10s kill 1; 40s kill 2",
 		`{at_s=10, do="quit", who="depth:3", for_s=5}`:                                                                       "10s quit 3; 15s restart 3 0s",
+		`{at_s=10, do="compete", who="origin"}, {at_s=15, do="download", who="origin", for_s=5}`:                             "10s compete 0 false true; 15s compete 0 true true; 20s compete 0 true false",
 		`{at_s=10, do="readdress", who="strongest"}`:                                                                         "10s readdress 3",
 		`{at_s=10, do="partition", who="crowd:b", share=1, for_s=5}`:                                                         "10s partition 0 [2]; 15s heal 0",
 		`{at_s=10, do="vanish", who="depth:9"}`:                                                                              "",

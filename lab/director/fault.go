@@ -87,7 +87,7 @@ func (d *Director) inflict(f *scenario.Fault, victims []*peer, rng *rand.Rand) (
 			d.checker.Heal(d.now, id)
 			d.world.Heal(id)
 		}}
-	case scenario.Mute, scenario.Throttle, scenario.Compete, scenario.Readdress:
+	case scenario.Mute, scenario.Throttle, scenario.Compete, scenario.Download, scenario.Readdress:
 		for _, id := range d.sharedBy(f.Do, hostsOf(victims)) {
 			undo = append(undo, d.inflictOnHost(f, d.hosts[id], rng))
 		}
@@ -112,7 +112,7 @@ func hostsOf(peers []*peer) []check.HostID {
 func (d *Director) sharedBy(do scenario.Action, hosts []check.HostID) []check.HostID {
 	for i, id := range hosts {
 		switch do {
-		case scenario.Throttle, scenario.Compete:
+		case scenario.Throttle, scenario.Compete, scenario.Download:
 			hosts[i] = d.hosts[id].Line
 		case scenario.Readdress:
 			hosts[i] = d.hosts[id].Address
@@ -128,9 +128,9 @@ func (d *Director) inflictOnHost(f *scenario.Fault, h *host, rng *rand.Rand) (un
 	case scenario.Mute:
 		d.mute(h, +1)
 		return func() { d.mute(h, -1) }
-	case scenario.Compete:
-		d.compete(h, +1)
-		return func() { d.compete(h, -1) }
+	case scenario.Compete, scenario.Download:
+		d.compete(h, f.Do, +1)
+		return func() { d.compete(h, f.Do, -1) }
 	case scenario.Throttle:
 		mbps := f.Mbps.Draw(rng)
 		d.throttle(h, append(h.throttles, mbps))
@@ -147,9 +147,12 @@ func (d *Director) mute(h *host, by int) {
 	d.world.Mute(h.ID, h.mutes > 0)
 }
 
-func (d *Director) compete(h *host, by int) {
-	h.rivals += by
-	d.lab.Compete(h.ID, h.rivals > 0)
+func (d *Director) compete(h *host, do scenario.Action, by int) {
+	if h.rivals == nil {
+		h.rivals = map[scenario.Action]int{}
+	}
+	h.rivals[do] += by
+	d.world.Compete(h.ID, do == scenario.Download, h.rivals[do] > 0)
 }
 
 func (d *Director) throttle(h *host, throttles []float64) {

@@ -83,10 +83,15 @@ func drawQuality(n scenario.Network, rng *rand.Rand) netmodel.Quality {
 func (d *Director) drawCrowdQuality(c *scenario.Crowd, rng *rand.Rand) netmodel.Quality {
 	q := drawQuality(c.Over(d.scenario.Network), rng)
 	q.Jitter, q.MTU = scenario.Seconds(c.JitterMs/1000).D(), *c.MTU
+	q.Uplink = shaperOf(c.Shaper)
 	if c.Stalls != nil {
 		q.Stalls = netmodel.Stalls{Every: durations(c.Stalls.Every, time.Second), For: durations(c.Stalls.ForMs, time.Millisecond)}
 	}
 	return q
+}
+
+func shaperOf(s scenario.Shaper) netmodel.Shaper {
+	return netmodel.Shaper{CoDel: s.CoDel, PolicerBytes: int(s.PolicerKB * 1000)}
 }
 
 func durations(r scenario.Range, unit time.Duration) [2]time.Duration {

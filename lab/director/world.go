@@ -44,18 +44,13 @@ type World interface {
 	// Each names the first host that had it.
 	Throttle(line check.HostID, uploadMbps float64)
 	Readdress(address check.HostID)
+	// Compete runs another upload or download on a line, or ends it.
+	Compete(line check.HostID, download, on bool)
 
 	// Ingest adds files from a station on a host, which may be the origin's.
 	Ingest(station check.HostID, files []File)
 	// Fetch has a client with an empty disk fetch items. A name may repeat.
 	Fetch(client check.HostID, names []string)
-}
-
-// Lab is the part of a World that only real machines have. A World that is no
-// Lab cannot play compete.
-type Lab interface {
-	// Compete runs another upload on a line, or ends it.
-	Compete(line check.HostID, on bool)
 }
 
 // The features of a scenario besides its faults.

@@ -63,14 +63,3 @@ func TestWheelHoldsBundlesPastOneTurn(t *testing.T) {
 		t.Errorf("%d of 3 expired", expired)
 	}
 }
-
-func TestRivalFillsTheLineAndItsQueue(t *testing.T) {
-	p := newPort(0, -1, Line{UploadMbps: 8, DownloadMbps: 8, Quality: netmodel.Quality{Queue: time.Second}}, nil)
-	var r rival
-	for now := time.Duration(0); now < time.Minute; now += tick {
-		r.advance(now, p)
-	}
-	if got := p.takeTraffic(); got.RivalBytes < 58e6 || p.links.Up.Backlog(time.Minute) < 200*time.Millisecond {
-		t.Errorf("alone on 8 Mbps for a minute: %+v", got)
-	}
-}

@@ -119,7 +119,7 @@ func (h *Host) SetLine(l Line) error {
 	old := h.line.ownAddresses()
 	h.line = l
 	s := h.sw.shard(l.Address.Host())
-	s.do(func() { s.set(l) })
+	s.do(func() { s.ports[l.Host].set(s.sw.now(), l) })
 	if slices.Equal(old, l.ownAddresses()) {
 		return nil
 	}

@@ -18,9 +18,9 @@ type Line struct {
 	netmodel.Quality
 	netmodel.Access
 	Reach netmodel.Reach
-	// Rival runs a bulk upload beside the host's own traffic.
-	Rival bool
-	Seed  uint64
+	// Rival runs a bulk upload beside the host's own traffic, and RivalDownload a bulk download.
+	Rival, RivalDownload bool
+	Seed                 uint64
 }
 
 // Kind sorts traffic for the byte counts.
@@ -72,16 +72,18 @@ func newPort(now time.Duration, tun int, l Line, housemate *port) *port {
 	} else {
 		p.links = new(netmodel.NewLine(now, l.UploadMbps, l.DownloadMbps, l.Quality, l.Seed))
 	}
-	p.set(l)
+	p.set(now, l)
 	return p
 }
 
-func (p *port) set(l Line) {
+func (p *port) set(now time.Duration, l Line) {
 	if l.Address != p.line.Address {
 		p.router = netmodel.NewRouter(l.Access, uint32(l.Address), l.Seed^uint64(l.Address)<<32)
 	}
 	p.links.Up.SetRate(l.UploadMbps)
 	p.links.Down.SetRate(l.DownloadMbps)
+	p.links.Up.Compete(now, l.Rival)
+	p.links.Down.Compete(now, l.RivalDownload)
 	p.line = l
 }
 

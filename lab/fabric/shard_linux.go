@@ -17,7 +17,6 @@ type shard struct {
 	epoll     int
 	ports     map[int]*port   // by host
 	addresses map[int]sharers // by Address.Host
-	rivals    map[*port]*rival
 	wheel     wheel
 	outbox    [][]*bundle // by shard, handed over at the end of each tick
 	tunnel    *tunnelSender
@@ -34,7 +33,7 @@ func newShard(sw *Switch, shards int) (*shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &shard{sw: sw, epoll: epoll, ports: map[int]*port{}, addresses: map[int]sharers{}, rivals: map[*port]*rival{}, outbox: make([][]*bundle, shards)}
+	s := &shard{sw: sw, epoll: epoll, ports: map[int]*port{}, addresses: map[int]sharers{}, outbox: make([][]*bundle, shards)}
 	s.wheel.next = int64(sw.now() / tick)
 	if sw.tunnel != nil {
 		s.tunnel = sw.tunnel.newSender()
@@ -75,11 +74,6 @@ func (s *shard) run() {
 			}
 		}
 		polled = now
-		for p, r := range s.rivals {
-			if s.addresses[p.line.Address.Host()].firstOnLine(p.line.Sharing) == p { // a line has one rival
-				r.advance(now, p)
-			}
-		}
 		s.handOver(now)
 
 		s.mu.Lock()

@@ -88,19 +88,8 @@ func (sw *Switch) plug(tun int, l Line) (err error) {
 		}
 		p := newPort(sw.now(), tun, l, s.addresses[address].firstOnLine(l.Sharing))
 		s.ports[l.Host], s.addresses[address].ports[l.Member] = p, p
-		s.set(l)
 	})
 	return err
-}
-
-func (s *shard) set(l Line) {
-	p := s.ports[l.Host]
-	p.set(l)
-	if !l.Rival {
-		delete(s.rivals, p)
-	} else if s.rivals[p] == nil {
-		s.rivals[p] = new(rival)
-	}
 }
 
 func (sw *Switch) unplug(l Line) {
@@ -113,7 +102,6 @@ func (sw *Switch) unplug(l Line) {
 			delete(s.addresses, address)
 		}
 		delete(s.ports, l.Host)
-		delete(s.rivals, p)
 	})
 }
 
@@ -124,6 +112,9 @@ func (sw *Switch) Read() (traffic []Traffic, load Load) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, p := range s.ports {
+			if s.addresses[p.line.Address.Host()].firstOnLine(p.line.Sharing) == p { // a line has one rival
+				p.traffic.RivalBytes = p.links.Up.TakeRivalBytes(sw.now())
+			}
 			traffic = append(traffic, p.takeTraffic())
 		}
 		load.Lateness.Merge(&s.load.Lateness)

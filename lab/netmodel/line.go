@@ -10,6 +10,13 @@ type Quality struct {
 	Jitter time.Duration // each datagram waits up to this much longer, each way
 	MTU    int           // larger IP packets are dropped; zero for no limit
 	Stalls Stalls
+	Uplink Shaper
+}
+
+// Shaper is how an uplink is held to its rate. The zero value is a queue that drops what does not fit.
+type Shaper struct {
+	CoDel        bool // the queue is kept short, as in RFC 8289
+	PolicerBytes int  // if not zero, there is no queue, but a token bucket of this size
 }
 
 // Fits reports whether the line carries an IP packet of that size.
@@ -38,6 +45,9 @@ type Line struct {
 // NewLine returns a line that is idle at a time.
 func NewLine(now time.Duration, uploadMbps, downloadMbps float64, q Quality, seed uint64) Line {
 	l := Line{Up: NewLink(uploadMbps, q.Queue), Down: NewLink(downloadMbps, q.Queue), LAN: NewLink(lanMbps, lanQueue), dice: dice(seed)}
+	if l.Up.bucketBytes = q.Uplink.PolicerBytes; q.Uplink.CoDel {
+		l.Up.codel = new(codel)
+	}
 	if q.Stalls != (Stalls{}) {
 		clock := stallClock{Stalls: q.Stalls, from: now, to: now, dice: dice(l.dice.next())}
 		l.stalls = &[2]stallClock{clock, clock}

@@ -13,12 +13,16 @@ import "time"
 const HeaderBytes = 28
 
 // Link is one direction of a host's line: it sends datagrams one after
-// another at a fixed rate, behind a drop-tail queue. Calls must come in time
+// another at a fixed rate, behind a queue that drops what does not fit. Calls must come in time
 // order; one that is a little early merely queues behind the later one.
 type Link struct {
 	nsPerByte float64
 	queue     time.Duration
 	idleAt    time.Duration // when the last accepted datagram has left
+	// A link with a policer has no queue. It passes datagrams at once while its bucket has room, and drops the others.
+	bucketBytes int
+	codel       *codel // nil unless the queue is managed
+	rival       *rival // nil unless somebody else uses the link
 }
 
 // NewLink returns an idle link whose queue holds that much sending time.
@@ -35,7 +39,24 @@ func (l *Link) SetRate(mbps float64) { l.nsPerByte = 8000 / mbps }
 func (l *Link) Mbps() float64 { return 8000 / l.nsPerByte }
 
 // Backlog is how long a datagram offered now would wait for its turn.
-func (l *Link) Backlog(now time.Duration) time.Duration { return max(l.idleAt-now, 0) }
+func (l *Link) Backlog(now time.Duration) time.Duration {
+	l.playRival(now)
+	return l.backlog(now)
+}
+
+func (l *Link) backlog(now time.Duration) time.Duration {
+	if l.bucketBytes > 0 {
+		return 0
+	}
+	return max(l.idleAt-now, 0)
+}
+
+func (l *Link) timeOf(bytes int) time.Duration {
+	return max(time.Duration(float64(bytes)*l.nsPerByte), 1)
+}
+
+// TakesTrains reports whether SendTrain may be used. It may not on a link that can drop any datagram of a train.
+func (l *Link) TakesTrains() bool { return l.codel == nil }
 
 // Send offers one datagram of size bytes, headers included. It returns when
 // the last bit leaves, or false if the queue was full.
@@ -57,11 +78,21 @@ func (t Train) At(i int) time.Duration { return t.First + time.Duration(i)*t.Gap
 // SendTrain offers count datagrams of size bytes at once, with the same result
 // as that many calls of Send. Those past the returned Count were dropped.
 func (l *Link) SendTrain(now time.Duration, size, count int) Train {
-	wait := l.Backlog(now)
-	if wait > l.queue || count <= 0 {
+	l.playRival(now)
+	return l.admit(now, size, count)
+}
+
+func (l *Link) admit(now time.Duration, size, count int) Train {
+	wait, gap := max(l.idleAt-now, 0), l.timeOf(size)
+	if l.bucketBytes > 0 {
+		count = max(0, min(count, int((l.timeOf(l.bucketBytes)-wait)/gap)))
+		l.idleAt = now + wait + time.Duration(count)*gap
+		onWire := time.Duration(size * 8000 / lanMbps)
+		return Train{First: now + onWire, Gap: onWire, Count: count}
+	}
+	if wait > l.queue || count <= 0 || l.codel != nil && l.codel.drops(now+wait, wait, l.timeOf(rivalPacket)) {
 		return Train{}
 	}
-	gap := max(time.Duration(float64(size)*l.nsPerByte), 1)
 	t := Train{First: now + wait + gap, Gap: gap, Count: min(count, int((l.queue-wait)/gap)+1)}
 	l.idleAt = t.At(t.Count - 1)
 	return t

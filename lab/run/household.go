@@ -3,8 +3,11 @@
 package run
 
 import (
+	"time"
+
 	"umbra/lab/check"
 	"umbra/lab/fabric"
+	"umbra/lab/netmodel"
 )
 
 // MaxUploadExceeded is the violation of a host that sent more than --max-upload.
@@ -16,7 +19,7 @@ const (
 	// leastPings is how many a relay needs for a p95 of its own: 20 seconds' worth.
 	leastPings = 200
 	// givingWay is how many seconds a relay gets to make room for a rival.
-	givingWay = 10
+	givingWay = int(netmodel.GivingWay / time.Second)
 )
 
 // homes measures how good a guest each viewer is on its household's uplink.

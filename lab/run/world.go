@@ -96,7 +96,8 @@ func (c *conductor) AddHost(h director.Host) {
 		m.addHost()
 	}
 	if h.Line != h.ID {
-		line.UploadMbps, line.Rival = c.hosts[h.Line].line.UploadMbps, c.hosts[h.Line].line.Rival
+		first := &c.hosts[h.Line].line
+		line.UploadMbps, line.Rival, line.RivalDownload = first.UploadMbps, first.Rival, first.RivalDownload
 	}
 	c.hosts = append(c.hosts, &host{machine: m})
 	c.hosts[h.Line].onLine = append(c.hosts[h.Line].onLine, h.ID)
@@ -189,8 +190,14 @@ func (c *conductor) Mute(id check.HostID, on bool) {
 	c.changeLine(id, func(l *fabric.Line) { l.Reach.Mute = on })
 }
 
-func (c *conductor) Compete(id check.HostID, on bool) {
-	c.changeLines(c.hosts[id].onLine, func(l *fabric.Line) { l.Rival = on })
+func (c *conductor) Compete(id check.HostID, download, on bool) {
+	c.changeLines(c.hosts[id].onLine, func(l *fabric.Line) {
+		if download {
+			l.RivalDownload = on
+		} else {
+			l.Rival = on
+		}
+	})
 }
 
 func (c *conductor) Throttle(id check.HostID, uploadMbps float64) {

@@ -39,6 +39,7 @@ const (
 	Mute      Action = "mute"
 	Throttle  Action = "throttle"
 	Compete   Action = "compete"
+	Download  Action = "download"
 	Readdress Action = "readdress"
 	Skew      Action = "skew"
 	Rot       Action = "rot"
@@ -58,7 +59,7 @@ var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
 	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Discard}
-	Actions       = slices.Concat(Stops, []Action{Pause, Partition, Mute, Throttle, Compete, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
+	Actions       = slices.Concat(Stops, []Action{Pause, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
 )
 
 // Who selects a fault's victims: a kind, and for some kinds an argument after a colon.

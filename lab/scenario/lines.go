@@ -18,6 +18,20 @@ type Line struct {
 	Family     string   `toml:"family"`
 	PerLine    *int     `toml:"per_line"`
 	PerAddress *int     `toml:"per_address"`
+	Shaper
+}
+
+// Shaper holds the keys that say how an uplink is held to its rate. Without them, it has a queue that drops what does not fit.
+type Shaper struct {
+	CoDel     bool    `toml:"codel,omitempty"`
+	PolicerKB float64 `toml:"policer_kb,omitempty"`
+}
+
+func (s Shaper) validate(p *problems, prefix string) {
+	if s.PolicerKB != 0 {
+		p.within(prefix+"policer_kb", s.PolicerKB, DefaultMTU/1000.0, 1e6)
+		p.require(!s.CoDel, prefix+"codel needs a queue, and a line with a policer has none")
+	}
 }
 
 // Stalls says how long a line works between two stalls, and how long each lasts.
@@ -48,6 +62,7 @@ func (l *Line) validate(p *problems, n Network) {
 	if l.RTTMs != nil || l.Loss != nil || l.QueueMs != nil {
 		l.Over(n).validate(p, "")
 	}
+	l.Shaper.validate(p, "")
 	p.within("jitter_ms", l.JitterMs, 0, 10_000)
 	if l.Stalls != nil {
 		p.span("stalls.every_s", l.Stalls.Every, 0.1, maxSeconds)

@@ -49,6 +49,7 @@ type Stream struct {
 type Origin struct {
 	UploadMbps   float64  `toml:"upload_mbps"`
 	DownloadMbps *float64 `toml:"download_mbps"`
+	Shaper
 }
 
 // Backup is a second origin on a host of its own. It gets the same source, and the link names it.

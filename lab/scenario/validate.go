@@ -59,6 +59,7 @@ func (s *Scenario) validate() error {
 	p.within("stream.size_jitter", s.Stream.SizeJitter, 0, 0.95)
 	p.within("stream.keyframe_share", s.Stream.KeyframeShare, 0, 1)
 	p.within("origin.upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
+	s.Origin.validate(p, "origin.")
 	p.within("origin.download_mbps", *s.Origin.DownloadMbps, minMbps, maxMbps)
 	if s.Backup != nil {
 		p.within("backup.upload_mbps", s.Backup.UploadMbps, minMbps, maxMbps)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"reflect"
-	"strings"
 	"testing"
 
 	"umbra/lab/report"
@@ -104,13 +103,6 @@ func TestCoresDoNotChangeTheArchive(t *testing.T) {
 		one.WriteSummary(t.Output())
 		many.WriteSummary(t.Output())
 		t.Fail()
-	}
-}
-
-func TestCompeteIsRefusedByName(t *testing.T) {
-	s := smallArchive(t, 1, scenario.Fault{At: scenario.Fixed(1), Do: scenario.Compete, Who: scenario.WhoRandom})
-	if _, err := Run(t.Context(), s, Options{}); err == nil || !strings.Contains(err.Error(), `"compete"`) {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -25,6 +25,7 @@ type host struct {
 	onLine  uint8  // its place in the household
 	reach   netmodel.Reach
 	router  netmodel.Router
+	rivalry *rivalry // nil unless an upload has competed on its line
 
 	household []*host // of the first host on a line: all that are on it, in the order in which they came
 	alone     [1]*host

@@ -54,6 +54,12 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if !ok {
 		return
 	}
+	if !t.link.TakesTrains() && p.Datagrams() > 1 {
+		for i := range p.Datagrams() {
+			h.transmit(from, new(p.Cut(i, 1)))
+		}
+		return
+	}
 	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {

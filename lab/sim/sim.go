@@ -118,9 +118,11 @@ func (s *simulation) finish() *report.Report {
 	totals := check.Totals{Mode: "sim", Traffic: make([]check.Traffic, len(s.workers[0].traffic))}
 	var counters tree.Counters
 	var work Work
+	var household householdFigures
 	totals.Copies = s.closeLedger()
 	s.eachHost(func(h *host) {
 		h.shard.worker, h.now = s.workers[0], max(h.now, s.end)
+		household.add(h)
 		for _, p := range h.seats {
 			if p != nil {
 				p.exit()
@@ -136,7 +138,7 @@ func (s *simulation) finish() *report.Report {
 	}
 	totals.SourceBytes = work.SourceBytes
 	r := s.checker.Finish(totals)
-	r.Extra = map[string]any{"counters": counters, "work": work}
+	r.Extra = map[string]any{"counters": counters, "work": work, "household": household}
 	return r
 }
 
