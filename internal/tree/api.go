@@ -68,6 +68,8 @@ type Config struct {
 	Origins []netip.AddrPort
 	// Entries are the entry peers that the link names. A joiner asks them for a place before it asks the origin.
 	Entries []netip.AddrPort
+	// Carrier is nil if the datagrams go only over UDP.
+	Carrier conn.Carrier
 	// Verifier checks against the broadcast's key.
 	Verifier chunk.Verifier
 	// Upload, if not zero, is taken as the uplink's rate and is not measured. An origin needs it.

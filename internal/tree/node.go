@@ -37,6 +37,7 @@ func (r *relay) init(cfg Config, env Env, limits *local.Limits, reach wire.Reach
 		Config: conn.Config{Network: env, Rand: n.Rand, Uplink: &n.Uplink, Closed: closed},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
+	n.Conns.SetCarrier(cfg.Carrier)
 }
 
 // beginRound does the periodic work that is common to all nodes.

@@ -120,7 +120,7 @@ type Counters struct {
 	SentBytes   int `json:"sent_bytes"`
 }
 
-var reachNames = map[wire.Reach]string{wire.Open: "open", wire.Cone: "nat", wire.Symmetric: "symmetric-nat"}
+var reachNames = map[wire.Reach]string{wire.Open: "open", wire.Cone: "nat", wire.Symmetric: "symmetric-nat", wire.OverTCP: "tcp"}
 
 // StatusOf fills in the keys that come from the peer.
 func StatusOf(p peer.Status) Status {

@@ -49,6 +49,7 @@ type Conn struct {
 	outgoing      bool
 	punched       bool // the dialled peer has shown where its NAT lets this one in
 	dialledAt     unit.Instant
+	setup         time.Duration
 }
 
 // Role is the tree's state for one connection.
@@ -88,6 +89,7 @@ type Table struct {
 	OriginID  identity.ID
 	SentBytes int
 
+	connector     Connector // nil in a program
 	conns         []*Conn
 	out           wire.Packet
 	refusing      bool
@@ -159,6 +161,7 @@ func (t *Table) Dial(now unit.Instant, peer wire.Offer) *Conn {
 	peer.Contact = nat.Towards(&self, peer.Contact)
 	c := t.add(now, peer, dialling)
 	if c != nil {
+		c.setup = t.setupTime(&peer.Contact)
 		t.Redial(now, c)
 	}
 	return c
@@ -166,8 +169,14 @@ func (t *Table) Dial(now unit.Instant, peer wire.Offer) *Conn {
 
 // Redial repeats the dial of a connection that has no answer yet.
 func (t *Table) Redial(now unit.Instant, c *Conn) {
+	if !t.MayContact(c.Peer.Via) {
+		c.Peer.Via = netip.AddrPort{}
+	}
+	if t.connector != nil {
+		t.connector.Connect(&c.Peer.Contact, uint32(c.local))
+	}
 	t.sendUnsealed(now, wire.Packet{Addr: c.Peer.Addr, Local: c.local, Msg: &wire.Dial{}})
-	if c.Peer.Reach != wire.Open && t.MayContact(c.Peer.Via) {
+	if t.connector == nil && c.Peer.Reach != wire.Open && c.Peer.Via.IsValid() {
 		t.SendPlain(now, c.Peer.Via, &wire.Introduce{Target: c.Peer.ID, Nonce: uint32(c.local)})
 	}
 	c.SentAt = now
@@ -188,6 +197,8 @@ func (t *Table) Receive(now unit.Instant, p *wire.Packet) *Conn {
 		t.onIntroduce(now, p.Addr, m)
 	case *wire.Punch:
 		t.onPunch(now, p.Addr, m)
+	case *wire.Signal:
+		t.onSignal(now, p.Addr, m)
 	}
 	c := t.Named(p.Local)
 	if !p.Sealed() || c == nil || c.state == dialling {
@@ -198,7 +209,7 @@ func (t *Table) Receive(now unit.Instant, p *wire.Packet) *Conn {
 	case *wire.Check:
 		t.onCheck(now, c, m)
 	case *wire.Knock:
-		t.onKnock(now, m)
+		t.onKnock(now, c, m)
 	}
 	return c
 }
@@ -231,7 +242,11 @@ func (t *Table) onAccept(now unit.Instant, p *wire.Packet) {
 	}
 	c.state, c.remote, c.Peer.ID, c.HeardAt = open, p.Remote, p.Peer, now
 	// This may answer any of the dials. Timing it from the first can only make the round trip too long.
-	c.SampleRTT(now.Sub(c.dialledAt))
+	rtt := now.Sub(c.dialledAt)
+	if t.connector != nil {
+		rtt = min(rtt, t.connector.ConnectedFor(c.Peer.Addr))
+	}
+	c.SampleRTT(rtt)
 }
 
 // Send sends a sealed message.

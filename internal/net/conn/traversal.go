@@ -88,32 +88,39 @@ func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	target := cmp.Or(m.Addr, from.Peer.Addr)
 	seen := 0
 	for c := range t.All() {
-		if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID && nat.WayIn(&c.Peer.Contact, target.Addr()) != nil {
+		if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID && nat.CanPunch(&c.Peer.Contact, target.Addr()) {
 			if seen++; t.Rand.IntN(seen) == 0 {
 				stranger = c
 			}
 		}
 	}
-	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.WayIn(&self, target.Addr()) != nil {
-		t.onKnock(now, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
+	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.CanPunch(&self, target.Addr()) {
+		t.onKnock(now, from, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
 	}
-	t.knock(now, stranger, target, m.Nonce)
+	t.knock(now, stranger, &wire.Knock{Addr: target, Nonce: m.Nonce})
 }
 
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {
-	t.knock(now, t.find(func(c *Conn) bool { return c.Peer.ID == m.Target && c.state == open && !c.outgoing }), from, m.Nonce)
+	target := t.find(func(c *Conn) bool { return c.Peer.ID == m.Target && c.state == open && !c.outgoing })
+	t.knock(now, target, &wire.Knock{Addr: from, Nonce: m.Nonce, Session: m.Session})
 }
 
-// knock asks the peer on c, if there is one, to send addr a Punch.
-func (t *Table) knock(now unit.Instant, c *Conn, addr netip.AddrPort, nonce uint32) {
-	if c != nil && t.mayAnswer(now, &t.knocks) {
-		t.Send(now, c, &wire.Knock{Addr: addr, Nonce: nonce})
+// knock sends m to the peer on c, if there is one.
+func (t *Table) knock(now unit.Instant, c *Conn, m *wire.Knock) {
+	if c != nil && t.mayPass(now, m.Session) {
+		t.Send(now, c, m)
 	}
 }
 
 // onKnock sends the Punch that a neighbour asks for.
-func (t *Table) onKnock(now unit.Instant, m *wire.Knock) {
-	if t.MayContact(m.Addr) && t.mayAnswer(now, &t.knocks) {
+func (t *Table) onKnock(now unit.Instant, from *Conn, m *wire.Knock) {
+	switch {
+	case !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks):
+	case t.connector != nil:
+		if from.outgoing && !t.refusing {
+			t.connector.Knocked(from.Peer.Addr, m)
+		}
+	default:
 		t.SendPlain(now, m.Addr, &wire.Punch{Nonce: m.Nonce})
 	}
 }

@@ -20,7 +20,7 @@ func ClassesOf(viewer *wire.Contact) (classes wire.ReachClasses) {
 		case way == nil:
 		case way.Addr.Addr().Is6():
 			classes |= wire.OverIPv6.Set()
-		case way.Reach == wire.Symmetric:
+		case strict(way.Reach):
 			classes |= wire.StrictIPv4.Set()
 		default:
 			classes |= wire.OverIPv4.Set()

@@ -15,6 +15,9 @@ import (
 
 // Reachability is what a peer knows of its own addresses.
 type Reachability struct {
+	// Traits asks the carrier of the peer's datagrams.
+	Traits func() Traits
+
 	id identity.ID
 	// main is in the family over which the peer asks the origin for a place. Only a dual-stack peer learns the other.
 	main, other address
@@ -23,14 +26,17 @@ type Reachability struct {
 
 // New returns the reachability of a peer that starts with the given assumption.
 func New(id identity.ID, reach wire.Reach) Reachability {
-	return Reachability{id: id, main: address{way: wire.Way{Reach: reach}}}
+	return Reachability{Traits: func() Traits { return Traits{} }, id: id, main: address{way: wire.Way{Reach: reach}}}
 }
 
 // Self returns the peer's addresses as others see them, and who can reach it there. It names no introducers.
 func (r *Reachability) Self() wire.Contact {
-	self := wire.Contact{ID: r.id, Features: wire.AllFeatures, Way: r.main.way}
+	traits := r.Traits()
+	self := wire.Contact{ID: r.id, Features: traits.features(r.mapped.IsValid()), Way: r.main.way}
+	self.Reach = traits.reach(self.Reach)
 	if r.other.way.Addr.IsValid() {
 		self.Other = new(r.other.way)
+		self.Other.Reach = traits.reach(self.Other.Reach)
 	}
 	return self
 }
@@ -87,6 +93,9 @@ func (r *Reachability) Mapped(now unit.Instant, addr netip.AddrPort) {
 
 // DueTest returns what to ask of a neighbour, if a test of one of the addresses is due, and otherwise nil.
 func (r *Reachability) DueTest(now unit.Instant, random *rand.Rand) *wire.Check {
+	if traits := r.Traits(); traits.Browser || traits.OverTCP {
+		return nil
+	}
 	tested := &r.main
 	check := tested.dueTest(now, random, r.mapped)
 	if !r.other.way.Addr.IsValid() {

@@ -23,18 +23,33 @@ func WayIn(peer *wire.Contact, host netip.Addr) *wire.Way {
 // choose returns the way by which from can dial to, or nil.
 func choose(from, to *wire.Contact) *wire.Way {
 	switch {
-	case meets(from, &to.Way):
+	case meets(from, &to.Way, to.Features):
 		return &to.Way
-	case to.Other != nil && to.Other.Reachable() && meets(from, to.Other):
+	case to.Other != nil && to.Other.Reachable() && meets(from, to.Other, to.Features):
 		return to.Other
 	}
 	return nil
 }
 
-func meets(from *wire.Contact, to *wire.Way) bool {
+// meets reports whether from can dial one way of a peer that has the given features.
+func meets(from *wire.Contact, to *wire.Way, features wire.Features) bool {
 	own := WayIn(from, to.Addr.Addr())
-	return own != nil && (own.Reach == wire.Open || to.Reach == wire.Open || own.Reach == wire.Cone && to.Reach == wire.Cone)
+	if own == nil {
+		return false
+	}
+	switch to.Reach {
+	case wire.Open:
+		return own.Reach != wire.OverTCP || features.Has(wire.AcceptsTCP)
+	case wire.Cone:
+		return own.Reach == wire.Open || own.Reach == wire.Cone || own.Reach == wire.ByChannel && !features.Has(wire.Browser)
+	case wire.Symmetric:
+		return own.Reach == wire.Open
+	}
+	return false
 }
+
+// strict reports whether a peer with this reach can dial only those that are open to anyone.
+func strict(reach wire.Reach) bool { return reach == wire.Symmetric || reach == wire.OverTCP }
 
 // Compatible reports whether from can dial to. It is the one test of that.
 func Compatible(from, to *wire.Contact) bool { return choose(from, to) != nil }
@@ -51,11 +66,14 @@ func inFront(peer wire.Contact, way *wire.Way) wire.Contact {
 
 // NeedsOpen reports whether a peer can dial only those that are open to anyone.
 func NeedsOpen(peer *wire.Contact) bool {
-	return peer.Reach == wire.Symmetric && (peer.Other == nil || peer.Other.Reach == wire.Symmetric)
+	return strict(peer.Reach) && (peer.Other == nil || strict(peer.Other.Reach))
 }
 
 // AtWorst returns a peer's contact as it would be if the peer could dial only those that are open to anyone.
 func AtWorst(peer wire.Contact) wire.Contact {
+	if peer.Reach == wire.OverTCP {
+		return peer
+	}
 	if peer.Reach = wire.Symmetric; peer.Other != nil {
 		peer.Other = &wire.Way{Addr: peer.Other.Addr, Reach: wire.Symmetric}
 	}
@@ -66,7 +84,7 @@ func AtWorst(peer wire.Contact) wire.Contact {
 func Describe(seen *wire.Contact, said wire.Contact) {
 	said = inFront(said, WayIn(&said, seen.Addr.Addr()))
 	seen.Features, seen.Reach, seen.Other = said.Features, said.Reach, said.Other
-	if said.Reach == wire.Cone && said.Addr.Port() != seen.Addr.Port() {
+	if said.Reach == wire.Cone && said.Addr.Port() != seen.Addr.Port() && !said.Features.Has(wire.Browser) {
 		seen.Reach = wire.Symmetric // the peer will know this once it has been told what is seen of it
 	}
 }
@@ -82,4 +100,9 @@ func IntroducerAt(peer wire.Offer) wire.Offer {
 		return peer
 	}
 	return wire.Offer{Contact: wire.Contact{Features: wire.Introduces, Way: wire.Way{Addr: peer.Via}}}
+}
+
+// CanPunch reports whether a peer can send a datagram to a host that it has no connection to.
+func CanPunch(peer *wire.Contact, host netip.Addr) bool {
+	return !peer.Features.Has(wire.Browser) && peer.Reach != wire.OverTCP && WayIn(peer, host) != nil
 }

@@ -18,7 +18,7 @@ type Message interface {
 
 type kind uint8
 
-// The kinds of plain messages.
+// The kinds of plain messages. They stay under 20, where the first bytes of DTLS begin.
 const (
 	kindAsk kind = 1 + iota
 	kindWelcome
@@ -26,6 +26,7 @@ const (
 	kindAccept
 	kindIntroduce
 	kindPunch
+	kindSignal
 )
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
@@ -66,7 +67,7 @@ var makers = map[kind]func() Message{
 	kindIntroduce: fresh[Introduce], kindPunch: fresh[Punch], kindPulse: fresh[Pulse], kindReport: fresh[Report],
 	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
 	kindBye: fresh[Bye], kindAdvice: fresh[Advice], kindProbe: fresh[Probe], kindProbed: fresh[Probed],
-	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count],
+	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count], kindSignal: fresh[Signal],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

@@ -129,12 +129,14 @@ func (m *Check) code(c *coder) {
 
 // Knock asks the receiver to send Addr one Punch.
 type Knock struct {
-	Addr  netip.AddrPort
-	Nonce uint32
+	Addr    netip.AddrPort
+	Nonce   uint32
+	Session *Session // from the Introduce
 }
 
 func (*Knock) kind() kind { return kindKnock }
 func (m *Knock) code(c *coder) {
 	c.addr(&m.Addr)
 	u32(c, &m.Nonce)
+	optional(c, &m.Session, (*Session).code)
 }

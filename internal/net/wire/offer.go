@@ -16,6 +16,8 @@ const (
 	Open      Reach = iota // anyone
 	Cone                   // anyone but Symmetric peers, after an introduction
 	Symmetric              // only Open peers, after an introduction
+	OverTCP                // nobody: UDP is blocked, so the peer can only dial Open peers that have AcceptsTCP
+	ByChannel              // nobody: it is a browser that cannot receive RTP, so it dials as Cone peers do, but only programs
 )
 
 // Features is a set of optional things that a peer can do. A peer ignores the bits that it does not know.
@@ -25,9 +27,10 @@ type Features uint8
 const (
 	// Introduces says that the peer passes an Introduce on to peers that are connected to it.
 	Introduces Features = 1 << iota
-
-	// AllFeatures is what this program can do.
-	AllFeatures = Introduces
+	// Browser says that the peer takes only WebRTC connections, each of which needs an introduction.
+	Browser
+	// AcceptsTCP says that the peer can be dialled over TCP wherever it is Open.
+	AcceptsTCP
 )
 
 // Has reports whether the set includes the given features.

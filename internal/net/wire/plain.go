@@ -155,14 +155,16 @@ func (m *Accept) code(c *coder) { c.bytes(m.Handshake[:]) }
 
 // Introduce asks an open peer to Knock at Target for the sender.
 type Introduce struct {
-	Target identity.ID
-	Nonce  uint32
+	Target  identity.ID
+	Nonce   uint32
+	Session *Session // if one browser dials another
 }
 
 func (*Introduce) kind() kind { return kindIntroduce }
 func (m *Introduce) code(c *coder) {
 	c.id(&m.Target)
 	u32(c, &m.Nonce)
+	optional(c, &m.Session, (*Session).code)
 }
 
 // Punch answers a Knock. It opens the sender's NAT, and shows the receiver where to dial.

@@ -26,7 +26,7 @@ type guide struct {
 }
 
 func (h *host) offer() (o wire.Offer) {
-	o.ID, o.Addr, o.Features, o.Free, o.Room = h.id, h.addr, wire.AllFeatures, 1, 1
+	o.ID, o.Addr, o.Features, o.Free, o.Room = h.id, h.addr, wire.Introduces, 1, 1
 	if h.node != nil {
 		o.Depth = uint8(h.node.Status(h.net.now).Depth)
 	}

@@ -42,7 +42,7 @@ type attempt struct {
 
 // unanswered reports whether the attempt is a dial that has had to be repeated.
 func (a *attempt) unanswered(now unit.Instant) bool {
-	return a.link.Dialling() && now.Sub(a.began) >= tuning.RedialAfter
+	return a.link.Dialling() && now.Sub(a.began) >= tuning.RedialAfter+a.link.SetupTime()
 }
 
 // due returns when the attempt is next to be repeated or given up.
@@ -156,7 +156,7 @@ func (s *search) retryDue(now unit.Instant) {
 	for i := len(s.attempts) - 1; i >= 0; i-- {
 		switch a, l := &s.attempts[i], s.attempts[i].link; {
 		case now < s.due(a):
-		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt:
+		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt+2*l.SetupTime():
 			u.node.Conns.Redial(now, l.Conn)
 		case !l.Dialling() && a.granted == 0 && a.requests < tuning.MaxRequests:
 			a.requests++

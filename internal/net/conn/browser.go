@@ -1,0 +1,78 @@
+package conn
+
+import (
+	"net/netip"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// A browser is dialled through its introducer, like any peer behind a NAT. It answers the Knock by preparing
+// a WebRTC connection, and tells the dialler its port in a Signal, which the introducer passes on. If the dialler
+// is a browser too, the Introduce and the Knock carry its own session. If it is a program, the browser connects
+// to it, and sends a Punch over the new connection.
+
+// Carrier is what moves a node's datagrams, if that is more than a UDP socket. Its methods must not block or call back into the node.
+type Carrier interface {
+	Traits() nat.Traits
+}
+
+// Connector is a browser's Carrier, which needs a connection to a peer before datagrams can go there.
+type Connector interface {
+	Carrier
+	// Connect starts a connection to peer.Addr unless there is one, and has the peer introduced if it needs that.
+	// It is called again each time that the dial is repeated.
+	Connect(peer *wire.Contact, nonce uint32)
+	// Knocked starts a connection to a dialler, and sends the introducer a Signal.
+	Knocked(introducer netip.AddrPort, m *wire.Knock)
+	// Signalled takes the answer of the browser that is known by this address.
+	Signalled(peer netip.AddrPort, s *wire.Session)
+	// ConnectedFor returns how long datagrams have been able to go to an address.
+	ConnectedFor(peer netip.AddrPort) time.Duration
+}
+
+// SetCarrier tells a new table what carries its datagrams. It may be nil.
+func (t *Table) SetCarrier(carrier Carrier) {
+	if carrier != nil {
+		t.NAT.Traits = carrier.Traits
+		t.connector, _ = carrier.(Connector)
+	}
+}
+
+// SetupTime returns how much longer than a dial over UDP this one usually takes.
+func (c *Conn) SetupTime() time.Duration { return c.setup }
+
+func (t *Table) setupTime(peer *wire.Contact) time.Duration {
+	switch {
+	case peer.Features.Has(wire.Browser):
+		return tuning.BrowserSetup
+	case t.connector != nil:
+		return tuning.ProgramSetup
+	}
+	return 0
+}
+
+func (t *Table) onSignal(now unit.Instant, from netip.AddrPort, m *wire.Signal) {
+	if m.To.IsValid() {
+		client := t.find(func(c *Conn) bool { return c.Peer.Addr == from && c.state == open && !c.outgoing })
+		if client != nil && t.MayContact(m.To) && t.mayPass(now, &m.Session) {
+			t.SendPlain(now, m.To, &wire.Signal{Nonce: m.Nonce, Session: m.Session})
+		}
+		return
+	}
+	switch c := t.Named(wire.ConnID(m.Nonce)); {
+	case c == nil || c.state != dialling || c.Peer.Via != from || m.Session.Port == 0:
+	case t.connector != nil:
+		t.connector.Signalled(c.Peer.Addr, &m.Session)
+	default: // this opens the program's NAT to the browser's connection
+		t.onKnock(now, c, &wire.Knock{Addr: m.Session.At(c.Peer.Addr)})
+	}
+}
+
+// mayPass limits what the node sends as an introducer. A session, which may be nil, counts as a second answer.
+func (t *Table) mayPass(now unit.Instant, s *wire.Session) bool {
+	return t.mayAnswer(now, &t.knocks) && (s == nil || t.mayAnswer(now, &t.knocks))
+}

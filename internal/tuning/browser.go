@@ -1,0 +1,11 @@
+package tuning
+
+import "time"
+
+// A dial that needs a WebRTC connection is given this much longer before the next candidate is tried, and twice this much before it is given up.
+const (
+	// ProgramSetup is for a browser that dials a program: two round trips, or four for a data channel.
+	ProgramSetup = 400 * time.Millisecond
+	// BrowserSetup is for a dial to a browser: about eight round trips, of which five go to the introducer.
+	BrowserSetup = time.Second
+)
