@@ -19,3 +19,16 @@ type Datagram struct {
 	// Arrived is the kernel's wall clock at arrival, in Unix nanoseconds, or zero if unknown.
 	Arrived int64
 }
+
+// Port sends and receives a program's datagrams. The UDP socket is one, and each further carrier wraps another.
+type Port interface {
+	// Serve hands each batch of datagrams to handle, until the socket is closed. handle may be
+	// called from several goroutines at once, and may change the batch.
+	Serve(handle func([]Datagram)) error
+	// Queue returns room for a datagram, which the caller fills before its next call. Flush sends
+	// what was queued. The caller serialises these two.
+	Queue(path Path, size int) []byte
+	Flush()
+	// Write sends one datagram at once, or loses it. Any goroutine may call it.
+	Write(path Path, data []byte)
+}

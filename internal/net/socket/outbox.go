@@ -76,3 +76,8 @@ func (s *Socket) sendSingly(t *train) {
 		}
 	}
 }
+
+// Write sends one datagram at once. Unlike Queue, it is safe for concurrent use.
+func (s *Socket) Write(path Path, data []byte) {
+	_, _ = s.conn.WriteToUDPAddrPort(data, path.Remote) // a refused datagram is lost like any other
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/gate"
 	"umbra/internal/net/wire"
 )
 
@@ -18,6 +19,10 @@ const (
 	// maxUnproven is how many later handshakes an accepted one outlives, unless
 	// its dialler sends a sealed datagram. At the gate's rate that is 2 s.
 	maxUnproven = 1024
+	// Handshakes a second. The total keeps a flood to about a tenth of a core, and
+	// the share of one host leaves the rest to orphans from elsewhere.
+	totalHandshakes = 500
+	hostHandshakes  = 100
 )
 
 // Outbox takes datagrams: it returns room for one, to be filled at once.
@@ -43,7 +48,7 @@ type Endpoint struct {
 	sessions   map[wire.ConnID]*session
 	unproven   []*session // accepted sessions, oldest first
 	// Each has a gate of its own, so that a flood of Dials cannot keep this peer from opening lanes.
-	dials, accepts *gate
+	dials, accepts *gate.Gate
 
 	// Set while a received packet is being handled, for whatever answers it.
 	arrival datagram.Path
@@ -60,8 +65,8 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 	return &Endpoint{
 		out:        out,
 		handshaker: newHandshaker(key, broadcast),
-		dials:      newGate(),
-		accepts:    newGate(),
+		dials:      gate.New(totalHandshakes, hostHandshakes),
+		accepts:    gate.New(totalHandshakes, hostHandshakes),
 		sessions:   map[wire.ConnID]*session{},
 		encoded:    make([]byte, 0, wire.MaxDatagram),
 	}
@@ -110,7 +115,7 @@ func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
 func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet) bool {
 	switch m := p.Msg.(type) {
 	case *wire.Dial:
-		if !e.dials.admits(now, d.Remote.Addr()) {
+		if !e.dials.Admits(now, d.Remote.Addr()) {
 			e.Counters.Throttled++
 			return false
 		}
@@ -121,7 +126,7 @@ func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet)
 			return false
 		}
 		if !s.keyed() {
-			if !e.accepts.admits(now, d.Remote.Addr()) || !e.handshaker.finish(s, m) {
+			if !e.accepts.Admits(now, d.Remote.Addr()) || !e.handshaker.finish(s, m) {
 				return false
 			}
 			e.Counters.Handshakes++
