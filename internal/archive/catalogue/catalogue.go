@@ -30,7 +30,7 @@ func (h Heads) Ahead(other Heads) bool {
 	return false
 }
 
-// Totals count what a catalogue lists. What was registered twice counts twice.
+// Totals count what a catalogue lists. An entry that repeats the one before it for the same shelves adds nothing.
 type Totals struct {
 	Items, Bytes int64
 	Chunks       int64 // the items that are seconds of the stream
@@ -38,7 +38,7 @@ type Totals struct {
 }
 
 // Catalogue is the logs on one disk. Entries stay on disk: memory holds only
-// where each one and each shelf is, about 50 bytes a shelf.
+// where each one and each shelf is, about 70 bytes a shelf.
 type Catalogue struct {
 	fs     disk.FS
 	origin identity.Key
@@ -51,6 +51,8 @@ type Catalogue struct {
 	// ends holds for each run where every entry begins, and where the last ends.
 	ends    map[uint64][]int64
 	shelves map[store.ShortID]listed
+	// earlier has, for a shelf that several entries list, the holders that only the earlier ones name.
+	earlier map[store.ShortID]Acknowledgers
 	totals  Totals
 	revoked map[string]bool // telescopes, in lower case
 	had     Heads           // the greatest length that each log has had
@@ -59,6 +61,8 @@ type Catalogue struct {
 type listed struct {
 	run    uint64
 	index  uint32
+	files  uint32 // a checksum of the entry's paths
+	named  [MaxHolders]keyTag
 	stream bool
 }
 
@@ -77,7 +81,7 @@ func (c *Catalogue) load() error {
 	if err != nil {
 		return err
 	}
-	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, revoked: map[string]bool{}}
+	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, earlier: map[store.ShortID]Acknowledgers{}, revoked: map[string]bool{}}
 	found := map[uint64]int64{}
 	for _, name := range names {
 		var run uint64
@@ -116,7 +120,7 @@ func (c *Catalogue) load() error {
 		c.had[run] = max(c.had[run], uint32(len(ends)-1))
 	}
 	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
-	c.ends, c.shelves, c.totals = fresh.ends, fresh.shelves, fresh.totals
+	c.ends, c.shelves, c.earlier, c.totals = fresh.ends, fresh.shelves, fresh.earlier, fresh.totals
 	return nil
 }
 
@@ -128,8 +132,10 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 		c.revoked[strings.ToLower(telescope)] = true
 		return
 	}
+	if repeat := c.indexShelves(at, e); repeat {
+		return
+	}
 	for _, sh := range e.Shelves {
-		c.shelves[sh.ID.Short()] = listed{at.Run, at.Index, e.Telescope == Stream}
 		c.totals.Bytes += sh.Size
 	}
 	c.totals.Items += int64(len(e.Files))

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"umbra/internal/archive/store"
 	"umbra/internal/base/codec"
@@ -38,21 +39,24 @@ type Entry struct {
 	Telescope string
 	Shelves   []Shelf
 	Files     []File
-	// Added orders the versions of a name: the highest is the newest. The origin
-	// sets it, in Unix nanoseconds, above that of every earlier version that it
-	// knows. It is zero for chunks, and in entries of version 1.
+	// Added is when the files were added, in Unix nanoseconds, or more: it is above that of every entry of
+	// the telescope that the origin or the station knew. It is zero for chunks, and in entries of version 1.
 	Added int64
+	// Follows has, for other runs, the last entry that was known when this one was signed. It is empty if
+	// no earlier version of any of the names was known, and in entries of versions 1 and 2.
+	Follows []Stamp
+
+	// These are set when an entry is read.
+	run        RunID
+	formatsAgo uint8 // how many versions of the format have come since
 }
 
-// entryV1 is version 1 of an entry, which is an array of three.
-type entryV1 struct {
-	_         struct{} `cbor:",toarray"`
-	Telescope string
-	Shelves   []Shelf
-	Files     []File
-}
-
-const cborArrayOfThree = 0x83
+// An entry is a CBOR array, whose length gives its version: version 1 has three
+// fields, and each later version has one more. A field that is missing is zero.
+const (
+	cborArray, cborNull      = 0x80, 0xf6
+	firstFields, entryFields = 3, 5
+)
 
 // Shelf names a shelf and the keepers that first stored it. With those, a receipt is enough to fetch it.
 // Its current holders are in the keepers' records.
@@ -88,6 +92,9 @@ func (e *Entry) Validate() error {
 	}
 	if err := CheckTelescope(e.Telescope); err != nil && e.Telescope != Stream {
 		return err
+	}
+	if len(e.Follows) > MaxFollows {
+		return errors.New("an entry follows too many runs")
 	}
 	var balance int64
 	for _, s := range e.Shelves {
@@ -152,12 +159,11 @@ func (s Signed) decode() (*Entry, error) {
 		return nil, errors.New("an entry is cut short or too long")
 	}
 	body := s[positionBytes : len(s)-sign.Size]
-	if bytes.HasPrefix(body, []byte{cborArrayOfThree}) {
-		var old entryV1
-		err := codec.Decode(body, &old)
-		return &Entry{Telescope: old.Telescope, Shelves: old.Shelves, Files: old.Files}, err
+	e := &Entry{run: RunOf(s.Position().Run)}
+	if len(body) > 0 && body[0] >= cborArray+firstFields && body[0] < cborArray+entryFields {
+		e.formatsAgo = cborArray + entryFields - body[0]
+		body = slices.Concat([]byte{cborArray + entryFields}, body[1:], bytes.Repeat([]byte{cborNull}, int(e.formatsAgo)))
 	}
-	e := new(Entry)
 	return e, codec.Decode(body, e)
 }
 

@@ -1,12 +1,9 @@
 package catalogue
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -49,6 +46,8 @@ type Item struct {
 	*File
 	Entry  *Entry
 	Offset int64 // in the entry's shelves, end to end
+	// OrderUnknown, which Order sets, marks each of several versions of a name that may be the newest.
+	OrderUnknown bool
 }
 
 // Items lists an entry's files.
@@ -83,35 +82,4 @@ func (it Item) Listing() Listing {
 		l.Seq = &it.Seq
 	}
 	return l
-}
-
-// NewestFirst compares two versions of one name. The one that was added last is
-// the newest. Entries of version 1 do not say when that was, so they are older
-// than all others, and the file's time decides among them.
-func NewestFirst(a, b Item) int {
-	return cmp.Or(cmp.Compare(b.Entry.Added, a.Entry.Added), cmp.Compare(b.Time, a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
-}
-
-// Order sorts by telescope, chunks by number and files by name, with the
-// newest version of a name first. Of repeats of one name and content it keeps the newest.
-func Order(items []Item) []Item {
-	byName := func(a, b Item) int {
-		return cmp.Or(strings.Compare(a.Entry.Telescope, b.Entry.Telescope), cmp.Compare(a.Seq, b.Seq), strings.Compare(a.Name, b.Name))
-	}
-	slices.SortFunc(items, func(a, b Item) int {
-		if order := byName(a, b); order != 0 {
-			return order
-		}
-		return NewestFirst(a, b)
-	})
-	kept, versions := items[:0], 0
-	for _, it := range items {
-		if len(kept) == 0 || byName(kept[len(kept)-1], it) != 0 {
-			versions = 0
-		}
-		if !slices.ContainsFunc(kept[len(kept)-versions:], func(other Item) bool { return other.Hash == it.Hash }) {
-			kept, versions = append(kept, it), versions+1
-		}
-	}
-	return kept
 }

@@ -164,7 +164,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 
 // Commit has the origin archive placed shelves, and replaces each holder
 // whose ack it does not count. entry needs only its telescope and its files,
-// and in Added the number of any earlier version that it must follow.
+// and to Follow any earlier versions that are known.
 func (d *Depositor) Commit(ctx context.Context, entry catalogue.Entry, pending []*PendingShelf) (rpc.RegisterReply, error) {
 	deadline := task.Now(ctx).Add(d.Timeout)
 	for try := 0; ; try++ {

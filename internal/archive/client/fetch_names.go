@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -60,7 +59,7 @@ func namesOn(system string, items []catalogue.Item) []string {
 		taken[key(name)] = true
 		return free
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(items[b].Entry.Added, items[a].Entry.Added) })
+	slices.SortStableFunc(order, func(a, b int) int { return catalogue.NewestFirst(items[a], items[b]) })
 	// Plain names are given out first, since one of them may look like a marked name.
 	for _, i := range slices.DeleteFunc(order, func(i int) bool { return take(names[i]) }) {
 		plain := names[i]

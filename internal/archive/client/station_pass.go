@@ -211,12 +211,13 @@ func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash
 }
 
 func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pending []*PendingShelf) error {
-	entry := catalogue.Entry{Telescope: p.Telescope}
+	// The station's clock stands in for an origin's that is behind, where nothing else orders two versions.
+	entry := catalogue.Entry{Telescope: p.Telescope, Added: catalogue.Nanos(p.env.Wall())}
 	for i, f := range b.files {
 		if err := f.unchanged(); err != nil {
 			return fileError{f, err}
 		}
-		entry.Added = max(entry.Added, p.newestAdded(f.name))
+		p.followVersions(&entry, f.name)
 		entry.Files = append(entry.Files, catalogue.File{Name: f.name, Size: f.size, Time: f.time, Hash: [sha256.Size]byte(sums[i].Sum(nil))})
 	}
 	// An interruption gives the origin's answer a moment to come, since it may have archived the files already.

@@ -76,15 +76,17 @@ func (s *station) findLaterVersions(ctx context.Context) error {
 	return nil
 }
 
-// newestAdded is the highest Added that is known for a name. The origin
-// goes above it, even if it has lost that entry and its clock is behind.
-func (s *station) newestAdded(name string) int64 {
+// followVersions makes an entry come after the known versions of a name,
+// even if the origin has lost them and its clock is behind.
+func (s *station) followVersions(entry *catalogue.Entry, name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if it, ok := s.newest[name]; ok {
-		return it.Entry.Added
+	for _, it := range s.versions[name] {
+		entry.Follow(it.Entry.Stamp())
 	}
-	return 0
+	if it, ok := s.newest[name]; ok {
+		entry.Follow(it.Entry.Stamp())
+	}
 }
 
 // unarchived returns the files that need adding, and reports the others as

@@ -30,6 +30,13 @@ func newCheckpointer(node *membership.Node, lostDisk bool) *checkpointer {
 	return c
 }
 
+// runID names this start of the origin.
+func (c *checkpointer) runID() catalogue.RunID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.latest.Run
+}
+
 // newLog names a log that no run has used.
 func (c *checkpointer) newLog() uint64 {
 	c.mu.Lock()

@@ -93,11 +93,11 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		}
 		return r.register(ctx, &request.Entry)
 	})
-	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (rpc.None, error) {
+	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
 		if _, err := r.Catalogue.Admit(grant, from.Key); err != nil {
-			return rpc.None{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+			return 0, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
-		return rpc.None{}, nil
+		return r.checkpointer.runID(), nil
 	})
 	return r, nil
 }

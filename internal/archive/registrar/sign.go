@@ -22,13 +22,14 @@ type signer struct {
 // sign returns the entry for these files. It is in the origin's own catalogue, but only
 // keepers make it durable: the origin's disk may take it later, or never.
 func (r *Registrar) sign(e *catalogue.Entry, holders [][]*placement.Keeper) (catalogue.Signed, error) {
-	if err := r.versions.assign(r.Catalogue, e, r.Env.Wall()); err != nil {
+	if err := r.versions.assign(r.Catalogue, e, r.checkpointer.runID(), r.Env.Wall()); err != nil {
 		return nil, err
 	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
 	sameShelf := func(a, b catalogue.Shelf) bool { return a.ID == b.ID && a.Size == b.Size }
-	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Added == e.Added && old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, sameShelf) {
+	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Added == e.Added && (e.Added == 0 || old.Stamp().Run == r.checkpointer.runID()) &&
+		old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, sameShelf) {
 		return signed, nil
 	}
 	for i := range e.Shelves {

@@ -13,50 +13,88 @@ import (
 // maxAdded caps what a clock or a station says, so that counting on from it cannot overflow.
 const maxAdded = 1 << 62
 
-// versions gives entries of files their Added, so that the version of a name
-// that was added last is the newest.
+// versions gives entries of files their Added and Follows, which order the versions of a name.
 type versions struct {
 	mu     sync.Mutex
-	read   catalogue.Heads  // how far the catalogue has been read into the fields below
-	latest map[string]int64 // the highest Added, by telescope
-	byPath map[uint64]int64 // the highest Added, by a hash of the path; a collision only costs a spare entry
+	read   catalogue.Heads                      // how far the catalogue has been read into the fields below
+	latest map[string]map[catalogue.RunID]int64 // the highest Added, by telescope and run
+	// byPath has the stamp of the version that was noted last, by a hash of its path. A collision only costs a spare entry.
+	byPath map[uint64]catalogue.Stamp
 }
 
-// assign sets e.Added. A repeat of an entry keeps that entry's number, unless one
-// of its names has had another version since. Any other entry gets the time, or
-// more if the clock is behind an entry that the origin knows, or behind the e.Added
-// that the station gave. A station can thus affect only its own telescope's order.
-func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, now time.Time) error {
+// assign sets e.Added and e.Follows, which come in with what the station knows. A station can thus affect
+// only its own telescope's order.
+//
+// A repeat of an entry of this run keeps that entry's place, unless another version of one of its names has
+// become known since. A repeat of another run's entry gets a new place: that run may have gone on to a
+// version which this one has never heard of.
+func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, run catalogue.RunID, now time.Time) error {
 	if e.Telescope == catalogue.Stream {
 		return nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	// Keepers may have brought entries of earlier runs since the last call.
-	heads := c.Heads()
-	files, _ := catalogue.Filter{NoStream: true}.Matcher()
-	if err := c.Search(v.read, files, func(_ catalogue.Signed, items []catalogue.Item) bool { v.note(items); return true }); err != nil {
-		return fmt.Errorf("the origin cannot read its catalogue: %w", err)
+	if err := v.readOtherRuns(c, run); err != nil {
+		return err
 	}
-	v.read = heads
-	if _, old := c.Find(e.Shelves[0].ID); old != nil && old.Added >= max(e.Added, 1) && old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) &&
-		!slices.ContainsFunc(old.Items(), func(it catalogue.Item) bool { return v.byPath[pathHash(it)] > old.Added }) {
-		e.Added = old.Added
+	given := slices.DeleteFunc(slices.Clone(e.Follows), func(s catalogue.Stamp) bool { return s.Run == run })
+	if _, old := c.Find(e.Shelves[0].ID); old != nil && old.Stamp().Run == run && v.repeats(e, given, old) {
+		e.Added, e.Follows = old.Added, old.Follows
 		return nil
 	}
-	e.Added = max(min(catalogue.Nanos(now), maxAdded), min(e.Added, maxAdded)+1, v.latest[e.Telescope]+1)
-	v.note(e.Items())
+	e.Follows = nil
+	for _, s := range given {
+		e.Follow(catalogue.Stamp{Run: s.Run, Added: min(s.Added, maxAdded)})
+	}
+	e.Added = min(max(e.Added, catalogue.Nanos(now)), maxAdded)
+	replaces := slices.ContainsFunc(e.Items(), func(it catalogue.Item) bool { _, known := v.byPath[pathHash(it)]; return known })
+	for other, added := range v.latest[e.Telescope] {
+		if e.Added = max(e.Added, added); replaces && other != run {
+			e.Follow(catalogue.Stamp{Run: other, Added: added})
+		}
+	}
+	e.Added++
+	v.note(run, e.Items())
 	return nil
 }
 
-func (v *versions) note(items []catalogue.Item) {
+// readOtherRuns notes the entries that keepers have brought since the last call.
+func (v *versions) readOtherRuns(c *catalogue.Catalogue, run catalogue.RunID) error {
+	heads := c.Heads()
+	files, _ := catalogue.Filter{NoStream: true}.Matcher()
+	err := c.Search(v.read, files, func(signed catalogue.Signed, items []catalogue.Item) bool {
+		if other := catalogue.RunOf(signed.Position().Run); other != run {
+			v.note(other, items)
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("the origin cannot read its catalogue: %w", err)
+	}
+	v.read = heads
+	return nil
+}
+
+// repeats reports whether old already says all that e would. given are the stamps that e must follow.
+func (v *versions) repeats(e *catalogue.Entry, given []catalogue.Stamp, old *catalogue.Entry) bool {
+	unknownToOld := func(s catalogue.Stamp) bool {
+		return !slices.ContainsFunc(old.Follows, func(f catalogue.Stamp) bool { return f.Run == s.Run && f.Added >= s.Added })
+	}
+	return old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && !slices.ContainsFunc(given, unknownToOld) &&
+		!slices.ContainsFunc(old.Items(), func(it catalogue.Item) bool { return v.byPath[pathHash(it)] != old.Stamp() })
+}
+
+func (v *versions) note(run catalogue.RunID, items []catalogue.Item) {
 	if v.byPath == nil {
-		v.latest, v.byPath = map[string]int64{}, map[uint64]int64{}
+		v.latest, v.byPath = map[string]map[catalogue.RunID]int64{}, map[uint64]catalogue.Stamp{}
 	}
 	for _, it := range items {
-		telescope, path := it.Entry.Telescope, pathHash(it)
-		v.latest[telescope] = max(v.latest[telescope], it.Entry.Added)
-		v.byPath[path] = max(v.byPath[path], it.Entry.Added)
+		e := it.Entry
+		if v.latest[e.Telescope] == nil {
+			v.latest[e.Telescope] = map[catalogue.RunID]int64{}
+		}
+		v.latest[e.Telescope][run] = max(v.latest[e.Telescope][run], e.Added)
+		v.byPath[pathHash(it)] = catalogue.Stamp{Run: run, Added: e.Added}
 	}
 }
 

@@ -3,41 +3,124 @@ package registrar
 import (
 	"crypto/ed25519"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/net/identity"
 )
 
-func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
-	_, key, _ := ed25519.GenerateKey(nil)
-	c, err := catalogue.Open(disk.Dir(t.TempDir()), identity.KeyOf(key), func() int64 { return math.MaxInt64 })
+var versionsKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// originRun signs versions of one name as a run of the origin does.
+type originRun struct {
+	t *testing.T
+	versions
+	*catalogue.Catalogue
+	log uint64
+	now time.Time
+}
+
+func newOriginRun(t *testing.T, number int, now time.Time, known ...catalogue.Signed) *originRun {
+	c, err := catalogue.Open(fakedisk.New(), identity.KeyOf(versionsKey), func() int64 { return math.MaxInt64 })
 	if err != nil {
 		t.Fatal(err)
 	}
-	now, run := time.Now(), uint64(0)
-	add := func(content byte, after int64) int64 { // each call is a new run of the origin, a day earlier than the last
-		e := &catalogue.Entry{Telescope: "east", Added: after, Shelves: []catalogue.Shelf{{ID: store.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
-		now, run = now.AddDate(0, 0, -1), run+1
-		if err := new(versions).assign(c, e, now); err != nil {
-			t.Fatal(err)
+	r := &originRun{t: t, Catalogue: c, log: uint64(number+1)*catalogue.MaxRuns + 1, now: now}
+	r.learn(known...)
+	return r
+}
+
+func (r *originRun) learn(entries ...catalogue.Signed) {
+	if _, err := r.Append(entries); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// add gives the entry for a content. follows is what the station knows.
+func (r *originRun) add(content byte, follows ...catalogue.Stamp) catalogue.Signed {
+	e := &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{ID: store.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
+	for _, s := range follows {
+		e.Follow(s)
+	}
+	if err := r.assign(r.Catalogue, e, catalogue.RunOf(r.log), r.now); err != nil {
+		r.t.Fatal(err)
+	}
+	signed := catalogue.Sign(versionsKey, catalogue.Position{Run: r.log, Index: r.Heads()[r.log]}, e)
+	r.learn(signed)
+	return signed
+}
+
+func opened(t *testing.T, signed ...catalogue.Signed) (items []catalogue.Item) {
+	entries, err := catalogue.OpenAll(signed, identity.KeyOf(versionsKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, e := range entries {
+		items = append(items, e.Items()...)
+	}
+	return items
+}
+
+func TestVersionsKeepTheirOrderAcrossRestartsWithTheClockSetBack(t *testing.T) {
+	var all []catalogue.Signed
+	expect := func(content byte, signed catalogue.Signed) {
+		t.Helper()
+		all = append(all, signed)
+		if newest := catalogue.Order(opened(t, all...))[0]; newest.Hash[0] != content || newest.OrderUnknown {
+			t.Errorf("after %d was added, the newest is %d; order unknown: %v", content, newest.Hash[0], newest.OrderUnknown)
 		}
-		if _, err := c.Append([]catalogue.Signed{catalogue.Sign(key, catalogue.Position{Run: run}, e)}); err != nil {
-			t.Fatal(err)
+	}
+	restart := func(known ...catalogue.Signed) *originRun { // each run is a day earlier than the last
+		return newOriginRun(t, len(all), time.Now().AddDate(0, 0, -len(all)), known...)
+	}
+	for _, content := range []byte{1, 1, 2, 1} {
+		expect(content, restart(all...).add(content))
+	}
+	var receipt []catalogue.Stamp
+	for _, it := range opened(t, all...) {
+		receipt = append(receipt, it.Entry.Stamp())
+	}
+	expect(3, restart().add(3, receipt...)) // only the station knows the earlier versions
+	expect(4, restart(all...).add(4, catalogue.Stamp{Added: math.MaxInt64}))
+	expect(5, restart(all...).add(5)) // the station's number did not overflow the order
+
+	r := restart(all...)
+	if repeats := opened(t, r.add(6), r.add(6)); repeats[0].Entry.Added != repeats[1].Entry.Added {
+		t.Error("a repeat within one run got a new place")
+	}
+}
+
+// Runs with any clocks start from any part of what earlier runs signed, and may learn the rest later.
+func TestTheNewestVersionIsTheLastAddedOrIsMarked(t *testing.T) {
+	marked := 0
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var all []catalogue.Signed
+		for run := range 4 {
+			r := newOriginRun(t, run, time.Unix(1e9+rng.Int64N(1e6), 0), all[:rng.IntN(len(all)+1)]...)
+			for range 1 + rng.IntN(3) {
+				informed, last := rng.IntN(4) == 0, byte(rng.IntN(3))
+				if informed {
+					r.learn(all...)
+				}
+				all = append(all, r.add(last))
+				items := catalogue.Order(catalogue.Order(opened(t, all...))) // commands order a list more than once
+				for i, it := range items {
+					if it.Hash[0] == last && (i > 0 && !it.OrderUnknown || it.OrderUnknown != items[0].OrderUnknown || informed && it.OrderUnknown) {
+						t.Fatalf("seed %d: the last added is in place %d; marked: %v; the origin knew all: %v", seed, i, it.OrderUnknown, informed)
+					}
+				}
+				if items[0].OrderUnknown {
+					marked++
+				}
+			}
 		}
-		return e.Added
 	}
-	first, repeat, second, back := add(1, 0), add(1, 0), add(2, 0), add(1, 0)
-	if repeat != first || second <= first || back <= second {
-		t.Errorf("a version has %d, its repeat %d, the next version %d, and the first again %d", first, repeat, second, back)
-	}
-	if lost := back + 1000; add(1, lost) <= lost {
-		t.Error("a version does not follow one that only the station knows")
-	}
-	if greatest := add(3, math.MaxInt64); add(4, 0) <= greatest || greatest <= back {
-		t.Error("a station's number overflowed the order")
+	if marked == 0 {
+		t.Error("no history had an unknown order")
 	}
 }

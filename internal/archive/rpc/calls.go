@@ -87,7 +87,8 @@ var (
 	ListRecent  = Method[None, []RecentChunk]{60, smallMessage, 16 * smallMessage, 2, shortTimeout, 0}
 	GetRecent   = Method[ChunkRef, []byte]{61, smallMessage, chunk.MaxSize + smallMessage, 1, longTimeout, 1}
 
-	// The origin answers these for stations. CheckGrant fails if the caller's grant has been revoked.
-	CheckGrant = Method[catalogue.Grant, None]{18, smallMessage, smallMessage, 8, shortTimeout, 0}
+	// The origin answers these for stations. CheckGrant fails if the caller's grant has been revoked,
+	// and otherwise names the origin's run.
+	CheckGrant = Method[catalogue.Grant, catalogue.RunID]{18, smallMessage, smallMessage, 8, shortTimeout, 0}
 	Register   = Method[RegisterRequest, RegisterReply]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
 )
