@@ -3,7 +3,8 @@
 import { messageOf, request } from "./api.js";
 import { find, say, show, write } from "./dom.js";
 import { plural, roughly, utc, withUtcTimes } from "./format.js";
-import { NO_H264, Picture } from "./picture.js";
+import { Picture } from "./picture.js";
+import { NO_H264 } from "./screen.js";
 
 const RETRY_MS = 2000;
 const REFRESH_MS = 500;

@@ -1,7 +1,7 @@
 // What the player says, in plain words, for each state of umbra and of the picture.
 
 import { plural, roughly } from "./format.js";
-import { NO_H264 } from "./picture.js";
+import { NO_H264 } from "./screen.js";
 
 /** The promise is 8 s. The page speaks a little sooner, as it looks only now and then. */
 const BEHIND_S = 7;

@@ -1,75 +1,23 @@
-// The player's page.
+// The viewer's page, where umbra runs as a program.
 
 import { followStatus } from "./api.js";
-import { fill, find, make, say, show, write } from "./dom.js";
-import { bytes, count, mbps, plural, seconds } from "./format.js";
+import { show, write } from "./dom.js";
+import { bytes, mbps } from "./format.js";
 import { offer } from "./forms.js";
-import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
 import { LivePicture } from "./live.js";
 import { showSettings, token } from "./settings.js";
+import { openStage, video } from "./stage.js";
 import { describe } from "./states.js";
-import { showWarnings } from "./warnings.js";
 
-const GAP_NOTE_MS = 8000;
-/** After the end, a picture this old has played all that it had. */
-const PLAYED_OUT_S = 5;
-const STAGE_REFRESH_MS = 250;
-const MAX_PEOPLE_DRAWN = 96;
-
-const video = find("picture", HTMLVideoElement);
-const picture = new LivePicture(video);
-const curtain = find("curtain", HTMLElement);
-keepAboveFullScreen(video, curtain);
-const caption = captionInFullScreen(video);
-
-/** @type {Status | null | undefined} undefined until the first answer or failure */
-let latest;
-/** Gaps from before the page was opened are not reported. */
-let gapsSeen = Infinity;
-let gapAt = -Infinity;
-/** Since when the stream has been live with no picture. */
-let blankSince = performance.now();
-
-function showStage() {
-  if (latest === undefined) return;
-  const now = performance.now();
-  if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
-  const words = describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
-  const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
-  const uncovered = (picture.showing || picture.paused) && !over;
-  const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
-
-  say("state", words.label, words.tone);
-  write({
-    "curtain-title": words.title ?? "",
-    "curtain-detail": words.detail ?? "",
-    "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
-  });
-  show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over });
-  caption(words.title ? `${words.title}\n${words.detail}` : "");
-  curtain.classList.toggle("note", uncovered);
-  // Above a full screen, the link to the replay could be seen but not pressed.
-  if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
-  // Controls under the curtain would take the keyboard's focus unseen.
-  video.controls = uncovered;
-  document.title = `${words.label} · umbra`;
-}
+const showStage = openStage({ picture: new LivePicture(video), describe, staying: "Leave umbra running" });
 
 /** @param {Status} status */
-function showCarrying(status) {
-  const carried = Math.max(0, status.subtree.size - 1);
+function showUpload(status) {
   write({
-    "carrying": carried ? `You are carrying ${plural(carried, "person", "people")}` : "Nobody to carry yet",
-    "carrying-detail": carried
-      ? `You pass the stream to ${count(status.children.length)}${carried > status.children.length ? ", and they pass it on" : ""}. Leave umbra running, and they keep their view.`
-      : "Viewers pass the stream to each other. When someone needs it and you have upload to spare, you will too.",
-    "audience": status.audience ? count(status.audience) : "–",
-    "depth": status.depth ? count(status.depth) : "–",
     "upload-detail": status.upload_mbps && !status.max_upload_mbps
       ? `Your connection can send about ${mbps(status.upload_mbps)}. umbra uses part of it, and gives way when your household needs it.`
       : "umbra uses only upload that it has measured, and gives way when your household needs it.",
   });
-  fill("people", Array.from({ length: Math.min(carried, MAX_PEOPLE_DRAWN) }, () => make("i")));
 }
 
 /** @param {KeeperStatus | undefined} keeper */
@@ -84,30 +32,12 @@ function showKeeping(keeper) {
 }
 
 followStatus((status) => {
-  latest = status;
-  showWarnings(status);
-  if (status) {
-    if (status.counters.gaps > gapsSeen) gapAt = performance.now();
-    gapsSeen = status.counters.gaps;
-    picture.follow(status);
-    showCarrying(status);
-    showSettings(status);
-    showKeeping(status.archive?.keeper?.retired ? undefined : status.archive?.keeper);
-    offer("link", status.link);
-  }
-  showStage();
+  showStage(status);
+  if (!status) return;
+  showUpload(status);
+  showSettings(status);
+  showKeeping(status.archive?.keeper?.retired ? undefined : status.archive?.keeper);
+  offer("link", status.link);
 }, token);
-setInterval(showStage, STAGE_REFRESH_MS);
 
 offer("other-players", new URL("/live.ts", location.href).href);
-find("sound", HTMLButtonElement).addEventListener("click", () => {
-  video.muted = false;
-  video.focus();
-});
-// The video takes the space bar only while it has the focus, which it lacks on a fresh page.
-addEventListener("keydown", (event) => {
-  if (event.key !== " " || event.target !== document.body || !video.controls) return;
-  event.preventDefault();
-  if (video.paused) video.play().catch(() => {});
-  else video.pause();
-});

@@ -1,0 +1,78 @@
+// What a video element shows, and how old that is, whatever feeds it.
+
+export const H264 = 'video/mp4; codecs="avc1.42E01E"';
+
+export const NO_H264 = "This browser cannot play H.264, the format of the video.";
+
+export class Screen {
+  /** The position of the frame last drawn, in seconds. The playhead follows the sound, and runs on past a frozen picture. */
+  #drawn = NaN;
+  /** The origin's clock minus this page's. The computer's wall clock plays no part. */
+  #clockOffsetMs = NaN;
+  #shownTimeMs = NaN;
+
+  /** @param {HTMLVideoElement} video */
+  constructor(video) {
+    this.video = video;
+    /** Whether the video has been given anything to play. */
+    this.loaded = false;
+    /** Set when playback has given up; only a new start clears it. */
+    this.failed = false;
+    video.addEventListener("error", () => (this.failed = true));
+    /** @type {VideoFrameRequestCallback} */
+    const onFrame = (_, frame) => {
+      this.#drawn = frame.mediaTime;
+      video.requestVideoFrameCallback(onFrame);
+    };
+    video.requestVideoFrameCallback?.(onFrame);
+    document.addEventListener("visibilitychange", () => (this.#drawn = NaN));
+  }
+
+  /** Plays a source that the video has just been given. */
+  start() {
+    this.loaded = true;
+    this.failed = false;
+    this.#drawn = NaN;
+    // A browser that refuses to start by itself shows its play button.
+    this.video.play().catch(() => {});
+  }
+
+  /** Takes each new status of umbra. @param {Status} status */
+  follow(status) {
+    this.#clockOffsetMs = (status.origin_time_ms ?? NaN) - performance.now();
+  }
+
+  /** Whether the browser has a decoder for the stream. Some builds for Linux have none. */
+  get decodable() {
+    return !!this.video.canPlayType(H264);
+  }
+
+  /** When the video's present position left the source, in Unix ms by the origin's clock; NaN if unknown. */
+  get playheadMs() {
+    return NaN;
+  }
+
+  /** Whether a frame is on the screen. */
+  get showing() {
+    return this.video.videoWidth > 0 && this.video.readyState > HTMLMediaElement.HAVE_NOTHING && this.video.played.length > 0;
+  }
+
+  /** Whether the user, or the browser's autoplay rule, holds the picture still. */
+  get paused() {
+    return this.loaded && this.video.paused && !this.video.ended && !this.failed;
+  }
+
+  /** When the frame on the screen left the source, in Unix ms by the origin's clock; NaN if unknown. */
+  get sourceTimeMs() {
+    if (!this.showing) return NaN;
+    // A hidden page draws no frames, and nobody sees that.
+    const frozenS = document.hidden ? 0 : this.video.currentTime - this.#drawn || 0;
+    return this.playheadMs - Math.max(0, frozenS) * 1000;
+  }
+
+  /** How old the frame last on the screen is, in seconds; NaN before the first. */
+  get lagS() {
+    this.#shownTimeMs = this.sourceTimeMs || this.#shownTimeMs;
+    return (performance.now() + this.#clockOffsetMs - this.#shownTimeMs) / 1000;
+  }
+}

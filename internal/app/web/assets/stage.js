@@ -1,0 +1,105 @@
+// The part of the viewer's page that is the same whether umbra runs as a program or in the page itself.
+
+import { fill, find, make, say, show, write } from "./dom.js";
+import { count, plural, seconds } from "./format.js";
+import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
+import { showWarnings } from "./warnings.js";
+
+/**
+ * @typedef {object} View
+ * @property {import("./screen.js").Screen} picture
+ * @property {typeof import("./states.js").describe} describe
+ * @property {string} staying what a person does to go on relaying, as an order
+ */
+
+const GAP_NOTE_MS = 8000;
+/** After the end, a picture this old has played all that it had. */
+const PLAYED_OUT_S = 5;
+const STAGE_REFRESH_MS = 250;
+const MAX_PEOPLE_DRAWN = 96;
+
+export const video = find("picture", HTMLVideoElement);
+const curtain = find("curtain", HTMLElement);
+keepAboveFullScreen(video, curtain);
+const caption = captionInFullScreen(video);
+
+/** @type {Status | null | undefined} undefined until the first answer or failure */
+let latest;
+/** Gaps from before the page was opened are not reported. */
+let gapsSeen = Infinity;
+let gapAt = -Infinity;
+/** Since when the stream has been live with no picture. */
+let blankSince = performance.now();
+
+/** @param {View} view */
+function showStage({ picture, describe }) {
+  if (latest === undefined) return;
+  const now = performance.now();
+  if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
+  const words = describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
+  const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
+  const uncovered = (picture.showing || picture.paused) && !over;
+  const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
+
+  say("state", words.label, words.tone);
+  write({
+    "curtain-title": words.title ?? "",
+    "curtain-detail": words.detail ?? "",
+    "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
+  });
+  show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over });
+  caption(words.title ? `${words.title}\n${words.detail}` : "");
+  curtain.classList.toggle("note", uncovered);
+  // Above a full screen, the link to the replay could be seen but not pressed.
+  if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
+  // Controls under the curtain would take the keyboard's focus unseen.
+  video.controls = uncovered;
+  document.title = `${words.label} · umbra`;
+}
+
+/** @param {Status} status @param {string} staying what a person does to stay */
+function showCarrying(status, staying) {
+  const carried = Math.max(0, status.subtree.size - 1);
+  write({
+    "carrying": carried ? `You are carrying ${plural(carried, "person", "people")}` : "Nobody to carry yet",
+    "carrying-detail": carried
+      ? `You pass the stream to ${count(status.children.length)}${carried > status.children.length ? ", and they pass it on" : ""}. ${staying}, and they keep their view.`
+      : "Viewers pass the stream to each other. When someone needs it and you have upload to spare, you will too.",
+    "audience": status.audience ? count(status.audience) : "–",
+    "depth": status.depth ? count(status.depth) : "–",
+  });
+  fill("people", Array.from({ length: Math.min(carried, MAX_PEOPLE_DRAWN) }, () => make("i")));
+}
+
+/**
+ * Keeps the stage up to date, and returns the function that takes each new status.
+ * @param {View} view its fields may change later
+ * @returns {(status: Status | null) => void}
+ */
+export function openStage(view) {
+  setInterval(() => showStage(view), STAGE_REFRESH_MS);
+  video.addEventListener("playing", () => showStage(view));
+  return (status) => {
+    latest = status;
+    showWarnings(status);
+    if (status) {
+      if (status.counters.gaps > gapsSeen) gapAt = performance.now();
+      gapsSeen = status.counters.gaps;
+      view.picture.follow(status);
+      showCarrying(status, view.staying);
+    }
+    showStage(view);
+  };
+}
+
+find("sound", HTMLButtonElement).addEventListener("click", () => {
+  video.muted = false;
+  video.focus();
+});
+// The video takes the space bar only while it has the focus, which it lacks on a fresh page.
+addEventListener("keydown", (event) => {
+  if (event.key !== " " || event.target !== document.body || !video.controls) return;
+  event.preventDefault();
+  if (video.paused) video.play().catch(() => {});
+  else video.pause();
+});
