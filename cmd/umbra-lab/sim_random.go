@@ -72,18 +72,15 @@ func newRandomCommand() *cobra.Command {
 			report.Violation
 		}
 		failures := map[string][]failure{} // by the kind of the run's first violation
-		var failed, demanded int
-		var owed, lost int64
+		var failed int
+		var totals sim.Totals
 		var wrongFigures []string
 		err = sim.RunRandom(cmd.Context(), schedules.generate, *first, *runs, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), options.Tuning, func(o sim.Outcome) {
-			owed, lost = owed+o.Report.Owed, lost+o.Report.Lost
+			totals.Add(o)
 			for name, f := range o.Report.Figures {
 				if f.Wrong > 0 {
 					wrongFigures = append(wrongFigures, fmt.Sprintf("  seed %5d, %s: %s\n", o.Report.Seed, name, f))
 				}
-			}
-			if o.RecoveryDemanded {
-				demanded++
 			}
 			if o.Report.ViolationCount > 0 {
 				failed++
@@ -104,9 +101,10 @@ func newRandomCommand() *cobra.Command {
 			}
 		}
 		if slices.Sort(wrongFigures); len(wrongFigures) > 0 {
-			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(wrongFigures, ""))
+			shown := wrongFigures[:min(len(wrongFigures), shownSeeds)]
+			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(shown, ""))
 		}
-		fmt.Fprintf(out, "%d of %d runs failed; capacity allowed recovery in %d; %d of %d owed chunks lost\n", failed, *runs, demanded, lost, owed)
+		fmt.Fprintf(out, "%d of %d runs failed\n%v\n", failed, *runs, totals)
 		if failed > 0 {
 			return errViolation
 		}

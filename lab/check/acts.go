@@ -6,20 +6,28 @@ import (
 
 	"umbra/lab/netmodel"
 	"umbra/lab/report"
+	"umbra/lab/scenario"
 )
 
 // The calls in this file are the director's: the scenario's own acts, in the
 // order of their times.
 
 type host struct {
-	line         HostID // the first host on its line. The upload and the useful processes of a line are kept there.
-	uploadMbps   float64
-	rates        []rateChange // only for a host that was throttled
-	downloadMbps float64
-	access       netmodel.Access
-	nat          bool
-	useful       int // running processes that are honest and not paused
-	muted        spans
+	Connection
+	line       HostID // the first host on its line. The upload of a line, and the faults on it, are kept there.
+	uploadMbps float64
+	rates      []rateChange    // only for a host that was throttled
+	struck     []time.Duration // when a fault began or ended on the line
+	muted      spans
+}
+
+// Connection describes what a host can reach and take in.
+type Connection struct {
+	netmodel.Access
+	DownloadMbps float64
+	LongestStall time.Duration
+	NoUDP        bool
+	Kind         scenario.Kind // of the peers on it
 }
 
 // rateChange says that the upload was mbps until a time.
@@ -63,20 +71,15 @@ type process struct {
 
 func (p *process) isOrigin() bool { return p.peer == OriginPeer }
 
-func (p *process) useful() bool {
-	return p.life.to == forever && !p.paused.open() && !p.dishonest.open()
-}
-
 // AddHost records a new host and numbers it.
-func (c *Checker) AddHost(uploadMbps float64, behindNAT bool) HostID {
-	c.hosts = append(c.hosts, host{line: HostID(len(c.hosts)), uploadMbps: uploadMbps, nat: behindNAT})
+func (c *Checker) AddHost(uploadMbps float64) HostID {
+	c.hosts = append(c.hosts, host{line: HostID(len(c.hosts)), uploadMbps: uploadMbps})
 	return HostID(len(c.hosts) - 1)
 }
 
 // Connect describes a new host's connection. line is the first host that had its line, which may be itself.
-func (c *Checker) Connect(id, line HostID, downloadMbps float64, access netmodel.Access) {
-	h := &c.hosts[id]
-	h.line, h.downloadMbps, h.access = line, downloadMbps, access
+func (c *Checker) Connect(id, line HostID, connection Connection) {
+	c.hosts[id].line, c.hosts[id].Connection = line, connection
 }
 
 // AddPeer numbers a new peer.
@@ -88,41 +91,35 @@ func (c *Checker) AddPeer() PeerID {
 // Start records a new process and numbers it. With sameDisk, its chunk numbers
 // must go on rising from those of the peer's last process.
 func (c *Checker) Start(at time.Duration, peer PeerID, on HostID, sameDisk bool) ProcID {
-	p := &process{id: ProcID(len(c.procs)), peer: peer, host: on, earlier: NoProc, life: span{at, at}, record: newRecord()}
+	p := &process{id: ProcID(len(c.procs)), peer: peer, host: on, earlier: NoProc, life: span{at, forever}, record: newRecord()}
 	if lives := c.peers[peer]; sameDisk && len(lives) > 0 {
 		p.earlier = lives[len(lives)-1]
 	}
 	c.procs = append(c.procs, p)
 	c.peers[peer] = append(c.peers[peer], p.id)
-	c.changeProcess(at, p, func() { p.life.to = forever })
 	return p.id
 }
 
 // Stop records that the scenario ended a process.
-func (c *Checker) Stop(at time.Duration, id ProcID) {
-	p := c.procs[id]
-	c.changeProcess(at, p, func() { p.life.to = at })
-}
+func (c *Checker) Stop(at time.Duration, id ProcID) { c.procs[id].life.to = at }
 
 // Pause records that a process was frozen or woken.
 func (c *Checker) Pause(at time.Duration, id ProcID, on bool) {
 	p := c.procs[id]
-	c.changeProcess(at, p, func() { p.paused = p.paused.set(at, on) })
+	p.paused = p.paused.set(at, on)
 }
 
 // Misbehave records that a process became dishonest, or honest again.
 func (c *Checker) Misbehave(at time.Duration, id ProcID, on bool) {
 	p := c.procs[id]
-	c.changeProcess(at, p, func() { p.dishonest = p.dishonest.set(at, on) })
+	p.dishonest = p.dishonest.set(at, on)
 }
 
 // Throttle records the new upload of a line, which is named by its first host.
 func (c *Checker) Throttle(at time.Duration, id HostID, mbps float64) {
 	h := &c.hosts[id]
-	c.changeHost(at, h, func() {
-		h.rates = append(h.rates, rateChange{at, h.uploadMbps})
-		h.uploadMbps = mbps
-	})
+	h.rates = append(h.rates, rateChange{at, h.uploadMbps})
+	h.uploadMbps = mbps
 }
 
 // Mute records that what a host sends is lost, or no longer.
@@ -170,35 +167,13 @@ func (c *Checker) Shake(at time.Duration, s Shape, victims []ProcID) (below int)
 	return below
 }
 
-// Fault marks a fault, or its undoing, in the report.
-func (c *Checker) Fault(f report.Fault) { c.faults = append(c.faults, f) }
-
-func (c *Checker) changeProcess(at time.Duration, p *process, change func()) {
-	h := &c.hosts[c.hosts[p.host].line]
-	count := func(by int) {
-		if p.useful() {
-			h.useful += by
-		}
+// Fault marks a fault, or its undoing, in the report and on its victims' lines.
+func (c *Checker) Fault(f report.Fault, victims []ProcID) {
+	c.faults = append(c.faults, f)
+	for _, id := range victims {
+		line := &c.hosts[c.lineOf(id)]
+		line.struck = append(line.struck, scenario.Seconds(f.AtS).D())
 	}
-	c.changeHost(at, h, func() {
-		count(-1)
-		change()
-		count(+1)
-	})
-}
-
-// changeHost keeps the count of safe slots in step with a change.
-func (c *Checker) changeHost(at time.Duration, h *host, change func()) {
-	before := h.safeSlots()
-	change()
-	c.slots[c.tickOf(at)] += h.safeSlots() - before
-}
-
-func (h *host) safeSlots() int {
-	if h.nat || h.useful == 0 {
-		return 0
-	}
-	return int(h.uploadMbps / safeSlotMbps)
 }
 
 // noPath is when the scenario let nothing pass both ways between two hosts.

@@ -51,7 +51,7 @@ func TestALossIsJudgedByEachShelfsOwnHolders(t *testing.T) {
 		for _, p := range c.down {
 			r.Stop(at(20), p)
 		}
-		r.Fetched(Fetch{Client: r.AddHost(10, false), Name: "file", Began: at(30), End: at(35), Error: "none"})
+		r.Fetched(Fetch{Client: r.AddHost(10), Name: "file", Began: at(30), End: at(35), Error: "none"})
 		var want []string
 		if c.promised {
 			want = []string{FetchFailed, ItemLost}

@@ -47,7 +47,6 @@ const (
 	settle       = 5 * time.Second // not owed after a suspension
 	queueLimit   = 10 * time.Second
 	neverPlayed  = 10 * time.Second // a viewer that runs this long should have played
-	safeSlotMbps = 2.5
 	bestSlotMbps = 3
 	neededCopies = 3
 )
@@ -79,7 +78,6 @@ type Checker struct {
 	peers      [][]ProcID // each peer's processes, oldest first
 	procs      []*process
 	partitions []partition
-	slots      []int // change in the safe slots at each tick
 	faults     []report.Fault
 	notes      []string
 	violations []report.Violation
@@ -88,9 +86,7 @@ type Checker struct {
 
 // New starts the record of a run of s.
 func New(s *scenario.Scenario) *Checker {
-	c := &Checker{scenario: s, end: s.Duration.D(), archive: newArchive()}
-	c.slots = make([]int, c.ticks())
-	return c
+	return &Checker{scenario: s, end: s.Duration.D(), archive: newArchive()}
 }
 
 // Note adds a remark to the report.

@@ -55,7 +55,7 @@ func TestSharesLagsAndRecovery(t *testing.T) {
 	r.scenario.MeasureFrom = 3
 	reported(r, "behind", 27, 42)
 	r.play(r.watcher(51), 52, 52, 70)
-	r.Fault(report.Fault{AtS: 20})
+	r.Fault(report.Fault{AtS: 20}, nil)
 	got := r.Finish(Totals{Traffic: []Traffic{{Origin: 9e6}, {}, {}, {Origin: 1e6, OriginControl: 125e3, Live: 130_500}}})
 	equal(t, "lost_share", got.LostShare, 0.21)
 	equal(t, "lost_share_worst_10s", got.LostShareWorst10s, 0.5)

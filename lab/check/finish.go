@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/lab/report"
+	"umbra/lab/scenario"
 )
 
 // Totals is what the world measured at the links and on the disks.
@@ -49,12 +50,16 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 			viewers = append(viewers, c.viewer(p, originDown))
 		}
 	}
+	room := c.newRoom(viewers)
+	if s.CheckJoiners {
+		room.judgeJoiners(viewers)
+	}
+	room.report(r, viewers)
+	// A relay takes a slot and may not be crowded out, but nobody watches there.
+	viewers = slices.DeleteFunc(viewers, func(v viewer) bool { return c.hosts[v.host].Kind == scenario.Relay })
 	r.ViewersTried = len(viewers)
 	c.judgeNumbers()
 	t := c.judgeViewers(viewers)
-	if s.CheckJoiners {
-		c.judgeJoiners(t, viewers)
-	}
 	c.reportChunks(r, t)
 	c.reportCrowd(r, t, viewers)
 	c.reportJoins(r, viewers)
@@ -115,25 +120,17 @@ func (c *Checker) reportChunks(r *report.Report, t *tally) {
 func head[T any](list []T, n int) []T { return append([]T{}, list[:min(n, len(list))]...) }
 
 func (c *Checker) reportCrowd(r *report.Report, t *tally, viewers []viewer) {
-	running, playing, slots := levels(t.running), levels(t.playing), levels(c.slots)
-	var full spans // when a joiner may be left waiting, or figures do not count
+	running, playing := levels(t.running), levels(t.playing)
 	for i := range c.tickOf(c.end) {
-		at := time.Duration(i) * tick
-		if c.measured(at) {
+		if c.measured(time.Duration(i) * tick) {
 			r.ViewersPeak = max(r.ViewersPeak, playing[i])
-		}
-		if !c.measured(at) || 100*playing[i] >= 85*slots[i] {
-			full = full.add(at, at+tick)
 		}
 		if i%ticksPerSecond == 0 {
 			row := &r.Timeline[i/ticksPerSecond]
-			row.Running, row.Playing, row.SafeSlots = running[i], playing[i], slots[i]
+			row.Running, row.Playing = running[i], playing[i]
 		}
 	}
 	for _, v := range viewers {
-		if _, ok := v.waiting().minus(full).longerThan(queueLimit - 1); ok {
-			r.WronglyQueued++
-		}
 		if v.firstPlay == forever && v.alive.length() >= neverPlayed {
 			r.NeverPlayed++
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"umbra/lab/scenario"
 )
 
 // A loss is blamed on a joiner only where the record rules out a fault, a departure
@@ -19,50 +21,26 @@ const (
 
 // joinerJudge finds admitted viewers that lost a chunk to a joiner.
 type joinerJudge struct {
-	*Checker
-	joiners   []viewer // all that were admitted, in that order
-	short     spans    // when the running viewers were over 85% of the safe slots
-	disturbed spans    // when a loss may come from a fault, or from a parent that left
+	*room
+	joiners   []viewer          // all that were admitted, in that order
+	disturbed spans             // when a loss may come from a fault, or from a parent that left
+	stays     map[HostID][]stay // by the parent's line; nil until it is needed
 }
 
-func (c *Checker) judgeJoiners(t *tally, viewers []viewer) {
-	j := joinerJudge{Checker: c, disturbed: c.disturbed()}
+// judgeJoiners applies while room is short for the viewer, by the safe slots or because somebody is queued.
+func (r *room) judgeJoiners(viewers []viewer) {
+	j := joinerJudge{room: r, disturbed: r.disturbed()}
 	j.joiners = slices.DeleteFunc(slices.Clone(viewers), func(v viewer) bool { return v.admitted == forever })
 	slices.SortStableFunc(j.joiners, func(a, b viewer) int { return cmp.Compare(a.admitted, b.admitted) })
-	running := levels(t.running)
-	for i, slots := range levels(c.slots) {
-		if at := time.Duration(i) * tick; 100*running[i] > 85*slots {
-			j.short = j.short.add(at, at+tick)
-		}
-	}
+	crowded, queues := r.crowded(running), longQueues(viewers)
 	for _, v := range j.joiners {
 		for _, run := range v.lostRuns() {
-			if j.short.overlaps(run) && j.lineSuffices(v, run) && !j.judgeCrowdedOut(v, run) {
+			short := crowded[r.groupOf(v.host)].overlaps(run) || queues.overlaps(run)
+			if short && j.lineSuffices(v, run) && !j.judgeCrowdedOut(v, run) {
 				j.judgePassedOver(v, run)
 			}
 		}
 	}
-}
-
-// disturbed covers the chunks that began near a fault, its undoing, or the departure of a peer that had children.
-func (c *Checker) disturbed() spans {
-	var sets []spans
-	near := func(at time.Duration) { sets = append(sets, spans{{at - liveLimit, at + faultShadow}}) }
-	for _, f := range c.faults {
-		near(time.Duration(f.AtS * float64(time.Second)))
-	}
-	for _, p := range c.procs {
-		for _, change := range p.parents {
-			if change.parent == NoProc {
-				continue
-			}
-			// A parent that quits hands its children over first, so look a little earlier.
-			if left := c.procs[change.parent].life.to; left < p.life.to && p.lastParent(left-time.Second) == change.parent {
-				near(left)
-			}
-		}
-	}
-	return union(sets...)
 }
 
 // lastParent is the latest parent that the process had taken by a time, even if it has lost it since.
@@ -94,15 +72,19 @@ func (v viewer) lostRuns() (runs spans) {
 
 // lineSuffices reports whether the viewer's own line could carry the stream to all its viewers, and was not throttled.
 func (j *joinerJudge) lineSuffices(v viewer, run span) bool {
-	line, sharers := j.hosts[v.host].line, 0
-	for _, other := range j.joiners {
-		if j.hosts[other.host].line == line && (spans{other.life}).overlaps(run) {
-			sharers++
+	h := &j.hosts[j.lineOf(v.id)]
+	throttled := len(h.rates) > 0 && h.rates[0].until < run.to+liveLimit && (len(h.rates) == 1 || h.rates[len(h.rates)-1].until > run.from-settle)
+	return !throttled && h.DownloadMbps >= leastDownload*j.scenario.Stream.Mbps*float64(j.sharers(v, run))
+}
+
+// sharers counts the viewers on a viewer's line that ran during a span and were ever admitted.
+func (j *joinerJudge) sharers(v viewer, during span) (count int) {
+	for _, id := range j.onLine[j.lineOf(v.id)] {
+		if p := j.procs[id]; p.admitted != forever && (spans{p.life}).overlaps(during) {
+			count++
 		}
 	}
-	h := &j.hosts[line]
-	throttled := len(h.rates) > 0 && h.rates[0].until < run.to+liveLimit && (len(h.rates) == 1 || h.rates[len(h.rates)-1].until > run.from-settle)
-	return !throttled && h.downloadMbps >= leastDownload*j.scenario.Stream.Mbps*float64(sharers)
+	return count
 }
 
 func (j *joinerJudge) admittedDuring(from, to time.Duration) []viewer {
@@ -125,36 +107,16 @@ func (j *joinerJudge) uplinkTaken(joiner viewer) (line HostID, parent ProcID, ok
 
 func (c *Checker) lineOf(id ProcID) HostID { return c.hosts[c.procs[id].host].line }
 
-// judgeCrowdedOut finds a viewer whose parent had the chunk, and whose parent's line
-// had just taken on a joiner, while nothing broke and no parent left anywhere.
-func (j *joinerJudge) judgeCrowdedOut(v viewer, run span) (found bool) {
-	first, parent := firstChunkFrom(run.from), v.lastParent(run.from)
-	if parent == NoProc || j.disturbed.overlaps(span{run.from, run.from + 1}) {
-		return false
-	}
-	if p := j.procs[parent]; !p.isOrigin() && !p.playedInTime(first) {
-		return false // the loss began further up
-	}
-	for _, joiner := range j.admittedDuring(max(v.admitted+1, run.from-recentJoin), run.from+noticeLimit) {
-		if line, _, ok := j.uplinkTaken(joiner); ok && line == j.lineOf(parent) {
-			v.violate(LostToJoiner, run.from, "lost %.0f chunks under process %d, whose line took on process %d at %.1f s, with no fault or departure near",
-				run.length().Seconds(), parent, joiner.id, joiner.admitted.Seconds())
-			return true
-		}
-	}
-	return false
-}
-
 // judgePassedOver finds a viewer that went on losing chunks, whatever began the loss, while a
 // joiner that brings no room was admitted to a place that the viewer could reach, and played them.
 func (j *joinerJudge) judgePassedOver(v viewer, run span) {
 	for _, joiner := range j.admittedDuring(run.from+noticeLimit, run.to) {
 		_, parent, ok := j.uplinkTaken(joiner)
-		if !ok || j.hosts[j.lineOf(joiner.id)].uploadAt(joiner.admitted) >= j.scenario.Stream.Mbps {
+		if own := &j.hosts[j.lineOf(joiner.id)]; !ok || own.Kind != scenario.Phone && own.uploadAt(joiner.admitted) >= j.scenario.Stream.Mbps {
 			continue
 		}
 		host := j.procs[parent].host
-		if !j.hosts[v.host].access.Meets(j.hosts[host].access) || j.noPath(v.host, host).overlaps(run) {
+		if !j.hosts[host].reach().feeds(j.hosts[v.host].reach()) || j.noPath(v.host, host).overlaps(run) {
 			continue
 		}
 		for index := firstChunkFrom(joiner.admitted); Due(index) < run.to; index++ {

@@ -18,9 +18,9 @@ type joinerCase struct {
 func (c joinerCase) play() *report.Report {
 	r := newRun()
 	r.scenario.CheckJoiners = true
-	r.Connect(OriginHost, OriginHost, 1000, c.origin)
+	r.Connect(OriginHost, OriginHost, Connection{Access: c.origin})
 	viewer := r.watcher(19)
-	r.Connect(1, 1, c.downloadMbps, c.viewer)
+	r.Connect(1, 1, Connection{Access: c.viewer, DownloadMbps: c.downloadMbps})
 	r.attach(viewer, 0, 0)
 	r.state(viewer, 27, stateBehind)
 	r.state(viewer, 41.5, stateLive)
@@ -39,11 +39,26 @@ func (c joinerCase) play() *report.Report {
 }
 
 func TestALossIsBlamedOnAJoinerOnlyWithEvidence(t *testing.T) {
-	fault := func(r run) { r.Fault(report.Fault{AtS: 20}) }
-	departure := func(r run) {
+	const viewer = 1
+	fault := func(r run) { r.Fault(report.Fault{AtS: 20}, []ProcID{0}) }
+	faultElsewhere := func(r run) { r.Fault(report.Fault{AtS: 20}, []ProcID{r.watcher(58)}) }
+	// departure has a relay leave at 20 s. Its child goes to a new parent, if there is one.
+	departure := func(r run, child, newParent ProcID) {
 		relay := r.watcher(19)
-		r.attach(r.watcher(58), 0, relay)
+		r.attach(child, 0, relay)
+		r.attach(child, 20.3, newParent)
 		r.Stop(at(20), relay)
+	}
+	departureElsewhere := func(r run) { departure(r, r.watcher(58), NoProc) }
+	// underRelay moves the viewer and the joiner to a relay with one safe slot.
+	underRelay := func(lag float64) func(run) {
+		return func(r run) {
+			joiner, relay := ProcID(len(r.procs)-1), r.start(0, 2.5)
+			r.state(relay, 0, stateLive)
+			r.play(relay, 0, 58, lag)
+			r.procs[viewer].parents[0].parent, r.procs[joiner].parents[0].parent = relay, relay
+			departureElsewhere(r)
+		}
 	}
 	for _, test := range []struct {
 		name   string
@@ -54,7 +69,13 @@ func TestALossIsBlamedOnAJoinerOnlyWithEvidence(t *testing.T) {
 		{"a strong joiner is no excuse for that", true, func(c *joinerCase) { c.joinerMbps = 2 }},
 		{"the joiner came long before", false, func(c *joinerCase) { c.admittedAt = 4 }},
 		{"a fault came after the joiner", false, func(c *joinerCase) { c.also = fault }},
-		{"a relay left after the joiner came", false, func(c *joinerCase) { c.also = departure }},
+		{"a fault hit somebody else", true, func(c *joinerCase) { c.also = faultElsewhere }},
+		{"a relay left elsewhere", true, func(c *joinerCase) { c.also = departureElsewhere }},
+		{"its orphan came to the viewer's parent", false, func(c *joinerCase) { c.also = func(r run) { departure(r, r.watcher(58), 0) } }},
+		{"the viewer's own parent left", false, func(c *joinerCase) { c.also = func(r run) { departure(r, viewer, 0) } }},
+		{"a relay left, and the viewer can hardly catch up", false, func(c *joinerCase) { c.also, c.downloadMbps = departureElsewhere, 1.1 }},
+		{"a relay left, and the viewer's parent was prompt", true, func(c *joinerCase) { c.also = underRelay(1.5) }},
+		{"a relay left, and the viewer's parent was late", false, func(c *joinerCase) { c.also = underRelay(6) }},
 		{"there is room to spare", false, func(c *joinerCase) { c.roomy = true }},
 		{"the viewer's downlink is too narrow", false, func(c *joinerCase) { c.downloadMbps = 0.9 }},
 		{"the viewer's uplink is throttled", false, func(c *joinerCase) { c.also = func(r run) { r.Throttle(at(2), 1, 0.01) } }},
@@ -71,22 +92,6 @@ func TestALossIsBlamedOnAJoinerOnlyWithEvidence(t *testing.T) {
 		got := c.play().Violations
 		if blamed := len(got) == 1 && got[0].Kind == LostToJoiner && got[0].Process == 1; blamed != test.blamed || !blamed && len(got) > 0 {
 			t.Errorf("%s: got %v", test.name, got)
-		}
-	}
-}
-
-func TestSafeSlotsCountEachLineOnce(t *testing.T) {
-	r := newRun()
-	first := r.start(0, 10)
-	host := r.AddHost(10, false)
-	r.Connect(host, 1, 50, netmodel.Access{})
-	second := r.Start(at(5), r.AddPeer(), host, false)
-	r.Stop(at(10), first)
-	r.Stop(at(20), second)
-	timeline := r.finish().Timeline
-	for second, want := range map[int]int{2: 8, 7: 8, 15: 8, 25: 4} {
-		if got := timeline[second].SafeSlots; got != want {
-			t.Errorf("%d safe slots at %d s, want %d", got, second, want)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func newRun() run {
 }
 
 func (r run) start(when, uploadMbps float64) ProcID {
-	return r.Start(at(when), r.AddPeer(), r.AddHost(uploadMbps, false), false)
+	return r.Start(at(when), r.AddPeer(), r.AddHost(uploadMbps), false)
 }
 
 func (r run) state(p ProcID, when float64, state string) {

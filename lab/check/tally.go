@@ -63,8 +63,8 @@ func (c *Checker) judgeViewers(viewers []viewer) *tally {
 				behind := v.behindBy(liveLimit)
 				v.judgeReports(behind)
 				v.countChunks(t, c.scenario.MeasureFrom.D())
-				c.countDuring(t.running, spans{v.life})
-				c.countDuring(t.playing, spans{}.add(v.firstPlay, v.life.to).minus(behind).minus(v.paused))
+				c.countSpans(t.running, spans{v.life})
+				c.countSpans(t.playing, v.playing(behind))
 			}
 		})
 	}
@@ -74,13 +74,6 @@ func (c *Checker) judgeViewers(viewers []viewer) *tally {
 		sum.merge(t)
 	}
 	return sum
-}
-
-func (c *Checker) countDuring(changes []int, set spans) {
-	for _, s := range set {
-		changes[c.tickOf(s.from)]++
-		changes[c.tickOf(s.to)]--
-	}
 }
 
 func (t *tally) merge(other *tally) {

@@ -45,6 +45,11 @@ func (v viewer) behindBy(limit time.Duration) spans {
 	return s.add(max(since, position+limit), v.alive.to)
 }
 
+// playing is when the viewer played within 8 s of live, given when it was behind.
+func (v viewer) playing(behind spans) spans {
+	return spans{}.add(v.firstPlay, v.life.to).minus(behind).minus(v.paused)
+}
+
 // waiting is when the viewer could reach the origin and was not admitted.
 func (v viewer) waiting() spans {
 	return spans{}.add(v.alive.from, min(v.admitted, v.alive.to)).minus(v.suspended)

@@ -162,7 +162,7 @@ func fetch(r run, f Fetch, down ...ProcID) {
 	for _, p := range down {
 		r.Stop(at(20), p)
 	}
-	f.Client, f.Name, f.Began, f.End = r.AddHost(10, false), "item", at(30), at(35)
+	f.Client, f.Name, f.Began, f.End = r.AddHost(10), "item", at(30), at(35)
 	r.Fetched(f)
 }
 

@@ -216,6 +216,9 @@ func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
 	if crowd != nil {
 		p.Kind, p.KeepBytes, p.Steady = crowd.Kind, int64(crowd.KeepMB*bytesPerMB), crowd.Steady
 	}
+	if p.Kind == scenario.Relay {
+		p.UploadMbps = h.UploadMbps / float64(*crowd.PerHost**crowd.PerLine)
+	}
 	if p.KeepBytes > 0 {
 		d.checker.Keeps(p.Peer)
 	}

@@ -59,12 +59,12 @@ func (d *Director) playFault(f *scenario.Fault, when time.Duration, cause *check
 		}
 	}
 	mark.Descendants = d.checker.Shake(d.now, shape, ids)
-	d.checker.Fault(mark)
+	d.checker.Fault(mark, ids)
 	undo := d.inflict(f, victims, rng)
 	if f.For != (scenario.Range{}) {
 		d.at(when+drawTime(f.For, rng), func() {
 			mark.AtS, mark.Undo = d.now.Seconds(), true
-			d.checker.Fault(mark)
+			d.checker.Fault(mark, ids)
 			for _, u := range undo {
 				u()
 			}
@@ -249,11 +249,12 @@ func (d *Director) alter(p *peer, change func()) {
 func (d *Director) Lose(lastHeard time.Duration, hosts []check.HostID) {
 	mark := report.Fault{AtS: lastHeard.Seconds(), Do: string(scenario.Vanish), Who: "a lost machine"}
 	shape := d.checker.Shape()
+	var victims []check.ProcID
 	for _, id := range hosts {
 		d.hosts[id].lost = true
 		for _, p := range d.hosts[id].peers {
 			if p.running {
-				mark.Victims++
+				mark.Victims, victims = mark.Victims+1, append(victims, p.ID)
 				mark.Descendants += int(shape.Descendants[p.ID])
 				p.running = false
 				d.checker.Stop(max(lastHeard, p.started), p.ID)
@@ -261,7 +262,7 @@ func (d *Director) Lose(lastHeard time.Duration, hosts []check.HostID) {
 			}
 		}
 	}
-	d.checker.Fault(mark)
+	d.checker.Fault(mark, victims)
 }
 
 // noteConduct tells the checker how a running peer behaves from now on.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"umbra/lab/check"
 	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
@@ -61,9 +62,9 @@ func (d *Director) addHost(spec Host) *host { return d.addSharingHost(spec, nil,
 func (d *Director) addSharingHost(spec Host, line, address *host) *host {
 	h := &host{Host: spec}
 	h.line, h.address = cmp.Or(line, h), cmp.Or(address, h)
-	h.ID = d.checker.AddHost(spec.UploadMbps, spec.NAT != netmodel.Open)
+	h.ID = d.checker.AddHost(spec.UploadMbps)
 	h.Line, h.Address = h.line.ID, h.address.ID
-	d.checker.Connect(h.ID, h.Line, h.DownloadMbps, h.Access)
+	d.checker.Connect(h.ID, h.Line, check.Connection{Access: h.Access, DownloadMbps: h.DownloadMbps, LongestStall: h.Stalls.For[1], NoUDP: h.NoUDP, Kind: h.Kind})
 	d.hosts = append(d.hosts, h)
 	d.world.AddHost(h.Host)
 	for _, cut := range d.cutOff {

@@ -1,6 +1,7 @@
 package director
 
 import (
+	"net/netip"
 	"time"
 
 	"umbra/lab/check"
@@ -72,21 +73,36 @@ type Host struct {
 	Crowd         string // empty for the origin, stations and fetch clients
 	UploadMbps    float64
 	DownloadMbps  float64
-	NoUDP         bool // only TCP gets out
-	InLink        int  // the link names its first seats, this many, as entry peers
+	Kind          scenario.Kind // of its crowd
+	NoUDP         bool          // only TCP gets out
+	InLink        int           // the link names its first seats, this many, as entry peers
 	netmodel.Quality
 	netmodel.Access
 }
 
+// Named returns the addresses by which the link names the host's entry peers, given its public
+// address and the port of its first seat. Behind a NAT or a shared address, they lead nowhere.
+func (h Host) Named(public uint32, firstPort int) (named []netip.AddrPort) {
+	for seat := range h.InLink {
+		e := netmodel.Endpoint{IP: public, Port: uint16(firstPort + seat)}
+		if h.Family == netmodel.IPv6 {
+			e.Suffix = h.Member + 1
+		}
+		named = append(named, e.AddrPort())
+	}
+	return named
+}
+
 // Process is one start of a peer.
 type Process struct {
-	ID        check.ProcID
-	Peer      check.PeerID
-	Host      check.HostID
-	Kind      scenario.Kind // empty for an origin
-	Seat      int           // which of its host's peers this is, from 0
-	KeepBytes int64         // on its command line, which no fault changes
-	Steady    bool          // its computer has been on through a night
+	ID         check.ProcID
+	Peer       check.PeerID
+	Host       check.HostID
+	Kind       scenario.Kind // empty for an origin
+	Seat       int           // which of its host's peers this is, from 0
+	UploadMbps float64       // what a relay is told of its line; others measure theirs
+	KeepBytes  int64         // on its command line, which no fault changes
+	Steady     bool          // its computer has been on through a night
 	Traits
 }
 

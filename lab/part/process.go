@@ -24,13 +24,13 @@ import (
 )
 
 const (
-	// firstPort is the UDP port of a host's first peer.
-	firstPort = 7400
+	// FirstPort is the UDP port of a host's first peer.
+	FirstPort = 7400
 	// quitLimit is how long a process may take to heed SIGTERM.
 	quitLimit = 10 * time.Second
 )
 
-// process is one start of umbra origin or umbra watch.
+// process is one start of umbra origin, watch or relay.
 type process struct {
 	director.Process // as it was started
 	part             *Part
@@ -94,13 +94,16 @@ func (o Start) start(h *host) error {
 
 func (o Start) arguments(s Setup, line fabric.Line, data string) []string {
 	rate := func(mbps float64) string { return fmt.Sprintf("%gMbps", mbps) }
-	port := fmt.Sprint(":", firstPort+o.Seat)
+	port := fmt.Sprint(":", FirstPort+o.Seat)
 	common := []string{"--json", "--data", data, "--listen", port, "--http", launch.AnyPort}
 	if o.IsOrigin() {
-		return append([]string{"origin", "--advertise", advertised(line, firstPort+o.Seat), "--rtmp", "off",
+		return append([]string{"origin", "--advertise", advertised(line, FirstPort+o.Seat), "--rtmp", "off",
 			"--upload", rate(s.OriginMbps), "--stream", rate(s.Source.Stream.Mbps)}, common...)
 	}
 	args := append([]string{"watch"}, common...)
+	if o.Kind == scenario.Relay {
+		args = append([]string{"relay", "--upload", rate(o.UploadMbps)}, common...)
+	}
 	if o.KeepBytes > 0 {
 		args = append(args, "--keep", sizeOf(o.KeepBytes))
 	}

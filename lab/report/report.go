@@ -37,6 +37,7 @@ type Report struct {
 	LagS              Lag      `json:"lag_s"`
 	JoinS             Wait     `json:"join_s"`
 	WronglyQueued     int      `json:"wrongly_queued"`
+	RoomUsed          float64  `json:"room_used"`
 	Depth             Depth    `json:"depth"`
 	MovesPerDeparture float64  `json:"moves_per_departure"`
 	MovesPerViewerMin float64  `json:"moves_per_viewer_min"`

@@ -39,7 +39,7 @@ func (r *Report) figures() []figure {
 	if r.Overloaded {
 		add("overload", "the machine could not keep up, so timings count for nothing")
 	}
-	add("viewers", "%d tried, %d at the peak, %d wrongly queued, %d never played", r.ViewersTried, r.ViewersPeak, r.WronglyQueued, r.NeverPlayed)
+	add("viewers", "%d tried, %d at the peak, %d wrongly queued, %d never played; room used %.3f", r.ViewersTried, r.ViewersPeak, r.WronglyQueued, r.NeverPlayed, r.RoomUsed)
 	add("lost", "%d of %d owed (%.2g), %d after admission, %d outside the faults' subtrees; worst 10 s %.2g; clean share %.5f",
 		r.Lost, r.Owed, r.LostShare, r.LostAdmitted, r.LostOutside, r.LostShareWorst10s, r.CleanShare)
 	add("lag", "p50 %.3f s, p99 %.3f s, p99.9 %.3f s, max %.3f s", r.LagS.P50, r.LagS.P99, r.LagS.P999, r.LagS.Max)

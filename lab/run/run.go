@@ -12,6 +12,7 @@ import (
 	"io"
 	"time"
 
+	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/netmodel"
@@ -171,7 +172,7 @@ func (c *conductor) take(from *machine, note part.Note) {
 	case part.Ready:
 		from.ready, from.switches = true, n.Switches
 	case part.OriginUp:
-		c.link = n.Link
+		c.takeLink(n.Link)
 	case part.Ingest:
 		c.order(n.Host, n)
 	case part.Added:
@@ -189,6 +190,16 @@ func (c *conductor) take(from *machine, note part.Note) {
 	case part.Failure:
 		c.fail(errors.New(n.Reason))
 	}
+}
+
+// takeLink adds the entry peers to the origin's link.
+func (c *conductor) takeLink(text string) {
+	link, err := invite.Parse(text)
+	if err != nil {
+		c.fail(fmt.Errorf("the origin's link: %w", err))
+	}
+	link.Entries = c.entries
+	c.link = link.String()
 }
 
 func (c *conductor) fail(err error) {

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/fabric"
@@ -20,7 +21,8 @@ import (
 
 // world is the conductor's record of what the director has made.
 type world struct {
-	link       string // the origin's
+	link       string           // the origin's
+	entries    []invite.Address // that the viewers' link names besides
 	hosts      []*host
 	procs      []director.Process
 	latest     map[check.PeerID]check.ProcID
@@ -98,6 +100,9 @@ func (c *conductor) AddHost(h director.Host) {
 	if h.Line != h.ID {
 		first := &c.hosts[h.Line].line
 		line.UploadMbps, line.Rival, line.RivalDownload = first.UploadMbps, first.Rival, first.RivalDownload
+	}
+	for _, entry := range h.Named(uint32(line.Address), part.FirstPort) {
+		c.entries = append(c.entries, invite.AddressOf(entry))
 	}
 	c.hosts = append(c.hosts, &host{machine: m})
 	c.hosts[h.Line].onLine = append(c.hosts[h.Line].onLine, h.ID)

@@ -73,7 +73,7 @@ func (s *simulation) seed64(purpose, index int) uint64 {
 }
 
 func (s *simulation) config(p *process, origin netip.AddrPort) tree.Config {
-	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Verifier: s.memo, Tuning: s.Tuning}
+	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Entries: s.entries, Verifier: s.memo, Tuning: s.Tuning}
 }
 
 func rateOf(mbps float64) unit.Rate { return unit.Mbps.Times(mbps) }
@@ -96,7 +96,11 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	} else {
 		// A viewer has only a monotonic clock, whose zero is anywhere in the past.
 		p.epoch = unit.Instant(s.seed64(seedClock, int(p.id))>>8) + 1
-		p.node = tree.NewViewer(p.now(), tree.ViewerConfig{Config: s.config(p, origin), Played: d.played, Line: h.lineName()}, front{p})
+		config := tree.ViewerConfig{Config: s.config(p, origin), Played: d.played, Line: h.lineName()}
+		if spec.Kind == scenario.Relay {
+			config.Keeper, config.Upload = true, rateOf(spec.UploadMbps)
+		}
+		p.node = tree.NewViewer(p.now(), config, front{p})
 	}
 	p.startArchive(spec, origin)
 	p.alter(spec.Traits, origin)

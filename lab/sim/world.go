@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math/bits"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 type world struct {
 	actAt      time.Duration
 	acts       uint64
+	entries    []netip.AddrPort // in the link
 	hostSpecs  []hostSpec
 	farEnds    []farEnd                        // by host
 	qualities  []netmodel.Quality              // each different one, without its round trip
@@ -111,6 +113,7 @@ func (s *simulation) AddHost(spec director.Host) {
 	h := &host{sim: s, id: spec.ID, leg: legOf(spec.RTT), quality: s.qualityIndex(spec.Quality), router: s.newRouter(spec.Access, spec.Address)}
 	h.seats, h.household = h.oneSeat[:], h.alone[:0]
 	s.add(h)
+	s.entries = append(s.entries, spec.Named(h.router.Public, firstPort)...)
 	first := s.host(spec.Line)
 	if first == h {
 		h.ownLine = netmodel.NewLine(s.actAt, spec.UploadMbps, spec.DownloadMbps, spec.Quality, s.seed64(seedLoss, int(spec.ID)))

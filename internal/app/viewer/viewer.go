@@ -59,6 +59,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Retire && !datadir.Exists(cfg.Data) {
 		return fmt.Errorf("there is no keeper to retire in %s: check the name, and that its drive is mounted", cfg.Data)
 	}
+	entries := make(chan []netip.AddrPort, 1)
+	go func() {
+		found, _ := invite.Resolve(ctx, cfg.Link.Entries) // without any, the joiner asks the origin
+		entries <- found
+	}()
 	origins, lookupErr := invite.Resolve(ctx, cfg.Link.Origins)
 	name := cfg.Link.ID()[:nameLength]
 	dir, err := openFolder(cfg.Data, name)
@@ -94,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Key:  d.Key.Private(),
 		Sink: out,
 		Viewer: &tree.ViewerConfig{
-			Config: tree.Config{Origins: origins, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
+			Config: tree.Config{Origins: origins, Entries: <-entries, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
 			Line: ownline.Name(d.Link.Key),
 		},
 	})
