@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"umbra/internal/stream/chunk"
 )
 
 func TestShowNeverJoinsTwoRunsWithoutAGap(t *testing.T) {
@@ -28,6 +30,34 @@ func TestShowNeverJoinsTwoRunsWithoutAGap(t *testing.T) {
 		}
 		if got := fmt.Sprint(strings.Join(names, " "), ", ", leftOut); got != want {
 			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestShowGivesEachSecondOfATakeoverOnce(t *testing.T) {
+	type stretch struct{ run, epoch, from, to uint32 }
+	for want, stretches := range map[string][]stretch{
+		"1.1 1.2 2.3 2.4 2.5 2.6":     {{7, 1, 1, 4}, {7, 2, 3, 6}},
+		"1.1 2.2 2.3 2.4 2.5 2.6":     {{7, 1, 1, 2}, {7, 1, 5, 5}, {7, 2, 2, 6}}, // the first origin woke up for a moment
+		"1.1 1.2 1.3 1.4 1.5 1.6":     {{7, 1, 1, 6}, {7, 2, 2, 3}},               // the backup died before they met
+		"1.1 1.2 1.3 1.4 2.5":         {{7, 1, 1, 4}, {7, 2, 2, 2}, {7, 2, 5, 5}},
+		"1.1 2.2 3.3 3.4":             {{7, 1, 1, 2}, {7, 2, 2, 3}, {7, 3, 3, 4}},
+		"1.1 1.2 1.3 2.1 2.2 2.3 2.4": {{7, 1, 1, 3}, {8, 2, 1, 4}}, // a restart, whose clock may be wrong
+	} {
+		var chunks []Item
+		for _, s := range stretches {
+			for place := s.from; place <= s.to; place++ {
+				seq := chunk.Number(s.epoch, place)
+				chunks = append(chunks, Item{File: &File{Name: ChunkName(uint64(s.run), seq), Seq: seq, Time: int64(place) * 1e9}, Entry: &Entry{Telescope: Stream}})
+			}
+		}
+		show, rivals := Show(Order(chunks))
+		var names []string
+		for _, it := range show {
+			names = append(names, fmt.Sprintf("%d.%d", chunk.EpochOf(it.Seq), chunk.PlaceOf(it.Seq)))
+		}
+		if got := strings.Join(names, " "); got != want || rivals != 0 {
+			t.Errorf("got %s and %d rivals, want %s", got, rivals, want)
 		}
 	}
 }

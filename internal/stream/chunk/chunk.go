@@ -25,8 +25,8 @@ const Keyframe Flags = 1
 
 // Header is what a chunk's signature covers, along with the broadcast's key.
 type Header struct {
-	Run   uint64       // drawn at random at each start of the origin
-	Seq   uint64       // rises for ever, across runs too
+	Run   uint64       // names the origin's clock: drawn at random at a start, and kept at a takeover
+	Seq   uint64       // rises for ever, across runs too; see Number
 	Time  unit.Instant // of the chunk's first byte, on the origin's clock (Unix nanoseconds)
 	Flags Flags
 	Size  uint32

@@ -9,8 +9,8 @@ import (
 	"umbra/internal/base/unit"
 )
 
-// Pos is a slice's position in the broadcast. The high half is the epoch, which rises
-// whenever the chunk numbers jump; the low half counts the epoch's slices without holes.
+// Pos is a slice's position in the broadcast. The high half is the epoch, as in the
+// chunk's number; the low half counts the epoch's slices without holes.
 // Later slices compare greater, across runs too. Zero means none.
 type Pos uint64
 
@@ -93,6 +93,9 @@ func proofOf(raw []byte) (p Proof) {
 	copy(p[headerSize+sha256.Size:], raw[len(raw)-ed25519.SignatureSize:])
 	return p
 }
+
+// Epoch returns the epoch that the proof claims. Only Open shows that it is true.
+func (p *Proof) Epoch() uint32 { return EpochOf(parseHeader(p[:]).Seq) }
 
 func (p *Proof) signed() []byte { return p[:headerSize+sha256.Size] }
 

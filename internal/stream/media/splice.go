@@ -1,6 +1,10 @@
 package media
 
-import "slices"
+import (
+	"slices"
+
+	"umbra/internal/stream/chunk"
+)
 
 // Segment is a chunk made ready for players: on the splicer's timeline, and always with sound.
 type Segment struct {
@@ -69,8 +73,12 @@ const spliceStart = 10 * Second
 // Add returns the segment for chunk seq, or nil if it cannot be decoded without chunks that are
 // missing. Numbers must rise.
 func (sp *Splicer) Add(seq uint64, c Content) *Segment {
+	next := sp.started && chunk.Follows(sp.seq, seq)
+	if next && seq != sp.seq+1 {
+		sp.shift = sp.end - c.Video[0].DTS // another origin has taken over, with the same pictures on a timeline of its own
+	}
 	first := c.Video[0].DTS + sp.shift
-	follows := sp.started && seq == sp.seq+1 && !c.Break && first > sp.lastDTS && first < sp.end+MaxSpan &&
+	follows := next && !c.Break && first > sp.lastDTS && first < sp.end+MaxSpan &&
 		(c.Settings == nil || c.Settings.Equal(sp.source))
 	if !follows {
 		if c.Settings == nil {

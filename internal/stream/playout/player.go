@@ -44,6 +44,7 @@ type Player struct {
 	signed    unit.Instant // when that began, on its run's clock
 	began     unit.Instant // and on the local one, which outlasts the run
 	lag       time.Duration
+	overlaps  bool // the newest epoch was joined in the middle
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -90,6 +91,10 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	if tip := p.Store.tip; tip != nil && s.Run != tip.Run && s.Run != p.announced.run {
 		p.announced = announcement{} // this run is newer than the bulletin
 	}
+	if p.Store.tip != nil && !p.Store.inEpoch(s) {
+		p.playWhole(now) // before the new epoch replaces them
+		p.overlaps = s.ChunkStart() != chunk.FirstPos(s.Pos.Epoch())
+	}
 	p.Clock.noteSlice(now, s.Time, s.Run)
 	return p.Store.Add(s, p.skipsTo(now, s))
 }
@@ -104,11 +109,7 @@ func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
 
 // Advance plays what has become whole, and returns when the state could next change by itself.
 func (p *Player) Advance(now unit.Instant) unit.Instant {
-	for p.next = max(p.next, p.Store.base); p.next < p.Store.head; p.next++ {
-		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
-			p.play(now, s)
-		}
-	}
+	p.playWhole(now)
 	if p.Admitted() && (p.Clock.stream.run == p.run || !p.Clock.set) {
 		p.began = now.Add(-p.Clock.age(now, p.signed)) // the clock may have been set anew
 	}
@@ -120,6 +121,21 @@ func (p *Player) Advance(now unit.Instant) unit.Instant {
 	return now.Add(holds + time.Millisecond)
 }
 
+func (p *Player) playWhole(now unit.Instant) {
+	for p.next = max(p.next, p.Store.base); p.next < p.Store.head; p.next++ {
+		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
+			p.play(now, s)
+		}
+	}
+}
+
+// repeats reports whether a chunk holds a second of the source that an earlier run has given already. A run on another
+// clock is compared only if it was under way beside the last one and the times are close, since its clock may be wrong.
+func (p *Player) repeats(c *chunk.Chunk) bool {
+	comparable := c.Run == p.run || p.overlaps && p.signed.Sub(c.Time) < MaxLag
+	return p.Admitted() && comparable && c.Moment().Repeats(chunk.Moment{Seq: p.Played, Time: p.signed})
+}
+
 func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	seq := last.Seq
 	// Two runs are never joined without a gap, even if their numbers happen to line up.
@@ -127,7 +143,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil {
+	if err != nil || p.repeats(c) {
 		return
 	}
 	p.lag = p.Clock.age(now, c.Time)

@@ -3,6 +3,7 @@ package playout
 import (
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 )
 
@@ -11,6 +12,8 @@ const (
 	keepFor = 8 * time.Second
 	// maxHeld bounds a Store. It covers keepFor at chunk.MaxRate.
 	maxHeld = 1 << 13
+	// feedSkew is how much sooner one origin usually gets the source than another, at most.
+	feedSkew = 150 * time.Millisecond
 )
 
 // Store holds the recent slices of one run. The zero value is empty.
@@ -19,6 +22,9 @@ type Store struct {
 	held []*chunk.Slice // nil where a slice has not come; never nil at the end
 	head chunk.Pos      // the first slice lacking; all from base up to it are held
 	tip  *chunk.Slice   // the one before head, or the first to come after a jump
+
+	// earlier holds the last epoch's slices for a few seconds after a takeover, for children that have yet to get them.
+	earlier *Store
 }
 
 // Base returns the oldest position that the store can serve.
@@ -40,12 +46,17 @@ func (s *Store) Newest() *chunk.Slice { return s.At(s.End() - 1) }
 func (s *Store) At(pos chunk.Pos) *chunk.Slice {
 	if i := pos - s.base; i < chunk.Pos(len(s.held)) {
 		return s.held[i]
+	} else if s.earlier != nil {
+		return s.earlier.At(pos)
 	}
 	return nil
 }
 
 // From returns the first held slice at or after pos, or nil.
 func (s *Store) From(pos chunk.Pos) *chunk.Slice {
+	if e := s.earlier; e != nil && pos >= e.base && pos < e.End() {
+		return e.From(pos)
+	}
 	for pos = max(pos, s.base); pos < s.End(); pos++ {
 		if sl := s.held[pos-s.base]; sl != nil {
 			return sl
@@ -61,6 +72,12 @@ func (s *Store) From(pos chunk.Pos) *chunk.Slice {
 func (s *Store) Add(sl *chunk.Slice, skip bool) bool {
 	if !s.lacks(sl) {
 		return false
+	}
+	if s.tip != nil && !s.inEpoch(sl) {
+		last := *s
+		if last.earlier, *s = nil, (Store{}); sl.Run == last.tip.Run {
+			s.earlier = &last
+		}
 	}
 	if start := sl.ChunkStart(); !s.inEpoch(sl) || start > s.head && (skip || sl.Pos-s.head >= maxHeld) {
 		s.dropBefore(start)
@@ -91,6 +108,9 @@ func (s *Store) Trim() {
 	for pos+1 < s.head && (s.tip.Time.Sub(s.At(pos).Time) > keepFor || s.head-pos > maxHeld) {
 		pos++
 	}
+	if pos > s.base {
+		s.earlier = nil
+	}
 	s.dropBefore(pos)
 }
 
@@ -113,6 +133,20 @@ func (s *Store) LiveStart(young time.Duration) chunk.Pos {
 		return before.ChunkStart()
 	}
 	return start
+}
+
+// Resume returns where to go on for a peer that lacks the slice at head, and whose newest was signed at the given time.
+// If this store is in a later epoch, that is the chunk which was arriving at that time.
+func (s *Store) Resume(head chunk.Pos, reached unit.Instant) chunk.Pos {
+	if head.Epoch() >= s.head.Epoch() || s.At(head) != nil {
+		return min(head, s.End())
+	}
+	for _, sl := range s.held {
+		if sl != nil && sl.Time.Sub(reached) > -feedSkew {
+			return max(sl.ChunkStart(), s.base)
+		}
+	}
+	return s.LiveStart(0)
 }
 
 // span returns the slices from..to, both included, or nil if the oldest are gone. to is below Head.

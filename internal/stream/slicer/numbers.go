@@ -2,37 +2,41 @@ package slicer
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 )
 
-// A restarted origin must never reuse a chunk number, even with an empty disk. So numbers
-// come in blocks, one for each second since the broadcast began. A run starts with the
-// block of the second in which it starts (its epoch), and takes about a minute to use a
-// block up. While the clock is right, a new run is therefore ahead of every earlier one.
+// Two runs must never share a chunk number, even if they start from one copy of a disk and never hear of each
+// other. So each run takes an epoch of its own, which has numbers for 12 days or more. Epochs pass with the clock,
+// about a thousand a second, and a run draws one at random from the second before it starts. While the clock is
+// right, a new run therefore outranks every earlier one. It also draws the place at which it begins. The first
+// origin takes odd epochs and the backup even ones, so those two cannot meet even by chance.
+//
 // The record on disk only lets a restart check its clock, so signing never waits for it.
 const (
-	// blockSize is the length of a block.
-	blockSize = 64
 	// listenFor is how long a restarted origin waits for peers to show it their
-	// numbers. It is over a second, so no two runs start in the same one.
+	// numbers. It is over drawFrom, so no two runs on one machine draw from the same epochs.
 	listenFor = 1200 * time.Millisecond
-	// When a peer shows a running origin another run's number, the origin skips one block for each second
-	// of that number's age. An age outside these bounds means that the clocks disagree, and it jumps at random.
+	drawFrom  = time.Second
+	// After halfLife, half of all epochs have passed. They pass ever more slowly, and so never run out.
+	halfLife = 48 * 24 * time.Hour
+	// When a peer shows a running origin another run's number, the origin skips the epochs that have passed
+	// since. An age outside these bounds means that the clocks disagree, and it leaps at random.
 	leastAge, mostAge = -2 * time.Second, time.Hour
-	// A random jump skips about 1/jumpShare of the epochs left under jumpRoom: at first one or two years' worth.
-	jumpRoom  = math.MaxUint32 / 2
-	jumpShare = 32
+	// A leap skips between 1/(2*leapShare) and 1/leapShare of the epochs that are left: at first about a day's worth.
+	leapShare = 32
+	// leastChoice is the fewest epochs that a run draws from.
+	leastChoice = 8
 )
 
-// blockOf returns the block that a number is in. Both count from 1.
-func blockOf(seq uint64) uint64 { return (seq + blockSize - 1) / blockSize }
-
-// blockAfter takes a number that was in use some time ago, and returns a block that no run can have reached since.
-func blockAfter(seq uint64, ago time.Duration) uint64 {
-	return blockOf(seq) + uint64(max(1, ago/time.Second))
+// epochAfter returns the epoch that the clock has reached a given time after it was at this one.
+func epochAfter(epoch uint32, d time.Duration) uint32 {
+	left := float64(math.MaxUint32 - epoch)
+	passed := left / (1 + math.MaxUint32/left*float64(halfLife)/float64(max(d, 1)))
+	return epoch + uint32(passed)
 }
 
 // A usedNumber is a number that an earlier run used, and when, on that run's clock.
@@ -41,60 +45,88 @@ type usedNumber struct {
 	at  unit.Instant
 }
 
-// numbers hands out chunk numbers and slice positions that no earlier run has used.
+// floorAt returns an epoch such that a run which starts above it now outranks t's, and all that began since on the same clock.
+func (t usedNumber) floorAt(now unit.Instant) uint32 {
+	return epochAfter(chunk.EpochOf(t.seq), now.Sub(t.at)-drawFrom)
+}
+
+// numbers hands out chunk numbers and slice positions that no other run uses.
 type numbers struct {
 	pos chunk.Pos // of the next slice; zero until the run has started
 	seq uint64    // of the next chunk
+	// first is the lowest number of the present epoch.
+	first uint64
 
-	reserved   uint64       // the last number of the block in use
-	reservedAt unit.Instant // when that block was begun
-	reserve    func(uint64)
+	reserve func(uint64)
+	random  *rand.Rand
+	backup  bool
 
-	random          uint64
 	began, startAt  unit.Instant
-	first           uint64 // the block that the used numbers so far allow
+	floor           uint32 // the run must start above this epoch
 	knowsEarlierRun bool   // the disk or a peer knew of an earlier run
 	clockSetBack    bool   // one of them is dated in the future, or before the broadcast began
 }
 
 func newNumbers(now unit.Instant, cfg *Config) numbers {
-	n := numbers{reserve: cfg.Reserve, random: cfg.Run, began: cfg.Began, startAt: now}
+	n := numbers{reserve: cfg.Reserve, random: rand.New(rand.NewPCG(cfg.Seed, cfg.Run)), backup: cfg.Backup, began: cfg.Began, startAt: now}
 	if !cfg.Restarted {
-		n.jumpTo(1)
+		n.begin(1, 1)
 		return n
 	}
-	n.startAt = now.Add(listenFor)
-	n.first = blockAfter(1, n.startAt.Sub(n.began))
+	if cfg.Succeeds == nil {
+		n.startAt = now.Add(listenFor)
+	}
+	n.floor = usedNumber{1, n.began}.floorAt(n.startAt)
 	if cfg.Reserved > 0 {
 		n.avoid(usedNumber{cfg.Reserved, cfg.ReservedAt})
+	}
+	if s := cfg.Succeeds; s != nil {
+		place := s.Place
+		if place == 0 || place >= chunk.Places-1 {
+			place = n.randomPlace()
+		}
+		n.begin(n.epochAbove(max(n.floor, s.Epoch)), place)
 	}
 	return n
 }
 
 // avoid makes sure that the run, which has not started yet, will start past t.
 func (n *numbers) avoid(t usedNumber) {
-	n.first = max(n.first, blockAfter(t.seq, n.startAt.Sub(max(t.at, n.began))))
+	n.floor = max(n.floor, usedNumber{t.seq, max(t.at, n.began)}.floorAt(n.startAt))
 	n.knowsEarlierRun, n.clockSetBack = true, n.clockSetBack || t.at > n.startAt || t.at < n.began
 }
 
-// started reports whether the time for listening is over. A run that cannot
-// check its clock against any used number, or finds it set back, cannot know which
-// numbers are used. It jumps far ahead, to a random block.
+// started reports whether the time for listening is over. A run that cannot check its clock against any
+// used number, or finds it set back, cannot know how high earlier runs were. It leaps far ahead.
 func (n *numbers) started(now unit.Instant) bool {
 	if n.pos == 0 && now >= n.startAt {
 		if !n.knowsEarlierRun || n.clockSetBack {
-			n.first = n.randomJump(n.first)
+			n.floor = n.leap(n.floor)
 		}
-		n.jumpTo(n.first)
+		n.begin(n.epochAbove(n.floor), n.randomPlace())
 	}
 	return n.pos != 0
 }
 
-// randomJump returns a random block far beyond the given one. There are fewer left to choose from each time.
-func (n *numbers) randomJump(block uint64) uint64 {
-	half := (jumpRoom - min(block, jumpRoom)) / jumpShare / 2
-	return block + half + n.random%(half+1)
+// leap returns a random epoch far beyond the given one. There are fewer left to choose from each time.
+func (n *numbers) leap(epoch uint32) uint32 {
+	half := (math.MaxUint32 - epoch) / leapShare / 2
+	return epoch + half + n.random.Uint32N(half+1)
 }
+
+// epochAbove draws one of this origin's epochs from those that pass within drawFrom of floor.
+func (n *numbers) epochAbove(floor uint32) uint32 {
+	epoch := floor + 1 + n.random.Uint32N(max(epochAfter(floor, drawFrom)-floor, leastChoice)-1)
+	if (epoch%2 == 0) != n.backup {
+		epoch++
+	}
+	return epoch
+}
+
+func (n *numbers) randomPlace() uint32 { return 1 + n.random.Uint32N(chunk.Places/2) }
+
+// owns reports whether a number is one that this run has reached in its present epoch.
+func (n *numbers) owns(seq uint64) bool { return n.pos != 0 && seq >= n.first && seq <= n.seq }
 
 // shown takes a number that another run has used, and reports whether a started run had to jump past it.
 func (n *numbers) shown(now unit.Instant, t usedNumber) bool {
@@ -102,29 +134,27 @@ func (n *numbers) shown(now unit.Instant, t usedNumber) bool {
 		n.avoid(t)
 		return false
 	}
-	if blockOf(t.seq) < uint64(n.pos.Epoch()) {
+	if chunk.EpochOf(t.seq) < n.pos.Epoch() {
 		return false
 	}
-	if next, age := blockAfter(max(n.seq, t.seq), 0), now.Sub(t.at); age < leastAge || age > mostAge {
-		n.jumpTo(n.randomJump(next))
-	} else {
-		n.jumpTo(max(next, blockAfter(t.seq, age)))
+	floor := t.floorAt(now)
+	if age := now.Sub(t.at); age < leastAge || age > mostAge {
+		floor = n.leap(chunk.EpochOf(t.seq))
 	}
+	n.begin(n.epochAbove(floor), n.randomPlace())
 	return true
 }
 
-// jumpTo starts a new epoch.
-func (n *numbers) jumpTo(block uint64) {
-	n.seq, n.pos = (block-1)*blockSize+1, chunk.FirstPos(uint32(block))
-	n.reserved, n.reservedAt = 0, 0
+// begin starts a new epoch.
+func (n *numbers) begin(epoch, place uint32) {
+	n.seq, n.pos = chunk.Number(epoch, place), chunk.FirstPos(epoch)
+	n.first = n.seq
+	n.reserve(chunk.Number(epoch, chunk.Places-1))
 }
 
-// reserveNext reports whether this run may use the next chunk's number, and reserves a new block if
-// needed. A restart skips only one block for each second, so a run may reserve at most one a second.
-func (n *numbers) reserveNext(now unit.Instant) bool {
-	if n.seq > n.reserved && (n.reserved == 0 || now.Sub(n.reservedAt) >= time.Second) {
-		n.reserved, n.reservedAt = blockOf(n.seq)*blockSize, now
-		n.reserve(n.reserved)
+// next moves on to the next chunk's number, which is in a new epoch if this one is used up.
+func (n *numbers) next() {
+	if n.seq++; chunk.PlaceOf(n.seq) == chunk.Places-1 {
+		n.begin(n.epochAbove(n.pos.Epoch()), n.randomPlace())
 	}
-	return n.seq <= n.reserved
 }

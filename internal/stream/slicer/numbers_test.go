@@ -8,6 +8,9 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
+// minute is about a minute of chunks.
+const minute = 64
+
 func TestNoRestartReusesANumber(t *testing.T) {
 	old := start(began, 1, usedNumber{}).feedSeconds(10)
 	oldDisk, stale := old.disk, old.last()
@@ -85,7 +88,7 @@ func TestALateWitnessOfNoUsableAgeSendsTwoRunsApart(t *testing.T) {
 	for _, off := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
 		lost := start(began.Add(3*time.Hour), 2, usedNumber{}).feedSeconds(3)
 		witness := lost.last()
-		lost.feedSeconds(3 * blockSize)
+		lost.feedSeconds(3 * minute)
 		var seqs []uint64
 		for _, run := range []uint64{1 << 40, 1<<41 + 12345} {
 			r := start(lost.now.Add(off), run, usedNumber{1, began}).feedSeconds(3)
@@ -101,7 +104,7 @@ func TestALateWitnessOfNoUsableAgeSendsTwoRunsApart(t *testing.T) {
 func TestALateWitnessMovesTheRunPastAllThatItImplies(t *testing.T) {
 	old := start(began.Add(time.Hour), 2, usedNumber{}).feedSeconds(3)
 	stale := old.last()
-	old.feedSeconds(3 * blockSize)
+	old.feedSeconds(3 * minute)
 	r := start(old.now, 3, usedNumber{1, began}).feedSeconds(3)
 	r.Shown(r.now, stale.SliceHeader)
 	if r.feedSeconds(1); r.last().Seq <= old.last().Seq || r.last().Pos <= old.last().Pos || r.Jumps != 1 {
@@ -114,14 +117,14 @@ func TestSigningGoesOnWithAFullDiskAndNoRestartReusesANumber(t *testing.T) {
 	for name, r := range map[string]*rig{"a first run": start(began, 1, usedNumber{}), "a run that has jumped": start(began.Add(time.Hour), 2, usedNumber{})} {
 		r.wait(listenFor)
 		r.feedSeconds(1)
-		for run, seconds := range []int{3 * blockSize, 1, 1, 2 * blockSize, 1} {
+		for run, seconds := range []int{3 * minute, 1, 1, 2 * minute, 1} {
 			before := len(r.chunks)
 			r.diskFull = true
 			if r.feedSeconds(seconds); len(r.chunks) != before+seconds {
 				t.Fatalf("%s: %d of %d chunks were signed", name, len(r.chunks)-before, seconds)
 			}
 			// A source that sends chunks far too fast must not outrun the clock.
-			for range 20 * blockSize {
+			for range 20 * minute {
 				r.feed(1, time.Millisecond)
 			}
 			highest := r.last().Seq
@@ -131,5 +134,40 @@ func TestSigningGoesOnWithAFullDiskAndNoRestartReusesANumber(t *testing.T) {
 				t.Fatalf("%s: restart %d went on at %d after %d", name, run, r.slices[0].Seq, highest)
 			}
 		}
+	}
+}
+
+// Each restore has the same disk, the same clock and no peer. Only its random numbers differ.
+func TestASnapshotThatIsRestoredTwiceSharesNoNumber(t *testing.T) {
+	const show = 3 * 3600
+	snapshot := start(began, 1, usedNumber{}).feedSeconds(3)
+	var firsts []uint64
+	for run := range uint64(20) {
+		r := start(snapshot.now.Add(time.Hour), 2+run, snapshot.disk).feedSeconds(3)
+		for _, other := range firsts {
+			if first := r.seqs()[0]; max(first, other)-min(first, other) < show {
+				t.Errorf("two runs began at %d and %d", other, first)
+			}
+		}
+		firsts = append(firsts, r.seqs()[0])
+	}
+}
+
+func TestNumbersRiseForDecadesAndStayExactInJavaScript(t *testing.T) {
+	last := start(began, 1, usedNumber{}).feedSeconds(3)
+	for run, wait := uint64(2), time.Second; wait < 30*365*24*time.Hour; run, wait = run+1, 2*wait {
+		r := start(last.now.Add(wait), run, last.disk).feedSeconds(3)
+		if first := r.seqs()[0]; first <= last.disk.seq || r.disk.seq >= 1<<53 {
+			t.Fatalf("%v later, it went on at %d after %d", wait, first, last.last().Seq)
+		}
+		last = r
+	}
+}
+
+func TestARunThatUsesUpItsEpochGoesOnInAnother(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	r.numbers.seq = chunk.Places - 3
+	if seqs := r.feedSeconds(4).seqs(); len(seqs) != 4 || chunk.EpochOf(seqs[1]) != 1 || chunk.EpochOf(seqs[2]) == 1 || r.last().Pos.Epoch() != chunk.EpochOf(seqs[3]) || r.unsafe > 0 {
+		t.Errorf("got %v", seqs)
 	}
 }

@@ -40,7 +40,10 @@ const (
 // Config configures a Slicer. See tree.OriginConfig for the fields that it shares.
 type Config struct {
 	Signer     chunk.Signer
-	Run        uint64 // random
+	Run        uint64
+	Seed       uint64 // random
+	Backup     bool
+	Succeeds   *Succession // nil unless the run takes over from another
 	Rate       unit.Rate
 	SliceSize  int // in bytes, as it travels
 	Began      unit.Instant
@@ -98,7 +101,7 @@ func New(now unit.Instant, cfg Config) *Slicer {
 // Shown takes a verified header that a peer holds. If another run has reached this
 // run's numbers, the Slicer moves past them, which viewers see as a gap.
 func (s *Slicer) Shown(now unit.Instant, h chunk.SliceHeader) {
-	if h.Run != s.cfg.Run && s.numbers.shown(now, usedNumber{h.Seq, h.Time}) {
+	if own := h.Run == s.cfg.Run && s.numbers.owns(h.Seq); !own && s.numbers.shown(now, usedNumber{h.Seq, h.Time}) {
 		// The source is not idle just because the jump costs it the chunk that it was in.
 		s.idle, s.open, s.unshown.open = s.idle && s.open == nil, nil, nil
 		s.Jumps++
@@ -115,31 +118,36 @@ func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
 	} else {
 		s.beganAt = now
 	}
-	header := chunk.Header{Run: s.cfg.Run, Time: s.beganAt}
-	if keyframe {
-		header.Flags = chunk.Keyframe
-	}
 	started := s.started(now)
-	switch header.Seq = s.numbers.seq; {
+	switch header := s.header(s.beganAt, keyframe); {
 	case s.cfg.Ended:
 	case !started:
 		s.idle = false // otherwise slices would say "idle" until the first live chunk ends
 		s.unshown.begin(header)
-	case !s.numbers.reserveNext(now):
-		s.drop(now)                            // the source sends more than a block of chunks a second
-		s.numbers.seq = s.numbers.reserved + 2 // so that viewers get a gap
 	case now < s.settleAt:
 		s.settleAt, header.Time = now.Add(settleFor), min(now, s.unshown.madeAt)
 		s.unshown.begin(header)
-		s.numbers.seq++
+		s.numbers.next()
 	case now < s.overBudgetUntil && s.budget.Backlog(now) > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
 		// A chunk of the last one's size would not fit. Dropping it now leaves budget for a later one to go out whole.
 		s.drop(now)
-		s.numbers.seq++
+		s.numbers.next()
 	default:
 		s.open = &openChunk{header: header}
 	}
 }
+
+// header returns that of the chunk with the next number.
+func (s *Slicer) header(began unit.Instant, keyframe bool) chunk.Header {
+	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: began}
+	if keyframe {
+		h.Flags = chunk.Keyframe
+	}
+	return h
+}
+
+// Epoch returns the run's rank, or zero while a restarted origin listens.
+func (s *Slicer) Epoch() uint32 { return s.numbers.pos.Epoch() }
 
 // Write adds a copy of b to the open chunk.
 func (s *Slicer) Write(now unit.Instant, b []byte) {
@@ -200,7 +208,7 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 	whole := s.SignChunk()
 	s.sign(now, whole)
 	s.open = nil
-	s.numbers.seq++
+	s.numbers.next()
 	s.cfg.OnChunk(whole)
 }
 
@@ -214,7 +222,7 @@ func (s *Slicer) AbortChunk() {
 func (s *Slicer) skip() {
 	if s.open != nil {
 		s.open = nil
-		s.numbers.seq++
+		s.numbers.next()
 	}
 }
 
@@ -238,10 +246,7 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 		s.AbortChunk()
 	}
 	if now >= s.due() {
-		s.signedAt = now
-		if s.numbers.reserveNext(now) {
-			s.sign(now, nil)
-		}
+		s.sign(now, nil)
 	}
 	return s.due()
 }

@@ -64,21 +64,17 @@ func (s *Slicer) started(now unit.Instant) bool {
 	if !s.numbers.started(now) {
 		return false
 	}
-	number := func(c *chunk.Chunk) bool {
-		if !s.numbers.reserveNext(now) {
-			return false
-		}
-		c.Seq, s.numbers.seq = s.numbers.seq, s.numbers.seq+1
-		return true
+	number := func(c *chunk.Chunk) {
+		c.Seq = s.numbers.seq
+		s.numbers.next()
 	}
 	u := &s.unshown
 	for _, c := range u.waiting {
-		if number(c) {
-			s.cfg.OnUnshown(s.cfg.Signer.Chunk(c.Header, c.Parts))
-		}
+		number(c)
+		s.cfg.OnUnshown(s.cfg.Signer.Chunk(c.Header, c.Parts))
 	}
-	if u.waiting = nil; u.open != nil && u.open.Seq == 0 && !number(u.open) {
-		u.open = nil
+	if u.waiting = nil; u.open != nil && u.open.Seq == 0 {
+		number(u.open)
 	}
 	return true
 }

@@ -1,0 +1,175 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// A Buffer holds the source's last bufferFor, within maxBuffered bytes and maxTakes chunks.
+	bufferFor   = 30 * time.Second
+	maxBuffered = 4 * chunk.MaxSize
+	maxTakes    = 64
+	// maxSigned is how many of the other origin's chunks a Buffer compares with its own. Two feeds may be that many seconds apart.
+	maxSigned = 8
+)
+
+// Take is one chunk as the source gave it, before it has a number.
+type Take struct {
+	Began    unit.Instant
+	Keyframe bool
+	Bytes    []byte
+	Whole    bool
+	// Place is where the other origin counts it in the source, or zero if that is not known.
+	Place uint32
+
+	print uint64
+}
+
+// Signed tells of a chunk that the other origin has signed.
+type Signed struct {
+	chunk.Moment
+	// Print is the chunk's fingerprint, which is the same at both origins if they get the same source.
+	Print uint64
+}
+
+// Buffer is the source's last seconds at an origin that stands by. It finds the chunks that
+// the other origin has signed among them, so that a takeover can go on at exactly the next one.
+type Buffer struct {
+	// Fingerprint is given each whole chunk.
+	Fingerprint func([]byte) uint64
+
+	takes  []*Take // oldest first; only the last may be open
+	open   bool
+	signed []Signed // oldest first
+	// matched is the newest of those that was found here.
+	matched Signed
+}
+
+// Begin starts a chunk, and gives up one that is still open. It returns the new one.
+func (b *Buffer) Begin(now unit.Instant, keyframe bool) *Take {
+	b.Abort()
+	t := &Take{Began: now, Keyframe: keyframe}
+	if n := len(b.takes); n > 0 && b.takes[n-1].Whole && b.takes[n-1].Place != 0 {
+		t.Place = b.takes[n-1].Place + 1
+	}
+	b.takes, b.open = append(b.takes, t), true
+	size := 0
+	for i, old := range slices.Backward(b.takes) {
+		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i > maxTakes || now.Sub(old.Began) > bufferFor {
+			b.takes = slices.Delete(b.takes, 0, i+1)
+			break
+		}
+	}
+	return t
+}
+
+// Write adds a copy of p to the open chunk.
+func (b *Buffer) Write(p []byte) {
+	if !b.open {
+		return
+	}
+	t := b.takes[len(b.takes)-1]
+	if t.Bytes = append(t.Bytes, p...); len(t.Bytes) > chunk.MaxSize {
+		b.Abort()
+	}
+}
+
+// End ends the open chunk.
+func (b *Buffer) End() {
+	if b.open {
+		t := b.takes[len(b.takes)-1]
+		t.Whole, t.print, b.open = true, b.Fingerprint(t.Bytes), false
+		b.match()
+	}
+}
+
+// Abort gives up the open chunk.
+func (b *Buffer) Abort() {
+	if b.open {
+		b.takes[len(b.takes)-1].Bytes, b.open = nil, false
+	}
+}
+
+// Interrupted says that the source has been silent, so that its next chunk need not follow its last.
+func (b *Buffer) Interrupted() {
+	if n := len(b.takes); n > 0 && !b.open && b.takes[n-1].Whole {
+		b.takes = append(b.takes, &Take{Began: b.takes[n-1].Began})
+	}
+}
+
+// Compare takes the newest chunk that is known to have been signed. Repeats do nothing.
+func (b *Buffer) Compare(s Signed) {
+	if s.Seq > b.Newest().Seq {
+		b.signed = append(slices.Delete(b.signed, 0, max(0, len(b.signed)+1-maxSigned)), s)
+		b.match()
+	}
+}
+
+// Newest returns the last chunk that Compare took. It is zero if there is none.
+func (b *Buffer) Newest() Signed {
+	if len(b.signed) == 0 {
+		return Signed{}
+	}
+	return b.signed[len(b.signed)-1]
+}
+
+// match counts the takes from the newest signed chunk that is among them. If several have its content, as
+// those of a still picture may, it is the nearest in time.
+func (b *Buffer) match() {
+	for _, s := range slices.Backward(b.signed) {
+		found := -1
+		for i, t := range b.takes {
+			if !t.Whole || t.print != s.Print {
+				continue
+			}
+			if found < 0 || t.Began.Sub(s.Time).Abs() < b.takes[found].Began.Sub(s.Time).Abs() {
+				found = i
+			}
+		}
+		if found >= 0 {
+			b.matched = s
+			b.count(found, chunk.PlaceOf(s.Seq))
+			return
+		}
+	}
+}
+
+// count gives a place to the take at i and to its neighbours, as far as they are unbroken.
+func (b *Buffer) count(i int, place uint32) {
+	for _, t := range b.takes {
+		t.Place = 0
+	}
+	for j := i; j >= 0 && b.takes[j].Whole && uint32(i-j) < place; j-- {
+		b.takes[j].Place = place - uint32(i-j)
+	}
+	for j := i + 1; j < len(b.takes) && b.takes[j-1].Whole; j++ {
+		b.takes[j].Place = place + uint32(j-i)
+	}
+}
+
+// InStep reports whether the two origins get the same source, so that this one's places hold for the other's chunks.
+func (b *Buffer) InStep() bool {
+	n := len(b.takes)
+	return n > 0 && b.takes[n-1].Place != 0 && slices.Contains(b.signed, b.matched)
+}
+
+// Takes returns the chunks that are whole, and the open one, oldest first.
+func (b *Buffer) Takes() (takes []*Take) {
+	for i, t := range b.takes {
+		if t.Whole || b.open && i == len(b.takes)-1 {
+			takes = append(takes, t)
+		}
+	}
+	return takes
+}
+
+// Shift moves all times, after the clock has been set.
+func (b *Buffer) Shift(by time.Duration) {
+	for _, t := range b.takes {
+		t.Began = t.Began.Add(by)
+	}
+}

@@ -1,0 +1,93 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// A run that takes over shows no chunk that began more than maxResumed ago. Viewers could not catch up from there in time.
+	maxResumed = 4 * time.Second
+	// It also signs unarchivedChunks of those that the last run did show, which may have died before they were archived.
+	unarchivedChunks = 6
+)
+
+// Succession says how a run goes on from another that it takes over from.
+type Succession struct {
+	// Epoch is the highest that is known to be in use.
+	Epoch uint32
+	// Place is that of the run's first chunk. With zero, its chunks do not continue the last run's.
+	Place uint32
+
+	unshown, shown []*Take
+	// counted says that the run waits for the take with its Place, if the buffer has yet to get that.
+	counted bool
+}
+
+// Succeed plans a run that goes on from the buffer. lacked is the first chunk that viewers do not have
+// whole, and began is when the last one that they do have began. lost says that the last run may not archive its chunks.
+func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began unit.Instant, lost bool) *Succession {
+	s := &Succession{Epoch: epoch, counted: lacked != 0 && b.InStep()}
+	takes, place := b.Takes(), chunk.PlaceOf(lacked)
+	if s.counted {
+		takes = slices.DeleteFunc(takes, func(t *Take) bool { return t.Place == 0 })
+	}
+	next := slices.IndexFunc(takes, func(t *Take) bool {
+		return s.counted && t.Place >= place || !s.counted && t.Began.Sub(began) > chunkTime/2
+	})
+	if next < 0 {
+		next = len(takes)
+	}
+	from := next
+	if lost && s.counted {
+		from = max(0, next-unarchivedChunks)
+	}
+	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Began) > maxResumed {
+		next++
+	}
+	if lacked == 0 {
+		from = next // nothing is known of the last run, and it may have shown all of these
+	}
+	s.unshown, s.shown = takes[from:next], takes[next:]
+	switch {
+	case !s.counted:
+	case from == len(takes):
+		s.Place = place
+	case next == len(takes) && takes[next-1].Place+1 != place:
+		s.unshown, s.Place = nil, place // this origin's feed is the later one
+	default:
+		s.Place = takes[from].Place
+	}
+	return s
+}
+
+// Resume signs what the succession found in the buffer. The source's open chunk, if it is among that, stays open.
+func (s *Slicer) Resume(now unit.Instant) {
+	plan := s.cfg.Succeeds
+	for _, t := range plan.unshown {
+		s.cfg.OnUnshown(s.cfg.Signer.Chunk(s.header(t.Began, t.Keyframe), [][]byte{t.Bytes}))
+		s.numbers.next()
+	}
+	for _, t := range plan.shown {
+		s.idle, s.wroteAt, s.beganAt, s.lastSize, s.size = false, now, t.Began, s.size, 0
+		s.open = &openChunk{header: s.header(t.Began, t.Keyframe)}
+		s.budget = unit.Bucket{} // these bytes came over seconds
+		if s.Write(now, t.Bytes); t.Whole {
+			s.EndChunk(now)
+		}
+	}
+	plan.unshown, plan.shown = nil, nil
+}
+
+// Wants reports whether a chunk that begins now is one that the run has yet to sign. It is not if the last run was further into the source.
+func (s *Slicer) Wants(t *Take) bool {
+	plan := s.cfg.Succeeds
+	if plan == nil || !plan.counted {
+		return true
+	}
+	plan.counted = t.Place != 0 && t.Place < chunk.PlaceOf(s.numbers.seq)
+	return !plan.counted
+}
