@@ -1,5 +1,5 @@
 // Package fabric is the lab's network. Each host is a network namespace whose
-// only way out is a TUN device, and a user-space switch carries UDP between
+// only way out is a TUN device, and a user-space switch carries UDP and TCP between
 // the devices under the rules of package netmodel. Switches on several
 // machines join through a tunnel. It runs on Linux only.
 package fabric

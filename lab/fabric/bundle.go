@@ -29,6 +29,7 @@ type bundle struct {
 	onLAN    bool    // it stays within one line
 	sides    uint64  // the sender's partitions when it sent
 	segment  int
+	tcpStart
 	// first and last are when those datagrams pass the stage they are in.
 	first, last time.Duration
 	crossed     time.Duration // when it came out of the tunnel, if it took that

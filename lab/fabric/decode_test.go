@@ -28,7 +28,7 @@ func FuzzParseFrame(f *testing.F) {
 		}
 		var passed []byte
 		p := newPort(0, -1, Line{UploadMbps: 10, DownloadMbps: 10, Quality: netmodel.Quality{Queue: time.Hour}}, nil)
-		p.upload(0, s, new([256]Kind), func(b *bundle) { passed = append(passed, b.payload()...) })
+		p.upload(0, s, new(kindTable), func(b *bundle) { passed = append(passed, b.payload()...) })
 		if !bytes.Equal(passed, s.payload) {
 			t.Fatalf("%d bytes became %d", len(s.payload), len(passed))
 		}

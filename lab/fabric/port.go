@@ -18,6 +18,8 @@ type Line struct {
 	netmodel.Quality
 	netmodel.Access
 	Reach netmodel.Reach
+	// NoUDP is a firewall that lets only TCP through.
+	NoUDP bool
 	// Rival runs a bulk upload beside the host's own traffic, and RivalDownload a bulk download.
 	Rival, RivalDownload bool
 	Seed                 uint64
@@ -31,7 +33,25 @@ const (
 	Stream
 	Archive
 	kinds
+	// Opaque is for KindOf to return where encryption hides the kind. Such a datagram, like a TCP
+	// segment, counts as Stream if it has at least opaqueStream bytes, and otherwise as Control.
+	Opaque
 )
+
+const opaqueStream = 600
+
+// kindTable gives a datagram's Kind by its first byte.
+type kindTable [256]Kind
+
+func (t *kindTable) of(datagram []byte, isTCP bool) Kind {
+	switch kind := t[datagram[0]]; {
+	case kind != Opaque && !isTCP:
+		return kind
+	case len(datagram) >= opaqueStream:
+		return Stream
+	}
+	return Control
+}
 
 // QUIC fills a datagram to quicFull bytes or more while it has data waiting. It
 // also pads those of a handshake, whose first byte is quicHandshake or more.
@@ -92,7 +112,10 @@ func (p *port) delay() time.Duration { return netmodel.Delay(p.line.RTT, 0) }
 
 // upload takes one send through the router and then the uplink or the LAN, each
 // datagram by itself, and passes on the survivors in bundles.
-func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*bundle)) {
+func (p *port) upload(now time.Duration, s send, kindOf *kindTable, pass func(*bundle)) {
+	if p.line.NoUDP && !s.isTCP {
+		return
+	}
 	from, ok := p.router.Out(now, s.fromPort, s.to)
 	if !ok {
 		return
@@ -106,7 +129,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*b
 	for rest := s.payload; len(rest) > 0; {
 		datagram, left := rest[:min(s.segment, len(rest))], len(rest)
 		rest = rest[len(datagram):]
-		at, ok := p.leave(now, datagram, s.to, onLAN, kindOf)
+		at, ok := p.leave(now, datagram, s.to, onLAN, kindOf.of(datagram, s.isTCP))
 		if !ok || silent {
 			continue
 		}
@@ -117,7 +140,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*b
 		if b == nil {
 			b = newBundle(min(left, maxBundle))
 			b.from, b.to, b.sides, b.segment, b.first = from, s.to, p.line.Reach.Sides, s.segment, at
-			b.sender, b.loss, b.onLAN = p.line.Host, float32(p.line.Loss), onLAN
+			b.sender, b.loss, b.onLAN, b.tcpStart = p.line.Host, float32(p.line.Loss), onLAN, s.tcpStart
 		}
 		b.buf, b.last = append(b.buf, datagram...), at
 	}
@@ -127,7 +150,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *[256]Kind, pass func(*b
 }
 
 // leave returns when a datagram has come through this host's half of its path, or false if it does not.
-func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, onLAN bool, kindOf *[256]Kind) (at time.Duration, ok bool) {
+func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, onLAN bool, kind Kind) (at time.Duration, ok bool) {
 	size := len(datagram) + netmodel.HeaderBytes + to.ExtraBytes()
 	if onLAN {
 		at, ok = p.links.LAN.Send(now, size)
@@ -137,8 +160,8 @@ func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, o
 		p.traffic.Dropped += int64(size)
 		return 0, false
 	}
-	p.traffic.Sent[kindOf[datagram[0]]] += int64(size)
-	if kindOf[datagram[0]] == Archive && datagram[0] < quicHandshake && len(datagram) >= quicFull {
+	p.traffic.Sent[kind] += int64(size)
+	if kind == Archive && datagram[0] < quicHandshake && len(datagram) >= quicFull {
 		p.traffic.Full += int64(size)
 	}
 	return at + p.delay() + p.links.Jitter(p.line.Jitter), p.line.Fits(size)
@@ -163,7 +186,7 @@ func (p *port) approach(b *bundle, pass func(*bundle)) {
 // partitions, the downlink and the router. It leaves in b what is to be delivered
 // and when, and returns false if that is nothing.
 func (p *port) download(b *bundle) bool {
-	if !b.onLAN && b.to.IP != p.router.Public || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
+	if p.line.NoUDP && !b.isTCP || !b.onLAN && b.to.IP != p.router.Public || !(netmodel.Reach{Sides: b.sides}).Passes(p.line.Reach) {
 		return false
 	}
 	if !b.onLAN {
@@ -180,11 +203,11 @@ func (p *port) download(b *bundle) bool {
 }
 
 // countDelivered notes who sent the stream data in a bundle.
-func (p *port) countDelivered(b *bundle, kindOf *[256]Kind) {
+func (p *port) countDelivered(b *bundle, kindOf *kindTable) {
 	var stream int
 	for at, payload := 0, b.payload(); at < len(payload); at += b.segment {
-		if kindOf[payload[at]] == Stream {
-			stream += min(b.segment, len(payload)-at) + b.headerBytes()
+		if datagram := payload[at:min(at+b.segment, len(payload))]; kindOf.of(datagram, b.isTCP) == Stream {
+			stream += len(datagram) + b.headerBytes()
 		}
 	}
 	if stream == 0 {

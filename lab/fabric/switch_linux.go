@@ -32,11 +32,11 @@ type Load struct {
 	Datagrams int64 // delivered
 }
 
-// Switch carries UDP between hosts. Its methods are safe for concurrent use
+// Switch carries UDP and TCP between hosts. Its methods are safe for concurrent use
 // until Close.
 type Switch struct {
 	now     func() time.Duration
-	kindOf  [256]Kind
+	kindOf  kindTable
 	machine int
 	tunnel  *Tunnel
 	shards  []*shard

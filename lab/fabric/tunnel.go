@@ -21,8 +21,8 @@ const (
 	tunnelHold   = 8 * time.Millisecond
 	tunnelMargin = 8 * time.Millisecond
 	// recordHeader is two endpoints, sides, first, last, segment, size, the
-	// endpoints' IPv6 suffixes, the sender and its loss.
-	recordHeader = 6 + 6 + 8 + 8 + 8 + 2 + 2 + 4 + 2 + 4
+	// endpoints' IPv6 suffixes, the sender and its loss, and the tcpStart.
+	recordHeader = 6 + 6 + 8 + 8 + 8 + 2 + 2 + 4 + 2 + 4 + 5
 )
 
 // Far is another machine of the lab.
@@ -142,6 +142,11 @@ func appendRecord(to []byte, b *bundle) []byte {
 	to = be.AppendUint16(be.AppendUint16(to, uint16(b.segment)), uint16(len(b.payload())))
 	to = be.AppendUint16(be.AppendUint16(to, b.from.Suffix), b.to.Suffix)
 	to = be.AppendUint32(be.AppendUint16(to, uint16(b.sender)), math.Float32bits(b.loss))
+	protocol := byte(protocolUDP)
+	if b.isTCP {
+		protocol = protocolTCP
+	}
+	to = be.AppendUint32(append(to, protocol), b.sequence)
 	return append(to, b.payload()...)
 }
 
@@ -149,15 +154,15 @@ func appendRecord(to []byte, b *bundle) []byte {
 func parseRecords(data []byte, pass func(*bundle)) {
 	be := binary.BigEndian
 	for len(data) >= recordHeader {
-		segment, size := int(be.Uint16(data[36:])), int(be.Uint16(data[38:]))
-		if segment == 0 || segment > maxSegment || size == 0 || size > min(maxBundle, len(data)-recordHeader) {
+		segment, size, isTCP := int(be.Uint16(data[36:])), int(be.Uint16(data[38:])), data[50] == protocolTCP
+		if segment == 0 || segment > maxSegment || size == 0 || size > min(maxBundle, len(data)-recordHeader) || isTCP && (size != segment || size < tcpHeader-udpHeader) {
 			return
 		}
 		b := newBundle(size)
 		b.from = netmodel.Endpoint{IP: be.Uint32(data), Port: be.Uint16(data[4:]), Suffix: be.Uint16(data[40:])}
 		b.to = netmodel.Endpoint{IP: be.Uint32(data[6:]), Port: be.Uint16(data[10:]), Suffix: be.Uint16(data[42:])}
 		b.sender, b.loss = int(be.Uint16(data[44:])), math.Float32frombits(be.Uint32(data[46:]))
-		b.sides, b.segment = be.Uint64(data[12:]), segment
+		b.sides, b.segment, b.tcpStart = be.Uint64(data[12:]), segment, tcpStart{isTCP, be.Uint32(data[51:])}
 		b.first, b.last = time.Duration(be.Uint64(data[20:])), time.Duration(be.Uint64(data[28:]))
 		b.buf = append(b.buf, data[recordHeader:recordHeader+size]...)
 		pass(b)

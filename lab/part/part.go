@@ -181,6 +181,10 @@ func (o Pong) carryOut(p *Part) {
 }
 
 func kindOf(first byte) fabric.Kind {
+	const dtlsData = 23 // a data channel to or from a browser
+	if first == dtlsData {
+		return fabric.Opaque
+	}
 	switch wire.Classify(first) {
 	case wire.Stream:
 		return fabric.Stream

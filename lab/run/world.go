@@ -62,7 +62,7 @@ func (c *conductor) Refuses(feature string) error {
 		return errors.New("only the simulator can pretend that a computer has been on through a night")
 	case feature == director.FeatureBackup:
 		return errors.New("the lab has no backup origin")
-	case scenario.Kind(feature).InBrowser() || feature == director.FeatureNoUDP:
+	case scenario.Kind(feature).InBrowser():
 		return errors.New("the lab has no browsers")
 	case c.NoArchive && slices.Contains(archival, feature):
 		return errors.New("it needs the archive, which --no-archive leaves out")
@@ -87,7 +87,7 @@ func (c *conductor) AddHost(h director.Host) {
 	}
 	line := fabric.Line{
 		Host: int(h.ID) % fabric.MaxHosts, UploadMbps: h.UploadMbps, DownloadMbps: h.DownloadMbps,
-		Quality: h.Quality, Access: h.Access, Seed: c.scenario.Seed<<24 + uint64(h.ID),
+		Quality: h.Quality, Access: h.Access, NoUDP: h.NoUDP, Seed: c.scenario.Seed<<24 + uint64(h.ID),
 	}
 	var m *machine
 	if h.Address == h.ID {
