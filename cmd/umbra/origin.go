@@ -32,7 +32,7 @@ func newOriginCommand() *cobra.Command {
 	stdin := flags.Bool("stdin", false, "read MPEG-TS from standard input")
 	flags.StringSliceVar(&cfg.Advertise, "advertise", nil, "`HOST` or HOST:PORT for the link, repeatable (default this machine's addresses)")
 	flags.StringSliceVar(&cfg.Entries, "entry", nil, "`HOST` or HOST:PORT of a relay for the link to name, so that joiners ask there; repeatable (default port 7400)")
-	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended")
+	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended (acts only when newly added)")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if serve.options.Data == "" {

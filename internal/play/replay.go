@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // longestChunk is the most by which one chunk's time may follow another's in an unbroken stream.
 const longestChunk = 1500 * time.Millisecond
+
+// shortestChunk is the least length that the playlist gives a chunk.
+const shortestChunk = 500 * time.Millisecond
 
 // Entry is what a catalogue knows about a chunk without reading it.
 type Entry struct {
@@ -26,7 +30,7 @@ type Entry struct {
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself and passes its query on to them. Listing reads no chunk, and a
-// segment reads one, or two if it is no keyframe.
+// segment reads one, or two if it is no keyframe. The query "skip=7,12" leaves out those chunks.
 type Replay struct {
 	Entries []Entry // by rising Seq
 	// Load returns a chunk's verified bytes.
@@ -34,6 +38,14 @@ type Replay struct {
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if skip := r.URL.Query().Get("skip"); skip != "" {
+		numbers := strings.Split(skip, ",")
+		slices.Sort(numbers)
+		rp.Entries = slices.DeleteFunc(slices.Clone(rp.Entries), func(e Entry) bool {
+			_, skipped := slices.BinarySearch(numbers, strconv.FormatUint(e.Seq, 10))
+			return skipped
+		})
+	}
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
 		return
@@ -70,6 +82,16 @@ func (rp Replay) step(i int) time.Duration {
 		}
 	}
 	return 0
+}
+
+// length guesses how long entry i plays. Chunks that reached the origin in a burst have nearly the same
+// time. A player passes over a segment that is listed as that short, and then waits at the hole.
+func (rp Replay) length(i int) time.Duration {
+	step := rp.step(i + 1)
+	if step == 0 || step < shortestChunk && !rp.resumes(i+1) {
+		return time.Second
+	}
+	return max(step, shortestChunk)
 }
 
 // keyframeOf returns the entry from which entry i can be decoded, or -1.
@@ -109,7 +131,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 			initURI: initURI,
 			isBreak: resumes && len(list.items) > 0,
 			time:    e.Time,
-			length:  cmp.Or(rp.step(i+1), time.Second),
+			length:  rp.length(i),
 		})
 	}
 	if len(list.items) == 0 {

@@ -117,6 +117,9 @@ type OriginConfig struct {
 	Reserve func(seq uint64)
 	// Ended says that an earlier run ended the broadcast.
 	Ended bool
+	// LearnEnd is set if the origin has lost its record of whether the broadcast has ended. It then
+	// goes by what returning peers show it, and reports each change here. It must not block.
+	LearnEnd func(ended bool)
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the
 	// origin was frozen or had only just restarted. It must not block.
 	Unshown func(*chunk.Chunk)

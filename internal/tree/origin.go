@@ -26,6 +26,8 @@ type Origin struct {
 	store     playout.Store
 	admission admission.Admission
 	census    census.Total
+	ending    ending
+	reached   bool
 	signer    chunk.Signer
 	verifier  chunk.Verifier
 	run       uint64
@@ -46,6 +48,7 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	if cfg.Restarted {
 		o.census.Restarted(now)
 	}
+	o.ending = newEnding(now, cfg)
 	o.admission = admission.New(cfg.Key, cfg.Upload, &o.down.Subtree, n.Rand)
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: o.run, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
@@ -104,12 +107,14 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	n := &o.node
 	o.census.ReceiveAsk(now, m)
+	o.reached = o.reached || provesReach(from.Addr(), n.Conns.Origins)
 	if n.Quitting || m.Purpose == wire.ToBeCounted || !o.admission.Affords(now, m.Purpose) {
 		return
 	}
 	if m.Newest != nil {
 		if h, err := m.Newest.Open(o.verifier); err == nil {
 			o.Slicer.Shown(now, h)
+			o.learnOfEnd(now, h)
 		}
 	}
 	w := &wire.Welcome{Nonce: m.Nonce, Bulletin: o.bulletin(now), Rate: n.Rate, Observed: from, Origin: n.ID, Retry: tuning.AskAgain}
@@ -130,6 +135,7 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 
 func (o *Origin) countPeople(now unit.Instant) {
 	o.census.Round(now)
+	o.census.Settle(now, o.onAir(), o.admission.MostViewers())
 	o.watching = 0
 	if people := o.people(now); people != nil {
 		o.watching = people.Watching
@@ -207,10 +213,11 @@ func (o *Origin) Status(now unit.Instant) Status {
 	s.State, s.OriginNow, s.Played = playout.SourceIdle, now, o.signed
 	if tip := o.store.Tip(); tip != nil && tip.Marks&chunk.Ended != 0 {
 		s.State = playout.Ended
-	} else if tip != nil && tip.Marks&chunk.Idle == 0 {
+	} else if o.onAir() {
 		s.State = playout.Live
 	}
 	s.Origin = OriginStatus{Run: o.run, Spare: o.admission.Spare(), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
 	s.Origin.People, s.Audience = o.people(now), int(o.watching)
+	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now, o.admission.MostViewers()), o.reached
 	return s
 }

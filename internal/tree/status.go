@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/census"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/upstream"
@@ -39,6 +40,7 @@ type Status struct {
 	WaitingFor WaitCause     // empty unless the state is Queued or Behind
 	// Unanswered is how long the origin has left this viewer's questions unanswered.
 	Unanswered time.Duration
+	Outdated   bool             // the origin speaks another version of the protocol
 	Keepers    []netip.AddrPort // those that a bulletin last named
 	Origin     OriginStatus
 	Counters   Counters
@@ -57,9 +59,11 @@ type Counters = local.Counters
 type OriginStatus struct {
 	Run           uint64
 	People        *wire.People // nil for a few seconds after a restart or a stall, until the audience has been heard from
-	Spare         int          // viewers that it would still admit
-	DroppedChunks int          // over the byte budget
-	Jumps         int          // times that peers showed it numbers from another run; it keeps rising if two origins share the key
+	Reached       bool         // a question has come from as far away as the link is meant to work
+	Quality       census.Quality
+	Spare         int // viewers that it would still admit
+	DroppedChunks int // over the byte budget
+	Jumps         int // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }
 
 // status fills in what is common to all nodes.

@@ -130,7 +130,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
 	s.Counters.Chunks, s.Counters.Gaps = p.Chunks, p.Gaps
 	s.Wait, s.Unanswered = v.up.Waiting(now)
-	s.WaitingFor = v.up.WaitCause(now)
+	s.WaitingFor, s.Outdated = v.up.WaitCause(now), p.Waiting == playout.Refused && v.up.Parent().IsZero()
 	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); !s.Parent.IsZero() {
 		s.Depth = v.node.Position.Depth()
 	}

@@ -32,9 +32,22 @@ interface Status {
   can_control: boolean;
   link: string;
   warnings: Warning[];
-  origin?: { run: string; watching: number; behind: number; queue: number; spare: number; posting: boolean };
+  origin?: OriginStatus;
   encoder?: EncoderStatus;
   archive?: ArchiveStatus;
+}
+
+interface OriginStatus {
+  run: string;
+  watching: number;
+  behind: number;
+  queue: number;
+  spare: number;
+  posting: boolean;
+  lost_share?: number;
+  mean_lag_s?: number;
+  owed_s: number;
+  lost_s: number;
 }
 
 interface Child {
@@ -131,6 +144,9 @@ interface Sample {
   max_lag_s: number;
   mean_depth: number;
   max_depth: number;
+  lost_share: number;
+  /** Added by the page. */
+  lost_percent: number;
 }
 
 /** GET /archive/items */

@@ -7,6 +7,14 @@ type Audience struct {
 	Watching int `json:"watching"` // playing
 	Behind   int `json:"behind"`   // admitted, but behind or cut off
 	Queue    int `json:"queue"`    // waiting to be admitted
+
+	// LostShare is the share of the audience's seconds that were lost lately, in the queue or as gaps.
+	LostShare float64 `json:"lost_share"`
+	// GapShare is the same for admitted viewers alone.
+	GapShare float64 `json:"gap_share"`
+	// The lags include those who are cut off from the tree.
+	MeanLagS float64 `json:"mean_lag_s"`
+	MaxLagS  float64 `json:"max_lag_s"`
 }
 
 // audienceOf is the only source of these figures for the console, its warnings and /history.
@@ -16,5 +24,9 @@ func audienceOf(origin tree.Status) *Audience {
 	if p == nil {
 		return nil
 	}
-	return &Audience{Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued)}
+	q := origin.Origin.Quality
+	return &Audience{
+		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued),
+		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
+	}
 }

@@ -31,11 +31,17 @@ func metricsHandler(status func() Status) http.Handler {
 // is not its path in /status, an untyped series has that name too.
 type statusCollector func() Status
 
+var activeWarning = prometheus.NewDesc("umbra_warnings_active", "One for each of the warnings in /status.", []string{"code", "severity"}, nil)
+
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	var fields map[string]any
-	body, err := json.Marshal(c())
+	status := c()
+	for _, w := range status.Warnings {
+		out <- prometheus.MustNewConstMetric(activeWarning, prometheus.GaugeValue, 1, w.Code, string(w.Severity))
+	}
+	body, err := json.Marshal(status)
 	if err == nil {
 		err = json.Unmarshal(body, &fields)
 	}
@@ -89,7 +95,7 @@ func collect(out chan<- prometheus.Metric, path string, value any) {
 
 // counterPaths are the figures that only rise while the process runs. One that ends in a dot stands for all below it.
 var counterPaths = []string{
-	"counters.", "datagrams.", "origin.dropped_chunks", "origin.jumps", "encoder.chunks", "player.gaps",
+	"counters.", "datagrams.", "origin.dropped_chunks", "origin.jumps", "origin.owed_s", "origin.lost_s", "encoder.chunks", "player.gaps",
 	"archive.pushed_bytes", "archive.keeper.served_bytes", "archive.keeper.repaired_bytes", "archive.keeper.damaged",
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"umbra/internal/app/peer"
+	"umbra/internal/base/health"
 	"umbra/internal/tree"
 )
 
@@ -17,6 +18,7 @@ func testServer(guard Guard) (s *Server, uses *int) {
 	s = New(nil, guard, func() Status {
 		status := StatusOf(peer.Status{Status: tree.Status{State: "live", Depth: 3, Children: make([]tree.ChildStatus, 2)}})
 		status.Archive = map[string]any{"keeper": map[string]any{"disk_full": true}}
+		status.Warnings = []health.Warning{{Code: "disk-full", Severity: health.Degraded}}
 		return status
 	})
 	Control(s, "set", func(body struct{ Value int }) error {
@@ -107,7 +109,7 @@ func TestMetricsFollowStatus(t *testing.T) {
 	body := ask(s, "GET", "/metrics", "", "").Body.String()
 	for _, line := range []string{
 		"umbra_depth 3\n", "umbra_children 2\n", `umbra_state{state="live"} 1`, "umbra_counters_gaps 0\n",
-		"umbra_archive_keeper_disk_full 1\n", "go_goroutines ",
+		"umbra_archive_keeper_disk_full 1\n", "go_goroutines ", "umbra_warnings 1\n", `umbra_warnings_active{code="disk-full",severity="degraded"} 1`,
 	} {
 		if !strings.Contains(body, "\n"+line) {
 			t.Errorf("no %q in:\n%s", line, body)

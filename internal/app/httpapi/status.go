@@ -99,6 +99,8 @@ type Origin struct {
 	Spare         int    `json:"spare"`
 	DroppedChunks int    `json:"dropped_chunks"`
 	Jumps         int    `json:"jumps"`
+	OwedS         uint64 `json:"owed_s"` // seconds of the show, summed over the audience
+	LostS         uint64 `json:"lost_s"`
 	Posting       bool   `json:"posting"` // a POST /source is on air
 }
 
@@ -162,6 +164,10 @@ func StatusOf(p peer.Status) Status {
 	}
 	if o := p.Origin; o.Run != 0 {
 		s.Origin = &Origin{Run: fmt.Sprintf("%016x", o.Run), Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
+		s.Origin.OwedS, s.Origin.LostS = o.Quality.Total.Owed, o.Quality.Total.Lost
+		if !o.Reached {
+			s.Reach = "unknown"
+		}
 	}
 	return s
 }

@@ -42,11 +42,12 @@ type sample struct {
 	MaxLagS   float64 `json:"max_lag_s"`
 	MeanDepth float64 `json:"mean_depth"`
 	MaxDepth  uint8   `json:"max_depth"`
+	LostShare float64 `json:"lost_share"`
 }
 
 func sampleOf(s httpapi.Status) sample {
 	o, t := s.Origin, s.Subtree
-	return sample{s.OriginTimeMS, o.Watching, o.Spare, o.Queue, o.Behind, t.MeanLagS, t.MaxLagS, t.MeanDepth, t.MaxDepth}
+	return sample{s.OriginTimeMS, o.Watching, o.Spare, o.Queue, o.Behind, o.MeanLagS, o.MaxLagS, t.MeanDepth, t.MaxDepth, o.LostShare}
 }
 
 // history is the last hour, for the console's charts. It is served from memory.

@@ -54,6 +54,7 @@ type origin struct {
 	cfg        Config
 	secrets    secrets
 	record     *record
+	recordLost bool // the key is old, and nothing else is left of earlier runs
 	source     *source
 	ingest     *ingest.Ingest
 	ingestURLs ingestURLs
@@ -119,12 +120,7 @@ func (o *origin) openDisk() (err error) {
 	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
 		return err
 	}
-	if o.cfg.Reopen {
-		o.record.setEnded(false)
-	}
-	if o.record.ended() {
-		o.noteEnded()
-	}
+	o.resumeOrStayEnded()
 	return nil
 }
 
@@ -156,6 +152,7 @@ func (o *origin) makeRoot() (err error) {
 			ReservedAt: o.record.reservedAt(),
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Ended:      o.record.ended(),
+			LearnEnd:   o.endLearner(),
 			Unshown:    keep.Unshown,
 		},
 	})
@@ -182,17 +179,6 @@ func (o *origin) route() {
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, o.ingestURLs)
 	}))
-	httpapi.Control(o.Web, "end", func(struct{}) error { o.end(); return nil })
-}
-
-// end ends the broadcast. It first waits up to slowWrite for the disk to record that, so
-// that a restart does not undo it. If the disk fails, it raises a warning and still ends.
-func (o *origin) end() {
-	select {
-	case <-o.record.setEnded(true):
-	case <-time.After(slowWrite):
-	}
-	o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.Slicer.End() })
-	o.noteEnded()
-	o.Log.Info("the operator ended the broadcast")
+	httpapi.Control(o.Web, "end", func(struct{}) error { o.setEnded(true); return nil })
+	httpapi.Control(o.Web, "reopen", func(struct{}) error { o.setEnded(false); return nil })
 }

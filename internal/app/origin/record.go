@@ -34,10 +34,12 @@ type record struct {
 }
 
 type recordState struct {
-	Reserved uint64         `json:"reserved"` // chunk numbers up to this may be in use
-	At       time.Time      `json:"reserved_at,omitzero"`
-	Ended    bool           `json:"ended"`
-	Losses   archive.Losses `json:"losses,omitzero"`
+	Reserved uint64    `json:"reserved"` // chunk numbers up to this may be in use
+	At       time.Time `json:"reserved_at,omitzero"`
+	Ended    bool      `json:"ended"`
+	// ReopenUsed says that the last start had --reopen too, so the flag is no new decision.
+	ReopenUsed bool           `json:"reopen_used,omitzero"`
+	Losses     archive.Losses `json:"losses,omitzero"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {

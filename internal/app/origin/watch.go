@@ -13,18 +13,13 @@ import (
 
 const (
 	alarmFor = 30 * time.Second
-	// In a large audience somebody is always behind. From these shares on, the warning is degraded and critical.
-	someBehind, manyBehind = 0.01, 0.1
 	// settleSeconds is how long after a start returning peers may show numbers from the last run.
 	settleSeconds = 15
+	// unreachedSeconds gives the peers of an earlier run time to come back.
+	unreachedSeconds = 3
 )
 
 var (
-	alreadyEnded = health.Warning{
-		Code: "ended", Severity: health.Notice,
-		Text:   "This broadcast was ended, so it takes no stream. The archive still works.",
-		Advice: "To broadcast on the same link again, restart with --reopen.",
-	}
 	twoSources = health.Warning{
 		Code: "two-sources", Severity: health.Degraded,
 		Text:   "Two sources were sending at once. The newest POST /source is on air.",
@@ -40,12 +35,14 @@ var (
 // watcher returns what looks at the figures each second, for the console and for alarms.
 func (o *origin) watcher() func(context.Context, peer.Status) {
 	var jumps, seconds int
+	crowd := audienceWatch{health: o.Health}
 	return func(_ context.Context, p peer.Status) {
 		s := httpapi.StatusOf(p)
 		if audience := s.Origin.Audience; audience != nil {
 			o.history.add(sampleOf(s))
-			warnOfAudience(o.Health, *audience)
+			crowd.look(*audience, s.Origin.Spare)
 		}
+		o.warnIfUnreached(!p.Origin.Reached && seconds >= unreachedSeconds)
 		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)
 		if seconds++; seconds > settleSeconds && p.Origin.Jumps > jumps {
 			o.Health.RaiseFor(twoOrigins, alarmFor)
@@ -54,33 +51,19 @@ func (o *origin) watcher() func(context.Context, peer.Status) {
 	}
 }
 
-func warnOfAudience(warnings *health.Set, a httpapi.Audience) {
-	admitted := a.Watching + a.Behind
-	behind := health.Warning{
-		Code: "viewers-behind", Severity: health.Critical,
-		Text: fmt.Sprintf("Viewers who are behind or cut off: %d of %d.", a.Behind, admitted),
-		Advice: "If it lasts, check the origin's internet connection and stop other uploads on it. " +
-			"If there are no spare slots, have volunteers with fast connections start watching.",
+// warnIfUnreached says that the link may not work. The origin cannot try its own port from outside, so a first visitor is the only proof.
+func (o *origin) warnIfUnreached(unreached bool) {
+	advertised := len(o.cfg.Advertise) > 0
+	w := health.Warning{
+		Code: "origin-unreached", Severity: health.Notice,
+		Text: fmt.Sprintf("Nobody has reached the origin at %v yet, so the link is not known to work.", o.Link.Origins[0]),
+		Advice: fmt.Sprintf("Try the link from another network. If that fails, forward UDP to port %d of this computer, and open that port in its firewall.",
+			o.Socket.Addr().Port()),
 	}
-	if float64(a.Behind) < someBehind*float64(admitted) {
-		behind.Severity, behind.Advice = health.Notice, "So few usually have trouble with their own connections. There is nothing to do."
-	} else if float64(a.Behind) < manyBehind*float64(admitted) {
-		behind.Severity = health.Degraded
+	if advertised {
+		w.Severity = health.Degraded
 	}
-	warnings.RaiseIf(a.Behind > 0, behind)
-	warnings.RaiseIf(a.Queue > 0, health.Warning{
-		Code: "viewers-queued", Severity: health.Degraded,
-		Text:   fmt.Sprintf("People waiting in the queue: %d. There is no room for them yet, and those watching keep their picture.", a.Queue),
-		Advice: "Have volunteers with fast connections start watching. Each makes room for several more.",
-	})
-}
-
-// noteEnded replaces the warnings about the source and the audience, whose advice no longer applies.
-func (o *origin) noteEnded() {
-	for _, prefix := range []string{"encoder-", "viewers-", dropWarning, twoSources.Code} {
-		o.Health.Mute(prefix)
-	}
-	o.Health.Raise(alreadyEnded)
+	o.Health.RaiseIf(unreached && (advertised || !o.Socket.Addr().Addr().IsLoopback()), w)
 }
 
 // countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.

@@ -13,17 +13,24 @@ import (
 
 func TestWarningsFollowTheAudience(t *testing.T) {
 	warnings := health.NewSet(slog.New(slog.DiscardHandler))
+	watch := audienceWatch{health: warnings}
 	for _, step := range []struct {
-		audience httpapi.Audience
-		want     string
+		audience       httpapi.Audience
+		spare, seconds int
+		want           string
 	}{
-		{httpapi.Audience{Watching: 4, Behind: 10}, "viewers-behind critical"},
-		{httpapi.Audience{Watching: 95, Behind: 5}, "viewers-behind degraded"},
-		{httpapi.Audience{Watching: 200_000, Behind: 30}, "viewers-behind notice"},
-		{httpapi.Audience{Watching: 14, Queue: 1}, "viewers-queued degraded"},
-		{httpapi.Audience{Watching: 15}, ""},
+		{httpapi.Audience{Watching: 4, Behind: 10}, 0, 1, "viewers-behind critical"},
+		{httpapi.Audience{Watching: 95, Behind: 5}, 0, 1, "viewers-behind degraded"},
+		{httpapi.Audience{Watching: 200_000, Behind: 30}, 0, 1, "viewers-behind notice"},
+		{httpapi.Audience{Watching: 31, GapShare: 0.3}, 0, 1, "viewers-losing critical"},
+		{httpapi.Audience{Watching: 14, Queue: 1}, 0, 2, "viewers-queued degraded"},
+		{httpapi.Audience{Watching: 15}, 0, 1, ""},
+		{httpapi.Audience{Watching: 15, Queue: 12}, 77, 7, ""},
+		{httpapi.Audience{Watching: 15, Queue: 12}, 77, 2, "viewers-queued degraded"},
 	} {
-		warnOfAudience(warnings, step.audience)
+		for range step.seconds {
+			watch.look(step.audience, step.spare)
+		}
 		var got string
 		for _, w := range warnings.List() {
 			got += w.Code + " " + string(w.Severity)

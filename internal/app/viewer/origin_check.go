@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 )
@@ -23,6 +24,17 @@ const (
 	noOriginCode            = "no-origin"
 	udpBlockedCode          = "udp-blocked"
 )
+
+var outdated = health.Warning{
+	Code: "outdated", Severity: health.Critical,
+	Text:   "The broadcast uses another version of umbra, so this one cannot take part.",
+	Advice: "Upgrade to the version that its organisers name, and start it with the same command. Your data folder keeps working.",
+}
+
+func (v *viewer) endProof() (proof *chunk.Proof) {
+	v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { proof = node.EndProof() })
+	return proof
+}
 
 // originCheck watches whether the origin can be reached, and says why not.
 type originCheck struct {
@@ -52,7 +64,13 @@ func (c *originCheck) check(ctx context.Context, s peer.Status) {
 	}
 	// After the end the origin is expected to be switched off.
 	answers := s.Unanswered < maxSilence && len(c.origins) > 0
-	if answers || s.State == playout.Ended {
+	c.Health.RaiseIf(s.Outdated, outdated)
+	recalled := !answers && c.sawEnd
+	if recalled {
+		c.sawEnd = false
+		c.Peer.DoViewer((*tree.Viewer).RecallEnd)
+	}
+	if answers || recalled || s.State == playout.Ended {
 		c.Health.Clear(noOriginCode)
 		c.Health.Clear(udpBlockedCode)
 	} else {

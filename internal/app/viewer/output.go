@@ -25,11 +25,13 @@ type output struct {
 	events  chan func()
 	stopped chan struct{}
 
-	mark    *datadir.Mark
-	marking chan struct{} // holds a token while the mark is being written
-	hub     *play.Hub
-	keep    func(*chunk.Chunk)
-	health  *health.Set
+	last     played // as marked
+	endProof func() *chunk.Proof
+	mark     *datadir.Mark
+	marking  chan struct{} // holds a token while the mark is being written
+	hub      *play.Hub
+	keep     func(*chunk.Chunk)
+	health   *health.Set
 }
 
 // played is the last chunk played. A restarted viewer refuses lower numbers. It shows
@@ -37,6 +39,8 @@ type output struct {
 type played struct {
 	Seq   uint64 `json:"seq"`
 	Proof []byte `json:"proof"`
+	// Ended says that the broadcast had ended. Proof is then the origin's word for that, if the viewer got it.
+	Ended bool `json:"ended,omitzero"`
 }
 
 // UnmarshalJSON also takes a bare number.
@@ -69,12 +73,28 @@ func startOutput(mark *datadir.Mark, hub *play.Hub, keep func(*chunk.Chunk), war
 	return o
 }
 
-func (o *output) State(s playout.State) { o.events <- func() { o.hub.State(s) } }
-func (o *output) Gap(from, to uint64)   { o.events <- func() { o.hub.Gap(from, to) } }
+func (o *output) State(s playout.State) {
+	o.events <- func() {
+		o.hub.State(s)
+		if ended := s == playout.Ended; ended != o.last.Ended && (ended || s == playout.SourceIdle) {
+			o.noteEnded(ended)
+		}
+	}
+}
+
+func (o *output) noteEnded(ended bool) {
+	now := played{Seq: o.last.Seq, Proof: o.last.Proof, Ended: ended}
+	if proof := o.endProof(); proof != nil {
+		now.Proof = proof[:]
+	}
+	o.note(now)
+}
+
+func (o *output) Gap(from, to uint64) { o.events <- func() { o.hub.Gap(from, to) } }
 
 func (o *output) Play(c *chunk.Chunk) {
 	o.events <- func() {
-		o.note(played{c.Seq, c.Proof[:]})
+		o.note(played{Seq: c.Seq, Proof: c.Proof[:]})
 		o.hub.Chunk(c)
 		o.keep(c)
 	}
@@ -88,6 +108,7 @@ func (o *output) note(last played) {
 	default:
 		return
 	}
+	o.last = last
 	noted := make(chan struct{})
 	go func() {
 		defer close(noted)

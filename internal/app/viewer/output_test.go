@@ -19,7 +19,7 @@ func TestThePlayedMarkKeepsItsProofAndTakesABareNumber(t *testing.T) {
 	defer mark.Close()
 	proof := bytes.Repeat([]byte{0xff}, chunk.ProofSize)
 	var whole, bare played
-	mark.Set(played{math.MaxUint64, proof})
+	mark.Set(played{Seq: math.MaxUint64, Proof: proof})
 	dir.Mark("mark", &whole)
 	mark.Set(7)
 	dir.Mark("mark", &bare)

@@ -49,6 +49,7 @@ type viewer struct {
 	settings settings
 	hub      *play.Hub
 	keeper   *archive.Peer
+	sawEnd   bool // an earlier process saw the broadcast end
 }
 
 // Run is the viewer, until ctx ends. It hands its children over before it returns.
@@ -94,6 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
+	out.last, out.endProof, v.sawEnd = last, v.endProof, last.Ended
 
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),

@@ -33,6 +33,10 @@ const (
 	maxWarnings = 32
 	// maxTextBytes bounds Text and Advice, which may quote an encoder or a file name.
 	maxTextBytes = 512
+	// A code may log logBurst changes at once, and then one every logEvery, so that a warning
+	// that comes and goes cannot flood the log. The log always catches up with the present state.
+	logBurst = 6
+	logEvery = 5 * time.Minute
 )
 
 // Warning is one condition that a person may need to act on.
@@ -54,12 +58,19 @@ type Set struct {
 	log *slog.Logger
 
 	mu      sync.Mutex
-	entries []entry  // most severe first, then oldest first
-	muted   []string // prefixes of codes
+	entries []entry              // most severe first, then oldest first
+	muted   []string             // prefixes of codes
+	logged  map[string]*logState // by code
+}
+
+// logState is what the log last said of a code.
+type logState struct {
+	severity Severity  // empty for "cleared"
+	paidOff  time.Time // when the code's allowance of lines is whole again
 }
 
 // NewSet returns an empty set that logs each change to log.
-func NewSet(log *slog.Logger) *Set { return &Set{log: log} }
+func NewSet(log *slog.Logger) *Set { return &Set{log: log, logged: map[string]*logState{}} }
 
 // Raise makes w active until Clear. Raising an active code again updates its
 // text but logs only a change of severity, so it may be called on every check.
@@ -87,8 +98,8 @@ func (s *Set) Clear(code string) {
 	s.dropExpired()
 	if i := s.index(code); i >= 0 {
 		s.entries = slices.Delete(s.entries, i, i+1)
-		s.log.Info("warning cleared", "code", code)
 	}
+	s.logChanges()
 }
 
 // Mute withdraws the warnings whose codes start with prefix, and ignores them from now on.
@@ -97,6 +108,13 @@ func (s *Set) Mute(prefix string) {
 	defer s.mu.Unlock()
 	s.muted = append(s.muted, prefix)
 	s.entries = slices.DeleteFunc(s.entries, s.isMuted)
+}
+
+// Unmute undoes Mute.
+func (s *Set) Unmute(prefix string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.muted = slices.DeleteFunc(s.muted, func(muted string) bool { return muted == prefix })
 }
 
 func (s *Set) isMuted(e entry) bool {
@@ -125,9 +143,7 @@ func (s *Set) raise(e entry) {
 		return
 	}
 	s.dropExpired()
-	changed := true
 	if i := s.index(e.Code); i >= 0 {
-		changed = s.entries[i].Severity != e.Severity
 		e.Since = s.entries[i].Since
 		s.entries[i] = e
 	} else {
@@ -137,8 +153,30 @@ func (s *Set) raise(e entry) {
 		return cmp.Or(cmp.Compare(levels[b.Severity], levels[a.Severity]), a.Since.Compare(b.Since))
 	})
 	s.entries = s.entries[:min(len(s.entries), maxWarnings)]
-	if changed {
-		s.log.Log(context.Background(), levels[e.Severity], e.Text, "code", e.Code, "advice", e.Advice)
+	if s.logged[e.Code] == nil {
+		s.logged[e.Code] = new(logState)
+	}
+	s.logChanges()
+}
+
+// logChanges logs each code whose state differs from what the log last said, if its allowance permits.
+func (s *Set) logChanges() {
+	now := time.Now()
+	for code, last := range s.logged {
+		var w Warning
+		if i := s.index(code); i >= 0 {
+			w = s.entries[i].Warning
+		}
+		owed := max(0, last.paidOff.Sub(now))
+		if w.Severity == last.severity || owed > (logBurst-1)*logEvery {
+			continue
+		}
+		*last = logState{w.Severity, now.Add(owed + logEvery)}
+		if w.Severity == "" {
+			s.log.Info("warning cleared", "code", code)
+		} else {
+			s.log.Log(context.Background(), levels[w.Severity], w.Text, "code", code, "advice", w.Advice)
+		}
 	}
 }
 

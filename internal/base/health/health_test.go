@@ -74,3 +74,18 @@ func TestBounds(t *testing.T) {
 		t.Errorf("text of %d bytes, valid UTF-8: %v", len(text), utf8.ValidString(text))
 	}
 }
+
+func TestAFlappingWarningDoesNotFloodTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		s := NewSet(slog.New(slog.NewTextHandler(&log, nil)))
+		for second := range 3600 + 600 {
+			s.RaiseIf(second%8 < 4 || second >= 3600, Warning{Code: "flap", Severity: Degraded, Text: "bad"})
+			time.Sleep(time.Second)
+		}
+		lines := strings.Split(strings.TrimSpace(log.String()), "\n")
+		if len(lines) > 20 || !strings.Contains(lines[len(lines)-1], "bad") {
+			t.Errorf("want at most 20 lines, the last of them about the warning that is still active:\n%s", &log)
+		}
+	})
+}

@@ -9,10 +9,21 @@ type People struct {
 	Queued   uint32 // have not played yet
 }
 
+// Picture is how well the stream played for the people who are watching or behind.
+type Picture struct {
+	Lost   uint32 // seconds of the show that they found, in this second, they will never get
+	LagSum time.Duration
+	MaxLag time.Duration
+}
+
+// LagStep is the unit in which a Picture's lags travel.
+const LagStep = 10 * time.Millisecond
+
 // Tally is some of the people who counted themselves in one second.
 type Tally struct {
 	Second uint32 // on the origin's clock
 	People
+	Picture
 }
 
 func (m *Tally) code(c *coder) {
@@ -20,6 +31,9 @@ func (m *Tally) code(c *coder) {
 	u32(c, &m.Watching)
 	u32(c, &m.Behind)
 	u32(c, &m.Queued)
+	u32(c, &m.Lost)
+	scaled(c, &m.LagSum, LagStep, 4)
+	scaled(c, &m.MaxLag, LagStep, 2)
 }
 
 // MaxTallies bounds the tallies in a Count, and the batches in an Ask.

@@ -232,6 +232,9 @@ func (s *Slicer) End() {
 	s.cfg.Ended = true
 }
 
+// Reopen takes End back.
+func (s *Slicer) Reopen() { s.cfg.Ended = false }
+
 // Ended reports whether the broadcast has ended.
 func (s *Slicer) Ended() bool { return s.cfg.Ended }
 

@@ -7,6 +7,7 @@
 package census
 
 import (
+	"math"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -31,20 +32,25 @@ func current(second, now uint32) bool {
 // tallies holds one tally for each of the last few seconds.
 type tallies [wire.MaxTallies]wire.Tally
 
-// of returns the people of a second, and forgets the second that had its place.
-func (ts *tallies) of(second uint32) *wire.People {
+// of returns the tally of a second, and forgets the second that had its place.
+func (ts *tallies) of(second uint32) *wire.Tally {
 	t := &ts[second%wire.MaxTallies]
 	if t.Second != second {
 		*t = wire.Tally{Second: second}
 	}
-	return &t.People
+	return t
 }
+
+// mostLagSum keeps a sum of lags far from overflow, whatever peers claim.
+const mostLagSum = math.MaxUint32 * wire.LagStep
 
 func (ts *tallies) add(t wire.Tally) {
 	sum := ts.of(t.Second)
 	sum.Watching = sum.Watching + min(t.Watching, wire.MaxCount-sum.Watching)
 	sum.Behind = sum.Behind + min(t.Behind, wire.MaxCount-sum.Behind)
 	sum.Queued = sum.Queued + min(t.Queued, wire.MaxCount-sum.Queued)
+	sum.Lost = sum.Lost + min(t.Lost, wire.MaxCount-sum.Lost)
+	sum.LagSum, sum.MaxLag = min(sum.LagSum+t.LagSum, mostLagSum), max(sum.MaxLag, t.MaxLag)
 }
 
 // list returns the current tallies that count anyone.
@@ -71,9 +77,15 @@ func (l *Link) receive(now uint32, m *wire.Count, sum *tallies) {
 			continue
 		}
 		had := l.passed.of(t.Second)
-		has := wire.People{Watching: max(had.Watching, t.Watching), Behind: max(had.Behind, t.Behind), Queued: max(had.Queued, t.Queued)}
-		t.People = wire.People{Watching: has.Watching - had.Watching, Behind: has.Behind - had.Behind, Queued: has.Queued - had.Queued}
-		*had = has
+		t.Watching, t.Behind, t.Queued = raise(&had.Watching, t.Watching), raise(&had.Behind, t.Behind), raise(&had.Queued, t.Queued)
+		t.Lost, t.LagSum = raise(&had.Lost, t.Lost), raise(&had.LagSum, t.LagSum)
 		sum.add(t)
 	}
+}
+
+// raise brings a running sum up to the value that is now reported, and returns what is new.
+func raise[T uint32 | time.Duration](had *T, reported T) T {
+	fresh := max(*had, reported) - *had
+	*had += fresh
+	return fresh
 }

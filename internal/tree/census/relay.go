@@ -27,8 +27,13 @@ func (r *Relay) Due(origin unit.Instant) bool {
 
 // CountSelf adds the viewer to the second that has begun.
 func (r *Relay) CountSelf(origin unit.Instant, self wire.People) {
+	r.CountPlaying(origin, self, wire.Picture{})
+}
+
+// CountPlaying is CountSelf for a viewer that has a picture to report on.
+func (r *Relay) CountPlaying(origin unit.Instant, self wire.People, picture wire.Picture) {
 	r.second = secondOf(origin)
-	r.held.add(wire.Tally{Second: r.second, People: self})
+	r.held.add(wire.Tally{Second: r.second, People: self, Picture: picture})
 }
 
 // Receive takes a child's Count.

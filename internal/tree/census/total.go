@@ -13,6 +13,7 @@ import (
 type Total struct {
 	fromTree tallies
 	direct   [wire.MaxTallies]batchSum
+	ledger   ledger
 	// The origin has been listening from listenedFrom until listenedTo without a break.
 	listenedFrom, listenedTo unit.Instant
 }
@@ -65,7 +66,7 @@ func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 	}
 	var best wire.People
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
-		p := t.peopleIn(second, most)
+		p := t.tallyOf(second, most).People
 		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(admitted(p)), tuning.OrphanRetry)+tuning.CountTravel
 		if settled && admitted(p) >= admitted(best) || p.Watching >= best.Watching && p.Behind >= best.Behind {
 			best.Watching, best.Behind = p.Watching, p.Behind
@@ -77,12 +78,14 @@ func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 
 func admitted(p wire.People) uint32 { return p.Watching + p.Behind }
 
-func (t *Total) peopleIn(second, most uint32) wire.People {
+func (t *Total) tallyOf(second, most uint32) wire.Tally {
 	p := *t.fromTree.of(second)
 	if d := &t.direct[second%wire.MaxTallies]; d.second == second {
 		p.Watching, p.Behind, p.Queued = p.Watching+rounded(d.watching), p.Behind+rounded(d.behind), p.Queued+rounded(d.queued)
+		p.Lost, p.LagSum, p.MaxLag = p.Lost+rounded(d.lost), p.LagSum+time.Duration(min(d.lagSum, float64(mostLagSum))), max(p.MaxLag, d.maxLag)
 	}
-	return wire.People{Watching: min(p.Watching, most), Behind: min(p.Behind, most), Queued: p.Queued}
+	p.Watching, p.Behind = min(p.Watching, most), min(p.Behind, most)
+	return p
 }
 
 func rounded(count float64) uint32 { return uint32(math.Round(min(count, wire.MaxCount))) }
@@ -94,6 +97,8 @@ type batchSum struct {
 	seen                     [tuning.CountCells / 8]byte
 	filled                   int
 	watching, behind, queued float64
+	lost, lagSum             float64
+	maxLag                   time.Duration
 }
 
 func (s *batchSum) add(b wire.Batch) {
@@ -110,4 +115,7 @@ func (s *batchSum) add(b wire.Batch) {
 	s.watching += weight * float64(b.Watching)
 	s.behind += weight * float64(b.Behind)
 	s.queued += weight * float64(b.Queued)
+	s.lost += weight * float64(b.Lost)
+	s.lagSum += weight * float64(b.LagSum)
+	s.maxLag = max(s.maxLag, b.MaxLag)
 }

@@ -16,6 +16,7 @@ type counter struct {
 	u        *Upstream
 	relay    census.Relay
 	person   bool
+	losses   playout.LossMeter
 	passedAt unit.Instant // when counts last went to a parent or to the origin
 
 	// From the origin's last answer.
@@ -44,13 +45,27 @@ func (c *counter) self() (p wire.People) {
 	return p
 }
 
+// countSelf adds the viewer, and how its picture is, to the second that has begun.
+func (c *counter) countSelf(now, origin unit.Instant) {
+	self, player := c.self(), c.u.player
+	var picture wire.Picture
+	if lost := c.losses.Read(now, player); self.Watching+self.Behind > 0 {
+		lag := player.Lag(now)
+		if player.State() == playout.Live {
+			lag = max(lag, min(player.Lateness(now), playout.MaxLag)) // it grows from the moment that the stream stops
+		}
+		picture = wire.Picture{Lost: min(uint32(lost), census.MostLostAtOnce), LagSum: lag, MaxLag: lag}
+	}
+	c.relay.CountPlaying(origin, self, picture)
+}
+
 func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.trouble >= stuck }
 
 // advance needs no deadline of its own, because a node is called many times a second.
 func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
 	if origin := u.player.Clock.Reached(now); c.relay.Due(origin) {
-		c.relay.CountSelf(origin, c.self())
+		c.countSelf(now, origin)
 	} else if origin == 0 && c.waitingSince == 0 && c.self().Queued > 0 {
 		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
 	}

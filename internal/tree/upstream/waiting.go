@@ -42,6 +42,8 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	switch w := &u.waiting; {
 	case u.shortfall.proven() && u.monitor.trouble != silent && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
 		return ForDownload
+	case u.player.State() == playout.Behind && u.parent.link == nil && u.node.Bulletins.Newest.Room == 0 && u.asker.firstOpen == 0:
+		return ForRoom // its questions are answered, and there is no place
 	case u.player.State() != playout.Queued:
 		return ""
 	case u.parent.link == nil && u.asker.queued:

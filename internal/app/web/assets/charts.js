@@ -2,7 +2,7 @@
 
 import { request } from "./api.js";
 import { find } from "./dom.js";
-import { compact, count, seconds, utc } from "./format.js";
+import { compact, count, percent, seconds, utc } from "./format.js";
 
 const MAX_SAMPLES = 3600;
 const LEAST_SPAN_S = 60;
@@ -16,6 +16,7 @@ const colour = (/** @type {string} */ name) => style.getPropertyValue(name);
 /** @type {{id: string, show: (n: number) => string, lines: Partial<Record<keyof Sample, string>>, needsViewers?: boolean}[]} */
 const CHARTS = [
   { id: "chart-audience", show: count, lines: { viewers: "Watching", behind: "Behind" } },
+  { id: "chart-lost", show: (n) => percent(n / 100), lines: { lost_percent: "In the queue or as gaps" } },
   { id: "chart-room", show: count, lines: { spare: "Spare", queue: "Queued" } },
   { id: "chart-lag", show: seconds, lines: { mean_lag_s: "Mean", max_lag_s: "Worst" }, needsViewers: true },
   { id: "chart-depth", show: (n) => String(Number(n.toFixed(1))), lines: { mean_depth: "Mean", max_depth: "Deepest" }, needsViewers: true },
@@ -75,6 +76,7 @@ async function fetchSamples(run) {
   /** @type {Sample[]} */
   const fresh = await request(`/history?after=${run === sampledRun ? samples.at(-1)?.time_ms ?? 0 : 0}`).catch(() => []);
   if (!fresh.length) return;
+  for (const sample of fresh) sample.lost_percent = 100 * sample.lost_share;
   const earlier = run === sampledRun ? samples.filter((sample) => sample.time_ms < fresh[0].time_ms) : [];
   samples = earlier.concat(fresh).slice(-MAX_SAMPLES);
   [sampledRun, sampledAt] = [run, Date.now()];

@@ -5,7 +5,7 @@ import { showArchive } from "./archiving.js";
 import { refreshCharts } from "./charts.js";
 import { showControls } from "./controls.js";
 import { find, say, show, write } from "./dom.js";
-import { count, mbps, plural, seconds } from "./format.js";
+import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
 import { showTreeTop } from "./treetop.js";
 import { showWarnings } from "./warnings.js";
@@ -29,11 +29,28 @@ function showAudience(status) {
     "spare": figure(origin?.spare, count),
     "queue": figure(origin?.queue, count),
     "behind": figure(origin?.behind, count),
-    "lag": figure(tree?.mean_lag_s, seconds),
+    "lag": figure(origin?.watching || origin?.behind ? origin.mean_lag_s : undefined, seconds),
     "depth": figure(tree?.max_depth, count),
     "tree-detail": describeTree(status),
   });
+  showLosses(origin);
   showTreeTop(status?.children ?? []);
+}
+
+/** From these shares on, the audience's loss is shown as degraded and as critical. */
+const SOME_LOST = 0.001, MUCH_LOST = 0.05;
+
+/** @param {Status["origin"]} origin */
+function showLosses(origin) {
+  const share = origin?.lost_share;
+  const measured = !!origin && share !== undefined && origin.watching + origin.behind + origin.queue > 0;
+  if (measured) say("lost", percent(share), share >= MUCH_LOST ? "critical" : share >= SOME_LOST ? "degraded" : "good");
+  else say("lost", "–", "plain");
+  write({
+    "lost-detail": origin?.owed_s
+      ? `Since the origin started, the audience has lost ${percent(Math.min(1, origin.lost_s / origin.owed_s))} of its seconds, in the queue or as gaps.`
+      : "",
+  });
 }
 
 /** @param {Status | null} status */

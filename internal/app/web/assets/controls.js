@@ -52,6 +52,7 @@ export function showControls(status) {
     say("end-result", "", "plain");
   }
   find("end-button", HTMLButtonElement).disabled = !canEnd;
+  show({ reopen: status?.state === "ended" });
   if (restarted && token.value) retryToken(run);
   else if (restarted) triedRun = run;
 }
@@ -63,5 +64,9 @@ onSubmit("unlock", async () => {
 });
 onConfirm("end", async () => {
   await request("/control/end", { body: {}, token: token.value });
+  return "";
+});
+onSubmit("reopen", async () => {
+  await request("/control/reopen", { body: {}, token: token.value });
   return "";
 });

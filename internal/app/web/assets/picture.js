@@ -32,24 +32,28 @@ export class Picture extends Screen {
     super(video);
     // The segments are fMP4 already, so a worker would have nothing to do.
     this.#config = { enableWorker: false, backBufferLength: 30, ...config };
-    /** The source time of the segment that the last error was about; NaN if unknown. */
-    this.failedSegmentMs = NaN;
+    /** The number of the segment that the last error was about; empty if unknown. */
+    this.failedSegment = "";
   }
 
-  /** Starts afresh on url. @param {string} url */
-  load(url) {
+  /**
+   * Starts afresh on url.
+   * @param {string} url
+   * @param {number} [startS] the position to start at, if not the playlist's own
+   */
+  load(url, startS) {
     this.#hls?.destroy();
-    this.failedSegmentMs = NaN;
+    this.failedSegment = "";
     if (Hls.isSupported()) {
-      this.#hls = new Hls({ ...this.#config, xhrSetup: markSegments() });
+      this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments() });
       this.#hls.on(Hls.Events.ERROR, (_, error) => {
         this.failed ||= error.fatal;
-        this.failedSegmentMs = error.frag?.programDateTime ?? NaN;
+        this.failedSegment = /(\d+)\.\w+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
       this.#hls.loadSource(url);
       this.#hls.attachMedia(this.video);
     } else {
-      this.video.src = url;
+      this.video.src = startS ? `${url}#t=${startS}` : url;
     }
     this.start();
   }

@@ -10,8 +10,6 @@ const RETRY_MS = 2000;
 const REFRESH_MS = 500;
 /** The replay stops trying by itself after this many failures in a row. */
 const MAX_FAILURES = 3;
-/** This far into a segment is surely past its start, which the playlist gives rounded. */
-const PAST_START_MS = 10;
 /** A new playlist leaves out a segment that fails, so hls.js need not try one for long. */
 const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
 
@@ -20,14 +18,16 @@ const picture = new Picture(video, {
   fragLoadPolicy: { default: { maxTimeToFirstByteMs: 20000, maxLoadTimeMs: 120000, timeoutRetry: ONE_RETRY, errorRetry: ONE_RETRY } },
 });
 
-/** When the frame last on the screen was shown live, in Unix ms. */
+/** When the frame last on the screen was shown live, in Unix ms. The replay goes on from there. */
 let reachedMs = NaN;
-/** Where the replay last broke off, and so where Play goes on. */
-let resumeMs = NaN;
 /** Failures since a picture was last shown. */
 let failures = 0;
 /** Whether a playlist is loaded and has not failed. */
 let running = false;
+/** The segment that failed last. It is skipped if it fails again, since once may be a restart of umbra. */
+let suspect = "";
+/** The numbers of the segments that the replay leaves out. @type {string[]} */
+const skipped = [];
 
 async function findShow() {
   try {
@@ -52,45 +52,81 @@ function cover(why, canPlay) {
   video.controls = false;
 }
 
-/** Plays what can be fetched, from the beginning or from where it broke off. */
+/**
+ * Finds the position in a playlist of the first picture that was shown live at or after a time.
+ * @param {string} playlist
+ * @param {number} timeMs
+ */
+function positionOf(playlist, timeMs) {
+  let position = 0;
+  for (const [, date, length] of playlist.matchAll(/DATE-TIME:(.+)\n#EXTINF:([\d.]+)/g)) {
+    const into = (timeMs - Date.parse(date)) / 1000;
+    if (into < Number(length)) return position + Math.max(0, into);
+    position += Number(length);
+  }
+  return position;
+}
+
+async function waitForUmbra() {
+  while (!await request("/status", { timeoutMs: RETRY_MS }).catch(() => null)) {
+    [suspect, failures] = ["", 0]; // it was not the keepers' fault
+    cover("umbra does not answer. Start it again, and the replay will carry on by itself.", false);
+    await new Promise((later) => setTimeout(later, REFRESH_MS));
+  }
+}
+
+/** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
-  const span = resumeMs ? `?from=${new Date(resumeMs).toISOString()}` : "";
-  reachedMs = NaN;
+  const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls;
+  await waitForUmbra();
   cover("Asking the keepers…", false);
+  const url = `/archive/replay/replay.m3u8${skipped.length ? `?skip=${skipped}` : ""}`;
   try {
     /** @type {{chunks: number, unavailable: number, coverage: string}} */
-    const { chunks, unavailable, coverage } = await request(`/archive/show${span}`);
+    const { chunks, unavailable, coverage } = await request("/archive/show");
     write({ "show-as-of": withUtcTimes(coverage) });
-    if (unavailable === chunks) {
-      return cover(`No computer that keeps ${span ? "the rest of the show" : "the show"} answers. Try again later.`, true);
-    }
+    if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
     if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
+    picture.load(url, resuming ? positionOf(await request(url), reachedMs) : undefined);
   } catch (error) {
+    if (resuming && ++failures < MAX_FAILURES) return void setTimeout(play, RETRY_MS);
     return cover(messageOf(error), true);
   }
-  picture.load(`/archive/replay/replay.m3u8${span}`);
+  if (paused) video.pause();
   running = true;
   find("stage", HTMLElement).classList.remove("low");
   show({ curtain: false });
   video.controls = true;
-  if (!span) video.focus();
+  if (!resuming) video.focus();
 }
 
-find("play", HTMLButtonElement).addEventListener("click", play);
+find("play", HTMLButtonElement).addEventListener("click", () => {
+  failures = 0;
+  play();
+});
+
+function recover() {
+  running = false;
+  const failed = picture.failedSegment;
+  if (failed && failed === suspect) {
+    skipped.push(failed);
+    say("left-out", "The replay skipped a part that the keepers did not deliver. Reload the page to try that part again.", "degraded");
+  } else {
+    failures++;
+  }
+  suspect = failed;
+  if (failures <= MAX_FAILURES) play();
+  else cover("The keepers do not deliver this part of the show. Press Play to try what follows.", true);
+}
 
 setInterval(() => {
   const time = picture.sourceTimeMs;
   write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
   if (!running) return;
+  if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;
   reachedMs = time || reachedMs;
   // What was loaded before a failure is played first.
-  if (!picture.failed || video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA && !video.error) return;
-  running = false;
-  failures = reachedMs ? 1 : failures + 1;
-  resumeMs = picture.failedSegmentMs + PAST_START_MS || reachedMs || resumeMs;
-  say("left-out", "The replay skipped a part that the keepers did not deliver. Reload the page to start from the beginning.", "degraded");
-  if (failures < MAX_FAILURES) play();
-  else cover("The keepers do not deliver this part of the show. Press Play to try what follows.", true);
+  if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || video.error)) recover();
 }, REFRESH_MS);
 
 if (picture.decodable) findShow();

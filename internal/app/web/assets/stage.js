@@ -38,6 +38,7 @@ function showStage({ picture, describe }) {
   if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
   const words = describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
   const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
+  const archiveOnly = !picture.showing && !!latest?.archive?.keepers && latest.warnings.some(({ code }) => code === "no-origin");
   const uncovered = (picture.showing || picture.paused) && !over;
   const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
 
@@ -47,7 +48,7 @@ function showStage({ picture, describe }) {
     "curtain-detail": words.detail ?? "",
     "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
   });
-  show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over });
+  show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over || archiveOnly });
   caption(words.title ? `${words.title}\n${words.detail}` : "");
   curtain.classList.toggle("note", uncovered);
   // Above a full screen, the link to the replay could be seen but not pressed.

@@ -1,0 +1,68 @@
+package origin
+
+import (
+	"fmt"
+
+	"umbra/internal/app/httpapi"
+	"umbra/internal/base/health"
+	"umbra/internal/tree/census"
+)
+
+const (
+	// In a large audience somebody always has trouble. From these shares on, a warning is degraded and critical.
+	someShare, manyShare = 0.01, 0.1
+	// A crowd that arrives at once waits for a moment, and the count shows that for 5 s more.
+	// So a queue beside spare slots is reported only once it has stood for this many seconds.
+	standingQueue = 9
+	// A queue that the spare slots could not take is reported sooner.
+	fullQueue = 2
+)
+
+// audienceWatch raises the warnings about the audience. It takes one look a second.
+type audienceWatch struct {
+	health          *health.Set
+	queued, tooFull int // how many looks in a row saw a queue, and one longer than the spare slots
+}
+
+func (w *audienceWatch) look(a httpapi.Audience, spare int) {
+	w.queued, w.tooFull = streak(w.queued, a.Queue > 0), streak(w.tooFull, a.Queue > spare)
+	queue := health.Warning{
+		Code: "viewers-queued", Severity: health.Degraded,
+		Text:   fmt.Sprintf("People waiting in the queue: %d. There is no room for them yet.", a.Queue),
+		Advice: "Have volunteers with fast connections start watching. Each makes room for several more.",
+	}
+	if a.Queue <= spare {
+		queue.Text = fmt.Sprintf("People waiting for their first picture: %d, though there are %d spare slots.", a.Queue, spare)
+		queue.Advice = "They may be unable to reach those slots, or their connections may be too slow. A volunteer's server with 'umbra relay' can be reached by everyone."
+	}
+	waiting := w.queued >= standingQueue || w.tooFull >= fullQueue
+	w.health.RaiseIf(waiting, queue)
+
+	admitted := a.Watching + a.Behind
+	w.health.RaiseIf(a.Behind > 0, troubleWarning("viewers-behind", float64(a.Behind)/float64(max(admitted, 1)),
+		fmt.Sprintf("Viewers who are behind or cut off: %d of %d.", a.Behind, admitted)))
+	w.health.RaiseIf(a.GapShare >= someShare, troubleWarning("viewers-losing", a.GapShare,
+		fmt.Sprintf("Viewers who have a place lost %.0f%% of the last %d seconds.", 100*a.GapShare, census.RecentSeconds)))
+}
+
+func streak(count int, holds bool) int {
+	if holds {
+		return count + 1
+	}
+	return 0
+}
+
+// troubleWarning is about a share of the viewers who have been admitted.
+func troubleWarning(code string, share float64, text string) health.Warning {
+	w := health.Warning{
+		Code: code, Severity: health.Critical, Text: text,
+		Advice: "If it lasts, check the origin's internet connection and stop other uploads on it. " +
+			"If there are no spare slots, have volunteers with fast connections start watching.",
+	}
+	if share < someShare {
+		w.Severity, w.Advice = health.Notice, "So few usually have trouble with their own connections. There is nothing to do."
+	} else if share < manyShare {
+		w.Severity = health.Degraded
+	}
+	return w
+}

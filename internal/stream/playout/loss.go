@@ -1,0 +1,41 @@
+package playout
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+// LossMeter finds the seconds of the show that a player will never get, as soon as that is certain.
+// A gap is reported only when the next chunk comes, which for a viewer that is cut off may be never.
+type LossMeter struct {
+	played  uint64 // the player's figures at the last reading
+	chunks  int
+	readAt  unit.Instant
+	settled unit.Instant // on the local clock: the show before this was played, or has been counted as lost
+}
+
+// Read returns the seconds that were lost since the last call, which should be about a second ago.
+func (m *LossMeter) Read(now unit.Instant, p *Player) (lost int) {
+	fresh, wasAdmitted := p.Chunks-m.chunks, m.chunks > 0
+	skipped := p.Played - m.played - uint64(fresh)
+	m.played, m.chunks = p.Played, p.Chunks
+	switch {
+	case fresh > 0:
+		end := p.began.Add(time.Second)
+		if wasAdmitted {
+			// Numbers jump when another run begins, so the time that has passed bounds the loss too.
+			unplayed := int(end.Sub(m.settled).Round(time.Second)/time.Second) - fresh
+			lost, end = int(min(skipped, uint64(max(unplayed, 0)))), max(end, m.settled)
+		}
+		m.settled = end
+	case !wasAdmitted || p.state == SourceIdle || p.state == Ended:
+		m.settled = m.settled.Add(now.Sub(m.readAt)) // there was nothing to play
+	case p.Lateness(now) > giveUpAfter:
+		// The chunk that begins at settled is lost once it is giveUpAfter old.
+		lost = max(0, int((now.Sub(m.settled)-giveUpAfter+time.Second)/time.Second))
+		m.settled = m.settled.Add(time.Duration(lost) * time.Second)
+	}
+	m.readAt = now
+	return lost
+}

@@ -1,0 +1,99 @@
+package census
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tuning"
+)
+
+// RecentSeconds is the span of Quality.Recent.
+const RecentSeconds = 10
+
+// MostLostAtOnce bounds the seconds that one viewer can report lost in one second. A longer outage is
+// reported while it lasts, so more than this comes only from a computer that slept, or from a liar.
+const MostLostAtOnce = uint32(playout.MaxLag / time.Second)
+
+// Seconds counts seconds of the show, summed over people.
+type Seconds struct {
+	Owed   uint64 // one for each person who was there, in the queue or not
+	Lost   uint64 // those spent in the queue, and those that an admitted viewer never got
+	Queued uint64 // of Lost
+}
+
+func (s *Seconds) add(more Seconds) {
+	s.Owed, s.Lost, s.Queued = s.Owed+more.Owed, s.Lost+more.Lost, s.Queued+more.Queued
+}
+
+// LostShare is from 0 to 1. A loss is known some seconds after it was owed, so over a short span more can be lost than owed.
+func (s Seconds) LostShare() float64 { return min(1, float64(s.Lost)/float64(max(s.Owed, 1))) }
+
+// GapShare is LostShare with the queue left out.
+func (s Seconds) GapShare() float64 {
+	return Seconds{Owed: s.Owed - s.Queued, Lost: s.Lost - s.Queued}.LostShare()
+}
+
+// Quality is how well the stream plays for the whole audience, also for those who are cut off from the tree.
+type Quality struct {
+	Recent          Seconds // includes the seconds whose counts are still coming in
+	Total           Seconds // of this run. It only rises, and trails by a few seconds.
+	MeanLag, MaxLag time.Duration
+}
+
+// ledger holds the seconds for which no more counts can come.
+type ledger struct {
+	next   uint32                  // the first second that is still open
+	onAir  [wire.MaxTallies]uint32 // the recent seconds in which there was a show to lose
+	closed [RecentSeconds]Seconds  // by the second's number
+	total  Seconds
+}
+
+// Settle must be called at each round. Nothing is owed for a second in which the origin had no source.
+// No more than most admitted viewers are believed.
+func (t *Total) Settle(now unit.Instant, onAir bool, most uint32) {
+	l, second := &t.ledger, secondOf(now)
+	oldest := second - tuning.CountSeconds + 1
+	for l.next = max(l.next, oldest-RecentSeconds); l.next < oldest; l.next++ {
+		var closed Seconds
+		if second-l.next < wire.MaxTallies { // older ones have lost their place
+			closed = t.secondsOf(l.next, most)
+		}
+		l.closed[l.next%RecentSeconds] = closed
+		l.total.add(closed)
+	}
+	if onAir {
+		l.onAir[second%wire.MaxTallies] = second
+	}
+}
+
+func (t *Total) secondsOf(second, most uint32) Seconds {
+	p := t.tallyOf(second, most)
+	people := uint64(admitted(p.People))
+	// What was lost is reported later, perhaps after the source has stopped.
+	s := Seconds{Lost: min(uint64(p.Lost), people*uint64(MostLostAtOnce))}
+	if t.ledger.onAir[second%wire.MaxTallies] == second {
+		s.add(Seconds{Owed: people + uint64(p.Queued), Lost: uint64(p.Queued), Queued: uint64(p.Queued)})
+	}
+	return s
+}
+
+// Quality returns what the audience has reported. The lags are those of the fullest recent second.
+func (t *Total) Quality(now unit.Instant, most uint32) Quality {
+	l, newest := &t.ledger, secondOf(now)
+	q := Quality{Total: l.total}
+	var fullest wire.Tally
+	for second := newest - RecentSeconds + 1; second <= newest; second++ {
+		if second < l.next {
+			q.Recent.add(l.closed[second%RecentSeconds])
+		} else if current(second, newest) {
+			q.Recent.add(t.secondsOf(second, most))
+			if p := t.tallyOf(second, most); admitted(p.People) >= admitted(fullest.People) {
+				fullest = p
+			}
+		}
+	}
+	q.MeanLag, q.MaxLag = fullest.LagSum/time.Duration(max(admitted(fullest.People), 1)), fullest.MaxLag
+	return q
+}
