@@ -16,6 +16,8 @@ interface Status {
   state: State;
   lag_s: number;
   wait_s: number;
+  unanswered_s: number;
+  parent: string;
   waiting_for?: "room" | "connection" | "source" | "download";
   origin_time_ms?: number;
   depth: number;

@@ -6,6 +6,7 @@ package web
 import (
 	"bytes"
 	"embed"
+	"io/fs"
 	"net/http"
 	"path"
 	"regexp"
@@ -36,8 +37,8 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"media-src 'self' blob:; connect-src 'self'; base-uri 'none'; form-action 'self'; " +
 	"frame-ancestors 'none'; require-trusted-types-for 'script'"
 
-// assetTypes is not left to the system's table, which on Windows any program may edit.
-var assetTypes = map[string]string{
+// AssetTypes is not left to the system's table, which on Windows any program may edit.
+var AssetTypes = map[string]string{
 	".js":  "text/javascript; charset=utf-8",
 	".css": "text/css; charset=utf-8",
 	".svg": "image/svg+xml",
@@ -59,7 +60,23 @@ func Handler(home Page) http.Handler {
 func (p Page) serve(w http.ResponseWriter, _ *http.Request) {
 	setHeaders(w)
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Write(assemble(string(p)))
+	w.Write(onlyInTab.ReplaceAll(assemble(string(p)), nil))
+}
+
+// The viewer's page serves both the program and the tab, which is umbra run in the browser itself.
+// What only one of them has stands between two comments that name it.
+var (
+	onlyInTab     = regexp.MustCompile(`(?s)<!--tab-->.*?<!--/tab-->`)
+	onlyInProgram = regexp.MustCompile(`(?s)<!--program-->.*?<!--/program-->`)
+)
+
+// TabPage returns the viewer's page for a static host.
+func TabPage() []byte { return onlyInProgram.ReplaceAll(assemble(string(Viewer)), nil) }
+
+// Assets returns the pages' scripts and styles.
+func Assets() fs.FS {
+	assets, _ := fs.Sub(files, "assets") // the name is valid
+	return assets
 }
 
 // include stands for the file pages/parts/NAME.html, and may give a value for $ID in it.
@@ -80,7 +97,7 @@ func assemble(name string) []byte {
 }
 
 func serveAsset(w http.ResponseWriter, r *http.Request) {
-	kind, known := assetTypes[path.Ext(r.URL.Path)]
+	kind, known := AssetTypes[path.Ext(r.URL.Path)]
 	if !known {
 		http.NotFound(w, r)
 		return

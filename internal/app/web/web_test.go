@@ -60,7 +60,7 @@ func TestEverythingNamedIsEmbeddedWithItsType(t *testing.T) {
 	scripts, _ := fs.Glob(files, "assets/*.js")
 	found := 0
 	for _, name := range append(pages, scripts...) {
-		for _, match := range named.FindAllStringSubmatch(string(assemble(name)), -1) {
+		for _, match := range named.FindAllStringSubmatch(string(onlyInTab.ReplaceAll(assemble(name), nil)), -1) {
 			found++
 			w := get(Handler(Viewer), "/assets"+match[1])
 			if kind := w.Header().Get("Content-Type"); w.Code != http.StatusOK || !strings.HasPrefix(kind, types[path.Ext(match[1])]) {

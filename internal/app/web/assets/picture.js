@@ -36,13 +36,18 @@ export class Picture extends Screen {
     this.failedSegment = "";
   }
 
+  /** Lets go of the video. */
+  stop() {
+    this.#hls?.destroy();
+  }
+
   /**
    * Starts afresh on url.
    * @param {string} url
    * @param {number} [startS] the position to start at, if not the playlist's own
    */
   load(url, startS) {
-    this.#hls?.destroy();
+    this.stop();
     this.failedSegment = "";
     if (Hls.isSupported()) {
       this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments() });

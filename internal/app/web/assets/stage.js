@@ -9,6 +9,7 @@ import { showWarnings } from "./warnings.js";
  * @typedef {object} View
  * @property {import("./screen.js").Screen} picture
  * @property {typeof import("./states.js").describe} describe
+ * @property {number} [keepers] how many are known, if the status does not say
  * @property {string} staying what a person does to go on relaying, as an order
  */
 
@@ -32,13 +33,13 @@ let gapAt = -Infinity;
 let blankSince = performance.now();
 
 /** @param {View} view */
-function showStage({ picture, describe }) {
+function showStage({ picture, describe, keepers }) {
   if (latest === undefined) return;
   const now = performance.now();
   if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
   const words = describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
   const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
-  const archiveOnly = !picture.showing && !!latest?.archive?.keepers && latest.warnings.some(({ code }) => code === "no-origin");
+  const archiveOnly = !picture.showing && !!(keepers ?? latest?.archive?.keepers) && !!latest?.warnings.some(({ code }) => code === "no-origin");
   const uncovered = (picture.showing || picture.paused) && !over;
   const running = picture.showing && (latest?.state === "live" || latest?.state === "behind");
 
@@ -75,14 +76,14 @@ function showCarrying(status, staying) {
 /**
  * Keeps the stage up to date, and returns the function that takes each new status.
  * @param {View} view its fields may change later
- * @returns {(status: Status | null) => void}
+ * @returns {(status: Status | null, warnings?: Warning[]) => void} warnings replace those of the status
  */
 export function openStage(view) {
   setInterval(() => showStage(view), STAGE_REFRESH_MS);
   video.addEventListener("playing", () => showStage(view));
-  return (status) => {
+  return (status, warnings) => {
     latest = status;
-    showWarnings(status);
+    showWarnings(warnings ? { warnings } : status);
     if (status) {
       if (status.counters.gaps > gapsSeen) gapAt = performance.now();
       gapsSeen = status.counters.gaps;

@@ -44,6 +44,9 @@ const WORDS = {
   "unanswered": { label: "Not running", tone: "critical", title: "umbra is not running", detail: "Start it again, and this page will carry on by itself." },
 };
 
+/** Changes some of the words, for a page that runs umbra itself. @param {Partial<typeof WORDS>} words */
+export const reword = (words) => Object.assign(WORDS, words);
+
 /**
  * Chooses what the player says. "Live" takes both umbra's word and the picture's:
  * a chunk that arrived on time counts for nothing while the screen shows an old frame.

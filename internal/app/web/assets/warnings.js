@@ -10,7 +10,7 @@ const UNANSWERED = {
   advice: "Start it again, and this page will carry on by itself.",
 };
 
-/** Lists what is wrong, and what to do about it. @param {Status | null} status */
+/** Lists what is wrong, and what to do about it. @param {{warnings: Warning[]} | null} status */
 export function showWarnings(status) {
   fill("warnings", (status ? status.warnings : [UNANSWERED]).map((warning) =>
     make("li", { "data-tone": warning.severity }, make("strong", {}, warning.text), warning.advice ?? "")));
