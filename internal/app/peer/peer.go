@@ -10,6 +10,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"io"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -40,11 +42,13 @@ type Config struct {
 	Broadcast ed25519.PublicKey
 	// Sink is called under the peer's lock, and must not block.
 	Sink playout.Sink
-	// One of Viewer and Origin is set. New fills in its Self, Seed and Verifier.
+	// One of Viewer and Origin is set. New fills in its Self, Seed, Verifier and Carrier.
 	Viewer *tree.ViewerConfig
 	Origin *tree.OriginConfig
 	// Wall turns a reading of time.Now into the wall clock's time.
 	Wall func(time.Time) time.Time
+	// Stream, if not nil, serves a browser's reliable data channel, on a goroutine of its own.
+	Stream func(channel io.ReadWriteCloser, from netip.AddrPort)
 	// Filter, if not nil, makes a viewer's Filter.
 	Filter func(tree.ViewerConfig, tree.Env) Filter
 }
@@ -61,6 +65,7 @@ type Filter interface {
 // Peer is safe for concurrent use.
 type Peer struct {
 	socket     *socket.Socket
+	carriers   carriers // they wrap the socket
 	alarm      *alarm
 	handedOver chan struct{} // closed when the node is done quitting
 
@@ -92,14 +97,15 @@ func New(cfg Config) (*Peer, error) {
 	p := &Peer{
 		socket:     cfg.Socket,
 		handedOver: make(chan struct{}),
-		endpoint:   transport.NewEndpoint(cfg.Key, cfg.Broadcast, cfg.Socket),
+		carriers:   newCarriers(cfg, self),
 		clock:      clock.New(cfg.Wall),
 	}
+	p.endpoint = transport.NewEndpoint(cfg.Key, cfg.Broadcast, p.carriers)
 	if p.alarm, err = newAlarm(); err != nil {
 		return nil, err
 	}
 	complete := func(c *tree.Config) {
-		c.Self, c.Verifier = self, chunk.NewVerifier(cfg.Broadcast)
+		c.Self, c.Verifier, c.Carrier = self, chunk.NewVerifier(cfg.Broadcast), p.carriers
 		rand.Read(c.Seed[:])
 	}
 	p.now = p.clock.Peek()
@@ -124,7 +130,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { p.socket.Close() })()
 	var ringing sync.WaitGroup
 	ringing.Go(func() { p.alarm.serve(p.ring) })
-	err := p.socket.Serve(p.receive)
+	err := p.carriers.Serve(p.receive)
 
 	p.mu.Lock()
 	p.stopped = true
@@ -231,14 +237,14 @@ func (p *Peer) advance() {
 	if p.stopped {
 		return
 	}
-	if bytes := p.socket.TakeQUICSent(); bytes > 0 {
+	if bytes := p.socket.TakeQUICSent() + p.carriers.TakeOverhead(); bytes > 0 {
 		p.node.Charge(p.now, bytes)
 	}
 	next := p.node.Advance(p.now)
 	if p.filter != nil {
 		next = min(next, p.filter.Advance(p.now))
 	}
-	p.socket.Flush()
+	p.carriers.Flush()
 
 	// The alarm is also moved to a later time, because a needless wake-up costs more than that call.
 	if next != p.armed {

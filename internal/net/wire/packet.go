@@ -148,3 +148,6 @@ func Classify(first byte) Class {
 
 // IsSealed tells a sealed datagram by its first byte.
 func IsSealed(first byte) bool { return first == sealedControl || first == sealedStream }
+
+// IsAsk tells an Ask by its first byte.
+func IsAsk(first byte) bool { return kind(first) == kindAsk }

@@ -1,0 +1,127 @@
+package tcp
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"umbra/internal/net/datagram"
+)
+
+const (
+	lengthBytes = 2
+	// maxFrame is the largest datagram. A longer frame closes the connection, as the first bytes of HTTP and TLS do.
+	maxFrame = 1500
+	// maxWaiting bounds what waits for a connection here, and also in the kernel: half a second of the stream in each.
+	// Beyond that, datagrams are lost as in a router's queue, and the lane slows down.
+	maxWaiting = 128 << 10
+	// A connection closes if it is not made, or brings no first datagram, within firstTimeout, and after idleTimeout of silence.
+	firstTimeout = 5 * time.Second
+	idleTimeout  = 15 * time.Second
+)
+
+// conn is one TCP connection.
+type conn struct {
+	remote  netip.AddrPort
+	dialled bool
+	ctx     context.Context
+	close   context.CancelFunc
+	wake    chan struct{}
+
+	mu      sync.Mutex
+	waiting []byte
+}
+
+func newConn(ctx context.Context, remote netip.AddrPort, dialled bool) *conn {
+	c := &conn{remote: remote, dialled: dialled, wake: make(chan struct{}, 1)}
+	c.ctx, c.close = context.WithCancel(ctx)
+	return c
+}
+
+// put adds a datagram to those that wait, if there is room, and reports whether it is the only one.
+func (c *conn) put(data []byte) (first bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first = len(c.waiting) == 0
+	if len(c.waiting)+len(data) <= maxWaiting {
+		c.waiting = append(binary.BigEndian.AppendUint16(c.waiting, uint16(len(data))), data...)
+	}
+	return first
+}
+
+func (c *conn) flush() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// run returns when the connection has ended. It dials if socket is nil.
+func (c *conn) run(socket net.Conn, handle func([]datagram.Datagram)) {
+	defer c.close()
+	if socket == nil {
+		var err error
+		if socket, err = (&net.Dialer{Timeout: firstTimeout}).DialContext(c.ctx, "tcp", c.remote.String()); err != nil {
+			return
+		}
+	}
+	_ = socket.(*net.TCPConn).SetWriteBuffer(maxWaiting)
+	context.AfterFunc(c.ctx, func() { socket.Close() })
+	var writing sync.WaitGroup
+	writing.Go(func() { c.write(socket) })
+	c.read(socket, handle)
+	c.close()
+	writing.Wait()
+}
+
+func (c *conn) write(socket net.Conn) {
+	defer c.close()
+	var frames []byte
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.wake:
+		}
+		c.mu.Lock()
+		frames, c.waiting = c.waiting, frames[:0]
+		c.mu.Unlock()
+		if _, err := socket.Write(frames); err != nil {
+			return
+		}
+	}
+}
+
+// read hands over each run of datagrams that has arrived together.
+func (c *conn) read(socket net.Conn, handle func([]datagram.Datagram)) {
+	reader := bufio.NewReaderSize(socket, 8*maxFrame)
+	var batch []datagram.Datagram
+	need := lengthBytes
+	for timeout := firstTimeout; ; timeout = idleTimeout {
+		_ = socket.SetReadDeadline(time.Now().Add(timeout))
+		for len(batch) == 0 {
+			if _, err := reader.Peek(need); err != nil {
+				return
+			}
+			rest, _ := reader.Peek(reader.Buffered())
+			for need = lengthBytes; len(rest) >= lengthBytes; need = lengthBytes {
+				size := int(binary.BigEndian.Uint16(rest))
+				if size == 0 || size > maxFrame {
+					return
+				}
+				if need += size; len(rest) < need {
+					break
+				}
+				batch = append(batch, datagram.Datagram{Path: datagram.Path{Remote: c.remote}, Data: rest[lengthBytes:need:need]})
+				rest = rest[need:]
+			}
+			_, _ = reader.Discard(reader.Buffered() - len(rest)) // the bytes stay where they are until the next Peek
+		}
+		handle(batch)
+		batch = batch[:0]
+	}
+}

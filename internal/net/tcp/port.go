@@ -1,0 +1,187 @@
+// Package tcp carries datagrams over TCP, for viewers whose network blocks UDP. A program listens on the TCP
+// port with its UDP port's number. Each datagram has its length in front, as in RFC 4571, so the same port
+// serves other programs and the ICE-TCP of browsers. One lost packet holds up all that follow it, so
+// a viewer on TCP never relays.
+package tcp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/net/datagram"
+	"umbra/internal/net/wire"
+)
+
+const (
+	// maxConns is about the most children that a relay takes, and maxHostConns lets a whole school in.
+	maxConns     = 2048
+	maxHostConns = 256
+	// acceptPause is the wait after a failure to accept, which is usually a shortage of file descriptors.
+	acceptPause = 100 * time.Millisecond
+)
+
+// Port is a datagram.Port that sends over a TCP connection where an address has one, and otherwise over UDP.
+type Port struct {
+	udp      datagram.Port
+	addr     netip.AddrPort
+	fallback *fallback // nil if the port never dials
+
+	handle    func([]datagram.Datagram)
+	ctx       context.Context
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+	serving   atomic.Bool
+	listening atomic.Bool
+	count     atomic.Int32 // lets a port that has no connections skip the lock
+
+	mu    sync.RWMutex
+	conns map[netip.AddrPort]*conn
+	hosts map[netip.Prefix]int
+
+	// Owned by the caller of Queue: the datagram that it is filling, and where that goes.
+	filling []byte
+	path    datagram.Path
+	buffer  [maxFrame]byte
+	written []*conn // since the last Flush
+}
+
+// New wraps a UDP port that is bound to addr. If dials is set, the port turns to TCP when UDP brings no answers.
+func New(udp datagram.Port, addr netip.AddrPort, dials bool) *Port {
+	p := &Port{udp: udp, addr: addr, conns: map[netip.AddrPort]*conn{}, hosts: map[netip.Prefix]int{}}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	if dials {
+		p.fallback = new(fallback)
+	}
+	return p
+}
+
+// Listening reports whether others can connect. They cannot if another program has the TCP port.
+func (p *Port) Listening() bool { return p.listening.Load() }
+
+// Serve implements datagram.Port. It closes every connection before it returns.
+func (p *Port) Serve(handle func([]datagram.Datagram)) error {
+	p.handle = handle
+	p.serving.Store(true)
+	if listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(p.addr)); err == nil {
+		p.listening.Store(true)
+		context.AfterFunc(p.ctx, func() { listener.Close() })
+		p.running.Go(func() { p.accept(listener) })
+	}
+	err := p.udp.Serve(func(batch []datagram.Datagram) {
+		if p.fallback != nil && p.fallback.heardUDP() {
+			p.closeDialled()
+		}
+		handle(batch)
+	})
+	p.mu.Lock()
+	p.stop()
+	p.mu.Unlock()
+	p.running.Wait()
+	return err
+}
+
+func (p *Port) accept(listener *net.TCPListener) {
+	for {
+		socket, err := listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(acceptPause)
+			continue
+		}
+		remote := socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+		if p.start(netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), socket) == nil {
+			socket.Close()
+		}
+	}
+}
+
+// start runs a connection, which it dials if socket is nil. It returns nil if there is no room.
+func (p *Port) start(remote netip.AddrPort, socket net.Conn) *conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	host := wire.HostOf(remote.Addr())
+	if p.ctx.Err() != nil || p.conns[remote] != nil || len(p.conns) == maxConns || p.hosts[host] == maxHostConns {
+		return nil
+	}
+	c := newConn(p.ctx, remote, socket == nil)
+	p.conns[remote] = c
+	p.hosts[host]++
+	p.count.Add(1)
+	p.running.Go(func() {
+		c.run(socket, func(batch []datagram.Datagram) {
+			if c.dialled {
+				p.fallback.heardTCP()
+			}
+			p.handle(batch)
+		})
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.conns, remote)
+		if p.hosts[host]--; p.hosts[host] == 0 {
+			delete(p.hosts, host)
+		}
+		p.count.Add(-1)
+	})
+	return c
+}
+
+func (p *Port) at(remote netip.AddrPort) *conn {
+	if p.count.Load() == 0 {
+		return nil
+	}
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.conns[remote]
+}
+
+// Queue implements datagram.Port.
+func (p *Port) Queue(path datagram.Path, size int) []byte {
+	p.finish()
+	if doubted := p.fallback != nil && p.fallback.doubtsUDP(); !doubted && p.at(path.Remote) == nil {
+		return p.udp.Queue(path, size)
+	}
+	p.filling, p.path = p.buffer[:size], path
+	return p.filling
+}
+
+// finish sends on the datagram that the caller of Queue has filled.
+func (p *Port) finish() {
+	data, c := p.filling, (*conn)(nil)
+	if data == nil {
+		return
+	}
+	p.filling = nil
+	if c = p.at(p.path.Remote); c == nil || c.dialled {
+		c = p.fallBack(c, data)
+	}
+	if c != nil && c.put(data) {
+		p.written = append(p.written, c)
+	}
+}
+
+// Flush implements datagram.Port.
+func (p *Port) Flush() {
+	p.finish()
+	for _, c := range p.written {
+		c.flush()
+	}
+	clear(p.written)
+	p.written = p.written[:0]
+	p.udp.Flush()
+}
+
+// Write implements datagram.Port.
+func (p *Port) Write(path datagram.Path, data []byte) {
+	if c := p.at(path.Remote); c != nil {
+		c.put(data)
+		c.flush()
+	} else {
+		p.udp.Write(path, data)
+	}
+}

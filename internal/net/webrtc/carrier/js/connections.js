@@ -1,0 +1,281 @@
+// The page's part of the carrier. Only a page may make peer connections, so it makes them as the Worker asks.
+// RTP goes straight between the network and the Worker, so a busy or hidden page does not hold up a relay.
+
+import {Clock} from './clock.js';
+import {candidate, describe, pack, programEnd, sectionsOf, unpack} from './sdp.js';
+
+// A datagram is dropped if this many bytes are waiting for the data channel.
+const maxBuffered = 64 << 10;
+// How long the answers of two STUN servers are waited for.
+const probeMs = 2000;
+
+/** @param {string[]} stun */
+function newConnection(stun) {
+  return new RTCPeerConnection({bundlePolicy: 'max-bundle', iceServers: stun.map(address => ({urls: `stun:${address}`}))});
+}
+
+/**
+ * Calls found with each port at which a STUN server has seen the connection. If none
+ * is reported, the computer has no NAT, and it is called with the connection's own port.
+ * @param {RTCPeerConnection} pc
+ * @param {(port: number) => void} found
+ */
+function watchPorts(pc, found) {
+  let own = 0;
+  let seen = false;
+  pc.onicecandidate = ({candidate}) => {
+    const [, , protocol, , host, port, , type] = candidate?.candidate.split(' ') ?? [];
+    if (protocol?.toLowerCase() === 'udp' && type === 'host' && !host.endsWith('.local')) own ||= Number(port);
+    if (type === 'srflx') seen = true;
+    if (type === 'srflx' && protocol.toLowerCase() === 'udp') found(Number(port));
+    else if (!candidate && !seen && own) found(own);
+  };
+}
+
+/**
+ * Completes a connection to a program.
+ * @param {RTCPeerConnection} pc
+ * @param {import('./sdp.js').End} end
+ * @param {string[]} candidates
+ */
+async function reachProgram(pc, end, candidates) {
+  await pc.setLocalDescription();
+  await pc.setRemoteDescription({type: 'answer', sdp: describe(end, sectionsOf(ownSDP(pc)), {candidates, setup: 'active', lite: true})});
+}
+
+/** @param {RTCPeerConnection} pc */
+function ownSDP(pc) {
+  return pc.localDescription?.sdp ?? '';
+}
+
+/** One peer connection that carries datagrams. */
+class Connection {
+  /** @type {RTCDataChannel | undefined} */
+  channel;
+  /** @type {MediaStreamTrack[]} */
+  #tracks = [];
+
+  /**
+   * @param {Shared} shared
+   * @param {number} id
+   * @param {string[]} stun
+   */
+  constructor(shared, id, stun) {
+    this.shared = shared;
+    this.id = id;
+    const pc = this.pc = newConnection(stun);
+    pc.onconnectionstatechange = () => {
+      if (pc.connectionState === 'failed') shared.close(id, '');
+      if (pc.connectionState !== 'connected' || this.opened) return;
+      const transport = pc.sctp?.transport ?? pc.getReceivers()[0].transport;
+      transport?.addEventListener('statechange', () => transport.state === 'closed' && shared.close(id, ''));
+      if (this.#tracks.length) this.#open();
+    };
+    let prepared = false;
+    watchPorts(pc, port => {
+      if (!prepared && stun.length) shared.post({op: 'prepared', id, port, description: pack(ownSDP(pc))});
+      prepared = true;
+    });
+  }
+
+  #open() {
+    if (!this.opened) this.shared.post({op: 'open', id: this.id, byRTP: this.#tracks.length > 0});
+    this.opened = true;
+  }
+
+  /**
+   * @param {RTCRtpSender | RTCRtpReceiver} half
+   * @param {boolean} sending
+   */
+  #transform(half, sending) {
+    half.transform ??= new RTCRtpScriptTransform(this.shared.worker, {id: this.id, sending});
+  }
+
+  #addTracks() {
+    if (!this.shared.sendsRTP()) return;
+    const {tracks, silence} = this.shared.clock.tracks();
+    if (silence) this.shared.post({op: 'silence', id: this.id, silence}, [silence]);
+    for (const track of this.#tracks = tracks) this.#transform(this.pc.addTrack(track), true);
+    for (const receiver of this.pc.getReceivers()) this.#transform(receiver, false);
+  }
+
+  /** @param {number} count the RTP streams that the connection must be able to receive */
+  #addReceivers(count) {
+    while (this.pc.getTransceivers().length < count) this.#transform(this.pc.addTransceiver('audio', {direction: 'recvonly'}).receiver, false);
+  }
+
+  #addChannel() {
+    const channel = this.channel = this.pc.createDataChannel('', {negotiated: true, id: 0, ordered: false, maxRetransmits: 0});
+    channel.binaryType = 'arraybuffer';
+    channel.onopen = () => this.#open();
+    channel.onclose = () => this.shared.close(this.id, '');
+    channel.onmessage = ({data}) => data instanceof ArrayBuffer && this.shared.post({op: 'datagram', id: this.id, data}, [data]);
+  }
+
+  /** Adds what this end sends with, and room for one stream from the other. */
+  #addOwn() {
+    this.#addTracks();
+    this.#addReceivers(this.shared.receivesRTP ? 1 : 0);
+    if (!this.#tracks.length) this.#addChannel();
+  }
+
+  /** @param {Extract<Carrier.Request, {op: 'dial'}>} request */
+  dial({address, tcp, via, target}) {
+    this.#addOwn();
+    const mode = this.#tracks.length ? 'r' : this.shared.receivesRTP ? 'm' : 'c';
+    // An introducer is a second candidate. It never answers, but tells the program where the check came from.
+    return reachProgram(this.pc, programEnd(mode, target), [candidate(address, {tcp}), ...(via ? [candidate(via, {rank: 1})] : [])]);
+  }
+
+  offer() {
+    this.#addOwn();
+    return this.pc.setLocalDescription();
+  }
+
+  /** @param {{address: string, description: string}} answer */
+  async meet({address, description}) {
+    const end = unpack(description);
+    if (!end) return this.shared.close(this.id, '');
+    if (end.sources.length > this.pc.getTransceivers().length) {
+      this.#addReceivers(end.sources.length);
+      await this.pc.setLocalDescription(); // it keeps the port, the password and the sources that the other end was told
+    }
+    await this.pc.setRemoteDescription({type: 'answer', sdp: describe(end, sectionsOf(ownSDP(this.pc)), {candidates: [candidate(address)], setup: 'passive'})});
+  }
+
+  /** @param {{address: string, description: string}} offer */
+  async answer({address, description}) {
+    const end = unpack(description);
+    if (!end) return this.shared.close(this.id, '');
+    this.#addTracks();
+    this.pc.ontrack = ({receiver}) => this.#transform(receiver, false);
+    const sections = Array.from({length: Math.max(this.#tracks.length, end.sources.length)}, (_, i) => ({audio: true, mid: `${i}`, sends: i < this.#tracks.length}));
+    if (!end.sources.length) {
+      this.#addChannel();
+      sections.push({audio: false, mid: `${sections.length}`, sends: false});
+    }
+    await this.pc.setRemoteDescription({type: 'offer', sdp: describe(end, sections, {candidates: [candidate(address)], setup: 'active'})});
+    await this.pc.setLocalDescription();
+  }
+
+  close() {
+    this.pc.close();
+    for (const track of this.#tracks) track.stop();
+  }
+}
+
+/** What the connections have in common. */
+class Shared {
+  /** @type {Map<number, Connection>} */
+  #connections = new Map();
+  receivesRTP = 'RTCRtpScriptTransform' in self;
+
+  /**
+   * @param {Worker} worker
+   * @param {MessagePort} port
+   * @param {boolean} relay
+   */
+  constructor(worker, port, relay) {
+    this.worker = worker;
+    this.port = port;
+    this.clock = new Clock(relay && this.receivesRTP, () => this.#tellAbilities());
+    this.#tellAbilities();
+    port.onmessage = (/** @type {MessageEvent<Carrier.Request>} */ {data}) => {
+      this.#serve(data).catch(error => 'id' in data && this.close(data.id, String(error)));
+    };
+  }
+
+  sendsRTP() {
+    return this.receivesRTP && this.clock.running;
+  }
+
+  #tellAbilities() {
+    this.post({op: 'abilities', sends: this.sendsRTP(), receives: this.receivesRTP});
+  }
+
+  /**
+   * @param {Carrier.Event} event
+   * @param {Transferable[]} transfer
+   */
+  post(event, transfer = []) {
+    this.port.postMessage(event, transfer);
+  }
+
+  /**
+   * @param {number} id
+   * @param {string} failure
+   */
+  close(id, failure) {
+    this.#connections.get(id)?.close();
+    this.#connections.delete(id);
+    this.post({op: 'closed', id, failure});
+  }
+
+  /** @param {{id: number, stun: string[]}} request */
+  #add({id, stun}) {
+    const connection = new Connection(this, id, stun);
+    this.#connections.set(id, connection);
+    return connection;
+  }
+
+  /** @param {Carrier.Request} request */
+  async #serve(request) {
+    switch (request.op) {
+      case 'send': {
+        const channel = this.#connections.get(request.id)?.channel;
+        if (channel?.readyState === 'open' && channel.bufferedAmount < maxBuffered) channel.send(request.data);
+        return;
+      }
+      case 'dial': return this.#add(request).dial(request);
+      case 'offer': return this.#add(request).offer();
+      case 'answer': return this.#add(request).answer(request);
+      case 'meet': return this.#connections.get(request.id)?.meet(request);
+      case 'close': return this.close(request.id, '');
+      case 'probe': return this.#probe(request.stun);
+      case 'stopRTP':
+        this.receivesRTP = false;
+        return this.#tellAbilities();
+    }
+  }
+
+  /** @param {string[]} stun */
+  async #probe(stun) {
+    const pc = newConnection(stun);
+    const ports = new Set();
+    watchPorts(pc, port => ports.add(port));
+    setTimeout(() => {
+      pc.close();
+      if (ports.size) this.post({op: 'probed', ports: ports.size});
+    }, probeMs);
+    pc.createDataChannel('');
+    await pc.setLocalDescription();
+  }
+}
+
+/**
+ * Makes the connections that the node in a Worker asks for. The Worker gives the returned port to openLinks.
+ * @param {Worker} worker
+ * @param {{relay: boolean}} options relay is false on a phone
+ * @returns {MessagePort}
+ */
+export function serveConnections(worker, {relay}) {
+  const {port1, port2} = new MessageChannel();
+  new Shared(worker, port1, relay);
+  return port2;
+}
+
+/**
+ * Opens a reliable, ordered channel to an open program, whose messages may have up to 16 kB. Closing the channel closes its connection.
+ * @param {string} address as HOST:PORT, with an IPv6 host in brackets
+ * @param {{tcp?: boolean}} options
+ * @returns {RTCDataChannel}
+ */
+export function openStream(address, {tcp = false} = {}) {
+  const pc = newConnection([]);
+  const channel = pc.createDataChannel('', {negotiated: true, id: 0});
+  channel.binaryType = 'arraybuffer';
+  for (const type of ['closing', 'close']) channel.addEventListener(type, () => pc.close());
+  pc.onconnectionstatechange = () => pc.connectionState === 'failed' && channel.close();
+  reachProgram(pc, programEnd('s', ''), [candidate(address, {tcp})]).catch(() => channel.close());
+  return channel;
+}

@@ -1,0 +1,159 @@
+package carrier
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/net/wire"
+)
+
+const (
+	// While nothing has come over UDP for udpMemory, a program that has not answered after tcpAfter is dialled over TCP too.
+	udpMemory = 10 * time.Second
+	tcpAfter  = 800 * time.Millisecond
+	// Until RTP has been seen to work, an open link is pinged every pingEvery. After maxPings, the browser gives RTP up.
+	pingEvery = 250 * time.Millisecond
+	maxPings  = 6
+	// probeEvery is how often the NAT is tested, when the links allow it. The browser may have changed networks.
+	probeEvery = 5 * time.Minute
+)
+
+// ping is the datagram that a program sends back.
+var ping = []byte{0}
+
+// network is what the carrier has learnt about the browser and its line.
+type network struct {
+	sendsRTP, receivesRTP bool
+	rtpWorks              bool
+	pings                 int
+	pingedAt              time.Time
+
+	overTCP  bool
+	udpHeard bool // since the last Flush
+	udpAt    time.Time
+
+	symmetric bool
+	probedAt  time.Time
+
+	failure string
+}
+
+// race is a link's choice between UDP and TCP.
+type race struct {
+	toOpen bool // its peer is an open program
+	tcp    ID   // the connection that uses TCP, if one does
+	rival  ID   // the other connection, while it may yet open
+}
+
+// dialOpen starts a link to a program that anyone can reach.
+func (c *Carrier) dialOpen(l *link) {
+	l.id, l.toOpen = c.browser.Dial(Program{Addr: l.addr}, netip.AddrPort{}), true
+	if c.overTCP {
+		c.dialTCP(l)
+	}
+}
+
+func (c *Carrier) dialTCP(l *link) {
+	l.tcp = c.browser.Dial(Program{Addr: l.addr, TCP: true}, netip.AddrPort{})
+	l.rival = l.tcp
+}
+
+// use makes the link use a connection that has opened. If TCP was only quicker, and UDP opens
+// too, UDP takes over: a viewer on TCP has few parents and no children.
+func (c *Carrier) use(l *link, id ID) {
+	c.failure = ""
+	if id == l.rival {
+		l.id, l.rival = l.rival, l.id
+	}
+	if id == l.tcp {
+		c.overTCP = c.clock().Sub(c.udpAt) > udpMemory
+		return
+	}
+	c.overTCP, c.udpAt = false, c.clock()
+	if l.rival != 0 {
+		c.browser.Close(l.rival)
+	}
+	l.rival, l.tcp = 0, 0
+	for _, other := range slices.Clone(c.links) {
+		if other.open() && other.id == other.tcp {
+			c.close(other)
+		}
+	}
+}
+
+// lost forgets a connection that has closed, and reports whether the link can do without it.
+func (l *link) lost(id ID) bool {
+	if l.rival == 0 || id == l.id && l.open() {
+		return false
+	}
+	if id == l.id {
+		l.id = l.rival
+	}
+	l.rival = 0
+	return true
+}
+
+func (l *link) servesSTUN() bool { return l.toOpen && l.open() && l.id != l.tcp }
+
+func (c *Carrier) heard(l *link) {
+	c.rtpWorks, c.udpHeard = true, c.udpHeard || l.id != l.tcp
+}
+
+// watchNetwork tries TCP, tests RTP and probes the NAT, as each is due.
+func (c *Carrier) watchNetwork(now time.Time) {
+	if c.udpHeard {
+		c.udpHeard, c.udpAt = false, now
+	}
+	for _, l := range c.links {
+		if l.toOpen && l.tcp == 0 && !l.open() && now.Sub(l.began) >= tcpAfter && now.Sub(c.udpAt) > udpMemory {
+			c.dialTCP(l)
+		}
+	}
+	if c.receivesRTP && !c.rtpWorks && now.Sub(c.pingedAt) >= pingEvery {
+		c.testRTP(now)
+	}
+	if now.Sub(c.probedAt) >= probeEvery {
+		c.probe(now)
+	}
+}
+
+// testRTP guards against a browser that has the APIs for RTP, and yet passes nothing through them.
+func (c *Carrier) testRTP(now time.Time) {
+	l := c.find((*link).open)
+	if l == nil {
+		c.pings = 0
+		return
+	}
+	if c.pings++; c.pings <= maxPings {
+		c.pingedAt = now
+		c.send(l.addr, ping)
+		return
+	}
+	c.browser.StopRTP()
+	for c.sendsRTP, c.receivesRTP = false, false; len(c.links) > 0; {
+		c.close(c.links[0])
+	}
+}
+
+// probe asks two open programs for the address of one port, if two on different hosts are connected.
+func (c *Carrier) probe(now time.Time) {
+	first := c.find((*link).servesSTUN)
+	if first == nil {
+		return
+	}
+	host := first.addr.Addr()
+	second := c.find(func(l *link) bool {
+		return l.servesSTUN() && l.addr.Addr().Is6() == host.Is6() && wire.HostOf(l.addr.Addr()) != wire.HostOf(host)
+	})
+	if second != nil {
+		c.probedAt = now
+		c.browser.Probe([]netip.AddrPort{first.addr, second.addr})
+	}
+}
+
+// OnProbed says at how many ports the two programs saw the browser.
+func (c *Carrier) OnProbed(ports int) { c.symmetric = ports > 1 }
+
+// OnAbilities says what the browser can do with RTP now.
+func (c *Carrier) OnAbilities(sends, receives bool) { c.sendsRTP, c.receivesRTP = sends, receives }

@@ -1,0 +1,164 @@
+// Package webrtc lets browsers reach a program on its one port. It is a carrier beneath the lanes: the
+// tree sends a datagram to an address, and if a browser has a connection from there, it goes through that.
+//
+// The program is an ICE-lite agent, so it only answers checks, and needs no signalling: the browser makes up
+// the program's half of the session description, and says what it wants in the ICE user name. The program
+// is the DTLS client, which saves a round trip. Each datagram then travels as one RTP audio
+// packet or as one message on an unreliable data channel. Package carrier is the browser's side.
+package webrtc
+
+import (
+	"io"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/datagram"
+	"umbra/internal/net/gate"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+)
+
+// Config is what a Server needs.
+type Config struct {
+	// Port carries everything that the server sends and receives.
+	Port datagram.Port
+	Self identity.ID
+	// Stream, if not nil, serves a browser's reliable data channel. It runs on a goroutine of its own, and the channel closes when it returns.
+	Stream func(channel io.ReadWriteCloser, from netip.AddrPort)
+}
+
+// Server is a datagram.Port that also reaches the browsers which have connected to it.
+type Server struct {
+	Config
+	handle   func([]datagram.Datagram)
+	links    table
+	running  sync.WaitGroup
+	overhead atomic.Int64
+
+	ice        sync.Mutex // guards the next three
+	handshakes *gate.Gate
+	bindings   *unit.Limiter
+	introduced introductions
+
+	// Owned by the caller of Queue: the datagram that it is filling, and the link that it goes through.
+	filling []byte
+	through *link
+	message [wire.MaxDatagram]byte
+}
+
+// New returns a server that does nothing before Serve.
+func New(cfg Config) *Server {
+	return &Server{
+		Config:     cfg,
+		handshakes: gate.New(totalHandshakes, hostHandshakes),
+		bindings:   unit.NewLimiter(totalBindings, totalBindings),
+	}
+}
+
+// Serve implements datagram.Port. It closes every connection before it returns.
+func (s *Server) Serve(handle func([]datagram.Datagram)) error {
+	s.handle = handle
+	err := s.Port.Serve(s.receive)
+	s.links.closeAll()
+	s.running.Wait()
+	return err
+}
+
+// receive takes WebRTC's own datagrams out of a batch, and unwraps the rest. Their first bytes are those of RFC 7983.
+func (s *Server) receive(batch []datagram.Datagram) {
+	now := time.Now()
+	s.links.sweep(now)
+	kept := batch[:0]
+	for _, d := range batch {
+		switch first := d.Data[0]; {
+		case first == 0:
+			d.Data = s.onSTUN(now, d)
+		case first >= 20 && first <= 23:
+			if l := s.links.at(d.Remote); l != nil {
+				l.onDTLS(d.Data)
+			}
+			continue
+		case first >= 0x80:
+			l := s.links.at(d.Remote)
+			if l == nil {
+				continue
+			}
+			d.Data = l.onRTP(d.Data)
+		}
+		if len(d.Data) > 0 {
+			kept = append(kept, d)
+		}
+	}
+	if len(kept) > 0 {
+		s.handle(kept)
+	}
+}
+
+// Queue implements datagram.Port. An RTP packet is sealed where it lies in the outbox, so that trains stay whole.
+func (s *Server) Queue(path datagram.Path, size int) []byte {
+	s.finish()
+	l := s.links.opened(path.Remote)
+	if l == nil {
+		return s.Port.Queue(path, size)
+	}
+	if s.through = l; l.rtp == nil {
+		s.filling = s.message[:size]
+		return s.filling
+	}
+	s.filling = s.Port.Queue(l.path, size+rtpOverhead)
+	return s.filling[rtpHeaderSize:][:size]
+}
+
+// finish wraps the datagram that the caller of Queue has filled.
+func (s *Server) finish() {
+	l, data := s.through, s.filling
+	if l == nil {
+		return
+	}
+	s.through = nil
+	if l.rtp != nil {
+		l.noteSent(data[rtpHeaderSize:])
+		l.rtp.seal(data)
+		s.overhead.Add(rtpOverhead)
+	} else {
+		l.noteSent(data)
+		l.channel.send(data)
+		s.overhead.Add(-int64(len(data) + wire.IPOverhead)) // all that DTLS writes is counted
+	}
+}
+
+// Flush implements datagram.Port.
+func (s *Server) Flush() {
+	s.finish()
+	s.Port.Flush()
+}
+
+// Write implements datagram.Port.
+func (s *Server) Write(path datagram.Path, data []byte) {
+	if l := s.links.opened(path.Remote); l != nil {
+		l.send(data)
+	} else {
+		s.Port.Write(path, data)
+	}
+}
+
+// TakeOverhead returns the bytes that WebRTC has added to the lanes' traffic since the last call.
+func (s *Server) TakeOverhead() int {
+	bytes := max(s.overhead.Load(), 0)
+	if bytes > 0 {
+		s.overhead.Add(-bytes)
+	}
+	return int(bytes)
+}
+
+// Connections returns how many browsers are connected or connecting.
+func (s *Server) Connections() int { return int(s.links.count.Load()) }
+
+// write sends one of WebRTC's own datagrams.
+func (s *Server) write(path datagram.Path, data []byte) {
+	s.overhead.Add(int64(len(data) + wire.IPOverhead))
+	s.Port.Write(path, data)
+}
