@@ -6,12 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"umbra/lab/check"
 	"umbra/lab/netmodel"
 	"umbra/lab/scenario"
 )
 
 // planCrowd draws a crowd's lines and the time at which each peer arrives.
 func (d *Director) planCrowd(c *scenario.Crowd, rng *rand.Rand) {
+	if c.BesideOrigin {
+		for range c.Count {
+			d.at(drawTime(c.Arrive, rng), func() { d.start(d.addPeer(d.hosts[check.OriginHost], c), false) })
+		}
+		return
+	}
 	perHost := *c.PerHost
 	hosts := make([]*host, (c.Count+perHost-1)/perHost)
 	specs := make([]Host, (len(hosts)+*c.PerLine-1) / *c.PerLine)

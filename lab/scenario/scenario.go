@@ -81,7 +81,8 @@ type Crowd struct {
 	Symmetric    float64 `toml:"symmetric"`
 	PerHost      *int    `toml:"per_host"`
 	KeepMB       float64 `toml:"keep_mb"`
-	Steady       bool    `toml:"steady,omitempty"` // its computers have been on through a night
+	Steady       bool    `toml:"steady,omitempty"`        // its computers have been on through a night
+	BesideOrigin bool    `toml:"beside_origin,omitempty"` // its peers run on the origin's computer, and have its line
 	Churns       *bool   `toml:"churns"`
 	Line
 }

@@ -117,6 +117,7 @@ func (c *Crowd) validate(p *problems) {
 	p.within("in_link", float64(c.InLink), 0, float64(c.Count))
 	p.require(!c.Kind.InBrowser() || c.InLink == 0, "a %s has no address that a link could name: leave in_link out", c.Kind)
 	p.require(!c.Kind.InBrowser() || c.KeepMB == 0, "a %s cannot keep the archive: leave keep_mb out", c.Kind)
+	p.require(!c.BesideOrigin || !*c.Churns && c.InLink == 0 && c.Kind == Program, "beside_origin needs churns = false, and takes no kind or in_link")
 	p.span("arrive_s", c.Arrive, 0, maxSeconds)
 	oneOf(p, "order", c.Order, OrderRandom, WeakestFirst, StrongestFirst)
 	sum := 0.0
@@ -125,7 +126,9 @@ func (c *Crowd) validate(p *problems) {
 		p.span("upload.mbps", t.Mbps, minMbps, maxMbps)
 		sum += t.Share
 	}
-	p.addsUp("upload", sum)
+	if !c.BesideOrigin {
+		p.addsUp("upload", sum)
+	}
 	p.span("download_mbps", *c.DownloadMbps, minMbps, maxMbps)
 	p.within("unreachable", c.Unreachable, 0, 1)
 	p.within("symmetric", c.Symmetric, 0, 1)
