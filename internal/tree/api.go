@@ -102,6 +102,8 @@ type OriginConfig struct {
 	Config
 	// Key is the broadcast's. It only signs: Config.Self comes from the machine's own key.
 	Key ed25519.PrivateKey
+	// StandIn is nil except in the simulator.
+	StandIn chunk.StandIn
 	// Rate is the stream's declared rate, at most chunk.MaxRate.
 	Rate unit.Rate
 	// Began is when the key was made, on the same clock.

@@ -38,7 +38,7 @@ type Origin struct {
 
 // NewOrigin returns the root of a tree.
 func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
-	o := &Origin{signer: chunk.Signer{Key: cfg.Key}, verifier: cfg.Verifier}
+	o := &Origin{signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, verifier: cfg.Verifier}
 	o.init(cfg.Config, env, &local.OriginLimits, wire.Open, func(_ unit.Instant, c *conn.Conn) { o.down.Closed(c) })
 	n := &o.node
 	n.Store, n.Rate, n.Position.Path = &o.store, cfg.Rate, []identity.Tag{cfg.Self.Tag()}

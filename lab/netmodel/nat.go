@@ -1,6 +1,9 @@
 package netmodel
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// MappingLife is how long a NAT keeps a flow after the last datagram sent
@@ -13,15 +16,11 @@ const (
 	firstPort = 1024
 )
 
-// flow names a conversation by one of this host's ports and the far end.
+// A flow is a conversation between one of this host's ports and a far end.
 type flow struct {
-	far  Endpoint
-	port uint16
-}
-
-type mapping struct {
-	expires time.Duration
-	inner   uint16
+	far          Endpoint
+	expires      time.Duration
+	inner, outer uint16
 }
 
 // NAT is a home router that lets nothing in unasked: a datagram gets in only
@@ -36,15 +35,30 @@ type NAT struct {
 	keepsPorts   bool // it is a firewall, which filters and does not translate
 	first, ports int  // the block that outer ports are drawn from
 	dice         dice
-	mappings     map[flow]mapping // by outer port
-	outer        map[flow]uint16  // by inner port; a cone leaves the far end zero
 	sweepAt      time.Duration
+	// flows is searched from the front, to which the busy ones drift. Most hosts have
+	// few, and in a large simulation a map's cache misses cost more than the search.
+	flows []flow
+	few   [8]flow // where flows begins
 }
 
 // NewNAT returns a NAT with no flows. Replacing a host's NAT with a new one
 // models a router that restarted.
 func NewNAT(symmetric bool, seed uint64) *NAT {
-	return &NAT{symmetric: symmetric, first: firstPort, ports: 1<<16 - firstPort, dice: dice(seed), mappings: map[flow]mapping{}, outer: map[flow]uint16{}}
+	n := &NAT{symmetric: symmetric, first: firstPort, ports: 1<<16 - firstPort, dice: dice(seed)}
+	n.flows = n.few[:0]
+	return n
+}
+
+// find returns the flow with a far end that matches, or nil, and moves it halfway to the front.
+func (n *NAT) find(far Endpoint, matches func(*flow) bool) *flow {
+	for i := range n.flows {
+		if f := &n.flows[i]; f.far == far && matches(f) {
+			n.flows[i/2], *f = *f, n.flows[i/2]
+			return &n.flows[i/2]
+		}
+	}
+	return nil
 }
 
 // Out opens or refreshes the flow from an inner port to a far end, and returns
@@ -56,20 +70,23 @@ func (n *NAT) Out(now time.Duration, inner uint16, to Endpoint) (outer uint16, o
 	if now >= n.sweepAt {
 		n.sweep(now)
 	}
-	key := n.outerKey(inner, to)
-	outer, known := n.outer[key]
-	m, open := n.mappings[flow{to, outer}]
-	if !open && len(n.mappings) >= maxFlows {
+	f := n.find(to, func(f *flow) bool { return f.inner == inner })
+	if f != nil && (!n.symmetric || f.expires > now) {
+		f.expires = now + MappingLife
+		return f.outer, true
+	}
+	if f != nil {
+		*f, n.flows = n.flows[len(n.flows)-1], n.flows[:len(n.flows)-1]
+	}
+	if len(n.flows) >= maxFlows {
 		return 0, false
 	}
-	if !known || n.symmetric && m.expires <= now {
-		delete(n.mappings, flow{to, outer})
-		if outer, ok = n.freePort(inner, to); !ok {
-			return 0, false
-		}
-		n.outer[key] = outer
+	if i := slices.IndexFunc(n.flows, func(f flow) bool { return f.inner == inner }); i >= 0 && !n.symmetric {
+		outer = n.flows[i].outer
+	} else if outer, ok = n.freePort(inner, to); !ok {
+		return 0, false
 	}
-	n.mappings[flow{to, outer}] = mapping{expires: now + MappingLife, inner: inner}
+	n.flows = append(n.flows, flow{to, now + MappingLife, inner, outer})
 	return outer, true
 }
 
@@ -79,15 +96,10 @@ func (n *NAT) In(now time.Duration, from Endpoint, outer uint16) (inner uint16, 
 	if n.forwards {
 		from, now = Endpoint{}, 0
 	}
-	m := n.mappings[flow{from, outer}]
-	return m.inner, m.expires > now
-}
-
-func (n *NAT) outerKey(inner uint16, to Endpoint) flow {
-	if n.symmetric {
-		return flow{to, inner}
+	if f := n.find(from, func(f *flow) bool { return f.outer == outer }); f != nil {
+		return f.inner, f.expires > now
 	}
-	return flow{port: inner}
+	return 0, false
 }
 
 // freePort draws an outer port that is not in use towards the far end, and on
@@ -98,29 +110,15 @@ func (n *NAT) freePort(inner uint16, to Endpoint) (port uint16, ok bool) {
 	}
 	for range n.ports {
 		port := uint16(n.first + int(n.dice.next()%uint64(n.ports)))
-		_, used := n.mappings[flow{to, port}]
-		if !n.symmetric {
-			for _, p := range n.outer {
-				used = used || p == port
-			}
-		}
-		if !used {
+		if !slices.ContainsFunc(n.flows, func(f flow) bool { return f.outer == port && (f.far == to || !n.symmetric) }) {
 			return port, true
 		}
 	}
 	return 0, false
 }
 
-// sweep forgets expired flows, and the outer ports that no flow uses any more.
-// The result does not depend on the order of the maps.
+// sweep forgets expired flows, and so the outer ports that no flow uses any more.
 func (n *NAT) sweep(now time.Duration) {
 	n.sweepAt = now + MappingLife
-	clear(n.outer)
-	for f, m := range n.mappings {
-		if m.expires <= now {
-			delete(n.mappings, f)
-		} else {
-			n.outer[n.outerKey(m.inner, f.far)] = f.port
-		}
-	}
+	n.flows = slices.DeleteFunc(n.flows, func(f flow) bool { return f.expires <= now })
 }

@@ -61,6 +61,9 @@ func NewRouter(a Access, public uint32, seed uint64) Router {
 	return r
 }
 
+// Table returns the NAT that IPv4 passes, or nil.
+func (r *Router) Table() *NAT { return r.nat }
+
 // OnLAN reports whether an endpoint belongs to this host's line, so that datagrams
 // to it stay off the uplink. That holds for the line's public addresses too.
 func (r *Router) OnLAN(e Endpoint) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"net/netip"
 
 	"umbra/internal/net/wire"
@@ -36,6 +37,9 @@ type farEnd struct {
 	quality  uint16 // an index into world.qualities
 }
 
+// notAlone stands in world.loners for a host that needs its whole farEnd.
+const notAlone = math.MaxUint8
+
 // farEndAt finds the host that an endpoint leads to from h.
 func (h *host) farEndAt(to netmodel.Endpoint) (far farEnd, ok bool) {
 	s, id, sharing := h.sim, check.HostID(to.IP&hostMask), h.router.Sharing
@@ -46,6 +50,9 @@ func (h *host) farEndAt(to netmodel.Endpoint) (far farEnd, ok bool) {
 	}
 	if int(id) >= len(s.farEnds) {
 		return far, false
+	}
+	if quality := s.loners[id]; quality != notAlone {
+		return farEnd{id: id, line: id, quality: uint16(quality)}, true
 	}
 	if far = s.farEnds[id]; !far.shared {
 		return far, true

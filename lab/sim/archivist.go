@@ -110,7 +110,7 @@ func (a *archivist) Now() time.Duration { return a.host.now }
 
 func (a *archivist) Number() uint64 {
 	a.host.sent++
-	return uint64(a.host.id)<<40 | a.host.sent
+	return uint64(a.host.id)<<40 | uint64(a.host.sent)
 }
 
 func (a *archivist) FreePort() uint16 {

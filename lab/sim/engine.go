@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/net/wire"
 	"umbra/internal/tree"
 	"umbra/lab/check"
 	"umbra/lab/netmodel"
@@ -33,6 +34,7 @@ type engine struct {
 	runAhead   time.Duration // no host gets further than this past the hub
 	longestLeg time.Duration
 	hostCount  int
+	prefetches bool
 	now        time.Duration // at the hub, at the window's start
 	turn       int           // which of a worker's two sets of outboxes is being filled
 	crew
@@ -44,9 +46,13 @@ const (
 	// mostRunAhead bounds how stale the tree is from which a fault picks its victims.
 	mostRunAhead = 50 * time.Millisecond
 
-	hostsPerWorker  = 100 // at least, or meeting after each window costs more than it gains
-	shardsPerWorker = 4   // so that a slow one leaves no core idle for long
-	sparePerHost    = 12  // events kept for reuse: a keyframe's worth
+	hostsPerWorker = 100 // at least, or meeting after each window costs more than it gains
+	// A window ends with its last shard, so a worker has several, and more while they stay above hostsPerShard.
+	leastShards, mostShards = 4, 32
+	hostsPerShard           = 200
+	// cachedHosts is how many nodes fit in a core's cache. Prefetching for so few only costs time.
+	cachedHosts  = 150
+	sparePerHost = 12 // events kept for reuse: a keyframe's worth
 
 	never = time.Duration(math.MaxInt64 / 2)
 )
@@ -62,8 +68,10 @@ func (e *engine) init(sc *scenario.Scenario, workers int) {
 	e.runAhead = min(e.longestLeg, mostRunAhead)
 	e.window = 2 * min(legOf(scenario.Seconds(rtt[0]).D()/1000), e.runAhead)
 	if workers = min(workers, 1+sc.Viewers()/hostsPerWorker); workers > 1 {
-		e.shardBits = bits.Len(uint(workers*shardsPerWorker - 1))
+		shards := min(max(sc.Viewers()/hostsPerShard, workers*leastShards), workers*mostShards)
+		e.shardBits = bits.Len(uint(shards - 1))
 	}
+	e.prefetches = sc.Viewers() > workers*cachedHosts
 	for i := range 1 << e.shardBits {
 		e.shards = append(e.shards, &shard{index: i})
 	}
@@ -95,7 +103,8 @@ type worker struct {
 	outboxes  [2][][]letter // by turn and by the receiver's shard
 	spare     []*event
 	mostSpare int
-	running   []int32 // the places of the hosts that must run in this window
+	packet    wire.Packet // the one being handed to a process
+	running   []int32     // the places of the hosts that must run in this window
 
 	traffic  []check.Traffic
 	counters tree.Counters
@@ -114,9 +123,10 @@ func (w *worker) newEvent() *event {
 	return new(event)
 }
 
+// recycle takes an event back once its last letter has been played.
 func (w *worker) recycle(e *event) {
-	if len(w.spare) < w.mostSpare {
-		e.packet.Msg, e.packet.Data.Bytes, e.quic = nil, nil, nil
+	if e.letters--; e.letters == 0 && len(w.spare) < w.mostSpare {
+		e.packet.Msg, e.packet.Data.Bytes, e.packet.Data.Of, e.quic = nil, nil, nil, nil
 		w.spare = append(w.spare, e)
 	}
 }
@@ -158,7 +168,10 @@ func (e *engine) playShard(sh *shard, w *worker) {
 		}
 	}
 	for i := -prefetchAhead; i < len(w.running); i++ {
-		if sh.prefetchHosts(w.running, i); i < 0 {
+		if e.prefetches {
+			sh.prefetchHosts(w.running, i, e.now)
+		}
+		if i < 0 {
 			continue
 		}
 		place := w.running[i]

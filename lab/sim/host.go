@@ -17,7 +17,7 @@ type host struct {
 	id    check.HostID
 	leg   time.Duration
 	now   time.Duration
-	sent  uint64 // letters
+	sent  uint32 // letters
 
 	line    *netmodel.Line // ownLine, or that of the first host on the line
 	ownLine netmodel.Line
@@ -79,8 +79,8 @@ func (h *host) play(m *mailbox, until time.Duration) (next time.Duration) {
 			timer.advance()
 		case l.event.act != nil:
 			l.event.act()
-		case l.event.landed:
-			on.hand(l.event)
+		case l.landed:
+			on.hand(&l)
 		default:
 			on.land(m, l)
 		}

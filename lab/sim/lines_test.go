@@ -69,8 +69,8 @@ func send(s *simulation, from check.HostID, to netip.AddrPort, at time.Duration)
 		for box.next() != never {
 			l := box.take()
 			h := first.household[l.event.onLine]
-			if h.now = l.at; l.event.landed {
-				got = append(got, delivery{h.id, l.event.packet.Addr, l.at - at, l.event.packet.Data})
+			if h.now = l.at; l.landed {
+				got = append(got, delivery{h.id, l.event.packet.Addr, l.at - at, l.packet().Data})
 			} else {
 				h.land(box, l)
 			}

@@ -9,8 +9,13 @@ import (
 )
 
 func TestMemoPassesNoForgery(t *testing.T) {
-	signer := chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	m := newMemo(signer.Key.Public().(ed25519.PublicKey), nil)
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	passesNoForgery(t, chunk.Signer{Key: key})
+	passesNoForgery(t, chunk.Signer{Key: key, StandIn: standIn(key)})
+}
+
+func passesNoForgery(t *testing.T, signer chunk.Signer) {
+	m := newMemo(signer.Key, nil)
 	parts := [][]byte{[]byte("first"), []byte("second")}
 	first := signer.Slice(chunk.SliceHeader{Pos: 1}, parts[0], nil)
 	last := signer.Slice(chunk.SliceHeader{Pos: 2}, parts[1], signer.Chunk(chunk.Header{}, parts))

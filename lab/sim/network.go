@@ -26,7 +26,8 @@ type trip struct {
 // depart begins a trip. It returns false if the host has no address in that family.
 func (h *host) depart(addr netip.AddrPort) (t trip, ok bool) {
 	t = trip{to: netmodel.EndpointOf(addr), link: &h.line.LAN, at: h.now}
-	if t.onLAN = h.router.OnLAN(t.to); !t.onLAN {
+	besideOrigin := h.id == check.OriginHost && len(h.seats) > 1 && t.to.IP == h.router.Public
+	if t.onLAN = besideOrigin || h.router.OnLAN(t.to); !t.onLAN {
 		t.link, t.at = &h.line.Up, h.line.ReleaseUp(h.now)
 	}
 	return t, h.router.Family.Reaches(t.to)
@@ -81,28 +82,28 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	if passed == 0 || !h.route(&t, uint16(firstPort+from.seat)) {
 		return
 	}
+	var e *event
 	sendRun := func(first, end int) {
 		if first == end {
 			return
 		}
-		e := h.shard.worker.newEvent()
-		e.spacing, e.size, e.packet = train.Gap, size, *p
+		if e == nil {
+			e = h.shard.worker.newEvent()
+			e.spacing, e.size, e.packet = train.Gap, (count-1)*fullSize+lastSize, *p
+			e.packet.Local, e.packet.Remote = p.Remote, p.Local
+			switch p.Msg.(type) {
+			case *wire.Dial, *wire.Accept:
+				e.packet.Peer = from.identity
+			default:
+				e.packet.Remote, e.packet.Peer = 0, identity.ID{} // the wire does not carry them
+			}
+			h.address(&t, e)
+		}
 		left := lastAt
 		if end < passed {
 			left = train.At(end - 1)
 		}
-		if end-first < count {
-			e.packet = p.Cut(first, end-first)
-			e.size = e.packet.Size()
-		}
-		e.packet.Local, e.packet.Remote = p.Remote, p.Local
-		switch p.Msg.(type) {
-		case *wire.Dial, *wire.Accept:
-			e.packet.Peer = from.identity
-		default:
-			e.packet.Remote, e.packet.Peer = 0, identity.ID{} // the wire does not carry them
-		}
-		h.post(&t, left, e)
+		h.post(&t, left, e, run{uint8(first), uint8(end - first)})
 	}
 	jitters := !t.onLAN && h.sim.qualities[h.quality].Jitter+h.sim.qualities[t.far.quality].Jitter > 0
 	first := 0
@@ -118,19 +119,26 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	sendRun(first, passed)
 }
 
-// post sends on an event that leaves the host's link at a time.
-func (h *host) post(t *trip, left time.Duration, e *event) {
-	e.landed, e.onLAN, e.onLine, e.to, e.reach, e.packet.Addr = false, t.onLAN, t.far.onLine, t.to, h.reach, t.from.AddrPort()
+// address says where a new event comes from and goes to.
+func (h *host) address(t *trip, e *event) {
+	e.onLAN, e.onLine, e.from, e.to, e.reach, e.packet.Addr = t.onLAN, t.far.onLine, t.from, t.to, h.reach, t.from.AddrPort()
+}
+
+// post sends on a run of an event, which leaves the host's link at a time.
+func (h *host) post(t *trip, left time.Duration, e *event, r run) {
 	h.sent++
+	e.letters++
+	l := letter{at: left, event: e, from: h.id, to: t.far.line, count: h.sent, run: r}
 	if t.onLAN {
-		h.shard.deliver(h.place, letter{left + netmodel.LANDelay, h.id, t.far.line, h.sent, e})
+		l.at += netmodel.LANDelay
+		h.shard.deliver(h.place, l)
 		return
 	}
 	s := h.sim
-	left += h.line.Jitter(s.qualities[h.quality].Jitter) + h.line.Jitter(s.qualities[t.far.quality].Jitter)
+	l.at += h.leg + s.distance(h.id, t.far.id) + h.line.Jitter(s.qualities[h.quality].Jitter) + h.line.Jitter(s.qualities[t.far.quality].Jitter)
 	shard, _ := s.locate(t.far.line)
 	outbox := &h.shard.worker.outboxes[s.turn][shard]
-	*outbox = append(*outbox, letter{left + h.leg + s.distance(h.id, t.far.id), h.id, t.far.line, h.sent, e})
+	*outbox = append(*outbox, l)
 }
 
 // transmitDatagram is transmit for the archive. It reports whether and when the uplink carried it.
@@ -147,7 +155,8 @@ func (h *host) transmitDatagram(from uint16, addr netip.AddrPort, d *quicmodel.D
 	} else if h.route(&t, from) && !h.loses(&t, size) {
 		e := h.shard.worker.newEvent()
 		*e = event{size: d.Size + wire.IPOverhead, quic: d}
-		h.post(&t, left, e)
+		h.address(&t, e)
+		h.post(&t, left, e, run{0, 1})
 	}
 	return size, left, sent && !t.onLAN
 }
@@ -182,24 +191,24 @@ func (h *host) land(m *mailbox, l letter) {
 	e := l.event
 	ok := e.reach.Passes(h.reach)
 	if ok {
-		e.to, ok = h.router.In(h.now, netmodel.EndpointOf(e.packet.Addr), e.to)
+		var own netmodel.Endpoint
+		if own, ok = h.router.In(h.now, e.from, e.to); ok {
+			e.port = own.Port
+		}
 	}
 	if ok && e.onLAN {
-		e.landed = true
+		l.landed = true
 		m.putBack(l)
 		return
 	}
-	count, passed := 1, 0
-	if e.quic == nil {
-		count = e.packet.Datagrams()
-	}
+	count, passed := int(l.datagrams), 0
 	// A slower train leaves the downlink idle between its datagrams, and is through
 	// at the same time as one that comes at the downlink's own rate.
 	spacing := min(e.spacing, time.Duration(fullSize*8000/h.line.Down.Mbps()))
 	for ok && passed < count {
 		toCome := count - 1 - passed
 		var done time.Duration
-		if done, ok = h.line.Down.Send(h.now-time.Duration(toCome)*spacing, e.datagramSize(passed)+e.to.ExtraBytes()); ok {
+		if done, ok = h.line.Down.Send(h.now-time.Duration(toCome)*spacing, l.size(passed, 1)+e.to.ExtraBytes()); ok {
 			l.at = max(done, h.now)
 			passed++
 		} else {
@@ -210,28 +219,21 @@ func (h *host) land(m *mailbox, l letter) {
 		h.shard.worker.recycle(e)
 		return
 	}
-	if passed < count {
-		e.packet = e.packet.Cut(0, passed)
-	}
-	e.landed, l.at = true, h.line.ReleaseDown(l.at)
+	l.landed, l.datagrams, l.at = true, uint8(passed), h.line.ReleaseDown(l.at)
 	m.putBack(l)
 }
 
-func (e *event) datagramSize(i int) int {
-	if e.quic != nil {
-		return e.size
-	}
-	return min(fullSize, e.size-i*fullSize)
-}
-
 // hand gives a landed packet to the process at its port.
-func (h *host) hand(e *event) {
+func (h *host) hand(l *letter) {
+	e := l.event
 	if e.quic != nil {
-		if a := h.archivistAt(e.to.Port); a != nil {
-			a.receive(e.to.Port, e.packet.Addr, e.quic)
+		if a := h.archivistAt(e.port); a != nil {
+			a.receive(e.port, e.packet.Addr, e.quic)
 		}
-	} else if seat := int(e.to.Port) - firstPort; seat >= 0 && seat < len(h.seats) && h.seats[seat] != nil {
-		h.seats[seat].receive(&e.packet, e.size)
+	} else if seat := int(e.port) - firstPort; seat >= 0 && seat < len(h.seats) && h.seats[seat] != nil {
+		packet := &h.shard.worker.packet
+		*packet = l.packet()
+		h.seats[seat].receive(packet, l.size(0, int(l.datagrams)))
 	}
 	h.shard.worker.recycle(e)
 }

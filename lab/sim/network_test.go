@@ -41,7 +41,7 @@ func sendTrain(s *simulation, at time.Duration) (landed []letter) {
 	s.turn ^= 1
 	s.sortPost(s.shards[0])
 	for box.next() != never {
-		if l := box.take(); l.event.landed {
+		if l := box.take(); l.landed {
 			landed = append(landed, l)
 		} else {
 			to.now = l.at
@@ -56,7 +56,7 @@ func TestATrainArrivesWithItsLastDatagram(t *testing.T) {
 	s := wired(0, 100)
 	got := sendTrain(s, time.Second)
 	want := time.Second + (fullTrain+50)*time.Millisecond + 100*time.Microsecond
-	if len(got) != 1 || (got[0].at-want).Abs() > time.Microsecond || !got[0].event.packet.Data.Whole() {
+	if len(got) != 1 || (got[0].at-want).Abs() > time.Microsecond || !new(got[0].packet()).Data.Whole() {
 		t.Errorf("got %+v, want one whole train at %v", got, want)
 	}
 	if charged := s.workers[0].traffic[1]; charged != (check.Traffic{Origin: fullTrain * fullSize, Live: fullTrain * fullSize}) {
@@ -65,7 +65,7 @@ func TestATrainArrivesWithItsLastDatagram(t *testing.T) {
 }
 
 func TestAFullQueueCutsATrainsTail(t *testing.T) {
-	if got := sendTrain(wired(0, 3.5), 0); len(got) != 1 || got[0].event.packet.Data.Count != 4 {
+	if got := sendTrain(wired(0, 3.5), 0); len(got) != 1 || got[0].datagrams != 4 {
 		t.Errorf("got %+v, want the first 4 datagrams", got)
 	}
 }
@@ -77,7 +77,7 @@ func TestEachDatagramIsLostByItself(t *testing.T) {
 	whole := 0.0
 	for i := range trains {
 		for _, l := range sendTrain(s, time.Duration(i)*10*time.Millisecond) {
-			p := l.event.packet
+			p := l.packet()
 			if p.Num != 10+uint32(p.Data.First) || len(p.Data.Bytes) != int(p.Data.Count)*wire.FragmentSize {
 				t.Fatalf("a run is numbered %d and has %d bytes, for %d from %d", p.Num, len(p.Data.Bytes), p.Data.Count, p.Data.First)
 			}

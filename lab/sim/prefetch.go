@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"time"
 	"unsafe"
 
 	"umbra/internal/tree"
@@ -12,34 +13,48 @@ import (
 const prefetchAhead = 3
 
 // prefetchHosts fetches for the hosts that follow the i'th of those running.
-func (sh *shard) prefetchHosts(running []int32, i int) {
+func (sh *shard) prefetchHosts(running []int32, i int, now time.Duration) {
 	valid := func(i int) bool { return i >= 0 && i < len(running) }
 	if valid(i + 3) {
 		prefetch(sh.hosts[running[i+3]])
 		prefetchAll(sh.mailboxes[running[i+3]].letters)
 	}
 	if valid(i + 2) {
-		prefetch(sh.hosts[running[i+2]].oneSeat[0])
-		for _, l := range sh.mailboxes[running[i+2]].letters {
-			prefetch(l.event)
+		h, box := sh.hosts[running[i+2]], &sh.mailboxes[running[i+2]]
+		prefetch(h.oneSeat[0])
+		prefetch(h.router.Table())
+		var last *event
+		for _, l := range box.letters {
+			if l.at >= now+box.leg {
+				break // it is not played this time
+			}
+			if l.event != last {
+				prefetch(l.event)
+			}
+			last = l.event
 		}
 	}
 	if valid(i + 1) {
 		if p := sh.hosts[running[i+1]].oneSeat[0]; p != nil {
-			viewer, _ := p.node.(*tree.Viewer)
-			prefetch(viewer)
+			if viewer, ok := p.node.(*tree.Viewer); ok {
+				prefetch(viewer)
+				if now >= p.footprint.renewAt {
+					p.footprint.trace(now, viewer)
+				}
+				p.footprint.prefetch()
+			}
 		}
 	}
 }
 
 func prefetch[T any](v *T) {
 	if v != nil {
-		prefetchLines(unsafe.Pointer(v), unsafe.Sizeof(*v))
+		prefetchLines(uintptr(unsafe.Pointer(v)), unsafe.Sizeof(*v))
 	}
 }
 
 func prefetchAll[T any](list []T) {
 	if len(list) > 0 {
-		prefetchLines(unsafe.Pointer(&list[0]), uintptr(len(list))*unsafe.Sizeof(list[0]))
+		prefetchLines(uintptr(unsafe.Pointer(&list[0])), uintptr(len(list))*unsafe.Sizeof(list[0]))
 	}
 }

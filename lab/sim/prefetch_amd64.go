@@ -1,6 +1,3 @@
 package sim
 
-import "unsafe"
-
-//go:noescape
-func prefetchLines(from unsafe.Pointer, bytes uintptr)
+func prefetchLines(from, bytes uintptr)

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetchLines(from unsafe.Pointer, bytes uintptr)
+// func prefetchLines(from, bytes uintptr)
 TEXT ·prefetchLines(SB), NOSPLIT, $0-16
 	MOVQ from+0(FP), AX
 	MOVQ bytes+8(FP), BX

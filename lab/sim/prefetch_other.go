@@ -2,6 +2,4 @@
 
 package sim
 
-import "unsafe"
-
-func prefetchLines(unsafe.Pointer, uintptr) {}
+func prefetchLines(from, bytes uintptr) {}

@@ -26,9 +26,10 @@ type process struct {
 	id        check.ProcID
 	seat      int32
 
-	stream streamSecond
+	stream    streamSecond
+	footprint footprint
 
-	traced, paused, quitting bool
+	isOrigin, traced, paused, quitting bool
 
 	identity identity.ID
 	disk     *disk
@@ -100,7 +101,7 @@ func (p *process) advance() {
 	if p.archivist != nil {
 		p.archivist.limit()
 	}
-	if p.host.id == check.OriginHost {
+	if p.isOrigin {
 		p.readConsole()
 	}
 	if p.rogue != nil {
@@ -128,7 +129,7 @@ func (p *process) advance() {
 func (p *process) exit() {
 	counters := p.node.Status(p.now()).Counters
 	addFields(&p.host.shard.worker.counters, counters)
-	if p.host.id != check.OriginHost {
+	if !p.isOrigin {
 		p.observe(check.Observation{Kind: check.SawRefusals, Size: counters.Refusals})
 	}
 	p.vanish()
@@ -187,7 +188,7 @@ func (p *process) Play(c *chunk.Chunk) {
 		a.chunk(c)
 		a.poke()
 	}
-	if p.host.id == check.OriginHost {
+	if p.isOrigin {
 		return
 	}
 	index, size := p.host.sim.memo.identify(c)

@@ -62,7 +62,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 	s := &simulation{Options: options, scenario: sc, checker: check.New(sc), source: director.NewSource(sc)}
 	s.Workers = cmp.Or(s.Workers, runtime.GOMAXPROCS(0))
 	s.key = s.privateKey(seedKey, 0)
-	s.memo = newMemo(s.key.Public().(ed25519.PublicKey), s.source)
+	s.memo = newMemo(s.key, s.source)
 	s.init(sc, s.Workers)
 	defer s.hire()()
 	s.partitions, s.shared = map[int]partition{}, map[check.HostID]*sharedAddress{}

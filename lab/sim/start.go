@@ -87,7 +87,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	if old := h.seats[spec.Seat]; old != nil {
 		old.exit()
 	}
-	p := &process{host: h, id: spec.ID, seat: int32(spec.Seat), identity: self, disk: d}
+	p := &process{host: h, id: spec.ID, seat: int32(spec.Seat), identity: self, disk: d, isOrigin: spec.IsOrigin()}
 	p.traced = s.Trace != nil && s.Trace.Process == p.id
 	h.seats[spec.Seat], h.active = p, p
 	if spec.IsOrigin() {
@@ -122,6 +122,9 @@ func (s *simulation) originConfig(p *process, addr netip.AddrPort) tree.OriginCo
 				a.poke()
 			}
 		},
+	}
+	if !s.archiving { // keepers check chunks against the real key
+		config.StandIn = standIn(s.key)
 	}
 	config.Upload = rateOf(s.scenario.Origin.UploadMbps)
 	if n := len(d.reserved); n > 0 {

@@ -18,10 +18,11 @@ import (
 // ahead of every host, and each of its acts is posted to a host with its time.
 type world struct {
 	actAt      time.Duration
-	acts       uint64
+	acts       uint32
 	entries    []netip.AddrPort // in the link
 	hostSpecs  []hostSpec
 	farEnds    []farEnd                        // by host
+	loners     []uint8                         // by host: the quality of one that shares nothing. A million of these fit a cache.
 	qualities  []netmodel.Quality              // each different one, without its round trip
 	shared     map[check.HostID]*sharedAddress // by the first host at the address
 	peers      []peer
@@ -122,8 +123,10 @@ func (s *simulation) AddHost(spec director.Host) {
 	first.household = append(first.household, h)
 	s.farEnds = append(s.farEnds, farEnd{id: h.id, line: first.id, onLine: h.onLine, quality: h.quality, shared: spec.SharesAddress() && spec.Address == h.id})
 	if !spec.SharesAddress() {
+		s.loners = append(s.loners, uint8(min(h.quality, notAlone)))
 		return
 	}
+	s.loners = append(s.loners, notAlone)
 	if spec.Address == h.id {
 		s.shared[h.id] = &sharedAddress{spec.Sharing, make([]*host, spec.PerAddress)}
 	}

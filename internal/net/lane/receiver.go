@@ -27,11 +27,30 @@ type Receiver struct {
 }
 
 type partial struct {
-	pos   chunk.Pos
-	total uint8
-	have  uint32 // a bit for each fragment
-	bytes []byte
-	size  int // known once the last fragment has come
+	pos      chunk.Pos
+	total    uint8
+	have     uint32 // a bit for each fragment
+	bytes    []byte
+	size     int  // known once the last fragment has come
+	borrowed bool // bytes is the sender's own slice, from which every run so far was cut
+}
+
+// put adds a run. In the simulator runs are nearly always pieces of one slice in memory, and need no copying.
+func (p *partial) put(d *wire.Data) {
+	at := int(d.First) * wire.FragmentSize
+	if p.bytes == nil {
+		p.bytes, p.borrowed = d.Of, true
+	}
+	if p.borrowed && (at >= len(p.bytes) || len(d.Bytes) == 0 || &p.bytes[at] != &d.Bytes[0]) {
+		own := make([]byte, int(p.total)*wire.FragmentSize)
+		copy(own, p.bytes)
+		p.bytes, p.borrowed = own, false
+	}
+	if !p.borrowed {
+		copy(p.bytes[at:], d.Bytes)
+	}
+	p.size = max(p.size, at+len(d.Bytes))
+	p.have |= uint32(uint64(1)<<d.Count-1) << d.First
 }
 
 type gap struct {
@@ -111,13 +130,10 @@ func (r *Receiver) Assemble(d *wire.Data) []byte {
 			r.partials = slices.Delete(r.partials, 0, 1)
 		}
 		i = len(r.partials)
-		r.partials = append(r.partials, partial{pos: d.Pos, total: d.Total, bytes: make([]byte, int(d.Total)*wire.FragmentSize)})
+		r.partials = append(r.partials, partial{pos: d.Pos, total: d.Total})
 	}
 	p := &r.partials[i]
-	at := int(d.First) * wire.FragmentSize
-	copy(p.bytes[at:], d.Bytes)
-	p.size = max(p.size, at+len(d.Bytes))
-	p.have |= uint32(uint64(1)<<d.Count-1) << d.First
+	p.put(d)
 	if bits.OnesCount32(p.have) < int(p.total) {
 		return nil
 	}

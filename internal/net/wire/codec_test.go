@@ -216,6 +216,7 @@ func TestATrainIsItsDatagrams(t *testing.T) {
 		size := 0
 		for i := range sent.Datagrams() {
 			one := sent.Cut(i, 1)
+			one.Data.Of = nil // it does not travel
 			datagram := one.Append(nil)
 			var got Packet
 			if err := got.Decode(datagram); err != nil || !reflect.DeepEqual(got.Data, one.Data) || got.Num != sent.Num+uint32(i) {

@@ -69,6 +69,8 @@ type Data struct {
 	// Bytes are the fragments, back to back. The receiver keeps them if the run is
 	// the whole slice, and copies them otherwise.
 	Bytes []byte
+	// Of is the whole slice, if the run was cut from one and has not been through a socket since. The receiver may keep it.
+	Of []byte
 }
 
 // Fragments returns how many datagrams a slice of the given size takes.
@@ -80,6 +82,9 @@ func (d *Data) Whole() bool { return d.Count == d.Total }
 // Cut returns the count fragments of d that start at its from'th.
 func (d *Data) Cut(from, count int) Data {
 	part := *d
+	if d.Whole() {
+		part.Of = d.Bytes
+	}
 	part.First += uint8(from)
 	part.Count = uint8(count)
 	part.Bytes = d.Bytes[from*FragmentSize : min((from+count)*FragmentSize, len(d.Bytes))]

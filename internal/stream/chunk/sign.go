@@ -16,10 +16,19 @@ const (
 )
 
 // Signer signs for a broadcast's origin.
-type Signer struct{ Key ed25519.PrivateKey }
+type Signer struct {
+	Key     ed25519.PrivateKey
+	StandIn StandIn // nil except in the simulator
+}
+
+// StandIn signs in the key's place. The simulator has a cheap one, which only its own Verifier accepts.
+type StandIn func(d Domain, body []byte) [ed25519.SignatureSize]byte
 
 // Statement signs body as a statement of kind d.
 func (s Signer) Statement(d Domain, body []byte) [ed25519.SignatureSize]byte {
+	if s.StandIn != nil {
+		return s.StandIn(d, body)
+	}
 	return sign.Make(d, s.Key, s.Key.Public().(ed25519.PublicKey), body)
 }
 

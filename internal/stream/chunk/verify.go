@@ -20,7 +20,11 @@ type Verifier interface {
 }
 
 // NewVerifier returns the Verifier for the origin with the given key.
-func NewVerifier(origin ed25519.PublicKey) Verifier { return keyVerifier{origin} }
+func NewVerifier(origin ed25519.PublicKey) Verifier {
+	return Statements(func(d Domain, body []byte, sig [ed25519.SignatureSize]byte) bool {
+		return sign.Valid(d, origin, origin, body, sig)
+	})
+}
 
 // Open checks a proof and returns the header that it proves.
 func (p *Proof) Open(v Verifier) (SliceHeader, error) {
@@ -31,16 +35,19 @@ func (p *Proof) Open(v Verifier) (SliceHeader, error) {
 	return parseHeader(p[:]), nil
 }
 
-type keyVerifier struct{ origin ed25519.PublicKey }
+// Statements is the Verifier that rests on a test of single signatures.
+type Statements func(d Domain, body []byte, sig [ed25519.SignatureSize]byte) (valid bool)
 
-func (v keyVerifier) Statement(d Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
-	if !sign.Valid(d, v.origin, v.origin, body, sig) {
+// Statement implements Verifier.
+func (v Statements) Statement(d Domain, body []byte, sig [ed25519.SignatureSize]byte) error {
+	if !v(d, body, sig) {
 		return ErrForged
 	}
 	return nil
 }
 
-func (v keyVerifier) Slice(raw []byte) (*Slice, error) {
+// Slice implements Verifier.
+func (v Statements) Slice(raw []byte) (*Slice, error) {
 	if len(raw) < Overhead || Marks(raw[0])&Last != 0 && len(raw) < Overhead+TrailerSize {
 		return nil, ErrForged
 	}
@@ -52,7 +59,8 @@ func (v keyVerifier) Slice(raw []byte) (*Slice, error) {
 	return &Slice{SliceHeader: h, Raw: raw}, nil
 }
 
-func (v keyVerifier) Chunk(slices []*Slice) (*Chunk, error) {
+// Chunk implements Verifier.
+func (v Statements) Chunk(slices []*Slice) (*Chunk, error) {
 	if len(slices) == 0 || slices[len(slices)-1].Marks&Last == 0 {
 		return nil, ErrForged
 	}

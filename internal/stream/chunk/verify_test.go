@@ -13,7 +13,7 @@ import (
 
 func keys(n byte) (Signer, Verifier) {
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, ed25519.SeedSize))
-	return Signer{key}, NewVerifier(key.Public().(ed25519.PublicKey))
+	return Signer{Key: key}, NewVerifier(key.Public().(ed25519.PublicKey))
 }
 
 // sliced signs a chunk with a slice for each part.
