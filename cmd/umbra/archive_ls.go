@@ -41,4 +41,4 @@ type itemRow struct {
 	AsOf *time.Time `json:"as_of,omitempty"`
 }
 
-func (p *picked) row(it catalogue.Item) itemRow { return itemRow{it.Listing(), p.coverage.AsOf()} }
+func (p *picked) row(it catalogue.Item) itemRow { return itemRow{it.Listing(), p.asOf(it)} }

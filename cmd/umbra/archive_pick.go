@@ -138,7 +138,28 @@ func (p *picked) report(event string, it catalogue.Item, path string, err error)
 		return
 	}
 	l := it.Listing()
-	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path, AsOf: p.coverage.AsOf()}, "%s %s", event, l.Item)
+	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path, AsOf: p.asOf(it)}, "%s %s", event, l.Item)
+}
+
+// asOf is the time up to which the list is sure to have any later version of an item, or nil.
+func (p *picked) asOf(it catalogue.Item) *time.Time {
+	return p.coverage.NewestUntil(p.signed[it.Entry].Position().Run)
+}
+
+// newestAsOf is the earliest asOf among the newest versions of the files, or nil if one has none.
+func (p *picked) newestAsOf() *time.Time {
+	earliest := p.coverage.AsOf()
+	for i, it := range p.items {
+		if it.Entry.Telescope == catalogue.Stream || i > 0 && p.items[i-1].Path() == it.Path() {
+			continue
+		}
+		if until := p.asOf(it); until == nil || earliest == nil {
+			return nil
+		} else if until.Before(*earliest) {
+			earliest = until
+		}
+	}
+	return earliest
 }
 
 // fromReceipt reports whether the items are a receipt's, which says nothing of the rest of the archive.
@@ -160,12 +181,14 @@ func (p *picked) printCoverage(named, mayBeShort bool) {
 		return
 	}
 	report := p.coverage.Report(mayBeShort)
-	switch {
+	switch newest := p.newestAsOf(); {
 	case !named || len(p.items) == 0:
-	case report.AsOf == nil || mayBeShort:
+	case newest == nil || mayBeShort:
 		report.Text += " A file asked for by name may have a newer version."
-	default:
+	case newest.Equal(*report.AsOf):
 		report.Text += " A file asked for by name is the newest version as of then."
+	default:
+		report.Text += fmt.Sprintf(" A file asked for by name is the newest version as of %s. One that was added later, outside those spans, may be missing.", newest.Format(time.RFC3339))
 	}
 	if !p.flags.json {
 		p.cmd.PrintErrln(report.Text)

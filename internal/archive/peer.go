@@ -12,6 +12,7 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/stream/chunk"
 )
@@ -193,6 +194,7 @@ func (p *Peer) source(ctx context.Context) (httpSource, error) {
 		if err != nil {
 			return httpSource{}, err
 		}
+		client.Endpoint.Upload = func() unit.Rate { return unit.Rate(p.cfg.Spare() * float64(unit.Mbps)) }
 		p.client = client
 		p.client.Timeout = pageTimeout
 	}

@@ -2,12 +2,16 @@ package catalogue
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
 
 // maxSpansSpelt is the most spans that a message lists one by one.
 const maxSpansSpelt = 4
+
+// clockSlack is how far the origin's clock may be ahead of the reader's before its spans count as misdated.
+const clockSlack = 5 * time.Second
 
 // Span is a time for which a list has everything that one run archived.
 type Span struct {
@@ -18,14 +22,16 @@ type Span struct {
 
 // Coverage says what a list is complete for. Nothing is known of other times.
 type Coverage struct {
-	Spans []Span // in the order in which they begin
+	Spans []Span // in the order in which they begin, by the origin's clock
+	// ReadAt is when the list was read, by the reader's clock, or zero if that is not known.
+	ReadAt time.Time
 }
 
 // Cover returns the coverage of a list that was read up to heads.
 func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 	for _, point := range checkpoints {
 		if !point.Heads.Ahead(heads) {
-			c.Spans = append(c.Spans, Span{fmt.Sprintf("%016x", point.Run), time.Unix(0, point.From).UTC(), time.Unix(0, point.To).UTC()})
+			c.Spans = append(c.Spans, Span{runName(point.Run), time.Unix(0, point.From).UTC(), time.Unix(0, point.To).UTC()})
 		}
 	}
 	return c
@@ -33,6 +39,7 @@ func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 
 // Within returns what two lists are both complete for.
 func (c Coverage) Within(other Coverage) (both Coverage) {
+	both.ReadAt = c.ReadAt
 	for _, a := range c.Spans {
 		for _, b := range other.Spans {
 			if a.Run != b.Run {
@@ -47,14 +54,35 @@ func (c Coverage) Within(other Coverage) (both Coverage) {
 	return both
 }
 
-// AsOf is the end of the latest span, or nil if there is none.
+func runName(run RunID) string { return fmt.Sprintf("%016x", run) }
+
+// misdated reports whether a span ends in the reader's future, so that its times say nothing about now.
+func (c Coverage) misdated(s Span) bool { return !c.ReadAt.IsZero() && s.To.Sub(c.ReadAt) > clockSlack }
+
+// AsOf is the end of the latest span that is not misdated, or nil if there is none.
 func (c Coverage) AsOf() (latest *time.Time) {
 	for _, s := range c.Spans {
-		if latest == nil || s.To.After(*latest) {
+		if !c.misdated(s) && (latest == nil || s.To.After(*latest)) {
 			latest = &s.To
 		}
 	}
 	return latest
+}
+
+// NewestUntil returns the time up to which the list has every later version of an entry in that log,
+// or nil if there is no such time. It is the end of the entry's own span, because a later span does
+// not cover the time between the two, and a span that overlaps may have gone on unseen.
+func (c Coverage) NewestUntil(log uint64) *time.Time {
+	name := runName(RunOf(log))
+	i := slices.IndexFunc(c.Spans, func(s Span) bool { return s.Run == name })
+	if i < 0 || c.misdated(c.Spans[i]) {
+		return nil
+	}
+	own := &c.Spans[i]
+	if slices.ContainsFunc(c.Spans, func(s Span) bool { return s.Run != name && s.From.Before(own.To) && s.To.After(own.From) }) {
+		return nil
+	}
+	return &own.To
 }
 
 // String describes the coverage in whole sentences.
@@ -68,7 +96,17 @@ func (c Coverage) String() string {
 			overlap = " Spans overlap, and each covers one origin only: two ran on one key, or a clock was set back."
 		}
 	}
-	return fmt.Sprintf("Complete as of %s for %s. Other times are unknown.%s", c.AsOf().Format(time.RFC3339), c.archived(), overlap)
+	if slices.ContainsFunc(c.Spans, c.misdated) {
+		overlap += " A span ends in the future, so the origin's clock was wrong, or this computer's is."
+	}
+	return fmt.Sprintf("Complete%s for %s. Other times are unknown.%s", c.asOfWords(), c.archived(), overlap)
+}
+
+func (c Coverage) asOfWords() string {
+	if asOf := c.AsOf(); asOf != nil {
+		return " as of " + asOf.Format(time.RFC3339)
+	}
+	return ""
 }
 
 // archived names the spans in words.
@@ -86,8 +124,8 @@ func (c Coverage) archived() string {
 // NoSuch is the error for something that a list does not have, such as "item" or "file".
 // It names the spans, since the item may have been archived between two of them.
 func (c Coverage) NoSuch(what string) error {
-	if asOf := c.AsOf(); asOf != nil {
-		return fmt.Errorf("the archive has no such %s as of %s among %s; other times are unknown", what, asOf.Format(time.RFC3339), c.archived())
+	if len(c.Spans) > 0 {
+		return fmt.Errorf("the archive has no such %s%s among %s; other times are unknown", what, c.asOfWords(), c.archived())
 	}
 	return fmt.Errorf("the archive has no such %s on the keepers in reach; no checkpoint covers their lists, so it is unknown whether others have it", what)
 }

@@ -35,6 +35,10 @@ type Depositor struct {
 	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
 	// CheckGrant, if set, asks the origin whether this station may still add.
 	CheckGrant func(context.Context) error
+	// OriginRun, if set, names the origin's present run, or gives zero if it does not answer promptly.
+	OriginRun func(context.Context) catalogue.RunID
+	// Counts, if set, says whether a keeper's copy counts. One beside the origin does not.
+	Counts func(*placement.Keeper) bool
 	// Pause is the wait between tries. A step fails after Timeout without progress.
 	Pause, Timeout time.Duration
 

@@ -134,7 +134,7 @@ func (f *Fetcher) Source(s catalogue.Shelf, locations Locations) *Source {
 }
 
 func (s *Source) addHolders(locations Locations) {
-	s.holders = append(s.holders, s.unknown(locations.contacts(s.shelf))...)
+	s.holders = append(s.holders, s.unknown(connectedFirst(s.fetcher.Endpoint, locations.contacts(s.shelf)))...)
 }
 
 // unknown returns a holder for each contact that is new, while there are under maxHolders.

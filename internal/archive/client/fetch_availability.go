@@ -47,7 +47,11 @@ func ShelvesOf(item catalogue.Item) (shelves []catalogue.Shelf) {
 
 // CheckAvailability asks one holder of each shelf whether it has it. The other
 // holders, and the keepers of halves, are asked only about shelves that this leaves in doubt.
+// A narrow endpoint asks nobody, because it needs its upload for the download itself.
 func (f *Fetcher) CheckAvailability(ctx context.Context, shelves []catalogue.Shelf) Availability {
+	if f.Endpoint.Narrow() {
+		return Availability{}
+	}
 	ctx, cancel := task.WithTimeout(ctx, availabilityTimeout)
 	defer cancel()
 	c := &availabilityCheck{Fetcher: f, held: map[store.ID]bool{}, open: map[store.ID]int{}}

@@ -63,10 +63,13 @@ func (g *shelfFetch) stalled() bool {
 	return g.refusals > 0 && g.Since(g.since) > busyTimeout && !slices.ContainsFunc(g.holders, func(h *holder) bool { return h.inFlight > 0 })
 }
 
-// lateAfter lengthens the wait for a piece while holders are crowded.
+// lateAfter lengthens the wait for a piece while holders are crowded, or this peer is short of upload.
 func (g *shelfFetch) lateAfter(usual time.Duration) time.Duration {
 	if g.Since(g.lastBusy) < crowdedFor {
 		return max(2*usual, crowdedLate)
+	}
+	if g.fetcher.Endpoint.Narrow() {
+		return 2 * usual // a handshake alone takes it most of a second
 	}
 	return usual
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/task"
 )
 
 // maxAskedByName files are looked up again by their names. For more, all that
@@ -18,6 +19,12 @@ const maxAskedByName = 256
 // times only by a time that a later entry has corrected. That entry does not
 // match the filter, so finding it takes a second search.
 func Search(ctx context.Context, index Searcher, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	coverage, err := searchCorrected(ctx, index, filter, use)
+	coverage.ReadAt = task.Of(ctx).Wall()
+	return coverage, err
+}
+
+func searchCorrected(ctx context.Context, index Searcher, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	if filter.From == 0 && filter.To == 0 {
 		return index.Search(ctx, filter, use)
 	}

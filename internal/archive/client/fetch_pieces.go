@@ -97,7 +97,12 @@ type shelfFetch struct {
 }
 
 // usualHolders is how many holders to use at once while none is busy or late.
-func (s *Source) usualHolders() int { return min(maxActive, store.Pieces(s.shelf.Size)+1) }
+func (s *Source) usualHolders() int {
+	if s.fetcher.Endpoint.Narrow() {
+		return 1
+	}
+	return min(maxActive, store.Pieces(s.shelf.Size)+1)
+}
 
 // gather returns the pieces that no holder gave.
 func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte) error) (missing []int, err error) {

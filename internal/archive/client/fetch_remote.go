@@ -44,7 +44,8 @@ type Remote struct {
 	// contacts are the keepers to ask. Those that answered most recently come first.
 	contacts   []rpc.Contact
 	met        time.Time
-	originGone time.Time // when it last failed to answer
+	originGone time.Time                 // when it last failed to answer
+	linkGone   map[rpc.Contact]time.Time // the same for the link's keepers
 }
 
 // Suggest adds keepers to ask, such as a receipt's holders.
@@ -73,8 +74,25 @@ func (r *Remote) rank(c rpc.Contact, answered bool) {
 
 func (r *Remote) keepers() []rpc.Contact {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Clone(r.contacts[:min(len(r.contacts), maxAsked)])
+	contacts := slices.Clone(r.contacts[:min(len(r.contacts), maxAsked)])
+	r.mu.Unlock()
+	return connectedFirst(r.Endpoint, contacts)
+}
+
+// connectedFirst moves the peers that need no new connection to the front, if the endpoint is narrow.
+func connectedFirst(e *rpc.Endpoint, contacts []rpc.Contact) []rpc.Contact {
+	if !e.Narrow() {
+		return contacts
+	}
+	var connected, others []rpc.Contact
+	for _, c := range contacts {
+		if e.Connected(c) {
+			connected = append(connected, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	return append(connected, others...)
 }
 
 // discover finds keepers that are online, unless it did so within the last minute.
@@ -85,9 +103,13 @@ func (r *Remote) discover(ctx context.Context) error {
 		return nil
 	}
 	r.Suggest(r.Network.Keepers()...)
+	// Ask all at once. Most addresses in an old link may be dead, and each takes seconds to time out.
+	atOnce := maxAsking + invite.MaxOrigins
+	if r.Endpoint.Narrow() {
+		atOnce = 1
+	}
 	for began := task.Now(ctx); ; {
-		// Ask all at once. Most addresses in an old link may be dead, and each takes seconds to time out.
-		replies, err := race(ctx, r, slices.Concat(r.Network.Origins(), r.keepers()), maxAsking+invite.MaxOrigins, 1, r.locator(rpc.LocateRequest{Sample: discoverSample}))
+		replies, err := race(ctx, r, slices.Concat(r.Network.Origins(), r.keepers()), atOnce, 1, r.locator(rpc.LocateRequest{Sample: discoverSample}))
 		if err == nil {
 			r.learn(replies[0])
 			r.met = task.Now(ctx)
@@ -189,6 +211,9 @@ func askKeepers[Reply any](ctx context.Context, r *Remote, enough int, ask func(
 func askKeepersOnce[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) ([]Reply, error) {
 	if err := r.discover(ctx); err != nil {
 		return nil, err
+	}
+	if r.Endpoint.Narrow() {
+		enough = 1
 	}
 	replies, err := race(ctx, r, r.keepers(), enough, enough, ask)
 	if err != nil && !errors.Is(err, rpc.ErrBusy) {

@@ -44,6 +44,7 @@ type search struct {
 	*Remote
 	filter  catalogue.Filter
 	matcher *catalogue.Matcher
+	began   time.Time
 	use     func(catalogue.Signed, []catalogue.Item)
 	heard   map[rpc.Contact]*placement.Keeper // those that answered queryAllKeepers
 	// While the origin archives, each round of questions brings newer checkpoints.
@@ -112,6 +113,7 @@ func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, [
 
 // run asks in rounds, until nothing suggests that entries are missing or the timeout ends.
 func (s *search) run(ctx context.Context) error {
+	s.began = task.Now(ctx)
 	probe := s.probeOrigin(ctx)
 	originIsUp := func() (rpc.Contact, bool) {
 		task.Take(ctx, probe.done)
@@ -152,17 +154,20 @@ func (s *search) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// askKeepers asks no keeper, those in the link, or all of them, depending on how likely it is that entries
-// are missing. It reports false if new entries are still spreading and three or more hosts were silent,
-// since those could be the only ones that have an entry.
+// askKeepers always asks the keepers in the link, and all others too if entries may be missing. It
+// reports false if new entries are still spreading and three or more hosts were silent, since those
+// could be the only ones that have an entry.
 func (s *search) askKeepers(ctx context.Context) bool {
-	switch calm := s.quiet && s.incompleteness() == nil; {
-	case s.settled(false), calm && s.settled(true):
+	if s.settled(false) {
 		return true
-	case calm && !s.unmatched():
-		s.queryLinkKeepers(ctx)
+	}
+	if s.Endpoint.Narrow() && s.incompleteness() == nil && !s.unmatched() {
+		return true // it cannot afford to look further than the checkpoints say that it must
+	}
+	if s.quiet && s.incompleteness() == nil && !s.unmatched() && !s.queryLinkKeepers(ctx) {
 		return true
-	case s.settled(true):
+	}
+	if s.settled(true) {
 		ctx, cancel := task.WithTimeout(ctx, namedTimeout)
 		defer cancel()
 		return s.queryAllKeepers(ctx)

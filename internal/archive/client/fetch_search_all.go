@@ -2,22 +2,69 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
 )
 
-// queryLinkKeepers reads new entries from those of the link's keepers that answer promptly. The keepers
-// that answered first may be cut off from the rest, and so may know of no newer entries.
-func (s *search) queryLinkKeepers(ctx context.Context) {
-	keepers := s.Network.Keepers()
-	ctx, cancel := task.WithTimeout(ctx, 2*originTimeout)
-	defer cancel()
-	race(ctx, s.Remote, keepers, len(keepers), len(keepers), func(ctx context.Context, c rpc.Contact) (rpc.None, error) {
-		return rpc.None{}, s.readAll(ctx, c)
-	})
+// queryLinkKeepers reads new entries from all the link's keepers. The peers that answered first may be
+// cut off from the rest, and so may know of no newer entries. It reports whether that has proved to be so.
+func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
+	// Dead addresses are common in an old link. They may cost a search its first seconds, once a minute.
+	patience := max(hedgeAfter/2, namedTimeout-task.Since(ctx, s.began))
+	if s.originHeard {
+		patience = hedgeAfter / 2
+	}
+	before, calls := s.reached, task.NewGroup(ctx)
+	for _, c := range s.Network.Keepers() {
+		calls.Go(func() {
+			wait := patience
+			if s.wasSilent(ctx, c) {
+				wait = min(wait, hedgeAfter/5)
+			}
+			// The deadline is for the first sign of life. One that has answered is read to the end.
+			first, cancel := task.WithTimeout(ctx, wait)
+			defer cancel()
+			var p page
+			err := rpc.WhileBusy(first, func() (err error) {
+				p, err = s.ask(before)(first, c)
+				return err
+			})
+			if s.noteSilence(ctx, c, err != nil); err == nil {
+				if s.take(p); p.More {
+					s.readAll(ctx, c)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return !s.originHeard && s.reached.Ahead(before) || s.incompleteness() != nil
+}
+
+// wasSilent reports whether one of the link's keepers has failed to answer for up to a minute.
+func (r *Remote) wasSilent(ctx context.Context, c rpc.Contact) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.linkGone, func(_ rpc.Contact, since time.Time) bool { return task.Since(ctx, since) > time.Minute })
+	_, gone := r.linkGone[c]
+	return gone
+}
+
+func (r *Remote) noteSilence(ctx context.Context, c rpc.Contact, silent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.linkGone == nil {
+		r.linkGone = map[rpc.Contact]time.Time{}
+	}
+	if _, known := r.linkGone[c]; !silent {
+		delete(r.linkGone, c)
+	} else if !known {
+		r.linkGone[c] = task.Now(ctx)
+	}
 }
 
 // queryAllKeepers reads new entries from the link's keepers, and from every keeper that any roster shows

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -36,8 +35,8 @@ const (
 type AddJob struct {
 	Telescope string
 	Paths     []string
-	// Receipt is the file that records what is archived. A file that it lists with the
-	// same bytes and time is not added again, unless the archive has a newer version of its name.
+	// Receipt is the file that records what is archived. A file that it lists with the same bytes and time is
+	// not added again, unless its copies are lost or the archive has a newer version of its name.
 	Receipt string
 	// Private are files and folders never to add.
 	Private []string
@@ -71,7 +70,8 @@ type station struct {
 	depositor    *Depositor
 	receipt      *ReceiptWriter
 	placed       *placed
-	sums         sums
+	buf          []byte                // for reading files, which one task does at a time
+	originRun    catalogue.RunID       // zero if the origin did not answer
 	waitingFiles []file                // what the last scan left to add
 	changing     map[fileLocation]bool // for each of those, whether it was seen to change
 
@@ -81,8 +81,10 @@ type station struct {
 	mu            sync.Mutex // guards what follows, and keeps events in order
 	emit          func(AddEvent)
 	versions      map[string][]catalogue.Item // the receipt's, by name
-	newest        map[string]catalogue.Item   // for each of those names, whichever receipt it was added with
-	hashes        map[file][sha256.Size]byte  // of the files that were found, where known
+	known         map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
+	registered    map[string]bool             // the names that this job has had an entry signed for
+	read          map[file]version            // the files that were found, and that this job has read
+	unread        int                         // files that a watch has yet to compare with the receipt
 	reported      map[version]bool
 	left          map[file]time.Time // files to add, and when each was first seen as it is
 	failed        map[file]time.Time
@@ -122,7 +124,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	s := &station{
 		AddJob: job, env: task.Of(ctx), link: link, depositor: depositor, emit: emit, receipt: writer, placed: readPlaced(job.Receipt + placedSuffix),
-		sums: readSums(job.Receipt + sumsSuffix), versions: map[string][]catalogue.Item{}, newest: map[string]catalogue.Item{}, reported: map[version]bool{},
+		buf: make([]byte, blockBytes), versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{},
 		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}
 	for _, e := range before.Entries {
@@ -145,7 +147,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor
 }
 
 func (s *station) passes(ctx context.Context) error {
-	if err := s.findLaterVersions(ctx); err != nil {
+	if err := s.compareWithArchive(ctx); err != nil {
 		return err
 	}
 	for {
@@ -154,10 +156,10 @@ func (s *station) passes(ctx context.Context) error {
 		pause := max(rescan, scanRestFactor*s.env.Since(started))
 		s.reportGone(files)
 		s.forgetAllBut(files)
-		left := s.unarchived(ctx, files)
+		left := s.unarchived(ctx, files, max(pause, watchQuiet))
 		wereLeft := len(s.waitingFiles)
 		quiet, busy := s.sort(left)
-		if s.Watch && wereLeft == 0 && len(left) > 0 {
+		if s.Watch && wereLeft == 0 && len(left)+s.unread > 0 {
 			s.progress() // a watch through the origin must know at once that stopping would leave files out
 		}
 		if len(quiet) > 0 {
@@ -168,6 +170,8 @@ func (s *station) passes(ctx context.Context) error {
 			if complete && len(quiet) == len(left) && !s.Watch {
 				return nil
 			}
+			pause = 0
+		} else if s.unread > 0 {
 			pause = 0
 		} else if len(busy) > 0 {
 			s.waiting(fmt.Errorf("%s is still being written", busy[0].path))
@@ -203,7 +207,7 @@ func (s *station) finish(err error) error {
 // unfinished counts the files that have failed, or are still to be added. The
 // caller holds mu, or is the only task.
 func (s *station) unfinished() int {
-	count := s.failedAndGone
+	count := s.failedAndGone + s.unread
 	for _, event := range s.troubles {
 		if event == "failed" {
 			count++
@@ -219,10 +223,10 @@ func (s *station) unfinished() int {
 
 func (s *station) item(name string) string { return s.Telescope + "/" + name }
 
-// report says that a file is archived. Its hash is in hashes, and the caller holds mu.
+// report says that a file is archived. It has been read, and the caller holds mu.
 func (s *station) report(f file) {
-	sum := s.hashes[f]
-	s.reported[version{f.name, f.time, sum}] = true
+	sum := s.read[f].hash
+	s.reported[s.read[f]] = true
 	_, wasLeft := s.left[f]
 	delete(s.left, f)
 	delete(s.failed, f)

@@ -28,3 +28,12 @@ func (h hashes) Write(p []byte) (int, error) {
 	}
 	return h.shelf.Write(p)
 }
+
+// copyAll fails unless from has so many bytes.
+func copyAll(to io.Writer, from io.Reader, length int64, buf []byte) error {
+	n, err := io.CopyBuffer(to, from, buf)
+	if err == nil && n < length {
+		err = io.ErrUnexpectedEOF
+	}
+	return err
+}

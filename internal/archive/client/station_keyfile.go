@@ -17,6 +17,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
@@ -97,6 +98,13 @@ func (a Credentials) Depositor(remote *Remote) *Depositor {
 	remote.Timeout = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
 	return &Depositor{
 		Uploader: NewUploader(remote.Endpoint, a.Grant, keeperBackoff), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Timeout: StationTimeout,
+		Counts: func(k *placement.Keeper) bool { return remote.Network.Counts(k.Addr) },
+		OriginRun: func(ctx context.Context) catalogue.RunID {
+			ctx, cancel := task.WithTimeout(ctx, namedTimeout)
+			defer cancel()
+			run, _ := callOrigin(ctx, remote, rpc.CheckGrant, a.Grant)
+			return run
+		},
 		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
 			return callOrigin(ctx, remote, rpc.Register, rpc.RegisterRequest{Grant: a.Grant, Entry: *e})
 		},

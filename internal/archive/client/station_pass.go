@@ -15,8 +15,6 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
-	"umbra/internal/net/identity"
-	"umbra/internal/net/invite"
 )
 
 const (
@@ -35,15 +33,13 @@ const (
 type addPass struct {
 	*station
 	sending, placing chan struct{}
-	buf              []byte
-	began            time.Time
 	incomplete       atomic.Bool
 }
 
 // pass reports whether all the files were archived. It fails, and stops, on
 // trouble with the archive; trouble with a file costs only that file.
 func (s *station) pass(ctx context.Context, files []file) (complete bool, err error) {
-	p := &addPass{station: s, began: s.env.Now(), sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing), buf: make([]byte, blockBytes)}
+	p := &addPass{station: s, sending: make(chan struct{}, maxSending), placing: make(chan struct{}, maxPlacing)}
 	all := batches(files)
 	s.unsent.Store(0)
 	for _, b := range all {
@@ -184,11 +180,7 @@ func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash
 	var builder store.Builder
 	to := min(from+store.MaxBytes, b.size)
 	err := b.each(from, to, func(index int, part io.Reader, length int64) error {
-		n, err := io.CopyBuffer(hashes{ctx, &builder, sums[index]}, part, p.buf)
-		if err == nil && n < length {
-			err = io.ErrUnexpectedEOF
-		}
-		return err
+		return copyAll(hashes{ctx, &builder, sums[index]}, part, length, p.buf)
 	})
 	if err != nil {
 		return nil, err
@@ -211,40 +203,28 @@ func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash
 }
 
 func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pending []*PendingShelf) error {
-	// The station's clock stands in for an origin's that is behind, where nothing else orders two versions.
-	entry := catalogue.Entry{Telescope: p.Telescope, Added: catalogue.Nanos(p.env.Wall())}
+	var files []catalogue.File
 	for i, f := range b.files {
 		if err := f.unchanged(); err != nil {
 			return fileError{f, err}
 		}
-		p.followVersions(&entry, f.name)
-		entry.Files = append(entry.Files, catalogue.File{Name: f.name, Size: f.size, Time: f.time, Hash: [sha256.Size]byte(sums[i].Sum(nil))})
+		files = append(files, catalogue.File{Name: f.name, Size: f.size, Time: f.time, Hash: [sha256.Size]byte(sums[i].Sum(nil))})
 	}
 	// An interruption gives the origin's answer a moment to come, since it may have archived the files already.
 	commitCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer task.AfterFunc(ctx, func() { task.Sleep(commitCtx, commitGrace); cancel() })()
-	reply, err := p.depositor.Commit(commitCtx, entry, pending)
+	reply, err := p.depositor.Commit(commitCtx, p.newEntry(files), pending)
 	if err != nil {
 		return err
 	}
-	signed, err := reply.Entry.Open(identity.Key(p.link.Key))
-	if err != nil || !slices.Equal(signed.Files, entry.Files) || len(reply.Holders) == 0 {
-		return errors.New("the origin signed something other than these files")
-	}
-	link := invite.Link{Key: p.link.Key, Origins: p.link.Origins}
-	for _, h := range reply.Holders[0] {
-		link.Keepers = append(link.Keepers, invite.AddressOf(h.Addr))
-	}
-	if err := p.receipt.Add(link, reply.Entry, signed.Items()); err != nil {
+	if err := p.record(reply, files); err != nil {
 		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.learn(signed)
 	for i, f := range b.files {
-		p.hashes[f] = entry.Files[i].Hash
-		p.sums.add(f, entry.Files[i].Hash, p.began)
+		p.read[f] = versionOf(&files[i])
 		p.report(f)
 	}
 	return nil

@@ -1,165 +1,88 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/rpc"
-	"umbra/internal/base/task"
 )
-
-const suggestedEntries = 8
 
 var errGone = errors.New("it disappeared before it was archived")
 
-// version is what the archive knows a file by.
-type version struct {
-	name string
-	time int64
-	hash [sha256.Size]byte
-}
-
-func versionOf(f *catalogue.File) version { return version{f.Name, f.Time, f.Hash} }
-
-// learn notes the versions in an entry of the receipt. The caller holds mu.
-func (s *station) learn(e *catalogue.Entry) {
-	for _, it := range e.Items() {
-		s.versions[it.Name] = append(s.versions[it.Name], it)
-		s.noteNewest(it)
-	}
-}
-
-func (s *station) noteNewest(it catalogue.Item) {
-	if known, ok := s.newest[it.Name]; !ok || catalogue.NewestFirst(it, known) < 0 {
-		s.newest[it.Name] = it
-	}
-}
-
-// suggestHolders has the keepers of a receipt's last entries asked too, so that a search works with the origin gone.
-func (s *station) suggestHolders(entries []*catalogue.Entry) {
-	if s.depositor.Suggest == nil {
-		return
-	}
-	for _, e := range slices.Backward(entries[max(0, len(entries)-suggestedEntries):]) {
-		for _, h := range e.Shelves[0].Holders {
-			s.depositor.Suggest(rpc.Contact{Key: h.Key, Addr: h.Addr})
-		}
-	}
-}
-
-// findLaterVersions asks the archive for versions of the receipt's names that were
-// added with other receipts. It runs once a job, so that two watches which have
-// different files of one name do not replace each other's for ever.
-func (s *station) findLaterVersions(ctx context.Context) error {
-	for len(s.versions) > 0 {
-		_, err := s.depositor.Index.Search(ctx, catalogue.Filter{Telescope: s.Telescope}, func(_ catalogue.Signed, items []catalogue.Item) {
-			for _, it := range items {
-				if it.Entry.Telescope == s.Telescope && s.versions[it.Name] != nil {
-					s.noteNewest(it)
-				}
-			}
-		})
-		if err == nil || errors.Is(err, ErrMayBeShort) {
-			break
-		}
-		if !s.Watch || ctx.Err() != nil {
-			return cmp.Or(ctx.Err(), err)
-		}
-		s.waiting(err)
-		task.Sleep(ctx, s.depositor.Pause)
-	}
-	return nil
-}
-
-// followVersions makes an entry come after the known versions of a name,
-// even if the origin has lost them and its clock is behind.
-func (s *station) followVersions(entry *catalogue.Entry, name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, it := range s.versions[name] {
-		entry.Follow(it.Entry.Stamp())
-	}
-	if it, ok := s.newest[name]; ok {
-		entry.Follow(it.Entry.Stamp())
-	}
-}
-
-// unarchived returns the files that need adding, and reports the others as
-// archived, once. No pass runs at the same time.
-func (s *station) unarchived(ctx context.Context, files []file) (left []file) {
-	earlier := s.hashes
-	s.hashes = make(map[file][sha256.Size]byte, len(earlier))
+// unarchived returns the files that need adding, and reports the others as archived, once. A watch
+// leaves the files that it has not read within budget to a later call, so that new ones need not wait
+// for a whole disk to be read. No pass runs at the same time.
+func (s *station) unarchived(ctx context.Context, files []file, budget time.Duration) (left []file) {
+	earlier := s.read
+	s.read = make(map[file]version, len(earlier))
 	byName := map[string][]file{}
 	var names []string
 	for _, f := range files {
-		if slices.Contains(byName[f.name], f) { // it was given twice
+		if slices.Contains(byName[f.name], f) || s.gaveUp(f) { // it was given twice, or has failed
 			continue
 		}
-		if sum, ok := earlier[f]; ok {
-			s.hashes[f] = sum
+		if v, ok := earlier[f]; ok {
+			s.read[f] = v
 		}
 		if byName[f.name] = append(byName[f.name], f); len(byName[f.name]) == 1 {
 			names = append(names, f.name)
 		}
 	}
+	var unconfirmed []catalogue.Item
+	began, unread := s.env.Now(), 0
+	names = slices.DeleteFunc(names, func(name string) bool {
+		if s.Watch && s.env.Since(began) > budget && slices.ContainsFunc(byName[name], s.needsReading) {
+			unread += len(byName[name])
+			return true
+		}
+		for _, f := range byName[name] {
+			// A file that cannot be read counts as new, so that the attempt to add it reports why.
+			if s.needsReading(f) {
+				if v, err := readVersion(ctx, f, s.buf); err == nil {
+					s.read[f] = v
+				}
+			}
+			if !s.reported[s.read[f]] {
+				unconfirmed = append(unconfirmed, s.inReceipt(f)...)
+			}
+		}
+		return false
+	})
+	sound, copies := s.forgetLost(ctx, unconfirmed)
+	s.renew(ctx, sound, copies)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unread = unread
 	for _, name := range names {
-		left = append(left, s.unarchivedOfName(ctx, byName[name])...)
+		left = append(left, s.unarchivedOfName(byName[name])...)
 	}
 	return left
 }
 
-// unarchivedOfName is unarchived for the files that share one name: most often
-// one. They need nothing if the receipt has them all, and one is the newest version.
-func (s *station) unarchivedOfName(ctx context.Context, files []file) (left []file) {
+// unarchivedOfName is unarchived for the files that share one name: most often one. They need
+// nothing if the receipt has them all, and one is the newest version. The caller holds mu.
+func (s *station) unarchivedOfName(files []file) (left []file) {
 	var listed []file
 	hasNewest := false
 	for _, f := range files {
-		if s.gaveUp(f) {
-			continue
-		}
-		if v, ok := s.findVersion(ctx, f); !ok {
+		if len(s.inReceipt(f)) == 0 {
 			left = append(left, f)
 		} else {
-			listed, hasNewest = append(listed, f), hasNewest || v == versionOf(s.newest[f.name].File)
+			listed, hasNewest = append(listed, f), hasNewest || s.isSurelyNewest(s.read[f])
 		}
 	}
 	if last := len(listed) - 1; !hasNewest && len(left) == 0 && last >= 0 {
-		listed, left = listed[:last], listed[last:] // another version has been added since
+		listed, left = listed[:last], listed[last:] // another version may have been added since
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, f := range listed {
 		delete(s.troubles, f.source())
-		if !s.reported[version{f.name, f.time, s.hashes[f]}] {
+		if !s.reported[s.read[f]] {
 			s.report(f)
 		}
 	}
 	return left
-}
-
-// findVersion returns the version in the receipt that has the file's time and bytes,
-// if there is one. It reads only a file whose size and time match one.
-// A file that cannot be read counts as new, so that the attempt to add it reports why.
-func (s *station) findVersion(ctx context.Context, f file) (version, bool) {
-	versions := s.versions[f.name]
-	if !slices.ContainsFunc(versions, func(it catalogue.Item) bool { return it.Size == f.size && it.Time == f.time }) {
-		return version{}, false
-	}
-	sum, ok := s.hashes[f]
-	if !ok {
-		var err error
-		if sum, err = s.sums.of(ctx, f, s.env.Now()); err != nil {
-			return version{}, false
-		}
-		s.hashes[f] = sum
-	}
-	v := version{f.name, f.time, sum}
-	return v, slices.ContainsFunc(versions, func(it catalogue.Item) bool { return versionOf(it.File) == v })
 }
 
 // gaveUp reports whether a file has failed, and is not due for another try.

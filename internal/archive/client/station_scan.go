@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
@@ -21,6 +22,8 @@ const (
 	packBytes  = 8 << 20
 	// MaxFileBytes is the largest file.
 	MaxFileBytes = catalogue.MaxShelves * store.MaxBytes
+	// hashesSuffix names a file that earlier releases left beside the receipt.
+	hashesSuffix = ".hashes"
 )
 
 var errChanged = errors.New("it changed while it was read")
@@ -32,6 +35,22 @@ type file struct {
 	path       string
 	size, time int64
 	change     change
+}
+
+// change is a file's inode and change time, or zero where the system has none.
+type change struct {
+	inode uint64
+	at    int64
+}
+
+// changeOf leaves out the inode on a drive whose times are whole hundredths of a
+// second. That is how FAT and exFAT cards show, which invent both numbers.
+func changeOf(path string) change {
+	c := readChange(path)
+	if c.at%int64(10*time.Millisecond) == 0 {
+		c.inode = 0
+	}
+	return c
 }
 
 // fileLocation identifies a file by its name in the archive and its path, since several paths can have one
@@ -56,7 +75,7 @@ func (f file) unchanged() error {
 // link, but none below it is followed: it could lead to something private.
 func (s *station) scan() (files []file) {
 	var own []fs.FileInfo
-	for _, path := range slices.Concat(s.Private, []string{s.Receipt, s.Receipt + placedSuffix, s.Receipt + sumsSuffix}) {
+	for _, path := range slices.Concat(s.Private, []string{s.Receipt, s.Receipt + placedSuffix, s.Receipt + hashesSuffix}) {
 		if info, err := os.Stat(path); err == nil {
 			own = append(own, info)
 		}

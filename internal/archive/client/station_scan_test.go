@@ -22,7 +22,7 @@ func TestAnEditThatKeepsSizeAndTimeIsNoticedAndWaitedFor(t *testing.T) {
 	if before[0].change.inode == 0 {
 		t.Skip("this disk keeps no change time")
 	}
-	time.Sleep(2 * changeTick)
+	time.Sleep(40 * time.Millisecond) // longer than one step of the clock for change times
 	if quiet, _ := s.sort(write("right")); len(quiet) != 0 {
 		t.Error("a file that was just edited is read at once")
 	}

@@ -112,7 +112,9 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
 func (r *Registrar) Depositor(timeout time.Duration) *client.Depositor {
-	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout}
+	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout,
+		OriginRun: func(context.Context) catalogue.RunID { return r.checkpointer.runID() },
+		Counts:    func(k *placement.Keeper) bool { return k.Machine != r.Machine && r.Network.Counts(k.Addr) }}
 }
 
 // remoteIndex is the origin's index without the keepers on its own machine.

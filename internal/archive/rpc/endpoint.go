@@ -12,6 +12,7 @@ import (
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	Allowed func(netip.AddrPort) bool
 	// Linger is how long an unused connection stays open.
 	Linger time.Duration
+	// Upload, if set, gives the rate at which this endpoint may send, or 0 if that is unknown.
+	Upload func() unit.Rate
 	// Dialled, if set, is told after each dial whether the peer answered.
 	Dialled func(key identity.Key, answered bool)
 }
@@ -47,6 +50,7 @@ type Endpoint struct {
 	life context.Context // ends dials at Close
 	stop context.CancelFunc
 
+	dialTurn    chan struct{} // holds a token while a narrow endpoint dials
 	pushed      atomic.Int64
 	busyAnswers atomic.Int64
 
@@ -62,7 +66,7 @@ func NewEndpoint(cfg Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*pooledConn{}}
+	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*pooledConn{}, dialTurn: make(chan struct{}, 1)}
 	e.life, e.stop = context.WithCancel(e.Env.Background())
 	return e, nil
 }

@@ -30,6 +30,7 @@ type pooledConn struct {
 	ready       chan struct{} // closed once conn or err is set
 	conn        Conn
 	err         error
+	open        atomic.Bool // conn is set
 	peerHasRoom atomic.Bool // the last reply came without crowdedFlag
 
 	// Guarded by Endpoint.mu.
@@ -42,11 +43,20 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 	if !e.Allowed(to.Addr) {
 		return nil, fmt.Errorf("%w: %v is outside this broadcast's network", ErrUnreachable, to.Addr)
 	}
+	narrow, endTurn := e.Narrow(), func() {}
+	if narrow {
+		end, err := e.awaitDialTurn(ctx, to)
+		if err != nil {
+			return nil, err
+		} else if end != nil {
+			endTurn = end
+		}
+	}
 	e.mu.Lock()
 	var l *pooledConn
 	if links := e.pool[to]; len(links) > 0 {
 		l = slices.MinFunc(links, func(a, b *pooledConn) int { return (a.bulk - b.bulk) * bulk })
-		if l.bulk*bulk > 0 && len(links) < BulkConns && e.links < maxOutbound/2 {
+		if l.bulk*bulk > 0 && !narrow && len(links) < BulkConns && e.links < maxOutbound/2 {
 			l = nil
 		}
 	}
@@ -58,7 +68,9 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 		e.dialled++
 		l = &pooledConn{number: e.dialled, ready: make(chan struct{})}
 		e.pool[to], e.links = append(e.pool[to], l), e.links+1
-		task.Go(e.life, func() { e.dial(to, l) })
+		task.Go(e.life, func() { e.dial(to, l); endTurn() })
+	} else {
+		endTurn()
 	}
 	l.users, l.bulk = l.users+1, l.bulk+bulk
 	e.mu.Unlock()
@@ -75,6 +87,10 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 }
 
 func (e *Endpoint) release(to Contact, l *pooledConn, bulk int) {
+	linger := e.Linger
+	if e.Narrow() {
+		linger = narrowLinger
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if l.users, l.bulk = l.users-1, l.bulk-bulk; l.users > 0 {
@@ -83,7 +99,6 @@ func (e *Endpoint) release(to Contact, l *pooledConn, bulk int) {
 	if l.stopIdle != nil {
 		l.stopIdle()
 	}
-	linger := e.Linger
 	if !l.peerHasRoom.Load() {
 		linger = min(linger, briefLinger)
 	}
@@ -127,6 +142,7 @@ func (e *Endpoint) dial(to Contact, l *pooledConn) {
 	switch {
 	case err == nil:
 		l.conn = conn
+		l.open.Store(true)
 		task.AfterFunc(conn.Context(), drop)
 	case refused:
 		l.err = ErrBusy

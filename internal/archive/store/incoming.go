@@ -29,6 +29,7 @@ func WriteError(err error) error {
 // incoming is a shelf being received. Its room is reserved from the start.
 type incoming struct {
 	manifest Manifest
+	replaces bool      // a damaged copy, whose sound pieces must outlast a failure
 	have     []bool    // guarded by Store.mu
 	touched  time.Time // guarded by Store.mu
 
@@ -42,7 +43,8 @@ type incoming struct {
 
 func incomingName(id ID) string { return incomingDir + "/" + id.String() }
 
-// Begin reserves room for a shelf, and reports which pieces are here already.
+// Begin reserves room for a shelf, and reports which pieces are here already. A damaged copy is
+// replaced at Commit: the sender may have the last sound one.
 func (s *Store) Begin(m Manifest) (have []bool, err error) { return s.begin(m, maxIncoming/2) }
 
 func (s *Store) begin(m Manifest, most int) ([]bool, error) {
@@ -54,9 +56,9 @@ func (s *Store) begin(m Manifest, most int) ([]bool, error) {
 	case in != nil:
 		in.touched = s.Env.Now()
 		return slices.Clone(in.have), nil
-	case s.damaged[id] || s.unreadable[id]:
+	case s.unreadable[id]:
 		return nil, ErrBusy
-	case held:
+	case held && !s.damaged[id]:
 		return slices.Repeat([]bool{true}, m.Pieces()), nil
 	case FileBytes(m.Size()) > s.free():
 		return nil, ErrFull
@@ -72,7 +74,7 @@ func (s *Store) begin(m Manifest, most int) ([]bool, error) {
 		s.fs.Remove(incomingName(id))
 		return nil, WriteError(err)
 	}
-	s.incoming[id] = &incoming{manifest: m, have: make([]bool, m.Pieces()), touched: s.Env.Now(), file: f}
+	s.incoming[id] = &incoming{manifest: m, replaces: held, have: make([]bool, m.Pieces()), touched: s.Env.Now(), file: f}
 	s.used += FileBytes(m.Size())
 	return make([]bool, m.Pieces()), nil
 }
@@ -198,7 +200,7 @@ func (s *Store) syncAndRename(id ID, in *incoming) error {
 	if err == nil {
 		err = s.fs.SyncDir(shelvesDir)
 	}
-	if err != nil {
+	if err != nil && !in.replaces {
 		s.fs.Remove(fileName(id))
 	}
 	s.end(id, in, err == nil)
@@ -211,7 +213,9 @@ func (s *Store) end(id ID, in *incoming, committed bool) {
 	defer s.mu.Unlock()
 	delete(s.incoming, id)
 	if size := FileBytes(in.manifest.Size()); committed {
+		s.used -= s.files[id]
 		s.files[id] = size
+		delete(s.damaged, id)
 		s.changes.Add(1)
 	} else {
 		s.fs.Remove(incomingName(id))

@@ -156,9 +156,13 @@ func (m *Meter) start(now unit.Instant) {
 	for i := 0; i < len(partners) && m.partner == nil; i++ {
 		m.partner = partners[(i+m.misses)%len(partners)]
 	}
-	if m.partner != nil {
-		// An upload under the stream's rate gives no slot.
-		m.prober = lane.NewProber(now, m.nextRound(), min(n.Rate, m.top()), m.top())
+	switch {
+	case m.partner == nil:
+	case m.top() < n.Rate:
+		// The user's limit gives no slot. Probing at it would leave nothing for this viewer's own requests for seconds.
+		m.finish(now, m.top(), false)
+	default:
+		m.prober = lane.NewProber(now, m.nextRound(), n.Rate, m.top())
 	}
 }
 

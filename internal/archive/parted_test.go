@@ -1,0 +1,87 @@
+package archive_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+	"umbra/internal/net/invite"
+)
+
+// walled drops what comes from the ports beyond its wall, and sends late.
+type walled struct {
+	net.PacketConn
+	beyond *sync.Map
+	delay  time.Duration
+}
+
+func (w walled) ReadFrom(p []byte) (int, net.Addr, error) {
+	for {
+		n, from, err := w.PacketConn.ReadFrom(p)
+		if err != nil {
+			return n, from, err
+		}
+		if _, cut := w.beyond.Load(from.(*net.UDPAddr).Port); !cut {
+			return n, from, nil
+		}
+	}
+}
+
+func (w walled) WriteTo(p []byte, to net.Addr) (int, error) {
+	data := append([]byte{}, p...)
+	time.AfterFunc(w.delay, func() { w.PacketConn.WriteTo(data, to) })
+	return len(p), nil
+}
+
+// The keepers that answer first are many and agree with each other. Those with the correction are slower.
+func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
+	const many = 33 // more than a client learns from its first answer
+	a := adder{newSwarmAlone(t, 0), t.TempDir() + "/receipt"}
+	var nearSide, farSide sync.Map
+	for range 3 {
+		a.addKeeper(func(h *host) {
+			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &nearSide, 20 * time.Millisecond} }
+		})
+	}
+	far, dir := a.keepers, t.TempDir()
+	a.run(a.write(dir, "wrong", longAgo))
+	for range many {
+		a.addKeeper(func(h *host) {
+			h.cfg.KeepBytes = 1 << 20
+			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &farSide, 0} }
+		})
+	}
+	near := a.keepers[len(far):]
+	a.awaitKeepers(len(a.keepers))
+	link := a.link
+	for _, h := range []*host{near[0], far[0], near[1]} {
+		link.Keepers = append(link.Keepers, invite.AddressOf(h.addr.AddrPort()))
+	}
+	for _, h := range near {
+		a.await("it has the first version", func() bool { return h.peer.Status().Items == 1 })
+	}
+	for _, h := range append(far[:len(far):len(far)], a.origin) {
+		farSide.Store(h.addr.Port, true)
+	}
+	for _, h := range near {
+		nearSide.Store(h.addr.Port, true)
+	}
+	a.run(a.write(dir, string(noise(2<<20)), longAgo)) // only the far keepers have room for it
+	right, _ := a.event(frame)
+	a.origin.stop()
+	a.await("the near side has forgotten the far one", func() bool { return near[0].peer.Status().Keepers == many })
+	time.Sleep(20 * tick) // and has heard no news for long
+	caller, err := archive.Dial(t.Context(), link, nil, "")
+	must(t, err)
+	defer caller.Close()
+	items, err := client.List(t.Context(), caller, catalogue.Filter{Wanted: []string{frame}})
+	if must(t, err); fmt.Sprintf("%x", items[0].Hash) != right.SHA256 || items[1].Hash != sha256.Sum256([]byte("wrong")) {
+		t.Errorf("it gave %d versions, and not the correction first", len(items))
+	}
+}
