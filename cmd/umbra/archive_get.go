@@ -16,7 +16,7 @@ import (
 )
 
 func newArchiveGet() *cobra.Command {
-	var flags pickFlags
+	flags := pickFlags{needsNewest: true}
 	var out, receiptFile string
 	var replace bool
 	cmd := &cobra.Command{
@@ -24,6 +24,7 @@ func newArchiveGet() *cobra.Command {
 		Short: "Fetch and verify items from their holders; run it again to resume",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			flags.keepSigned = receiptFile != ""
 			return flags.run(cmd, args, func(p *picked) error {
 				if len(p.items) == 0 && p.failed == 0 {
 					return errors.New("no item matches")

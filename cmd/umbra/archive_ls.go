@@ -25,7 +25,7 @@ func newArchiveLs() *cobra.Command {
 				cmd.SetOut(out)
 				for _, it := range p.items {
 					l := p.row(it)
-					flags.print(cmd, l, "%s %9s  %s", l.Time.Format(time.RFC3339), byteSize(l.Size), l.Item)
+					flags.print(cmd, l, "%s %9s  %s", l.Time.Format(time.RFC3339), byteSize(l.Size), label(it))
 				}
 				return out.Flush()
 			})

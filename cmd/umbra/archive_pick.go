@@ -19,6 +19,8 @@ type pickFlags struct {
 	archiveFlags
 	telescope, name, from, to string
 	stream                    bool
+	needsNewest               bool // the command fails for a name whose newest version is unknown
+	keepSigned                bool // the command needs the entries as they were signed
 }
 
 func (f *pickFlags) add(cmd *cobra.Command) {
@@ -42,13 +44,14 @@ func (f *pickFlags) filter(wanted []string) (filter catalogue.Filter, err error)
 
 // itemEvent reports on one item.
 type itemEvent struct {
-	Event  string     `json:"event"`
-	Item   string     `json:"item"`
-	SHA256 string     `json:"sha256,omitempty"`
-	Size   *int64     `json:"size,omitempty"`
-	Path   string     `json:"path,omitempty"`
-	Error  string     `json:"error,omitempty"`
-	AsOf   *time.Time `json:"as_of,omitempty"`
+	Event   string             `json:"event"`
+	Item    string             `json:"item"`
+	SHA256  string             `json:"sha256,omitempty"`
+	Size    *int64             `json:"size,omitempty"`
+	Path    string             `json:"path,omitempty"`
+	Version catalogue.Standing `json:"version,omitempty"`
+	Error   string             `json:"error,omitempty"`
+	AsOf    *time.Time         `json:"as_of,omitempty"`
 }
 
 // picked is the items that a command has selected, and the count of those that failed.
@@ -79,16 +82,19 @@ func (f *pickFlags) run(cmd *cobra.Command, args []string, use func(*picked) err
 
 func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func(*picked) error) error {
 	p := &picked{source: s, cmd: cmd, flags: f, signed: map[*catalogue.Entry]catalogue.Signed{}}
+	var keep func(catalogue.Signed, *catalogue.Entry)
+	if f.keepSigned {
+		keep = func(signed catalogue.Signed, e *catalogue.Entry) { p.signed[e] = signed }
+	}
 	var incomplete error
 	for start := 0; start == 0 || start < len(wanted); start += catalogue.MaxWanted {
 		filter, err := f.filter(wanted[start:min(start+catalogue.MaxWanted, len(wanted))])
 		if err != nil {
 			return err
 		}
-		before := len(p.items)
-		coverage, err := client.Search(cmd.Context(), s.list, filter, func(signed catalogue.Signed, items []catalogue.Item) {
-			p.items, p.signed[items[0].Entry] = append(p.items, items...), signed
-		})
+		found, err := client.Select(cmd.Context(), s.list, filter, keep)
+		p.items = append(p.items, found.Items...)
+		coverage := found.Coverage
 		if start > 0 {
 			coverage = coverage.Within(p.coverage)
 		}
@@ -99,12 +105,19 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		} else if err != nil {
 			return err
 		}
-		for _, name := range filter.Unmatched(p.items[before:]) {
-			p.fail(name, cmp.Or(err, p.noSuchItem()))
+		for _, name := range filter.Unmatched(found.Items) {
+			if len((catalogue.Filter{Wanted: []string{name}}).Unmatched(found.Withdrawn)) == 0 {
+				p.fail(name, errWithdrawn)
+			} else {
+				p.fail(name, cmp.Or(err, p.noSuchItem()))
+			}
 		}
 	}
-	p.items = catalogue.Order(p.items)
+	if len(wanted) > catalogue.MaxWanted {
+		p.items = catalogue.Order(p.items)
+	}
 	err := errors.Join(use(p), incomplete)
+	p.reportUnordered()
 	p.printCoverage(len(wanted) > 0, incomplete != nil)
 	if cmd.Context().Err() != nil {
 		return errors.New("interrupted")
@@ -113,6 +126,34 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		err = fmt.Errorf("%s failed", count(p.failed, "item"))
 	}
 	return err
+}
+
+var errWithdrawn = errors.New("the operator has withdrawn it")
+
+// reportUnordered says of which names the newest version is unknown. That fails a command which hands out or checks files.
+func (p *picked) reportUnordered() {
+	said := ""
+	for _, it := range p.items {
+		if !it.OrderUnknown || it.Path() == said {
+			continue
+		}
+		said = it.Path()
+		err := errors.New("which of its versions was added last is unknown, because two runs of the origin added them without knowing of each other. " +
+			"The likeliest has the name; add the right one again to settle it")
+		if p.flags.needsNewest {
+			p.fail(said, err)
+		} else if !p.flags.json {
+			p.cmd.PrintErrln(printable(said + ": " + err.Error()))
+		}
+	}
+}
+
+// label is an item's path, and its standing if the name has other versions.
+func label(it catalogue.Item) string {
+	if it.Standing == "" {
+		return it.Path()
+	}
+	return fmt.Sprintf("%s  (%s, %x)", it.Path(), it.Standing, it.Hash[:4])
 }
 
 func (p *picked) totalBytes() (total int64) {
@@ -138,12 +179,12 @@ func (p *picked) report(event string, it catalogue.Item, path string, err error)
 		return
 	}
 	l := it.Listing()
-	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path, AsOf: p.asOf(it)}, "%s %s", event, l.Item)
+	p.flags.print(p.cmd, itemEvent{Event: event, Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path, Version: it.Standing, AsOf: p.asOf(it)}, "%s %s", event, label(it))
 }
 
 // asOf is the time up to which the list is sure to have any later version of an item, or nil.
 func (p *picked) asOf(it catalogue.Item) *time.Time {
-	return p.coverage.NewestUntil(p.signed[it.Entry].Position().Run)
+	return p.coverage.NewestUntil(it.Entry.Stamp().Run)
 }
 
 // newestAsOf is the earliest asOf among the newest versions of the files, or nil if one has none.

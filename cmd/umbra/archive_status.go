@@ -51,7 +51,7 @@ func (p *picked) printCopies(deep bool) error {
 			itemRow
 			Copies  int              `json:"copies"`
 			Holders []archive.Holder `json:"holders"`
-		}{p.row(it), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), it.Path())
+		}{p.row(it), copies, archive.Holders(holders)}, "%8s  %s", count(copies, "host"), label(it))
 		if deep && copies < archive.Quorum {
 			p.fail(it.Path(), fmt.Errorf("sound on only %s", count(copies, "host")))
 		}

@@ -17,7 +17,7 @@ import (
 const verifiedAtOnce = 8
 
 func newArchiveVerify() *cobra.Command {
-	var flags pickFlags
+	flags := pickFlags{needsNewest: true}
 	var dir, data string
 	cmd := &cobra.Command{
 		Use:   "verify (SOURCE [ITEM...] [--dir DIR] | --data DIR)",

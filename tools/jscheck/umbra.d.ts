@@ -169,4 +169,7 @@ interface Item {
   url: string;
   /** Absent unless the holders were asked, and answered. */
   available?: boolean;
+  /** Absent for a name's only version. */
+  version?: "newest" | "older" | "order unknown";
+  order_unknown?: boolean;
 }

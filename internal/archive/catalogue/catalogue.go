@@ -54,6 +54,7 @@ type Catalogue struct {
 	// earlier has, for a shelf that several entries list, the holders that only the earlier ones name.
 	earlier map[store.ShortID]Acknowledgers
 	totals  Totals
+	records Records
 	revoked map[string]bool // telescopes, in lower case
 	had     Heads           // the greatest length that each log has had
 }
@@ -121,6 +122,7 @@ func (c *Catalogue) load() error {
 	}
 	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
 	c.ends, c.shelves, c.earlier, c.totals = fresh.ends, fresh.shelves, fresh.earlier, fresh.totals
+	c.records = fresh.records
 	return nil
 }
 
@@ -130,6 +132,9 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 	c.totals.DiskBytes += frameBytes + int64(len(s))
 	if telescope, ok := e.revokes(); ok {
 		c.revoked[strings.ToLower(telescope)] = true
+	}
+	if e.IsRecord() {
+		c.records.Note(e)
 		return
 	}
 	if repeat := c.indexShelves(at, e); repeat {
@@ -300,12 +305,11 @@ func (c *Catalogue) Since(from Heads, use func(Signed) bool) error {
 func (c *Catalogue) Check() error { return c.Since(nil, func(Signed) bool { return true }) }
 
 // Search gives use each entry beyond from that has items which match, and each
-// revocation, with none: a peer that reads all must get its logs with no hole.
+// record: a peer that reads all must get its logs with no hole.
 func (c *Catalogue) Search(from Heads, m *Matcher, use func(Signed, []Item) bool) error {
 	return decodeAll(func(emit func(Signed) bool) error { return c.Since(from, emit) }, func(s Signed, e *Entry) bool {
 		items := m.Pick(e)
-		_, revocation := e.revokes()
-		return len(items) == 0 && !revocation || use(s, items)
+		return len(items) == 0 && !e.IsRecord() || use(s, items)
 	})
 }
 

@@ -69,11 +69,11 @@ func (c Coverage) AsOf() (latest *time.Time) {
 	return latest
 }
 
-// NewestUntil returns the time up to which the list has every later version of an entry in that log,
+// NewestUntil returns the time up to which the list has every later version of an entry of that run,
 // or nil if there is no such time. It is the end of the entry's own span, because a later span does
 // not cover the time between the two, and a span that overlaps may have gone on unseen.
-func (c Coverage) NewestUntil(log uint64) *time.Time {
-	name := runName(RunOf(log))
+func (c Coverage) NewestUntil(run RunID) *time.Time {
+	name := runName(run)
 	i := slices.IndexFunc(c.Spans, func(s Span) bool { return s.Run == name })
 	if i < 0 || c.misdated(c.Spans[i]) {
 		return nil

@@ -34,7 +34,7 @@ func TestAVersionIsTheNewestOnlyUntilItsOwnSpanEnds(t *testing.T) {
 			}
 			return at.Unix()
 		}
-		if newest, asOf := seconds(c.coverage.NewestUntil(MaxRuns+1)), seconds(c.coverage.AsOf()); newest != c.newest || asOf != c.asOf {
+		if newest, asOf := seconds(c.coverage.NewestUntil(MaxRuns)), seconds(c.coverage.AsOf()); newest != c.newest || asOf != c.asOf {
 			t.Errorf("%s: newest until %d, and complete as of %d", name, newest, asOf)
 		}
 		if text := c.coverage.String() + c.coverage.NoSuch("item").Error(); strings.Contains(text, "as of 1970-01-01T01") {

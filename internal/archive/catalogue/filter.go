@@ -26,6 +26,8 @@ type Filter struct {
 	Name      string   `cbor:",omitempty"` // a part of the name, the start of the path, or a glob; in any case
 	From, To  int64    `cbor:",omitempty"` // Unix nanoseconds, both included
 	NoStream  bool     `cbor:",omitempty"`
+	// Records also picks every record, whatever the rest of the filter says.
+	Records bool `cbor:",omitempty"`
 }
 
 // MarshalCBOR escapes names that are not UTF-8, which CBOR's text cannot hold.
@@ -63,7 +65,9 @@ func (f Filter) Matcher() (*Matcher, error) {
 
 // Pick returns the entry's items that match.
 func (m *Matcher) Pick(e *Entry) []Item {
-	if _, revocation := e.revokes(); revocation {
+	if e.IsRecord() && m.filter.Records {
+		return e.Items()
+	} else if e.IsRecord() {
 		return nil
 	}
 	return slices.DeleteFunc(e.Items(), func(it Item) bool { return !m.Matches(it) })
@@ -75,6 +79,9 @@ func (m *Matcher) Matches(it Item) bool {
 	return !(f.NoStream && telescope == Stream) && (f.Telescope == "" || f.Telescope == FoldName(telescope)) &&
 		(f.From == 0 || it.Time >= f.From) && (f.To == 0 || it.Time <= f.To) && m.wants(it) && m.names(it)
 }
+
+// WantsByHash reports whether the filter names the item's SHA-256.
+func (m *Matcher) WantsByHash(it Item) bool { return m.hashes[it.Hash] }
 
 func (m *Matcher) wants(it Item) bool {
 	if len(m.paths) == 0 || m.hashes[it.Hash] {

@@ -48,6 +48,7 @@ type Item struct {
 	Offset int64 // in the entry's shelves, end to end
 	// OrderUnknown, which Order sets, marks each of several versions of a name that may be the newest.
 	OrderUnknown bool
+	Standing     Standing // set by MarkVersions
 }
 
 // Items lists an entry's files.
@@ -66,18 +67,20 @@ func (it Item) Path() string { return it.Entry.Telescope + "/" + it.Name }
 
 // Listing is an item in JSON.
 type Listing struct {
-	Item      string    `json:"item"`
-	Telescope string    `json:"telescope"`
-	Name      string    `json:"name"`
-	Size      int64     `json:"size"`
-	Time      time.Time `json:"time"`
-	SHA256    string    `json:"sha256"`
-	Seq       *uint64   `json:"seq,omitempty"`
+	Item         string    `json:"item"`
+	Telescope    string    `json:"telescope"`
+	Name         string    `json:"name"`
+	Size         int64     `json:"size"`
+	Time         time.Time `json:"time"`
+	SHA256       string    `json:"sha256"`
+	Seq          *uint64   `json:"seq,omitempty"`
+	Version      Standing  `json:"version,omitempty"`
+	OrderUnknown bool      `json:"order_unknown,omitempty"`
 }
 
 // Listing describes the item.
 func (it Item) Listing() Listing {
-	l := Listing{it.Path(), it.Entry.Telescope, it.Name, it.Size, time.Unix(0, it.Time).UTC(), hex.EncodeToString(it.Hash[:]), nil}
+	l := Listing{it.Path(), it.Entry.Telescope, it.Name, it.Size, time.Unix(0, it.Time).UTC(), hex.EncodeToString(it.Hash[:]), nil, it.Standing, it.OrderUnknown}
 	if it.Entry.Telescope == Stream {
 		l.Seq = &it.Seq
 	}

@@ -9,13 +9,12 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// A revocation is stored as an entry, so it is replicated and kept like any other. It looks like an empty
-// file of the stream, which no station can register. It names no data, needs no acks, and is never listed.
+// A revocation is a record that cannot be undone.
 const revokedPrefix = "revoked/"
 
 // Revocation ends every grant for a telescope, given or yet to be given.
 func Revocation(telescope string) *Entry {
-	return &Entry{Telescope: Stream, Shelves: []Shelf{{}}, Files: []File{{Name: revokedPrefix + telescope, Hash: sha256.Sum256(nil)}}}
+	return Record(File{Name: revokedPrefix + telescope, Hash: sha256.Sum256(nil)})
 }
 
 // revokes returns the telescope that an entry revokes, if it is a revocation.

@@ -47,19 +47,6 @@ type Fetcher struct {
 	ahead readAheadPool
 }
 
-// List returns the items that match, in order.
-func List(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, error) {
-	items, _, err := ListCovered(ctx, index, filter)
-	return items, err
-}
-
-// ListCovered is List, and also returns what the list is complete for.
-func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, catalogue.Coverage, error) {
-	var all []catalogue.Item
-	coverage, err := Search(ctx, index, filter, func(_ catalogue.Signed, items []catalogue.Item) { all = append(all, items...) })
-	return catalogue.Order(all), coverage, err
-}
-
 // Locations maps each shelf to the keepers that claim to hold it.
 type Locations map[store.ShortID][]*placement.Keeper
 

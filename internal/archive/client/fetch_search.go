@@ -317,7 +317,7 @@ func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (p
 func (s *search) give(signed catalogue.Signed, items []catalogue.Item) {
 	if len(items) > 0 && !s.seen[signed.Position()] {
 		s.seen[signed.Position()] = true
-		if s.use(signed, items); len(s.filter.Wanted) > 0 {
+		if s.use(signed, items); len(s.filter.Wanted) > 0 && !items[0].Entry.IsRecord() {
 			s.named = append(s.named, items...)
 		}
 	}

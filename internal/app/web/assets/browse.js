@@ -14,6 +14,8 @@ const LINK_REFRESH_MS = 60000;
 /** Each holder that is switched off takes seconds to give up on. */
 const DOWNLOAD_START_TIMEOUT_MS = 120000;
 
+const NOBODY = "No computer that keeps the files below answers, so they cannot be fetched now. The page goes on trying.";
+
 const previous = find("previous", HTMLButtonElement);
 const next = find("next", HTMLButtonElement);
 
@@ -25,13 +27,20 @@ let timer = 0;
 let archiveLink = "";
 /** The filters and the count of the list on the screen. @type {{filters: URLSearchParams, total: number} | undefined} */
 let shown;
+/** @type {Item[]} */
+let shownItems = [];
+
+/** @param {string} text @param {Tone} tone */
+const mark = (text, tone) => make("span", { "class": "mark", "data-tone": tone }, text);
 
 /** @param {Item} item */
 function row(item) {
   const link = make("a", { "href": item.url, "download": "", "title": `SHA-256 ${item.sha256}` }, item.name);
-  const mark = item.available === false ? [make("span", { "class": "mark", "data-tone": "degraded" }, "Unavailable now")] : [];
+  const marks = [];
+  if (item.available === false) marks.push(mark("Unavailable now", "degraded"));
+  if (item.version) marks.push(mark(item.version, item.order_unknown ? "degraded" : "plain"));
   return make("tr", {},
-    make("td", {}, link, " ", ...mark),
+    make("td", {}, link, ...marks.flatMap((one) => [" ", one])),
     make("td", {}, item.telescope),
     make("td", {}, utc(item.time)),
     make("td", {}, bytes(item.size)));
@@ -40,6 +49,7 @@ function row(item) {
 /** @param {Listing} listing @param {URLSearchParams} filters */
 function showListing({ items, total, telescopes, may_be_short, coverage }, filters) {
   offerTelescopes(telescopes);
+  shownItems = items;
   fill("files", items.map(row));
 
   const paged = total > PAGE_SIZE;
@@ -54,6 +64,7 @@ function showListing({ items, total, telescopes, may_be_short, coverage }, filte
 
   const missing = items.filter((item) => item.available === false).length;
   say("unavailable", missing ? `${plural(missing, "file")} on this page cannot be fetched now, because no computer that keeps a copy answers. Try again later.` : "", "degraded");
+  say("archive-notice", missing && missing === items.length ? NOBODY : "", "critical");
   write({ "as-of": withUtcTimes(coverage) });
   shown = { filters, total };
   showCommand();
@@ -61,11 +72,15 @@ function showListing({ items, total, telescopes, may_be_short, coverage }, filte
 
 /** An old list is not left under filters that it does not match. @param {unknown} error @param {URLSearchParams} filters */
 function showFailure(error, filters) {
+  if (String(filters) === String(shown?.filters)) {
+    fill("files", shownItems.map((item) => row({ ...item, available: false })));
+    say("archive-notice", `The archive cannot be reached, so the files below cannot be fetched now. The page goes on trying. (${messageOf(error)})`, "critical");
+    return;
+  }
   say("found", messageOf(error), "critical");
-  if (String(filters) === String(shown?.filters)) return;
   shown = undefined;
   show({ table: false, previous: false, next: false });
-  write({ "unavailable": "", "as-of": "" });
+  write({ "unavailable": "", "archive-notice": "", "as-of": "" });
   showCommand();
 }
 
@@ -103,7 +118,7 @@ function list(start, delayMs = 0, check = false) {
 
 /** A browser gives no reason for a failed download, so the page first tries it itself. @param {HTMLAnchorElement} link */
 async function download({ href, textContent: name }) {
-  const status = make("span", { "class": "mark", "data-tone": "plain" }, `Asking the keepers for ${name}…`);
+  const status = mark(`Asking the keepers for ${name}…`, "plain");
   find("downloads", HTMLElement).replaceChildren(status);
   try {
     await (await send(href, { timeoutMs: DOWNLOAD_START_TIMEOUT_MS })).body?.cancel();

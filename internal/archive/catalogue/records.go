@@ -1,0 +1,144 @@
+package catalogue
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A record is a decision of the operator. It is stored as an entry, so it is signed, replicated and kept
+// like any other. It looks like empty files of the stream, which no station can register, with a slash in
+// their names, which no chunk has. It names no data, needs no acks, and is never listed as an item.
+// Of two records about one thing, that with the higher Seq stands.
+const (
+	withdrawnPrefix = "withdrawn/" // and a hash of the path; the file's Hash is that of the version
+	restoredPrefix  = "restored/"
+	momentPrefix    = "moment/" // and its name; the file's Time is when it happened
+
+	maxMomentBytes = 256
+)
+
+// Record makes the entry for up to MaxFiles decisions.
+func Record(decisions ...File) *Entry {
+	return &Entry{Telescope: Stream, Shelves: []Shelf{{}}, Files: decisions}
+}
+
+// IsRecord reports whether an entry holds decisions, and no items.
+func (e *Entry) IsRecord() bool {
+	return e.Telescope == Stream && len(e.Files) > 0 && strings.Contains(e.Files[0].Name, "/")
+}
+
+// Withdrawal takes one version of a name off the lists, or with undo puts it back.
+// It gives away neither the name nor the content.
+func Withdrawal(it Item, undo bool) File {
+	prefix := withdrawnPrefix
+	if undo {
+		prefix = restoredPrefix
+	}
+	return File{Name: prefix + pathDigest(it.Path()), Hash: it.Hash}
+}
+
+func pathDigest(path string) string {
+	sum := sha256.Sum256([]byte(path))
+	return fmt.Sprintf("%x", sum[:16])
+}
+
+// Moment is a time that the operator has named, such as "Second contact".
+type Moment struct {
+	Name string    `json:"name"`
+	Time time.Time `json:"time"`
+}
+
+// Decision records the moment. It replaces an earlier one of that name, in any case.
+func (m Moment) Decision() (File, error) {
+	name := strings.Join(strings.Fields(m.Name), " ")
+	if name == "" || len(name) > maxMomentBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return File{}, fmt.Errorf("a moment's name is 1 to %d bytes of text", maxMomentBytes)
+	}
+	return File{Name: momentPrefix + escapeMoment.Replace(name), Time: Nanos(m.Time)}, nil
+}
+
+// A moment's name is one part of a path, whatever slashes and dots it has.
+var (
+	escapeMoment   = strings.NewReplacer("%", "%25", "/", "%2F", ".", "%2E")
+	unescapeMoment = strings.NewReplacer("%25", "%", "%2F", "/", "%2E", ".")
+)
+
+// momentKey is the same for "Second contact" and "second-contact".
+func momentKey(name string) string {
+	return strings.Join(strings.FieldsFunc(FoldName(name), func(r rune) bool { return unicode.IsSpace(r) || r == '-' || r == '_' }), " ")
+}
+
+// hashStart is the start of a SHA-256, which tells the versions of one name apart.
+type hashStart uint64
+
+func startOf(hash [sha256.Size]byte) hashStart { return hashStart(binary.BigEndian.Uint64(hash[:])) }
+
+// Records are the decisions that stand. The zero value has none.
+type Records struct {
+	withdrawals map[hashStart]map[string]File // by the version's hash, and then its path's digest
+	moments     map[string]File               // by momentKey
+	last        uint64                        // the highest Seq
+}
+
+// Note takes in a record, in any order.
+func (r *Records) Note(e *Entry) {
+	if r.moments == nil {
+		r.withdrawals, r.moments = map[hashStart]map[string]File{}, map[string]File{}
+	}
+	for _, f := range e.Files {
+		var standing map[string]File
+		kind, key, _ := strings.Cut(f.Name, "/")
+		switch start := startOf(f.Hash); kind + "/" {
+		case withdrawnPrefix, restoredPrefix:
+			if r.withdrawals[start] == nil {
+				r.withdrawals[start] = map[string]File{}
+			}
+			standing = r.withdrawals[start]
+		case momentPrefix:
+			standing, key = r.moments, momentKey(unescapeMoment.Replace(key))
+		default:
+			continue
+		}
+		if old, ok := standing[key]; !ok || cmp.Or(cmp.Compare(f.Seq, old.Seq), strings.Compare(f.Name, old.Name), cmp.Compare(f.Time, old.Time)) > 0 {
+			standing[key] = f
+		}
+		r.last = max(r.last, f.Seq)
+	}
+}
+
+// Withdrawn reports whether an item has been taken off the lists.
+func (r *Records) Withdrawn(it Item) bool {
+	return r.withdrawals[startOf(it.Hash)] != nil && r.withdrew(it.Path(), startOf(it.Hash))
+}
+
+func (r *Records) withdrew(path string, hash hashStart) bool {
+	byPath := r.withdrawals[hash]
+	return byPath != nil && strings.HasPrefix(byPath[pathDigest(path)].Name, withdrawnPrefix)
+}
+
+// Moments lists the named moments in the order of their times.
+func (r *Records) Moments() []Moment {
+	moments := []Moment{}
+	for _, key := range slices.Sorted(maps.Keys(r.moments)) {
+		f := r.moments[key]
+		moments = append(moments, Moment{unescapeMoment.Replace(strings.TrimPrefix(f.Name, momentPrefix)), time.Unix(0, f.Time).UTC()})
+	}
+	slices.SortStableFunc(moments, func(a, b Moment) int { return a.Time.Compare(b.Time) })
+	return moments
+}
+
+// NextDecision is a Seq that outranks every record in the catalogue. It follows the
+// clock too, so that it most likely outranks those that this disk has lost.
+func (c *Catalogue) NextDecision(now time.Time) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.records.last+1, uint64(max(Nanos(now), 0)))
+}

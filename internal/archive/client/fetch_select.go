@@ -1,0 +1,99 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/task"
+)
+
+// Selection is the items that match a filter.
+type Selection struct {
+	Items    []catalogue.Item // in order, and without those that were withdrawn
+	Coverage catalogue.Coverage
+	// Withdrawn are the items that would match if the operator had not withdrawn them.
+	Withdrawn []catalogue.Item
+	Records   catalogue.Records
+}
+
+// Select searches the archive, and returns what it found also with ErrMayBeShort.
+// found, if set, is given each entry as it was signed.
+func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found func(catalogue.Signed, *catalogue.Entry)) (s Selection, err error) {
+	matcher, err := filter.Matcher()
+	if err != nil {
+		return s, err
+	}
+	var all []catalogue.Item
+	collect := func(signed catalogue.Signed, items []catalogue.Item) {
+		if e := items[0].Entry; e.IsRecord() {
+			s.Records.Note(e)
+		} else if all = append(all, items...); found != nil {
+			found(signed, e)
+		}
+	}
+	filter.Records = true
+	s.Coverage, err = index.Search(ctx, filter, collect)
+	if filter.From != 0 || filter.To != 0 {
+		// Other versions of these names may lie outside the span, and one may have corrected a file's time.
+		for _, others := range otherVersions(filter, all) {
+			if err != nil && !errors.Is(err, ErrMayBeShort) {
+				break
+			}
+			again, errAgain := index.Search(ctx, others, collect)
+			s.Coverage, err = s.Coverage.Within(again), cmp.Or(errAgain, err)
+		}
+	}
+	s.Coverage.ReadAt = task.Of(ctx).Wall()
+	all = slices.DeleteFunc(all, func(it catalogue.Item) bool {
+		withdrawn := s.Records.Withdrawn(it)
+		if withdrawn && matcher.Matches(it) {
+			s.Withdrawn = append(s.Withdrawn, it)
+		}
+		return withdrawn
+	})
+	all, s.Withdrawn = catalogue.Order(all), catalogue.Order(s.Withdrawn)
+	catalogue.MarkVersions(all)
+	s.Items = slices.DeleteFunc(all, func(it catalogue.Item) bool { return !matcher.Matches(it) })
+	for i, it := range s.Items {
+		if matcher.WantsByHash(it) {
+			s.Items[i].Standing, s.Items[i].OrderUnknown = "", false
+		}
+	}
+	return s, err
+}
+
+// maxAskedByName files are looked up again by their names. For more, all that match the rest of the filter are read.
+const maxAskedByName = 8 * catalogue.MaxWanted
+
+// otherVersions returns the filters that find all versions of some files, whatever their times.
+func otherVersions(filter catalogue.Filter, items []catalogue.Item) (filters []catalogue.Filter) {
+	var paths []string
+	for _, it := range items {
+		if it.Entry.Telescope != catalogue.Stream {
+			paths = append(paths, it.Path())
+		}
+	}
+	filter.From, filter.To, filter.NoStream = 0, 0, true
+	if len(paths) > maxAskedByName {
+		return []catalogue.Filter{filter}
+	}
+	for filter.Wanted = range slices.Chunk(paths, catalogue.MaxWanted) {
+		filters = append(filters, filter)
+	}
+	return filters
+}
+
+// List returns the items that match, in order.
+func List(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, error) {
+	items, _, err := ListCovered(ctx, index, filter)
+	return items, err
+}
+
+// ListCovered is List, and also returns what the list is complete for.
+func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) ([]catalogue.Item, catalogue.Coverage, error) {
+	s, err := Select(ctx, index, filter, nil)
+	return s.Items, s.Coverage, err
+}
