@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDemoCommand(),
+		newPlanCommand(),
 		newOriginCommand(),
 		newWatchCommand(),
 		newKeepCommand(),

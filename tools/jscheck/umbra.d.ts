@@ -46,6 +46,7 @@ interface OriginStatus {
   queue: number;
   spare: number;
   posting: boolean;
+  capacity?: { text: string };
   lost_share?: number;
   mean_lag_s?: number;
   owed_s: number;

@@ -1,6 +1,9 @@
 package httpapi
 
-import "umbra/internal/tree"
+import (
+	"umbra/internal/app/capacity"
+	"umbra/internal/tree"
+)
 
 // Audience counts the people of a broadcast. Each is in one of the three figures.
 type Audience struct {
@@ -15,6 +18,8 @@ type Audience struct {
 	// The lags include those who are cut off from the tree.
 	MeanLagS float64 `json:"mean_lag_s"`
 	MaxLagS  float64 `json:"max_lag_s"`
+
+	Capacity capacity.Advice `json:"capacity,omitzero"`
 }
 
 // audienceOf is the only source of these figures for the console, its warnings and /history.
@@ -25,8 +30,12 @@ func audienceOf(origin tree.Status) *Audience {
 		return nil
 	}
 	q := origin.Origin.Quality
-	return &Audience{
+	a := &Audience{
 		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
+	if admitted := a.Watching + a.Behind; admitted+a.Queue > 0 && origin.Rate > 0 {
+		a.Capacity = capacity.Live(admitted+a.Queue, admitted+origin.Origin.Spare, origin.Rate)
+	}
+	return a
 }

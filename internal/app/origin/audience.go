@@ -29,7 +29,7 @@ func (w *audienceWatch) look(a httpapi.Audience, spare int) {
 	queue := health.Warning{
 		Code: "viewers-queued", Severity: health.Degraded,
 		Text:   fmt.Sprintf("People waiting in the queue: %d. There is no room for them yet.", a.Queue),
-		Advice: "Have volunteers with fast connections start watching. Each makes room for several more.",
+		Advice: a.Capacity.Text + " Volunteers with fast connections also make room, by watching.",
 	}
 	if a.Queue <= spare {
 		queue.Text = fmt.Sprintf("People waiting for their first picture: %d, though there are %d spare slots.", a.Queue, spare)

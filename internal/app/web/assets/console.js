@@ -31,6 +31,7 @@ function showAudience(status) {
     "behind": figure(origin?.behind, count),
     "lag": figure(origin?.watching || origin?.behind ? origin.mean_lag_s : undefined, seconds),
     "depth": figure(tree?.max_depth, count),
+    "capacity": status?.state === "ended" ? "" : origin?.capacity?.text ?? "",
     "tree-detail": describeTree(status),
   });
   showLosses(origin);
