@@ -190,14 +190,11 @@ func TestHalvesReplaceEachOtherAndThenTheHolders(t *testing.T) {
 }
 
 func TestACrowdedSteadyKeeperGivesWayToHalves(t *testing.T) {
-	n := &night{swarm: newSwarm(t, placement.Quorum-1), content: noise(store.MinHalvedBytes)}
+	n := &night{swarm: newSwarm(t, placement.Quorum), content: noise(store.MinHalvedBytes)}
 	n.id = store.Describe(n.content).ID()
-	crowded := n.addSteady(store.MinHalvedBytes * 9 / 8)
-	n.awaitKeepers(placement.Quorum)
 	n.add(map[string][]byte{"frame.fits": n.content})
-	for range placement.FileCopies - placement.Quorum {
-		n.addKeeper(nil)
-	}
+	n.addKeeper(nil)
+	crowded := n.addSteady(store.MinHalvedBytes * 9 / 8) // it comes later, since a first holder never gives way
 	n.awaitCopies(n.id, n.content, placement.FileCopies)
 	for range store.HalfKinds {
 		n.addSteady(store.MinHalvedBytes)

@@ -151,6 +151,11 @@ func (p *Peer) warn(s keeper.Status) {
 		Text:   "The archive's disk is full. It goes on serving what it has.",
 		Advice: "Free some space. No restart is needed.",
 	})
+	p.cfg.Health.RaiseIf(s.Outgrown, health.Warning{
+		Code: "keeper-outgrown", Severity: health.Notice,
+		Text:   "The disk that you lend has no room for the newest part of the archive's list. This keeper goes on serving what it has.",
+		Advice: "Lend a little more disk.",
+	})
 	p.cfg.Health.RaiseIf(s.DiskFailing, health.Warning{
 		Code: "keeper-disk-failing", Severity: health.Degraded,
 		Text:   "The archive cannot write to its disk. It goes on serving what it has.",

@@ -1,11 +1,20 @@
 package archive_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"umbra/internal/archive"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
 )
 
 // Four pledges of 10 MiB have room for nine files of 1 MiB four times each. A tenth fits only in place of fourth copies.
@@ -35,4 +44,85 @@ func TestFourthCopiesGiveWayToNewFiles(t *testing.T) {
 			t.Errorf("file %s is left on %d hosts", name, copies)
 		}
 	}
+}
+
+// fullSwarm has keepers with these pledges, and files that they have spread as far as they will.
+func fullSwarm(t *testing.T, keepers int, pledge int64, files, copies int) (*swarm, map[string][]byte) {
+	s := newSwarm(t, 0)
+	for range keepers {
+		s.addKeeper(func(h *host) { h.cfg.KeepBytes = pledge })
+	}
+	s.awaitKeepers(keepers)
+	contents := map[string][]byte{}
+	for i := range files {
+		name, content := fmt.Sprint(i), noise(1<<20)
+		s.add(map[string][]byte{name: content})
+		s.awaitCopies(store.Describe(content).ID(), content, copies)
+		contents["east/night/"+name] = content
+	}
+	return s, contents
+}
+
+// expectOnAcknowledgers checks the disks of the keepers that each item's "archived" event names.
+func (s *swarm) expectOnAcknowledgers(contents map[string][]byte, except ...*host) {
+	s.t.Helper()
+	for item, content := range contents {
+		e := s.archived(item)
+		holding := s.holding(e.Shelves[0], content)
+		for _, h := range s.keepers {
+			named := slices.ContainsFunc(e.Holders, func(named archive.Holder) bool { return named.Peer == identity.KeyOf(h.cfg.Key).String() })
+			if named && !slices.Contains(holding, h) && !slices.Contains(except, h) {
+				s.t.Errorf("%s has left %s, which acknowledged it", item, h.cfg.Machine)
+			}
+		}
+	}
+}
+
+// Every keeper stores every chunk at first, so most copies of those must go too.
+func TestFullKeepersKeepWhatTheyAcknowledged(t *testing.T) {
+	s, contents := fullSwarm(t, 7, 12<<20, 6, placement.FileCopies)
+	for seq := range uint64(8) {
+		data := noise(200_000)
+		item := s.show(seq+1, data, s.keepers)
+		contents[item] = data
+		s.archived(item)
+	}
+	for i := range 12 {
+		name, content := fmt.Sprint("later", i), noise(1<<20)
+		s.add(map[string][]byte{name: content})
+		contents["east/night/"+name] = content
+	}
+	time.Sleep(2 * membership.SettleTicks * tick) // for surplus copies to go too
+	s.expectOnAcknowledgers(contents)
+}
+
+func TestALowerPledgeCostsExtraCopiesFirst(t *testing.T) {
+	s, contents := fullSwarm(t, 5, 40<<20, 10, placement.FileCopies)
+	acknowledged := map[string]int64{}
+	for item := range contents {
+		for _, named := range s.archived(item).Holders {
+			acknowledged[named.Peer] += 1 << 20
+		}
+	}
+	share := func(h *host) int64 { return acknowledged[identity.KeyOf(h.cfg.Key).String()] }
+	h := slices.MinFunc(s.keepers, func(a, b *host) int { return cmp.Compare(share(a), share(b)) })
+	shrink := func(to int64) {
+		h.peer.SetKeep(to)
+		s.await("the keeper is within its pledge", func() bool { return h.peer.Status().Keeper.UsedBytes < to })
+	}
+	shrink(share(h) + 1<<20)
+	s.expectOnAcknowledgers(contents)
+	shrink(1 << 20)
+	s.expectOnAcknowledgers(contents, h)
+}
+
+// Each keeper has over a fifth of its pledge free, so none makes room by itself, and none has enough for the file.
+func TestExtraCopiesGiveWayToALargeFile(t *testing.T) {
+	s, contents := fullSwarm(t, 5, 20<<20, 14, placement.FileCopies)
+	contents["east/night/large"] = noise(7 << 20)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"large": contents["east/night/large"]})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, s.addAs(ctx, s.authority(), job, func(client.AddEvent) {}))
+	s.expectOnAcknowledgers(contents)
 }

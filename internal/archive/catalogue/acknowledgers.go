@@ -21,6 +21,9 @@ type Acknowledgers []keyTag
 // Include reports whether the keeper is one of them.
 func (a Acknowledgers) Include(key identity.Key) bool { return slices.Contains(a, tagOf(key)) }
 
+// With adds a keeper.
+func (a Acknowledgers) With(key identity.Key) Acknowledgers { return append(a, tagOf(key)) }
+
 // Acknowledgers reads nothing from the disk.
 func (c *Catalogue) Acknowledgers(id store.ShortID) Acknowledgers {
 	c.mu.Lock()

@@ -123,7 +123,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		refused := false
 		added, err := d.Uploader.Run(ctx, Upload{
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
-			Want: placement.Quorum - len(l.holders), Seeds: l.holders,
+			Want: placement.Quorum - len(l.holders), Seeds: l.holders, Displace: true,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
 			Renew: func(ctx context.Context) []*placement.Keeper {
 				sample, _, _ := d.keepers(ctx, l.Manifest.ID(), true)

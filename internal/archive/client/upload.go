@@ -51,6 +51,8 @@ type Upload struct {
 	// Prefer are tried first, in order: they may have some of it already. Then
 	// keepers are drawn from Candidates, but none on a host of those to Avoid.
 	Prefer, Candidates, Avoid []*placement.Keeper
+	// Displace, for copies within the quorum, has full keepers asked to make room once no other is left.
+	Displace bool
 	// Renew, if set, gives newer Candidates. It is called while the only ones left have yet to answer.
 	Renew func(context.Context) []*placement.Keeper
 	// Prepare, if set, runs before a keeper is offered the shelf.
@@ -146,7 +148,11 @@ func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
 // drop keeps a keeper that failed out of the rest of the job.
 func (r *uploadRun) drop(k *placement.Keeper, err error) {
 	r.dropped[k.Key] = true
-	r.release(k, err)
+	if errors.Is(err, store.ErrFull) && k.Free < store.FileBytes(r.Manifest.Size()) {
+		r.release(k, rpc.ErrBusy) // it was known to be full, and may have room soon
+	} else {
+		r.release(k, err)
+	}
 	if r.Dropped != nil {
 		r.Dropped(k, err)
 	}

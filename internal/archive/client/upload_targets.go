@@ -59,13 +59,21 @@ func (r *uploadRun) next() (k *placement.Keeper, preferred bool) {
 	for _, m := range slices.Concat(r.targets, r.late) {
 		taken = append(taken, m.keeper)
 	}
+	usable := func(k *placement.Keeper) bool {
+		return !r.dropped[k.Key] && !r.inBackoff(k) && !slices.ContainsFunc(taken, func(t *placement.Keeper) bool { return placement.SameHost(k, t) })
+	}
 	for len(r.Prefer) > 0 {
-		k, r.Prefer = r.Prefer[0], r.Prefer[1:]
-		if !r.dropped[k.Key] && !r.inBackoff(k) && !slices.ContainsFunc(taken, func(t *placement.Keeper) bool { return placement.SameHost(k, t) }) {
+		if k, r.Prefer = r.Prefer[0], r.Prefer[1:]; usable(k) {
 			return k, true
 		}
 	}
-	return r.Choose(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size()), false
+	k = r.Choose(placement.Only(r.Candidates, func(k *placement.Keeper) bool { return !r.dropped[k.Key] }), taken, r.Manifest.Size())
+	if k == nil && r.Displace {
+		if full := placement.Only(placement.MayMakeRoom(r.Candidates, r.Manifest.Size()), usable); len(full) > 0 {
+			k = full[0]
+		}
+	}
+	return k, false
 }
 
 // nextLate returns when the next target that is being dialled becomes late, or zero if there is none.

@@ -33,15 +33,19 @@ func (k *repairer) dropSurplus(ctx context.Context, id store.ID) bool {
 	return may && k.handOver(ctx, id, true)
 }
 
-// makeRoom gives up a copy without replacing it, if a quorum of other hosts proves theirs.
+// makeRoom gives up a copy or half without replacing it, if a quorum of other hosts proves theirs.
 func (k *repairer) makeRoom(ctx context.Context, id store.ID) bool {
 	attempt := k.guard.Begin(id)
 	defer attempt.Close()
-	s, ok := k.viewShelf(id)
+	s, ok := k.viewCopy(id)
 	if !ok {
 		return false
 	}
-	k.collectProofs(ctx, attempt, s, s.policy.RepairOrder(id.Short(), s.others), placement.Quorum)
+	// Those that acknowledged the shelf are asked first, since the others may be making room too.
+	provers := s.policy.RepairOrder(s.id.Short(), s.others)
+	named := func(other *placement.Keeper) bool { return s.acknowledgers.Include(other.Key) }
+	provers = append(placement.Only(provers, named), slices.DeleteFunc(provers, named)...)
+	k.collectProofs(ctx, attempt, s, provers, placement.Quorum)
 	return attempt.Delete(placement.Quorum, s.halves) == nil
 }
 

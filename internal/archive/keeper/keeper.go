@@ -58,19 +58,21 @@ func (p *Pledge) Chunk(c *chunk.Chunk) { p.chunks.add(p.Env.Now(), c) }
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	*membership.Node
-	fetcher  *client.Fetcher
-	pledge   *Pledge
-	spare    func() float64
-	store    *store.Store
-	halves   *store.HalfIndex
-	guard    *deletion.Guard
-	uploader *client.Uploader
-	demand   *demand
-	self     self
-	retired  atomic.Bool
-	unlisted atomic.Int64 // shelves that must go, and have no entry here
-	stuck    atomic.Bool  // the last hand-over failed
-	cutting  atomic.Bool  // a half is being made, in memory
+	fetcher    *client.Fetcher
+	pledge     *Pledge
+	spare      func() float64
+	store      *store.Store
+	halves     *store.HalfIndex
+	guard      *deletion.Guard
+	uploader   *client.Uploader
+	demand     *demand
+	self       self
+	retired    atomic.Bool
+	unlisted   atomic.Int64 // shelves that must go, and have no entry here
+	stuck      atomic.Bool  // the last hand-over failed
+	shrinking  atomic.Bool  // its pledge was lowered, and it still has too much
+	roomWanted chan roomRequest
+	cutting    atomic.Bool // a half is being made, in memory
 
 	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
 
@@ -84,7 +86,7 @@ type Keeper struct {
 
 // Open reads what is on disk.
 func Open(ctx context.Context, cfg Config) (*Keeper, error) {
-	k := &Keeper{pledge: cfg.Pledge, spare: cfg.Spare, demand: newDemand()}
+	k := &Keeper{pledge: cfg.Pledge, spare: cfg.Spare, demand: newDemand(), roomWanted: make(chan roomRequest, maxRoomRequests)}
 	var err error
 	if k.store, err = store.Open(cfg.FS, k.shelfLimit); err != nil {
 		return nil, err
@@ -96,6 +98,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	}
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
+		Named: func(id store.ID) bool { return k.Catalogue.Acknowledgers(id.Short()).Include(k.Self) }, Released: k.released,
 		Holds: func(id store.ID) bool { return k.pledge.Confirms(k.store, id) },
 	})
 	if err != nil {
@@ -124,7 +127,9 @@ func (k *Keeper) room() int64 {
 // Run runs the keeper and the caller's tasks until ctx ends.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
-	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), append(tasks, k.announce, k.testReachability, (&repairer{Keeper: k}).maintain, k.scrub, k.audit, k.meetDemand)...)
+	repairs := &repairer{Keeper: k}
+	tasks = append(tasks, k.announce, k.testReachability, repairs.maintain, repairs.answerRoomRequests, k.scrub, k.audit, k.meetDemand)
+	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), tasks...)
 }
 
 // Store is for reading what the keeper holds.
@@ -149,6 +154,7 @@ type Status struct {
 	Unreachable   bool  `json:"unreachable"` // tested, and found so
 	DiskFull      bool  `json:"disk_full"`
 	DiskFailing   bool  `json:"disk_failing"` // a write failed for another reason
+	Outgrown      bool  `json:"outgrown"`     // the pledge has no room for the news of the catalogue
 	Retiring      bool  `json:"retiring"`
 	Retired       bool  `json:"retired"`
 	Stuck         bool  `json:"stuck"`      // it wants to hand over, and finds too few takers
@@ -166,7 +172,7 @@ func (k *Keeper) Status() Status {
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.DiskBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
-		Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
+		Outgrown: k.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
 	}
 }
 

@@ -118,6 +118,11 @@ func (k *repairer) excess() int64 {
 	return k.headroom()/2 - k.room()
 }
 
+// released reports whether the owner wants disk back. Nothing but a lower pledge can make the room negative.
+func (k *Keeper) released() bool {
+	return k.pledge.Retiring.Load() || k.shrinking.Load() || k.room() < 0
+}
+
 func (k *repairer) pace() placement.RepairPace {
 	sound, _ := k.store.Count()
 	return placement.RepairPace{
@@ -127,10 +132,24 @@ func (k *repairer) pace() placement.RepairPace {
 
 // survey returns the jobs that are due.
 func (k *repairer) survey() (jobs []placement.RepairJob) {
-	if !k.Synced() {
+	// A keeper with no room for the catalogue's news cannot sync, and must still hand over.
+	if !k.Synced() && (k.excess() <= 0 || k.Observed() == nil) {
 		return nil
 	}
-	now, held := k.Now(), k.store.Held()
+	now, input := k.Now(), k.repairInput()
+	if input.Excess <= 0 {
+		k.stuck.Store(false)
+	}
+	k.shrinking.Store(input.Released && input.Excess > 0)
+	needs, pace := input.Needs(), k.pace()
+	k.unlisted.Store(int64(input.Unlisted()))
+	k.withQueue(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
+	return jobs
+}
+
+// repairInput gathers what is known of every shelf on this disk.
+func (k *repairer) repairInput() placement.RepairInput {
+	held := k.store.Held()
 	input := placement.RepairInput{Self: k.Self, Files: k.Policy(false), Chunks: k.Policy(true), Damaged: k.store.Damaged(), Sound: make([]placement.HeldShelf, len(held))}
 	wholes := make([]catalogue.Shelf, len(held))
 	var listedBytes int64
@@ -151,11 +170,6 @@ func (k *repairer) survey() (jobs []placement.RepairJob) {
 	for i := range known {
 		input.Sound[i].Whole = known[i]
 	}
-	if input.Excess = k.excess(); input.Excess <= 0 {
-		k.stuck.Store(false)
-	}
-	needs, pace := input.Needs(), k.pace()
-	k.unlisted.Store(int64(input.Unlisted()))
-	k.withQueue(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
-	return jobs
+	input.Excess, input.Released = k.excess(), k.released()
+	return input
 }

@@ -12,8 +12,8 @@ import (
 	"umbra/internal/archive/rpc"
 )
 
-// copyTo uploads a held shelf to other keepers, and returns those that now have it. A keeper's last room
-// is used only to bring the job's seeds up to a quorum.
+// copyTo uploads a held shelf to other keepers, and returns those that now have it. A keeper's last room,
+// and that of its extra copies, is used only to bring the job's seeds up to a quorum.
 func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*placement.Keeper {
 	manifest, err := k.store.Manifest(s.id)
 	if err != nil || job.Want <= 0 {
@@ -33,7 +33,7 @@ func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*
 	job.Seeds = slices.Concat(job.Seeds, added)
 	job.Want = min(job.Want-len(added), placement.Quorum-len(placement.Distinct(job.Seeds)))
 	if job.Want > 0 && len(job.Candidates) < len(s.present) {
-		job.Prefer, job.Candidates = nil, s.present
+		job.Prefer, job.Candidates, job.Displace = nil, s.present, true
 		more, _ := k.uploader.Run(ctx, job)
 		added = append(added, more...)
 	}

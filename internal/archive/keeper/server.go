@@ -164,7 +164,8 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 		return nil, err
 	}
 	id := m.ID()
-	if why := k.authorised(from, offer.Grant); why != nil {
+	why := k.authorised(from, offer.Grant)
+	if why != nil {
 		if k.Roster.Record(from.Key) == nil {
 			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, why)
 		}
@@ -188,6 +189,9 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 	if errors.Is(err, store.ErrFull) || errors.Is(err, store.ErrBusy) {
 		k.store.Sweep(crowdedTime)
 		have, err = k.store.Begin(m)
+	}
+	if errors.Is(err, store.ErrFull) && (why == nil || k.belowQuorumWithout(from.Key, id)) {
+		have, err = k.beginInPlaceOfExtras(ctx, m)
 	}
 	k.guard.NoteUpload(id)
 	return have, k.noteDisk(err)
@@ -220,7 +224,7 @@ func (k *server) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (
 		return nil, rpc.ErrRefused
 	}
 	for _, id := range ids {
-		if k.noteDisk(k.guard.Promise(id)) == nil {
+		if k.noteDisk(k.guard.Acknowledge(id)) == nil {
 			acks = append(acks, k.Endpoint.Ack(id, k.Machine))
 		}
 	}
@@ -240,7 +244,7 @@ func (k *server) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef)
 	if err := k.noteDisk(k.store.Keep(m, data)); err != nil {
 		return nil, err
 	}
-	if err := k.noteDisk(k.guard.Promise(m.ID())); err != nil {
+	if err := k.noteDisk(k.guard.Acknowledge(m.ID())); err != nil {
 		return nil, err
 	}
 	k.withQueue(func(a *placement.RepairQueue) { a.Stored(k.Now(), m.ID()) })

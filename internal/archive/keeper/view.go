@@ -17,11 +17,12 @@ type shelfView struct {
 	present, others []*placement.Keeper // others claim the shelf
 	me              []*placement.Keeper // this keeper, if it counts
 	halves          []placement.Half
+	acknowledgers   catalogue.Acknowledgers
 }
 
 // with returns the shelf in the form that package placement takes, with the given holders.
 func (s shelfView) with(holders []*placement.Keeper) placement.Shelf {
-	return placement.Shelf{ID: s.id.Short(), Size: s.listed.Size, Holders: holders, Halves: s.halves}
+	return placement.Shelf{ID: s.id.Short(), Size: s.listed.Size, Holders: holders, Halves: s.halves, Acknowledgers: s.acknowledgers}
 }
 
 func (k *Keeper) viewShelf(id store.ID) (s shelfView, ok bool) {
@@ -58,7 +59,7 @@ func (k *Keeper) newView(listed catalogue.Shelf, signed catalogue.Signed, stream
 	isMe := func(other *placement.Keeper) bool { return other.Key == k.Self }
 	return shelfView{
 		id: listed.ID, signed: signed, policy: k.Policy(stream),
-		listed: listed, halves: known[0].Halves,
+		listed: listed, halves: known[0].Halves, acknowledgers: known[0].Acknowledgers,
 		me: placement.Only(present, isMe), present: slices.DeleteFunc(present, isMe), others: slices.DeleteFunc(known[0].Holders, isMe),
 	}
 }
@@ -91,7 +92,7 @@ func (k *Keeper) locate(wholes ...catalogue.Shelf) (present []*placement.Keeper,
 	}
 	known = make([]placement.Shelf, len(wholes))
 	for i, s := range wholes {
-		known[i] = placement.Shelf{ID: s.ID.Short(), Size: s.Size, Holders: claimants(s.ID)}
+		known[i] = placement.Shelf{ID: s.ID.Short(), Size: s.Size, Holders: claimants(s.ID), Acknowledgers: k.Catalogue.Acknowledgers(s.ID.Short())}
 		for kind, alias := range aliases[i] {
 			for _, other := range claimants(alias) {
 				known[i].Halves = append(known[i].Halves, placement.Half{Keeper: other, Kind: store.HalfKind(kind)})

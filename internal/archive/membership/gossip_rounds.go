@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
 
@@ -153,8 +155,19 @@ func (n *Node) pull(ctx context.Context, from rpc.Contact) error {
 		return rpc.ErrBusy
 	}
 	defer n.pulling.Unlock()
-	return n.readFrom(ctx, from)
+	// With no more room than at the last failure, the same page would be fetched in vain in every round.
+	if n.Outgrown() {
+		return store.ErrFull
+	}
+	err := n.readFrom(ctx, from)
+	if n.roomNeeded.Store(math.MinInt64); errors.Is(err, store.ErrFull) {
+		n.roomNeeded.Store(n.room() + 1)
+	}
+	return err
 }
+
+// Outgrown reports whether the catalogue lacks entries because there is no room for them.
+func (n *Node) Outgrown() bool { return n.room() < n.roomNeeded.Load() }
 
 func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
 	ctx, cancel := task.WithTimeout(ctx, pullTimeout)

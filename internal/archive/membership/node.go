@@ -78,16 +78,17 @@ type Node struct {
 	// Added, if set before Run, is called for each entry that is added to the catalogue.
 	Added func(*catalogue.Entry)
 
-	clock     clock
-	room      func() int64
-	record    atomic.Pointer[Record]
-	observed  atomic.Pointer[Observation]
-	lastSync  atomic.Int64 // when it last synced with another peer, in node time, or never
-	caughtUp  atomic.Bool
-	metKeeper atomic.Bool  // a keeper has answered since the start
-	lastNews  atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
-	saved     atomic.Int64 // bytes of the roster's file
-	pulling   sync.Mutex
+	clock      clock
+	room       func() int64
+	record     atomic.Pointer[Record]
+	observed   atomic.Pointer[Observation]
+	lastSync   atomic.Int64 // when it last synced with another peer, in node time, or never
+	caughtUp   atomic.Bool
+	metKeeper  atomic.Bool  // a keeper has answered since the start
+	lastNews   atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
+	saved      atomic.Int64 // bytes of the roster's file
+	pulling    sync.Mutex
+	roomNeeded atomic.Int64 // before the catalogue's news is fetched again
 
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
 	checkpointBytes atomic.Int64                               // of their file
@@ -133,6 +134,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 		n.lastNews.Store(never)
 	}
 	n.lastSync.Store(never)
+	n.roomNeeded.Store(math.MinInt64)
 	serve(n)
 	return n, nil
 }

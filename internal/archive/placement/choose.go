@@ -10,6 +10,9 @@ import (
 const (
 	usualSpare = 4e6  // bits a second, for a keeper that cannot tell
 	ampleSpare = 16e6 // beyond this, one connection is the limit
+	// steadyWeight makes a steady keeper a less likely first holder. A first holder keeps its whole
+	// copy for good, and a steady keeper's room covers more of the night as halves.
+	steadyWeight = 0.25
 )
 
 // Choose picks a random keeper for a shelf of the given size, on a different host from all in taken. It
@@ -47,5 +50,9 @@ func weight(k *Keeper, part float64) float64 {
 	}
 	spare *= part
 	free := min(float64(k.Free), 1e12)
-	return spare * spare * free / math.Sqrt(max(float64(k.Quota), free))
+	w := spare * spare * free / math.Sqrt(max(float64(k.Quota), free))
+	if k.Uptime >= SteadyUptime {
+		return w * steadyWeight
+	}
+	return w
 }

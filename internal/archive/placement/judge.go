@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 )
@@ -76,6 +77,13 @@ type Shelf struct {
 	Size    int64
 	Holders []*Keeper // claim all of it
 	Halves  []Half
+	// Acknowledgers keep their whole copies for as long as their owners lend the disk.
+	Acknowledgers catalogue.Acknowledgers
+}
+
+// mayLose reports whether what a keeper has of the shelf is a half or an extra copy, which can give way.
+func (s Shelf) mayLose(k *Keeper) bool {
+	return !s.Acknowledgers.Include(k.Key) || !slices.Contains(s.Holders, k)
 }
 
 // HalfKeepers returns those who claim a half.

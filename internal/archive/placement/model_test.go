@@ -167,6 +167,7 @@ func (m *model) ingest() {
 		m.shelves = append(m.shelves, Shelf{ID: store.ShortID(file), Size: fileBytes})
 		for _, k := range first {
 			m.store(file, k)
+			m.shelves[file].Acknowledgers = m.shelves[file].Acknowledgers.With(k.Key)
 		}
 		m.needy[file] = true
 	}

@@ -44,8 +44,10 @@ type RepairInput struct {
 	Present       []*Keeper
 	Files, Chunks Policy
 	Excess        int64 // bytes that must go
-	Sound         []HeldShelf
-	Damaged       []store.ID
+	// Released says that the owner has retired the keeper or lowered its pledge, so acknowledged copies may go too.
+	Released bool
+	Sound    []HeldShelf
+	Damaged  []store.ID
 }
 
 // RepairNeed is a shelf that needs something done.
@@ -70,12 +72,22 @@ func (s RepairInput) Needs() (needs []RepairNeed) {
 			v.toFree = lastRoom(v.me) - v.me.Free + 1
 		}
 	}
-	for _, held := range s.Sound {
-		if need := v.need(held); need.Kind != 0 {
-			needs = append(needs, need)
+	for _, acknowledged := range []bool{false, true} { // extra copies go first
+		for _, held := range s.Sound {
+			if s.acknowledged(held) != acknowledged {
+				continue
+			}
+			if need := v.need(held); need.Kind != 0 {
+				needs = append(needs, need)
+			}
 		}
 	}
 	return needs
+}
+
+// acknowledged reports whether this is a whole copy that an entry names.
+func (s RepairInput) acknowledged(held HeldShelf) bool {
+	return !held.IsHalf && held.Whole.Acknowledgers.Include(s.Self)
 }
 
 // Unlisted counts the shelves that are to be handed over and have no entry here.
@@ -111,7 +123,7 @@ func (s *survey) need(held HeldShelf) RepairNeed {
 	verdict := policy.Judge(whole.Holders, whole.Halves...)
 	need.Present, need.Margin = verdict.Present, verdict.Margin()
 	switch {
-	case s.Excess > 0:
+	case s.Excess > 0 && (s.Released || !s.acknowledged(held)):
 		need.Kind, s.Excess = HandOver, s.Excess-held.Bytes
 	case held.IsHalf:
 		need.Kind = s.halfNeed(policy, whole)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"umbra/internal/archive/store"
@@ -43,13 +44,38 @@ func hostsWithRoom(present []*Keeper) int {
 }
 
 // nextToMakeRoom returns the one holder that should give up its copy while room is short, or nil. It is
-// nearly full, and a quorum of other hosts is present. A steady keeper is chosen only if no other can be.
+// nearly full, its copy is an extra one, and a quorum of other hosts is present. A steady keeper is chosen only if no other can be.
 func (p Policy) nextToMakeRoom(s Shelf) (chosen *Keeper) {
-	for _, k := range slices.Backward(p.RepairOrder(s.ID, Only(s.Holders, NearlyFull))) {
+	for _, k := range slices.Backward(p.RepairOrder(s.ID, Only(Only(s.Holders, NearlyFull), s.mayLose))) {
 		better := chosen == nil || p.Steady(chosen) && !p.Steady(k)
 		if better && count(s.Without(k.Key).Holders, nil, p.Present).wholes >= Quorum {
 			chosen = k
 		}
 	}
 	return chosen
+}
+
+// maxAskedForRoom keepers are asked to make room for one shelf, in one try.
+const maxAskedForRoom = 12
+
+// MayMakeRoom returns the keepers to ask when none has room for a copy within the quorum: those whose
+// pledge is large enough, the emptiest first. Only a keeper knows how much its extra copies take.
+func MayMakeRoom(candidates []*Keeper, size int64) []*Keeper {
+	full := Only(candidates, func(k *Keeper) bool { return k.Open && !fits(k, size) && k.Quota > store.FileBytes(size) })
+	slices.SortStableFunc(full, func(a, b *Keeper) int { return cmp.Compare(b.Free, a.Free) })
+	return full[:min(len(full), maxAskedForRoom)]
+}
+
+// Extras returns the copies and halves that can give way to a copy within the quorum, since a quorum of
+// other hosts has them. Those of the shelves with most copies come first.
+func (s RepairInput) Extras() (extras []HeldShelf) {
+	margins := map[store.ID]int{}
+	for _, held := range s.Sound {
+		rest := held.Whole.Without(s.Self)
+		if v := s.Files.Judge(rest.Holders, rest.Halves...); held.Listed && !s.acknowledged(held) && v.Present >= Quorum {
+			extras, margins[held.ID] = append(extras, held), v.Margin()
+		}
+	}
+	slices.SortStableFunc(extras, func(a, b HeldShelf) int { return cmp.Compare(margins[b.ID], margins[a.ID]) })
+	return extras
 }

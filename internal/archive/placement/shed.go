@@ -21,7 +21,7 @@ func (p Policy) Roomy(k *Keeper) bool {
 // what must be added first. A shelf with over twice its number of copies, as a
 // popular one has, can lose many at once. Any other loses one at a time.
 func (p Policy) MayDrop(k *Keeper, s Shelf, takers Takers, draw ChooseFunc) (plan Plan, may bool) {
-	if keep := 2 * p.Copies; len(s.Holders) > keep && Crowded(k) {
+	if keep := 2 * p.Copies; len(s.Holders) > keep && Crowded(k) && s.mayLose(k) {
 		turns := p.RepairOrder(s.ID, s.Holders)
 		if slices.Index(turns, k) >= keep {
 			if v := p.Judge(turns[:keep], s.Halves...); v.Short == 0 && (v.Cover >= fullCover || !p.Steady(k)) {
@@ -61,7 +61,7 @@ func (p Policy) NextToDrop(s Shelf, takers Takers, draw ChooseFunc) (*Keeper, Pl
 	if len(s.Holders) < p.Copies && len(s.Halves) <= int(store.HalfKinds) && !slices.ContainsFunc(s.Holders, p.Steady) {
 		return nil, Plan{} // the shelf has nothing to spare
 	}
-	for _, k := range slices.Backward(p.RepairOrder(s.ID, Only(s.keepers(), Crowded))) {
+	for _, k := range slices.Backward(p.RepairOrder(s.ID, Only(Only(s.keepers(), Crowded), s.mayLose))) {
 		if plan, ok := p.doWithout(k, s, takers, draw); ok {
 			return k, plan
 		}

@@ -27,13 +27,12 @@ func (r *Registrar) sign(e *catalogue.Entry, holders [][]*placement.Keeper) (cat
 	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
-	sameShelf := func(a, b catalogue.Shelf) bool { return a.ID == b.ID && a.Size == b.Size }
-	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Added == e.Added && (e.Added == 0 || old.Stamp().Run == r.checkpointer.runID()) &&
-		old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, sameShelf) {
-		return signed, nil
-	}
 	for i := range e.Shelves {
 		e.Shelves[i].Holders = asHolders(holders[i])
+	}
+	if signed, old := r.Catalogue.Find(e.Shelves[0].ID); old != nil && old.Added == e.Added && (e.Added == 0 || old.Stamp().Run == r.checkpointer.runID()) &&
+		old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && slices.EqualFunc(old.Shelves, e.Shelves, namesHolders) {
+		return signed, nil
 	}
 	// A position must never be signed twice. So each start begins a log under a
 	// new name, and so does any doubt about what the last one holds.
@@ -55,4 +54,12 @@ func (r *Registrar) sign(e *catalogue.Entry, holders [][]*placement.Keeper) (cat
 	}
 	next.Index++
 	return signed, nil
+}
+
+// namesHolders reports whether an old entry's shelf is the same as a new one, and names all its holders.
+// Only a keeper that an entry names is bound to keep its copy.
+func namesHolders(old, now catalogue.Shelf) bool {
+	return old.ID == now.ID && old.Size == now.Size && !slices.ContainsFunc(now.Holders, func(h catalogue.Holder) bool {
+		return !slices.ContainsFunc(old.Holders, func(named catalogue.Holder) bool { return named.Key == h.Key })
+	})
 }

@@ -3,6 +3,7 @@ package registrar
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -146,7 +147,10 @@ func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRe
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.replicated = append(t.replicated, k)
+	// Only those that the entry names are bound to keep the chunk. If one of them fails, it is deposited from the spool.
+	if slices.ContainsFunc(t.entry.Shelves[0].Holders, func(h catalogue.Holder) bool { return h.Key == k.Key }) {
+		t.replicated = append(t.replicated, k)
+	}
 	if hosts := placement.Distinct(t.replicated); !t.archived && len(hosts) >= placement.Quorum {
 		t.archived = true
 		t.announce(t.signed, t.entry, [][]*placement.Keeper{hosts})

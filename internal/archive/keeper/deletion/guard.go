@@ -3,6 +3,7 @@ package deletion
 import (
 	"crypto/rand"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 )
+
+// entryWait is the longest that the origin may take from an ack to its entry.
+const entryWait = 5 * time.Minute
 
 // errNotAllowed says that the rule keeps the copy.
 var errNotAllowed = errors.New("too few other hosts have proved their copies")
@@ -26,6 +30,10 @@ type Config struct {
 	Holds func(store.ID) bool
 	// Listed reports whether the keeper has a shelf's entry on its disk.
 	Listed func(store.ID) bool
+	// Named reports whether an entry names the keeper as a first holder of a shelf.
+	Named func(store.ID) bool
+	// Released reports whether the keeper's owner wants disk back.
+	Released func() bool
 	// Retiring reports whether the keeper is giving up all of its copies.
 	Retiring func() bool
 	// Now reads a clock that keeps running while the computer sleeps.
@@ -39,13 +47,14 @@ type Guard struct {
 	marks *marks
 
 	mu       sync.Mutex
-	attempts map[store.ID]int // that are open
+	attempts map[store.ID]int           // that are open
+	awaited  map[store.ID]time.Duration // until when an entry may be on its way that names this keeper
 }
 
 // Open reads which shelves were never acknowledged.
 func Open(cfg Config) (*Guard, error) {
 	marks, err := openMarks(cfg.FS, cfg.Store)
-	return &Guard{cfg: cfg, marks: marks, attempts: map[store.ID]int{}}, err
+	return &Guard{cfg: cfg, marks: marks, attempts: map[store.ID]int{}, awaited: map[store.ID]time.Duration{}}, err
 }
 
 // NoteUpload records that a shelf which has just begun to arrive was never acknowledged.
@@ -58,8 +67,33 @@ func (g *Guard) NoteUpload(id store.ID) {
 // Unacknowledged reports whether a shelf is known never to have been acknowledged or proved.
 func (g *Guard) Unacknowledged(id store.ID) bool { return g.marks.has(id) }
 
-// Sweep forgets the uploads that were abandoned or deleted.
-func (g *Guard) Sweep() { g.marks.sweep() }
+// Sweep forgets the uploads that were abandoned or deleted, and the entries that are no longer awaited.
+func (g *Guard) Sweep() {
+	g.marks.sweep()
+	now := g.cfg.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.awaited, func(_ store.ID, until time.Duration) bool { return until <= now })
+}
+
+// Acknowledge must succeed before the keeper gives the origin an ack. A copy that is listed already could
+// otherwise give way as an extra one, between the ack and the new entry that names this keeper.
+func (g *Guard) Acknowledge(id store.ID) error {
+	if g.cfg.Listed(id) {
+		until := g.cfg.Now() + entryWait
+		g.mu.Lock()
+		g.awaited[id] = until
+		g.mu.Unlock()
+	}
+	return g.Promise(id)
+}
+
+func (g *Guard) named(id store.ID) bool {
+	g.mu.Lock()
+	_, awaited := g.awaited[id]
+	g.mu.Unlock()
+	return awaited || g.cfg.Named(id)
+}
 
 // Leaving reports whether this copy may be deleted soon.
 func (g *Guard) Leaving(id store.ID) bool {
@@ -173,6 +207,7 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	defer a.mu.Unlock()
 	c := Case{
 		Half: a.half != nil, Listed: g.cfg.Listed(a.challenge.Shelf), Unacknowledged: g.marks.has(a.id),
+		Named: a.half == nil && g.named(a.id), Released: g.cfg.Released(),
 		Hosts: hosts, Proofs: a.proofs, Age: g.cfg.Now() - a.asked,
 	}
 	for _, h := range halves {

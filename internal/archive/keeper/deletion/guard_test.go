@@ -50,6 +50,24 @@ func TestWhatMayBeDeleted(t *testing.T) {
 	}
 }
 
+func TestACopyThatWasAcknowledgedAgainGoesOnlyWhenItsKeeperRetires(t *testing.T) {
+	for _, retiring := range []bool{false, true} {
+		w := newWorld(t)
+		k := w.keepers[0]
+		k.listed = true
+		for _, each := range w.keepers[:4] {
+			w.give(t, each, whole)
+		}
+		must(t, k.guard.Acknowledge(forms[whole].manifest.ID()))
+		k.retiring = retiring
+		w.begin(k)
+		w.ask(k, true)
+		if deleted := w.finish(k, 0, always); deleted != retiring {
+			t.Errorf("retiring is %v, and deleted is %v", retiring, deleted)
+		}
+	}
+}
+
 func TestAHalfIsNotLeftToTheHostOfAnotherHalf(t *testing.T) {
 	a, b := &placement.Keeper{Key: [32]byte{1}}, &placement.Keeper{Key: [32]byte{2}}
 	if deletion.Allows(deletion.Case{Half: true, OtherHalves: []*placement.Keeper{a}, Proofs: []deletion.Proof{{Keeper: b}}}) {

@@ -131,6 +131,8 @@ func (w *world) start(t rapid.TB, k *keeper) {
 		Self: k.Key, FS: k.disk, Store: k.store, Halves: k.halves, Holds: k.store.Has,
 		Listed:   func(id store.ID) bool { return k.listed && id == forms[whole].manifest.ID() },
 		Retiring: func() bool { return k.retiring },
+		Named:    func(store.ID) bool { return false }, // the model is of copies that may go
+		Released: func() bool { return k.retiring },
 		Now:      func() time.Duration { return w.now },
 	})
 	must(t, err)

@@ -7,6 +7,9 @@
 // Three other hosts proved their copies after that moment, and none of them had
 // an attempt open when it answered. Any later attempt of theirs would have begun
 // later still, so none of the three has deleted its copy.
+//
+// The archive's promise is made for the hosts that an entry names. They keep their
+// copies, whatever others prove, until their owners take the disk back.
 package deletion
 
 import (
@@ -29,6 +32,10 @@ type Case struct {
 	// Unacknowledged says that this keeper has a record of never having
 	// acknowledged the copy to the origin or proved it to another keeper.
 	Unacknowledged bool
+	// Named says that an entry names this keeper as a first holder of the whole copy, or is about to.
+	Named bool
+	// Released says that the keeper's owner has retired it, or lowered its pledge below what it holds.
+	Released bool
 	// Hosts is how many hosts must have a whole copy. The rule raises it to placement.Quorum.
 	Hosts int
 	// OtherHalves are the keepers that claim halves of other kinds.
@@ -51,7 +58,7 @@ func Allows(c Case) bool {
 	if c.Unacknowledged && !c.Listed {
 		return true // nobody counts on it
 	}
-	if c.Age > MaxProofAge {
+	if c.Age > MaxProofAge || c.Named && !c.Released {
 		return false
 	}
 	var wholes []*placement.Keeper
