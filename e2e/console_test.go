@@ -179,8 +179,8 @@ func TestConsoleDoesNotBlameTheBitrateForAStall(t *testing.T) {
 	origin := startOrigin(t)
 	p := openPage(t, origin.HTTP)
 	const second = 240_000 // just under the declared 2 Mbps
-	postSeconds(t, origin, second, second, 0, 0, 0)
-	postBody(t, origin, "/source", strings.Repeat(chunkRecord(second), 5))
+	postSeconds(t, origin, second, second, 0, 0, 0, 0, 0, 0, 0, 0)
+	postBody(t, origin, "/source", strings.Repeat(chunkRecord(second), 9))
 	p.waitText("warnings", "The source paused")
 	p.refuseText("warnings", "bitrate")
 	p.waitTextGone("warnings", "The source paused")

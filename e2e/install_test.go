@@ -99,6 +99,7 @@ func checkDemo(t *testing.T, demo *node) {
 	console.waitText("keepers", "4")
 	console.waitText("at-risk", "Nothing is at risk")
 	console.waitText("end-button", "End broadcast")
+	console.refuseText("warnings", "silent")
 	console.look("demo-console")
 
 	openPage(t, ready.Keepers[0]).waitText("state", "Keeping")

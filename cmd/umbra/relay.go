@@ -18,15 +18,16 @@ func newRelayCommand() *cobra.Command {
 	}
 	run := addViewerFlags(cmd, "default a folder under the user's settings", "every address, port 7400")
 	upload := addParsedFlag(cmd, "upload", "", viewer.ParseUpload, "the `RATE` that this server's connection can send (default measured)")
+	gateway := cmd.Flags().String("gateway", "", "also serve the live stream as HLS on `ADDR`, read-only, for a web server or CDN to cache")
 	waitForData := addWaitForDataFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		cfg := viewer.Config{Headless: true, Relay: true, WaitForData: *waitForData}
+		cfg := viewer.Config{Headless: true, Relay: true, Gateway: *gateway, WaitForData: *waitForData}
 		if upload.value != nil {
 			cfg.Upload = *upload.value
 		}
 		return run(args, cfg, func(r daemon.Ready) greeting {
 			own := httpapi.OwnerURL(r.HTTP, r.Token)
-			return greeting{own, [][2]string{{"Relay's page", r.HTTP}, {"With settings (secret)", own}, {"On other computers", r.SharedHTTP}, {"UDP port to open", r.Listen}}}
+			return greeting{own, [][2]string{{"Relay's page", r.HTTP}, {"With settings (secret)", own}, {"On other computers", r.SharedHTTP}, {"UDP port to open", r.Listen}, {"Gateway", r.Gateway}}}
 		})
 	}
 	return cmd

@@ -30,7 +30,7 @@ const (
 // relayFlags are those that "umbra relay" has besides.
 var (
 	serviceFlags = []string{"data", "keep", "max-upload", "listen", "http", "no-portmap"}
-	relayFlags   = []string{"upload"}
+	relayFlags   = []string{"upload", "gateway"}
 )
 
 // relayArgument stands before the link in the arguments of a service that runs a relay.

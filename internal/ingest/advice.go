@@ -23,6 +23,7 @@ const (
 	codeBurst        = "encoder-burst"
 	codeKeyframes    = "encoder-keyframes"
 	codeNoKeyframe   = "encoder-no-keyframe"
+	codeNoVideo      = "encoder-no-video"
 	codeFrameRate    = "encoder-frame-rate"
 	codeBadFrame     = "encoder-bad-frame"
 	codeSlow         = "encoder-slow"
@@ -145,6 +146,12 @@ func noKeyframeYet(src source) health.Warning {
 	return health.Warning{Code: codeNoKeyframe, Severity: health.Critical,
 		Text:   fmt.Sprintf("An encoder (%s) is connected but has sent no keyframe, so nothing can be shown yet.", src),
 		Advice: "In OBS set Output (Advanced mode) > Keyframe Interval to 1 s. With ffmpeg use -c:v libx264 -vf fps=30 -g 30 in place of -c:v copy."}
+}
+
+func noVideoYet(src source) health.Warning {
+	return health.Warning{Code: codeNoVideo, Severity: health.Critical,
+		Text:   fmt.Sprintf("An encoder (%s) is connected but sends no video. umbra cannot broadcast sound alone.", src),
+		Advice: "Check that the camera is on. For a broadcast of sound, add a still picture: with ffmpeg, -loop 1 -framerate 30 -i picture.png."}
 }
 
 func frameRateTooLow(fps float64) health.Warning {

@@ -37,6 +37,7 @@ type cutter struct {
 	open      bool
 	facts     chunkFacts // of the open chunk
 	fragments uint32
+	stretch   uint32
 	lastSound media.Ticks
 
 	video, audio []media.Frame // not yet written
@@ -49,6 +50,7 @@ func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBrea
 	if isBreak {
 		c.close()
 		c.audio, c.lastSound = nil, 0
+		c.stretch++
 	}
 	for _, s := range sound {
 		if s.DTS > c.lastSound {
@@ -68,7 +70,7 @@ func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBrea
 		}
 		c.open, c.facts = true, chunkFacts{}
 		c.sink.BeginChunk(f.IDR)
-		c.write(media.Head(init, isBreak))
+		c.write(media.WithStretch(media.Head(init, isBreak), c.stretch))
 	}
 	f.Length = c.frameRate.interval()
 	c.video = append(c.video, f)

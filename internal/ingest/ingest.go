@@ -24,6 +24,7 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/media"
 )
 
 // Sink receives each chunk as its bytes are made. Calls never overlap, every BeginChunk is followed
@@ -72,7 +73,7 @@ type Ingest struct {
 // New returns an Ingest with no encoder yet.
 func New(cfg Config) *Ingest {
 	in := &Ingest{key: cfg.Key, health: cfg.Health, log: cfg.Log, meter: &meter{declared: cfg.Rate, health: cfg.Health}}
-	in.cutter = cutter{sink: cfg.Sink, closed: in.meter.chunk}
+	in.cutter = cutter{sink: cfg.Sink, closed: in.meter.chunk, stretch: media.FirstStretch(time.Now())}
 	return in
 }
 

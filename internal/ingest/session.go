@@ -83,8 +83,8 @@ func (s *session) fail(err error) { s.err = cmp.Or(s.err, err) }
 func (s *session) heard() {
 	if s.began.IsZero() {
 		s.began = time.Now()
-	} else if s.pace.due.IsZero() {
-		s.awaitKeyframe()
+	} else if s.pace.due.IsZero() && time.Since(s.began) > keyframeTimeout {
+		s.in.health.RaiseFor(noVideoYet(s.source), keyframeTimeout)
 	}
 }
 

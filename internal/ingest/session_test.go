@@ -220,3 +220,16 @@ func TestEncoderWithNoKeyframe(t *testing.T) {
 		r.wantWarning(codeNoKeyframe, "Keyframe Interval")
 	})
 }
+
+func TestASourceWithOnlySoundIsNotToldAboutKeyframes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.camera("a")
+		for range 5 {
+			c.heard()
+			time.Sleep(time.Second)
+		}
+		r.wantWarning(codeNoVideo, "no video")
+		r.wantNoWarning(codeNoKeyframe)
+	})
+}

@@ -6,9 +6,14 @@ import (
 	"net"
 	"net/url"
 	"sync"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 )
+
+// srtLatency is how long a lost packet is waited for, unless the encoder asks for more. The library follows the encoder's
+// clock, but corrects for it only every 10 to 20 s. SRT's usual 120 ms leaves too little for what builds up in between.
+const srtLatency = 250 * time.Millisecond
 
 // SRTListener takes MPEG-TS from SRT callers. The stream key is the passphrase, which also encrypts
 // the stream; for encoders that cannot encrypt, it may be in the stream id instead.
@@ -21,6 +26,7 @@ type SRTListener struct {
 // ListenSRT binds a UDP address. The caller must go on to call Serve, which releases it.
 func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
 	config := srt.DefaultConfig()
+	config.ReceiverLatency = srtLatency
 	drainer := &drainer{Logger: srt.NewLogger(nil), limit: config.PeerIdleTimeout}
 	config.Logger = drainer
 	ln, err := srt.Listen("srt", addr, config)

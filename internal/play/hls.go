@@ -85,13 +85,23 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 
 func (v view) playlist(forPage bool) playlist {
 	listed := v.files.window()
-	start := listed.start(forPage)
-	list := playlist{number: listed[0].number, breaks: listed[0].breaks, live: true, ended: v.ended()}
-	for i, f := range listed {
+	list := listed.playlist(forPage, func(i int) (uri, initURI string) {
+		return fmt.Sprintf("live/%d.m4s", listed[i].number), fmt.Sprintf("live/%d.mp4", listed[i].init)
+	})
+	list.ended = v.ended()
+	return list
+}
+
+// playlist lists all these files, under the addresses that names gives.
+func (l liveList) playlist(forPage bool, names func(i int) (uri, initURI string)) playlist {
+	start := l.start(forPage)
+	list := playlist{number: l[0].number, breaks: l[0].breaks, live: true, blocking: true}
+	for i, f := range l {
+		uri, initURI := names(i)
 		list.items = append(list.items, item{
-			uri:     fmt.Sprintf("live/%d.m4s", f.number),
-			initURI: fmt.Sprintf("live/%d.mp4", f.init),
-			isBreak: i > 0 && f.breaks != listed[i-1].breaks,
+			uri:     uri,
+			initURI: initURI,
+			isBreak: i > 0 && f.breaks != l[i-1].breaks,
 			time:    f.time,
 			length:  f.length,
 			isStart: i == start,

@@ -18,6 +18,8 @@ const (
 	playlistLength = 6
 	// longestPlaylist reaches from holdBack to a keyframe even at OBS's default of one in 8.3 s.
 	longestPlaylist = holdBack + 9*time.Second
+	// filesPerSecond is more than a stream makes, even while it catches up.
+	filesPerSecond = 2
 	// keptFiles is how long a file stays: while it is listed, and then for its own length and the playlist's.
 	keptFiles = 2 * (longestPlaylist + 2*liveTarget)
 )
@@ -38,17 +40,18 @@ type liveFile struct {
 // liveList is the recent files, oldest first.
 type liveList []*liveFile
 
-// filesOf returns the files of chunk seq, which come after last. There is one unless the chunk is
+// filesOf returns the files of a chunk, which come after last. There is one unless the chunk is
 // longer than the target duration allows.
-func filesOf(seq uint64, signed time.Time, seg *media.Segment, last *liveFile) (files liveList) {
+func filesOf(signed time.Time, seg *media.Segment, last *liveFile) (files liveList) {
 	count := 1
 	if length := seg.Length().Duration(); length.Round(time.Second) > liveTarget {
 		count = int((length + liveTarget - 1) / liveTarget)
 	}
 	length := seg.Length().Duration() / time.Duration(count)
+	// Both sequences start from the time, and rise more slowly than that. So they rise across restarts of this viewer.
+	first := uint64(media.FirstStretch(signed))*filesPerSecond + uint64(signed.Nanosecond())*filesPerSecond/1e9
 	for i, part := range seg.Split(count) {
-		// Starting from the chunk's number makes both sequences rise across restarts of this viewer.
-		f := &liveFile{number: seq, breaks: seq, init: seq, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
+		f := &liveFile{number: first, breaks: first / filesPerSecond, init: first, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
 			time: signed.Add(time.Duration(i) * length), length: length, part: part}
 		if last != nil {
 			f.number, f.breaks, f.init, f.start = last.number+1, last.breaks, last.init, last.start+last.length

@@ -43,17 +43,9 @@ type playlistChecker struct {
 	neededUntil   map[int]float64 // on that clock
 }
 
-func (c *playlistChecker) check(h *Hub, isFull bool) {
-	text := ask(h, "/live.m3u8").Body.String()
-	require := func(ok bool, rule string) {
-		if !ok {
-			c.t.Fatalf("%s:\n%s", rule, text)
-		}
-	}
-	var target, first int
+func parsePlaylist(text string) (target, first int, listed []listedSegment, total, start float64) {
 	var next listedSegment
-	var listed []listedSegment
-	total, start := 0.0, math.NaN()
+	start = math.NaN()
 	for _, line := range strings.Fields(text) {
 		switch tag, value, _ := strings.Cut(line, ":"); tag {
 		case "#EXT-X-TARGETDURATION":
@@ -78,6 +70,18 @@ func (c *playlistChecker) check(h *Hub, isFull bool) {
 			}
 		}
 	}
+	return target, first, listed, total, start
+}
+
+func (c *playlistChecker) check(h *Hub, isFull bool) {
+	text := ask(h, "/live.m3u8").Body.String()
+	require := func(ok bool, rule string) {
+		if !ok {
+			c.t.Fatalf("%s:\n%s", rule, text)
+		}
+	}
+	target, first, listed, total, start := parsePlaylist(text)
+	next := listed[len(listed)-1]
 	require(target >= 2 && (c.target == 0 || target == c.target), "the target duration must be constant, and allow for a late chunk")
 	require(first >= c.first && next.discontinuity >= c.discontinuity, "sequence numbers must not fall")
 	require(!isFull || total >= float64(3*target)-0.001 && len(listed) >= 6, "a playlist must have six segments and three target durations")
@@ -163,17 +167,18 @@ func TestBlockingReloadStatus(t *testing.T) {
 				t.Errorf("%s got %d after %v, want %d after %v", query, got, time.Since(began), status, wait)
 			}
 		}
-		for _, query := range []string{"_HLS_msn=8", "_HLS_msn=x", "_HLS_msn=-1", "_HLS_msn=", "_HLS_part=0"} {
+		ahead := func(n uint64) string { return fmt.Sprint("_HLS_msn=", firstNumber(5)+n) }
+		for _, query := range []string{ahead(3), "_HLS_msn=x", "_HLS_msn=-1", "_HLS_msn=", "_HLS_part=0"} {
 			want(query, http.StatusBadRequest, 0)
 		}
-		want("_HLS_msn=7", http.StatusServiceUnavailable, 6*time.Second)
-		want("_HLS_msn=6&player=page", http.StatusOK, outageWait)
+		want(ahead(2), http.StatusServiceUnavailable, 6*time.Second)
+		want(ahead(1)+"&player=page", http.StatusOK, outageWait)
 		h.State("behind")
 		want("_HLS_msn=1", http.StatusOK, 0)
-		want("_HLS_msn=5", http.StatusOK, 0)
-		want("_HLS_msn=6", http.StatusServiceUnavailable, 6*time.Second)
+		want(ahead(0), http.StatusOK, 0)
+		want(ahead(1), http.StatusServiceUnavailable, 6*time.Second)
 		h.State("ended")
-		want("_HLS_msn=99", http.StatusOK, 0)
+		want(ahead(99), http.StatusOK, 0)
 	})
 }
 
@@ -207,5 +212,23 @@ func TestReplayMarksAChangeOfSettingsWithNoPause(t *testing.T) {
 		if !strings.Contains(list, fmt.Sprintf("#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"%d.mp4\"", seq)) || !bytes.HasPrefix(chunks[seq], init) {
 			t.Errorf("chunk %d lacks its discontinuity or its settings:\n%s", seq, list)
 		}
+	}
+}
+
+func TestSequencesStaySmallAndRiseAcrossARestartUnderLongExposures(t *testing.T) {
+	const exposure = 8
+	var before liveFile
+	for start := range uint64(3) {
+		h := New()
+		for i := start * 4; i < start*4+4; i++ {
+			c := chunkOf(i*exposure, second(t, 0, true, lasting(media.Ticks(i*exposure)*media.Second, exposure*media.Second)))
+			c.Seq = 1<<40 + i // as after a restore from the key alone
+			h.Chunk(c)
+		}
+		files := h.cache.view().files
+		if first := files[0]; first.number <= before.number || first.breaks <= before.breaks || files.last().number >= 1<<31 {
+			t.Errorf("start %d has segment %d after %d, and discontinuity %d after %d", start, first.number, before.number, first.breaks, before.breaks)
+		}
+		before = *files.last()
 	}
 }

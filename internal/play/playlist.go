@@ -16,11 +16,12 @@ const startInside = 50 * time.Millisecond
 // Lost chunks are left out and followed by EXT-X-DISCONTINUITY. That is the only marking that
 // hls.js, VLC and mpv all play through: VLC sticks on EXT-X-GAP and on a 404.
 type playlist struct {
-	number uint64 // of the first item
-	breaks uint64 // discontinuities up to the first item
-	live   bool
-	ended  bool
-	items  []item
+	number   uint64 // of the first item
+	breaks   uint64 // discontinuities up to the first item
+	live     bool
+	blocking bool // a reload may name the segment that it waits for
+	ended    bool
+	items    []item
 }
 
 type item struct {
@@ -31,8 +32,14 @@ type item struct {
 	length       time.Duration
 }
 
+const playlistType = "application/vnd.apple.mpegurl"
+
 func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
-	target := liveTarget // live items never exceed it
+	serveBytes(w, r, playlistType, noCaching, p.text())
+}
+
+func (p playlist) text() []byte {
+	target := liveTarget // a viewer's live items never exceed it
 	var elapsed time.Duration
 	startTag := ""
 	for _, it := range p.items {
@@ -44,8 +51,11 @@ func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	var b bytes.Buffer
 	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%d\n", target/time.Second)
+	if p.blocking {
+		b.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
+	}
 	if p.live {
-		b.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n" + startTag)
+		b.WriteString(startTag)
 	} else {
 		b.WriteString("#EXT-X-PLAYLIST-TYPE:VOD\n")
 	}
@@ -65,5 +75,5 @@ func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
 	if p.ended {
 		b.WriteString("#EXT-X-ENDLIST\n")
 	}
-	serveBytes(w, r, "application/vnd.apple.mpegurl", b.Bytes())
+	return b.Bytes()
 }

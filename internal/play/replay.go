@@ -57,7 +57,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
 		return
 	}
-	seg, err := rp.segment(r.Context(), seq, rp.Entries[key].Seq)
+	seg, err := rp.segment(r.Context(), seq, rp.Entries[key].Seq, !rp.follows(i+1) || rp.resumes(i+1))
 	switch {
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusBadGateway)
@@ -142,7 +142,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 }
 
 // segment makes the segment of chunk seq, whose settings are in chunk key.
-func (rp Replay) segment(ctx context.Context, seq, key uint64) (*media.Segment, error) {
+func (rp Replay) segment(ctx context.Context, seq, key uint64, last bool) (*media.Segment, error) {
 	content, err := rp.content(ctx, key)
 	if err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (rp Replay) segment(ctx context.Context, seq, key uint64) (*media.Segment, 
 			return nil, err
 		}
 	}
-	return media.Standalone(content, *settings), nil
+	return media.Standalone(content, *settings, last), nil
 }
 
 func (rp Replay) content(ctx context.Context, seq uint64) (media.Content, error) {

@@ -19,6 +19,8 @@ const (
 	maxStreams = 256
 	// writeLimit drops a client that takes longer than this over one chunk.
 	writeLimit = 30 * time.Second
+
+	noCaching = "no-store"
 )
 
 // counted turns clients away beyond maxStreams.
@@ -39,9 +41,9 @@ func unavailable(w http.ResponseWriter, why string) {
 	http.Error(w, why, http.StatusServiceUnavailable)
 }
 
-func setLiveHeaders(w http.ResponseWriter, contentType string) {
+func setHeaders(w http.ResponseWriter, contentType, caching string) {
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Cache-Control", caching)
 }
 
 // parseFileName reads NUMBER.m4s, a segment, or NUMBER.mp4, an initialisation segment.
@@ -70,11 +72,11 @@ func serveMP4(w http.ResponseWriter, r *http.Request, write func() ([]byte, erro
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	serveBytes(w, r, "video/mp4", data)
+	serveBytes(w, r, "video/mp4", noCaching, data)
 }
 
-func serveBytes(w http.ResponseWriter, r *http.Request, contentType string, data []byte) {
-	setLiveHeaders(w, contentType)
+func serveBytes(w http.ResponseWriter, r *http.Request, contentType, caching string, data []byte) {
+	setHeaders(w, contentType, caching)
 	// net/http lifts the deadline when the response is done.
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeLimit))
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))

@@ -74,7 +74,7 @@ func (r *segmentCache) add(c *chunk.Chunk) {
 	if spliced == nil {
 		return
 	}
-	files := filesOf(c.Seq, time.Unix(0, int64(c.Time)), spliced, r.lastFile)
+	files := filesOf(time.Unix(0, int64(c.Time)), spliced, r.lastFile)
 	r.current.files, r.lastFile = r.current.files.with(files), files.last()
 
 	seg := &segment{Segment: spliced, number: c.Seq}

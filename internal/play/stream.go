@@ -29,7 +29,7 @@ type stream struct {
 }
 
 func newStream(w http.ResponseWriter, contentType string) *stream {
-	setLiveHeaders(w, contentType)
+	setHeaders(w, contentType, noCaching)
 	return &stream{Writer: bufio.NewWriterSize(w, streamBuffer), control: http.NewResponseController(w)}
 }
 

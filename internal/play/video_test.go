@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -49,6 +50,11 @@ func picturesOf(t *testing.T, seqs ...uint64) (hashes []string) {
 	return hashes
 }
 
+// firstNumber is the media sequence number of a playlist that begins with chunk seq.
+func firstNumber(seq uint64) uint64 {
+	return filesPerSecond * uint64(media.FirstStretch(epoch.Add(time.Duration(seq)*time.Second)))
+}
+
 func TestPlaylist(t *testing.T) {
 	s := serve(t)
 	s.Chunk(chunkOf(4, second(t, 4, false))) // nothing starts here
@@ -65,38 +71,38 @@ func TestPlaylist(t *testing.T) {
 #EXT-X-TARGETDURATION:2
 #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES
 #EXT-X-START:TIME-OFFSET=1.050
-#EXT-X-MEDIA-SEQUENCE:5
-#EXT-X-DISCONTINUITY-SEQUENCE:5
-#EXT-X-MAP:URI="live/5.mp4"
+#EXT-X-MEDIA-SEQUENCE:99950412
+#EXT-X-DISCONTINUITY-SEQUENCE:49975206
+#EXT-X-MAP:URI="live/99950412.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-08-02T10:00:05.000Z
 #EXTINF:1.00000,
-live/5.m4s
+live/99950412.m4s
 #EXT-X-DISCONTINUITY
 #EXT-X-PROGRAM-DATE-TIME:2027-08-02T10:00:09.000Z
 #EXTINF:1.00000,
-live/6.m4s
+live/99950413.m4s
 #EXT-X-PROGRAM-DATE-TIME:2027-08-02T10:00:10.000Z
 #EXTINF:1.00000,
-live/7.m4s
+live/99950414.m4s
 #EXT-X-DISCONTINUITY
-#EXT-X-MAP:URI="live/8.mp4"
+#EXT-X-MAP:URI="live/99950415.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-08-02T10:00:11.000Z
 #EXTINF:1.00000,
-live/8.m4s
+live/99950415.m4s
 `
 	if got := string(s.get("/live.m3u8?player=page", http.StatusOK)); got != want {
 		t.Errorf("playlist:\n%s", got)
 	}
-	if bytes.Equal(s.get("/live/5.mp4", http.StatusOK), s.get("/live/8.mp4", http.StatusOK)) {
+	if bytes.Equal(s.get("/live/99950412.mp4", http.StatusOK), s.get("/live/99950415.mp4", http.StatusOK)) {
 		t.Error("the settings did not change")
 	}
-	for _, file := range []string{"4.m4s", "6.mp4", "9.m4s", "5.ts", "x.m4s", "-1.m4s"} {
+	for _, file := range []string{"99950411.m4s", "99950413.mp4", "99950416.m4s", "99950412.ts", "x.m4s", "-1.m4s"} {
 		s.get("/live/"+file, http.StatusNotFound)
 	}
 
 	// A discontinuity that leaves the list is counted.
 	s.play(12, 13, 14, 15)
-	if got := string(s.get("/live.m3u8", http.StatusOK)); !strings.Contains(got, "SEQUENCE:6\n#EXT-X-DISCONTINUITY-SEQUENCE:6\n#EXT-X-MAP") {
+	if got := string(s.get("/live.m3u8", http.StatusOK)); !strings.Contains(got, "SEQUENCE:99950413\n#EXT-X-DISCONTINUITY-SEQUENCE:49975207\n#EXT-X-MAP") {
 		t.Errorf("playlist:\n%s", got)
 	}
 }
@@ -113,7 +119,7 @@ func TestPlaylistReachesBackToARareKeyframe(t *testing.T) {
 		first = listed[0].number
 		// The page starts at a keyframe with one segment after it, and other players at one with six.
 		for forPage, after := range map[bool]uint64{true: 1, false: 6} {
-			if start := listed.start(forPage); seq >= after && seq < 39 && (start < 0 || listed[start].number != min(24, (seq-after)/8*8)) {
+			if start := listed.start(forPage); seq >= after && seq < 39 && (start < 0 || listed[start].number-firstNumber(0) != min(24, (seq-after)/8*8)) {
 				t.Fatalf("after chunk %d the start is item %d from %d", seq, start, first)
 			}
 		}
@@ -122,7 +128,7 @@ func TestPlaylistReachesBackToARareKeyframe(t *testing.T) {
 
 func TestPlaylistWaitsForANewSegment(t *testing.T) {
 	s := serve(t)
-	for seq, path := range []string{"/live.m3u8", "/live.m3u8?_HLS_msn=1", "/live.m3u8"} {
+	for seq, path := range []string{"/live.m3u8", fmt.Sprint("/live.m3u8?_HLS_msn=", firstNumber(0)+1), "/live.m3u8"} {
 		if seq == 2 {
 			s.State("source-idle")
 		}

@@ -58,6 +58,7 @@ type Ready struct {
 	RTMPURL string `json:"rtmp_url,omitempty"`
 	SRTURL  string `json:"srt_url,omitempty"`
 	Token   string `json:"token,omitempty"`
+	Gateway string `json:"gateway,omitempty"` // a relay's playlist
 	// SharedHTTP is the address for other computers, if they need another than HTTP.
 	SharedHTTP string `json:"shared_http,omitempty"`
 }

@@ -109,10 +109,15 @@ func WriteJSON(w http.ResponseWriter, value any) {
 
 // Serve answers requests until ctx ends, and then closes the connections that are still streaming.
 func (s *Server) Serve(ctx context.Context, log *slog.Logger) error {
+	return Serve(ctx, s.listener, s, log)
+}
+
+// Serve is Server.Serve for a handler that has none of the shared routes.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
-			s.ServeHTTP(w, r)
+			handler.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: headerTimeout,
@@ -121,7 +126,7 @@ func (s *Server) Serve(ctx context.Context, log *slog.Logger) error {
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(netutil.LimitListener(s.listener, maxConnections)) }()
+	go func() { served <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
 	select {
 	case err := <-served:
 		return errors.Join(err, server.Close())

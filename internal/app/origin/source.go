@@ -36,6 +36,7 @@ type source struct {
 	// Guarded by the peer's lock.
 	onAir   *feed
 	inChunk bool
+	backlog backlog
 	heard   unit.Instant // when onAir last wrote
 }
 
@@ -68,6 +69,7 @@ func (f *feed) BeginChunk(keyframe bool) {
 		f.onAir, f.inChunk, f.heard = f, true, now
 		f.posted.Store(f.disconnect != nil)
 		f.drops.beginChunk(time.Now())
+		f.backlog.beginChunk(time.Now(), node.Slicer.Ahead(now, 0))
 		node.Slicer.BeginChunk(now, keyframe)
 	})
 	if contested {
@@ -90,6 +92,7 @@ func (f *feed) KeepAlive() {
 // write adds to the open chunk. A whole chunk is saved before its last slice goes
 // out, so whatever a viewer can play outlasts a crash of this process.
 func (f *feed) write(p []byte, last bool) {
+	f.awaitBudget(len(p))
 	var whole *chunk.Chunk
 	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
 		if len(p) > 0 {
@@ -109,6 +112,20 @@ func (f *feed) write(p []byte, last bool) {
 			node.Slicer.EndChunk(now)
 		})
 	}
+}
+
+// awaitBudget holds back a source that is catching up, until size more bytes fit the stream's budget.
+func (f *feed) awaitBudget(size int) {
+	var wait, tooOld time.Duration
+	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
+		if wait, tooOld = f.backlog.admit(node.Slicer.Ahead(now, size)); tooOld > 0 {
+			node.Slicer.SkipBacklog(now, tooOld)
+		}
+	})
+	if tooOld > 0 {
+		f.health.RaiseFor(backlogSkipped, 2*quietFor)
+	}
+	time.Sleep(wait)
 }
 
 func (f *feed) whileOnAir(act func(*tree.Origin, unit.Instant)) {

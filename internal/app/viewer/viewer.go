@@ -37,6 +37,8 @@ type Config struct {
 	Relay bool
 	// Upload, if not zero, is what the connection can send, which is then not measured.
 	Upload unit.Rate
+	// Gateway is the address on which a relay serves HLS for a cache, or empty.
+	Gateway string
 	// Retire hands the kept data over to other keepers, and then exits.
 	Retire bool
 	// WaitForData waits for an existing data folder, and never makes one.
@@ -113,9 +115,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	v.route(token)
+	gateway, err := v.openGateway()
+	if err != nil {
+		return err
+	}
 	v.watchOrigin(origins, lookupErr)
 	d.MapPort(origins, nil)
-	return d.Run(ctx, daemon.Ready{Token: token})
+	return d.Run(ctx, daemon.Ready{Token: token, Gateway: gateway})
 }
 
 func (cfg Config) role(origins []netip.AddrPort) daemon.Role {

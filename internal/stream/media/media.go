@@ -4,6 +4,7 @@
 //
 //	[ftyp moov]      only if the chunk starts on an IDR frame
 //	free             "umbra", the format version, flags
+//	free             "stretch" and a count of breaks; chunks of earlier releases lack it
 //	(moof mdat)...   a few frames each, written as the encoder makes them
 //
 // The tree treats these bytes as opaque and signs them, so settings and breaks are signed too.
@@ -53,6 +54,9 @@ type Content struct {
 	// Break says that the chunk does not continue the one before: another encoder, other settings,
 	// or a jump in the encoder's clock.
 	Break bool
+	// Stretch rises by one at each break, and by more when the origin restarts. It is zero if the chunk does not say.
+	// It lets peers that joined at different times agree on how many breaks there have been.
+	Stretch uint32
 
 	Video []Frame // never empty; DTS strictly rises
 	Audio []Frame

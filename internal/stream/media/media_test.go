@@ -95,7 +95,7 @@ func FuzzParse(f *testing.F) {
 				media.Fragment(1, seg.Video, seg.Audio)
 				seg.Settings.Init()
 				ts.Write(seg, nil)
-				media.Standalone(c, *c.Settings)
+				media.Standalone(c, *c.Settings, true)
 			}
 		}
 	})
@@ -226,5 +226,27 @@ func BenchmarkExport(b *testing.B) {
 		if err := export.Add(seq, data); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestTheSoundOfALongExposureIsNotReplacedBySilence(t *testing.T) {
+	const exposure = 4 * media.Second
+	settings := media.Settings{SPS: []byte{1}, PPS: []byte{2}, Audio: media.Audio{Rate: 48000, Channels: 2}}
+	one, real := settings.Audio.Span(1), []byte("real sound")
+	var splicer media.Splicer
+	var heard, next media.Ticks
+	for i := range media.Ticks(4) {
+		c := media.Content{Settings: &settings, Video: []media.Frame{{DTS: i * exposure, Length: exposure, IDR: true, Data: []byte{0, 0, 0, 1, 0x65}}}}
+		for ; next < i*exposure; next += one { // it comes with the picture that follows it
+			c.Audio = append(c.Audio, media.Frame{DTS: next, Length: one, Data: real})
+		}
+		for _, f := range splicer.Add(uint64(i), c).Audio {
+			if bytes.Equal(f.Data, real) {
+				heard += f.Length
+			}
+		}
+	}
+	if heard != next {
+		t.Errorf("of %v of sound, %v is heard", next.Duration(), heard.Duration())
 	}
 }

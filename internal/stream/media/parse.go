@@ -3,6 +3,7 @@ package media
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -37,7 +38,11 @@ func Parse(data []byte) (Content, error) {
 		return Content{}, fmt.Errorf("the chunk has media format %d, and this umbra knows only %d: upgrade it", rest[0], formatVersion)
 	}
 	c := Content{Break: rest[1]&flagBreak != 0}
-	if err := c.readFragments(rest[2:]); err != nil {
+	rest = rest[2:]
+	if count, found := bytes.CutPrefix(rest, []byte(stretchMark)); found && len(count) >= 4 {
+		c.Stretch, rest = binary.BigEndian.Uint32(count), count[4:]
+	}
+	if err := c.readFragments(rest); err != nil {
 		return Content{}, fmt.Errorf("reading a chunk's frames: %w", err)
 	}
 	if len(init) > 0 && c.Video[0].IDR {

@@ -69,26 +69,30 @@ func newSoundtrack(format Audio, start Ticks) soundtrack {
 
 func (t *soundtrack) next() Ticks { return t.start + t.format.Span(t.count) }
 
-// add returns the track's next frames, given the sound that came with pictures up to videoEnd.
-func (t *soundtrack) add(frames []Frame, videoEnd Ticks) []Frame {
-	var out []Frame
-	lay := func(data []byte) {
-		dts := t.next()
-		t.count++
-		out = append(out, Frame{DTS: dts, Length: t.next() - dts, Data: data})
-	}
-	quiet, one := silence[t.format.Channels], t.format.Span(1)
+// add returns the track's next frames, given all the sound that has come up to the time due.
+func (t *soundtrack) add(frames []Frame, due Ticks) (out []Frame) {
+	one := t.format.Span(1)
 	for _, f := range frames {
-		for f.DTS > t.next()+one {
-			lay(quiet)
-		}
-		if f.DTS >= t.next()-one {
-			lay(f.Data)
+		if out = t.pad(out, f.DTS-one); f.DTS >= t.next()-one {
+			out = t.lay(out, f.Data)
 		}
 	}
-	t.silent = len(frames) == 0 && (t.silent || videoEnd-t.next() > soundPatience)
-	for t.silent && t.next() < videoEnd {
-		lay(quiet)
+	if t.silent = len(frames) == 0 && (t.silent || due-t.next() > soundPatience); t.silent {
+		out = t.pad(out, due)
 	}
 	return out
+}
+
+// pad appends silence until the track has reached a time.
+func (t *soundtrack) pad(out []Frame, until Ticks) []Frame {
+	for t.next() < until {
+		out = t.lay(out, silence[t.format.Channels])
+	}
+	return out
+}
+
+func (t *soundtrack) lay(out []Frame, data []byte) []Frame {
+	dts := t.next()
+	t.count++
+	return append(out, Frame{DTS: dts, Length: t.next() - dts, Data: data})
 }

@@ -50,6 +50,15 @@ func (s *Segment) end() Ticks {
 	return last.DTS + max(last.Length, 1)
 }
 
+// soundDue returns the time up to which the source's sound should have come with this segment. The sound
+// of a long exposure comes only with the next picture, so silence must not take its place.
+func (s *Segment) soundDue(source Audio) Ticks {
+	if source == (Audio{}) {
+		return s.end()
+	}
+	return min(s.end(), s.Video[len(s.Video)-1].DTS+Second/10)
+}
+
 // Splicer joins chunks, whatever is missing between them, into one stream that players take
 // without a reload. Its output starts on an IDR frame and resumes on one after each gap or break,
 // its time never jumps, and its sound never stops: players that saw an audio track wait for it for
@@ -94,7 +103,7 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 		sp.shownEnd = max(sp.shownEnd, f.DTS+f.Delay+f.Length)
 	}
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
-	seg.Audio = sp.sound.add(shifted(c.Audio, sp.shift), sp.end)
+	seg.Audio = sp.sound.add(shifted(c.Audio, sp.shift), seg.soundDue(sp.source.Audio))
 	return seg
 }
 
@@ -118,18 +127,29 @@ func (sp *Splicer) resume(c Content) {
 	}
 }
 
-// Standalone makes a segment of one chunk, on the chunk's own timeline, for replay, where
-// segments are asked for in any order. settings are those of the last keyframe chunk.
-func Standalone(c Content, settings Settings) *Segment {
+// Standalone makes a segment of one chunk, on the chunk's own timeline. The result depends on nothing but the
+// arguments, so segments can be made in any order and on any peer. settings are those of the last keyframe chunk.
+// last says that no chunk continues this one.
+func Standalone(c Content, settings Settings, last bool) *Segment {
 	seg := &Segment{Settings: settings, Break: c.Break, Video: c.Video}
-	start := c.Video[0].DTS
 	if settings.Audio == (Audio{}) {
 		c.Audio = nil
-	} else if len(c.Audio) > 0 {
-		start = max(c.Audio[0].DTS, 0)
 	}
-	sound := newSoundtrack(settings.Audio, start)
-	seg.Settings.Audio, seg.Audio = sound.format, sound.add(c.Audio, seg.end())
+	sound := newSoundtrack(settings.Audio, 0)
+	if len(c.Audio) > 0 {
+		sound.start = max(c.Audio[0].DTS, 0)
+	} else { // on a grid, so that the silence of one chunk ends where that of the next begins
+		one := sound.format.Span(1)
+		sound.start, sound.silent = (c.Video[0].DTS+one-1)/one*one, true
+	}
+	due := seg.soundDue(settings.Audio)
+	seg.Settings.Audio, seg.Audio = sound.format, sound.add(c.Audio, due)
+	// A browser plays only what has both picture and sound, and waits for ever where the sound ends first.
+	if last {
+		seg.Audio = sound.pad(seg.Audio, seg.end())
+	} else if due-sound.next() > soundPatience {
+		seg.Audio = sound.pad(seg.Audio, due)
+	}
 	return seg
 }
 

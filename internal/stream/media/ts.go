@@ -20,13 +20,22 @@ type TSWriter struct {
 	mux          mpegts.Writer
 	video, audio mpegts.Track
 	format       codecs.MPEG4Audio
+	sound        bool
 }
 
 // NewTSWriter returns a writer whose first segment must be a keyframe.
-func NewTSWriter(w io.Writer) (*TSWriter, error) {
+func NewTSWriter(w io.Writer) (*TSWriter, error) { return newTSWriter(w, true) }
+
+// NewMuteTSWriter is NewTSWriter for a stream with no sound track. It leaves out the segments' sound.
+func NewMuteTSWriter(w io.Writer) (*TSWriter, error) { return newTSWriter(w, false) }
+
+func newTSWriter(w io.Writer, sound bool) (*TSWriter, error) {
 	t := &TSWriter{}
 	t.video.Codec, t.audio.Codec = &codecs.H264{}, &t.format
-	t.mux = mpegts.Writer{W: w, Tracks: []*mpegts.Track{&t.video, &t.audio}}
+	t.mux = mpegts.Writer{W: w, Tracks: []*mpegts.Track{&t.video}}
+	if t.sound = sound; sound {
+		t.mux.Tracks = append(t.mux.Tracks, &t.audio)
+	}
 	return t, t.mux.Initialize()
 }
 
@@ -58,7 +67,7 @@ func (t *TSWriter) Write(seg *Segment, before func() error) error {
 		if err := t.mux.WriteH264(&t.video, int64(f.DTS+f.Delay), int64(f.DTS), units); err != nil {
 			return err
 		}
-		for len(audio) > 0 && (audio[0].DTS <= f.DTS || i == len(seg.Video)-1) {
+		for t.sound && len(audio) > 0 && (audio[0].DTS <= f.DTS || i == len(seg.Video)-1) {
 			start := audio[0].DTS
 			var batch [][]byte
 			for ; len(audio) > 0 && audio[0].DTS < start+audioBatch; audio = audio[1:] {

@@ -290,13 +290,7 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 
 func (s *Slicer) noticeStall(now unit.Instant) {
 	if now.Sub(s.seenAt) > stalledAfter {
-		s.allow(s.seenAt, now.Sub(s.seenAt))
-		if c := s.open; c != nil {
-			s.unshown.begin(c.header)
-			s.unshown.write(slices.Concat(append(c.parts, c.pending)...))
-		}
-		s.skip()
-		s.settleAt = now.Add(settleFor)
+		s.SkipBacklog(now, now.Sub(s.seenAt))
 	} else if now.Sub(s.seenAt) > delayedAfter {
 		s.delayedFrom, s.delayedUntil = s.seenAt, now.Add(settleFor)
 	}

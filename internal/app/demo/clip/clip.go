@@ -35,7 +35,7 @@ func Stream(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	out := bufio.NewWriterSize(w, 64<<10)
-	ts, err := media.NewTSWriter(out)
+	ts, err := media.NewMuteTSWriter(out)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func Stream(ctx context.Context, w io.Writer) error {
 		return ctx.Err()
 	}
 
-	var splicer media.Splicer // joins the end to the start, and adds silence
+	var splicer media.Splicer // joins the end to the start
 	for n := 0; err == nil; n++ {
 		err = ts.Write(splicer.Add(uint64(n), seconds[n%len(seconds)]), waitTurn)
 	}

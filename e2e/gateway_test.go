@@ -1,0 +1,149 @@
+//go:build unix
+
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"umbra/internal/base/wait"
+	"umbra/internal/stream/media/mediatest"
+)
+
+// startNginx runs the recipe in the docs, with this test's addresses in it, and returns its own address.
+func startNginx(t *testing.T, first, second *node) string {
+	page, err := os.ReadFile("../docs/relay.md")
+	must(t, err)
+	_, recipe, _ := strings.Cut(string(page), "```nginx\n")
+	recipe, _, _ = strings.Cut(recipe, "```")
+	dir, addr := t.TempDir(), ownPort(t)
+	recipe = strings.NewReplacer("/var/cache/nginx/umbra", dir+"/cache", "listen 80", "listen "+addr+" backlog=1024",
+		"127.0.0.1:8081", first.hostOf(first.Gateway), "192.0.2.2:8081", second.hostOf(second.Gateway)).Replace(recipe)
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		recipe += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
+	}
+	config := filepath.Join(dir, "nginx.conf")
+	must(t, os.WriteFile(config, fmt.Appendf(nil,
+		"daemon off; master_process off; pid %s/pid; events { worker_connections 2048; } http { access_log off; %s }", dir, recipe), 0o644))
+	start(t, exec.Command(need(t, "nginx"), "-e", "stderr", "-p", dir, "-c", config))
+	eventually(t, "nginx to serve the playlist", func() bool {
+		response, err := http.Get("http://" + addr + "/live.m3u8")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	return "http://" + addr
+}
+
+// hlsCrowd is players that each fetch every segment, and what they all saw.
+type hlsCrowd struct {
+	t      *testing.T
+	base   string
+	client http.Client
+
+	mu             sync.Mutex
+	hashes         map[string][sha256.Size]byte
+	requests, hits int
+	slowest        time.Duration // between two new segments, for any player
+}
+
+func (c *hlsCrowd) get(path string) (body []byte, cached bool) {
+	response, err := c.client.Get(c.base + "/" + path)
+	if err != nil {
+		c.t.Errorf("%s: %v", path, err)
+		return nil, false
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
+		c.t.Errorf("%s: %s, %v", path, response.Status, err)
+	}
+	return body, response.Header.Get("X-Cache") == "HIT"
+}
+
+var gatewaySegment = regexp.MustCompile(`live/\w+-(\d+)\.m4s`)
+
+// play fetches so many segments in a row.
+func (c *hlsCrowd) play(segments int) {
+	time.Sleep(rand.N(time.Second))
+	next, lastAt := 0, time.Now()
+	for deadline := time.Now().Add(patience + time.Duration(segments)*time.Second); segments > 0 && !c.t.Failed(); wait.For(c.t.Context(), time.Second) {
+		playlist, _ := c.get("live.m3u8")
+		listed := gatewaySegment.FindAllStringSubmatch(string(playlist), -1)
+		for i, match := range listed {
+			number, _ := strconv.Atoi(match[1])
+			if number < next || next == 0 && i < len(listed)-1 {
+				continue
+			} else if next != 0 && number != next {
+				c.t.Errorf("a player went from segment %d to %d", next-1, number)
+			}
+			body, cached := c.get(match[0])
+			c.note(match[0], body, cached, time.Since(lastAt))
+			next, segments, lastAt = number+1, segments-1, time.Now()
+		}
+		if time.Now().After(deadline) {
+			c.t.Errorf("a player still lacks %d segments", segments)
+		}
+	}
+}
+
+func (c *hlsCrowd) note(name string, body []byte, cached bool, waited time.Duration) {
+	hash := sha256.Sum256(body)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if other, ok := c.hashes[name]; ok && other != hash {
+		c.t.Errorf("%s came with two contents", name)
+	}
+	c.hashes[name], c.slowest = hash, max(c.slowest, waited)
+	if c.requests++; cached {
+		c.hits++
+	}
+}
+
+// With UMBRA_LARGE_TESTS set, the stream has its full rate, which makes 1 Gbps of traffic, and lasts a minute.
+func TestFiveHundredPlayersOutlastAGatewayBehindNginx(t *testing.T) {
+	t.Parallel()
+	const players = 500
+	seconds, settings := 10, []string{"-s", "160x90", "-b:v", "50k", "-maxrate", "50k", "-b:a", "16k"}
+	if os.Getenv("UMBRA_LARGE_TESTS") != "" {
+		seconds, settings = 60, nil
+	}
+	origin := startOrigin(t)
+	publish(t, origin.RTMPURL, settings...)
+	var gateways []*node
+	for range 2 { // the second starts later
+		gateways = append(gateways, startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort)))
+		gateways[len(gateways)-1].waitState("live")
+	}
+	crowd := &hlsCrowd{t: t, base: startNginx(t, gateways[0], gateways[1]), hashes: map[string][sha256.Size]byte{}}
+	crowd.client = http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: players}}
+	defer crowd.client.CloseIdleConnections()
+
+	var playing sync.WaitGroup
+	for range players {
+		playing.Go(func() { crowd.play(seconds) })
+	}
+	playing.Go(func() { // and a real one
+		out, err := mediatest.Command(t, fmt.Sprintf("-i %s/live.m3u8 -frames:v %d %s", crowd.base, 30*seconds, mediatest.HashOutput)).CombinedOutput()
+		if pictures := len(mediatest.Hashes(string(out))); err != nil || pictures != 30*seconds {
+			t.Errorf("ffmpeg decoded %d pictures: %v\n%.2000s", pictures, err, regexp.MustCompile(`(?m)^(0,|#).*\n`).ReplaceAll(out, nil))
+		}
+	})
+	time.Sleep(time.Duration(seconds) * time.Second / 3)
+	gateways[0].kill()
+	playing.Wait()
+	share := float64(crowd.hits) / float64(crowd.requests)
+	t.Logf("%.2f%% of %d segment requests hit the cache. The longest wait for a segment was %v.", 100*share, crowd.requests, crowd.slowest)
+	if share <= 0.99 {
+		t.Error("over 99% should hit it")
+	}
+}

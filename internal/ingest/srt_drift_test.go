@@ -1,0 +1,93 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"testing"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+)
+
+// slowClockLine passes SRT on to addr. It sets the caller's clock back by drift after half a second,
+// and from then on loses the first copy of every 20th data packet.
+func slowClockLine(t *testing.T, addr string, drift time.Duration) string {
+	near, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	far, err := net.Dial("udp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { near.Close(); far.Close() })
+	go func() {
+		const stampAt, repeated = 8, 1 << 26
+		packet, last := make([]byte, 2000), uint32(0)
+		for first := true; ; first = false {
+			n, caller, err := near.ReadFrom(packet)
+			if err != nil {
+				return
+			} else if first {
+				go func() {
+					back := make([]byte, 2000)
+					for n, err := far.Read(back); err == nil; n, err = far.Read(back) {
+						near.WriteTo(back[:n], caller)
+					}
+				}()
+			}
+			// The clock stands still until it has lost the whole drift.
+			if stamp := binary.BigEndian.Uint32(packet[stampAt:]); stamp > 500_000 {
+				last = max(500_000, stamp-min(stamp, uint32(drift.Microseconds())))
+				binary.BigEndian.PutUint32(packet[stampAt:], last)
+			}
+			isData, isRepeat := packet[0] < 0x80, binary.BigEndian.Uint32(packet[4:])&repeated != 0
+			if again := bytes.Clone(packet[:n]); isData && isRepeat {
+				time.AfterFunc(30*time.Millisecond, func() { far.Write(again) }) // a repair takes a round trip
+			} else if last == 0 || !isData || binary.BigEndian.Uint32(packet)%20 != 0 {
+				far.Write(packet[:n])
+			}
+		}
+	}()
+	return near.LocalAddr().String()
+}
+
+// The drift is that of an hour at 100 ppm, and is more than the latency could hide.
+func TestSRTRepairsLossesAfterTheEncodersClockHasDrifted(t *testing.T) {
+	t.Parallel()
+	l, err := newRig(t).ListenSRT("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.ln.Close()
+	line := slowClockLine(t, l.Addr().String(), 360*time.Millisecond)
+	go func() {
+		caller, err := srt.Dial("srt", line, srt.DefaultConfig())
+		if err != nil {
+			l.ln.Close()
+			return
+		}
+		defer caller.Close()
+		for ; err == nil && t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			_, err = caller.Write(make([]byte, 188))
+		}
+	}()
+	request, err := l.ln.Accept2()
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := request.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	call, began := &srtCall{conn: conn}, time.Now()
+	for inARow := 0; inARow < 400 || time.Since(began) < 4*time.Second; inARow++ {
+		if _, err := call.Read(make([]byte, 2000)); err == errPacketsLost {
+			inARow = 0
+		} else if err != nil || time.Since(began) > time.Minute {
+			t.Fatalf("after %v, losses are still not repaired: %v", time.Since(began), err)
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package play
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// A name stands for the same bytes for ever. A playlist changes each second, which is the least that a cache can count.
+	fileCaching, playlistCaching = "public, max-age=86400, immutable", "public, max-age=1"
+	// gatewayFiles is how many segments a gateway keeps: all that it lists, and those that a slow player has yet to ask for.
+	gatewayFiles = 60
+	// Another gateway may list a segment that has not come here yet. A request for it waits this long.
+	earlyWait = 2 * time.Second
+)
+
+// Gateway serves the live stream as HLS that a web server or CDN can cache. A segment's name, number and bytes
+// follow from its chunk alone, so all gateways of a broadcast agree, whenever they started and whatever they missed.
+// The hub's own playlist cannot do that, because it closes up the gaps that this viewer has had.
+type Gateway struct {
+	hub     *Hub
+	current atomic.Pointer[gatewayView]
+	mux     http.ServeMux
+
+	settings *media.Settings // of the last keyframe chunk; nil while chunks cannot be decoded. Only Run uses it.
+}
+
+// gatewayView is the gateway at one moment. It is immutable.
+type gatewayView struct {
+	files    []*gatewayFile // oldest first
+	unbroken int            // how many of the newest can stand in one playlist
+	state    playout.State
+	problem  error
+	replaced chan struct{} // closed when there is a newer view
+}
+
+type gatewayFile struct {
+	liveFile
+	name, initName string
+	data, initData []byte
+}
+
+// NewGateway returns a gateway to the hub's stream. It serves nothing until Run is called.
+func NewGateway(hub *Hub) *Gateway {
+	g := &Gateway{hub: hub}
+	g.current.Store(&gatewayView{state: playout.Joining, replaced: make(chan struct{})})
+	g.mux.HandleFunc("GET /live.m3u8", g.servePlaylist)
+	g.mux.HandleFunc("GET /live/{file}", g.serveFile)
+	g.mux.HandleFunc("OPTIONS /", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		w.Header().Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	})
+	g.mux.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "This is an umbra gateway. The stream is at /live.m3u8.", http.StatusNotFound)
+	})
+	return g
+}
+
+// Run makes a segment of each chunk, until ctx ends.
+func (g *Gateway) Run(ctx context.Context) error {
+	for at := (position{state: playout.Joining}); g.hub.wait(ctx, at) == nil; {
+		e, _ := g.hub.read(&at)
+		old := g.current.Load()
+		next := *old
+		next.state, next.replaced = at.state, make(chan struct{})
+		if e.chunk != nil {
+			g.add(&next, e.chunk)
+		}
+		g.current.Store(&next)
+		close(old.replaced)
+	}
+	return nil
+}
+
+func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
+	var last *gatewayFile
+	if len(v.files) > 0 {
+		last = v.files[len(v.files)-1]
+	}
+	follows := last != nil && c.Seq == last.number+1
+	content, err := media.Parse(c.Bytes())
+	if v.problem = err; err != nil || content.Settings != nil || !follows {
+		g.settings = content.Settings
+	}
+	if g.settings == nil {
+		return
+	}
+	f, err := gatewayFileOf(c, content, *g.settings)
+	if v.problem = err; err != nil {
+		return
+	}
+	// A playlist's numbers can have no hole. So after a gap it begins anew, as if the player had fallen behind it.
+	if follows && (f.breaks == last.breaks && !content.Break || f.breaks == last.breaks+1) {
+		f.start, v.unbroken = last.start+last.length, min(v.unbroken+1, gatewayFiles)
+	} else {
+		v.unbroken = 1
+	}
+	v.files = append(slices.Clone(v.files[max(0, len(v.files)+1-gatewayFiles):]), f)
+}
+
+func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Settings) (f *gatewayFile, err error) {
+	seg := media.Standalone(content, settings, false)
+	f = &gatewayFile{
+		liveFile: liveFile{
+			number: c.Seq, breaks: uint64(content.Stretch), keyframe: seg.Keyframe(),
+			time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration(),
+		},
+		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
+	}
+	if f.initData, err = seg.Settings.Init(); err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256(f.initData)
+	f.initName = fmt.Sprintf("%x.mp4", sum[:12])
+	f.data, err = seg.MP4(uint32(c.Seq))
+	return f, err
+}
+
+// ServeHTTP answers any web page, since the stream is public and nothing here can be changed.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "*")
+	g.mux.ServeHTTP(errorsUncached{w}, r)
+}
+
+// errorsUncached keeps a cache from holding on to a refusal, which the next second or the other gateway may not give.
+type errorsUncached struct{ http.ResponseWriter }
+
+func (w errorsUncached) WriteHeader(code int) {
+	if code >= http.StatusBadRequest {
+		w.Header().Set("Cache-Control", noCaching)
+	}
+	w.ResponseWriter.WriteHeader(code)
+}
+
+func (w errorsUncached) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// servePlaylist refuses while this gateway is behind, so that the web server in front turns to another.
+func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
+	v := g.current.Load()
+	if len(v.files) == 0 {
+		unavailable(w, view{problem: v.problem, at: position{state: v.state}}.whyEmpty())
+		return
+	} else if v.state == playout.Behind {
+		unavailable(w, "This gateway is cut off from the stream.")
+		return
+	}
+	files := v.files[len(v.files)-v.unbroken:]
+	var all liveList
+	for _, f := range files {
+		all = append(all, &f.liveFile)
+	}
+	listed := all.window()
+	list := listed.playlist(false, func(i int) (uri, initURI string) {
+		f := files[len(files)-len(listed)+i]
+		return "live/" + f.name, "live/" + f.initName
+	})
+	list.ended, list.blocking = v.state == playout.Ended, false
+	serveBytes(w, r, playlistType, playlistCaching, list.text())
+}
+
+func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request) {
+	name, timeout := r.PathValue("file"), time.After(earlyWait)
+	for v := g.current.Load(); ; v = g.current.Load() {
+		if data := v.find(name); data != nil {
+			serveBytes(w, r, "video/mp4", fileCaching, data)
+			return
+		}
+		if v.awaits(name) {
+			select {
+			case <-v.replaced:
+				continue
+			case <-timeout:
+			case <-r.Context().Done():
+			}
+		}
+		http.Error(w, "No such segment: only the last minute is kept.", http.StatusNotFound)
+		return
+	}
+}
+
+func (v *gatewayView) find(name string) []byte {
+	for _, f := range slices.Backward(v.files) {
+		if f.name == name {
+			return f.data
+		} else if f.initName == name {
+			return f.initData
+		}
+	}
+	return nil
+}
+
+// awaits reports whether the name is that of one of the next few segments.
+func (v *gatewayView) awaits(name string) bool {
+	_, file, _ := strings.Cut(name, "-")
+	number, isInit, ok := parseFileName(file)
+	return ok && !isInit && len(v.files) > 0 && number-v.files[len(v.files)-1].number-1 < furthestAhead
+}
