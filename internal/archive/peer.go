@@ -28,6 +28,7 @@ type Peer struct {
 	keeper  atomic.Pointer[keeper.Keeper]
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
+	tabs    *tabReplay
 
 	pledged     chan struct{} // closed at the first pledge
 	notePledged func()
@@ -44,7 +45,7 @@ func NewPeer(cfg Config) *Peer {
 		cfg.Spare = func() float64 { return 0 }
 	}
 	rpc.Prepare(cfg.Transport, cfg.Key)
-	p := &Peer{cfg: cfg, pledged: make(chan struct{}), retired: make(chan struct{})}
+	p := &Peer{cfg: cfg, tabs: newTabReplay(), pledged: make(chan struct{}), retired: make(chan struct{})}
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
 	p.handler = browseHandler(p.source)
 	p.pledge.Conduct = cmp.Or[Conduct](cfg.Conduct, keeper.Honest{})

@@ -5,6 +5,7 @@ package viewer
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/netip"
 
 	"umbra/internal/app/daemon"
@@ -102,6 +103,9 @@ func Run(ctx context.Context, cfg Config) error {
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),
 		Sink: out,
+		Stream: func(channel io.ReadWriteCloser, from netip.AddrPort) {
+			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
+		},
 		Viewer: &tree.ViewerConfig{
 			Config: tree.Config{Origins: origins, Entries: <-entries, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
 			Line: ownline.Name(d.Link.Key),

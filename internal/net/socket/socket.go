@@ -133,6 +133,14 @@ func (s *Socket) QUIC() *quic.Transport { return s.quic }
 // Infinity, the initial value, lifts the limit.
 func (s *Socket) LimitQUIC(bytesPerSecond float64) { s.shared.limiter.set(bytesPerSecond) }
 
+// ShareQUICLimit waits until so many bytes of the archive may leave by another way, whose sender counts them
+// itself. They come out of QUIC's limit. It returns false if that would take longer than MaxQUICWait.
+func (s *Socket) ShareQUICLimit(bytes int) bool {
+	const payload, wrapping = 1100, 80 // of a data channel's packet
+	packets := (bytes + payload - 1) / payload
+	return s.shared.limiter.queue(Cost(bytes+packets*wrapping, packets))
+}
+
 // TakeQUICSent returns the bytes that QUIC has sent since the last call.
 func (s *Socket) TakeQUICSent() int { return int(s.shared.limiter.sent.Swap(0)) }
 
