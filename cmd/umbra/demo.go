@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"umbra"
 	"umbra/internal/app/demo"
 	"umbra/internal/app/httpapi"
 )
@@ -15,21 +17,27 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Run an origin, 20 viewers and 4 keepers on this machine",
 		Long: "Runs an origin that plays a built-in eclipse, 20 viewers and 4 keepers, each\n" +
-			"its own process. Nothing leaves this machine, and Ctrl+C removes it all.",
+			"its own process, and opens a page in which your browser joins them as one more\n" +
+			"viewer. Nothing leaves this machine, and Ctrl+C removes it all.",
 		Args: cobra.NoArgs,
 	}
 	var output outputFlags
 	output.add(cmd)
+	cmd.Flags().Lookup("open").Usage += " (the default without --json)"
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !cmd.Flags().Changed("open") {
+			output.open = !output.json
+		}
 		program, err := os.Executable()
 		if err != nil {
 			return err
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), "Starting an origin, 20 viewers and 4 keepers. Ctrl+C ends them.")
-		return demo.Run(cmd.Context(), program, cmd.ErrOrStderr(), func(r demo.Ready) {
+		return demo.Run(cmd.Context(), program, umbra.Source, cmd.ErrOrStderr(), func(r demo.Ready) {
 			own := func(page string) string { return httpapi.OwnerURL(page, r.Tokens[page]) }
-			output.announce(cmd.OutOrStdout(), r, greeting{own(r.HTTP), [][2]string{
-				{fmt.Sprintf("Player, %d hops down", r.Depth), own(r.HTTP)},
+			output.announce(cmd.OutOrStdout(), r, greeting{cmp.Or(r.Site, own(r.HTTP)), [][2]string{
+				{"Watch in a browser", r.Site},
+				{fmt.Sprintf("A program's player, %d hops down", r.Depth), own(r.HTTP)},
 				{"Console", r.Console},
 				{"A keeper", own(r.Keepers[0])},
 				{"Link", r.Link},

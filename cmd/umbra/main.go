@@ -77,6 +77,7 @@ func newRootCommand() *cobra.Command {
 		newKeepCommand(),
 		newRelayCommand(),
 		newArchiveCommand(),
+		newSiteCommand(),
 		newServiceCommand(),
 	)
 	explainArgs(root)

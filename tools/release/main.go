@@ -63,6 +63,11 @@ func release(out, version string, targets []string) error {
 		return err
 	}
 
+	// A release carries its page's WebAssembly, since those who download it have no Go.
+	if _, err := output(nil, "go", "run", "./tools/wasm"); err != nil {
+		return err
+	}
+
 	var sums bytes.Buffer
 	for _, target := range targets {
 		system, arch, _ := strings.Cut(target, "/")

@@ -7,8 +7,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,8 +38,9 @@ const (
 // Ready is the demo's one event.
 type Ready struct {
 	Event   string   `json:"event"`
-	HTTP    string   `json:"http"`  // the player of the deepest viewer
-	Depth   int      `json:"depth"` // of that viewer
+	Site    string   `json:"site,omitempty"` // the page that needs no install
+	HTTP    string   `json:"http"`           // the player of the deepest viewer
+	Depth   int      `json:"depth"`          // of that viewer
 	Console string   `json:"console"`
 	Origin  string   `json:"origin"`
 	Link    string   `json:"link"`
@@ -49,8 +52,8 @@ type Ready struct {
 }
 
 // Run runs program, which is umbra, in every role until ctx ends. It leaves no
-// process and no file behind. The processes' warnings go to log.
-func Run(ctx context.Context, program string, log io.Writer, announce func(Ready)) error {
+// process and no file behind. source is umbra.Source. The processes' warnings go to log.
+func Run(ctx context.Context, program string, source fs.FS, log io.Writer, announce func(Ready)) error {
 	folder, err := os.MkdirTemp("", "umbra-demo-")
 	if err != nil {
 		return err
@@ -59,14 +62,16 @@ func Run(ctx context.Context, program string, log io.Writer, announce func(Ready
 	all := &processes{program: program, folder: folder, log: log}
 	defer all.stop()
 
-	if err := broadcast(ctx, all, announce); ctx.Err() == nil {
+	page := prepareSite(ctx, source)
+	defer page.close()
+	if err := broadcast(ctx, all, page, announce); ctx.Err() == nil {
 		return err
 	}
 	return nil // Ctrl+C reaches every process, so their errors mean nothing
 }
 
 // broadcast starts the processes, announces them once they play, and feeds the origin until ctx ends.
-func broadcast(ctx context.Context, all *processes, announce func(Ready)) error {
+func broadcast(ctx context.Context, all *processes, page *sitePage, announce func(Ready)) error {
 	origin, err := all.start(ctx, "origin", "origin", "--stdin", "--rtmp", "off", "--upload", originUpload)
 	if err != nil {
 		return err
@@ -83,6 +88,7 @@ func broadcast(ctx context.Context, all *processes, announce func(Ready)) error 
 			Event: "ready", Origin: origin.HTTP, Link: origin.Link, Token: origin.Token,
 			Console: httpapi.OwnerURL(origin.HTTP, origin.Token), Tokens: map[string]string{},
 		}
+		var keeperPorts []string
 		for i := range keepers + viewers {
 			name, role, pages := fmt.Sprint("viewer-", i-keepers+1), "watch", &ready.Viewers
 			args := []string{origin.Link, "--max-upload", peerUpload}
@@ -95,6 +101,13 @@ func broadcast(ctx context.Context, all *processes, announce func(Ready)) error 
 				return err
 			}
 			*pages, ready.Tokens[p.HTTP] = append(*pages, p.HTTP), p.Token
+			if i < keepers {
+				keeperPorts = append(keeperPorts, p.Listen)
+			}
+		}
+		var err error
+		if ready.Site, err = page.serve(ctx, origin.Link+"/keepers/"+strings.Join(keeperPorts, ",")); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(all.log, "The demo goes on without the page that needs no install:", err)
 		}
 		for deadline := time.Now().Add(playTimeout); !pickDeepest(ctx, &ready) && time.Now().Before(deadline); {
 			if !wait.For(ctx, 200*time.Millisecond) {

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"umbra"
+	"umbra/internal/app/site"
+	"umbra/internal/net/invite"
+)
+
+func newSiteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "site LINK --out DIR",
+		Short: "Write the page that needs no install, for any static web host",
+		Long: "Writes the page in which people watch, relay and replay with nothing but a browser.\n" +
+			"Copy the folder to any static web host that has https, and share its address.\n\n" +
+			"The page holds the IP addresses that the link's names have now. Write it again if they change.",
+		Example: "  umbra site umbra://KEY@eclipse.example.org:7400 --out public/eclipse",
+		Args:    cobra.ExactArgs(1),
+	}
+	out := cmd.Flags().String("out", "", "the `DIR` to write to")
+	cmd.MarkFlagRequired("out")
+	gateway := addParsedFlag(cmd, "gateway", "", site.ParseGateway, "the `URL` of an HLS gateway, for browsers that cannot run umbra")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var cfg site.Config
+		if cfg.Link, err = invite.Parse(args[0]); err != nil {
+			return err
+		}
+		if gateway.value != nil {
+			cfg.Gateway = *gateway.value
+		}
+		home := filepath.Join(*out, site.Home)
+		if old, err := os.ReadFile(home); err == nil && !bytes.Contains(old, []byte(site.Signature)) {
+			return fmt.Errorf("%s is not umbra's page, so it is left alone. Give --out a folder of its own", home)
+		}
+		node, err := site.Node(cmd.Context(), umbra.Source)
+		if err != nil {
+			return err
+		}
+		files, err := site.Build(cmd.Context(), cfg, node)
+		if err == nil {
+			err = files.Write(*out)
+		}
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s and its files, %.2f MB compressed.\n", home, float64(files.CompressedSize())/1e6)
+		}
+		return err
+	}
+	return cmd
+}

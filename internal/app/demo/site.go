@@ -1,0 +1,54 @@
+package demo
+
+import (
+	"context"
+	"io/fs"
+	"net"
+	"net/http"
+	"sync"
+
+	"umbra/internal/app/site"
+	"umbra/internal/net/invite"
+)
+
+// sitePage serves the page that needs no install, as a static host would.
+type sitePage struct {
+	node   func() (site.Files, error)
+	cancel func()
+	server http.Server
+}
+
+// prepareSite gets the browser node while the processes start. A program that was built from source must compile it.
+func prepareSite(ctx context.Context, source fs.FS) *sitePage {
+	ctx, cancel := context.WithCancel(ctx)
+	p := &sitePage{cancel: cancel, node: sync.OnceValues(func() (site.Files, error) { return site.Node(ctx, source) })}
+	go p.node()
+	return p
+}
+
+// serve returns the page's address.
+func (p *sitePage) serve(ctx context.Context, link string) (string, error) {
+	node, err := p.node()
+	if err != nil {
+		return "", err
+	}
+	var cfg site.Config
+	if cfg.Link, err = invite.Parse(link); err != nil {
+		return "", err
+	}
+	if p.server.Handler, err = site.Build(ctx, cfg, node); err != nil {
+		return "", err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	go p.server.Serve(listener)
+	return "http://" + listener.Addr().String(), nil
+}
+
+func (p *sitePage) close() {
+	p.cancel()
+	p.node() // which removes the compiler's files
+	p.server.Close()
+}

@@ -1,0 +1,60 @@
+package site
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+const (
+	wasmHeader  = 8
+	dataSection = 11
+	opConst     = 0x41
+	opEnd       = 0x0b
+	maxMemory   = 64 << 20
+)
+
+var errNotGoModule = errors.New("the WebAssembly is not laid out as Go's linker is known to do it")
+
+// joinData returns a module from Go's linker with its data segments joined into one. The linker makes
+// some 80,000 of them to leave out runs of zeros, but gzip packs zeros better than those offsets.
+func joinData(module []byte) ([]byte, error) {
+	for rest := module[min(wasmHeader, len(module)):]; len(rest) > 0; {
+		size, n := binary.Uvarint(rest[1:])
+		if n <= 0 || size > uint64(len(rest)-1-n) {
+			break
+		}
+		before, kind, body := module[:len(module)-len(rest)], rest[0], rest[1+n:][:size]
+		if rest = rest[1+n+len(body):]; kind != dataSection {
+			continue
+		}
+		memory, err := initialMemory(body)
+		// One segment, for memory 0, at address 0.
+		joined := append(binary.AppendUvarint([]byte{1, 0, opConst, 0, opEnd}, uint64(len(memory))), memory...)
+		return slices.Concat(before, binary.AppendUvarint([]byte{dataSection}, uint64(len(joined))), joined, rest), err
+	}
+	return nil, errNotGoModule
+}
+
+// initialMemory returns what the segments of a data section put into memory.
+func initialMemory(section []byte) (memory []byte, err error) {
+	// An address is signed, but is never negative, and then reads the same.
+	number := func() int {
+		value, n := binary.Uvarint(section)
+		if n <= 0 || value > maxMemory {
+			err = errNotGoModule
+			return 0
+		}
+		section = section[n:]
+		return int(value)
+	}
+	for range number() {
+		index, op, address, end, size := number(), number(), number(), number(), number()
+		if err != nil || index != 0 || op != opConst || end != opEnd || size > len(section) {
+			return nil, errNotGoModule
+		}
+		memory = append(memory, make([]byte, max(0, address+size-len(memory)))...)
+		section = section[copy(memory[address:], section[:size]):]
+	}
+	return memory, err
+}

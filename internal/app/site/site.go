@@ -1,0 +1,170 @@
+// Package site makes the page that needs no install: static files that run umbra in the visitor's browser.
+package site
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"html"
+	"maps"
+	"net/netip"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"umbra/internal/app/web"
+	"umbra/internal/net/invite"
+	"umbra/internal/net/webrtc/carrier"
+)
+
+const (
+	// Home is the one file whose name is fixed. All others are in a folder named after their
+	// hash, so a cache may keep them for ever, and never mixes two versions.
+	Home = "index.html"
+
+	scripts    = "tab" // the folder of the page's own scripts, among the assets
+	mainScript = scripts + "/main.js"
+	hlsLibrary = "vendor/hls.light.min.js"
+	// Signature is in every home page that Build makes.
+	Signature = `<meta name="generator" content="umbra site">`
+)
+
+// Config is what a site is made for.
+type Config struct {
+	Link invite.Link
+	// Gateway, if not nil, is an HLS playlist for browsers that cannot run umbra.
+	Gateway *url.URL
+}
+
+// broadcast is what the page is told. A browser cannot look up a name, so these are IP addresses.
+type broadcast struct {
+	Link    string           `json:"link"`
+	Key     []byte           `json:"key"`
+	Origins []netip.AddrPort `json:"origins"`
+	Entries []netip.AddrPort `json:"entries"`
+	Keepers []netip.AddrPort `json:"keepers"`
+	Gateway string           `json:"gateway,omitempty"`
+}
+
+// ParseGateway reads the address of a gateway, with or without its playlist's name.
+func ParseGateway(text string) (*url.URL, error) {
+	u, err := url.Parse(strings.TrimSpace(text))
+	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Hostname() == "" || u.User != nil || strings.ContainsAny(u.Host, ";,'*") {
+		return nil, errors.New("a gateway is a web address, such as https://live.example.org/")
+	}
+	if !strings.HasSuffix(strings.ToLower(u.Path), ".m3u8") {
+		u = u.JoinPath("live.m3u8")
+	}
+	return u, nil
+}
+
+// Build returns the files of the site. node is what Node returned.
+func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
+	b, err := describe(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	assets, err := Read(web.Assets(), ".")
+	if err != nil {
+		return nil, err
+	}
+	carriers, err := Read(carrier.Scripts, ".")
+	if err != nil {
+		return nil, err
+	}
+	assets.add(scripts, carriers)
+	assets.add(scripts, node)
+	page := web.TabPage()
+
+	used := Files{}
+	assets.collect(used, anyName, "", page)
+	if cfg.Gateway == nil {
+		delete(used, hlsLibrary)
+	} else {
+		used["vendor/hls.js.LICENSE"], used["vendor/Apache-2.0.LICENSE"] = assets["vendor/hls.js.LICENSE"], assets["vendor/Apache-2.0.LICENSE"]
+	}
+	folder := "umbra-" + used.hash()
+	page = bytes.Replace(page, []byte("<!--site-->"), head(b, cfg.Gateway, assets), 1)
+	page = bytes.ReplaceAll(page, []byte(`href="/"`), []byte(`href="./"`))
+	files := Files{Home: bytes.ReplaceAll(page, []byte(`="/assets/`), []byte(`="`+folder+"/"))}
+	files.add(folder, used)
+	return files, nil
+}
+
+// WithLink returns a site that Build has made, for another link and with no gateway.
+func WithLink(ctx context.Context, files Files, link invite.Link) (Files, error) {
+	b, err := describe(ctx, Config{Link: link})
+	files = maps.Clone(files)
+	files[Home] = broadcastElement.ReplaceAllLiteral(files[Home], b.element())
+	return files, err
+}
+
+var broadcastElement = regexp.MustCompile(`<script type="application/json" id="broadcast">.*</script>`)
+
+func (b broadcast) element() []byte {
+	described, _ := json.Marshal(b) // it has only text, and Marshal escapes what would end the element
+	return fmt.Appendf(nil, `<script type="application/json" id="broadcast">%s</script>`, described)
+}
+
+func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
+	b.Link, b.Key = cfg.Link.String(), cfg.Link.Key
+	if cfg.Gateway != nil {
+		b.Gateway = cfg.Gateway.String()
+	}
+	resolve := func(addresses []invite.Address) []netip.AddrPort {
+		found, failure := invite.Resolve(ctx, addresses)
+		err = errors.Join(err, failure)
+		return append([]netip.AddrPort{}, found...)
+	}
+	b.Origins, b.Entries, b.Keepers = resolve(cfg.Link.Origins), resolve(cfg.Link.Entries), resolve(cfg.Link.Keepers)
+	if err != nil {
+		err = fmt.Errorf("a browser cannot look up the names in the link, and neither can this computer: %w", err)
+	}
+	return b, err
+}
+
+var (
+	// anyName finds the assets that a page or a script names, and staticImport those that a script cannot start without.
+	anyName      = regexp.MustCompile(`["'](/assets/[\w./-]+|\.\.?/[\w./-]+)["']`)
+	staticImport = regexp.MustCompile(`(?m)^import .*["'](\.\.?/[\w./-]+)["'];`)
+)
+
+// collect adds to found the files that text names, and those that they name in turn. text is in folder.
+func (f Files) collect(found Files, names *regexp.Regexp, folder string, text []byte) {
+	for _, match := range names.FindAllSubmatch(text, -1) {
+		name, absolute := strings.CutPrefix(string(match[1]), "/assets/")
+		if !absolute {
+			name = path.Join(folder, name)
+		}
+		if data, exists := f[name]; exists && found[name] == nil {
+			if found[name] = data; path.Ext(name) == ".js" {
+				f.collect(found, names, path.Dir(name), data)
+			}
+		}
+	}
+}
+
+// head returns what only this site's page has: its security policy, which a static host cannot be
+// relied on to send, the broadcast, and the files to fetch at once instead of one import after another.
+func head(b broadcast, gateway *url.URL, assets Files) []byte {
+	outside := ""
+	if gateway != nil {
+		outside = " " + gateway.Scheme + "://" + gateway.Host
+	}
+	policy := "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self' data:; " +
+		"media-src blob:" + outside + "; connect-src 'self'" + outside + "; base-uri 'none'; form-action 'none'"
+	text := fmt.Appendf(nil, `%s
+  <meta http-equiv="Content-Security-Policy" content="%s">
+  %s
+  <link rel="preload" as="fetch" crossorigin href="/assets/%s/%s">`, Signature, html.EscapeString(policy), b.element(), scripts, moduleFile)
+	imported := Files{}
+	assets.collect(imported, staticImport, scripts, assets[mainScript])
+	for _, name := range slices.Sorted(maps.Keys(imported)) {
+		text = fmt.Appendf(text, "\n  <link rel=\"modulepreload\" href=\"/assets/%s\">", name)
+	}
+	return text
+}

@@ -1,0 +1,133 @@
+//go:build js
+
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"net/netip"
+	"strconv"
+	"syscall/js"
+	"time"
+
+	"umbra/internal/base/clock"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/datagram"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/transport"
+	"umbra/internal/net/webrtc/carrier"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+)
+
+// watchingUpload is enough to receive the stream, and too little to pass it on.
+const watchingUpload = unit.Mbps / 10
+
+// node drives a tree.Viewer with the browser's connections and timer, as package peer does with a socket.
+type node struct {
+	viewer   *tree.Viewer
+	carrier  *carrier.Carrier
+	endpoint *transport.Endpoint
+	output   *output
+
+	clock *clock.Clock
+	armed unit.Instant // when the timer rings; zero once it has
+	timer js.Value
+	ring  js.Func
+
+	willing bool      // to relay, by the user's choice and the kind of line
+	limit   unit.Rate // as last given to the viewer
+}
+
+func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
+	public, key, _ := ed25519.GenerateKey(nil) // the browser's random numbers never fail
+	self, _ := identity.Of(public)             // nor does a key that was just made
+	n := &node{output: new(output), willing: start.Get("relay").Bool(), limit: watchingUpload}
+	n.clock = clock.New(func(t time.Time) time.Time { return t })
+	n.carrier = carrier.New(start.Get("links"), n.receive)
+	n.endpoint = transport.NewEndpoint(key, broadcast, n.carrier)
+	n.ring = callback(func() { n.turn(func(unit.Instant) { n.armed = 0 }) })
+
+	cfg := tree.ViewerConfig{Leaf: start.Get("leaf").Bool(), Config: tree.Config{
+		Self: self, Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
+		Origins: addresses(start.Get("origins")), Entries: addresses(start.Get("entries")),
+	}}
+	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
+	rand.Read(cfg.Seed[:])
+	n.viewer = tree.NewViewer(n.clock.Peek(), cfg, struct {
+		*transport.Endpoint
+		playout.Sink
+	}{n.endpoint, n.output})
+	return n
+}
+
+func addresses(list js.Value) (addrs []netip.AddrPort) {
+	for i := range list.Length() {
+		if addr, err := netip.ParseAddrPort(list.Index(i).String()); err == nil && addr.Addr().Zone() == "" {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// turn runs one event and then the viewer, sends what that queued, and sets the timer.
+func (n *node) turn(event func(now unit.Instant)) {
+	now, slept := n.clock.Read(time.Now())
+	if slept {
+		n.armed = 0
+		n.viewer.Woke(now)
+	}
+	event(now)
+	next := n.viewer.Advance(now)
+	n.carrier.Flush()
+	// A timer that rings too early costs less than setting it again for each datagram.
+	if n.armed == 0 || next < n.armed {
+		n.armed = next
+		wait := min(next.Sub(n.clock.Peek()), time.Hour) + time.Millisecond - 1
+		worker.Call("clearTimeout", n.timer)
+		n.timer = worker.Call("setTimeout", n.ring, wait.Milliseconds())
+	}
+	if n.output.changed {
+		n.output.changed = false
+		n.postStatus(now)
+	}
+}
+
+func (n *node) receive(batch []datagram.Datagram) {
+	n.turn(func(now unit.Instant) {
+		arrived := time.Now()
+		for _, d := range batch {
+			n.endpoint.Receive(arrived, d, func(p *wire.Packet) { n.viewer.Receive(now, p) })
+		}
+	})
+}
+
+// obey carries out a message from the page.
+func (n *node) obey(message js.Value) {
+	switch message.Get("kind").String() {
+	case "relay":
+		n.willing = message.Get("on").Bool()
+		n.report()
+	case "restart":
+		n.output.restart()
+	case "quit":
+		n.turn(n.viewer.Quit)
+	}
+}
+
+// report brings the upload limit up to date, and tells the page the status.
+func (n *node) report() {
+	n.turn(func(now unit.Instant) {
+		limit := watchingUpload
+		if n.willing && n.carrier.CanRelay() {
+			limit = 0
+		}
+		if limit != n.limit {
+			n.limit = limit
+			n.viewer.SetMaxUpload(now, limit)
+		}
+		n.output.changed = true
+	})
+}

@@ -1,0 +1,48 @@
+//go:build js
+
+package main
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+)
+
+// postStatus sends the page those keys of a program's /status that mean something in a browser.
+func (n *node) postStatus(now unit.Instant) {
+	s, links := n.viewer.Status(now), n.carrier.Status()
+	children := make([]any, len(s.Children))
+	for i, c := range s.Children {
+		children[i] = object{"peer": nameOf(c.Peer), "size": c.Size}
+	}
+	c := s.Counters
+	status := object{
+		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
+		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
+		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience,
+		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
+		"counters": object{
+			"chunks": c.Chunks, "gaps": c.Gaps, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
+			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "sent_bytes": c.SentBytes,
+		},
+		"player":    object{"chunk_interval_s": n.output.interval.Seconds()},
+		"can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links,
+	}
+	if s.OriginNow != 0 {
+		status["origin_time_ms"] = milliseconds(s.OriginNow)
+	}
+	if s.WaitingFor != "" {
+		status["waiting_for"] = string(s.WaitingFor)
+	}
+	post("status", object{"status": status}, nil)
+}
+
+func nameOf(id identity.ID) string {
+	if id.IsZero() {
+		return ""
+	}
+	return id.String()
+}
+
+func milliseconds(t unit.Instant) int64 { return time.Duration(t).Milliseconds() }

@@ -1,0 +1,78 @@
+// The live picture of a page that runs umbra itself. It keeps close to live, and playing, whatever happens to the decoder.
+
+import { bufferedEnd, keepDistance } from "../distance.js";
+import { Screen } from "../screen.js";
+import { VideoSource } from "./source.js";
+
+/** Seconds of video to have in hand just after a chunk has come. No playlist lies in between, so it is less than a program's page needs. */
+const AIM_S = 1.8;
+/** How much is kept behind the newest segment. It must reach back to a keyframe. */
+const KEPT_S = 20;
+/** If the video stands still for this many segments, a new decoder takes over. */
+const STUCK_SEGMENTS = 5;
+
+export class FedPicture extends Screen {
+  /** Asks for segments that a new decoder can start with. */
+  onRestart = () => {};
+  /** @type {VideoSource | undefined} */
+  #source;
+  /** Segments are refused while something else has the video, and until those for a new decoder come. @type {"taking" | "restarting" | "stopped"} */
+  #mode = "taking";
+  #end = NaN;
+  #position = NaN;
+  #stuck = 0;
+
+  /** @param {FromNode} message */
+  take(message) {
+    if (message.kind === "restarted" && this.#mode === "restarting") this.#mode = "taking";
+    if (message.kind !== "segment" || this.#mode !== "taking") return;
+    const { video } = this;
+    const standing = video.currentTime === this.#position && !video.paused && !document.hidden;
+    this.#stuck = standing || this.#source?.backlog ? this.#stuck + 1 : 0;
+    this.#position = video.currentTime;
+    // A hidden page may not be allowed to load a video at all. It then starts when it is seen.
+    if (this.#source && (this.failed || this.#stuck >= STUCK_SEGMENTS)) return this.resume();
+    if (!this.#source) {
+      this.#source = new VideoSource(video, (failed) => (failed ? (this.failed = true) : this.#steer()));
+      this.start();
+    }
+    this.#source.keepFrom(message.endS - KEPT_S);
+    this.#source.add(message);
+  }
+
+  /** Starts with a new decoder at the next keyframe. */
+  resume() {
+    this.#mode = "restarting";
+    this.#source = undefined;
+    this.#end = this.#position = NaN;
+    this.onRestart();
+  }
+
+  /** Leaves the video to another picture. */
+  stop() {
+    this.#mode = "stopped";
+    this.#source = undefined;
+  }
+
+  /** @param {Status} status */
+  follow(status) {
+    super.follow(status);
+    if (status.state === "ended") this.#source?.end();
+  }
+
+  get playheadMs() {
+    return this.#source?.timeAt(this.video.currentTime) ?? NaN;
+  }
+
+  #steer() {
+    const { video } = this;
+    const end = bufferedEnd(video);
+    if (Number.isNaN(end) || end === this.#end) return;
+    const first = Number.isNaN(this.#end);
+    this.#end = end;
+    // The timeline does not begin at zero, and the browser may have dropped a part of it.
+    const start = video.buffered.start(video.buffered.length - 1);
+    if (video.currentTime < start && (first || !video.paused)) video.currentTime = Math.max(start, end - AIM_S);
+    if (!video.paused) keepDistance(video, AIM_S);
+  }
+}

@@ -1,0 +1,45 @@
+// The live show in a page that runs umbra itself.
+
+import { serveConnections } from "./connections.js";
+import { recall, remember } from "./memory.js";
+import { Node } from "./node.js";
+import { Relaying } from "./relaying.js";
+
+/**
+ * Joins the tree.
+ * @param {Broadcast} broadcast
+ * @param {import("./fed.js").FedPicture} picture
+ * @param {(status: Status) => void} follow
+ * @param {(why: string) => void} fail
+ */
+export function join(broadcast, picture, follow, fail) {
+  const relaying = new Relaying((on) => node.send({ kind: "relay", on }));
+  const played = `umbra-played-${broadcast.key}`;
+  const role = { leaf: relaying.leaf, relay: relaying.on, played: recall("sessionStorage", played) };
+  // Scripts around the player get events with what a program gives at /played and /status.
+  const node = new Node({ ...broadcast, ...role }, (message) => {
+    if (message.kind === "failed") {
+      relaying.hide();
+      fail(message.why);
+    } else if (message.kind === "status") {
+      relaying.show(message.status);
+      follow(message.status);
+      dispatchEvent(new CustomEvent("umbra-status", { detail: message.status }));
+    } else if (message.kind === "played") {
+      if (message.seq) remember("sessionStorage", played, String(message.seq));
+      dispatchEvent(new CustomEvent("umbra-played", { detail: message }));
+    } else {
+      picture.take(message);
+    }
+  });
+  picture.onRestart = () => node.send({ kind: "restart" });
+
+  const port = serveConnections(node.worker, { relay: !relaying.leaf });
+  // The connection to the first peer is made while the node downloads.
+  const early = broadcast.entries.length ? [] : broadcast.origins.slice(0, 1);
+  node.worker.postMessage({ kind: "connect", port, early }, [port]);
+
+  // Children are told to move if there is time. A page that comes back from the browser's cache has quit, and starts anew.
+  addEventListener("pagehide", () => node.worker.postMessage({ kind: "quit" }));
+  addEventListener("pageshow", (event) => event.persisted && location.reload());
+}

@@ -1,0 +1,178 @@
+// Asks keepers for parts of the replay. Nothing that they say is believed here: the node checks it.
+
+import { openStream } from "./connections.js";
+
+/** How many keepers are used at once. */
+const WANTED = 3;
+/** While no keeper has answered, another is tried this often. */
+const TRY_NEXT_MS = 400;
+/** A keeper that sends nothing for this long is given up. It may first have to fetch the chunk, for up to 8 s. */
+const SILENCE_MS = 10000;
+const CONNECT_MS = 5000;
+/** A keeper that has failed or is busy is left alone for this long. */
+const REST_MS = 15000;
+/** A request is given up when this many keepers have said that they cannot answer it. */
+const MAX_REFUSALS = 3;
+const MAX_KNOWN = 256;
+/** The largest chunk with its entry. */
+const MAX_ANSWER_BYTES = 17 << 20;
+const [ANSWERED, UNAVAILABLE] = [0, 1];
+
+/** One keeper's channel. Its answers come in the order of the requests. */
+class Keeper {
+  #channel;
+  /** @type {((answer: Uint8Array<ArrayBuffer> | undefined) => void)[]} */
+  #waiting = [];
+  #received = new Uint8Array();
+  #length = 0;
+  #silence = 0;
+  #onChange;
+  /** @type {"connecting" | "open" | "closed"} */
+  state = "connecting";
+
+  /** @param {string} address @param {() => void} onChange called when its state changes */
+  constructor(address, onChange) {
+    this.address = address;
+    this.#onChange = onChange;
+    const channel = this.#channel = openStream(address);
+    channel.onmessage = ({ data }) => this.#receive(new Uint8Array(data));
+    channel.onclose = () => this.close();
+    channel.onopen = () => {
+      this.state = "open";
+      this.#expect();
+      onChange();
+    };
+    this.#silence = setTimeout(() => this.close(), CONNECT_MS);
+  }
+
+  get load() {
+    return this.#waiting.length;
+  }
+
+  /** Gives the answer with its first byte, or nothing if the channel fails. @param {string} request @returns {Promise<Uint8Array<ArrayBuffer> | undefined>} */
+  ask(request) {
+    return new Promise((answered) => {
+      if (this.#waiting.push(answered) === 1) this.#expect();
+      if (this.#channel.readyState === "open") this.#channel.send(new TextEncoder().encode(`${request}\n`));
+      else this.close();
+    });
+  }
+
+  close() {
+    for (const answered of this.#waiting.splice(0)) answered(undefined);
+    if (this.state === "closed") return;
+    this.state = "closed";
+    clearTimeout(this.#silence);
+    this.#channel.close();
+    this.#onChange();
+  }
+
+  #expect() {
+    clearTimeout(this.#silence);
+    if (this.load) this.#silence = setTimeout(() => this.close(), SILENCE_MS);
+  }
+
+  /** A message never holds parts of two answers. @param {Uint8Array} bytes */
+  #receive(bytes) {
+    if (this.#length === 0) {
+      const size = bytes.length > 4 ? new DataView(bytes.buffer).getUint32(0) : 0;
+      if (!size || size > MAX_ANSWER_BYTES || !this.load) return this.close();
+      [this.#received, bytes] = [new Uint8Array(size), bytes.subarray(4)];
+    }
+    if (this.#length + bytes.length > this.#received.length) return this.close();
+    this.#received.set(bytes, this.#length);
+    if ((this.#length += bytes.length) === this.#received.length) {
+      this.#length = 0;
+      this.#waiting.shift()?.(this.#received);
+    }
+    this.#expect();
+  }
+}
+
+export class Keepers {
+  /** When each address may next be tried. @type {Map<string, number>} */
+  #known = new Map();
+  /** @type {Keeper[]} */
+  #keepers = [];
+  #changes = new EventTarget();
+  #triedAt = -Infinity;
+  #allowed;
+
+  /**
+   * @param {string[]} addresses
+   * @param {(addresses: string[]) => Promise<string[]>} allowed picks those that the page may connect to, of some that a keeper names
+   */
+  constructor(addresses, allowed) {
+    this.#allowed = allowed;
+    this.#learn(addresses);
+  }
+
+  /**
+   * Gives some keeper's answer. It is "unavailable" if keepers say that they cannot give one, and "unanswered" if none says anything.
+   * @param {string} request
+   * @returns {Promise<{body: Uint8Array<ArrayBuffer>, from: string} | "unavailable" | "unanswered">}
+   */
+  async ask(request) {
+    /** @type {Set<string>} */
+    const refused = new Set();
+    const began = performance.now();
+    for (let keeper; refused.size < MAX_REFUSALS && (keeper = await this.#pick(refused, began)); ) {
+      const answer = await keeper.ask(request);
+      if (answer?.[0] === ANSWERED) return { body: answer.subarray(1), from: keeper.address };
+      if (answer?.[0] === UNAVAILABLE) refused.add(keeper.address);
+      else keeper.close();
+    }
+    return refused.size ? "unavailable" : "unanswered";
+  }
+
+  /** Never uses a keeper again, because it has lied. @param {string} address */
+  shun(address) {
+    this.#keepers.find((keeper) => keeper.address === address)?.close();
+    this.#known.set(address, Infinity);
+  }
+
+  /** @param {string[]} addresses */
+  #learn(addresses) {
+    for (const address of addresses) {
+      // The times are all in the past, and put the keepers in a random order.
+      if (!this.#known.has(address) && this.#known.size < MAX_KNOWN) this.#known.set(address, -Math.random());
+    }
+  }
+
+  /** Waits for the least busy keeper, and gives none if there is none left to try. @param {Set<string>} refused @param {number} began */
+  async #pick(refused, began) {
+    for (;;) {
+      const usable = this.#keepers.filter(({ address }) => !refused.has(address));
+      const [best] = usable.filter(({ state }) => state === "open").sort((a, b) => a.load - b.load);
+      const [next] = [...this.#known].filter(([address, from]) => from <= began && !refused.has(address)).sort((a, b) => a[1] - b[1]);
+      if (next && (usable.length < WANTED || !best && performance.now() - this.#triedAt > TRY_NEXT_MS)) this.#connect(next[0]);
+      else if (best || usable.length === 0) return best;
+      else await new Promise((look) => this.#changes.addEventListener("change", look, { once: true }) ?? setTimeout(look, TRY_NEXT_MS));
+    }
+  }
+
+  /** @param {string} address */
+  #connect(address) {
+    this.#triedAt = performance.now();
+    this.#known.set(address, Infinity);
+    let openedAt = Infinity;
+    const keeper = new Keeper(address, () => {
+      if (keeper.state === "open") {
+        openedAt = performance.now();
+        this.#askForOthers(keeper);
+      } else {
+        this.#keepers = this.#keepers.filter((other) => other !== keeper);
+        // A keeper hangs up on a page that is paused, and may then be used again at once.
+        this.#known.set(address, performance.now() + (performance.now() - openedAt > REST_MS ? 0 : REST_MS));
+      }
+      this.#changes.dispatchEvent(new Event("change"));
+    });
+    this.#keepers.push(keeper);
+  }
+
+  /** @param {Keeper} keeper */
+  async #askForOthers(keeper) {
+    const answer = await keeper.ask("keepers");
+    if (answer) this.#learn(await this.#allowed(new TextDecoder().decode(answer.subarray(1, 1024)).split(" ")));
+  }
+}

@@ -1,0 +1,99 @@
+// The viewer's page, where umbra runs in the page itself.
+
+import { find, write } from "../dom.js";
+import { offer } from "../forms.js";
+import { NO_H264 } from "../screen.js";
+import { openStage, video } from "../stage.js";
+import { describe, reword } from "../states.js";
+import { FedPicture } from "./fed.js";
+import { join } from "./join.js";
+import { missingFeature } from "./node.js";
+import { keepAwake } from "./wake.js";
+
+/** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
+const UNANSWERED_S = 8;
+
+/** @type {Broadcast} */
+const broadcast = JSON.parse(find("broadcast", HTMLScriptElement).text);
+const replaying = new URLSearchParams(location.search).has("replay");
+const USE_THE_PROGRAM = "Try another browser, or give the link at the foot of this page to the program umbra.";
+
+/** @type {Warning} */
+const NO_ORIGIN = {
+  code: "no-origin",
+  severity: "critical",
+  text: "Nothing comes back from the broadcast. It may be over or not yet started, or this network may block it.",
+  advice: "This page keeps trying. If others can watch, use another network.",
+};
+
+reword({
+  refused: { label: "Refused", tone: "critical", title: "This page is out of date", detail: "The broadcast uses another version of umbra. Reload the page, and tell the organisers if that does not help." },
+  blank: { label: "No picture", tone: "degraded", title: "The stream arrives, but shows no picture", detail: `It may have no video, or video that this browser cannot play. ${USE_THE_PROGRAM}` },
+});
+
+const picture = new FedPicture(video);
+/** @type {import("../stage.js").View} */
+const view = { picture, describe, keepers: broadcast.keepers.length, staying: "Leave this page open" };
+const showStage = openStage(view);
+
+/** Ends the gateway's picture, while that is shown. @type {Promise<() => void> | undefined} */
+let leaveGateway;
+
+/** @param {boolean} verified */
+function showTrust(verified) {
+  write(verified
+    ? { "verified": "Checked in your browser", "verified-detail": "Every second is signed by the broadcaster, and this page checks that before it shows it. No other viewer can change it." }
+    : { "verified": "Not verified", "verified-detail": "It comes from the organisers' gateway, and this page cannot check that it is what the broadcaster signed." });
+}
+
+/** @param {string} why */
+function useGateway(why) {
+  showTrust(false);
+  picture.stop();
+  leaveGateway ??= import("./gateway.js").then(({ playGateway }) => playGateway(view, broadcast.gateway ?? "", why));
+  showStage(null, [{ code: "unverified", severity: "notice", text: "This picture is not verified.", advice: `${why} So it comes from the organisers' gateway.` }]);
+}
+
+/** Says why umbra cannot run here. @param {string} why */
+function giveUp(why) {
+  if (broadcast.gateway && picture.decodable && !replaying) return useGateway(why);
+  view.describe = () => ({ label: "Cannot play", tone: "critical", title: "No picture in this browser", detail: `${why} ${USE_THE_PROGRAM}` });
+  write({ "verified": "No picture", "verified-detail": "" });
+  showStage(null, []);
+}
+
+/** @param {Status} status */
+async function follow(status) {
+  const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
+  // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
+  if (cutOff && broadcast.gateway && !leaveGateway) return useGateway("This network does not let the broadcast through.");
+  if (leaveGateway && status.state !== "live" && status.state !== "ended") return;
+  if (leaveGateway) {
+    const leaving = leaveGateway;
+    leaveGateway = undefined;
+    (await leaving)();
+    Object.assign(view, { picture, describe });
+    showTrust(true);
+    picture.resume();
+  }
+  showStage({ ...status, warnings: cutOff ? [NO_ORIGIN] : [] });
+}
+
+async function replay() {
+  const { Replay } = await import("./replay.js");
+  const recording = view.picture = new Replay(video, broadcast, (warnings) => showStage(null, warnings), giveUp);
+  view.describe = () => recording.words();
+  showStage(null, []);
+}
+
+document.documentElement.classList.toggle("embedded", self !== top);
+document.documentElement.classList.toggle("replaying", replaying);
+if (replaying) Object.assign(find("other-view", HTMLAnchorElement), { href: location.pathname, textContent: "Live" });
+offer("link", broadcast.link);
+offer("address", location.href);
+keepAwake(video);
+showTrust(true);
+const obstacle = picture.decodable ? missingFeature() : NO_H264;
+if (obstacle) giveUp(obstacle);
+else if (replaying) replay();
+else join(broadcast, picture, follow, giveUp);

@@ -1,0 +1,161 @@
+// The replay in a page that runs umbra itself: chunks from keepers, each checked against the origin's signature.
+
+import { write } from "../dom.js";
+import { plural, utc, withUtcTimes } from "../format.js";
+import { Screen } from "../screen.js";
+import { Keepers } from "./keepers.js";
+import { Node } from "./node.js";
+import { readShow } from "./show.js";
+import { VideoSource } from "./source.js";
+
+/** How far past the playhead the video is filled, and how much is kept behind it. */
+const AHEAD_S = 15;
+const BEHIND_S = 30;
+/** How many chunks are asked for at once. */
+const AT_ONCE = 4;
+const RETRY_MS = 2000;
+const LOOK_EVERY_MS = 250;
+
+const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
+
+export class Replay extends Screen {
+  #node;
+  #keepers;
+  #report;
+  /** @type {import("./show.js").Show | undefined} */
+  #show;
+  /** @type {VideoSource | undefined} */
+  #source;
+  /** Where the decoder is to start anew, if anywhere. @type {number | undefined} */
+  #jumpToS = 0;
+  /** The index of the next chunk, and where the last one ended. */
+  #next = 0;
+  #endS = 0;
+  /** From the node's timeline to the video's; NaN until the first segment after a jump. */
+  #offsetS = NaN;
+  /** @type {Map<number, ReturnType<Keepers["ask"]>>} by chunk number */
+  #asked = new Map();
+  /** The chunks that were left out, by number. @type {Set<number>} */
+  #skipped = new Set();
+  #unanswered = false;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {Broadcast} broadcast
+   * @param {(warnings: Warning[]) => void} report
+   * @param {(why: string) => void} fail
+   */
+  constructor(video, broadcast, report, fail) {
+    super(video);
+    this.#report = report;
+    this.#node = new Node({ ...broadcast, replay: true }, (message) => {
+      if (message.kind === "failed") fail(message.why);
+      if (message.kind === "segment") this.#add(message);
+    });
+    this.#keepers = new Keepers(broadcast.keepers, async (addresses) => (await this.#node.ask({ kind: "keepers", addresses })).allowed ?? []);
+    video.addEventListener("seeking", () => {
+      const { buffered, currentTime } = video;
+      const held = buffered.length > 0 && currentTime >= buffered.start(0) && currentTime <= buffered.end(buffered.length - 1);
+      if (!held) this.#jumpToS = currentTime;
+    });
+    setInterval(() => write({ clock: this.sourceTimeMs ? `Shown live at ${utc(this.sourceTimeMs)} UTC` : "" }), LOOK_EVERY_MS);
+    this.#run();
+  }
+
+  get playheadMs() {
+    return this.#source?.timeAt(this.video.currentTime) ?? NaN;
+  }
+
+  /** @returns {import("../states.js").Words} */
+  words() {
+    const label = "Replay";
+    if (this.#unanswered && this.video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA) {
+      return { label, tone: "degraded", title: "No keeper answers", detail: "The show is kept on volunteers' computers, and none of those known to this page can give it now. The page keeps trying." };
+    }
+    if (this.#show?.chunks.length === 0) {
+      return { label, tone: "notice", title: "Nothing to replay yet", detail: this.#show.unavailable ? "No computer that keeps the show answers. The page keeps trying." : "Nothing of the show has been archived." };
+    }
+    return this.showing || this.paused ? { label, tone: "plain" } : { label, tone: "notice", title: "Watch the show again", detail: "Asking the keepers…" };
+  }
+
+  async #run() {
+    while (!(await this.#fetchList())?.length) await pause(RETRY_MS);
+    for (const chunks = this.#show?.chunks ?? []; ; ) {
+      if (this.failed) [this.#jumpToS, this.#source] = [this.#failedAtS(), undefined];
+      if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
+      if (this.#next === chunks.length) this.#source?.end();
+      if (this.#next < chunks.length && this.#endS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
+      else await pause(LOOK_EVERY_MS);
+    }
+  }
+
+  /** A chunk that the decoder refuses would stop it again, so it goes on after the last one that it was given. */
+  #failedAtS() {
+    this.failed = false;
+    return this.#show?.chunks.slice(this.#next).find(({ keyframe }) => keyframe)?.positionS ?? 0;
+  }
+
+  async #fetchList() {
+    const answer = await this.#keepers.ask("list");
+    this.#unanswered = typeof answer === "string";
+    if (typeof answer === "string") return;
+    this.#show = await readShow(answer.body).catch(() => void this.#keepers.shun(answer.from));
+    write({ "as-of": withUtcTimes(this.#show?.coverage ?? "") });
+    this.#reportSkipped();
+    return this.#show?.chunks;
+  }
+
+  /** @param {import("./show.js").Show["chunks"]} chunks @param {number} toS */
+  #jump(chunks, toS) {
+    this.#next = Math.max(0, chunks.findLastIndex(({ keyframe, positionS }) => keyframe && positionS <= toS));
+    [this.#jumpToS, this.#endS, this.#offsetS] = [undefined, 0, NaN];
+    this.#asked.clear();
+    this.#source?.clear();
+    this.#node.send({ kind: "restart" });
+  }
+
+  /** @param {import("./show.js").Show["chunks"]} chunks */
+  async #playNext(chunks) {
+    const { seq } = chunks[this.#next];
+    for (const later of chunks.slice(this.#next, this.#next + AT_ONCE)) {
+      if (!this.#asked.has(later.seq)) this.#asked.set(later.seq, this.#keepers.ask(String(later.seq)));
+    }
+    const answer = await this.#asked.get(seq) ?? "unanswered";
+    this.#asked.delete(seq);
+    if (this.#jumpToS !== undefined) return;
+    if ((this.#unanswered = answer === "unanswered")) {
+      this.#asked.clear();
+      return pause(RETRY_MS);
+    }
+    if (typeof answer === "string") {
+      this.#skipped.add(seq);
+      this.#reportSkipped();
+    } else if (!(await this.#node.ask({ kind: "archived", seq, bytes: answer.body })).genuine) {
+      return this.#keepers.shun(answer.from);
+    }
+    this.#next++;
+  }
+
+  /** @param {Segment} segment */
+  #add(segment) {
+    const { video } = this;
+    if (!this.#source) {
+      this.#source = new VideoSource(video, (failed) => (this.failed ||= failed), this.#show?.lengthS);
+      this.start();
+    }
+    if (Number.isNaN(this.#offsetS)) {
+      const positionS = this.#show?.chunks[this.#next].positionS ?? 0;
+      this.#offsetS = positionS - segment.startS;
+      if (video.currentTime < positionS && this.#jumpToS === undefined) video.currentTime = positionS;
+    }
+    this.#endS = segment.endS + this.#offsetS;
+    this.#source.keepFrom(video.currentTime - BEHIND_S);
+    this.#source.add(segment, this.#offsetS);
+  }
+
+  #reportSkipped() {
+    const skipped = this.#skipped.size + (this.#show?.unavailable || 0);
+    const text = `The replay skips ${plural(skipped, "second")}, because no computer that keeps that part answers now.`;
+    this.#report(skipped ? [{ code: "left-out", severity: "degraded", text }] : []);
+  }
+}

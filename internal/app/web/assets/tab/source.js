@@ -1,0 +1,109 @@
+// Puts verified segments into a video element, through Media Source.
+
+/** An iPhone has only the managed kind, and may drop what it has buffered at any time. */
+const Source = self.MediaSource ?? self.ManagedMediaSource;
+
+/** Video is dropped in steps of this many seconds, which is cheaper than at each segment. */
+const DROP_STEP_S = 5;
+
+export class VideoSource {
+  #source = new Source();
+  /** @type {SourceBuffer | undefined} */
+  #buffer;
+  /** @type {(Segment & {offsetS: number})[]} */
+  #waiting = [];
+  /** The places of the segments that the video has. @type {Omit<Segment, "bytes">[]} */
+  #placed = [];
+  #keepFromS = 0;
+  #ending = false;
+  #clearing = false;
+  #onChange;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {(failed: boolean) => void} onChange called when the video has taken all that it was given, or cannot
+   * @param {number} [lengthS] of a recording
+   */
+  constructor(video, onChange, lengthS) {
+    this.#onChange = onChange;
+    // A managed source opens only if it is sure that the video will not go to another screen by AirPlay.
+    video.disableRemotePlayback = true;
+    const address = video.src = URL.createObjectURL(this.#source);
+    this.#source.addEventListener("sourceopen", () => {
+      URL.revokeObjectURL(address);
+      if (lengthS) this.#source.duration = lengthS;
+      this.#next();
+    }, { once: true });
+  }
+
+  /** @param {Segment} segment @param {number} offsetS is added to its times */
+  add(segment, offsetS = 0) {
+    this.#waiting.push({ ...segment, offsetS, startS: segment.startS + offsetS, endS: segment.endS + offsetS });
+    this.#next();
+  }
+
+  /** Lets go of everything. The next segment may lie anywhere. */
+  clear() {
+    [this.#waiting, this.#placed, this.#ending, this.#clearing] = [[], [], false, !!this.#buffer];
+    this.#next();
+  }
+
+  /** How many segments the video has yet to take. */
+  get backlog() {
+    return this.#waiting.length;
+  }
+
+  /** Lets go of what lies before a position. @param {number} positionS */
+  keepFrom(positionS) {
+    this.#keepFromS = positionS;
+  }
+
+  /** Lets the video play to the end of what it has. A later segment opens it again. */
+  end() {
+    this.#ending = true;
+    this.#next();
+  }
+
+  /** When the picture at a position left the source, in Unix ms; NaN if the video does not have it. @param {number} positionS */
+  timeAt(positionS) {
+    const segment = this.#placed.findLast(({ startS }) => startS <= positionS) ?? this.#placed[0];
+    return segment ? segment.timeMs + (positionS - segment.startS) * 1000 : NaN;
+  }
+
+  #next() {
+    const source = this.#source;
+    if (source.readyState === "closed" || this.#buffer?.updating) return;
+    try {
+      if (this.#clearing) {
+        this.#clearing = false;
+        return this.#buffer?.remove(0, Infinity);
+      }
+      const segment = this.#waiting.shift();
+      if (segment) return this.#append(segment);
+      if (this.#placed[0]?.endS < this.#keepFromS - DROP_STEP_S) {
+        this.#placed = this.#placed.filter(({ endS }) => endS > this.#keepFromS);
+        return this.#buffer?.remove(0, this.#keepFromS);
+      }
+      if (this.#ending && this.#buffer && source.readyState === "open") source.endOfStream();
+    } catch {
+      this.#onChange(true);
+    }
+  }
+
+  /** @param {Segment & {offsetS: number}} segment */
+  #append({ bytes, offsetS, ...place }) {
+    if (!this.#buffer) {
+      this.#buffer = this.#source.addSourceBuffer(place.type);
+      this.#buffer.addEventListener("updateend", () => {
+        if (this.#waiting.length === 0) this.#onChange(false);
+        this.#next();
+      });
+    } else if (place.type) {
+      this.#buffer.changeType?.(place.type);
+    }
+    this.#ending = false;
+    this.#placed.push(place);
+    if (this.#buffer.timestampOffset !== offsetS) this.#buffer.timestampOffset = offsetS;
+    this.#buffer.appendBuffer(bytes);
+  }
+}

@@ -1,0 +1,29 @@
+// Runs the node, which is Go: see internal/app/tab. It takes over onmessage once it has started.
+
+import { openLinks } from "./links.js";
+import "./wasm_exec.js";
+
+/** @type {ReturnType<typeof openLinks>} */
+let links;
+
+/** @param {WebAssembly.Module} module */
+function run(module) {
+  // All in one go, so that no later message from the page comes before the node listens.
+  const go = new Go();
+  return go.run(new WebAssembly.Instance(module, go.importObject));
+}
+
+onmessage = async ({ data: message }) => {
+  try {
+    if (message.kind === "connect") {
+      links = openLinks(message.port);
+      for (const address of message.early) links.open(address);
+    }
+    if (message.kind !== "start") return;
+    Object.assign(self, { start: { ...message, links } });
+    await run(message.module);
+    throw new Error("it has stopped, and the browser's console says why. Reload the page");
+  } catch (error) {
+    postMessage({ kind: "failed", why: error instanceof Error ? error.message : String(error) });
+  }
+};

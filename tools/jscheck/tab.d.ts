@@ -1,0 +1,75 @@
+// What passes between the page that runs umbra itself and its node, which is internal/app/tab.
+
+/** What `umbra site` writes into the page. Addresses are IP:PORT. */
+interface Broadcast {
+  link: string;
+  /** In base64. */
+  key: string;
+  origins: string[];
+  entries: string[];
+  keepers: string[];
+  gateway?: string;
+}
+
+/** One verified chunk, ready for Media Source. */
+interface Segment {
+  /** The MIME type, if the bytes begin with new settings. */
+  type: string;
+  bytes: Uint8Array<ArrayBuffer>;
+  startS: number;
+  endS: number;
+  /** When it left the source, in Unix ms by the origin's clock. */
+  timeMs: number;
+}
+
+/** A record of /played. */
+interface Played {
+  event: "state" | "gap" | "chunk";
+  state?: State;
+  from?: number;
+  to?: number;
+  seq?: number;
+  bytes?: Uint8Array<ArrayBuffer>;
+}
+
+/** What the node is to do, as its first message says. */
+type Role = { replay: true } | { leaf: boolean; relay: boolean; played: string };
+
+/** The answer to "archived" or "keepers". */
+interface Checked {
+  kind: "checked";
+  genuine?: boolean;
+  allowed?: string[];
+}
+
+type FromNode =
+  | Checked
+  | { kind: "status"; status: Status }
+  | ({ kind: "played" } & Played)
+  | ({ kind: "segment" } & Segment)
+  /** The segments after this are for a new decoder. */
+  | { kind: "restarted" }
+  | { kind: "failed"; why: string };
+
+type ToNode =
+  | { kind: "relay"; on: boolean }
+  | { kind: "restart" }
+  | { kind: "quit" }
+  /** A keeper's answer to a request for a chunk. */
+  | { kind: "archived"; seq: number; bytes: Uint8Array }
+  /** Addresses that a keeper has named. */
+  | { kind: "keepers"; addresses: string[] };
+
+/** From wasm_exec.js, which comes with Go. */
+declare class Go {
+  importObject: WebAssembly.Imports;
+  run(instance: WebAssembly.Instance): Promise<void>;
+}
+
+interface Window {
+  ManagedMediaSource?: typeof MediaSource;
+}
+
+interface Navigator {
+  connection?: EventTarget & { saveData?: boolean; type?: string };
+}
