@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,9 +74,14 @@ func (p *Part) measure() {
 
 func usageOf(processes []*process, index int) (usage []Usage, waiting float64) {
 	sampled := 0
+	groups := sync.OnceValue(processGroups)
 	for _, pr := range processes {
 		u, pid, alive := Usage{Proc: pr.ID}, pr.cmd.Process.Pid, false
-		if u.CPU, u.RSS, alive = pr.meter.read(pid); !alive {
+		pids := []int{pid}
+		if pr.Kind.InBrowser() {
+			pids = groups()[pid]
+		}
+		if u.CPU, u.RSS, alive = pr.meter.read(pids...); !alive {
 			continue
 		}
 		if pr.Peer%sampleEvery == 0 {
@@ -104,17 +110,43 @@ func numbers(line []byte) (list []int64) {
 	return list
 }
 
-// read returns the processor time used since the last call, and the resident bytes.
-func (m *meter) read(pid int) (cpu time.Duration, rss int64, alive bool) {
-	const userTime, systemTime, residentPages = 11, 12, 21 // fields after the name
+// The fields of a process's stat, after its name.
+const processGroup, userTime, systemTime, residentPages = 2, 11, 12, 21
+
+// statOf returns nothing for a process that has ended.
+func statOf(pid int) []int64 {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	f := numbers(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(f) <= residentPages || f[residentPages] == 0 {
-		return 0, 0, false
+	if f := numbers(stat[bytes.LastIndexByte(stat, ')')+1:]); len(f) > residentPages && f[residentPages] > 0 {
+		return f
 	}
+	return nil
+}
+
+// processGroups lists the lab's processes by their group.
+func processGroups() map[int][]int {
+	groups := map[int][]int{}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if f := statOf(pid); f != nil {
+				groups[int(f[processGroup])] = append(groups[int(f[processGroup])], pid)
+			}
+		}
+	}
+	return groups
+}
+
+// read returns the processor time that the processes used since the last call, and their resident bytes.
+func (m *meter) read(pids ...int) (cpu time.Duration, rss int64, alive bool) {
 	before := m.cpu
-	m.cpu = time.Duration(f[userTime]+f[systemTime]) * clockTick
-	return m.cpu - before, f[residentPages] * int64(os.Getpagesize()), true
+	m.cpu = 0
+	for _, pid := range pids {
+		if f := statOf(pid); f != nil {
+			m.cpu += time.Duration(f[userTime]+f[systemTime]) * clockTick
+			rss += f[residentPages] * int64(os.Getpagesize())
+		}
+	}
+	return max(m.cpu-before, 0), rss, rss > 0
 }
 
 // readWaiting returns how long, since the last call, the process's threads

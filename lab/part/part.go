@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/app/site"
 	"umbra/internal/net/wire"
 	"umbra/lab/check"
 	"umbra/lab/director"
@@ -49,6 +50,7 @@ type Part struct {
 	// Set by Setup, and not changed afterwards.
 	setup  Setup
 	source *director.Source
+	site   site.Files // nil unless there are browsers
 	tunnel *fabric.Tunnel
 	sw     *fabric.Switch
 
@@ -160,6 +162,11 @@ func (p *Part) sleepUntil(ctx context.Context, at time.Duration) bool {
 
 func (o Setup) carryOut(p *Part) {
 	p.setup, p.source = o, director.NewSource(&o.Source)
+	if o.Browsers {
+		var err error
+		p.site, err = p.writeSite()
+		p.failIf(err)
+	}
 	if len(o.Machines) > 0 {
 		p.tunnel = fabric.NewTunnel(p.Tunnel, o.Machines)
 	}

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -76,7 +75,7 @@ func (o Start) start(h *host) error {
 	pr := &process{Process: o.Process, part: p, net: h.net, disk: pe.disk, traits: make(chan director.Traits, 1), pledges: make(chan int64, 1)}
 	pr.ctx, pr.kill = context.WithCancel(p.ctx)
 	pe.process = pr
-	stdout, err := pr.launch(o.arguments(p.setup, h.line, pe.disk.dir))
+	watch, err := pr.launch(o, h.line)
 	if err != nil {
 		pr.kill()
 		return fmt.Errorf("start process %d: %w", o.ID, err)
@@ -86,7 +85,7 @@ func (o Start) start(h *host) error {
 	p.starts.Add(p.now() - o.At)
 	p.mu.Unlock()
 	p.tasks.Go(func() {
-		pr.attend(stdout)
+		pr.attend(watch)
 		h.leave()
 	})
 	return nil
@@ -128,28 +127,39 @@ func (pr *process) logPath() string {
 	return filepath.Join(cmp.Or(pr.part.Logs, fabric.Scratch), fmt.Sprintf("process-%d.log", pr.ID))
 }
 
-func (pr *process) launch(args []string) (stdout io.Reader, err error) {
+// launch starts the process, and returns the function that starts its watchers.
+func (pr *process) launch(o Start, line fabric.Line) (watch func(*sync.WaitGroup), err error) {
 	log, err := os.Create(pr.logPath())
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	pr.cmd = pr.part.command(pr.ctx, pr.Host, pr.disk.dir, args...)
+	if pr.Kind.InBrowser() {
+		watch, err = pr.prepareBrowser(o.Link)
+	} else {
+		watch, err = pr.prepareProgram(o.arguments(pr.part.setup, line, pr.disk.dir))
+	}
+	if err != nil {
+		return nil, err
+	}
 	pr.cmd.Stderr = log
+	return watch, pr.net.Start(pr.cmd)
+}
+
+func (pr *process) prepareProgram(args []string) (watch func(*sync.WaitGroup), err error) {
+	pr.cmd = pr.part.command(pr.ctx, pr.Host, pr.disk.dir, args...)
 	if pr.part.Umbra.Switches {
 		pr.cmd.Env = append(pr.cmd.Env, "UMBRA_LAB="+string(switchesOf(pr.Traits)))
 	}
-	if stdout, err = pr.cmd.StdoutPipe(); err != nil {
-		return nil, err
-	}
-	return stdout, pr.net.Start(pr.cmd)
+	stdout, err := pr.cmd.StdoutPipe()
+	return func(watchers *sync.WaitGroup) { pr.readEvents(stdout, watchers) }, err
 }
 
 // attend watches the process until it ends.
-func (pr *process) attend(stdout io.Reader) {
+func (pr *process) attend(watch func(*sync.WaitGroup)) {
 	p := pr.part
 	var watchers sync.WaitGroup
-	pr.readEvents(stdout, &watchers)
+	watch(&watchers)
 	err := pr.cmd.Wait()
 	if !pr.stopped.Load() && p.ctx.Err() == nil {
 		p.note(check.Observation{Kind: check.SawExit, Proc: pr.ID, At: p.now(), State: fmt.Sprintf("%v: %s", err, lastWords(pr.logPath()))})
@@ -220,7 +230,13 @@ func (pr *process) quit() {
 }
 
 // signal can fail only for a process that has ended, which attend reports.
-func (pr *process) signal(s syscall.Signal) { _ = pr.cmd.Process.Signal(s) }
+func (pr *process) signal(s syscall.Signal) {
+	if pr.Kind.InBrowser() && s != syscall.SIGTERM { // a browser is a group of processes, whose first closes the others
+		_ = syscall.Kill(-pr.cmd.Process.Pid, s)
+	} else {
+		_ = pr.cmd.Process.Signal(s)
+	}
+}
 
 func (o Pause) carryOut(p *Part) {
 	p.onProcess(o.Process, func(pr *process) error {

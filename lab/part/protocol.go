@@ -33,6 +33,7 @@ type Setup struct {
 	MaxUploadMbps float64 // each viewer's --max-upload; zero for none
 	// Rollbacks and Fills say that disks must be ready for those faults.
 	Rollbacks, Fills bool
+	Browsers         bool // some viewers run in one
 }
 
 // Pong answers a Ping with the conductor's clock.

@@ -66,6 +66,7 @@ func (c *conductor) connect(ctx context.Context) {
 			Source:     scenario.Scenario{Seed: s.Seed, Duration: s.Duration, Stream: s.Stream},
 			OriginMbps: s.Origin.UploadMbps, MaxUploadMbps: c.MaxUploadMbps,
 			Rollbacks: s.Uses(scenario.Rollback), Fills: s.Uses(scenario.Fill),
+			Browsers: slices.ContainsFunc(s.Crowds, func(c scenario.Crowd) bool { return c.Kind.InBrowser() }),
 		}
 		context.AfterFunc(ctx, func() { m.Conn.Close() })
 		go m.sendOrders(ctx)

@@ -23,6 +23,8 @@ import (
 
 const (
 	readyLimit = 20 * time.Second
+	// compileLimit is how much longer a part may take if it must compile the browsers' WebAssembly.
+	compileLimit = 3 * time.Minute
 	// lastNotes is how long after the end the last second's notes may take.
 	lastNotes = 700 * time.Millisecond
 	// countLimit is how long the parts may take to count the archive's copies.
@@ -80,7 +82,7 @@ func Run(ctx context.Context, s *scenario.Scenario, config Config) (*report.Repo
 	defer cancel()
 	c := newConductor(s, config)
 	c.connect(ctx)
-	if err := c.await(ctx, readyLimit, "the machines to be ready", c.each(func(m *machine) bool { return m.ready })); err != nil {
+	if err := c.await(ctx, readyLimit+compileLimit, "the machines to be ready", c.each(func(m *machine) bool { return m.ready })); err != nil {
 		return nil, err
 	}
 	var err error

@@ -62,8 +62,6 @@ func (c *conductor) Refuses(feature string) error {
 		return errors.New("only the simulator can pretend that a computer has been on through a night")
 	case feature == director.FeatureBackup:
 		return errors.New("the lab has no backup origin")
-	case scenario.Kind(feature).InBrowser():
-		return errors.New("the lab has no browsers")
 	case c.NoArchive && slices.Contains(archival, feature):
 		return errors.New("it needs the archive, which --no-archive leaves out")
 	case slices.Contains(SwitchedActions, action) && !c.each(func(m *machine) bool { return m.switches })():

@@ -1,0 +1,87 @@
+package browser
+
+import (
+	"bufio"
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"sync/atomic"
+
+	"golang.org/x/net/websocket"
+
+	"umbra/internal/app/site"
+	"umbra/internal/stream/chunk"
+)
+
+// keptRecords is how many records may wait for the reader of /played. Further ones are dropped, and show as lost.
+const keptRecords = 64
+
+//go:embed observer.js
+var script []byte
+
+// Observer serves a site to one browser, with a script added that reports back. It serves what that reports
+// at /status and, to one reader, at /played. The status also has the key "page", with its label and the frames decoded.
+type Observer struct {
+	http.ServeMux
+	records chan []byte
+	status  atomic.Pointer[json.RawMessage]
+}
+
+// NewObserver does not change files.
+func NewObserver(files site.Files) *Observer {
+	files = maps.Clone(files)
+	files["observer.js"] = script
+	// It must come first, so that it misses no event.
+	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script type="module" src="observer.js"></script><title>`), 1)
+	o := &Observer{records: make(chan []byte, keptRecords)}
+	o.status.Store(new(json.RawMessage(`{"state":"joining"}`)))
+	o.Handle("/", files)
+	o.Handle("/observe", websocket.Handler(o.observe))
+	o.HandleFunc("/played", o.servePlayed)
+	o.HandleFunc("/status", o.serveStatus)
+	return o
+}
+
+// observe reads what the script sends: the records of /played, and between them lines that hold a status.
+func (o *Observer) observe(page *websocket.Conn) {
+	for in := bufio.NewReader(page); ; {
+		text, err := in.ReadBytes('\n')
+		var line struct {
+			Size   uint32
+			Status *json.RawMessage
+		}
+		if err != nil || json.Unmarshal(text, &line) != nil {
+			return
+		}
+		if line.Status != nil {
+			o.status.Store(line.Status)
+			continue
+		}
+		whole := append(text, make([]byte, min(line.Size, chunk.MaxSize))...)
+		if _, err := io.ReadFull(in, whole[len(text):]); err != nil {
+			return
+		}
+		select {
+		case o.records <- whole:
+		default:
+		}
+	}
+}
+
+func (o *Observer) servePlayed(w http.ResponseWriter, r *http.Request) {
+	for out := http.NewResponseController(w); out.Flush() == nil; {
+		select {
+		case whole := <-o.records:
+			w.Write(whole)
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+func (o *Observer) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	w.Write(*o.status.Load())
+}

@@ -1,0 +1,20 @@
+// Sends the observer what the page has played, and its status, in order. It uses only what any script around the player may.
+
+const socket = new WebSocket(`ws://${location.host}/observe`);
+const opened = new Promise((done) => socket.addEventListener("open", done));
+
+/** @param {BlobPart} data */
+const send = (data) => opened.then(() => socket.send(data));
+const sendLine = (/** @type {object} */ line) => send(`${JSON.stringify(line)}\n`);
+
+addEventListener("umbra-played", (event) => {
+  const { bytes, ...line } = /** @type {CustomEvent<Played>} */ (event).detail;
+  sendLine({ ...line, size: bytes?.length });
+  if (bytes) send(bytes);
+});
+
+addEventListener("umbra-status", (event) => {
+  const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+  const page = { label: document.getElementById("state")?.textContent, frames: video.getVideoPlaybackQuality().totalVideoFrames };
+  sendLine({ status: { .../** @type {CustomEvent<Status>} */ (event).detail, page } });
+});

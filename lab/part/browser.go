@@ -1,0 +1,72 @@
+//go:build linux
+
+package part
+
+// Viewers whose kind is a browser: each is a headless Chromium on its host, with the page of the lab's umbra.
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"umbra/internal/app/site"
+	"umbra/internal/net/invite"
+	"umbra/lab/browser"
+	"umbra/lab/fabric"
+	"umbra/lab/scenario"
+)
+
+// writeSite has umbra write its page. That may take a compiler many seconds, so it is done before the run, for a link that leads nowhere.
+func (p *Part) writeSite() (site.Files, error) {
+	if _, err := exec.LookPath(browser.Chromium); err != nil {
+		return nil, fmt.Errorf("the scenario has browsers: %w", err)
+	}
+	nowhere := invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "192.0.2.1", Port: FirstPort}}}
+	dir := filepath.Join(fabric.Scratch, "site")
+	if output, err := exec.CommandContext(p.ctx, p.Umbra.Path, "site", nowhere.String(), "--out", dir).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("umbra site: %w: %s", err, output)
+	}
+	return site.Read(os.DirFS(dir), ".")
+}
+
+// prepareBrowser serves the page on the host's own loopback, so its download takes nothing from the line.
+func (pr *process) prepareBrowser(link string) (watch func(*sync.WaitGroup), err error) {
+	files := pr.part.site
+	parsed, err := invite.Parse(link)
+	if err == nil {
+		files, err = site.WithLink(pr.ctx, files, parsed)
+	}
+	var listener net.Listener
+	if err == nil {
+		err = pr.net.Do(func() (err error) {
+			listener, err = net.Listen("tcp", "127.0.0.1:0")
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: browser.NewObserver(files)}
+	go server.Serve(listener)
+	context.AfterFunc(pr.ctx, func() { server.Close() })
+
+	address := "http://" + listener.Addr().String()
+	pr.cmd, err = browser.Command(pr.ctx, browser.Config{Program: browser.Chromium, Profile: pr.disk.dir, Address: address, Phone: pr.Kind == scenario.Phone})
+	if err != nil {
+		return nil, err
+	}
+	pr.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return func(watchers *sync.WaitGroup) {
+		context.AfterFunc(pr.ctx, func() { pr.signal(syscall.SIGKILL) }) // those of its processes that outlive the first
+		a := newAPI(pr.net, address, "")
+		pr.api.Store(a)
+		watchers.Go(func() { pr.pollStatus(a) })
+		watchers.Go(func() { pr.watchPlayed(a) })
+	}, nil
+}
