@@ -35,6 +35,13 @@ func buildAndRun(m *testing.M) int {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
+	// Each process has a home folder of its own, in which 'umbra site' would compile everything anew.
+	cache, err := exec.Command("go", "env", "GOCACHE").Output()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	os.Setenv("GOCACHE", string(bytes.TrimSpace(cache)))
 	return m.Run()
 }
 
