@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
@@ -26,7 +27,7 @@ func newArchiveVerify() *cobra.Command {
 
   verify SOURCE              fetches each item, and has every holder read its copy
   verify SOURCE --dir DIR    checks the files in DIR; with a receipt, offline
-  verify --data DIR          reads a keeper's shelves, offline, and changes nothing`,
+  verify --data DIR          reads a keeper's folder, offline, and changes nothing`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if (data == "") == (len(args) == 0) {
 				return errors.New("give either a link or receipt, or --data DIR")
@@ -92,9 +93,19 @@ func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
 	if err != nil {
 		return err
 	}
-	flags.print(cmd, map[string]any{"event": "summary", "shelves": shelves, "damaged": damaged}, "shelves: %d, damaged: %d", shelves, damaged)
-	if damaged > 0 {
+	files := 0
+	report := func(file string, err error) {
+		files++
+		flags.print(cmd, map[string]any{"event": "failed", "file": file, "error": err.Error()}, "%s: %v", file, err)
+	}
+	archive.CheckLists(data, report)
+	datadir.CheckRecords(data, report)
+	flags.print(cmd, map[string]any{"event": "summary", "shelves": shelves, "damaged": damaged, "damaged_files": files}, "shelves: %d, damaged: %d", shelves, damaged)
+	switch {
+	case damaged > 0:
 		return errors.New("some shelves are damaged: a running keeper mends them from other holders")
+	case files > 0:
+		return errors.New("the shelves are intact, but other files are not: restart the keeper, which mends what it can")
 	}
 	return nil
 }

@@ -218,3 +218,11 @@ func CheckShelves(ctx context.Context, dataDir string, damaged func(shelf string
 	}
 	return len(ids), nil
 }
+
+// CheckLists is CheckShelves for the catalogue, the roster and the checkpoints. It names files from the data folder.
+func CheckLists(dataDir string, damaged func(file string, err error)) {
+	folder := disk.Dir(filepath.Join(dataDir, Folder))
+	report := func(file string, err error) { damaged(Folder+"/"+file, err) }
+	catalogue.CheckLogs(folder, report)
+	membership.CheckFiles(folder, report)
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,23 +115,50 @@ func (d *Dir) Load(name string, record any) error {
 	return nil
 }
 
+// load reads a record, and mends the file if only its head is damaged.
 func load(path string, record any) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxRecordBytes)) // a longer file is cut short, and so counts as damaged
+	text, err := readRecord(path)
 	if err != nil {
 		return err
 	}
 	if err := decode(text, record); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if flippedHead(text) {
+		// The record has been read, so a failure here only leaves the mending to the next start.
+		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			file.WriteString(head)
+			file.Close()
+		}
+	}
 	return nil
 }
 
+func readRecord(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxRecordBytes)) // a longer file is cut short, and so counts as damaged
+}
+
+// head begins every record of this version.
+var head = fmt.Sprintf(`{"version":%d,"record":`, version)
+
+// flippedHead reports whether text begins with head, but for one bit. No version's head does: see disk.Later.
+func flippedHead(text []byte) bool {
+	flipped := 0
+	for i := range min(len(text), len(head)) {
+		flipped += bits.OnesCount8(text[i] ^ head[i])
+	}
+	return len(text) >= len(head) && flipped == 1
+}
+
 func decode(text []byte, record any) error {
+	if flippedHead(text) {
+		text = append([]byte(head), text[len(head):]...)
+	}
 	var e envelope
 	switch err := json.Unmarshal(text, &e); {
 	case err == nil && e.Version > version:
@@ -139,6 +167,26 @@ func decode(text []byte, record any) error {
 		return ErrDamaged
 	}
 	return nil
+}
+
+// CheckRecords reads the records in a folder, changes nothing, and calls damaged for each that does not have its form.
+func CheckRecords(folder string, damaged func(file string, err error)) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		if !slices.Contains([]string{".json", ".key", mirrorSuffix}, filepath.Ext(entry.Name())) {
+			continue
+		}
+		text, err := readRecord(filepath.Join(folder, entry.Name()))
+		if err == nil {
+			err = decode(text, new(any))
+		}
+		if err == nil && flippedHead(text) {
+			err = ErrDamaged
+		}
+		if err != nil {
+			damaged(entry.Name(), err)
+		}
+	}
 }
 
 func encode(record any) ([]byte, error) {

@@ -115,3 +115,25 @@ func TestHugeRecordIsDamagedAndNotReadWhole(t *testing.T) {
 		t.Fatal(err, used)
 	}
 }
+
+func TestOneFlippedBitInTheHeadIsReportedAndMended(t *testing.T) {
+	d, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	const sound = `{"version":1,"record":12}`
+	reported := func() (count int) {
+		CheckRecords(d.Path, func(string, error) { count++ })
+		return count
+	}
+	for bit := range 8 * len(head) {
+		text := []byte(sound)
+		text[bit/8] ^= 1 << (bit % 8)
+		write(t, d, "a.json", string(text))
+		before, record := reported(), 0
+		if err := d.Load("a.json", &record); err != nil || record != 12 || before != 1 || reported() != 0 {
+			t.Fatalf("%q gave %d and %v; it was reported %d times before and %d times after", text, record, err, before, reported())
+		}
+	}
+}

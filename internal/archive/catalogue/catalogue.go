@@ -84,11 +84,7 @@ func (c *Catalogue) load() error {
 	}
 	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, earlier: map[store.ShortID]Acknowledgers{}, revoked: map[string]bool{}}
 	found := map[uint64]int64{}
-	for _, name := range names {
-		var run uint64
-		if _, err := fmt.Sscanf(name, "%016x.log", &run); err != nil || logName(run) != logDir+"/"+name {
-			continue
-		}
+	for _, run := range logsAmong(names) {
 		size, err := syncLog(c.fs, run)
 		if err != nil {
 			return fmt.Errorf("%s: %w", logName(run), err)

@@ -2,11 +2,13 @@ package catalogue
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 
 	"umbra/internal/base/disk"
@@ -109,19 +111,71 @@ func tornIfShort(err error) error {
 
 // syncLog syncs a log that was found at start-up, and returns its size. What a crashed process wrote may
 // still be only in the system's cache, and this keeper is about to report it as durable. It refuses a log
-// of another version.
+// of another version, and mends a damaged magic.
 func syncLog(fsys disk.FS, run uint64) (size int64, err error) {
 	f, err := fsys.OpenFile(logName(run), os.O_RDWR)
 	if err != nil {
 		return 0, err
 	}
-	head := make([]byte, len(logMagic))
-	n, err := f.ReadAt(head, 0)
-	if err == io.EOF {
+	if err = checkMagic(f); err == errTorn {
+		f.WriteAt([]byte(logMagic), 0) // the entries have checks of their own, so a failure costs nothing
 		err = nil
 	}
-	if err := errors.Join(err, disk.CheckVersion(head[:n], logMagic), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return 0, err
 	}
 	return fsys.Size(logName(run))
+}
+
+// checkMagic gives errTorn for a magic that is there and is damaged.
+func checkMagic(f disk.File) error {
+	head := make([]byte, len(logMagic))
+	n, err := f.ReadAt(head, 0)
+	switch {
+	case n < len(head) && err != io.EOF:
+		return err
+	case n < len(head) || string(head) == logMagic:
+		return nil
+	}
+	return cmp.Or(disk.CheckVersion(head, logMagic), errTorn)
+}
+
+// logsAmong returns the runs whose logs have these file names.
+func logsAmong(names []string) (runs []uint64) {
+	for _, name := range names {
+		var run uint64
+		if _, err := fmt.Sscanf(name, "%016x.log", &run); err == nil && logName(run) == logDir+"/"+name {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// CheckLogs reads every log in fsys, changes nothing, and calls damaged for each that is not intact.
+func CheckLogs(fsys disk.FS, damaged func(file string, err error)) {
+	names, err := fsys.ReadDir(logDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		damaged(logDir, err)
+	}
+	for _, run := range logsAmong(names) {
+		// A running keeper may be halfway through an entry, so a log that fails is read once more.
+		if checkLog(fsys, run) != nil {
+			if err := checkLog(fsys, run); err != nil {
+				damaged(logName(run), err)
+			}
+		}
+	}
+}
+
+func checkLog(fsys disk.FS, run uint64) error {
+	f, err := fsys.OpenFile(logName(run), os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := fsys.Size(logName(run))
+	if err = cmp.Or(err, checkMagic(f)); err != nil || size <= int64(len(logMagic)) {
+		return err
+	}
+	return readLog(fsys, Position{Run: run}, int64(len(logMagic)), size, func(Signed) bool { return true })
 }

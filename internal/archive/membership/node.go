@@ -210,7 +210,7 @@ func (n *Node) Run(ctx context.Context, connections *unit.Limiter, tasks ...func
 }
 
 func (n *Node) saveAndResolve(ctx context.Context) {
-	saved := n.Checkpoints.Serials()
+	var saved catalogue.Serials // both files are saved at the first tick, which mends any damage
 	for tick, known := 1, 0; n.Sleep(ctx, 1); tick++ {
 		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.alone() {
 			n.Network.Resolve(ctx, n.Socket)

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 )
 
@@ -27,6 +29,22 @@ func (n *Node) loadFile(name string, limit int64, size *atomic.Int64, load func(
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
+}
+
+// CheckFiles reads the roster and the checkpoints in fsys, changes nothing, and calls damaged for each
+// that does not have its form. Their signatures are checked when they are loaded.
+func CheckFiles(fsys disk.FS, damaged func(file string, err error)) {
+	check := func(name, magic string, content any) {
+		data, err := disk.ReadFile(fsys, name, maxFileBytes)
+		if err == nil {
+			err = codec.CheckFile(data, magic, content)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			damaged(name, err)
+		}
+	}
+	check(rosterFile, fileMagic, new(rosterOnDisk))
+	check(checkpointsFile, checkpointsMagic, new([]catalogue.SignedCheckpoint))
 }
 
 // DiskBytes is what the catalogue, the checkpoints and the roster take.

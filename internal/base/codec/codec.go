@@ -47,5 +47,14 @@ func DecodeFile(data []byte, magic string, v any) error {
 	return nil
 }
 
+// CheckFile is DecodeFile that also fails on a damaged magic.
+func CheckFile(data []byte, magic string, v any) error {
+	err := DecodeFile(data, magic, v)
+	if err == nil && string(data[:len(magic)]) != magic {
+		return ErrDamaged
+	}
+	return err
+}
+
 // ErrDamaged says that a file does not have the form in which it was written.
 var ErrDamaged = errors.New("the file is damaged")

@@ -1,6 +1,7 @@
 package codec_test
 
 import (
+	"slices"
 	"testing"
 
 	"umbra/internal/base/codec"
@@ -15,7 +16,7 @@ func TestADamagedMagicIsNotALaterVersion(t *testing.T) {
 			file[at] = byte(value)
 			var got string
 			err := codec.DecodeFile(file, magic, &got)
-			if later := at == len(magic)-1 && value >= 2 && value <= 15; later && err != disk.ErrVersion || !later && got != "sun" {
+			if later := at == len(magic)-1 && slices.Contains([]int{2, 4, 7, 8, 11, 13, 14}, value); later && err != disk.ErrVersion || !later && got != "sun" {
 				t.Fatalf("with byte %d set to %d, the file gave %q and %v", at, value, got, err)
 			}
 		}

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"runtime"
 	"syscall"
 )
@@ -23,11 +24,16 @@ func CheckVersion(raw []byte, magic string) error {
 		return nil
 	}
 	version, known := binary.BigEndian.Uint32(raw[magicKind:]), binary.BigEndian.Uint32([]byte(magic[magicKind:]))
-	if version > known && version <= maxVersion {
+	if version <= maxVersion && Later(int(version), int(known)) {
 		return ErrVersion
 	}
 	return nil
 }
+
+// Later reports whether a stored version number is that of a format after the known one. Only numbers with
+// an odd count of one bits are ever used: 1, 2, 4, 7, 8 and so on. So one flipped bit never makes another
+// version, and any other number is damage to the number alone.
+func Later(version, known int) bool { return version > known && bits.OnesCount(uint(version))%2 == 1 }
 
 // Exhausted reports whether the system ran out of descriptors or memory. That
 // says nothing about the disk or the file.
