@@ -115,15 +115,16 @@ func TestAStationThatCannotBeRecordedIsAuthorisedAllTheSame(t *testing.T) {
 
 func TestChunksThatARestartTookFromMemoryAreCountedAsLost(t *testing.T) {
 	const chunks = 5
-	s := newSwarm(t, 1)
+	s := newSwarm(t, 0)
+	s.addKeeper(func(h *host) { h.cfg.KeepBytes = 100_000 }) // too little for all but the first
 	s.origin.restartRefusing(syscall.ENOSPC)
 	s.awaitKeepers(1)
 	for seq := range uint64(chunks) {
-		var viewers []*host
 		if seq == 0 {
-			viewers = s.keepers // who can supply it after the restart
+			s.show(1, noise(1000), s.keepers) // who can supply it after the restart
+		} else {
+			s.show(1+seq, noise(200_000), nil)
 		}
-		s.show(1+seq, noise(1000), viewers)
 	}
 	s.await("they wait in memory", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == chunks })
 	s.origin.restartRefusing(0)

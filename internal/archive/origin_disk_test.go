@@ -9,6 +9,8 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/base/health"
 	"umbra/internal/net/identity"
@@ -96,7 +98,7 @@ func TestFilesOfAnotherVersionStopAKeeperAndStayAsTheyAre(t *testing.T) {
 		h.stop()
 		sound, err := os.ReadFile(paths[0])
 		must(t, err)
-		newer := append([]byte(string(sound[:4])+"\x00\x00\x00\x09"), "another layout"...)
+		newer := append([]byte(string(sound[:4])+"\x00\x00\x00\x02"), "another layout"...)
 		must(t, os.WriteFile(paths[0], newer, 0o600))
 		h.start()
 		s.await("a warning about "+pattern, func() bool { return h.hasWarning("archive-disk") })
@@ -107,4 +109,82 @@ func TestFilesOfAnotherVersionStopAKeeperAndStayAsTheyAre(t *testing.T) {
 		h.start()
 		s.await("the keeper works again", func() bool { return !h.hasWarning("archive-disk") && h.peer.Status().Items == 1 })
 	}
+}
+
+// The chunks are more than one reply names, and far more than a keeper has in memory.
+func TestWhatTwoKeepersHoldOutlastsARestartOnAFullDisk(t *testing.T) {
+	s, fsys := newSwarm(t, 3), fakedisk.New()
+	s.origin.stop()
+	s.origin.cfg.Disk = fsys
+	s.origin.start()
+	s.awaitKeepers(3)
+	fsys.SetFault(func(write bool) error { return map[bool]error{true: syscall.ENOSPC}[write] })
+	s.keepers[2].stop()
+	s.await("the keeper is missed", func() bool { return s.origin.origin.Status().Keepers == 2 })
+
+	contents := map[string][]byte{}
+	for seq := uint64(1); seq <= rpc.MaxRecent+10; seq++ {
+		data, viewers := noise(2000), s.keepers[:2]
+		if seq%20 == 0 {
+			viewers = nil // the tree brings it to nobody
+		}
+		contents[s.show(seq, data, viewers)] = data
+		if viewers != nil {
+			s.awaitCopies(store.Describe(data).ID(), data, 2)
+		}
+	}
+	for _, data := range contents {
+		s.awaitCopies(store.Describe(data).ID(), data, 2)
+	}
+	for _, h := range append(s.keepers[:2:2], s.origin) {
+		h.stop()
+	}
+	for _, h := range append(s.keepers[:3:3], s.origin) {
+		h.start()
+	}
+	for item, data := range contents {
+		if e := s.archived(item); len(s.holding(e.Shelves[0], data)) < 3 {
+			t.Errorf("%s is not on three keepers", item)
+		}
+	}
+	s.await("the keepers' records of those chunks are gone", func() bool {
+		left, _ := filepath.Glob(filepath.Join(s.keepers[0].cfg.Dir, archive.Folder, "waiting", "*"))
+		return len(left) == 0
+	})
+}
+
+func TestAFlippedBitOfAVersionIsReportedAndMended(t *testing.T) {
+	s := newSwarm(t, 3)
+	content := noise(1000)
+	s.add(map[string][]byte{"frame": content})
+	damaged := func(h *host) (files []string) {
+		archive.CheckLists(h.cfg.Dir, func(file string, _ error) { files = append(files, file) })
+		return files
+	}
+	s.await("the checkpoints are saved", func() bool {
+		return !slices.ContainsFunc(s.keepers, func(h *host) bool {
+			_, err := os.Stat(filepath.Join(h.cfg.Dir, archive.Folder, "checkpoints"))
+			return err != nil
+		})
+	})
+	s.origin.stop()
+	for i, h := range s.keepers {
+		h.stop()
+		logs, _ := filepath.Glob(filepath.Join(h.cfg.Dir, archive.Folder, "catalogue", "*.log"))
+		paths := append(logs, filepath.Join(h.cfg.Dir, archive.Folder, "roster"), filepath.Join(h.cfg.Dir, archive.Folder, "checkpoints"))
+		for _, path := range paths {
+			data, err := os.ReadFile(path)
+			must(t, err)
+			data[7] ^= 2 << i
+			must(t, os.WriteFile(path, data, 0o600))
+		}
+		if got := damaged(h); len(got) != len(paths) {
+			t.Errorf("of %d damaged files, the check names %v", len(paths), got)
+		}
+	}
+	for _, h := range s.keepers {
+		h.start()
+		s.await("the files are mended", func() bool { return h.peer.Status().Items == 1 && len(damaged(h)) == 0 })
+	}
+	s.expect(s.freshLink(), "east/night/frame", content)
 }

@@ -66,6 +66,7 @@ type Keeper struct {
 	guard      *deletion.Guard
 	uploader   *client.Uploader
 	demand     *demand
+	waiting    waitingChunks
 	self       self
 	retired    atomic.Bool
 	unlisted   atomic.Int64 // shelves that must go, and have no entry here
@@ -104,6 +105,9 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err = k.waiting.load(cfg.FS); err != nil {
+		return nil, err
+	}
 	k.Added = k.added
 	k.uploader = client.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
@@ -113,7 +117,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 }
 
 func (k *Keeper) shelfLimit() int64 {
-	return k.pledge.Quota.Load() - k.DiskBytes() - k.headroom()
+	return k.pledge.Quota.Load() - k.listBytes() - k.headroom()
 }
 
 func (k *Keeper) headroom() int64 { return min(k.pledge.Quota.Load()/headroomShare, maxHeadroom) }
@@ -121,14 +125,17 @@ func (k *Keeper) headroom() int64 { return min(k.pledge.Quota.Load()/headroomSha
 // room is what is left of the whole quota.
 func (k *Keeper) room() int64 {
 	used, _ := k.store.Usage()
-	return k.pledge.Quota.Load() - used - k.DiskBytes()
+	return k.pledge.Quota.Load() - used - k.listBytes()
 }
+
+// listBytes is what the keeper stores beside its shelves.
+func (k *Keeper) listBytes() int64 { return k.DiskBytes() + k.waiting.bytes.Load() }
 
 // Run runs the keeper and the caller's tasks until ctx ends.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
 	repairs := &repairer{Keeper: k}
-	tasks = append(tasks, k.announce, k.testReachability, repairs.maintain, repairs.answerRoomRequests, k.scrub, k.audit, k.meetDemand)
+	tasks = append(tasks, k.announce, k.testReachability, repairs.maintain, repairs.answerRoomRequests, k.scrub, k.audit, k.meetDemand, k.recordWaitingChunks)
 	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), tasks...)
 }
 
@@ -169,7 +176,7 @@ func (k *Keeper) Status() Status {
 	open, tested := k.self.reach()
 	unwritable, full := k.unwritable(), k.diskWasFull.Load()
 	return Status{
-		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.DiskBytes(), Shelves: sound,
+		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.listBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
 		Outgrown: k.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),

@@ -36,6 +36,9 @@ func (k *Keeper) withQueue(change func(*placement.RepairQueue)) {
 
 // added counts the first holders of a new entry's shelves, whose records are still on their way.
 func (k *Keeper) added(e *catalogue.Entry) {
+	if e.Telescope == catalogue.Stream {
+		k.waiting.markListed(e.Files[0].Name)
+	}
 	for _, s := range e.Shelves {
 		for _, h := range s.Holders {
 			if h.Key != k.Self && k.store.Size(s.ID) > 0 {

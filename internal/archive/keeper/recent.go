@@ -6,9 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
-	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 	"umbra/internal/stream/chunk"
 )
@@ -102,22 +100,4 @@ func (r *recent) all() []*chunk.Chunk {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Concat(r.earlier, r.ring[:min(r.count, recentChunks)])
-}
-
-func (k *server) listRecent(context.Context, rpc.Contact, rpc.None) (unlisted []rpc.RecentChunk, _ error) {
-	for _, c := range k.pledge.chunks.all() {
-		if id := store.Describe(c.Bytes()).ID(); !k.Catalogue.ListsChunk(id, catalogue.ChunkName(c.Run, c.Seq)) {
-			unlisted = append(unlisted, rpc.RecentChunk{Header: c.Header, Sig: c.Sig, Shelf: id})
-		}
-	}
-	return unlisted, nil
-}
-
-func (k *server) getRecent(_ context.Context, _ rpc.Contact, ref rpc.ChunkRef) ([]byte, error) {
-	for _, c := range k.pledge.chunks.all() {
-		if c.Run == ref.Run && c.Seq == ref.Seq {
-			return c.Bytes(), nil
-		}
-	}
-	return nil, store.ErrNotHeld
 }

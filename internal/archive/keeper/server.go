@@ -85,6 +85,7 @@ func serve(keeper *Keeper) {
 	})
 	rpc.Acknowledge.Handle(k.Mux, k.acknowledge)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
+	rpc.HoldChunk.Handle(k.Mux, k.holdChunk)
 	rpc.ListRecent.Handle(k.Mux, k.listRecent)
 	rpc.GetRecent.Handle(k.Mux, k.getRecent)
 }
@@ -229,25 +230,4 @@ func (k *server) acknowledge(_ context.Context, _ rpc.Contact, ids []store.ID) (
 		}
 	}
 	return acks, nil
-}
-
-func (k *server) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef) (rpc.Ack, error) {
-	if err := k.accepting(); err != nil {
-		return nil, err
-	}
-	c := k.pledge.chunks.await(ctx, ref)
-	if c == nil {
-		return nil, store.ErrNotHeld
-	}
-	data := c.Bytes()
-	m := store.Describe(data)
-	if err := k.noteDisk(k.store.Keep(m, data)); err != nil {
-		return nil, err
-	}
-	if err := k.noteDisk(k.guard.Acknowledge(m.ID())); err != nil {
-		return nil, err
-	}
-	k.withQueue(func(a *placement.RepairQueue) { a.Stored(k.Now(), m.ID()) })
-	k.pledge.Stored(k.store, m.ID())
-	return k.Endpoint.Ack(m.ID(), k.Machine), nil
 }

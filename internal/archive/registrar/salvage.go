@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
@@ -16,38 +18,59 @@ import (
 )
 
 const (
-	// A restarted origin asks up to maxSalvageKeepers keepers, salvageAtOnce in a tick, during its first salvageTicks.
-	maxSalvageKeepers, salvageAtOnce, salvageTicks = 48, 4, 200
-	// Chunks whose files were damaged are looked for in the catalogue every lookupTicks.
-	lookupTicks = 10
+	// A restarted origin asks every keeper once: salvageAtOnce in a tick at first, and one in a tick after
+	// promptKeepers, since each costs it a connection.
+	promptKeepers, salvageAtOnce = 48, 4
+	// Chunks whose files were damaged are looked for in the catalogue every lookupTicks, for the first lookupSpanTicks.
+	lookupTicks, lookupSpanTicks = 10, 200
 )
 
-// salvage archives the last chunks of an earlier run that its spool did not get,
-// because the disk was full, slow or lost. Keepers that watched still have them in memory.
+// salvage archives the chunks of an earlier run that its spool did not get, because the disk was full, slow
+// or lost. Keepers have those that they stored, and the last few that they watched.
 func (s *stream) salvage(ctx context.Context) {
 	answered := map[identity.Key]bool{}
-	for tick := 1; tick <= salvageTicks && task.Sleep(ctx, s.Tick); tick++ {
+	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
+		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
 		present, _ := s.View(nil)
-		keepers := placement.Only(present, func(k *placement.Keeper) bool { return k.Open && !answered[k.Key] })
-		keepers = keepers[:min(len(keepers), salvageAtOnce, maxSalvageKeepers-len(answered))]
+		keepers := placement.Only(present, func(k *placement.Keeper) bool { return !answered[k.Key] })
+		keepers = keepers[:min(len(keepers), salvageAtOnce, max(1, promptKeepers-len(answered)))]
 		offers, failures := make([][]rpc.RecentChunk, len(keepers)), make([]error, len(keepers))
 		group := task.NewGroup(ctx)
 		for i, k := range keepers {
-			group.Go(func() { offers[i], failures[i] = rpc.ListRecent.Call(ctx, s.ackEndpoint, rpc.To(k), rpc.None{}) })
+			group.Go(func() { offers[i], failures[i] = s.listUnarchived(ctx, rpc.To(k)) })
 		}
 		group.Wait()
 		for i, k := range keepers {
-			for _, offer := range offers[i] {
-				failures[i] = errors.Join(failures[i], s.salvageChunk(ctx, rpc.To(k), offer))
-			}
-			if failures[i] == nil {
+			if failures[i] == nil && s.salvageAll(ctx, rpc.To(k), offers[i]) {
 				answered[k.Key] = true
 			}
 		}
-		if tick%lookupTicks == 1 {
+		if tick%lookupTicks == 1 && tick <= lookupSpanTicks {
 			s.forgetArchived()
 		}
 	}
+}
+
+// listUnarchived returns the chunks that a keeper has and has no entry for.
+func (s *stream) listUnarchived(ctx context.Context, from rpc.Contact) (offers []rpc.RecentChunk, err error) {
+	for after := (rpc.ChunkRef{}); len(offers) < store.MaxHeld; after = offers[len(offers)-1].Ref() {
+		page, err := rpc.ListRecent.Call(ctx, s.ackEndpoint, from, after)
+		if offers = append(offers, page...); err != nil || len(page) < rpc.MaxRecent {
+			return offers, err
+		}
+	}
+	return offers, nil
+}
+
+// salvageAll reports whether the keeper has nothing more to give. It passes over a chunk that is damaged there.
+func (s *stream) salvageAll(ctx context.Context, from rpc.Contact, offers []rpc.RecentChunk) bool {
+	for _, offer := range offers {
+		err := s.salvageChunk(ctx, from, offer)
+		if err != nil && !errors.Is(err, chunk.ErrForged) && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrNotHeld) {
+			return false
+		}
+	}
+	return true
 }
 
 // salvageChunk fetches a chunk into the spool, unless it is there or archived already.
@@ -68,7 +91,7 @@ func (s *stream) salvageChunk(ctx context.Context, from rpc.Contact, offer rpc.R
 	if s.Catalogue.ListsChunk(offer.Shelf, name) {
 		return nil
 	}
-	data, err := rpc.GetRecent.Call(ctx, s.Endpoint, from, rpc.ChunkRef{Run: offer.Run, Seq: offer.Seq})
+	data, err := rpc.GetRecent.Call(ctx, s.Endpoint, from, offer.Ref())
 	if err != nil {
 		return err
 	}

@@ -122,6 +122,14 @@ func (s *spool) markIfUnsaved(name string, refused bool) {
 	s.fs.Put(spoolPath(name+markSuffix), nil, 0) // it takes no memory, so it is never refused
 }
 
+// onlyInMemory reports whether a chunk waits for keepers, and the disk does not have it.
+func (s *spool) onlyInMemory(name string) bool {
+	s.mu.Lock()
+	waiting := s.waiting[name]
+	s.mu.Unlock()
+	return waiting && !s.fs.Stored(spoolPath(name))
+}
+
 // read fails with errSpool only for bytes that it has read, and that are wrong.
 func (s *spool) read(file string) (item spooled, err error) {
 	raw, err := disk.ReadFile(s.fs, spoolPath(file), chunk.MaxSize+1<<10)

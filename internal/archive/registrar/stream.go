@@ -30,8 +30,9 @@ const (
 // a file.
 type stream struct {
 	*Registrar
-	feed  *Feed
-	spool *spool
+	feed    *Feed
+	spool   *spool
+	unsaved unsavedChunks
 
 	mu        sync.Mutex
 	committee placement.Committee
@@ -45,6 +46,7 @@ func (s *stream) run(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
 	group.SetLimit(maxLive)
+	group.Go(func() { s.shelter(ctx) })
 	if !s.Fresh {
 		group.Go(func() { s.salvage(ctx) })
 	}
@@ -65,20 +67,25 @@ func (s *stream) live(ctx context.Context, c queuedChunk) {
 	if !c.saved {
 		err = s.spool.put(item, 0)
 	}
-	if c.shown && s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item) {
-		s.spool.remove(item.File.Name)
-		return
+	var holders []*placement.Keeper
+	if c.shown {
+		round := s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item)
+		if holders = placement.Distinct(round.acked); round.archived {
+			s.spool.remove(item.File.Name)
+			return
+		}
 	}
 	if s.spool.markIfUnsaved(item.File.Name, err != nil); err != nil {
 		s.feed.lost.Add(1)
 		s.Log.Error("a chunk found too few keepers and cannot be kept here", "seq", c.Seq, "err", err)
 	} else {
 		s.spool.enqueue(item.File.Name)
+		s.unsaved.add(item.File.Name, &unsavedChunk{rpc.RecentChunk{Header: c.Header, Sig: c.Sig}, s.Now(), holders})
 	}
 }
 
-// ask has the committee store a chunk, and reports whether that archived it.
-func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool {
+// ask has the committee store a chunk, and returns the finished round.
+func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) *chunkRound {
 	present, _ := s.View(nil)
 	present = placement.Only(present, func(k *placement.Keeper) bool { return k.Machine != s.Machine })
 	s.mu.Lock()
@@ -105,7 +112,7 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) bool 
 		})
 	}
 	group.Wait()
-	return t.archived
+	return t
 }
 
 // chunkRound tracks the archiving of one chunk: first the acks for its bytes, then the replication of its

@@ -17,6 +17,8 @@ const (
 
 	// MaxPolled is the most holders that a poll asks, or that a reply names.
 	MaxPolled = 32
+	// MaxRecent is the most chunks that one reply names.
+	MaxRecent = 128
 	// MaxKeepers is the most that a roster lists.
 	MaxKeepers = 4096
 	// MaxRecordBytes holds a keeper's record with every shelf that it may have, at 8 bytes each.
@@ -80,12 +82,14 @@ var (
 	// The caller may delete its own copy on the strength of the answer.
 	ProveAll = Method[FullChallenge, FullProof]{47, smallMessage, store.MaxBytes/store.PieceBytes*(sha256.Size+2) + smallMessage, 8, longTimeout, 0}
 
-	// Keepers answer these for the origin. ListRecent names the chunks that a keeper has
-	// in memory and its catalogue does not list. GetRecent gives the bytes of one.
+	// Keepers answer these for the origin. ListRecent names the chunks that a keeper has and its catalogue
+	// does not list: up to MaxRecent, in order, after the one given. GetRecent gives the bytes of one.
+	// HoldChunk is KeepChunk for a chunk that the tree did not bring.
 	Acknowledge = Method[[]store.ID, []Ack]{15, MaxShelves*34 + smallMessage, MaxShelves * 128, 8, shortTimeout, 0}
 	KeepChunk   = Method[ChunkRef, Ack]{16, smallMessage, smallMessage, 16, shortTimeout, 0}
-	ListRecent  = Method[None, []RecentChunk]{60, smallMessage, 16 * smallMessage, 2, shortTimeout, 0}
+	ListRecent  = Method[ChunkRef, []RecentChunk]{60, smallMessage, MaxRecent * smallMessage / 2, 2, shortTimeout, 0}
 	GetRecent   = Method[ChunkRef, []byte]{61, smallMessage, chunk.MaxSize + smallMessage, 1, longTimeout, 1}
+	HoldChunk   = Method[WholeChunk, None]{62, chunk.MaxSize + smallMessage, smallMessage, 1, longTimeout, 1}
 
 	// The origin answers these for stations. CheckGrant fails if the caller's grant has been revoked,
 	// and otherwise names the origin's run.

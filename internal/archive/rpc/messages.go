@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"net/netip"
@@ -227,4 +228,19 @@ type RecentChunk struct {
 	chunk.Header
 	Sig   [ed25519.SignatureSize]byte
 	Shelf store.ID
+}
+
+// Ref names the chunk.
+func (c RecentChunk) Ref() ChunkRef { return ChunkRef{Run: c.Run, Seq: c.Seq} }
+
+// Compare orders chunks by run and number.
+func (r ChunkRef) Compare(other ChunkRef) int {
+	return cmp.Or(cmp.Compare(r.Run, other.Run), cmp.Compare(r.Seq, other.Seq))
+}
+
+// WholeChunk is a chunk with its bytes.
+type WholeChunk struct {
+	_     struct{} `cbor:",toarray"`
+	Chunk RecentChunk
+	Data  []byte
 }
