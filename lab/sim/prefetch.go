@@ -38,10 +38,6 @@ func (sh *shard) prefetchHosts(running []int32, i int, now time.Duration) {
 		if p := sh.hosts[running[i+1]].oneSeat[0]; p != nil {
 			if viewer, ok := p.node.(*tree.Viewer); ok {
 				prefetch(viewer)
-				if now >= p.footprint.renewAt {
-					p.footprint.trace(now, viewer)
-				}
-				p.footprint.prefetch()
 			}
 		}
 	}

@@ -26,8 +26,7 @@ type process struct {
 	id        check.ProcID
 	seat      int32
 
-	stream    streamSecond
-	footprint footprint
+	stream streamSecond
 
 	isOrigin, traced, paused, quitting bool
 
