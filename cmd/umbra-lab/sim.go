@@ -101,7 +101,7 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	sim.PreferHugePages(baseHeap + heapPerViewer*s.Viewers())
+	sim.PrepareHeap(baseHeap + heapPerViewer*s.Viewers())
 	began := time.Now()
 	told := began
 	var heapErr error

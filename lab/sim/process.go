@@ -135,6 +135,9 @@ func (p *process) exit() {
 }
 
 func (p *process) vanish() {
+	if p.host.active == p {
+		p.host.active = nil // or the host would keep the node's memory to the end of the run
+	}
 	if p.host.seats[p.seat] = nil; p.archivist != nil {
 		p.archivist.kill()
 	}
