@@ -58,6 +58,15 @@ func (d *Director) playFault(f *scenario.Fault, when time.Duration, cause *check
 			mark.Processes = append(mark.Processes, int(p.ID))
 		}
 	}
+	hit := make([]bool, len(shape.Parent))
+	for _, id := range ids {
+		hit[id] = true
+	}
+	for _, parent := range shape.Parent {
+		if parent != check.NoProc && hit[parent] {
+			mark.Children++
+		}
+	}
 	mark.Descendants = d.checker.Shake(d.now, shape, ids)
 	d.checker.Fault(mark, ids)
 	undo := d.inflict(f, victims, rng)

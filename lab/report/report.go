@@ -174,6 +174,7 @@ type Fault struct {
 	Undo        bool    `json:"undo,omitempty"`
 	Victims     int     `json:"victims"`
 	Processes   []int   `json:"processes,omitempty"` // the first few
+	Children    int     `json:"children"`            // of the victims
 	Descendants int     `json:"descendants,omitempty"`
 	// DescendantShare is Descendants over the report's ViewersPeak.
 	DescendantShare float64 `json:"descendant_share"`

@@ -97,5 +97,5 @@ func (f Fault) String() string {
 	if f.Undo {
 		return fmt.Sprintf("end of %s %s", f.Do, f.Who)
 	}
-	return fmt.Sprintf("%s %s (%d hit, %d below them)", f.Do, f.Who, f.Victims, f.Descendants)
+	return fmt.Sprintf("%s %s (%d hit, %d children, %d below them)", f.Do, f.Who, f.Victims, f.Children, f.Descendants)
 }
