@@ -24,6 +24,7 @@ const (
 	codeKeyframes    = "encoder-keyframes"
 	codeNoKeyframe   = "encoder-no-keyframe"
 	codeNoVideo      = "encoder-no-video"
+	codeFailedOver   = "encoder-failed-over"
 	codeFrameRate    = "encoder-frame-rate"
 	codeBadFrame     = "encoder-bad-frame"
 	codeSlow         = "encoder-slow"
@@ -205,4 +206,10 @@ func soundStopped() health.Warning {
 	return health.Warning{Code: codeSoundStopped, Severity: health.Notice,
 		Text:   "The encoder's sound has stopped. Viewers get the picture and silence.",
 		Advice: "Check the encoder's audio source."}
+}
+
+func failedOver(from, to string) health.Warning {
+	return health.Warning{Code: codeFailedOver, Severity: health.Degraded,
+		Text:   fmt.Sprintf("No picture came from %s, so %s took over.", from, to),
+		Advice: "umbra does not cut back by itself. Do that on the console, once the picture is back."}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
-	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
 )
@@ -41,10 +40,10 @@ const (
 	longestFrame  = media.Second / 2
 )
 
-// meter watches the chunks of the encoder on air, and raises and clears the warnings about it.
+// meter watches the chunks of one input, and raises and clears the warnings about it.
 type meter struct {
 	declared unit.Rate
-	health   *health.Set
+	health   *inputHealth
 
 	mu       sync.Mutex
 	now      Status

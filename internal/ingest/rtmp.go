@@ -27,7 +27,7 @@ const (
 )
 
 // RTMPURL is the address, key included, for an encoder that reaches the listener at addr.
-func (in *Ingest) RTMPURL(addr string) string { return "rtmp://" + addr + "/live/" + in.key }
+func (in *input) RTMPURL(addr string) string { return "rtmp://" + addr + "/live/" + in.key }
 
 // ServeRTMP takes encoders from ln until ctx ends. It then closes ln and their connections, and
 // returns nil once the Sink is no longer in use.
@@ -77,7 +77,8 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	})
 	// The key may be anywhere in the address, so that it makes no difference how that was split
 	// between OBS's Server and Stream Key.
-	if err == nil && (!publish || !slices.ContainsFunc(address, in.hasKey)) {
+	input := in.find(func(i *input) bool { return slices.ContainsFunc(address, i.hasKey) })
+	if err == nil && (!publish || input == nil) {
 		in.health.RaiseFor(wrongKey(src), eventShownFor)
 		reject(conn, peer, "authentication failed")
 		peer = nil
@@ -92,7 +93,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	limited.N = math.MaxInt64
 	peer.Accept()
 
-	err = in.newSession(ctx, src, func() { conn.Close() }).readRTMP(func() (rtmp.Message, error) {
+	err = input.newSession(ctx, src, func() { conn.Close() }).readRTMP(func() (rtmp.Message, error) {
 		conn.SetDeadline(time.Now().Add(idleLimit))
 		return peer.Read()
 	})

@@ -31,10 +31,10 @@ type source struct{ protocol, from string }
 
 func (s source) String() string { return s.protocol + " from " + s.from }
 
-// session is one encoder's connection. It goes on air with its first keyframe, so an encoder that
+// session is one encoder's connection. It takes its input over with its first keyframe, so an encoder that
 // is refused, or sends nothing, never displaces a working one.
 type session struct {
-	in     *Ingest
+	in     *input
 	source source
 	ctx    context.Context
 	cancel func()
@@ -70,7 +70,7 @@ type session struct {
 	waiting  waitingSound
 }
 
-func (in *Ingest) newSession(ctx context.Context, src source, hangUp func()) *session {
+func (in *input) newSession(ctx context.Context, src source, hangUp func()) *session {
 	s := &session{in: in, source: src, hangUp: hangUp}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
@@ -189,12 +189,12 @@ func (s *session) awaitsPicture() (expected, overdue bool) {
 	return waited <= maxExposure+media.Second && (!overdue || time.Since(s.waiting.heardAt) < stallAfter*3/4), overdue
 }
 
-// place moves f from the encoder's clock to the timeline, and hands it to the cutter.
+// place moves f from the encoder's clock to the timeline, and hands it to the input.
 func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	in := s.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if s.replaced {
+	if s.replaced || in.removed.Load() {
 		return ErrReplaced
 	} else if err := s.ctx.Err(); err != nil {
 		return err
@@ -203,7 +203,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
 	if in.current != s {
-		in.putOnAir(s)
+		in.attach(s)
 		s.waiting.dropBefore(f.DTS)
 		jumped = true
 	} else if jumped {
@@ -232,7 +232,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	if newSettings {
 		in.meter.settings(s.settings)
 	}
-	if overlap := in.cutter.picture(f, sound, s.init, newSettings || jumped && f.IDR); overlap > 1 && !jumped {
+	if overlap := in.take(shot{f, sound, s.init, newSettings || jumped && f.IDR}); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
 	return nil

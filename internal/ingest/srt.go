@@ -40,7 +40,7 @@ func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
 func (l *SRTListener) Addr() net.Addr { return l.ln.Addr() }
 
 // SRTURL is the address, key included, for an encoder that reaches the listener at addr.
-func (in *Ingest) SRTURL(addr string) string {
+func (in *input) SRTURL(addr string) string {
 	return "srt://" + addr + "?passphrase=" + url.QueryEscape(in.key)
 }
 
@@ -60,7 +60,8 @@ func (l *SRTListener) Serve(ctx context.Context) error {
 			return fmt.Errorf("accepting SRT: %w", err)
 		}
 		src := source{"SRT", req.RemoteAddr().String()}
-		if !l.hasKey(req) {
+		input := l.in.find(func(i *input) bool { return i.admits(req) })
+		if input == nil {
 			l.in.health.RaiseFor(wrongKey(src), eventShownFor)
 			req.Reject(srt.REJ_BADSECRET)
 			continue
@@ -75,14 +76,14 @@ func (l *SRTListener) Serve(ctx context.Context) error {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			stream, done := l.drainer.follow(conn)
 			defer done()
-			l.in.newSession(ctx, src, func() { conn.Close() }).readTS(stream)
+			input.newSession(ctx, src, func() { conn.Close() }).readTS(stream)
 		})
 	}
 }
 
-func (l *SRTListener) hasKey(req srt.ConnRequest) bool {
+func (in *input) admits(req srt.ConnRequest) bool {
 	if req.IsEncrypted() {
-		return req.SetPassphrase(l.in.key) == nil
+		return req.SetPassphrase(in.key) == nil
 	}
-	return l.in.hasKey(req.StreamId())
+	return in.hasKey(req.StreamId())
 }

@@ -96,14 +96,14 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 		c.Video = withoutLeading(c.Video)
 		sp.resume(c)
 	}
-	seg := &Segment{Break: sp.started && !follows, Video: shifted(c.Video, sp.shift)}
+	seg := &Segment{Break: sp.started && !follows, Video: Shifted(c.Video, sp.shift)}
 	sp.started, sp.seq = true, seq
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	for _, f := range seg.Video {
 		sp.shownEnd = max(sp.shownEnd, f.DTS+f.Delay+f.Length)
 	}
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
-	seg.Audio = sp.sound.add(shifted(c.Audio, sp.shift), seg.soundDue(sp.source.Audio))
+	seg.Audio = sp.sound.add(Shifted(c.Audio, sp.shift), seg.soundDue(sp.source.Audio))
 	return seg
 }
 
@@ -153,11 +153,23 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 	return seg
 }
 
-func shifted(frames []Frame, by Ticks) []Frame {
+// Shifted returns a copy of the frames, moved in time.
+func Shifted(frames []Frame, by Ticks) []Frame {
 	out := make([]Frame, len(frames))
 	for i, f := range frames {
 		f.DTS += by
 		out[i] = f
 	}
 	return out
+}
+
+// Still returns an MP4 file that holds one keyframe and no sound. init is that of the keyframe's settings.
+func Still(init, keyframe []byte) ([]byte, error) {
+	settings, err := parseInit(init)
+	if err != nil {
+		return nil, err
+	}
+	settings.Audio = Audio{}
+	seg := Segment{Settings: settings, Break: true, Video: []Frame{{Length: Second, IDR: true, Data: keyframe}}}
+	return seg.MP4(1)
 }

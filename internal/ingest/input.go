@@ -1,0 +1,169 @@
+package ingest
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"errors"
+	"log/slog"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode"
+)
+
+// stallAfter is how long an encoder may send no picture before its open chunk is closed short, so
+// that viewers get what there is, and another telescope takes over.
+const stallAfter = time.Second
+
+// ErrReplaced ends the session of an encoder when a newer one with the same key starts to send pictures.
+var ErrReplaced = errors.New("a newer encoder took over")
+
+// input is what one key lets in: one encoder at a time, on one rising timeline.
+type input struct {
+	name, key string // the name is a telescope's, or empty
+	health    *inputHealth
+	log       *slog.Logger
+	meter     *meter
+	switcher  *switcher
+
+	sending atomic.Bool // it has an encoder whose pictures come in time
+	removed atomic.Bool
+	recent  recentShots
+
+	mu      sync.Mutex  // taken before the switcher's
+	cutter  cutter      // makes chunks only to measure them, on air or not
+	current *session    // its encoder, if any
+	stall   *time.Timer // runs while current is set
+}
+
+func (in *Ingest) newInput(name, key string, log *slog.Logger) *input {
+	i := &input{name: name, key: key, log: log, switcher: &in.switcher}
+	i.health = newInputHealth(in.health, func() bool { return in.switcher.onAir.Load() == i })
+	i.meter = &meter{declared: in.rate, health: i.health}
+	i.cutter = cutter{sink: noSink{}, closed: i.meter.chunk}
+	return i
+}
+
+type noSink struct{}
+
+func (noSink) BeginChunk(bool) {}
+func (noSink) Write([]byte)    {}
+func (noSink) EndChunk()       {}
+func (noSink) KeepAlive()      {}
+
+// take passes a picture on. It returns how many AAC frames overlapped others. The caller holds mu.
+func (in *input) take(s shot) (overlap int) {
+	overlap = in.cutter.picture(s.frame, s.sound, s.init, s.isBreak)
+	in.sending.Store(true)
+	in.switcher.picture(in, s)
+	return overlap
+}
+
+// fail notes that the encoder has left or stalled.
+func (in *input) fail() {
+	in.sending.Store(false)
+	in.switcher.failOver(in)
+}
+
+func (in *input) isKey(s string) bool {
+	return in.key != "" && subtle.ConstantTimeCompare([]byte(strings.TrimSpace(s)), []byte(in.key)) == 1
+}
+
+// hasKey reports whether the key is a part of an address or of an SRT stream id, such as
+// "live/KEY?x=1" or "#!::r=KEY,m=publish".
+func (in *input) hasKey(address string) bool {
+	for range 1 + maxEscapes {
+		parts := strings.FieldsFunc(address, func(r rune) bool { return strings.ContainsRune("/?&=,:;'\"\x00", r) || unicode.IsSpace(r) })
+		if in.isKey(address) || slices.ContainsFunc(parts, in.isKey) {
+			return true
+		}
+		address, _ = url.PathUnescape(address) // empty if it is not validly escaped
+	}
+	return false
+}
+
+// maxEscapes is how many times an address may have been percent-encoded: once by its user, and once by the encoder.
+const maxEscapes = 2
+
+// attach makes s the current session. The caller holds mu.
+func (in *input) attach(s *session) {
+	if old := in.current; old != nil {
+		in.dismiss()
+		in.health.RaiseFor(tookOver(s.source, old.source), eventShownFor)
+	}
+	in.current = s
+	in.stall = time.AfterFunc(stallAfter, func() { in.stalled(s) })
+	in.meter.begin(s.source)
+	in.log.Info("encoder connected", "protocol", s.source.protocol, "from", s.source.from)
+}
+
+// dismiss ends the current session. The caller holds mu.
+func (in *input) dismiss() {
+	old := in.current
+	in.detach()
+	old.replaced = true
+	old.cancel()
+	go old.hangUp() // closing may wait on the network
+}
+
+// detach ends the current session's last chunk. The caller holds mu.
+func (in *input) detach() {
+	in.stall.Stop()
+	in.cutter.close()
+	in.switcher.pause(in, false)
+	in.current = nil
+	in.meter.end()
+}
+
+func (in *input) stalled(s *session) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.current == s && time.Since(s.lastAt) >= stallAfter {
+		in.cutter.close()
+		expected, overdue := s.awaitsPicture()
+		in.switcher.pause(in, expected)
+		if overdue {
+			in.fail()
+		}
+		if !expected {
+			in.meter.stalled()
+			return
+		}
+		if overdue {
+			in.health.Raise(pictureOverdue()) // the meter clears it with the next chunk
+		}
+		in.stall.Reset(stallAfter)
+	}
+}
+
+// finish ends s, whose input ended with err, and returns the reason to give for that.
+func (in *input) finish(s *session, err error) error {
+	defer s.cancel()
+	s.release()
+	s.takeFrames(s.fields.flush())
+	err = cmp.Or(s.err, err)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.replaced {
+		return ErrReplaced
+	}
+	if in.current == s {
+		in.detach()
+		if s.ctx.Err() == nil { // otherwise it is the origin that is leaving
+			in.health.Raise(encoderGone(s.source))
+			in.fail()
+		}
+	}
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		in.health.RaiseFor(r.warning(), eventShownFor)
+	} else if s.ctx.Err() == nil && !isHangUp(err) {
+		in.health.RaiseFor(connectionFailed(s.source, err), eventShownFor)
+	} else if s.ctx.Err() == nil && s.pictures == 0 && !s.began.IsZero() {
+		in.health.RaiseFor(connectionFailed(s.source, errors.New("it left before its first keyframe")), eventShownFor)
+	}
+	in.log.Info("encoder left", "protocol", s.source.protocol, "from", s.source.from, "reason", err)
+	return err
+}

@@ -1,0 +1,163 @@
+package ingest
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"umbra/internal/base/health"
+	"umbra/internal/stream/media"
+)
+
+// shot is a picture on its input's timeline, with all that a cutter needs to take it.
+type shot struct {
+	frame   media.Frame
+	sound   []media.Frame // what came before it
+	init    []byte
+	isBreak bool
+}
+
+// switcher passes one input's pictures to the Sink, and changes input only at a keyframe.
+type switcher struct {
+	health *health.Set
+	log    *slog.Logger
+	chunks atomic.Uint64
+	inputs atomic.Pointer[[]*input] // the list is never changed in place
+	// These are read without mu, so that an input in reserve never waits for the Sink.
+	onAir  atomic.Pointer[input] // never nil
+	wanted atomic.Pointer[input] // the operator's choice, until it has had a keyframe
+
+	mu     sync.Mutex // held while the Sink is called
+	cutter cutter
+	shift  media.Ticks // from the timeline of the input on air to the stream's
+}
+
+func (sw *switcher) picture(in *input, s shot) {
+	if sw.onAir.Load() != in && !(s.frame.IDR && sw.isNext(in)) && in.recent.addInReserve(s, func() bool { return sw.onAir.Load() != in }) {
+		return
+	}
+	sw.mu.Lock()
+	defer sw.mu.Unlock()
+	in.recent.add(s)
+	if sw.onAir.Load() == in {
+		sw.write(s)
+	} else if s.frame.IDR && sw.isNext(in) {
+		sw.cutTo(in)
+	}
+}
+
+// isNext reports whether an input in reserve should go on air at its keyframe.
+func (sw *switcher) isNext(in *input) bool {
+	return sw.wanted.Load() == in || !sw.onAir.Load().sending.Load()
+}
+
+// cutTo puts an input on air, starting from its last keyframe. It reports false if that is too long ago. The caller holds mu.
+func (sw *switcher) cutTo(in *input) bool {
+	old := sw.onAir.Load()
+	shots := in.recent.sinceKeyframe(func() { sw.onAir.Store(in) })
+	if shots == nil {
+		return false
+	}
+	if chosen := sw.wanted.CompareAndSwap(in, nil); !chosen && sw.chunks.Load() > 0 {
+		sw.health.RaiseFor(failedOver(old.label(), in.label()), eventShownFor)
+	}
+	old.health.withdraw()
+	sw.log.Info("on air", "input", in.label())
+
+	first := &shots[0]
+	first.isBreak = true
+	first.sound = slices.DeleteFunc(slices.Clone(first.sound), func(f media.Frame) bool { return f.DTS+f.Length < first.frame.DTS })
+	sw.shift = max(0, sw.cutter.end()-first.frame.DTS)
+	for _, s := range shots {
+		sw.write(s)
+	}
+	return true
+}
+
+func (sw *switcher) write(s shot) {
+	s.frame.DTS += sw.shift
+	sw.cutter.picture(s.frame, media.Shifted(s.sound, sw.shift), s.init, s.isBreak)
+}
+
+// pause closes the open chunk of an input whose next picture is late. expected says that it is a slow camera's.
+func (sw *switcher) pause(in *input, expected bool) {
+	if sw.onAir.Load() != in {
+		return
+	}
+	sw.mu.Lock()
+	defer sw.mu.Unlock()
+	if sw.onAir.Load() == in {
+		if sw.cutter.close(); expected {
+			sw.cutter.sink.KeepAlive()
+		}
+	}
+}
+
+// failOver replaces an input that has stopped with the next in the list that sends. That one starts
+// from the keyframe that it has sent already, so viewers do not wait for another.
+// If none can, the first keyframe of any input does it.
+func (sw *switcher) failOver(failed *input) {
+	sw.wanted.CompareAndSwap(failed, nil)
+	sw.mu.Lock()
+	defer sw.mu.Unlock()
+	if sw.onAir.Load() != failed {
+		return
+	}
+	inputs := *sw.inputs.Load()
+	after := slices.Index(inputs, failed) + 1
+	for _, in := range slices.Concat([]*input{sw.wanted.Load()}, inputs[after:], inputs[:after]) {
+		if in != nil && in.sending.Load() && sw.cutTo(in) {
+			return
+		}
+	}
+}
+
+// mostKept bounds the pictures since a keyframe that an input keeps. The stream's budget could not take more at once.
+const mostKept = longestGOP
+
+// recentShots is an input's pictures since its last keyframe.
+type recentShots struct {
+	mu       sync.Mutex
+	keyframe shot
+	shots    []shot // starts with keyframe; nil if that is more than mostKept ago
+}
+
+func (r *recentShots) add(s shot) { r.addInReserve(s, func() bool { return true }) }
+
+// addInReserve adds the picture unless the input has just gone on air, and has been emptied without it.
+func (r *recentShots) addInReserve(s shot, inReserve func() bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !inReserve() {
+		return false
+	}
+	switch {
+	case s.frame.IDR:
+		r.keyframe, r.shots = s, []shot{s}
+	case r.shots == nil || s.frame.DTS-r.keyframe.frame.DTS > mostKept || len(r.shots) > maxKeptShots:
+		r.shots = nil
+	default:
+		r.shots = append(r.shots, s)
+	}
+	return true
+}
+
+// maxKeptShots bounds them for an encoder whose clock stands still.
+const maxKeptShots = 600
+
+// sinceKeyframe returns the pictures, and if there are any calls taken before another can be added.
+func (r *recentShots) sinceKeyframe(taken func()) []shot {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.shots != nil {
+		taken()
+	}
+	return slices.Clone(r.shots)
+}
+
+func (r *recentShots) lastKeyframe() shot {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.keyframe
+}
