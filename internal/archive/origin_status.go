@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 
 	"umbra/internal/archive/placement"
@@ -21,7 +22,7 @@ type Losses struct {
 // OriginStatus is the "archive.origin" part of /status.
 type OriginStatus struct {
 	registrar.Status
-	// State is the worst that holds of: starting, at-risk, few-hosts, waiting, lost, catching-up and safe.
+	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up and safe.
 	State string `json:"state"`
 	// ChunksDropped went over the stream's byte budget, in any run. They were never signed.
 	ChunksDropped int64 `json:"chunks_dropped"`
@@ -41,6 +42,7 @@ func (o *Origin) Status() Status {
 	if r := o.registrar.Load(); r != nil {
 		s.Origin.Status = r.Status()
 		s.fill(r.Node)
+		s.Keepers = max(0, s.Keepers-s.Origin.Takers.Silent)
 	}
 	if losses := o.losses.Load(); losses != nil {
 		s.Origin.ChunksDropped = losses.Dropped
@@ -58,6 +60,8 @@ func (s *OriginStatus) worst(caughtUp bool) string {
 		return "at-risk"
 	case s.Takers.Hosts < placement.Quorum:
 		return "few-hosts"
+	case s.RefusedBytes > 0:
+		return "no-room"
 	case s.ChunksWaiting > fewWaiting:
 		return "waiting"
 	case s.ChunksLost+s.ChunksDropped > 0:
@@ -86,7 +90,13 @@ func (o *Origin) warn(status Status) {
 		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
 	})
 	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
-	warnings.RaiseIf(short && (status.Keepers > 0 || waiting), fewHosts(s.Takers))
+	warnings.RaiseIf(short && (status.Keepers+s.Takers.Silent > 0 || waiting), fewHosts(s.Takers))
+	warnings.RaiseIf(!short && s.RefusedBytes > 0, health.Warning{
+		Code: "archive-no-room", Severity: health.Degraded,
+		Text:   fmt.Sprintf("A file could not be archived, because fewer than three hosts have room for %.1f MB in one piece.", float64(s.RefusedBytes)/1e6),
+		Advice: "Start more keepers, or have them lend more disk. If the station's add has given up, have it run again.",
+	})
+	warnings.RaiseIf(len(s.Takers.Outdated) > 0, outdatedKeepers(s.Takers.Outdated))
 	whileWaiting := "Enough keepers are up to take them. If the number does not fall, check the origin's internet connection."
 	if short {
 		whileWaiting = "They are archived as soon as three hosts can take them. Leave the origin running."
@@ -120,6 +130,7 @@ func fewHosts(t registrar.Takers) health.Warning {
 		text, advice string
 	}{
 		{t.SameHost, "that share a computer or an internet connection with another keeper or the origin", ""},
+		{t.Silent, "that have stopped answering", "If they are running, check the origin's internet connection."},
 		{t.Full, "that are full", "Or have the full ones lend more disk."},
 		{t.Unreachable, "that others cannot connect to", "Or have their owners forward the keeper's UDP port on the router."},
 	} {
@@ -130,5 +141,23 @@ func fewHosts(t registrar.Takers) health.Warning {
 	return health.Warning{
 		Code: "archive-few-hosts", Severity: health.Degraded,
 		Text: strings.Join(text, " "), Advice: strings.Join(strings.Fields(strings.Join(advice, " ")), " "),
+	}
+}
+
+// maxNamed keepers are named in a warning.
+const maxNamed = 5
+
+func outdatedKeepers(addrs []netip.AddrPort) health.Warning {
+	var names []string
+	for _, addr := range addrs[:min(len(addrs), maxNamed)] {
+		names = append(names, addr.String())
+	}
+	if more := len(addrs) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return health.Warning{
+		Code: "archive-outdated-keepers", Severity: health.Degraded,
+		Text:   fmt.Sprintf("These keepers run an earlier umbra, so they get nothing new and their copies do not count: %s.", strings.Join(names, ", ")),
+		Advice: "Ask their owners to upgrade, and to start it with the same command. Their data folders keep working.",
 	}
 }

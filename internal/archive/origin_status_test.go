@@ -1,6 +1,13 @@
 package archive_test
 
-import "testing"
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/client"
+)
 
 func TestOriginCountsWhatEveryRunArchived(t *testing.T) {
 	s := newSwarm(t, 3)
@@ -16,4 +23,63 @@ func TestOriginCountsWhatEveryRunArchived(t *testing.T) {
 			t.Fatalf("%d chunks and %d files, want 3 and 2", got.ChunksArchived, got.FilesArchived)
 		}
 	}
+}
+
+func (s *swarm) awaitState(state string) {
+	s.t.Helper()
+	s.await("the origin says "+state, func() bool { return s.origin.origin.Status().Origin.State == state })
+}
+
+func TestTheOriginWarnsOfAFileThatTheKeepersRefuse(t *testing.T) {
+	s, _ := fullSwarm(t, 3, 5<<20, 2, 3)
+	s.awaitState("safe")
+	ctx, giveUp := context.WithCancel(t.Context())
+	done, station := make(chan error), s.authority()
+	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"large": noise(3 << 20)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	go func() { done <- s.addAs(ctx, station, job, func(client.AddEvent) {}) }()
+	s.await("the warning", func() bool { return s.origin.hasWarning("archive-no-room") })
+	giveUp()
+	<-done
+	s.add(map[string][]byte{"small": noise(1000)})
+	s.awaitState("no-room") // the station has gone, and a smaller file fits, but the large one still would not
+	for _, h := range s.keepers {
+		h.peer.SetKeep(pledge)
+	}
+	s.awaitState("safe")
+}
+
+// With this tick, gossip alone would count the keepers for longer than the test waits.
+func TestTheOriginNoticesAtOnceThatItsKeepersAreGone(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.origin.stop()
+	s.origin.cfg.Tick = patience / 10
+	s.origin.start()
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	s.awaitKeepers(3)
+	s.add(map[string][]byte{"frame": noise(1000)})
+	s.await("three hosts", func() bool { return s.origin.origin.Status().Origin.Takers.Hosts == 3 })
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.await("the warnings", func() bool { return s.origin.hasWarning("archive-at-risk") && s.origin.hasWarning("archive-few-hosts") })
+	if got := s.origin.origin.Status(); got.Origin.Takers.Silent == 0 || got.Keepers == 3 {
+		t.Errorf("%d keepers are counted, and %+v", got.Keepers, got.Origin.Takers)
+	}
+}
+
+func TestACopyOnTheOriginsComputerIsNoThirdCopy(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addKeeper(func(h *host) { h.cfg.Machine = s.origin.cfg.Machine })
+	id, content := s.addFrame(1000)
+	s.awaitCopies(id, content, 4)
+	s.awaitState("safe")
+	s.keepers[0].stop()
+	s.await("it is gone from the roster", func() bool {
+		status := s.origin.origin.Status()
+		return status.Keepers == 3 && status.Origin.Takers.Silent == 0
+	})
+	time.Sleep(3 * tick) // for the keeper's record and a survey
+	s.awaitState("at-risk")
 }

@@ -152,6 +152,11 @@ func (p *Peer) warn(s keeper.Status) {
 		Text:   "The archive's disk is full. It goes on serving what it has.",
 		Advice: "Free some space. No restart is needed.",
 	})
+	p.cfg.Health.RaiseIf(s.Outdated, health.Warning{
+		Code: "keeper-outdated", Severity: health.Critical,
+		Text:   "Other computers of this archive say that they run a later umbra, so this keeper's copies do not count.",
+		Advice: "Upgrade to the version that the organisers name, and start it with the same command. Your data folder keeps working.",
+	})
 	p.cfg.Health.RaiseIf(s.Outgrown, health.Warning{
 		Code: "keeper-outgrown", Severity: health.Notice,
 		Text:   "The disk that you lend has no room for the newest part of the archive's list. This keeper goes on serving what it has.",

@@ -99,7 +99,7 @@ interface ArchiveStatus {
 }
 
 interface ArchiveAtOrigin {
-  state: "starting" | "at-risk" | "few-hosts" | "waiting" | "lost" | "catching-up" | "safe";
+  state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "safe";
   chunks_archived: number;
   chunks_waiting: number;
   chunks_lost: number;
@@ -108,6 +108,7 @@ interface ArchiveAtOrigin {
   at_risk: number;
   at_risk_shelves?: ShelfAtRisk[];
   free_bytes: number;
+  refused_bytes: number;
   takers: { hosts: number };
 }
 

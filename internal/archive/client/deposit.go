@@ -39,6 +39,8 @@ type Depositor struct {
 	OriginRun func(context.Context) catalogue.RunID
 	// Counts, if set, says whether a keeper's copy counts. One beside the origin does not.
 	Counts func(*placement.Keeper) bool
+	// ReportFull, if set, tells the origin that too few keepers would take a shelf of this size.
+	ReportFull func(ctx context.Context, size int64)
 	// Pause is the wait between tries. A step fails after Timeout without progress.
 	Pause, Timeout time.Duration
 
@@ -120,7 +122,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 	for try := 0; ; try++ {
 		sample, claimants, lookup := d.keepers(ctx, l.Manifest.ID(), try > 0)
 		var last error
-		refused := false
+		refused, busy := false, false
 		added, err := d.Uploader.Run(ctx, Upload{
 			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
 			Want: placement.Quorum - len(l.holders), Seeds: l.holders, Displace: true,
@@ -130,6 +132,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 				return sample
 			},
 			Dropped: func(_ *placement.Keeper, err error) {
+				busy = busy || errors.Is(err, rpc.ErrBusy) // it may be making room
 				if last = err; errors.Is(err, rpc.ErrRefused) {
 					refused, refusal = true, err
 				}
@@ -140,6 +143,9 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		}
 		if !errors.Is(err, ErrTooFew) {
 			return err
+		}
+		if !busy && !refused && lookup == nil && d.ReportFull != nil {
+			d.ReportFull(ctx, l.Manifest.Size())
 		}
 		// One keeper's refusal may be a lie, so only the origin's ends the job.
 		if refused && d.CheckGrant != nil {

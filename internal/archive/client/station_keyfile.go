@@ -30,6 +30,7 @@ const (
 	maxKeyFileBytes = 64 << 10
 	// StationTimeout is how long a station goes on without progress before it gives up.
 	StationTimeout = 2 * time.Minute
+	reportTimeout  = 2 * time.Second
 	keeperBackoff  = 20 * time.Second
 )
 
@@ -107,6 +108,11 @@ func (a Credentials) Depositor(remote *Remote) *Depositor {
 		},
 		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
 			return callOrigin(ctx, remote, rpc.Register, rpc.RegisterRequest{Grant: a.Grant, Entry: *e})
+		},
+		ReportFull: func(ctx context.Context, size int64) {
+			ctx, cancel := task.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			callOrigin(ctx, remote, rpc.ReportFull, rpc.FullReport{Grant: a.Grant, Size: size}) // the next try reports again
 		},
 		CheckGrant: func(ctx context.Context) error {
 			_, err := callOrigin(ctx, remote, rpc.CheckGrant, a.Grant)

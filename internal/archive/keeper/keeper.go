@@ -162,6 +162,7 @@ type Status struct {
 	DiskFull      bool  `json:"disk_full"`
 	DiskFailing   bool  `json:"disk_failing"` // a write failed for another reason
 	Outgrown      bool  `json:"outgrown"`     // the pledge has no room for the news of the catalogue
+	Outdated      bool  `json:"outdated"`     // other peers run a later umbra
 	Retiring      bool  `json:"retiring"`
 	Retired       bool  `json:"retired"`
 	Stuck         bool  `json:"stuck"`      // it wants to hand over, and finds too few takers
@@ -179,7 +180,7 @@ func (k *Keeper) Status() Status {
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.listBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
-		Outgrown: k.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
+		Outdated: k.MustUpgrade(), Outgrown: k.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
 	}
 }
 

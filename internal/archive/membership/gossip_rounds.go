@@ -97,6 +97,9 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 		request.Checkpoints = append(request.Checkpoints, *own)
 	}
 	reply, key, err := rpc.Gossip.Ask(ctx, n.Endpoint, with, request)
+	if errors.Is(err, rpc.ErrUpgrade) {
+		n.toldToUpgrade.Store(int64(asked))
+	}
 	if err != nil || key == n.Self {
 		return err
 	}

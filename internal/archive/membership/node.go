@@ -93,6 +93,9 @@ type Node struct {
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
 	checkpointBytes atomic.Int64                               // of their file
 
+	outdated      outdatedKeepers
+	toldToUpgrade atomic.Int64 // when a peer last said that this program is too old, in node time, or never
+
 	seenMu    sync.Mutex
 	seenHeads catalogue.Heads // the origin's, at seenAt
 	seenAt    time.Duration
@@ -119,9 +122,11 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	}
 	n.Endpoint, err = rpc.NewEndpoint(rpc.Config{
 		Socket: cfg.Socket, Key: cfg.Key, Broadcast: broadcast, Allowed: n.Network.Allowed, Linger: linger,
+		Outdated: n.noteOutdated,
 		Dialled: func(key identity.Key, answered bool) {
 			if answered {
 				n.Roster.Reached(n.Now(), key)
+				n.outdated.forget(key)
 			} else {
 				n.Roster.Missed(n.Now(), key)
 			}
@@ -134,6 +139,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 		n.lastNews.Store(never)
 	}
 	n.lastSync.Store(never)
+	n.toldToUpgrade.Store(never)
 	n.roomNeeded.Store(math.MinInt64)
 	serve(n)
 	return n, nil

@@ -58,6 +58,7 @@ func serve(node *Node) {
 
 func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.GossipRequest) (rpc.GossipReply, error) {
 	n.addSendersRecord(from, request.Record)
+	n.outdated.forget(from.Key)
 	if from.Key == n.Endpoint.Broadcast {
 		n.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
 	}

@@ -60,8 +60,10 @@ type Registrar struct {
 	checkpointer *checkpointer
 	recovering   atomic.Bool // from a lost disk
 
-	unannounced unannounced
-	survey      atomic.Pointer[Status]
+	unannounced  unannounced
+	survey       atomic.Pointer[Status]
+	rollCall     rollCall
+	refusedBytes atomic.Int64 // the largest shelf that too few keepers would take, until three can
 }
 
 // Open reads what is on disk. Chunks come through feed.
@@ -93,6 +95,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		}
 		return r.register(ctx, &request.Entry)
 	})
+	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
 		if _, err := r.Catalogue.Admit(grant, from.Key); err != nil {
 			return 0, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -107,14 +110,15 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
-	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.checkpointer.run, r.recoverHistory)...)
+	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory)...)
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
 func (r *Registrar) Depositor(timeout time.Duration) *client.Depositor {
 	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout,
-		OriginRun: func(context.Context) catalogue.RunID { return r.checkpointer.runID() },
-		Counts:    func(k *placement.Keeper) bool { return k.Machine != r.Machine && r.Network.Counts(k.Addr) }}
+		ReportFull: func(_ context.Context, size int64) { r.noteRefused(size) },
+		OriginRun:  func(context.Context) catalogue.RunID { return r.checkpointer.runID() },
+		Counts:     func(k *placement.Keeper) bool { return k.Machine != r.Machine && r.Network.Counts(k.Addr) }}
 }
 
 // remoteIndex is the origin's index without the keepers on its own machine.
@@ -220,5 +224,6 @@ func asHolders(keepers []*placement.Keeper) (holders []catalogue.Holder) {
 func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*placement.Keeper) {
 	r.checkpointer.sign(signed.Position())
 	r.unannounced.remove(signed.Position())
+	r.noteTaken(e)
 	r.archived(Archived{e, holders})
 }

@@ -2,20 +2,22 @@ package registrar
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
 
 const (
 	// surveyRestFactor is the rest after counting every shelf's holders, as a multiple
-	// of the time that it took.
-	surveyRestFactor = 100
+	// of the time that it took. hurriedRestFactor is the same when there is news.
+	surveyRestFactor, hurriedRestFactor = 100, 4
 	// A survey that took over surveyCost for each shelf and keeper was held up by
 	// something else, and must not leave the figures stale for that.
 	surveyCost = 100 * time.Microsecond
@@ -29,13 +31,15 @@ type Status struct {
 	// ChunksLost could be neither archived nor kept here, or their files were damaged.
 	ChunksLost    int64 `json:"chunks_lost"`
 	FilesArchived int64 `json:"files_archived"`
-	// AtRisk is the shelves that fewer than three present hosts claim.
+	// AtRisk is the shelves that fewer than three present hosts claim, leaving out the origin's own.
 	AtRisk int `json:"at_risk"`
 	// AtRiskShelves names the worst of them.
 	AtRiskShelves []Risk `json:"at_risk_shelves,omitempty"`
 	PledgedBytes  int64  `json:"pledged_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
 	Takers        Takers `json:"takers"`
+	// RefusedBytes is the size of a shelf that too few keepers would take, or 0.
+	RefusedBytes int64 `json:"refused_bytes"`
 	// Surveyed is false until the keepers and their shelves have been counted once.
 	Surveyed bool `json:"-"`
 	// WriteError says why the origin's files wait in memory, and ReadError why a waiting chunk cannot be read.
@@ -92,26 +96,47 @@ func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64)
 	return max(0, chunks), max(0, files)
 }
 
+// watch surveys the archive again and again. The rest between surveys is cut short when a keeper falls
+// silent or returns, or a shelf is refused.
 func (r *Registrar) watch(ctx context.Context) {
-	for rest := r.Tick / 3; task.Sleep(ctx, rest); {
+	var answers map[rpc.Contact]bool
+	var refused int64
+	var took time.Duration
+	for last := r.Now(); task.Sleep(ctx, r.Tick/6); {
+		latest, rested := r.rollCall.result(r.Now()), r.Now()-last
+		news := !maps.Equal(latest, answers) || refused != r.refusedBytes.Load()
+		if rested < max(r.Tick/3, surveyRestFactor*took) && (!news || rested < hurriedRestFactor*took) {
+			continue
+		}
 		started := task.Now(ctx)
-		ids := r.Catalogue.Shelves()
-		slices.Sort(ids)
-		present, holders := r.View(ids)
-		s := Status{Surveyed: true, Takers: r.countTakers(present)}
-		for _, k := range present {
+		s, surveyed := r.takeSurvey(latest)
+		r.survey.Store(&s)
+		took = min(task.Since(ctx, started), time.Duration(surveyed)*surveyCost, time.Second)
+		answers, refused, last = latest, s.RefusedBytes, r.Now()
+	}
+}
+
+// takeSurvey counts every shelf's holders. It also returns how many shelves and keepers there were.
+func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed int) {
+	ids := r.Catalogue.Shelves()
+	slices.Sort(ids)
+	present, holders := r.View(ids)
+	counts := map[*placement.Keeper]bool{}
+	s = Status{Surveyed: true, Takers: r.countTakers(present, answers)}
+	for _, k := range present {
+		if answering, called := answers[rpc.To(k)]; (answering || !called) && k.Machine != r.Machine {
+			counts[k] = true
 			s.PledgedBytes, s.FreeBytes = s.PledgedBytes+min(k.Quota, 1<<50), s.FreeBytes+min(k.Free, 1<<50)
 		}
-		policy := r.Policy(false)
-		byHosts := make([][]store.ShortID, placement.Quorum)
-		for i, claimants := range holders {
-			if hosts := len(placement.Distinct(placement.Only(claimants, policy.Present))); hosts < placement.Quorum {
-				s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])
-			}
-		}
-		s.AtRiskShelves = r.nameRisks(byHosts)
-		r.survey.Store(&s)
-		took := min(task.Since(ctx, started), time.Duration(len(ids)+len(present))*surveyCost, time.Second)
-		rest = max(r.Tick/3, surveyRestFactor*took)
 	}
+	counted := func(k *placement.Keeper) bool { return counts[k] }
+	s.RefusedBytes = r.stillRefused(placement.Only(present, counted))
+	byHosts := make([][]store.ShortID, placement.Quorum)
+	for i, claimants := range holders {
+		if hosts := len(placement.Distinct(placement.Only(claimants, counted))); hosts < placement.Quorum {
+			s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])
+		}
+	}
+	s.AtRiskShelves = r.nameRisks(byHosts)
+	return s, len(ids) + len(present)
 }

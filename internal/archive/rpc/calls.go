@@ -94,5 +94,7 @@ var (
 	// The origin answers these for stations. CheckGrant fails if the caller's grant has been revoked,
 	// and otherwise names the origin's run.
 	CheckGrant = Method[catalogue.Grant, catalogue.RunID]{18, smallMessage, smallMessage, 8, shortTimeout, 0}
+	// ReportFull says that too few keepers would take a shelf, so that the operator is warned.
+	ReportFull = Method[FullReport, None]{63, smallMessage, smallMessage, 8, shortTimeout, 0}
 	Register   = Method[RegisterRequest, RegisterReply]{17, pageLimit, 2 * pageLimit, 64, 5 * time.Minute, 0}
 )

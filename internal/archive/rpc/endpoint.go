@@ -39,6 +39,8 @@ type Config struct {
 	Upload func() unit.Rate
 	// Dialled, if set, is told after each dial whether the peer answered.
 	Dialled func(key identity.Key, answered bool)
+	// Outdated, if set, is told of each keeper that speaks only an earlier version.
+	Outdated func(Contact)
 }
 
 // Endpoint calls other peers, and may serve them. It is safe for concurrent use.

@@ -72,6 +72,9 @@ func decodeError(kind byte, text []byte) error {
 		}
 		return busy
 	}
+	if string(text) == ErrUpgrade.Error() { // it has no number, since the versions that need it would not know one
+		return ErrUpgrade
+	}
 	return &remoteError{wireErrors[kind-1], printable(string(text))}
 }
 

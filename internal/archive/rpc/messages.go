@@ -157,6 +157,13 @@ type RegisterRequest struct {
 	Entry catalogue.Entry
 }
 
+// FullReport gives the size of a shelf that a station cannot place.
+type FullReport struct {
+	_     struct{} `cbor:",toarray"`
+	Grant catalogue.Grant
+	Size  int64
+}
+
 // RegisterReply has an Entry if the files are archived. Either way Holders says,
 // for each shelf, whose acks counted.
 type RegisterReply struct {

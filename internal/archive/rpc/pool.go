@@ -138,6 +138,12 @@ func (e *Endpoint) dial(to Contact, l *pooledConn) {
 		defer e.mu.Unlock()
 		e.unlist(to, l)
 	}
+	if err == nil && outdated(conn) {
+		if conn.Close(); conn.Peer().Key != e.Broadcast {
+			e.noteOutdated(conn.Peer())
+		}
+		err = ErrOutdated
+	}
 	refused := errors.Is(err, ErrBusy)
 	switch {
 	case err == nil:

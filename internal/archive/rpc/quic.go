@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"math/big"
 	"net"
@@ -67,7 +66,7 @@ func newIdentity(key ed25519.PrivateKey, broadcast identity.Key) (Identity, erro
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return Identity{identity.KeyOf(key), &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
-		NextProtos:         []string{"umbra-archive/1/" + hex.EncodeToString(broadcast[:8])},
+		NextProtos:         protocols(broadcast),
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // keyIn takes the place of a chain of trust
 		// The archive is public, so a key share of over 1 kB would protect nothing.
@@ -121,7 +120,7 @@ func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 	} else if err != nil {
 		return nil, err
 	}
-	c.Conn = conn
+	c.Conn, c.outdated = conn, conn.ConnectionState().TLS.NegotiatedProtocol != config.NextProtos[0]
 	return c, nil
 }
 
@@ -134,10 +133,13 @@ func (q QUIC) Listen(self Identity, limit AdmitFunc) (Listener, error) {
 	settings := quicConfig(serverWindow)
 	settings.MaxIncomingStreams = MaxStreams
 	listener, err := q.Transport.Listen(self.tls, settings)
-	return quicListener{listener}, err
+	return quicListener{listener, self.tls.NextProtos[0]}, err
 }
 
-type quicListener struct{ *quic.Listener }
+type quicListener struct {
+	*quic.Listener
+	protocol string // the latest
+}
 
 func (l quicListener) Accept(ctx context.Context) (Conn, error) {
 	for {
@@ -146,7 +148,7 @@ func (l quicListener) Accept(ctx context.Context) (Conn, error) {
 			return nil, err
 		}
 		if key, err := keyIn(conn.ConnectionState().TLS); err == nil {
-			return &quicConn{conn, key}, nil
+			return &quicConn{conn, key, conn.ConnectionState().TLS.NegotiatedProtocol != l.protocol}, nil
 		}
 		conn.CloseWithError(0, "")
 	}
@@ -154,7 +156,8 @@ func (l quicListener) Accept(ctx context.Context) (Conn, error) {
 
 type quicConn struct {
 	*quic.Conn
-	key identity.Key
+	key      identity.Key
+	outdated bool // the other end speaks only an earlier version
 }
 
 func (c *quicConn) Peer() Contact { return Contact{Key: c.key, Addr: addrOf(c.RemoteAddr())} }

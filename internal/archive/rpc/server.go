@@ -11,7 +11,6 @@ import (
 	"umbra/internal/base/unit"
 
 	"umbra/internal/base/task"
-	"umbra/internal/net/identity"
 )
 
 const (
@@ -55,12 +54,12 @@ func (e *Endpoint) Listen(mux *Mux, admit *unit.Limiter) (serve func(context.Con
 			if err != nil {
 				return
 			}
-			work.Go(func() { mux.serveConn(ctx, conn, e.Broadcast) })
+			work.Go(func() { mux.serveConn(ctx, conn, e) })
 		}
 	}, nil
 }
 
-func (mux *Mux) serveConn(ctx context.Context, conn Conn, origin identity.Key) {
+func (mux *Mux) serveConn(ctx context.Context, conn Conn, e *Endpoint) {
 	calls := task.NewGroup(ctx)
 	defer conn.Close()
 	defer calls.Wait()
@@ -84,7 +83,13 @@ func (mux *Mux) serveConn(ctx context.Context, conn Conn, origin identity.Key) {
 			defer s.Close()
 			defer s.StopReading()
 			from := conn.Peer()
-			if err := mux.serveCall(env, s, from, from.Key == origin, usage); err != nil {
+			var err error
+			if outdated(conn) {
+				err = e.refuseOutdated(s, from)
+			} else {
+				err = mux.serveCall(env, s, from, from.Key == e.Broadcast, usage)
+			}
+			if err != nil {
 				kind, text := encodeError(err)
 				writeFrame(env, s, kind|usage.flag(), text, 0)
 			}

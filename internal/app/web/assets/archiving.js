@@ -11,6 +11,7 @@ const VERDICTS = {
   "starting": () => ["The archive has not been checked yet.", "plain"],
   "at-risk": (origin) => [`At risk: ${plural(origin.at_risk, "shelf", "shelves")} with fewer than three hosts present.`, "critical"],
   "few-hosts": ({ takers }) => [`Archiving needs keepers with room on three hosts, and has ${takers.hosts || "none"}. Until then the show waits on the origin.`, "degraded"],
+  "no-room": (origin) => [`A file could not be archived: fewer than three hosts have room for ${bytes(origin.refused_bytes)}.`, "degraded"],
   "waiting": () => ["Part of the show is only on the origin, and waits for keepers.", "degraded"],
   "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.`, "critical"],
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
