@@ -37,6 +37,7 @@ type Lane struct {
 	baseUntil unit.Instant
 	least     int32 // since the last feedback
 	newest    int32
+	usual     time.Duration // the mean delay above the least
 	echo      uint32
 }
 
@@ -56,7 +57,8 @@ func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
 // skipped to reach it, and whether it was itself skipped earlier.
 func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
 	late = p.Num < l.expect
-	l.uneven.note(now, p.Sent, l.aboveBase(l.timeArrival(now, p.Sent)), late)
+	queue, lost := l.aboveBase(l.timeArrival(now, p.Sent)), l.losses.lost
+	l.uneven.note(now, p.Sent, queue, late)
 	count := uint32(p.Datagrams())
 	l.seen.Got += count
 	if p.Msg == nil {
@@ -69,6 +71,10 @@ func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, la
 	gap := min(p.Num-l.expect, math.MaxUint16)
 	l.expect = p.Num + count
 	l.losses.skip(now, gap, l.expect, l.Reorder())
+	if over := queue - l.usual; over > queuedMargin+l.Reorder() && over < StrainQueue { // a longer one is a stall
+		l.seen.QueuedLosses += uint8(l.losses.lost - lost)
+	}
+	l.usual += (queue - l.usual) * time.Duration(count) / time.Duration(min(l.expect, usualOver))
 	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false
 }
 
@@ -93,13 +99,10 @@ func (l *Lane) aboveBase(delay int32) time.Duration {
 // Reorder returns how long a skipped datagram may still come, going by the path's recent past.
 func (l *Lane) Reorder() time.Duration { return l.uneven.reorder.Value() }
 
-// Queue returns the least queueing delay that incoming datagrams have met since the last Feedback.
+// Queue returns the least queueing delay that incoming datagrams have met since the last Feedback, or the last one's if none has come.
 // It leaves out as much as the path's stalls cause, because sending less would not shorten those.
 func (l *Lane) Queue() time.Duration {
-	if l.least == math.MaxInt32 {
-		return 0
-	}
-	return max(0, l.aboveBase(l.least)-l.uneven.stall.Value())
+	return max(0, l.aboveBase(min(l.least, l.newest))-l.uneven.stall.Value())
 }
 
 // NewestQueue returns the queueing delay of the last datagram that came.

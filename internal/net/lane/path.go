@@ -18,6 +18,10 @@ const (
 	minInterval = 90 * time.Millisecond
 	// A path counts as strained for this long after the feedback that showed it.
 	judgementLasts = 700 * time.Millisecond
+	// What arrives and how long it queues are averaged over about rateMemory, because one interval may hold only a few slices.
+	rateMemory = 400 * time.Millisecond
+	// A queue is growing when it is longer than that average by growingBy.
+	growingBy = 10 * time.Millisecond
 
 	// One child is sent at most topSpeed times the stream's rate, and at least leastSpeed.
 	topSpeed   = 6.0
@@ -27,41 +31,46 @@ const (
 	wholeSpeed = 1.15
 	// The stream's own variation does not reach catchUpSpeed for long.
 	catchUpSpeed = 1.27
-	// The rate is cut to drainShare of what arrives, so that the queue empties. Feedback
-	// within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
+	// The rate is cut to drainShare of what arrives, or less if the queue would not empty in drainTime.
+	// Feedback within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
 	drainShare = 0.92
+	drainTime  = 2 * time.Second
 	cutShowsIn = 600 * time.Millisecond
-	// What arrives is averaged over about rateMemory, because one interval may hold only a few slices.
-	rateMemory = 400 * time.Millisecond
-	// A queue under deepQueue keeps a narrow line busy and costs little, so on a line that carries most of the stream
-	// it does not cut the rate below the stream's.
-	// A deeper one is given drainTime to empty.
-	deepQueue = 300 * time.Millisecond
-	drainTime = 2 * time.Second
 	// The first feedback without strain raises the limit by firstGrowth. Each further
 	// one raises it growthSpeedUp times as much, up to a doubling.
 	firstGrowth   = 0.1
 	growthSpeedUp = 1.5
+
+	// A lossy path may have a policer whose bucket holds less than a slice, so for shortTrainsFor it gets trains of shortTrain datagrams.
+	shortTrain     = 2
+	shortTrainsFor = time.Minute
 )
 
 // Path is what a parent knows of the network path to one child, from the child's
 // feedback. It limits the rate to a child whose own downlink is the bottleneck.
 type Path struct {
-	// Delivered is the rate at which the child last said it was receiving.
-	Delivered unit.Rate
+	// narrow says that the child came knowing that its own downlink has been full.
+	narrow bool
 
-	last     wire.Feedback
-	lastAt   unit.Instant
-	strained bool
-	lossy    bool
-	queue    time.Duration
+	last      wire.Feedback
+	lastAt    unit.Instant
+	delivered unit.Rate // in the last interval
+	strained  bool
+	lossy     bool
+	// overloaded says that more is being sent than gets through. A queue that merely stands may be somebody else's.
+	overloaded bool
+	crowding   crowding
+	lossyAt    unit.Instant
 	// bytes and span are what arrived lately and over how long, with older intervals counting less.
 	bytes, span float64
-	carried     unit.Rate // what arrived while the path was last strained
-	limit       unit.Rate // zero while nothing has shown one
-	growth      float64   // the share by which the limit last rose
-	holdUntil   unit.Instant
-	bucket      unit.Bucket
+	usualQueue  time.Duration
+
+	wideEnough bool      // it has carried the whole stream
+	carried    unit.Rate // what arrived while the path was last strained
+	limit      unit.Rate // zero while nothing has shown one
+	growth     float64   // the share by which the limit last rose
+	holdUntil  unit.Instant
+	bucket     unit.Bucket
 }
 
 // Lossy reports whether so many datagrams were lost that it cannot be chance.
@@ -75,12 +84,7 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 		return false
 	}
 	if p.lastAt != 0 {
-		p.Delivered = unit.RateOf(int(f.Bytes-p.last.Bytes), now.Sub(p.lastAt))
-		p.queue, p.lossy = f.Queue, Lossy(f.Got-p.last.Got, f.Lost-p.last.Lost)
-		p.strained = f.Queue > StrainQueue || p.lossy
-		interval := now.Sub(p.lastAt).Seconds()
-		kept := math.Exp(-interval / rateMemory.Seconds())
-		p.bytes, p.span = p.bytes*kept+float64(f.Bytes-p.last.Bytes), p.span*kept+interval
+		p.judge(now, f, stream)
 	}
 	p.last, p.lastAt = *f, now
 	if !p.strained && p.limit != 0 {
@@ -95,36 +99,53 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	return true
 }
 
+// judge takes the interval that ends with f.
+func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
+	interval, bytes := now.Sub(p.lastAt), f.Bytes-p.last.Bytes
+	kept := math.Exp(-interval.Seconds() / rateMemory.Seconds())
+	p.delivered = unit.RateOf(int(bytes), interval)
+	p.bytes, p.span = p.bytes*kept+float64(bytes), p.span*kept+interval.Seconds()
+	p.wideEnough = p.wideEnough || p.arriving() >= stream
+
+	p.lossy = Lossy(f.Got-p.last.Got, f.Lost-p.last.Lost)
+	p.strained = f.Queue > StrainQueue || p.lossy
+	// The first losses may be due to the length of the trains alone.
+	p.overloaded = p.lossy && p.LongestTrain(now) == shortTrain || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
+	p.usualQueue = f.Queue + time.Duration(kept*float64(p.usualQueue-f.Queue))
+	if p.lossy {
+		p.lossyAt = now
+	}
+	if !p.strained {
+		p.crowding.note(&p.last, f)
+	}
+}
+
+func (p *Path) arriving() unit.Rate {
+	return unit.Rate(8 * p.bytes / max(p.span, minInterval.Seconds()))
+}
+
 // Strained reports whether the path has just been found overloaded.
 func (p *Path) Strained(now unit.Instant) bool {
 	return p.strained && now.Sub(p.lastAt) < judgementLasts
 }
 
-// CatchingUp reports whether the child has lately been receiving much faster than the stream comes.
-func (p *Path) CatchingUp(stream unit.Rate) bool {
-	return p.span > 0 && unit.Rate(8*p.bytes/p.span) >= stream.Times(catchUpSpeed)
-}
-
-// Slow lowers the rate to this child to just under what it has been getting. The
-// first cut leaves it the whole stream, as one bad interval may be chance.
+// Slow lowers the rate to this child to just under what it has been getting. The first cut leaves it the whole stream, as one
+// bad interval may be chance. So does any cut for delay on a path that has carried the stream: that queue is somebody else's.
 func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
-	p.holdUntil, p.growth = p.lastAt.Add(cutShowsIn), 0
-	first := p.limit == 0
-	p.carried = unit.Rate(8 * p.bytes / p.span)
-	if whole := stream.Times(wholeSpeed); first || !p.lossy && p.queue < deepQueue && p.carried > stream/2 {
-		p.carried = max(p.carried, whole)
-		p.limit = max(p.carried.Times(drainShare), whole)
-		return
+	least := stream.Times(leastSpeed)
+	if p.limit == 0 || p.wideEnough && !p.lossy {
+		least = stream.Times(wholeSpeed)
 	}
-	p.limit = max(p.carried.Times(min(drainShare, 1-p.queue.Seconds()/drainTime.Seconds())), p.limit/2, stream.Times(leastSpeed))
+	p.holdUntil, p.growth, p.carried = p.lastAt.Add(cutShowsIn), 0, max(p.arriving(), least)
+	p.limit = max(p.carried.Times(min(drainShare, 1-p.last.Queue.Seconds()/drainTime.Seconds())), p.limit/2, least)
 }
 
 // StartAt limits a new path to the rate that the child says its line carries, unless that is zero.
 func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
-	if rate != 0 {
+	if p.narrow = rate != 0; p.narrow {
 		p.carried = max(rate, stream.Times(wholeSpeed))
 		p.limit, p.holdUntil = p.carried, now.Add(cutShowsIn)
 	}
@@ -132,6 +153,14 @@ func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
 
 // Limited reports whether Slow is in force.
 func (p *Path) Limited() bool { return p.limit != 0 }
+
+// LongestTrain returns how many datagrams may be sent back to back.
+func (p *Path) LongestTrain(now unit.Instant) int {
+	if p.lossyAt != 0 && now.Sub(p.lossyAt) < shortTrainsFor {
+		return shortTrain
+	}
+	return wire.MaxFragments
+}
 
 // Charge counts bytes sent to the child.
 func (p *Path) Charge(now unit.Instant, bytes int, stream unit.Rate) {

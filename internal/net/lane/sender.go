@@ -96,18 +96,23 @@ func (s *Sender) Next(store *playout.Store) *chunk.Slice {
 	return store.From(s.cursor)
 }
 
-// Take fills in the next run of the slice that Next returned, and reports whether it is a repair.
-func (s *Sender) Take(slice *chunk.Slice, d *wire.Data) bool {
+// Take fills in the next run, of at most so many fragments, of the slice that Next returned. It reports whether that is a repair.
+func (s *Sender) Take(slice *chunk.Slice, most int, d *wire.Data) bool {
 	total := uint8(wire.Fragments(len(slice.Raw)))
 	*d = wire.Data{Pos: slice.Pos, Count: total, Total: total, Bytes: slice.Raw}
+	var r run
 	if len(s.repairs) == 0 {
 		s.cursor = slice.Pos + 1
-		return false
+	} else {
+		r = s.repairs[0]
+		s.repairs = slices.Delete(s.repairs, 0, 1)
 	}
-	r := s.repairs[0]
-	s.repairs = slices.Delete(s.repairs, 0, 1)
 	if r.count > 0 && r.first+r.count <= total {
 		*d = d.Cut(int(r.first), int(r.count))
+	}
+	if int(d.Count) > most {
+		s.repairs = slices.Insert(s.repairs, 0, run{slice.Pos, d.First + uint8(most), d.Count - uint8(most), r.again})
+		*d = d.Cut(0, most)
 	}
 	return r.again
 }

@@ -93,7 +93,7 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 func (x *transfer) send() {
 	for s := x.sender.Next(&x.store); s != nil; s = x.sender.Next(&x.store) {
 		var p wire.Packet
-		repair := x.sender.Take(s, &p.Data)
+		repair := x.sender.Take(s, wire.MaxFragments, &p.Data)
 		if repair {
 			x.repaired += p.Datagrams()
 		}

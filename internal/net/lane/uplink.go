@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// The pacer keeps at most burst of data in the modem, and tops it up when refill is left.
-	burst  = 10 * time.Millisecond
-	refill = 2 * time.Millisecond
 	// paceShare of the capacity is used, and limitShare of the user's limit, which bursts must not pass.
 	paceShare  = 0.98
 	limitShare = 0.95
@@ -30,6 +27,10 @@ const (
 	declaredStep  = 1.4
 	// If the children are falling behind anyway, growth starts after starvedAfter, at the full step.
 	starvedAfter = 750 * time.Millisecond
+
+	// Beside another upload, the peer plans with only yieldShare of its line. It cannot see that upload end, so it tries again after yieldFor.
+	yieldShare = 0.1
+	yieldFor   = time.Minute
 )
 
 // Uplink paces all that a peer sends, and estimates the rate that gets through.
@@ -47,7 +48,8 @@ type Uplink struct {
 	probeRate          unit.Rate // zero except within Probing
 	probedAt           unit.Instant
 	cutAt, healAt      unit.Instant
-	bucket             unit.Bucket
+	yieldUntil         unit.Instant // zero unless it is giving way to another upload
+	pacer              pacer
 
 	declared bool
 	wait     time.Duration // from a cut to the first step back
@@ -66,11 +68,16 @@ func (u *Uplink) Declared() bool { return u.declared }
 // Measured sets the capacity. Zero forgets it.
 func (u *Uplink) Measured(r unit.Rate, ample bool) {
 	u.measured, u.capacity, u.Ample = r, r, ample
-	u.bucket = unit.Bucket{} // the probes were charged at the old figure, which may be far too low
+	u.pacer = pacer{} // the probes were charged at the old figure, which may be far too low
 }
 
 // Capacity returns the rate to plan with, or zero if it is not known.
-func (u *Uplink) Capacity() unit.Rate { return u.Capped(u.capacity) }
+func (u *Uplink) Capacity() unit.Rate {
+	if u.Yielding() {
+		return u.Capped(min(u.capacity, max(u.measured.Times(yieldShare), leastCapacity)))
+	}
+	return u.Capped(u.capacity)
+}
 
 // Capped returns r, or less if the user's limit demands it.
 func (u *Uplink) Capped(r unit.Rate) unit.Rate {
@@ -81,10 +88,10 @@ func (u *Uplink) Capped(r unit.Rate) unit.Rate {
 }
 
 // Reduced reports whether congestion has left the capacity below what was measured.
-func (u *Uplink) Reduced() bool { return u.capacity < u.measured }
+func (u *Uplink) Reduced() bool { return u.capacity < u.measured || u.Yielding() }
 
 // Congested takes the rate that got through while the uplink was overloaded, and reports whether it cut the capacity.
-func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
+func (u *Uplink) Congested(now unit.Instant, delivered, stream unit.Rate) bool {
 	if u.capacity == 0 || now.Sub(u.cutAt) < cutEvery || now.Sub(u.probedAt) < cutShowsIn {
 		return false
 	}
@@ -92,6 +99,9 @@ func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
 	floor := u.capacity.Times(0.85)
 	if now.Sub(u.cutAt) < 4*cutEvery {
 		floor = u.capacity / 4
+	}
+	if u.declared { // whatever the cause, one child must go on getting the stream
+		floor = max(floor, min(u.capacity, stream.Times(catchUpSpeed)))
 	}
 	u.capacity = max(min(u.capacity, delivered).Times(0.92), floor, leastCapacity)
 	switch {
@@ -106,6 +116,15 @@ func (u *Uplink) Congested(now unit.Instant, delivered unit.Rate) bool {
 	return true
 }
 
+// yield gives most of the line to somebody else's upload. Children that are about to leave still get the stream at full pace.
+func (u *Uplink) yield(now unit.Instant) bool {
+	u.yieldUntil, u.Ample = now.Add(yieldFor), false
+	return true
+}
+
+// Yielding reports whether the peer is leaving its line to another upload, which measuring would disturb.
+func (u *Uplink) Yielding() bool { return u.yieldUntil != 0 }
+
 // Probing calls send, which sends a probe of a burst at the given rate. The probe is charged at that rate if it is above the
 // capacity, so the stream waits only while the burst takes the line. The delay that it causes is no reason to cut the capacity.
 func (u *Uplink) Probing(now unit.Instant, rate unit.Rate, send func()) {
@@ -117,18 +136,21 @@ func (u *Uplink) Probing(now unit.Instant, rate unit.Rate, send func()) {
 // Drain holds the stream back for the queue that a burst has caused, if the uplink is still
 // busy. That queue would otherwise stay, and later be taken for congestion.
 func (u *Uplink) Drain(now unit.Instant, queue time.Duration) {
-	if u.bucket.Backlog(now) >= refill {
+	if u.pacer.holding {
 		u.Charge(now, u.Capacity().Bytes(queue))
 	}
 }
 
 // Heal lets a reduced capacity grow back.
 func (u *Uplink) Heal(now unit.Instant) {
+	if now >= u.yieldUntil {
+		u.yieldUntil = 0
+	}
 	eager := u.declared && u.Starved
 	if eager && u.step == 0 {
 		u.healAt = min(u.healAt, u.cutAt.Add(starvedAfter))
 	}
-	if !u.Reduced() || now < u.healAt {
+	if u.capacity >= u.measured || now < u.healAt {
 		return
 	}
 	if eager {
@@ -143,15 +165,13 @@ func (u *Uplink) Heal(now unit.Instant) {
 
 // Charge counts bytes that have been sent.
 func (u *Uplink) Charge(now unit.Instant, bytes int) {
-	if r := u.Capacity(); r > 0 {
-		u.bucket.Charge(now, max(r.Times(paceShare), u.probeRate), bytes)
+	if r := u.Capped(u.capacity); r > 0 {
+		u.pacer.charge(now, max(r.Times(paceShare), u.probeRate), bytes)
 	}
 }
 
-// ReadyAt returns when more data may be sent: now, or later.
-func (u *Uplink) ReadyAt(now unit.Instant) unit.Instant {
-	if backlog := u.bucket.Backlog(now); backlog >= burst {
-		return now.Add(backlog - refill)
-	}
-	return now
-}
+// ReadyAt returns when waiting data may be sent: now, or later.
+func (u *Uplink) ReadyAt(now unit.Instant) unit.Instant { return u.pacer.readyAt(now) }
+
+// Rest says that no data is waiting for the uplink.
+func (u *Uplink) Rest() { u.pacer.holding = false }

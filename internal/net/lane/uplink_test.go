@@ -76,7 +76,7 @@ func TestTheUsersLimitHoldsInEverySecond(t *testing.T) {
 // squeeze runs an uplink that is used to the full for a time, while the line carries only so much.
 func squeeze(u *Uplink, now *unit.Instant, line unit.Rate, d time.Duration) (cuts int) {
 	for end := now.Add(d); *now < end; *now = now.Add(100 * ms) {
-		if u.Heal(*now); u.Capacity() > line && u.Congested(*now, line) {
+		if u.Heal(*now); u.Capacity() > line && u.Congested(*now, line, unit.Mbps/2) {
 			cuts++
 		}
 	}
@@ -115,8 +115,8 @@ func TestASlowChildIsSlowedAndLetGoAgain(t *testing.T) {
 	for range 14 { // three cuts, of at most half each
 		report(2 * StrainQueue)
 	}
-	if path.Delivered != unit.Mbps || path.limit > unit.Mbps || path.limit < stream.Times(leastSpeed) {
-		t.Errorf("a child that gets %v is sent %v", path.Delivered, path.limit)
+	if path.delivered != unit.Mbps || path.limit > unit.Mbps || path.limit < stream.Times(leastSpeed) {
+		t.Errorf("a child that gets %v is sent %v", path.delivered, path.limit)
 	}
 	for range 40 {
 		report(0)
@@ -175,6 +175,7 @@ func TestOnlyABusyUplinkWaitsForABurstsQueue(t *testing.T) {
 	idle.Measured(5*unit.Mbps, false)
 	busy.Measured(5*unit.Mbps, false)
 	busy.Charge(start, 8300)
+	busy.ReadyAt(start) // more is waiting
 	idle.Drain(start, 90*ms)
 	busy.Drain(start, 90*ms)
 	if wait := idle.ReadyAt(start).Sub(start); wait != 0 {
@@ -182,5 +183,43 @@ func TestOnlyABusyUplinkWaitsForABurstsQueue(t *testing.T) {
 	}
 	if wait := busy.ReadyAt(start).Sub(start); wait < 90*ms {
 		t.Errorf("a busy uplink waits for only %v", wait)
+	}
+}
+
+func TestThePacerSendsOneTrainAtATimeAndMakesUpForALateTimer(t *testing.T) {
+	const train = 8600
+	var u Uplink
+	u.Declare(60 * unit.Mbps)
+	burst := func(now unit.Instant) (trains int) {
+		for ; u.ReadyAt(now) == now; trains++ {
+			u.Charge(now, train)
+		}
+		return trains
+	}
+	if trains := burst(start); trains != 1 {
+		t.Errorf("an idle uplink sends %d trains at once", trains)
+	}
+	late := u.ReadyAt(start).Add(4 * ms)
+	if trains := burst(late); trains != 4 {
+		t.Errorf("a sender that wakes 4 ms late sends %d trains", trains)
+	}
+	if u.Rest(); burst(late.Add(8*ms)) != 1 {
+		t.Error("time with nothing to send was saved up")
+	}
+}
+
+func TestAQueueThatSomebodyElseMadeDoesNotSlowTheStream(t *testing.T) {
+	const stream = 2 * unit.Mbps
+	var path Path
+	var feedback wire.Feedback
+	for i := range 100 {
+		now := start.Add(time.Duration(i) * 100 * ms)
+		feedback.Bytes, feedback.Queue = feedback.Bytes+27_000, min(time.Duration(i)*30*ms, time.Second)
+		if path.Feedback(now, &feedback, stream) && path.Strained(now) {
+			path.Slow(stream)
+		}
+	}
+	if path.limit < stream.Times(wholeSpeed) || path.overloaded {
+		t.Errorf("a child that gets all that it is sent is held to %v; overloaded: %v", path.limit, path.overloaded)
 	}
 }

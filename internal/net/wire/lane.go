@@ -38,6 +38,8 @@ type Feedback struct {
 	Bytes uint32        // so far; it wraps
 	Queue time.Duration // the least queueing delay since the last feedback
 	Echo  uint32        // the newest Sent, plus the microseconds since it came
+	// QueuedLosses counts the losses that came while the delay was above its mean; it wraps.
+	QueuedLosses uint8
 }
 
 func (m *Feedback) code(c *coder) {
@@ -47,6 +49,7 @@ func (m *Feedback) code(c *coder) {
 		u32(c, &m.Bytes)
 		c.millis(&m.Queue)
 		u32(c, &m.Echo)
+		u8(c, &m.QueuedLosses)
 	})
 }
 

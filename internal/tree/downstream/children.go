@@ -28,7 +28,6 @@ type child struct {
 	// The sender's state.
 	out      lane.Sender
 	path     lane.Path
-	narrow   bool          // it came saying that its own downlink has been full
 	handicap time.Duration // how much later than its slices' own time it is served
 	easedAt  unit.Instant  // when the handicap was last lowered
 

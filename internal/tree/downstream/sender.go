@@ -27,7 +27,6 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.Uplink.Capacity() - n.Rate.Times(tuning.WireCost*float64(s.children.Len()))
 	ch.path.StartAt(now, m.Downlink, n.Rate)
-	ch.narrow = m.Downlink != 0
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
 	switch {
 	case m.Head != 0:
@@ -87,13 +86,14 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 	for {
 		ch, slice, next := s.nextInLine(now)
 		if ch == nil {
+			n.Uplink.Rest()
 			return next
 		}
 		if ready := n.Uplink.ReadyAt(now); ready > now {
 			return ready
 		}
 		var data wire.Data
-		if ch.out.Take(slice, &data) {
+		if ch.out.Take(slice, ch.path.LongestTrain(now), &data) {
 			n.Counters.Repairs += int(data.Count)
 		}
 		data.Head = n.Store.Head()
@@ -151,31 +151,23 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	for _, lost := range m.Nacks {
 		ch.out.Nacked(lost)
 	}
-	return ch.path.Feedback(now, &m.Feedback, s.node.Rate) && ch.path.Strained(now) && s.onStrain(now, ch)
+	n := s.node
+	if !ch.path.Feedback(now, &m.Feedback, n.Rate) {
+		return false
+	}
+	lowered, congested := n.Uplink.Judge(now, &ch.path, s.paths, n.Position.Queue, n.Rate)
+	if lowered && !congested {
+		n.Counters.Yields++
+		n.Rounds.Now(now)
+	}
+	return congested
 }
 
-// onStrain acts on a child's report of delay or loss. If most children say the same, or this node's
-// parent sees it too, the bottleneck is this node's uplink. Otherwise only that child is slowed.
-// Children that have found their own downlink full say nothing about the uplink. Nor do those that are
-// catching up, as that can fill a downlink too. They count once they have been slowed and the delay remains.
-func (s *sender) onStrain(now unit.Instant, reporter *child) (congested bool) {
-	strained, narrow, heard := 0, 0, 0
-	var delivered unit.Rate
+// paths lists the paths to the children that are thought to be alive.
+func (s *sender) paths(yield func(*lane.Path) bool) {
 	for _, ch := range s.children.list {
-		if !ch.suspect() {
-			heard++
-			delivered += ch.path.Delivered
-		}
-		if ch.path.Strained(now) {
-			strained++
-			if ch.narrow || ch.path.CatchingUp(s.node.Rate) {
-				narrow++
-			}
+		if !ch.suspect() && !yield(&ch.path) {
+			return
 		}
 	}
-	if unexplained := strained - narrow; unexplained >= 2 && 2*unexplained > heard-narrow || s.node.Position.Queue > lane.StrainQueue && 2*strained >= heard {
-		return s.node.Uplink.Congested(now, delivered)
-	}
-	reporter.path.Slow(s.node.Rate)
-	return false
 }

@@ -52,6 +52,7 @@ type Counters struct {
 	Forged      int // slices that failed verification
 	Repairs     int // datagrams sent again
 	Congestions int // times that the upload figure was cut
+	Yields      int // times that the uplink was left to another upload
 	Chunks      int // played or signed
 	Gaps        int // reported, however long
 	SentBytes   int

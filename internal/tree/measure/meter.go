@@ -62,7 +62,7 @@ func (m *Meter) Running() bool { return m.prober != nil || m.headroom.test != ni
 
 // Due reports whether a measurement should start.
 func (m *Meter) Due(now unit.Instant) bool {
-	return now >= m.due && !m.node.Uplink.Declared() && m.node.Limits.MaxSlots > 0 && m.allowed() && m.node.Rate != 0 && !m.node.Quitting
+	return now >= m.due && !m.node.Uplink.Declared() && !m.node.Uplink.Yielding() && m.node.Limits.MaxSlots > 0 && m.allowed() && m.node.Rate != 0 && !m.node.Quitting
 }
 
 // allowed is false for most relays, because children wait while their parent measures.

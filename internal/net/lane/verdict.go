@@ -1,0 +1,75 @@
+package lane
+
+import (
+	"iter"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+// Another upload behind a short queue causes too little delay or loss to strain a path. But its losses come when the queue is
+// at its longest, while a line's random losses come at any time. journal/good-neighbour.md has the odds of a mistake.
+const (
+	// A loss counts as queued if the next datagram was queuedMargin slower than the mean of about the last usualOver, beyond the path's jitter.
+	queuedMargin = 2 * time.Millisecond
+	usualOver    = 1024
+	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to two for
+	// each path. One path gives at most mostCrowding, because it cannot show where the queue is.
+	enoughCrowding = 7
+	mostCrowding   = 4
+)
+
+// crowding rises with each report whose losses were mostly queued, and falls with each other report of loss.
+type crowding int
+
+func (c *crowding) note(last, f *wire.Feedback) {
+	if lost, queued := int32(f.Lost-last.Lost), int32(f.QueuedLosses-last.QueuedLosses); lost > 0 && 2*queued > lost {
+		*c = min(*c+1, mostCrowding)
+	} else if lost > 0 {
+		*c = max(*c-1, 0)
+	}
+}
+
+// Judge acts on feedback that the reporter has just taken. It decides from all the children's paths whether the trouble is
+// in this peer's uplink or on the way to that one child. parentQueue is the delay that the peer's own parent sees.
+// Judge reports whether it lowered the capacity, and if so, whether the line has carried less than that figure.
+func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], parentQueue time.Duration, stream unit.Rate) (lowered, congested bool) {
+	if !reporter.Strained(now) {
+		if now.Sub(u.probedAt) < cutShowsIn {
+			reporter.crowding = 0 // probes overflow a short queue too
+		}
+		return reporter.crowding > 0 && !u.declared && !u.Yielding() && crowded(all) && u.yield(now), false
+	}
+	// Children that have found their own downlink full say nothing about the uplink. Nor do those that are catching
+	// up, as that can fill a downlink too, or those whose queue stands still, as behind a download in their own home.
+	var heard, strained, witnesses int
+	var delivered unit.Rate
+	for p := range all {
+		heard, delivered = heard+1, delivered+p.delivered
+		if !p.Strained(now) {
+			continue
+		}
+		if strained++; p.overloaded && !p.narrow && p.arriving() < stream.Times(catchUpSpeed) {
+			witnesses++
+		}
+	}
+	if witnesses >= 2 && witnesses > heard-strained || parentQueue > StrainQueue && 2*strained >= heard {
+		congested = u.Congested(now, delivered, stream)
+		return congested, congested
+	}
+	reporter.Slow(stream)
+	return false, false
+}
+
+// crowded reports whether the paths have a short, full queue in common.
+func crowded(all iter.Seq[*Path]) bool {
+	var paths, witnesses int
+	var sum crowding
+	for p := range all {
+		if paths++; p.crowding > 0 && !p.narrow {
+			witnesses, sum = witnesses+1, sum+p.crowding
+		}
+	}
+	return 4*witnesses >= 3*paths && sum >= max(enoughCrowding, crowding(2*paths))
+}
