@@ -41,7 +41,7 @@ const (
 	firstGrowth   = 0.1
 	growthSpeedUp = 1.5
 
-	// A lossy path may have a policer whose bucket holds less than a slice, so for shortTrainsFor it gets trains of shortTrain datagrams.
+	// A lossy path without a queue may have a policer whose bucket holds less than a slice, so for shortTrainsFor it gets trains of shortTrain datagrams.
 	shortTrain     = 2
 	shortTrainsFor = time.Minute
 )
@@ -57,10 +57,11 @@ type Path struct {
 	delivered unit.Rate // in the last interval
 	strained  bool
 	lossy     bool
+	got, lost uint32 // the child's counts when lossy was last judged
 	// overloaded says that more is being sent than gets through. A queue that merely stands may be somebody else's.
 	overloaded bool
 	crowding   crowding
-	lossyAt    unit.Instant
+	policedAt  unit.Instant
 	// bytes and span are what arrived lately and over how long, with older intervals counting less.
 	bytes, span float64
 	usualQueue  time.Duration
@@ -107,13 +108,17 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	p.bytes, p.span = p.bytes*kept+float64(bytes), p.span*kept+interval.Seconds()
 	p.wideEnough = p.wideEnough || p.arriving() >= stream
 
-	p.lossy = Lossy(f.Got-p.last.Got, f.Lost-p.last.Lost)
+	// On a slow path it takes several intervals to make a sample.
+	if got, lost := f.Got-p.got, f.Lost-p.lost; got+lost >= strainSample {
+		p.lossy, p.got, p.lost = Lossy(got, lost), f.Got, f.Lost
+	}
 	p.strained = f.Queue > StrainQueue || p.lossy
-	// The first losses may be due to the length of the trains alone.
-	p.overloaded = p.lossy && p.LongestTrain(now) == shortTrain || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
+	// The first losses on a path without a queue may be due to the length of the trains alone.
+	policed := p.lossy && f.Queue <= StrainQueue
+	p.overloaded = p.lossy && (!policed || p.LongestTrain(now) == shortTrain) || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
 	p.usualQueue = f.Queue + time.Duration(kept*float64(p.usualQueue-f.Queue))
-	if p.lossy {
-		p.lossyAt = now
+	if policed {
+		p.policedAt = now
 	}
 	if !p.strained {
 		p.crowding.note(&p.last, f)
@@ -131,13 +136,16 @@ func (p *Path) Strained(now unit.Instant) bool {
 
 // Slow lowers the rate to this child to just under what it has been getting. The first cut leaves it the whole stream, as one
 // bad interval may be chance. So does any cut for delay on a path that has carried the stream: that queue is somebody else's.
+// Such a path is sent at most twice what arrives, in case it has become narrow since.
 func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
 	least := stream.Times(leastSpeed)
-	if p.limit == 0 || p.wideEnough && !p.lossy {
+	if p.limit == 0 {
 		least = stream.Times(wholeSpeed)
+	} else if p.wideEnough && !p.lossy {
+		least = max(least, min(stream.Times(wholeSpeed), 2*p.arriving()))
 	}
 	p.holdUntil, p.growth, p.carried = p.lastAt.Add(cutShowsIn), 0, max(p.arriving(), least)
 	p.limit = max(p.carried.Times(min(drainShare, 1-p.last.Queue.Seconds()/drainTime.Seconds())), p.limit/2, least)
@@ -156,7 +164,7 @@ func (p *Path) Limited() bool { return p.limit != 0 }
 
 // LongestTrain returns how many datagrams may be sent back to back.
 func (p *Path) LongestTrain(now unit.Instant) int {
-	if p.lossyAt != 0 && now.Sub(p.lossyAt) < shortTrainsFor {
+	if p.policedAt != 0 && now.Sub(p.policedAt) < shortTrainsFor {
 		return shortTrain
 	}
 	return wire.MaxFragments
