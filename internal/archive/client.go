@@ -58,7 +58,7 @@ func Dial(ctx context.Context, link invite.Link, key ed25519.PrivateKey, listen 
 	if err != nil {
 		return nil, err
 	}
-	local := &net.UDPAddr{IP: network.Loopback()}
+	local := &net.UDPAddr{IP: link.Loopback().AsSlice()}
 	if listen != "" {
 		local, err = net.ResolveUDPAddr("udp", listen)
 	}

@@ -136,3 +136,6 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	}
 	return s
 }
+
+// SetLine changes ViewerConfig.Line.
+func (v *Viewer) SetLine(line wire.Line) { v.node.Line = line }

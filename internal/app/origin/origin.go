@@ -128,7 +128,9 @@ func (o *origin) openDisk() (err error) {
 func (o *origin) makeRoot() (err error) {
 	// The node learns from these only which kinds of address it may send to. A
 	// name may not resolve from inside, and then counts as public.
-	own, _ := invite.Resolve(context.Background(), o.Link.Origins)
+	starting, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	own, _ := invite.Resolve(starting, o.Link.Origins)
 	o.MapPort(own, o.mapped)
 	keep := archive.NewOrigin(o.ArchiveConfig())
 	o.Archive = keep

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
+	"umbra/internal/net/ownline"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxSilence is how long the origin may stay silent before the user is told.
 	maxSilence = 3 * time.Second
+	// firstLookupTime is how long the start waits for the link's names.
+	firstLookupTime = 3 * time.Second
 	// Names are looked up again less often as the silence goes on: a keeper may see years of it.
 	firstLookup, lastLookup = 5 * time.Second, 5 * time.Minute
 	noOriginCode            = "no-origin"
@@ -54,7 +57,10 @@ func (v *viewer) watchOrigin(origins []netip.AddrPort, lookupErr error) {
 		})
 		return
 	}
-	c := &originCheck{viewer: v, origins: origins, lookupErr: lookupErr, lookedUp: time.Now()}
+	c := &originCheck{viewer: v, origins: origins, lookupErr: lookupErr}
+	if len(origins) > 0 {
+		c.lookedUp = time.Now()
+	}
 	v.EachSecond(c.check)
 }
 
@@ -82,10 +88,14 @@ func (c *originCheck) check(ctx context.Context, s peer.Status) {
 		var found []netip.AddrPort
 		found, c.lookupErr = invite.Resolve(ctx, c.Link.Origins)
 		c.lookedUp = time.Now()
-		if len(found) > 0 && !slices.Equal(found, c.origins) {
+		if len(found) > 0 {
 			c.origins = found
-			c.Peer.Do(func(node tree.Node, _ unit.Instant) { node.SetOrigins(found) })
 		}
+		line := ownline.Name(c.Link.Key, c.origins) // or this computer has moved
+		c.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) {
+			node.SetLine(line)
+			node.SetOrigins(c.origins)
+		})
 	}
 }
 
@@ -101,6 +111,7 @@ func (c *originCheck) warn(w health.Warning) {
 // silence is what is known while the origin does not answer.
 type silence struct {
 	origin       netip.AddrPort // invalid if its name could not be looked up
+	misled       bool           // its name leads to this computer
 	lookupErr    error
 	sendErr      error
 	everHeard    bool // something has come in over UDP since this peer started
@@ -115,6 +126,7 @@ func (c *originCheck) observe(s peer.Status) silence {
 	}
 	if len(c.origins) > 0 {
 		facts.origin = c.origins[0]
+		facts.misled = facts.origin.Addr().IsLoopback() && !c.Link.Loopback().IsValid() && !slices.Contains(c.Link.Origins, invite.AddressOf(facts.origin))
 	}
 	// The archive's traffic is UDP too, but is not among the counted datagrams.
 	if a := c.keeper.Status(); a.Keeper != nil && (a.Keeper.Reachable || a.Keeper.Shelves > 0 || a.Keepers > 1) {
@@ -131,6 +143,10 @@ func (s silence) explain() health.Warning {
 		w.Severity = health.Critical
 		w.Text = fmt.Sprintf("The origin's name cannot be looked up: %v.", s.lookupErr)
 		w.Advice = "Check the link and the network. umbra keeps trying."
+	case s.misled:
+		w.Severity = health.Critical
+		w.Text = fmt.Sprintf("The origin's name leads to this computer (%v), where nothing answers. A DNS filter may be blocking it.", s.origin.Addr())
+		w.Advice = "Allow the name in the filter, or use another network. umbra keeps trying."
 	case !s.everHeard && !s.othersAnswer:
 		w.Code, w.Severity = udpBlockedCode, health.Critical
 		w.Text = fmt.Sprintf("Nothing comes back from %v over UDP. The broadcast may be over or not yet started, or a firewall may be in the way.", s.origin)

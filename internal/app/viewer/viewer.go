@@ -63,18 +63,21 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Retire && !datadir.Exists(cfg.Data) {
 		return fmt.Errorf("there is no keeper to retire in %s: check the name, and that its drive is mounted", cfg.Data)
 	}
+	// A name that takes longer is waited for once the page is up, and can say so.
+	starting, cancel := context.WithTimeout(ctx, firstLookupTime)
+	defer cancel()
 	entries := make(chan []netip.AddrPort, 1)
 	go func() {
-		found, _ := invite.Resolve(ctx, cfg.Link.Entries) // without any, the joiner asks the origin
+		found, _ := invite.Resolve(starting, cfg.Link.Entries) // without any, the joiner asks the origin
 		entries <- found
 	}()
-	origins, lookupErr := invite.Resolve(ctx, cfg.Link.Origins)
+	origins, lookupErr := invite.Resolve(starting, cfg.Link.Origins)
 	name := cfg.Link.ID()[:nameLength]
 	dir, err := openFolder(cfg.Data, name)
 	if err != nil {
 		return err
 	}
-	d, err := daemon.Open(cfg.Options, cfg.role(origins), dir)
+	d, err := daemon.Open(cfg.Options, cfg.role(), dir)
 	if err != nil {
 		return err
 	}
@@ -108,7 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 		},
 		Viewer: &tree.ViewerConfig{
 			Config: tree.Config{Origins: origins, Entries: <-entries, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
-			Line: ownline.Name(d.Link.Key),
+			Line: ownline.Name(d.Link.Key, origins),
 		},
 	})
 	if err != nil {
@@ -124,11 +127,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	v.watchOrigin(origins, lookupErr)
-	d.MapPort(origins, nil)
+	if !cfg.Link.Loopback().IsValid() {
+		d.MapPort(nil, nil)
+	}
 	return d.Run(ctx, daemon.Ready{Token: token, Gateway: gateway})
 }
 
-func (cfg Config) role(origins []netip.AddrPort) daemon.Role {
+func (cfg Config) role() daemon.Role {
 	role := daemon.Role{
 		Name:    "viewer",
 		KeyFile: datadir.PeerKey,
@@ -140,34 +145,10 @@ func (cfg Config) role(origins []netip.AddrPort) daemon.Role {
 	} else if cfg.Headless {
 		role.Name = "keeper"
 	}
-	if ip := cfg.loopback(origins); ip.IsValid() {
+	if ip := cfg.Link.Loopback(); ip.IsValid() {
 		role.UDP.Host = ip.String()
 	}
 	return role
-}
-
-// loopback returns the address to listen on if the whole link leads to this
-// machine. Such a broadcast has no business on the network.
-func (cfg Config) loopback(origins []netip.AddrPort) (listen netip.Addr) {
-	var ips []netip.Addr
-	for _, origin := range origins {
-		ips = append(ips, origin.Addr())
-	}
-	for _, keeper := range cfg.Link.Keepers {
-		ip, _ := keeper.IP()
-		ips = append(ips, ip)
-	}
-	for _, ip := range ips {
-		switch {
-		case !ip.IsLoopback():
-			return netip.Addr{}
-		case ip.Is4():
-			listen = netip.AddrFrom4([4]byte{127, 0, 0, 1})
-		case !listen.IsValid():
-			listen = ip
-		}
-	}
-	return listen
 }
 
 // loadToken returns the secret with which the owner changes settings. It outlasts restarts, and so do open pages.

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -14,7 +13,8 @@ import (
 	"umbra/internal/net/wire"
 )
 
-const resolveTimeout = 5 * time.Second
+// Slow names are waited for only if the link has no other address.
+var resolveTimeouts = []time.Duration{3 * time.Second, time.Minute}
 
 // Network holds a link's resolved addresses. It also decides from them which addresses this peer may dial:
 // a public broadcast must not make it send into a private network.
@@ -39,15 +39,19 @@ func NewNetwork(link invite.Link) *Network {
 // Resolve looks the link's names up. What fails keeps its last addresses.
 func (n *Network) Resolve(ctx context.Context, socket Socket) {
 	next := *n.resolved.Load()
-	look := func(addresses []invite.Address, into *[]netip.AddrPort) {
-		ctx, cancel := task.WithTimeout(ctx, resolveTimeout)
-		defer cancel()
-		if found, err := socket.Resolve(ctx, addresses); err == nil {
-			*into = found
+	for _, timeout := range resolveTimeouts {
+		look := func(addresses []invite.Address, into *[]netip.AddrPort) {
+			ctx, cancel := task.WithTimeout(ctx, timeout)
+			defer cancel()
+			if found, err := socket.Resolve(ctx, addresses); err == nil {
+				*into = found
+			}
+		}
+		look(n.link.Origins, &next.origins)
+		if look(n.link.Keepers, &next.keepers); len(next.origins)+len(next.keepers) > 0 {
+			break
 		}
 	}
-	look(n.link.Origins, &next.origins)
-	look(n.link.Keepers, &next.keepers)
 	n.resolved.Store(&next)
 }
 
@@ -102,18 +106,6 @@ func (n *Network) trustedAddrs() []netip.AddrPort {
 // Allowed reports whether an address is public, or in the origin's own scope.
 func (n *Network) Allowed(addr netip.AddrPort) bool {
 	return slices.ContainsFunc(n.trustedAddrs(), func(anchor netip.AddrPort) bool { return wire.ScopeOf(anchor.Addr()).Allows(addr) })
-}
-
-// Loopback returns the address to send from if the whole broadcast is on this
-// machine, and else nil.
-func (n *Network) Loopback() net.IP {
-	switch anchors := n.trustedAddrs(); {
-	case len(anchors) == 0 || slices.ContainsFunc(anchors, func(a netip.AddrPort) bool { return !a.Addr().IsLoopback() }):
-		return nil
-	case anchors[0].Addr().Is4():
-		return net.IPv4(127, 0, 0, 1)
-	}
-	return net.IPv6loopback
 }
 
 // Counts reports whether a copy at this address counts: fetchers may go there,

@@ -5,7 +5,7 @@ package datagram
 import "net/netip"
 
 // Path is a datagram's remote and local address. Local is set only on a socket that
-// listens on every address of a Linux host; answering from it keeps replies
+// listens on every address of its host; answering from it keeps replies
 // acceptable to the firewall of whoever asked.
 type Path struct {
 	Remote netip.AddrPort

@@ -1,23 +1,15 @@
 package invite
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"time"
 )
 
 const (
-	maxHostName   = 253
-	maxLabel      = 63
-	lookupTimeout = 3 * time.Second
-	maxPerName    = 4 // addresses taken from one name's DNS answer
+	maxHostName = 253
+	maxLabel    = 63
 )
 
 // Address is a UDP port on a host, which is an IP address or a DNS name.
@@ -77,30 +69,4 @@ func isHostName(host string) bool {
 		}
 	}
 	return true
-}
-
-// Resolve turns addresses into socket addresses, in order and without
-// repeats. It asks DNS only about names, and about all of them at once, so that
-// one that hangs hides no other. It fails only if nothing resolves.
-func Resolve(ctx context.Context, addresses []Address) ([]netip.AddrPort, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	answers, failures := make([][]netip.Addr, len(addresses)), make([]error, len(addresses))
-	var lookups sync.WaitGroup
-	for i, a := range addresses {
-		lookups.Go(func() { answers[i], failures[i] = net.DefaultResolver.LookupNetIP(ctx, "ip", a.Host) })
-	}
-	lookups.Wait()
-	var found []netip.AddrPort
-	for i, ips := range answers {
-		for _, ip := range ips[:min(len(ips), maxPerName)] {
-			if addr := netip.AddrPortFrom(ip.Unmap(), addresses[i].Port); !slices.Contains(found, addr) {
-				found = append(found, addr)
-			}
-		}
-	}
-	if len(found) == 0 {
-		return nil, errors.Join(failures...)
-	}
-	return found, nil
 }

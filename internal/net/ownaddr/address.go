@@ -22,9 +22,10 @@ var (
 
 // Best returns this computer's public addresses in each family, or else its private
 // ones, in an order that is the same at every start. With neither, it returns loopback.
+// Temporary and deprecated addresses will not last as long as a link, so they are a last resort.
 func Best() ([]netip.Addr, error) {
 	own, err := net.InterfaceAddrs()
-	return widest(own), err
+	return widest(own, passingAddresses()...), err
 }
 
 // Local turns a bound TCP or UDP address into one that this machine can dial.
@@ -54,7 +55,13 @@ func ipOf(a net.Addr) netip.Addr {
 	return prefix.Addr()
 }
 
-func widest(own []net.Addr) []netip.Addr {
+func widest(own []net.Addr, passing ...netip.Addr) []netip.Addr {
+	rank := func(ip netip.Addr) int {
+		if slices.Contains(passing, ip) {
+			return 2*int(wire.ScopeOf(ip)) + 1
+		}
+		return 2 * int(wire.ScopeOf(ip))
+	}
 	var all, picked []netip.Addr
 	for _, a := range own {
 		if ip := ipOf(a); ip.IsValid() && wire.ScopeOf(ip) <= wire.Private {
@@ -62,11 +69,11 @@ func widest(own []net.Addr) []netip.Addr {
 		}
 	}
 	slices.SortFunc(all, func(a, b netip.Addr) int {
-		return cmp.Or(cmp.Compare(a.BitLen(), b.BitLen()), cmp.Compare(wire.ScopeOf(a), wire.ScopeOf(b)), a.Compare(b))
+		return cmp.Or(cmp.Compare(a.BitLen(), b.BitLen()), cmp.Compare(rank(a), rank(b)), a.Compare(b))
 	})
 	for i, ip := range all {
 		first := slices.IndexFunc(all, func(a netip.Addr) bool { return a.Is4() == ip.Is4() })
-		if i < first+perFamily && wire.ScopeOf(ip) == wire.ScopeOf(all[first]) {
+		if i < first+perFamily && rank(ip) == rank(all[first]) {
 			picked = append(picked, ip)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/jackpal/gateway"
 
@@ -16,10 +17,17 @@ import (
 	"umbra/internal/net/wire"
 )
 
+// A router's hardware address is waited for up to routerAnswersIn, which allows for Wi-Fi that was asleep.
+const (
+	routerAnswersIn = 500 * time.Millisecond
+	lookEvery       = 5 * time.Millisecond
+)
+
 // Name returns a short hash of what identifies the line: the router's hardware address, or the
 // machine's identity if the computer is on no LAN. It is zero if the router is not known.
 // The salt should be the broadcast's key, so that the name cannot follow a viewer to other broadcasts.
-func Name(salt []byte) wire.Line {
+// If the system has not spoken to the router lately, an empty datagram to one of the origins makes it do so.
+func Name(salt []byte, origins []netip.AddrPort) wire.Line {
 	own, err := net.InterfaceAddrs()
 	if err == nil && !slices.ContainsFunc(own, hasNeighbours) {
 		return hash(salt, []byte(cmp.Or(machine.Given(), machine.ID())))
@@ -28,7 +36,34 @@ func Name(salt []byte) wire.Line {
 	if router = router.To4(); err != nil || router == nil {
 		return 0
 	}
-	return hash(salt, hardwareAddress(netip.AddrFrom4([4]byte(router))))
+	return hash(salt, routerAddress(netip.AddrFrom4([4]byte(router)), origins))
+}
+
+// routerAddress returns the router's hardware address, or nil.
+func routerAddress(router netip.Addr, origins []netip.AddrPort) net.HardwareAddr {
+	address := hardwareAddress(router)
+	if address != nil || !slices.ContainsFunc(origins, nudge) {
+		return address
+	}
+	for waited := time.Duration(0); address == nil && waited < routerAnswersIn; waited += lookEvery {
+		time.Sleep(lookEvery)
+		address = hardwareAddress(router)
+	}
+	return address
+}
+
+// nudge sends an empty datagram to an origin whose way may lead through the router, and reports whether it did.
+func nudge(origin netip.AddrPort) bool {
+	if !origin.Addr().Is4() || origin.Addr().IsLoopback() {
+		return false
+	}
+	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(origin))
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_, err = conn.Write(nil)
+	return err == nil
 }
 
 // hasNeighbours reports whether an address of this computer is on a network with room for other computers besides a router.

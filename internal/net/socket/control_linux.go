@@ -25,7 +25,9 @@ func readControl(control []byte) (about ancillary) {
 		case h.Level == unix.IPPROTO_UDP && h.Type == unix.UDP_SEGMENT && len(body) >= 2:
 			about.segment = int(binary.NativeEndian.Uint16(body))
 		case h.Level == unix.IPPROTO_IPV6 && h.Type == unix.IPV6_PKTINFO && len(body) >= 16:
-			about.local = netip.AddrFrom16([16]byte(body))
+			about.local = netip.AddrFrom16([16]byte(body)).Unmap()
+		case h.Level == unix.IPPROTO_IP && h.Type == unix.IP_PKTINFO && len(body) >= unix.SizeofInet4Pktinfo:
+			about.local = netip.AddrFrom4([4]byte(body[8:]))
 		}
 		control = rest
 	}

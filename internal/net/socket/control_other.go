@@ -1,6 +1,22 @@
-//go:build !linux
+//go:build unix && !linux
 
 package socket
 
-// readControl finds nothing: only Linux sends and receives trains.
-func readControl([]byte) ancillary { return ancillary{} }
+import (
+	"net/netip"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+)
+
+// readControl finds the local address in a message's ancillary data. Only Linux sends and receives trains.
+func readControl(control []byte) ancillary {
+	var four ipv4.ControlMessage
+	var six ipv6.ControlMessage
+	_, _ = four.Parse(control), six.Parse(control) // without an address, the system chooses one
+	local, ok := netip.AddrFromSlice(six.Dst)
+	if !ok {
+		local, _ = netip.AddrFromSlice(four.Dst)
+	}
+	return ancillary{local: local.Unmap(), ip: control}
+}

@@ -17,6 +17,11 @@ func appendSegmentSize(control []byte, segment int) []byte {
 }
 
 func appendSource(control []byte, local netip.Addr) []byte {
+	if local.Is4() {
+		control, body := appendControl(control, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo)
+		(*unix.Inet4Pktinfo)(unsafe.Pointer(&body[0])).Spec_dst = local.As4()
+		return control
+	}
 	control, body := appendControl(control, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo)
 	*(*[16]byte)(body) = local.As16()
 	return control

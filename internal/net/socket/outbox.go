@@ -66,11 +66,10 @@ func (s *Socket) Flush() {
 // it did.
 func (s *Socket) SendFailure() error { return s.outbox.failure }
 
-// sendSingly is the way that works everywhere: a call for each datagram, from
-// whichever local address the system picks.
+// sendSingly is the way that works everywhere: a call for each datagram.
 func (s *Socket) sendSingly(t *train) {
 	for datagram := range slices.Chunk(t.data, t.segment) {
-		if _, err := s.conn.WriteToUDPAddrPort(datagram, t.path.Remote); err != nil {
+		if err := s.write(t.path, datagram); err != nil {
 			s.outbox.failure = err
 			return
 		}
@@ -79,5 +78,20 @@ func (s *Socket) sendSingly(t *train) {
 
 // Write sends one datagram at once. Unlike Queue, it is safe for concurrent use.
 func (s *Socket) Write(path Path, data []byte) {
-	_, _ = s.conn.WriteToUDPAddrPort(data, path.Remote) // a refused datagram is lost like any other
+	_ = s.write(path, data) // a refused datagram is lost like any other
+}
+
+// write sends from the path's local address, or from another if that one has gone.
+func (s *Socket) write(path Path, data []byte) error {
+	to := s.nat64.Out(path.Remote)
+	if path.Local.IsValid() {
+		if _, _, err := s.conn.WriteMsgUDPAddrPort(data, sourceControl(path.Local), to); err == nil {
+			return nil
+		}
+	}
+	_, err := s.conn.WriteToUDPAddrPort(data, to)
+	if err != nil {
+		s.nat64.Refused(to)
+	}
+	return err
 }

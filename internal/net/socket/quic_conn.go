@@ -10,6 +10,8 @@ import (
 
 	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
+
+	"umbra/internal/net/nat64"
 )
 
 // quicConn is the socket as quic-go sees it. It reads from the inbox that
@@ -17,6 +19,7 @@ import (
 // Having ReadBatch and WriteMsgUDP keeps quic-go on its batched, segmented path.
 type quicConn struct {
 	conn    udpConn
+	nat64   *nat64.Translator
 	inbox   *inbox
 	limiter *limiter
 	inUse   atomic.Bool // until it is, QUIC datagrams are dropped and not queued
@@ -33,8 +36,8 @@ type udpConn interface {
 
 var _ quic.OOBCapablePacketConn = (*quicConn)(nil)
 
-func newQUICConn(conn *net.UDPConn) *quicConn {
-	return &quicConn{conn: conn, inbox: newInbox(), limiter: newLimiter()}
+func newQUICConn(conn *net.UDPConn, translator *nat64.Translator) *quicConn {
+	return &quicConn{conn: conn, nat64: translator, inbox: newInbox(), limiter: newLimiter()}
 }
 
 func (c *quicConn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
@@ -58,12 +61,18 @@ func (c *quicConn) ReadFrom(b []byte) (int, net.Addr, error) {
 // that live traffic never waits long behind one in the modem's queue.
 func (c *quicConn) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, err error) {
 	segment := cmp.Or(readControl(oob).segment, len(b), 1)
+	to := unmap(addr.AddrPort())
+	if translated := c.nat64.Out(to); translated != to {
+		addr = net.UDPAddrFromAddrPort(translated)
+	}
 	for burst := range slices.Chunk(b, max(1, c.limiter.burstBytes()/segment)*segment) {
 		if !c.limiter.wait(len(burst), (len(burst)+segment-1)/segment) {
 			break // lost, as in a full queue
 		}
 		if _, _, err := c.conn.WriteMsgUDP(burst, oob, addr); err != nil && !isDatagramLoss(err) {
 			return 0, 0, err
+		} else if err != nil {
+			c.nat64.Refused(to)
 		}
 	}
 	return len(b), len(oob), nil

@@ -17,6 +17,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/nat64"
 )
 
 const (
@@ -26,6 +27,7 @@ const (
 	// kernelBufferBytes covers a pause of a second at a strong relay's rate.
 	// The system may grant less, which only costs repairs.
 	kernelBufferBytes = 4 << 20
+	controlBytes      = 192 // room for arrival time, segment size, traffic class and both kinds of local address
 )
 
 // The socket's callers know these by its name.
@@ -48,6 +50,7 @@ type Socket struct {
 	conn   *net.UDPConn
 	system *system
 	closed atomic.Bool
+	nat64  nat64.Translator
 
 	received []Datagram // owned by Serve
 	outbox   outbox     // owned by the caller of Queue and Flush
@@ -65,11 +68,14 @@ func Listen(addr string) (*Socket, error) {
 	s := &Socket{conn: packetConn.(*net.UDPConn)}
 	_ = s.conn.SetReadBuffer(kernelBufferBytes)
 	_ = s.conn.SetWriteBuffer(kernelBufferBytes)
-	if s.system, err = newSystem(s); err != nil {
+	if s.system, err = newSystem(s); err == nil && s.Addr().Addr().IsUnspecified() {
+		err = reportDestinations(s.conn)
+	}
+	if err != nil {
 		s.conn.Close()
 		return nil, fmt.Errorf("set up UDP on %s: %w", addr, err)
 	}
-	s.shared = newQUICConn(s.conn)
+	s.shared = newQUICConn(s.conn, &s.nat64)
 	s.quic = &quic.Transport{Conn: s.shared}
 	return s, nil
 }
@@ -108,7 +114,7 @@ func (s *Socket) Serve(handle func([]Datagram)) error {
 // demux passes each datagram of a train to QUIC or to the caller. The kernel merges by sender alone, so
 // QUIC's and ours may lie side by side.
 func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
-	segment := cmp.Or(about.segment, len(data))
+	segment, from := cmp.Or(about.segment, len(data)), s.nat64.In(from)
 	for len(data) > 0 {
 		end := min(segment, len(data))
 		if data[0]&quicBit == 0 {

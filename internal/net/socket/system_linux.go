@@ -12,10 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	receiveBatch = 8
-	controlBytes = 192 // room for arrival time, segment size, traffic class and both kinds of local address
-)
+const receiveBatch = 8
 
 // system moves many trains a call, with recvmmsg, sendmmsg, UDP_GRO and
 // UDP_SEGMENT. The socket never blocks, so the calls are raw: an ordinary one
@@ -69,9 +66,6 @@ func newSystem(s *Socket) (*system, error) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1) // without it, trains come apart
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
 		y.family, optionErr = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
-		if optionErr == nil && y.family == unix.AF_INET6 && s.Addr().Addr().IsUnspecified() {
-			optionErr = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
-		}
 	})
 	if err != nil {
 		return nil, err
@@ -128,7 +122,7 @@ func (y *system) send(trains []train) {
 		if t.path.Local.IsValid() {
 			control = appendSource(control, t.path.Local)
 		}
-		y.outHeaders[i] = e.header(t.data, writeAddress(&e.address, t.path.Remote, y.family), len(control))
+		y.outHeaders[i] = e.header(t.data, writeAddress(&e.address, y.socket.nat64.Out(t.path.Remote), y.family), len(control))
 	}
 	y.sending = trains
 	if err := y.raw.Control(y.sendAll); err != nil {
@@ -145,7 +139,7 @@ func (y *system) sendTrains(fd uintptr) {
 		case unix.EAGAIN:
 			return // the uplink is far behind: waiting would stall receiving too
 		default:
-			// The device cannot segment, or the local address has gone.
+			// The device cannot segment, the local address has gone, or there is no route.
 			y.socket.sendSingly(&y.sending[next])
 			next++
 		}

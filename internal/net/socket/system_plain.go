@@ -9,13 +9,13 @@ type system struct{ socket *Socket }
 func newSystem(s *Socket) (*system, error) { return &system{socket: s}, nil }
 
 func (y *system) receive(batchDone func()) error {
-	buffer := make([]byte, maxUDPBytes)
+	buffer, control := make([]byte, maxUDPBytes), make([]byte, controlBytes)
 	for {
-		n, from, err := y.socket.conn.ReadFromUDPAddrPort(buffer)
+		n, controlSize, _, from, err := y.socket.conn.ReadMsgUDPAddrPort(buffer, control)
 		if err != nil {
 			return err
 		}
-		y.socket.demux(unmap(from), buffer[:n], ancillary{})
+		y.socket.demux(unmap(from), buffer[:n], readControl(control[:controlSize]))
 		batchDone()
 	}
 }

@@ -1,11 +1,12 @@
-//go:build !plainudp
-
 package socket
 
 import (
+	"context"
+	"net"
 	"net/netip"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -45,5 +46,52 @@ func TestOneSocketAnswersBothFamiliesFromTheAddressAsked(t *testing.T) {
 		server.Queue(question.Path, 1)
 		server.Flush()
 		<-answered
+	}
+}
+
+func TestRepliesKeepTheirAddressWhereTheKernelRefusesTrains(t *testing.T) {
+	isolate(t)
+	server, asked := serve(t, ":0")
+	raw, _ := server.conn.SyscallConn()
+	raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1) }) // trains need checksums
+	client, answered := serve(t, "127.0.0.1:0")
+	target := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), server.Addr().Port())
+	client.Write(Path{Remote: target}, []byte{1})
+	path := (<-asked).Path
+	server.Queue(path, 1)
+	server.Queue(path, 1)
+	server.Flush()
+	server.Write(path, []byte{1})
+	for range 3 {
+		if from := (<-answered).Remote; from != target {
+			t.Errorf("%v answered from %v", target, from)
+		}
+	}
+}
+
+func TestAHostWithoutIPv4ReachesItThroughNAT64(t *testing.T) {
+	isolate(t)
+	peer, translated := netip.MustParseAddr("192.0.2.33"), netip.MustParseAddr("64:ff9b::192.0.2.33")
+	lo, _ := netlink.LinkByName("lo")
+	if err := netlink.AddrAdd(lo, &netlink.Addr{IPNet: &net.IPNet{IP: translated.AsSlice(), Mask: net.CIDRMask(128, 128)}, Flags: unix.IFA_F_NODAD}); err != nil {
+		t.Skip("SKIPPED: this machine has no IPv6:", err)
+	}
+	translator, asked := serve(t, netip.AddrPortFrom(translated, 0).String())
+	client, answered := serve(t, ":0")
+	client.nat64.LookUp = func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.MustParseAddr("64:ff9b::192.0.0.170")}, nil
+	}
+	target := netip.AddrPortFrom(peer, translator.Addr().Port())
+	for try := 0; len(asked) == 0; try++ {
+		if try == 1000 {
+			t.Fatal("nothing reached the translator:", client.SendFailure())
+		}
+		client.Queue(Path{Remote: target}, 1)
+		client.Flush()
+		time.Sleep(10 * time.Millisecond)
+	}
+	translator.Write((<-asked).Path, []byte{1})
+	if from := (<-answered).Remote; from != target {
+		t.Errorf("the answer came from %v", from)
 	}
 }

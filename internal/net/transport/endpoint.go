@@ -50,9 +50,8 @@ type Endpoint struct {
 	// Each has a gate of its own, so that a flood of Dials cannot keep this peer from opening lanes.
 	dials, accepts *gate.Gate
 
-	// Set while a received packet is being handled, for whatever answers it.
-	arrival datagram.Path
-	dial    *wire.Dial
+	askers askers
+	dial   *wire.Dial // set while one is being handled
 
 	// Reused, so that a datagram makes no garbage.
 	received, sending wire.Packet
@@ -87,10 +86,21 @@ func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire
 	}
 	e.Counters.Received++
 	p.Addr = d.Remote
-	e.arrival = d.Path
+	if begins(p.Msg) && d.Local.IsValid() {
+		e.askers.note(d.Remote, d.Local)
+	}
 	e.dial, _ = p.Msg.(*wire.Dial)
 	handle(p)
-	e.arrival, e.dial = datagram.Path{}, nil
+	e.dial = nil
+}
+
+// begins reports whether a message begins an exchange, and so may leave from any local address.
+func begins(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Ask, *wire.Dial:
+		return true
+	}
+	return false
 }
 
 func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
@@ -159,8 +169,8 @@ func (e *Endpoint) Send(p *wire.Packet) {
 		e.sending.Msg = &s.accept
 	}
 	path := datagram.Path{Remote: p.Addr}
-	if e.arrival.Remote == p.Addr {
-		path = e.arrival
+	if !begins(p.Msg) {
+		path.Local = e.askers.local(p.Addr)
 	}
 	e.encoded = e.sending.Append(e.encoded[:0])
 	copy(e.out.Queue(path, len(e.encoded)), e.encoded)

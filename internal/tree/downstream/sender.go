@@ -93,7 +93,11 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 			return ready
 		}
 		var data wire.Data
-		if ch.out.Take(slice, ch.path.LongestTrain(now), &data) {
+		longest := ch.path.LongestTrain(now)
+		if longest < wire.MaxFragments {
+			n.Uplink.Rest() // making up for a late timer would be a burst too
+		}
+		if ch.out.Take(slice, longest, &data) {
 			n.Counters.Repairs += int(data.Count)
 		}
 		data.Head = n.Store.Head()
