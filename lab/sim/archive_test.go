@@ -71,6 +71,9 @@ func TestArchiveFaultsBite(t *testing.T) {
 			}
 			s := smallArchive(t, 4, fault)
 			s.Ingests, s.Fetches = nil, nil
+			if do == scenario.Pledge {
+				s.Stream.Mbps = 1 // at half that, two keepers of 1 MB can hold the third copies between them
+			}
 			if r := play(t, s, Options{}); !c.bit(r) || r.ViolationCount > 0 {
 				r.WriteSummary(t.Output())
 				t.Fail()
