@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -9,53 +10,82 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/base/quantity"
+	"umbra/internal/base/unit"
 )
 
 func newArchiveAdd() *cobra.Command {
 	var flags archiveFlags
 	var job client.AddJob
 	var keyFile, data string
+	var dryRun, noYield bool
 	cmd := &cobra.Command{
 		Use:   "add (--station FILE | --data DIR --telescope NAME) PATH...",
 		Short: "Add files and folders; run it again to resume",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
-			job.Paths, job.Telescope = paths, strings.TrimSpace(job.Telescope)
-			bar := startBar(cmd, !flags.json, "sending")
-			defer bar.stop()
-			emit := func(e client.AddEvent) { printAddEvent(cmd, &flags, bar, e) }
-			if data != "" {
-				if err := catalogue.CheckTelescope(job.Telescope); err != nil {
-					return err
-				}
-				job.Receipt = cmp.Or(job.Receipt, filepath.Join(data, job.Telescope+".receipt"))
-				return archive.AddAtOrigin(cmd.Context(), data, job, emit)
-			}
-			authority, err := client.ReadCredentials(keyFile)
-			if err != nil {
-				return err
-			}
-			caller, err := flags.dial(cmd, authority.Link, authority.Key)
-			if err != nil {
-				return err
-			}
-			defer caller.Close()
-			job.Telescope, job.Private, job.Receipt = authority.Telescope, []string{keyFile}, cmp.Or(job.Receipt, keyFile+".receipt")
-			return client.Add(cmd.Context(), job, authority.Link, authority.Depositor(caller.Remote), emit)
-		},
+	}
+	maxUpload := addParsedFlag(cmd, "max-upload", "none", parseAddLimit, "never send faster than `RATE`, such as 5Mbps")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
+		job.Paths, job.Telescope, job.MaxUpload = paths, strings.TrimSpace(job.Telescope), *maxUpload.value
+		var station client.Credentials
+		if data != "" {
+			job.Private, job.Receipt = []string{data}, cmp.Or(job.Receipt, filepath.Join(data, job.Telescope+".receipt"))
+		} else if station, err = client.ReadCredentials(keyFile); err == nil {
+			job.Telescope, job.Private, job.Receipt = station.Telescope, []string{keyFile}, cmp.Or(job.Receipt, keyFile+".receipt")
+		} else {
+			return err
+		}
+		bar := startBar(cmd, !flags.json && !dryRun, "sending")
+		defer bar.stop()
+		emit := func(e client.AddEvent) { printAddEvent(cmd, &flags, bar, e) }
+		if dryRun {
+			return client.Plan(cmd.Context(), job, emit)
+		}
+		if data != "" {
+			job.Private = nil // the origin knows its own folder
+			return archive.AddAtOrigin(cmd.Context(), data, job, emit)
+		}
+		caller, err := flags.dial(cmd, station.Link, station.Key)
+		if err != nil {
+			return err
+		}
+		defer caller.Close()
+		if job.Yield = !noYield; job.MaxUpload != 0 {
+			caller.Limit(job.MaxUpload)
+		}
+		return client.Add(cmd.Context(), job, station.Link, station.Depositor(caller.Remote), emit)
 	}
 	flags.add(cmd)
 	cmd.Flags().StringVar(&keyFile, "station", "", "the `FILE` from 'umbra archive authorise'")
 	cmd.Flags().StringVar(&data, "data", "", "on the origin's computer instead: the running origin's data `DIR`")
 	cmd.Flags().StringVar(&job.Telescope, "telescope", "", "with --data: the `NAME` that the files will stand under")
 	cmd.Flags().StringVar(&job.Receipt, "receipt", "", "the receipt's `FILE` (default: the station's file with .receipt added)")
-	cmd.Flags().BoolVar(&job.Watch, "watch", false, "go on adding new files, each once it has been quiet for 5 s")
+	cmd.Flags().BoolVar(&job.Watch, "watch", false, "go on adding new files, each once it is closed and has been quiet for 5 s")
+	cmd.Flags().StringArrayVar(&job.Exclude, "exclude", nil, "leave out the files and folders that match this `GLOB`, such as '*.txt'; repeat it for more")
+	cmd.Flags().BoolVar(&job.IncludeHidden, "include-hidden", false, "also add names that start with a dot, and the systems' own files such as Thumbs.db")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would be added")
+	// Without yielding, an upload takes an even share beside another bulk upload, and spoils a live feed (journal/station-yield.md).
+	cmd.Flags().BoolVar(&noYield, "no-yield", false, "do not slow down for other traffic on the line; only for a line with no live feed")
 	cmd.MarkFlagsOneRequired("station", "data")
 	cmd.MarkFlagsMutuallyExclusive("station", "data")
 	cmd.MarkFlagsRequiredTogether("data", "telescope")
 	return cmd
+}
+
+// leastAddLimit keeps a piece within the keepers' timeouts.
+const leastAddLimit = 100 * unit.Kbps
+
+// parseAddLimit gives zero for "none".
+func parseAddLimit(text string) (unit.Rate, error) {
+	if strings.EqualFold(strings.TrimSpace(text), "none") {
+		return 0, nil
+	}
+	rate, err := quantity.Rate(text)
+	if err == nil && rate < leastAddLimit {
+		err = errors.New(`give at least 100kbps, or "none" for no limit`)
+	}
+	return rate, err
 }
 
 func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e client.AddEvent) {
@@ -69,6 +99,15 @@ func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e c
 		text = "waiting: " + e.Error
 	case "skipped", "failed":
 		text = fmt.Sprintf("%s %s: %s", e.Event, e.Item, e.Error)
+	case "planned":
+		text = fmt.Sprintf("would add %s %9s  %s", e.Time.Format(listedTime), byteSize(*e.Size), e.Item)
+		if e.Error != "" {
+			text += ", but " + e.Error
+		}
+	case "unchanged":
+		text = "in the receipt already: " + e.Item
+	case "plan":
+		text = fmt.Sprintf("%s would be added, %s. Nothing was sent.", count(int(*e.Files), "file"), byteSize(*e.Bytes))
 	case "done":
 		text = fmt.Sprintf("%s archived, %s. The receipt is %s", count(int(*e.Files), "file"), byteSize(*e.Bytes), e.Receipt)
 	}

@@ -10,6 +10,9 @@ import (
 	"umbra/internal/archive/catalogue"
 )
 
+// listedTime is RFC 3339 to the millisecond.
+const listedTime = "2006-01-02T15:04:05.000Z07:00"
+
 func newArchiveLs() *cobra.Command {
 	var flags pickFlags
 	cmd := &cobra.Command{
@@ -25,7 +28,7 @@ func newArchiveLs() *cobra.Command {
 				cmd.SetOut(out)
 				for _, it := range p.items {
 					l := p.row(it)
-					flags.print(cmd, l, "%s %9s  %s", l.Time.Format(time.RFC3339), byteSize(l.Size), label(it))
+					flags.print(cmd, l, "%s %9s  %s", l.Time.Format(listedTime), byteSize(l.Size), label(it))
 				}
 				return out.Flush()
 			})

@@ -107,7 +107,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 		for _, name := range filter.Unmatched(found.Items) {
 			if len((catalogue.Filter{Wanted: []string{name}}).Unmatched(found.Withdrawn)) == 0 {
-				p.fail(name, errWithdrawn)
+				p.fail(name, client.ErrWithdrawn)
 			} else {
 				p.fail(name, cmp.Or(err, p.noSuchItem()))
 			}
@@ -127,8 +127,6 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 	}
 	return err
 }
-
-var errWithdrawn = errors.New("the operator has withdrawn it")
 
 // reportUnordered says of which names the newest version is unknown. That fails a command which hands out or checks files.
 func (p *picked) reportUnordered() {

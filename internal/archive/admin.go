@@ -135,7 +135,7 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 
 // AddAtOrigin has the origin that runs on a data folder do a job.
 func AddAtOrigin(ctx context.Context, dataDir string, job client.AddJob, emit func(client.AddEvent)) error {
-	if err := job.Absolute(); err != nil {
+	if err := job.Check(); err != nil {
 		return err
 	}
 	return runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, fmt.Errorf("no origin runs on %s; on another computer use --station", dataDir), emit)

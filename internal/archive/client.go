@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/socket"
@@ -23,6 +24,8 @@ type Client struct {
 	*client.Remote
 	Fetcher *client.Fetcher
 	Close   func()
+	// Limit, which Dial sets, caps all that the client sends.
+	Limit func(unit.Rate)
 }
 
 func resolve(ctx context.Context, socket rpc.Socket, network *rpc.Network) error {
@@ -77,6 +80,7 @@ func Dial(ctx context.Context, link invite.Link, key ed25519.PrivateKey, listen 
 		own.Close()
 		return nil, err
 	}
+	client.Limit = func(rate unit.Rate) { own.LimitQUIC(float64(rate) / 8) }
 	client.Close = func() {
 		client.Endpoint.Close()
 		own.Close()

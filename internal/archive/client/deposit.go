@@ -60,6 +60,7 @@ type PendingShelf struct {
 	Progress func(bytes int64)
 	Waiting  func(reason error)
 
+	pacer   *pacer
 	holders []*placement.Keeper
 	refused []*placement.Keeper // whose acks the origin did not count
 }
@@ -124,7 +125,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		var last error
 		refused, busy := false, false
 		added, err := d.Uploader.Run(ctx, Upload{
-			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress,
+			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress, pacer: l.pacer,
 			Want: placement.Quorum - len(l.holders), Seeds: l.holders, Displace: true,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
 			Renew: func(ctx context.Context) []*placement.Keeper {

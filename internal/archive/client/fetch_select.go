@@ -10,6 +10,9 @@ import (
 	"umbra/internal/base/task"
 )
 
+// ErrWithdrawn is the reason for passing over an item that has been taken off the lists.
+var ErrWithdrawn = errors.New("the operator has withdrawn it")
+
 // Selection is the items that match a filter.
 type Selection struct {
 	Items    []catalogue.Item // in order, and without those that were withdrawn

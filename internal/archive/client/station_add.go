@@ -15,14 +15,13 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
 
 const (
-	// A file is read once it has been unchanged for this long.
-	onceQuiet, watchQuiet = 2 * time.Second, 5 * time.Second
-	rescan                = 500 * time.Millisecond
+	rescan = 500 * time.Millisecond
 	// scanRestFactor is the pause after a scan, as a multiple of the time that the scan took.
 	scanRestFactor = 10
 	// maxRereads is how often a file may change under an unchanged size and time.
@@ -42,15 +41,23 @@ type AddJob struct {
 	Private []string
 	// Watch goes on adding new and changed files until the context ends.
 	Watch bool
+	// Exclude are patterns for the files and folders to leave out. Hidden ones are too, unless IncludeHidden is set.
+	Exclude       []string
+	IncludeHidden bool
+	// MaxUpload limits the rate of sending, unless it is zero.
+	MaxUpload unit.Rate
+	// Yield slows down for other traffic on the line. The origin needs none: its socket puts the stream first.
+	Yield bool
 }
 
 // AddEvent is one line of a job's report.
 type AddEvent struct {
-	Event  string `json:"event"` // progress, waiting, sent, archived, skipped, failed or done
-	Item   string `json:"item,omitempty"`
-	SHA256 string `json:"sha256,omitempty"`
-	Size   *int64 `json:"size,omitempty"`
-	Error  string `json:"error,omitempty"`
+	Event  string     `json:"event"` // progress, waiting, sent, archived, skipped, failed or done; from Plan, planned, unchanged or plan
+	Item   string     `json:"item,omitempty"`
+	SHA256 string     `json:"sha256,omitempty"`
+	Size   *int64     `json:"size,omitempty"`
+	Time   *time.Time `json:"time,omitempty"` // under which it is listed
+	Error  string     `json:"error,omitempty"`
 	// Sent of Total new bytes have reached a keeper.
 	Sent  *int64 `json:"sent,omitempty"`
 	Total *int64 `json:"total,omitempty"`
@@ -70,10 +77,12 @@ type station struct {
 	depositor    *Depositor
 	receipt      *ReceiptWriter
 	placed       *placed
-	buf          []byte                // for reading files, which one task does at a time
-	originRun    catalogue.RunID       // zero if the origin did not answer
-	waitingFiles []file                // what the last scan left to add
-	changing     map[fileLocation]bool // for each of those, whether it was seen to change
+	buf          []byte                    // for reading files, which one task does at a time
+	originRun    catalogue.RunID           // zero if the origin did not answer
+	waitingFiles []file                    // what the last scan left to add
+	activity     map[fileLocation]activity // of those, and of the files that were added lately
+	pacer        *pacer
+	records      catalogue.Records
 
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
@@ -96,9 +105,11 @@ type station struct {
 	waited        time.Time
 }
 
-// Absolute makes a job's paths mean the same from any working folder, and
-// fails on one that does not exist.
-func (j *AddJob) Absolute() (err error) {
+// Check fails for a job that cannot be done, and makes its paths mean the same from any working folder.
+func (j *AddJob) Check() (err error) {
+	if err := errors.Join(catalogue.CheckTelescope(j.Telescope), j.checkExcludes()); err != nil {
+		return err
+	}
 	for i, path := range j.Paths {
 		if _, err := os.Stat(path); err != nil {
 			return err
@@ -111,10 +122,24 @@ func (j *AddJob) Absolute() (err error) {
 	return err
 }
 
+func newStation(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *station {
+	s := &station{
+		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
+		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
+	}
+	for _, e := range receipt.Entries {
+		if e.Telescope == job.Telescope {
+			s.learn(e)
+		}
+	}
+	return s
+}
+
 // Add runs a job. It fails if any file was not archived; running it again goes
 // on from where it stopped.
 func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor, emit func(AddEvent)) (err error) {
-	if err := errors.Join(catalogue.CheckTelescope(job.Telescope), job.Absolute()); err != nil {
+	if err := job.Check(); err != nil {
 		return err
 	}
 	before, writer, err := OpenReceipt(job.Receipt, identity.Key(link.Key))
@@ -122,16 +147,9 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *Depositor
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	s := &station{
-		AddJob: job, env: task.Of(ctx), link: link, depositor: depositor, emit: emit, receipt: writer, placed: readPlaced(job.Receipt + placedSuffix),
-		buf: make([]byte, blockBytes), versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{},
-		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
-	}
-	for _, e := range before.Entries {
-		if e.Telescope == job.Telescope {
-			s.learn(e)
-		}
-	}
+	s := newStation(ctx, job, before, emit)
+	s.link, s.depositor, s.receipt, s.placed = link, depositor, writer, readPlaced(job.Receipt+placedSuffix)
+	s.pacer = newPacer(depositor.Uploader.endpoint, job.MaxUpload, job.Yield)
 	s.suggestHolders(before.Entries)
 	reporter := task.NewGroup(ctx)
 	reporting, stop := context.WithCancel(ctx)
@@ -174,7 +192,7 @@ func (s *station) passes(ctx context.Context) error {
 		} else if s.unread > 0 {
 			pause = 0
 		} else if len(busy) > 0 {
-			s.waiting(fmt.Errorf("%s is still being written", busy[0].path))
+			s.waiting(busy[0])
 		} else if !s.Watch {
 			return nil
 		}
@@ -233,7 +251,7 @@ func (s *station) report(f file) {
 	delete(s.rereads, f)
 	delete(s.troubles, f.source())
 	s.files, s.bytes = s.files+1, s.bytes+f.size
-	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size}
+	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size, Time: new(time.Unix(0, s.read[f].time).UTC())}
 	if wasLeft && len(s.left) == 0 {
 		event.Left = new(s.unfinished())
 	}

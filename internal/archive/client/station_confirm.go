@@ -55,7 +55,10 @@ func (s *station) suggestHolders(entries []*catalogue.Entry) {
 func (s *station) compareWithArchive(ctx context.Context) error {
 	listed := map[version]bool{}
 	for len(s.versions) > 0 {
-		_, err := s.depositor.Index.Search(ctx, catalogue.Filter{Telescope: s.Telescope}, func(_ catalogue.Signed, items []catalogue.Item) {
+		_, err := s.depositor.Index.Search(ctx, catalogue.Filter{Telescope: s.Telescope, Records: true}, func(_ catalogue.Signed, items []catalogue.Item) {
+			if items[0].Entry.IsRecord() {
+				s.records.Note(items[0].Entry)
+			}
 			for _, it := range items {
 				if it.Entry.Telescope == s.Telescope && s.versions[it.Name] != nil {
 					listed[versionOf(it.File)] = true
@@ -108,7 +111,7 @@ func readVersion(ctx context.Context, f file, buf []byte) (version, error) {
 			return version{}, err
 		}
 	}
-	return version{f.name, f.time, [sha256.Size]byte(hash.Sum(nil))}, f.unchanged()
+	return version{f.name, f.listedTime(), [sha256.Size]byte(hash.Sum(nil))}, f.unchanged()
 }
 
 // forgetLost forgets those of the receipt's items of which under three hosts have a sound copy now,

@@ -187,7 +187,7 @@ func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash
 	}
 	m := builder.Manifest()
 	return &PendingShelf{
-		Manifest: m, Prefer: p.placed.before[m.ID()], Waiting: p.waiting,
+		Manifest: m, Prefer: p.placed.before[m.ID()], Waiting: p.waiting, pacer: p.pacer,
 		Begun: func(k *placement.Keeper) { p.placed.add(m.ID(), k) },
 		Read: func(piece int, buf []byte) ([]byte, error) {
 			offset, length := m.Span(piece)
@@ -205,10 +205,11 @@ func (p *addPass) load(ctx context.Context, b fileBatch, from int64, sums []hash
 func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pending []*PendingShelf) error {
 	var files []catalogue.File
 	for i, f := range b.files {
+		at := f.listedTime()
 		if err := f.unchanged(); err != nil {
 			return fileError{f, err}
 		}
-		files = append(files, catalogue.File{Name: f.name, Size: f.size, Time: f.time, Hash: [sha256.Size]byte(sums[i].Sum(nil))})
+		files = append(files, catalogue.File{Name: f.name, Size: f.size, Time: at, Hash: [sha256.Size]byte(sums[i].Sum(nil))})
 	}
 	// An interruption gives the origin's answer a moment to come, since it may have archived the files already.
 	commitCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))

@@ -37,17 +37,23 @@ func (s *station) unarchived(ctx context.Context, files []file, budget time.Dura
 			unread += len(byName[name])
 			return true
 		}
-		for _, f := range byName[name] {
+		byName[name] = slices.DeleteFunc(byName[name], func(f file) bool {
 			// A file that cannot be read counts as new, so that the attempt to add it reports why.
 			if s.needsReading(f) {
 				if v, err := readVersion(ctx, f, s.buf); err == nil {
 					s.read[f] = v
 				}
 			}
-			if !s.reported[s.read[f]] {
-				unconfirmed = append(unconfirmed, s.inReceipt(f)...)
+			items := s.inReceipt(f)
+			if slices.ContainsFunc(items, s.records.Withdrawn) {
+				s.trouble(f.source(), "skipped", ErrWithdrawn)
+				return true
 			}
-		}
+			if !s.reported[s.read[f]] {
+				unconfirmed = append(unconfirmed, items...)
+			}
+			return false
+		})
 		return false
 	})
 	sound, copies := s.forgetLost(ctx, unconfirmed)
@@ -115,37 +121,4 @@ func (s *station) reportGone(found []file) {
 			s.trouble(f.source(), "failed", errGone)
 		}
 	}
-}
-
-// sort splits files into those to add now, and those that may still be written
-// to. Capture programs write straight to the final name, and rewrite a header last.
-// Files that share a name are added one pass after another, in the order given.
-func (s *station) sort(files []file) (quiet, busy []file) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := s.env.Now()
-	left, taken, changing := make(map[file]time.Time), map[string]bool{}, map[fileLocation]bool{}
-	for _, f := range files {
-		since, before := s.left[f]
-		if !before {
-			since = now
-		}
-		left[f] = since
-		wasChanging, met := s.changing[f.source()]
-		changing[f.source()] = wasChanging || met && !before
-		// A file's own time counts only in a single run, and only until the file is
-		// seen to change: a drive's clock may be wrong, and some programs keep the time.
-		still := now.Sub(since) >= watchQuiet
-		if !s.Watch {
-			still = now.Sub(since) >= onceQuiet || !changing[f.source()] && now.Sub(time.Unix(0, f.time)) >= onceQuiet
-		}
-		if !still {
-			busy = append(busy, f)
-		} else if !taken[f.name] {
-			quiet = append(quiet, f)
-		}
-		taken[f.name] = true
-	}
-	s.left, s.waitingFiles, s.changing = left, files, changing
-	return quiet, busy
 }

@@ -93,8 +93,13 @@ func (s *station) scan() (files []file) {
 			if at == root {
 				passOver = "failed" // it was asked for by name
 			}
-			switch {
+			switch reason := s.whyLeftOut(name, at, at == root); {
 			case errors.Is(err, fs.ErrNotExist): // gone since its folder was read
+			case reason != nil:
+				s.trouble(fileLocation{name, at}, "skipped", reason)
+				if info != nil && info.IsDir() {
+					return filepath.SkipDir
+				}
 			case err != nil:
 				s.trouble(fileLocation{name, at}, "failed", err)
 			case slices.ContainsFunc(own, func(private fs.FileInfo) bool { return os.SameFile(private, info) }):

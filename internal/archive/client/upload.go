@@ -63,6 +63,8 @@ type Upload struct {
 	Dropped func(*placement.Keeper, error)
 	// Progress, if set, is called with the number of bytes that are on at least one keeper.
 	Progress func(bytes int64)
+
+	pacer *pacer // nil for none
 }
 
 // Run returns the keepers on which the shelf is now durable, also on failure.
@@ -163,11 +165,21 @@ func (r *uploadRun) push(to *placement.Keeper, piece int) error {
 		return r.ctx.Err()
 	}
 	defer func() { <-r.pushes }()
+	if r.pacer != nil {
+		if !r.pacer.enter(r.ctx) {
+			return r.ctx.Err()
+		}
+		defer r.pacer.leave()
+	}
 	p, err := r.Read.piece(r.id, piece)
 	if err != nil {
 		return err
 	}
-	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), p.Stream())
+	stream := p.Stream()
+	if r.pacer != nil {
+		stream.Bytes = paced{r.pacer, r.ctx, stream.Bytes}
+	}
+	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), stream)
 	// The keeper checks every piece, so this peer checks its own copy only if the keeper reports damage.
 	if errors.Is(err, store.ErrDamaged) && r.Manifest.Check(piece, p.Data) != nil {
 		return sourceError{store.ErrDamaged}

@@ -1,0 +1,54 @@
+package frame
+
+import (
+	"encoding/binary"
+	"io"
+	"time"
+)
+
+var serMagic = []byte("LUCAM-RECORDER")
+
+// serHeader begins a SER file. The frames follow it, and then perhaps a time for each.
+type serHeader struct {
+	Magic                        [14]byte
+	Camera, Colour, LittleEndian int32
+	Width, Height, Depth, Frames uint32
+	Observer, Instrument, Scope  [40]byte
+	LocalTime, UTC               int64
+}
+
+const (
+	serHeaderBytes = 178
+	serFirstRGB    = 100 // colours from here on have three planes
+	// SER counts time in ticks of 100 ns from the start of the year 1.
+	ticksPerSecond, secondsBefore1970 = 10_000_000, 62_135_596_800
+)
+
+func describeSER(file io.ReaderAt, size int64) Info {
+	var h serHeader
+	if binary.Read(io.NewSectionReader(file, 0, size), binary.LittleEndian, &h) != nil {
+		return Info{Unfinished: true}
+	}
+	frameBytes := float64(h.Width) * float64(h.Height) // a damaged header's sizes can overflow an integer
+	if h.Depth > 8 {
+		frameBytes *= 2
+	}
+	if h.Colour >= serFirstRGB {
+		frameBytes *= 3
+	}
+	end := serHeaderBytes + float64(h.Frames)*frameBytes
+	// A capture program writes the count of frames last.
+	info := Info{Observed: serTime(h.UTC), Unfinished: h.Frames == 0 || float64(size) < end || float64(size) >= end+8*float64(h.Frames)+frameBytes}
+	var first [8]byte
+	if info.Observed.IsZero() && !info.Unfinished {
+		if _, err := file.ReadAt(first[:], int64(end)); err == nil {
+			info.Observed = serTime(int64(binary.LittleEndian.Uint64(first[:])))
+		}
+	}
+	return info
+}
+
+func serTime(ticks int64) time.Time {
+	ticks &= 1<<62 - 1 // .NET keeps the kind of time in the top two bits
+	return plausible(time.Unix(ticks/ticksPerSecond-secondsBefore1970, ticks%ticksPerSecond*100).UTC())
+}
