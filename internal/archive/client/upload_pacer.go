@@ -18,9 +18,11 @@ const (
 	payloadShare = 0.9
 	// Bytes leave in bursts of burstTime, but at least two packets at once, which are acknowledged without delay.
 	burstTime, leastBurstBytes = 2 * time.Millisecond, 2200
-	// Round trips are sampled every sampleEvery. The rate changes once a round trip, and outside the
-	// start at most every steadyEvery, so that the least of several samples hides jitter.
-	sampleEvery, steadyEvery = 2 * time.Millisecond, 60 * time.Millisecond
+	// Round trips are sampled every sampleEvery. The line's queue is the least of those in about the
+	// last queueMemory, which hides jitter, and a queue that only one keeper has.
+	sampleEvery, queueMemory = 2 * time.Millisecond, 15 * time.Millisecond
+	// leastPieceRate is what a piece under way always gets, to stay within the keepers' timeouts.
+	leastPieceRate = 20 * unit.Kbps
 	// baseLife is how long a path's least round trip is believed, since routes change.
 	baseLife = 5 * time.Minute
 	// lossMemory is about how many packets the share of lost ones is taken over.
@@ -34,10 +36,12 @@ type pacer struct {
 	limit    unit.Rate
 	yields   bool
 
+	turn chan struct{} // holds a token while a piece is first in line
+
 	mu      sync.Mutex
-	pieces  int // under way
-	began   time.Time
-	bucket  unit.Bucket
+	pieces  int     // under way
+	credit  float64 // bytes; a burst may start at zero, and leaves a debt
+	paid    time.Time
 	yielder yielder
 
 	sampled, reported time.Time
@@ -46,6 +50,8 @@ type pacer struct {
 	report            lineReport
 	samples, bytes    int
 	roundTrip         time.Duration
+	queue             time.Duration
+	queueAt           time.Time
 }
 
 // baseRTT is a path's least round trip in this baseLife and the last.
@@ -63,13 +69,13 @@ func newPacer(endpoint *rpc.Endpoint, limit unit.Rate, yields bool) *pacer {
 		limit = unlimited
 	}
 	now := endpoint.Env.Now()
-	return &pacer{endpoint: endpoint, limit: limit.Times(payloadShare), yields: yields, yielder: newYielder(), began: now, reported: now, bases: map[netip.AddrPort]baseRTT{}}
+	return &pacer{endpoint: endpoint, limit: limit.Times(payloadShare), yields: yields, yielder: newYielder(), turn: make(chan struct{}, 1), paid: now, reported: now, bases: map[netip.AddrPort]baseRTT{}}
 }
 
 // rate's caller holds mu.
 func (p *pacer) rate() unit.Rate {
 	if p.yields {
-		return min(p.yielder.rate, p.limit)
+		return min(max(p.yielder.braked(p.queue, p.roundTrip), leastPieceRate*unit.Rate(max(p.pieces, 1))), p.limit)
 	}
 	return p.limit
 }
@@ -80,7 +86,7 @@ func (p *pacer) enter(ctx context.Context) bool {
 	admit := func() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		admitted := p.pieces < 2+p.rate().Bytes(time.Second)/store.PieceBytes
+		admitted := p.pieces < 2+p.rate().Bytes(time.Second/2)/store.PieceBytes
 		if admitted {
 			p.pieces++
 		}
@@ -100,7 +106,7 @@ func (p *pacer) leave() {
 	p.pieces--
 }
 
-// take returns how many of so many bytes may leave next, and after what wait.
+// take returns how many of so many bytes may leave now, or else how long to wait before asking again.
 func (p *pacer) take(most int) (int, time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -108,14 +114,18 @@ func (p *pacer) take(most int) (int, time.Duration) {
 	if p.yields && now.Sub(p.sampled) >= sampleEvery {
 		p.sample(now)
 	}
-	at, rate := unit.Instant(now.Sub(p.began)), p.rate()
-	bytes, wait := min(most, max(rate.Bytes(burstTime), leastBurstBytes)), max(p.bucket.Backlog(at)-burstTime, 0)
-	p.bucket.Charge(at, rate, bytes)
-	p.bytes, p.report.waiting = p.bytes+bytes, p.report.waiting || wait > 0 && rate < p.limit
-	return bytes, wait
+	rate := p.rate()
+	p.credit, p.paid = min(p.credit+float64(rate)/8*now.Sub(p.paid).Seconds(), float64(rate.Bytes(burstTime))), now
+	if p.credit < 0 {
+		p.report.waiting = p.report.waiting || rate < p.limit
+		return 0, min(rate.Time(int(1-p.credit))+time.Microsecond, queueMemory)
+	}
+	bytes := min(most, max(rate.Bytes(burstTime), leastBurstBytes))
+	p.credit, p.bytes = p.credit-float64(bytes), p.bytes+bytes
+	return bytes, 0
 }
 
-// sample reads the connections that have had packets since the last call, and reports once a round trip.
+// sample reads the connections that have had packets since the last call, and reports once a period.
 func (p *pacer) sample(now time.Time) {
 	before := p.last
 	p.sampled, p.last = now, make(map[uint64]rpc.Path, len(before))
@@ -130,12 +140,15 @@ func (p *pacer) sample(now time.Time) {
 		// A packet may bring no new measurement, and an old one would hide a queue.
 		if queue := path.LatestRTT - base; known && path.LatestRTT != old.LatestRTT {
 			if p.samples++; p.samples == 1 || queue < p.report.queue {
-				p.report.queue, p.roundTrip = queue, path.LatestRTT
+				p.report.queue = queue
+			}
+			if queue < p.queue || now.Sub(p.queueAt) > queueMemory {
+				p.queue, p.queueAt, p.roundTrip = queue, now, base
 			}
 		}
 	}
 	length := now.Sub(p.reported)
-	if p.samples == 0 || length < p.roundTrip || length < steadyEvery && (!p.yielder.doubling() || p.report.queue > queueTarget) {
+	if p.samples < 2 || length < p.yielder.period(p.roundTrip+p.queue) {
 		return
 	}
 	p.report.length, p.report.used = min(length, time.Second), unit.RateOf(p.bytes, length)
@@ -163,9 +176,17 @@ type paced struct {
 }
 
 func (r paced) Read(buf []byte) (int, error) {
-	n, wait := r.take(len(buf))
-	if wait > 0 && !task.Sleep(r.ctx, wait) {
+	if !task.Send(r.ctx, r.turn, struct{}{}) {
 		return 0, r.ctx.Err()
 	}
-	return r.from.Read(buf[:n])
+	defer func() { <-r.turn }()
+	for {
+		n, wait := r.take(len(buf))
+		if wait == 0 {
+			return r.from.Read(buf[:n])
+		}
+		if !task.Sleep(r.ctx, wait) {
+			return 0, r.ctx.Err()
+		}
+	}
 }

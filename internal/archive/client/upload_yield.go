@@ -1,72 +1,87 @@
 package client
 
 import (
-	"math"
 	"time"
 
 	"umbra/internal/base/unit"
 )
 
 // A station's line often carries its telescope's live feed too. QUIC alone would fill the modem's queue,
-// and the feed would lose frames. So an upload backs off as soon as a queue forms, as in LEDBAT (RFC 6817).
-// journal/station-yield.md has the measurements.
+// and the feed would lose frames. So an upload has a rate that follows what the line has to spare, and a
+// brake that acts while a queue is there. A keyframe thus gets the line at once, and costs the upload
+// nothing once it has passed. journal/station-yield.md has the measurements.
 const (
-	// queueTarget is far below the 120 ms that SRT allows by default, and above the jitter of a good line.
-	queueTarget = 25 * time.Millisecond
-	// A packet that is lost behind lossQueue overflowed a short queue. Others are lost on the way, and count only
-	// if they are over heavyLoss of all, as at a policer.
-	lossQueue, heavyLoss = 4 * time.Millisecond, 0.08
-	// startRate is doubled in each round trip until a queue forms.
-	startRate = 200 * unit.Kbps
-	// leastRate keeps pieces within the keepers' timeouts.
-	leastRate = 50 * unit.Kbps
-	// After a cut the rate regains it in about 2 s, slowly at first. With no queue for doubleAfter, it doubles again.
-	queueCut, lossCut = 0.8, 0.7
-	doubleAfter       = 4 * time.Second
+	// Packets may wait leastAllowed before that counts as a queue. On a narrow line they take
+	// milliseconds just to leave, so at a low rate they may wait up to mostAllowed.
+	leastAllowed, mostAllowed = 10 * time.Millisecond, 25 * time.Millisecond
+	// The brake leaves only brakeFloor of the rate when the queue is brakeSpan over that.
+	brakeSpan, brakeFloor = 30 * time.Millisecond, 0.1
+	// The rate changes once in steadyPeriod, or in two round trips if that is longer.
+	// A queue that stood for all that time is this upload's own.
+	steadyPeriod = 250 * time.Millisecond
+	// The rate begins at startRate, and grows by startGrowth in each round trip until there is a queue.
+	// A queue shows two round trips late, so doubling would overshoot the line fourfold.
+	startRate, startGrowth = 400 * unit.Kbps, 1.4
+	// After that it grows by growth in each period with no standing queue, or by waryGrowth for waryFor after a loss.
+	growth, waryGrowth, waryFor = 1.2, 1.04, 5 * time.Second
+	// A packet that is lost behind a queue of lossQueue overflowed it. Others are lost on
+	// the way, and count only if they are over heavyLoss of all, as at a policer.
+	lossQueue, heavyLoss, lossCut = 4 * time.Millisecond, 0.05, 0.7
+	leastRate                     = 100 * unit.Kbps
 )
 
-// lineReport is what the connections showed during one round trip.
+// lineReport is what the connections showed during one period.
 type lineReport struct {
 	length  time.Duration
-	queue   time.Duration // the least that any packet waited, so a queue at one keeper does not count
+	queue   time.Duration // the least that any packet waited
 	loss    float64       // the share of recent packets
-	lost    bool          // in this round trip
+	lost    bool          // in this period
 	used    unit.Rate
 	waiting bool // there was more to send than the rate allowed
 }
 
 // yielder finds the rate that a line has to spare. It does no I/O.
 type yielder struct {
-	rate      unit.Rate
-	sinceCut  time.Duration
-	lastQueue time.Duration
+	rate     unit.Rate
+	starting bool
+	wary     time.Duration // how much longer
 }
 
-func newYielder() yielder { return yielder{rate: startRate, sinceCut: doubleAfter} }
+func newYielder() yielder { return yielder{rate: startRate, starting: true} }
 
-func (y *yielder) doubling() bool { return y.sinceCut >= doubleAfter }
+func (y *yielder) allowed() time.Duration {
+	return min(leastAllowed+y.rate.Time(leastBurstBytes)/3, mostAllowed)
+}
+
+// braked is the rate to send at while the line's queue is that long.
+// The brake acts a round trip late, so on a long path it must be gentler, or the rate would swing.
+func (y *yielder) braked(queue, roundTrip time.Duration) unit.Rate {
+	return y.rate.Times(min(max(1-float64(queue-y.allowed())/float64(max(brakeSpan, roundTrip/2)), brakeFloor), 1))
+}
+
+// period is how long to measure before the next call of observe.
+func (y *yielder) period(roundTrip time.Duration) time.Duration {
+	if y.starting {
+		return roundTrip
+	}
+	return max(steadyPeriod, 2*roundTrip)
+}
 
 func (y *yielder) observe(r lineReport) {
-	draining := !y.doubling() && r.queue < y.lastQueue*9/10 // the last cut is working
-	y.lastQueue = r.queue
+	used := min(max(r.used, y.rate/2), y.rate)
+	y.wary -= r.length
 	switch {
-	case r.queue > queueTarget && draining:
-	case r.queue > 2*queueTarget, r.queue > queueTarget && y.doubling():
-		y.cut(r, 0.5)
-	case r.queue > queueTarget:
-		y.cut(r, queueCut)
 	case r.lost && (r.queue > lossQueue || r.loss > heavyLoss):
-		y.cut(r, lossCut)
-	case !r.waiting:
-	case y.doubling():
-		y.rate *= 2
+		y.rate, y.starting, y.wary = used.Times(lossCut), false, waryFor
+	case r.queue > y.allowed():
+		y.rate, y.starting = used.Times(0.95), false
+	case !r.waiting || y.rate > 3*r.used: // a rate that is not used says nothing of the line
+	case y.starting:
+		y.rate = y.rate.Times(startGrowth)
+	case y.wary > 0:
+		y.rate = y.rate.Times(waryGrowth)
 	default:
-		y.sinceCut += r.length
-		y.rate = y.rate.Times(math.Exp((0.03 + 0.1*y.sinceCut.Seconds()) * r.length.Seconds()))
+		y.rate = y.rate.Times(growth)
 	}
-}
-
-func (y *yielder) cut(r lineReport, factor float64) {
-	// A rate that was not used says nothing of the line. A pause in sending says nothing either.
-	y.rate, y.sinceCut = max(min(y.rate, max(r.used, y.rate/4)).Times(factor), leastRate), 0
+	y.rate = max(y.rate, leastRate)
 }
