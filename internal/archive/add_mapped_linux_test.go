@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -23,8 +24,14 @@ func TestAWriteThroughAMappingIsANewVersion(t *testing.T) {
 	copy(mapped, "first")
 	must(t, os.Chtimes(path, time.Time{}, longAgo))
 	time.Sleep(tick)
-	// This job may refuse the file, which is still open.
-	a.addAs(t.Context(), a.authority(), client.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(client.AddEvent) {})
+	// This job waits for the file, if the system shows that it is still open.
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	a.addAs(ctx, a.authority(), client.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(e client.AddEvent) {
+		if e.Event == "waiting" {
+			stop()
+		}
+	})
 	copy(mapped, "final")
 	must(t, syscall.Munmap(mapped))
 	a.run(night)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
 )
@@ -61,7 +62,7 @@ func ReadReceipt(r io.Reader) (*Receipt, error) {
 		}
 		err := json.Unmarshal(scanner.Bytes(), &l)
 		link, badLink := invite.Parse(l.Link)
-		if err != nil || badLink != nil || l.Version != receiptVersion {
+		if err != nil || badLink != nil || disk.Later(l.Version, receiptVersion) {
 			// Even a first line may be torn, but it must start like one.
 			if len(receipt.Signed) == 0 && !bytes.HasPrefix(scanner.Bytes(), lineStart) && !bytes.HasPrefix(lineStart, scanner.Bytes()) {
 				return nil, errNotReceipt

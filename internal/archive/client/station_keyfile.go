@@ -83,7 +83,7 @@ func ReadCredentials(path string) (Credentials, error) {
 func ParseCredentials(data []byte) (a Credentials, err error) {
 	var f keyFile
 	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	if err != nil || json.Unmarshal(data, &f) != nil || f.Version != keyFileVersion || len(f.Seed) != ed25519.SeedSize {
+	if err != nil || json.Unmarshal(data, &f) != nil || disk.Later(f.Version, keyFileVersion) || len(f.Seed) != ed25519.SeedSize {
 		return a, errors.New("not a station file of format 1: the operator makes one with 'umbra archive authorise'")
 	}
 	a.Key, a.Grant = ed25519.NewKeyFromSeed(f.Seed), f.Grant

@@ -21,6 +21,8 @@ const (
 	// Round trips are sampled every sampleEvery. The line's queue is the least of those in about the
 	// last queueMemory, which hides jitter, and a queue that only one keeper has.
 	sampleEvery, queueMemory = 2 * time.Millisecond, 15 * time.Millisecond
+	// A period has at least leastSamples, so that one keyframe does not pass for a standing queue.
+	leastSamples = 4
 	// leastPieceRate is what a piece under way always gets, to stay within the keepers' timeouts.
 	leastPieceRate = 20 * unit.Kbps
 	// baseLife is how long a path's least round trip is believed, since routes change.
@@ -75,7 +77,9 @@ func newPacer(endpoint *rpc.Endpoint, limit unit.Rate, yields bool) *pacer {
 // rate's caller holds mu.
 func (p *pacer) rate() unit.Rate {
 	if p.yields {
-		return min(max(p.yielder.braked(p.queue, p.roundTrip), leastPieceRate*unit.Rate(max(p.pieces, 1))), p.limit)
+		// A braked upload takes few samples, so it assumes that the queue is draining.
+		queue := p.queue - p.sampled.Sub(p.queueAt)/4
+		return min(max(p.yielder.braked(queue, p.roundTrip), leastPieceRate*unit.Rate(max(p.pieces, 1))), p.limit)
 	}
 	return p.limit
 }
@@ -144,11 +148,12 @@ func (p *pacer) sample(now time.Time) {
 			}
 			if queue < p.queue || now.Sub(p.queueAt) > queueMemory {
 				p.queue, p.queueAt, p.roundTrip = queue, now, base
+				p.report.peak = max(p.report.peak, queue)
 			}
 		}
 	}
 	length := now.Sub(p.reported)
-	if p.samples < 2 || length < p.yielder.period(p.roundTrip+p.queue) {
+	if p.samples < leastSamples || length < p.yielder.period(p.roundTrip+p.queue) {
 		return
 	}
 	p.report.length, p.report.used = min(length, time.Second), unit.RateOf(p.bytes, length)

@@ -23,8 +23,8 @@ const (
 	// A queue shows two round trips late, so doubling would overshoot the line fourfold.
 	startRate, startGrowth = 400 * unit.Kbps, 1.4
 	// After that it grows by growth in each period with no standing queue, or by waryGrowth for waryFor after a loss.
-	growth, waryGrowth, waryFor = 1.2, 1.04, 5 * time.Second
-	// A packet that is lost behind a queue of lossQueue overflowed it. Others are lost on
+	growth, waryGrowth, waryFor = 1.15, 1.03, 5 * time.Second
+	// A packet that is lost beside a peak, or behind a standing queue of lossQueue, overflowed it. Others are lost on
 	// the way, and count only if they are over heavyLoss of all, as at a policer.
 	lossQueue, heavyLoss, lossCut = 4 * time.Millisecond, 0.05, 0.7
 	leastRate                     = 100 * unit.Kbps
@@ -34,6 +34,7 @@ const (
 type lineReport struct {
 	length  time.Duration
 	queue   time.Duration // the least that any packet waited
+	peak    time.Duration // the longest that the line's queue was
 	loss    float64       // the share of recent packets
 	lost    bool          // in this period
 	used    unit.Rate
@@ -62,7 +63,7 @@ func (y *yielder) braked(queue, roundTrip time.Duration) unit.Rate {
 // period is how long to measure before the next call of observe.
 func (y *yielder) period(roundTrip time.Duration) time.Duration {
 	if y.starting {
-		return roundTrip
+		return max(roundTrip, 2*leastAllowed)
 	}
 	return max(steadyPeriod, 2*roundTrip)
 }
@@ -71,13 +72,14 @@ func (y *yielder) observe(r lineReport) {
 	used := min(max(r.used, y.rate/2), y.rate)
 	y.wary -= r.length
 	switch {
-	case r.lost && (r.queue > lossQueue || r.loss > heavyLoss):
+	case r.lost && (r.queue > lossQueue || r.peak > y.allowed()+brakeSpan || r.loss > heavyLoss):
 		y.rate, y.starting, y.wary = used.Times(lossCut), false, waryFor
 	case r.queue > y.allowed():
-		y.rate, y.starting = used.Times(0.95), false
+		y.rate, y.starting = max(used.Times(0.95), y.rate.Times(0.8)), false
 	case !r.waiting || y.rate > 3*r.used: // a rate that is not used says nothing of the line
 	case y.starting:
 		y.rate = y.rate.Times(startGrowth)
+	case y.rate > r.used.Times(growth): // the brake holds it back already
 	case y.wary > 0:
 		y.rate = y.rate.Times(waryGrowth)
 	default:
