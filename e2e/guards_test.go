@@ -126,7 +126,7 @@ func TestTenTimesThePeakJoinRateCostsViewersNothing(t *testing.T) {
 	conn, err := net.Dial("udp", origin.listenAddress())
 	must(t, err)
 	defer conn.Close()
-	askBytes := len((&wire.Packet{Msg: &wire.Ask{}}).Append(nil))
+	askBytes := len((&wire.Packet{Msg: &wire.Ask{Version: wire.Version}}).Append(nil))
 	largestReply := make(chan int)
 	go func() {
 		largest, reply := 0, make([]byte, 1<<16)

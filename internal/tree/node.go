@@ -8,8 +8,10 @@ import (
 	"umbra/internal/net/conn"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/admission"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
 )
 
@@ -20,6 +22,7 @@ const unlimited = 100_000 * unit.Mbps
 type relay struct {
 	node local.Node
 	down downstream.Downstream
+	desk admission.Desk
 
 	quitBy unit.Instant // zero unless it is quitting
 	done   bool
@@ -27,7 +30,7 @@ type relay struct {
 
 func (r *relay) init(cfg Config, env Env, limits *local.Limits, reach wire.Reach, closed func(unit.Instant, *conn.Conn)) {
 	n := &r.node
-	*n = local.Node{ID: cfg.Self, Tuning: cfg.Tuning, Limits: limits, Rand: rand.New(rand.NewChaCha8(cfg.Seed))}
+	*n = local.Node{ID: cfg.Self, Tuning: cfg.Tuning, Limits: limits, Permits: permit.NewIssuer(cfg.Seed), Rand: rand.New(rand.NewChaCha8(cfg.Seed))}
 	if n.Tuning == nil {
 		n.Tuning = &tuning.Default
 	}
@@ -37,6 +40,7 @@ func (r *relay) init(cfg Config, env Env, limits *local.Limits, reach wire.Reach
 		Config: conn.Config{Network: env, Rand: n.Rand, Uplink: &n.Uplink, Closed: closed},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
+	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
 	n.Conns.SetCarrier(cfg.Carrier)
 }
 

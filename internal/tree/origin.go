@@ -3,6 +3,7 @@ package tree
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -23,17 +24,19 @@ type Origin struct {
 	// Slicer takes the source's chunks.
 	Slicer *slicer.Slicer
 
-	store     playout.Store
-	admission admission.Admission
-	census    census.Total
-	ending    ending
-	reached   bool
-	signer    chunk.Signer
-	verifier  chunk.Verifier
-	run       uint64
-	watching  uint32           // people, as of the last round
-	signed    uint64           // the newest chunk
-	named     []netip.AddrPort // the keepers that bulletins name at present
+	store    playout.Store
+	gate     *admission.Gate
+	outdated outdatedPeers
+	proofs   unit.Bucket
+	ending   ending
+	reached  bool
+	census   census.Total
+	signer   chunk.Signer
+	verifier chunk.Verifier
+	run      uint64
+	watching uint32           // people, as of the last round
+	signed   uint64           // the newest chunk
+	named    []netip.AddrPort // the keepers that bulletins name at present
 }
 
 // NewOrigin returns the root of a tree.
@@ -49,7 +52,8 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 		o.census.Restarted(now)
 	}
 	o.ending = newEnding(now, cfg)
-	o.admission = admission.New(cfg.Key, cfg.Upload, &o.down.Subtree, n.Rand)
+	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
+	o.desk.Gate = o.gate
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: o.run, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,
@@ -97,45 +101,51 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 	if o.done {
 		return
 	}
-	if m, ok := p.Msg.(*wire.Ask); ok {
+	switch m := p.Msg.(type) {
+	case *wire.Ask:
 		o.onAsk(now, p.Addr, m)
-	} else if c := o.node.Conns.Receive(now, p); c != nil {
-		o.down.Receive(now, c, p)
+	case *wire.LineClaim:
+		o.desk.AnswerClaim(now, p.Addr, m)
+	default:
+		if c := o.node.Conns.Receive(now, p); c != nil {
+			o.down.Receive(now, c, p)
+		}
 	}
 }
 
 func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
-	n := &o.node
-	o.census.ReceiveAsk(now, m)
-	o.reached = o.reached || provesReach(from.Addr(), n.Conns.Origins)
-	if n.Quitting || m.Purpose == wire.ToBeCounted || !o.admission.Affords(now, m.Purpose) {
-		return
-	}
-	if m.Newest != nil {
-		if h, err := m.Newest.Open(o.verifier); err == nil {
-			o.Slicer.Shown(now, h)
-			o.learnOfEnd(now, h)
+	o.reached = o.reached || provesReach(from.Addr(), o.node.Conns.Origins)
+	switch o.census.ReceiveAsk(now, m); {
+	case o.node.Quitting:
+	case m.Version != wire.Version:
+		o.answerOutdated(now, from, m)
+	default:
+		if m.Newest != nil && o.proofs.Take(now, 8*tuning.CrowdRate, 1, time.Second) {
+			if h, err := m.Newest.Open(o.verifier); err == nil {
+				o.Slicer.Shown(now, h)
+				o.learnOfEnd(now, h)
+			}
 		}
+		o.desk.Answer(now, from, m)
 	}
-	w := &wire.Welcome{Nonce: m.Nonce, Bulletin: o.bulletin(now), Rate: n.Rate, Observed: from, Origin: n.ID, Retry: tuning.AskAgain}
-	if m.Version == wire.Version {
-		o.admission.Answer(now, from, m, w)
-	} else {
-		w.Verdict, w.Retry = wire.Outdated, tuning.MostQueueRetry
+}
+
+// signTime signs the time over the requests for it that have come, and returns when to call it next.
+func (o *Origin) signTime(now unit.Instant) unit.Instant {
+	n := &o.node
+	if now >= n.Stamps.Due() {
+		root := n.Stamps.Seal(now)
+		m := &wire.Stamp{Leaf: root, Time: wire.SignedTime{Root: root, Origin: n.ID, Bulletin: o.bulletin(now)}}
+		m.Time.Keepers = nil // heartbeats bring them, at no cost to the origin
+		m.Time.Sig = o.signer.Statement(wire.TimeDomain, m.Time.Signed())
+		n.Stamps.Answer(now, &n.Conns, m)
 	}
-	if w.Verdict != wire.Queued {
-		w.Keepers = nil // heartbeats will bring them, at no cost to the origin
-	} else if w.Ended {
-		w.Retry, w.Wait, w.Offers = max(w.Retry, tuning.EndedRetry), 0, nil
-	}
-	w.Sig = o.signer.Statement(wire.WelcomeDomain, w.Signed())
-	n.Counters.Asks++
-	n.Conns.SendPlain(now, from, w)
+	return n.Stamps.Due()
 }
 
 func (o *Origin) countPeople(now unit.Instant) {
 	o.census.Round(now)
-	o.census.Settle(now, o.onAir(), o.admission.MostViewers())
+	o.census.Settle(now, o.onAir(), wire.MaxCount)
 	o.watching = 0
 	if people := o.people(now); people != nil {
 		o.watching = people.Watching
@@ -143,22 +153,22 @@ func (o *Origin) countPeople(now unit.Instant) {
 }
 
 func (o *Origin) people(now unit.Instant) *wire.People {
-	return o.census.People(now, o.admission.MostViewers())
+	return o.census.People(now, wire.MaxCount)
 }
 
 // bulletin returns what is true now.
 func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
-		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.admission.Spare()), Tight: o.admission.Tight(), Ended: o.Slicer.Ended(), Keepers: o.named,
-		Watching: o.watching, Scarce: p.Scarce,
+		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
+		Watching: o.watching, Short: p.Short,
 	}
 }
 
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.admission.Tight() && last.Scarce == n.Position.Scarce && last.Ended == o.Slicer.Ended() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Ended == o.Slicer.Ended() {
 		return
 	}
 	keepers := slices.Clone(n.Position.Keepers)
@@ -178,15 +188,15 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 	next := min(o.Slicer.Advance(now), o.down.Send(now))
 	if n.Rounds.Wake(now) {
 		o.beginRound(now)
-		o.down.Subtree.Update(now, wire.Totals{Slots: uint32(n.UsualSlots()), Safe: uint32(n.SafeSlots())})
+		o.down.Subtree.Update(now, wire.Totals{})
 		o.down.Subtree.Promote(now, nil)
 		o.countPeople(now)
-		o.admission.Round(now, &n.Position)
+		o.desk.Round(now)
 		o.signBulletin(now)
 		o.down.SendHeartbeats(now)
 		n.Rounds.Finished(now, tuning.QuickRound)
 	}
-	return n.Rounds.Sleep(min(next, o.down.AnswerProbes(now), o.advanceQuit(now)))
+	return n.Rounds.Sleep(min(next, o.signTime(now), o.down.AnswerProbes(now), o.advanceQuit(now)))
 }
 
 // Quit implements Node. An origin has nobody to hand its children to, so it ends at once.
@@ -216,8 +226,8 @@ func (o *Origin) Status(now unit.Instant) Status {
 	} else if o.onAir() {
 		s.State = playout.Live
 	}
-	s.Origin = OriginStatus{Run: o.run, Spare: o.admission.Spare(), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
+	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
 	s.Origin.People, s.Audience = o.people(now), int(o.watching)
-	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now, o.admission.MostViewers()), o.reached
+	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now, wire.MaxCount), o.reached
 	return s
 }

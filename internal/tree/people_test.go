@@ -121,7 +121,7 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 	t.Parallel()
 	for want, rates := range map[tree.WaitCause]struct{ source, download unit.Rate }{
 		upstream.ForSource:   {8 * streamRate, 100 * streamRate},
-		upstream.ForDownload: {streamRate, streamRate / 3},
+		upstream.ForDownload: {streamRate, streamRate / 5},
 	} {
 		w := newInternet(t)
 		w.broadcast(10, rates.source, nil)
@@ -141,7 +141,9 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 type unanswered struct{ tree.Node }
 
 func (n unanswered) Receive(now unit.Instant, p *wire.Packet) {
-	if _, answer := p.Msg.(*wire.Welcome); !answer {
+	switch p.Msg.(type) {
+	case *wire.Welcome, *wire.PlainStamp, *wire.Stamp:
+	default:
 		n.Node.Receive(now, p)
 	}
 }

@@ -146,9 +146,9 @@ func TestViewersWithNoPlaceHearOfTheEndAndOfAReopening(t *testing.T) {
 	w.origin().Slicer.End()
 	queued = slices.Concat(queued, w.join(2, hasIPv4, leafUpload, false))
 	w.expect("3 s after the end", playout.Ended, slices.Concat(watching, queued))
-	asked := w.origin().Status(w.now).Counters.Asks
+	asked := w.origin().Status(w.now).Counters.Answers
 	w.pass(30 * time.Second)
-	if asked = w.origin().Status(w.now).Counters.Asks - asked; asked > 4*len(queued) {
+	if asked = w.origin().Status(w.now).Counters.Answers - asked; asked > 4*len(queued) {
 		t.Errorf("%d viewers asked %d times in 30 s", len(queued), asked)
 	}
 

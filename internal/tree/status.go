@@ -61,9 +61,10 @@ type OriginStatus struct {
 	People        *wire.People // nil for a few seconds after a restart or a stall, until the audience has been heard from
 	Reached       bool         // a question has come from as far away as the link is meant to work
 	Quality       census.Quality
-	Spare         int // viewers that it would still admit
-	DroppedChunks int // over the byte budget
-	Jumps         int // times that peers showed it numbers from another run; it keeps rising if two origins share the key
+	Spare         int              // viewers that it would still admit
+	Outdated      []netip.AddrPort // a few programs that have lately asked in another version of the protocol
+	DroppedChunks int              // over the byte budget
+	Jumps         int              // times that peers showed it numbers from another run; it keeps rising if two origins share the key
 }
 
 // status fills in what is common to all nodes.

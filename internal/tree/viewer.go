@@ -32,6 +32,7 @@ func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
 	v.node.Store, v.node.Line = &v.player.Store, cfg.Line
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
+	v.AddEntries(cfg.Entries)
 	v.down.Init(&v.node, v.up.Source())
 	return v
 }
@@ -47,8 +48,10 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	if v.done {
 		return
 	}
-	if m, ok := p.Msg.(*wire.Welcome); ok {
-		v.up.OnWelcome(now, m)
+	if m, ok := p.Msg.(*wire.Ask); ok && !v.node.Quitting {
+		v.desk.Answer(now, p.Addr, m)
+	}
+	if v.up.OnAnswer(now, p.Msg) {
 		return
 	}
 	c := v.node.Conns.Receive(now, p)
@@ -74,7 +77,11 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 	next := v.down.Send(now)
 	if v.node.Rounds.Wake(now) {
 		v.beginRound(now)
+		v.desk.Round(now)
 		v.up.Round(now)
+		if v.desk.Overloaded() {
+			v.up.LookAround(now)
+		}
 		v.down.SendHeartbeats(now)
 		v.node.Rounds.Finished(now, v.down.Subtree.RoundLength())
 	}
@@ -97,6 +104,9 @@ func (v *Viewer) Woke(now unit.Instant) {
 
 // Mapped implements Node.
 func (v *Viewer) Mapped(now unit.Instant, addr netip.AddrPort) { v.node.Conns.NAT.Mapped(now, addr) }
+
+// AddEntries adds to Config.Entries, after a name has resolved.
+func (v *Viewer) AddEntries(addrs []netip.AddrPort) { v.up.AddEntries(addrs) }
 
 // Parent implements Node.
 func (v *Viewer) Parent() identity.ID { return v.up.Parent() }

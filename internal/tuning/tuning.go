@@ -10,10 +10,16 @@ import (
 
 // Values are the numbers that the simulator can vary from its command line.
 type Values struct {
-	// A child takes this many times the stream's rate out of a relay's upload: usually, when
-	// the broadcast is short of room, and when it has lost its parent. The stream itself takes
+	// A child takes this many times the stream's rate out of a relay's upload: usually, and when
+	// the broadcast is short of room or the child has lost its parent. The stream itself takes
 	// WireCost times its rate on the wire, and the rest lets children catch up.
-	SlotCost, SafeCost, EmergencyCost float64
+	SlotCost, SafeCost float64
+	// The origin's reserve is the widest relay's children and ReserveRoots times the square root of the crowd, up to MostReserve of the crowd.
+	ReserveRoots, MostReserve float64
+	// MostHeldForNeed bounds the permits that the origin holds for one viewer in need, and so what a liar costs the queue.
+	MostHeldForNeed int
+	// A viewer in need may take the place of a leaf that joined Seniority after it. When there is not room for all, the newest go without.
+	Seniority time.Duration
 	// Pulse is how long a parent may send nothing before it sends a sign of life.
 	Pulse time.Duration
 	// Silence is how long a child hears nothing from its parent before it turns to its standby.
@@ -26,13 +32,16 @@ type Values struct {
 
 // Default is what the product runs with.
 var Default = Values{
-	SlotCost:       1.45,
-	SafeCost:       1.19,
-	EmergencyCost:  1.15,
-	Pulse:          65 * time.Millisecond,
-	Silence:        200 * time.Millisecond,
-	Probation:      10 * time.Second,
-	SliceFragments: 7,
+	SlotCost:        1.45,
+	SafeCost:        1.13,
+	ReserveRoots:    0.8,
+	MostReserve:     0.1,
+	MostHeldForNeed: 4,
+	Seniority:       3 * time.Second,
+	Pulse:           65 * time.Millisecond,
+	Silence:         200 * time.Millisecond,
+	Probation:       10 * time.Second,
+	SliceFragments:  7,
 }
 
 // Rounds. A node does its periodic work, such as reporting to its parent, in rounds.
@@ -58,9 +67,9 @@ const (
 
 // Connections.
 const (
-	// A connection closes after this much silence: from a child, from a dialler that has
-	// not yet proved its address, and from anyone else. A child's slot is worth freeing soonest.
-	ChildTimeout    = 2200 * time.Millisecond
+	// A child that has been silent for SuspectAfter has missed three reports. Its slot may then go to an orphan.
+	SuspectAfter = 1600 * time.Millisecond
+	// A connection closes after this much silence: from a dialler that has not yet proved its address, and from anyone else.
 	UnprovenTimeout = 2 * time.Second
 	ConnTimeout     = 7 * time.Second
 	// A dial is repeated every RedialAfter, until DialTimeout and three round trips to the origin have passed.
@@ -119,8 +128,8 @@ const (
 	SlowLead = 800 * time.Millisecond
 	// A viewer that is TooLateToRelay takes no new children, because they could not play its chunks in time.
 	TooLateToRelay = 6 * time.Second
-	// A viewer that is FarBehind will soon lose chunks, so it may use a relay's emergency headroom.
-	FarBehind = 4 * time.Second
+	// A viewer that is FarBehind is in need, unless its own line is the cause. It then takes a parent that lacks some of what it lacks.
+	FarBehind = 3 * time.Second
 	// A viewer judges its own downlink over DownlinkInterval, which is longer than a keyframe's burst. After finding it full, it
 	// does not blame its parent for DownlinkFullFor. For DownlinkMemory it does not climb, and has new parents start at that rate.
 	DownlinkInterval = 400 * time.Millisecond
@@ -155,10 +164,8 @@ const (
 	TrialPause = 2200 * time.Millisecond
 	// A planned move completes once the new parent delivers a slice within CloseEnough of the old one's.
 	CloseEnough = 300 * time.Millisecond
-	// An orphan that has found no free slot in PreemptAfter may take the place of a leaf that joined
-	// at least Seniority after it. When there is not room for all, the newest viewers go without.
-	PreemptAfter = 1500 * time.Millisecond
-	Seniority    = 3 * time.Second
+	// An orphan that has found no free slot in NeedAfter is in need.
+	NeedAfter = 1000 * time.Millisecond
 	// After a repair, the branch below it plans no moves for CalmFor, so that it can catch up.
 	CalmFor = 6 * time.Second
 	// A standby or an assistant is asked again every RenewEvery, and given up if it has not confirmed for RenewLimit.
@@ -288,67 +295,4 @@ const (
 	AuditAgainAfter = 2 * time.Second
 	// A child shows its upload at most every ProveEvery, because its own children wait meanwhile.
 	ProveEvery = 2 * time.Second
-)
-
-// Offers of free slots.
-const (
-	// A relay offers its free slots every OfferEvery. An offer is good for OfferLife, enough to reach the origin from any depth.
-	OfferEvery = 1400 * time.Millisecond
-	OfferLife  = 3500 * time.Millisecond
-	// JoinTime is how long a joiner takes to use an offer, and so to show in the relay's next one.
-	JoinTime = 500 * time.Millisecond
-	// MaxPooled bounds the offers that a relay holds, and MaxPooledAtOrigin a second's worth at the highest join rate.
-	MaxPooled         = 96
-	MaxPooledAtOrigin = 1536
-	// The origin asks for DemandPerJoin slots for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
-	DemandPerJoin = 3
-	IdleDemand    = 200
-	// Each level asks for DemandMargin times the offers that it passes on, so that it can choose the best.
-	DemandMargin = 1.25
-)
-
-// Admission.
-const (
-	// The origin spends these shares of its upload on answers to joiners and to orphans, in bursts of
-	// AnswerBurst. They are separate so that a rush of joiners cannot crowd orphans out.
-	JoinerShare = 0.0635
-	OrphanShare = 0.029
-	AnswerBurst = 150 * time.Millisecond
-	// Queued joiners may use QueueShare of the joiners' budget, which leaves the rest for new ones.
-	QueueShare = 0.45
-	// After the end, a viewer with no place asks only every EndedRetry, to learn whether the broadcast has been reopened.
-	EndedRetry = 10 * time.Second
-	// AskAgain is the least time between one viewer's answered questions.
-	AskAgain = 300 * time.Millisecond
-	// A queued joiner comes back after LeastQueueRetry, or up to MostQueueRetry if the queue is long.
-	LeastQueueRetry = 400 * time.Millisecond
-	MostQueueRetry  = time.Minute
-	// OrphanReserve is the share of the safe slots that joiners never get, so that orphans always find one.
-	OrphanReserve = 0.08
-	// While orphans are asking for places, up to MostOrphanSlots more are kept for them. A small tree has almost no reserve.
-	MostOrphanSlots = 4
-	// While room is short and a viewer is cut off, CutOffReserve of the safe slots are kept instead, up to MostCutOffSlots.
-	// One question may stand for a whole subtree, and a new relay cannot serve an orphan until that skips to live.
-	CutOffReserve   = 1.0 / 3
-	MostCutOffSlots = 32
-	// When room is short, a relay that has refused an orphan takes no newcomer without upload for AwaitOrphanFor.
-	AwaitOrphanFor = OrphanRetry + 500*time.Millisecond
-	// One address must not take all the room. After ManyJoins joins from an address, its further joiners wait
-	// in a second queue, which is served after the first. One joiner's first question may arrive a few times.
-	ManyJoins = 4
-	// The second queue also leaves as many slots as other joiners asked for in about the last DemandMemory, up to FirstQueueReserve of the safe slots.
-	FirstQueueReserve = 0.12
-	DemandMemory      = 2 * time.Minute
-	// The count of joins from each address halves every JoinCountHalfLife.
-	JoinCountHalfLife = 5 * time.Minute
-	// Room is short when viewers and joiners would fill TightFill of the usual slots. It stops being
-	// short when they have filled under EasyFill for EaseAfter, or at once under AmpleFill.
-	TightFill = 0.9
-	EasyFill  = 0.8
-	AmpleFill = 0.6
-	EaseAfter = 10 * time.Second
-	// A restarted origin believes the summaries' count of viewers for InheritFor, while the tree comes back.
-	InheritFor = 30 * time.Second
-	// The origin remembers its answers for AdmissionRounds rounds. An admitted joiner shows in the summaries by then.
-	AdmissionRounds = 10
 )

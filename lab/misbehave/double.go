@@ -87,7 +87,7 @@ func (r *Rogue) Receive(now unit.Instant, p *wire.Packet) (taken bool) {
 			r.liar.receive(now, p)
 		}
 		return r.liar != nil
-	case *wire.Welcome, *wire.Punch: // only the node that drew the nonce heeds it
+	case *wire.Welcome, *wire.PlainStamp, *wire.Punch: // only the node that drew the nonce heeds it
 		for d := range r.doubles {
 			d.receive(now, p)
 		}

@@ -6,53 +6,50 @@ import (
 	"umbra/internal/net/wire"
 )
 
+func viewerAt(addr string, reach wire.Reach) wire.Contact {
+	return wire.Contact{Way: wire.Way{Addr: netip.MustParseAddrPort(addr), Reach: reach}}
+}
+
 // typical holds one viewer of each class.
-var typical = [wire.ReachClassCount]wire.Contact{
-	wire.OverIPv4:   {Way: wire.Way{Addr: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), Reach: wire.Cone}},
-	wire.StrictIPv4: {Way: wire.Way{Addr: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), Reach: wire.Symmetric}},
-	wire.OverIPv6:   {Way: wire.Way{Addr: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), Reach: wire.Cone}},
+var typical = wire.ByClass[wire.Contact]{
+	wire.OverIPv4:    viewerAt("192.0.2.1:1", wire.Cone),
+	wire.StrictIPv4:  viewerAt("192.0.2.1:1", wire.Symmetric),
+	wire.OpenIPv4:    viewerAt("192.0.2.1:1", wire.Open),
+	wire.ChannelIPv4: viewerAt("192.0.2.1:1", wire.ByChannel),
+	wire.OverIPv6:    viewerAt("[2001:db8::1]:1", wire.Cone),
 }
 
-// ClassesOf returns a viewer's class in each address family that it has.
-func ClassesOf(viewer *wire.Contact) (classes wire.ReachClasses) {
-	for _, way := range [...]*wire.Way{&viewer.Way, viewer.Other} {
-		switch {
-		case way == nil:
-		case way.Addr.Addr().Is6():
-			classes |= wire.OverIPv6.Set()
-		case strict(way.Reach):
-			classes |= wire.StrictIPv4.Set()
-		default:
-			classes |= wire.OverIPv4.Set()
-		}
+// ClassOf returns a viewer's class, by its first way.
+func ClassOf(viewer *wire.Contact) wire.ReachClass {
+	switch {
+	case onSite(viewer.Addr):
+		return wire.OnSite
+	case viewer.Addr.Addr().Is6():
+		return wire.OverIPv6
+	case strict(viewer.Reach):
+		return wire.StrictIPv4
+	case viewer.Reach == wire.Open:
+		return wire.OpenIPv4
+	case viewer.Reach == wire.ByChannel:
+		return wire.ChannelIPv4
 	}
-	return classes
+	return wire.OverIPv4
 }
 
-// OnlyClass returns the class of a viewer that has just one, and otherwise the empty set.
-func OnlyClass(viewer *wire.Contact) wire.ReachClasses {
-	if viewer.Other != nil {
-		return 0
-	}
-	return ClassesOf(viewer)
+// onSite reports whether an address can be reached only from its own network.
+func onSite(addr netip.AddrPort) bool {
+	return addr.IsValid() && wire.ScopeOf(addr.Addr()) != wire.Public
 }
 
 // ServedBy returns the classes that can dial a relay.
 func ServedBy(relay *wire.Contact) (classes wire.ReachClasses) {
-	for class := range wire.ReachClassCount {
+	for class := range wire.OnSite {
 		if Compatible(&typical[class], relay) {
 			classes |= class.Set()
 		}
 	}
+	if classes.Has(wire.OverIPv4) || onSite(relay.Addr) {
+		classes |= wire.OnSite.Set()
+	}
 	return classes
-}
-
-// Serves reports whether any of the given classes can dial a relay.
-func Serves(relay *wire.Contact, classes wire.ReachClasses) bool {
-	return classes != 0 && ServedBy(relay)&classes != 0
-}
-
-// Confined reports whether a viewer has no way to a relay but as one of the given classes.
-func Confined(viewer *wire.Contact, classes wire.ReachClasses) bool {
-	return classes != 0 && ClassesOf(viewer)&^classes == 0
 }

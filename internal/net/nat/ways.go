@@ -34,7 +34,7 @@ func choose(from, to *wire.Contact) *wire.Way {
 // meets reports whether from can dial one way of a peer that has the given features.
 func meets(from *wire.Contact, to *wire.Way, features wire.Features) bool {
 	own := WayIn(from, to.Addr.Addr())
-	if own == nil {
+	if own == nil || own.Addr.IsValid() && onSite(to.Addr) && !onSite(own.Addr) {
 		return false
 	}
 	switch to.Reach {
@@ -84,7 +84,7 @@ func AtWorst(peer wire.Contact) wire.Contact {
 func Describe(seen *wire.Contact, said wire.Contact) {
 	said = inFront(said, WayIn(&said, seen.Addr.Addr()))
 	seen.Features, seen.Reach, seen.Other = said.Features, said.Reach, said.Other
-	if said.Reach == wire.Cone && said.Addr.Port() != seen.Addr.Port() && !said.Features.Has(wire.Browser) {
+	if said.Reach == wire.Cone && said.Addr.IsValid() && said.Addr.Port() != seen.Addr.Port() && !said.Features.Has(wire.Browser) {
 		seen.Reach = wire.Symmetric // the peer will know this once it has been told what is seen of it
 	}
 }

@@ -16,11 +16,11 @@ type Bulletin struct {
 	Time     unit.Instant     // on that run's clock
 	Audience uint32           // peers in the tree, keepers included
 	Room     uint32           // how many more viewers the origin would admit
-	Tight    bool             // room is short: fill more of the upload
+	Tight    ReachClasses     // the relays that these can reach fill more of their upload
 	Ended    bool             // the operator has ended the broadcast
 	Keepers  []netip.AddrPort // a few of the archive's
 	Watching uint32           // people; zero if not known
-	Scarce   ReachClasses     // are short of room while others have more: keep the slots that they can reach for them
+	Short    ReachClasses     // only the origin gives joiners the permits that these can use
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -28,11 +28,11 @@ func (m *Bulletin) fields(c *coder) {
 	u64(c, &m.Time)
 	u32(c, &m.Audience)
 	u32(c, &m.Room)
-	c.flag(&m.Tight)
+	u8(c, &m.Tight)
 	c.flag(&m.Ended)
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 	u32(c, &m.Watching)
-	u8(c, &m.Scarce)
+	u8(c, &m.Short)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.
@@ -41,7 +41,7 @@ const BulletinDomain chunk.Domain = "umbra bulletin 2"
 // maxBulletinSize bounds a bulletin with all that later versions add, so that a relay's heartbeat still fits a datagram.
 const maxBulletinSize = 200
 
-// SignedBulletin is a Bulletin that peers can pass on. One in a Welcome has the Welcome's signature instead.
+// SignedBulletin is a Bulletin that peers can pass on.
 type SignedBulletin struct {
 	Bulletin
 	Signature

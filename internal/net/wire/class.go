@@ -5,9 +5,12 @@ type ReachClass uint8
 
 // The classes.
 const (
-	OverIPv4   ReachClass = iota // it reaches open relays and those behind an ordinary NAT
-	StrictIPv4                   // it is behind a symmetric NAT, and reaches only open relays
+	OverIPv4    ReachClass = iota // it reaches open relays and those behind an ordinary NAT
+	StrictIPv4                    // it is behind a symmetric NAT or has no UDP, and reaches only open relays
+	OpenIPv4                      // it also reaches relays behind a symmetric NAT
+	ChannelIPv4                   // it is a browser that reaches only programs
 	OverIPv6
+	OnSite // it is on the origin's own network, and also reaches relays with a private address
 	ReachClassCount
 )
 
@@ -20,8 +23,45 @@ func (c ReachClass) Set() ReachClasses { return 1 << c }
 // Has reports whether the set holds c.
 func (s ReachClasses) Has(c ReachClass) bool { return s&c.Set() != 0 }
 
-// Share is a part of a subtree's safe slots.
-type Share struct {
-	Safe uint32
-	Used uint32 // children of the same relays
+// All yields the classes in the set.
+func (s ReachClasses) All(yield func(ReachClass) bool) {
+	for c := range ReachClassCount {
+		if s.Has(c) && !yield(c) {
+			return
+		}
+	}
+}
+
+// ByClass holds one value for each class.
+type ByClass[T comparable] [ReachClassCount]T
+
+// code codes the set of classes whose value is not zero, and then those values.
+func (m *ByClass[T]) code(c *coder, each func(*T, *coder)) {
+	var present ReachClasses
+	var zero T
+	for class := range ReachClassCount {
+		if m[class] != zero {
+			present |= class.Set()
+		}
+	}
+	u8(c, &present)
+	for class := range present.All {
+		each(&m[class], c)
+	}
+}
+
+// ClassTotals are a subtree's figures for one class. They steer the flow of permits, and admit nobody.
+type ClassTotals struct {
+	Viewers uint32 // of the class
+	// The rest are of the relays that the class can reach.
+	Usual uint32 // slots at the usual fill
+	Fed   uint32 // children
+	Room  uint32 // free slots at the safe fill
+}
+
+func (m *ClassTotals) code(c *coder) {
+	c.count(&m.Viewers)
+	c.count(&m.Usual)
+	c.count(&m.Fed)
+	c.count(&m.Room)
 }

@@ -21,12 +21,16 @@ type kind uint8
 // The kinds of plain messages. They stay under 20, where the first bytes of DTLS begin.
 const (
 	kindAsk kind = 1 + iota
-	kindWelcome
+	kindOutdated
 	kindDial
 	kindAccept
 	kindIntroduce
 	kindPunch
 	kindSignal
+	kindWelcome
+	kindPlainStamp
+	kindLineClaim
+	kindLineVerdict
 )
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
@@ -44,6 +48,8 @@ const (
 	kindCheck
 	kindKnock
 	kindCount
+	kindStampRequest
+	kindStamp
 
 	firstSealed = kindPulse
 )
@@ -68,6 +74,8 @@ var makers = map[kind]func() Message{
 	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
 	kindBye: fresh[Bye], kindAdvice: fresh[Advice], kindProbe: fresh[Probe], kindProbed: fresh[Probed],
 	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count], kindSignal: fresh[Signal],
+	kindOutdated: fresh[Outdated], kindPlainStamp: fresh[PlainStamp], kindLineClaim: fresh[LineClaim], kindLineVerdict: fresh[LineVerdict],
+	kindStampRequest: fresh[StampRequest], kindStamp: fresh[Stamp],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

@@ -77,6 +77,8 @@ func (f filler) fill(v reflect.Value) {
 		v.SetBool(f.IntN(2) == 0)
 	case reflect.Int64:
 		v.SetInt(f.Int64())
+	case reflect.Uint32:
+		v.SetUint(f.Uint64N(MaxCount + 1)) // the bound of a count
 	default:
 		v.SetUint(f.Uint64() >> (64 - v.Type().Bits()))
 	}
@@ -97,6 +99,12 @@ func (f filler) way(ipv6 bool) Way {
 func (f filler) packet(k kind) *Packet {
 	p := &Packet{Msg: makers[k](), Local: 7, Remote: 9}
 	f.fill(reflect.ValueOf(p.Msg).Elem())
+	switch m := p.Msg.(type) { // some fields decide which others are sent
+	case *Ask:
+		m.Version, m.Purpose = Version, m.Purpose%ToBeCounted
+	case *Welcome:
+		m.Verdict |= 1
+	}
 	if p.Sealed() {
 		p.Num, p.Sent = f.Uint32(), f.Uint32()
 	}
@@ -171,9 +179,12 @@ func TestTheLargestMessagesFitADatagram(t *testing.T) {
 }
 
 func TestNoAnswerToAStrangerIsLargerThanTheQuestion(t *testing.T) {
-	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}} {
-		smallest := &Packet{Msg: makers[question]()}
+	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome, kindOutdated}, kindLineClaim: {kindLineVerdict}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}} {
 		for _, k := range answers {
+			smallest := &Packet{Msg: makers[question]()}
+			if k == kindWelcome {
+				smallest.Msg = &Ask{Version: Version}
+			}
 			if answer := largest(k); answer.Size() > smallest.Size() {
 				t.Errorf("%T takes %d bytes, and %T only %d", answer.Msg, answer.Size(), smallest.Msg, smallest.Size())
 			}
@@ -181,11 +192,10 @@ func TestNoAnswerToAStrangerIsLargerThanTheQuestion(t *testing.T) {
 	}
 }
 
-func TestAWelcomesSignatureCoversEveryField(t *testing.T) {
-	whole := newFiller(1, true).packet(kindWelcome).Msg.(*Welcome)
-	whole.Verdict, whole.Shared, whole.MayUseScarce = Queued, true, true
-	for field := range reflect.TypeFor[Welcome]().Fields() {
-		altered := *whole
+func TestTheSignatureOverTheTimeCoversEveryField(t *testing.T) {
+	whole := newFiller(1, true).packet(kindStamp).Msg.(*Stamp).Time
+	for field := range reflect.TypeFor[SignedTime]().Fields() {
+		altered := whole
 		reflect.ValueOf(&altered).Elem().FieldByIndex(field.Index).SetZero()
 		if covered := !bytes.Equal(altered.Signed(), whole.Signed()); covered == (field.Name == "Signature") {
 			t.Errorf("%s: covered is %v", field.Name, covered)

@@ -113,6 +113,24 @@ func (c *coder) millis(d *time.Duration)  { scaled(c, d, time.Millisecond, 2) }
 func (c *coder) seconds(d *time.Duration) { scaled(c, d, time.Second, 2) }
 func (c *coder) rate(r *unit.Rate)        { scaled(c, r, 10*unit.Kbps, 3) }
 
+// count codes a number of up to MaxCount in one to four bytes, seven bits to each.
+func (c *coder) count(v *uint32) {
+	rest, read := min(*v, MaxCount), uint32(0)
+	for shift := 0; shift < 28; shift += 7 {
+		b := uint8(rest & 0x7f)
+		if rest >>= 7; rest > 0 {
+			b |= 0x80
+		}
+		u8(c, &b)
+		if read |= uint32(b&0x7f) << shift; b < 0x80 {
+			break
+		}
+	}
+	if c.mode == reading {
+		*v = min(read, MaxCount)
+	}
+}
+
 func (c *coder) flag(v *bool) {
 	var b uint8
 	if *v {

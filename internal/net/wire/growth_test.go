@@ -77,15 +77,16 @@ func TestAnUnknownSealedKindKeepsItsNumber(t *testing.T) {
 }
 
 func TestASignatureCoversUnknownFields(t *testing.T) {
-	known := newFiller(1, false).packet(kindWelcome).Msg.(*Welcome)
+	known := newFiller(1, false).packet(kindStamp).Msg.(*Stamp).Time
 	signed := append(known.Signed(), "a later version's field"...)
-	got, err := decodeAs(kindWelcome, func(c *coder) {
+	got, err := decodeAs(kindStamp, func(c *coder) {
+		c.bytes(make([]byte, len(Hash{})+1))
 		c.record(long, func(c *coder) { c.bytes(signed) })
 		c.bytes(known.Sig[:])
 	})
 	for _, step := range []string{"received", "passed on"} {
-		if w, _ := got.Msg.(*Welcome); err != nil || !bytes.Equal(w.Signed(), signed) || w.Sig != known.Sig || w.Nonce != known.Nonce {
-			t.Fatalf("%s: %+v, %v", step, w, err)
+		if m, _ := got.Msg.(*Stamp); err != nil || !bytes.Equal(m.Time.Signed(), signed) || m.Time.Sig != known.Sig || m.Time.Root != known.Root {
+			t.Fatalf("%s: %+v, %v", step, m, err)
 		}
 		err = got.Decode(got.Append(nil))
 	}

@@ -81,13 +81,31 @@ func (m *Contact) code(c *coder) {
 	}
 }
 
-// Offer advertises a relay's room. It is a hint: the relay alone decides.
+// Permit lets one joiner have one of a relay's free slots. Only that relay can check it. The zero value is none.
+// In a Summary it is the key to a batch of permits, one for each of the offer's Free slots.
+type Permit struct {
+	Issued uint16 // on the relay's clock
+	Index  uint16 // within the batch
+	Code   uint32
+}
+
+func (m *Permit) code(c *coder) {
+	present := *m != Permit{}
+	if c.flag(&present); present {
+		u16(c, &m.Issued)
+		u16(c, &m.Index)
+		u32(c, &m.Code)
+	}
+}
+
+// Offer advertises a relay's room. The relay alone decides who gets it.
 type Offer struct {
 	Contact
-	Depth uint8         // of the relay; the origin's is 0
-	Free  uint16        // slots for anyone
-	Room  uint16        // children that it could feed at a pinch, for orphans
-	Age   time.Duration // how long the offer has been travelling
+	Depth  uint8         // of the relay; the origin's is 0
+	Free   uint16        // slots for joiners
+	Room   uint16        // slots for viewers that have lost their parent
+	Age    time.Duration // how long the offer has been travelling
+	Permit Permit
 }
 
 func (m *Offer) code(c *coder) {
@@ -97,6 +115,7 @@ func (m *Offer) code(c *coder) {
 		u16(c, &m.Free)
 		u16(c, &m.Room)
 		c.millis(&m.Age)
+		m.Permit.code(c)
 	})
 }
 

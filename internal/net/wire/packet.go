@@ -124,6 +124,9 @@ func (p *Packet) Size() int {
 	return size
 }
 
+// SizeOf returns the bytes that a message takes on a link.
+func SizeOf(m Message) int { return (&Packet{Msg: m}).Size() }
+
 // Class is what an observer can tell of a datagram.
 type Class uint8
 

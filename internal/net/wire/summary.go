@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Route leads from a peer to one of its descendants: the seat of each child on
 // the way, first in the low bits. Zero is the peer itself.
@@ -62,11 +65,23 @@ func (m *Place) code(c *coder) {
 	})
 }
 
+// Entry is an open peer that has permits to hand out.
+type Entry struct {
+	Addr netip.AddrPort
+	Room uint8 // joiners that it could take in the next second
+}
+
+func (m *Entry) code(c *coder) {
+	c.addr(&m.Addr)
+	u8(c, &m.Room)
+}
+
 // Bounds on a Summary's lists. A sender also keeps the whole within a datagram.
 const (
-	MaxLevels    = 6
-	MaxFallbacks = 3
-	MaxFreeList  = 40
+	MaxLevels        = 6
+	MaxFallbacks     = 3
+	MaxFreeList      = 40
+	MaxListedEntries = 3
 )
 
 // MaxCount bounds what a child can claim of its subtree, so that sums cannot overflow.
@@ -82,8 +97,27 @@ type Totals struct {
 	MaxDepth uint8
 	LagSum   time.Duration // of the peers' newest chunks
 	MaxLag   time.Duration
-	Barred   [ReachClassCount]Share // the slots that each class cannot reach
-	Confined ReachClasses           // the classes that are some peer's only one
+	Widest   uint32 // the most children that one viewer has
+	Classes  ByClass[ClassTotals]
+}
+
+// Add adds a child's figures.
+func (m *Totals) Add(child *Totals) {
+	add := func(sum *uint32, more uint32) { *sum = min(*sum+more, MaxCount) }
+	add(&m.Size, child.Size)
+	add(&m.Slots, child.Slots)
+	add(&m.Safe, child.Safe)
+	add(&m.Behind, min(child.Behind, child.Size))
+	m.Depths, m.MaxDepth = m.Depths+child.Depths, max(m.MaxDepth, child.MaxDepth)
+	m.LagSum, m.MaxLag = m.LagSum+child.LagSum, max(m.MaxLag, child.MaxLag)
+	m.Widest = max(m.Widest, min(child.Widest, child.Size-1))
+	for class := range ReachClassCount {
+		sum, more := &m.Classes[class], &child.Classes[class]
+		add(&sum.Viewers, min(more.Viewers, child.Size-1))
+		add(&sum.Fed, min(more.Fed, child.Size-1))
+		add(&sum.Usual, more.Usual)
+		add(&sum.Room, more.Room)
+	}
 }
 
 // Summary is a child's bounded account of its subtree.
@@ -92,7 +126,8 @@ type Summary struct {
 	Rank      Rank
 	Self      Offer
 	Fallbacks []Offer   // descendants that could take an orphan
-	Free      []Offer   // free slots for joiners; each is passed on once
+	Free      []Offer   // batches of permits; an empty one withdraws the last
+	Entries   []Entry   // some of the subtree's entry peers
 	Places    []Place   // the least deserved slot at each depth
 	Climbers  []Climber // the heaviest peer at each depth, and the strongest of all
 }
@@ -100,13 +135,16 @@ type Summary struct {
 // reportReserve is the most that a sealed Report takes beside its Summary.
 var reportReserve = (&Packet{Msg: &Report{Nacks: make([]Range, MaxNacks)}}).Size() - IPOverhead
 
-// FreeRoom returns the bytes that are left for Free, as Offer.Size counts them.
+// FreeRoom returns the bytes that are left for Free, as Offer.Size counts them. It leaves room for Entries that are added later.
 func (m *Summary) FreeRoom() int {
-	return MaxDatagram - reportReserve - run(measuring, nil, m.code).size
+	return MaxDatagram - reportReserve - run(measuring, nil, m.code).size - (MaxListedEntries-min(len(m.Entries), MaxListedEntries))*largestEntry
 }
 
+// largestEntry is the size of an Entry with an IPv6 address.
+const largestEntry = 20
+
 // leastFreeRoom is enough for two of the largest offers.
-const leastFreeRoom = 170
+const leastFreeRoom = 200
 
 // Trim drops the deepest places until there is room for Free. Only a summary that is full of IPv6 addresses needs it.
 func (m *Summary) Trim() {
@@ -117,19 +155,16 @@ func (m *Summary) Trim() {
 
 func (m *Totals) code(c *coder) {
 	c.record(short, func(c *coder) {
-		u32(c, &m.Size)
-		u32(c, &m.Slots)
-		u32(c, &m.Safe)
-		u32(c, &m.Behind)
+		c.count(&m.Size)
+		c.count(&m.Slots)
+		c.count(&m.Safe)
+		c.count(&m.Behind)
 		u32(c, &m.Depths)
 		u8(c, &m.MaxDepth)
 		scaled(c, &m.LagSum, time.Millisecond, 5)
 		c.millis(&m.MaxLag)
-		for i := range m.Barred {
-			u32(c, &m.Barred[i].Safe)
-			u32(c, &m.Barred[i].Used)
-		}
-		u8(c, &m.Confined)
+		c.count(&m.Widest)
+		m.Classes.code(c, (*ClassTotals).code)
 	})
 }
 
@@ -142,5 +177,6 @@ func (m *Summary) code(c *coder) {
 		list(c, &m.Free, MaxFreeList, (*Offer).code)
 		list(c, &m.Places, MaxLevels, (*Place).code)
 		list(c, &m.Climbers, MaxLevels+1, (*Climber).code)
+		list(c, &m.Entries, MaxListedEntries, (*Entry).code)
 	})
 }

@@ -17,11 +17,11 @@ type Intent uint8
 
 // Intents. Those before Standby ask for the stream.
 const (
-	Join      Intent = iota // a free slot, or a leaf's place if the joiner adds room
+	Join      Intent = iota // the slot of a permit, or a leaf's place if the joiner adds room
 	Climb                   // a free slot, or the place of a lesser peer
 	Displaced               // the same, or borrowed room: the old parent needs the slot
 	Rescue                  // the same, and only from a peer that has newer data
-	Preempt                 // a Rescue that has failed for a while: a newer leaf gives way
+	Need                    // a Rescue with little time left before a lost chunk: a newer leaf gives way
 	Standby                 // a promise to consider a Rescue
 	Guest                   // only a lane to an assistant, which times the guest's upload or introduces others to it
 )
@@ -40,10 +40,11 @@ type Attach struct {
 	Rank   Rank
 	Self   Offer
 	Parent Contact // the asker's present parent, if any
-	// MayUseScarce repeats what the origin's Welcome said.
-	MayUseScarce bool
+	// MaySkip says that a Need would rather lose what the other lacks than wait longer.
+	MaySkip bool
 	// Downlink is the most that the asker has found its own line to carry, or zero if that has not been full lately.
 	Downlink unit.Rate
+	Permit   Permit // for a Join
 }
 
 func (*Attach) kind() kind { return kindAttach }
@@ -57,8 +58,9 @@ func (m *Attach) code(c *coder) {
 	m.Self.code(c)
 	m.Parent.code(c)
 	u64(c, &m.Tip)
-	c.flag(&m.MayUseScarce)
+	c.flag(&m.MaySkip)
 	c.rate(&m.Downlink)
+	m.Permit.code(c)
 }
 
 // Answer is the outcome of an Attach.
@@ -97,7 +99,8 @@ func (m *Reply) code(c *coder) {
 // Heartbeat goes from a parent to each child, about once a second and when the path changes.
 type Heartbeat struct {
 	Path      []identity.Tag  // from the origin down to the parent
-	Demand    uint16          // free slots a second that the child's subtree should offer
+	Base      chunk.Pos       // the oldest slice that the parent has
+	Demand    ByClass[uint32] // permits a second that the child should pass on
 	Prove     bool            // show the upload that you claim
 	Calm      time.Duration   // the branch is mending: plan no moves for this long
 	Queue     time.Duration   // delay that the child's own datagrams meet
@@ -109,7 +112,8 @@ type Heartbeat struct {
 func (*Heartbeat) kind() kind { return kindHeartbeat }
 func (m *Heartbeat) code(c *coder) {
 	list(c, &m.Path, MaxDepth, func(tag *identity.Tag, c *coder) { u32(c, tag) })
-	u16(c, &m.Demand)
+	u64(c, &m.Base)
+	m.Demand.code(c, func(n *uint32, c *coder) { c.count(n) })
 	c.flag(&m.Prove)
 	c.millis(&m.Calm)
 	c.millis(&m.Queue)

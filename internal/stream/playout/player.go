@@ -107,6 +107,13 @@ func (p *Player) skipsTo(now unit.Instant, s *chunk.Slice) bool {
 	return p.Lateness(now) > giveUpAfter || s.Time.Sub(p.Store.tip.Time) > leastSkip+p.RepairTime
 }
 
+// SkipTo gives up the slices that the viewer lacks before the first chunk that it has a part of at or after pos.
+func (p *Player) SkipTo(pos chunk.Pos) {
+	if s := p.Store.From(pos); s != nil && s.Pos.Epoch() == p.Store.head.Epoch() {
+		p.Store.skipTo(max(pos, s.ChunkStart()), s)
+	}
+}
+
 // Advance plays what has become whole, and returns when the state could next change by itself.
 func (p *Player) Advance(now unit.Instant) unit.Instant {
 	p.playWhole(now)
@@ -122,6 +129,9 @@ func (p *Player) Advance(now unit.Instant) unit.Instant {
 }
 
 func (p *Player) playWhole(now unit.Instant) {
+	if !p.Clock.set && !p.Admitted() {
+		return // without the origin's time, old video could pass for live
+	}
 	for p.next = max(p.next, p.Store.base); p.next < p.Store.head; p.next++ {
 		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
 			p.play(now, s)

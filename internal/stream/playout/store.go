@@ -80,17 +80,27 @@ func (s *Store) Add(sl *chunk.Slice, skip bool) bool {
 		}
 	}
 	if start := sl.ChunkStart(); !s.inEpoch(sl) || start > s.head && (skip || sl.Pos-s.head >= maxHeld) {
-		s.dropBefore(start)
-		s.head, s.tip = start, sl
+		s.skipTo(start, sl)
 	}
 	for s.End() <= sl.Pos {
 		s.held = append(s.held, nil)
 	}
 	s.held[sl.Pos-s.base] = sl
+	s.advance()
+	return true
+}
+
+// skipTo gives up all before pos. The tip is the given slice until the one at pos has come.
+func (s *Store) skipTo(pos chunk.Pos, tip *chunk.Slice) {
+	s.dropBefore(pos)
+	s.head, s.tip = pos, tip
+	s.advance()
+}
+
+func (s *Store) advance() {
 	for next := s.At(s.head); next != nil; next = s.At(s.head) {
 		s.head, s.tip = s.head+1, next
 	}
-	return true
 }
 
 func (s *Store) inEpoch(sl *chunk.Slice) bool {

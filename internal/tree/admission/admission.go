@@ -1,10 +1,8 @@
-// Package admission decides which joiners are let in and which must queue, and names the
-// peers that joiners and orphans should try. It keeps nothing for any one viewer.
+// Package admission answers the viewers that ask for a place. Every peer that can be reached has a Desk, which hands
+// out the permits in its pool. The origin also has a Gate, which keeps the reserve and the queue when room is short.
 package admission
 
 import (
-	"crypto/ed25519"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -13,221 +11,157 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/stamp"
 	"umbra/internal/tuning"
 )
 
-const (
-	// answerBytes is about the size of a Welcome.
-	answerBytes = 300
-	// A budget allows at least leastBurst answers at once.
-	leastBurst = 40
-	// maxDraws bounds the search for places that suit one asker.
-	maxDraws = 24
-)
+// stampBytes is about the size of a Stamp.
+const stampBytes = 300
 
-// Admission answers the questions that viewers send the origin.
-type Admission struct {
-	subtree *downstream.Subtree
-	rand    *rand.Rand
-	upload  unit.Rate
+// Desk answers Asks.
+type Desk struct {
+	Node    *local.Node
+	Subtree *downstream.Subtree
+	// Gate is nil except at the origin.
+	Gate *Gate
 
-	gate             gate
-	joiners, orphans unit.Bucket
+	joiners, needs, claims unit.Bucket
+	asked                  wire.ByClass[meter] // joiners that got a whole answer
+	referred               meter               // those that were sent on
 }
 
-// New returns the admission of an origin with the given key and upload.
-func New(key ed25519.PrivateKey, upload unit.Rate, subtree *downstream.Subtree, random *rand.Rand) Admission {
-	retryRate := upload.Times(tuning.QueueShare*tuning.JoinerShare).Bytes(time.Second) / answerBytes
-	return Admission{subtree: subtree, rand: random, upload: upload, gate: newGate(key, retryRate)}
+// meter counts events, and forgets them with a time constant of one second. Its value is thus their rate.
+type meter float64
+
+func (m *meter) decay(since time.Duration) { *m *= meter(max(0, 1-since.Seconds())) }
+
+// Overloaded reports whether the desk sends so many joiners on that it should know more entry peers than its subtree has.
+func (d *Desk) Overloaded() bool { return d.referred > tuning.AnswersAtOnce }
+
+// share returns what the desk may spend on joiners. A relay spends only upload that its children leave.
+func (d *Desk) share() unit.Rate {
+	upload := d.Node.Uplink.Capacity()
+	rate := upload.Times(tuning.JoinerShare)
+	if d.Gate == nil {
+		rate = min(upload.Times(2*tuning.JoinerShare), d.Subtree.SpareUpload()/2)
+	}
+	return max(rate, tuning.StrangerFloor)
 }
 
-// Round takes the tree's newest totals, and sets what the origin's heartbeats tell the tree.
-func (a *Admission) Round(now unit.Instant, p *local.Position) {
-	totals := a.subtree.Totals()
-	totals.Safe = max(totals.Safe, 1)
-	a.gate.update(now, &totals)
-	p.Audience, p.Scarce, p.Tight = totals.Size, a.gate.scarce, a.gate.tight || a.gate.scarce != 0
-	p.Demand = tuning.DemandPerJoin*a.gate.demand() + min(float64(totals.Size)/4, tuning.IdleDemand)
+// Round tells the subtree how many permits this desk wants, and how many joiners it can take.
+func (d *Desk) Round(now unit.Instant) {
+	since := d.Node.Rounds.Since(now)
+	var wanted wire.ByClass[float64]
+	open := d.Node.Conns.NAT.Open()
+	for class := range wire.ReachClassCount {
+		d.asked[class].decay(since)
+		wanted[class] = tuning.DemandPerJoin * float64(d.asked[class])
+	}
+	d.referred.decay(since)
+	if open {
+		wanted[wire.OverIPv4] += min(float64(d.Subtree.Totals().Size)/4, tuning.IdleDemand)
+	}
+	if d.Gate != nil {
+		d.Gate.round(now, since, d.Subtree, &d.Node.Position, &wanted)
+	}
+	d.Subtree.SetDesk(wanted, d.share().Bytes(time.Second)/(2*stampBytes))
 }
 
-// Tight reports whether the tree as a whole is short of room.
-func (a *Admission) Tight() bool { return a.gate.tight }
-
-// MostViewers returns how many viewers there can be at most, whatever peers claim.
-func (a *Admission) MostViewers() uint32 { return a.gate.known }
-
-// Spare returns how many more joiners without upload would be let in.
-func (a *Admission) Spare() int { return max(0, a.gate.spare()) }
-
-// Affords reports whether the upload allows one more answer, and counts it if so.
-func (a *Admission) Affords(now unit.Instant, purpose wire.Purpose) bool {
-	budget, share := &a.joiners, tuning.JoinerShare
-	if purpose == wire.ToReattach {
-		budget, share = &a.orphans, tuning.OrphanShare
+// Answer answers an Ask in full if the upload allows, and otherwise with a referral, or not at all.
+// Viewers in need have a budget of their own, so that no rush of joiners crowds them out.
+func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
+	n := d.Node
+	budget, rate := &d.joiners, d.share()
+	if m.Purpose == wire.ToReattach {
+		budget, rate = &d.needs, max(rate.Times(tuning.NeedShare), tuning.StrangerFloor)
 	}
-	rate := max(a.upload.Times(share), tuning.StrangerFloor)
-	return budget.Take(now, rate, answerBytes, max(tuning.AnswerBurst, rate.Time(leastBurst*answerBytes)))
+	backlog, burst := budget.Backlog(now), max(tuning.AnswerBurst, rate.Time(tuning.AnswersAtOnce*2*stampBytes))
+	if backlog > 2*burst || m.Version != wire.Version || m.Purpose > wire.ToLookAround && d.Gate == nil || m.Purpose > wire.ToMakeRoom {
+		return
+	}
+	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
+	nat.Describe(&q.asker, m.Self)
+	q.class = nat.ClassOf(&q.asker)
+	w, whole := &wire.Welcome{Nonce: m.Nonce, Observed: from}, backlog <= burst && n.Rate != 0 && n.Position.Path != nil
+	if d.Gate != nil && m.Purpose == wire.ToReattach {
+		q.repeats = !d.Gate.noteNeed(now, from.Addr(), q.class)
+	}
+	if whole && m.Purpose != wire.ToLookAround {
+		q.answer(w)
+	}
+	q.refer(w)
+	size := wire.SizeOf(w)
+	if whole && m.WantsTime && (w.Verdict != wire.Referred || m.Purpose == wire.ToLookAround) {
+		n.Stamps.Add(stamp.Request{Leaf: stamp.LeafOf(m.Nonce), Stranger: from, Room: wire.AskSize + wire.IPOverhead - size})
+		size += stampBytes
+	}
+	budget.Charge(now, rate, size)
+	n.Counters.Answers++
+	n.Conns.SendPlain(now, from, w)
 }
 
-// Answer fills in the verdict and the offers of w.
-func (a *Admission) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask, w *wire.Welcome) {
-	c := chooser{Admission: a, now: now, asker: wire.Contact{Way: wire.Way{Addr: from, Reach: m.Reach}, Other: m.Other}}
-	switch m.Purpose {
-	case wire.ToReattach:
-		a.gate.heardOf()
-		a.gate.noteNeed(now, &c.asker)
-		a.gate.noteOrphan(&c.asker, m.CutOff)
-		w.Offers = c.forOrphan(m.Slots)
-	case wire.ToJoin:
-		j := a.gate.meet(now, from, m)
-		if j.waited >= tuning.NeedShowsAfter {
-			a.gate.noteNeed(now, &c.asker)
-		}
-		w.Shared, w.Ticket = j.shared, a.gate.ticket(now, from.Addr(), now.Add(-j.waited))
-		if queue := c.admit(j, w); queue != nil {
-			queue.enqueue(j, w, a.gate.retryRate)
-			w.Offers = c.forMeasuring()
-		} else {
-			a.gate.count(j)
-			a.gate.heardOf()
-		}
-	}
+// question is one Ask that a Desk is answering.
+type question struct {
+	*Desk
+	now     unit.Instant
+	ask     *wire.Ask
+	asker   wire.Contact
+	class   wire.ReachClass
+	repeats bool // the asker has just been given a permit
 }
 
-// chooser picks the offers for one asker.
-type chooser struct {
-	*Admission
-	now    unit.Instant
-	asker  wire.Contact
-	spared wire.ReachClasses // relays that these classes can reach are not named
-}
-
-// admit gives a joiner its offers, or else returns the account in whose queue it must wait.
-// A joiner is sent to scarce slots only if no others are on offer to it, and only as their account allows.
-func (c chooser) admit(j joiner, w *wire.Welcome) (queue *account) {
-	g, confined := &c.gate, nat.Confined(&c.asker, c.gate.scarce)
-	if !g.admits(j) {
-		return &g.account
-	}
-	othersQueue, among := g.total().queues[j.queue].length() > 0, nat.ClassesOf(&c.asker)
-	if !confined {
-		if w.Offers = c.sparing(g.scarce).forJoiner(j.slots, othersQueue); len(w.Offers) > 0 {
-			return nil
-		}
-		among = g.scarce
-	}
-	scarce := g.scarceAccount(among)
-	if scarce == nil {
-		return &g.account
-	}
-	if !nat.Serves(&c.asker, scarce.class.Set()) {
-		j.slots = 0
-	}
-	if scarce.admits(j) {
-		w.Offers = c.forJoiner(j.slots, scarce.queue() > 0)
-	}
+// refer names other entry peers. An asker that has offers gets one, to learn its NAT from and to ask next.
+func (q *question) refer(w *wire.Welcome) {
+	count := 1
 	switch {
-	case len(w.Offers) > 0:
-		w.MayUseScarce = true
-		scarce.count(j)
-		return nil
-	case confined:
-		return &scarce.account
+	case q.ask.Purpose == wire.ToLookAround:
+		count = wire.MaxEntries
+	case w.Verdict != wire.Admitted:
+		count = 2
+		q.referred++
 	}
-	return &g.account
+	w.Entries = q.Node.Entries.Draw(q.now, q.Node.Rand, count, w.Observed)
 }
 
-// sparing returns a chooser that leaves out the relays which the given classes can reach.
-func (c chooser) sparing(classes wire.ReachClasses) chooser {
-	c.spared = classes
-	return c
+func (q *question) answer(w *wire.Welcome) {
+	w.Verdict, w.Rate, w.Retry = wire.Admitted, q.Node.Rate, tuning.AskAgain
+	switch q.ask.Purpose {
+	case wire.ToReattach:
+		w.Offers, w.Bulletin = q.forNeed(), q.Node.Bulletins.Signed
+	case wire.ToMakeRoom:
+		if q.Gate.lacking(q.Subtree.Pool.Stock()) != 0 {
+			w.Offers = q.take(nil, q.Node.Position.Short, false)
+		}
+	default:
+		q.asked[q.class]++
+		q.answerJoiner(w)
+	}
 }
 
-// suits reports whether the asker may be sent to a relay.
-func (c chooser) suits(relay *wire.Contact) bool {
-	return nat.Compatible(&c.asker, relay) && !nat.Serves(relay, c.spared)
-}
-
-// forJoiner names two free slots, or one while others queue, and adds places to fall back on. Open relays
-// are few and are all that some peers can reach, so others are named first. But one open relay
-// is always included, because a newcomer cannot know yet what it can reach. If that relay has no slot for it, it learns its NAT there.
-func (c chooser) forJoiner(slots uint16, othersQueue bool) []wire.Offer {
-	count, openOnly := 2, nat.NeedsOpen(&c.asker) && c.gate.scarce == 0 && !c.gate.tight
-	if othersQueue {
-		count = 1
+func (q *question) answerJoiner(w *wire.Welcome) {
+	closed, admits := q.Node.Position.Short, true
+	var j joiner
+	if q.Gate != nil {
+		for _, tag := range q.ask.Failed {
+			q.Subtree.Pool.Failed(q.now, tag)
+		}
+		j = q.Gate.meet(q.now, w, q.ask, q.class)
+		closed, admits = q.Gate.judge(q.now, q.Subtree.Pool.Stock(), j)
 	}
-	offers := c.withHigherPlace(c.reserve(nil, count), slots)
-	open := chooser{Admission: c.Admission, now: c.now, asker: nat.AtWorst(c.asker)}
-	if len(offers) > 0 && !nat.Compatible(&open.asker, &offers[0].Contact) && !nat.Compatible(&open.asker, &offers[len(offers)-1].Contact) {
-		offers = open.fill(offers, len(offers)+1, func(p *wire.Place) bool { return hasRoom(p) || c.spared != 0 })
+	if served := nat.ServedBy(&q.asker); q.ask.Slots > 0 && served.Has(q.class) {
+		w.Offers = q.forRelay(closed &^ served)
+	} else if admits {
+		w.Offers = q.forLeaf(closed)
 	}
-	if len(offers) == 0 && slots == 0 && !openOnly {
-		return nil
+	if q.Gate != nil {
+		q.Gate.answered(q.now, j, w)
 	}
-	return c.fill(offers, 2*count-1+min(1, int(slots)), func(p *wire.Place) bool {
-		return p.Free > 0 || addsRoom(slots, p) || openOnly && p.Room > 0
-	})
-}
-
-// withHigherPlace puts a weaker peer's place before the free slots, if a joiner that brings room would be
-// much higher there. Otherwise a trickle of weak relays would form a chain, each in the last one's free slot.
-func (c chooser) withHigherPlace(free []wire.Offer, slots uint16) []wire.Offer {
-	if slots == 0 {
-		return free
-	}
-	place, found := c.subtree.ReserveHighestPlace(c.now, func(p *wire.Place) bool {
-		higher := len(free) == 0 || int(p.Depth)+tuning.LeastLevelsGained <= int(free[0].Depth)
-		return higher && p.Holder.Size > 0 && addsRoom(slots, p) && c.suits(&p.Contact)
-	})
-	if !found {
-		return free
-	}
-	return append([]wire.Offer{place.Offer}, free...)
-}
-
-// forOrphan names the origin itself now and then, free slots, relays with emergency headroom, and last the places of leaves.
-func (c chooser) forOrphan(slots uint16) []wire.Offer {
-	var offers []wire.Offer
-	if self := c.subtree.SelfOffer(c.now); self.Room > 0 || slots > 1 && c.gate.tight || c.rand.IntN(4) == 0 {
-		offers = append(offers, self)
-	}
-	if wanted := len(offers) + 2; !nat.Confined(&c.asker, c.gate.scarce) {
-		offers = c.sparing(c.gate.scarce).reserve(offers, 2)
-		offers = c.reserve(offers, wanted-len(offers))
-	} else {
-		offers = c.reserve(offers, 2)
-	}
-	offers = c.fill(offers, wire.MaxOffers-1, hasRoom)
-	return c.fill(offers, wire.MaxOffers, func(p *wire.Place) bool { return p.Holder.Size <= 1 })
-}
-
-// forMeasuring names peers for a queued joiner to measure its upload against. Each times only a few joiners at once,
-// so the origin's own leaves are named too: a tree that is all leaves has no other place to draw than the origin's.
-func (c chooser) forMeasuring() []wire.Offer {
-	var offers []wire.Offer
-	if leaf, ok := c.subtree.RandomLeaf(); ok && nat.Compatible(&c.asker, &leaf.Contact) {
-		offers = append(offers, leaf)
-	}
-	return c.fill(offers, 2, func(p *wire.Place) bool { return p.Holder.Size > 0 || c.rand.IntN(4) == 0 })
-}
-
-// addsRoom reports whether a joiner with the given slots adds to the tree by taking a place and adopting its holder.
-func addsRoom(slots uint16, p *wire.Place) bool {
-	return slots > p.Holder.Slots && (p.Holder.Size == 1 || slots > p.Holder.Slots+1 && p.Holder.Size < wire.MaxCount)
-}
-
-func hasRoom(p *wire.Place) bool { return p.Room > 0 }
-
-func (c chooser) reserve(offers []wire.Offer, count int) []wire.Offer {
-	return c.subtree.ReserveSlots(c.now, offers, count, func(o *wire.Offer) bool { return c.suits(&o.Contact) })
-}
-
-// fill adds random places that match, up to count offers in all.
-func (c chooser) fill(offers []wire.Offer, count int, match func(*wire.Place) bool) []wire.Offer {
-	for draws := 0; draws < maxDraws && len(offers) < count; draws++ {
-		if p, ok := c.subtree.RandomPlace(c.now); ok && match(&p) && c.suits(&p.Contact) && !local.Lists(offers, p.ID) {
-			offers = append(offers, p.Offer)
+	if len(w.Offers) == 0 {
+		w.Verdict, w.Bulletin = wire.Queued, q.Node.Bulletins.Signed
+		if w.Bulletin != nil && w.Bulletin.Ended {
+			w.Retry, w.Wait = max(w.Retry, tuning.EndedRetry), 0
+		} else {
+			w.Offers = q.forMeasuring()
 		}
 	}
-	return offers
 }

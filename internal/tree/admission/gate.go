@@ -3,140 +3,213 @@ package admission
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"math"
 	"net/netip"
+	"slices"
 	"time"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/downstream"
+	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
 
-// gate decides who is let in. A joiner needs room in the tree as a whole, and in its own class's part of it if that is scarce.
-type gate struct {
-	account // of the whole tree
-	classes [wire.ReachClassCount]classAccount
-	// scarce holds the classes that are short of room while there is more elsewhere.
-	scarce wire.ReachClasses
+// maxNeeds bounds the viewers in need that the Gate holds permits for.
+const maxNeeds = 256
 
-	startedAt  unit.Instant
-	known      uint32 // the most viewers that there can be
+// Gate is the origin's part of admission. It holds permits back from joiners: a reserve for the viewers
+// that will lose their parents, and some for each that is known to be in need. When it has few beyond those, it
+// calls the class short. All permits for that class then come to the origin, and go to those that have waited longest.
+type Gate struct {
+	// Tight holds the classes whose relays should fill more of their upload.
+	Tight wire.ReachClasses
+
+	values     *tuning.Values
+	classes    wire.ByClass[account]
+	wanted     wire.ReachClasses // the classes that have viewers or joiners
+	needs      []need
+	spare      int
 	secret     []byte
 	joinCounts joinCounts
-	lines      firstOnLine
+	lines      lineHolders
 	retryRate  int // Asks a second from the queue
 }
 
-type classAccount struct {
-	account
-	class       wire.ReachClass
-	neededUntil unit.Instant
+// account is the room of one class.
+type account struct {
+	held         int // permits that no joiner gets unless it brings room
+	handed       meter
+	askedUntil   unit.Instant
+	short, tight bool
+	pressedAt    unit.Instant
+	queue        queue
+}
+
+type need struct {
+	host    netip.Prefix
+	class   wire.ReachClass
+	held    int
+	askedAt unit.Instant
+}
+
+// NewGate returns the gate of an origin with the given key and upload.
+func NewGate(now unit.Instant, key ed25519.PrivateKey, upload unit.Rate, values *tuning.Values) *Gate {
+	secret := sha256.Sum256(append([]byte("umbra ticket 1"), key.Seed()...))
+	retryRate := upload.Times(tuning.QueueShare*tuning.JoinerShare).Bytes(time.Second) / stampBytes
+	return &Gate{values: values, secret: secret[:], joinCounts: joinCounts{secret: secret}, lines: lineHolders{secret: secret, since: now}, retryRate: max(1, retryRate)}
+}
+
+// Spare estimates how many more viewers without upload the tree can take, of the class that most are in.
+func (g *Gate) Spare() int { return g.spare }
+
+// noteNeed holds one more permit for a viewer in need each time that it has to ask again.
+// It reports false for a question that repeats one which has just been answered.
+func (g *Gate) noteNeed(now unit.Instant, from netip.Addr, class wire.ReachClass) bool {
+	host := wire.HostOf(from)
+	g.want(class, now.Add(tuning.NeedLasts))
+	i := slices.IndexFunc(g.needs, func(n need) bool { return n.host == host && n.class == class })
+	if i < 0 {
+		g.needs = bounded.Push(g.needs, need{host: host, class: class, askedAt: now}, maxNeeds)
+		return true
+	}
+	n := &g.needs[i]
+	if now.Sub(n.askedAt) < tuning.AskAgain {
+		return false
+	}
+	if n.askedAt = now; n.held < g.values.MostHeldForNeed {
+		n.held++
+		g.classes[class].held++
+	}
+	return true
+}
+
+// lacking returns the classes that have viewers waiting, or less than their reserve.
+func (g *Gate) lacking(stock wire.ByClass[int]) (classes wire.ReachClasses) {
+	for class := range g.wanted.All {
+		if a := &g.classes[class]; stock[class] <= a.held+a.queue.length() {
+			classes |= class.Set()
+		}
+	}
+	return classes
+}
+
+func (g *Gate) want(class wire.ReachClass, until unit.Instant) {
+	g.wanted |= class.Set()
+	g.classes[class].askedUntil = max(g.classes[class].askedUntil, until)
+}
+
+// reserve returns the slots to keep free for viewers whose relay will leave. The widest relay's children must fit,
+// and chance departures grow with the square root of the crowd. The origin's own children need none.
+func (g *Gate) reserve(t *wire.Totals, ownChildren int) float64 {
+	exposed := float64(max(0, int(t.Size)-ownChildren))
+	return min(g.values.MostReserve*exposed, float64(t.Widest)+g.values.ReserveRoots*math.Sqrt(min(exposed, tuning.ReserveCrowd)))
+}
+
+// round judges each class's room, and adds the permits that the origin wants to demand.
+func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Subtree, p *local.Position, demand *wire.ByClass[float64]) {
+	g.needs = slices.DeleteFunc(g.needs, func(n need) bool { return now.Sub(n.askedAt) >= tuning.NeedLasts })
+	t, stock := tree.Totals(), tree.Pool.Stock()
+	reserve, most := g.reserve(&t, tree.Fed()), -1
+	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, t.Size
+	for class := range wire.ReachClassCount {
+		a, totals := &g.classes[class], &t.Classes[class]
+		a.queue.round(now, since)
+		a.handed.decay(since / 2)
+		a.held = int(reserve * math.Sqrt(min(1, float64(totals.Viewers)/float64(max(1, t.Size)))))
+		for _, n := range g.needs {
+			if n.class == class {
+				a.held += n.held
+			}
+		}
+		if people := int(totals.Viewers) + a.queue.length(); people > most {
+			most, g.spare = people, max(0, int(totals.Room)-a.held)
+		}
+		if totals.Viewers == 0 && now >= a.askedUntil {
+			a.short, a.tight = false, false
+			continue
+		}
+		g.wanted |= class.Set()
+		low := 2*a.held + tuning.ShortMargin
+		demand[class] += float64(2 * low)
+		if a.judge(now, stock[class], low, totals); a.short {
+			p.Short |= class.Set()
+		}
+		if a.tight {
+			g.Tight |= class.Set()
+		}
+	}
+	p.Tight = g.Tight != 0
+}
+
+// judge decides whether the class is short of permits, and whether its relays should fill more of their upload.
+// The permits that the origin has just handed out count as supply, so its own work cannot keep a class short.
+func (a *account) judge(now unit.Instant, stock, low int, t *wire.ClassTotals) {
+	supply := stock + int(a.handed)
+	a.short = supply <= low || a.short && supply <= low*3/2
+	fill := float64(int(t.Fed)+a.queue.length()) / float64(max(t.Usual, 1))
+	if fill > tuning.EasyFill || a.short {
+		a.pressedAt = now
+	}
+	starved := stock <= a.held || a.short && fill > tuning.EasyFill
+	a.tight = starved || fill > tuning.TightFill || a.tight && fill > tuning.AmpleFill && now.Sub(a.pressedAt) < tuning.EaseAfter
 }
 
 // joiner is what the gate knows of one asker.
 type joiner struct {
-	slots  uint16
-	queue  int // firstQueue or secondQueue
-	shared bool
-	waited time.Duration // as its ticket shows
+	class   wire.ReachClass
+	crowded bool          // its address has joined many times
+	waited  time.Duration // as its ticket shows
 }
 
-func newGate(key ed25519.PrivateKey, retryRate int) gate {
-	secret := sha256.Sum256(append([]byte("umbra ticket 1"), key.Seed()...))
-	g := gate{secret: secret[:], joinCounts: joinCounts{secret: secret}, lines: firstOnLine{secret: secret}, retryRate: max(1, retryRate)}
-	for class := range wire.ReachClassCount {
-		g.classes[class].class = class
-	}
-	return g
-}
-
-// demand returns the slots a second that joiners are asking for, by the last second.
-func (g *gate) demand() float64 {
-	admitted := 0
-	for _, r := range g.rounds[:time.Second/tuning.QuickRound+1] {
-		admitted += r.admitted
-	}
-	return float64(admitted + min(g.queue(), max(0, g.room), g.retryRate))
-}
-
-func (g *gate) update(now unit.Instant, t *wire.Totals) {
-	// A run learns the audience that it inherits in the first seconds after the tree is back. From then on
-	// there cannot be more viewers than it has answered, whatever a summary claims.
-	if g.startedAt == 0 || t.Size == 0 {
-		g.startedAt = now
-	}
-	if now.Sub(g.startedAt) < tuning.InheritFor {
-		g.known = max(g.known, t.Size)
-	}
-	t.Size = min(t.Size, g.known)
-	g.account.update(now, t.Size, t.Slots, t.Safe)
-	g.scarce = 0
-	for class := range wire.ReachClassCount {
-		c, barred := &g.classes[class], t.Barred[class]
-		safe := t.Safe - min(t.Safe, barred.Safe)
-		c.update(now, t.Size-min(t.Size, barred.Used), uint32(uint64(t.Slots)*uint64(safe)/uint64(max(1, t.Safe))), safe)
-		if c.tight && c.room+tuning.ScarceMargin <= g.room && (t.Confined.Has(class) || now < c.neededUntil) {
-			g.scarce |= class.Set()
-		}
-	}
-}
-
-// noteNeed records that a viewer wants a slot. Slots are kept only for a class that has viewers with no other way to a relay.
-func (g *gate) noteNeed(now unit.Instant, asker *wire.Contact) {
-	for class := range wire.ReachClassCount {
-		if nat.OnlyClass(asker).Has(class) {
-			g.classes[class].neededUntil = now.Add(tuning.MostQueueRetry)
-		}
-	}
-}
-
-// noteOrphan records a question from a viewer that is looking for a new parent. If the viewer is
-// cut off, room is kept for it among the slots that it can reach.
-func (g *gate) noteOrphan(asker *wire.Contact, cutOff bool) {
-	g.rounds[0].orphans++
-	if !cutOff {
-		return
-	}
-	if !nat.Confined(asker, g.scarce) {
-		g.rounds[0].cutOff++
-	}
-	for class := range wire.ReachClassCount {
-		if nat.ClassesOf(asker).Has(class) {
-			g.classes[class].rounds[0].cutOff++
-		}
-	}
-}
-
-// scarceAccount returns the account of the scarce class, among the given ones, that has the most room. It is nil if there is none.
-func (g *gate) scarceAccount(among wire.ReachClasses) (best *classAccount) {
-	for class := range wire.ReachClassCount {
-		if c := &g.classes[class]; (g.scarce & among).Has(class) && (best == nil || c.spare() > best.spare()) {
-			best = c
-		}
-	}
-	return best
-}
-
-// meet checks a joiner's ticket, and chooses its queue.
-func (g *gate) meet(now unit.Instant, from netip.AddrPort, m *wire.Ask) joiner {
-	j := joiner{slots: m.Slots}
-	ticketed := g.honours(now, from.Addr(), m.Ticket)
+// meet checks a joiner's ticket, and gives it a new one.
+func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.ReachClass) joiner {
+	j, host := joiner{class: class}, w.Observed.Addr()
+	ticketed := g.honours(now, host, m.Ticket)
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
-	host := g.joinCounts.count(now, from, !ticketed)
-	// A ticket's holder was told at its first question whether it shares its line. A new port since then is its NAT's doing.
-	j.shared = !ticketed && !from.Addr().IsLoopback() && g.lines.taken(from, m.Line)
-	if host.joins > tuning.ManyJoins {
-		j.queue = secondQueue
+	joins := g.joinCounts.count(now, w.Observed, !ticketed).joins
+	if j.crowded = joins > tuning.ManyJoins; !ticketed && joins == 1 {
+		g.classes[class].queue.newcomers++
 	}
-	if !ticketed && host.joins <= tuning.ManyJoins {
-		g.wanted++
-	} else if !ticketed && host.joins == tuning.ManyJoins+1 {
-		g.wanted = max(0, g.wanted-tuning.ManyJoins) // This host's first joins were counted as ordinary demand. Take them back out.
-	}
+	w.Ticket = g.ticket(now, host, now.Add(-j.waited))
+	g.want(class, now.Add(tuning.NeedLasts))
 	return j
 }
 
-// heardOf records that one more viewer may be in the tree.
-func (g *gate) heardOf() { g.known = min(g.known+1, wire.MaxCount) }
+// judge returns the classes that have no permit to spare, and whether it is the turn of a joiner that brings no room.
+func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (closed wire.ReachClasses, turn bool) {
+	spare := stock[j.class]
+	for class := range g.wanted.All {
+		beyond := stock[class] - g.classes[class].held
+		if beyond <= 0 {
+			closed |= class.Set()
+		}
+		if stock[class] >= stock[j.class] {
+			spare = min(spare, beyond)
+		}
+	}
+	return closed, g.classes[j.class].queue.admits(now, j, spare)
+}
+
+// answered records what a joiner was given, and queues it if that is nothing.
+func (g *Gate) answered(now unit.Instant, j joiner, w *wire.Welcome) {
+	a := &g.classes[j.class]
+	if len(w.Offers) > 0 {
+		a.queue.admitted++
+		for class := range nat.ServedBy(&w.Offers[0].Contact).All {
+			g.classes[class].handed++
+		}
+		return
+	}
+	waiting := 0
+	for class := range g.wanted.All {
+		waiting += g.classes[class].queue.length()
+	}
+	w.Retry = min(max(time.Duration(waiting)*time.Second/time.Duration(g.retryRate), tuning.LeastQueueRetry), tuning.MostQueueRetry)
+	w.Wait = a.queue.add(now, j, w.Retry)
+	g.want(j.class, now.Add(w.Retry+tuning.NeedLasts))
+}

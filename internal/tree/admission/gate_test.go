@@ -13,103 +13,92 @@ import (
 
 const start = unit.Instant(time.Hour)
 
-func testGate(size, safe uint32) gate {
-	g := newGate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 100)
-	g.update(start, &wire.Totals{Size: size, Slots: safe * 4 / 5, Safe: safe})
-	return g
-}
-
-func TestTheGateKeepsAReserveForOrphans(t *testing.T) {
-	g, admitted := testGate(50, 100), 0
-	for ; g.admits(joiner{}) && admitted < 100; admitted++ {
-		g.count(joiner{})
-	}
-	if admitted != 42 {
-		t.Errorf("50 watch on 100 slots, and %d more were let in, not 42", admitted)
-	}
-	if !g.admits(joiner{slots: 1}) {
-		t.Error("a joiner that brings a slot was queued")
-	}
-}
-
-func TestJoinersWaitWhileAViewerIsCutOff(t *testing.T) {
-	for _, test := range []struct {
-		name           string
-		size, safe     uint32
-		cutOff, admits bool
-	}{
-		{"the viewer is still fed", 75, 100, false, true},
-		{"the viewer is cut off", 75, 100, true, false},
-		{"room is not short", 65, 100, true, true},
-		{"the tree is large", 750, 1000, true, true},
-	} {
-		g := testGate(test.size, test.safe)
-		g.noteOrphan(&wire.Contact{Way: wire.Way{Addr: host(1)}}, test.cutOff)
-		if got := g.admits(joiner{}); got != test.admits {
-			t.Errorf("%s: a joiner without upload is admitted: %v", test.name, got)
-		}
-		if !g.admits(joiner{slots: 1}) {
-			t.Errorf("%s: a joiner that brings a slot was queued", test.name)
-		}
-		for round := range window {
-			g.update(start.Add(time.Duration(round+1)*tuning.QuickRound), &wire.Totals{Size: test.size, Slots: test.safe * 4 / 5, Safe: test.safe})
-		}
-		if !g.admits(joiner{}) {
-			t.Errorf("%s: joiners still wait after the viewer has stopped asking", test.name)
-		}
-	}
-}
-
-func TestAJoinerIsNotCountedTwiceOnceItShows(t *testing.T) {
-	g := testGate(50, 100)
-	for range 10 {
-		g.count(joiner{})
-	}
-	before := g.spare()
-	g.update(start.Add(tuning.QuickRound), &wire.Totals{Size: 60, Slots: 80, Safe: 100})
-	if g.spare() != before {
-		t.Errorf("spare went from %d to %d", before, g.spare())
-	}
-}
-
-func TestTheLongestWaitGoesFirstAndCannotBeForged(t *testing.T) {
-	g := testGate(92, 100)
-	first := g.ticket(start, host(1).Addr(), start)
-	now := start.Add(time.Minute)
-	old := g.meet(now, host(1), &wire.Ask{Ticket: first})
-	for range 400 {
-		g.enqueue(old, &wire.Welcome{}, g.retryRate)
-	}
-	g.update(now, &wire.Totals{Size: 91, Slots: 80, Safe: 100})
-	newcomer := g.meet(now, host(2), &wire.Ask{})
-	forger := g.meet(now, host(1), &wire.Ask{Ticket: wire.Ticket{Issued: start - 1, MAC: first.MAC}})
-	if g.admits(newcomer) || g.admits(forger) || !g.admits(old) {
-		t.Errorf("admits newcomer %v, forger %v, oldest %v", g.admits(newcomer), g.admits(forger), g.admits(old))
-	}
+func testGate() *Gate {
+	return NewGate(start, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 60*unit.Mbps, &tuning.Default)
 }
 
 func host(n int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(n >> 16), byte(n >> 8), byte(n)}), 7000)
 }
 
+func (g *Gate) meetHost(now unit.Instant, n int, ticket wire.Ticket) joiner {
+	return g.meet(now, &wire.Welcome{Observed: host(n)}, &wire.Ask{Ticket: ticket}, wire.OverIPv4)
+}
+
+// admits reports whether a joiner gets one of so many permits.
+func (g *Gate) admits(now unit.Instant, permits int, j joiner) bool {
+	closed, turn := g.judge(now, wire.ByClass[int]{wire.OverIPv4: permits}, j)
+	return turn && !closed.Has(j.class)
+}
+
+func TestTheReserveFitsTheWidestRelayAndGrowsSlowly(t *testing.T) {
+	for _, c := range []struct{ size, widest, own, least, most int }{
+		{20, 0, 20, 0, 0}, {1000, 8, 20, 20, 50}, {10_000, 300, 20, 300, 400}, {1_000_000, 8, 20, 100, 300}, {100, wire.MaxCount, 0, 0, 20},
+	} {
+		if got := int(testGate().reserve(&wire.Totals{Size: uint32(c.size), Widest: uint32(c.widest)}, c.own)); got < c.least || got > c.most {
+			t.Errorf("%+v: the reserve is %d", c, got)
+		}
+	}
+}
+
+func TestAViewerInNeedHoldsPermitsUpToABound(t *testing.T) {
+	g, now := testGate(), start
+	j := g.meetHost(now, 2, wire.Ticket{})
+	for range 100 {
+		now = now.Add(tuning.AskAgain)
+		g.noteNeed(now, host(1).Addr(), wire.OverIPv4)
+	}
+	if most := tuning.Default.MostHeldForNeed; g.admits(now, most, j) || !g.admits(now, most+1, j) {
+		t.Errorf("one viewer in need holds %d permits, not %d", g.classes[wire.OverIPv4].held, most)
+	}
+}
+
+func TestTheLongestWaitGoesFirstAndCannotBeForged(t *testing.T) {
+	g := testGate()
+	first := g.ticket(start, host(1).Addr(), start)
+	now := start.Add(time.Minute)
+	old := g.meetHost(now, 1, first)
+	for range 400 {
+		g.answered(now, old, &wire.Welcome{})
+	}
+	newcomer, forger := g.meetHost(now, 2, wire.Ticket{}), g.meetHost(now, 1, wire.Ticket{Issued: start - 1, MAC: first.MAC})
+	if g.admits(now, 1, newcomer) || g.admits(now, 1, forger) || !g.admits(now, 1, old) {
+		t.Errorf("admits newcomer %v, forger %v, oldest %v", g.admits(now, 1, newcomer), g.admits(now, 1, forger), g.admits(now, 1, old))
+	}
+}
+
+func TestTheQueueCountsThoseWhoAreYetToComeBack(t *testing.T) {
+	var q queue
+	q.round(start, 0)
+	for i := range 60 {
+		q.add(start, joiner{}, time.Duration(i+1)*time.Second)
+	}
+	for _, second := range []int{0, 10, 59, 61} {
+		if q.round(start.Add(time.Duration(second)*time.Second+2*stepTime), 0); q.length() != max(0, 60-second) {
+			t.Errorf("after %d s, %d are waiting", second, q.length())
+		}
+	}
+}
+
 func TestACrowdedHostWaitsBehindOthersAndGetsWhatTheyLeave(t *testing.T) {
-	g := testGate(88, 100)
+	g := testGate()
 	var squatter joiner
 	for range 400 {
-		squatter = g.meet(start, host(1), &wire.Ask{})
+		squatter = g.meetHost(start, 1, wire.Ticket{})
 		squatter.waited = time.Minute
-		g.enqueue(squatter, &wire.Welcome{}, g.retryRate)
+		g.answered(start, squatter, &wire.Welcome{})
 	}
 	for i := range 4 {
-		g.meet(start, host(10+i), &wire.Ask{})
+		g.meetHost(start, 10+i, wire.Ticket{})
 	}
-	if newcomer := g.meet(start, host(2), &wire.Ask{}); !g.admits(newcomer) || g.admits(squatter) {
-		t.Errorf("admits the newcomer %v, the crowded host %v", g.admits(newcomer), g.admits(squatter))
+	if newcomer := g.meetHost(start, 2, wire.Ticket{}); !g.admits(start, 4, newcomer) || g.admits(start, 4, squatter) {
+		t.Errorf("admits the newcomer %v, the crowded host %v", g.admits(start, 4, newcomer), g.admits(start, 4, squatter))
 	}
-	for now := start; now < start.Add(2*tuning.DemandMemory); now = now.Add(tuning.QuickRound) {
-		g.update(now, &wire.Totals{Size: 88, Slots: 80, Safe: 100})
+	now := start
+	for ; now < start.Add(2*tuning.DemandMemory); now = now.Add(tuning.QuickRound) {
+		g.classes[wire.OverIPv4].queue.round(now, tuning.QuickRound)
 	}
-	if !g.admits(squatter) {
+	if !g.admits(now, 4, squatter) {
 		t.Error("slots that nobody else wants are kept from a crowded host")
 	}
 }
@@ -140,35 +129,26 @@ func TestTheCensusTellsAMillionHostsApart(t *testing.T) {
 	}
 }
 
-func TestOnlyAHostsLaterPortsShareItsUplink(t *testing.T) {
-	g := testGate(50, 100)
-	for _, c := range []struct {
-		from   string
-		shared bool
-	}{{"11.0.0.1:1", false}, {"11.0.0.1:2", true}, {"11.0.0.1:1", false}, {"11.0.0.2:2", false}, {"127.0.0.1:1", false}, {"127.0.0.1:2", false}} {
-		if got := g.meet(start, netip.MustParseAddrPort(c.from), &wire.Ask{}).shared; got != c.shared {
-			t.Errorf("%s: shared is %v", c.from, got)
+func TestOneViewerHoldsEachLineUntilItStopsClaiming(t *testing.T) {
+	const lease = 10 * time.Second
+	h := lineHolders{since: start}
+	for i, c := range []struct {
+		second, host int
+		claim        wire.LineClaim
+		holds        bool
+	}{
+		{0, 3, wire.LineClaim{Tag: 9}, false}, // the line's holder may not have found this origin yet
+		{0, 1, wire.LineClaim{Line: 7, Tag: 1, Holds: true}, true},
+		{1, 1, wire.LineClaim{Line: 7, Tag: 2, Holds: true}, false},
+		{1, 1, wire.LineClaim{Line: 8, Tag: 3, Holds: true}, true},
+		{1, 2, wire.LineClaim{Line: 7, Tag: 4, Holds: true}, true},
+		{8, 1, wire.LineClaim{Line: 7, Tag: 1, Holds: true}, true},
+		{16, 1, wire.LineClaim{Line: 7, Tag: 2}, false},
+		{19, 1, wire.LineClaim{Line: 7, Tag: 2}, true},
+		{20, 1, wire.LineClaim{Line: 7, Tag: 1, Holds: true}, false},
+	} {
+		if got := h.holds(start.Add(time.Duration(c.second)*time.Second), host(c.host).Addr(), &c.claim, lease); got != c.holds {
+			t.Errorf("claim %d: holds is %v", i, got)
 		}
-	}
-}
-
-func TestLinesAtOneAddressAreToldApart(t *testing.T) {
-	g := testGate(50, 100)
-	for port, c := range []struct {
-		line   wire.Line
-		shared bool
-	}{{7, false}, {8, false}, {7, true}, {0, false}, {0, true}} {
-		from := netip.AddrPortFrom(host(1).Addr(), uint16(7000+port))
-		if got := g.meet(start.Add(time.Duration(port)*time.Hour), from, &wire.Ask{Line: c.line}).shared; got != c.shared {
-			t.Errorf("joiner %d: shared is %v", port, got)
-		}
-	}
-}
-
-func TestALieAboutTheAudienceDoesNotCloseTheGate(t *testing.T) {
-	g := testGate(50, 100)
-	g.update(start.Add(tuning.InheritFor), &wire.Totals{Size: wire.MaxCount, Slots: 80, Safe: 100})
-	if !g.admits(joiner{}) {
-		t.Errorf("the gate believes in %d viewers", g.size)
 	}
 }

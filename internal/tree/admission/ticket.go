@@ -16,7 +16,7 @@ import (
 const ticketPeriod = tuning.MostQueueRetry + 4*tuning.LastRetry
 
 // ticket signs that a joiner on the given host has waited since issued. The port is left out, because a NAT may change it.
-func (g *gate) ticket(now unit.Instant, host netip.Addr, issued unit.Instant) wire.Ticket {
+func (g *Gate) ticket(now unit.Instant, host netip.Addr, issued unit.Instant) wire.Ticket {
 	addr := wire.HostOf(host).Addr().As16()
 	signed := binary.BigEndian.AppendUint64(addr[:], uint64(issued))
 	mac := hmac.New(sha256.New, g.secret)
@@ -25,6 +25,6 @@ func (g *gate) ticket(now unit.Instant, host netip.Addr, issued unit.Instant) wi
 }
 
 // honours reports whether t was signed for this host, and has not expired.
-func (g *gate) honours(now unit.Instant, host netip.Addr, t wire.Ticket) bool {
+func (g *Gate) honours(now unit.Instant, host netip.Addr, t wire.Ticket) bool {
 	return t.Issued != 0 && (t == g.ticket(now, host, t.Issued) || t == g.ticket(now.Add(-ticketPeriod), host, t.Issued))
 }

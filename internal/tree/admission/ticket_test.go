@@ -21,20 +21,20 @@ func TestATicketWorksForItsHostUntilItExpires(t *testing.T) {
 		"another host":       {"11.0.0.1:1", "11.0.0.2:1", time.Minute, false},
 		"after long silence": {"11.0.0.1:1", "11.0.0.1:1", 4 * time.Minute, false},
 	} {
-		g, holder := testGate(92, 100), netip.MustParseAddrPort(c.holder)
-		g.meet(start, holder, &wire.Ask{})
-		j := g.meet(start.Add(c.after), netip.MustParseAddrPort(c.from), &wire.Ask{Ticket: g.ticket(start, holder.Addr(), start)})
-		if (j.waited == c.after) != c.good || j.shared || j.queue != firstQueue {
+		g, holder := testGate(), netip.MustParseAddrPort(c.holder)
+		g.meet(start, &wire.Welcome{Observed: holder}, &wire.Ask{}, wire.OverIPv4)
+		j := g.meet(start.Add(c.after), &wire.Welcome{Observed: netip.MustParseAddrPort(c.from)}, &wire.Ask{Ticket: g.ticket(start, holder.Addr(), start)}, wire.OverIPv4)
+		if (j.waited == c.after) != c.good || j.crowded {
 			t.Errorf("%s: %+v", name, j)
 		}
 	}
 }
 
 func TestAJoinerThatKeepsAskingKeepsItsPlace(t *testing.T) {
-	g := testGate(92, 100)
+	g := testGate()
 	var ask wire.Ask
 	for now := start; now < start.Add(time.Hour); now = now.Add(tuning.MostQueueRetry + tuning.LastRetry) {
-		j := g.meet(now, host(1), &ask)
+		j := g.meetHost(now, 1, ask.Ticket)
 		if j.waited != now.Sub(start) {
 			t.Fatalf("after %v it has waited %v", now.Sub(start), j.waited)
 		}

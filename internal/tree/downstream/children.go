@@ -31,12 +31,13 @@ type child struct {
 	handicap time.Duration // how much later than its slices' own time it is served
 	easedAt  unit.Instant  // when the handicap was last lowered
 
-	// The child is suspect from when one of its orphans says that it has failed until it is next heard.
+	// The child is suspect from when it has missed reports, or one of its orphans says that it has failed, until it is next heard.
+	// It keeps its slot against joiners, in case it was only frozen, but not against viewers that have lost their parent.
 	suspectAt unit.Instant
 
 	// The mover's state.
 	leaveBy   unit.Instant // zero unless it has been asked to move, or is about to be
-	urgent    bool         // it will be cut off at leaveBy
+	urgent    bool         // the upload does not feed it, so it soon gets only what the others leave
 	intent    wire.Intent
 	oldParent wire.Offer
 	victim    *child // the sibling whose place it takes
@@ -51,6 +52,11 @@ func (ch *child) id() identity.ID { return ch.link.Peer.ID }
 
 func (ch *child) suspect() bool { return ch.suspectAt > ch.link.HeardAt }
 
+// dormant reports whether the child has missed its reports. It is sent nothing but pulses then, because it may have left.
+func (ch *child) dormant(now unit.Instant) bool {
+	return now.Sub(ch.link.HeardAt) > tuning.SuspectAfter+tuning.Distance(ch.link.RTT)
+}
+
 func (ch *child) leaving() bool { return ch.leaveBy != 0 }
 
 // overdue reports whether the child has had half its time to go. It then gets only what the others leave.
@@ -60,6 +66,9 @@ func (ch *child) overdue(now unit.Instant) bool {
 
 // staying reports whether the child takes up a slot for good.
 func (ch *child) staying() bool { return !ch.leaving() && !ch.suspect() }
+
+// counts reports whether the child's subtree is part of this node's.
+func (ch *child) counts() bool { return ch.summary != nil && !ch.suspect() }
 
 // movable reports whether the child can be asked to move to the given peer.
 func (ch *child) movable(to *wire.Contact) bool {
@@ -94,20 +103,20 @@ func (cs *Children) count(match func(*child) bool) (count int) {
 
 func (cs *Children) backlogged(now unit.Instant) bool { return now < cs.backloggedUntil }
 
-// FullLoad returns the connections to the children, and whether they take all the node's slots and keep up.
+// FullLoad returns the connections to the children, and whether they keep up and take all the slots, or many of them.
 func (cs *Children) FullLoad(now unit.Instant) (conns []*conn.Conn, full bool) {
 	for _, ch := range cs.list {
 		conns = append(conns, ch.link.Conn)
 	}
-	return conns, cs.Staying() == cs.Len() && cs.Len() >= cs.node.Slots() && !cs.backlogged(now)
+	return conns, cs.Staying() == cs.Len() && cs.Len() >= min(cs.node.Slots(), tuning.ProbedSlots/2+cs.node.Slots()/4) && !cs.backlogged(now)
 }
 
 // HoldSlot keeps a slot for a moment, for a displaced peer that is on its way.
 func (cs *Children) HoldSlot(now unit.Instant) { cs.heldUntil = now.Add(tuning.HoldSlotFor) }
 
-// free returns the slots that anyone may have.
+// free returns the slots that joiners and climbers may have.
 func (cs *Children) free(now unit.Instant) int {
-	free := cs.node.Slots() - cs.Staying()
+	free := cs.node.Slots() - cs.count(func(ch *child) bool { return !ch.leaving() || ch.urgent })
 	if cs.backlogged(now) {
 		free = max(1, cs.node.UsualSlots()) - len(cs.list)
 	}
@@ -118,10 +127,12 @@ func (cs *Children) free(now unit.Instant) int {
 }
 
 // room returns the slots that an orphan may have.
-func (cs *Children) room() int { return cs.node.EmergencySlots() - cs.Staying() }
+func (cs *Children) room() int { return cs.node.SafeSlots() - cs.Staying() }
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
-func (cs *Children) overbooked() bool { return len(cs.list) > cs.node.EmergencySlots() }
+func (cs *Children) overbooked() bool {
+	return len(cs.list) > cs.node.SafeSlots() && len(cs.list)-cs.count((*child).suspect) > cs.node.SafeSlots()
+}
 
 // mayDisplace reports whether a child may be made to give way to a better peer. For a moment that
 // takes one more feed, and when room is short there is little headroom to make the time up with.
@@ -143,11 +154,17 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 	return weakest
 }
 
-// firstToShed returns the child that goes when the upload no longer feeds all: the newest leaf, or else the weakest child.
-func (cs *Children) firstToShed() *child {
-	first := cs.weakest(func(*child) bool { return true })
+// firstToGo returns the staying child that gives way first, among those that match, or nil. This is the one order
+// for that: a child on trial goes first, then the newest leaf, and then the smallest subtree.
+func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
+	size := func(ch *child) uint32 {
+		if ch.summary == nil && ch.intent < wire.Displaced {
+			return 0
+		}
+		return ch.rank.Size
+	}
 	for _, ch := range cs.list {
-		if ch.staying() && ch.rank.Size == 1 && (first.rank.Size > 1 || ch.rank.Age < first.rank.Age) {
+		if ch.staying() && match(ch) && (first == nil || cmp.Or(cmp.Compare(size(ch), size(first)), cmp.Compare(ch.rank.Age, first.rank.Age), cmp.Compare(first.since, ch.since)) < 0) {
 			first = ch
 		}
 	}
@@ -156,16 +173,6 @@ func (cs *Children) firstToShed() *child {
 
 func (cs *Children) weakestMovable(to *wire.Contact) *child {
 	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
-}
-
-// lightestMovable returns the staying child whose move takes the fewest viewers further from the origin, or nil.
-func (cs *Children) lightestMovable() *child {
-	for _, last := range slices.Backward(cs.list) {
-		if last.staying() && last.movable(&nat.AnyHome) {
-			return cs.weakest(func(ch *child) bool { return ch.rank.Size == last.rank.Size && ch.movable(&nat.AnyHome) })
-		}
-	}
-	return nil
 }
 
 // fromRandom returns all children, beginning with a random one.

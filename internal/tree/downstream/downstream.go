@@ -15,6 +15,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/census"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/stamp"
 	"umbra/internal/tuning"
 )
 
@@ -72,6 +73,7 @@ type link struct {
 
 	try      uint8       // of the newest request
 	requests unit.Bucket // one byte for each that came
+	stamps   unit.Bucket // the same, for the time
 	shown    unit.Rate   // the best upload that the peer has shown this node
 	counted  census.Link
 }
@@ -79,9 +81,6 @@ type link struct {
 func (l *link) InUse() bool { return l.child != nil || l.client != 0 }
 
 func (l *link) Timeout() time.Duration {
-	if l.child != nil {
-		return tuning.ChildTimeout
-	}
 	return tuning.ConnTimeout
 }
 
@@ -101,6 +100,10 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	case *wire.Count:
 		if l.child != nil {
 			d.source.Count(now, &l.counted, m)
+		}
+	case *wire.StampRequest:
+		if l.child != nil && l.stamps.Take(now, 8*2*unit.Rate(time.Second/tuning.StampEvery), 1, tuning.AttachBurst) {
+			d.node.Stamps.Add(stamp.Request{Leaf: m.Leaf, Child: c.Name()})
 		}
 	case *wire.Probe:
 		if l.InUse() {
@@ -168,9 +171,9 @@ func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.audi
 // Round updates the upload figure, and brings the number of children back to what that feeds.
 func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
-	d.Subtree.pool.expire(now)
+	d.Subtree.Pool.Expire(now)
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
-	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.EmergencyCost) == 0
+	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0
 	n.Uplink.Heal(now)
 	d.mover.shed(now)
 }
@@ -179,7 +182,8 @@ func (d *Downstream) Round(now unit.Instant) {
 func (d *Downstream) SendHeartbeats(now unit.Instant) {
 	for _, ch := range d.Children.list {
 		d.auditor.audit(now, ch)
-		news := d.Subtree.demandFrom(ch) > 2*ch.told.demand+tuning.UrgentDemand || ch.told.queued != (ch.link.Queue() > lane.StrainQueue)
+		demand := d.Subtree.demandFrom(ch)
+		news := slices.Max(demand[:]) > 2*ch.told.demand+tuning.UrgentDemand || ch.told.queued != (ch.link.Queue() > lane.StrainQueue)
 		if news || now.Sub(ch.told.at) >= tuning.HeartbeatEvery {
 			d.node.Conns.Send(now, ch.link.Conn, d.Subtree.heartbeat(now, ch))
 		}

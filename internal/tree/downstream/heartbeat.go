@@ -1,7 +1,7 @@
 package downstream
 
 import (
-	"math"
+	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/lane"
@@ -12,8 +12,8 @@ import (
 // lastHeartbeat is what a child was last told.
 type lastHeartbeat struct {
 	at       unit.Instant
-	demand   uint16
-	queued   bool // its datagrams were meeting delay
+	demand   uint32 // the most for any class
+	queued   bool   // its datagrams were meeting delay
 	bulletin *wire.SignedBulletin
 }
 
@@ -21,14 +21,14 @@ type lastHeartbeat struct {
 func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	p := &st.node.Position
 	m := &wire.Heartbeat{
-		Path: p.Path, Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
+		Path: p.Path, Base: st.node.Store.Base(), Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
 		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue,
 	}
 	bulletin := st.node.Bulletins.Signed
 	if bulletin != ch.told.bulletin {
 		m.Bulletin = bulletin
 	}
-	ch.told = lastHeartbeat{now, m.Demand, m.Queue > lane.StrainQueue, bulletin}
+	ch.told = lastHeartbeat{now, slices.Max(m.Demand[:]), m.Queue > lane.StrainQueue, bulletin}
 	if p.IsRoot() { // nobody is outside this subtree, so the child's siblings must do
 		m.Fallbacks = st.around(now, ch)[1:]
 	} else {
@@ -40,22 +40,16 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	return m
 }
 
-// demandFrom shares the demand for slots among the children, by the room that each has below it.
-func (st *Subtree) demandFrom(ch *child) uint16 {
-	if ch.summary == nil {
-		return 0
+// demandFrom shares the demand for permits among the children, by the room that each has below it.
+func (st *Subtree) demandFrom(ch *child) (demand wire.ByClass[uint32]) {
+	for class := range wire.ReachClassCount {
+		if all := st.totals.Classes[class].Room; ch.summary != nil && all > 0 {
+			share := min(1, float64(ch.summary.Classes[class].Room)/float64(all))
+			wanted := tuning.DemandMargin*float64(st.node.Position.Demand[class]) + st.deskDemand[class]
+			demand[class] = uint32(min(wanted*share+0.5, wire.MaxCount))
+		}
 	}
-	share := float64(st.unused(&ch.summary.Totals)) / float64(max(1, st.unused(&st.totals)))
-	return uint16(min(st.node.Position.Demand*tuning.DemandMargin*min(share, 1), math.MaxUint16/4))
-}
-
-// unused estimates the free slots in a subtree.
-func (st *Subtree) unused(t *wire.Totals) int64 {
-	slots := t.Slots
-	if st.node.Position.Tight {
-		slots = t.Safe
-	}
-	return max(0, int64(slots)-int64(t.Size)+1)
+	return demand
 }
 
 // around returns peers near a child but outside its subtree: this node, a sibling or two, and one from further

@@ -16,7 +16,6 @@ type mover struct {
 	children *Children
 	subtree  *Subtree
 
-	freedAt       unit.Instant // when a child was last asked to leave a scarce slot
 	overfullSince unit.Instant // zero while the children fit the usual slots
 }
 
@@ -67,38 +66,36 @@ func (mv *mover) displaceVictim(now unit.Instant, newcomer *child, hasStream boo
 // shed brings the number of children back to what the upload feeds.
 func (mv *mover) shed(now unit.Instant) {
 	cs := mv.children
-	for _, ch := range slices.Backward(cs.list) {
+	for _, ch := range slices.Clone(cs.list) {
 		mv.followUp(now, ch)
 	}
 	cs.noteBacklog(now)
 	for cs.room() < 0 {
-		mv.dismiss(now, cs.firstToShed(), true, nil)
+		mv.dismiss(now, cs.firstToGo(func(*child) bool { return true }), true, nil)
 	}
-	mv.freeScarceSlot(now)
-	if cs.Staying() <= mv.node.Slots() {
-		mv.overfullSince = 0
-		return
-	}
-	// Emergency headroom is in use. It is taken back at once if a subtree needs it to catch up.
-	lightest := cs.list[cs.Len()-1]
+	// Headroom that orphans have borrowed is taken back, one child at a time, once the branch has mended.
 	switch {
-	case cs.backlogged(now) && cs.count((*child).leaving) == 0 && now.Sub(lightest.since) >= tuning.MoveTime && lightest.movable(&nat.AnyHome):
-		mv.dismiss(now, lightest, false, nil)
+	case cs.Staying() <= mv.node.Slots():
+		mv.overfullSince = 0
 	case mv.overfullSince == 0:
 		mv.overfullSince = now
 	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
 		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
-		if ch := cs.lightestMovable(); ch != nil {
+		if ch := cs.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) }); ch != nil {
 			mv.dismiss(now, ch, false, nil)
 		}
 	}
 }
 
-// followUp deals with a child that has not settled, or has not moved when it was asked to.
+// followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	switch {
-	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime, ch.urgent && now >= ch.leaveBy:
+	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime:
 		mv.node.Conns.Close(now, ch.link.Conn)
+	case ch.dormant(now):
+		ch.suspectAt = now
+	case ch.urgent && mv.children.room() > 0 && !mv.node.Quitting:
+		ch.leaveBy, ch.urgent = 0, false // the upload is back, or another child has gone
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})
 	case ch.leaving() && now >= ch.leaveBy:

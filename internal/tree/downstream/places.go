@@ -7,26 +7,34 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
 )
 
-// ReserveSlots appends up to count free slots that match. Nobody else is sent to them.
-func (st *Subtree) ReserveSlots(now unit.Instant, offers []wire.Offer, count int, match func(*wire.Offer) bool) []wire.Offer {
-	return st.pool.reserve(now, offers, count, match)
+// TakePermit adds a permit from the pool to offers, if there is one. It spares the slots of the
+// classes that are short of room, and does not use up a relay while the asker's class is short.
+func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Want) []wire.Offer {
+	w.Spared, w.Except = st.node.Bulletins.Newest.Tight, offers
+	w.Evenly = st.node.Position.Short&^w.Closed != 0 && !w.First
+	if o, ok := st.Pool.Take(now, w); ok {
+		offers = append(offers, o)
+	}
+	return offers
 }
 
 // redirect returns places for a peer that has been refused. Many others are
-// told what suggest knows, so a leaf first gets a slot that is reserved for it.
-func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, rank *wire.Rank) []wire.Offer {
-	var offers []wire.Offer
-	if rank.Size <= 1 {
-		offers = st.pool.reserve(now, nil, 1, func(o *wire.Offer) bool {
-			return o.ID != st.node.ID && o.ID != asker.ID && nat.Compatible(asker, &o.Contact)
-		})
+// told what suggest knows, so a leaf first gets a permit, which is all that a joiner can use.
+func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, m *wire.Attach) (offers []wire.Offer) {
+	w := permit.Want{Asker: asker, First: m.Intent != wire.Join || m.Rank.Slots > 0}
+	if !w.First {
+		w.Closed = st.node.Position.Short
 	}
-	for _, o := range st.suggest(rank, asker, nil) {
-		if len(offers) < wire.MaxOffers && !local.Lists(offers, o.ID) {
+	if m.Rank.Size <= 1 && (m.Intent != wire.Join || m.Permit != wire.Permit{}) {
+		offers = st.TakePermit(now, []wire.Offer{{Contact: wire.Contact{ID: st.node.ID}}}, w)[1:]
+	}
+	for _, o := range st.suggest(&m.Rank, asker, nil) {
+		if len(offers) < wire.MaxOffers && m.Intent != wire.Join && !permit.Lists(offers, o.ID) {
 			offers = append(offers, o)
 		}
 	}
@@ -36,15 +44,10 @@ func (st *Subtree) redirect(now unit.Instant, asker *wire.Contact, rank *wire.Ra
 // suggest returns places for a peer that cannot be here, highest first. If the peer
 // is a child, none of them is in its own subtree, as far as this node can tell.
 func (st *Subtree) suggest(rank *wire.Rank, peer *wire.Contact, ch *child) []wire.Offer {
-	return st.suggestSparing(0, rank, peer, ch)
-}
-
-// suggestSparing is suggest without the relays that the spared classes can reach.
-func (st *Subtree) suggestSparing(spared wire.ReachClasses, rank *wire.Rank, peer *wire.Contact, ch *child) []wire.Offer {
 	n := st.node
 	var offers []wire.Offer
 	add := func(o *wire.Offer) {
-		if nat.Compatible(peer, &o.Contact) && !nat.Serves(&o.Contact, spared) && !local.Lists(offers, o.ID) && (ch == nil || o.ID != ch.id()) {
+		if nat.Compatible(peer, &o.Contact) && !permit.Lists(offers, o.ID) && (ch == nil || o.ID != ch.id()) {
 			offers = append(offers, *o)
 		}
 	}
@@ -56,7 +59,7 @@ func (st *Subtree) suggestSparing(spared wire.ReachClasses, rank *wire.Rank, pee
 		}
 	}
 	for _, other := range st.children.list {
-		if other == ch || other.summary == nil || n.Quitting {
+		if other == ch || !other.counts() || n.Quitting {
 			continue
 		}
 		// A branch that is late lists no places, but its free slots are as good as any to a peer that is just as late.
@@ -81,8 +84,9 @@ func (st *Subtree) suggestSparing(spared wire.ReachClasses, rank *wire.Rank, pee
 // summaries. A holder that is not known counts as too large to displace. The draw may find nothing.
 func (st *Subtree) RandomPlace(now unit.Instant) (wire.Place, bool) {
 	random, children, unknown := st.node.Rand, st.children.list, wire.Rank{Size: wire.MaxCount}
-	if pooled := len(st.pool.entries); pooled > 0 && random.IntN(pooled+4) < pooled*3/4 {
-		return wire.Place{Offer: st.pool.entries[random.IntN(pooled)].aged(now)}, true
+	if pooled := st.Pool.Len(); random.IntN(pooled+4) < pooled*3/4 {
+		o, ok := st.Pool.Random(now, random)
+		return wire.Place{Offer: o}, ok
 	}
 	i := random.IntN(len(children) + 1)
 	if i == len(children) {
@@ -93,7 +97,7 @@ func (st *Subtree) RandomPlace(now unit.Instant) (wire.Place, bool) {
 		return own, true
 	}
 	s := children[i].summary
-	if s == nil || len(s.Places)+len(s.Fallbacks) == 0 {
+	if !children[i].counts() || len(s.Places)+len(s.Fallbacks) == 0 {
 		return wire.Place{}, false
 	}
 	if i = random.IntN(len(s.Places) + len(s.Fallbacks)); i < len(s.Places) {
@@ -129,7 +133,7 @@ func (st *Subtree) ReserveHighestPlace(now unit.Instant, match func(*wire.Place)
 // RandomLeaf draws a child, and returns it if it has no children itself.
 func (st *Subtree) RandomLeaf() (wire.Offer, bool) {
 	for ch := range st.children.fromRandom() {
-		if ch.summary != nil && ch.summary.Size == 1 {
+		if ch.counts() && ch.summary.Size == 1 {
 			return ch.summary.Self, true
 		}
 		break

@@ -6,7 +6,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
-	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
@@ -20,8 +19,6 @@ type requests struct {
 	subtree  *Subtree
 	sender   *sender
 	mover    *mover
-
-	orphanDueBy unit.Instant // an orphan that was refused asks again by then, if it has found no other place
 }
 
 func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
@@ -35,21 +32,10 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 		reply.Answer = r.grantClient(l, m)
 	} else if reply.Answer = r.grantStream(now, l, m); reply.Answer == wire.Granted {
 		reply.Heartbeat, reply.Swap = r.subtree.heartbeat(now, l.child), l.child.victim != nil
-	} else if reply.Answer == wire.Full && m.Intent != wire.Climb && (m.Intent != wire.Join || r.mayHaveSlot(m, &l.Peer.Contact)) {
-		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, &m.Rank)
-	}
-	if refused := reply.Answer == wire.Full || reply.Answer == wire.Stale; refused && orphaned(m) {
-		r.orphanDueBy = now.Add(tuning.AwaitOrphanFor)
+	} else if reply.Answer == wire.Full && m.Intent != wire.Climb {
+		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, m)
 	}
 	r.node.Conns.Send(now, l.Conn, reply)
-}
-
-// newcomer reports whether the asker has yet to start playing, or started within the last second.
-func newcomer(m *wire.Attach) bool { return m.Intent == wire.Join || m.Rank.Age == 0 }
-
-// orphaned reports whether the asker has been playing, and is no longer fed.
-func orphaned(m *wire.Attach) bool {
-	return (m.Intent == wire.Rescue || m.Intent == wire.Preempt) && m.Lead == 0 && !newcomer(m)
 }
 
 func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.Answer {
@@ -86,59 +72,77 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 // makeRoom decides whether the asker can have a slot, and who must then give way.
 func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contact) (victim *child, ok bool) {
 	cs := r.children
-	staying, most := cs.Staying(), r.node.EmergencySlots()
-	leaving := cs.count(func(ch *child) bool { return ch.leaving() && !ch.overdue(now) })
-	// Headroom that children are catching up with is not lent.
-	backlogged := cs.backlogged(now)
-	borrows := !backlogged && (m.Intent >= wire.Displaced || m.Intent == wire.Join && nat.NeedsOpen(asker) && !r.node.Position.Tight)
-	free := cs.free(now) > 0 && r.mayHaveSlot(m, asker)
+	staying, most := cs.Staying(), r.node.SafeSlots()
+	leaving := cs.count(func(ch *child) bool { return ch.leaving() && !ch.overdue(now) && !ch.suspect() })
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+cs.movesAtOnce():
 		return nil, false
-	case newcomer(m) && m.Rank.Slots == 0 && r.node.Position.Tight && now < r.orphanDueBy:
-		return nil, false
-	case m.Lead > 0: // the asker is only late, and is still being fed, so it takes nothing from anyone
-		return nil, (free || borrows && m.Rank.Size > 1 && r.farBehind(m.Head)) && cs.Len() < most
-	case borrows && staying < most, free && cs.Len() <= most:
+	case r.hasSlot(now, m):
 		return nil, true
-	case staying > most || leaving > cs.movesAtOnce() || leaving > 0 && backlogged:
+	case m.Lead > 0: // the asker is still being fed, so it takes nothing from anyone
+		return nil, false
+	case staying > most || leaving > cs.movesAtOnce() || leaving > 0 && cs.backlogged(now):
 		return nil, false
 	}
 	if victim = cs.weakestMovable(asker); victim != nil && r.mayReplace(now, m, victim, leaving) {
 		return victim, true
 	}
-	victim = r.scarceVictim(now, m, asker, leaving)
+	if m.Intent < wire.Rescue || now.Sub(cs.displacedAt) < tuning.EvictEvery {
+		return nil, false
+	}
+	victim = cs.firstToGo(func(ch *child) bool { return ch.summary != nil && r.givesWay(ch, m, asker) })
 	return victim, victim != nil
 }
 
-// mayReplace reports whether the asker may have a child's place, while the given number of others are leaving.
-func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, leaving int) bool {
-	asker, holder, sinceLast := &m.Rank, &victim.rank, now.Sub(r.children.displacedAt)
+// hasSlot reports whether there is a free slot that the asker may have. A viewer that must move may have any that the
+// upload feeds, whatever permits are out for it. But headroom that children are catching up with goes only to one in need.
+func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
+	cs := r.children
+	free := cs.free(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	switch {
-	case r.addsRoom(m, victim):
-		return leaving < r.children.movesAtOnce() || asker.Slots > 1
-	case m.Intent == wire.Climb || m.Intent == wire.Displaced:
-		return leaving < r.children.movesAtOnce() && r.children.mayDisplace(now) && promotion.Outranks(asker, holder, r.node.Tuning.Probation)
-	case m.Intent >= wire.Rescue && asker.Size > 1:
-		// An orphan's size is only its word, so it cannot cost many viewers their place, or do so often.
-		return promotion.Weight(asker) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree && sinceLast > tuning.EvictEvery
-	case m.Intent == wire.Preempt:
-		// There is not room for everyone, and the newest leaves go without.
-		return holder.Size == 1 && holder.Slots <= asker.Slots && asker.Age > holder.Age+tuning.Seniority &&
-			!r.children.backlogged(now) && sinceLast > tuning.MoveTime
+	case m.Intent == wire.Join:
+		return free && r.node.Permits.Redeem(now, m.Permit)
+	case m.Intent == wire.Climb:
+		return free && r.deprived(m) == 0
+	case m.Intent == wire.Need || m.Lead == 0 && !cs.backlogged(now):
+		return cs.room() > 1 || cs.room() == 1 && (now >= cs.heldUntil || m.Intent == wire.Displaced)
 	}
-	return false
+	return free
 }
 
-// farBehind reports whether a peer that needs this slice next is close to losing chunks.
-func (r *requests) farBehind(head chunk.Pos) bool {
-	needed := r.node.Store.At(head)
-	return needed != nil && r.node.Store.Tip().Time.Sub(needed.Time) > tuning.FarBehind
+// deprived returns the short classes that can reach this node, and not the slot that a climber would leave.
+func (r *requests) deprived(m *wire.Attach) wire.ReachClasses {
+	self := r.node.Conns.NAT.Self()
+	return r.node.Position.Short & nat.ServedBy(&self) &^ nat.ServedBy(&m.Parent)
+}
+
+// mayReplace reports whether the asker is better for the tree than a child, which will have a place before it goes.
+func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, leaving int) bool {
+	if r.addsRoom(m, victim) {
+		return leaving < r.children.movesAtOnce() || m.Rank.Slots > 1
+	}
+	return (m.Intent == wire.Climb || m.Intent == wire.Displaced) && leaving < r.children.movesAtOnce() &&
+		!r.deprived(m).Has(nat.ClassOf(&victim.link.Peer.Contact)) &&
+		r.children.mayDisplace(now) && promotion.Outranks(&m.Rank, &victim.rank, r.node.Tuning.Probation)
+}
+
+// givesWay reports whether a child must find another place at once, for an orphan that has found none.
+func (r *requests) givesWay(ch *child, m *wire.Attach, asker *wire.Contact) bool {
+	orphan, holder, short := &m.Rank, &ch.rank, r.node.Position.Short
+	switch {
+	case orphan.Size > 1: // that is only its word, so it cannot cost many viewers their place
+		return promotion.Weight(orphan) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree
+	case holder.Size > 1:
+		return false
+	case short.Has(nat.ClassOf(asker)) && !short.Has(nat.ClassOf(&ch.link.Peer.Contact)):
+		return true // the child has room elsewhere
+	}
+	return m.Intent == wire.Need && holder.Slots <= orphan.Slots && orphan.Age > holder.Age+r.node.Tuning.Seniority
 }
 
 // addsRoom reports whether a peer that has no place adds slots to the tree by taking a child's place and adopting it.
 func (r *requests) addsRoom(m *wire.Attach, holder *child) bool {
-	if m.Intent != wire.Join && m.Intent != wire.Preempt || m.Self.Room == 0 {
+	if m.Intent != wire.Join && m.Intent != wire.Need || m.Self.Room == 0 {
 		return false
 	}
 	return holder.rank.Size == 1 && m.Rank.Slots > holder.rank.Slots || r.node.Position.Tight && m.Rank.Slots > holder.rank.Slots+1

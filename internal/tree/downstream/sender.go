@@ -112,7 +112,7 @@ func (s *sender) nextInLine(now unit.Instant) (best *child, bestSlice *chunk.Sli
 	bestTurn, next := unit.Never, unit.Never
 	for _, ch := range s.children.list {
 		slice := ch.out.Next(s.node.Store)
-		if slice == nil {
+		if slice == nil || ch.dormant(now) {
 			if !s.children.backlogged(now) {
 				ch.handicap = 0
 			}

@@ -1,32 +1,54 @@
 package downstream
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/permit"
 	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
 )
 
 // Subtree is what a node knows of the peers below it, from its children's summaries.
 type Subtree struct {
+	// Pool holds the permits that have reached the node.
+	Pool permit.Pool
+
 	node     *local.Node
 	source   Source
 	children *Children
 
 	totals  wire.Totals
-	pool    pool
 	matcher promotion.Matcher
 
 	offeredAt   unit.Instant // when the node last put its own free slots in the pool
 	offeredFree uint16
+
+	// What the node's own desk wants: permits a second, and the joiners a second that it can answer.
+	deskDemand wire.ByClass[float64]
+	deskRoom   int
 }
 
 // Totals returns the figures of the last round.
 func (st *Subtree) Totals() wire.Totals { return st.totals }
+
+// Fed returns the number of the node's own children that the totals include.
+func (st *Subtree) Fed() int { return st.children.count((*child).counts) }
+
+// SpareUpload returns the upload that the children leave.
+func (st *Subtree) SpareUpload() unit.Rate {
+	return st.node.Uplink.Capacity() - st.node.Rate.Times(tuning.WireCost*float64(st.children.Len()))
+}
+
+// SetDesk says how many permits a second the node wants to hand out, and how many joiners a second it can answer.
+func (st *Subtree) SetDesk(demand wire.ByClass[float64], room int) {
+	st.deskDemand, st.deskRoom = demand, room
+}
 
 // SelfOffer describes this node. It shows no room unless the node is fit to take children.
 func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
@@ -64,35 +86,41 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 	for _, o := range s.Free {
 		o.Free, o.Depth = min(o.Free, tuning.MaxSlots), max(o.Depth, uint8(n.Position.Depth()+1))
 		if o.Age += ch.link.RTT / 2; o.Age < tuning.OfferLife {
-			st.pool.add(now, o, n.Limits.MaxPooled)
+			st.Pool.Add(now, o, n.Limits.MaxPooled)
+		}
+	}
+	for _, e := range s.Entries {
+		if n.Conns.MayContact(e.Addr) {
+			n.Entries.Add(now, e)
 		}
 	}
 }
 
-// Update adds the children's totals to the node's own, and puts the node's free slots on offer.
+// Update adds the node's slots and its children's totals to t, and issues permits for the slots that are free.
 func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
+	n, self, fed := st.node, st.SelfOffer(now), uint32(st.Fed())
+	t.Slots, t.Safe = uint32(n.UsualSlots()), uint32(n.SafeSlots())
+	if !n.Position.IsRoot() {
+		t.Widest = fed
+	}
+	for class := range nat.ServedBy(&self.Contact).All {
+		if c := &t.Classes[class]; self.Reachable() {
+			c.Usual, c.Fed, c.Room = t.Slots, fed, uint32(self.Room)
+		}
+	}
 	st.children.sort()
 	for _, ch := range st.children.list {
-		if s := ch.summary; s != nil {
-			most := s.Size * tuning.ProbedSlots
-			t.Size, t.Behind = min(t.Size+s.Size, wire.MaxCount), t.Behind+min(s.Behind, s.Size)
-			t.Slots, t.Safe = t.Slots+min(s.Slots, most), t.Safe+min(s.Safe, most)
-			t.Depths, t.MaxDepth = t.Depths+s.Depths, max(t.MaxDepth, s.MaxDepth)
-			t.LagSum, t.MaxLag = t.LagSum+s.LagSum, max(t.MaxLag, s.MaxLag)
-			t.Confined |= s.Confined | nat.OnlyClass(&ch.link.Peer.Contact)
-			for class, barred := range s.Barred {
-				t.Barred[class].Safe += min(barred.Safe, s.Safe, most)
-				t.Barred[class].Used += min(barred.Used, s.Size-1)
-			}
+		if ch.counts() {
+			t.Classes[nat.ClassOf(&ch.link.Peer.Contact)].Viewers++
+			t.Add(&ch.summary.Totals)
 		}
 	}
 	st.totals = t
-	self := st.SelfOffer(now)
-	if self.Free > 0 && (now.Sub(st.offeredAt) >= tuning.OfferEvery || self.Free > st.offeredFree) {
-		st.pool.add(now, self, st.node.Limits.MaxPooled)
-		st.offeredAt = now
+	if self.Free != st.offeredFree || self.Free > 0 && now.Sub(st.offeredAt) >= tuning.OfferEvery {
+		self.Permit = n.Permits.Batch(now)
+		st.Pool.Add(now, self, n.Limits.MaxPooled)
+		st.offeredAt, st.offeredFree = now, self.Free
 	}
-	st.offeredFree = self.Free
 }
 
 // Promote starts the moves that would improve the subtree. If self is not nil, the node would itself climb, with that rank.
@@ -124,7 +152,7 @@ func (st *Subtree) Promote(now unit.Instant, self *wire.Rank) {
 // ownPlace returns a free slot of this node's, or else the slot of its weakest child, or nil.
 func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 	cs, self := st.children, st.SelfOffer(now)
-	if self.Free > 0 && !st.keepsSlots() {
+	if self.Free > 0 {
 		return &wire.Place{Offer: self}
 	}
 	ch := cs.weakestMovable(&nat.AnyHome)
@@ -164,27 +192,56 @@ func (st *Subtree) Advise(now unit.Instant, m wire.Advice) {
 
 // RoundLength returns the time until the node's next round.
 func (st *Subtree) RoundLength() time.Duration {
-	if st.totals.Size >= tuning.QuickRoundSize || st.children.Len() > 0 && st.node.Position.Demand >= tuning.UrgentDemand {
+	if st.totals.Size >= tuning.QuickRoundSize || st.children.Len() > 0 && st.node.Position.MostDemand() >= tuning.UrgentDemand {
 		return tuning.QuickRound
 	}
 	return tuning.SlowRound
 }
 
-// Summary returns what to tell the parent. The offers in it leave the pool.
+// Summary returns what to tell the parent. The permits in it are no longer this node's to hand out.
 func (st *Subtree) Summary(now unit.Instant, rank wire.Rank) *wire.Summary {
 	s := &wire.Summary{Totals: st.totals, Rank: rank, Self: st.SelfOffer(now)}
 	s.Places, s.Climbers = st.matcher.Unmatched()
 	for ch := range st.children.fromRandom() {
 		switch below := ch.summary; {
-		case below == nil || len(s.Fallbacks) == wire.MaxFallbacks:
+		case !ch.counts() || len(s.Fallbacks) == wire.MaxFallbacks:
 		case below.Self.Room > 0:
 			s.Fallbacks = append(s.Fallbacks, below.Self)
 		case len(below.Fallbacks) > 0:
 			s.Fallbacks = append(s.Fallbacks, below.Fallbacks[0])
 		}
 	}
-	if s.Trim(); len(st.pool.entries) > 0 {
-		s.Free = st.pool.pass(now, st.node.Position.Demand*st.RoundLength().Seconds(), s.FreeRoom(), st.node.Position.Scarce)
+	if s.Trim(); st.Pool.Len() > 0 {
+		s.Free = st.Pool.Pass(now, st.wanted(), s.FreeRoom())
 	}
+	s.Entries = st.entries(now, &s.Self)
 	return s
+}
+
+// wanted returns how many permits the parent wants in this round. It wants all those that a short class can use.
+func (st *Subtree) wanted() (wanted wire.ByClass[int]) {
+	p := &st.node.Position
+	for class := range wire.ReachClassCount {
+		if wanted[class] = int(math.Ceil(float64(p.Demand[class]) * st.RoundLength().Seconds())); p.Short.Has(class) {
+			wanted[class] = wire.MaxCount
+		}
+	}
+	return wanted
+}
+
+// entries returns some of the subtree's entry peers. The node is one if anyone can reach it, and it has permits.
+func (st *Subtree) entries(now unit.Instant, self *wire.Offer) []wire.Entry {
+	n := st.node
+	entries := n.Entries.Sample(now, n.Rand)
+	if st.Pool.Len() == 0 && st.totals.Size > 1 || !st.source.Flowing(now) || n.Quitting {
+		return entries
+	}
+	stock := st.Pool.Stock()
+	room := uint8(min(stock[nat.ClassOf(&self.Contact)], st.deskRoom, tuning.MostEntryRoom))
+	for _, way := range [...]*wire.Way{self.Other, &self.Way} {
+		if way != nil && way.Reach == wire.Open {
+			entries = slices.Insert(entries, 0, wire.Entry{Addr: way.Addr, Room: room})
+		}
+	}
+	return entries[:min(len(entries), wire.MaxListedEntries)]
 }

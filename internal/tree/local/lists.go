@@ -69,11 +69,6 @@ func (l *OfferList) Sample(r *rand.Rand, count int) []wire.Offer {
 // ByDepth orders offers from the highest in the tree.
 func ByDepth(a, b wire.Offer) int { return cmp.Compare(a.Depth, b.Depth) }
 
-// Lists reports whether one of the offers is from the given peer.
-func Lists(offers []wire.Offer, id identity.ID) bool {
-	return slices.ContainsFunc(offers, func(o wire.Offer) bool { return o.ID == id })
-}
-
 // Blocklist is the last few peers that failed this node, each for a while.
 type Blocklist []blocked
 

@@ -11,6 +11,8 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree/permit"
+	"umbra/internal/tree/stamp"
 	"umbra/internal/tuning"
 )
 
@@ -30,10 +32,13 @@ type Node struct {
 	Position  Position
 	Bulletins Bulletins
 	Rounds    Rounds
+	Permits   permit.Issuer
+	Entries   EntryList
+	Stamps    stamp.Batcher
 	Counters  Counters
 	// Line tells the node's line from others at its public address.
 	Line wire.Line
-	// MostChildren, unless it is nil, bounds the slots of a node that shares its line with an earlier viewer.
+	// MostChildren, unless it is nil, bounds the slots of a node whose line cannot be used in full.
 	MostChildren *int
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
@@ -48,7 +53,8 @@ type Counters struct {
 	Displaced   int // moves that the parent asked for
 	Alarms      int // times that the parent seemed to have failed
 	FalseAlarms int // of those, the ones where it recovered before a move
-	Asks        int // questions to the origin; on an origin, answers
+	Asks        int // questions to entry peers and the origin
+	Answers     int // to such questions
 	Forged      int // slices that failed verification
 	Repairs     int // datagrams sent again
 	Congestions int // times that the upload figure was cut

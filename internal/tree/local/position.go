@@ -18,12 +18,12 @@ type Position struct {
 	// Path leads from the origin to this node. An orphan keeps its last one.
 	Path     []identity.Tag
 	Audience uint32
-	// Demand is how many free slots a second this subtree should offer.
-	Demand float64
-	// Tight says that the broadcast is short of room, or that a class which can reach this node is.
+	// Demand is how many permits a second the parent wants from this subtree.
+	Demand wire.ByClass[uint32]
+	// Tight says that a class which can reach this node has little room, so the node fills more of its upload.
 	Tight bool
-	// Scarce holds the classes of viewer that are short of room while others have more.
-	Scarce wire.ReachClasses
+	// Short holds the classes whose permits only the origin gives to joiners.
+	Short wire.ReachClasses
 	// CalmUntil is when the branch may plan moves again after a repair.
 	CalmUntil unit.Instant
 	// Queue is the delay that this node's datagrams meet on the way to its parent.
@@ -36,6 +36,9 @@ type Position struct {
 
 // Depth returns the number of hops from the origin.
 func (p *Position) Depth() int { return max(0, len(p.Path)-1) }
+
+// MostDemand returns the highest demand for any class.
+func (p *Position) MostDemand() uint32 { return slices.Max(p.Demand[:]) }
 
 // IsRoot reports whether the node is at the top of the tree.
 func (p *Position) IsRoot() bool { return len(p.Path) == 1 }
@@ -59,8 +62,8 @@ func (n *Node) Follow(now unit.Instant, m *wire.Heartbeat) (news bool) {
 		p.Path = append(slices.Clip(m.Path), n.ID.Tag())
 		p.Outside.Clear()
 	}
-	news = moved || float64(m.Demand) > 2*p.Demand+tuning.UrgentDemand
-	p.Demand, p.Queue = float64(m.Demand), m.Queue
+	news = moved || slices.Max(m.Demand[:]) > 2*p.MostDemand()+tuning.UrgentDemand
+	p.Demand, p.Queue = m.Demand, m.Queue
 	p.CalmUntil = max(p.CalmUntil, now.Add(min(m.Calm, tuning.CalmFor)))
 	p.Outside.Add(now, m.Outside)
 	return news

@@ -35,6 +35,9 @@ func (r *Rounds) Wake(now unit.Instant) (due bool) {
 // DrainUntil returns when a node that was stalled will have read its input. It blames no peer before that.
 func (r *Rounds) DrainUntil() unit.Instant { return r.drainUntil }
 
+// Since returns the time since the last round.
+func (r *Rounds) Since(now unit.Instant) time.Duration { return min(now.Sub(r.last), time.Second) }
+
 // Finished ends a round.
 func (r *Rounds) Finished(now unit.Instant, untilNext time.Duration) {
 	r.last, r.next = now, now.Add(untilNext)

@@ -31,28 +31,23 @@ func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
 	if n.Rate == 0 {
 		return 0
 	}
-	// The bound is lower at a higher cost, so that even a very fast relay has slots left for a shortage.
-	most := int(float64(n.Limits.MaxSlots) * min(1, n.Tuning.SafeCost/cost+0.1))
-	return min(int(upload.Times(1-n.Limits.Reserve)/n.Rate.Times(cost)), most)
+	return min(int(upload.Times(1-n.Limits.Reserve)/n.Rate.Times(cost)), n.Limits.MaxSlots)
 }
 
 // UsualSlots returns how many children the node takes while the broadcast has room enough.
 func (n *Node) UsualSlots() int { return n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SlotCost)) }
 
-// SafeSlots returns how many it takes when room is short.
-func (n *Node) SafeSlots() int { return n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost)) }
+// SafeSlots returns the most that it feeds: when room is short, and when viewers have lost their parent.
+func (n *Node) SafeSlots() int {
+	return max(n.Limits.MinSlots, n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost)))
+}
 
 // Slots returns how many it takes now.
 func (n *Node) Slots() int {
 	if n.Position.Tight {
-		return max(n.Limits.MinSlots, n.SafeSlots())
+		return n.SafeSlots()
 	}
 	return max(n.Limits.MinSlots, n.UsualSlots())
-}
-
-// EmergencySlots returns how many it feeds for a few seconds, when peers have lost their parent.
-func (n *Node) EmergencySlots() int {
-	return max(n.Slots(), n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.EmergencyCost)))
 }
 
 // Allowed returns slots, or MostChildren if that is less.

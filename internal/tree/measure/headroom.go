@@ -30,18 +30,21 @@ func (h *headroom) expect(more bool) {
 // Round starts a test for more upload, if one is worth its cost.
 func (m *Meter) Round(now unit.Instant) {
 	n, h, upload := m.node, &m.headroom, m.node.Uplink.Capacity()
+	top := n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * tuning.MaxSlots))
 	if h.tries == 0 || now < h.notBefore || m.Running() || !n.Position.Tight || n.Quitting ||
-		n.Uplink.Reduced() || upload < n.Rate/2 || upload >= m.top() || n.Position.Queue > lane.StrainQueue {
+		n.Uplink.Reduced() || upload < n.Rate/2 || upload >= top || n.MostChildren != nil || n.Position.Queue > lane.StrainQueue {
 		return
 	}
 	neighbours, full := m.viewer.FullLoad(now)
+	n.Rand.Shuffle(len(neighbours), func(i, j int) { neighbours[i], neighbours[j] = neighbours[j], neighbours[i] })
+	neighbours = neighbours[:min(len(neighbours), 4*tuning.ProbedSlots)]
 	for _, c := range m.viewer.Partners() {
 		if c != nil {
 			neighbours = append(neighbours, c)
 		}
 	}
 	if full && len(neighbours) >= 2 {
-		h.test, h.neighbours = lane.NewHeadroomTest(now, m.nextRound(), min(upload.Times(tuning.HeadroomStep), m.top()), len(neighbours)), neighbours
+		h.test, h.neighbours = lane.NewHeadroomTest(now, m.nextRound(), min(upload.Times(tuning.HeadroomStep), top), len(neighbours)), neighbours
 	}
 }
 

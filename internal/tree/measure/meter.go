@@ -98,7 +98,7 @@ func (m *Meter) Closed(c *conn.Conn) {
 // Prove shows the parent the upload that this node claims, with one short burst.
 func (m *Meter) Prove(now unit.Instant, parent *conn.Conn) {
 	if upload := m.node.Uplink.Capacity(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
-		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, upload, parent.Reorder())
+		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, min(upload, m.top()), parent.Reorder())
 		m.partner, m.proving, m.provedAt = parent, true, now
 	}
 }
@@ -141,7 +141,7 @@ func (m *Meter) sendProbe(now unit.Instant, to *conn.Conn, probe *wire.Probe, ra
 	m.node.Uplink.Probing(now, rate, func() { m.node.Conns.Send(now, to, probe) })
 }
 
-// top returns the upload above which more gives no further slot.
+// top returns the most that is measured against one partner.
 func (m *Meter) top() unit.Rate {
 	n := m.node
 	return n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * (tuning.ProbedSlots + 1)))
@@ -190,7 +190,7 @@ func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 		case upload != 0 && m.proving:
 			m.stop()
 		case upload != 0:
-			m.headroom.expect(!answer.Outpaced && !ample)
+			m.headroom.expect(!answer.Outpaced || ample)
 			m.finish(now, upload, ample)
 		case !m.proving:
 			m.viewer.MeasuredAtLeast(now, m.prober.Rate()/2)

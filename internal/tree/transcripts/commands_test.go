@@ -108,6 +108,8 @@ func (w *network) startOrigin(c command) {
 //	slots=N, upload=RATE  its declared upload; by default too little to relay
 //	line=RATE             it declares nothing, and must measure this uplink
 //	under, knows, skew    see guide, as for tamper=LIE; knows=nobody is allowed
+//	entries               see guide
+//	via=NAME              its link names that entry peer
 //	nat=KIND              see host
 //	at=NAME               it shares that host's address
 //	delay=DURATION        its line adds that much, each way
@@ -127,7 +129,10 @@ func (w *network) join(c command) {
 	if c.has("dead-address") {
 		h.config.Origins = slices.Insert(h.config.Origins, 0, stranger)
 	}
-	h.guide = guide{lie: c.text("tamper"), under: c.named("under"), skew: c.duration("skew", 0)}
+	h.guide = guide{lie: c.text("tamper"), under: c.named("under"), skew: c.duration("skew", 0), entries: c.has("entries")}
+	if entry := c.named("via"); entry != nil {
+		h.config.Entries = []netip.AddrPort{entry.addr}
+	}
 	if c.has("knows") {
 		h.guide.knows = []*host{}
 	}
@@ -154,6 +159,7 @@ func (w *network) join(c command) {
 //	parent=NAME, silent            its present parent, and that nothing comes from that
 //	reach=symmetric                what it says of its NAT
 //	unsettled, lying               it sends no summaries; it does not show its upload
+//	no-permit                      it joins without one
 //	pestering                      it asks to be timed ten times a second
 func (w *network) ask(c command) {
 	h := c.hostOrNew()
@@ -168,6 +174,9 @@ func (w *network) ask(c command) {
 	m.Self.Room, m.Self.Depth = m.Self.Free, c.named("to").offer().Depth+1
 	if c.text("reach") == "symmetric" {
 		m.Self.Reach = wire.Symmetric
+	}
+	if m.Intent == wire.Join && !c.has("no-permit") {
+		m.Permit = c.named("to").permit()
 	}
 	if m.Intent != wire.Join {
 		m.Head = w.sliceAt(w.now.Add(-c.duration("behind", 300*time.Millisecond)))

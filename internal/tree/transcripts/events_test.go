@@ -12,11 +12,11 @@ import (
 var (
 	intents = map[wire.Intent]string{
 		wire.Join: "join", wire.Climb: "climb", wire.Displaced: "move", wire.Rescue: "rescue",
-		wire.Preempt: "preempt", wire.Standby: "standby", wire.Guest: "guest",
+		wire.Need: "need", wire.Standby: "standby", wire.Guest: "guest",
 	}
 	answers  = map[wire.Answer]string{wire.Granted: "granted", wire.Full: "full", wire.Stale: "stale", wire.Descendant: "would make a loop"}
-	purposes = map[wire.Purpose]string{wire.ToJoin: "to join", wire.ToReattach: "for a new parent", wire.ToSetClock: "for the time"}
-	verdicts = map[wire.Verdict]string{wire.Admitted: "admitted", wire.Queued: "queued", wire.Outdated: "outdated"}
+	purposes = map[wire.Purpose]string{wire.ToJoin: "to join", wire.ToReattach: "for a new parent", wire.ToLookAround: "for its address or the time", wire.ToMakeRoom: "to make room"}
+	verdicts = map[wire.Verdict]string{wire.Admitted: "admitted", wire.Queued: "queued", wire.Referred: "referred"}
 	reaches  = map[wire.Reach]string{wire.Open: "open", wire.Cone: "cone", wire.Symmetric: "symmetric"}
 )
 
@@ -57,11 +57,15 @@ func (l *log) sent(from, to *host, p *wire.Packet) {
 	case nil:
 		l.add("stream", to, "%s sends %s the stream", a, b)
 	case *wire.Ask:
-		from.question = purposes[m.Purpose]
-		l.add("question", from, "%s asks the origin %s", a, from.question)
-		l.add("reach", from, "%s tells the origin that its reach is %s", a, reaches[m.Reach])
+		if m.Purpose != wire.ToBeCounted {
+			from.question = purposes[m.Purpose]
+			l.add("question", from, "%s asks %s %s", a, title(b), from.question)
+			l.add("reach", from, "%s tells %s that its reach is %s", a, title(b), reaches[m.Self.Reach])
+		}
+	case *wire.Outdated:
+		l.add("verdict", to, "the origin tells %s to upgrade", b)
 	case *wire.Welcome:
-		l.add("verdict", to, "%s asks the origin %s: %s", b, to.question, verdicts[m.Verdict])
+		l.add("verdict", to, "%s asks %s %s: %s", b, title(a), to.question, verdicts[m.Verdict])
 		l.named(from, to, m.Offers)
 	case *wire.Attach:
 		from.asked[to] = m.Intent
@@ -119,6 +123,8 @@ func (l *log) changes(h *host) {
 		}
 	}
 }
+
+func title(name string) string { return when(name == "origin", "the ") + name }
 
 func when(condition bool, text string) string {
 	if condition {

@@ -106,6 +106,7 @@ type host struct {
 	forges, withholds bool // what it does to the stream that it sends
 
 	guide    guide
+	permits  uint16    // that the transcript has made for it
 	newest   chunk.Pos // the highest slice that has arrived
 	parent   identity.ID
 	counters tree.Counters

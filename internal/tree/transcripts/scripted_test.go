@@ -91,5 +91,7 @@ func (s *scripted) summary() *wire.Summary {
 		return nil
 	}
 	rank := s.attach.Rank
-	return &wire.Summary{Totals: wire.Totals{Size: rank.Size, Slots: uint32(rank.Slots), Safe: uint32(rank.Slots)}, Rank: rank, Self: s.attach.Self}
+	totals := wire.Totals{Size: rank.Size, Slots: uint32(rank.Slots), Safe: uint32(rank.Slots)}
+	totals.Classes[wire.OpenIPv4] = wire.ClassTotals{Viewers: rank.Size - 1, Fed: rank.Size - 1, Usual: totals.Slots}
+	return &wire.Summary{Totals: totals, Rank: rank, Self: s.attach.Self}
 }

@@ -1,12 +1,14 @@
 package upstream
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
@@ -15,41 +17,61 @@ import (
 	"umbra/internal/tuning"
 )
 
-// maxOpenQuestions is how many unanswered questions an answer is still accepted for.
-const maxOpenQuestions = 4
+// Bounds on the unanswered questions that an answer is still accepted for, and on the entry peers that a viewer remembers.
+const (
+	maxOpenQuestions = 6
+	maxEntries       = 6
+)
 
-// asker asks the origin for a place and for the time.
+// asker asks for a place. It asks entry peers one after another, and the origin at a pace of its own, so no entry peer can hold it up for long.
 type asker struct {
 	u    *Upstream
 	born unit.Instant
 
-	due       unit.Instant // of the next question; zero if none is wanted
-	notBefore unit.Instant
-	backoff   unit.Backoff
-	clockAt   unit.Instant // when the clock should next be set
+	origin, entry turn
+	entries       []netip.AddrPort // the next to ask first
+	referrals     int              // followed since the last question was wanted
 	// The rescue that began at rescueOf may next ask at rescueAt.
 	rescueOf, rescueAt unit.Instant
 
 	open      []question
-	firstOpen unit.Instant // when the oldest of a series of unanswered questions left
+	firstOpen unit.Instant // when the oldest of a series of unanswered questions to the origin left
 	target    int          // index of the origin's address in use
 
-	doubtsAddress bool // a peer has reported an address that the origin has not
+	observer      netip.AddrPort // the peer that last told the node its address
+	checkedAt     unit.Instant   // when the node last doubted that address
+	compared      bool           // a second peer has told it too
 	witness       *chunk.Proof
-	expectedSlots int // the least that the measurement under way will give
+	failed        []identity.Tag // relays whose permits did not work
+	expectedSlots int            // the least that the measurement under way will give
 
 	// From the last answer.
 	answered, queued bool
-	mayUseScarce     bool
 	rtt, wait        time.Duration
 	ticket           wire.Ticket
 	partners         []wire.Offer // to measure against while there is no parent
 }
 
+// turn is when the origin, or the next entry peer, is asked.
+type turn struct {
+	due       unit.Instant // zero if no question is wanted
+	notBefore unit.Instant
+	backoff   unit.Backoff
+}
+
+func (t *turn) ask(at unit.Instant) {
+	if at = max(at, t.notBefore); t.due == 0 || t.backoff == 0 {
+		t.due = min(at, cmp.Or(t.due, at))
+	}
+}
+
 type question struct {
-	nonce  uint64
-	at     unit.Instant
-	target int
+	nonce    uint64
+	at       unit.Instant
+	to       netip.AddrPort
+	purpose  wire.Purpose
+	toOrigin bool
+	target   int
 }
 
 func (a *asker) originAddr() netip.AddrPort {
@@ -70,27 +92,40 @@ func (a *asker) tryNextAddress(now unit.Instant) {
 	}
 }
 
-// askSoon asks as soon as the origin's last answer allows.
+// askSoon asks as soon as the last answers allow. A joiner tries entry peers first, unless only the origin has permits for it.
 func (a *asker) askSoon(now unit.Instant) {
-	if a.due == 0 {
-		a.due = max(now, a.notBefore)
+	f, originAt := &a.u.finder, now
+	if len(a.entries) > 0 {
+		a.entry.ask(now)
+		if f.intent == wire.Join {
+			originAt = max(now, f.began.Add(tuning.EntriesFirst+2*a.setupTime()))
+		}
 	}
+	a.origin.ask(originAt)
 }
 
-// askForRescue asks for candidates, less often as the rescue goes on. When the origin fails, everyone
-// runs out of slices at once, so viewers whose parent is alive spread their questions by the size of the audience.
-func (a *asker) askForRescue(now, began unit.Instant, cutOff bool) {
-	pause := min(now.Sub(began)/tuning.WaitPerRetry, tuning.OrphanRetry)
-	if !cutOff {
+// setupTime returns how much longer the node takes to reach a new peer than one datagram does.
+func (a *asker) setupTime() time.Duration {
+	if a.u.node.Conns.NAT.Traits().Browser {
+		return tuning.ProgramSetup
+	}
+	return 0
+}
+
+// askForRescue asks for candidates, less often as the rescue goes on. When the origin fails, everyone runs out
+// of slices at once, so viewers that have no sign of the stream elsewhere spread their questions by the size of the audience.
+func (a *asker) askForRescue(now, began unit.Instant, urgent bool) {
+	pause := min(now.Sub(began)/tuning.WaitPerRetry, tuning.OrphanRetry/2)
+	if !urgent {
 		pause = tuning.OrphanRetry + a.crowdDelay()
 		if a.u.standby.link == nil && len(a.u.parent.fallbacks.All()) == 0 {
 			pause = min(pause, tuning.LastRetry) // a parent that names nobody else may also be lying about the audience
 		}
 	}
 	switch {
-	case a.rescueOf != began && !cutOff:
+	case a.rescueOf != began && !urgent:
 		a.rescueAt = now.Add(pause / 2)
-	case a.rescueOf != began || now >= a.rescueAt:
+	case a.rescueOf != began || now >= a.rescueAt || a.rescueAt > now.Add(2*pause) && urgent:
 		a.rescueAt = now.Add(pause)
 		a.askSoon(now)
 	}
@@ -103,104 +138,106 @@ func (a *asker) crowdDelay() time.Duration {
 	return time.Duration(n.Rand.Float64() * float64(n.Position.Audience) / tuning.CrowdRate * float64(time.Second))
 }
 
-// newRun runs when the stream starts to come from a new run of the origin, whose clock may differ from the last one's.
-func (a *asker) newRun(now unit.Instant) {
-	if !a.clockAgrees() {
-		a.clockAt = min(a.clockAt, now.Add(a.crowdDelay()))
-		// The origin is back, so the questions that it missed are no reason to wait longer.
-		a.due, a.firstOpen = min(a.due, max(a.clockAt, now)), 0
-	}
-}
-
-// clockAgrees reports whether the clock was set by the run whose slices are coming.
-func (a *asker) clockAgrees() bool {
-	tip := a.u.node.Store.Tip()
-	return tip != nil && tip.Run == a.u.player.Clock.Run
-}
-
-// checkAddress asks the origin for this node's address, after a peer has reported a new one.
-func (a *asker) checkAddress(now unit.Instant) {
-	a.doubtsAddress = true
-	a.clockAt = min(a.clockAt, max(now, a.notBefore.Add(tuning.CheckAddressEvery)))
+// permitFailed notes a relay that could not be reached with its permit, or did not deliver.
+func (a *asker) permitFailed(relay identity.ID) {
+	a.failed = bounded.Push(a.failed, relay.Tag(), wire.MaxFailed)
 }
 
 // expectSlots lets a joiner leave the queue on a rough upload figure, while the exact one is being taken.
 func (a *asker) expectSlots(now unit.Instant, slots int) {
 	if a.queued && a.expectedSlots == 0 && slots > 0 {
-		a.expectedSlots, a.due = slots, now
+		a.expectedSlots = slots
+		a.skipQueue(now)
 	}
 }
 
-// slotsKnown makes a queued joiner that brings room ask at once, because it need not wait its turn.
+// slotsKnown makes a queued joiner that brings room ask at once.
 func (a *asker) slotsKnown(now unit.Instant) {
 	if asked := a.expectedSlots > 0 && len(a.open) > 0; a.queued && a.u.node.SafeSlots() > 0 && !asked {
-		a.due = now
+		a.skipQueue(now)
 	}
 	a.expectedSlots = 0
 }
 
-// purpose returns why the node would ask now, and whether it has a reason at all.
-func (a *asker) purpose(now unit.Instant) (wire.Purpose, bool) {
-	switch f := &a.u.finder; {
-	case f.active && f.intent == wire.Join:
+func (a *asker) skipQueue(now unit.Instant) {
+	a.origin, a.entry, a.referrals = turn{}, turn{}, 0
+	a.askSoon(now)
+}
+
+// purpose returns why the node would ask for a place now, and whether it would.
+func (a *asker) purpose() (wire.Purpose, bool) {
+	f := &a.u.finder
+	if f.active && f.intent == wire.Join {
 		return wire.ToJoin, true
-	case f.rescuing() || f.active && f.urgent:
-		return wire.ToReattach, true
 	}
-	return wire.ToSetClock, now >= a.clockAt || a.u.player.Clock.Now(now) == 0
+	return wire.ToReattach, f.rescuing() || f.active && f.urgent
 }
 
 func (a *asker) advance(now unit.Instant) unit.Instant {
-	if a.due == 0 {
+	if a.origin.due == 0 && a.entry.due == 0 {
 		return unit.Never
-	}
-	if now < a.due {
-		return a.due
 	}
 	n := a.u.node
-	purpose, wanted := a.purpose(now)
-	if !wanted || len(n.Conns.Origins) == 0 {
-		a.due, a.backoff, a.firstOpen, a.notBefore = 0, 0, 0, now.Add(tuning.FirstRetry)
+	purpose, wanted := a.purpose()
+	if !wanted {
+		a.origin, a.entry, a.firstOpen, a.referrals = turn{}, turn{}, 0, 0
 		return unit.Never
+	}
+	if len(a.entries) == 0 {
+		a.entry.due = 0
+	} else if a.entry.due != 0 && now >= a.entry.due {
+		to := a.entries[0]
+		a.entries = append(a.entries[1:], to)
+		a.entry.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.entry.backoff.Next(n.Rand, tuning.FirstRetry, a.patientRetry(now, tuning.FirstRetry)))
+		a.send(now, question{to: to, purpose: purpose})
+	}
+	if a.origin.due != 0 && now >= a.origin.due {
+		a.askOrigin(now, purpose)
+		a.origin.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.origin.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
+		if a.queued && n.Bulletins.Newest.Ended { // the origin may well have been switched off
+			a.origin.due = max(a.origin.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
+		}
+	}
+	return min(cmp.Or(a.origin.due, unit.Never), cmp.Or(a.entry.due, unit.Never))
+}
+
+// askOrigin sends the origin one question. If the last one has no answer, it goes to the origin's next address.
+func (a *asker) askOrigin(now unit.Instant, purpose wire.Purpose) {
+	if len(a.u.node.Conns.Origins) == 0 {
+		return
 	}
 	if a.firstOpen == 0 {
 		a.firstOpen = now
 	} else {
 		a.tryNextAddress(now)
 	}
-	m := a.question(now, purpose)
-	a.due = now.Add(tuning.FirstRetry/2 + a.backoff.Next(n.Rand, tuning.FirstRetry, a.longestRetry(now)))
-	a.u.counter.addTo(now, m)
-	a.open = bounded.Push(a.open, question{m.Nonce, now, a.target}, maxOpenQuestions)
-	n.Counters.Asks++
-	n.Conns.SendPlain(now, a.originAddr(), m)
-	if a.queued && n.Bulletins.Newest.Ended { // the origin may well have been switched off
-		a.due = max(a.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
-	}
-	return a.due
+	a.send(now, question{to: a.originAddr(), purpose: purpose, toOrigin: true, target: a.target})
 }
 
-func (a *asker) question(now unit.Instant, purpose wire.Purpose) *wire.Ask {
+func (a *asker) send(now unit.Instant, q question) {
 	u, n := a.u, a.u.node
+	q.nonce, q.at = n.Rand.Uint64(), now
 	m := &wire.Ask{
-		Version: wire.Version, Nonce: n.Rand.Uint64(), Purpose: purpose, Ticket: a.ticket, Newest: a.witness,
+		Version: wire.Version, Nonce: q.nonce, Purpose: q.purpose, Self: n.Conns.NAT.Self(), WantsTime: u.timekeeper.asking(now, q.nonce),
 		Slots: uint16(u.claim.reported(n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
 	}
-	self := n.Conns.NAT.Self()
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
-	if u.claim.roundTrips == 0 && a.answered && !a.queued && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
-		self = nat.AtWorst(self)
+	if u.claim.roundTrips == 0 && q.to == a.observer && !a.queued && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
+		m.Self = nat.AtWorst(m.Self)
 	}
-	m.Reach, m.Other, m.Line = self.Reach, self.Other, n.Line
-	m.CutOff = purpose == wire.ToReattach && u.finder.losingChunks(now)
-	if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
-		m.Newest = new(newest.Proof())
+	if q.toOrigin {
+		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
+		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
+			m.Newest = new(newest.Proof())
+		}
+		u.counter.addTo(now, m)
 	}
-	return m
+	a.open = bounded.Push(a.open, q, maxOpenQuestions)
+	n.Counters.Asks++
+	n.Conns.SendPlain(now, q.to, m)
 }
 
-// longestRetry is short for the origin's own children, because all others wait for them after it
-// restarts. It is long for a large crowd, and for one that has long gone unanswered.
+// longestRetry is short for the origin's own children, because all others wait for them after it restarts. It is long for a large crowd.
 func (a *asker) longestRetry(now unit.Instant) time.Duration {
 	position := &a.u.node.Position
 	if position.Depth() == 1 {
@@ -209,56 +246,149 @@ func (a *asker) longestRetry(now unit.Instant) time.Duration {
 	return min(max(census.CrowdPause(position.Audience), now.Sub(a.firstOpen)/tuning.WaitPerRetry), tuning.LastRetry)
 }
 
-func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
-	u, n := a.u, a.u.node
-	i := slices.IndexFunc(a.open, func(q question) bool { return q.nonce == m.Nonce })
-	if i < 0 || u.verifier.Statement(wire.WelcomeDomain, m.Signed(), m.Sig) != nil {
+// patientRetry returns a pause of at least the given length, which grows as the search goes on.
+func (a *asker) patientRetry(now unit.Instant, least time.Duration) time.Duration {
+	return min(max(least, now.Sub(a.u.finder.began)/(2*tuning.WaitPerRetry)), tuning.LastRetry)
+}
+
+// answeredBy returns the question that has the given nonce, and closes it.
+func (a *asker) answeredBy(nonce uint64) (q question, ok bool) {
+	i := slices.IndexFunc(a.open, func(q question) bool { return q.nonce == nonce })
+	if i < 0 {
+		return q, false
+	}
+	q = a.open[i]
+	a.open = slices.Delete(a.open, i, i+1)
+	if q.toOrigin {
+		a.firstOpen, a.target = 0, q.target
+	}
+	return q, true
+}
+
+func (a *asker) onOutdated(now unit.Instant, m *wire.Outdated) {
+	if a.u.verifier.Statement(wire.OutdatedDomain, m.Signed(), m.Sig) != nil {
 		return
 	}
-	q := a.open[i]
-	// An answer that took too long says nothing of the time, and its offers are stale.
-	if !u.player.Clock.Set(now, q.at, m.Time, m.Run) {
-		return
-	}
-	a.open, a.due, a.backoff, a.firstOpen, a.target = slices.Delete(a.open, 0, i+1), 0, 0, 0, q.target
-	a.answered, a.queued, a.mayUseScarce = true, m.Verdict == wire.Queued, m.MayUseScarce
-	a.rtt, a.wait, a.ticket, a.partners = now.Sub(q.at), m.Wait, m.Ticket, m.Offers
-	a.notBefore, a.clockAt = now.Add(max(m.Retry, 2*a.rtt)), now.Add(unit.Jitter(n.Rand, tuning.ClockEvery))
-	u.counter.onWelcome(m)
-	u.sharing.onWelcome(m)
-	n.Rate, n.Conns.OriginID = m.Rate, m.Origin
-	if n.Bulletins.Answered(&m.Bulletin) {
-		u.followBulletin()
-	}
-	if n.Conns.NAT.SeenByOrigin(now, m.Observed, a.originAddr().Addr()) || a.doubtsAddress {
-		a.doubtsAddress = false
-		u.dualStack.askAgain()
-	}
-	if u.monitor.flowing(now) && !a.clockAgrees() {
-		a.target++ // another run is feeding the tree, and may answer at another of the link's addresses
-	}
-	switch m.Verdict {
-	case wire.Admitted:
-		u.finder.takeOffers(m.Offers)
-	case wire.Queued:
-		u.player.Waiting = playout.Queued
-		u.assistant.keep(now)
-	default:
-		u.player.Waiting = playout.Refused
+	if _, ok := a.answeredBy(m.Nonce); ok {
+		a.u.player.Waiting, a.entries, a.origin = playout.Refused, nil, turn{notBefore: now.Add(m.Retry)}
 	}
 }
 
-// round marks a joiner that has waited long as queued, and keeps the clock set.
+func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
+	u, n := a.u, a.u.node
+	q, ok := a.answeredBy(m.Nonce)
+	if !ok {
+		return
+	}
+	a.answered, a.rtt = true, max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4)
+	compared := a.observe(now, q, m.Observed)
+	named := a.learnEntries(now, m.Entries, q.purpose == wire.ToLookAround)
+	if n.Rate == 0 {
+		n.Rate = m.Rate
+	}
+	if q.toOrigin {
+		u.counter.onWelcome(m)
+	}
+	if m.Bulletin != nil {
+		u.timekeeper.heardOf(now, m.Bulletin.Run)
+		u.onBulletin(m.Bulletin)
+	}
+	switch purpose, wanted := a.purpose(); {
+	case q.purpose == wire.ToMakeRoom:
+		u.finder.makeRoom(now, m.Offers)
+	case q.purpose != purpose || !wanted:
+	case m.Verdict == wire.Admitted && len(m.Offers) > 0:
+		a.queued, a.origin.due, a.entry = false, 0, turn{}
+		a.pause(now, q, m)
+		u.finder.takeOffers(m.Offers)
+	default:
+		a.turnedAway(now, q, m, named, compared)
+	}
+}
+
+// pause ends the turn of the peer that has answered.
+func (a *asker) pause(now unit.Instant, q question, m *wire.Welcome) {
+	if q.toOrigin {
+		a.origin = turn{notBefore: now.Add(max(m.Retry, 2*a.rtt))}
+		a.ticket = cmp.Or(m.Ticket, a.ticket)
+	} else if a.referrals++; a.referrals >= tuning.FreeReferrals {
+		a.entry = turn{notBefore: now.Add(unit.Jitter(a.u.node.Rand, a.patientRetry(now, tuning.FirstRetry)))}
+	} else {
+		a.entry = turn{}
+	}
+}
+
+// turnedAway handles an answer that has no place in it. A joiner that the origin will soon see again asks entry peers only to learn its NAT.
+func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named, compared bool) {
+	if m.Verdict == wire.Referred && q.toOrigin {
+		m = &wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}
+	}
+	a.pause(now, q, m)
+	if m.Verdict == wire.Queued {
+		a.queued, a.partners = true, m.Offers
+		a.u.assistant.keep(now)
+	}
+	if m.Verdict == wire.Queued && q.toOrigin {
+		a.u.player.Waiting, a.wait = playout.Queued, m.Wait
+		if m.Retry < tuning.EntriesFirst && compared {
+			a.entries = a.entries[:0]
+		}
+	}
+	if q.toOrigin || !named || m.Bulletin != nil && m.Bulletin.Short != 0 {
+		a.origin.ask(now)
+	}
+	a.entry.ask(now)
+}
+
+// learnEntries takes the entry peers that an answer names, and reports whether there were any. The node refers its own joiners to those that it asked for.
+func (a *asker) learnEntries(now unit.Instant, named []netip.AddrPort, forOthers bool) (any bool) {
+	n := a.u.node
+	for _, addr := range slices.Backward(named) {
+		if !n.Conns.MayContact(addr) {
+			continue
+		}
+		if any = true; forOthers {
+			n.Entries.Add(now, wire.Entry{Addr: addr, Room: tuning.MostEntryRoom})
+		}
+		a.entries = slices.Insert(slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == addr }), 0, addr)
+	}
+	a.entries = a.entries[:min(len(a.entries), maxEntries)]
+	return any
+}
+
+// observe takes the node's address as an answer gives it, and reports whether two peers have now seen it, which shows its NAT.
+// An entry peer is believed about the host only if it is the first to answer.
+func (a *asker) observe(now unit.Instant, q question, addr netip.AddrPort) (compared bool) {
+	own := &a.u.node.Conns.NAT
+	if a.observer.IsValid() && q.to != a.observer {
+		a.compared = true
+		if own.SeenByPeer(addr, false) && !q.toOrigin {
+			a.checkAddress(now)
+		}
+	}
+	if q.toOrigin || !a.observer.IsValid() {
+		if a.observer = q.to; own.SeenByOrigin(now, addr, q.to.Addr()) {
+			a.u.dualStack.askAgain()
+		}
+	}
+	return a.compared || a.u.claim.roundTrips > 0
+}
+
+// checkAddress asks the origin for this node's address, after a peer has reported a new one.
+func (a *asker) checkAddress(now unit.Instant) {
+	if a.checkedAt == 0 || now.Sub(a.checkedAt) >= tuning.CheckAddressEvery {
+		a.checkedAt = now
+		a.u.dualStack.askAgain()
+		a.askOrigin(now, wire.ToLookAround)
+	}
+}
+
+// round marks a joiner that has waited long as queued.
 func (a *asker) round(now unit.Instant) {
-	player := a.u.player
-	if player.Waiting == playout.Joining && now.Sub(a.born) > tuning.QueuedAfter {
+	if player := a.u.player; player.Waiting == playout.Joining && now.Sub(a.born) > tuning.QueuedAfter {
 		player.Waiting = playout.Queued
 	}
-	// A new run that seems late may only be on a clock that was set back.
-	if a.clockAt != 0 && !a.clockAgrees() && a.u.node.Store.Head() != 0 && player.Lateness(now) > playout.MaxLag/2 {
-		a.clockAt = min(a.clockAt, now.Add(a.crowdDelay()/4))
-	}
-	if a.answered && now >= a.clockAt {
-		a.askSoon(now)
+	if _, wanted := a.purpose(); !wanted && now.Sub(a.firstOpen) > tuning.OrphanRetry && !a.u.timekeeper.wanted(now) {
+		a.firstOpen = 0 // the question was not one that is repeated
 	}
 }

@@ -109,8 +109,8 @@ type assistant struct{ booking }
 
 func (a *assistant) keep(now unit.Instant) {
 	u, n := a.u, a.u.node
-	unmeasured := (u.asker.queued || u.finder.intent == wire.Preempt) && u.detached() && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
-	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.EmergencySlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
+	unmeasured := (u.asker.queued || u.finder.intent == wire.Need) && u.detached() && n.Limits.MaxSlots > 0 && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
+	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.SafeSlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
 	if l := a.link; l != nil {
 		if unmeasured && !u.sharing.onLAN(l.Conn) || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
 			a.renew(now, wire.Guest)

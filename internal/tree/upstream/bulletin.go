@@ -11,15 +11,15 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
 	if m != nil && b.Relayed(m, u.node.Store.Tip(), u.verifier) {
 		u.followBulletin()
 	}
-	return b.Signed != before && (before == nil || b.Signed.Tight != before.Tight || b.Signed.Scarce != before.Scarce || b.Signed.Ended != before.Ended)
+	return b.Signed != before && (before == nil || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Ended != before.Ended)
 }
 
 // followBulletin acts on the newest bulletin.
 func (u *Upstream) followBulletin() {
 	n, newest := u.node, &u.node.Bulletins.Newest
 	self := n.Conns.NAT.Self()
-	n.Position.Audience, n.Position.Scarce = newest.Audience, newest.Scarce
-	n.Position.Tight = newest.Tight || nat.Serves(&self, newest.Scarce)
+	n.Position.Audience, n.Position.Short = newest.Audience, newest.Short
+	n.Position.Tight = nat.ServedBy(&self)&newest.Tight != 0
 	n.SetKeepers(newest.Keepers)
 	u.player.Announce(newest.Run, newest.Ended)
 }

@@ -26,7 +26,7 @@ func (c *claim) noteRoundTrip(rtt time.Duration) {
 	c.roundTrip += (min(rtt, time.Second) - c.roundTrip) / time.Duration(c.roundTrips)
 }
 
-// reported returns how many of its slots the node lets the origin count on. A relay
+// reported returns how many of its slots a joiner can say that it brings. A relay
 // behind a symmetric NAT reports only what it feeds, because few joiners can reach it.
 func (c *claim) reported(slots int) int {
 	if self := c.u.node.Conns.NAT.Self(); nat.NeedsOpen(&self) {
@@ -66,15 +66,7 @@ func (c *claim) totals(now unit.Instant) wire.Totals {
 	n, player := c.u.node, c.u.player
 	depth, lag := n.Position.Depth(), min(player.Lag(now), time.Minute)
 	t := wire.Totals{
-		Size: 1, Slots: uint32(c.reported(n.UsualSlots())), Safe: uint32(c.reported(n.SafeSlots())),
-		Depths: uint32(depth), MaxDepth: uint8(depth), LagSum: lag, MaxLag: lag,
-	}
-	self, _ := c.u.Source().Advertise(now)
-	served := nat.ServedBy(&self)
-	for class := range wire.ReachClassCount {
-		if !served.Has(class) {
-			t.Barred[class] = wire.Share{Safe: t.Safe, Used: uint32(c.u.down.Children.Settled())}
-		}
+		Size: 1, Depths: uint32(depth), MaxDepth: uint8(depth), LagSum: lag, MaxLag: lag,
 	}
 	if player.State() == playout.Behind {
 		t.Behind = 1

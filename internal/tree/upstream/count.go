@@ -66,7 +66,7 @@ func (c *counter) advance(now unit.Instant, round bool) {
 	u := c.u
 	if origin := u.player.Clock.Reached(now); c.relay.Due(origin) {
 		c.countSelf(now, origin)
-	} else if origin == 0 && c.waitingSince == 0 && c.self().Queued > 0 {
+	} else if origin == 0 && c.waitingSince == 0 && c.self().Queued > 0 && now.Sub(u.asker.born) > tuning.QueuedAfter {
 		c.waiterID, c.waitingSince = u.node.Rand.Uint32(), now
 	}
 	if c.cutOff() {
@@ -124,10 +124,13 @@ func (c *counter) onWelcome(m *wire.Welcome) {
 	if c.retry = 0; m.Verdict == wire.Queued {
 		c.retry = min(m.Retry, tuning.MostQueueRetry)
 	}
-	if c.waitingSince != 0 {
-		c.waitingSince = 0
-		c.relay.CountSelf(m.Time, wire.People{}) // the origin has counted the viewer in that second
-	}
+}
+
+// onTime takes the first time that the origin has signed for the viewer. The viewer counts itself from the next second on.
+// The origin has counted it until then if it has waited long, and a joiner that waited only for a moment was not in the queue.
+func (c *counter) onTime(now unit.Instant) {
+	c.waitingSince = 0
+	c.relay.CountSelf(c.u.player.Clock.Reached(now), wire.People{})
 }
 
 func (s source) Count(_ unit.Instant, from *census.Link, m *wire.Count) {

@@ -25,7 +25,7 @@ type dualStack struct {
 
 func (d *dualStack) round(now unit.Instant) {
 	a, n := &d.u.asker, d.u.node
-	if now < d.due || !a.answered || a.firstOpen != 0 || !a.queued && n.EmergencySlots() == 0 {
+	if now < d.due || !a.answered || a.firstOpen != 0 || !a.queued && n.SafeSlots() == 0 {
 		return
 	}
 	to, ok := n.Conns.OtherOrigin(a.originAddr(), d.tries)
@@ -37,7 +37,7 @@ func (d *dualStack) round(now unit.Instant) {
 	d.tries++
 	d.nonce, d.to, d.due = n.Rand.Uint64(), to, now.Add(tuning.OrphanRetry)
 	n.Counters.Asks++
-	n.Conns.SendPlain(now, to, &wire.Ask{Version: wire.Version, Nonce: d.nonce, Purpose: wire.ToSetClock})
+	n.Conns.SendPlain(now, to, &wire.Ask{Version: wire.Version, Nonce: d.nonce, Purpose: wire.ToLookAround})
 }
 
 // askAgain says that the node's addresses may have changed.
@@ -48,7 +48,7 @@ func (d *dualStack) rest(now unit.Instant) {
 }
 
 func (d *dualStack) onWelcome(now unit.Instant, m *wire.Welcome) {
-	if d.to.IsValid() && m.Nonce == d.nonce && d.u.verifier.Statement(wire.WelcomeDomain, m.Signed(), m.Sig) == nil {
+	if d.to.IsValid() && m.Nonce == d.nonce {
 		d.u.node.Conns.NAT.OtherSeenByOrigin(now, m.Observed, d.to.Addr())
 		d.rest(now)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
@@ -15,10 +16,14 @@ import (
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.
 type finder struct {
 	search
-	urgent     bool         // the parent is about to stop feeding this node
-	restUntil  unit.Instant // the node does not climb before this
-	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
-	avoided    local.Blocklist
+	urgent      bool         // the parent cannot feed this node
+	urgedAt     unit.Instant // when it last said so
+	outpaced    bool         // in this search, a peer has had slices that this node lacks
+	roomAt      unit.Instant // when the node next offers to make room
+	roomBackoff unit.Backoff
+	restUntil   unit.Instant // the node does not climb before this
+	pauseUntil  unit.Instant // no trial starts before this, unless the node is cut off
+	avoided     local.Blocklist
 }
 
 func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
@@ -34,7 +39,7 @@ func (f *finder) acceptable(id identity.ID) bool {
 
 func (f *finder) restart(now unit.Instant, intent wire.Intent) {
 	f.begin(now, intent)
-	f.backoff, f.retryAt = 0, now
+	f.backoff, f.retryAt, f.outpaced = 0, now, false
 }
 
 func (f *finder) rescue(now unit.Instant) { f.restart(now, wire.Rescue) }
@@ -55,7 +60,7 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 		f.restart(now, wire.Displaced)
 	}
 	if m.Urgent {
-		f.urgent, f.u.monitor.lead = true, 0
+		f.urgent, f.urgedAt, f.u.monitor.lead = true, now, 0
 	}
 	f.consider(m.Offers...)
 }
@@ -74,9 +79,44 @@ func (f *finder) onAdvice(now unit.Instant, l *link, m *wire.Advice) {
 	}
 }
 
+// offerToMakeRoom asks the origin for another place, if the node's slot could go to a class that is short of room and its own is not.
+func (f *finder) offerToMakeRoom(now unit.Instant) {
+	u, n := f.u, f.u.node
+	if n.Position.Short == 0 || u.parent.link == nil || !f.mayClimb(now) || now < n.Position.CalmUntil || u.claim.newcomer() {
+		return
+	}
+	self, served := n.Conns.NAT.Self(), nat.ServedBy(&u.parent.link.Peer.Contact)
+	if n.Position.Depth() == 1 {
+		served = n.Position.Short // the origin is reached at each of the link's addresses
+	}
+	if n.Position.Short.Has(nat.ClassOf(&self)) || served&n.Position.Short == 0 {
+		f.roomAt, f.roomBackoff = 0, 0
+		return
+	}
+	if f.roomAt != 0 && now < f.roomAt {
+		return
+	}
+	if f.roomAt != 0 {
+		u.asker.askOrigin(now, wire.ToMakeRoom)
+	}
+	least := tuning.MakeRoomEvery * time.Duration(min(u.down.Subtree.Totals().Size, tuning.LargeSubtree/4))
+	f.roomAt = now.Add(f.roomBackoff.Next(n.Rand, least, max(least, tuning.LastRetry)) + tuning.WaitPerRetry*u.asker.crowdDelay())
+}
+
+// makeRoom moves to the place that the origin has named for that.
+func (f *finder) makeRoom(now unit.Instant, offers []wire.Offer) {
+	if !f.active && len(offers) > 0 {
+		f.restart(now, wire.Displaced)
+		f.consider(offers...)
+	}
+}
+
 func (f *finder) advance(now unit.Instant) unit.Instant {
 	if !f.active {
 		return unit.Never
+	}
+	if f.urgent && f.u.monitor.trouble == healthy && now.Sub(f.urgedAt) > tuning.SuspectAfter {
+		f.urgent = false // the parent repeats the request in each round for as long as it stands
 	}
 	f.retryDue(now)
 	if f.u.monitor.recovering && !f.urgent && f.hasAsked() {
@@ -105,8 +145,8 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		return unit.Never
 	}
 	// A newcomer that has lost its parent, and what it had of its first chunk, is a joiner again.
-	if u.claim.newcomer() && u.detached() && u.player.Want(now) == 0 && !f.hasAsked() {
-		f.intent = wire.Join
+	if u.claim.newcomer() && u.detached() && u.player.Want(now) == 0 && !f.hasAsked() && f.intent != wire.Join {
+		f.intent, f.began = wire.Join, now
 	}
 	if f.intent == wire.Join {
 		if len(f.queue) == 0 && !slices.ContainsFunc(f.attempts, func(a attempt) bool { return !a.unanswered(now) }) {
@@ -115,13 +155,15 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		return now.Add(time.Second)
 	}
 	cutOff := f.cutOff()
-	if f.intent == wire.Rescue && cutOff && !u.claim.newcomer() && now.Sub(f.began) >= tuning.PreemptAfter+tuning.MoveTrips*u.line.distance() {
-		f.intent = wire.Preempt
+	if f.intent != wire.Need && f.inNeed(now) {
+		f.intent, f.retryAt = wire.Need, now
+		u.monitor.lead = min(u.monitor.lead, tuning.CloseEnough)
 	}
+	cutOff = cutOff || f.intent == wire.Need
 	if now >= f.retryAt {
 		f.tryFallbacks(now, cutOff)
 	}
-	if len(f.queue) == 0 && !f.hasAsked() || f.intent == wire.Preempt {
+	if len(f.queue) == 0 && !f.hasAsked() || f.intent == wire.Need || cutOff && u.node.Position.Short != 0 && u.standby.link == nil {
 		u.asker.askForRescue(now, f.began, cutOff)
 	}
 	return min(f.retryAt, now.Add(tuning.QuickRound))
@@ -151,7 +193,7 @@ func (f *finder) tryFallbacks(now unit.Instant, cutOff bool) {
 	f.backOff(now, time.Second, 4*time.Second)
 }
 
-// takeOffers gives an active search the origin's offers. Peers that it has tried are worth trying again.
+// takeOffers gives an active search the offers of an answer. Peers that it has tried are worth trying again.
 func (f *finder) takeOffers(offers []wire.Offer) {
 	if f.active {
 		f.tried = f.tried[:0]
@@ -164,6 +206,7 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 	switch {
 	case m.Answer != wire.Granted:
 		u.node.Counters.Refusals++
+		f.outpaced = f.outpaced || m.Answer == wire.Full
 		if m.Answer == wire.Stale && u.monitor.trouble == starved {
 			f.clearQueue() // others have nothing newer either, so the break is further up
 		} else if f.intent != wire.Climb {
@@ -218,11 +261,25 @@ func (f *finder) cutOff() bool {
 	return f.urgent || trouble == silent || trouble == stuck && !f.u.shortfall.proven()
 }
 
-// losingChunks reports whether a viewer that has been playing gets nothing, or is far behind through no fault of its own line.
-func (f *finder) losingChunks(now unit.Instant) bool {
+// inNeed reports whether a viewer that has been playing will soon lose chunks, though its own line would carry them and others have them.
+func (f *finder) inNeed(now unit.Instant) bool {
 	u := f.u
-	farBehind := !u.shortfall.proven() && u.player.Lateness(now) > tuning.FarBehind
-	return !u.claim.newcomer() && (f.cutOff() || u.monitor.trouble == starved || farBehind)
+	switch {
+	case u.claim.newcomer():
+		return false
+	case f.cutOff() && now.Sub(f.began) >= tuning.NeedAfter+tuning.MoveTrips*u.line.distance():
+		return true
+	}
+	return f.farBehind(now) && !u.shortfall.proven() && (u.monitor.trouble >= slow || f.outpaced)
+}
+
+func (f *finder) farBehind(now unit.Instant) bool {
+	return f.u.player.Lateness(now) > tuning.FarBehind+f.u.line.repairTime()
+}
+
+// maySkip reports whether the viewer gives up the slices that a peer lacks, to have its newer ones.
+func (f *finder) maySkip(now unit.Instant) bool {
+	return f.active && f.intent == wire.Need && f.farBehind(now)
 }
 
 // adopt makes l the parent, and only then lets the old one go.

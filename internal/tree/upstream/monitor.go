@@ -60,7 +60,7 @@ func (m *monitor) flowing(now unit.Instant) bool {
 func (m *monitor) late(now unit.Instant) bool {
 	depth, line := time.Duration(m.u.node.Position.Depth()), &m.u.line
 	usual := tuning.LateAfter + depth*tuning.LatePerLevel
-	far := min(usual+(depth+1)*line.distance(), tuning.FarBehind+line.repairTime())
+	far := min(usual+(depth+1)*line.distance(), tuning.FarBehind+time.Second+line.repairTime())
 	return m.u.player.Lateness(now) > max(usual, far)
 }
 
@@ -71,7 +71,7 @@ func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 	starvedAt := max(m.progressAt, m.since).Add(tuning.StarvedAfter + m.u.line.repairTime() + time.Duration(n.Position.Depth())*tuning.StarvedPerLevel)
 	if now >= m.compareAt {
 		lateness := m.u.player.Lateness(now)
-		m.isSlow = m.compareAt != 0 && m.late(now) && lateness > m.lateness-tuning.SlowFor/20 && m.u.asker.clockAgrees()
+		m.isSlow = m.compareAt != 0 && m.late(now) && lateness > m.lateness-tuning.SlowFor/20 && m.u.timekeeper.agrees()
 		m.compareAt, m.lateness = now.Add(tuning.SlowFor), lateness
 	}
 	switch {
@@ -147,6 +147,9 @@ func (m *monitor) alarm(now unit.Instant, t trouble) {
 	}
 	if t > slow {
 		m.u.node.Counters.Alarms++
+		if m.u.claim.newcomer() {
+			m.u.asker.permitFailed(m.u.parent.last.ID)
+		}
 	}
 	m.u.finder.rescue(now)
 }

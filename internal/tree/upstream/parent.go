@@ -68,12 +68,12 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 		u.node.Rate, u.monitor.newSliceAt = slice.Rate, now
 		u.down.Stored(now, slice)
 	}
+	if beat := l.feed.heartbeat; beat != nil && beat.Base > store.Head() && u.finder.maySkip(now) {
+		u.player.SkipTo(beat.Base)
+	}
 	progress := store.Head() != head
 	if progress {
 		u.monitor.progressed(now)
-	}
-	if store.Head().Epoch() != head.Epoch() {
-		u.asker.newRun(now)
 	}
 	if l != p.link {
 		u.finder.judgeTrial(now, l, slice, progress)
@@ -104,7 +104,7 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 
 // replace makes l the parent, and returns the old one or nil.
 func (p *parent) replace(l *link) (old *link) {
-	old, p.link, p.last = p.link, l, l.Peer.Contact
+	old, p.link, p.last, l.Peer.Permit = p.link, l, l.Peer.Contact, wire.Permit{}
 	p.fallbacks.Clear()
 	return old
 }

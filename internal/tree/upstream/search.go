@@ -124,7 +124,7 @@ func (s *search) backOff(now unit.Instant, least, most time.Duration) {
 func (s *search) consider(offers ...wire.Offer) {
 	u, fresh := s.u, 0
 	for _, o := range offers {
-		if o.ID == u.node.Conns.OriginID {
+		if !o.Addr.IsValid() || o.ID == u.node.Conns.OriginID && !o.ID.IsZero() {
 			o.Contact = u.node.Conns.OriginAt(o.Contact, u.asker.originAddr())
 		}
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
@@ -165,6 +165,9 @@ func (s *search) retryDue(now unit.Instant) {
 			if a.granted != 0 {
 				u.finder.trialFailed(now, l)
 			}
+			if s.intent == wire.Join && u.asker.compared {
+				u.asker.permitFailed(l.Peer.ID)
+			}
 			u.parent.fallbacks.Remove(l.Peer.ID)
 			u.node.Conns.Close(now, l.Conn)
 		}
@@ -191,7 +194,7 @@ func (s *search) nextDue(now unit.Instant) unit.Instant {
 
 // breadth is how many candidates the search asks at once. Most refuse to let an orphan take a child's place.
 func (s *search) breadth() int {
-	if s.intent == wire.Preempt {
+	if s.intent == wire.Need {
 		return 2
 	}
 	return 1
@@ -199,7 +202,7 @@ func (s *search) breadth() int {
 
 func (s *search) dialMore(now unit.Instant) {
 	room := 1
-	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Preempt {
+	if s.intent == wire.Join || s.intent == wire.Rescue || s.intent == wire.Need {
 		room = 2 * s.breadth()
 	}
 	for _, a := range s.attempts {

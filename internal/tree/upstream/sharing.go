@@ -1,77 +1,57 @@
 package upstream
 
 import (
-	"time"
+	"net/netip"
+	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
-	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
 
-// sharing keeps the viewers on one line from taking more children together than the line carries. Each of them measures
-// the whole line, so the first to join relays for all. The others take children only on trial, one more at a time,
-// when room is short and the line seems unused. That is so if the first has left, or cannot relay.
+// sharing keeps the viewers on one line from taking more children together than the line carries. Each of them measures the
+// whole line, so only one relays: the one whose claim the origin holds. The origin's own line is the origin's.
 type sharing struct {
-	u *Upstream
-	// later says that another viewer joined from the same line before this one.
-	later   bool
+	u       *Upstream
+	yields  bool // another viewer has the line
+	nonce   uint64
+	claims  int
+	claimAt unit.Instant
 	allowed int
-	raiseAt unit.Instant // when the next trial begins; zero if none is planned
-
-	// After congestion, no trial is planned before restUntil.
-	cutAt, restUntil unit.Instant
-	rest             unit.Backoff
 }
 
-// limited reports whether the node takes children only on trial. That is not
-// needed if the user has set its share, or if measuring never found the line's top.
-func (s *sharing) limited() bool {
-	uplink := &s.u.node.Uplink
-	return s.later && uplink.Limit == 0 && !uplink.Ample
-}
-
-func (s *sharing) onWelcome(m *wire.Welcome) {
-	s.later = s.later || m.Shared
-	s.allow(s.allowed)
-}
-
-func (s *sharing) allow(children int) {
-	s.allowed, s.u.node.MostChildren = children, nil
-	if s.limited() {
-		s.u.node.MostChildren = &s.allowed
-	}
+// measured reports whether the node's slots come from measuring the whole line. If the user has set its share, they do not.
+func (s *sharing) measured() bool {
+	n := s.u.node
+	return n.Uplink.Limit == 0 && !n.Uplink.Declared() && n.Limits.MaxSlots > 0
 }
 
 func (s *sharing) round(now unit.Instant) {
-	n, feeds, allowed := s.u.node, s.u.down.Children.Staying(), s.allowed
-	switch {
-	case !s.limited():
-		allowed = feeds
-	case n.Position.Queue > lane.StrainQueue:
-		s.congested(now)
-		return
-	case feeds == 0 && n.Position.Queue >= tuning.UsedLineQueue:
-		allowed, s.raiseAt = 0, 0 // somebody else is sending
-	case !n.Position.Tight || feeds < allowed || now < s.restUntil || s.u.parent.link == nil:
-		s.raiseAt = 0
-	case s.raiseAt == 0 && allowed == 0:
-		// The random part keeps the viewers on a line from starting together.
-		s.raiseAt = now.Add(tuning.UnusedLineFor + time.Duration(n.Rand.Int64N(int64(tuning.FirstTrialSpread))))
-	case s.raiseAt == 0:
-		s.raiseAt = now.Add(tuning.NextTrialAfter)
-	case now >= s.raiseAt:
-		allowed, s.raiseAt = allowed+1, 0
+	n := s.u.node
+	own := n.Conns.NAT.Self().Addr.Addr()
+	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
+	if now >= s.claimAt && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
+		s.nonce, s.claimAt = n.Rand.Uint64(), now.Add(local.ClaimEvery(n.Position.Audience))
+		if s.claims++; s.claims == 1 && n.Position.Audience < tuning.ReserveCrowd { // in case the first is lost
+			s.claimAt = now.Add(tuning.FirstRetry)
+		}
+		n.Conns.SendPlain(now, s.u.asker.originAddr(), &wire.LineClaim{Nonce: s.nonce, Line: n.Line, Tag: n.ID.Tag(), Holds: !s.yields})
 	}
-	s.allow(allowed)
+	besideOrigin := wire.ScopeOf(own) == wire.Public && slices.ContainsFunc(n.Conns.Origins, func(o netip.AddrPort) bool { return wire.HostOf(own).Contains(o.Addr()) })
+	switch n.MostChildren, s.allowed = &s.allowed, 0; {
+	case !s.measured() || !besideOrigin && !s.yields:
+		n.MostChildren = nil
+	case !besideOrigin && n.Uplink.Ample: // measuring never found the line's top, so there is enough for several
+		s.allowed = tuning.ProbedSlots
+	}
 }
 
-// congested gives up half the children, so that the first viewer on the line keeps its own.
-func (s *sharing) congested(now unit.Instant) {
-	if s.limited() && now.Sub(s.cutAt) >= tuning.HeartbeatEvery {
-		s.cutAt, s.raiseAt, s.restUntil = now, 0, now.Add(s.rest.Next(s.u.node.Rand, tuning.FirstTrialRest, tuning.LastTrialRest))
-		s.allow(s.u.down.Children.Staying() / 2)
+func (s *sharing) onVerdict(now unit.Instant, m *wire.LineVerdict) {
+	if s.nonce != 0 && m.Nonce == s.nonce {
+		s.yields, s.nonce = !s.yields, 0
+		s.u.node.Rounds.Now(now)
 	}
 }
 

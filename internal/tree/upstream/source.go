@@ -15,10 +15,7 @@ func (s source) Flowing(now unit.Instant) bool { return s.monitor.flowing(now) }
 func (s source) Late(now unit.Instant) bool    { return s.monitor.late(now) }
 func (s source) Fallbacks() []wire.Offer       { return s.parent.fallbacks.All() }
 
-func (s source) Congested(now unit.Instant) {
-	s.Meter.UploadFailed(now)
-	s.sharing.congested(now)
-}
+func (s source) Congested(now unit.Instant) { s.Meter.UploadFailed(now) }
 
 // Deserted forgets an upload figure that has proved too high to feed anyone.
 func (s source) Deserted(now unit.Instant) {
@@ -52,8 +49,10 @@ func (s source) CanServe(now unit.Instant, m *wire.Attach) bool {
 	switch {
 	case m.Intent == wire.Join:
 		return s.takesJoiners(now)
-	case !s.Flowing(now) || m.Head.Epoch() > store.Head().Epoch() || sameEpoch && m.Head < store.Base():
+	case !s.Flowing(now) || m.Head.Epoch() > store.Head().Epoch():
 		return false
+	case sameEpoch && m.Head < store.Base():
+		return m.MaySkip
 	case sameEpoch && m.Tip.Sub(store.Tip().Time) >= tuning.CloseEnough:
 		return false // a trial would only send the asker slices that it has, and it would not move
 	case m.Intent == wire.Climb:

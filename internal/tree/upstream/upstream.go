@@ -1,8 +1,9 @@
-// Package upstream is how a viewer gets the stream: it asks the origin for a place, finds a parent,
+// Package upstream is how a viewer gets the stream: it asks for a place, finds a parent,
 // judges it, keeps a standby ready, and moves when the parent fails or a better place is offered.
 package upstream
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,20 +29,21 @@ type Upstream struct {
 	player   *playout.Player
 	verifier chunk.Verifier
 
-	parent    parent
-	line      line
-	monitor   monitor
-	finder    finder
-	standby   standby
-	assistant assistant
-	asker     asker
-	claim     claim
-	downlink  downlink
-	sharing   sharing
-	shortfall shortfall
-	counter   counter
-	waiting   waiting
-	dualStack dualStack
+	parent     parent
+	line       line
+	monitor    monitor
+	finder     finder
+	standby    standby
+	assistant  assistant
+	asker      asker
+	timekeeper timekeeper
+	claim      claim
+	downlink   downlink
+	sharing    sharing
+	shortfall  shortfall
+	counter    counter
+	waiting    waiting
+	dualStack  dualStack
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
@@ -54,7 +56,8 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.finder = finder{search: search{u: u}}
 	u.standby = standby{booking{search: search{u: u}}}
 	u.assistant = assistant{booking{search: search{u: u}}}
-	u.asker = asker{u: u, born: now, due: now, witness: witness}
+	u.asker = asker{u: u, born: now, witness: witness}
+	u.timekeeper = timekeeper{u: u}
 	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
 	u.sharing = sharing{u: u}
@@ -117,6 +120,8 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 		u.parent.onHeartbeat(now, l, m)
 	case *wire.Reply:
 		u.onReply(now, l, m)
+	case *wire.Stamp:
+		u.timekeeper.onStamp(now, m)
 	case *wire.Leave:
 		u.finder.onLeave(now, l, m)
 	case *wire.Advice:
@@ -130,10 +135,22 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	}
 }
 
-// OnWelcome handles the origin's answer.
-func (u *Upstream) OnWelcome(now unit.Instant, m *wire.Welcome) {
-	u.asker.onWelcome(now, m)
-	u.dualStack.onWelcome(now, m)
+// OnAnswer handles a plain message from an entry peer or the origin, and reports whether m is one.
+func (u *Upstream) OnAnswer(now unit.Instant, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Welcome:
+		u.asker.onWelcome(now, m)
+		u.dualStack.onWelcome(now, m)
+	case *wire.PlainStamp:
+		u.timekeeper.onStamp(now, &m.Stamp)
+	case *wire.Outdated:
+		u.asker.onOutdated(now, m)
+	case *wire.LineVerdict:
+		u.sharing.onVerdict(now, m)
+	default:
+		return false
+	}
+	return true
 }
 
 // request asks the peer on l to be a parent, a standby or an assistant.
@@ -146,7 +163,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	m := &wire.Attach{Intent: intent, Try: l.try, Rank: u.claim.rank(now), Self: u.down.Subtree.SelfOffer(now), Parent: u.parent.last}
 	if intent.Feeds() {
 		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
-		m.MayUseScarce = u.asker.mayUseScarce
+		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
 		if m.Head != 0 && intent < wire.Rescue && !u.finder.urgent {
 			m.Tip = u.node.Store.Tip().Time
 		}
@@ -172,7 +189,7 @@ func (u *Upstream) onReply(now unit.Instant, l *link, m *wire.Reply) {
 		u.claim.noteRoundTrip(l.RTT)
 	}
 	l.askedAt, l.Peer.Depth = 0, m.Depth
-	if u.node.Conns.NAT.SeenByPeer(m.Observed, l.Peer.ID == u.node.Conns.OriginID) {
+	if u.node.Conns.NAT.SeenByPeer(m.Observed, l.Peer.Addr == u.asker.observer) {
 		u.asker.checkAddress(now)
 	}
 	switch {
@@ -213,7 +230,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),
-		u.asker.advance(now), u.parent.sendNacks(now),
+		u.asker.advance(now), u.timekeeper.advance(now), u.parent.sendNacks(now),
 	)
 }
 
@@ -236,6 +253,7 @@ func (u *Upstream) Round(now unit.Instant) {
 		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
 	}
 	u.asker.round(now)
+	u.finder.offerToMakeRoom(now)
 	u.Meter.Round(now)
 	u.waiting.round(now)
 	u.dualStack.round(now)
@@ -245,8 +263,19 @@ func (u *Upstream) Round(now unit.Instant) {
 func (u *Upstream) Woke(now unit.Instant) {
 	u.player.Clock.Unset()
 	u.claim.trustedSince = now
-	u.asker.askSoon(now)
 }
+
+// AddEntries gives the node more entry peers to ask. It tries them in a random order, so that a crowd spreads over them.
+func (u *Upstream) AddEntries(addrs []netip.AddrPort) {
+	for _, i := range u.node.Rand.Perm(len(addrs)) {
+		if !slices.Contains(u.asker.entries, addrs[i]) {
+			u.asker.entries = append(u.asker.entries, addrs[i])
+		}
+	}
+}
+
+// LookAround asks the origin for entry peers that the node can refer joiners to.
+func (u *Upstream) LookAround(now unit.Instant) { u.asker.askOrigin(now, wire.ToLookAround) }
 
 // Parent returns the node's parent, or zero.
 func (u *Upstream) Parent() identity.ID { return u.parent.link.id() }

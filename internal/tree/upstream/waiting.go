@@ -42,7 +42,7 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	switch w := &u.waiting; {
 	case u.shortfall.proven() && u.monitor.trouble != silent && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
 		return ForDownload
-	case u.player.State() == playout.Behind && u.parent.link == nil && u.node.Bulletins.Newest.Room == 0 && u.asker.firstOpen == 0:
+	case u.player.State() == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
 		return ForRoom // its questions are answered, and there is no place
 	case u.player.State() != playout.Queued:
 		return ""

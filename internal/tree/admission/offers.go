@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+	"umbra/internal/tree/permit"
+	"umbra/internal/tuning"
+)
+
+// maxDraws bounds the search for places that suit one asker.
+const maxDraws = 24
+
+// take adds a permit, if there is one whose relay none of the closed classes can reach.
+func (q *question) take(offers []wire.Offer, closed wire.ReachClasses, first bool) []wire.Offer {
+	return q.Subtree.TakePermit(q.now, offers, permit.Want{Asker: &q.asker, Closed: closed, First: first})
+}
+
+// forLeaf returns a permit for a joiner that is not known to bring room, and a second while room is ample.
+func (q *question) forLeaf(closed wire.ReachClasses) []wire.Offer {
+	offers := q.take(nil, closed, false)
+	if tight := q.Node.Bulletins.Newest.Tight; len(offers) > 0 && !tight.Has(q.class) {
+		offers = q.take(offers, closed|tight, false)
+	}
+	return offers
+}
+
+// forRelay returns places for a joiner that brings room. It may use the reserve, because it gives back what it takes.
+// A weaker peer's place comes first if that is much higher. Otherwise weak relays would form a chain, each in the last one's free slot.
+func (q *question) forRelay(closed wire.ReachClasses) []wire.Offer {
+	slots := q.ask.Slots
+	offers := q.take(nil, closed, true)
+	if len(offers) == 0 && slots > 1 {
+		offers = q.take(nil, 0, true)
+	}
+	place, found := q.Subtree.ReserveHighestPlace(q.now, func(p *wire.Place) bool {
+		higher := len(offers) == 0 || int(p.Depth)+tuning.LeastLevelsGained <= int(offers[0].Depth)
+		return higher && addsRoom(slots, p) && nat.Compatible(&q.asker, &p.Contact)
+	})
+	if found && !permit.Lists(offers, place.ID) {
+		offers = append([]wire.Offer{place.Offer}, offers...)
+	}
+	return q.fill(offers, wire.MaxOffers-1, func(p *wire.Place) bool { return addsRoom(slots, p) })
+}
+
+// forNeed names the origin itself if it can help, free slots, relays with emergency headroom, and last the places of leaves.
+func (q *question) forNeed() []wire.Offer {
+	var offers []wire.Offer
+	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
+		offers = append(offers, self)
+	}
+	if !q.repeats {
+		offers = q.take(offers, 0, true)
+	}
+	offers = q.fill(offers, wire.MaxOffers-1, func(p *wire.Place) bool { return p.Room > 0 })
+	return q.fill(offers, wire.MaxOffers, func(p *wire.Place) bool { return p.Holder.Size <= 1 })
+}
+
+// forMeasuring names peers for a queued joiner to measure its upload against. Each times only a few joiners at once,
+// so the node's own leaves are named too: a tree that is all leaves has no other place to draw than the origin's.
+func (q *question) forMeasuring() []wire.Offer {
+	var offers []wire.Offer
+	if leaf, ok := q.Subtree.RandomLeaf(); ok && nat.Compatible(&q.asker, &leaf.Contact) {
+		offers = append(offers, leaf)
+	}
+	return q.fill(offers, 2, func(p *wire.Place) bool { return p.Holder.Size > 0 || q.Node.Rand.IntN(4) == 0 })
+}
+
+// addsRoom reports whether a joiner with the given slots adds to the tree by taking a place and adopting its holder.
+func addsRoom(slots uint16, p *wire.Place) bool {
+	h := &p.Holder
+	return h.Size > 0 && slots > h.Slots && (h.Size == 1 || slots > h.Slots+1 && h.Size < wire.MaxCount)
+}
+
+// fill adds random places that match, up to count offers in all.
+func (q *question) fill(offers []wire.Offer, count int, match func(*wire.Place) bool) []wire.Offer {
+	for draws := 0; draws < maxDraws && len(offers) < count; draws++ {
+		if p, ok := q.Subtree.RandomPlace(q.now); ok && match(&p) && nat.Compatible(&q.asker, &p.Contact) && !permit.Lists(offers, p.ID) {
+			offers = append(offers, p.Offer)
+		}
+	}
+	return offers
+}

@@ -1,0 +1,203 @@
+package permit
+
+import (
+	"cmp"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// maxSuspects bounds the relays whose permits have been reported not to work.
+const maxSuspects = 64
+
+// Pool holds the permits that have reached a node, one batch for each relay. Each permit is passed to the parent or
+// handed to a joiner, and not both. The pool remembers those that it has passed on, for viewers that come before joiners.
+type Pool struct {
+	batches  []batch // highest in the tree first
+	suspects []suspect
+}
+
+type batch struct {
+	wire.Offer
+	serves wire.ReachClasses
+	issued unit.Instant
+	// The lowest indexes go to the parent, and the highest to viewers.
+	passed, given uint16
+	givenAt       unit.Instant
+	listedAbove   bool // the parent holds an earlier batch of this relay's
+	doubted       bool // the relay is a suspect
+}
+
+type suspect struct {
+	tag     identity.Tag
+	reports int
+	until   unit.Instant
+}
+
+// own returns how many of the permits are this node's to hand out.
+func (b *batch) own() int { return max(0, int(b.Free)-int(b.passed)-int(b.given)) }
+
+func (b *batch) aged(now unit.Instant) wire.Offer {
+	o := b.Offer
+	o.Age = now.Sub(b.issued)
+	return o
+}
+
+// Add takes a relay's batch in place of its last one. An empty batch withdraws that. The deepest batches go if there are over limit.
+func (p *Pool) Add(now unit.Instant, o wire.Offer, limit int) {
+	b := batch{Offer: o, serves: nat.ServedBy(&o.Contact), issued: now.Add(-o.Age)}
+	b.doubted = slices.ContainsFunc(p.suspects, func(s suspect) bool { return s.tag == o.ID.Tag() && s.reports >= tuning.FailuresToDoubt })
+	if i := slices.IndexFunc(p.batches, func(b batch) bool { return b.ID == o.ID }); i >= 0 {
+		old := &p.batches[i]
+		if b.listedAbove = old.listedAbove || old.passed > 0; old.givenAt.Add(tuning.JoinTime) > b.issued {
+			arrived := max(0, int(old.Free)-int(o.Free))
+			b.given, b.givenAt = uint16(max(0, int(old.given)-arrived)), old.givenAt // the rest are still on their way
+		}
+		p.batches = slices.Delete(p.batches, i, i+1)
+	}
+	if o.Free > 0 || b.listedAbove {
+		at, _ := slices.BinarySearchFunc(p.batches, o.Depth, func(b batch, depth uint8) int { return cmp.Compare(b.Depth, depth) })
+		p.batches = slices.Insert(p.batches, at, b)
+		p.batches = p.batches[:min(len(p.batches), limit)]
+	}
+}
+
+// Expire forgets the batches that are too old to hand out.
+func (p *Pool) Expire(now unit.Instant) {
+	p.batches = slices.DeleteFunc(p.batches, func(b batch) bool { return now.Sub(b.issued) > tuning.OfferLife })
+	p.suspects = slices.DeleteFunc(p.suspects, func(s suspect) bool { return now >= s.until })
+}
+
+// Failed takes a viewer's word that a relay's permit did not work. After a few such reports its permits
+// stop counting for a while, and are handed out only when there are no others.
+func (p *Pool) Failed(now unit.Instant, tag identity.Tag) {
+	i := slices.IndexFunc(p.suspects, func(s suspect) bool { return s.tag == tag })
+	if i < 0 {
+		p.suspects = bounded.Push(p.suspects, suspect{tag: tag}, maxSuspects)
+		i = len(p.suspects) - 1
+	}
+	s := &p.suspects[i]
+	if s.reports, s.until = s.reports+1, now.Add(tuning.DoubtFor); s.reports == tuning.FailuresToDoubt {
+		for i := range p.batches {
+			p.batches[i].doubted = p.batches[i].doubted || p.batches[i].ID.Tag() == tag
+		}
+	}
+}
+
+// Stock counts the node's own permits that each class can use.
+func (p *Pool) Stock() (stock wire.ByClass[int]) {
+	var bySet [1 << wire.ReachClassCount]int32
+	for i := range p.batches {
+		if b := &p.batches[i]; !b.doubted {
+			bySet[b.serves] += int32(b.own())
+		}
+	}
+	for set, count := range bySet {
+		if count > 0 {
+			for class := range wire.ReachClasses(set).All {
+				stock[class] += int(count)
+			}
+		}
+	}
+	return stock
+}
+
+// Pass takes out permits for the parent, highest first: as many as are wanted for each class and
+// fit in room bytes, and one batch in any case. It also withdraws the batches that are used up.
+func (p *Pool) Pass(now unit.Instant, wanted wire.ByClass[int], room int) (offers []wire.Offer) {
+	idle := true
+	for i := range p.batches {
+		b, most := &p.batches[i], 0
+		for class := range b.serves.All {
+			most = max(most, wanted[class])
+		}
+		if idle {
+			most = max(most, 1)
+		}
+		count := min(b.own(), max(most, min(most, 1)*tuning.ProbedSlots/2))
+		if withdrawn := b.listedAbove && b.own() == 0; b.passed > 0 || count == 0 && !withdrawn {
+			continue
+		}
+		o := b.aged(now)
+		if o.Free, room = uint16(count), room-o.Size(); room < 0 || len(offers) == wire.MaxFreeList {
+			break
+		}
+		offers, b.passed, b.listedAbove, idle = append(offers, o), o.Free, false, idle && count == 0
+		for class := range b.serves.All {
+			wanted[class] -= count
+		}
+	}
+	return offers
+}
+
+// Want says which permit to hand out.
+type Want struct {
+	Asker *wire.Contact
+	// Closed leaves out the relays that any of these classes can reach, and Spared puts them last.
+	Closed, Spared wire.ReachClasses
+	// Evenly takes from the relay with the most permits, and not from the highest. What is left is then spread
+	// over many relays, and a relay that offers slots which it does not have is the first to be tried.
+	Evenly bool
+	// First says that the asker comes before other joiners, so it may have a permit that has been passed on.
+	First bool
+	// Except lists the offers that the asker has already.
+	Except []wire.Offer
+}
+
+// Take hands out one permit.
+func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
+	var best *batch
+	bestCost := 0
+	for i := range p.batches {
+		b := &p.batches[i]
+		left := b.own()
+		if w.First {
+			left = int(b.Free) - int(b.given)
+		}
+		if left <= 0 || b.serves&w.Closed != 0 {
+			continue
+		}
+		cost := bits.OnesCount8(uint8(b.serves&w.Spared)) << 16
+		if b.doubted {
+			cost += 1 << 20
+		}
+		if w.Evenly {
+			cost -= left
+		}
+		if (best == nil || cost < bestCost) && b.ID != w.Asker.ID && nat.Compatible(w.Asker, &b.Contact) && !Lists(w.Except, b.ID) {
+			best, bestCost = b, cost
+		}
+	}
+	if best == nil {
+		return wire.Offer{}, false
+	}
+	best.given, best.givenAt = best.given+1, now
+	o := best.aged(now)
+	o.Permit = Single(best.Permit, best.Free-best.given)
+	return o, true
+}
+
+// Random returns one of the relays, without a permit.
+func (p *Pool) Random(now unit.Instant, random *rand.Rand) (wire.Offer, bool) {
+	if len(p.batches) == 0 {
+		return wire.Offer{}, false
+	}
+	o := p.batches[random.IntN(len(p.batches))].aged(now)
+	o.Permit = wire.Permit{}
+	return o, true
+}
+
+// Len returns the number of relays in the pool.
+func (p *Pool) Len() int { return len(p.batches) }
+
+// Lists reports whether one of the offers is from the given peer.
+func Lists(offers []wire.Offer, id identity.ID) bool {
+	return slices.ContainsFunc(offers, func(o wire.Offer) bool { return o.ID == id })
+}

@@ -1,0 +1,81 @@
+package tuning
+
+import "time"
+
+// Permits.
+const (
+	// A relay issues permits for its free slots every OfferEvery. Others hand them out for OfferLife, which is enough to
+	// reach the origin from any depth. The relay honours them for PermitLife, which leaves a browser the time to connect.
+	OfferEvery = 1400 * time.Millisecond
+	OfferLife  = 3500 * time.Millisecond
+	PermitLife = 2 * OfferLife
+	// JoinTime is how long a joiner takes to use a permit, and so to show in the relay's next batch.
+	JoinTime = 600 * time.Millisecond
+	// MaxPooled bounds the relays whose permits a peer holds, and MaxPooledAtOrigin those of the origin.
+	MaxPooled         = 128
+	MaxPooledAtOrigin = 1536
+	// A desk asks for DemandPerJoin permits for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
+	DemandPerJoin = 2.5
+	IdleDemand    = 100
+	// Each level asks for DemandMargin times the permits that it passes on, so that it can choose the best.
+	DemandMargin = 1.25
+	// A relay's permits stop counting for DoubtFor once FailuresToDoubt of them have been reported not to work.
+	FailuresToDoubt = 2
+	DoubtFor        = 20 * time.Second
+)
+
+// Answering joiners.
+const (
+	// The origin spends JoinerShare of its upload on joiners, and NeedShare times that on viewers in need. A desk
+	// answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
+	JoinerShare   = 0.06
+	NeedShare     = 0.35
+	AnswerBurst   = 100 * time.Millisecond
+	AnswersAtOnce = 16
+	// An entry peer counts as having room for at most MostEntryRoom joiners, so that a liar draws few.
+	MostEntryRoom = 48
+	// A node passes on requests for the origin's time at most every StampEvery.
+	StampEvery = 100 * time.Millisecond
+	// AskAgain is the least time between one viewer's answered questions to one peer.
+	AskAgain = 300 * time.Millisecond
+	// A joiner follows FreeReferrals at once, and pauses before each further one.
+	FreeReferrals = 3
+	// A joiner that knows entry peers gives them EntriesFirst before it asks the origin.
+	EntriesFirst = 1500 * time.Millisecond
+)
+
+// The origin's gate.
+const (
+	// The reserve stops growing at a crowd of ReserveCrowd. Slots then come free faster than chance takes them.
+	ReserveCrowd = 1 << 16
+	// A class is short when the origin has twice the permits that it holds back, and ShortMargin more, or fewer.
+	ShortMargin = 4
+	// The origin holds permits for a viewer in need for NeedLasts after its last question.
+	NeedLasts = OrphanRetry + 500*time.Millisecond
+	// Relays fill more of their upload when viewers and joiners would take TightFill of the usual slots. They stop
+	// when under EasyFill has been taken for EaseAfter, or at once under AmpleFill.
+	TightFill = 0.9
+	EasyFill  = 0.8
+	AmpleFill = 0.6
+	EaseAfter = 10 * time.Second
+	// A viewer whose slot a short class could use asks for another about every MakeRoomEvery, and less often the more it carries.
+	MakeRoomEvery = 2 * time.Second
+)
+
+// The queue.
+const (
+	// Queued joiners may use QueueShare of the joiners' budget, which leaves the rest for new ones.
+	QueueShare = 0.45
+	// A queued joiner comes back after LeastQueueRetry, or up to MostQueueRetry if the queue is long.
+	LeastQueueRetry = 400 * time.Millisecond
+	MostQueueRetry  = time.Minute
+	// After the end, a viewer with no place asks only every EndedRetry, to learn whether the broadcast has been reopened.
+	EndedRetry = 10 * time.Second
+	// After ManyJoins joins from an address, its further joiners wait behind the others. One joiner's first question may arrive a few times.
+	ManyJoins = 4
+	// They also leave a slot for each other address that has joined in about the last DemandMemory, up to MostKeptFromCrowded.
+	DemandMemory        = 2 * time.Minute
+	MostKeptFromCrowded = 8
+	// The count of joins from each address halves every JoinCountHalfLife.
+	JoinCountHalfLife = 5 * time.Minute
+)
