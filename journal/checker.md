@@ -73,3 +73,42 @@ strict test was restored and the product changed. The figures are failures in 10
 | After a failed trial, a viewer whose parent still delivers waits 2.2 s before the next | 8 |
 | A Bye is sent twice. An alarm is called off when the parent recovers: each new request had kept it standing. | 9 |
 | A viewer may skip to a slice as old as a relay may offer. The checker had also counted five seconds that were not in a row. | 1 of the 15 failing seeds still fails |
+
+## Room that depends on who can reach whom
+
+Safe slots counted only open lines. In `alert-small` 85% of the rush is behind a NAT, so room always seemed short, and nobody
+was wrongly queued while 17% of the chunks were lost in the queue.
+
+| Option | Verdict |
+| --- | --- |
+| Add the slots behind ordinary NATs to the one sum | Not built. It would blame the tree for queueing a viewer behind a symmetric NAT, beside slots that it cannot reach. |
+| Count, for each viewer, the slots that it can reach | Not built. Other viewers compete for those slots, some with no alternative and some with many. |
+| **Group hosts by reach, and test every set of groups against the slots that can feed it** | Built (a657c91). By Hall's theorem that is exact. The tightest set also gives the maximum flow, which `room_used` needs. |
+
+On the tree of b90d308, `alert-small` then has 8,712 wrongly queued, and `fibre` 530. The flow takes every relay to be fed,
+which overstates it where the relays themselves cannot get in. It leaves out feeding within a home.
+
+More safe slots make room short less often, and `lost-to-joiner` applies only while it is. So that the test loses nothing by
+this, room is also short whenever somebody has waited 5 s.
+
+## Crowding in a tree where somebody always leaves
+
+The test for a viewer that its parent's new child crowded out was off for 23 s around any relay's departure, anywhere. With a thousand
+viewers that is always. It now stays as it was while nothing happens. Otherwise it asks for evidence that the line was overfull and that
+the trouble did not reach it; [the scenarios page](../docs/scenarios.md#what-the-checker-holds-a-run-to) lists the conditions.
+
+On 667 `--lines` schedules of b90d308's tree, the old checker found `lost-to-joiner` in 40 and the new one in 41. Those crowds are
+small, so they were seldom excused. In `few-liars`, where the test had been off throughout, it now finds viewers that were crowded out.
+
+| b90d308's tree, seeds 1 to 2,000 of `random --lines` | |
+| --- | --- |
+| Schedules with `lost-to-joiner`, and with other violations | 107, 10 |
+| Chunks played, and lost after admission | 3,161,995, 25,652 |
+| Mean `room_used` | 0.784 |
+
+## Showing that old video cannot pass for live
+
+The fault `delay` holds back the origin's proofs of the time, and relays the stream as late. To see whether `bad-entries` could
+notice a breach, the viewer was changed to believe a proof as of its arrival. No run failed: a joiner in a crowd always gets an honest proof first.
+So TestOldVideoWithAsOldAProofOfTheTimeIsNeverLive gives a viewer nobody but the rogue. The changed viewer passed that too, because it had
+forgotten its old questions. With that memory lengthened as well, it played 23 stale chunks as live, and the test failed as it should.

@@ -44,6 +44,27 @@ pools even out.
 What is left is mostly the protocol's own first touches: a lane, its child, the store. A driver cannot
 prefetch those without knowing a node's insides.
 
+## A second pass, by kind of run
+
+Three kinds of run were profiled, and each had its own bottleneck. Every change left each report the same, to the packet.
+Times are processor seconds on virtual machines of 8 cores, where the same program varied by up to a quarter between runs.
+
+| Run | Bottleneck | Change (ef8c0f0) | Before | After |
+| --- | --- | --- | --- | --- |
+| 16 `--lines` schedules | Ed25519 was 55% | The origin signs with a keyed hash, unless keepers check its chunks | 15.9 | 6.1 |
+| 16,000 viewers with jitter and NAT, for 36 s | Each slice was copied together from single datagrams, compared, and collected | A run remembers the slice that it was cut from | 486 | 219 |
+| The same | An event for each datagram, and three map look-ups in each NAT | One event for a train, and a list in the NAT | 219 | 190 |
+| 40,000 viewers without either, for 56 s | None: no function had over 6% | All of the above | 273 to 339 | 289 |
+
+The second run's memory fell from 2.1 GB to 1.2 GB. A host also kept its last process after that had left, which in `eclipse` is a third of all nodes.
+
+The last row did not move, so a prefetcher was built that finds a node's connections and children by reflection (in ef8c0f0).
+It halved the stalls at their first touch, and spent the gain on fetching. It took 8% and 10% off the last row, and added 3% and 6% to the second. It was removed.
+
+In that run two thirds of the time is in the tree's own code, spread thinly. A viewer handles 49 packets a second, at 4 to 5 µs each,
+and only two at each turn before the others push it out of the cache. `million` has about 8 billion packets. In ten minutes of 32 cores each would have to take 2.4 µs,
+which is less than they take in a crowd of 1,000.
+
 ## What it is not
 
 Trains arrive whole, timers are exact and computing takes no time. So the simulator cannot show false
