@@ -82,6 +82,10 @@ func (r *Rogue) doubles(yield func(*double) bool) {
 // Any other is for the Node.
 func (r *Rogue) Receive(now unit.Instant, p *wire.Packet) (taken bool) {
 	switch p.Msg.(type) {
+	case nil:
+		if r.on.Delay {
+			r.shift.record(now, &p.Data)
+		}
 	case *wire.Dial:
 		if r.liar != nil {
 			r.liar.receive(now, p)

@@ -17,6 +17,10 @@ type Switches struct {
 	Withhold bool // stay responsive and advertise room, but pass on no data
 	Boast    bool // overstate its upload, its free room and its subtree
 	Squat    bool // take every slot that it can get
+	// These are an entry peer's. With any of them it draws all the joiners that it can.
+	Mislead bool // give joiners false answers
+	Ignore  bool // give them none
+	Delay   bool // hold proofs of the time back, and relay the stream as late
 }
 
 // Rogue stands between a viewer's Node and its driver. The driver gives it to
@@ -32,6 +36,9 @@ type Rogue struct {
 	held    *wire.Packet
 	heldAt  unit.Instant
 
+	self  wire.Offer // as the Node last described itself
+	shift timeShift
+
 	liar      *double
 	squatters []*double
 	nextSquat unit.Instant
@@ -41,7 +48,7 @@ type Rogue struct {
 func New(config tree.ViewerConfig, env tree.Env) *Rogue {
 	seed := config.Seed
 	seed[0]++ // not the Node's own draws
-	return &Rogue{Env: env, config: config, rng: rand.New(rand.NewChaCha8(seed))}
+	return &Rogue{Env: env, config: config, rng: rand.New(rand.NewChaCha8(seed)), shift: timeShift{cursors: map[wire.ConnID]cursor{}}}
 }
 
 // Set replaces the switches. They take full effect at the next Advance.
@@ -49,7 +56,12 @@ func (r *Rogue) Set(on Switches) { r.on = on }
 
 // Send passes one of the Node's packets on, for better or worse.
 func (r *Rogue) Send(p *wire.Packet) {
+	if r.on.Mislead || r.on.Ignore || r.on.Delay {
+		bait := *p
+		bait.Msg, p = lure(p.Msg), &bait
+	}
 	switch {
+	case r.answerJoiner(p), r.on.Delay && r.delay(p):
 	case p.Msg != nil && r.on.Boast:
 		lie := *p
 		lie.Msg = inflate(p.Msg)
@@ -65,5 +77,5 @@ func (r *Rogue) Send(p *wire.Packet) {
 
 // Advance does what is due, and returns when to call it next.
 func (r *Rogue) Advance(now unit.Instant) unit.Instant {
-	return min(r.advanceDoubles(now), r.advanceHeld(now))
+	return min(r.advanceDoubles(now), r.advanceHeld(now), r.advanceProofs(now))
 }

@@ -50,6 +50,9 @@ const (
 	Withhold  Action = "withhold"
 	Boast     Action = "boast"
 	Squat     Action = "squat"
+	Mislead   Action = "mislead"
+	Ignore    Action = "ignore"
+	Delay     Action = "delay"
 	Discard   Action = "discard"
 )
 
@@ -58,7 +61,7 @@ const (
 var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
-	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Discard}
+	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Discard}
 	Actions       = slices.Concat(Stops, []Action{Pause, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
 )
 
