@@ -15,6 +15,9 @@ const (
 	Firefox  = "firefox-esr"
 )
 
+// noNames lets Chromium look up nothing. Its rules also apply to IP addresses, so what ends in a digit is left out.
+const noNames = "MAP * ~NOTFOUND, EXCLUDE *0, EXCLUDE *1, EXCLUDE *2, EXCLUDE *3, EXCLUDE *4, EXCLUDE *5, EXCLUDE *6, EXCLUDE *7, EXCLUDE *8, EXCLUDE *9"
+
 const phoneAgent = "Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Mobile Safari/537.36"
 
 // firefoxSettings stop Firefox from calling its maker or showing a welcome. Sound may start without a click,
@@ -43,8 +46,8 @@ func Command(ctx context.Context, c Config) (*exec.Cmd, error) {
 	if c.Program == Chromium {
 		args = []string{"--headless", "--no-sandbox", "--disable-gpu", "--user-data-dir=" + c.Profile, "--no-first-run",
 			"--remote-debugging-port=0", // without which a headless browser exits
-			"--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--disable-background-networking",
-			"--disable-component-update", "--disable-crash-reporter", "--disable-extensions", "--enable-logging=stderr"}
+			"--no-proxy-server", "--host-resolver-rules=" + noNames, "--disable-background-networking",
+			"--disable-component-update", "--disable-crash-reporter", "--disable-extensions", "--force-prefers-reduced-motion", "--enable-logging=stderr"}
 		if c.Phone {
 			args = append(args, "--user-agent="+phoneAgent)
 		}
