@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"umbra/lab/clockstream"
 )
 
 var players = map[string]string{
@@ -69,12 +71,12 @@ func clockAge(t *testing.T, picture []byte, at time.Time) time.Duration {
 	must(t, err)
 	var made int64
 	size := image.Bounds().Size()
-	for bit := range clockBits {
-		if color.GrayModel.Convert(image.At((2*bit+1)*size.X/(2*clockBits), size.Y/2)).(color.Gray).Y > 128 {
+	for bit := range clockstream.Bits {
+		if color.GrayModel.Convert(image.At((2*bit+1)*size.X/(2*clockstream.Bits), size.Y/2)).(color.Gray).Y > 128 {
 			made |= 1 << bit
 		}
 	}
-	return time.Duration((at.UnixMilli()-made)&(1<<clockBits-1)) * time.Millisecond
+	return time.Duration((at.UnixMilli()-made)&(1<<clockstream.Bits-1)) * time.Millisecond
 }
 
 // waitPlaying waits until each screen shows, within the promised lag, a picture that was made some

@@ -20,6 +20,7 @@ import (
 
 	"umbra/internal/play/record"
 	"umbra/internal/stream/media/mediatest"
+	"umbra/lab/clockstream"
 )
 
 func ffmpeg(t *testing.T, args string) *exec.Cmd {
@@ -153,10 +154,10 @@ func TestLagFromTheCameraToPlayed(t *testing.T) {
 func noisyClock(t *testing.T, output string) *exec.Cmd {
 	_, settings, _ := strings.Cut(goodStream, "-f lavfi -i sine")
 	cmd := ffmpeg(t, fmt.Sprintf("-probesize 32 -f rawvideo -pix_fmt gray -s %dx%d -r %d -i - -f lavfi -i sine%s -vf noise=alls=20:allf=t %s",
-		clockBits*barWidth, clockHeight, clockFPS, settings, output))
+		clockstream.Bits*clockstream.BarWidth, clockstream.Height, clockstream.FPS, settings, output))
 	frames, err := cmd.StdinPipe()
 	must(t, err)
-	go writeClockFrames(frames)
+	go clockstream.Write(frames)
 	return cmd
 }
 

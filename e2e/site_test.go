@@ -215,6 +215,40 @@ func TestThePagePlaysInAFolderAndInAFrameOfAnotherSite(t *testing.T) {
 	})
 }
 
+func TestABrowserThatCannotRunUmbraSaysWhyAndUsesTheGateway(t *testing.T) {
+	t.Parallel()
+	const noWebRTC = "delete window.RTCPeerConnection"
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	alone := openPrepared(t, serveSite(t, origin.Link).HTTP, noWebRTC)
+	alone.waitText("curtain-detail", "WebRTC switched off")
+
+	gateway := ownPort(t)
+	startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", gateway))
+	files, err := writeSite(origin.Link, "--gateway", "http://"+gateway)
+	must(t, err)
+	p := openBrowser(t)
+	p.prepare(noWebRTC)
+	address := serve(t, files)
+	p.visit(address)
+	blocked := openBrowser(t) // its network lets no connection through, until the test says so
+	blocked.prepare(`const connect = RTCPeerConnection.prototype.setRemoteDescription;
+		RTCPeerConnection.prototype.setRemoteDescription = async function (sdp) { if (window.unblocked) return connect.call(this, sdp) }`)
+	blocked.visit(address)
+
+	eventually(t, "the gateway's picture", func() bool { return p.pictureLag() < 2*livePromise })
+	p.waitText("state", "Not verified")
+	p.waitText("warnings", "WebRTC switched off")
+	p.waitText("verified", "Not verified")
+	p.look("site-gateway")
+
+	blocked.waitText("warnings", "does not let the broadcast through")
+	eventually(t, "the gateway's picture on the blocked network", func() bool { return blocked.pictureLag() < 2*livePromise })
+	eval[bool](blocked, "window.unblocked = true")
+	blocked.waitFresh("the network's opening")
+	blocked.waitText("verified", "Checked in your browser")
+}
+
 func TestTheReplayPlaysInTheBrowserWithTheOriginGone(t *testing.T) {
 	t.Parallel()
 	const seconds = 24 // more than the page fetches ahead, so that a seek needs the keepers

@@ -138,13 +138,22 @@ func (h *Host) Do(f func() error) error {
 }
 
 // Start starts a program on the host, at ordinary priority.
-func (h *Host) Start(cmd *exec.Cmd) error {
-	return h.Do(func() error {
-		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: ownNice()}, 0); err != nil {
-			return err
-		}
-		return cmd.Start()
-	})
+func (h *Host) Start(cmd *exec.Cmd) error { return h.Do(func() error { return startOrdinary(cmd) }) }
+
+// Run runs a program to its end on no host, at ordinary priority.
+func Run(cmd *exec.Cmd) error {
+	if err := onSpareThread(func() error { return startOrdinary(cmd) }); err != nil {
+		return err
+	}
+	return cmd.Wait()
+}
+
+// startOrdinary gives up the thread's real-time priority, which the program would inherit.
+func startOrdinary(cmd *exec.Cmd) error {
+	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: ownNice()}, 0); err != nil {
+		return err
+	}
+	return cmd.Start()
 }
 
 // Dial connects from the host to a literal address, such as one on its loopback.

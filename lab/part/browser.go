@@ -5,6 +5,7 @@ package part
 // Viewers whose kind is a browser: each is a headless Chromium on its host, with the page of the lab's umbra.
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -29,8 +30,11 @@ func (p *Part) writeSite() (site.Files, error) {
 	}
 	nowhere := invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "192.0.2.1", Port: FirstPort}}}
 	dir := filepath.Join(fabric.Scratch, "site")
-	if output, err := exec.CommandContext(p.ctx, p.Umbra.Path, "site", nowhere.String(), "--out", dir).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("umbra site: %w: %s", err, output)
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(p.ctx, p.Umbra.Path, "site", nowhere.String(), "--out", dir)
+	cmd.Stderr = &complaint
+	if err := fabric.Run(cmd); err != nil {
+		return nil, fmt.Errorf("umbra site: %w: %s", err, &complaint)
 	}
 	return site.Read(os.DirFS(dir), ".")
 }

@@ -11,13 +11,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"umbra/lab/check"
 	"umbra/lab/fabric"
+	"umbra/lab/procs"
 )
 
 const (
@@ -25,8 +25,6 @@ const (
 	InspectEvery = 10
 	// One process in sampleEvery is looked at closely: looking costs it time.
 	sampleEvery = 7
-	// clockTick is the unit of the times in /proc.
-	clockTick = 10 * time.Millisecond
 )
 
 // meter holds a process's last readings.
@@ -74,7 +72,7 @@ func (p *Part) measure() {
 
 func usageOf(processes []*process, index int) (usage []Usage, waiting float64) {
 	sampled := 0
-	groups := sync.OnceValue(processGroups)
+	groups := sync.OnceValue(procs.Groups)
 	for _, pr := range processes {
 		u, pid, alive := Usage{Proc: pr.ID}, pr.cmd.Process.Pid, false
 		pids := []int{pid}
@@ -101,51 +99,10 @@ func usageOf(processes []*process, index int) (usage []Usage, waiting float64) {
 	return usage, waiting / float64(max(sampled, 1))
 }
 
-// numbers reads a line of /proc. What is no number reads as zero.
-func numbers(line []byte) (list []int64) {
-	for field := range bytes.FieldsSeq(line) {
-		n, _ := strconv.ParseInt(string(field), 10, 64)
-		list = append(list, n)
-	}
-	return list
-}
-
-// The fields of a process's stat, after its name.
-const processGroup, userTime, systemTime, residentPages = 2, 11, 12, 21
-
-// statOf returns nothing for a process that has ended.
-func statOf(pid int) []int64 {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if f := numbers(stat[bytes.LastIndexByte(stat, ')')+1:]); len(f) > residentPages && f[residentPages] > 0 {
-		return f
-	}
-	return nil
-}
-
-// processGroups lists the lab's processes by their group.
-func processGroups() map[int][]int {
-	groups := map[int][]int{}
-	entries, _ := os.ReadDir("/proc")
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if f := statOf(pid); f != nil {
-				groups[int(f[processGroup])] = append(groups[int(f[processGroup])], pid)
-			}
-		}
-	}
-	return groups
-}
-
 // read returns the processor time that the processes used since the last call, and their resident bytes.
 func (m *meter) read(pids ...int) (cpu time.Duration, rss int64, alive bool) {
 	before := m.cpu
-	m.cpu = 0
-	for _, pid := range pids {
-		if f := statOf(pid); f != nil {
-			m.cpu += time.Duration(f[userTime]+f[systemTime]) * clockTick
-			rss += f[residentPages] * int64(os.Getpagesize())
-		}
-	}
+	m.cpu, rss = procs.Usage(pids...)
 	return max(m.cpu-before, 0), rss, rss > 0
 }
 
@@ -157,7 +114,7 @@ func (m *meter) readWaiting(pid int) time.Duration {
 	m.waited = 0
 	for _, thread := range threads {
 		stat, _ := os.ReadFile(thread)
-		if f := numbers(stat); len(f) > 1 {
+		if f := procs.Numbers(stat); len(f) > 1 {
 			m.waited += time.Duration(f[1])
 		}
 	}
@@ -170,8 +127,8 @@ func idleTime() time.Duration {
 	const idle, waitingForDisk = 4, 5
 	stat, _ := os.ReadFile("/proc/stat")
 	line, _, _ := bytes.Cut(stat, []byte("\n"))
-	f := append(numbers(line), make([]int64, waitingForDisk+1)...)
-	return time.Duration(f[idle]+f[waitingForDisk]) * clockTick
+	f := append(procs.Numbers(line), make([]int64, waitingForDisk+1)...)
+	return time.Duration(f[idle]+f[waitingForDisk]) * procs.Tick
 }
 
 func (pr *process) countGoroutines() {
@@ -182,6 +139,6 @@ func (pr *process) countGoroutines() {
 	metrics, _ := a.ask(pr.ctx, http.MethodGet, "/metrics", nil) // a miss leaves a hole in the series
 	_, rest, _ := bytes.Cut(metrics, []byte("\ngo_goroutines "))
 	if line, _, found := bytes.Cut(rest, []byte("\n")); found && len(line) > 0 {
-		pr.meter.goroutines.Store(numbers(line)[0])
+		pr.meter.goroutines.Store(procs.Numbers(line)[0])
 	}
 }

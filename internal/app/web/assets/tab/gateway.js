@@ -27,7 +27,7 @@ let hls;
  */
 export async function playGateway(view, playlist, why) {
   await (hls ??= loadHls());
-  const picture = new Picture(view.picture.video, { liveMaxLatencyDurationCount: 6 });
+  const picture = new Picture(view.picture.video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6 });
   const { video } = picture;
   let position = NaN;
   let standing = 0;

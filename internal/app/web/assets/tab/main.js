@@ -1,6 +1,6 @@
 // The viewer's page, where umbra runs in the page itself.
 
-import { find, write } from "../dom.js";
+import { find, show, write } from "../dom.js";
 import { offer } from "../forms.js";
 import { NO_H264 } from "../screen.js";
 import { openStage, video } from "../stage.js";
@@ -41,6 +41,7 @@ let leaveGateway;
 
 /** @param {boolean} verified */
 function showTrust(verified) {
+  show({ part: verified && !replaying });
   write(verified
     ? { "verified": "Checked in your browser", "verified-detail": "Every second is signed by the broadcaster, and this page checks that before it shows it. No other viewer can change it." }
     : { "verified": "Not verified", "verified-detail": "It comes from the organisers' gateway, and this page cannot check that it is what the broadcaster signed." });
@@ -58,7 +59,7 @@ function useGateway(why) {
 function giveUp(why) {
   if (broadcast.gateway && picture.decodable && !replaying) return useGateway(why);
   view.describe = () => ({ label: "Cannot play", tone: "critical", title: "No picture in this browser", detail: `${why} ${USE_THE_PROGRAM}` });
-  write({ "verified": "No picture", "verified-detail": "" });
+  show({ part: false, trust: false });
   showStage(null, []);
 }
 
@@ -87,7 +88,6 @@ async function replay() {
 }
 
 document.documentElement.classList.toggle("embedded", self !== top);
-document.documentElement.classList.toggle("replaying", replaying);
 if (replaying) Object.assign(find("other-view", HTMLAnchorElement), { href: location.pathname, textContent: "Live" });
 offer("link", broadcast.link);
 offer("address", location.href);

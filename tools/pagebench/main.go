@@ -1,0 +1,70 @@
+//go:build linux
+
+// Pagebench measures the page that needs no install in a real browser, on the lab's shaped lines. It needs root, ffmpeg and the browser.
+//
+//	go run ./tools/pagebench -umbra bin/umbra                            # tap to picture, and camera to screen, three hops down
+//	go run ./tools/pagebench -umbra bin/umbra -children 5 -trials 1 -hold 1h  # what relaying costs
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"time"
+
+	"umbra/lab/browser"
+	"umbra/lab/fabric"
+)
+
+var (
+	umbra    = flag.String("umbra", "bin/umbra", "the program to measure")
+	program  = flag.String("browser", browser.Chromium, "chromium or firefox-esr")
+	phone    = flag.Bool("phone", false, "have Chromium say that it is a phone")
+	trials   = flag.Int("trials", 9, "how many times a new browser opens the page")
+	hold     = flag.Duration("hold", 20*time.Second, "how long each one watches")
+	children = flag.Int("children", 0, "put the browser below the origin, with this many programs to feed, of which one is replaced each minute")
+	decode   = flag.Bool("decode", true, "give the video to the decoder; false shows what umbra alone costs")
+	rtt      = flag.Duration("rtt", 80*time.Millisecond, "the round trip between any two hosts, the web host included")
+	loss     = flag.Float64("loss", 0, "the share of packets that each path loses")
+	download = flag.Float64("download", 50, "the browser's download in Mbps")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if !fabric.Isolated() {
+		check(fabric.Usable())
+		code, err := fabric.Isolate(ctx, false)
+		check(err)
+		os.Exit(code)
+	}
+	check(fabric.Settle())
+	w := newWorld(ctx)
+	var taps, lags []float64
+	for trial := range *trials {
+		r := w.trial(ctx, trial)
+		taps, lags = append(taps, r.tapS), append(lags, r.lagsS...)
+	}
+	fmt.Printf("tap to moving picture: %s\ncamera to screen: %s\n", spread(taps), spread(lags))
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal("pagebench: ", err) // which ends every process in the namespace
+	}
+}
+
+func spread(seconds []float64) string {
+	if len(seconds) == 0 {
+		return "none"
+	}
+	slices.Sort(seconds)
+	at := func(share float64) float64 { return seconds[int(share*float64(len(seconds)-1)+0.5)] }
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, from %.2f to %.2f s", at(0.5), at(0.99), at(0), at(1))
+}

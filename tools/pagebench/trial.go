@@ -1,0 +1,145 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"umbra/internal/app/site"
+	"umbra/lab/browser"
+	"umbra/lab/clockstream"
+	"umbra/lab/netmodel"
+	"umbra/lab/procs"
+)
+
+const (
+	// settling is how long after the tap the picture's lag and the browser's cost begin to count.
+	settling = 10 * time.Second
+	// reportEvery is how often a long trial prints its figures.
+	reportEvery = 5 * time.Minute
+)
+
+// probe runs in the page, and posts a sample each second. Times count from the navigation, which is the tap.
+const probe = `
+if (!%t) localStorage.setItem("umbra-relay", "off");
+if (!%t) SourceBuffer.prototype.appendBuffer = () => {};
+const video = document.querySelector("video"), sample = {stalls: 0};
+addEventListener("umbra-status", ({detail}) => {
+	sample.startedMs ??= performance.now();
+	if (detail.parent) sample.placedMs ??= performance.now();
+	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps});
+});
+addEventListener("umbra-played", ({detail}) => detail.bytes && (sample.playedMs ??= performance.now()));
+video.addEventListener("waiting", () => sample.movingMs && sample.stalls++);
+video.requestVideoFrameCallback(function look(_, frame) {
+	if (frame.presentedFrames > 2 && !video.paused) sample.movingMs = performance.now();
+	else video.requestVideoFrameCallback(look);
+});
+setInterval(() => fetch("sample", {method: "POST", body: JSON.stringify({...sample, atMs: performance.now(), lagMs: %s})}), 1037);`
+
+type sample struct {
+	AtMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
+	Depth, Children, Gaps, Stalls                        int
+}
+
+type result struct {
+	tapS  float64
+	lagsS []float64
+}
+
+// serveSite serves the page from a host of its own, by HTTP/2 over TLS unless the browser is Firefox, which cannot be told to trust it.
+func (w *world) serveSite(samples chan<- sample) *httptest.Server {
+	files := maps.Clone(w.files)
+	files["probe.js"] = fmt.Appendf(nil, probe, *children > 0, *decode, clockstream.LagScript)
+	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script type="module" src="probe.js"></script><title>`), 1)
+	mux := http.NewServeMux()
+	mux.Handle("/", files)
+	mux.HandleFunc("POST /sample", func(_ http.ResponseWriter, r *http.Request) {
+		var s sample
+		if json.NewDecoder(r.Body).Decode(&s) == nil {
+			select {
+			case samples <- s:
+			default:
+			}
+		}
+	})
+	h, server := w.addHost(netmodel.Open, 1000, 1000), &httptest.Server{Config: &http.Server{Handler: mux}, EnableHTTP2: true}
+	check(h.Do(func() (err error) {
+		server.Listener, err = net.Listen("tcp", h.ip+":8443")
+		return err
+	}))
+	if *program == browser.Chromium {
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
+	return server
+}
+
+// trial opens the page in a new browser, at a random moment of a chunk.
+func (w *world) trial(ctx context.Context, number int) result {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	samples := make(chan sample, 8)
+	server := w.serveSite(samples)
+	h := w.addHost(netmodel.ConeNAT, 20, *download)
+	defer os.RemoveAll(h.folder)
+	waiting := filepath.Join(h.folder, "tap.html")
+	check(os.WriteFile(waiting, fmt.Appendf(nil, "<script>setTimeout(() => location = %q, %d)</script>", server.URL, 3000+rand.N(1000)), 0o644))
+	cmd, err := browser.Command(ctx, browser.Config{Program: *program, Profile: h.folder, Address: "file://" + waiting, Phone: *phone})
+	check(err)
+	if *program == browser.Chromium {
+		cmd.Args = append(cmd.Args, "--ignore-certificate-errors")
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	check(h.Start(cmd))
+	defer syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+
+	var r result
+	var s, from sample
+	var usedBefore time.Duration
+	for s.AtMS < hold.Seconds()*1000 {
+		select {
+		case s = <-samples:
+		case <-time.After(time.Minute):
+			check(fmt.Errorf("the page of trial %d is silent", number))
+		}
+		if s.AtMS < settling.Seconds()*1000 {
+			continue
+		}
+		if from.AtMS == 0 {
+			go w.keepChildren(ctx)
+		}
+		if *decode {
+			r.lagsS = append(r.lagsS, s.LagMS/1000)
+		}
+		// With children, the first stretch holds the time in which they join, so a long trial's later ones count.
+		if stretch := s.AtMS - from.AtMS; from.AtMS == 0 || stretch > min(reportEvery, *hold/2).Seconds()*1000 || s.AtMS >= hold.Seconds()*1000 {
+			pids := procs.Groups()[cmd.Process.Pid]
+			used, _ := procs.Usage(pids...)
+			if from.AtMS > 0 && stretch > 5000 {
+				fmt.Printf("  to %.0f s: %.3f cores, %.0f MB, %d children\n", s.AtMS/1000, (used-usedBefore).Seconds()*1000/stretch, float64(procs.Proportional(pids...))/1e6, s.Children)
+			}
+			from, usedBefore = s, used
+		}
+	}
+	if r.tapS = s.MovingMS / 1000; r.tapS == 0 {
+		r.tapS = math.Inf(1)
+	}
+	fmt.Printf("trial %d: node started %.2f s, parent by %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls; lag %s\n",
+		number, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, spread(r.lagsS))
+	return r
+}
