@@ -38,6 +38,7 @@ if (!%t) localStorage.setItem("umbra-relay", "off");
 if (!%t) SourceBuffer.prototype.appendBuffer = () => {};
 const video = document.querySelector("video"), sample = {stalls: 0};
 addEventListener("umbra-status", ({detail}) => {
+	sample.loadedMs = performance.getEntriesByType("resource").find(({name}) => name.endsWith(".bin")).responseEnd;
 	sample.startedMs ??= performance.now();
 	if (detail.parent) sample.placedMs ??= performance.now();
 	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps});
@@ -51,8 +52,8 @@ video.requestVideoFrameCallback(function look(_, frame) {
 setInterval(() => fetch("sample", {method: "POST", body: JSON.stringify({...sample, atMs: performance.now(), lagMs: %s})}), 1037);`
 
 type sample struct {
-	AtMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
-	Depth, Children, Gaps, Stalls                        int
+	AtMS, LoadedMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
+	Depth, Children, Gaps, Stalls                                  int
 }
 
 type result struct {
@@ -139,7 +140,7 @@ func (w *world) trial(ctx context.Context, number int) result {
 	if r.tapS = s.MovingMS / 1000; r.tapS == 0 {
 		r.tapS = math.Inf(1)
 	}
-	fmt.Printf("trial %d: node started %.2f s, parent by %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls; lag %s\n",
-		number, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, spread(r.lagsS))
+	fmt.Printf("trial %d: loaded %.2f s, started %.2f s, parent %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls; lag %s\n",
+		number, s.LoadedMS/1000, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, spread(r.lagsS))
 	return r
 }

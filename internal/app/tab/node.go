@@ -31,6 +31,7 @@ type node struct {
 	carrier  *carrier.Carrier
 	endpoint *transport.Endpoint
 	output   *output
+	parent   identity.ID // as the page was last told
 
 	clock *clock.Clock
 	armed unit.Instant // when the timer rings; zero once it has
@@ -89,8 +90,8 @@ func (n *node) turn(event func(now unit.Instant)) {
 		worker.Call("clearTimeout", n.timer)
 		n.timer = worker.Call("setTimeout", n.ring, wait.Milliseconds())
 	}
-	if n.output.changed {
-		n.output.changed = false
+	if parent := n.viewer.Parent(); n.output.changed || parent != n.parent {
+		n.output.changed, n.parent = false, parent
 		n.postStatus(now)
 	}
 }
