@@ -32,6 +32,9 @@ func newOriginCommand() *cobra.Command {
 	stdin := flags.Bool("stdin", false, "read MPEG-TS from standard input")
 	flags.StringSliceVar(&cfg.Advertise, "advertise", nil, "`HOST` or HOST:PORT for the link, repeatable (default this machine's addresses)")
 	flags.StringSliceVar(&cfg.Entries, "entry", nil, "`HOST` or HOST:PORT of a relay for the link to name, so that joiners ask there; repeatable (default port 7400)")
+	flags.StringSliceVar(&cfg.Telescopes, "telescope", nil, "the `NAME` of a telescope, which gets a stream key of its own; repeatable")
+	title := addParsedFlag(cmd, "title", "", origin.ParseTitle, "the show's `TITLE`, for viewers")
+	starts := addParsedFlag(cmd, "starts", "", origin.ParseTime, "the `TIME` in UTC that viewers count down to, such as '2027-08-02 10:05'")
 	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended (acts only when newly added)")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -45,6 +48,12 @@ func newOriginCommand() *cobra.Command {
 		cmd.SetErr(log)
 		ctx, options, input := serve.start(cmd, *stdin, greetOperator)
 		cfg.Options, cfg.Upload, cfg.Rate = options, *upload.value, *stream.value
+		if title.value != nil {
+			cfg.Title = *title.value
+		}
+		if starts.value != nil {
+			cfg.StartsMS = *starts.value
+		}
 		if *stdin {
 			cfg.Stdin = input
 		}
@@ -55,10 +64,14 @@ func newOriginCommand() *cobra.Command {
 
 func greetOperator(r daemon.Ready) greeting {
 	console := httpapi.OwnerURL(r.HTTP, r.Token)
-	return greeting{console, [][2]string{
+	g := greeting{console, [][2]string{
 		{"Link to share", r.Link},
 		{"Console (secret)", console},
 		{"RTMP (secret)", r.RTMPURL},
 		{"SRT (secret)", r.SRTURL},
 	}}
+	for _, t := range r.Telescopes {
+		g.rows = append(g.rows, [2]string{t.Name + ", RTMP (secret)", t.RTMPURL}, [2]string{t.Name + ", SRT (secret)", t.SRTURL})
+	}
+	return g
 }

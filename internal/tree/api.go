@@ -122,6 +122,8 @@ type OriginConfig struct {
 	// LearnEnd is set if the origin has lost its record of whether the broadcast has ended. It then
 	// goes by what returning peers show it, and reports each change here. It must not block.
 	LearnEnd func(ended bool)
+	// Notes, if set, returns what the audience is to be told, in at most slicer.MaxNotes bytes. It must not block.
+	Notes func() []byte
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the
 	// origin was frozen or had only just restarted. It must not block.
 	Unshown func(*chunk.Chunk)

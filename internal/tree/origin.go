@@ -57,6 +57,7 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: o.run, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,
+		Notes: cfg.Notes,
 		OnSlice: func(s *chunk.Slice) {
 			o.store.Add(s, false)
 			o.down.Stored(s.Time, s)

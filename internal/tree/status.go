@@ -41,6 +41,7 @@ type Status struct {
 	// Unanswered is how long the origin has left this viewer's questions unanswered.
 	Unanswered time.Duration
 	Outdated   bool             // the origin speaks another version of the protocol
+	Notes      []byte           // the operator's, as a viewer last got them; not to be changed
 	Keepers    []netip.AddrPort // those that a bulletin last named
 	Origin     OriginStatus
 	Counters   Counters

@@ -36,6 +36,10 @@ interface Status {
   warnings: Warning[];
   origin?: OriginStatus;
   encoder?: EncoderStatus;
+  telescopes?: Telescope[];
+  programme?: Programme;
+  /** In a page with no program: the programme, as JSON. */
+  notes?: string;
   archive?: ArchiveStatus;
 }
 
@@ -86,6 +90,33 @@ interface EncoderStatus {
   peak_mbps: number;
   keyframe_s: number;
   audio: string;
+}
+
+interface Telescope extends EncoderStatus {
+  name: string;
+  on_air: boolean;
+  next: boolean;
+  sending: boolean;
+  warnings: Warning[];
+}
+
+interface TelescopeAddresses {
+  name: string;
+  rtmp_url?: string;
+  srt_url?: string;
+}
+
+interface Programme {
+  title?: string;
+  starts_ms?: number;
+  telescope?: string;
+  announcement?: { text: string; until_ms: number };
+  markers?: Marker[];
+}
+
+interface Marker {
+  name: string;
+  time_ms: number;
 }
 
 interface ArchiveStatus {

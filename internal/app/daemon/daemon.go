@@ -49,18 +49,26 @@ type Options struct {
 
 // Ready is the first event.
 type Ready struct {
-	Event   string `json:"event"`
-	HTTP    string `json:"http"`
-	Link    string `json:"link"`
-	Peer    string `json:"peer"`
-	Listen  string `json:"listen"`
-	Data    string `json:"data"`
-	RTMPURL string `json:"rtmp_url,omitempty"`
-	SRTURL  string `json:"srt_url,omitempty"`
-	Token   string `json:"token,omitempty"`
-	Gateway string `json:"gateway,omitempty"` // a relay's playlist
+	Event      string      `json:"event"`
+	HTTP       string      `json:"http"`
+	Link       string      `json:"link"`
+	Peer       string      `json:"peer"`
+	Listen     string      `json:"listen"`
+	Data       string      `json:"data"`
+	RTMPURL    string      `json:"rtmp_url,omitempty"`
+	SRTURL     string      `json:"srt_url,omitempty"`
+	Token      string      `json:"token,omitempty"`
+	Gateway    string      `json:"gateway,omitempty"` // a relay's playlist
+	Telescopes []Telescope `json:"telescopes,omitempty"`
 	// SharedHTTP is the address for other computers, if they need another than HTTP.
 	SharedHTTP string `json:"shared_http,omitempty"`
+}
+
+// Telescope is where one telescope's encoder sends to.
+type Telescope struct {
+	Name    string `json:"name"`
+	RTMPURL string `json:"rtmp_url,omitempty"`
+	SRTURL  string `json:"srt_url,omitempty"`
 }
 
 // Role is how one kind of process differs from the others.

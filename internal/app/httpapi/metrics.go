@@ -50,6 +50,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	delete(fields, "can_control") // a fact about the request, not the peer
+	delete(fields, "programme")   // its keys are the origin's to choose
 	for key, value := range fields {
 		collect(out, key, value)
 	}

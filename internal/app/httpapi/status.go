@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -54,10 +55,13 @@ type Status struct {
 	Warnings   []health.Warning `json:"warnings"`
 
 	// Each of these is present only on the roles that have it.
-	Origin  *Origin `json:"origin,omitempty"`
-	Encoder any     `json:"encoder,omitempty"`
-	Player  any     `json:"player,omitempty"`
-	Archive any     `json:"archive,omitempty"`
+	Origin *Origin `json:"origin,omitempty"`
+	// Programme is what the operator tells the audience.
+	Programme  json.RawMessage `json:"programme,omitempty"`
+	Telescopes any             `json:"telescopes,omitempty"`
+	Encoder    any             `json:"encoder,omitempty"`
+	Player     any             `json:"player,omitempty"`
+	Archive    any             `json:"archive,omitempty"`
 }
 
 // Child describes one child.
@@ -155,6 +159,9 @@ func StatusOf(p peer.Status) Status {
 			Alarms: c.Alarms, FalseAlarms: c.FalseAlarms, Asks: c.Asks, Forged: c.Forged, Repairs: c.Repairs,
 			Congestions: c.Congestions, Chunks: c.Chunks, Gaps: c.Gaps, SentBytes: c.SentBytes,
 		},
+	}
+	if json.Valid(p.Notes) {
+		s.Programme = p.Notes
 	}
 	if p.Addr.IsValid() {
 		s.Addr = p.Addr.String()

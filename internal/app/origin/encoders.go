@@ -5,9 +5,32 @@ import (
 	"net"
 	"strings"
 
+	"umbra/internal/app/daemon"
 	"umbra/internal/ingest"
 	"umbra/internal/net/ownaddr"
 )
+
+// listening is where encoders connect. An address is empty if that listener is off.
+type listening struct{ rtmp, srt string }
+
+// ingestURLs are the addresses that encoders send to. They contain the keys.
+type ingestURLs struct {
+	RTMP       string             `json:"rtmp_url"`
+	SRT        string             `json:"srt_url"`
+	Telescopes []daemon.Telescope `json:"telescopes"`
+}
+
+func (o *origin) ingestURLs() ingestURLs {
+	urls := ingestURLs{Telescopes: []daemon.Telescope{}}
+	for _, t := range o.ingest.Telescopes() {
+		if rtmp, srt := o.ingest.Addresses(t.Name, o.listening.rtmp, o.listening.srt); t.Name == "" {
+			urls.RTMP, urls.SRT = rtmp, srt
+		} else {
+			urls.Telescopes = append(urls.Telescopes, daemon.Telescope{Name: t.Name, RTMPURL: rtmp, SRTURL: srt})
+		}
+	}
+	return urls
+}
 
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
@@ -19,7 +42,7 @@ func (o *origin) listenForEncoders() error {
 		if err != nil {
 			return err
 		}
-		o.ingestURLs.RTMP = o.ingest.RTMPURL(ownaddr.Shared(listener.Addr()).String())
+		o.listening.rtmp = ownaddr.Shared(listener.Addr()).String()
 		o.Go(func(ctx context.Context) error { return o.ingest.ServeRTMP(ctx, listener) })
 	}
 	if o.cfg.Stdin != nil {
@@ -40,7 +63,7 @@ func (o *origin) listenForEncoders() error {
 		if err != nil {
 			return nil, err
 		}
-		o.ingestURLs.SRT = o.ingest.SRTURL(ownaddr.Shared(listener.Addr()).String())
+		o.listening.srt = ownaddr.Shared(listener.Addr()).String()
 		o.Go(listener.Serve)
 		return listener.Addr(), nil
 	})

@@ -40,13 +40,16 @@ var (
 // Config is an origin's settings.
 type Config struct {
 	daemon.Options
-	RTMP, SRT string
-	Stdin     io.ReadCloser // MPEG-TS, if not nil; closed when no more of it is wanted
-	Advertise []string      // hosts for the link, each with or without a port
-	Entries   []string      // likewise, the entry peers for the link
-	Upload    unit.Rate
-	Rate      unit.Rate // the stream's
-	Reopen    bool      // take back an earlier "end broadcast"
+	RTMP, SRT  string
+	Stdin      io.ReadCloser // MPEG-TS, if not nil; closed when no more of it is wanted
+	Advertise  []string      // hosts for the link, each with or without a port
+	Entries    []string      // likewise, the entry peers for the link
+	Upload     unit.Rate
+	Rate       unit.Rate // the stream's
+	Telescopes []string  // each gets a stream key of its own
+	Title      string
+	StartsMS   int64 // when the show begins, in Unix milliseconds, or zero
+	Reopen     bool  // take back an earlier "end broadcast"
 }
 
 type origin struct {
@@ -57,14 +60,9 @@ type origin struct {
 	recordLost bool // the key is old, and nothing else is left of earlier runs
 	source     *source
 	ingest     *ingest.Ingest
-	ingestURLs ingestURLs
+	listening  listening
+	director   *director
 	history    *history
-}
-
-// ingestURLs are the addresses that encoders send to. They contain the stream key.
-type ingestURLs struct {
-	RTMP string `json:"rtmp_url"`
-	SRT  string `json:"srt_url"`
 }
 
 // Run is the origin, until ctx ends.
@@ -82,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.makeRoot, o.listenForEncoders} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDirections, o.makeRoot, o.listenForEncoders, o.addTelescopes} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -91,7 +89,8 @@ func Run(ctx context.Context, cfg Config) error {
 	o.Go(o.record.run)
 	o.Go(o.history.run)
 	o.EachSecond(o.watcher())
-	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: o.ingestURLs.RTMP, SRTURL: o.ingestURLs.SRT, Token: o.secrets.Token})
+	urls := o.ingestURLs()
+	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.Token})
 }
 
 const leastRate = 50 * unit.Kbps
@@ -155,6 +154,7 @@ func (o *origin) makeRoot() (err error) {
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Ended:      o.record.ended(),
 			LearnEnd:   o.endLearner(),
+			Notes:      o.director.notes,
 			Unshown:    keep.Unshown,
 		},
 	})
@@ -172,6 +172,7 @@ func (chunkSink) Gap(_, _ uint64)       {}
 func (o *origin) route() {
 	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
+		s.Programme, s.Telescopes = o.director.notes(), o.ingest.Telescopes()
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})
 	o.Web.Handle("/", web.Handler(web.Console))
@@ -179,8 +180,9 @@ func (o *origin) route() {
 	o.Web.Handle("GET /history", o.history)
 	o.Web.Guarded("POST /source", o.source)
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.WriteJSON(w, o.ingestURLs)
+		httpapi.WriteJSON(w, o.ingestURLs())
 	}))
+	o.routeDirecting()
 	httpapi.Control(o.Web, "end", func(struct{}) error { o.setEnded(true); return nil })
 	httpapi.Control(o.Web, "reopen", func(struct{}) error { o.setEnded(false); return nil })
 }

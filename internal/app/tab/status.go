@@ -26,8 +26,8 @@ func (n *node) postStatus(now unit.Instant) {
 			"chunks": c.Chunks, "gaps": c.Gaps, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "sent_bytes": c.SentBytes,
 		},
-		"player":    object{"chunk_interval_s": n.output.interval.Seconds()},
-		"can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links,
+		"player": object{"chunk_interval_s": n.output.interval.Seconds()},
+		"notes":  string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links,
 	}
 	if s.OriginNow != 0 {
 		status["origin_time_ms"] = milliseconds(s.OriginNow)

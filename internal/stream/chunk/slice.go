@@ -31,6 +31,7 @@ const (
 	Last  Marks = 1 << iota // ends its chunk, and carries the chunk's signature
 	Idle                    // the source is silent
 	Ended                   // the operator ended the broadcast
+	Notes                   // it lies between two chunks, and its payload is what the operator tells the audience
 )
 
 // Sizes of a slice's parts, in bytes.

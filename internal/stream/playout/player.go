@@ -39,6 +39,7 @@ type Player struct {
 	verifier  chunk.Verifier
 	state     State
 	announced announcement
+	notes     *chunk.Slice
 	next      chunk.Pos    // the first slice not yet looked at
 	run       uint64       // of the newest chunk played
 	signed    unit.Instant // when that began, on its run's clock
@@ -95,6 +96,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 		p.playWhole(now) // before the new epoch replaces them
 		p.overlaps = s.ChunkStart() != chunk.FirstPos(s.Pos.Epoch())
 	}
+	p.keepNotes(s)
 	p.Clock.noteSlice(now, s.Time, s.Run)
 	return p.Store.Add(s, p.skipsTo(now, s))
 }

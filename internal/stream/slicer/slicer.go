@@ -52,6 +52,7 @@ type Config struct {
 	ReservedAt unit.Instant
 	Reserve    func(seq uint64)
 	Ended      bool
+	Notes      func() []byte
 	// OnSlice and OnChunk take what is signed.
 	OnSlice func(*chunk.Slice)
 	OnChunk func(*chunk.Chunk)
@@ -80,6 +81,7 @@ type Slicer struct {
 
 	open    *openChunk // nil between chunks, and while one is being dropped
 	unshown unshown
+	notes   sentNotes
 }
 
 type openChunk struct {
@@ -210,6 +212,9 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 	s.open = nil
 	s.numbers.next()
 	s.cfg.OnChunk(whole)
+	if s.notesDue(now) {
+		s.sign(now, nil)
+	}
 }
 
 // AbortChunk gives up the open chunk. Its number is not used again.
@@ -280,6 +285,10 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 		slice = s.cfg.Signer.Slice(h, c.pending, ends)
 		c.parts, c.pending = append(c.parts, slice.Payload()), c.pending[:0]
 		c.slices++
+	} else if s.notesDue(now) {
+		h.Marks |= chunk.Notes
+		s.notes = sentNotes{s.cfg.Notes(), now}
+		slice = s.cfg.Signer.Slice(h, s.notes.text, nil)
 	} else {
 		slice = s.cfg.Signer.Slice(h, nil, nil)
 	}

@@ -1,6 +1,5 @@
 // Requests to the umbra process that served the page.
 
-const POLL_MS = 1000;
 const STATUS_TIMEOUT_MS = 3000;
 const TIMEOUT_MS = 30000;
 
@@ -36,13 +35,14 @@ export async function request(...args) {
 }
 
 /**
- * Calls render with /status each second for ever, and with null while umbra does not answer.
+ * Calls render with /status again and again, and with null while umbra does not answer.
  * @param {(status: Status | null) => void} render
  * @param {{value: string}} [token] with the right one, the status says can_control
+ * @param {number} everyMs
  */
-export async function followStatus(render, token) {
+export async function followStatus(render, token, everyMs = 1000) {
   const status = await request("/status", { token: token?.value, timeoutMs: STATUS_TIMEOUT_MS }).catch(() => null);
-  setTimeout(() => followStatus(render, token), POLL_MS);
+  setTimeout(() => followStatus(render, token, everyMs), everyMs);
   render(status);
 }
 

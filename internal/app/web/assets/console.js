@@ -4,9 +4,11 @@ import { followStatus } from "./api.js";
 import { showArchive } from "./archiving.js";
 import { refreshCharts } from "./charts.js";
 import { showControls } from "./controls.js";
+import { showDirecting } from "./directing.js";
 import { find, say, show, write } from "./dom.js";
 import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
+import { showTelescopes } from "./telescopes.js";
 import { showTreeTop } from "./treetop.js";
 import { showWarnings } from "./warnings.js";
 
@@ -109,6 +111,8 @@ followStatus((status) => {
   showEncoder(status);
   showArchive(status?.archive);
   showControls(status);
+  showTelescopes(status);
+  showDirecting(status);
   if (status) showLink(status.link);
   refreshCharts(status?.origin?.run);
 });

@@ -10,22 +10,30 @@ export const token = new Token(sessionStorage, () => (triedRun = undefined));
 /** The origin's run for which the token was last tried. @type {string | undefined} */
 let triedRun;
 
+/** Each telescope's addresses, as of the last unlock. @type {TelescopeAddresses[] | undefined} undefined while the page is locked */
+export let addresses;
+
+/** Uses one of the origin's controls. @param {string} name @param {object} [body] */
+export const control = (name, body = {}) => request(`/control/${name}`, { body, token: token.value });
+
 /** Shows the controls and the encoder's addresses, which hold the stream key. */
-async function unlock() {
-  /** @type {{rtmp_url?: string, srt_url?: string}} */
-  const { rtmp_url: rtmp = "", srt_url: srt = "" } = await request("/control/ingest", { token: token.value });
+export async function unlock() {
+  /** @type {{rtmp_url?: string, srt_url?: string, telescopes: TelescopeAddresses[]}} */
+  const { rtmp_url: rtmp = "", srt_url: srt = "", telescopes } = await request("/control/ingest", { token: token.value });
+  addresses = telescopes;
   // OBS asks for the two halves of the address separately.
   const cut = rtmp.lastIndexOf("/");
   offer("rtmp-server", rtmp.slice(0, cut));
   offer("rtmp-key", rtmp.slice(cut + 1));
   offer("srt-url", srt);
-  show({ unlock: false, unlocked: true, rtmp: !!rtmp, srt: !!srt });
+  show({ unlock: false, unlocked: true, directing: true, rtmp: !!rtmp, srt: !!srt });
 }
 
 /** @param {string} reason */
 function lock(reason) {
   token.forget();
-  show({ unlock: true, unlocked: false });
+  addresses = undefined;
+  show({ unlock: true, unlocked: false, directing: false });
   say("unlock-result", reason, "critical");
 }
 
@@ -63,10 +71,10 @@ onSubmit("unlock", async () => {
   return "";
 });
 onConfirm("end", async () => {
-  await request("/control/end", { body: {}, token: token.value });
+  await control("end");
   return "";
 });
 onSubmit("reopen", async () => {
-  await request("/control/reopen", { body: {}, token: token.value });
+  await control("reopen");
   return "";
 });

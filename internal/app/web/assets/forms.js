@@ -54,6 +54,19 @@ export function offer(id, value) {
   if (field.value !== value) field.value = value;
 }
 
+/**
+ * Puts a setting into its field whenever it changes, so that submitting an
+ * untouched form changes nothing. Text that is being typed is left alone.
+ * @param {HTMLInputElement} field
+ * @param {string} text
+ */
+export function preset(field, text) {
+  if (text === field.defaultValue) return;
+  const typing = document.activeElement === field && field.value !== field.defaultValue;
+  field.defaultValue = text;
+  if (!typing) field.value = text;
+}
+
 // A button with data-copy copies the field that it names. Browsers give the
 // clipboard only to local or secure pages; elsewhere the text is left selected.
 for (const button of document.querySelectorAll("button[data-copy]")) {

@@ -1,13 +1,15 @@
 // Plays the show so far from the keepers, without the parts that none of them can give.
 
 import { messageOf, request } from "./api.js";
-import { find, say, show, write } from "./dom.js";
+import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc, withUtcTimes } from "./format.js";
 import { Picture } from "./picture.js";
+import { askedTimeMs, chapterLinks } from "./programme.js";
 import { NO_H264 } from "./screen.js";
 
 const RETRY_MS = 2000;
 const REFRESH_MS = 500;
+const CHAPTERS_MS = 15000;
 /** The replay stops trying by itself after this many failures in a row. */
 const MAX_FAILURES = 3;
 /** A new playlist leaves out a segment that fails, so hls.js need not try one for long. */
@@ -19,7 +21,7 @@ const picture = new Picture(video, {
 });
 
 /** When the frame last on the screen was shown live, in Unix ms. The replay goes on from there. */
-let reachedMs = NaN;
+let reachedMs = askedTimeMs();
 /** Failures since a picture was last shown. */
 let failures = 0;
 /** Whether a playlist is loaded and has not failed. */
@@ -36,7 +38,7 @@ async function findShow() {
     if (first) {
       const doubt = may_be_short ? " Too few keepers answer to tell whether there is more." : "";
       write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC.${doubt}`, "show-as-of": withUtcTimes(coverage) });
-      return show({ play: true });
+      return reachedMs ? play() : show({ play: true });
     }
     write({ "show-detail": "Nothing of the show has been archived yet." });
   } catch (error) {
@@ -78,6 +80,7 @@ async function waitForUmbra() {
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
   const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls;
+  running = false;
   await waitForUmbra();
   cover("Asking the keepers…", false);
   const url = `/archive/replay/replay.m3u8${skipped.length ? `?skip=${skipped}` : ""}`;
@@ -105,8 +108,24 @@ find("play", HTMLButtonElement).addEventListener("click", () => {
   play();
 });
 
+addEventListener("hashchange", () => {
+  if (!askedTimeMs()) return;
+  [reachedMs, failures, video.controls] = [askedTimeMs(), 0, false];
+  history.replaceState(null, "", location.search || location.pathname); // so that the same link works again
+  play();
+});
+
+/** Lists the markers as chapters. While the show is on, the stream has them before the archive does. */
+async function showChapters() {
+  /** @type {[Status | null, {name: string, time: string}[]]} */
+  const [status, moments] = await Promise.all([request("/status").catch(() => null), request("/archive/moments").catch(() => [])]);
+  const markers = status?.programme?.markers ?? moments.map(({ name, time }) => ({ name, time_ms: Date.parse(time) }));
+  fill("chapters", chapterLinks(markers, (timeMs) => `#at=${timeMs}`));
+  show({ "to-live": status?.state === "live" && !!status.player });
+  setTimeout(showChapters, CHAPTERS_MS);
+}
+
 function recover() {
-  running = false;
   const failed = picture.failedSegment;
   if (failed && failed === suspect) {
     skipped.push(failed);
@@ -129,5 +148,6 @@ setInterval(() => {
   if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || video.error)) recover();
 }, REFRESH_MS);
 
+showChapters();
 if (picture.decodable) findShow();
 else cover(`${NO_H264} Open this page in another browser.`, false);

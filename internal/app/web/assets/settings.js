@@ -2,7 +2,7 @@
 
 import { request } from "./api.js";
 import { find, show, write } from "./dom.js";
-import { confirmed, onSubmit } from "./forms.js";
+import { confirmed, onSubmit, preset } from "./forms.js";
 import { Token } from "./token.js";
 
 /** The lowest limit that umbra takes. Watching needs this much, and nothing is left to pass on. */
@@ -54,25 +54,11 @@ onSubmit("keep", async () => {
   return isZero(size) ? "Retiring. Leave umbra running until all is handed over." : "Saved. Thank you.";
 });
 
-/**
- * Puts a setting into its field whenever it changes, so that submitting an
- * untouched form changes nothing. Text that is being typed is left alone.
- * @param {HTMLInputElement} field
- * @param {number} value zero for none
- */
-function preset(field, value) {
-  const text = value ? String(value) : "";
-  if (text === field.defaultValue) return;
-  const typing = document.activeElement === field && field.value !== field.defaultValue;
-  field.defaultValue = text;
-  if (!typing) field.value = text;
-}
-
 /** @param {Status} status */
 export function showSettings({ max_upload_mbps: limit, archive, can_control }) {
   keeping = !!archive?.keeper && !archive.keeper.retiring;
   write({ "upload-limit": limit ? `Limited to ${Number(limit.toFixed(3))} Mbps` : "No limit set" });
-  preset(uploadField, limit);
+  preset(uploadField, limit ? String(limit) : "");
   // Other screens on the network may watch, but the settings are the owner's.
   show({ upload: can_control, keep: can_control, guest: !can_control });
 }

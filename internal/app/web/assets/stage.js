@@ -3,6 +3,8 @@
 import { fill, find, make, say, show, write } from "./dom.js";
 import { count, plural, seconds } from "./format.js";
 import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
+import { followProgramme, showProgramme } from "./programme.js";
+import { NOT_STARTED } from "./states.js";
 import { showWarnings } from "./warnings.js";
 
 /**
@@ -22,6 +24,7 @@ const MAX_PEOPLE_DRAWN = 96;
 export const video = find("picture", HTMLVideoElement);
 const curtain = find("curtain", HTMLElement);
 keepAboveFullScreen(video, curtain);
+keepAboveFullScreen(video, find("banner", HTMLElement));
 const caption = captionInFullScreen(video);
 
 /** @type {Status | null | undefined} undefined until the first answer or failure */
@@ -37,7 +40,8 @@ function showStage({ picture, describe, keepers }) {
   if (latest === undefined) return;
   const now = performance.now();
   if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
-  const words = describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
+  const programme = showProgramme(picture.sourceTimeMs, (timeMs) => `${find("replay", HTMLAnchorElement).getAttribute("href")}#at=${timeMs}`);
+  const words = programme.counting && latest?.state === "source-idle" ? NOT_STARTED : describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
   const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
   const archiveOnly = !picture.showing && !!(keepers ?? latest?.archive?.keepers) && !!latest?.warnings.some(({ code }) => code === "no-origin");
   const uncovered = (picture.showing || picture.paused) && !over;
@@ -50,13 +54,13 @@ function showStage({ picture, describe, keepers }) {
     "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
   });
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over || archiveOnly });
-  caption(words.title ? `${words.title}\n${words.detail}` : "");
+  caption([words.title, words.detail, programme.spoken].filter(Boolean).join("\n"));
   curtain.classList.toggle("note", uncovered);
   // Above a full screen, the link to the replay could be seen but not pressed.
   if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
   // Controls under the curtain would take the keyboard's focus unseen.
   video.controls = uncovered;
-  document.title = `${words.label} · umbra`;
+  document.title = `${words.label} · ${programme.title || "umbra"}`;
 }
 
 /** @param {Status} status @param {string} staying what a person does to stay */
@@ -88,6 +92,7 @@ export function openStage(view) {
       if (status.counters.gaps > gapsSeen) gapAt = performance.now();
       gapsSeen = status.counters.gaps;
       view.picture.follow(status);
+      followProgramme(status);
       showCarrying(status, view.staying);
     }
     showStage(view);

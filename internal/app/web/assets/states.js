@@ -47,6 +47,9 @@ const WORDS = {
 /** Changes some of the words, for a page that runs umbra itself. @param {Partial<typeof WORDS>} words */
 export const reword = (words) => Object.assign(WORDS, words);
 
+/** What an idle source means while the countdown runs. @type {Words} */
+export const NOT_STARTED = { label: "Starting soon", tone: "notice", title: "The show has not started yet", detail: "You have a place. The picture starts by itself." };
+
 /**
  * Chooses what the player says. "Live" takes both umbra's word and the picture's:
  * a chunk that arrived on time counts for nothing while the screen shows an old frame.

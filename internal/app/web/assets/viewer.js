@@ -9,6 +9,9 @@ import { showSettings, token } from "./settings.js";
 import { openStage, video } from "./stage.js";
 import { describe } from "./states.js";
 
+/** An announcement takes up to a second to reach umbra, and should be on the screen within two. */
+const POLL_MS = 400;
+
 const showStage = openStage({ picture: new LivePicture(video), describe, staying: "Leave umbra running" });
 
 /** @param {Status} status */
@@ -38,6 +41,6 @@ followStatus((status) => {
   showSettings(status);
   showKeeping(status.archive?.keeper?.retired ? undefined : status.archive?.keeper);
   offer("link", status.link);
-}, token);
+}, token, POLL_MS);
 
 offer("other-players", new URL("/live.ts", location.href).href);

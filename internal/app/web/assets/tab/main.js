@@ -77,7 +77,7 @@ async function follow(status) {
     showTrust(true);
     picture.resume();
   }
-  showStage({ ...status, warnings: cutOff ? [NO_ORIGIN] : [] });
+  showStage({ ...status, programme: JSON.parse(status.notes || "{}"), warnings: cutOff ? [NO_ORIGIN] : [] });
 }
 
 async function replay() {

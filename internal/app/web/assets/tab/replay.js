@@ -2,6 +2,7 @@
 
 import { write } from "../dom.js";
 import { plural, utc, withUtcTimes } from "../format.js";
+import { askedTimeMs } from "../programme.js";
 import { Screen } from "../screen.js";
 import { Keepers } from "./keepers.js";
 import { Node } from "./node.js";
@@ -80,6 +81,7 @@ export class Replay extends Screen {
 
   async #run() {
     while (!(await this.#fetchList())?.length) await pause(RETRY_MS);
+    this.#jumpToS = this.#show?.chunks.findLast(({ timeMs }) => timeMs <= askedTimeMs())?.positionS ?? this.#jumpToS;
     for (const chunks = this.#show?.chunks ?? []; ; ) {
       if (this.failed) [this.#jumpToS, this.#source] = [this.#failedAtS(), undefined];
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);

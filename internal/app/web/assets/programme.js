@@ -1,0 +1,61 @@
+// What the operator tells the audience: the title, a countdown, the telescope on air, announcements and markers.
+
+import { fill, make, write } from "./dom.js";
+
+/** The name of the telescope changes when the picture does, which is this much after its first frame was made, at most. */
+const NOTES_TRAIL_MS = 1000;
+
+/** @type {Programme} */
+let programme = {};
+/** The origin's clock minus this page's. */
+let clockOffsetMs = NaN;
+let [shownTelescope, cutAtMs] = ["", 0];
+
+const originMs = () => performance.now() + clockOffsetMs;
+
+/** @param {Status} status */
+export function followProgramme(status) {
+  clockOffsetMs = (status.origin_time_ms ?? NaN) - performance.now();
+  if (status.programme?.telescope !== programme.telescope) cutAtMs = originMs() - NOTES_TRAIL_MS;
+  programme = status.programme ?? {};
+}
+
+/** As on a clock, such as 2:05 or 1:02:05, with the days in front. @param {number} ms */
+function timeLeft(ms) {
+  const s = Math.ceil(ms / 1000), days = Math.floor(s / 86400);
+  const clock = new Date(s * 1000).toISOString().slice(11, 19);
+  return days ? `${days} d ${clock}` : clock.replace(/^(00:)?0?/, "");
+}
+
+/**
+ * Brings the page up to date.
+ * @param {number} pictureMs when the frame on the screen left the source; NaN if there is none
+ * @param {(timeMs: number) => string} replayAt the address of the replay from a time
+ * @returns {{title: string, counting: boolean, spoken: string}} spoken is the text for a full screen that shows only captions
+ */
+export function showProgramme(pictureMs, replayAt) {
+  const { title = "", telescope = "", starts_ms: startsMs = 0, announcement, markers = [] } = programme;
+  if (!(pictureMs < cutAtMs)) shownTelescope = telescope;
+  const announced = announcement && originMs() < announcement.until_ms ? announcement.text : "";
+  const counting = originMs() < startsMs;
+  write({
+    title,
+    telescope: shownTelescope,
+    credit: [title, shownTelescope].filter(Boolean).join(" · "),
+    announcement: announced,
+    countdown: counting ? `Starts in ${timeLeft(startsMs - originMs())}` : "",
+  });
+  fill("chapters", chapterLinks(markers.filter(({ time_ms }) => time_ms <= originMs()), replayAt));
+  return { title, counting, spoken: announced };
+}
+
+/** @param {Marker[]} markers @param {(timeMs: number) => string} replayAt */
+export function chapterLinks(markers, replayAt) {
+  return markers.map(({ name, time_ms }) => make("a", { href: replayAt(time_ms), translate: "no" }, name));
+}
+
+/** A jump to a marker starts this much before it. The operator marks what they have just seen, and that was 3 s old. */
+const LEAD_IN_MS = 5000;
+
+/** The time at which the page's address asks the replay to start, or NaN. */
+export const askedTimeMs = () => Number(/^#at=(\d+)$/.exec(location.hash)?.[1]) - LEAD_IN_MS;
