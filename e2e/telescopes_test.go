@@ -92,7 +92,7 @@ func TestTheAudienceIsToldOfTheShow(t *testing.T) {
 	viewer := startViewer(t, origin.Link)
 	player, console := openPage(t, viewer.HTTP), openPage(t, origin.ownPage())
 	player.waitText("title", "Luxor <2027>")
-	player.waitText("countdown", "Starts in 1:2")
+	player.waitText("curtain-title", "Starts in 1:2")
 	player.waitText("state", "Starting soon")
 	player.look("viewer-countdown")
 

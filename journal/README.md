@@ -15,6 +15,9 @@ describes the product as it is today.
 
 - [Reading encoders as byte streams](ingest-byte-streams.md)
 - [The last frames of an SRT stream](srt-last-frames.md)
+- [An encoder that is late, and one whose clock drifts](source-backlog.md)
+- [Cutting between telescopes, and notes for the audience](telescopes.md)
+- [HLS that is the same on every gateway](gateway.md)
 - [How a chunk is cut into MP4 fragments](fragments.md)
 - [Joining chunks into one stream for players](players.md)
 - [Keeping the browser's picture close to live](picture.md)

@@ -51,3 +51,11 @@ What is left, and why a wrong figure fails no random schedule yet:
   acknowledged each, the archive lists them, and the eight that were traced ended on 5 to 8 hosts. So they are archived, but
   the checker knows only of announcements. An origin that has lost its disk cannot tell the two kinds apart, so the checker needs its
   own record of the keepers' disks over time.
+
+## What the audience lost
+
+With 21 of 31 viewers losing chunks, the console showed no gap: a viewer counts as behind only after 8 s with no chunk at all, and the lags came from the tree's sums,
+which a viewer that is cut off is not in. The count of people already reaches the origin from everyone, so it now carries lost seconds and lag too, in 10 more bytes for each second.
+
+Counting reported gaps alone would be late, because a gap is reported only when the next chunk comes. So a viewer also counts a second as lost once it is too old to be played.
+The first version forgave what was outstanding whenever the source went idle, and counted 258 of 310 skipped chunks. The test now holds it to within 5%.

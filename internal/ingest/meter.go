@@ -85,6 +85,7 @@ func (m *meter) stalled() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.unbroken = 0
+	m.health.Clear(codeSlow) // the chunk that the stall cut short made it look so
 	m.health.Raise(encoderStalled())
 }
 

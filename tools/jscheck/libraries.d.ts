@@ -4,6 +4,10 @@ import HlsClass, { HlsConfig as Config } from "hls.js";
 import UPlotClass from "uplot";
 
 declare global {
+  type CaptionLibrary = typeof import("@svta/cml-608");
+  type CaptionDecoder = import("@svta/cml-608").Cta608Parser;
+  type CaptionScreen = import("@svta/cml-608").CaptionScreen;
+
   const Hls: typeof HlsClass;
   type Hls = HlsClass;
   type HlsConfig = Config;

@@ -82,10 +82,11 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 
 	used := Files{}
 	assets.collect(used, anyName, "", page)
+	used["vendor/Apache-2.0.LICENSE"] = assets["vendor/Apache-2.0.LICENSE"] // of the captions' decoder, and of hls.js
 	if cfg.Gateway == nil {
 		delete(used, hlsLibrary)
 	} else {
-		used["vendor/hls.js.LICENSE"], used["vendor/Apache-2.0.LICENSE"] = assets["vendor/hls.js.LICENSE"], assets["vendor/Apache-2.0.LICENSE"]
+		used["vendor/hls.js.LICENSE"] = assets["vendor/hls.js.LICENSE"]
 	}
 	folder := "umbra-" + used.hash()
 	page = bytes.Replace(page, []byte("<!--site-->"), head(b, cfg.Gateway, assets), 1)

@@ -1,6 +1,14 @@
 // The only ways in which the pages touch the document. Text always goes in as
 // text: the pages' security policy makes the browser refuse markup from strings.
 
+/** Puts the page's English into the reader's language. @type {(text: string) => string} */
+let translate = (text) => text;
+
+/** From now on, all text is translated, except in elements marked translate="no". @param {typeof translate} translator */
+export function translateWith(translator) {
+  translate = translator;
+}
+
 /**
  * @template {Element} T
  * @param {string} id
@@ -19,8 +27,9 @@ export function find(id, kind) {
  * @param {Record<string, string>} texts
  */
 export function write(texts) {
-  for (const [id, text] of Object.entries(texts)) {
+  for (const [id, english] of Object.entries(texts)) {
     const element = find(id, Element);
+    const text = element.getAttribute("translate") === "no" ? english : translate(english);
     if (element.textContent !== text) element.textContent = text;
   }
 }
@@ -51,7 +60,7 @@ export function make(tag, attributes = {}, ...children) {
     ? document.createElementNS("http://www.w3.org/2000/svg", tag.slice(4))
     : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.append(...children);
+  element.append(...children.map((child) => (typeof child === "string" && attributes.translate !== "no" ? translate(child) : child)));
   return element;
 }
 

@@ -1,7 +1,7 @@
 // Figures as people read them. Sizes are decimal, as on the command line.
 
 /** @param {number} n */
-export const count = (n) => Math.round(n).toLocaleString("en");
+export const count = (n) => Math.round(n).toLocaleString(document.documentElement.lang);
 
 /** A count in little room, such as 12K. */
 export const compact = new Intl.NumberFormat("en", { notation: "compact" }).format;

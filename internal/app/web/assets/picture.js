@@ -1,6 +1,7 @@
 // Plays an HLS playlist in a video element: with hls.js where the browser has
 // Media Source, and by the browser's own HLS (older iPhones) where it has not.
 
+import { captionsOf } from "./captions.js";
 import { H264, Screen } from "./screen.js";
 
 /**
@@ -55,6 +56,7 @@ export class Picture extends Screen {
         this.failed ||= error.fatal;
         this.failedSegment = /(\d+)\.\w+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
+      this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset }) => captionsOf(this.video).read(data, offset ?? 0));
       this.#hls.loadSource(url);
       this.#hls.attachMedia(this.video);
     } else {

@@ -31,22 +31,23 @@ function timeLeft(ms) {
  * Brings the page up to date.
  * @param {number} pictureMs when the frame on the screen left the source; NaN if there is none
  * @param {(timeMs: number) => string} replayAt the address of the replay from a time
- * @returns {{title: string, counting: boolean, spoken: string}} spoken is the text for a full screen that shows only captions
+ * @returns {{title: string, countdown: string, spoken: string}} spoken is the text for a full screen that shows only captions
  */
 export function showProgramme(pictureMs, replayAt) {
   const { title = "", telescope = "", starts_ms: startsMs = 0, announcement, markers = [] } = programme;
   if (!(pictureMs < cutAtMs)) shownTelescope = telescope;
   const announced = announcement && originMs() < announcement.until_ms ? announcement.text : "";
   const counting = originMs() < startsMs;
+  const countdown = counting ? `Starts in ${timeLeft(startsMs - originMs())}` : "";
   write({
     title,
     telescope: shownTelescope,
     credit: [title, shownTelescope].filter(Boolean).join(" · "),
     announcement: announced,
-    countdown: counting ? `Starts in ${timeLeft(startsMs - originMs())}` : "",
+    countdown: Number.isNaN(pictureMs) ? "" : countdown, // with no picture, the curtain has it
   });
   fill("chapters", chapterLinks(markers.filter(({ time_ms }) => time_ms <= originMs()), replayAt));
-  return { title, counting, spoken: announced };
+  return { title, countdown, spoken: announced };
 }
 
 /** @param {Marker[]} markers @param {(timeMs: number) => string} replayAt */

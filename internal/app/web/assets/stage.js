@@ -1,10 +1,12 @@
 // The part of the viewer's page that is the same whether umbra runs as a program or in the page itself.
 
+import { captionsOf } from "./captions.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { count, plural, seconds } from "./format.js";
 import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
+import { translate } from "./language.js";
 import { followProgramme, showProgramme } from "./programme.js";
-import { NOT_STARTED } from "./states.js";
+import { withCountdown } from "./states.js";
 import { showWarnings } from "./warnings.js";
 
 /**
@@ -41,7 +43,7 @@ function showStage({ picture, describe, keepers }) {
   const now = performance.now();
   if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
   const programme = showProgramme(picture.sourceTimeMs, (timeMs) => `${find("replay", HTMLAnchorElement).getAttribute("href")}#at=${timeMs}`);
-  const words = programme.counting && latest?.state === "source-idle" ? NOT_STARTED : describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 });
+  const words = withCountdown(describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 }), latest, picture.showing ? "" : programme.countdown);
   const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
   const archiveOnly = !picture.showing && !!(keepers ?? latest?.archive?.keepers) && !!latest?.warnings.some(({ code }) => code === "no-origin");
   const uncovered = (picture.showing || picture.paused) && !over;
@@ -54,13 +56,16 @@ function showStage({ picture, describe, keepers }) {
     "lag": running && picture.lagS > 0 ? `${seconds(picture.lagS)} from the source` : "",
   });
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over || archiveOnly });
-  caption([words.title, words.detail, programme.spoken].filter(Boolean).join("\n"));
+  caption([translate(words.title ?? ""), translate(words.detail ?? ""), programme.spoken].filter(Boolean).join("\n"));
+  const { track } = captionsOf(video);
+  captionsButton.hidden = !track;
+  captionsButton.setAttribute("aria-pressed", String(track?.mode === "showing"));
   curtain.classList.toggle("note", uncovered);
   // Above a full screen, the link to the replay could be seen but not pressed.
   if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
   // Controls under the curtain would take the keyboard's focus unseen.
   video.controls = uncovered;
-  document.title = `${words.label} · ${programme.title || "umbra"}`;
+  document.title = `${translate(words.label)} · ${programme.title || "umbra"}`;
 }
 
 /** @param {Status} status @param {string} staying what a person does to stay */
@@ -103,10 +108,26 @@ find("sound", HTMLButtonElement).addEventListener("click", () => {
   video.muted = false;
   video.focus();
 });
-// The video takes the space bar only while it has the focus, which it lacks on a fresh page.
+// A video takes keys only while it has the focus, which it lacks on a fresh page, and browsers differ in which.
+/** @type {Record<string, (() => unknown) | undefined>} */
+const KEYS = {
+  " ": () => (video.paused ? video.play() : video.pause()),
+  "m": () => (video.muted = !video.muted),
+  "f": () => (document.fullscreenElement ? document.exitFullscreen() : video.requestFullscreen?.()),
+  "c": () => toggleCaptions(),
+};
 addEventListener("keydown", (event) => {
-  if (event.key !== " " || event.target !== document.body || !video.controls) return;
+  const act = KEYS[event.key.toLowerCase()];
+  const ours = event.target === document.body || event.target === video && event.key !== " ";
+  if (!act || !ours || !video.controls || event.ctrlKey || event.altKey || event.metaKey) return;
   event.preventDefault();
-  if (video.paused) video.play().catch(() => {});
-  else video.pause();
+  Promise.resolve(act()).catch(() => {}); // the browser may refuse to play, or to fill the screen
 });
+
+const captionsButton = find("captions", HTMLButtonElement);
+captionsButton.addEventListener("click", toggleCaptions);
+
+function toggleCaptions() {
+  const track = captionsOf(video).track;
+  if (track) track.mode = track.mode === "showing" ? "hidden" : "showing";
+}

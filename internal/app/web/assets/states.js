@@ -47,8 +47,17 @@ const WORDS = {
 /** Changes some of the words, for a page that runs umbra itself. @param {Partial<typeof WORDS>} words */
 export const reword = (words) => Object.assign(WORDS, words);
 
-/** What an idle source means while the countdown runs. @type {Words} */
-export const NOT_STARTED = { label: "Starting soon", tone: "notice", title: "The show has not started yet", detail: "You have a place. The picture starts by itself." };
+/**
+ * Before the start, an idle source is no fault.
+ * @param {Words} words
+ * @param {Status | null} status
+ * @param {string} countdown empty if there is none
+ * @returns {Words}
+ */
+export function withCountdown(words, status, countdown) {
+  if (!countdown || status?.state !== "source-idle") return words;
+  return { label: "Starting soon", tone: "notice", title: countdown, detail: "You have a place. The picture starts by itself." };
+}
 
 /**
  * Chooses what the player says. "Live" takes both umbra's word and the picture's:

@@ -1,5 +1,7 @@
 // Puts verified segments into a video element, through Media Source.
 
+import { captionsOf } from "../captions.js";
+
 /** An iPhone has only the managed kind, and may drop what it has buffered at any time. */
 const Source = self.MediaSource ?? self.ManagedMediaSource;
 
@@ -18,6 +20,7 @@ export class VideoSource {
   #ending = false;
   #clearing = false;
   #onChange;
+  #captions;
 
   /**
    * @param {HTMLVideoElement} video
@@ -26,6 +29,7 @@ export class VideoSource {
    */
   constructor(video, onChange, lengthS) {
     this.#onChange = onChange;
+    this.#captions = captionsOf(video);
     // A managed source opens only if it is sure that the video will not go to another screen by AirPlay.
     video.disableRemotePlayback = true;
     const address = video.src = URL.createObjectURL(this.#source);
@@ -105,5 +109,6 @@ export class VideoSource {
     this.#placed.push(place);
     if (this.#buffer.timestampOffset !== offsetS) this.#buffer.timestampOffset = offsetS;
     this.#buffer.appendBuffer(bytes);
+    this.#captions.read(new Uint8Array(bytes), offsetS);
   }
 }

@@ -1,0 +1,19 @@
+# HLS that is the same on every gateway
+
+A cache in front of two gateways mixes their answers, so a segment's name, bytes, sequence number and discontinuity number must be equal on both.
+A viewer's own playlist has none of that. It closes up its own gaps, shifts all times to its own start, and counts from when it began.
+
+| Option | Result |
+| --- | --- |
+| Serve the viewer's playlist, and pin each player to one gateway | A player must reload when its gateway dies, and the cache holds everything twice. Not built. |
+| Number segments by the second of their time | Chunks are not exactly 1 s long, so two can fall into one second. Not built. |
+| List a missed chunk, with `EXT-X-GAP` or a 404 | VLC sticks on both ([players](players.md)). |
+| Make each segment from its chunk alone, as the replay does, and begin the playlist anew after a gap | Chosen |
+
+One thing cannot be known from a chunk alone: how many breaks came before it. So the origin signs that count into each chunk, in 19 bytes.
+It starts from the time, so it rises across restarts, and stays under 2^31, which is all that ExoPlayer reads.
+A viewer's own playlist starts its numbers from the time too. It used the chunk's number, which passed 2^31 after a restore,
+and went back after a restart when a long exposure had made several segments of one chunk.
+
+The cost is that a gateway cannot split a long exposure, so its target duration then grows.
+[The figures](../docs/figures.md#the-gateway) have the run with 500 players. Exactly one request for each segment misses the cache, because nginx makes the others wait for it.
