@@ -66,11 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// A name that takes longer is waited for once the page is up, and can say so.
 	starting, cancel := context.WithTimeout(ctx, firstLookupTime)
 	defer cancel()
-	entries := make(chan []netip.AddrPort, 1)
-	go func() {
-		found, _ := invite.Resolve(starting, cfg.Link.Entries) // without any, the joiner asks the origin
-		entries <- found
-	}()
+	entries := lookUpEntries(ctx, cfg.Link)
 	origins, lookupErr := invite.Resolve(starting, cfg.Link.Origins)
 	name := cfg.Link.ID()[:nameLength]
 	dir, err := openFolder(cfg.Data, name)
@@ -110,7 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 			v.keeper.ServeTab(channel, from, d.Socket.ShareQUICLimit)
 		},
 		Viewer: &tree.ViewerConfig{
-			Config: tree.Config{Origins: origins, Entries: <-entries, Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
+			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
 			Line: ownline.Name(d.Link.Key, origins),
 		},
 	})
