@@ -12,8 +12,14 @@ import (
 // publishClock sends the clock stream over RTMP. Extra output options override the usual ones.
 func publishClock(t *testing.T, rtmpURL string, extra ...string) *process {
 	t.Helper()
+	return publishClockAs(t, append(extra, "-f", "flv", rtmpURL)...)
+}
+
+// publishClockAs encodes the clock stream to the given output.
+func publishClockAs(t *testing.T, output ...string) *process {
+	t.Helper()
 	args := strings.Fields(clockstream.Input + " " + clockstream.Encoding)
-	cmd := exec.Command(need(t, "ffmpeg"), append(append(args, extra...), "-f", "flv", rtmpURL)...)
+	cmd := exec.Command(need(t, "ffmpeg"), append(args, output...)...)
 	frames, err := cmd.StdinPipe()
 	must(t, err)
 	encoder := start(t, cmd)

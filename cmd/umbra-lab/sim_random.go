@@ -23,18 +23,22 @@ func init() { root.AddCommand(newRandomCommand(), newReplayCommand()) }
 // shownSeeds is how many failing seeds are spelled out for each kind of violation.
 const shownSeeds = 8
 
-// scheduleFlag chooses between the two families of random schedules.
-type scheduleFlag struct{ lines bool }
+// scheduleFlag chooses among the families of random schedules.
+type scheduleFlag struct{ lines, backup bool }
 
 func addScheduleFlag(cmd *cobra.Command) *scheduleFlag {
 	f := new(scheduleFlag)
 	cmd.Flags().BoolVar(&f.lines, "lines", false, "use the schedules with shortages and home lines, where no admitted viewer may lose a chunk to a joiner")
+	cmd.Flags().BoolVar(&f.backup, "backup", false, "use the schedules with two origins, which are parted, frozen and restarted in any order")
+	cmd.MarkFlagsMutuallyExclusive("lines", "backup")
 	return f
 }
 
 func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
 	if f.lines {
 		return scenario.RandomLines(seed)
+	} else if f.backup {
+		return scenario.RandomBackup(seed)
 	}
 	return scenario.Random(seed)
 }
@@ -42,6 +46,8 @@ func (f *scheduleFlag) generate(seed uint64) *scenario.Scenario {
 func (f *scheduleFlag) replayCommand() string {
 	if f.lines {
 		return "umbra-lab replay --lines"
+	} else if f.backup {
+		return "umbra-lab replay --backup"
 	}
 	return "umbra-lab replay"
 }

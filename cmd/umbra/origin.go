@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +10,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/origin"
 	"umbra/internal/base/quantity"
+	"umbra/internal/net/invite"
 )
 
 func newOriginCommand() *cobra.Command {
@@ -18,8 +20,9 @@ func newOriginCommand() *cobra.Command {
 		Long: "Takes an encoder's stream, signs it and roots the tree.\n\n" +
 			"The first run makes the broadcast's key in DIR/origin.key. Back that file up:\n" +
 			"it is what keeps the link valid.",
-		Example: "  umbra origin --data eclipse --upload 60Mbps --advertise eclipse.example.org",
-		Args:    cobra.NoArgs,
+		Example: "  umbra origin --data eclipse --upload 60Mbps --advertise eclipse.example.org\n" +
+			"  umbra origin --data copy --upload 20Mbps --backup umbra://...",
+		Args: cobra.NoArgs,
 	}
 	var serve serveFlags
 	var cfg origin.Config
@@ -37,9 +40,18 @@ func newOriginCommand() *cobra.Command {
 	starts := addParsedFlag(cmd, "starts", "", origin.ParseTime, "the `TIME` in UTC that viewers count down to, such as '2027-08-02 10:05'")
 	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended (acts only when newly added)")
 
+	backup := flags.String("backup", "", "stand by for the origin of `LINK`, and take over if it fails; DIR needs a copy of its origin.key")
+
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if serve.options.Data == "" {
 			return errors.New("the origin needs --data DIR, a folder for the broadcast's key")
+		}
+		if flags.Changed("backup") {
+			link, err := invite.Parse(*backup)
+			if err != nil {
+				return fmt.Errorf("--backup: %w", err)
+			}
+			cfg.Backup = &link
 		}
 		events, log := newQueuedWriter(cmd.OutOrStdout(), false), newQueuedWriter(cmd.ErrOrStderr(), true)
 		defer events.drain()

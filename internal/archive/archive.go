@@ -80,6 +80,8 @@ type Config struct {
 	// Fresh says that the origin has just made its key, so it has nothing to catch
 	// up on. It means nothing for a peer.
 	Fresh bool
+	// Standby says that the origin begins by standing by for another.
+	Standby bool
 	// Archived is called on the origin for each item, from many goroutines.
 	Archived func(Event)
 	// Conduct, if set, replaces a keeper's honest one.
@@ -105,7 +107,7 @@ func (c Config) node() (membership.Config, error) {
 	}
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return membership.Config{
-		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh,
+		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh, Standby: c.Standby,
 		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, membership.DefaultTick), ClockOffset: c.ClockOffset,
 	}, err
 }

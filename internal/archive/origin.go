@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"umbra/internal/archive/catalogue"
@@ -57,6 +58,10 @@ type Origin struct {
 	registrar atomic.Pointer[registrar.Registrar]
 	own       atomic.Pointer[httpSource]
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
+
+	dutyMu  sync.Mutex
+	standby bool
+	opened  *registrar.Registrar // before it runs
 }
 
 // NewOrigin does no I/O.
@@ -65,7 +70,7 @@ func NewOrigin(cfg Config) *Origin {
 	if cfg.Disk == nil {
 		cfg.Disk = disk.Dir(filepath.Join(cfg.Dir, Folder)) // the registrar makes the folder, once the disk lets it
 	}
-	o := &Origin{cfg: cfg, feed: registrar.NewFeed()}
+	o := &Origin{cfg: cfg, feed: registrar.NewFeed(), standby: cfg.Standby}
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil
@@ -87,6 +92,15 @@ func (o *Origin) Chunk(c *chunk.Chunk) { o.feed.Chunk(c) }
 // Unshown takes a chunk that no keeper gets from the tree. It never blocks.
 func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 
+// SetActing says whether the origin acts, or stands by for another. It never blocks.
+func (o *Origin) SetActing(acting bool) {
+	o.dutyMu.Lock()
+	defer o.dutyMu.Unlock()
+	if o.standby = !acting; o.opened != nil {
+		o.opened.SetActing(acting)
+	}
+}
+
 // Run works until ctx ends.
 func (o *Origin) Run(ctx context.Context) error {
 	defer o.feed.Close()
@@ -96,6 +110,10 @@ func (o *Origin) Run(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
+	o.dutyMu.Lock()
+	o.opened = r
+	r.SetActing(!o.standby)
+	o.dutyMu.Unlock()
 	return r.Run(ctx, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {

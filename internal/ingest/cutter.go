@@ -101,6 +101,14 @@ func (c *cutter) write(p []byte) {
 	c.sink.Write(p)
 }
 
+// breakOff ends the open chunk before its time, if there is one.
+func (c *cutter) breakOff() {
+	if c.open {
+		c.sink.BreakOff()
+		c.close()
+	}
+}
+
 // close ends the open chunk, if there is one.
 func (c *cutter) close() {
 	if !c.open {

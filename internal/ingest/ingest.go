@@ -31,6 +31,8 @@ type Sink interface {
 	EndChunk()
 	// KeepAlive comes between chunks, once a second, while a slow camera makes its next picture.
 	KeepAlive()
+	// BreakOff says that the encoder has stopped within the open chunk, which is about to be ended short.
+	BreakOff()
 }
 
 // Config is what an Ingest needs. All of it is required.

@@ -53,6 +53,7 @@ func (noSink) BeginChunk(bool) {}
 func (noSink) Write([]byte)    {}
 func (noSink) EndChunk()       {}
 func (noSink) KeepAlive()      {}
+func (noSink) BreakOff()       {}
 
 // take passes a picture on. It returns how many AAC frames overlapped others. The caller holds mu.
 func (in *input) take(s shot) (overlap int) {

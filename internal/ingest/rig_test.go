@@ -72,6 +72,8 @@ func (r *rig) BeginChunk(keyframe bool) {
 
 func (r *rig) Write(p []byte) { r.open.data = append(r.open.data, p...) }
 
+func (r *rig) BreakOff() {}
+
 func (r *rig) KeepAlive() {
 	if r.open != nil {
 		r.t.Error("KeepAlive came inside a chunk")

@@ -88,7 +88,7 @@ func (sw *switcher) pause(in *input, expected bool) {
 	sw.mu.Lock()
 	defer sw.mu.Unlock()
 	if sw.onAir.Load() == in {
-		if sw.cutter.close(); expected {
+		if sw.cutter.breakOff(); expected {
 			sw.cutter.sink.KeepAlive()
 		}
 	}

@@ -115,8 +115,10 @@ type OriginConfig struct {
 	Reserved   uint64
 	ReservedAt unit.Instant
 	// Reserve notes that chunk numbers up to seq may be in use, for a later start to
-	// check its clock against. It is called about once a minute, and must not block.
+	// check its clock against. It is called when a run begins, and must not block.
 	Reserve func(seq uint64)
+	// Backup says that this is the second of two origins. A Broadcaster then begins by standing by.
+	Backup bool
 	// Ended says that an earlier run ended the broadcast.
 	Ended bool
 	// LearnEnd is set if the origin has lost its record of whether the broadcast has ended. It then

@@ -6,8 +6,10 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
 	"umbra/internal/tree/admission"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
@@ -23,13 +25,19 @@ type relay struct {
 	node local.Node
 	down downstream.Downstream
 	desk admission.Desk
+	// source is down's, and is replaced when a Broadcaster changes roles.
+	source struct{ downstream.Source }
 
 	quitBy unit.Instant // zero unless it is quitting
 	done   bool
 }
 
-func (r *relay) init(cfg Config, env Env, limits *local.Limits, reach wire.Reach, closed func(unit.Instant, *conn.Conn)) {
+func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits, reach wire.Reach, closed func(unit.Instant, *conn.Conn)) {
 	n := &r.node
+	if n.Rand != nil {
+		r.changeRole(now, cfg, limits, reach, closed)
+		return
+	}
 	*n = local.Node{ID: cfg.Self, Tuning: cfg.Tuning, Limits: limits, Permits: permit.NewIssuer(cfg.Seed), Rand: rand.New(rand.NewChaCha8(cfg.Seed))}
 	if n.Tuning == nil {
 		n.Tuning = &tuning.Default
@@ -42,6 +50,31 @@ func (r *relay) init(cfg Config, env Env, limits *local.Limits, reach wire.Reach
 	}
 	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
 	n.Conns.SetCarrier(cfg.Carrier)
+}
+
+// changeRole keeps the connections that others have dialled, and with them the children.
+func (r *relay) changeRole(now unit.Instant, cfg Config, limits *local.Limits, reach wire.Reach, closed func(unit.Instant, *conn.Conn)) {
+	n := &r.node
+	for c := range n.Conns.All() {
+		if c.Outgoing() {
+			n.Conns.Close(now, c)
+		}
+	}
+	n.Limits, n.MostChildren, n.Bulletins = limits, nil, local.Bulletins{}
+	n.Conns.Closed, n.Conns.NAT, n.Conns.Origins, n.Conns.OriginID = closed, nat.New(cfg.Self, reach), cfg.Origins, identity.ID{}
+	n.Conns.SetCarrier(cfg.Carrier)
+	n.Position.Outside.Clear()
+	n.Position.Queue = 0
+}
+
+// serve gives the node its store and its source. After a change of roles, the new store starts with the old one's slices.
+func (r *relay) serve(store *playout.Store, source downstream.Source) {
+	if r.source.Source = source; r.node.Store != nil {
+		*store, r.node.Store = *r.node.Store, store
+		return
+	}
+	r.node.Store = store
+	r.down.Init(&r.node, &r.source)
 }
 
 // beginRound does the periodic work that is common to all nodes.

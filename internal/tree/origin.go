@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ import (
 
 // Origin is the Node at the root of the tree. It holds nothing for any one viewer.
 type Origin struct {
-	relay
+	*relay
 	// Slicer takes the source's chunks.
 	Slicer *slicer.Slicer
 
@@ -37,17 +38,24 @@ type Origin struct {
 	watching uint32           // people, as of the last round
 	signed   uint64           // the newest chunk
 	named    []netip.AddrPort // the keepers that bulletins name at present
+	pair     *wire.Pair       // nil unless there are two origins
 }
 
 // NewOrigin returns the root of a tree.
 func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
-	o := &Origin{signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, verifier: cfg.Verifier}
-	o.init(cfg.Config, env, &local.OriginLimits, wire.Open, func(_ unit.Instant, c *conn.Conn) { o.down.Closed(c) })
+	return newOrigin(now, cfg, env, new(relay), 0, nil)
+}
+
+// newOrigin makes r the root. A run that takes over has a plan, and may keep the last one's clock, which run then names.
+func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64, plan *slicer.Succession) *Origin {
+	o := &Origin{relay: r, signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, verifier: cfg.Verifier}
+	o.init(now, cfg.Config, env, &local.OriginLimits, wire.Open, func(_ unit.Instant, c *conn.Conn) { o.down.Closed(c) })
 	n := &o.node
-	n.Store, n.Rate, n.Position.Path = &o.store, cfg.Rate, []identity.Tag{cfg.Self.Tag()}
+	n.Rate, n.Position.Path = cfg.Rate, []identity.Tag{cfg.Self.Tag()}
 	n.Rounds = local.NewRounds(now, now, tuning.QuickRound)
-	o.run = n.Rand.Uint64()
-	o.down.Init(n, originSource{n, &o.census})
+	seed := n.Rand.Uint64()
+	o.run = cmp.Or(run, seed)
+	o.serve(&o.store, originSource{n, &o.census})
 	if cfg.Restarted {
 		o.census.Restarted(now)
 	}
@@ -55,7 +63,7 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
 	o.desk.Gate = o.gate
 	o.Slicer = slicer.New(now, slicer.Config{
-		Signer: o.signer, Run: o.run, Seed: o.run, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
+		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,
 		Notes: cfg.Notes,
 		OnSlice: func(s *chunk.Slice) {
@@ -175,7 +183,7 @@ func (o *Origin) signBulletin(now unit.Instant) {
 	keepers := slices.Clone(n.Position.Keepers)
 	n.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	o.named = keepers[:min(len(keepers), wire.MaxKeepers)]
-	m := &wire.SignedBulletin{Bulletin: o.bulletin(now)}
+	m := &wire.SignedBulletin{Bulletin: o.bulletin(now), Pair: o.pair}
 	m.Sig = o.signer.Statement(wire.BulletinDomain, m.Signed())
 	n.Bulletins.Newest, n.Bulletins.Signed = m.Bulletin, m
 }

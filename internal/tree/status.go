@@ -59,6 +59,8 @@ type Counters = local.Counters
 // OriginStatus is zero on a viewer.
 type OriginStatus struct {
 	Run           uint64
+	Epoch         uint32
+	Pair          *PairStatus  // nil unless there are two origins
 	People        *wire.People // nil for a few seconds after a restart or a stall, until the audience has been heard from
 	Reached       bool         // a question has come from as far away as the link is meant to work
 	Quality       census.Quality

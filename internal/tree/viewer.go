@@ -15,25 +15,29 @@ import (
 
 // Viewer is a Node that gets the stream from a parent, plays it and relays it.
 type Viewer struct {
-	relay
+	*relay
 	player playout.Player
 	up     upstream.Upstream
 }
 
 // NewViewer returns a viewer that starts to join at its first Advance.
 func NewViewer(now unit.Instant, cfg ViewerConfig, env Env) *Viewer {
-	v := new(Viewer)
+	return newViewer(now, cfg, env, new(relay))
+}
+
+func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
+	v := &Viewer{relay: r}
 	limits := &local.ViewerLimits
 	if cfg.Leaf {
 		limits = &local.LeafLimits
 	}
-	v.init(cfg.Config, env, limits, wire.Cone, v.closed)
+	v.init(now, cfg.Config, env, limits, wire.Cone, v.closed)
 	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
-	v.node.Store, v.node.Line = &v.player.Store, cfg.Line
+	v.node.Line = cfg.Line
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
 	v.AddEntries(cfg.Entries)
-	v.down.Init(&v.node, v.up.Source())
+	v.serve(&v.player.Store, v.up.Source())
 	return v
 }
 
@@ -52,6 +56,10 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 		v.desk.Answer(now, p.Addr, m)
 	}
 	if v.up.OnAnswer(now, p.Msg) {
+		return
+	}
+	if m, ok := p.Msg.(*wire.Rally); ok {
+		v.up.OnRally(now, p.Addr, m)
 		return
 	}
 	c := v.node.Conns.Receive(now, p)

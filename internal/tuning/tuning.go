@@ -28,6 +28,10 @@ type Values struct {
 	Probation time.Duration
 	// SliceFragments is the size of a full slice, in datagrams.
 	SliceFragments int
+	// A backup origin takes over when it has heard nothing of the other for TakeOverAfter, and this many Witnesses
+	// confirm it. If the other had few children, half of them are enough.
+	TakeOverAfter time.Duration
+	Witnesses     int
 }
 
 // Default is what the product runs with.
@@ -42,6 +46,8 @@ var Default = Values{
 	Silence:         200 * time.Millisecond,
 	Probation:       10 * time.Second,
 	SliceFragments:  7,
+	TakeOverAfter:   500 * time.Millisecond,
+	Witnesses:       3,
 }
 
 // Rounds. A node does its periodic work, such as reporting to its parent, in rounds.

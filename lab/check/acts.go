@@ -60,6 +60,7 @@ type process struct {
 	id        ProcID
 	peer      PeerID
 	host      HostID
+	origin    bool
 	earlier   ProcID // the process whose disk this one found intact
 	life      span
 	paused    spans
@@ -69,7 +70,7 @@ type process struct {
 	record
 }
 
-func (p *process) isOrigin() bool { return p.peer == OriginPeer }
+func (p *process) isOrigin() bool { return p.origin }
 
 // AddHost records a new host and numbers it.
 func (c *Checker) AddHost(uploadMbps float64) HostID {
@@ -92,6 +93,7 @@ func (c *Checker) AddPeer() PeerID {
 // must go on rising from those of the peer's last process.
 func (c *Checker) Start(at time.Duration, peer PeerID, on HostID, sameDisk bool) ProcID {
 	p := &process{id: ProcID(len(c.procs)), peer: peer, host: on, earlier: NoProc, life: span{at, forever}, record: newRecord()}
+	p.origin = slices.Contains(origins(c.scenario), peer)
 	if lives := c.peers[peer]; sameDisk && len(lives) > 0 {
 		p.earlier = lives[len(lives)-1]
 	}

@@ -73,7 +73,7 @@ func (c *Checker) judgeCopies(out *report.Archive, byHash map[string]Claim, copi
 
 func (c *Checker) countItems(out *report.Archive, byHash map[string]Claim, sourceBytes int64) {
 	var lastMoments spans
-	for _, stop := range union(c.down(OriginPeer), spans{{c.end, forever}}) {
+	for _, stop := range union(c.originsDown(), spans{{c.end, forever}}) {
 		lastMoments = lastMoments.add(stop.from-unsettled, stop.from+1)
 	}
 	var delays []float64

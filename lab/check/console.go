@@ -65,10 +65,11 @@ func (c *Checker) countSpans(changes []int, all spans) {
 }
 
 // peopleIn counts the viewers in some states. The states are their own word, which judgeReports holds against what they played.
-func (c *Checker) peopleIn(viewers []viewer, states []string, perhaps ...string) truth {
+func (c *Checker) peopleIn(origin PeerID, viewers []viewer, states []string, perhaps ...string) truth {
 	least, most := make([]int, c.ticks()), make([]int, c.ticks())
+	absent := union(c.downtimes()[origin], c.notAlone(origin))
 	for _, v := range viewers {
-		unheard := union(v.originDown, c.noPath(v.host, OriginHost), v.paused)
+		unheard := union(absent, c.noPath(v.host, HostID(origin)), v.paused)
 		c.countSpans(least, v.inState(states...).minus(unheard))
 		c.countSpans(most, v.inState(slices.Concat(states, perhaps)...))
 	}
@@ -90,14 +91,14 @@ func (c *Checker) archivedItems() truth {
 
 // originOutage is when the origin may say that it does not know a figure: while it was down or frozen,
 // and for the archive's figure, which it must confirm with a keeper, also while it was cut off.
-func (c *Checker) originOutage(f Figure) spans {
-	outage := c.down(OriginPeer)
+func (c *Checker) originOutage(origin PeerID, f Figure) spans {
+	outage := union(c.down(origin), c.notAlone(origin))
 	if f != Archived {
 		return outage
 	}
-	outage = union(outage, c.hosts[OriginHost].muted)
+	outage = union(outage, c.hosts[origin].muted)
 	for _, p := range c.partitions {
-		if slices.Contains(p.hosts, OriginHost) {
+		if slices.Contains(p.hosts, HostID(origin)) {
 			outage = union(outage, spans{p.span})
 		}
 	}
@@ -105,10 +106,22 @@ func (c *Checker) originOutage(f Figure) spans {
 }
 
 func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
+	r.Figures = map[string]report.Figure{}
+	for _, origin := range origins(c.scenario) {
+		c.judgeFiguresOf(origin, r, viewers)
+	}
+	for _, name := range []Figure{Watching, Behind, Queue, Archived} {
+		if f := r.Figures[string(name)]; f.Wrong > 0 && !c.scenario.FiguresOnlyReported {
+			c.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
+		}
+	}
+}
+
+func (c *Checker) judgeFiguresOf(origin PeerID, r *report.Report, viewers []viewer) {
 	truths := map[Figure]truth{
-		Watching: c.peopleIn(viewers, []string{stateLive, stateIdle, stateEnded}),
-		Behind:   c.peopleIn(viewers, []string{stateBehind}),
-		Queue:    c.peopleIn(viewers, []string{stateQueued}, stateJoining),
+		Watching: c.peopleIn(origin, viewers, []string{stateLive, stateIdle, stateEnded}),
+		Behind:   c.peopleIn(origin, viewers, []string{stateBehind}),
+		Queue:    c.peopleIn(origin, viewers, []string{stateQueued}, stateJoining),
 		Archived: c.archivedItems(),
 	}
 	var lying spans
@@ -119,16 +132,21 @@ func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 	}
 	outages := map[Figure]spans{}
 	for f := range truths {
-		outages[f] = c.originOutage(f)
+		outages[f] = c.originOutage(origin, f)
 	}
-	r.Figures = map[string]report.Figure{}
-	for _, id := range c.peers[OriginPeer] {
+	notAlone := c.notAlone(origin)
+	for _, id := range c.peers[origin] {
 		for _, seen := range c.procs[id].readings {
+			if seen.figure == StandingBy {
+				continue
+			}
 			recent := span{seen.at - figureDelay, seen.at + 1}
 			least, most := c.during(truths[seen.figure], recent)
 			off := max(0, least-seen.value-slack(least), seen.value-most-slack(most))
 			switch {
 			case seen.value == NotKnown && outages[seen.figure].overlaps(recent):
+				continue
+			case seen.figure == Archived && seen.value < least && notAlone.overlaps(recent): // it has yet to hear what the other one archived
 				continue
 			case seen.value == NotKnown:
 				off = max(1, least)
@@ -143,11 +161,6 @@ func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
 				f.WorstBy, f.Worst = off, report.Reading{AtS: seen.at.Seconds(), Shown: seen.value, Least: least, Most: most}
 			}
 			r.Figures[string(seen.figure)] = f
-		}
-	}
-	for _, name := range []Figure{Watching, Behind, Queue, Archived} {
-		if f := r.Figures[string(name)]; f.Wrong > 0 && !c.scenario.FiguresOnlyReported {
-			c.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
 		}
 	}
 }

@@ -43,11 +43,12 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 		DurationS: float64(s.Duration), MeasureFromS: float64(s.MeasureFrom),
 		Faults: c.faults, Notes: append([]string{}, c.notes...), Timeline: make([]report.Second, c.seconds()),
 	}
-	originDown := c.down(OriginPeer).minus(spans{{-forever, 0}}) // its first start is no fault
+	down := c.downtimes()
+	r.Takeovers = c.takeovers()
 	var viewers []viewer
 	for _, p := range c.procs {
 		if !p.isOrigin() {
-			viewers = append(viewers, c.viewer(p, originDown))
+			viewers = append(viewers, c.viewer(p, down))
 		}
 	}
 	room := c.newRoom(viewers)

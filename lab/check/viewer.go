@@ -15,9 +15,13 @@ type viewer struct {
 	suspended  spans // that, or no path led to the origin, or the viewer was frozen or dishonest
 }
 
-func (c *Checker) viewer(p *process, originDown spans) viewer {
-	suspended := union(originDown, c.noPath(p.host, OriginHost), p.paused, p.dishonest)
-	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, suspended}
+// viewer takes when each origin was down.
+func (c *Checker) viewer(p *process, down []spans) viewer {
+	originDown := down[OriginPeer]
+	if len(down) > 1 {
+		originDown = c.outOfReach(p.host, down)
+	}
+	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.outOfReach(p.host, down), p.paused, p.dishonest)}
 }
 
 // inState is when one of the states stood.

@@ -131,7 +131,7 @@ func features(s *scenario.Scenario) []string {
 // OriginLead is how long before the first chunk the origin counts as started.
 const OriginLead = 2 * time.Second
 
-// StartOrigin adds the origin's host and starts it, and adds the hosts that the link names. It comes before any Step.
+// StartOrigin adds each origin's host and starts it, and adds the hosts that the link names. It comes before any Step.
 func (d *Director) StartOrigin() {
 	d.now = -OriginLead
 	rng := draws(d.scenario, drawOrigin, 0)
@@ -141,7 +141,15 @@ func (d *Director) StartOrigin() {
 		spec.Family = netmodel.Dual
 	}
 	h := d.addHost(spec)
-	d.start(d.addPeer(h, nil), false)
+	origins := []*peer{d.addPeer(h, nil)}
+	if backup := d.scenario.Backup; backup != nil {
+		spec.UploadMbps, spec.Quality, spec.Uplink = backup.UploadMbps, drawQuality(d.scenario.Network, rng), Host{}.Uplink
+		origins = append(origins, d.addPeer(d.addHost(spec), nil))
+		origins[1].Backup = true
+	}
+	for _, p := range origins {
+		d.start(p, false)
+	}
 	for _, add := range d.namedHosts {
 		add()
 	}

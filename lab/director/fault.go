@@ -85,6 +85,11 @@ func (d *Director) playFault(f *scenario.Fault, when time.Duration, cause *check
 func (d *Director) inflict(f *scenario.Fault, victims []*peer, rng *rand.Rand) (undo []func()) {
 	switch f.Do {
 	case scenario.Partition:
+		for _, p := range d.peers {
+			if f.With > 0 && p.running && !p.IsOrigin() && rng.Float64() < f.With {
+				victims = append(slices.Clip(victims), p)
+			}
+		}
 		hosts := hostsOf(victims)
 		id := d.checker.Partition(d.now, hosts)
 		d.world.Partition(id, hosts)

@@ -23,7 +23,7 @@ func (d *Director) choose(f *scenario.Fault, shape check.Shape, cause *check.Cla
 	var matches []*peer
 	for _, p := range d.peers {
 		switch {
-		case !p.open(f.Do) || p.IsOrigin() != (kind == scenario.WhoOrigin):
+		case !p.open(f.Do) || p.IsOrigin() != kind.IsOrigin() || p.Backup != (kind == scenario.WhoBackup):
 		case kind == scenario.WhoDepth && shape.Depth[p.ID] != depth:
 		case kind == scenario.WhoCrowd && p.crowd.Name != crowd:
 		case f.Who.IsPlace() && !d.placedAt(p.Host, f.Who):

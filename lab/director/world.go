@@ -103,11 +103,12 @@ type Process struct {
 	UploadMbps float64       // what a relay is told of its line; others measure theirs
 	KeepBytes  int64         // on its command line, which no fault changes
 	Steady     bool          // its computer has been on through a night
+	Backup     bool          // it is the backup origin
 	Traits
 }
 
-// IsOrigin tells the origin from the viewers.
-func (p Process) IsOrigin() bool { return p.Peer == check.OriginPeer }
+// IsOrigin tells the origins from the viewers.
+func (p Process) IsOrigin() bool { return p.Peer == check.OriginPeer || p.Backup }
 
 // Traits is what faults have done to a peer. They last through restarts.
 type Traits struct {

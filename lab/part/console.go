@@ -12,6 +12,7 @@ import (
 func figuresIn(status []byte) map[check.Figure]int {
 	var s struct {
 		Origin  struct{ Watching, Behind, Queue int }
+		Backup  *struct{ Acting bool }
 		Archive struct {
 			CaughtUp bool `json:"caught_up"`
 			Origin   struct {
@@ -23,6 +24,9 @@ func figuresIn(status []byte) map[check.Figure]int {
 	s.Origin.Watching, s.Origin.Behind, s.Origin.Queue = check.NotKnown, check.NotKnown, check.NotKnown
 	if json.Unmarshal(status, &s) != nil {
 		return nil
+	}
+	if s.Backup != nil && !s.Backup.Acting {
+		return map[check.Figure]int{check.StandingBy: 0}
 	}
 	archived := check.NotKnown
 	if a := s.Archive; a.CaughtUp {

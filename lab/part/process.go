@@ -68,6 +68,11 @@ func (o Start) start(h *host) error {
 	} else {
 		<-pe.process.ctx.Done() // it may still be quitting
 	}
+	if o.Backup {
+		if err := os.WriteFile(filepath.Join(pe.disk.dir, keyFile), o.Key, 0o600); err != nil {
+			return err
+		}
+	}
 	if err := pe.disk.setFull(o.DiskFull); err != nil {
 		return err
 	}
@@ -96,8 +101,13 @@ func (o Start) arguments(s Setup, line fabric.Line, data string) []string {
 	port := fmt.Sprint(":", FirstPort+o.Seat)
 	common := []string{"--json", "--data", data, "--listen", port, "--http", launch.AnyPort}
 	if o.IsOrigin() {
-		return append([]string{"origin", "--advertise", advertised(line, FirstPort+o.Seat), "--rtmp", "off",
-			"--upload", rate(s.OriginMbps), "--stream", rate(s.Source.Stream.Mbps)}, common...)
+		args := append([]string{"origin", "--advertise", advertised(line, FirstPort+o.Seat), "--rtmp", "off", "--stream", rate(s.Source.Stream.Mbps)}, common...)
+		if o.Backup {
+			return append(args, "--upload", rate(s.BackupMbps), "--backup", o.Link)
+		} else if o.BackupLine != nil {
+			args = append(args, "--advertise", advertised(*o.BackupLine, FirstPort))
+		}
+		return append(args, "--upload", rate(s.OriginMbps))
 	}
 	args := append([]string{"watch"}, common...)
 	if o.Kind == scenario.Relay {

@@ -30,6 +30,7 @@ type Setup struct {
 	// Source holds the seed, the duration and the stream, and nothing else.
 	Source        scenario.Scenario
 	OriginMbps    float64
+	BackupMbps    float64
 	MaxUploadMbps float64 // each viewer's --max-upload; zero for none
 	// Rollbacks and Fills say that disks must be ready for those faults.
 	Rollbacks, Fills bool
@@ -50,7 +51,11 @@ type SetLine struct{ Line fabric.Line }
 type Start struct {
 	director.Process
 	At   time.Duration
-	Link string // empty for the origin
+	Link string // empty for the first origin
+	// Key is the backup origin's copy of the first one's key file.
+	Key []byte
+	// BackupLine, unless it is nil, is for the first origin to name in the link.
+	BackupLine *fabric.Line
 }
 
 // Stop ends a process by one of scenario.Stops.
@@ -134,7 +139,10 @@ type Failure struct{ Reason string }
 type Remark struct{ Text string }
 
 // OriginUp carries the link of an origin that has started.
-type OriginUp struct{ Link string }
+type OriginUp struct {
+	Link string
+	Key  []byte // its key file
+}
 
 // Status is what a process said of itself.
 type Status struct {

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +60,11 @@ func (pr *process) readEvents(stdout io.Reader, watchers *sync.WaitGroup) {
 			pr.api.Store(a)
 			watchers.Go(func() { pr.pollStatus(a) })
 			if pr.IsOrigin() {
-				p.note(OriginUp{e.Link})
+				if !pr.Backup {
+					key, err := os.ReadFile(filepath.Join(pr.disk.dir, keyFile))
+					p.failIf(err)
+					p.note(OriginUp{e.Link, key})
+				}
 				watchers.Go(func() { pr.feed(a) })
 			} else {
 				watchers.Go(func() { pr.watchPlayed(a) })

@@ -26,6 +26,7 @@ type Report struct {
 	ViewersTried      int      `json:"viewers_tried"`
 	ViewersPeak       int      `json:"viewers_peak"`
 	NeverPlayed       int      `json:"never_played"`
+	Takeovers         int      `json:"takeovers"` // by either of two origins
 	Owed              int64    `json:"owed"`
 	Lost              int64    `json:"lost"`
 	LostShare         float64  `json:"lost_share"`

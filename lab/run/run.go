@@ -175,6 +175,7 @@ func (c *conductor) take(from *machine, note part.Note) {
 		from.ready, from.switches = true, n.Switches
 	case part.OriginUp:
 		c.takeLink(n.Link)
+		c.takeKey(n.Key)
 	case part.Ingest:
 		c.order(n.Host, n)
 	case part.Added:

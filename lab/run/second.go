@@ -28,7 +28,7 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream]
 		if t.Host == int(check.OriginHost) {
 			total.Origin, total.OriginControl = sent(t), sent(t)-t.Sent[fabric.Stream]
-		} else if h.seats > 0 {
+		} else if h.seats > 0 && (c.scenario.Backup == nil || t.Host != int(check.BackupHost)) {
 			c.takeHousehold(h, t, s.Index, measured)
 		}
 		c.sources.takeTraffic(s.Index, t, h.station)

@@ -54,7 +54,9 @@ func (c *conductor) takeStatus(s part.Status) {
 	}
 	if s.ArchiveLink != "" {
 		c.archive.link = s.ArchiveLink
-		c.sources.takeStatus(s)
+		if !c.procs[s.Proc].Backup {
+			c.sources.takeStatus(s)
+		}
 	}
 	parent := check.NoProc
 	if peer, known := c.shape.peers[s.Parent]; known {

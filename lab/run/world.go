@@ -23,6 +23,7 @@ import (
 type world struct {
 	link       string           // the origin's
 	entries    []invite.Address // that the viewers' link names besides
+	key        []byte           // the first origin's key file
 	hosts      []*host
 	procs      []director.Process
 	latest     map[check.PeerID]check.ProcID
@@ -60,8 +61,6 @@ func (c *conductor) Refuses(feature string) error {
 	switch {
 	case feature == director.FeatureSteady:
 		return errors.New("only the simulator can pretend that a computer has been on through a night")
-	case feature == director.FeatureBackup:
-		return errors.New("the lab has no backup origin")
 	case c.NoArchive && slices.Contains(archival, feature):
 		return errors.New("it needs the archive, which --no-archive leaves out")
 	case slices.Contains(SwitchedActions, action) && !c.each(func(m *machine) bool { return m.switches })():
@@ -131,7 +130,7 @@ func (c *conductor) Start(p director.Process) {
 		p.KeepBytes = 0
 	}
 	c.procs, c.latest[p.Peer] = append(c.procs, p), p.ID
-	c.order(p.Host, part.Start{Process: p, At: c.now(), Link: c.link})
+	c.orderStart(p)
 	c.trace(c.now(), p.ID, "starts: peer %d, host %d at %v, upload %.1f Mbps, round trip %d ms, NAT %v (symmetric %v), keeps %d MB",
 		p.Peer, p.Host, h.line.Address.IP(), h.line.UploadMbps, h.line.RTT.Milliseconds(), h.line.NAT != netmodel.Open, h.line.NAT == netmodel.SymmetricNAT, p.KeepBytes/1e6)
 }

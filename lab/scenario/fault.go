@@ -14,6 +14,7 @@ type Fault struct {
 	Who    Who     `toml:"who"`
 	Count  int     `toml:"count,omitempty"`
 	Share  float64 `toml:"share,omitempty"`
+	With   float64 `toml:"with,omitempty"`    // the share of the viewers that a partition puts on its victims' side
 	For    Range   `toml:"for_s,omitempty"`   // zero: never undone
 	Every  Range   `toml:"every_s,omitempty"` // zero: once
 	Mbps   Range   `toml:"mbps,omitempty"`

@@ -168,6 +168,8 @@ func (f *Fault) validate(p *problems, crowds []string) {
 	p.require(f.Count == 0 || f.Share == 0, "give count or share, not both")
 	p.within("count", float64(f.Count), 0, maxViewers)
 	p.within("share", f.Share, 0, 1)
+	p.within("with", f.With, 0, 1)
+	p.require(f.With == 0 || f.Do == Partition, "with goes with partition only")
 	p.span("for_s", f.For, 0, maxSeconds)
 	p.require(f.For == Range{} || f.Do != Readdress && f.Do != Rot, "%s cannot be undone: leave for_s out", f.Do)
 	if f.Every != (Range{}) {

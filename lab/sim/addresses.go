@@ -82,10 +82,16 @@ func inIPv6(origin netip.AddrPort) netip.AddrPort {
 
 // origins is what the names in the link resolve to, given the origin's IPv4 address.
 func (s *simulation) origins(origin netip.AddrPort) []netip.AddrPort {
-	if s.scenario.HasIPv6() {
-		return []netip.AddrPort{origin, inIPv6(origin)}
+	origins := []netip.AddrPort{origin}
+	if s.scenario.Backup != nil {
+		origins = append(origins, backupAddress)
 	}
-	return []netip.AddrPort{origin}
+	if s.scenario.HasIPv6() {
+		for _, addr := range origins {
+			origins = append(origins, inIPv6(addr))
+		}
+	}
+	return origins
 }
 
 // lineName tells the host's line from the others at its address, as its router's hardware address would.

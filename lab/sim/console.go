@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"umbra/internal/tree"
 	"umbra/lab/check"
 )
 
@@ -17,6 +18,10 @@ func (p *process) readConsole() {
 	}
 	p.readAt = h.now + consoleEvery
 	saw := func(figure check.Figure, value int) { h.sim.checker.SawFigure(p.id, h.now, figure, value) }
+	if p.node.(*tree.Broadcaster).Acting() == nil {
+		saw(check.StandingBy, 0)
+		return
+	}
 	watching, behind, queue := check.NotKnown, check.NotKnown, check.NotKnown
 	if people := p.node.Status(p.now()).Origin.People; people != nil {
 		watching, behind, queue = int(people.Watching), int(people.Behind), int(people.Queued)

@@ -27,6 +27,7 @@ type ledger struct {
 	// The origin's host writes these. Fetchers get no newer link once it is dead.
 	archiveLink invite.Link
 	shelves     map[string][]catalogue.Shelf // by the SHA-256 of an archived item
+	fromBackup  []func()                     // the backup origin's changes, which wait for the end of the window
 
 	fetching atomic.Int32 // clients that are not done
 }
@@ -36,6 +37,9 @@ func (s *simulation) openLedger() {
 	s.link = invite.Link{Key: s.key.Public().(ed25519.PublicKey), Origins: []invite.Address{{Host: originName, Port: firstPort}}}
 	if s.scenario.HasIPv6() {
 		s.link.Origins = append(s.link.Origins, invite.Address{Host: originIPv6Name, Port: firstPort})
+	}
+	if s.scenario.Backup != nil {
+		s.link.Origins = append(s.link.Origins, invite.AddressOf(backupAddress))
 	}
 	s.archiveLink, s.keepers, s.shelves = s.link, map[identity.Key]check.PeerID{}, map[string][]catalogue.Shelf{}
 }

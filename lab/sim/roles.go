@@ -19,6 +19,7 @@ import (
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/misbehave"
@@ -63,7 +64,7 @@ func (p *process) startArchive(spec director.Process, origin netip.AddrPort) {
 	}
 	a := h.newArchivist(s.seed(seedArchivist, int(p.id)), origin)
 	p.archivist, a.process, a.mount = a, p, p.disk.archive.Mount()
-	cfg := membership.Config{FS: a.mount, Key: s.key, Link: s.link, Fresh: p.id == 0, Tick: membership.DefaultTick, Log: p.logger()}
+	cfg := membership.Config{FS: a.mount, Key: s.key, Link: s.link, Fresh: p.id == 0, Standby: spec.Backup, Tick: membership.DefaultTick, Log: p.logger()}
 	binary.BigEndian.PutUint64(cfg.Machine[:], s.seed64(seedMachine, int(h.id)))
 	if !spec.IsOrigin() {
 		cfg.Key = s.keeperKey(p.identity)
@@ -113,7 +114,7 @@ func (a *archivist) applyPledge() {
 }
 
 // startRegistrar also tells the checker what the origin calls archived, and the
-// director the newest archive link. No other host writes either.
+// director the newest archive link.
 func (a *archivist) startRegistrar(cfg membership.Config) {
 	feed := registrar.NewFeed()
 	a.chunk, a.unshown = feed.Chunk, feed.Unshown
@@ -121,11 +122,12 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 		r, err := registrar.Open(a.ctx, cfg, feed, a.claim)
 		must(err)
 		a.registrar = r
+		r.SetActing(a.process.node.(*tree.Broadcaster).Acting() != nil)
 		must(r.Run(a.ctx, func(ctx context.Context) {
 			for task.Sleep(ctx, time.Second) {
 				// An origin that has just lost its list of keepers would give a worse link than the last.
 				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.CaughtUp() {
-					a.host.sim.archiveLink = link
+					a.host.record(func() { a.host.sim.archiveLink = link })
 				}
 			}
 		}))
@@ -147,8 +149,11 @@ func (a *archivist) claim(archived registrar.Archived) {
 	}
 	for _, item := range archived.Entry.Items() {
 		sum := hex.EncodeToString(item.Hash[:])
-		s.checker.Archived(check.Claim{At: a.host.now, Name: item.Path(), Seq: item.Seq, SHA256: sum, Holders: holders})
-		s.shelves[sum] = archived.Entry.Shelves
+		claim := check.Claim{At: a.host.now, Name: item.Path(), Seq: item.Seq, SHA256: sum, Holders: holders}
+		a.host.record(func() {
+			s.checker.Archived(claim)
+			s.shelves[sum] = archived.Entry.Shelves
+		})
 	}
 }
 

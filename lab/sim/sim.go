@@ -77,7 +77,10 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 	}()
 	s.actAt = -director.OriginLead
 	d.StartOrigin()
-	s.startSource()
+	s.startSource(check.OriginHost)
+	if sc.Backup != nil {
+		s.startSource(check.BackupHost)
+	}
 
 	s.actAt = 0
 	second := time.Duration(0)
@@ -86,6 +89,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 			s.actAt = d.Step(s.actAt)
 		}
 		s.playWindow(now)
+		s.recordBackup()
 		if now >= second {
 			if err := cmp.Or(s.failure, ctx.Err()); err != nil {
 				return nil, err

@@ -8,10 +8,10 @@ import (
 	"umbra/lab/check"
 )
 
-// startSource plays the encoder on the origin's host. A chunk goes to the
+// startSource plays the encoder on an origin's host. A chunk goes to the
 // process that ran when it began.
-func (s *simulation) startSource() {
-	h := s.host(check.OriginHost)
+func (s *simulation) startSource(id check.HostID) {
+	h := s.host(id)
 	var feed func(index int)
 	feed = func(index int) {
 		if p := h.seats[0]; p != nil && check.Due(index) < s.end {
@@ -35,12 +35,12 @@ func (p *process) write(index int, bytes []byte, first, last bool) {
 	}
 	p.host.active = p
 	if first {
-		p.node.(*tree.Origin).Slicer.BeginChunk(p.now(), true)
+		p.node.(*tree.Broadcaster).BeginChunk(p.now(), true)
 	}
-	p.node.(*tree.Origin).Slicer.Write(p.now(), bytes)
+	p.node.(*tree.Broadcaster).Write(p.now(), bytes)
 	if last {
-		p.host.sim.added(index)
-		p.node.(*tree.Origin).Slicer.EndChunk(p.now())
+		p.host.record(func() { p.host.sim.added(index) })
+		p.node.(*tree.Broadcaster).EndChunk(p.now())
 	}
 	p.advance()
 }

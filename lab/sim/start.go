@@ -92,7 +92,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	h.seats[spec.Seat], h.active = p, p
 	if spec.IsOrigin() {
 		p.epoch = firstChunkAt.Add(spec.Skew)
-		p.node = tree.NewOrigin(p.now(), s.originConfig(p, origin), p)
+		p.node = tree.NewBroadcaster(p.now(), s.broadcasterConfig(p, spec, origin), p)
 	} else {
 		// A viewer has only a monotonic clock, whose zero is anywhere in the past.
 		p.epoch = unit.Instant(s.seed64(seedClock, int(p.id))>>8) + 1

@@ -77,9 +77,6 @@ func (w *world) processOf(id identity.ID) check.ProcID {
 
 func (s *simulation) Refuses(feature string) error {
 	switch feature {
-	case director.FeatureBackup:
-		return errors.New("the simulator has no backup origin")
-
 	case string(scenario.Browser), string(scenario.Phone), director.FeatureNoUDP:
 		return errors.New("the simulator has no browsers")
 	}
@@ -168,7 +165,7 @@ func (s *simulation) Start(spec director.Process) {
 func (s *simulation) Stop(spec director.Process, how scenario.Action) {
 	if how == scenario.Wipe {
 		s.peers[spec.Peer] = peer{disk: new(disk)}
-		if spec.IsOrigin() { // its operator restores the key
+		if spec.Peer == check.OriginPeer { // its operator restores the key
 			s.peers[spec.Peer].identity = originIdentity
 		}
 	}

@@ -56,6 +56,7 @@ type Status struct {
 
 	// Each of these is present only on the roles that have it.
 	Origin *Origin `json:"origin,omitempty"`
+	Backup *Backup `json:"backup,omitempty"`
 	// Programme is what the operator tells the audience.
 	Programme  json.RawMessage `json:"programme,omitempty"`
 	Telescopes any             `json:"telescopes,omitempty"`
@@ -98,14 +99,15 @@ type Subtree struct {
 
 // Origin is what only the origin knows.
 type Origin struct {
-	Run           string `json:"run"`
-	*Audience            // left out while it is not known
-	Spare         int    `json:"spare"`
-	DroppedChunks int    `json:"dropped_chunks"`
-	Jumps         int    `json:"jumps"`
-	OwedS         uint64 `json:"owed_s"` // seconds of the show, summed over the audience
-	LostS         uint64 `json:"lost_s"`
-	Posting       bool   `json:"posting"` // a POST /source is on air
+	Run           string           `json:"run"`
+	*Audience                      // left out while it is not known
+	Spare         int              `json:"spare"`
+	DroppedChunks int              `json:"dropped_chunks"`
+	Jumps         int              `json:"jumps"`
+	OwedS         uint64           `json:"owed_s"` // seconds of the show, summed over the audience
+	LostS         uint64           `json:"lost_s"`
+	Posting       bool             `json:"posting"` // a POST /source is on air
+	Pair          *tree.PairStatus `json:"-"`       // what Status.Backup is made from
 }
 
 // Counters is tree.Counters with JSON names.
@@ -170,7 +172,7 @@ func StatusOf(p peer.Status) Status {
 		s.Children[i] = Child{c.Peer.Name, c.Size, c.Slots, c.Upload.InMbps(), c.RTT.Seconds() * 1000, subtreeOf(c.Subtree), relaysOf(c.Climbers)}
 	}
 	if o := p.Origin; o.Run != 0 {
-		s.Origin = &Origin{Run: fmt.Sprintf("%016x", o.Run), Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
+		s.Origin = &Origin{Run: fmt.Sprintf("%08x%08x", o.Epoch, uint32(o.Run)), Pair: o.Pair, Audience: audienceOf(p.Status), Spare: o.Spare, DroppedChunks: o.DroppedChunks, Jumps: o.Jumps}
 		s.Origin.OwedS, s.Origin.LostS = o.Quality.Total.Owed, o.Quality.Total.Lost
 		if !o.Reached {
 			s.Reach = "unknown"

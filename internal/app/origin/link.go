@@ -57,6 +57,9 @@ func (o *origin) makeLink() error {
 			Advice: fmt.Sprintf("Share the new link, or free port %d and restart with --listen :%[1]d.", last),
 		})
 	}
+	if o.cfg.Backup != nil {
+		return o.joinLinks()
+	}
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"umbra/internal/app/daemon"
@@ -48,8 +49,9 @@ type Config struct {
 	Rate       unit.Rate // the stream's
 	Telescopes []string  // each gets a stream key of its own
 	Title      string
-	StartsMS   int64 // when the show begins, in Unix milliseconds, or zero
-	Reopen     bool  // take back an earlier "end broadcast"
+	StartsMS   int64        // when the show begins, in Unix milliseconds, or zero
+	Reopen     bool         // take back an earlier "end broadcast"
+	Backup     *invite.Link // the first origin's, if this one is its backup
 }
 
 type origin struct {
@@ -63,12 +65,19 @@ type origin struct {
 	listening  listening
 	director   *director
 	history    *history
+	keep       *archive.Origin
+	linkAddrs  []netip.AddrPort // the link's origins, as they resolved at the start
 }
 
 // Run is the origin, until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
+	}
+	if cfg.Backup != nil {
+		if err := checkBackupKey(cfg.Data, cfg.Backup); err != nil {
+			return err
+		}
 	}
 	dir, err := datadir.Open(cfg.Data)
 	if err != nil {
@@ -131,19 +140,25 @@ func (o *origin) makeRoot() (err error) {
 	defer cancel()
 	own, _ := invite.Resolve(starting, o.Link.Origins)
 	o.MapPort(own, o.mapped)
-	keep := archive.NewOrigin(o.ArchiveConfig())
-	o.Archive = keep
+	archiving := o.ArchiveConfig()
+	archiving.Standby = o.cfg.Backup != nil
+	keep := archive.NewOrigin(archiving)
+	o.Archive, o.keep, o.linkAddrs = keep, keep, own
 	o.Go(keep.Run)
 	o.countLosses(keep)
 	o.EachSecond(func(context.Context, peer.Status) {
 		keepers := keep.SomeKeepers()
-		o.Peer.DoOrigin(func(node *tree.Origin, _ unit.Instant) { node.SetKeepers(keepers) })
+		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) {
+			if acting := node.Acting(); acting != nil {
+				acting.SetKeepers(keepers)
+			}
+		})
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.cfg.Rate, health: o.Health}}
 	err = o.NewPeer(peer.Config{
 		Key:  o.machineKey(),
 		Sink: chunkSink(keep.Chunk),
-		Origin: &tree.OriginConfig{
+		Origin: &tree.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
 			Rate:       o.cfg.Rate,
@@ -156,7 +171,8 @@ func (o *origin) makeRoot() (err error) {
 			LearnEnd:   o.endLearner(),
 			Notes:      o.director.notes,
 			Unshown:    keep.Unshown,
-		},
+			Backup:     o.cfg.Backup != nil,
+		}, Addr: o.ownAddr(), Fingerprint: fingerprint, Decided: o.record.current().Decided, OnDecision: o.followDecision, OnDuty: o.changeDuty},
 	})
 	o.source.peer = o.Peer
 	return err
@@ -173,6 +189,7 @@ func (o *origin) route() {
 	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
 		s.Programme, s.Telescopes = o.director.notes(), o.ingest.Telescopes()
+		s.Backup = o.pairReport(s.Origin.Pair)
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})
 	o.Web.Handle("/", web.Handler(web.Console))

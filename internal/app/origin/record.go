@@ -37,6 +37,8 @@ type recordState struct {
 	Reserved uint64    `json:"reserved"` // chunk numbers up to this may be in use
 	At       time.Time `json:"reserved_at,omitzero"`
 	Ended    bool      `json:"ended"`
+	// Decided is when the operator last ended or reopened the broadcast, in Unix nanoseconds. Between two origins, the later decision holds.
+	Decided unit.Instant `json:"decided,omitzero"`
 	// ReopenUsed says that the last start had --reopen too, so the flag is no new decision.
 	ReopenUsed bool           `json:"reopen_used,omitzero"`
 	Losses     archive.Losses `json:"losses,omitzero"`
@@ -74,8 +76,9 @@ func (r *record) reserve(seq uint64, now time.Time) {
 	r.update(func(s *recordState) { s.Reserved, s.At = max(s.Reserved, seq), now.UTC() })
 }
 
-func (r *record) setEnded(ended bool) (tried <-chan struct{}) {
-	return r.update(func(s *recordState) { s.Ended = ended })
+// setEnded notes a decision, and when it was made if that is known.
+func (r *record) setEnded(ended bool, decided unit.Instant) (tried <-chan struct{}) {
+	return r.update(func(s *recordState) { s.Ended, s.Decided = ended, max(s.Decided, decided) })
 }
 
 // update never blocks. The channel is closed once the disk has taken or refused the change.

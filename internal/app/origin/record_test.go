@@ -47,7 +47,7 @@ func TestTheRecordNeverWaitsForTheDiskAndCatchesUp(t *testing.T) {
 					r.reserve(seq, time.Now())
 					time.Sleep(time.Minute)
 				}
-				if r.setEnded(true); time.Since(began) != 3*time.Minute || !r.ended() || len(warnings.List()) != 1 {
+				if r.setEnded(true, 0); time.Since(began) != 3*time.Minute || !r.ended() || len(warnings.List()) != 1 {
 					t.Errorf("after %v: ended is %v, and the warnings are %v", time.Since(began), r.ended(), warnings.List())
 				}
 				time.Sleep(outage)

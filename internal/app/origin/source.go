@@ -51,7 +51,7 @@ func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disc
 
 func (f *feed) BeginChunk(keyframe bool) {
 	var contested bool
-	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 		if f.replaced {
 			return
 		}
@@ -69,8 +69,8 @@ func (f *feed) BeginChunk(keyframe bool) {
 		f.onAir, f.inChunk, f.heard = f, true, now
 		f.posted.Store(f.disconnect != nil)
 		f.drops.beginChunk(time.Now())
-		f.backlog.beginChunk(time.Now(), node.Slicer.Ahead(now, 0))
-		node.Slicer.BeginChunk(now, keyframe)
+		f.backlog.beginChunk(time.Now(), node.Ahead(now, 0))
+		node.BeginChunk(now, keyframe)
 	})
 	if contested {
 		f.health.RaiseFor(twoSources, 30*time.Second)
@@ -82,11 +82,16 @@ func (f *feed) EndChunk()      { f.write(nil, true) }
 
 // KeepAlive writes no bytes, which tells the node that its source is still there.
 func (f *feed) KeepAlive() {
-	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 		if f.onAir == f {
-			node.Slicer.Write(now, nil)
+			node.Write(now, nil)
 		}
 	})
+}
+
+// BreakOff lets a backup origin supply the whole of a chunk that this one has only a part of.
+func (f *feed) BreakOff() {
+	f.whileOnAir(func(node *tree.Broadcaster, _ unit.Instant) { node.BreakOff() })
 }
 
 // write adds to the open chunk. A whole chunk is saved before its last slice goes
@@ -94,22 +99,22 @@ func (f *feed) KeepAlive() {
 func (f *feed) write(p []byte, last bool) {
 	f.awaitBudget(len(p))
 	var whole *chunk.Chunk
-	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
+	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
 		if len(p) > 0 {
 			f.drops.write(len(p))
-			node.Slicer.Write(now, p)
+			node.Write(now, p)
 		}
 		if last {
-			whole = node.Slicer.SignChunk()
+			whole = node.SignChunk()
 		}
 	})
 	if whole != nil {
 		f.save(whole)
 	}
 	if last {
-		f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
+		f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
 			f.inChunk = false
-			node.Slicer.EndChunk(now)
+			node.EndChunk(now)
 		})
 	}
 }
@@ -117,9 +122,9 @@ func (f *feed) write(p []byte, last bool) {
 // awaitBudget holds back a source that is catching up, until size more bytes fit the stream's budget.
 func (f *feed) awaitBudget(size int) {
 	var wait, tooOld time.Duration
-	f.whileOnAir(func(node *tree.Origin, now unit.Instant) {
-		if wait, tooOld = f.backlog.admit(node.Slicer.Ahead(now, size)); tooOld > 0 {
-			node.Slicer.SkipBacklog(now, tooOld)
+	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
+		if wait, tooOld = f.backlog.admit(node.Ahead(now, size)); tooOld > 0 {
+			node.SkipBacklog(now, tooOld)
 		}
 	})
 	if tooOld > 0 {
@@ -128,8 +133,8 @@ func (f *feed) awaitBudget(size int) {
 	time.Sleep(wait)
 }
 
-func (f *feed) whileOnAir(act func(*tree.Origin, unit.Instant)) {
-	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+func (f *feed) whileOnAir(act func(*tree.Broadcaster, unit.Instant)) {
+	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 		if f.onAir == f && f.inChunk {
 			f.heard = now
 			act(node, now)
@@ -139,7 +144,7 @@ func (f *feed) whileOnAir(act func(*tree.Origin, unit.Instant)) {
 
 // leave takes f off the air, and reports whether another feed had done so.
 func (f *feed) leave() (replaced bool) {
-	f.peer.DoOrigin(func(node *tree.Origin, now unit.Instant) {
+	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 		if replaced = f.replaced; f.onAir == f {
 			f.abort(node)
 			f.onAir = nil
@@ -149,10 +154,10 @@ func (f *feed) leave() (replaced bool) {
 }
 
 // abort drops a chunk that will never be whole. Viewers see a gap.
-func (s *source) abort(node *tree.Origin) {
+func (s *source) abort(node *tree.Broadcaster) {
 	if s.inChunk {
 		s.inChunk = false
-		node.Slicer.AbortChunk()
+		node.AbortChunk()
 	}
 }
 

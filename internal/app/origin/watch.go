@@ -9,6 +9,7 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
+	"umbra/internal/stream/playout"
 )
 
 const (
@@ -36,13 +37,19 @@ var (
 func (o *origin) watcher() func(context.Context, peer.Status) {
 	var jumps, seconds int
 	crowd := audienceWatch{health: o.Health}
+	pair := pairWatch{origin: o, started: time.Now(), outOfStep: time.Now()}
 	return func(_ context.Context, p peer.Status) {
 		s := httpapi.StatusOf(p)
+		pair.look(p.Origin.Pair, p.State == playout.Live)
+		standsBy := p.Origin.Pair != nil && !p.Origin.Pair.Acting
+		if standsBy {
+			crowd.look(httpapi.Audience{}, 0) // the other origin's console tells of the audience
+		}
 		if audience := s.Origin.Audience; audience != nil {
 			o.history.add(sampleOf(s))
 			crowd.look(*audience, s.Origin.Spare)
 		}
-		o.warnIfUnreached(!p.Origin.Reached && seconds >= unreachedSeconds)
+		o.warnIfUnreached(!p.Origin.Reached && !standsBy && seconds >= unreachedSeconds)
 		o.source.drops.check(time.Now(), p.Origin.DroppedChunks)
 		if seconds++; seconds > settleSeconds && p.Origin.Jumps > jumps {
 			o.Health.RaiseFor(twoOrigins, alarmFor)

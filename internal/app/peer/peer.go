@@ -44,7 +44,7 @@ type Config struct {
 	Sink playout.Sink
 	// One of Viewer and Origin is set. New fills in its Self, Seed, Verifier and Carrier.
 	Viewer *tree.ViewerConfig
-	Origin *tree.OriginConfig
+	Origin *tree.BroadcasterConfig
 	// Wall turns a reading of time.Now into the wall clock's time.
 	Wall func(time.Time) time.Time
 	// Stream, if not nil, serves a browser's reliable data channel, on a goroutine of its own.
@@ -112,7 +112,7 @@ func New(cfg Config) (*Peer, error) {
 	var e tree.Env = env{p.endpoint, cfg.Sink}
 	if cfg.Origin != nil {
 		complete(&cfg.Origin.Config)
-		p.node = tree.NewOrigin(p.now, *cfg.Origin, e)
+		p.node = tree.NewBroadcaster(p.now, *cfg.Origin, e)
 	} else {
 		complete(&cfg.Viewer.Config)
 		if cfg.Filter != nil {
@@ -163,8 +163,8 @@ func (p *Peer) Do(act func(node tree.Node, now unit.Instant)) {
 }
 
 // DoOrigin is Do for a peer that was made with Config.Origin.
-func (p *Peer) DoOrigin(act func(node *tree.Origin, now unit.Instant)) {
-	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Origin), now) })
+func (p *Peer) DoOrigin(act func(node *tree.Broadcaster, now unit.Instant)) {
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Broadcaster), now) })
 }
 
 // DoViewer is Do for a peer that was made with Config.Viewer.

@@ -21,6 +21,7 @@ func (r *Remote) findOrigin(ctx context.Context) (rpc.Contact, bool) {
 	if err != nil {
 		return rpc.Contact{}, false
 	}
+	r.Network.FoundOrigin(up[0])
 	return up[0], true
 }
 

@@ -123,12 +123,13 @@ func (a Credentials) Depositor(remote *Remote) *Depositor {
 
 // callOrigin calls the origin at the first of its addresses that answers.
 func callOrigin[Request, Reply any](ctx context.Context, remote *Remote, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
-	err = fmt.Errorf("%w: the link names no origin", rpc.ErrRefused)
-	for _, origin := range remote.Network.Origins() {
-		if reply, err = method.Call(ctx, remote.Endpoint, origin, request); !errors.Is(err, rpc.ErrUnreachable) {
-			break
-		}
+	if !remote.Network.KnowsOrigin() {
+		remote.findOrigin(ctx) // it asks at all addresses at once, so a dead one costs no time
 	}
+	err = remote.Network.AtOrigin(fmt.Errorf("%w: the link names no origin", rpc.ErrRefused), func(origin rpc.Contact) (err error) {
+		reply, err = method.Call(ctx, remote.Endpoint, origin, request)
+		return err
+	})
 	resolving{remote}.after(ctx, err)
 	return reply, err
 }

@@ -59,10 +59,15 @@ func (n *Node) roundTicks() float64 {
 	return 1
 }
 
-// visitOrigin is how an origin with an empty disk learns of the keepers.
+// visitOrigin is how an origin with an empty disk learns of the keepers, and how one that stands by does.
 func (n *Node) visitOrigin(ctx context.Context) {
-	if n.IsOrigin() {
-		return
+	for n.IsOrigin() {
+		if n.Mux.Standby.Load() {
+			n.VisitOrigin(ctx)
+		}
+		if !task.Sleep(ctx, n.Tick) {
+			return
+		}
 	}
 	for {
 		n.VisitOrigin(ctx)
@@ -78,11 +83,7 @@ func (n *Node) visitOrigin(ctx context.Context) {
 
 // VisitOrigin gossips with the origin now, at the first address that answers.
 func (n *Node) VisitOrigin(ctx context.Context) {
-	for _, origin := range n.Network.Origins() {
-		if !errors.Is(n.Exchange(ctx, origin), rpc.ErrUnreachable) {
-			return
-		}
-	}
+	n.Network.AtOrigin(nil, func(origin rpc.Contact) error { return n.Exchange(ctx, origin) })
 }
 
 // Exchange syncs the roster and the catalogue with one peer.
@@ -100,7 +101,7 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	if errors.Is(err, rpc.ErrUpgrade) {
 		n.toldToUpgrade.Store(int64(asked))
 	}
-	if err != nil || key == n.Self {
+	if err != nil || key == n.Self && !n.Mux.Standby.Load() { // two origins have one key
 		return err
 	}
 	now := n.Now()

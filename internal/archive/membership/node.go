@@ -58,8 +58,10 @@ type Config struct {
 	Machine placement.Machine
 	// Fresh says that the broadcast began with this process, so nothing can be missing.
 	Fresh bool
-	Tick  time.Duration
-	Log   *slog.Logger
+	// Standby says that an origin begins by standing by for another.
+	Standby bool
+	Tick    time.Duration
+	Log     *slog.Logger
 	// ClockOffset, if set, is added to the wall clock.
 	ClockOffset func() time.Duration
 }

@@ -51,6 +51,13 @@ func (c *checkpointer) newLog() uint64 {
 func (c *checkpointer) sign(archived ...catalogue.Position) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// What an origin that stands by is complete for says nothing of the archive, which the other one is adding to.
+	if len(archived) == 0 && c.node.Mux.Standby.Load() {
+		if c.latest.Serial == 0 {
+			c.began = c.node.Env.Now()
+		}
+		return
+	}
 	for _, at := range archived {
 		c.latest.Heads[at.Run] = max(c.latest.Heads[at.Run], at.Index+1)
 	}

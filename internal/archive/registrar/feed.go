@@ -23,7 +23,7 @@ type Feed struct {
 	chunks chan queuedChunk
 	spool  atomic.Pointer[spool] // nil until the disk has been read
 	saved  atomic.Pointer[chunk.Chunk]
-	run    atomic.Uint64 // of the chunks that it gets
+	epoch  atomic.Uint32 // of the chunks that it gets
 	lost   atomic.Int64
 }
 
@@ -81,7 +81,7 @@ func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true},
 func (f *Feed) Unshown(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c}, maxQueued*3/4) }
 
 func (f *Feed) add(c queuedChunk, room int) {
-	f.run.Store(c.Run)
+	f.epoch.Store(chunk.EpochOf(c.Seq))
 	c.saved = f.saved.CompareAndSwap(c.Chunk, nil)
 	if len(f.chunks) < room {
 		select {

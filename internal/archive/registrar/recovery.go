@@ -59,6 +59,11 @@ func RecordStation(origin disk.FS, station identity.Key) error {
 
 // admit checks that a station may add to a telescope.
 func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station identity.Key, telescope string) error {
+	if _, err := r.Catalogue.Admit(grant, station); err == nil {
+		if err := r.awaitCatchUp(ctx); err != nil {
+			return err
+		}
+	}
 	for waited := 0; ; waited++ {
 		// Read first, so that Admit sees every revocation that recovery brought.
 		confirmed := !r.recovering.Load()
@@ -91,11 +96,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 	for r.recovering.Load() && task.Sleep(ctx, r.Tick/3) {
 		unread := r.unreadKeepers(read)
 		unread = task.Sample(r.Env, unread, maxRecovering)
-		failures, calls := make([]error, len(unread)), task.NewGroup(ctx)
-		for i, k := range unread {
-			calls.Go(func() { failures[i] = r.Exchange(ctx, rpc.To(k)) })
-		}
-		calls.Wait()
+		failures := r.exchangeWith(ctx, unread)
 		for i, k := range unread {
 			if failures[i] == nil {
 				read[k.Key] = true

@@ -59,6 +59,7 @@ type Registrar struct {
 
 	checkpointer *checkpointer
 	recovering   atomic.Bool // from a lost disk
+	duty         duty
 
 	unannounced  unannounced
 	survey       atomic.Pointer[Status]
@@ -83,6 +84,9 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r := &Registrar{Node: node, archived: archived, uploader: client.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
+	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
+		r.duty.term.Add(1)
+	}
 	r.relay.turn = make(chan struct{}, 1)
 	r.stream = newStream(r, feed)
 	if r.ackEndpoint, r.closeAckEndpoint, err = node.Endpoint.OnNewPort(ackLinger); err != nil {
@@ -110,7 +114,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
-	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory)...)
+	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp)...)
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.

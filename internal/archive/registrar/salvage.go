@@ -31,6 +31,9 @@ func (s *stream) salvage(ctx context.Context) {
 	answered := map[identity.Key]bool{}
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
+		if s.Mux.Standby.Load() {
+			continue // the origin that acts archives those chunks
+		}
 		present, _ := s.View(nil)
 		keepers := placement.Only(present, func(k *placement.Keeper) bool { return !answered[k.Key] })
 		keepers = keepers[:min(len(keepers), salvageAtOnce, max(1, promptKeepers-len(answered)))]
@@ -76,7 +79,7 @@ func (s *stream) salvageAll(ctx context.Context, from rpc.Contact, offers []rpc.
 // salvageChunk fetches a chunk into the spool, unless it is there or archived already.
 func (s *stream) salvageChunk(ctx context.Context, from rpc.Contact, offer rpc.RecentChunk) error {
 	name := catalogue.ChunkName(offer.Run, offer.Seq)
-	if offer.Run == s.feed.run.Load() {
+	if chunk.EpochOf(offer.Seq) == s.feed.epoch.Load() {
 		return nil
 	}
 	if err := offer.Verify(s.Link.Key, offer.Sig); err != nil {

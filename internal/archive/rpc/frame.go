@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -32,6 +33,8 @@ var (
 	// ErrSource is a keeper's report that another did not give it a piece.
 	ErrSource = errors.New("the other holder did not deliver")
 	ErrBusy   = store.ErrBusy
+	// ErrStandingBy is the answer of an origin that does not act. To the caller, it is as if nobody were there.
+	ErrStandingBy = fmt.Errorf("%w: that origin stands by for another", ErrUnreachable)
 
 	errOther    = errors.New("failed")
 	errTooLarge = errors.New("the message is too large")
@@ -39,7 +42,7 @@ var (
 
 // wireErrors are the errors that errors.Is still recognises after they have crossed the network. They are
 // numbered from 1.
-var wireErrors = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged}
+var wireErrors = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged, ErrStandingBy}
 
 // remoteError is a peer's own answer, as against a failure to get one.
 type remoteError struct {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type Network struct {
 
 	link     invite.Link
 	resolved atomic.Pointer[resolved]
+	acting   atomic.Pointer[netip.AddrPort] // where an origin last answered
 }
 
 type resolved struct{ origins, keepers []netip.AddrPort }
@@ -55,12 +57,36 @@ func (n *Network) Resolve(ctx context.Context, socket Socket) {
 	n.resolved.Store(&next)
 }
 
-// Origins are the link's addresses for the origin.
+// Origins are the link's addresses for the origins. The one that last answered comes first.
 func (n *Network) Origins() (contacts []Contact) {
 	for _, addr := range n.resolved.Load().origins {
 		contacts = append(contacts, Contact{Key: [32]byte(n.link.Key), Addr: addr})
+		if last, acting := len(contacts)-1, n.acting.Load(); acting != nil && *acting == addr {
+			contacts[0], contacts[last] = contacts[last], contacts[0]
+		}
 	}
 	return contacts
+}
+
+// AtOrigin calls each of Origins in turn, until one is not unreachable. It returns none if there is no address.
+func (n *Network) AtOrigin(none error, call func(Contact) error) (err error) {
+	err = none
+	for _, origin := range n.Origins() {
+		if err = call(origin); !errors.Is(err, ErrUnreachable) {
+			n.FoundOrigin(origin)
+			return err
+		}
+	}
+	n.acting.Store(nil)
+	return err
+}
+
+// FoundOrigin notes where an origin has answered.
+func (n *Network) FoundOrigin(origin Contact) { n.acting.Store(&origin.Addr) }
+
+// KnowsOrigin reports whether the first of Origins is the only one, or has answered.
+func (n *Network) KnowsOrigin() bool {
+	return n.acting.Load() != nil || len(n.resolved.Load().origins) < 2
 }
 
 // Keepers are LinkKeepers and then LearntKeepers.

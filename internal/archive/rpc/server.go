@@ -32,7 +32,11 @@ type route struct {
 }
 
 // Mux holds the methods that a peer answers. Fill it before Listen.
-type Mux struct{ routes map[byte]route }
+type Mux struct {
+	// Standby makes every call fail with ErrStandingBy.
+	Standby atomic.Bool
+	routes  map[byte]route
+}
 
 // NewMux answers nothing yet.
 func NewMux() *Mux { return &Mux{routes: map[byte]route{}} }
@@ -103,6 +107,9 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, u
 	length := rest.left
 	if err != nil || !known || length > int64(r.maxRequest) || r.originOnly && !isOrigin {
 		return ErrRefused
+	}
+	if mux.Standby.Load() {
+		return ErrStandingBy
 	}
 	var request io.Reader = rest
 	if length <= smallRequest {

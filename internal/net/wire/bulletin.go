@@ -44,7 +44,15 @@ const maxBulletinSize = 200
 // SignedBulletin is a Bulletin that peers can pass on.
 type SignedBulletin struct {
 	Bulletin
+	Pair *Pair // nil unless the broadcast has two origins
 	Signature
+}
+
+func (m *SignedBulletin) fields(c *coder) {
+	m.Bulletin.fields(c)
+	if m.Pair != nil || c.mode == reading { // a broadcast with one origin pays nothing for it
+		optional(c, &m.Pair, (*Pair).code)
+	}
 }
 
 // Signed returns the bytes that Sig covers.
@@ -53,4 +61,12 @@ func (m *SignedBulletin) Signed() []byte { return m.covered(m.fields) }
 func (m *SignedBulletin) code(c *coder) {
 	c.signed(&m.Signature, m.fields)
 	c.require(len(m.received) <= maxBulletinSize)
+}
+
+// Epoch ranks the runs of two origins that share a clock. It is zero if there is only one origin.
+func (m *SignedBulletin) Epoch() uint32 {
+	if m.Pair == nil {
+		return 0
+	}
+	return m.Pair.Epoch
 }

@@ -50,11 +50,18 @@ type Buffer struct {
 }
 
 // Begin starts a chunk, and gives up one that is still open. It returns the new one.
-func (b *Buffer) Begin(now unit.Instant, keyframe bool) *Take {
+// A chunk of a backlog is dated by when it must have been made.
+func (b *Buffer) Begin(now unit.Instant, keyframe, backlog bool) *Take {
 	b.Abort()
 	t := &Take{Began: now, Keyframe: keyframe}
-	if n := len(b.takes); n > 0 && b.takes[n-1].Whole && b.takes[n-1].Place != 0 {
-		t.Place = b.takes[n-1].Place + 1
+	if n := len(b.takes); n > 0 {
+		last := b.takes[n-1]
+		if t.Bytes = make([]byte, 0, len(last.Bytes)*5/4); last.Whole && last.Place != 0 {
+			t.Place = last.Place + 1
+		}
+		if backlog {
+			t.Began = min(now, last.Began.Add(chunkTime))
+		}
 	}
 	b.takes, b.open = append(b.takes, t), true
 	size := 0
@@ -104,6 +111,9 @@ func (b *Buffer) Interrupted() {
 // Compare takes the newest chunk that is known to have been signed. Repeats do nothing.
 func (b *Buffer) Compare(s Signed) {
 	if s.Seq > b.Newest().Seq {
+		if chunk.EpochOf(s.Seq) != chunk.EpochOf(b.Newest().Seq) {
+			b.signed = nil // a new run may count differently
+		}
 		b.signed = append(slices.Delete(b.signed, 0, max(0, len(b.signed)+1-maxSigned)), s)
 		b.match()
 	}
@@ -154,7 +164,15 @@ func (b *Buffer) count(i int, place uint32) {
 // InStep reports whether the two origins get the same source, so that this one's places hold for the other's chunks.
 func (b *Buffer) InStep() bool {
 	n := len(b.takes)
-	return n > 0 && b.takes[n-1].Place != 0 && slices.Contains(b.signed, b.matched)
+	differs := func(t *Take) bool {
+		return t.Whole && t.Place == chunk.PlaceOf(b.Newest().Seq) && t.print != b.Newest().Print
+	}
+	return n > 0 && b.takes[n-1].Place != 0 && slices.Contains(b.signed, b.matched) && !slices.ContainsFunc(b.takes, differs)
+}
+
+// Ahead reports whether this source may be further than the last signed chunk, and is not just the same one with a delay.
+func (b *Buffer) Ahead() bool {
+	return !b.InStep() || b.takes[len(b.takes)-1].Place > chunk.PlaceOf(b.Newest().Seq)
 }
 
 // Takes returns the chunks that are whole, and the open one, oldest first.

@@ -30,7 +30,7 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
 	switch {
 	case m.Head != 0:
-		ch.out.Start(now, min(m.Head, store.End()))
+		ch.out.Start(now, store.Resume(m.Head, m.Tip))
 	case store.Head() == 0, tightJoin && (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !s.catchesUpSoon(spare):
 		// When room is short a backlog can take seconds to clear, and the joiner's own children would inherit it.
 		ch.out.Start(now, store.End())

@@ -11,7 +11,10 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
 	if m != nil && b.Relayed(m, u.node.Store.Tip(), u.verifier) {
 		u.followBulletin()
 	}
-	return b.Signed != before && (before == nil || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Ended != before.Ended)
+	if b.Signed != before {
+		u.followPair(b.Signed.Pair)
+	}
+	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Ended != before.Ended)
 }
 
 // followBulletin acts on the newest bulletin.

@@ -44,6 +44,7 @@ type Upstream struct {
 	counter    counter
 	waiting    waiting
 	dualStack  dualStack
+	witness    witness
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
@@ -164,7 +165,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	if intent.Feeds() {
 		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
 		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
-		if m.Head != 0 && intent < wire.Rescue && !u.finder.urgent {
+		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.witness.paired) {
 			m.Tip = u.node.Store.Tip().Time
 		}
 		m.Downlink = u.downlink.limit(now)
@@ -230,7 +231,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),
-		u.asker.advance(now), u.timekeeper.advance(now), u.parent.sendNacks(now),
+		u.asker.advance(now), u.timekeeper.advance(now), u.parent.sendNacks(now), u.testify(now),
 	)
 }
 

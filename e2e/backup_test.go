@@ -1,0 +1,210 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"umbra/internal/app/httpapi"
+	"umbra/internal/stream/media/mediatest"
+)
+
+// startPair starts an origin whose link names a backup, and that backup, which has a third of the upload.
+func startPair(t *testing.T) (first, backup *node) {
+	one, two := ownPort(t), ownPort(t)
+	first = startOrigin(t, "--listen", one, "--advertise", one, "--advertise", two)
+	backup = startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first), "--listen", two, "--upload", "20Mbps")
+	if backup.Link != first.Link {
+		t.Fatalf("the links are %s and %s", first.Link, backup.Link)
+	}
+	return first, backup
+}
+
+func (n *node) pair() httpapi.Backup {
+	var s struct{ Backup httpapi.Backup }
+	n.getJSON("/status", &s)
+	return s.Backup
+}
+
+func (n *node) waitActing(acting bool) {
+	n.t.Helper()
+	eventually(n.t, fmt.Sprint("the origin's acting to be ", acting), func() bool { p := n.pair(); return p.Acting == acting && p.Other != "" })
+}
+
+// publishToBoth sends one clock stream to two origins, by the recipe in docs/backup.md. A keyframe
+// every 2 s means that half of all takeovers come at a chunk which needs the one before it.
+func publishToBoth(t *testing.T, one, two string) {
+	const slave = "[f=flv:onfail=ignore:rw_timeout=3000000]"
+	publishClockAs(t, "-g", "60", "-map", "0:v", "-map", "1:a", "-flags", "+global_header", "-f", "tee", "-use_fifo", "1",
+		"-fifo_options", "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1:restart_with_keyframe=1",
+		slave+one+"|"+slave+two)
+}
+
+// cuttable stands between an encoder and an origin's RTMP port, until cut is called.
+func cuttable(t *testing.T, origin *node) (rtmpURL string, cut func()) {
+	listener, err := net.Listen("tcp", anyPort)
+	must(t, err)
+	ctx, cut := context.WithCancel(t.Context())
+	context.AfterFunc(ctx, func() { listener.Close() })
+	target := origin.hostOf(origin.RTMPURL)
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := net.Dial("tcp", target); err == nil {
+				context.AfterFunc(ctx, func() { in.Close(); out.Close() })
+				go io.Copy(in, out)
+				go io.Copy(out, in)
+			}
+		}
+	}()
+	return strings.Replace(origin.RTMPURL, target, listener.Addr().String(), 1), cut
+}
+
+// timeStills makes the page measure the longest time for which its picture stands still.
+const timeStills = `(video => {
+	let last = performance.now();
+	window.longestStill = 0;
+	const shown = now => { window.longestStill = Math.max(window.longestStill, now - last); last = now; video.requestVideoFrameCallback(shown); };
+	video.requestVideoFrameCallback(shown);
+	return true;
+})(document.querySelector("video"))`
+
+func TestThePictureOutlivesTheFirstOrigin(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"killed", "frozen", "without a source"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			first, backup := startPair(t)
+			for range 3 {
+				startKeeper(t, first.Link)
+			}
+			toFirst, cut := cuttable(t, first)
+			publishToBoth(t, toFirst, backup.RTMPURL)
+			viewer := startViewer(t, first.Link)
+			p := openPage(t, viewer.HTTP)
+			p.waitFresh("the start")
+			eventually(t, "the backup to be ready", func() bool { return first.pair().Ready && backup.pair().Ready })
+			if p := backup.pair(); p.Takeovers > 0 {
+				t.Log("the busy machine caused a needless takeover")
+				first.waitActing(true)
+			}
+			eval[bool](p, timeStills)
+
+			switch fault {
+			case "killed":
+				first.kill()
+			case "frozen":
+				first.signal(syscall.SIGSTOP)
+			default:
+				cut()
+			}
+			backup.waitActing(true)
+			p.waitFresh("the takeover")
+			if fault == "frozen" {
+				first.signal(syscall.SIGCONT)
+				first.waitActing(false)
+				first.waitActing(true)
+				backup.waitActing(false)
+				p.waitFresh("the hand-back")
+			}
+			still := time.Duration(eval[float64](p, "window.longestStill ?? Infinity")) * time.Millisecond
+			if t.Logf("the picture stood still for at most %v", still); still > pictureTarget {
+				t.Error("that is too long")
+			}
+			exportsEachFrameOnce(t, first.Link, time.Now())
+		})
+	}
+}
+
+// exportsEachFrameOnce reads the clock in every frame of the archived show, once that has reached the given time.
+func exportsEachFrameOnce(t *testing.T, link string, until time.Time) {
+	t.Helper()
+	var problem string
+	defer func() {
+		if t.Failed() {
+			t.Log(problem)
+		}
+	}()
+	eventually(t, "the export to have each frame once", func() bool {
+		mp4 := filepath.Join(t.TempDir(), "show.mp4")
+		if out, err := umbra(t, "archive", "export", link, "--out", mp4).CombinedOutput(); err != nil {
+			problem = string(out)
+			return false
+		}
+		bars := mediatest.FFmpeg(t, nil, fmt.Sprintf("-i %s -an -fps_mode passthrough -vf scale=%d:1:flags=area -f rawvideo -pix_fmt gray -", mp4, clockBits))
+		const wrap = 1 << clockBits
+		last := int64(-1)
+		for ; len(bars) > 0; bars = bars[clockBits:] {
+			var made int64
+			for bit, shade := range bars[:clockBits] {
+				made |= int64(shade>>7) << bit
+			}
+			if step := (made - last + wrap) % wrap; last >= 0 && (step < 32 || step > 35) {
+				problem = fmt.Sprintf("the frame of %d ms follows that of %d ms", made, last)
+				return false
+			}
+			last = made
+		}
+		problem = "the export ends too early"
+		return (last-until.UnixMilli()%wrap+wrap)%wrap < wrap/2
+	})
+}
+
+// The first origin's link does not name the backup here, so the viewer learns of it from bulletins.
+func TestStationsAndTheEndFollowATakeover(t *testing.T) {
+	t.Parallel()
+	first := startOrigin(t, "--listen", ownPort(t))
+	backup := startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first))
+	for range 3 {
+		startKeeper(t, first.Link)
+	}
+	viewer := startViewer(t, first.Link)
+	viewer.waitState("source-idle")
+	eventually(t, "the console to say that the link lacks the backup", func() bool { return first.warns("backup-not-in-link") })
+	if got := first.pair(); got.InLink || got.Link != backup.Link {
+		t.Errorf("the first origin says %+v, and the backup's link is %s", got, backup.Link)
+	}
+
+	dir := t.TempDir()
+	add := func(telescope string, code int) {
+		frame := filepath.Join(t.TempDir(), "frame.fits")
+		must(t, os.WriteFile(frame, bytes.Repeat([]byte(frame), 1000), 0o644))
+		archiveCommand(t, code, "add", "--station", filepath.Join(dir, telescope), frame)
+	}
+	for _, telescope := range []string{"east", "west"} {
+		must(t, umbra(t, "archive", "authorise", backup.Link, "--data", first.data, "--telescope", telescope, "--out", filepath.Join(dir, telescope)).Run())
+		add(telescope, 0)
+	}
+	must(t, umbra(t, "archive", "revoke", "--data", first.data, "--telescope", "west").Run())
+	first.kill()
+	backup.waitActing(true)
+	add("west", 1)
+	add("east", 0)
+
+	postBody(t, backup, "/control/end", "{}")
+	viewer.waitState("ended")
+	first = first.restart()
+	first.waitActing(false)
+	backup.kill()
+	first.waitActing(true)
+	first.waitState("ended")
+}
+
+func TestABackupNeedsTheBroadcastsKey(t *testing.T) {
+	t.Parallel()
+	first, other := startOrigin(t), startOrigin(t)
+	for folder, want := range map[string]string{t.TempDir(): "copy origin.key", folderWithKeyOf(t, other): "another broadcast"} {
+		if out, err := umbra(t, "origin", "--backup", first.Link, "--data", folder).CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
+			t.Errorf("got %v and %q, want %q", err, out, want)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package origin
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/httpapi"
+	"umbra/internal/base/health"
+	"umbra/internal/net/invite"
+	"umbra/internal/stream/media"
+	"umbra/internal/tree"
+)
+
+// checkBackupKey makes sure that a backup's folder has the key of the broadcast that it is to back up. It must not make a new one.
+func checkBackupKey(folder string, link *invite.Link) error {
+	if len(link.Origins) == 0 {
+		return errors.New("--backup needs the link that the first origin prints, which names its address")
+	}
+	key, err := datadir.ReadKey(folder, datadir.OriginKey)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("a backup needs the broadcast's key: copy %s from the first origin's data folder into %s", datadir.OriginKey, folder)
+	case err == nil && !key.Public().Equal(link.Key):
+		return fmt.Errorf("the %s in %s belongs to another broadcast than the link given to --backup", datadir.OriginKey, folder)
+	}
+	return err
+}
+
+// joinLinks makes a backup's link: the first origin's, with the backup's own addresses after those that it names.
+func (o *origin) joinLinks() error {
+	own, first := o.Link, *o.cfg.Backup
+	o.Link = first
+	o.Link.Origins, o.Link.Entries = withNew(first.Origins, own.Origins), withNew(first.Entries, own.Entries)
+	if len(o.Link.Origins) > invite.MaxOrigins || len(o.Link.Entries) > invite.MaxEntries {
+		return fmt.Errorf("the two origins together have more than %d addresses or %d entry peers: give fewer with --advertise and --entry", invite.MaxOrigins, invite.MaxEntries)
+	}
+	return nil
+}
+
+func withNew(list, more []invite.Address) []invite.Address {
+	return slices.Concat(list, slices.DeleteFunc(slices.Clone(more), func(a invite.Address) bool { return slices.Contains(list, a) }))
+}
+
+// ownAddr returns this origin's first address, or zero. A backup's is the first that it adds to the link, if it adds any.
+func (o *origin) ownAddr() netip.AddrPort {
+	own := o.Link.Origins
+	if o.cfg.Backup != nil {
+		own = own[len(o.cfg.Backup.Origins):]
+	}
+	if addrs, _ := invite.Resolve(context.Background(), own[:min(1, len(own))]); len(addrs) > 0 {
+		return addrs[0]
+	}
+	return netip.AddrPort{}
+}
+
+// fingerprint hashes a chunk's pictures without their times, since each origin puts them on a timeline of its own. An opaque chunk is hashed whole.
+func fingerprint(chunk []byte) uint64 {
+	sum := sha256.New()
+	if content, err := media.Parse(chunk); err != nil {
+		sum.Write(chunk)
+	} else {
+		for _, f := range content.Video {
+			sum.Write(f.Data)
+		}
+	}
+	return binary.BigEndian.Uint64(sum.Sum(nil))
+}
+
+const (
+	// A new origin has settleBackup to find the other, and two sources have that long to fall into step, before a warning says that they have not.
+	settleBackup = 5 * time.Second
+	// tookOverFor is how long the console says that this origin has taken over.
+	tookOverFor = 10 * time.Minute
+)
+
+// changeDuty is tree.BroadcasterConfig.OnDuty.
+func (o *origin) changeDuty(acting bool, why tree.Cause) {
+	o.keep.SetActing(acting)
+	o.Health.Clear("took-over")
+	if !acting {
+		o.Log.Info("standing by", "because", why)
+		return
+	}
+	o.Health.RaiseFor(health.Warning{
+		Code: "took-over", Severity: health.Notice,
+		Text: fmt.Sprintf("This origin took the show over, because %s.", why), Advice: "Viewers have followed by themselves. Run the show from this console.",
+	}, tookOverFor)
+}
+
+// pairWatch turns what the two origins know of each other into the console's check and its warnings.
+type pairWatch struct {
+	*origin
+	started, outOfStep time.Time
+}
+
+// pairReport returns the "backup" part of /status, or nil if there has been only one origin.
+func (o *origin) pairReport(p *tree.PairStatus) *httpapi.Backup {
+	if p == nil {
+		return nil
+	}
+	b := &httpapi.Backup{Acting: p.Acting, IsBackup: p.Backup, Takeovers: p.Takeovers, HasSource: p.HasSource && !p.Acting, Link: o.Link.String()}
+	if other := p.Other; other != nil {
+		b.Other, b.Present, b.SilentS, b.OtherUploadMbps = other.Addr.String(), other.Present, other.Silence.Seconds(), other.Upload.InMbps()
+		b.InLink, b.SameSource = slices.Contains(o.linkAddrs, other.Addr) && other.LinksBoth, other.Present && p.InStep
+		if p.Acting {
+			b.HasSource = other.Present && other.HasSource
+		}
+		if !slices.Contains(o.linkAddrs, other.Addr) {
+			link := o.Link
+			link.Origins = withNew(link.Origins, []invite.Address{invite.AddressOf(other.Addr)})
+			b.Link = link.String()
+		}
+	}
+	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink
+	return b
+}
+
+func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
+	b := w.pairReport(p)
+	if b == nil || time.Since(w.started) < settleBackup {
+		return
+	}
+	if b.SameSource || !b.HasSource || !onAir {
+		w.outOfStep = time.Now()
+	}
+	absent := health.Warning{
+		Code: "backup-absent", Severity: health.Degraded,
+		Text:   fmt.Sprintf("The other origin (%s) does not answer, so nothing can take over if this one fails.", b.Other),
+		Advice: "Start it again with its usual command. It stands by, and does not disturb the show.",
+	}
+	if !b.Acting {
+		absent.Text = "The first origin does not answer. This one takes over as soon as a viewer confirms that the show has stopped."
+		absent.Advice = "If the first origin is running, check the link given to --backup, and that UDP gets through between the two."
+	}
+	w.Health.RaiseIf(!b.Present, absent)
+	w.Health.RaiseIf(b.Present && onAir && !b.HasSource, health.Warning{
+		Code: "backup-no-source", Severity: health.Degraded,
+		Text:   "The origin that stands by gets no stream, so viewers would have no picture after a takeover.",
+		Advice: "Have the encoder send to both origins.",
+	})
+	w.Health.RaiseIf(b.Present && time.Since(w.outOfStep) > settleBackup, health.Warning{
+		Code: "backup-other-source", Severity: health.Notice,
+		Text:   "The two origins get different streams. A takeover works, but may repeat or skip a second.",
+		Advice: "Encode once, and send that one stream to both.",
+	})
+	w.Health.RaiseIf(b.Present && !b.InLink, health.Warning{
+		Code: "backup-not-in-link", Severity: health.Degraded,
+		Text:   "The first origin's link does not name the backup. Those who are watching would follow a takeover, but newcomers and stations would not.",
+		Advice: fmt.Sprintf("Give the first origin an --advertise for each of the two, and share %s.", b.Link),
+	})
+}

@@ -1,0 +1,82 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
+)
+
+// maxCatchUp keepers are read before a station is answered. A revocation starts on a dozen, and gossip takes it to the rest.
+const maxCatchUp = 48
+
+// duty is which of two origins this is at present. Both have the broadcast's key, so only the one that acts answers
+// as the origin. The other refuses every call and signs no checkpoint of its own accord. It follows the catalogue
+// as a keeper does, and goes on archiving what it signed while it acted.
+type duty struct {
+	// term counts the times that the origin has begun to act after others may have signed. It has caught up with readTerm.
+	term, readTerm atomic.Int64
+}
+
+// SetActing says whether the origin acts, or stands by for another. It never blocks.
+func (r *Registrar) SetActing(acting bool) {
+	if acting && r.Mux.Standby.Load() {
+		r.duty.term.Add(1)
+	}
+	r.Mux.Standby.Store(!acting)
+}
+
+// awaitCatchUp returns once the origin has read the keepers in reach. Its own disk may be old, and lack a revocation.
+func (r *Registrar) awaitCatchUp(ctx context.Context) error {
+	for waited := 0; r.duty.readTerm.Load() != r.duty.term.Load(); waited++ {
+		if waited == 30*recoveryTicks || !task.Sleep(ctx, r.Tick/30) {
+			return rpc.ErrBusy
+		}
+	}
+	return nil
+}
+
+// catchUp reads the keepers at the start of each term.
+func (r *Registrar) catchUp(ctx context.Context) {
+	for task.Sleep(ctx, r.Tick/12) {
+		if term := r.duty.term.Load(); term != r.duty.readTerm.Load() && r.readKeepers(ctx) {
+			r.duty.readTerm.Store(term)
+		}
+	}
+}
+
+// readKeepers tries each keeper once, those that it learns of on the way too. It reports whether any answered.
+func (r *Registrar) readKeepers(ctx context.Context) (answered bool) {
+	for tried := map[identity.Key]bool{}; ctx.Err() == nil; {
+		keepers, _ := r.Roster.View(r.Now(), nil)
+		keepers = placement.Only(keepers, func(k *placement.Keeper) bool { return k.Open && !tried[k.Key] })
+		if keepers = task.Sample(r.Env, keepers, maxCatchUp-len(tried)); len(keepers) == 0 {
+			break
+		}
+		for i, err := range r.exchangeWith(ctx, keepers) {
+			if errors.Is(err, rpc.ErrBusy) { // it has entries that this origin lacks, and another pull is under way
+				task.Sleep(ctx, r.Tick/30)
+				continue
+			}
+			tried[keepers[i].Key], answered = true, answered || err == nil
+		}
+	}
+	if !answered {
+		task.Sleep(ctx, r.Tick/3)
+	}
+	return answered
+}
+
+// exchangeWith syncs with all the keepers at once, and returns how each went.
+func (r *Registrar) exchangeWith(ctx context.Context, keepers []*placement.Keeper) []error {
+	failures, calls := make([]error, len(keepers)), task.NewGroup(ctx)
+	for i, k := range keepers {
+		calls.Go(func() { failures[i] = r.Exchange(ctx, rpc.To(k)) })
+	}
+	calls.Wait()
+	return failures
+}

@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
+)
+
+// Pair names the two origins of a broadcast that has a backup.
+type Pair struct {
+	Epoch                uint32 // of the acting one's run
+	Acting               identity.ID
+	ActingAt, StandingAt netip.AddrPort
+}
+
+func (m *Pair) code(c *coder) {
+	u32(c, &m.Epoch)
+	c.id(&m.Acting)
+	c.addr(&m.ActingAt)
+	c.addr(&m.StandingAt)
+}
+
+// Duty is what one of two origins is doing.
+type Duty uint8
+
+// The duties.
+const (
+	StandingBy Duty = iota
+	Listening       // it has restarted, and will act unless it hears that the other does
+	Acting
+	Leaving // it was acting, and its process is ending
+)
+
+// BeaconDomain is what a Beacon is signed as.
+const BeaconDomain chunk.Domain = "umbra beacon 1"
+
+// Beacon goes from each of two origins to the other, ten times a second.
+type Beacon struct {
+	From identity.ID
+	// Stamp differs in every beacon. Echo is the newest that came from the other origin, and so shows that this one is no replay.
+	Stamp, Echo uint64
+	Duty        Duty
+	Backup      bool // it was started with --backup
+	Run         uint64
+	Time        unit.Instant // on that run's clock
+	Epoch       uint32       // the highest that it knows of
+	Upload      unit.Rate
+	Children    uint16        // other than the receiver
+	Silence     time.Duration // of its source, up to a minute
+
+	// The last chunk that it signed, and that chunk's fingerprint.
+	Seq     uint64
+	Began   unit.Instant
+	Print   uint64
+	InStep  bool // it finds the other's chunks in its own source
+	Ended   bool
+	Decided unit.Instant // when the operator last ended or reopened the broadcast, or zero
+
+	// Addr is the sender's address for the link, and Observed is where it sees the receiver.
+	Addr, Observed netip.AddrPort
+	InLink         bool // the sender's link names the receiver
+	Signature
+}
+
+// Signed returns the bytes that Sig covers: all other fields.
+func (m *Beacon) Signed() []byte { return m.covered(m.fields) }
+
+func (*Beacon) kind() kind      { return kindBeacon }
+func (m *Beacon) code(c *coder) { c.signed(&m.Signature, m.fields) }
+
+func (m *Beacon) fields(c *coder) {
+	c.id(&m.From)
+	u64(c, &m.Stamp)
+	u64(c, &m.Echo)
+	u8(c, &m.Duty)
+	c.flag(&m.Backup)
+	u64(c, &m.Run)
+	u64(c, &m.Time)
+	u32(c, &m.Epoch)
+	c.rate(&m.Upload)
+	u16(c, &m.Children)
+	c.millis(&m.Silence)
+	u64(c, &m.Seq)
+	u64(c, &m.Began)
+	u64(c, &m.Print)
+	c.flag(&m.InStep)
+	c.flag(&m.Ended)
+	u64(c, &m.Decided)
+	c.addr(&m.Addr)
+	c.addr(&m.Observed)
+	c.flag(&m.InLink)
+}
+
+// Stalled tells both origins that a viewer gets nothing new.
+type Stalled struct {
+	Nonce uint64
+	Tip   chunk.Proof // its newest slice with none missing before it
+}
+
+func (*Stalled) kind() kind { return kindStalled }
+func (m *Stalled) code(c *coder) {
+	u64(c, &m.Nonce)
+	c.bytes(m.Tip[:])
+}
+
+// Rally answers a Stalled, from an origin that acts in a later epoch. It is the smaller of the two, so it amplifies nothing.
+type Rally struct {
+	Nonce  uint64
+	Origin identity.ID
+}
+
+func (*Rally) kind() kind { return kindRally }
+func (m *Rally) code(c *coder) {
+	u64(c, &m.Nonce)
+	c.id(&m.Origin)
+}

@@ -1,0 +1,294 @@
+package tree
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/stream/slicer"
+	"umbra/internal/tree/local"
+	"umbra/internal/tuning"
+)
+
+// BroadcasterConfig configures NewBroadcaster.
+type BroadcasterConfig struct {
+	OriginConfig
+	// Addr is this origin's own address for the link, if it is known.
+	Addr netip.AddrPort
+	// Fingerprint gives the same value for a second of the source at both origins.
+	Fingerprint func(chunk []byte) uint64
+	// Decided is when the operator last ended or reopened the broadcast, or zero if that is not known.
+	Decided unit.Instant
+	// OnDecision, if set, takes an end or a reopening that the other origin has told of. It must not block.
+	OnDecision func(ended bool, at unit.Instant)
+	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
+	OnDuty func(acting bool, why Cause)
+}
+
+// Broadcaster is the Node of a machine that has the broadcast's key. It is an Origin while it acts, and a Viewer
+// while it stands by for another origin. Both are built on one relay, so its children stay when it changes roles.
+type Broadcaster struct {
+	cfg    BroadcasterConfig
+	env    Env
+	random *rand.Rand
+
+	relay  *relay
+	origin *Origin // nil while it stands by
+	viewer *Viewer // nil while it acts
+	limits local.Limits
+
+	clock    sharedClock
+	partner  partner
+	feed     feed
+	evidence evidence
+
+	since     unit.Instant // when it took its present role
+	led       bool         // it is the first origin, or has acted
+	takeovers int
+}
+
+// NewBroadcaster returns a node that acts at once, unless it is a backup.
+func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcaster {
+	seed := cfg.Seed
+	seed[0]++ // not the stream that the first role draws from
+	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(relay), since: now, led: !cfg.Backup}
+	b.clock.last, b.partner.mask = now, b.random.Uint64()
+	b.feed.buffer.Fingerprint = cfg.Fingerprint
+	b.evidence.aliveAt = now
+	b.cfg.Reserve = func(seq uint64) {
+		b.evidence.epoch = max(b.evidence.epoch, chunk.EpochOf(seq))
+		cfg.Reserve(seq)
+	}
+	if cfg.Backup {
+		b.watch(now)
+	} else {
+		b.origin = newOrigin(now, b.cfg.OriginConfig, signing{env, b}, b.relay, 0, nil)
+		b.clock.run = b.origin.run
+	}
+	return b
+}
+
+// signing is the Env of a Broadcaster that acts.
+type signing struct {
+	Env
+	b *Broadcaster
+}
+
+func (e signing) Play(c *chunk.Chunk) {
+	if e.b.paired() {
+		e.b.feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
+		e.b.partner.sendAt = 0
+	}
+	e.Env.Play(c)
+}
+
+// standingBy is the Env of one that stands by. Nobody watches there.
+type standingBy struct{ Env }
+
+func (standingBy) Play(*chunk.Chunk)   {}
+func (standingBy) Gap(_, _ uint64)     {}
+func (standingBy) State(playout.State) {}
+
+// paired reports whether the broadcast has had two origins while this node ran.
+func (b *Broadcaster) paired() bool { return b.cfg.Backup || b.partner.heardAt != 0 }
+
+// watch makes the node a viewer.
+func (b *Broadcaster) watch(now unit.Instant) {
+	cfg := ViewerConfig{Config: b.cfg.Config, Keeper: true}
+	for i := 0; i < len(cfg.Seed); i += 8 {
+		binary.BigEndian.PutUint64(cfg.Seed[i:], b.random.Uint64())
+	}
+	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env}, b.relay)
+	b.relay.node.Limits = &b.limits
+	b.keepChildren()
+	if b.partner.addr.IsValid() {
+		b.viewer.SetOrigins([]netip.AddrPort{b.partner.addr})
+	}
+}
+
+// keepChildren lets a node that stands by feed the children that it has, and take no others. They climb to
+// the acting origin's free slots in time, and this node's own are then free for a takeover.
+func (b *Broadcaster) keepChildren() {
+	b.limits = local.LeafLimits
+	b.limits.MinSlots = b.relay.down.Children.Staying()
+}
+
+// standBy gives the show up to a run that outranks this one's.
+func (b *Broadcaster) standBy(now unit.Instant) {
+	b.cfg.Ended, b.cfg.LearnEnd = b.origin.Slicer.Ended(), nil
+	b.feed.dropped += b.origin.Slicer.Dropped
+	b.since, b.evidence.aliveAt, b.partner.sendAt = now, now, 0
+	if b.watch(now); b.relay.node.Store.Tip() != nil {
+		b.viewer.player.Clock.Set(now, now, now, b.clock.run)
+		b.viewer.up.Rejoin(now, b.partner.last.From, b.partner.addr)
+	}
+	if b.cfg.OnDuty != nil {
+		b.cfg.OnDuty(false, Outranked)
+	}
+}
+
+// takeOver starts a run that outranks all that the node knows of, and goes on from where viewers have got to.
+func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
+	cfg, e := b.cfg.OriginConfig, &b.evidence
+	cfg.Restarted = true
+	if b.cfg.Decided == 0 && e.newest.Marks&chunk.Ended != 0 {
+		b.decide(true, 0)
+		cfg.Ended = true
+	}
+	lacked, began := b.resumeAt(now, why)
+	plan := b.feed.buffer.Succeed(now, e.epoch, lacked, began, why == OriginSilent || why == OriginLeft)
+	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
+		b.clock.run = 0 // viewers are on a clock that this node has not been set by
+	}
+	b.viewer, b.origin = nil, newOrigin(now, cfg, signing{b.env, b}, b.relay, b.clock.run, plan)
+	b.clock.run, b.since, b.led, b.partner.sendAt = b.origin.run, now, true, 0
+	b.takeovers++
+	if b.cfg.OnDuty != nil {
+		b.cfg.OnDuty(true, why)
+	}
+	if !cfg.Ended {
+		b.origin.Slicer.Resume(now)
+	}
+	b.feed.onAir, b.feed.heldUntil = true, 0
+	b.namePair()
+	b.origin.signBulletin(now)
+	b.relay.down.PositionChanged(now)
+	b.rallyWitnesses(now)
+}
+
+// namePair has bulletins name both origins.
+func (b *Broadcaster) namePair() {
+	if b.origin != nil && b.paired() {
+		b.origin.pair = &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Acting: b.cfg.Self, ActingAt: b.ownAddr(), StandingAt: b.partner.linkAddr(b.cfg.Origins)}
+	}
+}
+
+// role returns the node in its present role.
+func (b *Broadcaster) role() Node {
+	if b.origin != nil {
+		return b.origin
+	}
+	return b.viewer
+}
+
+// Acting returns the node as an origin, or nil while it stands by.
+func (b *Broadcaster) Acting() *Origin { return b.origin }
+
+// Receive implements Node.
+func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
+	if b.Done() {
+		return
+	}
+	now := b.wake(local)
+	switch m := p.Msg.(type) {
+	case *wire.Beacon:
+		b.onBeacon(local, p.Addr, m)
+	case *wire.Stalled:
+		b.onStalled(now, p.Addr, m)
+	case *wire.Ask:
+		if b.onAsk(now, p.Addr, m) {
+			b.role().Receive(now, p)
+		}
+	default:
+		b.role().Receive(now, p)
+	}
+}
+
+// Advance implements Node.
+func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
+	now, next := b.wake(local), unit.Never
+	if b.paired() && !b.relay.node.Quitting {
+		if now >= b.feed.heldUntil {
+			b.releaseHeld(now)
+		}
+		if b.viewer != nil {
+			b.keepChildren()
+			if why := b.causeToTakeOver(now); why != "" {
+				b.takeOver(now, why)
+			}
+		}
+		if b.origin != nil && (b.origin.pair == nil || b.origin.pair.Epoch != b.origin.Slicer.Epoch()) {
+			b.namePair()
+		}
+		next = min(b.sendBeacons(now), now.Add(tuning.BeaconEvery/4))
+	}
+	if next = min(next, b.role().Advance(now)); next == unit.Never {
+		return next
+	}
+	return local.Add(next.Sub(now))
+}
+
+// Quit implements Node. It tells the other origin, which then takes over without waiting.
+func (b *Broadcaster) Quit(local unit.Instant) {
+	now := b.wake(local)
+	if b.role().Quit(now); b.origin != nil && b.partner.present(now) {
+		b.sendBeacon(now, b.partner.addr, b.partner.last.Stamp)
+	}
+}
+
+// SetEnded carries out the operator's decision to end the broadcast or to reopen it, here and at the other origin.
+// Of two decisions, the one with the later date holds.
+func (b *Broadcaster) SetEnded(ended bool, at unit.Instant) {
+	b.cfg.Ended, b.cfg.Decided, b.partner.sendAt = ended, at, 0
+	if b.origin != nil {
+		b.origin.SetEnded(ended)
+	}
+}
+
+// decide follows a decision that was made at the other origin.
+func (b *Broadcaster) decide(ended bool, at unit.Instant) {
+	if b.SetEnded(ended, at); b.cfg.OnDecision != nil {
+		b.cfg.OnDecision(ended, at)
+	}
+}
+
+func (b *Broadcaster) ended() bool {
+	if b.origin != nil {
+		return b.origin.Slicer.Ended()
+	}
+	return b.cfg.Ended
+}
+
+// SetOrigins implements Node.
+func (b *Broadcaster) SetOrigins(addrs []netip.AddrPort) {
+	if b.cfg.Origins = addrs; b.origin != nil || !b.partner.addr.IsValid() {
+		b.role().SetOrigins(addrs)
+	}
+}
+
+// Done implements Node.
+func (b *Broadcaster) Done() bool { return b.role().Done() }
+
+// Woke implements Node.
+func (b *Broadcaster) Woke(local unit.Instant) { b.role().Woke(b.wake(local)) }
+
+// Mapped implements Node.
+func (b *Broadcaster) Mapped(local unit.Instant, addr netip.AddrPort) {
+	b.role().Mapped(b.wake(local), addr)
+}
+
+// SpareRate implements Node.
+func (b *Broadcaster) SpareRate() unit.Rate { return b.role().SpareRate() }
+
+// Charge implements Node.
+func (b *Broadcaster) Charge(local unit.Instant, bytes int) { b.role().Charge(b.wake(local), bytes) }
+
+// Parent implements Node.
+func (b *Broadcaster) Parent() identity.ID { return b.role().Parent() }
+
+// Status implements Node.
+func (b *Broadcaster) Status(local unit.Instant) Status {
+	now := b.wake(local)
+	s := b.role().Status(now)
+	s.Origin.DroppedChunks += b.feed.dropped
+	s.Origin.Epoch, s.Origin.Pair = b.evidence.epoch, b.pairStatus(now)
+	if b.viewer != nil {
+		s.Origin.Run = max(b.clock.run, 1)
+	}
+	return s
+}

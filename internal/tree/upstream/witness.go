@@ -1,0 +1,92 @@
+package upstream
+
+import (
+	"net/netip"
+	"slices"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// witness tells the two origins of a broadcast when the stream stops. That is how the
+// backup learns that it should take over, and how the viewer learns that it has.
+type witness struct {
+	paired bool
+	nonce  uint64
+	sentAt unit.Instant
+}
+
+// testify reports a stall, and returns when to call it next.
+func (u *Upstream) testify(now unit.Instant) unit.Instant {
+	w, n, tip := &u.witness, u.node, u.node.Store.Tip()
+	after, every := tuning.StalledAfter, tuning.StalledEvery
+	if n.Position.Depth() > 1 {
+		after, every = tuning.DeepStalledAfter, tuning.DeepStalledEvery
+	}
+	if !w.paired || tip == nil || n.Quitting || n.Position.Depth() > 1 && u.monitor.trouble != silent {
+		return unit.Never
+	}
+	since := u.monitor.newSliceAt
+	every = min(max(every, w.sentAt.Sub(since)/8), tuning.LastStalledEvery)
+	if due := max(since.Add(after), w.sentAt.Add(every), n.Rounds.DrainUntil()); now < due {
+		return due
+	}
+	if w.sentAt < since || w.nonce == 0 {
+		w.nonce = n.Rand.Uint64()
+	}
+	w.sentAt = now
+	m := &wire.Stalled{Nonce: w.nonce, Tip: tip.Proof()}
+	for _, origin := range n.Conns.Origins {
+		n.Conns.SendPlain(now, origin, m)
+	}
+	return now.Add(every)
+}
+
+// OnRally handles the news that an origin has taken over.
+func (u *Upstream) OnRally(now unit.Instant, from netip.AddrPort, m *wire.Rally) {
+	if w := &u.witness; m.Nonce == w.nonce && w.sentAt > u.monitor.newSliceAt && slices.Contains(u.node.Conns.Origins, from) {
+		u.Rejoin(now, m.Origin, from)
+	}
+}
+
+// Rejoin looks for a parent under an origin that has taken over: that origin itself, or a peer that has found it first.
+func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPort) {
+	u.witness.paired = true
+	u.followOrigin(origin, at)
+	if u.parent.link == nil {
+		u.monitor.parentLost(now)
+	} else if u.monitor.trouble != silent && !u.finder.rescuing() {
+		u.monitor.alarm(now, starved)
+	}
+	u.finder.takeOffers(append([]wire.Offer{{Contact: wire.Contact{ID: origin}}}, u.parent.fallbacks.Best()...))
+}
+
+// followPair takes the two origins that a bulletin names, if it does.
+func (u *Upstream) followPair(pair *wire.Pair) {
+	if u.witness.paired = pair != nil; pair != nil {
+		u.learnOrigin(pair.StandingAt)
+		u.followOrigin(pair.Acting, pair.ActingAt)
+	}
+}
+
+// followOrigin directs the viewer's questions to the origin that acts.
+func (u *Upstream) followOrigin(id identity.ID, at netip.AddrPort) {
+	conns := &u.node.Conns
+	u.learnOrigin(at)
+	if i := slices.Index(conns.Origins, at); i >= 0 && id != conns.OriginID {
+		u.asker.target = i
+	}
+	conns.OriginID = id
+}
+
+// maxOrigins bounds the addresses that bulletins can add to the link's.
+const maxOrigins = 12
+
+// learnOrigin adds an address that the link lacks, so that a link from before there was a backup works too.
+func (u *Upstream) learnOrigin(at netip.AddrPort) {
+	if conns := &u.node.Conns; conns.MayContact(at) && !slices.Contains(conns.Origins, at) && len(conns.Origins) < maxOrigins {
+		conns.Origins = append(slices.Clip(conns.Origins), at)
+	}
+}

@@ -1,0 +1,29 @@
+package tuning
+
+import "time"
+
+// A backup origin. journal/takeover.md has the measurements.
+const (
+	// Two origins send each other a beacon every BeaconEvery. One that has been silent for PartnerLostAfter counts as gone.
+	BeaconEvery      = 100 * time.Millisecond
+	PartnerLostAfter = 3 * time.Second
+
+	// A viewer next to the origin reports to both origins when it has had nothing new for StalledAfter, which is over two
+	// of the origin's ticks. One further down does so only if its parent is silent, and after DeepStalledAfter, by when
+	// nearly all orphans have a new parent. Each repeats it after an eighth of the stall, within the bounds that follow.
+	StalledAfter, DeepStalledAfter = 250 * time.Millisecond, 700 * time.Millisecond
+	StalledEvery, DeepStalledEvery = 100 * time.Millisecond, 400 * time.Millisecond
+	LastStalledEvery               = 30 * time.Second
+	// A report counts for WitnessFor.
+	WitnessFor = time.Second
+
+	// After LoneWitnessAfter of silence, one peer's word is enough for a takeover: the others may have gone with the origin.
+	LoneWitnessAfter = 2 * time.Second
+	// The backup takes over when the acting origin's source has been silent for SourceLostAfter, while its own goes on.
+	// That is a little over a second, because a slow camera shows that it is there once a second.
+	SourceLostAfter = 1200 * time.Millisecond
+	// The acting origin gives the backup HoldShortChunk to do so, before it releases a chunk that its source broke off in.
+	HoldShortChunk = 2 * time.Second
+	// The stronger origin takes the show back once it has had the source, and stood by, for HandBackAfter.
+	HandBackAfter = 10 * time.Second
+)
