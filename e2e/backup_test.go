@@ -17,6 +17,7 @@ import (
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/stream/media/mediatest"
+	"umbra/lab/clockstream"
 )
 
 // startPair starts an origin whose link names a backup, and that backup, which has a third of the upload.
@@ -140,12 +141,12 @@ func exportsEachFrameOnce(t *testing.T, link string, until time.Time) {
 			problem = string(out)
 			return false
 		}
-		bars := mediatest.FFmpeg(t, nil, fmt.Sprintf("-i %s -an -fps_mode passthrough -vf scale=%d:1:flags=area -f rawvideo -pix_fmt gray -", mp4, clockBits))
-		const wrap = 1 << clockBits
+		bars := mediatest.FFmpeg(t, nil, fmt.Sprintf("-i %s -an -fps_mode passthrough -vf scale=%d:1:flags=area -f rawvideo -pix_fmt gray -", mp4, clockstream.Bits))
+		const wrap = 1 << clockstream.Bits
 		last := int64(-1)
-		for ; len(bars) > 0; bars = bars[clockBits:] {
+		for ; len(bars) > 0; bars = bars[clockstream.Bits:] {
 			var made int64
-			for bit, shade := range bars[:clockBits] {
+			for bit, shade := range bars[:clockstream.Bits] {
 				made |= int64(shade>>7) << bit
 			}
 			if step := (made - last + wrap) % wrap; last >= 0 && (step < 32 || step > 35) {

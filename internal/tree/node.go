@@ -60,7 +60,7 @@ func (r *relay) changeRole(now unit.Instant, cfg Config, limits *local.Limits, r
 			n.Conns.Close(now, c)
 		}
 	}
-	n.Limits, n.MostChildren, n.Bulletins = limits, nil, local.Bulletins{}
+	n.Limits, n.MostChildren, n.Bulletins, r.desk.Gate = limits, nil, local.Bulletins{}, nil
 	n.Conns.Closed, n.Conns.NAT, n.Conns.Origins, n.Conns.OriginID = closed, nat.New(cfg.Self, reach), cfg.Origins, identity.ID{}
 	n.Conns.SetCarrier(cfg.Carrier)
 	n.Position.Outside.Clear()

@@ -54,7 +54,8 @@ func (u *Upstream) OnRally(now unit.Instant, from netip.AddrPort, m *wire.Rally)
 // Rejoin looks for a parent under an origin that has taken over: that origin itself, or a peer that has found it first.
 func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPort) {
 	u.witness.paired = true
-	u.followOrigin(origin, at)
+	u.askAt(at)
+	u.node.Conns.OriginID = origin
 	if u.parent.link == nil {
 		u.monitor.parentLost(now)
 	} else if u.monitor.trouble != silent && !u.finder.rescuing() {
@@ -65,20 +66,23 @@ func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPor
 
 // followPair takes the two origins that a bulletin names, if it does.
 func (u *Upstream) followPair(pair *wire.Pair) {
-	if u.witness.paired = pair != nil; pair != nil {
-		u.learnOrigin(pair.StandingAt)
-		u.followOrigin(pair.Acting, pair.ActingAt)
+	if u.witness.paired = pair != nil; pair == nil {
+		return
 	}
+	u.learnOrigin(pair.StandingAt)
+	u.learnOrigin(pair.ActingAt)
+	conns, inUse := &u.node.Conns, u.asker.originAddr()
+	if (pair.Acting != conns.OriginID || inUse == pair.StandingAt) && inUse.Addr().Is6() == pair.ActingAt.Addr().Is6() {
+		u.askAt(pair.ActingAt)
+	}
+	conns.OriginID = pair.Acting
 }
 
-// followOrigin directs the viewer's questions to the origin that acts.
-func (u *Upstream) followOrigin(id identity.ID, at netip.AddrPort) {
-	conns := &u.node.Conns
-	u.learnOrigin(at)
-	if i := slices.Index(conns.Origins, at); i >= 0 && id != conns.OriginID {
-		u.asker.target = i
+// askAt directs the viewer's questions for the origin to one of its addresses.
+func (u *Upstream) askAt(addr netip.AddrPort) {
+	if i := slices.Index(u.node.Conns.Origins, addr); i >= 0 {
+		u.asker.target, u.asker.firstOpen = i, 0
 	}
-	conns.OriginID = id
 }
 
 // maxOrigins bounds the addresses that bulletins can add to the link's.
