@@ -68,7 +68,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcast
 		b.watch(now)
 	} else {
 		b.origin = newOrigin(now, b.cfg.OriginConfig, signing{env, b}, b.relay, 0, nil)
-		b.clock.run = b.origin.run
+		b.clock.run, b.origin.pair = b.origin.run, b.pair
 	}
 	return b
 }
@@ -155,17 +155,22 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 		b.origin.Slicer.Resume(now)
 	}
 	b.feed.onAir, b.feed.heldUntil = true, 0
-	b.namePair()
+	b.origin.pair = b.pair
 	b.origin.signBulletin(now)
 	b.relay.down.PositionChanged(now)
 	b.rallyWitnesses(now)
 }
 
-// namePair has bulletins name both origins.
-func (b *Broadcaster) namePair() {
-	if b.origin != nil && b.paired() {
-		b.origin.pair = &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Acting: b.cfg.Self, ActingAt: b.ownAddr(), StandingAt: b.partner.linkAddr(b.cfg.Origins)}
+// pair returns what the next bulletin says of the two origins. The first of a run names the one that acts.
+func (b *Broadcaster) pair() *wire.Pair {
+	if !b.paired() {
+		return nil
 	}
+	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.ownAddr(), Acts: true}, b.relay.node.Bulletins.Signed
+	if last != nil && last.Epoch() == m.Epoch && last.Pair != nil && last.Pair.Acts {
+		m.Addr, m.Acts = b.partner.linkAddr(b.cfg.Origins), false
+	}
+	return m
 }
 
 // role returns the node in its present role.
@@ -211,9 +216,6 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 			if why := b.causeToTakeOver(now); why != "" {
 				b.takeOver(now, why)
 			}
-		}
-		if b.origin != nil && (b.origin.pair == nil || b.origin.pair.Epoch != b.origin.Slicer.Epoch()) {
-			b.namePair()
 		}
 		next = min(b.sendBeacons(now), now.Add(tuning.BeaconEvery/4))
 	}

@@ -35,10 +35,10 @@ type Origin struct {
 	signer   chunk.Signer
 	verifier chunk.Verifier
 	run      uint64
-	watching uint32           // people, as of the last round
-	signed   uint64           // the newest chunk
-	named    []netip.AddrPort // the keepers that bulletins name at present
-	pair     *wire.Pair       // nil unless there are two origins
+	watching uint32            // people, as of the last round
+	signed   uint64            // the newest chunk
+	named    []netip.AddrPort  // the keepers that bulletins name at present
+	pair     func() *wire.Pair // set by a Broadcaster
 }
 
 // NewOrigin returns the root of a tree.
@@ -183,7 +183,10 @@ func (o *Origin) signBulletin(now unit.Instant) {
 	keepers := slices.Clone(n.Position.Keepers)
 	n.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	o.named = keepers[:min(len(keepers), wire.MaxKeepers)]
-	m := &wire.SignedBulletin{Bulletin: o.bulletin(now), Pair: o.pair}
+	m := &wire.SignedBulletin{Bulletin: o.bulletin(now)}
+	if o.pair != nil {
+		m.Pair = o.pair()
+	}
 	m.Sig = o.signer.Statement(wire.BulletinDomain, m.Signed())
 	n.Bulletins.Newest, n.Bulletins.Signed = m.Bulletin, m
 }

@@ -206,7 +206,7 @@ func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.
 	if m.Decided > b.cfg.Decided || m.Decided == b.cfg.Decided && m.Ended != b.ended() && m.Duty == wire.Acting && b.duty() != wire.Acting {
 		b.decide(m.Ended, m.Decided)
 	}
-	if b.namePair(); m.Duty != wire.Acting {
+	if m.Duty != wire.Acting {
 		if b.origin != nil && m.Epoch > b.origin.Slicer.Epoch() {
 			b.origin.Slicer.Shown(now, chunk.SliceHeader{Seq: chunk.Number(m.Epoch, 1), Time: now})
 		}

@@ -9,18 +9,17 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
-// Pair names the two origins of a broadcast that has a backup.
+// Pair is in the bulletins of a broadcast that has two origins. They name each origin's address in turn.
 type Pair struct {
-	Epoch                uint32 // of the acting one's run
-	Acting               identity.ID
-	ActingAt, StandingAt netip.AddrPort
+	Epoch uint32 // of the acting one's run
+	Addr  netip.AddrPort
+	Acts  bool // Addr is the acting one's
 }
 
 func (m *Pair) code(c *coder) {
 	u32(c, &m.Epoch)
-	c.id(&m.Acting)
-	c.addr(&m.ActingAt)
-	c.addr(&m.StandingAt)
+	c.addr(&m.Addr)
+	c.flag(&m.Acts)
 }
 
 // Duty is what one of two origins is doing.

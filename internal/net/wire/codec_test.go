@@ -179,7 +179,7 @@ func TestTheLargestMessagesFitADatagram(t *testing.T) {
 }
 
 func TestNoAnswerToAStrangerIsLargerThanTheQuestion(t *testing.T) {
-	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome, kindOutdated}, kindLineClaim: {kindLineVerdict}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}} {
+	for question, answers := range map[kind][]kind{kindAsk: {kindWelcome, kindOutdated}, kindLineClaim: {kindLineVerdict}, kindDial: {kindAccept}, kindIntroduce: {kindPunch}, kindStalled: {kindRally}} {
 		for _, k := range answers {
 			smallest := &Packet{Msg: makers[question]()}
 			if k == kindWelcome {

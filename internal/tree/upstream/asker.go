@@ -266,7 +266,8 @@ func (a *asker) answeredBy(nonce uint64) (q question, ok bool) {
 }
 
 func (a *asker) onOutdated(now unit.Instant, m *wire.Outdated) {
-	if a.u.verifier.Statement(wire.OutdatedDomain, m.Signed(), m.Sig) != nil {
+	// A run that has given this viewer the time speaks its version, so the question was damaged on its way.
+	if m.Run == a.u.player.Clock.Run || a.u.verifier.Statement(wire.OutdatedDomain, m.Signed(), m.Sig) != nil {
 		return
 	}
 	if _, ok := a.answeredBy(m.Nonce); ok {

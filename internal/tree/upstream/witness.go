@@ -64,18 +64,19 @@ func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPor
 	u.finder.takeOffers(append([]wire.Offer{{Contact: wire.Contact{ID: origin}}}, u.parent.fallbacks.Best()...))
 }
 
-// followPair takes the two origins that a bulletin names, if it does.
+// followPair takes what a bulletin says of two origins, if anything.
 func (u *Upstream) followPair(pair *wire.Pair) {
 	if u.witness.paired = pair != nil; pair == nil {
 		return
 	}
-	u.learnOrigin(pair.StandingAt)
-	u.learnOrigin(pair.ActingAt)
+	u.learnOrigin(pair.Addr)
 	conns, inUse := &u.node.Conns, u.asker.originAddr()
-	if (pair.Acting != conns.OriginID || inUse == pair.StandingAt) && inUse.Addr().Is6() == pair.ActingAt.Addr().Is6() {
-		u.askAt(pair.ActingAt)
+	if pair.Acts && inUse.Addr().Is6() == pair.Addr.Addr().Is6() {
+		u.askAt(pair.Addr)
 	}
-	conns.OriginID = pair.Acting
+	if path := u.node.Position.Path; len(path) > 1 && path[0] != conns.OriginID.Tag() {
+		conns.OriginID = identity.ID{} // the next signed time names the new one
+	}
 }
 
 // askAt directs the viewer's questions for the origin to one of its addresses.
