@@ -1,0 +1,72 @@
+package carriers
+
+import (
+	"testing"
+
+	"umbra/lab/browser"
+	"umbra/lab/netmodel"
+)
+
+// Scripts that take something away from a browser.
+const (
+	withoutTransforms = "delete self.RTCRtpScriptTransform"
+	withoutClock      = "delete self.MediaStreamTrackGenerator; delete self.AudioContext"
+)
+
+// home is a lossy line behind an ordinary NAT.
+func home(uploadMbps float64) line {
+	return line{uploadMbps: uploadMbps, nat: netmodel.ConeNAT, loss: 0.01}
+}
+
+// Each peer has room for one child, so each must take the one before it.
+func TestChromiumAndFirefoxAreEachOthersParent(t *testing.T) {
+	w := newWorld(t, oneSlot)
+	chain := []*peer{w.origin}
+	for _, name := range []string{browser.Chromium, browser.Firefox, browser.Chromium, browser.Firefox} {
+		parent := chain[len(chain)-1].hasSlot()
+		chain = append(chain, w.startBrowser(name+" under "+parent.name, home(oneSlot), name, "").playsUnder(parent))
+	}
+	w.keepPlaying(5, chain[1:]...)
+}
+
+func TestBrowserFeedsProgramsAndBrowsersThatCannotSendRTP(t *testing.T) {
+	w := newWorld(t, oneSlot)
+	relay := w.startBrowser("relay", home(12), browser.Chromium, "").playsUnder(w.origin).hasSlot()
+	hidden := w.startViewer("program behind a NAT", home(noSlot))
+	open := w.startViewer("open program", line{uploadMbps: noSlot})
+	leaf := w.startBrowser("leaf", home(noSlot), browser.Chromium, withoutClock)
+	w.keepPlaying(5, relay, hidden.playsUnder(relay), open.playsUnder(relay), leaf.playsUnder(relay))
+}
+
+func TestProgramBehindNATFeedsBrowsers(t *testing.T) {
+	w := newWorld(t, oneSlot)
+	relay := w.startViewer("relay", home(15)).playsUnder(w.origin).hasSlot()
+	leaves := []*peer{
+		w.startBrowser("RTP both ways", home(noSlot), browser.Chromium, ""),
+		w.startBrowser("data channel", home(noSlot), browser.Chromium, withoutTransforms),
+		w.startBrowser("RTP down", home(noSlot), browser.Firefox, withoutClock),
+	}
+	for _, leaf := range leaves {
+		leaf.playsUnder(relay)
+	}
+	w.keepPlaying(5, leaves...)
+}
+
+func TestViewersWithoutUDPPlayOverTCP(t *testing.T) {
+	w := newWorld(t, 20)
+	blocked := line{uploadMbps: 20, nat: netmodel.ConeNAT, noUDP: true, loss: 0.002}
+	leaves := []*peer{
+		w.startBrowser("Chromium", blocked, browser.Chromium, ""),
+		w.startBrowser("Firefox", blocked, browser.Firefox, ""),
+		w.startViewer("program", blocked),
+	}
+	for _, leaf := range leaves {
+		leaf.playsUnder(w.origin)
+	}
+	w.keepPlaying(5, leaves...)
+	for _, leaf := range leaves {
+		if s := leaf.now(); !s.OverTCP && s.Reach != "tcp" || s.Slots != 0 {
+			t.Errorf("%s should say that it is on TCP and has no slots: %+v", leaf.name, s)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package carriers
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"umbra/internal/app/daemon"
+	"umbra/internal/app/launch"
+	"umbra/internal/app/site"
+	"umbra/internal/base/wait"
+	"umbra/internal/play/record"
+	"umbra/lab/browser"
+	"umbra/lab/fabric"
+)
+
+// peer is a program or a browser, with what it has been seen to do.
+type peer struct {
+	w      *world
+	name   string
+	dir    string
+	host   *fabric.Host
+	cmd    *exec.Cmd
+	url    string
+	client *http.Client
+	ready  daemon.Ready // a program's
+
+	mu      sync.Mutex
+	status  status
+	text    []byte // of the status
+	played  int
+	skipped int // chunks between those that it played
+}
+
+type status struct {
+	Peer, Parent, Standby string
+	Slots                 int
+	Reach                 string
+	OverTCP               bool `json:"over_tcp"`
+}
+
+func (w *world) addPeer(name string, l line) *peer {
+	dir, err := os.MkdirTemp(fabric.Scratch, "")
+	must(w.t, err)
+	p := &peer{w: w, name: name, dir: dir, host: w.addHost(l)}
+	p.client = &http.Client{Transport: &http.Transport{DialContext: p.host.Dial}}
+	w.peers = append(w.peers, p)
+	return p
+}
+
+// run starts the peer's command, and has its log kept.
+func (p *peer) run(cmd *exec.Cmd) {
+	log, err := os.Create(filepath.Join(p.dir, "log"))
+	must(p.w.t, err)
+	defer log.Close()
+	p.cmd, cmd.Stderr, cmd.SysProcAttr = cmd, log, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return p.signal(syscall.SIGKILL) }
+	must(p.w.t, p.host.Start(cmd))
+}
+
+func (p *peer) signal(s syscall.Signal) error { return syscall.Kill(-p.cmd.Process.Pid, s) }
+
+func (w *world) startProgram(name string, l line, role string, args ...string) *peer {
+	p := w.addPeer(name, l)
+	p.startProgram(role, args...)
+	return p
+}
+
+func (p *peer) startProgram(role string, args ...string) {
+	path, err := program()
+	must(p.w.t, err)
+	cmd := launch.Host{Program: path, Home: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append(args, "--listen", ":7400", "--no-portmap")...)
+	events, err := cmd.StdoutPipe()
+	must(p.w.t, err)
+	p.run(cmd)
+	must(p.w.t, json.NewDecoder(events).Decode(&p.ready))
+	p.w.running.Go(func() { io.Copy(io.Discard, events); cmd.Wait() })
+	p.watch(p.ready.HTTP)
+}
+
+func (w *world) startViewer(name string, l line) *peer {
+	return w.startProgram(name, l, "watch", w.link.String())
+}
+
+// startBrowser opens the site. before is a script that runs before the page's own.
+func (w *world) startBrowser(name string, l line, program, before string) *peer {
+	p := w.addPeer(name, l)
+	node, err := browserNode()
+	must(w.t, err)
+	files, err := site.Build(w.ctx, site.Config{Link: w.link}, node)
+	must(w.t, err)
+	files["before.js"] = []byte(before)
+	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script src="before.js"></script><title>`), 1)
+	var listener net.Listener
+	must(w.t, p.host.Do(func() (err error) {
+		listener, err = net.Listen("tcp", launch.AnyPort)
+		return err
+	}))
+	server := &http.Server{Handler: browser.NewObserver(files)}
+	go server.Serve(listener)
+	context.AfterFunc(w.ctx, func() { server.Close() })
+
+	address := "http://" + listener.Addr().String()
+	cmd, err := browser.Command(w.ctx, browser.Config{Program: program, Profile: p.dir, Address: address})
+	must(w.t, err)
+	p.run(cmd)
+	w.running.Go(func() { cmd.Wait() })
+	p.watch(address)
+	return p
+}
+
+func get(ctx context.Context, client *http.Client, url string, read func(io.Reader)) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if response, err := client.Do(request); err == nil {
+		read(response.Body)
+		response.Body.Close()
+	}
+}
+
+// watch keeps the peer's status up to date, and checks all that it plays against what the origin was given.
+func (p *peer) watch(url string) {
+	w := p.w
+	p.url = url
+	w.running.Go(func() {
+		for wait.For(w.ctx, 100*time.Millisecond) {
+			get(w.ctx, p.client, url+"/status", func(body io.Reader) {
+				var s status
+				if text, _ := io.ReadAll(body); json.Unmarshal(text, &s) == nil {
+					p.mu.Lock()
+					defer p.mu.Unlock()
+					p.status, p.text = s, text
+				}
+			})
+		}
+	})
+	w.running.Go(func() { get(w.ctx, p.client, url+"/played", p.check) })
+}
+
+func (p *peer) check(played io.Reader) {
+	records, last := record.NewReader(played), -1
+	for r, err := records.Next(); err == nil; r, err = records.Next() {
+		chunk, err := io.ReadAll(records)
+		if r.Event != record.Chunk || err != nil {
+			continue
+		}
+		index, ok := p.w.sent.Load(sha256.Sum256(chunk))
+		if !ok || index.(int) <= last {
+			p.w.t.Errorf("%s played a chunk that was never sent, or was out of order", p.name)
+			return
+		}
+		p.mu.Lock()
+		if p.played++; last >= 0 {
+			p.skipped += index.(int) - last - 1
+		}
+		p.mu.Unlock()
+		last = index.(int)
+	}
+}
+
+func (p *peer) now() status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.status
+}
+
+func (p *peer) counts() (played, skipped int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.played, p.skipped
+}
+
+// playsUnder waits until the peer has played a chunk as the other's child.
+func (p *peer) playsUnder(parent *peer) *peer {
+	p.w.t.Helper()
+	p.w.eventually(p.name+" to start", func() bool { return p.now().Peer != "" })
+	p.w.eventually(p.name+" to be the child of "+parent.name, func() bool { return p.now().Parent == parent.now().Peer })
+	before, _ := p.counts()
+	p.w.eventually(p.name+" to play", func() bool { played, _ := p.counts(); return played > before })
+	return p
+}
+
+// hasSlot waits until the peer has measured its upload.
+func (p *peer) hasSlot() *peer {
+	p.w.t.Helper()
+	p.w.eventually(p.name+" to have a slot", func() bool { return p.now().Slots > 0 })
+	return p
+}
+
+// keepPlaying waits until each of the peers has played some more chunks, and fails if one has ever skipped any.
+func (w *world) keepPlaying(chunks int, peers ...*peer) {
+	w.t.Helper()
+	from := map[*peer]int{}
+	for _, p := range peers {
+		from[p], _ = p.counts()
+	}
+	for _, p := range peers {
+		w.eventually(p.name+" to go on playing", func() bool { played, _ := p.counts(); return played >= from[p]+chunks })
+		if _, skipped := p.counts(); skipped > 0 {
+			w.t.Errorf("%s skipped %d chunks", p.name, skipped)
+		}
+	}
+}
+
+func (p *peer) describe() string {
+	const logBytes = 2000
+	log, _ := os.ReadFile(filepath.Join(p.dir, "log"))
+	return fmt.Sprintf("%s played %d and skipped %d\n%s\n%s", p.name, p.played, p.skipped, p.text, log[max(0, len(log)-logBytes):])
+}

@@ -1,0 +1,170 @@
+package carriers
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"umbra"
+	"umbra/internal/app/launch"
+	"umbra/internal/app/site"
+	"umbra/internal/base/wait"
+	"umbra/internal/net/invite"
+	"umbra/internal/play/record"
+	"umbra/lab/fabric"
+	"umbra/lab/netmodel"
+)
+
+const (
+	// patience bounds each wait. No test here measures time.
+	patience   = 60 * time.Second
+	chunkBytes = 250_000 // 2 Mbps
+	// oneSlot is an upload in Mbps that can feed one child, and noSlot one that cannot.
+	oneSlot, noSlot = 3.6, 1.0
+)
+
+func TestMain(m *testing.M) {
+	var err error
+	if fabric.Isolated() {
+		err = fabric.Settle()
+	} else if fabric.Usable() == nil {
+		var code int
+		if code, err = fabric.Isolate(context.Background(), false); err == nil {
+			os.Exit(code)
+		}
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+var (
+	program = sync.OnceValues(func() (string, error) {
+		path := filepath.Join(fabric.Scratch, "umbra")
+		return path, launch.Build(context.Background(), path, "")
+	})
+	browserNode = sync.OnceValues(func() (site.Files, error) { return site.Node(context.Background(), umbra.Source) })
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// world is a broadcast on a network of its own.
+type world struct {
+	t       *testing.T
+	ctx     context.Context
+	running sync.WaitGroup
+	net     *fabric.Switch
+	hosts   []*fabric.Host
+	peers   []*peer
+	origin  *peer
+	link    invite.Link
+	sent    sync.Map // each chunk's hash, to its place in the source
+}
+
+// newWorld starts an origin that has the given upload, and feeds it.
+func newWorld(t *testing.T, uploadMbps float64) *world {
+	if !fabric.Isolated() {
+		t.Skip("SKIPPED: ", fabric.Usable())
+	}
+	t.Parallel()
+	began := time.Now()
+	net, err := fabric.NewSwitch(fabric.Config{
+		Now: func() time.Duration { return time.Since(began) }, Shards: 1, KindOf: func(byte) fabric.Kind { return fabric.Opaque },
+	})
+	must(t, err)
+	w := &world{t: t, ctx: t.Context(), net: net}
+	t.Cleanup(w.close)
+	w.origin = w.startProgram("origin", line{uploadMbps: 100}, "origin", "--rtmp", "off", "--upload", fmt.Sprint(uploadMbps, "Mbps"))
+	w.link, err = invite.Parse(w.origin.ready.Link)
+	must(t, err)
+	w.feed()
+	return w
+}
+
+func (w *world) close() {
+	w.running.Wait()
+	for _, p := range w.peers {
+		if w.t.Failed() || testing.Verbose() {
+			w.t.Log(p.describe())
+		}
+	}
+	for _, h := range w.hosts {
+		h.Close()
+	}
+	w.net.Close()
+}
+
+// line is a host's connection. Each has a round trip of 80 ms.
+type line struct {
+	uploadMbps float64
+	nat        netmodel.Filter
+	noUDP      bool
+	loss       float64 // a pair of hosts loses the mean of their two
+}
+
+func (w *world) addHost(l line) *fabric.Host {
+	id := len(w.hosts)
+	h, err := w.net.AddHost(fabric.Line{
+		Host: id, Address: fabric.AddressOf(id, 0), UploadMbps: l.uploadMbps, DownloadMbps: 100, NoUDP: l.noUDP, Seed: uint64(id),
+		Access:  netmodel.Access{NAT: l.nat},
+		Quality: netmodel.Quality{RTT: 80 * time.Millisecond, Loss: l.loss, Queue: 300 * time.Millisecond},
+	})
+	must(w.t, err)
+	w.hosts = append(w.hosts, h)
+	return h
+}
+
+// feed sends the origin random chunks, at an encoder's pace.
+func (w *world) feed() {
+	const pieces = 25
+	body, source := io.Pipe()
+	request, err := http.NewRequestWithContext(w.ctx, http.MethodPost, w.origin.url+"/source", body)
+	must(w.t, err)
+	request.Header.Set("Authorization", "Bearer "+w.origin.ready.Token)
+	w.running.Go(func() {
+		if response, err := w.origin.client.Do(request); err == nil {
+			response.Body.Close()
+		}
+		body.Close()
+	})
+	w.running.Go(func() {
+		defer source.Close()
+		chunk, due := make([]byte, chunkBytes), time.Now()
+		for index := 0; record.WriteSourceLine(source, chunkBytes) == nil; index++ {
+			rand.Read(chunk)
+			w.sent.Store(sha256.Sum256(chunk), index)
+			for i := range pieces {
+				if due = due.Add(time.Second / pieces); !wait.For(w.ctx, time.Until(due)) {
+					return
+				}
+				source.Write(chunk[i*chunkBytes/pieces:][:chunkBytes/pieces]) // the next line reports a failure
+			}
+		}
+	})
+}
+
+func (w *world) eventually(what string, done func() bool) {
+	w.t.Helper()
+	began := time.Now()
+	for ; !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > patience {
+			w.t.Fatalf("waited %v for %s", patience, what)
+		}
+	}
+	w.t.Logf("%5.2f s for %s", time.Since(began).Seconds(), what)
+}
