@@ -25,7 +25,7 @@ import (
 
 const (
 	// patience bounds each wait. No test here measures time.
-	patience   = 60 * time.Second
+	patience   = 25 * time.Second
 	chunkBytes = 250_000 // 2 Mbps
 	// oneSlot is an upload in Mbps that can feed one child, and noSlot one that cannot.
 	oneSlot, noSlot = 3.6, 1.0

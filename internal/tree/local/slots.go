@@ -28,7 +28,7 @@ var (
 
 // SlotsIn returns how many children an upload feeds if each takes cost times the stream's rate.
 func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
-	if n.Rate == 0 {
+	if n.Rate == 0 || n.Conns.NAT.Traits().OverTCP {
 		return 0
 	}
 	return min(int(upload.Times(1-n.Limits.Reserve)/n.Rate.Times(cost)), n.Limits.MaxSlots)
