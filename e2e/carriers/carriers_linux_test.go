@@ -1,6 +1,7 @@
 package carriers
 
 import (
+	"fmt"
 	"testing"
 
 	"umbra/lab/browser"
@@ -22,9 +23,12 @@ func home(uploadMbps float64) line {
 func TestChromiumAndFirefoxAreEachOthersParent(t *testing.T) {
 	w := newWorld(t, oneSlot)
 	chain := []*peer{w.origin}
-	for _, name := range []string{browser.Chromium, browser.Firefox, browser.Chromium, browser.Firefox} {
-		parent := chain[len(chain)-1].hasSlot()
-		chain = append(chain, w.startBrowser(name+" under "+parent.name, home(oneSlot), name, "").playsUnder(parent))
+	for i, name := range []string{browser.Chromium, browser.Firefox, browser.Chromium, browser.Firefox} {
+		chain = append(chain, w.prepareBrowser(fmt.Sprint(name, " at depth ", i+1), home(oneSlot), name, ""))
+	}
+	for i, child := range chain[1:] {
+		parent := chain[i].hasSlot()
+		child.tap().playsUnder(parent)
 	}
 	w.keepPlaying(5, chain[1:]...)
 }

@@ -34,13 +34,15 @@ type peer struct {
 	cmd    *exec.Cmd
 	url    string
 	client *http.Client
-	ready  daemon.Ready // a program's
+	ready  daemon.Ready  // a program's
+	tapped chan struct{} // a browser's
 
 	mu      sync.Mutex
 	status  status
 	text    []byte // of the status
 	played  int
-	skipped int // chunks between those that it played
+	skipped int             // chunks between those that it played
+	delays  []time.Duration // from each chunk's last byte at the origin, for the log
 }
 
 type status struct {
@@ -95,7 +97,19 @@ func (w *world) startViewer(name string, l line) *peer {
 
 // startBrowser opens the site. before is a script that runs before the page's own.
 func (w *world) startBrowser(name string, l line, program, before string) *peer {
+	return w.prepareBrowser(name, l, program, before).tap()
+}
+
+// tap lets a prepared browser have the page.
+func (p *peer) tap() *peer {
+	close(p.tapped)
+	return p
+}
+
+// prepareBrowser starts a browser, which takes seconds, and keeps it waiting for the page.
+func (w *world) prepareBrowser(name string, l line, program, before string) *peer {
 	p := w.addPeer(name, l)
+	p.tapped = make(chan struct{})
 	node, err := browserNode()
 	must(w.t, err)
 	files, err := site.Build(w.ctx, site.Config{Link: w.link}, node)
@@ -107,7 +121,14 @@ func (w *world) startBrowser(name string, l line, program, before string) *peer 
 		listener, err = net.Listen("tcp", launch.AnyPort)
 		return err
 	}))
-	server := &http.Server{Handler: browser.NewObserver(files)}
+	observer := browser.NewObserver(files)
+	server := &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		select {
+		case <-p.tapped:
+			observer.ServeHTTP(out, r)
+		case <-w.ctx.Done():
+		}
+	})}
 	go server.Serve(listener)
 	context.AfterFunc(w.ctx, func() { server.Close() })
 
@@ -154,17 +175,19 @@ func (p *peer) check(played io.Reader) {
 		if r.Event != record.Chunk || err != nil {
 			continue
 		}
-		index, ok := p.w.sent.Load(sha256.Sum256(chunk))
-		if !ok || index.(int) <= last {
+		found, _ := p.w.sent.Load(sha256.Sum256(chunk))
+		sent, ok := found.(sentChunk)
+		if !ok || sent.index <= last {
 			p.w.t.Errorf("%s played a chunk that was never sent, or was out of order", p.name)
 			return
 		}
 		p.mu.Lock()
 		if p.played++; last >= 0 {
-			p.skipped += index.(int) - last - 1
+			p.skipped += sent.index - last - 1
 		}
+		p.delays = append(p.delays, time.Since(sent.ended).Round(time.Millisecond))
 		p.mu.Unlock()
-		last = index.(int)
+		last = sent.index
 	}
 }
 
@@ -215,5 +238,5 @@ func (w *world) keepPlaying(chunks int, peers ...*peer) {
 func (p *peer) describe() string {
 	const logBytes = 2000
 	log, _ := os.ReadFile(filepath.Join(p.dir, "log"))
-	return fmt.Sprintf("%s played %d and skipped %d\n%s\n%s", p.name, p.played, p.skipped, p.text, log[max(0, len(log)-logBytes):])
+	return fmt.Sprintf("%s played %d and skipped %d, after %v\n%s\n%s", p.name, p.played, p.skipped, p.delays, p.text, log[max(0, len(log)-logBytes):])
 }

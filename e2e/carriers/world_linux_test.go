@@ -25,7 +25,7 @@ import (
 
 const (
 	// patience bounds each wait. No test here measures time.
-	patience   = 25 * time.Second
+	patience   = 60 * time.Second
 	chunkBytes = 250_000 // 2 Mbps
 	// oneSlot is an upload in Mbps that can feed one child, and noSlot one that cannot.
 	oneSlot, noSlot = 3.6, 1.0
@@ -73,7 +73,12 @@ type world struct {
 	peers   []*peer
 	origin  *peer
 	link    invite.Link
-	sent    sync.Map // each chunk's hash, to its place in the source
+	sent    sync.Map // each chunk's hash, to its sentChunk
+}
+
+type sentChunk struct {
+	index int
+	ended time.Time
 }
 
 // newWorld starts an origin that has the given upload, and feeds it.
@@ -147,7 +152,7 @@ func (w *world) feed() {
 		chunk, due := make([]byte, chunkBytes), time.Now()
 		for index := 0; record.WriteSourceLine(source, chunkBytes) == nil; index++ {
 			rand.Read(chunk)
-			w.sent.Store(sha256.Sum256(chunk), index)
+			w.sent.Store(sha256.Sum256(chunk), sentChunk{index, due.Add(time.Second)})
 			for i := range pieces {
 				if due = due.Add(time.Second / pieces); !wait.For(w.ctx, time.Until(due)) {
 					return

@@ -264,7 +264,7 @@ func (c *Carrier) Traits() nat.Traits {
 	return nat.Traits{Browser: true, Symmetric: c.symmetric, ChannelOnly: !c.receivesRTP, OverTCP: c.overTCP}
 }
 
-// CanRelay reports whether the browser can feed others. It can change: Firefox sends RTP only after a click.
+// CanRelay reports whether the browser can feed others. It can change, as the carrier learns about the line.
 func (c *Carrier) CanRelay() bool { return c.sendsRTP && !c.overTCP }
 
 // Status is what a page may show of the carrier.

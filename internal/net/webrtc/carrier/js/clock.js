@@ -5,30 +5,20 @@ const pacedTracks = 8;
 
 /** Makes the tracks for each connection. */
 export class Clock {
-  /** @type {AudioContext | undefined} */
-  #context;
-  /** @type {MediaStreamTrack | undefined} */
-  #hum;
+  /** @type {MediaStreamAudioDestinationNode | undefined} */
+  #paced;
 
-  /**
-   * @param {boolean} relay whether it is worth running an AudioContext, in a browser that cannot make frames on demand
-   * @param {() => void} changed is called when running has changed
-   */
-  constructor(relay, changed) {
-    if (self.MediaStreamTrackGenerator || !relay || !self.AudioContext) return;
-    const context = this.#context = new AudioContext();
-    const destination = new MediaStreamAudioDestinationNode(context, {channelCount: 1});
-    const source = new ConstantSourceNode(context);
-    source.connect(destination);
-    source.start();
-    this.#hum = destination.stream.getAudioTracks()[0];
-    context.onstatechange = changed;
-    // The browser lets it start only once the user has touched the page.
-    for (const type of ['click', 'keydown']) addEventListener(type, () => context.resume(), {capture: true});
+  /** @param {boolean} relay whether paced tracks are worth their cost, in a browser that cannot make frames on demand */
+  constructor(relay) {
+    // Firefox fills the track with silence even while the context is suspended, so this needs no click and no sound card.
+    // Other browsers do not, and none of them has been tried as a relay.
+    if (relay && !self.MediaStreamTrackGenerator && self.AudioContext && navigator.userAgent.includes('Firefox/')) {
+      this.#paced = new MediaStreamAudioDestinationNode(new AudioContext(), {channelCount: 1});
+    }
   }
 
   get running() {
-    return Boolean(self.MediaStreamTrackGenerator) || this.#context?.state === 'running';
+    return Boolean(self.MediaStreamTrackGenerator ?? this.#paced);
   }
 
   /**
@@ -40,7 +30,7 @@ export class Clock {
       const generator = new self.MediaStreamTrackGenerator({kind: 'audio'});
       return {tracks: [generator], silence: generator.writable};
     }
-    const hum = this.#hum;
-    return {tracks: hum && this.running ? Array.from({length: pacedTracks}, () => hum.clone()) : []};
+    const silent = this.#paced?.stream.getAudioTracks()[0];
+    return {tracks: silent ? Array.from({length: pacedTracks}, () => silent.clone()) : []};
   }
 }

@@ -178,7 +178,7 @@ class Shared {
   constructor(worker, port, relay) {
     this.worker = worker;
     this.port = port;
-    this.clock = new Clock(relay && this.receivesRTP, () => this.#tellAbilities());
+    this.clock = new Clock(relay && this.receivesRTP);
     this.#tellAbilities();
     port.onmessage = (/** @type {MessageEvent<Carrier.Request>} */ {data}) => {
       this.#serve(data).catch(error => 'id' in data && this.close(data.id, String(error)));
