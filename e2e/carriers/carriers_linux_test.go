@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"umbra/internal/net/invite"
 	"umbra/lab/browser"
 	"umbra/lab/netmodel"
 )
@@ -69,8 +70,27 @@ func TestViewersWithoutUDPPlayOverTCP(t *testing.T) {
 	}
 	w.keepPlaying(5, leaves...)
 	for _, leaf := range leaves {
-		if s := leaf.now(); !s.OverTCP && s.Reach != "tcp" || s.Slots != 0 {
+		if s := leaf.now(); s.Reach != "tcp" || s.Slots != 0 {
 			t.Errorf("%s should say that it is on TCP and has no slots: %+v", leaf.name, s)
 		}
+	}
+}
+
+func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {
+	w := newWorld(t, oneSlot)
+	strict := home(noSlot)
+	strict.nat = netmodel.SymmetricNAT
+	open := w.startViewer("open", line{uploadMbps: 20}).playsUnder(w.origin).hasSlot()
+	w.link.Entries = []invite.Address{invite.AddressOf(open.addr())}
+	want := map[*peer]string{
+		w.startBrowser("strict Chromium", strict, browser.Chromium, ""): "symmetric-nat",
+		w.startBrowser("strict Firefox", strict, browser.Firefox, ""):   "symmetric-nat",
+		w.startBrowser("ordinary", home(noSlot), browser.Chromium, ""):  "nat",
+	}
+	for p := range want {
+		w.keepPlaying(3, p.playsUnder(open))
+	}
+	for p, reach := range want {
+		w.eventually(p.name+" to have the reach "+reach, func() bool { return p.now().Reach == reach })
 	}
 }

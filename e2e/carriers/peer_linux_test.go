@@ -9,9 +9,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -49,7 +51,6 @@ type status struct {
 	Peer, Parent, Standby string
 	Slots                 int
 	Reach                 string
-	OverTCP               bool `json:"over_tcp"`
 }
 
 func (w *world) addPeer(name string, l line) *peer {
@@ -69,6 +70,11 @@ func (p *peer) run(cmd *exec.Cmd) {
 	p.cmd, cmd.Stderr, cmd.SysProcAttr = cmd, log, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return p.signal(syscall.SIGKILL) }
 	must(p.w.t, p.host.Start(cmd))
+}
+
+// addr is an open program's.
+func (p *peer) addr() netip.AddrPort {
+	return netip.AddrPortFrom(fabric.AddressOf(slices.Index(p.w.peers, p), 0).IP(), 7400)
 }
 
 func (p *peer) signal(s syscall.Signal) error { return syscall.Kill(-p.cmd.Process.Pid, s) }

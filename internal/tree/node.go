@@ -49,7 +49,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
 	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}
-	n.Conns.SetCarrier(cfg.Carrier)
+	n.Conns.SetCarrier(cfg.Carrier, cfg.Entries)
 }
 
 // changeRole keeps the connections that others have dialled, and with them the children.

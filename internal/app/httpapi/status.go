@@ -128,8 +128,6 @@ type Counters struct {
 	SentBytes   int `json:"sent_bytes"`
 }
 
-var reachNames = map[wire.Reach]string{wire.Open: "open", wire.Cone: "nat", wire.Symmetric: "symmetric-nat", wire.OverTCP: "tcp"}
-
 // StatusOf fills in the keys that come from the peer.
 func StatusOf(p peer.Status) Status {
 	c := p.Counters
@@ -149,7 +147,7 @@ func StatusOf(p peer.Status) Status {
 		Subtree:      subtreeOf(p.Subtree),
 		Audience:     p.Audience,
 		Tight:        p.Tight,
-		Reach:        reachNames[p.Reach],
+		Reach:        p.Reach.String(),
 		UploadMbps:   p.Upload.InMbps(),
 		SpareMbps:    p.Spare.InMbps(),
 		StreamMbps:   p.Rate.InMbps(),

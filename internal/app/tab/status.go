@@ -27,7 +27,7 @@ func (n *node) postStatus(now unit.Instant) {
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "sent_bytes": c.SentBytes,
 		},
 		"player": object{"chunk_interval_s": n.output.interval.Seconds()},
-		"notes":  string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links,
+		"notes":  string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}
 	if s.OriginNow != 0 {
 		status["origin_time_ms"] = milliseconds(s.OriginNow)

@@ -23,6 +23,8 @@ type Carrier interface {
 // Connector is a browser's Carrier, which needs a connection to a peer before datagrams can go there.
 type Connector interface {
 	Carrier
+	// Mention names an open program, which can tell the browser how its NAT behaves.
+	Mention(program netip.AddrPort)
 	// Connect starts a connection to peer.Addr unless there is one, and has the peer introduced if it needs that.
 	// It is called again each time that the dial is repeated.
 	Connect(peer *wire.Contact, nonce uint32)
@@ -34,11 +36,20 @@ type Connector interface {
 	ConnectedFor(peer netip.AddrPort) time.Duration
 }
 
-// SetCarrier tells a new table what carries its datagrams. It may be nil.
-func (t *Table) SetCarrier(carrier Carrier) {
+// SetCarrier tells a new table what carries its datagrams. It may be nil. entries are those in the link.
+func (t *Table) SetCarrier(carrier Carrier, entries []netip.AddrPort) {
 	if carrier != nil {
 		t.NAT.Traits = carrier.Traits
 		t.connector, _ = carrier.(Connector)
+	}
+	if t.connector == nil {
+		return
+	}
+	for _, origin := range t.Origins {
+		t.connector.Mention(origin)
+	}
+	for _, i := range t.Rand.Perm(len(entries)) {
+		t.connector.Mention(entries[i])
 	}
 }
 

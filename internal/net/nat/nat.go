@@ -33,10 +33,10 @@ func New(id identity.ID, reach wire.Reach) Reachability {
 func (r *Reachability) Self() wire.Contact {
 	traits := r.Traits()
 	self := wire.Contact{ID: r.id, Features: traits.features(r.mapped.IsValid()), Way: r.main.way}
-	self.Reach = traits.reach(self.Reach)
+	self.Reach = traits.reach(self.Way)
 	if r.other.way.Addr.IsValid() {
 		self.Other = new(r.other.way)
-		self.Other.Reach = traits.reach(self.Other.Reach)
+		self.Other.Reach = traits.reach(*self.Other)
 	}
 	return self
 }

@@ -7,7 +7,7 @@ type Traits struct {
 	// Browser says that each of the peer's connections has a port of its own, and takes only what it expects.
 	// So no stranger can reach the peer, and the ports that others report say nothing about its NAT.
 	Browser bool
-	// Symmetric says that a browser has seen its NAT give one connection a port for each destination.
+	// Symmetric says that a browser has seen its IPv4 NAT give one connection a port for each destination.
 	Symmetric bool
 	// ChannelOnly says that a browser cannot receive RTP.
 	ChannelOnly bool
@@ -18,13 +18,13 @@ type Traits struct {
 }
 
 // reach corrects what the reports of other peers suggest.
-func (t Traits) reach(reported wire.Reach) wire.Reach {
+func (t Traits) reach(reported wire.Way) wire.Reach {
 	switch {
 	case t.OverTCP:
 		return wire.OverTCP
 	case !t.Browser:
-		return reported
-	case t.Symmetric:
+		return reported.Reach
+	case t.Symmetric && !reported.Addr.Addr().Is6():
 		return wire.Symmetric
 	case t.ChannelOnly:
 		return wire.ByChannel

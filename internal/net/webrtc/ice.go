@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/pion/stun/v4"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
@@ -19,7 +21,9 @@ const (
 	totalHandshakes = 200
 	hostHandshakes  = 100
 	// totalBindings is how many plain STUN requests are answered a second.
-	totalBindings = 400
+	totalBindings = 1000
+	// maxProbers is how many later probes one outlives. At the most answers a second, that is as long as a browser waits to ask again.
+	maxProbers = 256
 
 	// icePassword is no secret. It is also in carrier/js/sdp.js.
 	icePassword = "umbra+has+no+ice+secret"
@@ -33,6 +37,7 @@ const (
 	rtpDown     mode = 'm' // RTP to the browser, and a data channel from it
 	channelOnly mode = 'c' // a data channel both ways
 	reliable    mode = 's' // a reliable data channel, for Config.Stream
+	probeOnly   mode = 'p' // nothing: the check only pays for the answers to plain STUN requests
 )
 
 // token is a browser's random name for one connection.
@@ -57,7 +62,7 @@ func parseRequest(name []byte) (r request, ok bool) {
 	}
 	_, err := hex.Decode(id[:], name[idAt:idAt+2*len(id)])
 	r = request{mode(name[0]), token(name[1:]), identity.ID{Name: identity.Name(binary.BigEndian.Uint64(id[:])), Rest: binary.BigEndian.Uint64(id[8:])}}
-	return r, err == nil && (r.mode == rtpOnly || r.mode == rtpDown || r.mode == channelOnly || r.mode == reliable)
+	return r, err == nil && slices.Contains([]mode{rtpOnly, rtpDown, channelOnly, reliable, probeOnly}, r.mode)
 }
 
 // onSTUN answers a binding request. If the request asks for an introduction, it returns that as a datagram for the tree.
@@ -75,6 +80,10 @@ func (s *Server) onSTUN(now time.Time, d datagram.Datagram) []byte {
 	}
 	r, ok := parseRequest(name)
 	if !ok {
+		return nil
+	}
+	if r.mode == probeOnly {
+		s.probers = bounded.Push(s.probers, d.Remote.Addr(), maxProbers)
 		return nil
 	}
 	if r.target.IsZero() || r.target == s.Self {
@@ -116,9 +125,13 @@ func (s *Server) onCheck(now time.Time, path datagram.Path, m *stun.Message, r r
 	}
 }
 
-// tellAddress is the STUN server for the browsers that are connected. The answer is larger than the request, so others get none.
+// tellAddress is the STUN server for browsers. Its answer is larger than the request, so it goes only to
+// a host that has a link, or that has paid for it with a probe's check.
 func (s *Server) tellAddress(now time.Time, path datagram.Path, m *stun.Message) {
-	if l := s.links.onHost(path.Remote.Addr()); l != nil && s.bindings.Allow(now) {
+	if i := slices.Index(s.probers, path.Remote.Addr()); i >= 0 && s.bindings.Allow(now) {
+		s.probers = slices.Delete(s.probers, i, i+1)
+		s.write(path, bindingSuccess(m, path))
+	} else if l := s.links.onHost(path.Remote.Addr()); l != nil && s.bindings.Allow(now) {
 		l.earn(len(m.Raw))
 		l.write(path, bindingSuccess(m, path))
 	}

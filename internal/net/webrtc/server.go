@@ -38,9 +38,10 @@ type Server struct {
 	running  sync.WaitGroup
 	overhead atomic.Int64
 
-	ice        sync.Mutex // guards the next three
+	ice        sync.Mutex // guards the next four
 	handshakes *gate.Gate
 	bindings   *unit.Limiter
+	probers    []netip.Addr
 	introduced introductions
 
 	// Owned by the caller of Queue: the datagram that it is filling, and the link that it goes through.

@@ -20,6 +20,19 @@ const (
 	ByChannel              // nobody: it is a browser that cannot receive RTP, so it dials as Cone peers do, but only programs
 )
 
+// String gives the name that /status uses.
+func (r Reach) String() string {
+	switch r {
+	case Open:
+		return "open"
+	case Symmetric:
+		return "symmetric-nat"
+	case OverTCP:
+		return "tcp"
+	}
+	return "nat"
+}
+
 // Features is a set of optional things that a peer can do. A peer ignores the bits that it does not know.
 type Features uint8
 

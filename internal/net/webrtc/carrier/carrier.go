@@ -48,7 +48,7 @@ type Browser interface {
 	Meet(id ID, peer netip.AddrPort, description []byte)
 	// Answer prepares a connection to a browser that has made an offer.
 	Answer(stun, peer netip.AddrPort, description []byte) ID
-	// Probe asks two STUN servers from one port, and reports OnProbed.
+	// Probe asks several STUN servers from one port, and reports OnProbed.
 	Probe(stun []netip.AddrPort)
 	Close(id ID)
 	// Send takes datagrams, each with its connection's ID in four bytes and its length in two before it.
@@ -73,6 +73,7 @@ type Carrier struct {
 	clock   func() time.Time
 	links   []*link
 	network
+	prober
 
 	batch []byte
 	// The last datagram in batch, while the caller of Queue fills it.
@@ -140,6 +141,7 @@ func (c *Carrier) fresh(addr netip.AddrPort, start func(*link)) *link {
 }
 
 func (c *Carrier) close(l *link) {
+	c.doubted = c.doubted || !l.open() && !l.toOpen
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
 	for _, id := range [...]ID{l.id, l.rival} {
 		if id != 0 {

@@ -25,6 +25,7 @@ func (c *Carrier) Connect(peer *wire.Contact, nonce uint32) {
 	c.finish()
 	if !peer.Features.Has(wire.Browser) {
 		if peer.Reach != wire.Open && peer.Via.IsValid() {
+			c.Mention(peer.Via)
 			c.fresh(peer.Addr, func(l *link) {
 				l.id = c.browser.Dial(Program{Addr: peer.Addr, Via: peer.Via, Target: peer.ID}, netip.AddrPort{})
 			})

@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"time"
-
-	"umbra/internal/net/wire"
 )
 
 const (
@@ -15,8 +13,6 @@ const (
 	// Until RTP has been seen to work, an open link is pinged every pingEvery. After maxPings, the browser gives RTP up.
 	pingEvery = 250 * time.Millisecond
 	maxPings  = 6
-	// probeEvery is how often the NAT is tested, when the links allow it. The browser may have changed networks.
-	probeEvery = 5 * time.Minute
 )
 
 // ping is the datagram that a program sends back.
@@ -33,9 +29,6 @@ type network struct {
 	udpHeard bool // since the last Flush
 	udpAt    time.Time
 
-	symmetric bool
-	probedAt  time.Time
-
 	failure string
 }
 
@@ -49,6 +42,7 @@ type race struct {
 // dialOpen starts a link to a program that anyone can reach.
 func (c *Carrier) dialOpen(l *link) {
 	l.id, l.toOpen = c.browser.Dial(Program{Addr: l.addr}, netip.AddrPort{}), true
+	c.Mention(l.addr)
 	if c.overTCP {
 		c.dialTCP(l)
 	}
@@ -113,9 +107,7 @@ func (c *Carrier) watchNetwork(now time.Time) {
 	if c.receivesRTP && !c.rtpWorks && now.Sub(c.pingedAt) >= pingEvery {
 		c.testRTP(now)
 	}
-	if now.Sub(c.probedAt) >= probeEvery {
-		c.probe(now)
-	}
+	c.probeIfDue(now)
 }
 
 // testRTP guards against a browser that has the APIs for RTP, and yet passes nothing through them.
@@ -135,25 +127,6 @@ func (c *Carrier) testRTP(now time.Time) {
 		c.close(c.links[0])
 	}
 }
-
-// probe asks two open programs for the address of one port, if two on different hosts are connected.
-func (c *Carrier) probe(now time.Time) {
-	first := c.find((*link).servesSTUN)
-	if first == nil {
-		return
-	}
-	host := first.addr.Addr()
-	second := c.find(func(l *link) bool {
-		return l.servesSTUN() && l.addr.Addr().Is6() == host.Is6() && wire.HostOf(l.addr.Addr()) != wire.HostOf(host)
-	})
-	if second != nil {
-		c.probedAt = now
-		c.browser.Probe([]netip.AddrPort{first.addr, second.addr})
-	}
-}
-
-// OnProbed says at how many ports the two programs saw the browser.
-func (c *Carrier) OnProbed(ports int) { c.symmetric = ports > 1 }
 
 // OnAbilities says what the browser can do with RTP now.
 func (c *Carrier) OnAbilities(sends, receives bool) { c.sendsRTP, c.receivesRTP = sends, receives }

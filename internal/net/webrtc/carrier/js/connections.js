@@ -6,7 +6,7 @@ import {candidate, describe, pack, programEnd, sectionsOf, unpack} from './sdp.j
 
 // A datagram is dropped if this many bytes are waiting for the data channel.
 const maxBuffered = 64 << 10;
-// How long the answers of two STUN servers are waited for.
+// How long the answers of STUN servers are waited for.
 const probeMs = 2000;
 
 /** @param {string[]} stun */
@@ -242,13 +242,13 @@ class Shared {
   async #probe(stun) {
     const pc = newConnection(stun);
     const ports = new Set();
-    watchPorts(pc, port => ports.add(port));
+    watchPorts(pc, port => ports.add(port).size > 1 && this.post({op: 'probed', ports: ports.size}));
     setTimeout(() => {
       pc.close();
       if (ports.size) this.post({op: 'probed', ports: ports.size});
     }, probeMs);
     pc.createDataChannel('');
-    await pc.setLocalDescription();
+    await reachProgram(pc, programEnd('p', ''), stun.map((address, rank) => candidate(address, {rank})));
   }
 }
 

@@ -23,7 +23,7 @@ const ufragLength = 200;
 
 /**
  * Describes a program. What the browser wants of it goes in its ICE user name.
- * @param {'r' | 'm' | 'c' | 's'} mode see package webrtc
+ * @param {'r' | 'm' | 'c' | 's' | 'p'} mode see package webrtc
  * @param {string} target in hex, the ID of a program that needs an introduction
  * @returns {End}
  */
