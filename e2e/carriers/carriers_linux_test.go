@@ -45,7 +45,7 @@ func TestBrowserFeedsProgramsAndBrowsersThatCannotSendRTP(t *testing.T) {
 
 func TestProgramBehindNATFeedsBrowsers(t *testing.T) {
 	w := newWorld(t, oneSlot)
-	relay := w.startViewer("relay", home(15)).playsUnder(w.origin).hasSlot()
+	relay := w.startRelay(home(15))
 	leaves := []*peer{
 		w.startBrowser("RTP both ways", home(noSlot), browser.Chromium, ""),
 		w.startBrowser("data channel", home(noSlot), browser.Chromium, withoutTransforms),
@@ -80,7 +80,7 @@ func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {
 	w := newWorld(t, oneSlot)
 	strict := home(noSlot)
 	strict.nat = netmodel.SymmetricNAT
-	open := w.startViewer("open", line{uploadMbps: 20}).playsUnder(w.origin).hasSlot()
+	open := w.startRelay(line{uploadMbps: 20})
 	w.link.Entries = []invite.Address{invite.AddressOf(open.addr())}
 	want := map[*peer]string{
 		w.startBrowser("strict Chromium", strict, browser.Chromium, ""): "symmetric-nat",

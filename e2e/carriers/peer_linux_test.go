@@ -101,6 +101,13 @@ func (w *world) startViewer(name string, l line) *peer {
 	return w.startProgram(name, l, "watch", w.link.String())
 }
 
+// startRelay returns a program under the origin that need not measure its upload.
+func (w *world) startRelay(l line) *peer {
+	p := w.startProgram("relay", l, "relay", w.link.String(), "--upload", fmt.Sprint(l.uploadMbps, "Mbps"))
+	w.eventually("the relay to have a parent", func() bool { return p.now().Parent != "" })
+	return p.hasSlot()
+}
+
 // startBrowser opens the site. before is a script that runs before the page's own.
 func (w *world) startBrowser(name string, l line, program, before string) *peer {
 	return w.prepareBrowser(name, l, program, before).tap()

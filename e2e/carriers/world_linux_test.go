@@ -28,7 +28,7 @@ const (
 	patience   = 60 * time.Second
 	chunkBytes = 250_000 // 2 Mbps
 	// oneSlot is an upload in Mbps that can feed one child, and noSlot one that cannot.
-	oneSlot, noSlot = 3.6, 1.0
+	oneSlot, noSlot = 4.0, 1.0
 )
 
 func TestMain(m *testing.M) {

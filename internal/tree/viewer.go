@@ -30,6 +30,8 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	limits := &local.ViewerLimits
 	if cfg.Leaf {
 		limits = &local.LeafLimits
+	} else if cfg.Carrier != nil && cfg.Carrier.Traits().Browser {
+		limits = &local.BrowserLimits
 	}
 	v.init(now, cfg.Config, env, limits, wire.Cone, v.closed)
 	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)

@@ -9,3 +9,11 @@ const (
 	// BrowserSetup is for a dial to a browser: about eight round trips, of which five go to the introducer.
 	BrowserSetup = time.Second
 )
+
+// Each of a browser's peers needs a connection of its own, so it takes fewer than a program.
+const (
+	// BrowserSlots keeps a relay in a tab to about half a core.
+	BrowserSlots = 8
+	// BrowserClients is MaxClients for a browser.
+	BrowserClients = 10
+)

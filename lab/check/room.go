@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/tuning"
 	"umbra/lab/netmodel"
 	"umbra/lab/report"
 	"umbra/lab/scenario"
@@ -114,6 +115,9 @@ func (r *room) addSlots(line HostID) {
 			safe = 0 // too few viewers can reach it to rely on
 		}
 		tight := int(rate.mbps / (tightSlot * r.scenario.Stream.Mbps))
+		if h.Kind.InBrowser() {
+			safe, tight = min(safe, tuning.BrowserSlots), min(tight, tuning.BrowserSlots)
+		}
 		for _, s := range useful.minus(spans{{-forever, from}, {rate.until, forever}}) {
 			begins, ends := r.tickOf(s.from), r.tickOf(s.to)
 			g.safe[begins], g.safe[ends] = g.safe[begins]+safe, g.safe[ends]-safe

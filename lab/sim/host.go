@@ -23,6 +23,7 @@ type host struct {
 	ownLine netmodel.Line
 	quality uint16 // an index into world.qualities
 	onLine  uint8  // its place in the household
+	noUDP   bool
 	reach   netmodel.Reach
 	router  netmodel.Router
 	rivalry *rivalry // nil unless an upload has competed on its line

@@ -61,7 +61,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 		}
 		return
 	}
-	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()
+	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()+from.wrapping(p, t.to)
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {
 		panic("a datagram is over wire.MaxDatagram")
@@ -144,7 +144,7 @@ func (h *host) post(t *trip, left time.Duration, e *event, r run) {
 // transmitDatagram is transmit for the archive. It reports whether and when the uplink carried it.
 func (h *host) transmitDatagram(from uint16, addr netip.AddrPort, d *quicmodel.Datagram) (size int, left time.Duration, sent bool) {
 	t, ok := h.depart(addr)
-	if !ok {
+	if !ok || h.noUDP {
 		return 0, 0, false
 	}
 	size, work := d.Size+wire.IPOverhead+t.to.ExtraBytes(), &h.shard.worker.work

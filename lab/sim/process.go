@@ -19,6 +19,8 @@ type process struct {
 	node      tree.Node
 	rogue     *misbehave.Rogue // nil unless it has ever misbehaved
 	archivist *archivist       // nil unless it has a part in the archive
+	carrier   *carrier         // nil for a program on UDP
+	overhead  int32            // bytes that carriers have added, and that the node has yet to be charged
 	wake      time.Duration
 	readAt    time.Duration // when an origin's figures are next read
 	epoch     unit.Instant  // what its clock reads at the first chunk
@@ -30,8 +32,9 @@ type process struct {
 
 	isOrigin, traced, paused, quitting bool
 
-	identity identity.ID
-	disk     *disk
+	identity   identity.ID
+	disk       *disk
+	handshakes unit.Bucket // with browsers
 	// What has come for a paused process, and the bytes that its sockets hold.
 	backlog      []func()
 	backlogBytes int
@@ -53,6 +56,15 @@ func (p *process) receive(packet *wire.Packet, size int) {
 		return
 	}
 	p.host.active = p
+	if f, ok := packet.Msg.(*flight); ok {
+		p.onFlight(packet.Addr, f)
+	} else if p.carrier == nil || p.carrier.admits(packet, size) {
+		p.deliver(packet, size)
+	}
+}
+
+// deliver gives the node a packet.
+func (p *process) deliver(packet *wire.Packet, size int) {
 	if p.traced {
 		p.tracePacket("<-", packet)
 	}
@@ -95,6 +107,10 @@ func (p *process) advance() {
 	now := p.now()
 	if p.archivist != nil {
 		p.archivist.charge()
+	}
+	if p.overhead > 0 {
+		p.node.Charge(now, int(p.overhead))
+		p.overhead = 0
 	}
 	next := p.node.Advance(now)
 	if p.archivist != nil {
@@ -172,7 +188,11 @@ func (p *process) Send(packet *wire.Packet) {
 	if p.traced {
 		p.tracePacket("->", packet)
 	}
-	p.host.transmit(p, packet)
+	if p.carrier != nil {
+		p.carrier.send(packet)
+	} else {
+		p.host.transmit(p, packet)
+	}
 }
 
 func (p *process) Forget(wire.ConnID) {}

@@ -73,7 +73,7 @@ func (s *simulation) seed64(purpose, index int) uint64 {
 }
 
 func (s *simulation) config(p *process, origin netip.AddrPort) tree.Config {
-	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Entries: s.entries, Verifier: s.memo, Tuning: s.Tuning}
+	return tree.Config{Self: p.identity, Seed: s.seed(seedNode, int(p.id)), Origins: s.origins(origin), Entries: s.entries, Carrier: listening{}, Verifier: s.memo, Tuning: s.Tuning}
 }
 
 func rateOf(mbps float64) unit.Rate { return unit.Mbps.Times(mbps) }
@@ -100,6 +100,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 		if spec.Kind == scenario.Relay {
 			config.Keeper, config.Upload = true, rateOf(spec.UploadMbps)
 		}
+		p.fitCarrier(spec.Kind, &config)
 		p.node = tree.NewViewer(p.now(), config, front{p})
 	}
 	p.startArchive(spec, origin)

@@ -23,6 +23,7 @@ type world struct {
 	hostSpecs  []hostSpec
 	farEnds    []farEnd                        // by host
 	loners     []uint8                         // by host: the quality of one that shares nothing. A million of these fit a cache.
+	wrappings  []uint8                         // by host, up to the last that has any: the bytes that its carrier adds to a datagram
 	qualities  []netmodel.Quality              // each different one, without its round trip
 	shared     map[check.HostID]*sharedAddress // by the first host at the address
 	peers      []peer
@@ -75,13 +76,7 @@ func (w *world) processOf(id identity.ID) check.ProcID {
 	return w.holders[makerOf(id)]
 }
 
-func (s *simulation) Refuses(feature string) error {
-	switch feature {
-	case string(scenario.Browser), string(scenario.Phone), director.FeatureNoUDP:
-		return errors.New("the simulator has no browsers")
-	}
-	return nil
-}
+func (s *simulation) Refuses(string) error { return nil }
 
 func (s *simulation) host(id check.HostID) *host {
 	shard, place := s.locate(id)
@@ -109,6 +104,9 @@ func (s *simulation) onProcess(spec director.Process, act func(*process)) {
 func (s *simulation) AddHost(spec director.Host) {
 	s.hostSpecs = append(s.hostSpecs, hostSpec{address: spec.Address})
 	h := &host{sim: s, id: spec.ID, leg: legOf(spec.RTT), quality: s.qualityIndex(spec.Quality), router: s.newRouter(spec.Access, spec.Address)}
+	if h.noUDP = spec.NoUDP; wrappingOf(spec) > 0 {
+		s.wrappings = append(append(s.wrappings, make([]uint8, int(spec.ID)-len(s.wrappings))...), wrappingOf(spec))
+	}
 	h.seats, h.household = h.oneSeat[:], h.alone[:0]
 	s.add(h)
 	s.entries = append(s.entries, spec.Named(h.router.Public, firstPort)...)

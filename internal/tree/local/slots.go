@@ -18,9 +18,10 @@ type Limits struct {
 
 // The limits of each kind of node.
 var (
-	LeafLimits   = Limits{MaxPooled: tuning.MaxPooled}
-	ViewerLimits = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients, MaxPooled: tuning.MaxPooled}
-	OriginLimits = Limits{
+	LeafLimits    = Limits{MaxPooled: tuning.MaxPooled}
+	BrowserLimits = Limits{MaxSlots: tuning.BrowserSlots, MaxClients: tuning.BrowserClients, MaxPooled: tuning.MaxPooled}
+	ViewerLimits  = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients, MaxPooled: tuning.MaxPooled}
+	OriginLimits  = Limits{
 		Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: tuning.MaxSlots,
 		MaxClients: 2 * tuning.MaxClients, MaxPooled: tuning.MaxPooledAtOrigin,
 	}

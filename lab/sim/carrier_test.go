@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"umbra/lab/report"
+	"umbra/lab/scenario"
+)
+
+// crowdOf plays 24 leaves with these keys, on a path of 160 ms, under an origin that has room for all.
+func crowdOf(t *testing.T, loss float64, keys string) *report.Report {
+	t.Helper()
+	s, err := scenario.Parse(fmt.Appendf(nil, `duration_s = 20
+measure_from_s = 0
+stream = { mbps = 2 }
+origin = { upload_mbps = 100 }
+network = { rtt_ms = 160, loss = %v }
+[[crowd]]
+count = 24
+arrive_s = [2, 8]
+upload = [{ share = 1, mbps = 1 }]
+%s`, loss, keys))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return play(t, s, Options{})
+}
+
+func TestEachCarrierCostsItsHandshakeAndItsBytes(t *testing.T) {
+	t.Parallel()
+	program := crowdOf(t, 0, "")
+	last := program
+	// A browser needs two more round trips than a program, and a phone two more again. TCP comes after a wait.
+	for _, keys := range []string{`kind = "browser"`, `kind = "phone"`, "kind = \"phone\"\nudp = false"} {
+		r := crowdOf(t, 0, keys)
+		if r.Lost > 0 || r.JoinS.P50 < last.JoinS.P50+0.1 {
+			t.Errorf("%s: lost %d, and joined in %.2f s, against %.2f s for the kind before", keys, r.Lost, r.JoinS.P50, last.JoinS.P50)
+		}
+		if added := r.Overhead - program.Overhead; added < 0.02 {
+			t.Errorf("%s adds %.3f to the overhead, and RTP alone adds 0.024", keys, added)
+		}
+		last = r
+	}
+}
+
+func TestTCPCannotCarryTheStreamOverALongLossyPath(t *testing.T) {
+	t.Parallel()
+	if udp, tcp := crowdOf(t, 0.02, ""), crowdOf(t, 0.02, "udp = false"); udp.Lost > 0 || tcp.Lost == 0 {
+		t.Errorf("UDP lost %d chunks and TCP %d", udp.Lost, tcp.Lost)
+	}
+}
+
+func TestBrowsersRelayToEachOther(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	if r := play(t, load(t, "browsers"), Options{}); len(r.Missed) > 0 || r.ViolationCount > 0 {
+		t.Error(r.Missed, r.Violations)
+	}
+}
