@@ -77,15 +77,18 @@ func TestViewersWithoutUDPPlayOverTCP(t *testing.T) {
 }
 
 func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {
-	w := newWorld(t, oneSlot)
+	w := newWorld(t, 6) // two slots
+	// A program can learn that it is open only from a third host, which here is a browser.
+	w.startBrowser("ordinary", home(noSlot), browser.Chromium, "").playsUnder(w.origin)
 	strict := home(noSlot)
 	strict.nat = netmodel.SymmetricNAT
 	open := w.startRelay(line{uploadMbps: 20})
+	w.eventually("the relay to know that it is open", func() bool { return open.now().Reach == "open" })
 	w.link.Entries = []invite.Address{invite.AddressOf(open.addr())}
 	want := map[*peer]string{
-		w.startBrowser("strict Chromium", strict, browser.Chromium, ""): "symmetric-nat",
-		w.startBrowser("strict Firefox", strict, browser.Firefox, ""):   "symmetric-nat",
-		w.startBrowser("ordinary", home(noSlot), browser.Chromium, ""):  "nat",
+		w.startBrowser("strict Chromium", strict, browser.Chromium, ""):       "symmetric-nat",
+		w.startBrowser("strict Firefox", strict, browser.Firefox, ""):         "symmetric-nat",
+		w.startBrowser("second ordinary", home(noSlot), browser.Chromium, ""): "nat",
 	}
 	for p := range want {
 		w.keepPlaying(3, p.playsUnder(open))

@@ -249,7 +249,7 @@ func (b browser) Signalled(peer netip.AddrPort, s *wire.Session) {
 }
 
 func (b browser) Knocked(introducer netip.AddrPort, m *wire.Knock) {
-	if b.phone || b.noUDP {
+	if m.Session != nil && (b.phone || b.noUDP) {
 		return
 	}
 	l := b.at(m.Addr)

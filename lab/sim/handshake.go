@@ -112,13 +112,13 @@ func tcpRate(rtt time.Duration, loss float64) unit.Rate {
 }
 
 // wrapping returns what a carrier adds to each datagram of a packet. A program charges that to its uplink.
-func (p *process) wrapping(packet *wire.Packet, to netmodel.Endpoint) (bytes int) {
-	wrappings := p.host.sim.wrappings
+func (h *host) wrapping(p *process, packet *wire.Packet, to netmodel.Endpoint) (bytes int) {
+	wrappings := h.sim.wrappings
 	if len(wrappings) == 0 {
 		return 0
 	}
-	for _, id := range [...]int{int(p.host.id), int(to.IP & hostMask)} {
-		if id < len(wrappings) && !(to.IsPrivate() && id != int(p.host.id)) {
+	for _, id := range [...]int{int(h.id), int(to.IP & hostMask)} {
+		if id < len(wrappings) && !(to.IsPrivate() && id != int(h.id)) {
 			bytes = max(bytes, int(wrappings[id]))
 		}
 	}

@@ -61,7 +61,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 		}
 		return
 	}
-	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()+from.wrapping(p, t.to)
+	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()+h.wrapping(from, p, t.to)
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {
 		panic("a datagram is over wire.MaxDatagram")

@@ -13,7 +13,7 @@ import (
 // A browser is dialled through its introducer, like any peer behind a NAT. It answers the Knock by preparing
 // a WebRTC connection, and tells the dialler its port in a Signal, which the introducer passes on. If the dialler
 // is a browser too, the Introduce and the Knock carry its own session. If it is a program, the browser connects
-// to it, and sends a Punch over the new connection.
+// to it, and sends a Punch over the new connection. So a browser can also be the stranger in a program's test of its reach.
 
 // Carrier is what moves a node's datagrams, if that is more than a UDP socket. Its methods must not block or call back into the node.
 type Carrier interface {

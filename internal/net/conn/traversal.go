@@ -82,17 +82,23 @@ func (t *Table) TestReach(now unit.Instant, first, second *Conn) {
 	t.Send(now, first, check)
 }
 
-// onCheck asks a random neighbour to send to the peer that is testing its reach.
+// onCheck asks a random neighbour to send to the peer that is testing its reach. That costs a browser a connection, so a program is preferred.
 func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
-	var stranger *Conn
 	target := cmp.Or(m.Addr, from.Peer.Addr)
-	seen := 0
-	for c := range t.All() {
-		if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID && nat.CanPunch(&c.Peer.Contact, target.Addr()) {
-			if seen++; t.Rand.IntN(seen) == 0 {
-				stranger = c
+	pick := func(browser bool) (stranger *Conn) {
+		seen := 0
+		for c := range t.All() {
+			if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID && c.Peer.Features.Has(wire.Browser) == browser && nat.CanPunch(&c.Peer.Contact, target.Addr()) {
+				if seen++; t.Rand.IntN(seen) == 0 {
+					stranger = c
+				}
 			}
 		}
+		return stranger
+	}
+	stranger := pick(false)
+	if stranger == nil {
+		stranger = pick(true)
 	}
 	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.CanPunch(&self, target.Addr()) {
 		t.onKnock(now, from, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
@@ -117,9 +123,7 @@ func (t *Table) onKnock(now unit.Instant, from *Conn, m *wire.Knock) {
 	switch {
 	case !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks):
 	case t.connector != nil:
-		if from.outgoing && !t.refusing {
-			t.connector.Knocked(from.Peer.Addr, m)
-		}
+		t.connector.Knocked(from.Peer.Addr, m)
 	default:
 		t.SendPlain(now, m.Addr, &wire.Punch{Nonce: m.Nonce})
 	}

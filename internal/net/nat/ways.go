@@ -104,5 +104,5 @@ func IntroducerAt(peer wire.Offer) wire.Offer {
 
 // CanPunch reports whether a peer can send a datagram to a host that it has no connection to.
 func CanPunch(peer *wire.Contact, host netip.Addr) bool {
-	return !peer.Features.Has(wire.Browser) && peer.Reach != wire.OverTCP && WayIn(peer, host) != nil
+	return peer.Reach != wire.OverTCP && WayIn(peer, host) != nil
 }

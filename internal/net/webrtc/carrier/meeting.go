@@ -71,7 +71,7 @@ func (c *Carrier) Knocked(introducer netip.AddrPort, m *wire.Knock) {
 			opening++
 		}
 	}
-	if !c.CanRelay() || addr.Port() == 0 || opening >= maxOpening && c.at(addr) == nil {
+	if m.Session != nil && !c.CanRelay() || addr.Port() == 0 || opening >= maxOpening && c.at(addr) == nil {
 		return
 	}
 	l := c.fresh(addr, func(l *link) {
