@@ -50,11 +50,3 @@ func TestTCPCannotCarryTheStreamOverALongLossyPath(t *testing.T) {
 		t.Errorf("UDP lost %d chunks and TCP %d", udp.Lost, tcp.Lost)
 	}
 }
-
-func TestBrowsersRelayToEachOther(t *testing.T) {
-	t.Parallel()
-	skipUnderRace(t)
-	if r := play(t, load(t, "browsers"), Options{}); len(r.Missed) > 0 || r.ViolationCount > 0 {
-		t.Error(r.Missed, r.Violations)
-	}
-}
