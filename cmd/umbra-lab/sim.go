@@ -56,7 +56,7 @@ func addSimFlags(cmd *cobra.Command) *simFlags {
 	s.treeFlags.add(cmd)
 	f.StringSliceVar(&s.machines, "machines", nil, "deal the hosts to machines at these `SITES`, one name for each; the origin is on the first")
 	f.StringSliceVar(&s.siteRTT, "site-rtt", nil, siteRTTHelp)
-	f.BoolVar(&s.counters, "counters", false, "print the sums of the nodes' counters, and the simulator's work")
+	f.BoolVar(&s.counters, "counters", false, "print the sums of the nodes' counters, what their bytes were for, and the simulator's work")
 	f.IntVar(&s.trace, "trace", 0, "print all that this `process` sends, receives and plays (0 is the origin)")
 	f.Float64Var(&s.traceFrom, "trace-from", 0, "start the trace at this `second`")
 	f.Float64Var(&s.traceTo, "trace-to", 0, "end the trace at this `second` (default the run's end)")
@@ -122,7 +122,7 @@ func (f *simFlags) play(s *scenario.Scenario) (*report.Report, error) {
 		r.Notes = append(r.Notes, fmt.Sprintf("not the product's tuning: %+v", *options.Tuning))
 	}
 	if f.counters {
-		fmt.Fprintf(out, "counters %+v\nwork %+v in %v\n", r.Extra["counters"], r.Extra["work"], time.Since(began).Round(time.Millisecond))
+		fmt.Fprintf(out, "counters %+v\nbytes beside the stream: %v\nwork %+v in %v\n", r.Extra["counters"], r.Extra["bytes"], r.Extra["work"], time.Since(began).Round(time.Millisecond))
 	}
 	return r, errors.Join(out.Flush(), heapErr)
 }

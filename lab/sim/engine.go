@@ -109,6 +109,7 @@ type worker struct {
 	traffic  []check.Traffic
 	counters tree.Counters
 	work     Work
+	bytes    byteAccount
 }
 
 func (w *worker) newEvent() *event {

@@ -78,6 +78,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 	}
 	if !t.onLAN {
 		h.account(p, passed, size+passed*extra, lastAt)
+		h.shard.worker.bytes.add(p, passed, size+passed*extra, extra)
 	}
 	if passed == 0 || !h.route(&t, uint16(firstPort+from.seat)) {
 		return

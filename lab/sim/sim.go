@@ -122,6 +122,7 @@ func (s *simulation) finish() *report.Report {
 	totals := check.Totals{Mode: "sim", Traffic: make([]check.Traffic, len(s.workers[0].traffic))}
 	var counters tree.Counters
 	var work Work
+	bytes := Bytes{}
 	var household householdFigures
 	totals.Copies = s.closeLedger()
 	s.eachHost(func(h *host) {
@@ -139,10 +140,11 @@ func (s *simulation) finish() *report.Report {
 		}
 		addFields(&counters, w.counters)
 		addFields(&work, w.work)
+		bytes.add(&w.bytes)
 	}
 	totals.SourceBytes = work.SourceBytes
 	r := s.checker.Finish(totals)
-	r.Extra = map[string]any{"counters": counters, "work": work, "household": household}
+	r.Extra = map[string]any{"counters": counters, "work": work, "bytes": bytes, "household": household}
 	return r
 }
 
