@@ -26,6 +26,7 @@ type Lane struct {
 	SentAt, HeardAt unit.Instant
 
 	next   uint32 // the number of the next datagram out
+	began  uint32 // when the first left, in microseconds
 	expect uint32 // the number of the next datagram expected in
 	seen   wire.Feedback
 	losses overdue
@@ -45,7 +46,10 @@ func micros(t unit.Instant) uint32 { return uint32(t / 1000) }
 
 // Stamp numbers and times an outgoing encrypted packet.
 func (l *Lane) Stamp(now unit.Instant, p *wire.Packet) {
-	p.Num, p.Sent = l.next, micros(now)
+	if l.next == 0 {
+		l.began = micros(now)
+	}
+	p.Num, p.Sent = l.next, (micros(now)-l.began)&^(wire.SentStep-1)
 	l.next += uint32(p.Datagrams())
 	l.SentAt = now
 }
@@ -123,7 +127,7 @@ func (l *Lane) Feedback(now unit.Instant) wire.Feedback {
 
 // Echoed takes the round trip from the other end's feedback.
 func (l *Lane) Echoed(now unit.Instant, f *wire.Feedback) {
-	l.SampleRTT(time.Duration(int32(micros(now)-f.Echo)) * time.Microsecond)
+	l.SampleRTT(time.Duration(int32(micros(now)-l.began-f.Echo)) * time.Microsecond)
 }
 
 // SampleRTT takes one round trip.

@@ -19,6 +19,8 @@ import (
 const (
 	ms     = time.Millisecond
 	oneWay = 40 * ms
+	// sentStep is how exactly a datagram is dated.
+	sentStep = wire.SentStep * time.Microsecond
 	// The child's clock is this far ahead of the parent's.
 	childAhead = 1234567 * time.Second
 )
@@ -223,7 +225,7 @@ func TestAStallIsNotTakenForAQueue(t *testing.T) {
 			child.Arrived(now.Add(oneWay+delay), &p)
 			got = child.Feedback(now.Add(oneWay + delay)).Queue
 		}
-		if got != c.queue {
+		if (got - c.queue).Abs() > sentStep {
 			t.Errorf("%s is taken for a queue of %v", name, got)
 		}
 	}
@@ -265,7 +267,7 @@ func TestQueueingDelayIsSeenThroughClocksThatWrap(t *testing.T) {
 		parent.Stamp(now, &p)
 		there := now.Add(childAhead + oneWay + queue)
 		child.Arrived(there, &p)
-		if got := child.Feedback(there).Queue; got != queue && queue != 30*ms { // the first has nothing to compare with
+		if got := child.Feedback(there).Queue; (got-queue).Abs() > sentStep && queue != 30*ms { // the first has nothing to compare with
 			t.Errorf("a queue of %v is taken for %v", queue, got)
 		}
 	}

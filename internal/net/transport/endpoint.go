@@ -107,15 +107,16 @@ func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
 	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.MaxDatagram {
 		return false
 	}
-	local, number := wire.Header(d.Data)
+	local, low := wire.Header(d.Data)
 	s := e.sessions[local]
-	if s == nil || !s.open(d.Data, number) {
+	if s == nil {
 		return false
 	}
-	s.localAddr = d.Local
-	if p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil {
+	number, ok := s.open(d.Data, low)
+	if !ok || p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil || !s.history.Complete(p) {
 		return false
 	}
+	s.localAddr, p.Num = d.Local, number
 	if p.Msg == nil && p.Data.Whole() {
 		p.Data.Bytes = bytes.Clone(p.Data.Bytes) // the node keeps it
 	}

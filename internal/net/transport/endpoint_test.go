@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"net/netip"
 	"testing"
 	"time"
@@ -87,6 +88,7 @@ func pulse(local, remote wire.ConnID, number uint32) wire.Packet {
 
 func slice(number uint32, content []byte) wire.Packet {
 	count := uint8(wire.Fragments(len(content)))
+	binary.BigEndian.PutUint64(content[1:], 5) // a slice's header has its position there
 	return wire.Packet{Local: 2, Remote: 1, Num: number, Data: wire.Data{Pos: 5, Head: 6, Count: count, Total: count, Bytes: content}}
 }
 

@@ -31,15 +31,16 @@ type session struct {
 type keys struct {
 	out, in        cipher.AEAD
 	sent, received replayFilter
+	history        wire.History
 	nonce          [12]byte
 }
 
 func newKeys(out, in *noise.CipherState) *keys { return &keys{out: gcm(out), in: gcm(in)} }
 
-// gcm builds the cipher that Noise would use, whose own wrapper allocates for each message.
+// gcm builds the cipher that Noise would use, with a shorter tag. Its own wrapper allocates for each message.
 func gcm(state *noise.CipherState) cipher.AEAD {
 	key := state.UnsafeKey()
-	return must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
+	return must(cipher.NewGCMWithTagSize(must(aes.NewCipher(key[:])), wire.TagSize))
 }
 
 // must is for errors that only a wrong constant in this package can cause.
@@ -73,16 +74,19 @@ func (k *keys) seal(out, encoded []byte, number uint32) {
 	k.out.Seal(out[:wire.HeaderSize], k.nonceFor(number), encoded[wire.HeaderSize:], encoded[:wire.HeaderSize])
 }
 
-// open decrypts a datagram in place, once.
-func (s *session) open(datagram []byte, number uint32) bool {
-	if !s.keyed() || !s.received.fresh(uint64(number)) {
-		return false
+// open decrypts a datagram in place, once, and returns its whole number.
+func (s *session) open(datagram []byte, low uint16) (number uint32, ok bool) {
+	if !s.keyed() {
+		return 0, false
+	}
+	if number = wire.FullNumber(uint32(s.received.next), low); !s.received.fresh(uint64(number)) {
+		return 0, false
 	}
 	header, body := datagram[:wire.HeaderSize], datagram[wire.HeaderSize:]
 	if _, err := s.in.Open(body[:0], s.nonceFor(number), body, header); err != nil {
-		return false
+		return 0, false
 	}
 	s.received.accept(uint64(number))
 	s.proven = true
-	return true
+	return number, true
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"umbra/internal/stream/chunk"
 )
@@ -91,25 +92,26 @@ func (p *Packet) Append(b []byte) []byte {
 			class = sealedStream
 		}
 		b = binary.BigEndian.AppendUint32(append(b, class), uint32(p.Remote))
-		b = binary.BigEndian.AppendUint32(b, p.Num)
+		b = binary.BigEndian.AppendUint16(b, uint16(p.Num))
 	}
 	return run(writing, b, p.code).buf
 }
 
-// Header returns the receiver's lane and the number of a sealed datagram of at least HeaderSize bytes.
-func Header(datagram []byte) (ConnID, uint32) {
-	return ConnID(binary.BigEndian.Uint32(datagram[1:])), binary.BigEndian.Uint32(datagram[5:])
+// Header returns the receiver's lane and the low bits of the number of a sealed datagram of at least HeaderSize bytes.
+func Header(datagram []byte) (ConnID, uint16) {
+	return ConnID(binary.BigEndian.Uint32(datagram[1:])), binary.BigEndian.Uint16(datagram[5:])
 }
 
 // Decode reads a plain datagram, or a sealed one that has been decrypted in place
-// and has lost its tag. It leaves Addr and Peer to the caller. Only Data.Bytes
-// aliases the datagram: the caller must copy it if the run is Whole.
+// and has lost its tag. It leaves Addr and Peer to the caller, and the short fields to FullNumber and History.
+// Only Data.Bytes aliases the datagram: the caller must copy it if the run is Whole.
 func (p *Packet) Decode(datagram []byte) error {
 	*p = Packet{}
 	sealed := len(datagram) > HeaderSize && IsSealed(datagram[0])
 	isData := sealed && datagram[0] == sealedStream
 	if sealed {
-		p.Local, p.Num = Header(datagram)
+		local, number := Header(datagram)
+		p.Local, p.Num = local, uint32(number)
 		datagram = datagram[HeaderSize:]
 	}
 	if len(datagram) == 0 || len(datagram) > MaxDatagram {
@@ -133,7 +135,7 @@ func (p *Packet) Decode(datagram []byte) error {
 
 func (p *Packet) code(c *coder) {
 	if p.Msg == nil {
-		u32(c, &p.Sent)
+		p.codeSent(c)
 		p.Data.code(c)
 		return
 	}
@@ -141,7 +143,7 @@ func (p *Packet) code(c *coder) {
 	u8(c, &k)
 	switch {
 	case k >= firstSealed:
-		u32(c, &p.Sent)
+		p.codeSent(c)
 	case k == kindDial || k == kindAccept:
 		mine, theirs := &p.Local, &p.Remote
 		if c.mode == reading {
@@ -153,17 +155,27 @@ func (p *Packet) code(c *coder) {
 	p.Msg.code(c)
 }
 
+func (p *Packet) codeSent(c *coder) {
+	steps := uint16(p.Sent / SentStep)
+	if u16(c, &steps); c.mode == reading {
+		p.Sent = uint32(steps) * SentStep
+	}
+}
+
 func (d *Data) code(c *coder) {
-	ahead := int16(max(-1<<15, min(int64(d.Head-d.Pos), 1<<15-1)))
-	u64(c, &d.Pos)
-	u16(c, &ahead)
+	epoch, count := uint8(d.Pos.Epoch()), uint16(d.Pos)
+	ahead := uint8(max(farBehind, min(int64(d.Head-d.Pos), math.MaxInt8)))
+	u8(c, &epoch)
+	u16(c, &count)
+	u8(c, &ahead)
 	place := d.First<<4 | (d.Total-1)&15
 	u8(c, &place)
 	if c.mode != reading {
 		c.bytes(d.Bytes)
 		return
 	}
-	d.Head, d.Count = d.Pos+chunk.Pos(ahead), 1
+	d.Pos = chunk.FirstPos(uint32(epoch)) | chunk.Pos(count)
+	d.Head, d.Count = d.Pos+chunk.Pos(int8(ahead)), 1
 	d.First, d.Total = place>>4, place&15+1
 	d.Bytes, c.buf = c.buf, nil
 	isLast := d.First+1 == d.Total

@@ -106,7 +106,7 @@ func (f filler) packet(k kind) *Packet {
 		m.Verdict |= 1
 	}
 	if p.Sealed() {
-		p.Num, p.Sent = f.Uint32(), f.Uint32()
+		p.Num, p.Sent = f.Uint32N(1<<16), f.Uint32N(1<<16)*SentStep
 	}
 	return p
 }

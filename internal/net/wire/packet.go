@@ -3,9 +3,10 @@
 // A datagram is either plain or sealed:
 //
 //	plain:  kind(1) body
-//	sealed: class(1) conn(4) number(4) | kind(1) sent(4) body | tag(16)
+//	sealed: class(1) conn(4) number(2) | kind(1) sent(2) body | tag(12)
 //
-// A fragment of the stream has a class of its own, and so needs no kind.
+// A fragment of the stream has a class of its own, and so needs no kind. Its body
+// is position(3) head(1) place(1) and the fragment. History restores what the short fields leave out.
 //
 // Plain datagrams find peers and open lanes. Everything else is sealed with the
 // lane's keys: the part between the bars is encrypted, and the part before it is
@@ -24,13 +25,13 @@ const (
 	// MaxDatagram is the largest UDP payload. It fits IPv6's least MTU of 1,280, and is the least that QUIC allows.
 	MaxDatagram = 1200
 	// HeaderSize is the part of a sealed datagram that stays readable.
-	HeaderSize = 9
-	// TagSize is what sealing adds.
-	TagSize = 16
+	HeaderSize = 7
+	// TagSize is what sealing adds: the shortest tag that NIST SP 800-38D allows for general use.
+	TagSize = 12
 	// IPOverhead is what IPv4 and UDP add to each datagram.
 	IPOverhead = 28
 
-	dataOverhead = HeaderSize + 4 + 8 + 2 + 1 + TagSize
+	dataOverhead = HeaderSize + 2 + 3 + 1 + 1 + TagSize
 	// FragmentSize is how much of a slice one datagram holds. Only a slice's last fragment is smaller.
 	FragmentSize = MaxDatagram - dataOverhead
 	// MaxFragments is the most fragments in a slice.
@@ -53,7 +54,7 @@ type Packet struct {
 	Peer identity.ID
 	// Num is the number of the (first) sealed datagram, which rises by one for each. It is the nonce.
 	Num uint32
-	// Sent is the sender's clock in microseconds. It wraps.
+	// Sent is the time since the sender's first sealed datagram, in microseconds and whole steps of SentStep. It wraps.
 	Sent uint32
 	// Msg is the message. If it is nil, the packet carries Data.
 	Msg  Message
@@ -63,7 +64,7 @@ type Packet struct {
 // Data is a run of fragments of one slice.
 type Data struct {
 	Pos  chunk.Pos
-	Head chunk.Pos // the first slice that the sender lacks; exact within 32,767 slices of Pos
+	Head chunk.Pos // the first slice that the sender lacks; exact within 127 slices of Pos, and zero if further behind
 	// The run is Count fragments from First, of Total in the slice.
 	First, Count, Total uint8
 	// Bytes are the fragments, back to back. The receiver keeps them if the run is

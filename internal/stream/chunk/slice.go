@@ -112,6 +112,14 @@ func (h *SliceHeader) appendTo(b []byte) []byte {
 	return binary.BigEndian.AppendUint16(b, uint16((h.Rate+rateStep-1)/rateStep))
 }
 
+// ClaimedPos returns the position that the start of a slice gives, unverified, or zero if it is too short.
+func ClaimedPos(start []byte) Pos {
+	if len(start) < headerSize {
+		return 0
+	}
+	return parseHeader(start).Pos
+}
+
 func parseHeader(b []byte) SliceHeader {
 	return SliceHeader{
 		Marks: Marks(b[0]),
