@@ -84,7 +84,7 @@ func (n *brawler) Send(p *wire.Packet) {
 	to := slices.IndexFunc(n.nodes, func(other *brawler) bool { return other.addr == p.Addr })
 	for i := range p.Datagrams() {
 		one := p.Cut(i, 1)
-		if one.Size() > wire.MaxDatagram+wire.IPOverhead {
+		if one.Size() > one.FullSize() {
 			n.t.Fatalf("node %v sent a %T of %d bytes", n.id, p.Msg, one.Size())
 		}
 		datagram := one.Append(nil)

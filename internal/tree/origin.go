@@ -63,7 +63,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
 	o.desk.Gate = o.gate
 	o.Slicer = slicer.New(now, slicer.Config{
-		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.FragmentSize,
+		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.WideFragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,
 		Notes: cfg.Notes,
 		OnSlice: func(s *chunk.Slice) {

@@ -26,7 +26,7 @@ type Values struct {
 	Silence time.Duration
 	// Probation is how long a peer must have stayed before it may take the place of one with a large subtree.
 	Probation time.Duration
-	// SliceFragments is the size of a full slice, in datagrams.
+	// SliceFragments is the size of a full slice, in wide datagrams.
 	SliceFragments int
 	// A backup origin takes over when it has heard nothing of the other for TakeOverAfter, and this many Witnesses
 	// confirm it. If the other had few children, half of them are enough.
@@ -103,7 +103,7 @@ const (
 	// OriginReserve is the share of the origin's upload that is kept for answers and is not counted for slots.
 	OriginReserve = 0.06
 	// WireCost is the stream's rate on the wire, as a multiple of its own.
-	WireCost = 1.085
+	WireCost = 1.065
 	// A slot is held for HoldSlotFor for a displaced peer that is on its way to it.
 	HoldSlotFor = 2 * time.Second
 	// MaxClients bounds the peers that use one relay as their standby, and also those that use it as

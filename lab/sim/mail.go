@@ -36,6 +36,7 @@ func (l *letter) size(i, count int) int {
 	if l.event.quic != nil {
 		return l.event.size
 	}
+	fullSize := l.event.packet.FullSize()
 	return min(count*fullSize, l.event.size-(int(l.first)+i)*fullSize)
 }
 

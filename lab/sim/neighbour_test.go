@@ -61,6 +61,7 @@ func TestARelayHoldsItsOwnWhenNobodyElseUploads(t *testing.T) {
 	for name, keys := range map[string][3]string{
 		"CoDel and random loss":    {"", "codel = true\nloss = 0.02", ""},
 		"Wi-Fi":                    {"", "jitter_ms = 30\nloss = 0.02\nstalls = { every_s = [2, 8], for_ms = [50, 300] }", ""},
+		"a small MTU":              {"", "", "mtu = 1280"},
 		"a policer":                {"", "policer_kb = 15", ""},
 		"a bucket under one slice": {"", "policer_kb = 5", ""},
 		"a child's download":       {fmt.Sprintf(download, "phones"), "", "download_mbps = 20"},

@@ -11,9 +11,6 @@ import (
 	"umbra/lab/sim/quicmodel"
 )
 
-// fullSize is what each datagram of a train but the last takes on a link.
-const fullSize = wire.MaxDatagram + wire.IPOverhead
-
 // A trip is the way of one packet from a host.
 type trip struct {
 	from, to netmodel.Endpoint
@@ -61,7 +58,7 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 		}
 		return
 	}
-	count, size, extra := p.Datagrams(), p.Size(), t.to.ExtraBytes()+h.wrapping(from, p, t.to)
+	count, size, fullSize, extra := p.Datagrams(), p.Size(), p.FullSize(), t.to.ExtraBytes()+h.wrapping(from, p, t.to)
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {
 		panic("a datagram is over wire.MaxDatagram")
@@ -205,7 +202,7 @@ func (h *host) land(m *mailbox, l letter) {
 	count, passed := int(l.datagrams), 0
 	// A slower train leaves the downlink idle between its datagrams, and is through
 	// at the same time as one that comes at the downlink's own rate.
-	spacing := min(e.spacing, time.Duration(fullSize*8000/h.line.Down.Mbps()))
+	spacing := min(e.spacing, time.Duration(float64(e.packet.FullSize())*8000/h.line.Down.Mbps()))
 	for ok && passed < count {
 		toCome := count - 1 - passed
 		var done time.Duration

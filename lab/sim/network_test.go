@@ -14,6 +14,8 @@ import (
 
 const fullTrain = 6
 
+const fullSize = wire.MaxDatagram + wire.IPOverhead
+
 // wired is two hosts with no processes, 50 ms apart, on which a datagram takes 1 ms to leave.
 func wired(loss, queueMs float64) *simulation {
 	sc := &scenario.Scenario{Duration: 100, Network: scenario.Network{RTTMs: scenario.Range{40, 160}, Loss: loss, QueueMs: queueMs}}

@@ -67,6 +67,8 @@ func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, la
 	l.seen.Got += count
 	if p.Msg == nil {
 		l.seen.Bytes += uint32(p.Size())
+	} else if _, tests := p.Msg.(*wire.SizeTest); tests {
+		l.seen.Wide = true
 	}
 	if late {
 		l.losses.came(p.Num, count)

@@ -40,10 +40,6 @@ const (
 	// one raises it growthSpeedUp times as much, up to a doubling.
 	firstGrowth   = 0.1
 	growthSpeedUp = 1.5
-
-	// A lossy path without a queue may have a policer whose bucket holds less than a slice, so for shortTrainsFor it gets trains of shortTrain datagrams.
-	shortTrain     = 2
-	shortTrainsFor = time.Minute
 )
 
 // Path is what a parent knows of the network path to one child, from the child's
@@ -61,7 +57,7 @@ type Path struct {
 	// overloaded says that more is being sent than gets through. A queue that merely stands may be somebody else's.
 	overloaded bool
 	crowding   crowding
-	policedAt  unit.Instant
+	sizing     sizing
 	// bytes and span are what arrived lately and over how long, with older intervals counting less.
 	bytes, span float64
 	usualQueue  time.Duration
@@ -115,10 +111,10 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	p.strained = f.Queue > StrainQueue || p.lossy
 	// The first losses on a path without a queue may be due to the length of the trains alone.
 	policed := p.lossy && f.Queue <= StrainQueue
-	p.overloaded = p.lossy && (!policed || p.LongestTrain(now) == shortTrain) || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
+	p.overloaded = p.lossy && (!policed || now < p.sizing.carefulUntil) || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
 	p.usualQueue = f.Queue + time.Duration(kept*float64(p.usualQueue-f.Queue))
 	if policed {
-		p.policedAt = now
+		p.sizing.carefulUntil = now.Add(carefulFor)
 	}
 	if !p.strained {
 		p.crowding.note(&p.last, f)
@@ -161,14 +157,6 @@ func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
 
 // Limited reports whether Slow is in force.
 func (p *Path) Limited() bool { return p.limit != 0 }
-
-// LongestTrain returns how many datagrams may be sent back to back.
-func (p *Path) LongestTrain(now unit.Instant) int {
-	if p.policedAt != 0 && now.Sub(p.policedAt) < shortTrainsFor {
-		return shortTrain
-	}
-	return wire.MaxFragments
-}
 
 // Charge counts bytes sent to the child.
 func (p *Path) Charge(now unit.Instant, bytes int, stream unit.Rate) {

@@ -29,6 +29,7 @@ type Receiver struct {
 type partial struct {
 	pos      chunk.Pos
 	total    uint8
+	wide     bool
 	have     uint32 // a bit for each fragment
 	bytes    []byte
 	size     int  // known once the last fragment has come
@@ -37,12 +38,12 @@ type partial struct {
 
 // put adds a run. In the simulator runs are nearly always pieces of one slice in memory, and need no copying.
 func (p *partial) put(d *wire.Data) {
-	at := int(d.First) * wire.FragmentSize
+	at := int(d.First) * d.FragmentSize()
 	if p.bytes == nil {
 		p.bytes, p.borrowed = d.Of, true
 	}
 	if p.borrowed && (at >= len(p.bytes) || len(d.Bytes) == 0 || &p.bytes[at] != &d.Bytes[0]) {
-		own := make([]byte, int(p.total)*wire.FragmentSize)
+		own := make([]byte, int(p.total)*d.FragmentSize())
 		copy(own, p.bytes)
 		p.bytes, p.borrowed = own, false
 	}
@@ -124,13 +125,13 @@ func (r *Receiver) Assemble(d *wire.Data) []byte {
 	if d.Whole() {
 		return d.Bytes
 	}
-	i := slices.IndexFunc(r.partials, func(p partial) bool { return p.pos == d.Pos && p.total == d.Total })
+	i := slices.IndexFunc(r.partials, func(p partial) bool { return p.pos == d.Pos && p.total == d.Total && p.wide == d.Wide })
 	if i < 0 {
 		if len(r.partials) == maxPartial {
 			r.partials = slices.Delete(r.partials, 0, 1)
 		}
 		i = len(r.partials)
-		r.partials = append(r.partials, partial{pos: d.Pos, total: d.Total})
+		r.partials = append(r.partials, partial{pos: d.Pos, total: d.Total, wide: d.Wide})
 	}
 	p := &r.partials[i]
 	p.put(d)

@@ -41,6 +41,7 @@ type Sender struct {
 type run struct {
 	pos          chunk.Pos
 	first, count uint8 // no count means all of the slice
+	wide         bool  // of a part of the slice
 	again        bool
 }
 
@@ -48,6 +49,7 @@ type train struct {
 	num          uint32
 	n            uint32 // the low half of its slice's position
 	first, count uint8
+	wide         bool
 	repaired     uint32 // a bit for each datagram
 }
 
@@ -96,10 +98,8 @@ func (s *Sender) Next(store *playout.Store) *chunk.Slice {
 	return store.From(s.cursor)
 }
 
-// Take fills in the next run, of at most so many fragments, of the slice that Next returned. It reports whether that is a repair.
-func (s *Sender) Take(slice *chunk.Slice, most int, d *wire.Data) bool {
-	total := uint8(wire.Fragments(len(slice.Raw)))
-	*d = wire.Data{Pos: slice.Pos, Count: total, Total: total, Bytes: slice.Raw}
+// Take fills in the next run of the slice that Next returned, and reports whether it is a repair.
+func (s *Sender) Take(slice *chunk.Slice, shape Shape, d *wire.Data) bool {
 	var r run
 	if len(s.repairs) == 0 {
 		s.cursor = slice.Pos + 1
@@ -107,19 +107,19 @@ func (s *Sender) Take(slice *chunk.Slice, most int, d *wire.Data) bool {
 		r = s.repairs[0]
 		s.repairs = slices.Delete(s.repairs, 0, 1)
 	}
-	if r.count > 0 && r.first+r.count <= total {
+	if *d = wire.DataOf(slice.Pos, slice.Raw, r.wide || r.count == 0 && shape.Wide); r.count > 0 && r.first+r.count <= d.Total {
 		*d = d.Cut(int(r.first), int(r.count))
 	}
-	if int(d.Count) > most {
-		s.repairs = slices.Insert(s.repairs, 0, run{slice.Pos, d.First + uint8(most), d.Count - uint8(most), r.again})
-		*d = d.Cut(0, most)
+	if most := uint8(shape.LongestTrain); most != 0 && d.Count > most {
+		s.repairs = slices.Insert(s.repairs, 0, run{slice.Pos, d.First + most, d.Count - most, d.Wide, r.again})
+		*d = d.Cut(0, int(most))
 	}
 	return r.again
 }
 
 // Sent records the numbers that a run went out under.
 func (s *Sender) Sent(p *wire.Packet) {
-	s.sent[s.count%remembered] = train{num: p.Num, n: uint32(p.Data.Pos), first: p.Data.First, count: p.Data.Count}
+	s.sent[s.count%remembered] = train{num: p.Num, n: uint32(p.Data.Pos), first: p.Data.First, count: p.Data.Count, wide: p.Data.Wide}
 	s.count++
 }
 
@@ -138,7 +138,7 @@ func (s *Sender) Nacked(lost wire.Range) {
 		if t.repaired&mask != mask {
 			t.repaired |= mask
 			pos := chunk.FirstPos(s.cursor.Epoch()) | chunk.Pos(t.n)
-			r := run{pos: pos, first: t.first + uint8(from-t.num), count: uint8(to - from), again: true}
+			r := run{pos: pos, first: t.first + uint8(from-t.num), count: uint8(to - from), wide: t.wide, again: true}
 			// A longer run is more likely lost to a full queue, which a second copy would only add to.
 			if s.queue(r); s.long && r.count == 1 {
 				s.queue(r)

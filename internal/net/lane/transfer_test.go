@@ -35,8 +35,10 @@ type transfer struct {
 	drops  func(p *wire.Packet, mends bool) bool
 	extra  time.Duration // is added to oneWay
 	jitter time.Duration
-	now    unit.Instant
-	flying []flight
+	// anyShape makes each run be cut in a random way.
+	anyShape bool
+	now      unit.Instant
+	flying   []flight
 
 	parent, child Lane
 	sender        Sender
@@ -92,10 +94,17 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 	}
 }
 
+func (x *transfer) shape() Shape {
+	if !x.anyShape {
+		return Shape{}
+	}
+	return Shape{Wide: x.rng.IntN(2) == 0, LongestTrain: x.rng.IntN(2) * shortTrain}
+}
+
 func (x *transfer) send() {
 	for s := x.sender.Next(&x.store); s != nil; s = x.sender.Next(&x.store) {
 		var p wire.Packet
-		repair := x.sender.Take(s, wire.MaxFragments, &p.Data)
+		repair := x.sender.Take(s, x.shape(), &p.Data)
 		if repair {
 			x.repaired += p.Datagrams()
 		}
@@ -135,8 +144,9 @@ func (x *transfer) arrive(p wire.Packet) {
 func TestEverySliceArrivesWhateverThePathDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		x := &transfer{
-			loss:   rapid.SampledFrom([]float64{0, 0.02, 0.1, 0.25}).Draw(t, "loss"),
-			jitter: rapid.SampledFrom([]time.Duration{0, 5 * ms, 60 * ms}).Draw(t, "jitter"),
+			loss:     rapid.SampledFrom([]float64{0, 0.02, 0.1, 0.25}).Draw(t, "loss"),
+			jitter:   rapid.SampledFrom([]time.Duration{0, 5 * ms, 60 * ms}).Draw(t, "jitter"),
+			anyShape: rapid.Bool().Draw(t, "any shape"),
 		}
 		x.run(rapid.Uint64().Draw(t, "seed"), 60, 15*time.Second)
 		if x.wrongBytes || x.got.Head() < chunk.FirstPos(1)+60 {

@@ -33,3 +33,9 @@ func readControl(control []byte) (about ancillary) {
 	}
 	return about
 }
+
+// setDontFragment also ignores what ICMP says of a path's size, which anyone can forge.
+func setDontFragment(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+}

@@ -71,7 +71,6 @@ func (s *Socket) sendSingly(t *train) {
 	for datagram := range slices.Chunk(t.data, t.segment) {
 		if err := s.write(t.path, datagram); err != nil {
 			s.outbox.failure = err
-			return
 		}
 	}
 }

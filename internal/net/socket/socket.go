@@ -68,6 +68,7 @@ func Listen(addr string) (*Socket, error) {
 	s := &Socket{conn: packetConn.(*net.UDPConn)}
 	_ = s.conn.SetReadBuffer(kernelBufferBytes)
 	_ = s.conn.SetWriteBuffer(kernelBufferBytes)
+	forbidFragments(s.conn)
 	if s.system, err = newSystem(s); err == nil && s.Addr().Addr().IsUnspecified() {
 		err = reportDestinations(s.conn)
 	}
@@ -162,4 +163,11 @@ func (s *Socket) Close() error {
 
 func unmap(addr netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
+// forbidFragments has a datagram that is too large for its path be dropped, so that a test of the path's size tells the truth.
+func forbidFragments(conn *net.UDPConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(setDontFragment) // a socket without one of the families refuses that option
+	}
 }

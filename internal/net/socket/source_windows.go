@@ -56,3 +56,11 @@ func readControl(control []byte) (about ancillary) {
 	}
 	return about
 }
+
+// dontFragment is both IP_DONTFRAGMENT and IPV6_DONTFRAG.
+const dontFragment = 14
+
+func setDontFragment(fd uintptr) {
+	_ = windows.SetsockoptInt(windows.Handle(fd), windows.IPPROTO_IP, dontFragment, 1)
+	_ = windows.SetsockoptInt(windows.Handle(fd), windows.IPPROTO_IPV6, dontFragment, 1)
+}

@@ -95,3 +95,21 @@ func TestAHostWithoutIPv4ReachesItThroughNAT64(t *testing.T) {
 		t.Errorf("the answer came from %v", from)
 	}
 }
+
+func TestADatagramThatIsTooLargeForItsPathIsNotFragmented(t *testing.T) {
+	isolate(t)
+	lo, _ := netlink.LinkByName("lo")
+	if err := netlink.LinkSetMTU(lo, 1280); err != nil {
+		t.Fatal(err)
+	}
+	client, _ := serve(t, ":0")
+	for _, addr := range []string{"127.0.0.1:0", "[::1]:0"} {
+		server, got := serve(t, addr)
+		client.Queue(Path{Remote: server.Addr()}, 1432)
+		client.Queue(Path{Remote: server.Addr()}, 1200)
+		client.Flush()
+		if d := <-got; len(d.Data) != 1200 {
+			t.Errorf("%d bytes reached %s", len(d.Data), addr)
+		}
+	}
+}

@@ -67,7 +67,7 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 		dials:      gate.New(totalHandshakes, hostHandshakes),
 		accepts:    gate.New(totalHandshakes, hostHandshakes),
 		sessions:   map[wire.ConnID]*session{},
-		encoded:    make([]byte, 0, wire.MaxDatagram),
+		encoded:    make([]byte, 0, wire.WideDatagram),
 	}
 }
 
@@ -104,7 +104,7 @@ func begins(m wire.Message) bool {
 }
 
 func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
-	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.MaxDatagram {
+	if len(d.Data) <= wire.HeaderSize+wire.TagSize || len(d.Data) > wire.WideDatagram {
 		return false
 	}
 	local, low := wire.Header(d.Data)

@@ -87,9 +87,8 @@ func pulse(local, remote wire.ConnID, number uint32) wire.Packet {
 }
 
 func slice(number uint32, content []byte) wire.Packet {
-	count := uint8(wire.Fragments(len(content)))
 	binary.BigEndian.PutUint64(content[1:], 5) // a slice's header has its position there
-	return wire.Packet{Local: 2, Remote: 1, Num: number, Data: wire.Data{Pos: 5, Head: 6, Count: count, Total: count, Bytes: content}}
+	return wire.Packet{Local: 2, Remote: 1, Num: number, Data: wire.DataOf(5, content, false)}
 }
 
 func TestHandshakeNamesBothEndsAndAmplifiesNothing(t *testing.T) {
@@ -128,11 +127,12 @@ func TestSliceCrossesSealed(t *testing.T) {
 
 func TestWholeSliceOutlivesTheReceiveBuffer(t *testing.T) {
 	a, b := connected(t)
-	d := b.emit(slice(0, []byte("short")))[0]
+	content := bytes.Repeat([]byte("short"), 20)
+	d := b.emit(slice(0, content))[0]
 	var kept []byte
 	a.Receive(epoch, d, func(p *wire.Packet) { kept = p.Data.Bytes })
 	clear(d.Data)
-	if string(kept) != "short" {
+	if !bytes.Equal(kept, content) {
 		t.Fatalf("%q", kept)
 	}
 }

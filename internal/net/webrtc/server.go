@@ -47,7 +47,7 @@ type Server struct {
 	// Owned by the caller of Queue: the datagram that it is filling, and the link that it goes through.
 	filling []byte
 	through *link
-	message [wire.MaxDatagram]byte
+	message [wire.WideDatagram]byte
 }
 
 // New returns a server that does nothing before Serve.
@@ -104,6 +104,9 @@ func (s *Server) Queue(path datagram.Path, size int) []byte {
 	l := s.links.opened(path.Remote)
 	if l == nil {
 		return s.Port.Queue(path, size)
+	}
+	if size > wire.MaxDatagram {
+		return s.message[:size] // it is lost, as on any path that is too narrow for it
 	}
 	if s.through = l; l.rtp == nil {
 		s.filling = s.message[:size]

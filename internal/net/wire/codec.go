@@ -40,6 +40,7 @@ const (
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
 const (
 	kindPulse kind = sealedControl + iota
+	kindSizeTest
 	kindReport
 	kindHeartbeat
 	kindAttach
@@ -73,7 +74,7 @@ func fresh[M any, P interface {
 }
 
 var makers = map[kind]func() Message{
-	kindBeacon: fresh[Beacon], kindStalled: fresh[Stalled], kindRally: fresh[Rally],
+	kindBeacon: fresh[Beacon], kindStalled: fresh[Stalled], kindRally: fresh[Rally], kindSizeTest: fresh[SizeTest],
 	kindAsk: fresh[Ask], kindWelcome: fresh[Welcome], kindDial: fresh[Dial], kindAccept: fresh[Accept],
 	kindIntroduce: fresh[Introduce], kindPunch: fresh[Punch], kindPulse: fresh[Pulse], kindReport: fresh[Report],
 	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],
@@ -88,7 +89,9 @@ var makers = map[kind]func() Message{
 func (p *Packet) Append(b []byte) []byte {
 	if p.Sealed() {
 		class := byte(sealedControl)
-		if p.Msg == nil {
+		if p.Msg == nil && p.Data.Wide {
+			class = sealedWide
+		} else if p.Msg == nil {
 			class = sealedStream
 		}
 		b = binary.BigEndian.AppendUint32(append(b, class), uint32(p.Remote))
@@ -108,13 +111,14 @@ func Header(datagram []byte) (ConnID, uint16) {
 func (p *Packet) Decode(datagram []byte) error {
 	*p = Packet{}
 	sealed := len(datagram) > HeaderSize && IsSealed(datagram[0])
-	isData := sealed && datagram[0] == sealedStream
+	isData := sealed && datagram[0] != sealedControl
+	p.Data.Wide = isData && datagram[0] == sealedWide
 	if sealed {
 		local, number := Header(datagram)
 		p.Local, p.Num = local, uint32(number)
 		datagram = datagram[HeaderSize:]
 	}
-	if len(datagram) == 0 || len(datagram) > MaxDatagram {
+	if len(datagram) == 0 || len(datagram) > WideDatagram {
 		return ErrMalformed
 	}
 	if k := kind(datagram[0]); !isData {
@@ -127,7 +131,7 @@ func (p *Packet) Decode(datagram []byte) error {
 			return ErrMalformed
 		}
 	}
-	if c := run(reading, datagram, p.code); c.failed || p.Sealed() != sealed {
+	if c := run(reading, datagram, p.code); c.failed || p.Sealed() != sealed || len(datagram)+IPOverhead > p.FullSize() {
 		return ErrMalformed
 	}
 	return nil
@@ -180,5 +184,5 @@ func (d *Data) code(c *coder) {
 	d.Bytes, c.buf = c.buf, nil
 	isLast := d.First+1 == d.Total
 	c.require(d.First < d.Total)
-	c.require(len(d.Bytes) == FragmentSize || isLast && len(d.Bytes) > 0 && len(d.Bytes) < FragmentSize)
+	c.require(len(d.Bytes) == d.FragmentSize() || isLast && len(d.Bytes) > 0 && len(d.Bytes) < d.FragmentSize())
 }

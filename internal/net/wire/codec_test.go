@@ -169,7 +169,7 @@ func largest(k kind) *Packet {
 
 func TestTheLargestMessagesFitADatagram(t *testing.T) {
 	for _, k := range kinds {
-		if p := largest(k); payload(p) > MaxDatagram {
+		if p := largest(k); payload(p) > MaxDatagram && k != kindSizeTest {
 			t.Errorf("%T takes %d bytes", p.Msg, payload(p))
 		}
 	}
@@ -215,8 +215,9 @@ func TestValuesOutOfRangeSaturate(t *testing.T) {
 func train(size int) *Packet {
 	slice := make([]byte, size)
 	rand.NewChaCha8([32]byte{}).Read(slice)
-	count := uint8(Fragments(size))
-	return &Packet{Remote: 9, Num: 100, Data: Data{Pos: 1 << 33, Head: 1<<33 - 5, Count: count, Total: count, Bytes: slice}}
+	p := &Packet{Remote: 9, Num: 100, Data: DataOf(1<<33, slice, size%2 == 1)}
+	p.Data.Head = p.Data.Pos - 5
+	return p
 }
 
 func TestATrainIsItsDatagrams(t *testing.T) {
@@ -232,7 +233,7 @@ func TestATrainIsItsDatagrams(t *testing.T) {
 			if err := got.Decode(datagram); err != nil || !reflect.DeepEqual(got.Data, one.Data) || got.Num != sent.Num+uint32(i) {
 				t.Fatalf("datagram %d: %v, %+v", i, err, got)
 			}
-			if encodedSize(&one) > MaxDatagram || Classify(datagram[0]) != Stream {
+			if encodedSize(&one)+IPOverhead > one.FullSize() || Classify(datagram[0]) != Stream {
 				t.Fatalf("datagram %d takes %d bytes, and starts with %#x", i, encodedSize(&one), datagram[0])
 			}
 			slice, size = append(slice, got.Data.Bytes...), size+encodedSize(&one)+IPOverhead
@@ -258,7 +259,7 @@ func FuzzDecode(f *testing.F) {
 		if first.Decode(datagram) != nil {
 			return
 		}
-		if d := first.Data; first.Msg == nil && (d.First >= d.Total || d.Total > MaxFragments || len(d.Bytes) > FragmentSize) {
+		if d := first.Data; first.Msg == nil && (d.First >= d.Total || d.Total > MaxFragments || len(d.Bytes) > d.FragmentSize()) {
 			t.Fatalf("decoded %+v", d)
 		}
 		onward := first

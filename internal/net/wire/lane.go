@@ -15,6 +15,12 @@ type Pulse struct {
 func (*Pulse) kind() kind      { return kindPulse }
 func (m *Pulse) code(c *coder) { u64(c, &m.Head) }
 
+// SizeTest is a datagram of WideDatagram bytes. Feedback says whether one has come.
+type SizeTest struct{}
+
+func (*SizeTest) kind() kind    { return kindSizeTest }
+func (*SizeTest) code(c *coder) { c.padTo(WideDatagram - HeaderSize - TagSize) }
+
 // Range is a run of datagram numbers.
 type Range struct {
 	From  uint32
@@ -40,6 +46,7 @@ type Feedback struct {
 	Echo  uint32        // the newest Sent, plus the microseconds since it came
 	// QueuedLosses counts the losses that came while the delay was above its mean; it wraps.
 	QueuedLosses uint8
+	Wide         bool // a SizeTest has come
 }
 
 func (m *Feedback) code(c *coder) {
@@ -50,6 +57,7 @@ func (m *Feedback) code(c *coder) {
 		c.millis(&m.Queue)
 		u32(c, &m.Echo)
 		u8(c, &m.QueuedLosses)
+		c.flag(&m.Wide)
 	})
 }
 

@@ -22,8 +22,10 @@ import (
 
 // Sizes in bytes.
 const (
-	// MaxDatagram is the largest UDP payload. It fits IPv6's least MTU of 1,280, and is the least that QUIC allows.
+	// MaxDatagram is the largest UDP payload on an untested path. It fits IPv6's least MTU of 1,280, also inside WebRTC, and is the least that QUIC allows.
 	MaxDatagram = 1200
+	// WideDatagram is the size of the stream's datagrams on a lane that a SizeTest has got through. It fits PPPoE in both families, and DS-Lite.
+	WideDatagram = 1432
 	// HeaderSize is the part of a sealed datagram that stays readable.
 	HeaderSize = 7
 	// TagSize is what sealing adds: the shortest tag that NIST SP 800-38D allows for general use.
@@ -33,7 +35,8 @@ const (
 
 	dataOverhead = HeaderSize + 2 + 3 + 1 + 1 + TagSize
 	// FragmentSize is how much of a slice one datagram holds. Only a slice's last fragment is smaller.
-	FragmentSize = MaxDatagram - dataOverhead
+	FragmentSize     = MaxDatagram - dataOverhead
+	WideFragmentSize = WideDatagram - dataOverhead
 	// MaxFragments is the most fragments in a slice.
 	MaxFragments = 16
 )
@@ -67,6 +70,7 @@ type Data struct {
 	Head chunk.Pos // the first slice that the sender lacks; exact within 127 slices of Pos, and zero if further behind
 	// The run is Count fragments from First, of Total in the slice.
 	First, Count, Total uint8
+	Wide                bool // they are of WideFragmentSize
 	// Bytes are the fragments, back to back. The receiver keeps them if the run is
 	// the whole slice, and copies them otherwise.
 	Bytes []byte
@@ -74,8 +78,21 @@ type Data struct {
 	Of []byte
 }
 
-// Fragments returns how many datagrams a slice of the given size takes.
-func Fragments(size int) int { return (size + FragmentSize - 1) / FragmentSize }
+// DataOf returns the run that is all of a slice.
+func DataOf(pos chunk.Pos, slice []byte, wide bool) Data {
+	d := Data{Pos: pos, Wide: wide, Bytes: slice}
+	d.Total = uint8((len(slice) + d.FragmentSize() - 1) / d.FragmentSize())
+	d.Count = d.Total
+	return d
+}
+
+// FragmentSize returns the size of each fragment but the slice's last.
+func (d *Data) FragmentSize() int {
+	if d.Wide {
+		return WideFragmentSize
+	}
+	return FragmentSize
+}
 
 // Whole reports whether the run is all of its slice.
 func (d *Data) Whole() bool { return d.Count == d.Total }
@@ -88,7 +105,7 @@ func (d *Data) Cut(from, count int) Data {
 	}
 	part.First += uint8(from)
 	part.Count = uint8(count)
-	part.Bytes = d.Bytes[from*FragmentSize : min((from+count)*FragmentSize, len(d.Bytes))]
+	part.Bytes = d.Bytes[from*d.FragmentSize() : min((from+count)*d.FragmentSize(), len(d.Bytes))]
 	return part
 }
 
@@ -128,6 +145,14 @@ func (p *Packet) Size() int {
 // SizeOf returns the bytes that a message takes on a link.
 func SizeOf(m Message) int { return (&Packet{Msg: m}).Size() }
 
+// FullSize returns what each datagram of a train but the last takes on a link.
+func (p *Packet) FullSize() int {
+	if _, tests := p.Msg.(*SizeTest); tests || p.Data.Wide {
+		return WideDatagram + IPOverhead
+	}
+	return MaxDatagram + IPOverhead
+}
+
 // Class is what an observer can tell of a datagram.
 type Class uint8
 
@@ -142,6 +167,7 @@ const (
 const (
 	sealedControl = 0x20
 	sealedStream  = 0x21
+	sealedWide    = 0x22
 )
 
 // Classify tells a datagram's class from its first byte.
@@ -156,7 +182,7 @@ func Classify(first byte) Class {
 }
 
 // IsSealed tells a sealed datagram by its first byte.
-func IsSealed(first byte) bool { return first == sealedControl || first == sealedStream }
+func IsSealed(first byte) bool { return first >= sealedControl && first <= sealedWide }
 
 // IsAsk tells an Ask by its first byte.
 func IsAsk(first byte) bool { return kind(first) == kindAsk }

@@ -93,11 +93,11 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 			return ready
 		}
 		var data wire.Data
-		longest := ch.path.LongestTrain(now)
-		if longest < wire.MaxFragments {
+		shape := ch.path.Shape(now)
+		if shape.LongestTrain != 0 {
 			n.Uplink.Rest() // making up for a late timer would be a burst too
 		}
-		if ch.out.Take(slice, longest, &data) {
+		if ch.out.Take(slice, shape, &data) {
 			n.Counters.Repairs += int(data.Count)
 		}
 		data.Head = n.Store.Head()
@@ -158,6 +158,9 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	n := s.node
 	if !ch.path.Feedback(now, &m.Feedback, n.Rate) {
 		return false
+	}
+	if ch.path.SizeTestDue(now) {
+		n.Conns.Send(now, ch.link.Conn, &wire.SizeTest{})
 	}
 	lowered, congested := n.Uplink.Judge(now, &ch.path, s.paths, n.Position.Queue, n.Rate)
 	if lowered && !congested {

@@ -170,7 +170,9 @@ func (c *Carrier) finish() {
 	c.filling = false
 	frame := c.batch[c.filled:]
 	data, l := frame[frameHeader:], c.at(c.to)
-	if !wire.IsSealed(data[0]) && (l == nil || !l.toBrowser) { // a lane cannot go on over a new connection, which has a new port
+	if len(data) > wire.MaxDatagram {
+		l = nil // it is lost, as on any path that is too narrow for it
+	} else if !wire.IsSealed(data[0]) && (l == nil || !l.toBrowser) { // a lane cannot go on over a new connection, which has a new port
 		l = c.fresh(c.to, c.dialOpen)
 	}
 	if l != nil && l.open() {

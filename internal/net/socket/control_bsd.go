@@ -1,4 +1,4 @@
-//go:build unix && !linux
+//go:build darwin || freebsd
 
 package socket
 
@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
 )
 
 // readControl finds the local address in a message's ancillary data. Only Linux sends and receives trains.
@@ -19,4 +20,9 @@ func readControl(control []byte) ancillary {
 		local, _ = netip.AddrFromSlice(four.Dst)
 	}
 	return ancillary{local: local.Unmap(), ip: control}
+}
+
+func setDontFragment(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_DONTFRAG, 1)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
 }
