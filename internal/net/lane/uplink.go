@@ -31,6 +31,8 @@ const (
 	// Beside another upload, the peer plans with only yieldShare of its line. It cannot see that upload end, so it tries again after yieldFor.
 	yieldShare = 0.1
 	yieldFor   = time.Minute
+	// Its children get the stream at full pace for leaveWithin more, while they move.
+	leaveWithin = 3 * time.Second
 )
 
 // Uplink paces all that a peer sends, and estimates the rate that gets through.
@@ -116,7 +118,7 @@ func (u *Uplink) Congested(now unit.Instant, delivered, stream unit.Rate) bool {
 	return true
 }
 
-// yield gives most of the line to somebody else's upload. Children that are about to leave still get the stream at full pace.
+// yield gives most of the line to somebody else's upload.
 func (u *Uplink) yield(now unit.Instant) bool {
 	u.yieldUntil, u.Ample = now.Add(yieldFor), false
 	return true
@@ -165,7 +167,11 @@ func (u *Uplink) Heal(now unit.Instant) {
 
 // Charge counts bytes that have been sent.
 func (u *Uplink) Charge(now unit.Instant, bytes int) {
-	if r := u.Capped(u.capacity); r > 0 {
+	r := u.Capacity()
+	if now < u.yieldUntil.Add(leaveWithin-yieldFor) {
+		r = u.Capped(u.capacity)
+	}
+	if r > 0 {
 		u.pacer.charge(now, max(r.Times(paceShare), u.probeRate), bytes)
 	}
 }

@@ -175,7 +175,7 @@ func Classify(first byte) Class {
 	switch {
 	case first&0x40 != 0:
 		return QUIC
-	case first == sealedStream || first >= 0x80: // to a browser, the stream goes as RTP
+	case first == sealedStream || first == sealedWide || first >= 0x80: // to a browser, the stream goes as RTP
 		return Stream
 	}
 	return Control
