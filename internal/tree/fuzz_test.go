@@ -87,8 +87,7 @@ func (n *brawler) Send(p *wire.Packet) {
 		if one.Size() > one.FullSize() {
 			n.t.Fatalf("node %v sent a %T of %d bytes", n.id, p.Msg, one.Size())
 		}
-		datagram := one.Append(nil)
-		if one.Decode(datagram) != nil {
+		if one.RoundTrip() != nil {
 			n.t.Fatalf("node %v sent a %T that does not decode", n.id, p.Msg)
 		}
 		if one.Addr, one.Peer = n.addr, n.id; to >= 0 {
@@ -134,7 +133,7 @@ func (b *brawl) carry(to *brawler, p wire.Packet) {
 // spoil changes some of a packet's fields, and returns it as it would then decode.
 func (b *brawl) spoil(p wire.Packet) (forged wire.Packet, ok bool) {
 	p.Local, p.Remote = p.Remote, p.Local
-	if forged.Decode(p.Append(nil)) != nil { // for a copy that shares nothing
+	if forged = p; forged.RoundTrip() != nil { // for a copy that shares nothing
 		return forged, false
 	}
 	fields := []reflect.Value{reflect.ValueOf(&forged.Sent).Elem()}
@@ -146,7 +145,7 @@ func (b *brawl) spoil(p wire.Packet) (forged wire.Packet, ok bool) {
 	for range b.rng.IntN(4) {
 		b.change(fields[b.rng.IntN(len(fields))])
 	}
-	if forged.Local, forged.Remote = p.Local, p.Remote; forged.Decode(forged.Append(nil)) != nil {
+	if forged.Local, forged.Remote = p.Local, p.Remote; forged.RoundTrip() != nil {
 		return forged, false
 	}
 	forged.Addr, forged.Peer = p.Addr, p.Peer

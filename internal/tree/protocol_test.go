@@ -96,7 +96,7 @@ func (m *machine) Send(p *wire.Packet) {
 	m.sentTo[p.Addr] = true
 	for i := 0; from >= 0 && i < p.Datagrams(); i++ {
 		d := delivery{due: m.net.now.Add(10 * time.Millisecond), to: p.Addr, datagram: p.Cut(i, 1)}
-		if err := d.datagram.Decode(d.datagram.Append(nil)); err != nil {
+		if err := d.datagram.RoundTrip(); err != nil {
 			m.net.t.Fatalf("%+v: %v", p.Msg, err)
 		}
 		d.datagram.Addr, d.datagram.Peer = m.addrs[from], m.config.Self

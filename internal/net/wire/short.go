@@ -61,3 +61,15 @@ func (h *History) Complete(p *Packet) bool {
 
 // shortPos keeps the bits of a position that travel: 8 of its epoch, and 16 of its count.
 func shortPos(pos chunk.Pos) chunk.Pos { return pos & (math.MaxUint8<<32 | math.MaxUint16) }
+
+// RoundTrip encodes one datagram and decodes it in place, as a receiver that has followed the lane would. It is for networks in tests, which do not seal.
+func (p *Packet) RoundTrip() error {
+	number, history := p.Num, History{sent: p.Sent, pos: p.Data.Pos}
+	if err := p.Decode(p.Append(nil)); err != nil {
+		return err
+	}
+	if p.Num = number; p.Sealed() && !history.Complete(p) {
+		return ErrMalformed
+	}
+	return nil
+}

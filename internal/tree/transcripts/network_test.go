@@ -177,7 +177,7 @@ func (h *host) Send(p *wire.Packet) {
 	}
 	for i := range p.Datagrams() {
 		one := p.Cut(i, 1)
-		if err := one.Decode(one.Append(nil)); err != nil {
+		if err := one.RoundTrip(); err != nil {
 			w.t.Fatalf("%s sent a %s that does not decode: %v", h.name, kindOf(p), err)
 		}
 		one.Addr, one.Peer = netip.AddrPortFrom(h.addr.Addr(), h.publicPort(p.Addr)), h.id
