@@ -59,6 +59,9 @@ func (h *host) transmit(from *process, p *wire.Packet) {
 		return
 	}
 	count, size, fullSize, extra := p.Datagrams(), p.Size(), p.FullSize(), t.to.ExtraBytes()+h.wrapping(from, p, t.to)
+	if _, tests := p.Msg.(*wire.SizeTest); tests && extra > t.to.ExtraBytes() {
+		return // WebRTC does not carry wide datagrams
+	}
 	lastSize := size - (count-1)*fullSize
 	if lastSize > fullSize {
 		panic("a datagram is over wire.MaxDatagram")
