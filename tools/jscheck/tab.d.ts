@@ -33,7 +33,7 @@ interface Played {
 }
 
 /** What the node is to do, as its first message says. */
-type Role = { replay: true } | { leaf: boolean; relay: boolean; played: string };
+type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; played: string };
 
 /** The answer to "archived" or "keepers". */
 interface Checked {

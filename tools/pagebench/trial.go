@@ -46,7 +46,7 @@ addEventListener("umbra-status", ({detail}) => {
 addEventListener("umbra-played", ({detail}) => detail.bytes && (sample.playedMs ??= performance.now()));
 video.addEventListener("waiting", () => sample.movingMs && sample.stalls++);
 video.requestVideoFrameCallback(function look(_, frame) {
-	if (frame.presentedFrames > 2 && !video.paused) sample.movingMs = performance.now();
+	if (frame.presentedFrames > 1 && !video.paused) sample.movingMs = performance.now();
 	else video.requestVideoFrameCallback(look);
 });
 setInterval(() => fetch("sample", {method: "POST", body: JSON.stringify({...sample, atMs: performance.now(), lagMs: %s})}), 1037);`
@@ -77,7 +77,7 @@ func (w *world) serveSite(samples chan<- sample) *httptest.Server {
 			}
 		}
 	})
-	h, server := w.addHost(netmodel.Open, 1000, 1000), &httptest.Server{Config: &http.Server{Handler: mux}, EnableHTTP2: true}
+	h, server := w.addHostAt(2**webRTT-*rtt, netmodel.Open, 1000, 1000), &httptest.Server{Config: &http.Server{Handler: mux}, EnableHTTP2: true}
 	check(h.Do(func() (err error) {
 		server.Listener, err = net.Listen("tcp", h.ip+":8443")
 		return err

@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	oneSlot = "3.5Mbps"
-	noSlot  = "100kbps"
+	oneSlot    = "3.5Mbps"
+	threeSlots = "9Mbps"
+	noSlot     = "100kbps"
 	// fullRate makes the encoder send 2 Mbps, however plain the picture.
 	fullRate = "-vf scale=640:360:flags=neighbor,setsar=1 -threads 1 -preset ultrafast -x264-params nal-hrd=cbr"
 )
@@ -59,18 +60,27 @@ func newWorld(ctx context.Context) *world {
 	check(fabric.Run(write))
 	w.files, err = site.Read(os.DirFS(h.folder+"/site"), ".")
 	check(err)
-	for hop := 1; hop < 3 && *children == 0; hop++ {
-		w.start(ctx, w.addHost(netmodel.Open, 20, 100), "watch", w.link, "--max-upload", oneSlot)
-		time.Sleep(6 * time.Second) // to play and to measure its upload
+	if *children > 0 {
+		return w
+	}
+	// The first relay feeds two leaves and the second, below which all the room is.
+	for _, limit := range []string{threeSlots, noSlot, noSlot, threeSlots} {
+		w.start(ctx, w.addHost(netmodel.Open, 20, 100), "watch", w.link, "--max-upload", limit)
+		time.Sleep(4 * time.Second) // to play and to measure its upload
 	}
 	return w
 }
 
 func (w *world) addHost(nat netmodel.Filter, uploadMbps, downloadMbps float64) host {
+	return w.addHostAt(*rtt, nat, uploadMbps, downloadMbps)
+}
+
+// addHostAt adds a host with its own round trip. That of a pair is the mean of the two hosts'.
+func (w *world) addHostAt(rtt time.Duration, nat netmodel.Filter, uploadMbps, downloadMbps float64) host {
 	w.hosts++
 	line := fabric.Line{
 		Host: w.hosts, Address: fabric.AddressOf(w.hosts, 0), UploadMbps: uploadMbps, DownloadMbps: downloadMbps, Seed: uint64(w.hosts),
-		Quality: netmodel.Quality{RTT: *rtt, Loss: *loss, Queue: 200 * time.Millisecond}, Access: netmodel.Access{NAT: nat},
+		Quality: netmodel.Quality{RTT: rtt, Loss: *loss, Queue: 200 * time.Millisecond}, Access: netmodel.Access{NAT: nat},
 	}
 	h, err := w.sw.AddHost(line)
 	check(err)

@@ -91,5 +91,8 @@ func (f Files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if kind, known := web.AssetTypes[path.Ext(name)]; known {
 		w.Header().Set("Content-Type", kind)
 	}
+	if path.Dir(name) != "." { // the folder is named after its contents
+		w.Header().Set("Cache-Control", "max-age=31536000, immutable")
+	}
 	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(data))
 }

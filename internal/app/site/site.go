@@ -26,9 +26,10 @@ const (
 	// hash, so a cache may keep them for ever, and never mixes two versions.
 	Home = "index.html"
 
-	scripts    = "tab" // the folder of the page's own scripts, among the assets
-	mainScript = scripts + "/main.js"
-	hlsLibrary = "vendor/hls.light.min.js"
+	scripts      = "tab" // the folder of the page's own scripts, among the assets
+	mainScript   = scripts + "/main.js"
+	workerScript = scripts + "/worker.js"
+	hlsLibrary   = "vendor/hls.light.min.js"
 	// Signature is in every home page that Build makes.
 	Signature = `<meta name="generator" content="umbra site">`
 )
@@ -160,12 +161,12 @@ func head(b broadcast, gateway *url.URL, assets Files) []byte {
 		"media-src blob:" + outside + "; connect-src 'self'" + outside + "; base-uri 'none'; form-action 'none'"
 	text := fmt.Appendf(nil, `%s
   <meta http-equiv="Content-Security-Policy" content="%s">
-  %s
-  <link rel="preload" as="fetch" crossorigin href="/assets/%s/%s">`, Signature, html.EscapeString(policy), b.element(), scripts, moduleFile)
-	imported := Files{}
-	assets.collect(imported, staticImport, scripts, assets[mainScript])
+  %s`, Signature, html.EscapeString(policy), b.element())
+	imported := Files{workerScript: assets[workerScript]}
+	assets.collect(imported, staticImport, scripts, slices.Concat(assets[mainScript], assets[workerScript]))
 	for _, name := range slices.Sorted(maps.Keys(imported)) {
 		text = fmt.Appendf(text, "\n  <link rel=\"modulepreload\" href=\"/assets/%s\">", name)
 	}
-	return text
+	// The scripts come first, so that they can open the first connection while the node downloads.
+	return fmt.Appendf(text, "\n  <link rel=\"preload\" as=\"fetch\" crossorigin fetchpriority=\"low\" href=\"/assets/%s/%s\">", scripts, moduleFile)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"net/netip"
+	"slices"
 	"strconv"
 	"syscall/js"
 	"time"
@@ -53,7 +54,7 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 
 	cfg := tree.ViewerConfig{Leaf: start.Get("leaf").Bool(), Config: tree.Config{
 		Self: self, Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
-		Origins: addresses(start.Get("origins")), Entries: addresses(start.Get("entries")),
+		Origins: addresses(start.Get("origins")),
 	}}
 	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
 	rand.Read(cfg.Seed[:])
@@ -61,6 +62,12 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 		*transport.Endpoint
 		playout.Sink
 	}{n.endpoint, n.output})
+	// The page is connected to one entry peer already, so that is asked first.
+	entries := addresses(start.Get("entries"))
+	if i := slices.IndexFunc(entries, func(a netip.AddrPort) bool { return a.String() == start.Get("first").String() }); i >= 0 {
+		n.viewer.AddEntries(entries[i : i+1])
+	}
+	n.viewer.AddEntries(entries)
 	return n
 }
 

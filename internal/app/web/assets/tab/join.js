@@ -15,7 +15,9 @@ import { Relaying } from "./relaying.js";
 export function join(broadcast, picture, follow, fail) {
   const relaying = new Relaying((on) => node.send({ kind: "relay", on }));
   const played = `umbra-played-${broadcast.key}`;
-  const role = { leaf: relaying.leaf, relay: relaying.on, played: recall("sessionStorage", played) };
+  // The connection to the first peer is made while the node downloads. A random one spreads the crowd.
+  const first = broadcast.entries[Math.floor(Math.random() * broadcast.entries.length)] ?? broadcast.origins[0];
+  const role = { first, leaf: relaying.leaf, relay: relaying.on, played: recall("sessionStorage", played) };
   // Scripts around the player get events with what a program gives at /played and /status.
   const node = new Node({ ...broadcast, ...role }, (message) => {
     if (message.kind === "failed") {
@@ -35,9 +37,7 @@ export function join(broadcast, picture, follow, fail) {
   picture.onRestart = () => node.send({ kind: "restart" });
 
   const port = serveConnections(node.worker, { relay: !relaying.leaf });
-  // The connection to the first peer is made while the node downloads.
-  const early = broadcast.entries.length ? [] : broadcast.origins.slice(0, 1);
-  node.worker.postMessage({ kind: "connect", port, early }, [port]);
+  node.worker.postMessage({ kind: "connect", port, first }, [port]);
 
   // Children are told to move if there is time. A page that comes back from the browser's cache has quit, and starts anew.
   addEventListener("pagehide", () => node.worker.postMessage({ kind: "quit" }));

@@ -17,7 +17,7 @@ onmessage = async ({ data: message }) => {
   try {
     if (message.kind === "connect") {
       links = openLinks(message.port);
-      for (const address of message.early) links.open(address);
+      if (message.first) links.open(message.first);
     }
     if (message.kind !== "start") return;
     Object.assign(self, { start: { ...message, links } });
