@@ -73,7 +73,7 @@ func Compile(ctx context.Context, source fs.FS) (Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	if module, err = joinData(module); err != nil {
+	if module, err = shrink(module); err != nil {
 		return nil, err
 	}
 	root, err := runGo(ctx, dir, "env", "GOROOT")
