@@ -42,7 +42,7 @@ type Config struct {
 	Broadcast ed25519.PublicKey
 	// Sink is called under the peer's lock, and must not block.
 	Sink playout.Sink
-	// One of Viewer and Origin is set. New fills in its Self, Seed, Verifier and Carrier.
+	// One of Viewer and Origin is set. New fills in its Self, Seed and Carrier, and a Verifier if it has none.
 	Viewer *tree.ViewerConfig
 	Origin *tree.BroadcasterConfig
 	// Wall turns a reading of time.Now into the wall clock's time.
@@ -105,7 +105,9 @@ func New(cfg Config) (*Peer, error) {
 		return nil, err
 	}
 	complete := func(c *tree.Config) {
-		c.Self, c.Verifier, c.Carrier = self, chunk.NewVerifier(cfg.Broadcast), p.carriers
+		if c.Self, c.Carrier = self, p.carriers; c.Verifier == nil {
+			c.Verifier = chunk.NewVerifier(cfg.Broadcast)
+		}
 		rand.Read(c.Seed[:])
 	}
 	p.now = p.clock.Peek()

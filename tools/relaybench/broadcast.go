@@ -1,0 +1,116 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"umbra/internal/app/launch"
+	"umbra/internal/app/peer"
+	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
+	"umbra/internal/net/invite"
+	"umbra/internal/net/socket"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/lab/director"
+	"umbra/lab/scenario"
+)
+
+const (
+	streamRate = 2 * unit.Mbps
+	oneSlot    = 3300 * unit.Kbps
+	// settleFor lets the relay take the origin's one slot, and find that it can be reached.
+	settleFor = 4 * time.Second
+)
+
+// newSource returns the lab's stream, of which 30% is keyframes.
+func newSource() *director.Source {
+	return director.NewSource(&scenario.Scenario{Stream: scenario.Stream{Mbps: streamRate.InMbps(), SizeJitter: 0.15, KeyframeShare: 0.3}})
+}
+
+type discard struct{}
+
+func (discard) State(playout.State) {}
+func (discard) Gap(_, _ uint64)     {}
+func (discard) Play(*chunk.Chunk)   {}
+
+// runPeer runs a node on a new socket until ctx ends.
+func runPeer(ctx context.Context, listen string, cfg peer.Config) (*peer.Peer, netip.AddrPort) {
+	var err error
+	cfg.Socket, err = socket.Listen(listen)
+	check(err)
+	_, cfg.Key, err = ed25519.GenerateKey(nil)
+	check(err)
+	cfg.Wall = func(t time.Time) time.Time { return t }
+	p, err := peer.New(cfg)
+	check(err)
+	go p.Run(ctx)
+	p.Status() // the first turn
+	return p, cfg.Socket.Addr()
+}
+
+// startBroadcast starts an origin with one slot, and the relay. The link names the relay as its entry peer.
+func startBroadcast(ctx context.Context) (link invite.Link, pid int, stop func()) {
+	public, key, err := ed25519.GenerateKey(nil)
+	check(err)
+	config := tree.OriginConfig{Key: key, Rate: streamRate, Began: unit.Instant(time.Now().UnixNano()), Reserve: func(uint64) {}}
+	config.Upload, config.Origins = oneSlot, []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(*host), originPort())}
+	origin, addr := runPeer(ctx, config.Origins[0].String(), peer.Config{Broadcast: public, Sink: discard{}, Origin: &tree.BroadcasterConfig{OriginConfig: config}})
+	go encode(ctx, origin)
+
+	link = invite.Link{Key: public, Origins: []invite.Address{invite.AddressOf(addr)}}
+	folder, err := os.MkdirTemp("", "relaybench")
+	check(err)
+	cmd := launch.Host{Program: *umbra, Home: folder}.Node(ctx, folder, "relay", link.String(), "--upload", *upload, "--no-portmap", "--listen", relayAddress())
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
+	relay, ready, err := launch.StartNode(ctx, cmd)
+	check(err)
+	link.Entries = []invite.Address{invite.AddressOf(netip.MustParseAddrPort(ready.Listen))}
+	wait.For(ctx, settleFor)
+	return link, cmd.Process.Pid, func() {
+		relay.Kill()
+		os.RemoveAll(folder)
+	}
+}
+
+// On a real address the ports are fixed, so that a firewall can name them.
+func originPort() uint16 {
+	if netip.MustParseAddr(*host).IsLoopback() {
+		return 0
+	}
+	return invite.UsualPort + 1
+}
+
+func relayAddress() string {
+	if originPort() == 0 {
+		return net.JoinHostPort(*host, "0")
+	}
+	return netip.AddrPortFrom(netip.MustParseAddr(*host), invite.UsualPort).String()
+}
+
+func encode(ctx context.Context, origin *peer.Peer) {
+	source, began := newSource(), time.Now()
+	for index := 0; ; index++ {
+		pieces := source.Pieces(index)
+		for i, piece := range pieces {
+			if !wait.For(ctx, time.Until(began.Add(piece.At))) {
+				return
+			}
+			origin.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+				if i == 0 {
+					node.BeginChunk(now, true)
+				}
+				if node.Write(now, piece.Bytes); i == len(pieces)-1 {
+					node.EndChunk(now)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,98 @@
+//go:build linux
+
+// Relaybench measures what it costs one relay to feed many programs, and checks that each of them gets every chunk.
+// The relay is the real program, held to one thread. The origin and the children are the product's own nodes,
+// each on a socket of its own, but all in this process.
+//
+//	go run ./tools/relaybench -umbra bin/umbra -children 1500
+//	go run ./tools/relaybench -floor -children 1500     # only sealing and sending, which is the limit
+//
+// On several machines, start the relay on one, and children with the link that it prints on the others:
+//
+//	relaybench -umbra bin/umbra -host 192.0.2.1 -children 0 -time 12m
+//	relaybench -link LINK -children 200 -churn 0.1 -time 10m
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"time"
+
+	"umbra/internal/net/invite"
+)
+
+var (
+	umbra    = flag.String("umbra", "bin/umbra", "the program to measure")
+	children = flag.Int("children", 400, "how many children to run")
+	length   = flag.Duration("time", 20*time.Second, "how long to measure, once all of them play")
+	churn    = flag.Float64("churn", 0, "the share of the children that vanishes, and is replaced, each minute")
+	host     = flag.String("host", "127.0.0.1", "the address of the origin and the relay")
+	upload   = flag.String("upload", "10Gbps", "the relay's declared upload")
+	linkText = flag.String("link", "", "run only children, of this broadcast")
+	floor    = flag.Bool("floor", false, "measure a loop that only seals and sends the same datagrams")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	switch {
+	case *floor:
+		measureFloor(ctx)
+	case *linkText != "":
+		link, err := invite.Parse(*linkText)
+		check(err)
+		crowd := gather(ctx, link)
+		crowd.watch(ctx)
+		crowd.report()
+	default:
+		measureRelay(ctx)
+	}
+}
+
+func measureRelay(ctx context.Context) {
+	link, pid, stop := startBroadcast(ctx)
+	fmt.Printf("relay: process %d\nlink: %v\n", pid, link)
+	crowd := gather(ctx, link)
+	threads := fmt.Sprintf("/proc/%d/task/*", pid)
+	began, before := time.Now(), processorTime(threads)
+	crowd.watch(ctx)
+	reportCost(processorTime(threads)-before, time.Since(began))
+	stop()
+	crowd.report()
+}
+
+// processorTime adds up the time that the threads in these folders of /proc have run.
+func processorTime(pattern string) (sum time.Duration) {
+	files, err := filepath.Glob(pattern + "/schedstat")
+	check(err)
+	for _, file := range files {
+		var ran time.Duration
+		if text, err := os.ReadFile(file); err == nil { // or the thread has ended
+			_, err = fmt.Sscan(string(text), &ran)
+			check(err)
+		}
+		sum += ran
+	}
+	return sum
+}
+
+func reportCost(used, over time.Duration) {
+	cores := used.Seconds() / over.Seconds()
+	if fmt.Printf("%.3f cores", cores); *children > 0 {
+		fmt.Printf(" for %d children, which is %.0f for each core", *children, float64(*children)/cores)
+	}
+	fmt.Println()
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
