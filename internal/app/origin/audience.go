@@ -2,6 +2,8 @@ package origin
 
 import (
 	"fmt"
+	"net/netip"
+	"strings"
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
@@ -65,4 +67,16 @@ func troubleWarning(code string, share float64, text string) health.Warning {
 		w.Severity = health.Degraded
 	}
 	return w
+}
+
+func outdatedPrograms(addrs []netip.AddrPort) health.Warning {
+	var list []string
+	for _, addr := range addrs {
+		list = append(list, addr.String())
+	}
+	return health.Warning{
+		Code: "outdated-programs", Severity: health.Degraded,
+		Text:   fmt.Sprintf("Viewers or keepers with another version of umbra are turned away, and are not counted. The latest are at %s.", strings.Join(list, ", ")),
+		Advice: "Ask their owners to install the version that this origin runs. Their data folders keep working.",
+	}
 }

@@ -17,6 +17,8 @@ export class VideoSource {
   /** The places of the segments that the video has. @type {Omit<Segment, "bytes">[]} */
   #placed = [];
   #keepFromS = 0;
+  /** The source says "open" a moment before its event, and its length cannot be set once a segment is going in. */
+  #opened = false;
   #ending = false;
   #clearing = false;
   #onChange;
@@ -36,6 +38,7 @@ export class VideoSource {
     this.#source.addEventListener("sourceopen", () => {
       URL.revokeObjectURL(address);
       if (lengthS) this.#source.duration = lengthS;
+      this.#opened = true;
       this.#next();
     }, { once: true });
   }
@@ -76,7 +79,7 @@ export class VideoSource {
 
   #next() {
     const source = this.#source;
-    if (source.readyState === "closed" || this.#buffer?.updating) return;
+    if (!this.#opened || source.readyState === "closed" || this.#buffer?.updating) return;
     try {
       if (this.#clearing) {
         this.#clearing = false;
