@@ -2,9 +2,7 @@ package main
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"unicode"
@@ -12,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/client"
+	"umbra/internal/archive/edition"
 	"umbra/internal/net/invite"
 )
 
@@ -22,13 +20,14 @@ func newArchiveCommand() *cobra.Command {
 		Short: "Add raw frames to the archive; list, fetch, check and export it",
 		Long: `Add raw frames to the archive; list, fetch, check and export it.
 
-SOURCE is a link, or a receipt from 'umbra archive add'. ITEM is a name as 'ls'
-shows it, a folder, or a SHA-256. Only 'add' needs the origin to be running.`,
+SOURCE is a link, a receipt from 'umbra archive add', or an edition's link or file.
+ITEM is a name as 'ls' shows it, a folder, or a SHA-256. The commands that take a
+SOURCE work with the origin off.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(newArchiveAuthorise(), newArchiveRevoke(), newArchiveAdd(), newArchiveLs(), newArchiveGet(),
-		newArchiveStatus(), newArchiveVerify(), newArchiveExport(), newArchiveLink())
+		newArchiveStatus(), newArchiveVerify(), newArchiveExport(), newArchiveLink(), newArchiveWithdraw(), newArchivePublish(), newArchiveMark())
 	return cmd
 }
 
@@ -61,46 +60,6 @@ func printable(text string) string {
 	return text
 }
 
-// source is an opened SOURCE argument. A receipt lists only its own items.
-type source struct {
-	*archive.Client // nil when offline
-	list            client.Searcher
-}
-
-func readReceipt(path string) (*client.Receipt, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("neither a link, which starts with umbra://, nor a receipt: %w", err)
-	}
-	defer file.Close()
-	r, err := client.ReadReceipt(file)
-	if err == nil && len(r.Entries) == 0 {
-		err = errors.New("the receipt lists nothing")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return r, nil
-}
-
-func (f *archiveFlags) open(cmd *cobra.Command, text string) (s source, err error) {
-	var link invite.Link
-	if strings.Contains(strings.ToLower(text), "umbra:") {
-		link, err = invite.Parse(text)
-	} else if r, readErr := readReceipt(text); readErr == nil {
-		link, s.list = r.Link, r
-	} else {
-		err = readErr
-	}
-	if err != nil {
-		return s, err
-	}
-	if s.Client, err = f.dial(cmd, link, nil); err == nil && s.list == nil {
-		s.list = s.Remote
-	}
-	return s, err
-}
-
 // dial makes a client that says on standard error when it has to wait its turn.
 func (f *archiveFlags) dial(cmd *cobra.Command, link invite.Link, key ed25519.PrivateKey) (*archive.Client, error) {
 	client, err := archive.Dial(cmd.Context(), link, key, f.listen)
@@ -131,8 +90,12 @@ func newArchiveLink() *cobra.Command {
 			if err == nil {
 				err = link.CheckKeepers()
 			}
+			text := link.String()
+			if s.edition != nil {
+				text = edition.LinkTo(link, s.edition.ID)
+			}
 			if err == nil {
-				flags.print(cmd, map[string]string{"link": link.String()}, "%s", link)
+				flags.print(cmd, map[string]string{"link": text}, "%s", text)
 			}
 			return err
 		},

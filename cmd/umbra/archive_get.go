@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,6 +14,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/edition"
 	"umbra/internal/base/wait"
 )
 
@@ -55,6 +58,14 @@ func (p *picked) download(dir string, replace bool) error {
 		return err
 	}
 	defer root.Close()
+	if p.edition != nil {
+		if old, err := root.ReadFile(edition.FileName); err == nil && !replace && !bytes.Equal(old, p.edition.File) {
+			return fmt.Errorf("%s holds another edition: choose another folder, or use --replace", dir)
+		}
+		if err := root.WriteFile(edition.FileName, p.edition.File, 0o666); err != nil {
+			return err
+		}
+	}
 	total := p.totalBytes()
 	download := &client.Download{Fetcher: p.Fetcher, Root: root, Replace: replace, Timeout: client.DownloadTimeout, Done: func(it catalogue.Item, name string, err error) {
 		if p.cmd.Context().Err() == nil {

@@ -14,7 +14,7 @@ import (
 const listedTime = "2006-01-02T15:04:05.000Z07:00"
 
 func newArchiveLs() *cobra.Command {
-	var flags pickFlags
+	flags := pickFlags{listsOnly: true}
 	cmd := &cobra.Command{
 		Use:   "ls SOURCE [ITEM...]",
 		Short: "List what is archived, by telescope, name and time",

@@ -5,41 +5,59 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/edition"
 )
 
 // pickFlags choose items.
 type pickFlags struct {
 	archiveFlags
-	telescope, name, from, to string
-	stream                    bool
-	needsNewest               bool // the command fails for a name whose newest version is unknown
-	keepSigned                bool // the command needs the entries as they were signed
+	telescope, name, from, to, at, within string
+	listsOnly                             bool // the command fetches nothing
+	stream                                bool
+	needsNewest                           bool // the command fails for a name whose newest version is unknown
+	keepSigned                            bool // the command needs the entries as they were signed
 }
 
 func (f *pickFlags) add(cmd *cobra.Command) {
 	f.archiveFlags.add(cmd)
+	f.addFilters(cmd)
+}
+
+func (f *pickFlags) addFilters(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.telescope, "telescope", "", "only this telescope's files")
 	flags.StringVar(&f.name, "name", "", "only names that hold this `TEXT`, lie in it as a folder, or match it as a glob")
 	flags.StringVar(&f.from, "from", "", "only from this `TIME` on, as in 2027-08-02T10:05 (UTC)")
 	flags.StringVar(&f.to, "to", "", "only up to the end of this `TIME`: a day, a minute or a second")
+	flags.StringVar(&f.at, "at", "", "only around this `TIME`, or a marked moment such as 'second contact'")
+	flags.StringVar(&f.within, "within", "", "with --at: how `LONG` before and after it (default 10s)")
 	flags.BoolVar(&f.stream, "stream", false, "the stream's chunks too")
 }
 
-func (f *pickFlags) filter(wanted []string) (filter catalogue.Filter, err error) {
-	filter, err = catalogue.ParseFilter(f.telescope, f.name, f.from, f.to)
-	for _, want := range wanted {
-		filter.Wanted = append(filter.Wanted, filepath.ToSlash(want))
-	}
+// filters pick the items, as many at a time as a search takes. They leave out --at, which may need the archive.
+func (f *pickFlags) filters(wanted []string) (filters []catalogue.Filter, err error) {
+	filter, err := catalogue.ParseFilter(f.telescope, f.name, f.from, f.to)
 	filter.NoStream = !f.stream && len(wanted) == 0 && !strings.EqualFold(filter.Telescope, catalogue.Stream)
-	return filter, err
+	if len(wanted) == 0 {
+		return []catalogue.Filter{filter}, err
+	}
+	for some := range slices.Chunk(wanted, catalogue.MaxWanted) {
+		filter.Wanted = nil
+		for _, want := range some {
+			filter.Wanted = append(filter.Wanted, filepath.ToSlash(want))
+		}
+		filters = append(filters, filter)
+	}
+	return filters, err
 }
 
 // itemEvent reports on one item.
@@ -69,7 +87,7 @@ type picked struct {
 // run opens SOURCE [ITEM...] and gives use the items. It fails if any ITEM is
 // unknown, or use reported a failure.
 func (f *pickFlags) run(cmd *cobra.Command, args []string, use func(*picked) error) error {
-	if _, err := f.filter(nil); err != nil {
+	if _, err := f.filters(nil); err != nil {
 		return err
 	}
 	s, err := f.open(cmd, args[0])
@@ -87,15 +105,20 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		keep = func(signed catalogue.Signed, e *catalogue.Entry) { p.signed[e] = signed }
 	}
 	var incomplete error
-	for start := 0; start == 0 || start < len(wanted); start += catalogue.MaxWanted {
-		filter, err := f.filter(wanted[start:min(start+catalogue.MaxWanted, len(wanted))])
-		if err != nil {
+	filters, err := f.filters(wanted)
+	if err != nil {
+		return err
+	}
+	moments := sync.OnceValues(p.moments)
+	for i, filter := range filters {
+		if err := filter.Around(f.at, f.within, moments); err != nil {
 			return err
 		}
+		filter.NoStream = filter.NoStream && s.edition == nil // an edition's chunks were chosen
 		found, err := client.Select(cmd.Context(), s.list, filter, keep)
 		p.items = append(p.items, found.Items...)
 		coverage := found.Coverage
-		if start > 0 {
+		if i > 0 {
 			coverage = coverage.Within(p.coverage)
 		}
 		p.coverage = coverage
@@ -116,7 +139,16 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 	if len(wanted) > catalogue.MaxWanted {
 		p.items = catalogue.Order(p.items)
 	}
-	err := errors.Join(use(p), incomplete)
+	if s.edition != nil && !f.listsOnly {
+		var missing []catalogue.Item
+		if p.items, missing, err = edition.Resolve(cmd.Context(), s.Remote, p.items, keep); err != nil {
+			return err
+		}
+		for _, it := range missing {
+			p.fail(it.Path(), edition.ErrUnknown)
+		}
+	}
+	err = errors.Join(use(p), incomplete)
 	p.reportUnordered()
 	p.printCoverage(len(wanted) > 0, incomplete != nil)
 	if cmd.Context().Err() != nil {
@@ -126,6 +158,13 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		err = fmt.Errorf("%s failed", count(p.failed, "item"))
 	}
 	return err
+}
+
+func (p *picked) moments() ([]catalogue.Moment, error) {
+	if p.Client == nil {
+		return nil, errors.New("a moment's name needs the archive: give its time instead")
+	}
+	return client.Moments(p.cmd.Context(), p.Remote)
 }
 
 // reportUnordered says of which names the newest version is unknown. That fails a command which hands out or checks files.
@@ -210,6 +249,8 @@ func (p *picked) fromReceipt() bool {
 func (p *picked) noSuchItem() error {
 	if p.fromReceipt() {
 		return errors.New("the receipt has no such item")
+	} else if p.edition != nil {
+		return errors.New("the edition has no such item")
 	}
 	return p.coverage.NoSuch("item")
 }
@@ -217,6 +258,13 @@ func (p *picked) noSuchItem() error {
 // printCoverage says on standard error what the list of items is complete for.
 func (p *picked) printCoverage(named, mayBeShort bool) {
 	if p.fromReceipt() {
+		return
+	}
+	if e := p.edition; e != nil && p.flags.json {
+		writeJSON(p.cmd.ErrOrStderr(), map[string]any{"event": "edition", "sha256": e.ID.String(), "files": len(e.Items), "bytes": e.Bytes, "citation": e.Citation()})
+		return
+	} else if e != nil {
+		p.cmd.PrintErrln(printable(fmt.Sprintf("The edition has %s, %s. %s", count(len(e.Items), "file"), byteSize(e.Bytes), e.Citation())))
 		return
 	}
 	report := p.coverage.Report(mayBeShort)

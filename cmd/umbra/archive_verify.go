@@ -26,7 +26,7 @@ func newArchiveVerify() *cobra.Command {
 		Long: `Check the archive's copies, your own files, or a keeper's disk.
 
   verify SOURCE              fetches each item, and has every holder read its copy
-  verify SOURCE --dir DIR    checks the files in DIR; with a receipt, offline
+  verify SOURCE --dir DIR    checks the files in DIR; with a receipt or an edition, offline
   verify --data DIR          reads a keeper's folder, offline, and changes nothing`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if (data == "") == (len(args) == 0) {
@@ -39,8 +39,13 @@ func newArchiveVerify() *cobra.Command {
 				return flags.run(cmd, args, (*picked).verifyArchive)
 			}
 			verify := func(p *picked) error { return p.verifyFiles(dir) }
-			if r, err := readReceipt(args[0]); err == nil {
-				return flags.pick(cmd, source{list: r}, args[1:], verify)
+			s, err := readSource(args[0])
+			if err != nil {
+				return err
+			}
+			flags.listsOnly = true
+			if s.readEditionIn(dir); s.list != nil {
+				return flags.pick(cmd, s, args[1:], verify)
 			}
 			return flags.run(cmd, args, verify)
 		},

@@ -23,7 +23,7 @@ import (
 	"umbra/internal/base/disk"
 )
 
-// The admin API lets the operator add files and revoke stations at the origin itself. The running origin
+// The admin API lets the operator add files, revoke stations and curate the archive at the origin itself. The running origin
 // must do the sending, or a second process would compete with the stream for the uplink. A job names files
 // for the origin to read and publish, so the API listens on loopback only, and needs a secret that is
 // stored in the data folder beside the origin's key.
@@ -40,10 +40,11 @@ type adminAddress struct {
 	Secret  string `json:"secret"`
 }
 
-// adminJob adds files, or else revokes the job's telescope.
+// adminJob adds files, unless it revokes the job's telescope or has a curation.
 type adminJob struct {
 	client.AddJob
-	Revoke bool `json:",omitempty"`
+	Revoke bool      `json:",omitempty"`
+	Curate *Curation `json:",omitempty"`
 }
 
 // adminLine is one line of the admin API's reply. The last has End set.
@@ -112,11 +113,14 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 			json.NewEncoder(w).Encode(line)
 			http.NewResponseController(w).Flush()
 		}
+		emit := func(e client.AddEvent) { send(adminLine{AddEvent: e}) }
 		var err error
 		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
+		} else if job.Curate != nil {
+			err = o.curate(request.Context(), r, *job.Curate, emit)
 		} else {
-			err = client.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(client.StationTimeout), func(e client.AddEvent) { send(adminLine{AddEvent: e}) })
+			err = client.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(client.StationTimeout), emit)
 		}
 		last := adminLine{End: true}
 		if err != nil {
@@ -143,7 +147,7 @@ func AddAtOrigin(ctx context.Context, dataDir string, job client.AddJob, emit fu
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
 func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
-	return runAtOrigin(ctx, dataDir, adminJob{client.AddJob{Telescope: telescope}, true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(client.AddEvent) {})
+	return runAtOrigin(ctx, dataDir, adminJob{AddJob: client.AddJob{Telescope: telescope}, Revoke: true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(client.AddEvent) {})
 }
 
 func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown error, emit func(client.AddEvent)) error {

@@ -7,7 +7,9 @@
 //	placement   which keepers get copies, how many, and when to repair; it does no I/O
 //	rpc         the calls between peers
 //	membership  which keepers exist and what they hold, kept in sync by gossip
+//	frame       reading FITS and SER files
 //	client      fetching, uploading, and adding a telescope's files
+//	edition     a fixed, citable list of files
 //	keeper      a peer that stores, serves and repairs; only keeper/deletion deletes a shelf
 //	registrar   the origin's part: it collects acks and signs entries
 //
@@ -153,6 +155,7 @@ func ownSource(node *membership.Node, local *store.Store) httpSource {
 	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Timeout: pageTimeout}}
 	return httpSource{
 		Fetcher: &client.Fetcher{Endpoint: node.Endpoint, Index: index, Local: local},
+		View:    index.view,
 		Link:    func(context.Context) (invite.Link, error) { return node.ArchiveLink(), nil },
 	}
 }
@@ -164,11 +167,20 @@ type ownIndex struct {
 	remote *client.Remote
 }
 
-func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+func (o ownIndex) suggestKeepers() {
 	present, _ := o.View(nil)
 	for _, k := range present {
 		o.remote.Suggest(rpc.To(k))
 	}
+}
+
+func (o ownIndex) view(ctx context.Context) (*client.View, error) {
+	o.suggestKeepers()
+	return o.remote.OwnView(ctx, o.Catalogue, o.SyncState(nil))
+}
+
+func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	o.suggestKeepers()
 	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.SyncState(nil), Heads: o.Catalogue.Heads()}, filter, use)
 }
 

@@ -18,10 +18,7 @@ import (
 
 // chunksOf returns the chunks of the show in the span that a request asks for.
 func (s *browser) chunksOf(r *http.Request, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
-	chunks, report, err := s.chunks.get(r.Context(), archive, life)
-	if err == nil {
-		chunks, err = pick(chunks, r.URL.Query())
-	}
+	chunks, report, err := s.matchingChunks(r, archive, life)
 	chunks, _ = catalogue.Show(chunks)
 	return chunks, report, err
 }

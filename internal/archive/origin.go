@@ -57,6 +57,8 @@ type Origin struct {
 	feed      *registrar.Feed
 	registrar atomic.Pointer[registrar.Registrar]
 	own       atomic.Pointer[httpSource]
+	marks     chan catalogue.File // moments that wait for the registrar
+	curating  sync.Mutex
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
 
 	dutyMu  sync.Mutex
@@ -70,7 +72,7 @@ func NewOrigin(cfg Config) *Origin {
 	if cfg.Disk == nil {
 		cfg.Disk = disk.Dir(filepath.Join(cfg.Dir, Folder)) // the registrar makes the folder, once the disk lets it
 	}
-	o := &Origin{cfg: cfg, feed: registrar.NewFeed(), standby: cfg.Standby}
+	o := &Origin{cfg: cfg, feed: registrar.NewFeed(), standby: cfg.Standby, marks: make(chan catalogue.File, maxMarks)}
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil
@@ -114,7 +116,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	o.opened = r
 	r.SetActing(!o.standby)
 	o.dutyMu.Unlock()
-	return r.Run(ctx, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) {
+	return r.Run(ctx, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.recordMarks(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
 			o.warn(o.Status())

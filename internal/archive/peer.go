@@ -209,7 +209,7 @@ func (p *Peer) source(ctx context.Context) (httpSource, error) {
 		p.client = client
 		p.client.Timeout = pageTimeout
 	}
-	return httpSource{Fetcher: p.client.Fetcher, Link: p.notingKeepers(p.client.Link)}, nil
+	return httpSource{Fetcher: p.client.Fetcher, View: p.client.View, Link: p.notingKeepers(p.client.Link)}, nil
 }
 
 // Status is cheap enough to call every second.

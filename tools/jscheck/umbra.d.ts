@@ -188,6 +188,7 @@ interface Sample {
 interface Listing {
   items: Item[];
   total: number;
+  bytes: number;
   may_be_short: boolean;
   coverage: string;
   telescopes: string[];

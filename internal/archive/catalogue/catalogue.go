@@ -38,7 +38,7 @@ type Totals struct {
 }
 
 // Catalogue is the logs on one disk. Entries stay on disk: memory holds only
-// where each one and each shelf is, about 70 bytes a shelf.
+// where each one and each shelf is, about 70 bytes a shelf, and an index of about 30 bytes a file.
 type Catalogue struct {
 	fs     disk.FS
 	origin identity.Key
@@ -55,6 +55,7 @@ type Catalogue struct {
 	earlier map[store.ShortID]Acknowledgers
 	totals  Totals
 	records Records
+	names   index
 	revoked map[string]bool // telescopes, in lower case
 	had     Heads           // the greatest length that each log has had
 }
@@ -118,7 +119,7 @@ func (c *Catalogue) load() error {
 	}
 	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
 	c.ends, c.shelves, c.earlier, c.totals = fresh.ends, fresh.shelves, fresh.earlier, fresh.totals
-	c.records = fresh.records
+	c.records, c.names = fresh.records, fresh.names
 	return nil
 }
 
@@ -126,6 +127,7 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 	at := s.Position()
 	c.ends[at.Run] = append(c.offsets(at.Run), c.offsets(at.Run)[at.Index]+frameBytes+int64(len(s)))
 	c.totals.DiskBytes += frameBytes + int64(len(s))
+	c.names.add(at, e)
 	if telescope, ok := e.revokes(); ok {
 		c.revoked[strings.ToLower(telescope)] = true
 	}
@@ -299,15 +301,6 @@ func (c *Catalogue) Since(from Heads, use func(Signed) bool) error {
 
 // Check reads the whole catalogue, and so finds whatever is damaged.
 func (c *Catalogue) Check() error { return c.Since(nil, func(Signed) bool { return true }) }
-
-// Search gives use each entry beyond from that has items which match, and each
-// record: a peer that reads all must get its logs with no hole.
-func (c *Catalogue) Search(from Heads, m *Matcher, use func(Signed, []Item) bool) error {
-	return decodeAll(func(emit func(Signed) bool) error { return c.Since(from, emit) }, func(s Signed, e *Entry) bool {
-		items := m.Pick(e)
-		return len(items) == 0 && !e.IsRecord() || use(s, items)
-	})
-}
 
 // Find returns the latest entry that lists a shelf, or nil.
 func (c *Catalogue) Find(id store.ID) (Signed, *Entry) {

@@ -29,10 +29,27 @@ func EscapeName(name string) string {
 
 // NormalName is the form in which names are compared. It is the same whether an
 // accent is part of its letter or, as on a Mac, a character of its own.
-func NormalName(name string) string { return norm.NFC.String(EscapeName(name)) }
+func NormalName(name string) string {
+	if isASCII(name) {
+		return name
+	}
+	return norm.NFC.String(EscapeName(name))
+}
+
+func isASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
+}
 
 // FoldName is NormalName for comparisons that also ignore case.
 func FoldName(name string) string {
+	if isASCII(name) {
+		return strings.ToLower(name)
+	}
 	// Upper case comes first because a letter can have two lower-case forms, as σ and ς.
 	return norm.NFC.String(strings.ToLower(strings.ToUpper(NormalName(name))))
 }

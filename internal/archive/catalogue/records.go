@@ -46,7 +46,7 @@ func Withdrawal(it Item, undo bool) File {
 }
 
 func pathDigest(path string) string {
-	sum := sha256.Sum256([]byte(path))
+	sum := sha256.Sum256([]byte(NormalName(path)))
 	return fmt.Sprintf("%x", sum[:16])
 }
 
@@ -57,12 +57,17 @@ type Moment struct {
 }
 
 // Decision records the moment. It replaces an earlier one of that name, in any case.
+// With the zero time, it only removes that one.
 func (m Moment) Decision() (File, error) {
 	name := strings.Join(strings.Fields(m.Name), " ")
 	if name == "" || len(name) > maxMomentBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return File{}, fmt.Errorf("a moment's name is 1 to %d bytes of text", maxMomentBytes)
 	}
-	return File{Name: momentPrefix + escapeMoment.Replace(name), Time: Nanos(m.Time)}, nil
+	decision := File{Name: momentPrefix + escapeMoment.Replace(name)}
+	if !m.Time.IsZero() {
+		decision.Time = Nanos(m.Time)
+	}
+	return decision, nil
 }
 
 // A moment's name is one part of a path, whatever slashes and dots it has.
@@ -71,10 +76,13 @@ var (
 	unescapeMoment = strings.NewReplacer("%25", "%", "%2F", "/", "%2E", ".")
 )
 
-// momentKey is the same for "Second contact" and "second-contact".
+// momentKey is the same for "Second contact", "second-contact" and "C2".
 func momentKey(name string) string {
-	return strings.Join(strings.FieldsFunc(FoldName(name), func(r rune) bool { return unicode.IsSpace(r) || r == '-' || r == '_' }), " ")
+	key := strings.Join(strings.FieldsFunc(FoldName(name), func(r rune) bool { return unicode.IsSpace(r) || r == '-' || r == '_' }), " ")
+	return cmp.Or(contacts[key], key)
 }
+
+var contacts = map[string]string{"c1": "first contact", "c2": "second contact", "c3": "third contact", "c4": "fourth contact"}
 
 // hashStart is the start of a SHA-256, which tells the versions of one name apart.
 type hashStart uint64
@@ -114,6 +122,14 @@ func (r *Records) Note(e *Entry) {
 	}
 }
 
+func (r *Records) clone() Records {
+	clone := Records{maps.Clone(r.withdrawals), maps.Clone(r.moments), r.last}
+	for hash, byPath := range clone.withdrawals {
+		clone.withdrawals[hash] = maps.Clone(byPath)
+	}
+	return clone
+}
+
 // Withdrawn reports whether an item has been taken off the lists.
 func (r *Records) Withdrawn(it Item) bool {
 	return r.withdrawals[startOf(it.Hash)] != nil && r.withdrew(it.Path(), startOf(it.Hash))
@@ -128,8 +144,9 @@ func (r *Records) withdrew(path string, hash hashStart) bool {
 func (r *Records) Moments() []Moment {
 	moments := []Moment{}
 	for _, key := range slices.Sorted(maps.Keys(r.moments)) {
-		f := r.moments[key]
-		moments = append(moments, Moment{unescapeMoment.Replace(strings.TrimPrefix(f.Name, momentPrefix)), time.Unix(0, f.Time).UTC()})
+		if f := r.moments[key]; f.Time != 0 {
+			moments = append(moments, Moment{unescapeMoment.Replace(strings.TrimPrefix(f.Name, momentPrefix)), time.Unix(0, f.Time).UTC()})
+		}
 	}
 	slices.SortStableFunc(moments, func(a, b Moment) int { return a.Time.Compare(b.Time) })
 	return moments

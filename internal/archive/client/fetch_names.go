@@ -74,6 +74,26 @@ func namesOn(system string, items []catalogue.Item) []string {
 	return names
 }
 
+// NameOn is an item's path on a system, where it is not known which other items go with it.
+// Only a version that is surely the newest has the plain name.
+func NameOn(system string, it catalogue.Item) string {
+	name := it.Path()
+	if system == "windows" {
+		name = plainName(system, it)
+	}
+	if it.Standing == catalogue.Older || it.Standing == catalogue.Unordered {
+		return name + markOf(it)
+	}
+	return name
+}
+
+func markOf(it catalogue.Item) string { return fmt.Sprintf(".~%x~", it.Hash[:4]) }
+
+var mark = regexp.MustCompile(`\.~[0-9a-f]{8}~$`)
+
+// Unmarked is the name of which NameOn gave an older version.
+func Unmarked(name string) string { return mark.ReplaceAllString(name, "") }
+
 // plainName is an item's path in a form that the system accepts.
 func plainName(system string, it catalogue.Item) string {
 	parts := strings.Split(it.Path(), "/")
@@ -96,7 +116,7 @@ func plainName(system string, it catalogue.Item) string {
 
 // markedName is the path of an item whose plain name something else has.
 func markedName(plain string, it catalogue.Item) string {
-	return withSuffix(plain, fmt.Sprintf(".~%x~", it.Hash[:4]))
+	return withSuffix(plain, markOf(it))
 }
 
 // withSuffix shortens a path's last part as far as it must to add the suffix.

@@ -44,7 +44,7 @@ type Remote struct {
 	// contacts are the keepers to ask. Those that answered most recently come first.
 	contacts   []rpc.Contact
 	met        time.Time
-	originGone time.Time                 // when it last failed to answer
+	originGone time.Time                 // when it last failed to answer, unless it has answered since
 	linkGone   map[rpc.Contact]time.Time // the same for the link's keepers
 }
 

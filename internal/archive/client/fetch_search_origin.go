@@ -9,8 +9,12 @@ import (
 	"umbra/internal/base/task"
 )
 
-// originTimeout is how long a dead origin may delay a search, once a minute.
-const originTimeout = 1200 * time.Millisecond
+const (
+	// originTimeout is how long a dead origin may delay a client's first search.
+	originTimeout = 1200 * time.Millisecond
+	// Later searches do not wait for it. They look for it in the background, at most once in originRetry.
+	originRetry = 20 * time.Second
+)
 
 func (r *Remote) findOrigin(ctx context.Context) (rpc.Contact, bool) {
 	origins := r.Network.Origins()
@@ -39,20 +43,33 @@ func (r *Remote) probeOrigin(ctx context.Context) *originProbe {
 	task.Go(ctx, func() {
 		defer close(p.done)
 		r.mu.Lock()
-		gone := task.Since(ctx, r.originGone) < time.Minute
-		r.mu.Unlock()
-		if gone {
-			return
-		}
-		ctx, cancel := task.WithTimeout(ctx, originTimeout)
-		defer cancel()
-		if p.origin, p.up = r.findOrigin(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			r.mu.Lock()
+		gone, due := !r.originGone.IsZero(), task.Since(ctx, r.originGone) > originRetry
+		if gone && due {
 			r.originGone = task.Now(ctx)
-			r.mu.Unlock()
+		}
+		r.mu.Unlock()
+		if !gone {
+			p.origin, p.up = r.lookForOrigin(ctx)
+		} else if due {
+			task.Go(ctx, func() { r.lookForOrigin(context.WithoutCancel(ctx)) })
 		}
 	})
 	return p
+}
+
+// lookForOrigin is findOrigin within originTimeout, and remembers whether the origin was silent.
+func (r *Remote) lookForOrigin(ctx context.Context) (rpc.Contact, bool) {
+	ctx, cancel := task.WithTimeout(ctx, originTimeout)
+	defer cancel()
+	origin, up := r.findOrigin(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if up {
+		r.originGone = time.Time{}
+	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		r.originGone = task.Now(ctx)
+	}
+	return origin, up
 }
 
 func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {

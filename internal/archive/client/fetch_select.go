@@ -100,3 +100,9 @@ func ListCovered(ctx context.Context, index Searcher, filter catalogue.Filter) (
 	s, err := Select(ctx, index, filter, nil)
 	return s.Items, s.Coverage, err
 }
+
+// Moments returns the moments that the operator has marked, also with ErrMayBeShort.
+func Moments(ctx context.Context, index Searcher) ([]catalogue.Moment, error) {
+	s, err := Select(ctx, index, catalogue.Filter{Telescope: catalogue.Stream, NoStream: true}, nil) // which picks no item
+	return s.Records.Moments(), err
+}

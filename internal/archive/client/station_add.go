@@ -68,6 +68,9 @@ type AddEvent struct {
 	Files   *int64 `json:"files,omitempty"`
 	Bytes   *int64 `json:"bytes,omitempty"`
 	Receipt string `json:"receipt,omitempty"`
+	// Link and Citation are those of an edition that the origin has published.
+	Link     string `json:"link,omitempty"`
+	Citation string `json:"citation,omitempty"`
 }
 
 type station struct {

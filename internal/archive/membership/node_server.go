@@ -46,6 +46,7 @@ func serve(node *Node) {
 	}
 	rpc.Gossip.Handle(n.Mux, n.answerGossip)
 	rpc.Search.Handle(n.Mux, n.answerSearch)
+	rpc.List.Handle(n.Mux, n.answerList)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
 	probes := unit.NewLimiter(probesPerSec, 4*probesPerSec)
 	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, _ rpc.None) (rpc.ProbeReply, error) {

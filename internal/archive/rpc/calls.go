@@ -12,6 +12,8 @@ import (
 const (
 	// PageBytes is about how much of a catalogue or a roster one message carries.
 	PageBytes = 256 << 10
+	// MaxExtraBytes is the most of entries that a query carries.
+	MaxExtraBytes = catalogue.MaxSignedBytes + PageBytes
 	// MaxShelves is the most that one request names.
 	MaxShelves = 4096
 
@@ -44,6 +46,7 @@ var (
 	// Keepers and the origin answer these, for anybody.
 	Gossip = Method[GossipRequest, GossipReply]{1, newsLimit, newsLimit, 8, shortTimeout, 0}
 	Search = Method[SearchRequest, SearchReply]{2, 1<<20 + 2*headsBytes, pageLimit, 4, 2 * shortTimeout, 0}
+	List   = Method[catalogue.Query, ListReply]{70, 1<<20 + MaxExtraBytes, pageLimit + 64<<10, 4, 2 * shortTimeout, 0}
 	Locate = Method[LocateRequest, LocateReply]{3, MaxShelves*9 + smallMessage, 2 << 20, 8, shortTimeout, 0}
 	Probe  = Method[None, ProbeReply]{4, smallMessage, smallMessage, 4, 2 * shortTimeout, 0}
 

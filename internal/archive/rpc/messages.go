@@ -64,6 +64,14 @@ type SearchReply struct {
 	SyncState SyncState
 }
 
+// ListReply is a page of files. A query that asks for none gets the SyncState instead.
+type ListReply struct {
+	_         struct{} `cbor:",toarray"`
+	Page      catalogue.Page
+	Heads     catalogue.Heads
+	SyncState SyncState
+}
+
 // SyncState is what a peer says about its own catalogue. Only the signed checkpoints prove what a list is
 // complete for. The other fields help a client to decide whom else to ask.
 type SyncState struct {

@@ -40,6 +40,7 @@ const (
 	Grant      HashedDomain = "umbra archive grant 1"
 	Ack        HashedDomain = "umbra archive ack 1"
 	Checkpoint HashedDomain = "umbra archive checkpoint 1"
+	Edition    HashedDomain = "umbra archive edition 1"
 )
 
 type domain interface {

@@ -5,7 +5,9 @@ import { fill, find, make, say, show, write } from "./dom.js";
 import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
 import { bytes, count, plural, utc, withUtcTimes } from "./format.js";
 import { offer } from "./forms.js";
+import { offerPreview } from "./preview.js";
 import "./replay.js";
+import { clearTicks, showSelection, tickBox } from "./selection.js";
 
 const PAGE_SIZE = 50;
 const TYPING_PAUSE_MS = 250;
@@ -40,14 +42,14 @@ function row(item) {
   if (item.available === false) marks.push(mark("Unavailable now", "degraded"));
   if (item.version) marks.push(mark(item.version, item.order_unknown ? "degraded" : "plain"));
   return make("tr", {},
-    make("td", {}, link, ...marks.flatMap((one) => [" ", one])),
+    make("td", {}, tickBox(item), link, ...[...marks, ...offerPreview(item)].flatMap((one) => [" ", one])),
     make("td", {}, item.telescope),
-    make("td", {}, utc(item.time)),
+    make("td", {}, `${utc(item.time)}.${new Date(item.time).toISOString().slice(20, 23)}`),
     make("td", {}, bytes(item.size)));
 }
 
 /** @param {Listing} listing @param {URLSearchParams} filters */
-function showListing({ items, total, telescopes, may_be_short, coverage }, filters) {
+function showListing({ items, total, bytes: size, telescopes, may_be_short, coverage }, filters) {
   offerTelescopes(telescopes);
   shownItems = items;
   fill("files", items.map(row));
@@ -67,6 +69,7 @@ function showListing({ items, total, telescopes, may_be_short, coverage }, filte
   say("archive-notice", missing && missing === items.length ? NOBODY : "", "critical");
   write({ "as-of": withUtcTimes(coverage) });
   shown = { filters, total };
+  showSelection(filters, total, size);
   showCommand();
 }
 
@@ -79,6 +82,7 @@ function showFailure(error, filters) {
   }
   say("found", messageOf(error), "critical");
   shown = undefined;
+  showSelection(filters, 0, 0);
   show({ table: false, previous: false, next: false });
   write({ "unavailable": "", "archive-notice": "", "as-of": "" });
   showCommand();
@@ -116,8 +120,12 @@ function list(start, delayMs = 0, check = false) {
   }, delayMs);
 }
 
-/** A browser gives no reason for a failed download, so the page first tries it itself. @param {HTMLAnchorElement} link */
-async function download({ href, textContent: name }) {
+/**
+ * A browser gives no reason for a failed download, so the page first tries it itself.
+ * @param {string} href
+ * @param {string} name
+ */
+async function download(href, name) {
   const status = mark(`Asking the keepers for ${name}…`, "plain");
   find("downloads", HTMLElement).replaceChildren(status);
   try {
@@ -136,12 +144,18 @@ async function download({ href, textContent: name }) {
 find("files", HTMLElement).addEventListener("click", (event) => {
   if (!(event.target instanceof HTMLAnchorElement)) return;
   event.preventDefault();
-  download(event.target);
+  download(event.target.href, event.target.text);
+});
+const zip = find("zip", HTMLAnchorElement);
+zip.addEventListener("click", (event) => {
+  event.preventDefault();
+  download(zip.href, "frames.zip");
 });
 
 const form = find("filters", HTMLFormElement);
 form.addEventListener("input", () => {
   fill("downloads", []);
+  clearTicks();
   list(0, TYPING_PAUSE_MS);
 });
 form.addEventListener("submit", (event) => event.preventDefault());
@@ -149,6 +163,13 @@ previous.addEventListener("click", () => list(Math.max(0, offset - PAGE_SIZE)));
 next.addEventListener("click", () => list(offset + PAGE_SIZE));
 readFiltersFromAddress();
 list(0);
+
+async function offerMoments() {
+  /** @type {{name: string, time: string}[]} */
+  const moments = await request("/archive/moments").catch(() => []);
+  fill("moments", moments.map(({ name, time }) => make("option", { value: name }, `${utc(time)} UTC`)));
+}
+find("at", HTMLInputElement).addEventListener("focus", offerMoments);
 
 // Unlike the link in /status, this one names keepers that answer now. There is none until one does.
 async function showLink() {

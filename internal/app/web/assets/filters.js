@@ -9,6 +9,8 @@ const fields = {
   telescope,
   from: find("from", HTMLInputElement),
   to: find("to", HTMLInputElement),
+  at: find("at", HTMLInputElement),
+  within: find("within", HTMLInputElement),
 };
 
 const ON_WINDOWS = navigator.userAgent.includes("Windows");

@@ -1,0 +1,52 @@
+// Offers the ticked files of the archive's list, or else all that match, as one ZIP file.
+
+import { find, make, show, write } from "./dom.js";
+import { bytes, plural } from "./format.js";
+
+/** Their hashes must fit in one address. */
+const MAX_TICKED = 150;
+
+/** The sizes of the ticked files, by SHA-256. @type {Map<string, number>} */
+const ticked = new Map();
+let list = { filters: new URLSearchParams(), total: 0, size: 0 };
+
+/** @param {Item} item */
+export function tickBox({ name, sha256, size }) {
+  const box = make("input", { "type": "checkbox", "value": sha256, "data-size": size });
+  box.toggleAttribute("checked", ticked.has(sha256));
+  return make("label", { "class": "tick" }, box, make("span", {}, `Select ${name}`));
+}
+
+/** @param {URLSearchParams} filters @param {number} total @param {number} size of all that match */
+export function showSelection(filters, total, size) {
+  list = { filters, total, size };
+  const query = new URLSearchParams(filters);
+  for (const sha256 of ticked.keys()) query.append("item", sha256);
+  const what = ticked.size
+    ? `${plural(ticked.size, "ticked file")} (${bytes([...ticked.values()].reduce((a, b) => a + b))})`
+    : `${total > 1 ? "all " : ""}${plural(total, "file")} (${bytes(size)})`;
+  find("zip", HTMLAnchorElement).href = `/archive/selection.zip?${query}`;
+  write({ zip: `Download ${what} as a ZIP file${ticked.size === MAX_TICKED ? ". For more, use the filters." : ""}` });
+  show({ "zip-offer": total > 0, "untick": ticked.size > 0 });
+}
+
+function showTicks() {
+  for (const box of find("files", HTMLElement).querySelectorAll("input")) {
+    box.checked = ticked.has(box.value);
+    box.toggleAttribute("checked", box.checked); // so that a refresh finds the row unchanged
+  }
+  showSelection(list.filters, list.total, list.size);
+}
+
+export function clearTicks() {
+  ticked.clear();
+  showTicks();
+}
+
+find("untick", HTMLButtonElement).addEventListener("click", clearTicks);
+find("files", HTMLElement).addEventListener("change", ({ target: box }) => {
+  if (!(box instanceof HTMLInputElement)) return;
+  if (!box.checked) ticked.delete(box.value);
+  else if (ticked.size < MAX_TICKED) ticked.set(box.value, Number(box.dataset.size));
+  showTicks();
+});

@@ -1,0 +1,242 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+)
+
+const (
+	defaultLimit = 200
+	// A search is used again for this long, for paging, mirrors and the replay's playlist.
+	listingLife = 2 * time.Second
+	// The list of chunks is kept for the replay's segments.
+	replayLife = 10 * time.Minute
+)
+
+// recent is the result of a search, kept briefly and then let go.
+type recent[Result any] struct {
+	mu     sync.Mutex
+	result *Result
+	made   time.Time
+	expiry *time.Timer
+}
+
+// get calls search unless it has a result younger than life. A slow search that is sure of its
+// result is kept for longer, so that searches take at most a fifth of the time.
+func (c *recent[Result]) get(life time.Duration, search func() (result Result, sure bool, err error)) (Result, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.result != nil && time.Since(c.made) < life {
+		return *c.result, nil
+	}
+	started := time.Now()
+	result, sure, err := search()
+	if err != nil {
+		return result, err
+	}
+	if c.result, c.made = &result, time.Now(); sure {
+		c.made = c.made.Add(4 * time.Since(started))
+	}
+	if c.expiry == nil {
+		c.expiry = time.AfterFunc(replayLife, c.forget)
+	}
+	c.expiry.Reset(replayLife)
+	return result, nil
+}
+
+func (c *recent[Result]) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.result = nil
+}
+
+// listing is all the items that match one filter.
+type listing struct {
+	filter catalogue.Filter
+	recent[coveredList]
+}
+
+type coveredList struct {
+	items  []catalogue.Item
+	report catalogue.CoverageReport
+}
+
+func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
+	list, err := l.recent.get(life, func() (coveredList, bool, error) {
+		items, coverage, err := client.ListCovered(ctx, archive.Fetcher.Index, l.filter)
+		short := errors.Is(err, client.ErrMayBeShort)
+		if short && len(items) > 0 {
+			err = ctx.Err()
+		}
+		return coveredList{items, coverage.Report(short)}, !short, err
+	})
+	return list.items, list.report, err
+}
+
+func (s *browser) view(ctx context.Context, archive httpSource) (*client.View, error) {
+	return s.files.get(listingLife, func() (*client.View, bool, error) {
+		view, err := archive.View(ctx)
+		return view, err == nil && !view.MayBeShort, err
+	})
+}
+
+// page answers a query. If the view's keeper has gone, it tries another.
+func (s *browser) page(ctx context.Context, archive httpSource, q catalogue.Query) (view *client.View, items []catalogue.Item, page catalogue.Page, err error) {
+	for range 2 {
+		if view, err = s.view(ctx, archive); err != nil {
+			break
+		}
+		if items, page, err = view.Page(ctx, q); err == nil || ctx.Err() != nil {
+			break
+		}
+		s.files.forget()
+	}
+	return view, items, page, err
+}
+
+func (s *browser) findMoments(ctx context.Context, archive httpSource) ([]catalogue.Moment, error) {
+	return s.marked.get(listingLife, func() ([]catalogue.Moment, bool, error) {
+		moments, err := client.Moments(ctx, archive.Fetcher.Index)
+		if errors.Is(err, client.ErrMayBeShort) && len(moments) > 0 {
+			return moments, false, ctx.Err()
+		}
+		return moments, true, err
+	})
+}
+
+func (s *browser) moments(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	moments, err := s.findMoments(r.Context(), archive)
+	if err == nil {
+		writeJSON(w, moments)
+	}
+	return err
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(value)
+}
+
+// filterOf reads a request's filter.
+func (s *browser) filterOf(r *http.Request, archive httpSource) (catalogue.Filter, *catalogue.Matcher, error) {
+	query := r.URL.Query()
+	var unreachable error
+	filter, err := catalogue.ParseFilter(query.Get("telescope"), query.Get("name"), query.Get("from"), query.Get("to"))
+	if filter.Wanted = query["item"]; err == nil {
+		err = filter.Around(query.Get("at"), query.Get("within"), func() (moments []catalogue.Moment, _ error) {
+			moments, unreachable = s.findMoments(r.Context(), archive)
+			return moments, unreachable
+		})
+	}
+	matcher, tooLarge := filter.Matcher()
+	if err = errors.Join(err, tooLarge); err != nil && unreachable == nil {
+		err = failure{http.StatusBadRequest, err}
+	}
+	return filter, matcher, err
+}
+
+func number(query url.Values, name string, byDefault int) (int, error) {
+	if query.Get(name) == "" {
+		return byDefault, nil
+	}
+	n, err := strconv.ParseUint(query.Get(name), 10, 30)
+	if err != nil {
+		return 0, failure{http.StatusBadRequest, fmt.Errorf("%s must be a whole number", name)}
+	}
+	return int(n), nil
+}
+
+// itemsReply is the answer of /archive/items.
+type itemsReply struct {
+	Items      []itemRow `json:"items"`
+	Total      int64     `json:"total"`
+	Bytes      int64     `json:"bytes"`
+	Telescopes []string  `json:"telescopes"`
+	catalogue.CoverageReport
+}
+
+type itemRow struct {
+	catalogue.Listing
+	URL       string `json:"url"`
+	Available *bool  `json:"available,omitempty"`
+}
+
+func (s *browser) items(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	query := r.URL.Query()
+	offset, badOffset := number(query, "offset", 0)
+	limit, badLimit := number(query, "limit", defaultLimit)
+	if err := errors.Join(badOffset, badLimit); err != nil {
+		return err
+	}
+	list := s.pageOfFiles
+	if query.Get("stream") == "1" {
+		list = s.pageOfChunks
+	}
+	page, reply, err := list(r, archive, offset, min(limit, catalogue.MaxPageRows))
+	if err != nil {
+		return err
+	}
+	var checked client.Availability
+	if query.Get("check") == "1" {
+		checked = s.availability.check(r.Context(), archive, page)
+	}
+	reply.Items, reply.Telescopes = []itemRow{}, append([]string{}, reply.Telescopes...)
+	for _, it := range page {
+		row := itemRow{Listing: it.Listing(), URL: fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: it.Path()}).EscapedPath())}
+		if available, known := checked.Of(it); known && checked != nil {
+			row.Available = &available
+		}
+		reply.Items = append(reply.Items, row)
+	}
+	writeJSON(w, reply)
+	return nil
+}
+
+func (s *browser) pageOfFiles(r *http.Request, archive httpSource, offset, limit int) ([]catalogue.Item, itemsReply, error) {
+	filter, _, err := s.filterOf(r, archive)
+	if err != nil {
+		return nil, itemsReply{}, err
+	}
+	view, items, page, err := s.page(r.Context(), archive, catalogue.Query{Filter: filter, Start: catalogue.Cursor{Offset: offset}, Limit: limit, Count: true})
+	if err != nil {
+		return nil, itemsReply{}, err
+	}
+	if view.MayBeShort && len(page.Telescopes) == 0 {
+		err = client.ErrMayBeShort
+	}
+	return items, itemsReply{Total: page.Files, Bytes: page.Bytes, Telescopes: page.Telescopes, CoverageReport: view.Coverage.Report(view.MayBeShort)}, err
+}
+
+func (s *browser) pageOfChunks(r *http.Request, archive httpSource, offset, limit int) ([]catalogue.Item, itemsReply, error) {
+	chunks, report, err := s.matchingChunks(r, archive, listingLife)
+	reply := itemsReply{Total: int64(len(chunks)), CoverageReport: report}
+	for _, it := range chunks {
+		reply.Bytes, reply.Telescopes = reply.Bytes+it.Size, []string{catalogue.Stream}
+	}
+	return chunks[min(offset, len(chunks)):min(offset+limit, len(chunks))], reply, err
+}
+
+// matchingChunks returns a new slice of the chunks that a request's filter picks.
+func (s *browser) matchingChunks(r *http.Request, archive httpSource, life time.Duration) (chunks []catalogue.Item, report catalogue.CoverageReport, err error) {
+	_, matcher, err := s.filterOf(r, archive)
+	if err != nil {
+		return nil, report, err
+	}
+	all, report, err := s.chunks.get(r.Context(), archive, life)
+	for _, it := range all {
+		if matcher.Matches(it) {
+			chunks = append(chunks, it)
+		}
+	}
+	return chunks, report, err
+}

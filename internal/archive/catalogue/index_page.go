@@ -1,0 +1,263 @@
+package catalogue
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const (
+	// MaxPageRows is the most files in one page. It has fewer once its entries fill pageBytes.
+	MaxPageRows = 1000
+	pageBytes   = 256 << 10
+	// maxTelescopes are named in a page.
+	maxTelescopes = 256
+	// maxCompared versions of a name are read to tell whether their order is known.
+	maxCompared = 64
+)
+
+// Query asks for a page of the files that match a filter, in order. Like a list, a page
+// has each content of a name once, and nothing that was withdrawn. It has no chunks.
+type Query struct {
+	Filter Filter
+	// Folder, if set, limits the page to what lies directly in it. One file stands for each folder below it.
+	// It ends in a slash, and "/" has the telescopes.
+	Folder string `cbor:",omitempty"`
+	Start  Cursor
+	Limit  int
+	// Count asks for the totals, which takes a look at every match.
+	Count bool `cbor:",omitempty"`
+	// Extra are entries that the catalogue may lack. The page is as if it had them.
+	Extra []Signed `cbor:",omitempty"`
+}
+
+// Cursor is a place in a query's results: so many files on from a key of the index.
+type Cursor struct {
+	Key    []byte `cbor:",omitempty"`
+	Offset int    `cbor:",omitempty"`
+}
+
+// Page is the answer to a Query. Only its entries are signed.
+type Page struct {
+	Entries []Signed
+	Rows    []PageRow
+	Next    *Cursor // nil after the last file
+	// Files of so many Bytes match, if the query asked.
+	Files, Bytes int64
+	Telescopes   []string
+}
+
+// PageRow is a file of one of a page's entries.
+type PageRow struct {
+	_           struct{} `cbor:",toarray"`
+	Entry, File int
+	Standing    Standing
+}
+
+// Page answers a query from the index.
+func (c *Catalogue) Page(q Query) (Page, error) {
+	m, err := q.Filter.Matcher()
+	if err != nil {
+		return Page{}, err
+	}
+	p, err := c.newPager(q.Extra)
+	if err != nil {
+		return Page{}, err
+	}
+	skip, limit := q.Start.Offset, min(q.Limit, MaxPageRows)
+	var shown []row
+	p.eachName(q, m, func(name []row) bool {
+		shown = append(shown[:0], name...)
+		passed := 0
+		for _, r := range distinctRows(shown) {
+			if !m.matchesRow(&r) {
+				continue
+			}
+			if skip > 0 {
+				skip--
+			} else if p.Next == nil && len(p.Rows) < limit && p.size < pageBytes {
+				err = p.addRow(r, name)
+			} else if p.Next == nil {
+				p.Next = &Cursor{[]byte(r.key), passed + p.passedOfKey(r.key)}
+			}
+			p.Files, p.Bytes, passed = p.Files+1, p.Bytes+r.size, passed+1
+			if err != nil {
+				return false
+			}
+		}
+		p.lastKey, p.passed = name[0].key, passed+p.passedOfKey(name[0].key)
+		return p.Next == nil || q.Count
+	})
+	return p.Page, err
+}
+
+// pager makes one page.
+type pager struct {
+	Page
+	catalogue *Catalogue
+	blocks    blocks
+	records   Records
+	extra     map[Position]Signed
+	read      map[Position]readEntry
+	size      int
+	// passed files had lastKey. Names in different Unicode forms share a key.
+	lastKey string
+	passed  int
+}
+
+type readEntry struct {
+	*Entry
+	signed Signed
+	place  int // in Page.Entries, or -1
+}
+
+func (p *pager) passedOfKey(key string) int {
+	if key == p.lastKey {
+		return p.passed
+	}
+	return 0
+}
+
+func (c *Catalogue) newPager(extra []Signed) (*pager, error) {
+	entries, err := OpenAll(extra, c.origin)
+	if err != nil {
+		return nil, err
+	}
+	p, telescopes := &pager{catalogue: c, extra: map[Position]Signed{}, read: map[Position]readEntry{}}, map[string]bool{}
+	c.mu.Lock()
+	p.blocks, p.records = c.names.merged(), c.records.clone()
+	maps.Copy(telescopes, c.names.telescopes)
+	c.mu.Unlock()
+	var rows []row
+	for i, e := range entries {
+		if at := extra[i].Position(); e.IsRecord() {
+			p.records.Note(e)
+		} else if e.Telescope != Stream {
+			rows, p.extra[at], telescopes[e.Telescope] = append(rows, rowsOf(at, e)...), extra[i], true
+		}
+	}
+	p.blocks = p.blocks.with(rows)
+	p.Telescopes = slices.Sorted(maps.Keys(telescopes))[:min(len(telescopes), maxTelescopes)]
+	return p, nil
+}
+
+// eachName gives use the rows of each name that the query may match, without the withdrawn ones.
+func (p *pager) eachName(q Query, m *Matcher, use func([]row) bool) {
+	ranges, folder := m.keyRanges(), ""
+	if q.Folder != "" {
+		folder = keyOf(strings.TrimPrefix(q.Folder, "/"))
+		ranges = []keyRange{{folder, folder + afterAll}}
+	}
+	for from := string(q.Start.Key); ; {
+		ranges = slices.DeleteFunc(ranges, func(r keyRange) bool { return r.until <= from })
+		if len(ranges) == 0 {
+			return
+		}
+		ranges[0].from, from = max(ranges[0].from, from), afterAll
+		for name := range p.blocks.names(ranges, &m.filter) {
+			if len(p.records.withdrawals) > 0 {
+				name = slices.DeleteFunc(name, func(r row) bool { return p.records.withdrawals[r.hash] != nil && p.records.withdrew(r.path(), r.hash) })
+			}
+			if len(name) == 0 {
+				continue
+			}
+			below := -1
+			if q.Folder != "" {
+				below = strings.IndexAny(name[0].key[len(folder):], telescopeEnd+"/")
+			}
+			if below >= 0 {
+				name, from = name[:1], name[0].key[:len(folder)+below+1]+afterAll
+			}
+			if !use(name) {
+				return
+			}
+			if below >= 0 {
+				break // and go on after that folder
+			}
+		}
+	}
+}
+
+// distinctRows keeps the first row of each content.
+func distinctRows(name []row) []row {
+	if len(name) == 1 {
+		return name
+	}
+	seen := map[hashStart]bool{}
+	return slices.DeleteFunc(name, func(r row) bool {
+		repeat := seen[r.hash]
+		seen[r.hash] = true
+		return repeat
+	})
+}
+
+// addRow puts one of a name's rows on the page.
+func (p *pager) addRow(r row, name []row) error {
+	standing, err := p.standing(r, name)
+	if err != nil {
+		return err
+	}
+	e, err := p.entry(r.at)
+	if err != nil {
+		return err
+	}
+	if e.place < 0 {
+		e.place, p.Entries, p.size = len(p.Entries), append(p.Entries, e.signed), p.size+len(e.signed)
+		p.read[r.at] = e
+	}
+	p.Rows = append(p.Rows, PageRow{Entry: e.place, File: int(r.file), Standing: standing})
+	return nil
+}
+
+func (p *pager) standing(r row, name []row) (Standing, error) {
+	if !slices.ContainsFunc(name, func(other row) bool { return other.hash != r.hash }) {
+		return "", nil
+	}
+	var versions []Item
+	for _, version := range name[:min(len(name), maxCompared)] {
+		e, err := p.entry(version.at)
+		if err != nil {
+			return "", err
+		}
+		versions = append(versions, Item{File: &e.Files[version.file], Entry: e.Entry})
+	}
+	if slices.ContainsFunc(Order(versions), func(it Item) bool { return it.OrderUnknown && startOf(it.Hash) == r.hash }) {
+		return Unordered, nil
+	} else if r.hash == name[0].hash {
+		return Newest, nil
+	}
+	return Older, nil
+}
+
+func (p *pager) entry(at Position) (e readEntry, err error) {
+	if known, ok := p.read[at]; ok {
+		return known, nil
+	}
+	if e.signed, e.place = p.extra[at], -1; e.signed == nil {
+		err = p.catalogue.Read(at, func(s Signed) bool { e.signed = s; return false })
+	}
+	if err == nil {
+		e.Entry, err = e.signed.decode()
+	}
+	p.read[at] = e
+	return e, err
+}
+
+// Items returns the files of a page whose entries have been opened.
+func (p Page) Items(entries []*Entry) (items []Item, err error) {
+	all := make([][]Item, len(entries))
+	for i, e := range entries {
+		all[i] = e.Items()
+	}
+	for _, r := range p.Rows {
+		if r.Entry < 0 || r.Entry >= len(all) || r.File < 0 || r.File >= len(all[r.Entry]) || entries[r.Entry].Telescope == Stream ||
+			!slices.Contains([]Standing{"", Newest, Older, Unordered}, r.Standing) {
+			return nil, errors.New("the keeper's page is malformed")
+		}
+		it := all[r.Entry][r.File]
+		it.Standing, it.OrderUnknown = r.Standing, r.Standing == Unordered
+		items = append(items, it)
+	}
+	return items, nil
+}

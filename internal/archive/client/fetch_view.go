@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+// View gives the archive's files a page at a time, however many there are. One catalogue's index makes
+// the pages. The view has searched the other peers for what that catalogue lacks, and sends it along.
+type View struct {
+	Coverage   catalogue.Coverage
+	MayBeShort bool
+
+	remote *Remote
+	page   func(context.Context, catalogue.Query) (catalogue.Page, error)
+	extra  []catalogue.Signed
+	opened []*catalogue.Entry
+}
+
+// errFarBehind says that a catalogue lacks more than a query can carry.
+var errFarBehind = errors.New("the catalogue is still catching up")
+
+// OwnView is the view of a peer that has a catalogue. While that is far behind, it is a keeper's.
+func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rpc.SyncState) (*View, error) {
+	if !own.LostEntries() {
+		v := &View{remote: r, page: func(_ context.Context, q catalogue.Query) (catalogue.Page, error) { return own.Page(q) }}
+		if err := v.searchBeyond(ctx, state, own.Heads()); err != errFarBehind {
+			return v, err
+		}
+	}
+	return r.View(ctx)
+}
+
+// View asks a few keepers, and takes its pages from the one that has the most entries.
+func (r *Remote) View(ctx context.Context) (*View, error) {
+	type offer struct {
+		rpc.ListReply
+		from    rpc.Contact
+		entries int64
+	}
+	offers, err := askKeepers(ctx, r, peersCompared, func(ctx context.Context, c rpc.Contact) (o offer, err error) {
+		o.from = c
+		o.ListReply, err = rpc.List.Call(ctx, r.Endpoint, c, catalogue.Query{})
+		for count := range maps.Values(o.Heads) {
+			o.entries += int64(count)
+		}
+		return o, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	best := slices.MaxFunc(offers, func(a, b offer) int { return int(a.entries - b.entries) })
+	v := &View{remote: r, page: func(ctx context.Context, q catalogue.Query) (catalogue.Page, error) {
+		reply, err := rpc.List.CallWhenFree(ctx, r.Endpoint, best.from, q, busyTimeout/4)
+		if err == nil && best.Heads.Ahead(reply.Heads) {
+			err = errors.New("the keeper has lost entries")
+		}
+		return reply.Page, err
+	}}
+	best.SyncState.Quiet = false // the keeper may be cut off from peers that this one can reach
+	if err = v.searchBeyond(ctx, best.SyncState, best.Heads); err == errFarBehind {
+		v.MayBeShort, err = true, nil
+	}
+	return v, err
+}
+
+// nothing is the searcher of a catalogue whose entries the view does not need.
+type nothing struct{}
+
+func (nothing) Search(context.Context, catalogue.Filter, func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	return catalogue.Coverage{}, nil
+}
+
+func (v *View) searchBeyond(ctx context.Context, state rpc.SyncState, heads catalogue.Heads) error {
+	searching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	size := 0
+	coverage, err := v.remote.SearchBeyond(searching, LocalCatalogue{nothing{}, state, heads}, catalogue.Filter{NoStream: true, Records: true},
+		func(signed catalogue.Signed, items []catalogue.Item) {
+			if size += len(signed) + 8; size > rpc.MaxExtraBytes {
+				cancel()
+			} else {
+				v.extra, v.opened = append(v.extra, signed), append(v.opened, items[0].Entry)
+			}
+		})
+	if size > rpc.MaxExtraBytes {
+		return errFarBehind
+	}
+	v.Coverage, v.MayBeShort = coverage, errors.Is(err, ErrMayBeShort)
+	if v.Coverage.ReadAt = task.Of(ctx).Wall(); v.MayBeShort {
+		return ctx.Err()
+	}
+	return err
+}
+
+// Page returns a query's files, up to its limit, and what the first page said of them all.
+func (v *View) Page(ctx context.Context, q catalogue.Query) (items []catalogue.Item, first catalogue.Page, err error) {
+	for {
+		more, page, err := v.onePage(ctx, q)
+		if err != nil {
+			return nil, first, err
+		}
+		if len(items) == 0 {
+			first = page
+		}
+		if items, q.Limit = append(items, more...), q.Limit-len(more); page.Next == nil || q.Limit <= 0 || len(more) == 0 {
+			return items, first, nil
+		}
+		q.Start, q.Count = *page.Next, false
+	}
+}
+
+// All yields all of a query's files, and ends after an error.
+func (v *View) All(ctx context.Context, q catalogue.Query) iter.Seq2[catalogue.Item, error] {
+	return func(yield func(catalogue.Item, error) bool) {
+		for q.Limit = catalogue.MaxPageRows; ; {
+			items, page, err := v.onePage(ctx, q)
+			if err != nil {
+				yield(catalogue.Item{}, err)
+				return
+			}
+			for _, it := range items {
+				if !yield(it, nil) {
+					return
+				}
+			}
+			if page.Next == nil {
+				return
+			}
+			q.Start = *page.Next
+		}
+	}
+}
+
+func (v *View) onePage(ctx context.Context, q catalogue.Query) ([]catalogue.Item, catalogue.Page, error) {
+	matcher, err := q.Filter.Matcher()
+	if err != nil {
+		return nil, catalogue.Page{}, err
+	}
+	// An entry outside the span can still correct a file's time, or be a later version.
+	anyTime := q.Filter
+	anyTime.From, anyTime.To, anyTime.Records = 0, 0, true
+	related, _ := anyTime.Matcher()
+	for i, e := range v.opened {
+		if len(related.Pick(e)) > 0 {
+			q.Extra = append(q.Extra, v.extra[i])
+		}
+	}
+	page, err := v.page(ctx, q)
+	if err != nil {
+		return nil, page, err
+	}
+	if next := page.Next; next != nil && q.Limit > 0 && (len(page.Rows) == 0 || slices.Compare(next.Key, q.Start.Key) < 0) {
+		return nil, page, errors.New("the keeper's pages do not advance")
+	}
+	entries, err := catalogue.OpenAll(page.Entries, v.remote.Endpoint.Broadcast)
+	if err != nil {
+		return nil, page, err
+	}
+	items, err := page.Items(entries)
+	if slices.ContainsFunc(items, func(it catalogue.Item) bool { return !matcher.Matches(it) }) {
+		err = errors.New("the keeper's page has files that were not asked for")
+	}
+	return items, page, err
+}

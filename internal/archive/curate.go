@@ -1,0 +1,243 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/edition"
+	"umbra/internal/archive/registrar"
+	"umbra/internal/base/wait"
+)
+
+// Curation is one decision of the operator about what the archive shows. Exactly one of its last four fields is set.
+type Curation struct {
+	// Filters pick the files to withdraw, restore or publish.
+	Filters           []catalogue.Filter
+	At, Within        string // narrow each filter, as in Filter.Around
+	Withdraw, Restore bool
+	Publish           *edition.About
+	Mark              *catalogue.Moment
+}
+
+// CurateAtOrigin has the origin that runs on a data folder sign a decision.
+func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(client.AddEvent)) error {
+	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, fmt.Errorf("no origin runs on %s; start it first", dataDir), emit)
+}
+
+// maxMarks moments wait for the registrar.
+const maxMarks = 256
+
+// Mark records a named moment in the archive, in place of an earlier one of that name.
+// The zero time removes it. It never blocks.
+func (o *Origin) Mark(name string, at time.Time) error {
+	decision, err := catalogue.Moment{Name: name, Time: at}.Decision()
+	if err != nil {
+		return err
+	}
+	select {
+	case o.marks <- decision:
+		return nil
+	default:
+		return errors.New("too many moments are waiting for the archive")
+	}
+}
+
+func (o *Origin) recordMarks(ctx context.Context, r *registrar.Registrar) {
+	for {
+		select {
+		case decision := <-o.marks:
+			// Keepers that could not be told now have it by gossip later.
+			for err := r.Decide(ctx, decision); err != nil && err != registrar.ErrFewTold && wait.For(ctx, r.Tick); {
+				err = r.Decide(ctx, decision)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// curator carries out one Curation.
+type curator struct {
+	Curation
+	*registrar.Registrar
+	fetcher *client.Fetcher
+	emit    func(client.AddEvent)
+}
+
+func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curation, emit func(client.AddEvent)) error {
+	if r.Mux.Standby.Load() {
+		return errors.New("this origin stands by for another: use that one")
+	}
+	o.curating.Lock() // so that no file is withdrawn while it goes into an edition
+	defer o.curating.Unlock()
+	c := curator{job, r, ownSource(r.Node, nil).Fetcher, emit}
+	switch {
+	case job.Mark != nil:
+		decision, err := job.Mark.Decision()
+		if err != nil {
+			return err
+		}
+		return c.decide(ctx, decision)
+	case job.Publish != nil:
+		return c.publish(ctx, o.cfg)
+	}
+	return c.withdraw(ctx)
+}
+
+func (c curator) decide(ctx context.Context, decisions ...catalogue.File) error {
+	err := c.Decide(ctx, decisions...)
+	if err == registrar.ErrFewTold {
+		return fmt.Errorf("the origin has recorded it, but %w", err)
+	}
+	return err
+}
+
+// pick returns the files that the filters match, apart by whether they are withdrawn. It fails on a name that matches none.
+func (c curator) pick(ctx context.Context) (listed, withdrawn []catalogue.Item, err error) {
+	for _, filter := range c.Filters {
+		if err := filter.Around(c.At, c.Within, func() ([]catalogue.Moment, error) { return client.Moments(ctx, c.fetcher.Index) }); err != nil {
+			return nil, nil, err
+		}
+		found, err := client.Select(ctx, c.fetcher.Index, filter, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		matched := found.Items
+		if c.Publish == nil {
+			matched = slices.Concat(matched, found.Withdrawn)
+		}
+		if unknown := filter.Unmatched(matched); len(unknown) > 0 {
+			return nil, nil, fmt.Errorf("%s: %w", unknown[0], found.Coverage.NoSuch("item"))
+		}
+		listed, withdrawn = append(listed, found.Items...), append(withdrawn, found.Withdrawn...)
+	}
+	return catalogue.Order(listed), catalogue.Order(withdrawn), nil
+}
+
+// withdraw also restores. It signs a record for files that are so already, which tells the keepers again.
+func (c curator) withdraw(ctx context.Context) error {
+	listed, withdrawn, err := c.pick(ctx)
+	if err != nil {
+		return err
+	}
+	items, event := slices.Concat(listed, withdrawn), "withdrawn"
+	if c.Restore {
+		if items, event = withdrawn, "restored"; len(items) == 0 {
+			return errors.New("none of these files is withdrawn")
+		}
+	} else if err := c.checkWithdrawable(ctx, items); err != nil {
+		return fmt.Errorf("nothing was withdrawn: %w", err)
+	}
+	var decisions []catalogue.File
+	for _, it := range items {
+		decisions = append(decisions, catalogue.Withdrawal(it, c.Restore))
+	}
+	if err := c.decide(ctx, decisions...); err != nil {
+		return err
+	}
+	for _, it := range items {
+		c.emit(client.AddEvent{Event: event, Item: it.Path(), SHA256: hex.EncodeToString(it.Hash[:]), Size: &it.Size})
+	}
+	return nil
+}
+
+func (c curator) checkWithdrawable(ctx context.Context, items []catalogue.Item) error {
+	if i := slices.IndexFunc(items, func(it catalogue.Item) bool { return it.Entry.Telescope == catalogue.Stream }); i >= 0 {
+		return fmt.Errorf("%s is a chunk of the show", items[i].Path())
+	}
+	candidates, err := client.List(ctx, c.fetcher.Index, catalogue.Filter{Telescope: edition.Folder})
+	if err != nil {
+		return fmt.Errorf("it is unknown which files are in editions: %w", err)
+	}
+	for _, candidate := range slices.DeleteFunc(candidates, func(it catalogue.Item) bool { return !edition.MayBe(it) }) {
+		e, err := edition.Read(ctx, c.fetcher, candidate)
+		if errors.Is(err, edition.ErrInvalid) {
+			continue // a station's file with such a name
+		} else if err != nil {
+			return fmt.Errorf("it is unknown which files are in editions: %w", err)
+		}
+		if i := slices.IndexFunc(items, func(it catalogue.Item) bool { return e.Has(it) || it.Hash == e.ID }); i >= 0 {
+			return fmt.Errorf("%s is part of the edition %q, which must stay whole", items[i].Path(), e.Title)
+		}
+	}
+	return nil
+}
+
+func (c curator) publish(ctx context.Context, cfg Config) error {
+	items, _, err := c.pick(ctx)
+	if err != nil {
+		return err
+	}
+	items = slices.DeleteFunc(items, func(it catalogue.Item) bool { return it.Standing == catalogue.Older || edition.MayBe(it) })
+	if err := c.checkPublishable(ctx, items); err != nil {
+		return fmt.Errorf("nothing was published: %w", err)
+	}
+	file, err := edition.Sign(cfg.Key, c.ArchiveLink(), *c.Publish, c.Env.Wall(), items)
+	if err != nil {
+		return err
+	}
+	id := edition.ID(sha256.Sum256(file))
+	if err := c.archiveEdition(ctx, cfg, id, file); err != nil {
+		return err
+	}
+	e, err := edition.Open(file)
+	if err == nil {
+		c.emit(client.AddEvent{Event: "published", Item: edition.Folder + "/" + id.Name(), SHA256: id.String(), Files: new(int64(len(items))), Bytes: &e.Bytes,
+			Link: edition.LinkTo(e.Link, id), Citation: e.Citation()})
+	}
+	return err
+}
+
+func (c curator) checkPublishable(ctx context.Context, items []catalogue.Item) error {
+	if len(items) == 0 {
+		return errors.New("no file matches")
+	}
+	var shelves []catalogue.Shelf
+	for i, it := range items {
+		if it.Standing == catalogue.Unordered {
+			return fmt.Errorf("which version of %s was added last is unknown: add the right one again, or give its SHA-256", it.Path())
+		}
+		if i == 0 || it.Entry != items[i-1].Entry {
+			shelves = append(shelves, it.Entry.Shelves...)
+		}
+	}
+	checked := c.fetcher.CheckAvailability(ctx, shelves)
+	for _, it := range items {
+		if available, known := checked.Of(it); known && !available {
+			return fmt.Errorf("%s cannot be fetched now: %w", it.Path(), client.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
+// archiveEdition adds an edition's file as any other is added.
+func (c curator) archiveEdition(ctx context.Context, cfg Config, id edition.ID, file []byte) error {
+	dir, err := os.MkdirTemp("", "umbra-edition-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, id.Name())
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		return err
+	}
+	// An old time spares the wait for the file to be quiet.
+	if err := os.Chtimes(path, time.Time{}, c.Env.Wall().Add(-5*time.Second)); err != nil {
+		return err
+	}
+	job := client.AddJob{Telescope: edition.Folder, Paths: []string{path}, Receipt: filepath.Join(dir, "receipt")}
+	return client.Add(ctx, job, cfg.Link, c.Depositor(client.StationTimeout), func(e client.AddEvent) {
+		if e.Event == "waiting" {
+			c.emit(e)
+		}
+	})
+}

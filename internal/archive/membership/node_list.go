@@ -1,0 +1,28 @@
+package membership
+
+import (
+	"context"
+	"errors"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+)
+
+// answerList gives a page of files. A query with no limit and no count asks only how far the catalogue goes.
+func (n *server) answerList(ctx context.Context, _ rpc.Contact, q catalogue.Query) (reply rpc.ListReply, err error) {
+	if n.Catalogue.LostEntries() {
+		return reply, errors.New("damage has cost this peer's catalogue some entries")
+	}
+	if q.Limit == 0 && !q.Count {
+		return rpc.ListReply{SyncState: n.SyncState(nil), Heads: n.Catalogue.Heads()}, nil
+	}
+	reply.Heads = n.Catalogue.Heads()
+	if reply.Page, err = n.Catalogue.Page(q); err != nil {
+		return reply, err
+	}
+	size := 0
+	for _, signed := range reply.Page.Entries {
+		size += len(signed)
+	}
+	return reply, n.waitForBudget(ctx, size)
+}
