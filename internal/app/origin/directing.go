@@ -63,7 +63,7 @@ func (o *origin) routeDirecting() {
 	httpapi.Control(o.Web, "announce", o.announce)
 	httpapi.Control(o.Web, "mark", o.mark)
 	httpapi.Control(o.Web, "unmark", func(body named) error {
-		o.archive.Mark(body.Name, time.Time{}) // it fails only for a name that no marker can have
+		o.keep.Mark(body.Name, time.Time{}) // it fails only for a name that no marker can have
 		return o.director.change(func(d *directions) error { d.Programme.unmark(strings.TrimSpace(body.Name)); return nil })
 	})
 	o.EachSecond(o.followOtherOrigin)
@@ -137,7 +137,7 @@ func (o *origin) mark(body struct{ Name, Time string }) error {
 		if err != nil {
 			return err
 		}
-		return o.archive.Mark(name, time.UnixMilli(timeMS))
+		return o.keep.Mark(name, time.UnixMilli(timeMS))
 	})
 }
 
