@@ -62,24 +62,34 @@ func (s *browser) file(w http.ResponseWriter, r *http.Request, archive httpSourc
 
 func (s *browser) serveItem(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item) error {
 	reader := archive.Fetcher.Open(r.Context(), item, nil)
-	// Mirrors ask for the head of every file, to learn its size and time. That needs no holder.
-	if r.Method != http.MethodHead {
-		// A download of several shelves is refused at once if a later one is known to be missing.
-		if whole := []catalogue.Item{item}; r.Header.Get("Range") == "" && len(client.ShelvesOf(item)) > 1 &&
-			len(s.availability.withoutUnavailable(r.Context(), archive, whole)) == 0 {
-			return fmt.Errorf("a part of this file cannot be fetched: %w", client.ErrUnavailable)
-		}
-		// Once the status is out, a failure can only cut the response short. So the first byte is fetched before it.
-		reader.Seek(firstByte(r.Header.Get("Range"), item.Size), io.SeekStart)
-		if _, err := reader.Read(make([]byte, 1)); err != nil && err != io.EOF {
-			return err
-		}
+	// A download of several shelves is refused at once if a later one is known to be missing.
+	if whole := []catalogue.Item{item}; r.Header.Get("Range") == "" && len(client.ShelvesOf(item)) > 1 &&
+		len(s.availability.withoutUnavailable(r.Context(), archive, whole)) == 0 {
+		return fmt.Errorf("a part of this file cannot be fetched: %w", client.ErrUnavailable)
 	}
+	// Once the status is out, a failure can only cut the response short. So the first byte is fetched before it.
+	reader.Seek(firstByte(r.Header.Get("Range"), item.Size), io.SeekStart)
+	if _, err := reader.Read(make([]byte, 1)); err != nil && err != io.EOF {
+		return err
+	}
+	sendItem(w, r, item, reader)
+	return nil
+}
+
+// serveInFolder is serveItem for mirrors. They ask for the head of every file, to learn its size and time, and that needs no holder.
+func (s *browser) serveInFolder(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item) error {
+	if r.Method != http.MethodHead {
+		return s.serveItem(w, r, archive, item)
+	}
+	sendItem(w, r, item, archive.Fetcher.Open(r.Context(), item, nil))
+	return nil
+}
+
+func sendItem(w http.ResponseWriter, r *http.Request, item catalogue.Item, reader io.ReadSeeker) {
 	asDownload(w, path.Base(item.Name))
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, item.Hash))
 	r.Header.Del("If-Modified-Since") // a correction keeps the time of its frame
 	http.ServeContent(w, r, "", time.Unix(0, item.Time), reader)
-	return nil
 }
 
 // asDownload makes sure that a browser never runs the answer as one of this peer's pages.

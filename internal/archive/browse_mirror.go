@@ -92,7 +92,7 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 			if exact := slices.IndexFunc(items, func(it catalogue.Item) bool { return client.NameOn("linux", it) == path }); exact >= 0 {
 				i = exact
 			}
-			return s.serveItem(w, r, archive, items[i])
+			return s.serveInFolder(w, r, archive, items[i])
 		case len(items) > 0 && items[0].Path() == path:
 			return failure{http.StatusConflict, errors.New("which version of this file was added last is unknown; its folder lists each under a name of its own")}
 		case len(items) > 0 && name == path:
@@ -159,7 +159,7 @@ func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive 
 
 func (s *browser) serveOfEdition(w http.ResponseWriter, r *http.Request, archive httpSource, it catalogue.Item) error {
 	if r.Method == http.MethodHead {
-		return s.serveItem(w, r, archive, it)
+		return s.serveInFolder(w, r, archive, it)
 	}
 	// The view is quick, but has no chunks, and no file that another origin withdrew without knowing of the edition.
 	_, versions, _, _ := s.page(r.Context(), archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{it.Path()}}, Limit: defaultLimit})
@@ -171,5 +171,5 @@ func (s *browser) serveOfEdition(w http.ResponseWriter, r *http.Request, archive
 		}
 	}
 	listed[0].File = it.File // for its time
-	return s.serveItem(w, r, archive, listed[0])
+	return s.serveInFolder(w, r, archive, listed[0])
 }
