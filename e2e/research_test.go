@@ -218,8 +218,10 @@ func TestTheArchivePageFindsPreviewsAndZipsTheFramesOfAMoment(t *testing.T) {
 	})
 	p.look("archive-preview")
 	p.click(`#preview button`)
-	p.click(`#files tr:nth-child(2) input`)
-	p.click(`#files tr:nth-child(3) input`)
+	for _, row := range []int{2, 3} {
+		p.tabTo(fmt.Sprintf(`#files tr:nth-child(%d) input`, row))
+		p.press(" ")
+	}
 	p.waitText("zip", "Download 2 ticked files")
 	p.look("archive-selection")
 	downloads := t.TempDir()
