@@ -14,12 +14,15 @@ import (
 	"github.com/chromedp/chromedp/kb"
 )
 
+// oneFeedSlot is an upload that carries what feed sends to one child and no more.
+const oneFeedSlot = "1.5Mbps"
+
 func TestABrowserUnderATamperingParentPlaysNoWrongByte(t *testing.T) {
 	labPath := buildLab(t)
 	t.Parallel()
-	origin := startOrigin(t, "--upload", oneSlot)
+	origin := startOrigin(t, "--stream", "0.85Mbps", "--upload", oneFeedSlot)
 	feed(t, origin, 1)
-	cmd := nodeCommand(t, "watch", origin.Link, "--max-upload", oneSlot)
+	cmd := nodeCommand(t, "watch", origin.Link, "--max-upload", oneFeedSlot)
 	cmd.Path = labPath
 	parent := startNode(t, cmd)
 	parent.waitState("live")
@@ -46,7 +49,7 @@ func TestABrowserUnderATamperingParentPlaysNoWrongByte(t *testing.T) {
 // The origin has one slot, so whoever comes second needs the first browser's upload.
 func TestADesktopRelaysWhileHiddenUntilItIsFrozenOrSwitchedOffOrClosed(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--upload", oneSlot)
+	origin := startOrigin(t, "--stream", "0.85Mbps", "--upload", oneFeedSlot)
 	feed(t, origin, 1)
 	desktop := serveSite(t, origin.Link)
 	desktopPlayed := recordPlayed(t, desktop)
@@ -97,7 +100,7 @@ func TestADesktopRelaysWhileHiddenUntilItIsFrozenOrSwitchedOffOrClosed(t *testin
 	desktopPlayed.waitFor(2)
 
 	upper, lower := upperAndLower()
-	upper.visit("about:blank")
+	upper.visit(child.HTTP + "/status") // which closes its page
 	lower.waitFor(2)
 	oneContentPerNumber(t, played, desktopPlayed)
 }

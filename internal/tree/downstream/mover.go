@@ -90,6 +90,8 @@ func (mv *mover) shed(now unit.Instant) {
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	switch {
+	case ch.urgent && now >= ch.leaveBy && mv.node.Uplink.Limit != 0 && mv.node.Uplink.Limit < mv.node.Rate:
+		mv.node.Conns.Close(now, ch.link.Conn) // the owner has switched relaying off, so what is left can never feed it
 	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime:
 		mv.node.Conns.Close(now, ch.link.Conn)
 	case ch.dormant(now):
