@@ -28,6 +28,8 @@ type child struct {
 	// The sender's state.
 	out      lane.Sender
 	path     lane.Path
+	order    int32         // its place in the list when the children were last lined up
+	ticket   uint32        // of its spot in a lineup
 	handicap time.Duration // how much later than its slices' own time it is served
 	easedAt  unit.Instant  // when the handicap was last lowered
 

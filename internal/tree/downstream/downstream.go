@@ -151,11 +151,7 @@ func (d *Downstream) Closed(c *conn.Conn) {
 }
 
 // Stored offers a new slice to the children.
-func (d *Downstream) Stored(now unit.Instant, s *chunk.Slice) {
-	for _, ch := range d.Children.list {
-		ch.out.Stored(now, s)
-	}
-}
+func (d *Downstream) Stored(now unit.Instant, s *chunk.Slice) { d.sender.stored(now, s) }
 
 // Send sends what the uplink allows, and returns when there may be more to send.
 func (d *Downstream) Send(now unit.Instant) unit.Instant { return d.sender.send(now) }
@@ -215,8 +211,7 @@ func (d *Downstream) DropAll(now unit.Instant) {
 // while slices are waiting, and nearly all of it in the pauses between them.
 func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
 	share := tuning.ArchiveFill
-	waiting := func(ch *child) bool { return ch.out.Next(d.node.Store) != nil && !ch.suspect() }
-	if !d.node.Uplink.Ample && slices.ContainsFunc(d.Children.list, waiting) {
+	if !d.node.Uplink.Ample && d.sender.waiting() {
 		share = tuning.ArchiveFloor
 	}
 	return max(capacity.Times(share), tuning.ArchiveTrickle)

@@ -20,12 +20,22 @@ import (
 type sender struct {
 	node     *local.Node
 	children *Children
+
+	// Each child that has something to get is in ready by its turn, or in held until its own path takes more.
+	// They are lined up afresh once for each new slice or child, and otherwise one at a time.
+	ready, held lineup
+	outdated    bool
+	pulseAt     unit.Instant // no child needs a pulse before then
 }
+
+// pulseTogether is the share of the time between pulses by which one may be early, so that one look at the children serves many.
+const pulseTogether = 16
 
 // start chooses where a new child's stream begins, and its handicap.
 func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.Uplink.Capacity() - n.Rate.Times(tuning.WireCost*float64(s.children.Len()))
+	s.outdated = true
 	ch.path.StartAt(now, m.Downlink, n.Rate)
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
 	switch {
@@ -65,24 +75,50 @@ func (s *sender) catchesUpSoon(spare unit.Rate) bool {
 	return spare >= rate.Times(tuning.QuickStart) && rate.Bytes(backlog) < (spare-rate.Times(tuning.WireCost)).Bytes(tuning.JoinerCatchUp)
 }
 
+// stored offers a new slice to the children.
+func (s *sender) stored(now unit.Instant, slice *chunk.Slice) {
+	for _, ch := range s.children.list {
+		ch.out.Stored(now, slice)
+	}
+	s.outdated = true
+}
+
+// waiting reports whether slices are waiting for a child that is thought to be alive.
+func (s *sender) waiting() bool {
+	first := s.ready.first()
+	return first != nil && !first.child.suspect() || s.held.first() != nil
+}
+
 // send sends what the pacer allows, and a pulse to each child that would otherwise hear nothing.
 func (s *sender) send(now unit.Instant) unit.Instant {
+	fresh := s.outdated
 	next := s.sendData(now)
+	if fresh || now >= s.pulseAt { // a new slice puts the pulses off, which saves a wake-up
+		s.sendPulses(now)
+	}
+	return min(next, s.pulseAt)
+}
+
+func (s *sender) sendPulses(now unit.Instant) {
+	every := s.node.Tuning.Pulse
+	s.pulseAt = unit.Never
 	for _, ch := range s.children.list {
-		if now.Sub(ch.link.SentAt) >= s.node.Tuning.Pulse {
+		if now.Sub(ch.link.SentAt) >= every-every/pulseTogether {
 			pulse := &wire.Pulse{}
 			if !ch.out.Deferred() {
 				pulse.Head = s.node.Store.Head()
 			}
 			s.node.Conns.Send(now, ch.link.Conn, pulse)
 		}
-		next = min(next, ch.link.SentAt.Add(s.node.Tuning.Pulse))
+		s.pulseAt = min(s.pulseAt, ch.link.SentAt.Add(every))
 	}
-	return next
 }
 
 func (s *sender) sendData(now unit.Instant) unit.Instant {
 	n := s.node
+	if s.outdated {
+		s.lineUpAll(now)
+	}
 	for {
 		ch, slice, next := s.nextInLine(now)
 		if ch == nil {
@@ -104,25 +140,51 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 		sent := n.Conns.SendData(now, ch.link.Conn, data)
 		ch.path.Charge(now, sent.Size(), n.Rate)
 		ch.out.Sent(sent)
+		s.lineUp(now, ch)
 	}
 }
 
 // nextInLine returns the child to send to and its slice. If there is none, it returns when there may be one.
-func (s *sender) nextInLine(now unit.Instant) (best *child, bestSlice *chunk.Slice, next unit.Instant) {
-	bestTurn, next := unit.Never, unit.Never
-	for _, ch := range s.children.list {
-		slice := ch.out.Next(s.node.Store)
-		if slice == nil || ch.dormant(now) {
-			if !s.children.backlogged(now) {
-				ch.handicap = 0
-			}
-		} else if ready := ch.path.ReadyAt(now); ready > now {
-			next = min(next, ready)
-		} else if turn := s.turn(now, ch, slice); turn < bestTurn || turn == bestTurn && slice.Pos < bestSlice.Pos {
-			best, bestSlice, bestTurn = ch, slice, turn
-		}
+func (s *sender) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instant) {
+	held := s.held.first()
+	for ; held != nil && held.at <= now; held = s.held.first() {
+		s.lineUp(now, held.child)
 	}
-	return best, bestSlice, next
+	for first := s.ready.first(); first != nil; first = s.ready.first() {
+		if slice := first.child.out.Next(s.node.Store); slice != nil {
+			return first.child, slice, now
+		}
+		s.ready.dropFirst() // the store has given up what it was to get
+	}
+	if held == nil {
+		return nil, nil, unit.Never
+	}
+	return nil, nil, held.at
+}
+
+func (s *sender) lineUpAll(now unit.Instant) {
+	s.ready.clear()
+	s.held.clear()
+	for i, ch := range s.children.list {
+		ch.order = int32(i)
+		s.lineUp(now, ch)
+	}
+	s.outdated = false
+}
+
+// lineUp gives a child a new spot, or none if it has nothing to get.
+func (s *sender) lineUp(now unit.Instant, ch *child) {
+	ch.ticket++
+	slice := ch.out.Next(s.node.Store)
+	if slice == nil || ch.dormant(now) {
+		if !s.children.backlogged(now) {
+			ch.handicap = 0
+		}
+	} else if ready := ch.path.ReadyAt(now); ready > now {
+		s.held.push(spot{ready, slice.Pos, ch, ch.order, ch.ticket})
+	} else {
+		s.ready.push(spot{s.turn(now, ch, slice), slice.Pos, ch, ch.order, ch.ticket})
+	}
 }
 
 // turn orders children for the uplink; the earliest goes first.
@@ -155,6 +217,7 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	for _, lost := range m.Nacks {
 		ch.out.Nacked(lost)
 	}
+	s.lineUp(now, ch)
 	n := s.node
 	if !ch.path.Feedback(now, &m.Feedback, n.Rate) {
 		return false
