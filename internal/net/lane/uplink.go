@@ -53,6 +53,11 @@ type Uplink struct {
 	yieldUntil         unit.Instant // zero unless it is giving way to another upload
 	pacer              pacer
 
+	// What the last look at the paths found, and when the next may be.
+	atFault   bool
+	delivered unit.Rate
+	judgeAt   unit.Instant
+
 	declared bool
 	wait     time.Duration // from a cut to the first step back
 	step     float64       // the last of those steps; zero before the first

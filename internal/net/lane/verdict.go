@@ -20,6 +20,9 @@ const (
 	mostCrowding   = 4
 )
 
+// A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
+const judgePause = 10 * time.Microsecond
+
 // crowding rises with each report whose losses were mostly queued, and falls with each other report of loss.
 type crowding int
 
@@ -41,12 +44,24 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		}
 		return reporter.crowding > 0 && !u.declared && !u.Yielding() && crowded(all) && u.yield(now), false
 	}
-	// Children that have found their own downlink full say nothing about the uplink. Nor do those that are catching
-	// up, as that can fill a downlink too, or those whose queue stands still, as behind a download in their own home.
+	if now >= u.judgeAt {
+		u.look(now, all, parentQueue, stream)
+	}
+	if !u.atFault {
+		reporter.Slow(stream)
+		return false, false
+	}
+	congested = u.Congested(now, u.delivered, stream)
+	return congested, congested
+}
+
+// look decides whether the strain is in the uplink. Children that have found their own downlink full say nothing about that.
+// Nor do those that are catching up, which can fill a downlink too, or those whose queue stands still, as behind a download in their own home.
+func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Duration, stream unit.Rate) {
 	var heard, strained, witnesses int
-	var delivered unit.Rate
+	u.delivered = 0
 	for p := range all {
-		heard, delivered = heard+1, delivered+p.delivered
+		heard, u.delivered = heard+1, u.delivered+p.delivered
 		if !p.Strained(now) {
 			continue
 		}
@@ -54,12 +69,8 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 			witnesses++
 		}
 	}
-	if witnesses >= 2 && witnesses > heard-strained || parentQueue > StrainQueue && 2*strained >= heard {
-		congested = u.Congested(now, delivered, stream)
-		return congested, congested
-	}
-	reporter.Slow(stream)
-	return false, false
+	u.atFault = witnesses >= 2 && witnesses > heard-strained || parentQueue > StrainQueue && 2*strained >= heard
+	u.judgeAt = now.Add(time.Duration(heard) * judgePause)
 }
 
 // crowded reports whether the paths have a short, full queue in common.

@@ -47,7 +47,9 @@ type Port struct {
 	filling []byte
 	path    datagram.Path
 	buffer  [maxFrame]byte
-	written []*conn // since the last Flush
+	// inTurn says that a datagram has been queued since the last Flush, and doubted is what the fallback said of it.
+	inTurn, doubted bool
+	written         []*conn // since the last Flush
 }
 
 // New wraps a UDP port that is bound to addr. If dials is set, the port turns to TCP when UDP brings no answers.
@@ -143,7 +145,10 @@ func (p *Port) at(remote netip.AddrPort) *conn {
 // Queue implements datagram.Port.
 func (p *Port) Queue(path datagram.Path, size int) []byte {
 	p.finish()
-	if doubted := p.fallback != nil && p.fallback.doubtsUDP(); !doubted && p.at(path.Remote) == nil {
+	if !p.inTurn { // reading the clock for each datagram would cost a busy relay 2% of its time
+		p.inTurn, p.doubted = true, p.fallback != nil && p.fallback.doubtsUDP()
+	}
+	if !p.doubted && p.at(path.Remote) == nil {
 		return p.udp.Queue(path, size)
 	}
 	p.filling, p.path = p.buffer[:size], path
@@ -172,7 +177,7 @@ func (p *Port) Flush() {
 		c.flush()
 	}
 	clear(p.written)
-	p.written = p.written[:0]
+	p.written, p.inTurn = p.written[:0], false
 	p.udp.Flush()
 }
 

@@ -37,10 +37,13 @@ type keys struct {
 
 func newKeys(out, in *noise.CipherState) *keys { return &keys{out: gcm(out), in: gcm(in)} }
 
-// gcm builds the cipher that Noise would use, with a shorter tag. Its own wrapper allocates for each message.
+// cipherKeyBytes selects AES-128, which is as strong as the handshake's curve, and takes less time than AES-256.
+const cipherKeyBytes = 16
+
+// gcm builds the cipher from a key of the handshake's. Noise's own wrapper allocates for each message.
 func gcm(state *noise.CipherState) cipher.AEAD {
 	key := state.UnsafeKey()
-	return must(cipher.NewGCMWithTagSize(must(aes.NewCipher(key[:])), wire.TagSize))
+	return must(cipher.NewGCMWithTagSize(must(aes.NewCipher(key[:cipherKeyBytes])), wire.TagSize))
 }
 
 // must is for errors that only a wrong constant in this package can cause.
