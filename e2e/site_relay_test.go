@@ -100,7 +100,7 @@ func TestADesktopRelaysWhileHiddenUntilItIsFrozenOrSwitchedOffOrClosed(t *testin
 	desktopPlayed.waitFor(2)
 
 	upper, lower := upperAndLower()
-	upper.visit(child.HTTP + "/status") // which closes its page
+	upper.visit(eval[string](upper, "location.origin") + "/status") // which closes its page
 	lower.waitFor(2)
 	oneContentPerNumber(t, played, desktopPlayed)
 }

@@ -21,6 +21,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tuning"
 )
 
 // watchingUpload is enough to receive the stream, and too little to pass it on.
@@ -121,7 +122,10 @@ func (n *node) obey(message js.Value) {
 	case "restart":
 		n.output.restart()
 	case "quit":
+		// A page that is closing cannot wait for its children to move, so it skips to the end of that wait. Its parent can then give them its slot.
 		n.turn(n.viewer.Quit)
+		n.viewer.Advance(n.clock.Peek().Add(tuning.HandOverTime))
+		n.carrier.Flush()
 	}
 }
 

@@ -5,6 +5,9 @@ import { recall, remember } from "./memory.js";
 import { Node } from "./node.js";
 import { Relaying } from "./relaying.js";
 
+/** How long a page that is closed gives its node to tell its parent and children. */
+const GOODBYE_MS = 50;
+
 /**
  * Joins the tree.
  * @param {Broadcast} broadcast
@@ -39,7 +42,11 @@ export function join(broadcast, picture, follow, fail) {
   const port = serveConnections(node.worker, { relay: !relaying.leaf });
   node.worker.postMessage({ kind: "connect", port, first }, [port]);
 
-  // Children are told to move if there is time. A page that comes back from the browser's cache has quit, and starts anew.
-  addEventListener("pagehide", () => node.worker.postMessage({ kind: "quit" }));
+  addEventListener("pagehide", () => {
+    node.worker.postMessage({ kind: "quit" });
+    // The Worker and its connections end when this returns, and nothing else can delay that.
+    for (const until = performance.now() + GOODBYE_MS; performance.now() < until; );
+  });
+  // A page that comes back from the browser's cache has quit, and starts anew.
   addEventListener("pageshow", (event) => event.persisted && location.reload());
 }
