@@ -61,7 +61,8 @@ func TestBothPagesShowCaptionsAnnouncementsAndSpanish(t *testing.T) {
 	viewer, site := startViewer(t, origin.Link), serveSite(t, origin.Link)
 	const spanish = `Object.defineProperty(navigator, "languages", {value: ["gl", "es-MX", "en"]})`
 	pages := []*page{openPrepared(t, viewer.HTTP, spanish), openPrepared(t, site.HTTP, spanish)}
-	feedCaptions(t, origin, "Glasses <off> & look")
+	caption := "Glasses <off> & look"
+	feedCaptions(t, origin, caption)
 	origin.control("announce", `{"text":"Paused","seconds":600}`, 204)
 	for _, p := range pages {
 		p.waitText("state", "En directo")
@@ -72,7 +73,7 @@ func TestBothPagesShowCaptionsAnnouncementsAndSpanish(t *testing.T) {
 		p.waitText("captions", "Subtítulos")
 		p.press("c")
 		eventually(t, "the caption", func() bool {
-			return "Glasses <off> & look" == eval[string](p, `[...document.querySelector("video").textTracks].filter(track => track.mode === "showing")
+			return caption == eval[string](p, `[...document.querySelector("video").textTracks].filter(track => track.mode === "showing")
 				.flatMap(track => [...track.activeCues]).map(cue => cue.getCueAsHTML().textContent).join()`)
 		})
 		p.look("viewer-spanish")

@@ -147,3 +147,30 @@ func TestFiveHundredPlayersOutlastAGatewayBehindNginx(t *testing.T) {
 		t.Error("over 99% should hit it")
 	}
 }
+
+// A restart makes the segments' numbers leap, and the playlist begin anew.
+func TestAnotherSitesPlayerFollowsAGatewayThroughARestartOfTheOrigin(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	publish(t, origin.RTMPURL)
+	gateway := startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", anyPort))
+	eventually(t, "a playlist", func() bool {
+		response, err := http.Get(gateway.Gateway)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	p := openBrowser(t)
+	p.visit(serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `<!doctype html><video muted autoplay></video><script src="%s/assets/vendor/hls.light.min.js"></script>
+			<script>var video = document.querySelector("video"), hls = new Hls(); hls.loadSource(%q); hls.attachMedia(video)</script>`, gateway.HTTP, gateway.Gateway)
+	})))
+	playsAt := func(height int) {
+		t.Helper()
+		eventually(t, fmt.Sprint("a picture of height ", height), func() bool { return eval[int](p, "video.videoHeight") == height })
+		frames := func() int { return eval[int](p, "video.getVideoPlaybackQuality().totalVideoFrames") }
+		from := frames()
+		eventually(t, "it to go on", func() bool { return frames() > from+90 })
+	}
+	playsAt(360)
+	publish(t, origin.restart().RTMPURL, "-s", "320x180")
+	playsAt(180)
+}

@@ -30,7 +30,7 @@ func TestAVisitorThroughAProxyChangesNoSetting(t *testing.T) {
 	// The owner pastes the printed address, which still works after a restart.
 	printed := viewer.ownPage()
 	viewer.stop()
-	viewer = viewer.restart()
+	viewer.restart()
 	p := openPage(t, proxy.URL)
 	p.waitText("guest", "Only the owner")
 	p.click("#guest summary")

@@ -88,7 +88,7 @@ func TestTheAudienceIsToldOfTheShow(t *testing.T) {
 	t.Parallel()
 	starts := time.Now().Add(90 * time.Minute).UTC().Format("2006-01-02 15:04")
 	origin := startOrigin(t, "--title", "Luxor <2027>", "--starts", starts)
-	startKeepers(t, origin, 3)
+	keepers := startKeepers(t, origin, 3)
 	viewer := startViewer(t, origin.Link)
 	player, console := openPage(t, viewer.HTTP), openPage(t, origin.ownPage())
 	player.waitText("title", "Luxor <2027>")
@@ -140,4 +140,13 @@ func TestTheAudienceIsToldOfTheShow(t *testing.T) {
 	} {
 		origin.control(control, body, 400)
 	}
+
+	// The chapters outlive the origin.
+	eventually(t, "the marker to be archived", func() bool {
+		_, moments := keepers[0].get("/archive/moments")
+		return strings.Contains(string(moments), "Second contact")
+	})
+	origin.kill()
+	_, link := keepers[0].get("/archive/link")
+	openPage(t, startViewer(t, string(link)).HTTP+"/browse").waitText("chapters", "Second contact")
 }

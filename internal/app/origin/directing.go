@@ -4,6 +4,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,10 +63,7 @@ func (o *origin) routeDirecting() {
 	httpapi.Control(o.Web, "programme", o.setProgramme)
 	httpapi.Control(o.Web, "announce", o.announce)
 	httpapi.Control(o.Web, "mark", o.mark)
-	httpapi.Control(o.Web, "unmark", func(body named) error {
-		o.keep.Mark(body.Name, time.Time{}) // it fails only for a name that no marker can have
-		return o.director.change(func(d *directions) error { d.Programme.unmark(strings.TrimSpace(body.Name)); return nil })
-	})
+	httpapi.Control(o.Web, "unmark", o.unmark)
 	o.EachSecond(o.followOtherOrigin)
 }
 
@@ -134,10 +132,21 @@ func (o *origin) mark(body struct{ Name, Time string }) error {
 	}
 	return o.director.change(func(d *directions) error {
 		name, err := d.Programme.mark(body.Name, timeMS)
-		if err != nil {
+		if err = cmp.Or(err, d.Programme.checkSize()); err != nil {
 			return err
 		}
 		return o.keep.Mark(name, time.UnixMilli(timeMS))
+	})
+}
+
+func (o *origin) unmark(body named) error {
+	name, err := oneLine("a marker's name", body.Name, maxMarkerName)
+	if err != nil {
+		return err
+	}
+	return o.director.change(func(d *directions) error {
+		d.Programme.unmark(name)
+		return o.keep.Mark(name, time.Time{})
 	})
 }
 
@@ -148,7 +157,7 @@ func (o *origin) clock() time.Time { return time.Unix(0, int64(o.Peer.Status().O
 // Only such an origin is sent notes.
 func (o *origin) followOtherOrigin(_ context.Context, s peer.Status) {
 	var theirs programme
-	if json.Unmarshal(s.Notes, &theirs) != nil {
+	if s.Notes == nil || len(s.Notes) > 0 && json.Unmarshal(s.Notes, &theirs) != nil { // empty notes say that all was taken back
 		return
 	}
 	if theirs.Telescope != o.ingest.OnAir() {

@@ -56,6 +56,14 @@ func (p programme) notes() []byte {
 	return bytes.TrimPrefix(bytes.TrimSpace(text.Bytes()), []byte("{}"))
 }
 
+func (p programme) checkSize() error {
+	const room = slicer.MaxNotes - roomForTelescope
+	if size := len(p.notes()); size > room {
+		return fmt.Errorf("the title, the announcement and the markers may take %d bytes together, and would take %d: shorten one, or remove a marker", room, size)
+	}
+	return nil
+}
+
 // directions are the operator's settings for the show, which outlast a restart.
 type directions struct {
 	Programme  programme `json:"programme"`
@@ -102,9 +110,8 @@ func (d *director) change(edit func(*directions) error) error {
 	if err := edit(&next); err != nil {
 		return err
 	}
-	if size := len(next.Programme.notes()); size > slicer.MaxNotes-roomForTelescope {
-		return fmt.Errorf("the title, the announcement and the markers may take %d bytes together, and would take %d: shorten one, or remove a marker",
-			slicer.MaxNotes-roomForTelescope, size)
+	if err := next.Programme.checkSize(); err != nil {
+		return err
 	}
 	d.now.Store(&next)
 	if err := d.dir.Save(programmeFile, next); err != nil {
