@@ -22,6 +22,7 @@ type link struct {
 	parent      check.ProcID
 	named       int // polls on end
 	counters    part.Counters
+	uploadMbps  float64 // its own figure
 	uploadRatio float64
 }
 
@@ -68,7 +69,10 @@ func (c *conductor) takeStatus(s part.Status) {
 	}
 	c.checker.Observe(check.Observation{Kind: check.SawParent, Proc: s.Proc, At: s.At, Parent: parent})
 	c.checker.Observe(check.Observation{Kind: check.SawRefusals, Proc: s.Proc, At: s.At, Size: s.Counters.Refusals})
-	l.counters = s.Counters
+	if l.counters = s.Counters; s.UploadMbps != l.uploadMbps {
+		l.uploadMbps = s.UploadMbps
+		c.trace(s.At, s.Proc, "takes its upload for %.2f Mbps", s.UploadMbps)
+	}
 	if p := c.procs[s.Proc]; !p.IsOrigin() && c.hosts[p.Host].seats == 1 {
 		l.uploadRatio = s.UploadMbps / c.hosts[p.Host].line.UploadMbps
 	}
