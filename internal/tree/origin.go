@@ -92,6 +92,7 @@ type originSource struct {
 
 func (originSource) Flowing(unit.Instant) bool                { return true }
 func (originSource) Late(unit.Instant) bool                   { return false }
+func (originSource) Behind(unit.Instant) bool                 { return false }
 func (originSource) CanServe(unit.Instant, *wire.Attach) bool { return true }
 func (originSource) Fallbacks() []wire.Offer                  { return nil }
 func (originSource) Congested(unit.Instant)                   {}

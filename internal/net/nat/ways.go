@@ -80,6 +80,14 @@ func AtWorst(peer wire.Contact) wire.Contact {
 	return peer
 }
 
+// AtBest returns a peer's contact as it would be if its NAT were an ordinary one.
+func AtBest(peer wire.Contact) wire.Contact {
+	if peer.Reach == wire.Symmetric {
+		peer.Reach = wire.Cone
+	}
+	return peer
+}
+
 // Describe adds what a connected peer says of itself to what its datagrams have shown, which are its ID and one address.
 func Describe(seen *wire.Contact, said wire.Contact) {
 	said = inFront(said, WayIn(&said, seen.Addr.Addr()))

@@ -52,6 +52,10 @@ func (q *question) forNeed() []wire.Offer {
 		offers = q.take(offers, 0, true)
 	}
 	offers = q.fill(offers, wire.MaxOffers-1, func(p *wire.Place) bool { return p.Room > 0 })
+	if len(offers) < 2 && nat.NeedsOpen(&q.asker) { // a relay may be open, and not have found that out yet
+		q.asker = nat.AtBest(q.asker)
+		offers = q.fill(offers, wire.MaxOffers-1, func(p *wire.Place) bool { return p.Room > 0 && !p.Features.Has(wire.Browser) })
+	}
 	return q.fill(offers, wire.MaxOffers, func(p *wire.Place) bool { return p.Holder.Size <= 1 })
 }
 

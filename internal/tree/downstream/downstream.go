@@ -25,6 +25,8 @@ type Source interface {
 	Flowing(now unit.Instant) bool
 	// Late reports whether it arrives later than it should at this depth.
 	Late(now unit.Instant) bool
+	// Behind reports whether it arrives so late that a joiner here would have little time in hand.
+	Behind(now unit.Instant) bool
 	// Advertise returns how to reach the node, and whether it may offer its room to others.
 	Advertise(now unit.Instant) (self wire.Contact, hasRoom bool)
 	// CanServe reports whether the node has what the asker needs, now and from here on.

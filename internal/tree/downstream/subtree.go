@@ -59,6 +59,9 @@ func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 		if st.children.backlogged(now) {
 			o.Room = o.Free
 		}
+		if st.source.Behind(now) {
+			o.Free = 0
+		}
 	}
 	return o
 }

@@ -43,6 +43,12 @@ func (n *Node) SafeSlots() int {
 	return max(n.Limits.MinSlots, n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost)))
 }
 
+// MostFed returns how many children the upload carries with nothing to spare. It takes no more than SafeSlots,
+// but sends none away below this, so that a small change of its upload figure costs nobody a place.
+func (n *Node) MostFed() int {
+	return max(n.SafeSlots(), n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.KeepCost)))
+}
+
 // Slots returns how many it takes now.
 func (n *Node) Slots() int {
 	if n.Position.Tight {

@@ -17,14 +17,16 @@ type downlink struct {
 
 	fullAt unit.Instant
 	rate   unit.Rate // at which the stream arrived then
+	peak   unit.Rate // the most that has arrived since
 }
 
 func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, stream unit.Rate) {
 	d.bytes, d.queue = d.bytes+bytes, min(d.queue, queue)
 	if span := now.Sub(d.since); span >= tuning.DownlinkInterval {
 		if rate := unit.RateOf(d.bytes, span); d.queue > lane.StrainQueue && rate >= stream.Times(tuning.WireCost) {
-			d.fullAt, d.rate = now, rate
+			d.fullAt, d.rate, d.peak = now, rate, 0
 		}
+		d.peak = max(d.peak, unit.RateOf(d.bytes, span))
 		d.since, d.bytes, d.queue = now, 0, time.Hour
 	}
 }
@@ -32,6 +34,11 @@ func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, str
 // full reports whether the line has been full lately.
 func (d *downlink) full(now unit.Instant) bool {
 	return d.fullAt != 0 && now.Sub(d.fullAt) < tuning.DownlinkFullFor
+}
+
+// narrow reports whether the line has been found full, and has not carried the stream twice over since.
+func (d *downlink) narrow(stream unit.Rate) bool {
+	return d.fullAt != 0 && d.peak < stream.Times(2*tuning.WireCost)
 }
 
 // limit returns the rate at which a new parent should start to send, or zero if there is none.

@@ -217,8 +217,9 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 		u.node.Conns.Close(now, l.Conn)
 	default:
 		l.feed.heartbeat, l.feed.swap, f.attemptOn(l).granted = m.Heartbeat, m.Swap, now
-		// A newcomer has nothing to lose, and nobody has newer data than the origin, so neither needs a trial.
-		if f.intent == wire.Join || l.Peer.ID == u.node.Conns.OriginID && u.monitor.trouble != healthy {
+		// A trial takes the stream twice. A leaf has too little to lose for that, a narrow line
+		// could not carry it, and nobody has newer data than the origin.
+		if u.down.Children.Len() == 0 && f.intent != wire.Climb || u.downlink.narrow(u.node.Rate) || l.Peer.ID == u.node.Conns.OriginID && u.monitor.trouble != healthy {
 			f.adopt(now, l)
 		}
 	}

@@ -129,12 +129,21 @@ func (s *search) consider(offers ...wire.Offer) {
 		}
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
 		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID)
-		if !known && !unwanted && fresh < maxCandidates && u.node.Conns.CanReach(&o.Contact) {
+		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o) {
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
 			fresh++
 			s.markTried(o.ID)
 		}
 	}
+}
+
+// mayReach reports whether a dial is worth trying. A viewer in need also tries a relay that may be open without knowing it.
+func (s *search) mayReach(o *wire.Offer) bool {
+	hoped := o.Contact
+	if s.intent == wire.Need && o.Room > 0 && hoped.Reach == wire.Cone && !hoped.Features.Has(wire.Browser) && len(s.queue) < 2 {
+		hoped.Reach = wire.Open
+	}
+	return s.u.node.Conns.CanReach(&hoped)
 }
 
 // abandon takes a connection out of the search. The standby's goes back to being that.

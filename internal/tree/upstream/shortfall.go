@@ -65,3 +65,6 @@ func (s *shortfall) proven() bool {
 	return len(s.senders) == tuning.SlowLineSenders &&
 		(s.reached >= tuning.SlowLineIntervals || s.intervalAt.Sub(s.enoughAt) >= tuning.SlowLineAfter)
 }
+
+// short reports whether the stream has come too slowly for a while, whoever is to blame.
+func (s *shortfall) short(now unit.Instant) bool { return now.Sub(s.enoughAt) > tuning.DownlinkFullFor }

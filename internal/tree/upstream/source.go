@@ -17,6 +17,10 @@ func (s source) Fallbacks() []wire.Offer       { return s.parent.fallbacks.All()
 
 func (s source) Congested(now unit.Instant) { s.Meter.UploadFailed(now) }
 
+func (s source) Behind(now unit.Instant) bool {
+	return s.node.Store.Head() != 0 && s.finder.farBehind(now)
+}
+
 // Deserted forgets an upload figure that has proved too high to feed anyone.
 func (s source) Deserted(now unit.Instant) {
 	if !s.node.Uplink.Declared() {
@@ -48,7 +52,7 @@ func (s source) CanServe(now unit.Instant, m *wire.Attach) bool {
 	sameEpoch := m.Head.Epoch() == store.Head().Epoch()
 	switch {
 	case m.Intent == wire.Join:
-		return s.takesJoiners(now)
+		return s.takesJoiners(now) && !s.Behind(now)
 	case !s.Flowing(now) || m.Head.Epoch() > store.Head().Epoch():
 		return false
 	case sameEpoch && m.Head < store.Base():
