@@ -22,8 +22,6 @@ type Values struct {
 	ReserveRoots, MostReserve float64
 	// MostHeldForNeed bounds the permits that the origin holds for one viewer in need, and so what a liar costs the queue.
 	MostHeldForNeed int
-	// A viewer in need may take the place of a leaf that joined Seniority after it. When there is not room for all, the newest go without.
-	Seniority time.Duration
 	// Pulse is how long a parent may send nothing before it sends a sign of life.
 	Pulse time.Duration
 	// Silence is how long a child hears nothing from its parent before it turns to its standby.
@@ -46,9 +44,8 @@ var Default = Values{
 	SharedFor:       2 * time.Second,
 	SiblingsLend:    2 * time.Second,
 	ReserveRoots:    0.8,
-	MostReserve:     0.1,
+	MostReserve:     0.2,
 	MostHeldForNeed: 4,
-	Seniority:       3 * time.Second,
 	Pulse:           65 * time.Millisecond,
 	Silence:         200 * time.Millisecond,
 	Probation:       10 * time.Second,

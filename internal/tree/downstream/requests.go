@@ -129,15 +129,10 @@ func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, l
 // givesWay reports whether a child must find another place at once, for an orphan that has found none.
 func (r *requests) givesWay(ch *child, m *wire.Attach, asker *wire.Contact) bool {
 	orphan, holder, short := &m.Rank, &ch.rank, r.node.Position.Short
-	switch {
-	case orphan.Size > 1: // that is only its word, so it cannot cost many viewers their place
+	if orphan.Size > 1 { // that is only its word, so it cannot cost many viewers their place
 		return promotion.Weight(orphan) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree
-	case holder.Size > 1:
-		return false
-	case short.Has(nat.ClassOf(asker)) && !short.Has(nat.ClassOf(&ch.link.Peer.Contact)):
-		return true // the child has room elsewhere
 	}
-	return m.Intent == wire.Need && holder.Slots <= orphan.Slots && orphan.Age > holder.Age+r.node.Tuning.Seniority
+	return holder.Size == 1 && short.Has(nat.ClassOf(asker)) && !short.Has(nat.ClassOf(&ch.link.Peer.Contact)) // the child has room elsewhere
 }
 
 // addsRoom reports whether a peer that has no place adds slots to the tree by taking a child's place and adopting it.

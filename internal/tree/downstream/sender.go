@@ -194,7 +194,7 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	ch.handicap = max(min(ch.handicap, backlog+tuning.Yield), backlog-tuning.PriorityBacklog)
 	turn := next.Time.Add(ch.handicap)
 	switch {
-	case ch.suspect(), ch.overdue(now) && backlog > s.node.Tuning.SharedFor+s.node.Tuning.SiblingsLend:
+	case ch.suspect(), ch.overdue(now) && (!s.node.Uplink.Reduced() || backlog > s.node.Tuning.SharedFor+s.node.Tuning.SiblingsLend):
 		return tip.Time.Add(time.Hour)
 	case ch.overdue(now):
 		return next.Time.Add(s.node.Tuning.SharedFor)
