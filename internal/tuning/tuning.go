@@ -16,8 +16,6 @@ type Values struct {
 	SlotCost, SafeCost float64
 	// A relay sends children away when each has less than KeepCost.
 	KeepCost float64
-	// A child that the upload does not feed is served SharedFor after its siblings, until they trail by SiblingsLend. It then gets what they leave.
-	SharedFor, SiblingsLend time.Duration
 	// The origin's reserve is the widest relay's children and ReserveRoots times the square root of the crowd, up to MostReserve of the crowd.
 	ReserveRoots, MostReserve float64
 	// MostHeldForNeed bounds the permits that the origin holds for one viewer in need, and so what a liar costs the queue.
@@ -41,8 +39,6 @@ var Default = Values{
 	SlotCost:        1.45,
 	SafeCost:        1.13,
 	KeepCost:        1.07,
-	SharedFor:       2 * time.Second,
-	SiblingsLend:    2 * time.Second,
 	ReserveRoots:    0.8,
 	MostReserve:     0.2,
 	MostHeldForNeed: 4,

@@ -84,6 +84,10 @@ type Children struct {
 
 	backloggedUntil unit.Instant // the headroom is needed by a child that is catching up
 	heldUntil       unit.Instant // one slot is kept for a displaced peer
+	neededUntil     unit.Instant // one slot is kept for a viewer in need that was refused
+	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
+	delivered int
+	doubtedUntil unit.Instant
 	displacedAt     unit.Instant // when a child last had to give way
 	distrusted      local.Blocklist
 }
@@ -116,13 +120,27 @@ func (cs *Children) FullLoad(now unit.Instant) (conns []*conn.Conn, full bool) {
 // HoldSlot keeps a slot for a moment, for a displaced peer that is on its way.
 func (cs *Children) HoldSlot(now unit.Instant) { cs.heldUntil = now.Add(tuning.HoldSlotFor) }
 
+// noteUpload keeps joiners off the slots that an upload has lately failed to feed.
+func (cs *Children) noteUpload(now unit.Instant) {
+	n := cs.node
+	if fed := n.MostFed(); n.Uplink.Reduced() && float64(fed) < tuning.DoubtBelow*float64(cs.Len()) {
+		if now >= cs.doubtedUntil || fed < cs.delivered {
+			cs.delivered = fed
+		}
+		cs.doubtedUntil = now.Add(tuning.RecentFailure)
+	}
+}
+
 // free returns the slots that joiners and climbers may have.
 func (cs *Children) free(now unit.Instant) int {
 	free := cs.node.Slots() - cs.count(func(ch *child) bool { return !ch.leaving() || ch.urgent })
 	if cs.backlogged(now) {
 		free = max(1, cs.node.UsualSlots()) - len(cs.list)
 	}
-	if now < cs.heldUntil {
+	if now < cs.doubtedUntil {
+		free = min(free, cs.delivered-cs.Staying())
+	}
+	if now < max(cs.heldUntil, cs.neededUntil) {
 		free--
 	}
 	return max(0, free)

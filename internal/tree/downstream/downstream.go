@@ -173,6 +173,9 @@ func (d *Downstream) Round(now unit.Instant) {
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
 	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0
 	n.Uplink.Heal(now)
+	if !n.Position.IsRoot() {
+		d.Children.noteUpload(now)
+	}
 	d.mover.shed(now)
 }
 

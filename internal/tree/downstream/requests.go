@@ -35,6 +35,9 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 	} else if reply.Answer == wire.Full && m.Intent != wire.Climb {
 		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, m)
 	}
+	if m.Intent == wire.Need && reply.Answer != wire.Granted && m.Lead == 0 {
+		r.children.neededUntil = now.Add(tuning.NeedLasts)
+	}
 	r.node.Conns.Send(now, l.Conn, reply)
 }
 

@@ -194,10 +194,8 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	ch.handicap = max(min(ch.handicap, backlog+tuning.Yield), backlog-tuning.PriorityBacklog)
 	turn := next.Time.Add(ch.handicap)
 	switch {
-	case ch.suspect(), ch.overdue(now) && (!s.node.Uplink.Reduced() || backlog > s.node.Tuning.SharedFor+s.node.Tuning.SiblingsLend):
+	case ch.suspect(), ch.overdue(now):
 		return tip.Time.Add(time.Hour)
-	case ch.overdue(now):
-		return next.Time.Add(s.node.Tuning.SharedFor)
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
 	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
 		return next.Time

@@ -144,8 +144,10 @@ func (f *finder) steer(now unit.Instant) unit.Instant {
 		}
 		return unit.Never
 	}
-	// A newcomer that has lost its parent, and what it had of its first chunk, is a joiner again.
-	if u.claim.newcomer() && u.detached() && u.player.Want(now) == 0 && !f.hasAsked() && f.intent != wire.Join {
+	// A newcomer that has lost its parent is a joiner again: at once if room is short, and else when it has lost its first chunk.
+	lost := f.cutOff() && u.node.Position.Short != 0 || u.parent.link == nil && u.player.Want(now) == 0
+	if u.claim.newcomer() && lost && u.down.Children.Len() == 0 && !f.hasAsked() && f.intent != wire.Join {
+		f.clearQueue()
 		f.intent, f.began = wire.Join, now
 	}
 	if f.intent == wire.Join {
@@ -217,9 +219,10 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 		u.node.Conns.Close(now, l.Conn)
 	default:
 		l.feed.heartbeat, l.feed.swap, f.attemptOn(l).granted = m.Heartbeat, m.Swap, now
-		// A trial takes the stream twice. A leaf has too little to lose for that, a narrow line
-		// could not carry it, and nobody has newer data than the origin.
-		if u.down.Children.Len() == 0 && f.intent != wire.Climb || u.downlink.narrow(u.node.Rate) || l.Peer.ID == u.node.Conns.OriginID && u.monitor.trouble != healthy {
+		// A trial takes the stream twice, which a narrow line cannot carry. It also guards against
+		// too little when the parent is failing and the node is a leaf, or the candidate is the origin.
+		safe := u.down.Children.Len() == 0 || l.Peer.ID == u.node.Conns.OriginID
+		if f.intent == wire.Join || u.downlink.narrow(u.node.Rate) || safe && u.monitor.trouble != healthy {
 			f.adopt(now, l)
 		}
 	}
