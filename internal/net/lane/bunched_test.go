@@ -10,7 +10,7 @@ import (
 
 func TestProbesThatAreHandedOverTogetherCannotFloodANarrowDownlink(t *testing.T) {
 	const downlink = 4 * unit.Mbps
-	for _, together := range []int{1, 3, 5, firstCount} {
+	for _, together := range []int{1, 3, 5, FirstCount} {
 		var timer Timer
 		now := unit.Instant(time.Hour)
 		prober := NewProber(now, 0, 2*unit.Mbps, 40*unit.Mbps)

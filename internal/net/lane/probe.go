@@ -9,8 +9,8 @@ import (
 
 const (
 	probeSize = wire.MaxDatagram + wire.IPOverhead
-	// The first round is firstCount datagrams back to back, which gives a rough figure.
-	firstCount = 8
+	// The first round is FirstCount datagrams back to back, which gives a rough figure.
+	FirstCount = 8
 	// Each later one is paced for roundTime at overshoot times the last figure, so it
 	// queues for at most half of roundTime anywhere, the partner's downlink included.
 	roundTime = 160 * time.Millisecond
@@ -44,7 +44,7 @@ type Prober struct {
 
 // NewProber starts a measurement. It stops early below floor, where no figure would give a slot, and never sends above top.
 func NewProber(now unit.Instant, round uint8, floor, top unit.Rate) *Prober {
-	return &Prober{roundTime: roundTime, floor: floor, top: top, round: round, count: firstCount, left: firstCount, began: now}
+	return &Prober{roundTime: roundTime, floor: floor, top: top, round: round, count: FirstCount, left: FirstCount, began: now}
 }
 
 // NewProof starts a measurement that proves an already known rate to a partner. It is one
@@ -117,7 +117,7 @@ func (p *Prober) nextRound(now unit.Instant, rate unit.Rate, scout bool) {
 	p.round++
 	p.rounds++
 	p.rate, p.began = min(rate, p.top), now
-	p.count = max(firstCount+1, p.rate.Bytes(length)/probeSize)
+	p.count = max(FirstCount+1, p.rate.Bytes(length)/probeSize)
 	p.left = p.count
 }
 

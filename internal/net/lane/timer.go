@@ -45,14 +45,14 @@ type round struct {
 
 // mayGrow reports whether probes may still come that the last one has overtaken.
 func (r *round) mayGrow() bool {
-	return r.count < firstCount || r.spacing.reordered && r.count <= int(r.spacing.highest)
+	return r.count < FirstCount || r.spacing.reordered && r.count <= int(r.spacing.highest)
 }
 
 // span returns how long the round took, without the path's jitter. A first round is too short to average
 // that out, so it is given the rate floor if that is within its error, and the paced rounds then decide.
 func (r *round) span(floor unit.Rate) time.Duration {
 	whole := r.last.Sub(r.first)
-	if !r.spacing.reordered && r.count <= firstCount && r.count > r.withFirst {
+	if !r.spacing.reordered && r.count <= FirstCount && r.count > r.withFirst {
 		// Network cards and Wi-Fi hand over several datagrams at once. Those that came with the first took no time that was seen.
 		return whole * time.Duration(r.count-1) / time.Duration(r.count-r.withFirst)
 	}
@@ -60,7 +60,7 @@ func (r *round) span(floor unit.Rate) time.Duration {
 		return whole
 	}
 	fitted, stdErr := r.spacing.span()
-	if r.count <= firstCount {
+	if r.count <= FirstCount {
 		return min(whole, max(fitted-2*stdErr, floor.Time((r.count-1)*probeSize)-time.Millisecond))
 	}
 	return min(whole, max(fitted, whole/mostCorrection))
@@ -107,7 +107,7 @@ func (t *Timer) Answer(now unit.Instant, floor unit.Rate) (wire.ConnID, *wire.Pr
 	m := &wire.Probed{Round: r.number, Count: uint16(r.count - 1), Span: r.span(floor), Whole: r.whole, Queue: r.queue}
 	t.fastest = max(t.fastest, Shown(m, floor))
 	m.Outpaced = t.fastest > probedRate(m).Times(outpacedBy)
-	if rate := probedRate(m); r.count > firstCount && t.turns.spoiled(now, r.from, rate) {
+	if rate := probedRate(m); r.count > FirstCount && t.turns.spoiled(now, r.from, rate) {
 		m.Busy = true
 	} else if rate >= floor {
 		m.Busy = !t.turns.take(now, r.from, rate)
@@ -117,7 +117,7 @@ func (t *Timer) Answer(now unit.Instant, floor unit.Rate) (wire.ConnID, *wire.Pr
 
 // Shown returns the upload that an answered round proves. A first round is too rough to prove more than floor.
 func Shown(m *wire.Probed, floor unit.Rate) unit.Rate {
-	if m.Count < firstCount {
+	if m.Count < FirstCount {
 		return min(probedRate(m), floor)
 	}
 	return probedRate(m)

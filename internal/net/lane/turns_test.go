@@ -20,7 +20,7 @@ func busyAfter(timer *Timer, from wire.ConnID, at time.Duration, count int, rate
 func TestFastPeersAreMeasuredOneAtATime(t *testing.T) {
 	var timer Timer
 	busy := func(from wire.ConnID, at time.Duration) bool {
-		return busyAfter(&timer, from, at, firstCount, 20*unit.Mbps)
+		return busyAfter(&timer, from, at, FirstCount, 20*unit.Mbps)
 	}
 	if busy(1, 0) || !busy(2, 100*ms) || busy(1, 200*ms) || busy(2, 210*ms+turnLingers) {
 		t.Error("the wrong peer was told that the timer is busy")
@@ -30,7 +30,7 @@ func TestFastPeersAreMeasuredOneAtATime(t *testing.T) {
 func TestSlowerPeersAreMeasuredTogether(t *testing.T) {
 	var timer Timer
 	for i, want := range []bool{false, false, false, true} {
-		if got := busyAfter(&timer, wire.ConnID(i+1), time.Duration(i)*20*ms, firstCount, 5*unit.Mbps); got != want {
+		if got := busyAfter(&timer, wire.ConnID(i+1), time.Duration(i)*20*ms, FirstCount, 5*unit.Mbps); got != want {
 			t.Errorf("peer %d: busy is %v", i+1, got)
 		}
 	}
@@ -41,12 +41,12 @@ func TestSlowerPeersAreMeasuredTogether(t *testing.T) {
 
 func TestARoundThatOthersSlowedDoesNotCount(t *testing.T) {
 	var timer Timer
-	busyAfter(&timer, 1, 0, firstCount, 5*unit.Mbps)
-	busyAfter(&timer, 2, 20*ms, firstCount, 5*unit.Mbps)
+	busyAfter(&timer, 1, 0, FirstCount, 5*unit.Mbps)
+	busyAfter(&timer, 2, 20*ms, FirstCount, 5*unit.Mbps)
 	if !busyAfter(&timer, 1, 50*ms, 40, 2500*unit.Kbps) {
 		t.Error("a round at half the rough figure was accepted")
 	}
-	if busyAfter(&timer, 1, time.Second, firstCount, 5*unit.Mbps) || !busyAfter(&timer, 2, time.Second+20*ms, firstCount, 5*unit.Mbps) {
+	if busyAfter(&timer, 1, time.Second, FirstCount, 5*unit.Mbps) || !busyAfter(&timer, 2, time.Second+20*ms, FirstCount, 5*unit.Mbps) {
 		t.Error("the timer did not go back to one peer at a time")
 	}
 	if busyAfter(&timer, 1, time.Second+50*ms, 40, 2500*unit.Kbps) {

@@ -50,6 +50,7 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 		if incoming {
 			l.shown = max(l.shown, lane.Shown(answer, n.Rate))
 		}
+		answer.Busy = answer.Busy || n.Narrow && answer.Count < lane.FirstCount && lane.Shown(answer, n.Rate) >= n.Rate
 		if incoming && answer.Busy && l.child != nil && l.child.audit.postponable(now) {
 			a := &l.child.audit
 			a.askedAt = now // it is not the child's fault that this node was timing someone else
@@ -91,7 +92,7 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 		a.checked = 0
 	}
 	switch {
-	case ch.summary == nil || !a.failed && ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.tested():
+	case ch.summary == nil || au.node.Narrow || !a.failed && ch.summary.Rank.Slots == 0 && ch.summary.Size == 1 || a.tested():
 		a.askedAt = 0
 	case a.claim <= shown.Times(tuning.AuditSlack):
 		a.checked, a.askedAt, a.failed = a.claim, 0, false

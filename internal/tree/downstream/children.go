@@ -86,10 +86,10 @@ type Children struct {
 	heldUntil       unit.Instant // one slot is kept for a displaced peer
 	neededUntil     unit.Instant // one slot is kept for a viewer in need that was refused
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
-	delivered int
+	delivered    int
 	doubtedUntil unit.Instant
-	displacedAt     unit.Instant // when a child last had to give way
-	distrusted      local.Blocklist
+	displacedAt  unit.Instant // when a child last had to give way
+	distrusted   local.Blocklist
 }
 
 // Len returns the number of children, those that are leaving included.

@@ -40,6 +40,8 @@ type Node struct {
 	Line wire.Line
 	// MostChildren, unless it is nil, bounds the slots of a node whose line cannot be used in full.
 	MostChildren *int
+	// Narrow says that the node's downlink has little room beside the stream. Others' bursts would delay it.
+	Narrow bool
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

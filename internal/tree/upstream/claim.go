@@ -7,6 +7,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/tuning"
 )
 
 // maxRoundTrips is how many round trips the mean is over.
@@ -58,7 +59,11 @@ func (c *claim) rank(now unit.Instant) wire.Rank {
 		slots = c.reported(n.SafeSlots()) // a joiner's rank matters only when room is short
 	}
 	size := max(1, c.u.down.Subtree.Totals().Size)
-	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint16(slots), Size: size, Age: c.age(now), Hop: c.roundTrip}
+	hop := c.roundTrip
+	if n.Narrow { // it makes up each delay slowly, and passes that on
+		hop += tuning.MostQueueAllowed
+	}
+	return wire.Rank{Upload: n.Uplink.Capacity(), Slots: uint16(slots), Size: size, Age: c.age(now), Hop: hop}
 }
 
 // totals returns the node's own part of its subtree's figures.

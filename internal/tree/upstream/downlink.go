@@ -37,8 +37,9 @@ func (d *downlink) full(now unit.Instant) bool {
 }
 
 // narrow reports whether the line has been found full, and has not carried the stream twice over since.
-func (d *downlink) narrow(stream unit.Rate) bool {
-	return d.fullAt != 0 && d.peak < stream.Times(2*tuning.WireCost)
+// timed is the fastest burst of another peer's that has come through it.
+func (d *downlink) narrow(stream, timed unit.Rate) bool {
+	return d.fullAt != 0 && max(d.peak, timed/2) < stream.Times(2*tuning.WireCost)
 }
 
 // limit returns the rate at which a new parent should start to send, or zero if there is none.

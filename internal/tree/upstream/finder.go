@@ -222,7 +222,7 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 		// A trial takes the stream twice, which a narrow line cannot carry. It also guards against
 		// too little when the parent is failing and the node is a leaf, or the candidate is the origin.
 		safe := u.down.Children.Len() == 0 || l.Peer.ID == u.node.Conns.OriginID
-		if f.intent == wire.Join || u.downlink.narrow(u.node.Rate) || safe && u.monitor.trouble != healthy {
+		if f.intent == wire.Join || u.node.Narrow || safe && u.monitor.trouble != healthy {
 			f.adopt(now, l)
 		}
 	}

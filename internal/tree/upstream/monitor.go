@@ -90,7 +90,7 @@ func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 // ownLine reports whether the node is late because of its own line: that is full, or was lately and the parent has plenty to send.
 func (m *monitor) ownLine(now unit.Instant, l *link) bool {
 	d, n := &m.u.downlink, m.u.node
-	return d.full(now) || d.limit(now) != 0 && d.narrow(n.Rate) && l.feed.head > n.Store.Head()+tuning.BacklogSlices && !m.u.shortfall.short(now)
+	return d.full(now) || d.limit(now) != 0 && n.Narrow && l.feed.head > n.Store.Head()+tuning.BacklogSlices && !m.u.shortfall.short(now)
 }
 
 // stuckAt returns by when the parent must deliver the next slice, or Never if it does not have that.

@@ -165,7 +165,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	if intent.Feeds() {
 		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
 		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
-		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.witness.paired) {
+		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow || u.witness.paired) {
 			m.Tip = u.node.Store.Tip().Time
 		}
 		m.Downlink = u.downlink.limit(now)
@@ -238,9 +238,10 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 // Round sums up the subtree, reports it to the parent, and keeps the other connections in order.
 func (u *Upstream) Round(now unit.Instant) {
 	u.sharing.round(now)
+	u.node.Narrow = u.downlink.narrow(u.node.Rate, u.down.FastestTimed())
 	u.down.Subtree.Update(now, u.claim.totals(now))
 	var climber *wire.Rank
-	if u.finder.mayClimb(now) && u.downlink.limit(now) == 0 && u.node.Uplink.Capacity() != 0 {
+	if u.finder.mayClimb(now) && u.downlink.limit(now) == 0 && !u.node.Narrow && u.node.Uplink.Capacity() != 0 {
 		climber = new(u.claim.rank(now))
 	}
 	u.down.Subtree.Promote(now, climber)
