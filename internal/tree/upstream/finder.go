@@ -30,7 +30,12 @@ func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
 
 func (f *finder) mayClimb(now unit.Instant) bool { return !f.active && now >= f.restUntil }
 
-func (f *finder) avoid(now unit.Instant, l *link) { f.avoided.Add(l.Peer.ID, now.Add(tuning.AvoidFor)) }
+// avoid never shuns the origin, which may have the only place. A viewer that was frozen blames whatever parent it had.
+func (f *finder) avoid(now unit.Instant, l *link) {
+	if l.Peer.ID != f.u.node.Conns.OriginID {
+		f.avoided.Add(l.Peer.ID, now.Add(tuning.AvoidFor))
+	}
+}
 
 // acceptable reports whether a peer is worth asking. A silent parent is, because it may have restarted.
 func (f *finder) acceptable(id identity.ID) bool {
@@ -243,9 +248,7 @@ func (f *finder) judgeTrial(now unit.Instant, l *link, slice *chunk.Slice, progr
 
 // trialFailed runs when a candidate has had its time to deliver.
 func (f *finder) trialFailed(now unit.Instant, l *link) {
-	if l.Peer.ID != f.u.node.Conns.OriginID {
-		f.avoid(now, l)
-	}
+	f.avoid(now, l)
 	if l.feed.fed {
 		f.pauseUntil = now.Add(tuning.TrialPause)
 	}
