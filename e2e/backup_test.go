@@ -175,6 +175,11 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 		t.Errorf("the first origin says %+v, and the backup's link is %s", got, backup.Link)
 	}
 
+	console := openPage(t, backup.ownPage())
+	console.waitText("state", "Standing by")
+	console.waitText("backup-checks", "does not name the backup")
+	console.look("console-backup")
+
 	dir := t.TempDir()
 	add := func(telescope string, code int) {
 		frame := filepath.Join(t.TempDir(), "frame.fits")
@@ -188,6 +193,7 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 	must(t, umbra(t, "archive", "revoke", "--data", first.data, "--telescope", "west").Run())
 	first.kill()
 	backup.waitActing(true)
+	console.waitText("backup", "No backup")
 	add("west", 1)
 	add("east", 0)
 

@@ -27,6 +27,7 @@ describes the product as it is today.
 
 - [Sending a chunk in signed slices](slices.md), and [how large a slice should be](slice-size.md)
 - [Never using a chunk number twice](numbers.md)
+- [When a backup origin takes over](takeover.md)
 - [Paced UDP with repeats on request](transport.md)
 - [A Noise handshake in place of QUIC](handshake.md)
 - [What goes first on an uplink](uplink-order.md)

@@ -105,6 +105,7 @@ func (b *Broadcaster) watch(now unit.Instant) {
 	}
 	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env}, b.relay)
 	b.relay.node.Limits = &b.limits
+	b.viewer.up.ExemptFromWitnessing()
 	b.keepChildren()
 	if b.partner.addr.IsValid() {
 		b.viewer.SetOrigins([]netip.AddrPort{b.partner.addr})
@@ -196,7 +197,7 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 	case *wire.Stalled:
 		b.onStalled(now, p.Addr, m)
 	case *wire.Ask:
-		if b.onAsk(now, p.Addr, m) {
+		if m.Self.ID != b.cfg.Self && b.onAsk(now, p.Addr, m) { // the link names this node too
 			b.role().Receive(now, p)
 		}
 	default:

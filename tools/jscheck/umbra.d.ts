@@ -35,6 +35,7 @@ interface Status {
   link: string;
   warnings: Warning[];
   origin?: OriginStatus;
+  backup?: BackupStatus;
   encoder?: EncoderStatus;
   telescopes?: Telescope[];
   programme?: Programme;
@@ -127,6 +128,19 @@ interface ArchiveStatus {
   caught_up: boolean;
   keeper?: KeeperStatus;
   origin?: ArchiveAtOrigin;
+}
+
+interface BackupStatus {
+  acting: boolean;
+  other: string;
+  other_upload_mbps: number;
+  silent_s: number;
+  ready: boolean;
+  present: boolean;
+  has_source: boolean;
+  same_source: boolean;
+  in_link: boolean;
+  link: string;
 }
 
 interface ArchiveAtOrigin {

@@ -84,6 +84,11 @@ func (p *Player) Want(now unit.Instant) chunk.Pos {
 	return p.Store.head
 }
 
+// NextBegan returns about when the first chunk that the viewer lacks began, on the origin's clock. The store must not be empty.
+func (p *Player) NextBegan() unit.Instant {
+	return max(p.signed.Add(2*midChunk), p.Store.tip.Time.Add(-firstChunkLate))
+}
+
 // Add takes a verified slice, and reports whether it was new.
 func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	if !p.Store.lacks(s) {

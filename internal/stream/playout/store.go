@@ -12,8 +12,8 @@ const (
 	keepFor = 8 * time.Second
 	// maxHeld bounds a Store. It covers keepFor at chunk.MaxRate.
 	maxHeld = 1 << 13
-	// feedSkew is how much sooner one origin usually gets the source than another, at most.
-	feedSkew = 150 * time.Millisecond
+	// midChunk is half of a chunk's usual length.
+	midChunk = 500 * time.Millisecond
 )
 
 // Store holds the recent slices of one run. The zero value is empty.
@@ -145,14 +145,14 @@ func (s *Store) LiveStart(young time.Duration) chunk.Pos {
 	return start
 }
 
-// Resume returns where to go on for a peer that lacks the slice at head, and whose newest was signed at the given time.
-// If this store is in a later epoch, that is the chunk which was arriving at that time.
-func (s *Store) Resume(head chunk.Pos, reached unit.Instant) chunk.Pos {
+// Resume returns where to go on for a peer that lacks the slice at head, and whose next chunk began at about the given time.
+// If this store is in a later epoch, that is its own chunk of that time.
+func (s *Store) Resume(head chunk.Pos, began unit.Instant) chunk.Pos {
 	if head.Epoch() >= s.head.Epoch() || s.At(head) != nil {
 		return min(head, s.End())
 	}
 	for _, sl := range s.held {
-		if sl != nil && sl.Time.Sub(reached) > -feedSkew {
+		if sl != nil && sl.Time.Sub(began) > midChunk {
 			return max(sl.ChunkStart(), s.base)
 		}
 	}

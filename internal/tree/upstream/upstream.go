@@ -165,8 +165,10 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	if intent.Feeds() {
 		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
 		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
-		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow || u.witness.paired) {
+		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow) {
 			m.Tip = u.node.Store.Tip().Time
+		} else if m.Head != 0 && u.witness.paired {
+			m.Tip = u.player.NextBegan()
 		}
 		m.Downlink = u.downlink.limit(now)
 		if l.feed == nil {

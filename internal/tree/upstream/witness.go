@@ -14,6 +14,7 @@ import (
 // backup learns that it should take over, and how the viewer learns that it has.
 type witness struct {
 	paired bool
+	exempt bool // the viewer is one of the origins
 	nonce  uint64
 	sentAt unit.Instant
 }
@@ -25,7 +26,7 @@ func (u *Upstream) testify(now unit.Instant) unit.Instant {
 	if n.Position.Depth() > 1 {
 		after, every = tuning.DeepStalledAfter, tuning.DeepStalledEvery
 	}
-	if !w.paired || tip == nil || n.Quitting || n.Position.Depth() > 1 && u.monitor.trouble != silent {
+	if !w.paired || w.exempt || tip == nil || n.Quitting || n.Position.Depth() > 1 && u.monitor.trouble != silent {
 		return unit.Never
 	}
 	since := u.monitor.newSliceAt
@@ -43,6 +44,9 @@ func (u *Upstream) testify(now unit.Instant) unit.Instant {
 	}
 	return now.Add(every)
 }
+
+// ExemptFromWitnessing is for an origin that stands by, which must not confirm its own suspicion.
+func (u *Upstream) ExemptFromWitnessing() { u.witness.exempt = true }
 
 // OnRally handles the news that an origin has taken over.
 func (u *Upstream) OnRally(now unit.Instant, from netip.AddrPort, m *wire.Rally) {

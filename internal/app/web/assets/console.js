@@ -2,6 +2,7 @@
 
 import { followStatus } from "./api.js";
 import { showArchive } from "./archiving.js";
+import { showBackup } from "./backup.js";
 import { refreshCharts } from "./charts.js";
 import { showControls } from "./controls.js";
 import { showDirecting } from "./directing.js";
@@ -16,6 +17,7 @@ import { showWarnings } from "./warnings.js";
 function describe(status) {
   if (!status) return ["No answer", "critical"];
   if (status.state === "ended") return ["Ended", "plain"];
+  if (status.backup && !status.backup.acting) return ["Standing by", "plain"];
   return status.state === "live" ? ["On air", "good"] : ["No source", "degraded"];
 }
 
@@ -24,8 +26,8 @@ const figure = (value, format) => (value === undefined ? "–" : format(value));
 
 /** @param {Status | null} status */
 function showAudience(status) {
-  const origin = status?.origin;
-  const tree = status?.subtree.size ? status.subtree : undefined;
+  const origin = status?.backup?.acting === false ? undefined : status?.origin;
+  const tree = origin && status?.subtree.size ? status.subtree : undefined;
   write({
     "viewers": figure(origin?.watching, count),
     "spare": figure(origin?.spare, count),
@@ -59,6 +61,7 @@ function showLosses(origin) {
 /** @param {Status | null} status */
 function describeTree(status) {
   if (!status) return "Not known.";
+  if (status.backup && !status.backup.acting) return "The other origin is the top of the tree.";
   if (!status.children.length) return status.state === "ended" ? "Nobody is connected." : "Nobody is connected. Share the link.";
   return `The origin feeds ${plural(status.children.length, "computer")}. A ring is a hop, a ray reaches as deep as its branch, ` +
     "and a number counts its viewers and keepers. The dots are the busiest relays.";
@@ -109,6 +112,7 @@ followStatus((status) => {
   showWarnings(status);
   showAudience(status);
   showEncoder(status);
+  showBackup(status);
   showArchive(status?.archive);
   showControls(status);
   showTelescopes(status);

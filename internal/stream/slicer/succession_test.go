@@ -1,0 +1,69 @@
+package slicer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/stream/chunk"
+)
+
+// The source's chunks are the letters from a on, one a second, and the first origin gives a the place 101.
+func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
+	for name, c := range map[string]struct {
+		signed, buffered, next string
+		lost                   bool
+		want                   string // a place after each letter; chunks for the archive alone are in brackets
+	}{
+		"in step":                {"abc", "abcde", "f", false, "d104 e105 f106"},
+		"the first origin died":  {"abc", "abcde", "f", true, "(a101) (b102) (c103) d104 e105 f106"},
+		"the backup's feed lags": {"abcde", "abc", "defg", false, "f106 g107"},
+		"a late takeover":        {"a", "abcdefgh", "i", false, "(b102) (c103) (d104) e105 f106 g107 h108 i109"},
+		"another source":         {"ABC", "abcde", "f", false, "d? e? f?"},
+		"a chunk that differs":   {"abC", "abcde", "f", false, "d? e? f?"},
+	} {
+		buffer, now := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
+		last := chunk.Moment{}
+		for i, letter := range []byte(c.signed) {
+			last = chunk.Moment{Seq: chunk.Number(7, uint32(101+i)), Time: now.Add(time.Duration(i) * time.Second)}
+			buffer.Compare(Signed{last, uint64(letter)})
+		}
+		for _, letter := range []byte(c.buffered) {
+			buffer.Begin(now, true, false)
+			buffer.Write([]byte{letter})
+			buffer.End()
+			now = now.Add(time.Second)
+		}
+		var got []string
+		note := func(format string) func(*chunk.Chunk) {
+			return func(c *chunk.Chunk) {
+				place := fmt.Sprint(chunk.PlaceOf(c.Seq))
+				if len(place) > 3 {
+					place = "?"
+				}
+				if got = append(got, fmt.Sprintf(format, c.Bytes(), place)); chunk.EpochOf(c.Seq) <= 7 || chunk.EpochOf(c.Seq)%2 != 0 {
+					t.Errorf("%s: the backup took epoch %d", name, chunk.EpochOf(c.Seq))
+				}
+			}
+		}
+		s := New(now, Config{
+			Signer: signer, Rate: rate, SliceSize: sliceSize, Began: began, Restarted: true, Backup: true, Reserve: func(uint64) {},
+			Succeeds: buffer.Succeed(now, 7, last.Seq+1, last.Time, c.lost),
+			OnSlice:  func(*chunk.Slice) {}, OnChunk: note("%s%s"), OnUnshown: note("(%s%s)"),
+		})
+		s.Resume(now)
+		for _, letter := range []byte(c.next) {
+			if s.Wants(buffer.Begin(now, true, false)) {
+				s.BeginChunk(now, true)
+				s.Write(now, []byte{letter})
+				s.EndChunk(now)
+			}
+			buffer.Write([]byte{letter})
+			buffer.End()
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
+		}
+	}
+}
