@@ -8,7 +8,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
 )
 
@@ -35,6 +34,8 @@ type evidence struct {
 	// aliveAt is when the acting origin is last known to have worked, and wokeAt when this node was last frozen itself.
 	aliveAt, wokeAt unit.Instant
 	witnesses       []witness
+	// accusedAt is when the first of an unbroken series of witnesses spoke.
+	accusedAt unit.Instant
 }
 
 // A witness is a peer that reaches this node and gets nothing from the acting origin.
@@ -107,6 +108,9 @@ func (b *Broadcaster) onStalled(now unit.Instant, from netip.AddrPort, m *wire.S
 }
 
 func (e *evidence) hear(w witness) {
+	if _, all := e.confirming(w.at); all == 0 {
+		e.accusedAt = w.at
+	}
 	e.witnesses = slices.DeleteFunc(e.witnesses, func(old witness) bool {
 		return w.at.Sub(old.at) > tuning.WitnessFor || old.addr == w.addr && (old.nonce == 0 || w.nonce != 0)
 	})
@@ -152,10 +156,12 @@ func (b *Broadcaster) causeToTakeOver(now unit.Instant) Cause {
 	stalled, all := e.confirming(now)
 	enough := min(values.Witnesses, max(1, (int(p.last.Children)+1)/2))
 	talking := p.heardAt != 0 && now.Sub(p.heardAt) < values.TakeOverAfter && awake > values.TakeOverAfter
+	// After a long silence it may be this node that was cut off, so a beacon gets the time to arrive that the witness had.
+	accused := now.Sub(e.accusedAt) >= tuning.SecondThought || silence < tuning.LoneWitnessAfter
 	switch {
 	case talking && p.last.Duty == wire.Leaving:
 		return OriginLeft
-	case silence >= values.TakeOverAfter && stalled >= enough && p.last.Epoch >= e.epoch, silence >= tuning.LoneWitnessAfter && all > 0:
+	case accused && (silence >= values.TakeOverAfter && stalled >= enough && p.last.Epoch >= e.epoch || silence >= tuning.LoneWitnessAfter && all > 0):
 		return OriginSilent
 	case !talking:
 	case p.last.Duty == wire.StandingBy && now.Sub(max(p.dutyAt, b.since)) > tuning.LoneWitnessAfter && b.comesFirst(now):
@@ -189,10 +195,12 @@ func (b *Broadcaster) outlastsSource(now unit.Instant) bool {
 		f.wroteAt.Sub(stopped) >= time.Second && f.buffer.Ahead()
 }
 
-// mayTakeBack reports whether it is time for a planned hand-over. That begins when the acting origin has just ended a chunk, so that little is sent twice.
+// mayTakeBack reports whether it is time for a planned hand-over. That begins shortly after the acting origin has
+// ended a chunk: late enough for viewers to have had its last slices repaired, and early enough that little is sent twice.
 func (b *Broadcaster) mayTakeBack(now unit.Instant) bool {
 	p, steady := &b.partner, min(b.feed.steadyFor(now), now.Sub(max(b.since, b.evidence.wokeAt, b.partner.dutyAt)))
-	return b.led && b.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && b.viewer.player.State() == playout.Live && now.Sub(p.chunkAt) < tuning.BeaconEvery
+	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (b.relay.down.Children.Len() == 0 || b.viewer.player.Played == p.last.Seq)
+	return b.led && b.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && drained
 }
 
 // resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.

@@ -19,6 +19,8 @@ const (
 
 	// After LoneWitnessAfter of silence, one peer's word is enough for a takeover: the others may have gone with the origin.
 	LoneWitnessAfter = 2 * time.Second
+	// The backup then waits SecondThought from that peer's first word, which is time for two round trips of beacons.
+	SecondThought = 700 * time.Millisecond
 	// The backup takes over when the acting origin's source has been silent for SourceLostAfter, while its own goes on.
 	// That is a little over a second, because a slow camera shows that it is there once a second.
 	SourceLostAfter = 1200 * time.Millisecond
@@ -26,4 +28,6 @@ const (
 	HoldShortChunk = 2 * time.Second
 	// The stronger origin takes the show back once it has had the source, and stood by, for HandBackAfter.
 	HandBackAfter = 10 * time.Second
+	// It does so HandBackDrain after the end of a chunk.
+	HandBackDrain = 300 * time.Millisecond
 )
