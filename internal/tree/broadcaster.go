@@ -125,7 +125,7 @@ func (b *Broadcaster) standBy(now unit.Instant) {
 	b.feed.dropped += b.origin.Slicer.Dropped
 	b.since, b.evidence.aliveAt, b.partner.sendAt = now, now, 0
 	if b.watch(now); b.relay.node.Store.Tip() != nil {
-		b.viewer.player.Clock.Set(now, now, now, b.clock.run)
+		b.viewer.player.Clock.Keep(now, b.clock.run)
 		b.viewer.up.Rejoin(now, b.partner.last.From, b.partner.addr)
 	}
 	if b.cfg.OnDuty != nil {

@@ -65,6 +65,12 @@ func (c *Clock) Set(now, asked, origin unit.Instant, run uint64) bool {
 	return true
 }
 
+// Keep sets the clock of a machine that has been the origin of the given run. Its local time is that run's.
+func (c *Clock) Keep(now unit.Instant, run uint64) {
+	c.stream.run = run
+	c.Set(now, now, now, run)
+}
+
 // Unset forgets the origin's time.
 func (c *Clock) Unset() { *c = Clock{stream: runClock{run: c.stream.run}} }
 
