@@ -14,6 +14,7 @@ import (
 
 const (
 	// usable is the share of the slots that hold a viewer when room is short. The rest are in reserve, or not yet measured.
+	// TestThePlanAgreesWithTheSimulator holds it to what the tree does.
 	usable = 0.93
 	// Stream rates are suggested in steps of rateStep, down to leastRate.
 	rateStep  = 100 * unit.Kbps
