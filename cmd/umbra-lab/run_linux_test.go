@@ -101,7 +101,7 @@ func (lab labBinary) everyAct(t *testing.T) {
 	needCores(t)
 	r := lab.play(t, "testdata/every-act.toml")
 	played := slices.DeleteFunc(r.Faults, func(f report.Fault) bool { return f.Undo })
-	if len(played) != 19 || r.Recovery.BehindAtEnd != 0 {
+	if len(played) != 22 || r.Recovery.BehindAtEnd != 0 {
 		t.Errorf("%d faults were played, and left %+v", len(played), r.Recovery)
 	}
 	if a := r.Archive; a == nil || a.Archived < a.Items*9/10 || a.Fetched != 12 || a.LeastCopiesAtEnd < 2 {
