@@ -158,6 +158,31 @@ func TestABrowserAlonePlaysThroughRestartsToTheEnd(t *testing.T) {
 	p.waitText("replay", "Watch it again")
 }
 
+func TestABrowserAlonePlaysOnThroughTheOriginsFailover(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL)
+	p := openPage(t, serveSite(t, first.Link).HTTP)
+	p.waitFresh("opening the page")
+	eventually(t, "the backup to be ready", func() bool { return first.pair().Ready && backup.pair().Ready })
+	first.kill()
+	killed := time.Now()
+	newest := time.Now().Add(-livePromise) // when the newest frame shown was made
+	eventually(t, "a picture from the backup", func() bool {
+		before := time.Now()
+		lag := p.pictureLag()
+		if lag > time.Hour { // no frame
+			return false
+		}
+		if made := time.Now().Add(-lag); made.Before(newest) {
+			t.Errorf("the picture went back by %v", newest.Sub(made))
+		}
+		newest = before.Add(-lag - time.Millisecond)
+		return newest.After(killed.Add(3 * time.Second))
+	})
+	p.waitText("state", "Live")
+}
+
 // The test's Chromium stands in for an iPhone as far as it can: it has that name, only a managed
 // Media Source, and no RTP transforms. The page is in a folder, in a frame of the club's site.
 func TestAPhoneJoinsPastDeadEntryPeersAndSurvivesALockedScreen(t *testing.T) {
@@ -242,7 +267,7 @@ func TestABrowserThatCannotRunUmbraSaysWhyAndUsesTheGateway(t *testing.T) {
 	p.waitText("verified", "Not verified")
 	p.look("site-gateway")
 
-	blocked.waitText("warnings", "does not let the broadcast through")
+	blocked.waitText("warnings", "Nothing comes back from the broadcast on this network")
 	eventually(t, "the gateway's picture on the blocked network", func() bool { return blocked.pictureLag() < 2*livePromise })
 	eval[bool](blocked, "window.unblocked = true")
 	blocked.waitFresh("the network's opening")
@@ -264,7 +289,19 @@ func TestTheReplayPlaysInTheBrowserWithTheOriginGone(t *testing.T) {
 		origin.getJSON("/archive/items?stream=1&limit=1", &listing)
 		return listing.Total >= seconds
 	})
+	// A page that names no keeper learns them from the origin, and a page that has watched remembers them.
+	early := serveSite(t, origin.Link)
+	watcher := openPage(t, early.HTTP+"/?replay")
+	watcher.waitText("clock", "Shown live at")
+	watcher.visit(early.HTTP)
+	eventually(t, "the page to hear of keepers", func() bool {
+		var s struct{ Keepers []string }
+		early.getJSON("/status", &s)
+		return len(s.Keepers) > 0
+	})
 	origin.kill()
+	watcher.visit(early.HTTP + "/?replay")
+	watcher.waitText("clock", "Shown live at")
 
 	// The link names a dead keeper and one that lives, and the first chunk to arrive is spoilt on its way.
 	address := serveSite(t, origin.Link+"/keepers/"+ownPort(t)+","+keepers[0]).HTTP

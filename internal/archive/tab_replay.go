@@ -79,38 +79,60 @@ func newTabReplay() *tabReplay {
 	return r
 }
 
-// ServeTab answers one browser until it hangs up. pace waits until so many bytes may be sent, and returns false if they may not yet.
-func (p *Peer) ServeTab(channel io.ReadWriteCloser, from netip.AddrPort, pace func(bytes int) bool) {
+// Pacer waits until so many bytes may be sent, and returns false if they may not yet.
+type Pacer func(bytes int) bool
+
+// ServeTab answers one browser until it hangs up. A peer that keeps nothing, or is busy, only names keepers.
+func (p *Peer) ServeTab(channel io.ReadWriteCloser, from netip.AddrPort, pace Pacer) {
 	k, archive := p.keeper.Load(), p.own.Load()
 	if k == nil {
+		serveTab(channel, pace, p.KnownKeepers, nil)
 		return
 	}
+	keepers := func() []netip.AddrPort { return openKeepers(k) }
 	admitted, leave := p.tabs.admit(from.Addr())
 	defer leave()
+	if !admitted {
+		serveTab(channel, pace, keepers, nil)
+		return
+	}
+	serveTab(channel, pace, keepers, func(ctx context.Context, request string) ([]byte, error) {
+		if request == "list" {
+			return p.tabs.wholeList(ctx, *archive)
+		}
+		return p.tabs.chunk(ctx, *archive, k.Catalogue, request)
+	})
+}
+
+// ServeTab names keepers to a browser whose page was written before there were any.
+func (o *Origin) ServeTab(channel io.ReadWriteCloser, pace Pacer) {
+	serveTab(channel, pace, o.SomeKeepers, nil)
+}
+
+// serveTab answers each request in turn. If fetch is nil, it is busy for all but "keepers", and soon hangs up.
+func serveTab(channel io.ReadWriteCloser, pace Pacer, keepers func() []netip.AddrPort, fetch func(context.Context, string) ([]byte, error)) {
 	ctx, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
 	context.AfterFunc(ctx, func() { channel.Close() })
-	late := time.AfterFunc(tabPatience, hangUp)
+	late := time.AfterFunc(tabPatience/10, hangUp)
 	defer late.Stop()
 
 	requests := bufio.NewScanner(channel)
 	requests.Buffer(nil, maxTabRequest)
 	for requests.Scan() {
-		late.Reset(tabPatience)
+		if fetch != nil {
+			late.Reset(tabPatience)
+		}
 		kind, body, err := byte(tabAnswered), []byte(nil), error(nil)
 		switch request := requests.Text(); {
 		case request == "keepers":
-			body = someKeepers(k)
-		case !admitted:
+			body = someOf(keepers())
+		case fetch == nil:
 			kind = tabBusy
-			late.Reset(time.Second)
-		case request == "list":
-			body, err = p.tabs.wholeList(ctx, *archive)
 		default:
-			body, err = p.tabs.chunk(ctx, *archive, k.Catalogue, request)
-		}
-		if err != nil {
-			kind, body = tabUnavailable, nil
+			if body, err = fetch(ctx, request); err != nil {
+				kind, body = tabUnavailable, nil
+			}
 		}
 		head := append(binary.BigEndian.AppendUint32(nil, uint32(1+len(body))), kind)
 		for part := range slices.Chunk(append(head, body...), pacedBytes) {
@@ -144,15 +166,23 @@ func (r *tabReplay) admit(from netip.Addr) (admitted bool, leave func()) {
 	}
 }
 
-func someKeepers(k *keeper.Keeper) []byte {
+func openKeepers(k *keeper.Keeper) (addrs []netip.AddrPort) {
 	present, _ := k.View(nil)
-	var addrs []string
-	for _, i := range rand.Perm(len(present)) {
-		if other := present[i]; other.Open && len(addrs) < tabKeepers {
-			addrs = append(addrs, other.Addr.String())
+	for _, other := range present {
+		if other.Open {
+			addrs = append(addrs, other.Addr)
 		}
 	}
-	return []byte(strings.Join(addrs, " "))
+	return addrs
+}
+
+// someOf returns up to tabKeepers of the addresses, with spaces between them.
+func someOf(addrs []netip.AddrPort) []byte {
+	var some []string
+	for _, i := range rand.Perm(len(addrs))[:min(len(addrs), tabKeepers)] {
+		some = append(some, addrs[i].String())
+	}
+	return []byte(strings.Join(some, " "))
 }
 
 // wholeList returns a gzipped tabList of the chunks that can be fetched.

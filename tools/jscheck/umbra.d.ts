@@ -17,6 +17,8 @@ interface Status {
   lag_s: number;
   wait_s: number;
   unanswered_s: number;
+  /** Only from a node in the page: some that the origin has named. */
+  keepers?: string[];
   parent: string;
   waiting_for?: "room" | "connection" | "source" | "download";
   origin_time_ms?: number;

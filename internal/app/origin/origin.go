@@ -156,8 +156,9 @@ func (o *origin) makeRoot() (err error) {
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.cfg.Rate, health: o.Health}}
 	err = o.NewPeer(peer.Config{
-		Key:  o.machineKey(),
-		Sink: chunkSink(keep.Chunk),
+		Key:    o.machineKey(),
+		Sink:   chunkSink(keep.Chunk),
+		Stream: func(channel io.ReadWriteCloser, _ netip.AddrPort) { keep.ServeTab(channel, o.Socket.ShareQUICLimit) },
 		Origin: &tree.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),

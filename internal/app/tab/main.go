@@ -21,7 +21,7 @@ var worker = js.Global()
 func main() {
 	start := worker.Get("start")
 	broadcast := bytesOf(start.Get("key"))
-	obey := (&replayer{broadcast: broadcast, anchors: addresses(start.Get("keepers"))}).obey
+	obey := (&replayer{broadcast: broadcast, anchors: append(addresses(start.Get("origins")), addresses(start.Get("keepers"))...)}).obey
 	if !start.Get("replay").Truthy() {
 		n := newNode(broadcast, start)
 		obey = n.obey

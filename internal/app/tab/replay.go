@@ -15,7 +15,7 @@ import (
 // replayer checks the chunks that the page fetches from keepers, and gives back their video.
 type replayer struct {
 	broadcast ed25519.PublicKey
-	anchors   []netip.AddrPort // the keepers that the page names
+	anchors   []netip.AddrPort // the addresses that the page names
 	output    output
 	last      uint64 // the last chunk since the decoder started
 }

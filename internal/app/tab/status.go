@@ -16,11 +16,15 @@ func (n *node) postStatus(now unit.Instant) {
 	for i, c := range s.Children {
 		children[i] = object{"peer": nameOf(c.Peer), "size": c.Size}
 	}
+	keepers := make([]any, len(s.Keepers))
+	for i, addr := range s.Keepers {
+		keepers[i] = addr.String()
+	}
 	c := s.Counters
 	status := object{
 		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
 		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
-		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience,
+		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience, "keepers": keepers,
 		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
 		"counters": object{
 			"chunks": c.Chunks, "gaps": c.Gaps, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,

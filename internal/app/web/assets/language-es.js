@@ -159,7 +159,7 @@ export const sentences = {
   "So it comes from the organisers' gateway.": "Por eso viene del servidor de la organización.",
   "So says the organisers' gateway.": "Así lo indica el servidor de la organización.",
   "Waiting for the organisers' gateway": "Esperando al servidor de la organización",
-  "This network does not let the broadcast through.": "Esta red no deja pasar la emisión.",
+  "Nothing comes back from the broadcast on this network.": "En esta red no llega ninguna respuesta de la emisión.",
   "Cannot play": "No se puede reproducir",
   "It cannot play the gateway's HLS either.": "Tampoco puede reproducir el HLS del servidor.",
   "Try another browser, or give the link at the foot of this page to the program umbra.": "Prueba otro navegador, o usa el programa umbra con el enlace que hay al pie de esta página.",

@@ -97,14 +97,18 @@ export class Keepers {
   #changes = new EventTarget();
   #triedAt = -Infinity;
   #allowed;
+  /** How many answers that name keepers are on their way. */
+  #learning = 0;
 
   /**
    * @param {string[]} addresses
+   * @param {string[]} guides peers that can name keepers, and are asked last
    * @param {(addresses: string[]) => Promise<string[]>} allowed picks those that the page may connect to, of some that a keeper names
    */
-  constructor(addresses, allowed) {
+  constructor(addresses, guides, allowed) {
     this.#allowed = allowed;
     this.#learn(addresses);
+    this.#learn(guides, 0);
   }
 
   /**
@@ -131,11 +135,11 @@ export class Keepers {
     this.#known.set(address, Infinity);
   }
 
-  /** @param {string[]} addresses */
-  #learn(addresses) {
+  /** @param {string[]} addresses @param {number} before is subtracted from their times */
+  #learn(addresses, before = 1) {
     for (const address of addresses) {
       // The times are all in the past, and put the keepers in a random order.
-      if (!this.#known.has(address) && this.#known.size < MAX_KNOWN) this.#known.set(address, -Math.random());
+      if (!this.#known.has(address) && this.#known.size < MAX_KNOWN) this.#known.set(address, -before - Math.random());
     }
   }
 
@@ -146,9 +150,17 @@ export class Keepers {
       const [best] = usable.filter(({ state }) => state === "open").sort((a, b) => a.load - b.load);
       const [next] = [...this.#known].filter(([address, from]) => from <= began && !refused.has(address)).sort((a, b) => a[1] - b[1]);
       if (next && (usable.length < WANTED || !best && performance.now() - this.#triedAt > TRY_NEXT_MS)) this.#connect(next[0]);
-      else if (best || usable.length === 0) return best;
-      else await new Promise((look) => this.#changes.addEventListener("change", look, { once: true }) ?? setTimeout(look, TRY_NEXT_MS));
+      else if (best || usable.length + this.#learning === 0) return best;
+      else await this.#change();
     }
+  }
+
+  /** Waits until a keeper's state changes, or it is time to try another. */
+  #change() {
+    return new Promise((look) => {
+      this.#changes.addEventListener("change", look, { once: true });
+      setTimeout(look, TRY_NEXT_MS);
+    });
   }
 
   /** @param {string} address */
@@ -172,7 +184,10 @@ export class Keepers {
 
   /** @param {Keeper} keeper */
   async #askForOthers(keeper) {
+    this.#learning++;
     const answer = await keeper.ask("keepers");
     if (answer) this.#learn(await this.#allowed(new TextDecoder().decode(answer.subarray(1, 1024)).split(" ")));
+    this.#learning--;
+    this.#changes.dispatchEvent(new Event("change"));
   }
 }

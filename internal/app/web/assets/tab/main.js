@@ -7,14 +7,20 @@ import { openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
 import { FedPicture } from "./fed.js";
 import { join } from "./join.js";
+import { recall, remember } from "./memory.js";
 import { missingFeature } from "./node.js";
 import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
 const UNANSWERED_S = 8;
+const MAX_REMEMBERED = 16;
 
 /** @type {Broadcast} */
 const broadcast = JSON.parse(find("broadcast", HTMLScriptElement).text);
+// The page may have been written before there were keepers, so those that the broadcast names are remembered for the replay.
+const KEEPERS = `umbra-keepers-${broadcast.key}`;
+let remembered = recall("localStorage", KEEPERS).split(" ").filter(Boolean);
+broadcast.keepers.push(...remembered);
 const replaying = new URLSearchParams(location.search).has("replay");
 const USE_THE_PROGRAM = "Try another browser, or give the link at the foot of this page to the program umbra.";
 
@@ -65,9 +71,15 @@ function giveUp(why) {
 
 /** @param {Status} status */
 async function follow(status) {
+  const named = status.keepers?.filter((address) => !remembered.includes(address)) ?? [];
+  if (named.length) {
+    remembered = [...named, ...remembered].slice(0, MAX_REMEMBERED);
+    remember("localStorage", KEEPERS, remembered.join(" "));
+    view.keepers = remembered.length;
+  }
   const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
-  if (cutOff && broadcast.gateway && !leaveGateway) return useGateway("This network does not let the broadcast through.");
+  if (cutOff && !status.counters.chunks && broadcast.gateway && !leaveGateway) return useGateway("Nothing comes back from the broadcast on this network.");
   if (leaveGateway && status.state !== "live" && status.state !== "ended") return;
   if (leaveGateway) {
     const leaving = leaveGateway;

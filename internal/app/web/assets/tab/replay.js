@@ -53,7 +53,7 @@ export class Replay extends Screen {
       if (message.kind === "failed") fail(message.why);
       if (message.kind === "segment") this.#add(message);
     });
-    this.#keepers = new Keepers(broadcast.keepers, async (addresses) => (await this.#node.ask({ kind: "keepers", addresses })).allowed ?? []);
+    this.#keepers = new Keepers(broadcast.keepers, [...broadcast.entries, ...broadcast.origins], async (addresses) => (await this.#node.ask({ kind: "keepers", addresses })).allowed ?? []);
     video.addEventListener("seeking", () => {
       const { buffered, currentTime } = video;
       const held = buffered.length > 0 && currentTime >= buffered.start(0) && currentTime <= buffered.end(buffered.length - 1);
