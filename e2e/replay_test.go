@@ -3,44 +3,58 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/media/mediatest"
 )
 
-// archivedShow starts an origin, three keepers and a viewer, and archives about so many seconds from each of the encoders.
-func archivedShow(t *testing.T, seconds int, encoders ...[]string) (origin, viewer *node) {
-	origin = startOrigin(t, "--listen", ownPort(t))
+// startArchiving starts an origin, three keepers and a viewer.
+func startArchiving(t *testing.T) (origin, viewer *node) {
+	origin = startOrigin(t)
 	startKeepers(t, origin, 3)
-	viewer = startViewer(t, origin.Link, "--http", ownPort(t))
-	for i, settings := range encoders {
-		encoder := publish(t, origin.RTMPURL, settings...)
-		eventually(t, "the show to be archived", func() bool {
-			_, list := viewer.get("/archive/replay/replay.m3u8")
-			return strings.Count(string(list), ".m4s") >= (i+1)*seconds
-		})
-		encoder.stop()
-	}
-	origin.waitState("source-idle")
-	return origin, viewer
+	return origin, startViewer(t, origin.Link, "--http", ownPort(t))
 }
 
+func (n *node) waitReplay(segments int) {
+	n.t.Helper()
+	eventually(n.t, "the show to be archived", func() bool {
+		_, list := n.get("/archive/replay/replay.m3u8")
+		return strings.Count(string(list), ".m4s") >= segments
+	})
+}
+
+// The second encoder's sound ends a second before its picture, as when one that looks ahead is stopped.
 func TestTheReplayEndsAfterAChangeOfSize(t *testing.T) {
 	t.Parallel()
-	// An encoder that looks ahead sends its last seconds at once when it is stopped.
-	lookAhead := []string{"-tune", "film", "-bf", "2"}
-	origin, viewer := archivedShow(t, 3, lookAhead, append(lookAhead, "-vf", "scale=1280:720,setsar=1"))
-	origin.control("end", "", 204)
+	origin, viewer := startArchiving(t)
+	large, err := media.Parse(mediatest.Encoded(t, "-s 1280x720 -b:v 500k -g 20 -bf 0 -ar 48000"))
+	must(t, err)
+	for _, data := range [][]byte{
+		mediatest.Encoded(t, "-s 640x360 -b:v 500k -bf 0 -ar 48000 -t 1"),
+		mediatest.Chunk(t, media.Content{Settings: large.Settings, Break: true, Video: large.Video[:20], Audio: large.Audio[:37]}),
+		mediatest.Chunk(t, media.Content{Settings: large.Settings, Video: large.Video[20:40], Audio: large.Audio[37:41]}),
+		mediatest.Chunk(t, media.Content{Settings: large.Settings, Video: large.Video[40:46]}),
+	} {
+		postBody(t, origin, "/source", fmt.Sprintf(`{"event":"chunk","size":%d}`+"\n%s", len(data), data))
+		time.Sleep(time.Second)
+	}
+	viewer.waitReplay(4)
 	p := openPage(t, viewer.HTTP+"/browse")
 	p.click("#play")
 	eventually(t, "the replay to end", func() bool {
-		return eval[bool](p, `(v => v.ended && v.videoHeight == 720)(document.querySelector("video"))`)
+		return eval[bool](p, `(v => v.ended && v.videoHeight == 720 && v.duration > 2.7)(document.querySelector("video"))`)
 	})
 }
 
 func TestTheReplayOutlastsARestartOfUmbra(t *testing.T) {
 	t.Parallel()
-	origin, viewer := archivedShow(t, 9, nil)
+	origin, viewer := startArchiving(t)
+	publish(t, origin.RTMPURL)
+	viewer.waitReplay(9)
 	origin.control("end", "", 204)
 	p := openPage(t, viewer.HTTP+"/browse")
 	// The player keeps only 2 s in hand, as it would keep half a minute of a long show.
