@@ -1,9 +1,11 @@
 // Package tree is the live protocol. A Node joins the tree, relays slices, repairs the
 // tree when peers leave, and improves it as stronger ones come. It is built from these parts:
 //
-//	upstream    a viewer's parent, standby and questions to the origin
+//	upstream    a viewer's parent, standby and questions for a place
 //	downstream  a node's children and what it knows of its subtree
-//	admission   which joiners the origin lets in
+//	permit      a joiner's right to a slot
+//	admission   which joiners get a permit
+//	stamp       the origin's time, signed for many viewers at once
 //	census      how many people are watching, behind or queued
 //	promotion   which peers should move up
 //	measure     a viewer's upload
