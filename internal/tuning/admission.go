@@ -50,6 +50,8 @@ const (
 	ReserveCrowd = 1 << 16
 	// A class is short when the origin has twice the permits that it holds back, and ShortMargin more, or fewer.
 	ShortMargin = 4
+	// RoomPerPermit free slots in the summaries count as much as one permit that has reached the origin.
+	RoomPerPermit = 4
 	// The origin holds permits for a viewer in need for NeedLasts after its last question.
 	NeedLasts = OrphanRetry + 500*time.Millisecond
 	// Relays fill more of their upload when viewers and joiners would take TightFill of the usual slots. They stop

@@ -146,14 +146,16 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 
 // judge decides whether the class is short of permits, and whether its relays should fill more of their upload.
 // The permits that the origin has just handed out count as supply, so its own work cannot keep a class short.
+// So does a part of the room that is reported, because in a rush entry peers use up most permits before they get here.
 func (a *account) judge(now unit.Instant, stock, low int, t *wire.ClassTotals) {
-	supply := stock + int(a.handed)
+	reported := int(t.Room) / tuning.RoomPerPermit
+	supply := max(stock+int(a.handed), reported)
 	a.short = supply <= low || a.short && supply <= low*3/2
 	fill := float64(int(t.Fed)+a.queue.length()) / float64(max(t.Usual, 1))
 	if fill > tuning.EasyFill || a.short {
 		a.pressedAt = now
 	}
-	starved := stock <= a.held || a.short && fill > tuning.EasyFill
+	starved := max(stock, reported) <= a.held || a.short && fill > tuning.EasyFill
 	a.tight = starved || fill > tuning.TightFill || a.tight && fill > tuning.AmpleFill && now.Sub(a.pressedAt) < tuning.EaseAfter
 }
 

@@ -18,6 +18,9 @@ func (q *question) take(offers []wire.Offer, closed wire.ReachClasses, first boo
 // forLeaf returns a permit for a joiner that is not known to bring room, and a second while room is ample.
 func (q *question) forLeaf(closed wire.ReachClasses) []wire.Offer {
 	offers := q.take(nil, closed, false)
+	if len(offers) == 0 && q.Gate == nil { // Most permits that were passed on go unused while the class is not short.
+		return q.take(nil, closed, true)
+	}
 	if tight := q.Node.Bulletins.Newest.Tight; len(offers) > 0 && !tight.Has(q.class) {
 		offers = q.take(offers, closed|tight, false)
 	}

@@ -140,6 +140,9 @@ func (cs *Children) free(now unit.Instant) int {
 	if now < cs.doubtedUntil {
 		free = min(free, cs.delivered-cs.Staying())
 	}
+	if now < cs.neededUntil && cs.node.Position.Short != 0 {
+		return 0
+	}
 	if now < max(cs.heldUntil, cs.neededUntil) {
 		free--
 	}

@@ -35,7 +35,7 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 	} else if reply.Answer == wire.Full && m.Intent != wire.Climb {
 		reply.Offers = r.subtree.redirect(now, &l.Peer.Contact, m)
 	}
-	if m.Intent == wire.Need && reply.Answer != wire.Granted && m.Lead == 0 {
+	if (m.Intent == wire.Need || m.Intent >= wire.Displaced && m.Intent.Feeds() && reply.Answer == wire.Stale && r.node.Position.Short != 0) && reply.Answer != wire.Granted && m.Lead == 0 {
 		r.children.neededUntil = now.Add(tuning.NeedLasts)
 	}
 	r.node.Conns.Send(now, l.Conn, reply)

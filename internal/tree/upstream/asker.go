@@ -331,7 +331,7 @@ func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named,
 	}
 	if m.Verdict == wire.Queued && q.toOrigin {
 		a.u.player.Waiting, a.wait = playout.Queued, m.Wait
-		if m.Retry < tuning.EntriesFirst && compared {
+		if m.Retry < tuning.EntriesFirst && compared && m.Bulletin != nil && m.Bulletin.Short != 0 {
 			a.entries = a.entries[:0]
 		}
 	}
