@@ -79,8 +79,8 @@ func TestDemoFromAReleaseOfAClone(t *testing.T) {
 
 func checkDemo(t *testing.T, demo *node) {
 	var ready struct {
-		Console string
-		Keepers []string
+		Site, Console string
+		Keepers       []string
 	}
 	must(t, json.NewDecoder(strings.NewReader(demo.stdout.String())).Decode(&ready))
 
@@ -90,6 +90,11 @@ func checkDemo(t *testing.T, demo *node) {
 		return eval[int](player, `document.querySelector("video").getVideoPlaybackQuality().totalVideoFrames`) > 90
 	})
 	player.look("demo-viewer")
+	tab := openPage(t, ready.Site)
+	tab.waitText("state", "Live")
+	tab.look("demo-site")
+	tab.visit(ready.Site + "/?replay")
+	tab.waitText("clock", "Shown live at")
 
 	console := openPage(t, ready.Console)
 	eventually(t, "the console to count the viewers", func() bool {

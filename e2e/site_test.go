@@ -40,7 +40,10 @@ func writeSite(link string, flags ...string) (site.Files, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	if out, err := exec.Command(umbraPath, append([]string{"site", link, "--out", dir}, flags...)...).CombinedOutput(); err != nil {
+	// A program that was built from source needs no checkout, no PATH, no network and none of its builder's settings.
+	cmd := exec.Command(umbraPath, append([]string{"site", link, "--out", "."}, flags...)...)
+	cmd.Dir, cmd.Env = dir, []string{"GOCACHE=" + os.Getenv("GOCACHE"), "GOPROXY=off"}
+	if out, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("umbra site: %w: %s", err, out)
 	}
 	return site.Read(os.DirFS(dir), ".")

@@ -21,6 +21,7 @@ describes the product as it is today.
 - [How a chunk is cut into MP4 fragments](fragments.md)
 - [Joining chunks into one stream for players](players.md)
 - [Keeping the browser's picture close to live](picture.md)
+- [Building and shrinking the browser's WebAssembly](webassembly-build.md), and [the replay in a browser](browser-replay.md)
 - [The console's picture of the tree](console.md), and [counting people](counting-people.md)
 
 ## Sending the stream

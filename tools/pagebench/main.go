@@ -28,6 +28,7 @@ var (
 	hold     = flag.Duration("hold", 20*time.Second, "how long each one watches")
 	children = flag.Int("children", 0, "put the browser below the origin, with this many programs to feed, of which one is replaced each minute")
 	decode   = flag.Bool("decode", true, "give the video to the decoder; false shows what umbra alone costs")
+	replay   = flag.Bool("replay", false, "archive a show on four keepers with 10 Mbps each, stop the origin, and open the replay")
 	rtt      = flag.Duration("rtt", 80*time.Millisecond, "the round trip between any two peers")
 	webRTT   = flag.Duration("web-rtt", 80*time.Millisecond, "the round trip to the web host, at least half of -rtt")
 	loss     = flag.Float64("loss", 0, "the share of packets that each path loses")

@@ -98,8 +98,12 @@ func (w *world) trial(ctx context.Context, number int) result {
 	server := w.serveSite(samples)
 	h := w.addHost(netmodel.ConeNAT, 20, *download)
 	defer os.RemoveAll(h.folder)
+	address := server.URL
+	if *replay {
+		address += "/?replay"
+	}
 	waiting := filepath.Join(h.folder, "tap.html")
-	check(os.WriteFile(waiting, fmt.Appendf(nil, "<script>setTimeout(() => location = %q, %d)</script>", server.URL, 3000+rand.N(1000)), 0o644))
+	check(os.WriteFile(waiting, fmt.Appendf(nil, "<script>setTimeout(() => location = %q, %d)</script>", address, 3000+rand.N(1000)), 0o644))
 	cmd, err := browser.Command(ctx, browser.Config{Program: *program, Profile: h.folder, Address: "file://" + waiting, Phone: *phone})
 	check(err)
 	if *program == browser.Chromium {
@@ -124,7 +128,7 @@ func (w *world) trial(ctx context.Context, number int) result {
 		if from.AtMS == 0 {
 			go w.keepChildren(ctx)
 		}
-		if *decode {
+		if *decode && !*replay {
 			r.lagsS = append(r.lagsS, s.LagMS/1000)
 		}
 		// With children, the first stretch holds the time in which they join, so a long trial's later ones count.

@@ -46,8 +46,23 @@ func newWorld(ctx context.Context) *world {
 	check(err)
 	w := &world{sw: sw}
 	h := w.addHost(netmodel.Open, 100, 100)
-	origin := w.start(ctx, h, "origin", "--advertise", h.ip+":7400", "--rtmp", launch.AnyPort, "--upload", oneSlot)
+	onAir, endShow := context.WithCancel(ctx)
+	context.AfterFunc(ctx, endShow)
+	upload := oneSlot
+	if *replay {
+		upload = "60Mbps"
+	}
+	origin := w.start(onAir, h, "origin", "--advertise", h.ip+":7400", "--rtmp", launch.AnyPort, "--upload", upload)
 	w.link = origin.Link
+	if *replay {
+		var keepers []string
+		for range 4 {
+			keeper := w.addHost(netmodel.Open, 10, 100)
+			w.start(ctx, keeper, "keep", origin.Link, "--keep", "1GB")
+			keepers = append(keepers, keeper.ip+":7400")
+		}
+		w.link += "/keepers/" + strings.Join(keepers, ",")
+	}
 
 	encoder := exec.CommandContext(ctx, "ffmpeg", strings.Fields(strings.Join([]string{clockstream.Input, clockstream.Encoding, fullRate, "-f flv", origin.RTMPURL}, " "))...)
 	frames, err := encoder.StdinPipe()
@@ -60,7 +75,11 @@ func newWorld(ctx context.Context) *world {
 	check(fabric.Run(write))
 	w.files, err = site.Read(os.DirFS(h.folder+"/site"), ".")
 	check(err)
-	if *children > 0 {
+	if *replay {
+		time.Sleep(*hold + settling)
+		endShow()
+	}
+	if *children > 0 || *replay {
 		return w
 	}
 	// The first relay feeds two leaves and the second, below which all the room is.

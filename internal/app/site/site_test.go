@@ -1,0 +1,70 @@
+package site
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"umbra/internal/net/invite"
+)
+
+func TestAnyChangeOfTheSourceRenamesTheNode(t *testing.T) {
+	names := map[string]bool{}
+	for _, source := range []fstest.MapFS{
+		{"a.go": {Data: []byte("1")}},
+		{"a.go": {Data: []byte("2")}},
+		{"b.go": {Data: []byte("1")}},
+		{"a.go": {Data: []byte("1")}, "b.go": {}},
+	} {
+		names[NodeName(source)] = true
+	}
+	if len(names) != 4 {
+		t.Errorf("four sources have the names %v", names)
+	}
+}
+
+func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
+	link := invite.Link{Key: make([]byte, 32), Origins: []invite.Address{{Host: "2001:db8::1", Port: 7400}}}
+	node := Files{moduleFile: []byte("module"), glueFile: []byte("glue")}
+	gateway, err := ParseGateway(` HTTPS://live.example.org/a"</script>/ `)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, cfg := range []Config{{Link: link}, {Link: link, Gateway: gateway}} {
+		files, err := Build(t.Context(), cfg, node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		names, page := strings.Join(slices.Sorted(maps.Keys(files)), " "), string(files[Home])
+		for name, want := range map[string]bool{
+			"tab/node.bin": true, "tab/wasm_exec.js": true, "tab/links.js": true, "tab/replay.js": true, "base.css": true,
+			"hls.light.min.js": cfg.Gateway != nil, "console.js": false, "viewer.js": false,
+		} {
+			if strings.Contains(names, name) != want {
+				t.Errorf("%s is in the site: %v", name, !want)
+			}
+		}
+		if strings.Contains(page, `="/`) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 2 {
+			t.Errorf("the page has an absolute path, no origin or a stray tag:\n%s", page)
+		}
+	}
+}
+
+func TestShrinkKeepsWhatMemoryStartsWith(t *testing.T) {
+	module := func(data ...byte) []byte {
+		return slices.Concat([]byte("\x00asm\x01\x00\x00\x00"), []byte{1, 1, 0, dataSection, byte(len(data))}, data, []byte{0, 1, 0})
+	}
+	two := module(2, 0, opConst, 4, opEnd, 1, 'b', 0, opConst, 1, opEnd, 1, 'a')
+	want := module(1, 0, opConst, 0, opEnd, 5, 0, 'a', 0, 0, 'b')
+	if got, err := shrink(two); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("got %x (%v), want %x", got, err, want)
+	}
+	for cut := range len(two) - 3 {
+		if _, err := shrink(two[:cut]); err == nil {
+			t.Errorf("a module cut to %d bytes was taken", cut)
+		}
+	}
+}
