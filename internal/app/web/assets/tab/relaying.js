@@ -43,7 +43,7 @@ export class Relaying {
   show(status) {
     this.#status = status;
     write({ "relaying-notice": this.#notice(), "relaying-switch": this.#allowed ? "Stop passing it on" : "Pass it on" });
-    show({ "relaying": status?.state !== "ended", "relaying-switch": !this.leaf && !isMetered() });
+    show({ "relaying": status?.state !== "ended", "relaying-switch": !this.leaf && !isMetered(), "carrying": this.on, "carrying-detail": this.on });
   }
 
   hide() {
