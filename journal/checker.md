@@ -86,7 +86,7 @@ was wrongly queued while 17% of the chunks were lost in the queue.
 | **Group hosts by reach, and test every set of groups against the slots that can feed it** | Built (a657c91). By Hall's theorem that is exact. The tightest set also gives the maximum flow, which `room_used` needs. |
 
 On the tree of b90d308, `alert-small` then has 8,712 wrongly queued, and `fibre` 530. The flow takes every relay to be fed,
-which overstates it where the relays themselves cannot get in. It leaves out feeding within a home.
+which overstates it where the relays themselves cannot get in. One slot is set aside for the rest of the crowd to hang from the origin, which matters in a crowd of dozens. It leaves out feeding within a home.
 
 More safe slots make room short less often, and `lost-to-joiner` applies only while it is. So that the test loses nothing by
 this, room is also short whenever somebody has waited 5 s.

@@ -166,13 +166,21 @@ func (r *room) cuts() (cuts []cut) {
 	return cuts
 }
 
+// root is the slot that the groups outside a cut need from its feeders, to hang from the origin at all.
+func (r *room) root(c cut, count counter, tick int) int {
+	if c.feeders&(1<<r.groupOf(OriginHost)) == 0 {
+		return 0
+	}
+	return min(1, r.sum(r.all()&^c.viewers, count, tick))
+}
+
 // crowded returns, for each group, when it was in a set that needed fullPercent or more of the safe slots within its reach.
 func (r *room) crowded(need counter) []spans {
 	crowded, cuts := make([]spans, len(r.groups)), r.cuts()
 	for i := range r.ticks() {
 		var full uint
 		for _, c := range cuts {
-			if 100*r.sum(c.viewers, need, i) >= fullPercent*r.sum(c.feeders, safeSlots, i) {
+			if 100*(r.sum(c.viewers, need, i)+r.root(c, need, i)) >= fullPercent*r.sum(c.feeders, safeSlots, i) {
 				full |= c.viewers
 			}
 		}
@@ -200,7 +208,7 @@ func (r *room) safeSlotsAt(cuts []cut, tick int) int {
 func (r *room) mostFed(cuts []cut, tick int) int {
 	most := r.sum(r.all(), running, tick)
 	for _, c := range cuts {
-		most = min(most, r.sum(r.all()&^c.viewers, running, tick)+r.sum(c.feeders, tightSlots, tick))
+		most = min(most, r.sum(r.all()&^c.viewers, running, tick)+r.sum(c.feeders, tightSlots, tick)-r.root(c, running, tick))
 	}
 	return most
 }

@@ -98,7 +98,7 @@ func TestRoomUsed(t *testing.T) {
 		{"nobody waits", cone, cone, 3, 0, 1},
 		{"all could play", cone, cone, 8, 1, 9.0 / 10},
 		{"the slots are the limit", cone, cone, 11, 30, 12.0 / 16},
-		{"the relay is out of reach", cone, symmetric, 8, 30, 9.0 / 12},
+		{"the relay is out of reach", cone, symmetric, 8, 30, 9.0 / 11},
 		{"a symmetric NAT feeds open viewers", symmetric, Connection{}, 11, 30, 12.0 / 16},
 	} {
 		r := newRun()
