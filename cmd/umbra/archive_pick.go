@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ import (
 type pickFlags struct {
 	archiveFlags
 	telescope, name, from, to, at, within string
+	pagesAfter                            int  // so many items, if the command can take its list in pages
 	listsOnly                             bool // the command fetches nothing
 	stream                                bool
 	needsNewest                           bool // the command fails for a name whose newest version is unknown
@@ -78,6 +80,7 @@ type picked struct {
 	cmd    *cobra.Command
 	flags  *pickFlags
 	items  []catalogue.Item
+	pages  iter.Seq2[catalogue.Item, error] // in place of items, for a long list
 	signed map[*catalogue.Entry]catalogue.Signed
 	failed int
 	// coverage says up to what time the list of items is known to be complete.
@@ -115,7 +118,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			return err
 		}
 		filter.NoStream = filter.NoStream && s.edition == nil // an edition's chunks were chosen
-		found, err := client.Select(cmd.Context(), s.list, filter, keep)
+		found, err := p.selectItems(filter, keep, len(wanted) <= 1)
 		p.items = append(p.items, found.Items...)
 		coverage := found.Coverage
 		if i > 0 {
@@ -123,10 +126,13 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 		p.coverage = coverage
 		// What was found is still worth having, but the command must fail.
-		if errors.Is(err, client.ErrMayBeShort) && len(p.items) > 0 {
+		if errors.Is(err, client.ErrMayBeShort) && (len(p.items) > 0 || p.pages != nil) {
 			incomplete = err
 		} else if err != nil {
 			return err
+		}
+		if p.pages != nil {
+			break
 		}
 		for _, name := range filter.Unmatched(found.Items) {
 			if len((catalogue.Filter{Wanted: []string{name}}).Unmatched(found.Withdrawn)) == 0 {

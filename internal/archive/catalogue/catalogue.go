@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -275,13 +276,18 @@ func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err
 // Read gives use, in order, the entries of a run from that position on, until
 // it returns false. On finding damage it fails, and counts only the entries before that.
 func (c *Catalogue) Read(from Position, use func(Signed) bool) error {
+	return c.readUpTo(from, math.MaxInt32, use)
+}
+
+// readUpTo is Read for at most count entries, and reads nothing beyond them.
+func (c *Catalogue) readUpTo(from Position, count int, use func(Signed) bool) error {
 	c.mu.Lock()
 	ends := c.offsets(from.Run)
 	c.mu.Unlock()
 	if int(from.Index) >= len(ends)-1 {
 		return nil
 	}
-	err := readLog(c.fs, from, ends[from.Index], ends[len(ends)-1], use)
+	err := readLog(c.fs, from, ends[from.Index], ends[int(from.Index)+min(count, len(ends)-1-int(from.Index))], use)
 	if errors.Is(err, errTorn) || errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, c.load())
 	}
@@ -322,7 +328,7 @@ func (c *Catalogue) FindShort(id store.ShortID) (signed Signed, entry *Entry) {
 	c.mu.Lock()
 	l, known := c.shelves[id]
 	c.mu.Unlock()
-	if !known || c.Read(Position{l.run, l.index}, func(s Signed) bool { signed = s; return false }) != nil {
+	if !known || c.readUpTo(Position{l.run, l.index}, 1, func(s Signed) bool { signed = s; return false }) != nil {
 		return nil, nil
 	}
 	entry, err := signed.decode()

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"umbra/internal/base/codec"
@@ -45,8 +46,10 @@ type Matcher struct {
 	filter     Filter
 	paths      map[string]bool
 	hashes     map[[sha256.Size]byte]bool
+	ranges     func() []keyRange // keyRanges, worked out once
 	hashStarts map[hashStart]bool
-	isGlob     bool // the filter's Name
+	isGlob     bool   // the filter's Name
+	globEnd    string // the plain text that it ends in, which rules most names out ten times faster
 }
 
 // Matcher fails on a filter that is too large.
@@ -56,6 +59,8 @@ func (f Filter) Matcher() (*Matcher, error) {
 	}
 	f.Name, f.Telescope = FoldName(f.Name), FoldName(f.Telescope)
 	m := &Matcher{filter: f, paths: map[string]bool{}, hashes: map[[sha256.Size]byte]bool{}, hashStarts: map[hashStart]bool{}, isGlob: strings.ContainsAny(f.Name, `*?[\`)}
+	m.ranges = sync.OnceValue(m.keyRanges)
+	m.globEnd = f.Name[strings.LastIndexAny(f.Name, `*?]\`)+1:]
 	for _, want := range f.Wanted {
 		if sum, err := hex.DecodeString(strings.TrimSpace(want)); err == nil && len(sum) == sha256.Size {
 			m.hashes[[sha256.Size]byte(sum)], m.hashStarts[startOf([sha256.Size]byte(sum))] = true, true
@@ -115,17 +120,13 @@ func (m *Matcher) names(telescope, name string) bool {
 		return true
 	}
 	if !strings.Contains(text, "/") {
-		return m.isGlob && matchesGlob(text, name[strings.LastIndexByte(name, '/')+1:])
+		return m.isGlob && strings.HasSuffix(name, m.globEnd) && matchesGlob(text, name[strings.LastIndexByte(name, '/')+1:])
 	}
 	fromTop, full := strings.TrimPrefix(text, "/"), FoldName(telescope)+"/"+name
 	return strings.HasPrefix(full, fromTop) || m.isGlob && (matchesGlob(text, name) || matchesGlob(fromTop, full))
 }
 
 func matchesGlob(pattern, name string) bool {
-	// Most patterns end in plain text, which rules most names out ten times faster.
-	if !strings.HasSuffix(name, pattern[strings.LastIndexAny(pattern, `*?]\`)+1:]) {
-		return false
-	}
 	matched, _ := path.Match(pattern, name) // a malformed pattern matches nothing
 	return matched
 }

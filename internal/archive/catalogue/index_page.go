@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ type Query struct {
 	Folder string `cbor:",omitempty"`
 	Start  Cursor
 	Limit  int
-	// Count asks for the totals, which takes a look at every match.
+	// Count asks for the totals, which takes a look at every match. A folder has none.
 	Count bool `cbor:",omitempty"`
 	// Extra are entries that the catalogue may lack. The page is as if it had them.
 	Extra []Signed `cbor:",omitempty"`
@@ -66,30 +67,41 @@ func (c *Catalogue) Page(q Query) (Page, error) {
 		return Page{}, err
 	}
 	skip, limit := q.Start.Offset, min(q.Limit, MaxPageRows)
-	var shown []row
-	p.eachName(q, m, func(name []row) bool {
-		shown = append(shown[:0], name...)
-		passed := 0
-		for _, r := range distinctRows(shown) {
-			if !m.matchesRow(&r) {
-				continue
-			}
-			if skip > 0 {
-				skip--
-			} else if p.Next == nil && len(p.Rows) < limit && p.size < pageBytes {
-				err = p.addRow(r, name)
-			} else if p.Next == nil {
-				p.Next = &Cursor{[]byte(r.key), passed + p.passedOfKey(r.key)}
-			}
-			p.Files, p.Bytes, passed = p.Files+1, p.Bytes+r.size, passed+1
-			if err != nil {
-				return false
+	if q.Count && q.Folder == "" {
+		skip = p.count(q, m)
+	}
+	// Versions, and names in different Unicode forms, share a key.
+	key, passed := "", 0
+	for r, name := range p.matches(q, m) {
+		if r.key != key {
+			key, passed = r.key, 0
+		}
+		if skip--; skip < 0 && (len(p.Rows) >= limit || p.size >= pageBytes) {
+			p.Next = &Cursor{[]byte(key), passed}
+			break
+		} else if skip < 0 {
+			if err := p.addRow(*r, name); err != nil {
+				return Page{}, err
 			}
 		}
-		p.lastKey, p.passed = name[0].key, passed+p.passedOfKey(name[0].key)
-		return p.Next == nil || q.Count
-	})
-	return p.Page, err
+		passed++
+	}
+	return p.Page, nil
+}
+
+// matches yields each file that the query picks from its start's key on, with all rows of its name.
+func (p *pager) matches(q Query, m *Matcher) iter.Seq2[*row, []row] {
+	return func(yield func(*row, []row) bool) {
+		p.eachName(q, m, func(name []row) bool {
+			shown := distinctRows(name)
+			for i := range shown {
+				if m.matchesRow(&shown[i]) && !yield(&shown[i], name) {
+					return false
+				}
+			}
+			return true
+		})
+	}
 }
 
 // pager makes one page.
@@ -101,22 +113,12 @@ type pager struct {
 	extra     map[Position]Signed
 	read      map[Position]readEntry
 	size      int
-	// passed files had lastKey. Names in different Unicode forms share a key.
-	lastKey string
-	passed  int
 }
 
 type readEntry struct {
 	*Entry
 	signed Signed
 	place  int // in Page.Entries, or -1
-}
-
-func (p *pager) passedOfKey(key string) int {
-	if key == p.lastKey {
-		return p.passed
-	}
-	return 0
 }
 
 func (c *Catalogue) newPager(extra []Signed) (*pager, error) {
@@ -144,7 +146,7 @@ func (c *Catalogue) newPager(extra []Signed) (*pager, error) {
 
 // eachName gives use the rows of each name that the query may match, without the withdrawn ones.
 func (p *pager) eachName(q Query, m *Matcher, use func([]row) bool) {
-	ranges, folder := m.keyRanges(), ""
+	ranges, folder := slices.Clone(m.ranges()), ""
 	if q.Folder != "" {
 		folder = keyOf(strings.TrimPrefix(q.Folder, "/"))
 		ranges = []keyRange{{folder, folder + afterAll}}
@@ -185,7 +187,7 @@ func distinctRows(name []row) []row {
 		return name
 	}
 	seen := map[hashStart]bool{}
-	return slices.DeleteFunc(name, func(r row) bool {
+	return slices.DeleteFunc(slices.Clone(name), func(r row) bool {
 		repeat := seen[r.hash]
 		seen[r.hash] = true
 		return repeat
@@ -235,7 +237,7 @@ func (p *pager) entry(at Position) (e readEntry, err error) {
 		return known, nil
 	}
 	if e.signed, e.place = p.extra[at], -1; e.signed == nil {
-		err = p.catalogue.Read(at, func(s Signed) bool { e.signed = s; return false })
+		err = p.catalogue.readUpTo(at, 1, func(s Signed) bool { e.signed = s; return false })
 	}
 	if err == nil {
 		e.Entry, err = e.signed.decode()

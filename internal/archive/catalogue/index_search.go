@@ -3,6 +3,7 @@ package catalogue
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -42,15 +43,9 @@ func (c *Catalogue) candidates(from Heads, m *Matcher, use func(Signed) bool) er
 	c.mu.Lock()
 	all, found, chunkLogs := c.names.merged(), slices.Clone(c.names.records), maps.Clone(c.names.chunkLogs)
 	c.mu.Unlock()
-	for name := range all.names(m.keyRanges(), &m.filter) {
-		for i := range name {
-			if r := &name[i]; r.at.Index >= from[r.at.Run] && m.matchesRow(r) {
-				found = append(found, r.at)
-			}
-		}
-		if len(found) > maxCandidates {
-			return c.Since(from, use)
-		}
+	matching, few := all.matching(from, m)
+	if found = append(found, matching...); !few {
+		return c.Since(from, use)
 	}
 	if !m.mayPickChunks() {
 		clear(chunkLogs)
@@ -62,15 +57,14 @@ func (c *Catalogue) candidates(from Heads, m *Matcher, use func(Signed) bool) er
 	slices.SortFunc(found, func(a, b Position) int { return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Index, b.Index)) })
 	found, more := slices.Compact(found), true
 	for more && len(found) > 0 {
-		at := found[0]
-		found = found[1:]
-		err := c.Read(at, func(s Signed) bool {
-			if more = use(s); len(found) > 0 && found[0] == (Position{at.Run, s.Position().Index + 1}) && more {
-				found = found[1:]
-				return true
-			}
-			return more && chunkLogs[at.Run]
-		})
+		at, count := found[0], 1
+		for count < len(found) && found[count] == (Position{at.Run, at.Index + uint32(count)}) {
+			count++
+		}
+		if found = found[count:]; chunkLogs[at.Run] {
+			count = math.MaxInt32
+		}
+		err := c.readUpTo(at, count, func(s Signed) bool { more = use(s); return more })
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -26,6 +27,8 @@ const (
 	// maxPieces are under way over all shelves, which bounds memory.
 	maxPieces  = 120
 	maxEntries = 32
+	// maxOpenDirs are kept open for one entry, which bounds the descriptors.
+	maxOpenDirs = 4
 
 	// DownloadTimeout is long enough for gossip to spread a holder's new address, or news of a holder that
 	// the entry does not name.
@@ -52,12 +55,17 @@ type Download struct {
 	locations Locations
 	pieces    *semaphore.Weighted
 	report    sync.Mutex
-	naming    sync.Mutex // held between checking that a name is free and taking it
+	// One of naming is held between checking that a name is free and taking it. Names that a disk may confuse share one.
+	naming [64]sync.Mutex
 }
+
+var namingSeed = maphash.MakeSeed()
 
 type target struct {
 	catalogue.Item
 	name string
+	// dir is its folder, if that is open. Each step from the root would otherwise open every folder on the way again.
+	dir *os.Root
 }
 
 // Run fetches ordered items. One that fails does not stop the others.
@@ -72,7 +80,7 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 		if targets[e] == nil {
 			entries = append(entries, e)
 		}
-		t := target{items[i], name}
+		t := target{Item: items[i], name: name}
 		d.moveAside(system, t)
 		targets[e] = append(targets[e], t)
 	}
@@ -83,17 +91,59 @@ func (d *Download) Run(ctx context.Context, items []catalogue.Item) {
 			break
 		}
 		group.Try(func() error {
-			switch needed := slices.DeleteFunc(targets[e], d.settled); {
-			case len(needed) == 0:
-			case len(e.Files) == 1:
-				d.done(needed[0], d.fetchLarge(ctx, needed[0]))
-			default:
-				d.fetchPacked(ctx, needed)
-			}
+			d.fetchEntry(ctx, targets[e])
 			return nil
 		})
 	}
 	group.Wait()
+}
+
+// fetchEntry fetches the targets that one entry has.
+func (d *Download) fetchEntry(ctx context.Context, targets []target) {
+	var needed []target
+	dirs := map[string]*os.Root{}
+	defer func() {
+		for _, dir := range dirs {
+			dir.Close()
+		}
+	}()
+	for _, t := range targets {
+		var err error
+		if t.dir, err = d.openDir(filepath.Dir(t.name), dirs); err != nil {
+			d.done(t, err)
+		} else if !d.settled(t) {
+			needed = append(needed, t)
+		}
+	}
+	switch {
+	case len(needed) == 0:
+	case len(needed[0].Entry.Files) == 1:
+		d.done(needed[0], d.fetchLarge(ctx, needed[0]))
+	default:
+		d.fetchPacked(ctx, needed)
+	}
+}
+
+// openDir makes a folder, and keeps it in dirs. Once an entry has maxOpenDirs, it gives nil for any other.
+func (d *Download) openDir(name string, dirs map[string]*os.Root) (dir *os.Root, err error) {
+	if dir = dirs[name]; dir != nil {
+		return dir, nil
+	}
+	if err = d.Root.MkdirAll(name, 0o777); err != nil || len(dirs) == maxOpenDirs {
+		return nil, err
+	}
+	if dir, err = d.Root.OpenRoot(name); err == nil {
+		dirs[name] = dir
+	}
+	return dir, err
+}
+
+// place returns the nearest open folder of a target, and its name below that.
+func (d *Download) place(t target) (*os.Root, string) {
+	if t.dir == nil {
+		return d.Root, t.name
+	}
+	return t.dir, filepath.Base(t.name)
 }
 
 // moveAside renames the file that an earlier run wrote for an item, if a newer
@@ -152,7 +202,8 @@ func compare(root *os.Root, name string, item catalogue.Item) error {
 
 // settled reports whether a target is already there or must not be overwritten. If so, it calls Done.
 func (d *Download) settled(t target) bool {
-	err := compare(d.Root, t.name, t.Item)
+	dir, name := d.place(t)
+	err := compare(dir, name, t.Item)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), err == ErrDiffers && d.Replace:
 		return false
@@ -167,15 +218,10 @@ func (d *Download) settled(t target) bool {
 
 // write calls fill to complete a temporary file beside the target, and then renames it.
 func (d *Download) write(t target, fill func(*os.File) error) error {
-	dir := filepath.Dir(t.name)
+	dir, name := d.place(t)
 	id := sha256.Sum256(append(t.Hash[:], t.name...))
-	partial := filepath.Join(dir, fmt.Sprintf(".umbra-%x.part", id[:8]))
-	f, err := d.Root.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = d.Root.MkdirAll(dir, 0o777); err == nil {
-			f, err = d.Root.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
-		}
-	}
+	partial := filepath.Join(filepath.Dir(name), fmt.Sprintf(".umbra-%x.part", id[:8]))
+	f, err := dir.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
 	}
@@ -186,19 +232,20 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 	}
 	if err = errors.Join(err, statErr, f.Close()); err != nil {
 		if info != nil && info.Size() == 0 {
-			d.Root.Remove(partial)
+			dir.Remove(partial)
 		}
 		return err
 	}
-	d.Root.Chtimes(partial, time.Time{}, time.Unix(0, t.Time)) // some drives cannot; the bytes are what matters
-	d.naming.Lock()
-	defer d.naming.Unlock()
+	dir.Chtimes(partial, time.Time{}, time.Unix(0, t.Time)) // some drives cannot; the bytes are what matters
+	naming := &d.naming[maphash.String(namingSeed, catalogue.FoldName(t.name))%uint64(len(d.naming))]
+	naming.Lock()
+	defer naming.Unlock()
 	// A disk that ignores case may have given the name to another item since it was found free.
-	if !d.Replace && compare(d.Root, t.name, t.Item) == ErrDiffers {
-		d.Root.Remove(partial)
+	if !d.Replace && compare(dir, name, t.Item) == ErrDiffers {
+		dir.Remove(partial)
 		return fmt.Errorf("%w: fetch this item into another folder", ErrDiffers)
 	}
-	return d.Root.Rename(partial, t.name)
+	return dir.Rename(partial, name)
 }
 
 // fetchPacked fetches small files that share one shelf.

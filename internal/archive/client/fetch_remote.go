@@ -45,6 +45,7 @@ type Remote struct {
 	contacts   []rpc.Contact
 	met        time.Time
 	originGone time.Time                 // when it last failed to answer, unless it has answered since
+	probe      *originProbe              // nil unless one is waiting
 	linkGone   map[rpc.Contact]time.Time // the same for the link's keepers
 }
 

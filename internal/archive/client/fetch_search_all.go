@@ -34,7 +34,7 @@ func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 				p, err = s.ask(before)(first, c)
 				return err
 			})
-			if s.noteSilence(ctx, c, err != nil); err == nil {
+			if s.noteSilence(ctx, c, err != nil && ctx.Err() == nil); err == nil {
 				if s.take(p); p.More {
 					s.readAll(ctx, c)
 				}

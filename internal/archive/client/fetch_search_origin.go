@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/rpc"
@@ -35,26 +36,31 @@ type originProbe struct {
 	done   chan struct{} // closed once origin and up are set
 	origin rpc.Contact
 	up     bool
+	// outwaited says that one search has done without the origin, so later ones need not wait for it either.
+	outwaited atomic.Bool
 }
 
-// probeOrigin starts a probe, which ends with ctx at the latest.
+// probeOrigin starts a probe, unless an earlier search's is still waiting.
 func (r *Remote) probeOrigin(ctx context.Context) *originProbe {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	p := &originProbe{began: task.Now(ctx), done: make(chan struct{})}
-	task.Go(ctx, func() {
+	look := func() {
 		defer close(p.done)
-		r.mu.Lock()
-		gone, due := !r.originGone.IsZero(), task.Since(ctx, r.originGone) > originRetry
-		if gone && due {
-			r.originGone = task.Now(ctx)
-		}
-		r.mu.Unlock()
-		if !gone {
-			p.origin, p.up = r.lookForOrigin(ctx)
-		} else if due {
-			task.Go(ctx, func() { r.lookForOrigin(context.WithoutCancel(ctx)) })
-		}
-	})
-	return p
+		p.origin, p.up = r.lookForOrigin(context.WithoutCancel(ctx))
+	}
+	switch {
+	case r.probe != nil:
+	case r.originGone.IsZero() || task.Since(ctx, r.originGone) > originRetry:
+		r.probe = p
+		task.Go(ctx, look)
+	}
+	if !r.originGone.IsZero() {
+		gone := &originProbe{began: p.began, done: make(chan struct{})}
+		close(gone.done)
+		return gone
+	}
+	return r.probe
 }
 
 // lookForOrigin is findOrigin within originTimeout, and remembers whether the origin was silent.
@@ -64,7 +70,7 @@ func (r *Remote) lookForOrigin(ctx context.Context) (rpc.Contact, bool) {
 	origin, up := r.findOrigin(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if up {
+	if r.probe = nil; up {
 		r.originGone = time.Time{}
 	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		r.originGone = task.Now(ctx)
@@ -77,16 +83,25 @@ func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {
 	return ended
 }
 
-// keepersSuffice reports whether a search for named files can end without waiting any longer for the
-// origin. That is so if the origin is much slower than the keepers were, and all keepers then answer.
-// Any newer version would be on three of them, unless they have long been cut off from its holders. In that
-// case their checkpoints are old too, and so is the search's coverage. It is tried only where the keepers are few.
+// keepersSuffice reports whether a search can end without waiting any longer for the origin. That is so if
+// the origin is much slower than the keepers were, and all keepers then answer. Any newer entry would be on
+// three of them, unless they have long been cut off from its holders. In that case their checkpoints are old too,
+// and so is the search's coverage. It is tried for named files, and for any list once the origin has long been silent.
 func (s *search) keepersSuffice(ctx context.Context, probe *originProbe) bool {
-	wait := max(originTimeout/4, 3*task.Since(ctx, probe.began))
-	if !s.settled(true) || s.settled(false) || len(s.keepers()) >= discoverSample || probe.endsBy(ctx, probe.began.Add(wait)) {
+	few, calm := len(s.keepers()) < discoverSample, s.quiet && !s.unmatched()
+	wait := max(originTimeout/4, 3*task.Since(ctx, s.began))
+	if probe.outwaited.Load() {
+		wait = 0
+	}
+	if !(calm || few && s.settled(true)) || s.settled(false) || s.Endpoint.Narrow() || probe.endsBy(ctx, s.began.Add(wait)) {
 		return false
 	}
 	asking, cancel := task.WithTimeout(ctx, originTimeout-task.Since(ctx, probe.began))
 	defer cancel()
-	return s.queryAllKeepers(asking) && asking.Err() == nil && s.incompleteness() == nil && !probe.endsBy(ctx, task.Now(ctx).Add(time.Millisecond))
+	answered := few && s.queryAllKeepers(asking) || !few && !s.queryLinkKeepers(asking)
+	if !answered || asking.Err() != nil || s.incompleteness() != nil || probe.endsBy(ctx, task.Now(ctx).Add(time.Millisecond)) {
+		return false
+	}
+	probe.outwaited.Store(true)
+	return true
 }

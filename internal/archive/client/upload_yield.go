@@ -24,6 +24,8 @@ const (
 	startRate, startGrowth = 400 * unit.Kbps, 1.4
 	// After that it grows by growth in each period with no standing queue, or by waryGrowth for waryFor after a loss.
 	growth, waryGrowth, waryFor = 1.15, 1.03, 5 * time.Second
+	// After clearPeriods of that, the queue which ended the start was somebody else's, and the start goes on.
+	clearPeriods = 4
 	// A packet that is lost beside a peak, or behind a standing queue of lossQueue, overflowed it. Others are lost on
 	// the way, and count only if they are over heavyLoss of all, as at a policer.
 	lossQueue, heavyLoss, lossCut = 4 * time.Millisecond, 0.05, 0.7
@@ -45,6 +47,7 @@ type lineReport struct {
 type yielder struct {
 	rate     unit.Rate
 	starting bool
+	grown    int           // periods in a row in which the rate grew
 	wary     time.Duration // how much longer
 }
 
@@ -70,7 +73,10 @@ func (y *yielder) period(roundTrip time.Duration) time.Duration {
 
 func (y *yielder) observe(r lineReport) {
 	used := min(max(r.used, y.rate/2), y.rate)
-	y.wary -= r.length
+	grown := y.grown
+	if y.wary, y.grown = y.wary-r.length, 0; r.peak > y.allowed()+brakeSpan {
+		grown = 0
+	}
 	switch {
 	case r.lost && (r.queue > lossQueue || r.peak > y.allowed()+brakeSpan || r.loss > heavyLoss):
 		y.rate, y.starting, y.wary = used.Times(lossCut), false, waryFor
@@ -83,7 +89,8 @@ func (y *yielder) observe(r lineReport) {
 	case y.wary > 0:
 		y.rate = y.rate.Times(waryGrowth)
 	default:
-		y.rate = y.rate.Times(growth)
+		y.rate, y.grown = y.rate.Times(growth), grown+1
+		y.starting = y.grown > clearPeriods
 	}
 	y.rate = max(y.rate, leastRate)
 }

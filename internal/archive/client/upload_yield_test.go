@@ -27,7 +27,7 @@ func share(line, feed unit.Rate, roundTrip time.Duration) (got unit.Rate, worst 
 		}
 		seen[(now+roundTrip+queue).Round(step)], worst = queue, max(worst, queue)
 		total, bytes = total+float64(rate)/8000, bytes+float64(rate)/8000
-		report.length, report.queue = report.length+step, min(report.queue, known)
+		report.length, report.queue, report.peak = report.length+step, min(report.queue, known), max(report.peak, known)
 		if report.length >= y.period(roundTrip+known) {
 			report.used = unit.RateOf(int(bytes), report.length)
 			y.observe(report)
