@@ -61,6 +61,11 @@ describes the product as it is today.
 - [When a list may be short](archive-doubt.md), and [what it is complete for](archive-checkpoints.md)
 - [Telling which files can be fetched](archive-availability.md)
 - [Which version of a name is the newest](version-order.md)
+- [Saying "archived" and "newest" only of what was checked](archive-checked-now.md)
+- [Adding beside a live feed](station-yield.md)
+- [The replay with almost no upload](replay-narrow.md)
+- [Queries over a million files](archive-queries.md)
+- [Withdrawals, editions and mirrors](editions.md)
 - [How a viewer finds the archive](viewers-learn-keepers.md)
 - [When the origin's disk fails](origin-disk.md)
 - [The speed of adding and fetching](archive-speed.md)
