@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -103,7 +104,11 @@ func (v *View) searchBeyond(ctx context.Context, state rpc.SyncState, heads cata
 // Page returns a query's files, up to its limit, and what the first page said of them all.
 func (v *View) Page(ctx context.Context, q catalogue.Query) (items []catalogue.Item, first catalogue.Page, err error) {
 	for {
-		more, page, err := v.onePage(ctx, q)
+		page, err := v.fetch(ctx, q)
+		if err != nil {
+			return nil, first, err
+		}
+		more, err := v.verify(q.Filter, page)
 		if err != nil {
 			return nil, first, err
 		}
@@ -117,11 +122,34 @@ func (v *View) Page(ctx context.Context, q catalogue.Query) (items []catalogue.I
 	}
 }
 
+// pagesAhead are fetched while the signatures of one are checked.
+const pagesAhead = 4
+
 // All yields all of a query's files, and ends after an error.
 func (v *View) All(ctx context.Context, q catalogue.Query) iter.Seq2[catalogue.Item, error] {
 	return func(yield func(catalogue.Item, error) bool) {
-		for q.Limit = catalogue.MaxPageRows; ; {
-			items, page, err := v.onePage(ctx, q)
+		ctx, cancel := context.WithCancel(ctx)
+		pages, fetching := make(chan catalogue.Page, pagesAhead), task.NewGroup(ctx)
+		defer fetching.Wait()
+		defer cancel()
+		var failure error
+		fetching.Go(func() {
+			defer close(pages)
+			page := catalogue.Page{Next: &q.Start}
+			for next := q; page.Next != nil; {
+				next.Start, next.Limit = *page.Next, catalogue.MaxPageRows
+				if page, failure = v.fetch(ctx, next); failure != nil || !task.Send(ctx, pages, page) {
+					return
+				}
+			}
+		})
+		for whole := false; !whole; {
+			page, ok := task.Recv(ctx, pages)
+			items, err := v.verify(q.Filter, page)
+			if !ok {
+				fetching.Wait()
+				err = cmp.Or(ctx.Err(), failure)
+			}
 			if err != nil {
 				yield(catalogue.Item{}, err)
 				return
@@ -131,42 +159,41 @@ func (v *View) All(ctx context.Context, q catalogue.Query) iter.Seq2[catalogue.I
 					return
 				}
 			}
-			if page.Next == nil {
-				return
-			}
-			q.Start = *page.Next
+			whole = page.Next == nil
 		}
 	}
 }
 
-func (v *View) onePage(ctx context.Context, q catalogue.Query) ([]catalogue.Item, catalogue.Page, error) {
-	matcher, err := q.Filter.Matcher()
-	if err != nil {
-		return nil, catalogue.Page{}, err
-	}
+func (v *View) fetch(ctx context.Context, q catalogue.Query) (catalogue.Page, error) {
 	// An entry outside the span can still correct a file's time, or be a later version.
 	anyTime := q.Filter
 	anyTime.From, anyTime.To, anyTime.Records = 0, 0, true
-	related, _ := anyTime.Matcher()
+	related, err := anyTime.Matcher()
+	if err != nil {
+		return catalogue.Page{}, err
+	}
 	for i, e := range v.opened {
 		if len(related.Pick(e)) > 0 {
 			q.Extra = append(q.Extra, v.extra[i])
 		}
 	}
 	page, err := v.page(ctx, q)
-	if err != nil {
-		return nil, page, err
+	if next := page.Next; err == nil && next != nil && q.Limit > 0 &&
+		(len(page.Rows) == 0 || cmp.Or(slices.Compare(next.Key, q.Start.Key), next.Offset-q.Start.Offset) <= 0) {
+		err = errors.New("the keeper's pages do not advance")
 	}
-	if next := page.Next; next != nil && q.Limit > 0 && (len(page.Rows) == 0 || slices.Compare(next.Key, q.Start.Key) < 0) {
-		return nil, page, errors.New("the keeper's pages do not advance")
-	}
+	return page, err
+}
+
+func (v *View) verify(filter catalogue.Filter, page catalogue.Page) ([]catalogue.Item, error) {
+	matcher, tooLarge := filter.Matcher()
 	entries, err := catalogue.OpenAll(page.Entries, v.remote.Endpoint.Broadcast)
-	if err != nil {
-		return nil, page, err
+	if err = cmp.Or(tooLarge, err); err != nil {
+		return nil, err
 	}
 	items, err := page.Items(entries)
 	if slices.ContainsFunc(items, func(it catalogue.Item) bool { return !matcher.Matches(it) }) {
 		err = errors.New("the keeper's page has files that were not asked for")
 	}
-	return items, page, err
+	return items, err
 }
