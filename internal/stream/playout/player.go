@@ -31,6 +31,8 @@ type Player struct {
 	Waiting State
 	// RepairTime is how much longer than usual a lost slice takes to arrive on this line. A joiner waits that much longer before it skips.
 	RepairTime time.Duration
+	// TwoOrigins says that the broadcast is known to have a backup origin.
+	TwoOrigins bool
 	// Played is the newest chunk played, perhaps by an earlier process.
 	Played       uint64
 	Chunks, Gaps int
@@ -45,7 +47,7 @@ type Player struct {
 	signed    unit.Instant // when that began, on its run's clock
 	began     unit.Instant // and on the local one, which outlasts the run
 	lag       time.Duration
-	overlaps  bool // the newest epoch was joined in the middle
+	playedAt  unit.Instant
 }
 
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
@@ -99,7 +101,6 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	}
 	if p.Store.tip != nil && !p.Store.inEpoch(s) {
 		p.playWhole(now) // before the new epoch replaces them
-		p.overlaps = s.ChunkStart() != chunk.FirstPos(s.Pos.Epoch())
 	}
 	p.keepNotes(s)
 	p.Clock.noteSlice(now, s.Time, s.Run)
@@ -147,10 +148,16 @@ func (p *Player) playWhole(now unit.Instant) {
 }
 
 // repeats reports whether a chunk holds a second of the source that an earlier run has given already. A run on another
-// clock is compared only if it was under way beside the last one and the times are close, since its clock may be wrong.
-func (p *Player) repeats(c *chunk.Chunk) bool {
-	comparable := c.Run == p.run || p.overlaps && p.signed.Sub(c.Time) < MaxLag
-	return p.Admitted() && comparable && c.Moment().Repeats(chunk.Moment{Seq: p.Played, Time: p.signed})
+// clock can overlap the last one only if there are two origins. If the clocks are far apart, a chunk that comes so soon
+// that it may be a repeat is given up: a gap is better than going back.
+func (p *Player) repeats(now unit.Instant, c *chunk.Chunk) bool {
+	switch {
+	case !p.Admitted() || c.Run != p.run && !p.TwoOrigins:
+		return false
+	case c.Run != p.run && p.signed.Sub(c.Time).Abs() > MaxLag:
+		return now.Sub(p.playedAt) < leastSkip
+	}
+	return c.Moment().Repeats(chunk.Moment{Seq: p.Played, Time: p.signed})
 }
 
 func (p *Player) play(now unit.Instant, last *chunk.Slice) {
@@ -160,7 +167,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.repeats(c) {
+	if err != nil || p.repeats(now, c) {
 		return
 	}
 	p.lag = p.Clock.age(now, c.Time)
@@ -172,7 +179,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.sink.Gap(p.Played+1, seq-1)
 	}
 	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)
-	p.Chunks++
+	p.Chunks, p.playedAt = p.Chunks+1, now
 	p.sink.Play(c)
 }
 

@@ -146,13 +146,13 @@ func (s *Store) LiveStart(young time.Duration) chunk.Pos {
 }
 
 // Resume returns where to go on for a peer that lacks the slice at head, and whose next chunk began at about the given time.
-// If this store is in a later epoch, that is its own chunk of that time.
+// If this store is in a later epoch, that is its own chunk of that time. A time that fits none is on another clock.
 func (s *Store) Resume(head chunk.Pos, began unit.Instant) chunk.Pos {
 	if head.Epoch() >= s.head.Epoch() || s.At(head) != nil {
 		return min(head, s.End())
 	}
 	for _, sl := range s.held {
-		if sl != nil && sl.Time.Sub(began) > midChunk {
+		if sl != nil && sl.Time.Sub(began) > midChunk && s.tip.Time.Sub(began) < MaxLag+2*midChunk {
 			return max(sl.ChunkStart(), s.base)
 		}
 	}

@@ -167,7 +167,7 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
 		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow) {
 			m.Tip = u.node.Store.Tip().Time
-		} else if m.Head != 0 && u.witness.paired {
+		} else if m.Head != 0 && u.player.TwoOrigins {
 			m.Tip = u.player.NextBegan()
 		}
 		m.Downlink = u.downlink.limit(now)

@@ -13,7 +13,6 @@ import (
 // witness tells the two origins of a broadcast when the stream stops. That is how the
 // backup learns that it should take over, and how the viewer learns that it has.
 type witness struct {
-	paired bool
 	exempt bool // the viewer is one of the origins
 	nonce  uint64
 	sentAt unit.Instant
@@ -26,7 +25,7 @@ func (u *Upstream) testify(now unit.Instant) unit.Instant {
 	if n.Position.Depth() > 1 {
 		after, every = tuning.DeepStalledAfter, tuning.DeepStalledEvery
 	}
-	if !w.paired || w.exempt || tip == nil || n.Quitting || n.Position.Depth() > 1 && u.monitor.trouble != silent {
+	if !u.player.TwoOrigins || w.exempt || tip == nil || n.Quitting || n.Position.Depth() > 1 && u.monitor.trouble != silent {
 		return unit.Never
 	}
 	since := u.monitor.newSliceAt
@@ -57,7 +56,7 @@ func (u *Upstream) OnRally(now unit.Instant, from netip.AddrPort, m *wire.Rally)
 
 // Rejoin looks for a parent under an origin that has taken over: that origin itself, or a peer that has found it first.
 func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPort) {
-	u.witness.paired = true
+	u.player.TwoOrigins = true
 	u.askAt(at)
 	u.node.Conns.OriginID = origin
 	if u.parent.link == nil {
@@ -70,9 +69,10 @@ func (u *Upstream) Rejoin(now unit.Instant, origin identity.ID, at netip.AddrPor
 
 // followPair takes what a bulletin says of two origins, if anything.
 func (u *Upstream) followPair(pair *wire.Pair) {
-	if u.witness.paired = pair != nil; pair == nil {
+	if pair == nil {
 		return
 	}
+	u.player.TwoOrigins = true
 	u.learnOrigin(pair.Addr)
 	conns, inUse := &u.node.Conns, u.asker.originAddr()
 	if pair.Acts && inUse.Addr().Is6() == pair.Addr.Addr().Is6() {
