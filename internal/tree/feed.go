@@ -22,6 +22,7 @@ type feed struct {
 	heldUntil unit.Instant
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
+	frozeAt              unit.Instant  // when this node was last frozen
 	signed               slicer.Signed // the last chunk that this node signed
 	dropped              int           // by earlier runs of this node
 }
@@ -66,10 +67,11 @@ func (b *Broadcaster) BeginChunk(local unit.Instant, keyframe bool) {
 	b.wrote(now)
 	b.feed.onAir, b.feed.brokenOff = true, false
 	if b.paired() {
-		take := b.feed.buffer.Begin(now, keyframe, b.backlog(now))
+		var frozeAt unit.Instant
 		if b.backlog(now) {
-			b.evidence.wokeAt = now // it is over when chunks come at their own pace again
+			frozeAt, b.evidence.wokeAt = b.feed.frozeAt, now // it is over when chunks come at their own pace again
 		}
+		take := b.feed.buffer.Begin(now, keyframe, frozeAt)
 		b.feed.onAir = b.origin == nil || b.origin.Slicer.Wants(take)
 	}
 	if s := b.slicer(); s != nil {

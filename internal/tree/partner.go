@@ -41,7 +41,7 @@ func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
 	c := &b.clock
 	now := max(c.last, local.Add(c.offset))
 	if now.Sub(c.last) > frozenAfter {
-		b.evidence.wokeAt = now
+		b.feed.frozeAt, b.evidence.wokeAt = c.last, now
 	}
 	c.last = now
 	return now

@@ -50,8 +50,8 @@ type Buffer struct {
 }
 
 // Begin starts a chunk, and gives up one that is still open. It returns the new one.
-// A chunk of a backlog is dated by when it must have been made.
-func (b *Buffer) Begin(now unit.Instant, keyframe, backlog bool) *Take {
+// Unless frozeAt is zero, the chunk is of a backlog that began then, and is dated by when it must have been made.
+func (b *Buffer) Begin(now unit.Instant, keyframe bool, frozeAt unit.Instant) *Take {
 	b.Abort()
 	t := &Take{Began: now, Keyframe: keyframe}
 	if n := len(b.takes); n > 0 {
@@ -59,9 +59,12 @@ func (b *Buffer) Begin(now unit.Instant, keyframe, backlog bool) *Take {
 		if t.Bytes = make([]byte, 0, len(last.Bytes)*5/4); last.Whole && last.Place != 0 {
 			t.Place = last.Place + 1
 		}
-		if backlog {
-			t.Began = min(now, last.Began.Add(chunkTime))
+		if frozeAt != 0 {
+			frozeAt = max(frozeAt, last.Began.Add(chunkTime))
 		}
+	}
+	if frozeAt != 0 {
+		t.Began = min(now, frozeAt)
 	}
 	b.takes, b.open = append(b.takes, t), true
 	size := 0

@@ -30,7 +30,7 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 			buffer.Compare(Signed{last, uint64(letter)})
 		}
 		for _, letter := range []byte(c.buffered) {
-			buffer.Begin(now, true, false)
+			buffer.Begin(now, true, 0)
 			buffer.Write([]byte{letter})
 			buffer.End()
 			now = now.Add(time.Second)
@@ -54,7 +54,7 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 		})
 		s.Resume(now)
 		for _, letter := range []byte(c.next) {
-			if s.Wants(buffer.Begin(now, true, false)) {
+			if s.Wants(buffer.Begin(now, true, 0)) {
 				s.BeginChunk(now, true)
 				s.Write(now, []byte{letter})
 				s.EndChunk(now)
