@@ -51,8 +51,8 @@ func publishToBoth(t *testing.T, one, two string) {
 		slave+one+"|"+slave+two)
 }
 
-// cuttable stands between an encoder and an origin's RTMP port, until cut is called.
-func cuttable(t *testing.T, origin *node) (rtmpURL string, cut func()) {
+// cuttable stands between an encoder and an origin's RTMP port, until cut is called. After a silent cut, the origin's end stays open.
+func cuttable(t *testing.T, origin *node, silent bool) (rtmpURL string, cut func()) {
 	listener, err := net.Listen("tcp", anyPort)
 	must(t, err)
 	ctx, cut := context.WithCancel(t.Context())
@@ -61,7 +61,12 @@ func cuttable(t *testing.T, origin *node) (rtmpURL string, cut func()) {
 	go func() {
 		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
 			if out, err := net.Dial("tcp", target); err == nil {
-				context.AfterFunc(ctx, func() { in.Close(); out.Close() })
+				context.AfterFunc(t.Context(), func() { out.Close() })
+				context.AfterFunc(ctx, func() {
+					if in.Close(); !silent {
+						out.Close()
+					}
+				})
 				go io.Copy(in, out)
 				go io.Copy(out, in)
 			}
@@ -81,14 +86,14 @@ const timeStills = `(video => {
 
 func TestThePictureOutlivesTheFirstOrigin(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"killed", "frozen", "without a source"} {
+	for _, fault := range []string{"killed", "frozen", "without a source", "with a silent source"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			first, backup := startPair(t)
 			for range 3 {
 				startKeeper(t, first.Link)
 			}
-			toFirst, cut := cuttable(t, first)
+			toFirst, cut := cuttable(t, first, fault == "with a silent source")
 			publishToBoth(t, toFirst, backup.RTMPURL)
 			viewer := startViewer(t, first.Link)
 			p := openPage(t, viewer.HTTP)
@@ -161,10 +166,14 @@ func exportsEachFrameOnce(t *testing.T, link string, until time.Time) {
 }
 
 // The first origin's link does not name the backup here, so the viewer learns of it from bulletins.
+// The backup is given a copy of the whole data folder.
 func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 	t.Parallel()
 	first := startOrigin(t, "--listen", ownPort(t))
-	backup := startOrigin(t, "--backup", first.Link, "--data", folderWithKeyOf(t, first))
+	first.stop()
+	backupData := copyOfFolder(t, first)
+	first = first.restart()
+	backup := startOrigin(t, "--backup", first.Link, "--data", backupData, "--listen", ownPort(t), "--http", ownPort(t), "--rtmp", "off")
 	for range 3 {
 		startKeeper(t, first.Link)
 	}
@@ -204,6 +213,33 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 	backup.kill()
 	first.waitActing(true)
 	first.waitState("ended")
+}
+
+// copyOfFolder copies a stopped node's data folder.
+func copyOfFolder(t *testing.T, n *node) string {
+	folder := filepath.Join(t.TempDir(), "data")
+	must(t, os.CopyFS(folder, os.DirFS(n.data)))
+	return folder
+}
+
+func TestTheEndOutlastsAnOldDisk(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	viewer := startViewer(t, origin.Link)
+	viewer.waitState("source-idle")
+	origin.stop()
+	old := copyOfFolder(t, origin)
+	origin = origin.restart()
+	postBody(t, origin, "/control/end", "{}")
+	viewer.waitState("ended")
+	origin.kill()
+
+	origin = origin.startAgain("--data", old)
+	origin.waitState("ended")
+	postBody(t, origin, "/control/reopen", "{}")
+	origin.stop()
+	feed(t, origin.startAgain(), 'a')
+	viewer.waitState("live")
 }
 
 func TestABackupNeedsTheBroadcastsKey(t *testing.T) {

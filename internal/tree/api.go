@@ -119,6 +119,8 @@ type OriginConfig struct {
 	// Reserve notes that chunk numbers up to seq may be in use, for a later start to
 	// check its clock against. It is called when a run begins, and must not block.
 	Reserve func(seq uint64)
+	// Decided is when the operator last ended or reopened the broadcast, or zero if that is not known.
+	Decided unit.Instant
 	// Backup says that this is the second of two origins. A Broadcaster then begins by standing by.
 	Backup bool
 	// Ended says that an earlier run ended the broadcast.

@@ -22,8 +22,6 @@ type BroadcasterConfig struct {
 	Addr netip.AddrPort
 	// Fingerprint gives the same value for a second of the source at both origins.
 	Fingerprint func(chunk []byte) uint64
-	// Decided is when the operator last ended or reopened the broadcast, or zero if that is not known.
-	Decided unit.Instant
 	// OnDecision, if set, takes an end or a reopening that the other origin has told of. It must not block.
 	OnDecision func(ended bool, at unit.Instant)
 	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
@@ -137,8 +135,8 @@ func (b *Broadcaster) standBy(now unit.Instant) {
 func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	cfg, e := b.cfg.OriginConfig, &b.evidence
 	cfg.Restarted = true
-	if b.cfg.Decided == 0 && e.newest.Marks&chunk.Ended != 0 {
-		b.decide(true, 0)
+	if e.newest.Marks&chunk.Ended != 0 && e.newest.Time > b.cfg.Decided && !cfg.Ended {
+		b.decide(true, b.cfg.Decided)
 		cfg.Ended = true
 	}
 	lacked, began := b.resumeAt(now, why)
@@ -156,7 +154,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 		b.origin.Slicer.Resume(now)
 	}
 	b.feed.onAir, b.feed.heldUntil = true, 0
-	b.origin.pair = b.pair
+	b.origin.pair, b.origin.reached = b.pair, true // by the other origin, or by a witness
 	b.origin.signBulletin(now)
 	b.relay.down.PositionChanged(now)
 	b.rallyWitnesses(now)

@@ -7,30 +7,31 @@ import (
 	"umbra/internal/stream/chunk"
 )
 
-// learnEndFor is how long an origin with no record listens for the end. Peers that lost it ask again at least four times as often.
+// learnEndFor is how long a restarted origin listens for the end. Peers that lost it ask again at least four times as often.
 const learnEndFor = time.Minute
 
-// ending lets an origin that has lost its disk find out whether the broadcast was ended. Peers show it what
+// ending lets an origin with an old or empty disk find out whether the broadcast was ended. Peers show it what
 // its earlier runs signed, and the latest statement holds. So a peer that replays an old end is overruled by
 // any other that has seen the show go on since.
 type ending struct {
 	report           func(ended bool)
 	until            unit.Instant // zero once there is nothing to learn
 	endedAt, onAirAt unit.Instant
+	since            uint32 // the epoch of the last run that the disk knows of
 }
 
 func newEnding(now unit.Instant, cfg OriginConfig) ending {
 	if cfg.LearnEnd == nil {
 		return ending{}
 	}
-	return ending{report: cfg.LearnEnd, until: now.Add(learnEndFor)}
+	return ending{report: cfg.LearnEnd, until: now.Add(learnEndFor), onAirAt: cfg.Decided, since: chunk.EpochOf(cfg.Reserved)}
 }
 
 // learnOfEnd takes the verified header of a peer's newest slice.
 func (o *Origin) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
 	e := &o.ending
 	switch {
-	case now >= e.until || h.Run == o.run:
+	case now >= e.until || h.Run == o.run || chunk.EpochOf(h.Seq) < e.since:
 		return
 	case h.Marks&chunk.Ended != 0:
 		e.endedAt = max(e.endedAt, h.Time)

@@ -66,7 +66,7 @@ func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Durat
 	}
 	b.evidence = evidence{epoch: b.evidence.epoch, newest: b.evidence.newest, aliveAt: now}
 	b.partner.mask -= uint64(behind)
-	b.partner.sendAt, b.partner.checks, b.partner.answers = 0, unit.Bucket{}, unit.Bucket{}
+	b.partner.sendAt, b.partner.checks, b.partner.beacons, b.partner.answers = 0, unit.Bucket{}, unit.Bucket{}, unit.Bucket{}
 	b.relay, b.since = new(relay), now
 	b.watch(now)
 	return now
@@ -81,9 +81,9 @@ type partner struct {
 	chunkAt unit.Instant // when they first showed its newest chunk
 	rumour  bool         // some beacon has come, which may have been a replay
 
-	mask            uint64 // a stamp is the time plus this
-	sendAt          unit.Instant
-	checks, answers unit.Bucket
+	mask                     uint64 // a stamp is the time plus this
+	sendAt                   unit.Instant
+	checks, beacons, answers unit.Bucket
 }
 
 func (p *partner) present(now unit.Instant) bool {
@@ -164,9 +164,17 @@ func (b *Broadcaster) mayCheck(now unit.Instant) bool {
 	return b.partner.checks.Take(now, 8*checkRate, 1, checkBurst)
 }
 
+// mayCheckBeacon gives the other origin's address a budget of its own, so that strangers cannot drown its beacons.
+func (b *Broadcaster) mayCheckBeacon(now unit.Instant, from netip.AddrPort) bool {
+	if p := &b.partner; from == p.addr {
+		return p.beacons.Take(now, 8*checkRate, 1, checkBurst)
+	}
+	return b.mayCheck(now)
+}
+
 func (b *Broadcaster) onBeacon(local unit.Instant, from netip.AddrPort, m *wire.Beacon) {
 	now, p := b.wake(local), &b.partner
-	if m.From == b.cfg.Self || from != p.addr && !b.mayCheck(now) || b.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
+	if m.From == b.cfg.Self || !b.mayCheckBeacon(now, from) || b.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
 		return
 	}
 	p.rumour = true

@@ -32,7 +32,7 @@ func (o *origin) resumeOrStayEnded() {
 
 // endLearner returns tree.OriginConfig.LearnEnd.
 func (o *origin) endLearner() func(bool) {
-	if !o.recordLost || o.cfg.Reopen {
+	if o.FreshKey || o.record.ended() || o.recordLost && o.cfg.Reopen {
 		return nil
 	}
 	return func(ended bool) { o.followDecision(ended, 0) }

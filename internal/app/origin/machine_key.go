@@ -2,6 +2,7 @@ package origin
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"time"
@@ -22,6 +23,11 @@ func (o *origin) machineKey() ed25519.PrivateKey {
 			key = o.Key
 		}
 		o.SaveLater(string(datadir.MachineKey), key, "this computer's key was not written, so the next start makes another")
+	}
+	if o.cfg.Backup != nil {
+		// The whole folder may have been copied from the first origin, and two peers cannot share a name.
+		seed := sha256.Sum256(append([]byte("umbra backup machine"), key.Seed...))
+		key.Seed = seed[:]
 	}
 	return key.Private()
 }

@@ -169,11 +169,12 @@ func (o *origin) makeRoot() (err error) {
 			ReservedAt: o.record.reservedAt(),
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Ended:      o.record.ended(),
+			Decided:    o.record.current().Decided,
 			LearnEnd:   o.endLearner(),
 			Notes:      o.director.notes,
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
-		}, Addr: o.ownAddr(), Fingerprint: fingerprint, Decided: o.record.current().Decided, OnDecision: o.followDecision, OnDuty: o.changeDuty},
+		}, Addr: o.ownAddr(), Fingerprint: fingerprint, OnDecision: o.followDecision, OnDuty: o.changeDuty},
 	})
 	o.source.peer = o.Peer
 	return err
