@@ -10,14 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/unit"
 )
 
 func newArchiveAdd() *cobra.Command {
 	var flags archiveFlags
-	var job client.AddJob
+	var job station.AddJob
 	var keyFile, data string
 	var dryRun, noYield bool
 	cmd := &cobra.Command{
@@ -28,25 +28,25 @@ func newArchiveAdd() *cobra.Command {
 	maxUpload := addParsedFlag(cmd, "max-upload", "none", parseAddLimit, "never send faster than `RATE`, such as 5Mbps")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		job.Paths, job.Telescope, job.MaxUpload = paths, strings.TrimSpace(job.Telescope), *maxUpload.value
-		var station client.Credentials
+		var credentials station.Credentials
 		if data != "" {
 			job.Private, job.Receipt = []string{data}, cmp.Or(job.Receipt, filepath.Join(data, job.Telescope+".receipt"))
-		} else if station, err = client.ReadCredentials(keyFile); err == nil {
-			job.Telescope, job.Private, job.Receipt = station.Telescope, []string{keyFile}, cmp.Or(job.Receipt, keyFile+".receipt")
+		} else if credentials, err = station.ReadCredentials(keyFile); err == nil {
+			job.Telescope, job.Private, job.Receipt = credentials.Telescope, []string{keyFile}, cmp.Or(job.Receipt, keyFile+".receipt")
 		} else {
 			return err
 		}
 		bar := startBar(cmd, !flags.json && !dryRun, "sending")
 		defer bar.stop()
-		emit := func(e client.AddEvent) { printAddEvent(cmd, &flags, bar, e) }
+		emit := func(e station.AddEvent) { printAddEvent(cmd, &flags, bar, e) }
 		if dryRun {
-			return client.Plan(cmd.Context(), job, emit)
+			return station.Plan(cmd.Context(), job, emit)
 		}
 		if data != "" {
 			job.Private = nil // the origin knows its own folder
 			return archive.AddAtOrigin(cmd.Context(), data, job, emit)
 		}
-		caller, err := flags.dial(cmd, station.Link, station.Key)
+		caller, err := flags.dial(cmd, credentials.Link, credentials.Key)
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ func newArchiveAdd() *cobra.Command {
 		if job.Yield = !noYield; job.MaxUpload != 0 {
 			caller.Limit(job.MaxUpload)
 		}
-		return client.Add(cmd.Context(), job, station.Link, station.Depositor(caller.Remote), emit)
+		return station.Add(cmd.Context(), job, credentials.Link, credentials.Depositor(caller.Remote), emit)
 	}
 	flags.add(cmd)
 	cmd.Flags().StringVar(&keyFile, "station", "", "the `FILE` from 'umbra archive authorise'")
@@ -88,7 +88,7 @@ func parseAddLimit(text string) (unit.Rate, error) {
 	return rate, err
 }
 
-func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e client.AddEvent) {
+func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e station.AddEvent) {
 	text := ""
 	switch e.Event {
 	case "progress":

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/wait"
 )
 
@@ -28,7 +28,7 @@ func (f *archiveFlags) reportBusy(ctx context.Context, out io.Writer, busyAnswer
 				continue
 			}
 			if f.json {
-				writeJSON(out, client.AddEvent{Event: "waiting", Error: busyText})
+				writeJSON(out, station.AddEvent{Event: "waiting", Error: busyText})
 			} else {
 				fmt.Fprintln(out, "waiting:", busyText)
 			}

@@ -10,8 +10,8 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/edition"
+	"umbra/internal/archive/station"
 )
 
 // curateFlags are those of the commands that have the running origin sign a decision.
@@ -31,7 +31,7 @@ func (f *curateFlags) curate(cmd *cobra.Command, c archive.Curation, items []str
 		return err
 	}
 	c.At, c.Within = f.at, f.within
-	return archive.CurateAtOrigin(cmd.Context(), f.data, c, func(e client.AddEvent) {
+	return archive.CurateAtOrigin(cmd.Context(), f.data, c, func(e station.AddEvent) {
 		switch e.Event {
 		case "published":
 			f.print(cmd, e, "%s", e.Link)

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/edition"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/wait"
 )
 
@@ -92,7 +93,7 @@ func (p *picked) saveReceipt(path string) error {
 	if err != nil {
 		return err
 	}
-	before, writer, err := client.OpenReceipt(path, p.Endpoint.Broadcast)
+	before, writer, err := station.OpenReceipt(path, p.Endpoint.Broadcast)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/edition"
+	"umbra/internal/archive/station"
 )
 
 // pickFlags choose items.
@@ -248,7 +249,7 @@ func (p *picked) newestAsOf() *time.Time {
 
 // fromReceipt reports whether the items are a receipt's, which says nothing of the rest of the archive.
 func (p *picked) fromReceipt() bool {
-	_, ok := p.list.(*client.Receipt)
+	_, ok := p.list.(*station.Receipt)
 	return ok
 }
 

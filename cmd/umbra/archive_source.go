@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/edition"
+	"umbra/internal/archive/station"
 	"umbra/internal/net/invite"
 )
 
@@ -57,7 +58,7 @@ func (s *source) readFile(file *bufio.Reader) error {
 		}
 		return err
 	}
-	r, err := client.ReadReceipt(file)
+	r, err := station.ReadReceipt(file)
 	if err == nil && len(r.Entries) == 0 {
 		err = errors.New("the receipt lists nothing")
 	}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/frame/frametest"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/unit"
 )
 
@@ -50,10 +50,10 @@ func TestADryRunPlansWhatAddThenArchives(t *testing.T) {
 	for _, name := range []string{"a.fits", "darks/b.fits", "sub/darks.fits", "Private Note.TXT", "x[1].log", ".DS_Store", "._a.fits", ".git/config", "sub/Thumbs.db"} {
 		files[name] = []byte(name)
 	}
-	job := client.AddJob{Telescope: "east", Paths: []string{frames(t, files)}, Receipt: a.receipt, Exclude: []string{"*.txt", "night/darks/", "x[1].log"}}
+	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, files)}, Receipt: a.receipt, Exclude: []string{"*.txt", "night/darks/", "x[1].log"}}
 	events := map[string][]string{}
-	note := func(e client.AddEvent) { events[e.Event] = append(events[e.Event], e.Item) }
-	must(t, client.Plan(t.Context(), job, note))
+	note := func(e station.AddEvent) { events[e.Event] = append(events[e.Event], e.Item) }
+	must(t, station.Plan(t.Context(), job, note))
 	want := []string{"east/night/a.fits", "east/night/sub/darks.fits"}
 	if _, err := os.Stat(a.receipt); err == nil || !slices.Equal(events["planned"], want) || len(events["skipped"]) != 7 {
 		t.Errorf("the dry run gave %v; its receipt: %v", events, err)
@@ -64,20 +64,20 @@ func TestADryRunPlansWhatAddThenArchives(t *testing.T) {
 	}
 	clear(events)
 	job.IncludeHidden = true
-	if must(t, client.Plan(t.Context(), job, note)); len(events["planned"]) != 4 || !slices.Equal(events["unchanged"], want) {
+	if must(t, station.Plan(t.Context(), job, note)); len(events["planned"]) != 4 || !slices.Equal(events["unchanged"], want) {
 		t.Errorf("with hidden files, the dry run gave %v", events)
 	}
 	job.Exclude = []string{"notes[.txt"}
-	if err := client.Plan(t.Context(), job, note); err == nil || !strings.Contains(err.Error(), "not a pattern") {
+	if err := station.Plan(t.Context(), job, note); err == nil || !strings.Contains(err.Error(), "not a pattern") {
 		t.Errorf("a malformed pattern gave %v", err)
 	}
 }
 
 func TestAddKeepsToItsLimit(t *testing.T) {
 	a, content := newAdder(t), noise(1<<20)
-	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"frame.fits": content})}, Receipt: a.receipt, MaxUpload: 4 * unit.Mbps, Yield: true}
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame.fits": content})}, Receipt: a.receipt, MaxUpload: 4 * unit.Mbps, Yield: true}
 	began := time.Now()
-	must(t, a.addAs(t.Context(), a.authority(), job, func(client.AddEvent) {}))
+	must(t, a.addAs(t.Context(), a.authority(), job, func(station.AddEvent) {}))
 	if took := time.Since(began); took < job.MaxUpload.Time(len(content)) {
 		t.Errorf("it took only %v", took)
 	}
@@ -90,7 +90,7 @@ func TestAReceiptOutlivesAFlippedBitOfItsVersion(t *testing.T) {
 	text, err := os.ReadFile(a.receipt)
 	must(t, err)
 	for _, digit := range []string{"0", "3", "5", "9"} {
-		r, err := client.ReadReceipt(bytes.NewReader(bytes.Replace(text, []byte(`receipt":1`), []byte(`receipt":`+digit), 1)))
+		r, err := station.ReadReceipt(bytes.NewReader(bytes.Replace(text, []byte(`receipt":1`), []byte(`receipt":`+digit), 1)))
 		if err != nil || len(r.Entries) != 1 {
 			t.Errorf("with version %s: %v", digit, err)
 		}

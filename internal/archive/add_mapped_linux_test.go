@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 )
 
 // Only the first write to a page of a mapping moves the file's times.
@@ -27,7 +27,7 @@ func TestAWriteThroughAMappingIsANewVersion(t *testing.T) {
 	// This job waits for the file, if the system shows that it is still open.
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	a.addAs(ctx, a.authority(), client.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(e client.AddEvent) {
+	a.addAs(ctx, a.authority(), station.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(e station.AddEvent) {
 		if e.Event == "waiting" {
 			stop()
 		}

@@ -18,6 +18,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/station"
 	"umbra/internal/net/invite"
 )
 
@@ -45,7 +46,7 @@ func (a adder) write(dir, content string, at time.Time) string {
 // run adds the paths, and returns how many bytes it had to add.
 func (a adder) run(paths ...string) (total int64) {
 	a.t.Helper()
-	must(a.t, a.addAs(a.t.Context(), a.authority(), client.AddJob{Paths: paths, Receipt: a.receipt}, func(e client.AddEvent) {
+	must(a.t, a.addAs(a.t.Context(), a.authority(), station.AddJob{Paths: paths, Receipt: a.receipt}, func(e station.AddEvent) {
 		if e.Total != nil {
 			total = *e.Total
 		}
@@ -121,7 +122,7 @@ func TestTheVersionAddedLastIsTheNewest(t *testing.T) {
 func (a adder) disturb(dir string, change func(path string)) error {
 	night := a.write(dir, "before", longAgo)
 	once := sync.OnceFunc(func() { change(filepath.Join(night, "frame.fits")) })
-	return a.addAs(a.t.Context(), a.authority(), client.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(e client.AddEvent) {
+	return a.addAs(a.t.Context(), a.authority(), station.AddJob{Paths: []string{night}, Receipt: a.receipt}, func(e station.AddEvent) {
 		if e.Event == "sent" {
 			once()
 		}
@@ -151,11 +152,11 @@ func TestAFileThatDisappearsFailsTheJobUnlessItWasRenamed(t *testing.T) {
 func TestAFailedFileIsNotHiddenByAnotherOfItsName(t *testing.T) {
 	a := newAdder(t)
 	tooLarge := a.write(t.TempDir(), "", longAgo)
-	if err := os.Truncate(filepath.Join(tooLarge, "frame.fits"), client.MaxFileBytes+1); err != nil {
+	if err := os.Truncate(filepath.Join(tooLarge, "frame.fits"), station.MaxFileBytes+1); err != nil {
 		t.Skip("this disk has no sparse files:", err)
 	}
-	job := client.AddJob{Paths: []string{tooLarge, a.write(t.TempDir(), "sound", longAgo)}, Receipt: a.receipt}
-	if a.addAs(t.Context(), a.authority(), job, func(client.AddEvent) {}) == nil {
+	job := station.AddJob{Paths: []string{tooLarge, a.write(t.TempDir(), "sound", longAgo)}, Receipt: a.receipt}
+	if a.addAs(t.Context(), a.authority(), job, func(station.AddEvent) {}) == nil {
 		t.Error("the job succeeded with a file left out")
 	}
 	a.expectVersions("sound")
@@ -163,17 +164,17 @@ func TestAFailedFileIsNotHiddenByAnotherOfItsName(t *testing.T) {
 
 func TestAWatchThatIsStoppedWithFilesLeftFails(t *testing.T) {
 	a := newAdder(t)
-	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt, Watch: true}
-	for place, add := range map[string]func(context.Context, func(client.AddEvent)) error{
-		"a station": func(ctx context.Context, emit func(client.AddEvent)) error {
+	job := station.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt, Watch: true}
+	for place, add := range map[string]func(context.Context, func(station.AddEvent)) error{
+		"a station": func(ctx context.Context, emit func(station.AddEvent)) error {
 			return a.addAs(ctx, a.authority(), job, emit)
 		},
-		"the origin": func(ctx context.Context, emit func(client.AddEvent)) error {
+		"the origin": func(ctx context.Context, emit func(station.AddEvent)) error {
 			return archive.AddAtOrigin(ctx, a.origin.cfg.Dir, job, emit)
 		},
 	} {
 		ctx, stop := context.WithCancel(t.Context())
-		err := add(ctx, func(e client.AddEvent) {
+		err := add(ctx, func(e station.AddEvent) {
 			if e.Event == "waiting" {
 				stop()
 			}
@@ -214,8 +215,8 @@ func TestAStationFollowsTheOriginsNameToANewAddress(t *testing.T) {
 
 	depositor := authority.Depositor(caller.Remote)
 	depositor.Pause, depositor.Timeout = tick/3, patience/3
-	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
-	must(t, client.Add(t.Context(), job, authority.Link, depositor, func(client.AddEvent) {}))
+	job := station.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
+	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(station.AddEvent) {}))
 	a.expectVersions("frame")
 }
 
@@ -229,7 +230,7 @@ func TestFilesOfOneNameAndContentAreAddedOnce(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	archived := 0
-	must(t, a.addAs(ctx, a.authority(), client.AddJob{Paths: cards, Receipt: a.receipt}, func(e client.AddEvent) {
+	must(t, a.addAs(ctx, a.authority(), station.AddJob{Paths: cards, Receipt: a.receipt}, func(e station.AddEvent) {
 		if e.Event == "archived" {
 			if archived++; archived > len(cards) {
 				stop()
@@ -253,8 +254,8 @@ func TestAddingAgainReplacesAVersionFromAnotherReceipt(t *testing.T) {
 	a.run(mine)
 	a.expectVersions("mine", "theirs")
 
-	job := client.AddJob{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt}
-	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, func(client.AddEvent) {}))
+	job := station.AddJob{Telescope: "east", Paths: []string{theirs}, Receipt: other.receipt}
+	must(t, archive.AddAtOrigin(t.Context(), a.origin.cfg.Dir, job, func(station.AddEvent) {}))
 	a.expectVersions("theirs", "mine")
 
 	// The newest version has these bytes and this time, whoever added it.
@@ -280,8 +281,8 @@ func TestAStationWaitsForABusyOriginBeyondItsPatience(t *testing.T) {
 	}
 	depositor.Pause, depositor.Timeout = tick/3, 0
 	told := ""
-	job := client.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
-	must(t, client.Add(t.Context(), job, authority.Link, depositor, func(e client.AddEvent) { told += e.Error }))
+	job := station.AddJob{Telescope: "east", Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt}
+	must(t, station.Add(t.Context(), job, authority.Link, depositor, func(e station.AddEvent) { told += e.Error }))
 	if !strings.Contains(told, "the origin is busy") {
 		t.Errorf("the station said %q", told)
 	}

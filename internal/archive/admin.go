@@ -18,8 +18,8 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/registrar"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
 )
 
@@ -42,14 +42,14 @@ type adminAddress struct {
 
 // adminJob adds files, unless it revokes the job's telescope or has a curation.
 type adminJob struct {
-	client.AddJob
+	station.AddJob
 	Revoke bool      `json:",omitempty"`
 	Curate *Curation `json:",omitempty"`
 }
 
 // adminLine is one line of the admin API's reply. The last has End set.
 type adminLine struct {
-	client.AddEvent
+	station.AddEvent
 	End     bool   `json:"end,omitempty"`
 	Failure string `json:"failure,omitempty"`
 }
@@ -113,14 +113,14 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 			json.NewEncoder(w).Encode(line)
 			http.NewResponseController(w).Flush()
 		}
-		emit := func(e client.AddEvent) { send(adminLine{AddEvent: e}) }
+		emit := func(e station.AddEvent) { send(adminLine{AddEvent: e}) }
 		var err error
 		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
 		} else if job.Curate != nil {
 			err = o.curate(request.Context(), r, *job.Curate, emit)
 		} else {
-			err = client.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(client.StationTimeout), emit)
+			err = station.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(station.StationTimeout), emit)
 		}
 		last := adminLine{End: true}
 		if err != nil {
@@ -138,7 +138,7 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 }
 
 // AddAtOrigin has the origin that runs on a data folder do a job.
-func AddAtOrigin(ctx context.Context, dataDir string, job client.AddJob, emit func(client.AddEvent)) error {
+func AddAtOrigin(ctx context.Context, dataDir string, job station.AddJob, emit func(station.AddEvent)) error {
 	if err := job.Check(); err != nil {
 		return err
 	}
@@ -147,10 +147,10 @@ func AddAtOrigin(ctx context.Context, dataDir string, job client.AddJob, emit fu
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
 func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
-	return runAtOrigin(ctx, dataDir, adminJob{AddJob: client.AddJob{Telescope: telescope}, Revoke: true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(client.AddEvent) {})
+	return runAtOrigin(ctx, dataDir, adminJob{AddJob: station.AddJob{Telescope: telescope}, Revoke: true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(station.AddEvent) {})
 }
 
-func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown error, emit func(client.AddEvent)) error {
+func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown error, emit func(station.AddEvent)) error {
 	address, err := readAdminAddress(disk.Dir(filepath.Join(dataDir, Folder)))
 	if err != nil {
 		return errDown

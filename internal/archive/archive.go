@@ -8,7 +8,9 @@
 //	rpc         the calls between peers
 //	membership  which keepers exist and what they hold, kept in sync by gossip
 //	frame       reading FITS and SER files
-//	client      fetching, uploading, and adding a telescope's files
+//	client      finding and fetching items
+//	upload      sending shelves to keepers
+//	station     adding a telescope's files, and receipts
 //	edition     a fixed, citable list of files
 //	keeper      a peer that stores, serves and repairs; only keeper/deletion deletes a shelf
 //	registrar   the origin's part: it collects acks and signs entries

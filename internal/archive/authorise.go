@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/registrar"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
@@ -20,11 +20,11 @@ var ErrUnrecorded = errors.New("the station could not be recorded in the origin'
 // Authorise makes a station's key file, and records the station in the origin's
 // data folder. The origin need not be running.
 func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, telescope string) ([]byte, error) {
-	file, err := client.Authorise(origin, link, telescope)
+	file, err := station.Authorise(origin, link, telescope)
 	if err != nil {
 		return nil, err
 	}
-	authority, err := client.ParseCredentials(file)
+	authority, err := station.ParseCredentials(file)
 	if err != nil {
 		return nil, err
 	}

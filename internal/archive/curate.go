@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/edition"
 	"umbra/internal/archive/registrar"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/wait"
 )
 
@@ -29,7 +30,7 @@ type Curation struct {
 }
 
 // CurateAtOrigin has the origin that runs on a data folder sign a decision.
-func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(client.AddEvent)) error {
+func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(station.AddEvent)) error {
 	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, fmt.Errorf("no origin runs on %s; start it first", dataDir), emit)
 }
 
@@ -70,10 +71,10 @@ type curator struct {
 	Curation
 	*registrar.Registrar
 	fetcher *client.Fetcher
-	emit    func(client.AddEvent)
+	emit    func(station.AddEvent)
 }
 
-func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curation, emit func(client.AddEvent)) error {
+func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curation, emit func(station.AddEvent)) error {
 	if r.Mux.Standby.Load() {
 		return errors.New("this origin stands by for another: use that one")
 	}
@@ -145,7 +146,7 @@ func (c curator) withdraw(ctx context.Context) error {
 		return err
 	}
 	for _, it := range items {
-		c.emit(client.AddEvent{Event: event, Item: it.Path(), SHA256: hex.EncodeToString(it.Hash[:]), Size: &it.Size})
+		c.emit(station.AddEvent{Event: event, Item: it.Path(), SHA256: hex.EncodeToString(it.Hash[:]), Size: &it.Size})
 	}
 	return nil
 }
@@ -191,7 +192,7 @@ func (c curator) publish(ctx context.Context, cfg Config) error {
 	}
 	e, err := edition.Open(file)
 	if err == nil {
-		c.emit(client.AddEvent{Event: "published", Item: edition.Folder + "/" + id.Name(), SHA256: id.String(), Files: new(int64(len(items))), Bytes: &e.Bytes,
+		c.emit(station.AddEvent{Event: "published", Item: edition.Folder + "/" + id.Name(), SHA256: id.String(), Files: new(int64(len(items))), Bytes: &e.Bytes,
 			Link: edition.LinkTo(e.Link, id), Citation: e.Citation()})
 	}
 	return err
@@ -234,8 +235,8 @@ func (c curator) archiveEdition(ctx context.Context, cfg Config, id edition.ID, 
 	if err := os.Chtimes(path, time.Time{}, c.Env.Wall().Add(-5*time.Second)); err != nil {
 		return err
 	}
-	job := client.AddJob{Telescope: edition.Folder, Paths: []string{path}, Receipt: filepath.Join(dir, "receipt")}
-	return client.Add(ctx, job, cfg.Link, c.Depositor(client.StationTimeout), func(e client.AddEvent) {
+	job := station.AddJob{Telescope: edition.Folder, Paths: []string{path}, Receipt: filepath.Join(dir, "receipt")}
+	return station.Add(ctx, job, cfg.Link, c.Depositor(station.StationTimeout), func(e station.AddEvent) {
 		if e.Event == "waiting" {
 			c.emit(e)
 		}

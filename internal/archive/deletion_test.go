@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/net/identity"
 )
 
@@ -24,10 +25,10 @@ const evictionTime = 2 * membership.SettleTicks * tick
 // Keepers 0 to 2 get the first shelf, and keepers 3 to 5 the second.
 type twoShelves struct {
 	*swarm
-	depositor *client.Depositor
+	depositor *upload.Depositor
 	content   []byte
 	entry     catalogue.Entry
-	loads     []*client.PendingShelf
+	loads     []*upload.PendingShelf
 	secondID  store.ID
 	second    []*host
 }
@@ -55,7 +56,7 @@ func placeTwoShelves(s *swarm) *twoShelves {
 	u.depositor.Pause = tick / 3
 	u.entry = catalogue.Entry{Telescope: a.Telescope, Files: []catalogue.File{{Name: "night/frame.fits", Size: 2 * size, Time: 1e18, Hash: sha256.Sum256(u.content)}}}
 	for i, data := range slices.Collect(slices.Chunk(u.content, size)) {
-		load := &client.PendingShelf{Manifest: store.Describe(data), Read: client.BytesSource(data)}
+		load := &upload.PendingShelf{Manifest: store.Describe(data), Read: upload.BytesSource(data)}
 		confined := a.Depositor(caller.Remote)
 		confined.Pause, confined.Index = tick/3, onlyKeepers{confined.Index, s.keepers[3*i:][:3]}
 		must(s.t, confined.Place(s.t.Context(), load))

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
 )
 
@@ -95,8 +95,8 @@ func TestTheOperatorAddsAndRevokesAtAnOriginThatStartedOnAFullDisk(t *testing.T)
 	s.awaitKeepers(3)
 	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "west") == nil })
 	content := noise(1000)
-	job := client.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"frame": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(client.AddEvent) {}))
+	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"frame": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.AddEvent) {}))
 	s.expect(s.link, "east/night/frame", content)
 }
 
@@ -107,10 +107,10 @@ func TestAStationThatCannotBeRecordedIsAuthorisedAllTheSame(t *testing.T) {
 	if !errors.Is(err, archive.ErrUnrecorded) {
 		t.Fatalf("the error is %v", err)
 	}
-	a, err := client.ParseCredentials(file)
+	a, err := station.ParseCredentials(file)
 	must(t, err)
-	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, s.addAs(t.Context(), a, job, func(client.AddEvent) {}))
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame": noise(1000)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, s.addAs(t.Context(), a, job, func(station.AddEvent) {}))
 }
 
 func TestChunksThatARestartTookFromMemoryAreCountedAsLost(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 )
 
 // To a station, its own dead line looks the same as every other host being off.
@@ -21,12 +21,12 @@ func TestAStationThatReachesNobodyDoesNotBlameTheKeepers(t *testing.T) {
 	depositor.Timeout = 0
 	place := func() error {
 		data := noise(1000)
-		return depositor.Place(t.Context(), &client.PendingShelf{Manifest: store.Describe(data), Read: client.BytesSource(data)})
+		return depositor.Place(t.Context(), &upload.PendingShelf{Manifest: store.Describe(data), Read: upload.BytesSource(data)})
 	}
 	s.await("a shelf is placed", func() bool { return place() == nil })
 
 	s.keepers[0].stop()
-	if err := place(); !errors.Is(err, client.ErrTooFew) {
+	if err := place(); !errors.Is(err, upload.ErrTooFew) {
 		t.Errorf("with one keeper off: %v", err)
 	}
 	var stopping sync.WaitGroup
@@ -34,7 +34,7 @@ func TestAStationThatReachesNobodyDoesNotBlameTheKeepers(t *testing.T) {
 		stopping.Go(h.stop)
 	}
 	stopping.Wait()
-	if err := place(); !errors.Is(err, client.ErrOffline) {
+	if err := place(); !errors.Is(err, upload.ErrOffline) {
 		t.Errorf("with nobody in reach: %v", err)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 )
 
 func TestOriginCountsWhatEveryRunArchived(t *testing.T) {
@@ -34,9 +34,9 @@ func TestTheOriginWarnsOfAFileThatTheKeepersRefuse(t *testing.T) {
 	s, _ := fullSwarm(t, 3, 5<<20, 2, 3)
 	s.awaitState("safe")
 	ctx, giveUp := context.WithCancel(t.Context())
-	done, station := make(chan error), s.authority()
-	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"large": noise(3 << 20)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	go func() { done <- s.addAs(ctx, station, job, func(client.AddEvent) {}) }()
+	done, credentials := make(chan error), s.authority()
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"large": noise(3 << 20)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	go func() { done <- s.addAs(ctx, credentials, job, func(station.AddEvent) {}) }()
 	s.await("the warning", func() bool { return s.origin.hasWarning("archive-no-room") })
 	giveUp()
 	<-done

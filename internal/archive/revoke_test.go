@@ -8,9 +8,10 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 )
 
 func TestARevokedStationCanAddNothing(t *testing.T) {
@@ -41,9 +42,9 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 		}
 	}
 
-	file, err := client.Authorise(s.origin.cfg.Key, s.link, "east 2")
+	file, err := station.Authorise(s.origin.cfg.Key, s.link, "east 2")
 	must(t, err)
-	successor, err := client.ParseCredentials(file)
+	successor, err := station.ParseCredentials(file)
 	must(t, err)
 	must(t, s.addOneAs(successor))
 	s.expect(s.link, frame, content)
@@ -54,7 +55,7 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 }
 
 // registerAs goes straight to the origin, past any keeper's refusal.
-func (s *swarm) registerAs(a client.Credentials) error {
+func (s *swarm) registerAs(a station.Credentials) error {
 	client, err := archive.Dial(s.t.Context(), s.link, a.Key, "")
 	must(s.t, err)
 	defer client.Close()
@@ -62,9 +63,9 @@ func (s *swarm) registerAs(a client.Credentials) error {
 	return err
 }
 
-func (s *swarm) addOneAs(a client.Credentials) error {
-	job := client.AddJob{Paths: []string{frames(s.t, map[string][]byte{"more": noise(10)})}, Receipt: s.t.TempDir() + "/receipt"}
-	return s.addAs(s.t.Context(), a, job, func(client.AddEvent) {})
+func (s *swarm) addOneAs(a station.Credentials) error {
+	job := station.AddJob{Paths: []string{frames(s.t, map[string][]byte{"more": noise(10)})}, Receipt: s.t.TempDir() + "/receipt"}
+	return s.addAs(s.t.Context(), a, job, func(station.AddEvent) {})
 }
 
 func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
@@ -73,9 +74,9 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			s := newSwarm(t, 3)
 			east := s.authority()
 			// As release 09c4f6f made them: with no record on the origin's disk.
-			file, err := client.Authorise(s.origin.cfg.Key, s.link, "west")
+			file, err := station.Authorise(s.origin.cfg.Key, s.link, "west")
 			must(t, err)
-			west, err := client.ParseCredentials(file)
+			west, err := station.ParseCredentials(file)
 			must(t, err)
 			must(t, s.addOneAs(west))
 			for range 3 {
@@ -109,7 +110,7 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 			// The remedy works at once.
 			file, err = archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "north")
 			must(t, err)
-			north, err := client.ParseCredentials(file)
+			north, err := station.ParseCredentials(file)
 			must(t, err)
 			must(t, s.addOneAs(north))
 
@@ -125,13 +126,13 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 
 func TestAStationThatIsRevokedDuringAnUploadIsToldSo(t *testing.T) {
 	s := newSwarm(t, 2) // so the shelf reaches two hosts, and waits for a third
-	station := s.authority()
-	caller, err := archive.Dial(t.Context(), s.link, station.Key, "")
+	credentials := s.authority()
+	caller, err := archive.Dial(t.Context(), s.link, credentials.Key, "")
 	must(t, err)
 	defer caller.Close()
-	depositor, content := station.Depositor(caller.Remote), noise(1000)
+	depositor, content := credentials.Depositor(caller.Remote), noise(1000)
 	depositor.Pause, depositor.Timeout = tick/3, patience
-	shelf := &client.PendingShelf{Manifest: store.Describe(content), Read: client.BytesSource(content)}
+	shelf := &upload.PendingShelf{Manifest: store.Describe(content), Read: upload.BytesSource(content)}
 	revoked := false
 	shelf.Waiting = func(error) {
 		if revoked || len(s.holding(shelf.Manifest.ID(), content)) < 2 {
@@ -139,7 +140,7 @@ func TestAStationThatIsRevokedDuringAnUploadIsToldSo(t *testing.T) {
 		}
 		s.addKeeper(nil)
 		s.await("three keepers have the revocation", func() bool {
-			return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, station.Telescope) == nil
+			return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, credentials.Telescope) == nil
 		})
 		revoked = true
 	}

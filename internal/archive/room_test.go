@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"umbra/internal/archive"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 )
@@ -122,7 +122,7 @@ func TestExtraCopiesGiveWayToALargeFile(t *testing.T) {
 	contents["east/night/large"] = noise(7 << 20)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	job := client.AddJob{Paths: []string{frames(t, map[string][]byte{"large": contents["east/night/large"]})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, s.addAs(ctx, s.authority(), job, func(client.AddEvent) {}))
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"large": contents["east/night/large"]})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, s.addAs(ctx, s.authority(), job, func(station.AddEvent) {}))
 	s.expectOnAcknowledgers(contents)
 }

@@ -22,6 +22,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
@@ -45,7 +46,7 @@ func TestFilesOfEveryShapeComeBack(t *testing.T) {
 	f, err := os.Open(path)
 	must(t, err)
 	defer f.Close()
-	r, err := client.ReadReceipt(f)
+	r, err := station.ReadReceipt(f)
 	must(t, err)
 	dir := t.TempDir()
 	outcomes := s.getInto(dir, r.Link, "east")
@@ -90,14 +91,14 @@ func TestInterruptedAddAndGetResume(t *testing.T) {
 	}
 	s.awaitKeepers(3)
 	content := noise(size)
-	a, job := s.authority(), client.AddJob{Paths: []string{frames(t, map[string][]byte{"frame.fits": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	if err := s.addAs(ctx, a, job, func(client.AddEvent) {}); err == nil {
+	a, job := s.authority(), station.AddJob{Paths: []string{frames(t, map[string][]byte{"frame.fits": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	if err := s.addAs(ctx, a, job, func(station.AddEvent) {}); err == nil {
 		t.Fatal("it was not interrupted")
 	}
 	if _, ok := s.event(frame); ok {
 		t.Fatal("archived when two thirds were sent")
 	}
-	must(t, s.addAs(t.Context(), a, job, func(client.AddEvent) {}))
+	must(t, s.addAs(t.Context(), a, job, func(station.AddEvent) {}))
 	if copies := float64(received.Load()) / size; copies > 4.2 {
 		t.Errorf("the keepers received %.1f copies, where starting again would take 5", copies)
 	}
@@ -132,8 +133,8 @@ func TestWatchWaitsUntilAFileIsQuiet(t *testing.T) {
 	dir := frames(t, map[string][]byte{"frame.fits": []byte("header")})
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
-	a, job := s.authority(), client.AddJob{Paths: []string{dir}, Receipt: filepath.Join(dir, "receipt"), Watch: true}
-	go func() { done <- s.addAs(ctx, a, job, func(client.AddEvent) {}) }()
+	a, job := s.authority(), station.AddJob{Paths: []string{dir}, Receipt: filepath.Join(dir, "receipt"), Watch: true}
+	go func() { done <- s.addAs(ctx, a, job, func(station.AddEvent) {}) }()
 	var content []byte
 	for range 12 {
 		content = append(noise(10), content...)
@@ -192,7 +193,7 @@ func TestNobodyWithoutAGrantCanAdd(t *testing.T) {
 	genuine := s.authority()
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	entry := catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{Size: 1}}, Files: []catalogue.File{{Name: "x", Size: 1}}}
-	for name, a := range map[string]client.Credentials{
+	for name, a := range map[string]station.Credentials{
 		"none":        {Key: stranger},
 		"another's":   {Key: stranger, Grant: genuine.Grant},
 		"self-signed": {Key: stranger, Grant: catalogue.NewGrant(stranger, identity.KeyOf(stranger), "east")},
@@ -276,10 +277,10 @@ func TestOnlyTheOriginsScopeIsDialled(t *testing.T) {
 func TestAddAtTheOriginAndBrowseFromAnyPeer(t *testing.T) {
 	s := newSwarm(t, 3)
 	content := noise(2 << 20)
-	job := client.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{`<b> "1".html`: content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
-	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(client.AddEvent) {}))
+	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{`<b> "1".html`: content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.AddEvent) {}))
 	job.Paths = []string{s.origin.cfg.Dir}
-	if archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(client.AddEvent) {}) == nil {
+	if archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.AddEvent) {}) == nil {
 		t.Error("the folder with the origin's key was not refused")
 	}
 	viewer := s.addKeeper(func(h *host) { h.cfg.KeepBytes = 0 })

@@ -20,6 +20,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/health"
 	"umbra/internal/net/invite"
@@ -239,15 +240,15 @@ func frames(t testing.TB, files map[string][]byte) string {
 	return dir
 }
 
-func (s *swarm) authority() client.Credentials {
+func (s *swarm) authority() station.Credentials {
 	file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "east")
 	must(s.t, err)
-	a, err := client.ParseCredentials(file)
+	a, err := station.ParseCredentials(file)
 	must(s.t, err)
 	return a
 }
 
-func (s *swarm) addAs(ctx context.Context, a client.Credentials, job client.AddJob, emit func(client.AddEvent)) error {
+func (s *swarm) addAs(ctx context.Context, a station.Credentials, job station.AddJob, emit func(station.AddEvent)) error {
 	caller, err := archive.Dial(ctx, a.Link, a.Key, "")
 	if err != nil {
 		return err
@@ -256,14 +257,14 @@ func (s *swarm) addAs(ctx context.Context, a client.Credentials, job client.AddJ
 	job.Telescope = a.Telescope
 	depositor := a.Depositor(caller.Remote)
 	depositor.Pause = tick / 3
-	return client.Add(ctx, job, a.Link, depositor, emit)
+	return station.Add(ctx, job, a.Link, depositor, emit)
 }
 
 // add archives files as east/night/NAME, and returns the receipt's path.
 func (s *swarm) add(files map[string][]byte) string {
 	s.t.Helper()
 	receipt := filepath.Join(s.t.TempDir(), "receipt")
-	must(s.t, s.addAs(s.t.Context(), s.authority(), client.AddJob{Paths: []string{frames(s.t, files)}, Receipt: receipt}, func(client.AddEvent) {}))
+	must(s.t, s.addAs(s.t.Context(), s.authority(), station.AddJob{Paths: []string{frames(s.t, files)}, Receipt: receipt}, func(station.AddEvent) {}))
 	return receipt
 }
 

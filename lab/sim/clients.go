@@ -17,6 +17,8 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
@@ -71,7 +73,7 @@ func (s *simulation) onNewClient(id check.HostID, job func(*archivist, ed25519.P
 func (s *simulation) Ingest(id check.HostID, files []director.File) {
 	s.telescopes++
 	c := s.newClient()
-	job := client.AddJob{Telescope: fmt.Sprint("scope-", s.telescopes), Paths: []string{filepath.Join(c.dir, "frames")}, Receipt: filepath.Join(c.dir, "receipt")}
+	job := station.AddJob{Telescope: fmt.Sprint("scope-", s.telescopes), Paths: []string{filepath.Join(c.dir, "frames")}, Receipt: filepath.Join(c.dir, "receipt")}
 	if s.failure == nil {
 		s.failure = s.writeFrames(job.Paths[0], files)
 	}
@@ -82,7 +84,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 	}
 	if id != check.OriginHost {
 		s.onNewClient(id, func(a *archivist, key ed25519.PrivateKey) {
-			authority := client.Credentials{Grant: catalogue.NewGrant(s.key, identity.KeyOf(key), job.Telescope)}
+			authority := station.Credentials{Grant: catalogue.NewGrant(s.key, identity.KeyOf(key), job.Telescope)}
 			fail(a.dial(a.ctx, s.link, key, func(client *archive.Client) error { return c.add(a, job, authority.Depositor(client.Remote)) }))
 		})
 		return
@@ -94,7 +96,7 @@ func (s *simulation) Ingest(id check.HostID, files []director.File) {
 			return
 		}
 		a := p.archivist
-		a.tasks.Go(func() { fail(c.add(a, job, a.registrar.Depositor(client.StationTimeout))) })
+		a.tasks.Go(func() { fail(c.add(a, job, a.registrar.Depositor(station.StationTimeout))) })
 		a.plan()
 	})
 }
@@ -124,12 +126,12 @@ func hashOf(r io.Reader) (string, error) {
 	return hex.EncodeToString(sum.Sum(nil)), err
 }
 
-func (c *archiveClient) add(a *archivist, job client.AddJob, depositor *client.Depositor) error {
+func (c *archiveClient) add(a *archivist, job station.AddJob, depositor *upload.Depositor) error {
 	defer os.RemoveAll(c.dir)
 	a.adding++
 	defer func() { a.adding-- }()
 	began, archived := a.host.now, 0
-	err := client.Add(a.ctx, job, a.host.sim.link, depositor, func(e client.AddEvent) {
+	err := station.Add(a.ctx, job, a.host.sim.link, depositor, func(e station.AddEvent) {
 		switch e.Event {
 		case "sent":
 			c.note("%s", director.SentNote(job.Telescope, *e.Total, (a.host.now-began).Seconds()))

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 )
 
 // audit asks one other holder to prove one piece, every tick. A keeper that fails, and still claims the
@@ -25,7 +25,7 @@ func (k *Keeper) audit(ctx context.Context) {
 			continue
 		}
 		other := others[k.Env.Rand().IntN(len(others))]
-		fails := func() bool { return errors.Is(k.challenge(ctx, other, id), client.ErrProof) }
+		fails := func() bool { return errors.Is(k.challenge(ctx, other, id), upload.ErrProof) }
 		if fails() && k.stillClaims(ctx, other, id) && fails() {
 			k.Log.Warn("a keeper claims a shelf that it cannot show; its copies no longer count", "peer", other.Key)
 			k.Roster.Distrust(k.Now(), other.Key)
@@ -80,7 +80,7 @@ func (k *Keeper) challenge(ctx context.Context, other *placement.Keeper, id stor
 	if err != nil {
 		return err
 	}
-	return client.Audit(ctx, k.Endpoint, rpc.To(other), manifest, func(piece int, buf []byte) ([]byte, error) {
+	return upload.Audit(ctx, k.Endpoint, rpc.To(other), manifest, func(piece int, buf []byte) ([]byte, error) {
 		return k.store.Piece(id, piece, buf)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 )
 
 // repairDamaged heals a damaged shelf or half from the other keepers. If that fails and
@@ -51,5 +52,5 @@ func (k *repairer) rewrite(ctx context.Context, id store.ID) error {
 	if manifest = store.Describe(data); manifest.ID() != id {
 		return store.ErrDamaged // this half was never the right one
 	}
-	return k.store.Mend(manifest, func(piece int) ([]byte, error) { return client.BytesSource(data)(piece, nil) })
+	return k.store.Mend(manifest, func(piece int) ([]byte, error) { return upload.BytesSource(data)(piece, nil) })
 }

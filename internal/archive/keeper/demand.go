@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 )
@@ -176,7 +176,7 @@ func (k *Keeper) addCopies(ctx context.Context, id store.ID) int {
 	defer tasks.Wait()
 	sending, sent := context.WithCancel(ctx)
 	defer sent()
-	return len(k.copyTo(ctx, s, client.Upload{
+	return len(k.copyTo(ctx, s, upload.Upload{
 		Want: want, Avoid: slices.Concat(s.me, s.others),
 		Prepare: func(ctx context.Context, to *placement.Keeper) error { return k.invite(ctx, s, to) },
 		Begun: func(*placement.Keeper) {

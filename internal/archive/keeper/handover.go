@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper/deletion"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 )
 
@@ -88,7 +88,7 @@ func (k *repairer) handOverWhole(ctx context.Context, attempt *deletion.Attempt,
 	avoid := s.with(nil).Without(k.Self).HalfKeepers()
 	// Holders that fail the full proof are replaced, once.
 	for range 2 {
-		holders = append(holders, k.copyTo(ctx, s, client.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
+		holders = append(holders, k.copyTo(ctx, s, upload.Upload{Want: wanted - len(placement.Distinct(holders)), Seeds: holders, Avoid: avoid})...)
 		if len(placement.Distinct(holders)) < placement.Quorum {
 			return // deletion is impossible, so do not make the others read their copies
 		}
@@ -139,7 +139,7 @@ func (k *repairer) collectProofs(ctx context.Context, attempt *deletion.Attempt,
 			return err
 		}
 		// Where halves differ, the wrong one may be this keeper's.
-		if err = attempt.Accept(other, proof); errors.Is(err, client.ErrProof) && challenge.Half == nil {
+		if err = attempt.Accept(other, proof); errors.Is(err, upload.ErrProof) && challenge.Half == nil {
 			k.Roster.Distrust(k.Now(), other.Key)
 		}
 		return err

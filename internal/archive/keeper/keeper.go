@@ -18,6 +18,7 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/stream/chunk"
 )
@@ -64,7 +65,7 @@ type Keeper struct {
 	store      *store.Store
 	halves     *store.HalfIndex
 	guard      *deletion.Guard
-	uploader   *client.Uploader
+	uploader   *upload.Uploader
 	demand     *demand
 	waiting    waitingChunks
 	self       self
@@ -109,7 +110,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.Added = k.added
-	k.uploader = client.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
+	k.uploader = upload.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.restore(k.Node, cfg.AlwaysOn)
 	serve(k)

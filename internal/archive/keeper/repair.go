@@ -6,15 +6,15 @@ import (
 	"slices"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/upload"
 )
 
 // copyTo uploads a held shelf to other keepers, and returns those that now have it. A keeper's last room,
 // and that of its extra copies, is used only to bring the job's seeds up to a quorum.
-func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*placement.Keeper {
+func (k *Keeper) copyTo(ctx context.Context, s shelfView, job upload.Upload) []*placement.Keeper {
 	manifest, err := k.store.Manifest(s.id)
 	if err != nil || job.Want <= 0 {
 		return nil
@@ -25,7 +25,7 @@ func (k *Keeper) copyTo(ctx context.Context, s shelfView, job client.Upload) []*
 	}
 	job.Read = func(piece int, buf []byte) ([]byte, error) { return k.store.Piece(s.id, piece, buf) }
 	job.Dropped = func(other *placement.Keeper, err error) {
-		if k.Log.Debug("a keeper did not take a copy", "peer", other.Key, "err", err); errors.Is(err, client.ErrProof) {
+		if k.Log.Debug("a keeper did not take a copy", "peer", other.Key, "err", err); errors.Is(err, upload.ErrProof) {
 			k.Roster.Distrust(k.Now(), other.Key)
 		}
 	}
@@ -60,7 +60,7 @@ func (k *repairer) repair(ctx context.Context, j placement.RepairJob) bool {
 	known := s.with(holders)
 	plan := s.policy.Plan(known, s.policy.Takers(s.present), k.uploader.Choose)
 	known.Halves = slices.Concat(known.Halves, plan.Halves)
-	added := k.copyTo(ctx, s, client.Upload{
+	added := k.copyTo(ctx, s, upload.Upload{
 		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: s.policy.Taken(known),
 	})
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()

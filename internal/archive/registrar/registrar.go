@@ -16,11 +16,11 @@ import (
 	"umbra/internal/base/unit"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 )
 
@@ -50,7 +50,7 @@ type Registrar struct {
 	// keeper.
 	ackEndpoint      *rpc.Endpoint
 	closeAckEndpoint func()
-	uploader         *client.Uploader
+	uploader         *upload.Uploader
 	archived         func(Archived)
 	stream           *stream
 
@@ -81,7 +81,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if err != nil {
 		return nil, err
 	}
-	r := &Registrar{Node: node, archived: archived, uploader: client.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
+	r := &Registrar{Node: node, archived: archived, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
@@ -118,8 +118,8 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 }
 
 // Depositor adds from the origin itself, within the upload that live traffic leaves.
-func (r *Registrar) Depositor(timeout time.Duration) *client.Depositor {
-	return &client.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout,
+func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
+	return &upload.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout,
 		ReportFull: func(_ context.Context, size int64) { r.noteRefused(size) },
 		OriginRun:  func(context.Context) catalogue.RunID { return r.checkpointer.runID() },
 		Counts:     func(k *placement.Keeper) bool { return k.Machine != r.Machine && r.Network.Counts(k.Addr) }}

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 )
 
@@ -99,7 +99,7 @@ func (s *stream) ask(ctx context.Context, ref rpc.ChunkRef, item *spooled) *chun
 	for _, k := range members {
 		group.Go(func() {
 			err := t.member(ctx, rpc.To(k), ref)
-			if errors.Is(err, client.ErrProof) {
+			if errors.Is(err, upload.ErrProof) {
 				s.Log.Warn("a keeper acknowledged a chunk that it cannot show; its acks no longer count", "peer", k.Key)
 				s.Roster.Distrust(s.Now(), k.Key)
 			}
@@ -145,7 +145,7 @@ func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRe
 	t.answered(k)
 	// The audit runs while the entry is sent, so it adds no delay.
 	proved := make(chan error, 1)
-	task.Go(ctx, func() { proved <- client.Audit(ctx, t.ackEndpoint, to, t.manifest, client.BytesSource(t.item.Data)) })
+	task.Go(ctx, func() { proved <- upload.Audit(ctx, t.ackEndpoint, to, t.manifest, upload.BytesSource(t.item.Data)) })
 	if task.Take(ctx, t.decided); t.signed == nil {
 		return task.Take(ctx, proved)
 	}
@@ -231,15 +231,15 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 	return s.spool.next()
 }
 
-func (s *stream) deposit(ctx context.Context, depositor *client.Depositor, file string) error {
+func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file string) error {
 	item, err := s.spool.read(file)
 	if err != nil {
 		return err
 	}
-	load := &client.PendingShelf{Manifest: store.Describe(item.Data), Read: client.BytesSource(item.Data)}
+	load := &upload.PendingShelf{Manifest: store.Describe(item.Data), Read: upload.BytesSource(item.Data)}
 	if err := depositor.Place(ctx, load); err != nil {
 		return err
 	}
-	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*client.PendingShelf{load})
+	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*upload.PendingShelf{load})
 	return err
 }

@@ -3,9 +3,9 @@ package deletion
 import (
 	"errors"
 
-	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/net/identity"
 )
 
@@ -58,7 +58,7 @@ func (a *Attempt) check(nonce [16]byte, from identity.Key, proof rpc.FullProof) 
 		return err
 	}
 	if from == a.guard.cfg.Self || len(proof.Pieces) != m.Pieces() {
-		return client.ErrProof
+		return upload.ErrProof
 	}
 	buf := make([]byte, store.PieceBytes)
 	for piece, got := range proof.Pieces {
@@ -67,7 +67,7 @@ func (a *Attempt) check(nonce [16]byte, from identity.Key, proof rpc.FullProof) 
 		case err != nil:
 			return err
 		case got != store.Proof(nonce, from, data):
-			return client.ErrProof
+			return upload.ErrProof
 		}
 	}
 	return nil

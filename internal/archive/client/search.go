@@ -1,0 +1,344 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+const (
+	// peersCompared keepers are asked for the first and last page of a search, in case one is behind.
+	peersCompared = 3
+	// searchTimeout is long enough for keepers that have just started to catch up.
+	searchTimeout = time.Minute
+	// namedTimeout bounds the look for a newer version of a file that has been found.
+	namedTimeout = 2 * originTimeout
+)
+
+// ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
+var ErrMayBeShort = errors.New("too few keepers answer to tell whether the archive has more than was found; try again later, or with a newer link")
+
+var (
+	errEntriesMissing = fmt.Errorf("the origin signed entries that no peer in reach has: %w", ErrMayBeShort)
+	errHistoryLost    = fmt.Errorf("no peer in reach knows how the archive began, as after the origin lost its disk: %w", ErrMayBeShort)
+)
+
+type page struct {
+	rpc.SearchReply
+	from    rpc.Contact
+	entries []*catalogue.Entry
+}
+
+type search struct {
+	*Remote
+	filter  catalogue.Filter
+	matcher *catalogue.Matcher
+	began   time.Time
+	use     func(catalogue.Signed, []catalogue.Item)
+	heard   map[rpc.Contact]*placement.Keeper // those that answered queryAllKeepers
+	// While the origin archives, each round of questions brings newer checkpoints.
+	// So the search keeps to those of its first round, and ends once it has their entries.
+	checkpoints catalogue.Checkpoints
+	targets     catalogue.Serials // nil during the first round
+
+	mu      sync.Mutex // guards what follows, and use
+	seen    map[catalogue.Position]bool
+	named   []catalogue.Item // kept only if the filter names items
+	reached catalogue.Heads  // the furthest that anybody has searched
+	// informed and quiet are true if any peer's SyncState said so. If the origin has answered, only its
+	// Quiet counts.
+	informed, quiet, originHeard bool
+	syncedKeepers                []rpc.Contact // the first keepers that were informed
+}
+
+// LocalCatalogue is the catalogue of the peer that searches.
+type LocalCatalogue struct {
+	Searcher
+	SyncState rpc.SyncState
+	Heads     catalogue.Heads // read after SyncState
+}
+
+// Search gives use each entry that has items which match, once. It returns
+// what the result is complete for, also with ErrMayBeShort.
+func (r *Remote) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	s, err := r.newSearch(filter, use)
+	if err != nil {
+		return catalogue.Coverage{}, err
+	}
+	err = s.run(ctx)
+	return s.coverage(), err
+}
+
+// SearchBeyond is Search for a peer that has a catalogue itself. It asks
+// others only for what may be missing there.
+func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	s, err := r.newSearch(filter, use)
+	if err != nil {
+		return catalogue.Coverage{}, err
+	}
+	// If its own catalogue cannot be read, others are asked for all of it.
+	if _, err := own.Search(ctx, filter, s.give); err == nil {
+		s.reached, s.informed, s.quiet = own.Heads, own.SyncState.Informed, own.SyncState.Quiet
+	}
+	if err := errors.Join(s.learn(own.SyncState), ctx.Err()); err != nil {
+		return catalogue.Coverage{}, err
+	}
+	if s.settled(false) || s.quiet && s.incompleteness() == nil && !s.unmatched() {
+		return s.coverage(), nil
+	}
+	if err = s.run(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrMayBeShort) {
+		err = s.result(ErrMayBeShort) // nobody answered, but what is here is worth showing
+	}
+	return s.coverage(), err
+}
+
+func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (*search, error) {
+	matcher, err := filter.Matcher()
+	return &search{
+		Remote: r, filter: filter, matcher: matcher, use: use,
+		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, heard: map[rpc.Contact]*placement.Keeper{},
+	}, err
+}
+
+// run asks in rounds, until nothing suggests that entries are missing or the timeout ends.
+func (s *search) run(ctx context.Context) error {
+	s.began = task.Now(ctx)
+	probe := s.probeOrigin(ctx)
+	originIsUp := func() (rpc.Contact, bool) {
+		task.Take(ctx, probe.done)
+		return probe.origin, probe.up
+	}
+	if err := s.pages(ctx, s.reached); err != nil {
+		return err
+	}
+	defer s.preferSynced()
+	if s.keepersSuffice(ctx, probe) {
+		return nil
+	}
+	for began := task.Now(ctx); !s.settled(false); {
+		// What was archived a moment ago is only at the origin and on three keepers.
+		if origin, up := originIsUp(); up {
+			s.readAll(ctx, origin)
+		}
+		enoughAnswered := s.askKeepers(ctx)
+		doubt := s.incompleteness()
+		if !enoughAnswered {
+			doubt = cmp.Or(doubt, ErrMayBeShort)
+		}
+		if s.result(doubt) == nil {
+			break
+		}
+		timeout := cmp.Or(s.Timeout, searchTimeout)
+		if s.settled(true) {
+			timeout = min(timeout, 2*namedTimeout)
+		}
+		if task.Since(ctx, began) > timeout || !task.Sleep(ctx, hedgeAfter/2) {
+			return errors.Join(ctx.Err(), doubt)
+		}
+		// The origin may only have been slow, and by now others may know more.
+		s.targets = s.checkpoints.Serials()
+		originIsUp = func() (rpc.Contact, bool) { return s.FindOrigin(ctx) }
+		s.pages(ctx, s.reached)
+	}
+	return ctx.Err()
+}
+
+// askKeepers always asks the keepers in the link, and all others too if entries may be missing. It
+// reports false if new entries are still spreading and three or more hosts were silent, since those
+// could be the only ones that have an entry.
+func (s *search) askKeepers(ctx context.Context) bool {
+	if s.settled(false) {
+		return true
+	}
+	if s.Endpoint.Narrow() && s.incompleteness() == nil && !s.unmatched() {
+		return true // it cannot afford to look further than the checkpoints say that it must
+	}
+	if s.quiet && s.incompleteness() == nil && !s.unmatched() && !s.queryLinkKeepers(ctx) {
+		return true
+	}
+	if s.settled(true) {
+		ctx, cancel := task.WithTimeout(ctx, namedTimeout)
+		defer cancel()
+		return s.queryAllKeepers(ctx)
+	}
+	return s.queryAllKeepers(ctx) || s.quiet
+}
+
+// incompleteness returns the reason, if any, to think that entries are missing.
+func (s *search) incompleteness() error {
+	switch checkpoints := s.checkpoints.All(); {
+	case catalogue.Lacks(s.reached, checkpoints):
+		return errEntriesMissing
+	case catalogue.HistoryLost(s.reached, checkpoints):
+		return errHistoryLost
+	case !s.informed:
+		return ErrMayBeShort
+	}
+	return nil
+}
+
+// result decides whether a reason to think that entries are missing makes the search fail. If every file
+// that was asked for by name has been found, it fails only if a checkpoint proves that entries are
+// missing.
+func (s *search) result(doubt error) error {
+	switch {
+	case s.settled(false):
+		return nil
+	case catalogue.Lacks(s.reached, s.checkpoints.All()):
+		return errEntriesMissing
+	case s.settled(true):
+		return nil
+	}
+	return doubt
+}
+
+func (s *search) coverage() catalogue.Coverage {
+	return catalogue.Cover(s.reached, s.checkpoints.All())
+}
+
+// settled reports whether the filter names single items, and all have been
+// found. A file's name may have a newer version, so it counts only with names set.
+func (s *search) settled(names bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.filter.Settled(s.named, names)
+}
+
+// unmatched reports whether something that the filter names has not been found.
+func (s *search) unmatched() bool { return len(s.filter.Unmatched(s.named)) > 0 }
+
+// known is what to tell peers, so that they send only the checkpoints that this search still takes.
+func (s *search) known() catalogue.Serials {
+	known := s.checkpoints.Serials()
+	for run := range s.targets {
+		known[run] = math.MaxUint64
+	}
+	return known
+}
+
+func (s *search) learn(state rpc.SyncState) error {
+	_, err := s.checkpoints.Add(s.Endpoint.Broadcast, state.Checkpoints...)
+	return err
+}
+
+// preferSynced moves the keepers that are in sync to the front, so that they are asked first where shelves
+// are.
+func (s *search) preferSynced() {
+	for _, c := range slices.Backward(s.syncedKeepers) {
+		s.Suggest(c)
+		s.rank(c, true)
+	}
+}
+
+// pages reads the catalogue from one keeper, and its first and last page from several.
+func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
+	for asked := peersCompared; ; {
+		replies, err := askKeepers(ctx, s.Remote, asked, s.ask(from))
+		if err != nil {
+			return err
+		}
+		for _, p := range replies {
+			s.take(p)
+		}
+		more := slices.IndexFunc(replies, func(p page) bool { return p.More })
+		switch {
+		case more >= 0:
+			from, asked = furthest(from, replies[more].Reached), 1
+		case asked == 1:
+			from, asked = furthest(from, replies[0].Reached), peersCompared
+		default:
+			return nil
+		}
+	}
+}
+
+// readAll reads from one peer every matching entry that this search has not seen yet.
+func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
+	s.mu.Lock()
+	reached := s.reached
+	s.mu.Unlock()
+	for {
+		p, err := s.ask(reached)(ctx, from)
+		if err != nil {
+			return err
+		}
+		if s.take(p); !p.More {
+			return nil
+		}
+		reached = furthest(reached, p.Reached)
+	}
+}
+
+func furthest(a, b catalogue.Heads) catalogue.Heads {
+	merged := maps.Clone(a)
+	for run, count := range b {
+		if _, known := merged[run]; known || len(merged) < catalogue.MaxRuns {
+			merged[run] = max(merged[run], count)
+		}
+	}
+	return merged
+}
+
+func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (page, error) {
+	return func(ctx context.Context, c rpc.Contact) (p page, err error) {
+		p.from = c
+		if p.SearchReply, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known()}); err != nil {
+			return p, err
+		}
+		if p.entries, err = catalogue.OpenAll(p.Entries, s.Endpoint.Broadcast); err != nil {
+			return p, err
+		}
+		if err := s.learn(p.SyncState); err != nil {
+			return p, err
+		}
+		// Each page must advance past a signed entry, or a dishonest keeper could send pages for ever.
+		if p.More && !slices.ContainsFunc(p.Entries, func(e catalogue.Signed) bool {
+			at := e.Position()
+			return at.Index >= from[at.Run] && at.Index < p.Reached[at.Run]
+		}) {
+			return p, errors.New("the keeper's pages do not advance")
+		}
+		return p, nil
+	}
+}
+
+// give passes an entry on, once.
+func (s *search) give(signed catalogue.Signed, items []catalogue.Item) {
+	if len(items) > 0 && !s.seen[signed.Position()] {
+		s.seen[signed.Position()] = true
+		if s.use(signed, items); len(s.filter.Wanted) > 0 && !items[0].Entry.IsRecord() {
+			s.named = append(s.named, items...)
+		}
+	}
+}
+
+func (s *search) take(p page) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, signed := range p.Entries {
+		s.give(signed, s.matcher.Pick(p.entries[i]))
+	}
+	if s.reached = furthest(s.reached, p.Reached); p.More {
+		return
+	}
+	s.informed = s.informed || p.SyncState.Informed
+	if p.from.Key == s.Endpoint.Broadcast {
+		s.originHeard, s.quiet = true, p.SyncState.Quiet
+		return
+	}
+	s.quiet = s.quiet || p.SyncState.Quiet && !s.originHeard
+	if p.SyncState.Informed && len(s.syncedKeepers) < peersCompared && !slices.Contains(s.syncedKeepers, p.from) {
+		s.syncedKeepers = append(s.syncedKeepers, p.from)
+	}
+}

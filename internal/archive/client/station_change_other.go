@@ -1,5 +1,0 @@
-//go:build !unix && !windows
-
-package client
-
-func readChange(string) change { return change{} }

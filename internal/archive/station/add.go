@@ -1,0 +1,326 @@
+package station
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/upload"
+	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/invite"
+)
+
+const (
+	rescan = 500 * time.Millisecond
+	// scanRestFactor is the pause after a scan, as a multiple of the time that the scan took.
+	scanRestFactor = 10
+	// maxRereads is how often a file may change under an unchanged size and time.
+	maxRereads = 3
+	// retryFailed is when a watcher tries a file again.
+	retryFailed = 30 * time.Second
+)
+
+// AddJob says what to add.
+type AddJob struct {
+	Telescope string
+	Paths     []string
+	// Receipt is the file that records what is archived. A file that it lists with the same bytes and time is
+	// not added again, unless its copies are lost or the archive has a newer version of its name.
+	Receipt string
+	// Private are files and folders never to add.
+	Private []string
+	// Watch goes on adding new and changed files until the context ends.
+	Watch bool
+	// Exclude are patterns for the files and folders to leave out. Hidden ones are too, unless IncludeHidden is set.
+	Exclude       []string
+	IncludeHidden bool
+	// MaxUpload limits the rate of sending, unless it is zero.
+	MaxUpload unit.Rate
+	// Yield slows down for other traffic on the line. The origin needs none: its socket puts the stream first.
+	Yield bool
+}
+
+// AddEvent is one line of a job's report.
+type AddEvent struct {
+	Event  string     `json:"event"` // progress, waiting, sent, archived, skipped, failed or done; from Plan, planned, unchanged or plan
+	Item   string     `json:"item,omitempty"`
+	SHA256 string     `json:"sha256,omitempty"`
+	Size   *int64     `json:"size,omitempty"`
+	Time   *time.Time `json:"time,omitempty"` // under which it is listed
+	Error  string     `json:"error,omitempty"`
+	// Sent of Total new bytes have reached a keeper.
+	Sent  *int64 `json:"sent,omitempty"`
+	Total *int64 `json:"total,omitempty"`
+	// Left files are not archived: they have failed, or are still to be added.
+	// It is in progress events, and in the event for the last file that was waiting.
+	Left *int `json:"left,omitempty"`
+	// Files of so many Bytes are archived, by this run or an earlier one.
+	Files   *int64 `json:"files,omitempty"`
+	Bytes   *int64 `json:"bytes,omitempty"`
+	Receipt string `json:"receipt,omitempty"`
+	// Link and Citation are those of an edition that the origin has published.
+	Link     string `json:"link,omitempty"`
+	Citation string `json:"citation,omitempty"`
+}
+
+// adder is the state of one job.
+type adder struct {
+	AddJob
+	env          task.Env
+	link         invite.Link
+	depositor    *upload.Depositor
+	receipt      *ReceiptWriter
+	placed       *placed
+	buf          []byte                    // for reading files, which one task does at a time
+	originRun    catalogue.RunID           // zero if the origin did not answer
+	waitingFiles []file                    // what the last scan left to add
+	activity     map[fileLocation]activity // of those, and of the files that were added lately
+	pacer        *upload.Pacer
+	records      catalogue.Records
+
+	sent, total atomic.Int64
+	unsent      atomic.Int64 // shelves of this pass that have not wholly left
+
+	mu            sync.Mutex // guards what follows, and keeps events in order
+	emit          func(AddEvent)
+	versions      map[string][]catalogue.Item // the receipt's, by name
+	known         map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
+	registered    map[string]bool             // the names that this job has had an entry signed for
+	read          map[file]version            // the files that were found, and that this job has read
+	unread        int                         // files that a watch has yet to compare with the receipt
+	reported      map[version]bool
+	left          map[file]time.Time // files to add, and when each was first seen as it is
+	failed        map[file]time.Time
+	rereads       map[file]int
+	troubles      map[fileLocation]string // the last event of each file that had one
+	met           map[fileLocation]bool   // the files in troubles that the current scan has seen
+	failedAndGone int                     // files that failed, and were then deleted
+	files, bytes  int64
+	waited        time.Time
+}
+
+// Check fails for a job that cannot be done, and makes its paths mean the same from any working folder.
+func (j *AddJob) Check() (err error) {
+	if err := errors.Join(catalogue.CheckTelescope(j.Telescope), j.checkExcludes()); err != nil {
+		return err
+	}
+	for i, path := range j.Paths {
+		if _, err := os.Stat(path); err != nil {
+			return err
+		}
+		if j.Paths[i], err = filepath.Abs(path); err != nil {
+			return err
+		}
+	}
+	j.Receipt, err = filepath.Abs(j.Receipt)
+	return err
+}
+
+func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
+	s := &adder{
+		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
+		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{},
+		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
+	}
+	for _, e := range receipt.Entries {
+		if e.Telescope == job.Telescope {
+			s.learn(e)
+		}
+	}
+	return s
+}
+
+// Add runs a job. It fails if any file was not archived; running it again goes
+// on from where it stopped.
+func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.Depositor, emit func(AddEvent)) (err error) {
+	if err := job.Check(); err != nil {
+		return err
+	}
+	before, writer, err := OpenReceipt(job.Receipt, identity.Key(link.Key))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	s := newAdder(ctx, job, before, emit)
+	s.link, s.depositor, s.receipt, s.placed = link, depositor, writer, readPlaced(job.Receipt+placedSuffix)
+	s.pacer = upload.NewPacer(depositor.Uploader.Endpoint(), job.MaxUpload, job.Yield)
+	s.suggestHolders(before.Entries)
+	reporter := task.NewGroup(ctx)
+	reporting, stop := context.WithCancel(ctx)
+	reporter.Go(func() {
+		for task.Sleep(reporting, time.Second) {
+			s.progress()
+		}
+	})
+	err = s.passes(ctx)
+	stop()
+	reporter.Wait()
+	return s.finish(err)
+}
+
+func (s *adder) passes(ctx context.Context) error {
+	if err := s.compareWithArchive(ctx); err != nil {
+		return err
+	}
+	for {
+		started := s.env.Now()
+		files := s.scan()
+		pause := max(rescan, scanRestFactor*s.env.Since(started))
+		s.reportGone(files)
+		s.forgetAllBut(files)
+		left := s.unarchived(ctx, files, max(pause, watchQuiet))
+		wereLeft := len(s.waitingFiles)
+		quiet, busy := s.sort(left)
+		if s.Watch && wereLeft == 0 && len(left)+s.unread > 0 {
+			s.progress() // a watch through the origin must know at once that stopping would leave files out
+		}
+		if len(quiet) > 0 {
+			complete, err := s.pass(ctx, quiet)
+			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err)) {
+				return err
+			}
+			if complete && len(quiet) == len(left) && !s.Watch {
+				return nil
+			}
+			pause = 0
+		} else if s.unread > 0 {
+			pause = 0
+		} else if len(busy) > 0 {
+			s.waiting(busy[0])
+		} else if !s.Watch {
+			return nil
+		}
+		if !task.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *adder) finish(err error) error {
+	if s.Watch && errors.Is(err, context.Canceled) {
+		err = nil // that is how a watch ends
+	}
+	failed := s.unfinished()
+	s.progress()
+	s.emit(AddEvent{Event: "done", Files: &s.files, Bytes: &s.bytes, Receipt: s.Receipt})
+	switch {
+	case errors.Is(err, context.Canceled):
+		return errors.New("interrupted: run the same command again to go on")
+	case errors.Is(err, rpc.ErrRefused):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w\nNothing is lost: run the same command again to go on", err)
+	case failed > 0:
+		return fmt.Errorf("not archived: %d of the files", failed)
+	}
+	return nil
+}
+
+// unfinished counts the files that have failed, or are still to be added. The
+// caller holds mu, or is the only task.
+func (s *adder) unfinished() int {
+	count := s.failedAndGone + s.unread
+	for _, event := range s.troubles {
+		if event == "failed" {
+			count++
+		}
+	}
+	for f := range s.left {
+		if s.troubles[f.source()] != "failed" {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *adder) item(name string) string { return s.Telescope + "/" + name }
+
+// report says that a file is archived. It has been read, and the caller holds mu.
+func (s *adder) report(f file) {
+	sum := s.read[f].hash
+	s.reported[s.read[f]] = true
+	_, wasLeft := s.left[f]
+	delete(s.left, f)
+	delete(s.failed, f)
+	delete(s.rereads, f)
+	delete(s.troubles, f.source())
+	s.files, s.bytes = s.files+1, s.bytes+f.size
+	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size, Time: new(time.Unix(0, s.read[f].time).UTC())}
+	if wasLeft && len(s.left) == 0 {
+		event.Left = new(s.unfinished())
+	}
+	s.emit(event)
+}
+
+// trouble reports a file as failed or skipped, once and not on every scan.
+func (s *adder) trouble(at fileLocation, event string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.met[at] = true; s.troubles[at] != event {
+		s.troubles[at] = event
+		item := at.path // a path that was given, and cannot be found, has no name yet
+		if at.name != "" {
+			item = s.item(at.name)
+		}
+		s.emit(AddEvent{Event: event, Item: item, Error: err.Error()})
+	}
+}
+
+// forgetAllBut forgets the failures of files that the last scan did not find, so that a long watch does
+// not grow without limit.
+func (s *adder) forgetAllBut(files []file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer clear(s.met)
+	if len(s.failed)+len(s.rereads)+len(s.troubles) == 0 {
+		return
+	}
+	found := map[file]bool{}
+	for _, f := range files {
+		found[f], s.met[f.source()] = true, true
+	}
+	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return !found[f] })
+	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return !found[f] })
+	maps.DeleteFunc(s.troubles, func(at fileLocation, event string) bool {
+		if !s.met[at] && event == "failed" {
+			s.failedAndGone++
+		}
+		return !s.met[at]
+	})
+}
+
+func (s *adder) fail(f file, err error) {
+	s.trouble(f.source(), "failed", err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed[f] = s.env.Now()
+	delete(s.left, f)
+}
+
+func (s *adder) waiting(reason error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.env.Since(s.waited) > 10*time.Second {
+		s.waited = s.env.Now()
+		s.emit(AddEvent{Event: "waiting", Error: reason.Error()})
+	}
+}
+
+func (s *adder) progress() { s.measure("progress") }
+
+func (s *adder) measure(event string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.emit(AddEvent{Event: event, Sent: new(s.sent.Load()), Total: new(s.total.Load()), Left: new(s.unfinished())})
+}

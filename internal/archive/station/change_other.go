@@ -1,0 +1,5 @@
+//go:build !unix && !windows
+
+package station
+
+func readChange(string) change { return change{} }

@@ -1,0 +1,110 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/invite"
+)
+
+// Adding a file makes it the newest version of its name. An entry from an earlier run of the origin does
+// not show that it still is, because that run may have gone on to a version which nobody in reach knows.
+
+// maxRenewing entries are registered again at once.
+const maxRenewing = 8
+
+// followVersions makes an entry come after the known versions of a name,
+// even if the origin has lost them and its clock is behind.
+func (s *adder) followVersions(entry *catalogue.Entry, name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, it := range s.known[name] {
+		entry.Follow(it.Entry.Stamp())
+	}
+}
+
+func (s *adder) newest(name string) catalogue.Item {
+	return catalogue.Order(slices.Clone(s.known[name]))[0]
+}
+
+// isSurelyNewest reports whether a version of the receipt needs no new entry. With the origin off, no
+// entry can be had, and the archive's list decides. The caller holds mu.
+func (s *adder) isSurelyNewest(v version) bool {
+	newest := s.newest(v.name)
+	ofThisRun := s.originRun == 0 || newest.Entry.Stamp().Run == s.originRun
+	return v == versionOf(newest.File) && (s.registered[v.name] || ofThisRun && !newest.OrderUnknown)
+}
+
+// renew has the origin sign again each entry whose files all seem to be the newest, and are not surely so.
+// That uploads nothing. The files of any other entry, or of one that fails, are added in the usual way.
+func (s *adder) renew(ctx context.Context, sound []catalogue.Item, copies client.CopyCount) {
+	var entries []*catalogue.Entry
+	doubtful := map[*catalogue.Entry]int{}
+	for _, it := range sound {
+		if v := versionOf(it.File); s.newest(it.Name).Entry.Stamp() == it.Entry.Stamp() && !s.isSurelyNewest(v) {
+			if doubtful[it.Entry]++; doubtful[it.Entry] == len(it.Entry.Files) {
+				entries = append(entries, it.Entry)
+			}
+		}
+	}
+	group, ctx := task.WithGroup(ctx)
+	group.SetLimit(maxRenewing)
+	for _, old := range entries {
+		entry := s.newEntry(old.Files)
+		for _, shelf := range old.Shelves {
+			hosts := placement.Distinct(copies[shelf.ID])
+			shelf.Holders = nil
+			for _, k := range hosts[:min(len(hosts), catalogue.MaxHolders)] {
+				shelf.Holders = append(shelf.Holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
+			}
+			entry.Shelves = append(entry.Shelves, shelf)
+		}
+		group.Try(func() error {
+			reply, err := s.depositor.Register(ctx, &entry)
+			if err == nil && reply.Entry != nil {
+				err = s.record(reply, entry.Files)
+			}
+			return err
+		})
+	}
+	group.Wait()
+}
+
+// newEntry begins an entry that follows all known versions of its files.
+func (s *adder) newEntry(files []catalogue.File) catalogue.Entry {
+	// The station's clock stands in for an origin's that is behind, where nothing else orders two versions.
+	entry := catalogue.Entry{Telescope: s.Telescope, Files: files, Added: catalogue.Nanos(s.env.Wall())}
+	for _, f := range files {
+		s.followVersions(&entry, f.Name)
+	}
+	return entry
+}
+
+// record checks the entry that the origin has signed for some files, and adds it to the receipt.
+func (s *adder) record(reply rpc.RegisterReply, files []catalogue.File) error {
+	signed, err := reply.Entry.Open(identity.Key(s.link.Key))
+	if err != nil || !slices.Equal(signed.Files, files) || len(reply.Holders) == 0 {
+		return errors.New("the origin signed something other than these files")
+	}
+	link := invite.Link{Key: s.link.Key, Origins: s.link.Origins}
+	for _, h := range reply.Holders[0] {
+		link.Keepers = append(link.Keepers, invite.AddressOf(h.Addr))
+	}
+	if err := s.receipt.Add(link, reply.Entry, signed.Items()); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.learn(signed)
+	for _, f := range files {
+		s.registered[f.Name] = true
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package station
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/store"
+)
+
+const (
+	// Files under smallBytes share shelves of up to packBytes, so that a
+	// thousand sidecar files cost one sync and one entry, not a thousand.
+	smallBytes = 1 << 20
+	packBytes  = 8 << 20
+	// MaxFileBytes is the largest file.
+	MaxFileBytes = catalogue.MaxShelves * store.MaxBytes
+	// hashesSuffix names a file that earlier releases left beside the receipt.
+	hashesSuffix = ".hashes"
+)
+
+var errChanged = errors.New("it changed while it was read")
+
+// file is one state of a file at the station. It changes whenever the file does, as
+// far as the system shows without reading it.
+type file struct {
+	name       string // in the archive
+	path       string
+	size, time int64
+	change     change
+}
+
+// change is a file's inode and change time, or zero where the system has none.
+type change struct {
+	inode uint64
+	at    int64
+}
+
+// changeOf leaves out the inode on a drive whose times are whole hundredths of a
+// second. That is how FAT and exFAT cards show, which invent both numbers.
+func changeOf(path string) change {
+	c := readChange(path)
+	if c.at%int64(10*time.Millisecond) == 0 {
+		c.inode = 0
+	}
+	return c
+}
+
+// fileLocation identifies a file by its name in the archive and its path, since several paths can have one
+// name.
+type fileLocation struct{ name, path string }
+
+func (f file) source() fileLocation { return fileLocation{f.name, f.path} }
+
+func fileOf(name, path string, info fs.FileInfo) file {
+	return file{name, path, info.Size(), catalogue.Nanos(info.ModTime()), changeOf(path)}
+}
+
+// unchanged fails if the file is no longer the version that was found.
+func (f file) unchanged() error {
+	if info, err := os.Stat(f.path); err != nil || fileOf(f.name, f.path, info) != f {
+		return errChanged
+	}
+	return nil
+}
+
+// scan lists the files at and below the paths. A path itself may be a symbolic
+// link, but none below it is followed: it could lead to something private.
+func (s *adder) scan() (files []file) {
+	var own []fs.FileInfo
+	for _, path := range slices.Concat(s.Private, []string{s.Receipt, s.Receipt + placedSuffix, s.Receipt + hashesSuffix}) {
+		if info, err := os.Stat(path); err == nil {
+			own = append(own, info)
+		}
+	}
+	for _, path := range s.Paths {
+		root, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			s.trouble(fileLocation{path: path}, "failed", err)
+			continue
+		}
+		filepath.Walk(root, func(at string, info fs.FileInfo, err error) error {
+			below, _ := filepath.Rel(root, at)
+			name := strings.TrimPrefix(catalogue.EscapeName(filepath.ToSlash(filepath.Join(filepath.Base(path), below))), "/")
+			passOver := "skipped"
+			if at == root {
+				passOver = "failed" // it was asked for by name
+			}
+			switch reason := s.whyLeftOut(name, at, at == root); {
+			case errors.Is(err, fs.ErrNotExist): // gone since its folder was read
+			case reason != nil:
+				s.trouble(fileLocation{name, at}, "skipped", reason)
+				if info != nil && info.IsDir() {
+					return filepath.SkipDir
+				}
+			case err != nil:
+				s.trouble(fileLocation{name, at}, "failed", err)
+			case slices.ContainsFunc(own, func(private fs.FileInfo) bool { return os.SameFile(private, info) }):
+				s.trouble(fileLocation{name, at}, passOver, errors.New("it is umbra's own, and may hold a key"))
+				if info.IsDir() {
+					return filepath.SkipDir
+				}
+			case info.IsDir():
+			case !info.Mode().IsRegular():
+				s.trouble(fileLocation{name, at}, passOver, errors.New("it is a link or a device, not a file"))
+			case info.Size() > MaxFileBytes:
+				s.trouble(fileLocation{name, at}, "failed", errors.New("the largest file is 256 GiB"))
+			case catalogue.CheckName(name) != nil:
+				s.trouble(fileLocation{name, at}, "failed", catalogue.CheckName(name))
+			default:
+				files = append(files, fileOf(name, at, info))
+			}
+			return nil
+		})
+	}
+	return files
+}
+
+// fileBatch is the files of one entry: a large one, or many small ones.
+type fileBatch struct {
+	files []file
+	size  int64
+}
+
+func batches(files []file) (all []fileBatch) {
+	var pack fileBatch
+	for _, f := range files {
+		if f.size >= smallBytes {
+			all = append(all, fileBatch{[]file{f}, f.size})
+			continue
+		}
+		if pack.size+f.size > packBytes || len(pack.files) == catalogue.MaxFiles {
+			all, pack = append(all, pack), fileBatch{}
+		}
+		pack.files, pack.size = append(pack.files, f), pack.size+f.size
+	}
+	if len(pack.files) > 0 {
+		all = append(all, pack)
+	}
+	// Small batches go last, so that the uplink stays full to the end.
+	slices.SortStableFunc(all, func(a, b fileBatch) int { return cmp.Compare(min(b.size, store.MaxBytes), min(a.size, store.MaxBytes)) })
+	return all
+}
+
+// fileError blames one file of a batch.
+type fileError struct {
+	file file
+	error
+}
+
+func (e fileError) Unwrap() error { return e.error }
+
+// each calls use with each file's part of a range of the batch, whose files are laid end to end.
+func (b fileBatch) each(from, to int64, use func(index int, part io.Reader, length int64) error) error {
+	var start int64
+	for i, f := range b.files {
+		lo, hi := max(from, start), min(to, start+f.size)
+		if lo < hi {
+			opened, err := os.Open(f.path)
+			if err == nil {
+				err = use(i, io.NewSectionReader(opened, lo-start, hi-lo), hi-lo)
+				opened.Close()
+			}
+			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
+				err = errChanged
+			}
+			if err != nil {
+				return fileError{f, err}
+			}
+		}
+		start += f.size
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package upload
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+// share plays an upload beside a feed on one line, a millisecond at a time. The feed sends a fifth of
+// each second's bytes at once, as a keyframe. It returns the upload's rate, and the longest queue.
+func share(line, feed unit.Rate, roundTrip time.Duration) (got unit.Rate, worst time.Duration) {
+	const step, length = time.Millisecond, time.Minute
+	y, report := newYielder(), lineReport{queue: time.Hour, waiting: true}
+	var queue time.Duration
+	var total, bytes float64
+	seen := map[time.Duration]time.Duration{} // by when the sender learns of it
+	var known time.Duration
+	for now := time.Duration(0); now < length; now += step {
+		if q, ok := seen[now]; ok {
+			known = q
+		}
+		rate := y.braked(known, roundTrip)
+		queue = max(queue+time.Duration(float64(step)*float64(rate+feed*4/5-line)/float64(line)), 0)
+		if now%time.Second == 0 {
+			queue += line.Time(feed.Bytes(time.Second) / 5)
+		}
+		seen[(now+roundTrip+queue).Round(step)], worst = queue, max(worst, queue)
+		total, bytes = total+float64(rate)/8000, bytes+float64(rate)/8000
+		report.length, report.queue, report.peak = report.length+step, min(report.queue, known), max(report.peak, known)
+		if report.length >= y.period(roundTrip+known) {
+			report.used = unit.RateOf(int(bytes), report.length)
+			y.observe(report)
+			report, bytes = lineReport{queue: time.Hour, waiting: true}, 0
+		}
+	}
+	return unit.RateOf(int(total), length), worst
+}
+
+func TestAnUploadTakesWhatAFeedLeavesAndKeepsTheQueueShort(t *testing.T) {
+	for _, c := range []struct {
+		line, feed unit.Rate
+		roundTrip  time.Duration
+	}{
+		{2 * unit.Mbps, unit.Mbps, 40 * time.Millisecond}, {10 * unit.Mbps, 4 * unit.Mbps, 10 * time.Millisecond},
+		{20 * unit.Mbps, 0, 100 * time.Millisecond}, {1000 * unit.Mbps, 0, 2 * time.Millisecond},
+	} {
+		got, worst := share(c.line, c.feed, c.roundTrip)
+		keyframe := c.line.Time(c.feed.Bytes(time.Second) / 5)
+		if got < (c.line-c.feed)/2 || worst > keyframe+c.roundTrip+80*time.Millisecond {
+			t.Errorf("%+v: it got %.2f Mbps, and the queue reached %v", c, got.InMbps(), worst)
+		}
+	}
+}
+
+func TestOnlyLossAtAQueueOrHeavyLossSlowsAnUpload(t *testing.T) {
+	for name, c := range map[string]struct {
+		report lineReport
+		slows  bool
+	}{
+		"on the way":    {lineReport{loss: 0.01}, false},
+		"a short queue": {lineReport{loss: 0.01, peak: 60 * time.Millisecond}, true},
+		"a policer":     {lineReport{loss: 0.1}, true},
+	} {
+		y := yielder{rate: 10 * unit.Mbps}
+		c.report.lost, c.report.waiting, c.report.used = true, true, y.rate
+		if y.observe(c.report); y.rate < c.report.used != c.slows {
+			t.Errorf("%s: the rate became %v", name, y.rate)
+		}
+	}
+}
