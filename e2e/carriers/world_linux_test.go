@@ -1,6 +1,7 @@
 package carriers
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -114,20 +115,23 @@ func (w *world) close() {
 	w.net.Close()
 }
 
-// line is a host's connection. Each has a round trip of 80 ms.
+// line is a host's connection. Unless it says otherwise, it has a round trip of 80 ms, a downlink of 100 Mbps and queues of 300 ms.
 type line struct {
-	uploadMbps float64
-	nat        netmodel.Filter
-	noUDP      bool
-	loss       float64 // a pair of hosts loses the mean of their two
+	uploadMbps   float64
+	nat          netmodel.Filter
+	noUDP        bool
+	downloadMbps float64
+	rtt, queue   time.Duration
+	shaper       netmodel.Shaper
+	loss         float64 // a pair of hosts loses the mean of their two
 }
 
 func (w *world) addHost(l line) *fabric.Host {
 	id := len(w.hosts)
 	h, err := w.net.AddHost(fabric.Line{
-		Host: id, Address: fabric.AddressOf(id, 0), UploadMbps: l.uploadMbps, DownloadMbps: 100, NoUDP: l.noUDP, Seed: uint64(id),
+		Host: id, Address: fabric.AddressOf(id, 0), UploadMbps: l.uploadMbps, DownloadMbps: cmp.Or(l.downloadMbps, 100), NoUDP: l.noUDP, Seed: uint64(id),
 		Access:  netmodel.Access{NAT: l.nat},
-		Quality: netmodel.Quality{RTT: 80 * time.Millisecond, Loss: l.loss, Queue: 300 * time.Millisecond},
+		Quality: netmodel.Quality{RTT: cmp.Or(l.rtt, 80*time.Millisecond), Loss: l.loss, Queue: cmp.Or(l.queue, 300*time.Millisecond), Uplink: l.shaper},
 	})
 	must(w.t, err)
 	w.hosts = append(w.hosts, h)
