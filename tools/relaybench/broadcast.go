@@ -32,7 +32,9 @@ const (
 
 // newSource returns the lab's stream, of which 30% is keyframes.
 func newSource() *director.Source {
-	return director.NewSource(&scenario.Scenario{Stream: scenario.Stream{Mbps: streamRate.InMbps(), SizeJitter: 0.15, KeyframeShare: 0.3}})
+	const day = 24 * 60 * 60 // the source does not recognise chunks beyond its duration
+	stream := scenario.Stream{Mbps: streamRate.InMbps(), SizeJitter: 0.15, KeyframeShare: 0.3}
+	return director.NewSource(&scenario.Scenario{Duration: day, Stream: stream})
 }
 
 type discard struct{}
