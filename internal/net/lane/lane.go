@@ -31,6 +31,7 @@ type Lane struct {
 	seen   wire.Feedback
 	losses overdue
 	uneven unevenness
+	busy   busyLevel
 
 	// One-way delays are in microseconds and relative to the first, as the clocks differ.
 	first     uint32
@@ -38,7 +39,6 @@ type Lane struct {
 	baseUntil unit.Instant
 	least     int32 // since the last feedback
 	newest    int32
-	usual     time.Duration // the mean delay above the least
 	echo      uint32
 }
 
@@ -77,10 +77,9 @@ func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, la
 	gap := min(p.Num-l.expect, math.MaxUint16)
 	l.expect = p.Num + count
 	l.losses.skip(now, gap, l.expect, l.Reorder())
-	if over := queue - l.usual; over > queuedMargin+l.Reorder() && over < StrainQueue { // a longer one is a stall
+	if l.busy.exceeded(p.Sent, queue, count, l.Reorder()) {
 		l.seen.QueuedLosses += uint8(l.losses.lost - lost)
 	}
-	l.usual += (queue - l.usual) * time.Duration(count) / time.Duration(min(l.expect, usualOver))
 	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false
 }
 

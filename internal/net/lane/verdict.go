@@ -11,9 +11,13 @@ import (
 // Another upload behind a short queue causes too little delay or loss to strain a path. But its losses come when the queue is
 // at its longest, while a line's random losses come at any time. journal/good-neighbour.md has the odds of a mistake.
 const (
-	// A loss counts as queued if the next datagram was queuedMargin slower than the mean of about the last usualOver, beyond the path's jitter.
-	queuedMargin = 2 * time.Millisecond
-	usualOver    = 1024
+	// A loss counts as queued if its train was queuedMargin slower than busyShare of all, beyond the path's jitter.
+	// So at most a fifth of random losses do, however the path's delay varies.
+	busyShare    = 0.8
+	queuedMargin = time.Millisecond
+	// That level moves by about busyStep in busyMemory datagrams, and faster on a new lane.
+	busyStep   = 25 * time.Millisecond
+	busyMemory = 1024
 	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to two for
 	// each path. One path gives at most mostCrowding, because it cannot show where the queue is.
 	enoughCrowding = 7
@@ -22,6 +26,28 @@ const (
 
 // A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
 const judgePause = 10 * time.Microsecond
+
+// busyLevel follows the delay that busyShare of a lane's datagrams stay under. All of a train count with the delay
+// of its first, because the others also wait for each other.
+type busyLevel struct {
+	level, train time.Duration
+	sent, count  uint32
+}
+
+// exceeded takes datagrams that have come, and reports whether they met an unusual queue. One that would strain the path is a stall.
+func (b *busyLevel) exceeded(sent uint32, queue time.Duration, count uint32, jitter time.Duration) bool {
+	if sent != b.sent || b.count == 0 {
+		b.sent, b.train = sent, queue
+	}
+	b.count = min(b.count+count, busyMemory)
+	over, step := b.train-b.level, float64(busyStep)*float64(count)/float64(b.count)
+	if over > 0 {
+		b.level += time.Duration(step * busyShare)
+	} else {
+		b.level -= time.Duration(step * (1 - busyShare))
+	}
+	return over > queuedMargin+jitter && over < StrainQueue
+}
 
 // crowding rises with each report whose losses were mostly queued, and falls with each other report of loss.
 type crowding int

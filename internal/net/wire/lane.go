@@ -44,7 +44,7 @@ type Feedback struct {
 	Bytes uint32        // so far; it wraps
 	Queue time.Duration // the least queueing delay since the last feedback
 	Echo  uint32        // the newest Sent, plus the microseconds since it came
-	// QueuedLosses counts the losses that came while the delay was above its mean; it wraps.
+	// QueuedLosses counts the losses that came while the delay was unusually long; it wraps.
 	QueuedLosses uint8
 	Wide         bool // a SizeTest has come
 }
