@@ -181,6 +181,13 @@ func TestAWithdrawnFileLeavesTheListsAndComesBack(t *testing.T) {
 	if said := o.atOrigin("withdraw", note); !strings.Contains(said, "withdrawn "+note) || !strings.Contains(said, "Nothing is deleted") {
 		t.Errorf("it said %s", said)
 	}
+	again := filepath.Join(t.TempDir(), "lights")
+	writeOld(t, filepath.Join(again, "private.txt"), o.files[note])
+	for range 2 { // the first time with an empty receipt
+		if said := o.atOrigin("add", "--telescope", "east", "--receipt", again+".receipt", again); !strings.Contains(said, "skipped "+note) || !strings.Contains(said, "0 files archived") {
+			t.Errorf("adding it again said %s", said)
+		}
+	}
 	o.refused("no such item", "withdraw", "--data", o.origin.data, "east/lights/other.txt")
 	o.origin.kill()
 	o.keepers[0] = o.keepers[0].restart()
@@ -250,4 +257,19 @@ func TestTheConsolesMarkersAreMomentsOfTheArchive(t *testing.T) {
 	}
 	control("mark", `{"name":"Third contact","time":"2027-08-02T10:11:00Z"}`, "[{Second contact} {Third contact}]")
 	control("unmark", `{"name":"third contact"}`, "[{Second contact}]")
+}
+
+func TestAMirrorFollowsACorrectionOfTheSameSizeAndTime(t *testing.T) {
+	o, mirror := newObservatory(t), t.TempDir()
+	const item = "west/lights/3.fits"
+	synced := func() bool {
+		o.tool(mirror, "rclone", "sync", "--http-url", o.keepers[0].HTTP+"/archive/files/", ":http:", ".")
+		got, _ := os.ReadFile(filepath.Join(mirror, item))
+		return bytes.Equal(got, o.files[item])
+	}
+	eventually(t, "the frame", synced)
+	corrected := bytes.Clone(o.files[item])
+	corrected[5000]++
+	o.add("west", map[string][]byte{"3.fits": corrected})
+	eventually(t, "its correction", synced)
 }

@@ -92,7 +92,7 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 			if exact := slices.IndexFunc(items, func(it catalogue.Item) bool { return client.NameOn("linux", it) == path }); exact >= 0 {
 				i = exact
 			}
-			return s.serveInFolder(w, r, archive, items[i])
+			return s.serveInFolder(w, r, archive, datedForMirrors(items[i]))
 		case len(items) > 0 && items[0].Path() == path:
 			return failure{http.StatusConflict, errors.New("which version of this file was added last is unknown; its folder lists each under a name of its own")}
 		case len(items) > 0 && name == path:
@@ -103,6 +103,15 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 		}
 	}
 	return nil
+}
+
+// datedForMirrors gives a correction the time at which it was added. It may have the size and
+// the time of the frame that it replaces, and mirrors fetch a file again only if one of those differs.
+func datedForMirrors(it catalogue.Item) catalogue.Item {
+	if file := *it.File; it.Standing == catalogue.Newest && it.Entry.Added != 0 {
+		file.Time, it.File = it.Entry.Added, &file
+	}
+	return it
 }
 
 // openEdition keeps the edition that was asked for last. One never changes.

@@ -20,7 +20,7 @@ func (f *Filter) Around(at, within string, moments func() ([]Moment, error)) err
 	case at == "" && within == "":
 		return nil
 	case at == "":
-		return errors.New("say which time or moment the files must lie within that of")
+		return errors.New("\"within\" needs a time or a moment to count from")
 	case f.From != 0 || f.To != 0:
 		return errors.New("give either a moment, or a start and an end")
 	}

@@ -159,3 +159,15 @@ func (c *Catalogue) NextDecision(now time.Time) uint64 {
 	defer c.mu.Unlock()
 	return max(c.records.last+1, uint64(max(Nanos(now), 0)))
 }
+
+// Withdrawn returns the places of those of an entry's files that are off the lists.
+func (c *Catalogue) Withdrawn(e *Entry) (files []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, it := range e.Items() {
+		if c.records.Withdrawn(it) {
+			files = append(files, i)
+		}
+	}
+	return files
+}

@@ -204,7 +204,7 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 			return reply, err
 		}
 		if holders = r.replicateEntry(ctx, holders, signed); hasQuorum(holders) {
-			reply.Entry = signed
+			reply.Entry, reply.Withdrawn = signed, r.Catalogue.Withdrawn(e)
 			r.announce(signed, e, holders)
 		}
 	}

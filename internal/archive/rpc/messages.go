@@ -178,6 +178,8 @@ type RegisterReply struct {
 	_       struct{} `cbor:",toarray"`
 	Entry   catalogue.Signed
 	Holders [][]catalogue.Holder
+	// Withdrawn are the places of the files that are archived, but that the operator has taken off the lists.
+	Withdrawn []int
 }
 
 // Ack is a keeper's signed statement that a shelf is synced to its disk. It holds the shelf's ID, the

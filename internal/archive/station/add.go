@@ -99,6 +99,7 @@ type adder struct {
 	registered    map[string]bool             // the names that this job has had an entry signed for
 	read          map[file]version            // the files that were found, and that this job has read
 	unread        int                         // files that a watch has yet to compare with the receipt
+	withdrawn     map[version]bool            // as the origin said when this job added them
 	reported      map[version]bool
 	left          map[file]time.Time // files to add, and when each was first seen as it is
 	failed        map[file]time.Time
@@ -130,7 +131,7 @@ func (j *AddJob) Check() (err error) {
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
 	s := &adder{
 		AddJob: job, env: task.Of(ctx), emit: emit, buf: make([]byte, blockBytes), read: map[file]version{},
-		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{},
+		versions: map[string][]catalogue.Item{}, known: map[string][]catalogue.Item{}, registered: map[string]bool{}, reported: map[version]bool{}, withdrawn: map[version]bool{},
 		failed: map[file]time.Time{}, rereads: map[file]int{}, troubles: map[fileLocation]string{}, met: map[fileLocation]bool{},
 	}
 	for _, e := range receipt.Entries {

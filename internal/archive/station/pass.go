@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
@@ -223,11 +224,19 @@ func (p *addPass) commit(ctx context.Context, b fileBatch, sums []hash.Hash, pen
 	if err := p.record(reply, files); err != nil {
 		return err
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	for i, f := range b.files {
-		p.read[f] = versionOf(&files[i])
-		p.report(f)
+		withdrawn := slices.Contains(reply.Withdrawn, i)
+		if withdrawn {
+			p.trouble(f.source(), "skipped", client.ErrWithdrawn)
+		}
+		p.mu.Lock()
+		if p.read[f] = versionOf(&files[i]); withdrawn {
+			p.withdrawn[p.read[f]] = true
+			delete(p.left, f)
+		} else {
+			p.report(f)
+		}
+		p.mu.Unlock()
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (s *adder) unarchived(ctx context.Context, files []file, budget time.Durati
 				}
 			}
 			items := s.inReceipt(f)
-			if slices.ContainsFunc(items, s.records.Withdrawn) {
+			if s.withdrawn[s.read[f]] || slices.ContainsFunc(items, s.records.Withdrawn) {
 				s.trouble(f.source(), "skipped", client.ErrWithdrawn)
 				return true
 			}
