@@ -164,6 +164,8 @@ func (s *search) retryDue(now unit.Instant) {
 	u := s.u
 	for i := len(s.attempts) - 1; i >= 0; i-- {
 		switch a, l := &s.attempts[i], s.attempts[i].link; {
+		case l.Dialling() && !u.node.Conns.CanReach(&l.Peer.Contact): // the node has learnt more about its own NAT
+			u.node.Conns.Close(now, l.Conn)
 		case now < s.due(a):
 		case l.Dialling() && now.Sub(a.began) < tuning.DialTimeout+3*u.asker.rtt+2*l.SetupTime():
 			u.node.Conns.Redial(now, l.Conn)
