@@ -9,12 +9,6 @@ import (
 	"umbra/lab/netmodel"
 )
 
-// Scripts that take something away from a browser.
-const (
-	withoutTransforms = "delete self.RTCRtpScriptTransform"
-	withoutClock      = "delete self.MediaStreamTrackGenerator; delete self.AudioContext"
-)
-
 // home is a lossy line behind an ordinary NAT.
 func home(uploadMbps float64) line {
 	return line{uploadMbps: uploadMbps, nat: netmodel.ConeNAT, loss: 0.01}
@@ -39,7 +33,7 @@ func TestBrowserFeedsProgramsAndBrowsersThatCannotSendRTP(t *testing.T) {
 	relay := w.startBrowser("relay", home(12), browser.Chromium, "").playsUnder(w.origin).hasSlot()
 	hidden := w.startViewer("program behind a NAT", home(noSlot))
 	open := w.startViewer("open program", line{uploadMbps: noSlot})
-	leaf := w.startBrowser("leaf", home(noSlot), browser.Chromium, withoutClock)
+	leaf := w.startBrowser("leaf", home(noSlot), browser.Chromium, browser.WithoutSendingRTP)
 	w.keepPlaying(5, relay, hidden.playsUnder(relay), open.playsUnder(relay), leaf.playsUnder(relay))
 }
 
@@ -48,8 +42,8 @@ func TestProgramBehindNATFeedsBrowsers(t *testing.T) {
 	relay := w.startRelay(home(15))
 	leaves := []*peer{
 		w.startBrowser("RTP both ways", home(noSlot), browser.Chromium, ""),
-		w.startBrowser("data channel", home(noSlot), browser.Chromium, withoutTransforms),
-		w.startBrowser("RTP down", home(noSlot), browser.Firefox, withoutClock),
+		w.startBrowser("data channel", home(noSlot), browser.Chromium, browser.WithoutRTP),
+		w.startBrowser("RTP down", home(noSlot), browser.Firefox, browser.WithoutSendingRTP),
 	}
 	for _, leaf := range leaves {
 		leaf.playsUnder(relay)

@@ -1,7 +1,6 @@
 package carriers
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -127,14 +126,12 @@ func (w *world) prepareBrowser(name string, l line, program, before string) *pee
 	must(w.t, err)
 	files, err := site.Build(w.ctx, site.Config{Link: w.link}, node)
 	must(w.t, err)
-	files["before.js"] = []byte(before)
-	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script src="before.js"></script><title>`), 1)
 	var listener net.Listener
 	must(w.t, p.host.Do(func() (err error) {
 		listener, err = net.Listen("tcp", launch.AnyPort)
 		return err
 	}))
-	observer := browser.NewObserver(files)
+	observer := browser.NewObserver(browser.WithScript(files, before))
 	server := &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		select {
 		case <-p.tapped:

@@ -3,11 +3,8 @@ package carriers
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,17 +14,15 @@ import (
 	"umbra"
 	"umbra/internal/app/launch"
 	"umbra/internal/app/site"
-	"umbra/internal/base/wait"
 	"umbra/internal/net/invite"
-	"umbra/internal/play/record"
 	"umbra/lab/fabric"
+	"umbra/lab/feeder"
 	"umbra/lab/netmodel"
 )
 
 const (
 	// patience bounds each wait. No test here measures time.
-	patience   = 60 * time.Second
-	chunkBytes = 250_000 // 2 Mbps
+	patience = 60 * time.Second
 	// oneSlot is an upload in Mbps that can feed one child, and noSlot one that cannot.
 	oneSlot, noSlot = 4.0, 1.0
 )
@@ -98,7 +93,13 @@ func newWorld(t *testing.T, uploadMbps float64) *world {
 	w.origin = w.startProgram("origin", line{uploadMbps: 100}, "origin", "--rtmp", "off", "--upload", fmt.Sprint(uploadMbps, "Mbps"))
 	w.link, err = invite.Parse(w.origin.ready.Link)
 	must(t, err)
-	w.feed()
+	index := 0
+	w.running.Go(func() {
+		feeder.Run(w.ctx, w.origin.client, w.origin.ready, func(chunk []byte, ends time.Time) {
+			w.sent.Store(sha256.Sum256(chunk), sentChunk{index, ends})
+			index++
+		})
+	})
 	return w
 }
 
@@ -136,35 +137,6 @@ func (w *world) addHost(l line) *fabric.Host {
 	must(w.t, err)
 	w.hosts = append(w.hosts, h)
 	return h
-}
-
-// feed sends the origin random chunks, at an encoder's pace.
-func (w *world) feed() {
-	const pieces = 25
-	body, source := io.Pipe()
-	request, err := http.NewRequestWithContext(w.ctx, http.MethodPost, w.origin.url+"/source", body)
-	must(w.t, err)
-	request.Header.Set("Authorization", "Bearer "+w.origin.ready.Token)
-	w.running.Go(func() {
-		if response, err := w.origin.client.Do(request); err == nil {
-			response.Body.Close()
-		}
-		body.Close()
-	})
-	w.running.Go(func() {
-		defer source.Close()
-		chunk, due := make([]byte, chunkBytes), time.Now()
-		for index := 0; record.WriteSourceLine(source, chunkBytes) == nil; index++ {
-			rand.Read(chunk)
-			w.sent.Store(sha256.Sum256(chunk), sentChunk{index, due.Add(time.Second)})
-			for i := range pieces {
-				if due = due.Add(time.Second / pieces); !wait.For(w.ctx, time.Until(due)) {
-					return
-				}
-				source.Write(chunk[i*chunkBytes/pieces:][:chunkBytes/pieces]) // the next line reports a failure
-			}
-		}
-	})
 }
 
 func (w *world) eventually(what string, done func() bool) {

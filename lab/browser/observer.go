@@ -85,3 +85,17 @@ func (o *Observer) servePlayed(w http.ResponseWriter, r *http.Request) {
 func (o *Observer) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	w.Write(*o.status.Load())
 }
+
+// Scripts for WithScript, which take something away from the browser.
+const (
+	WithoutRTP        = "delete self.RTCRtpScriptTransform"
+	WithoutSendingRTP = "delete self.MediaStreamTrackGenerator; delete self.AudioContext"
+)
+
+// WithScript returns a site that runs a script before its own.
+func WithScript(files site.Files, script string) site.Files {
+	files = maps.Clone(files)
+	files["before.js"] = []byte(script)
+	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script src="before.js"></script><title>`), 1)
+	return files
+}

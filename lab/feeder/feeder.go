@@ -1,0 +1,46 @@
+// Package feeder sends an origin 2 Mbps of random chunks, at an encoder's pace.
+package feeder
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"net/http"
+	"time"
+
+	"umbra/internal/app/daemon"
+	"umbra/internal/base/wait"
+	"umbra/internal/play/record"
+)
+
+const (
+	chunkBytes = 250_000
+	pieces     = 25
+)
+
+// Run feeds the origin until ctx ends or the origin goes. made, which may be nil, is given each chunk before it is sent, with the time of its last byte.
+func Run(ctx context.Context, client *http.Client, origin daemon.Ready, made func(chunk []byte, ends time.Time)) {
+	body, source := io.Pipe()
+	defer source.Close()
+	go func() {
+		defer body.Close()
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, origin.HTTP+"/source", body) // the origin gave that address
+		request.Header.Set("Authorization", "Bearer "+origin.Token)
+		if response, err := client.Do(request); err == nil {
+			io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+		}
+	}()
+	chunk, due := make([]byte, chunkBytes), time.Now()
+	for record.WriteSourceLine(source, chunkBytes) == nil {
+		if rand.Read(chunk); made != nil {
+			made(chunk, due.Add(time.Second))
+		}
+		for i := range pieces {
+			if due = due.Add(time.Second / pieces); !wait.For(ctx, time.Until(due)) {
+				return
+			}
+			source.Write(chunk[i*chunkBytes/pieces:][:chunkBytes/pieces]) // the next line reports a failure
+		}
+	}
+}
