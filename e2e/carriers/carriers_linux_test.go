@@ -2,6 +2,7 @@ package carriers
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"umbra/internal/net/invite"
@@ -90,4 +91,18 @@ func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {
 	for p, reach := range want {
 		w.eventually(p.name+" to have the reach "+reach, func() bool { return p.now().Reach == reach })
 	}
+}
+
+func TestBrowsersGoOnWhenTheirParentIsKilledAndTheOriginRestarts(t *testing.T) {
+	w := newWorld(t, oneSlot)
+	child := w.prepareBrowser("child", home(noSlot), browser.Chromium, browser.WithoutSendingRTP)
+	parent := w.startBrowser("parent", home(oneSlot), browser.Chromium, "").playsUnder(w.origin).hasSlot()
+	child.tap().playsUnder(parent)
+	must(t, parent.signal(syscall.SIGKILL))
+	w.keepPlaying(3, child.playsUnder(w.origin))
+
+	// The new process has none of the old one's connections, and the page knows it by the same address and fingerprint.
+	w.restartOrigin()
+	before, _ := child.counts()
+	w.eventually("the child to play the new run", func() bool { played, _ := child.counts(); return played > before+3 })
 }

@@ -33,9 +33,9 @@ type peer struct {
 	dir    string
 	host   *fabric.Host
 	cmd    *exec.Cmd
-	url    string
 	client *http.Client
 	ready  daemon.Ready  // a program's
+	exited chan struct{} // a program's
 	tapped chan struct{} // a browser's
 
 	mu      sync.Mutex
@@ -67,7 +67,7 @@ func (p *peer) run(cmd *exec.Cmd) {
 	must(p.w.t, err)
 	defer log.Close()
 	p.cmd, cmd.Stderr, cmd.SysProcAttr = cmd, log, &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return p.signal(syscall.SIGKILL) }
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	must(p.w.t, p.host.Start(cmd))
 }
 
@@ -92,7 +92,9 @@ func (p *peer) startProgram(role string, args ...string) {
 	must(p.w.t, err)
 	p.run(cmd)
 	must(p.w.t, json.NewDecoder(events).Decode(&p.ready))
-	p.w.running.Go(func() { io.Copy(io.Discard, events); cmd.Wait() })
+	exited := make(chan struct{})
+	p.exited = exited
+	p.w.running.Go(func() { io.Copy(io.Discard, events); cmd.Wait(); close(exited) })
 	p.watch(p.ready.HTTP)
 }
 
@@ -162,7 +164,6 @@ func get(ctx context.Context, client *http.Client, url string, read func(io.Read
 // watch keeps the peer's status up to date, and checks all that it plays against what the origin was given.
 func (p *peer) watch(url string) {
 	w := p.w
-	p.url = url
 	w.running.Go(func() {
 		for wait.For(w.ctx, 100*time.Millisecond) {
 			get(w.ctx, p.client, url+"/status", func(body io.Reader) {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,15 +63,17 @@ func must(t *testing.T, err error) {
 
 // world is a broadcast on a network of its own.
 type world struct {
-	t       *testing.T
-	ctx     context.Context
-	running sync.WaitGroup
-	net     *fabric.Switch
-	hosts   []*fabric.Host
-	peers   []*peer
-	origin  *peer
-	link    invite.Link
-	sent    sync.Map // each chunk's hash, to its sentChunk
+	t          *testing.T
+	ctx        context.Context
+	running    sync.WaitGroup
+	net        *fabric.Switch
+	hosts      []*fabric.Host
+	peers      []*peer
+	origin     *peer
+	uploadMbps float64 // the origin's
+	link       invite.Link
+	made       atomic.Int64 // chunks
+	sent       sync.Map     // each chunk's hash, to its sentChunk
 }
 
 type sentChunk struct {
@@ -88,19 +92,29 @@ func newWorld(t *testing.T, uploadMbps float64) *world {
 		Now: func() time.Duration { return time.Since(began) }, Shards: 1, KindOf: func(byte) fabric.Kind { return fabric.Opaque },
 	})
 	must(t, err)
-	w := &world{t: t, ctx: t.Context(), net: net}
+	w := &world{t: t, ctx: t.Context(), net: net, uploadMbps: uploadMbps}
 	t.Cleanup(w.close)
-	w.origin = w.startProgram("origin", line{uploadMbps: 100}, "origin", "--rtmp", "off", "--upload", fmt.Sprint(uploadMbps, "Mbps"))
+	w.origin = w.addPeer("origin", line{uploadMbps: 100})
+	w.startOrigin()
 	w.link, err = invite.Parse(w.origin.ready.Link)
 	must(t, err)
-	index := 0
+	return w
+}
+
+func (w *world) startOrigin() {
+	w.origin.startProgram("origin", "--rtmp", "off", "--upload", fmt.Sprint(w.uploadMbps, "Mbps"))
+	ready := w.origin.ready
 	w.running.Go(func() {
-		feeder.Run(w.ctx, w.origin.client, w.origin.ready, func(chunk []byte, ends time.Time) {
-			w.sent.Store(sha256.Sum256(chunk), sentChunk{index, ends})
-			index++
+		feeder.Run(w.ctx, w.origin.client, ready, func(chunk []byte, ends time.Time) {
+			w.sent.Store(sha256.Sum256(chunk), sentChunk{int(w.made.Add(1)), ends})
 		})
 	})
-	return w
+}
+
+func (w *world) restartOrigin() {
+	must(w.t, w.origin.signal(syscall.SIGKILL))
+	<-w.origin.exited
+	w.startOrigin()
 }
 
 func (w *world) close() {

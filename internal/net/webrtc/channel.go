@@ -1,99 +1,230 @@
 package webrtc
 
 import (
-	"bufio"
-	"io"
-	"net"
-	"slices"
-	"time"
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
 
-	"github.com/pion/sctp"
+	"github.com/pion/dtls/v3"
 
-	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
 
+// SCTP's layout (RFC 9260), and the chunk types that are used.
 const (
-	// window is the least that SCTP may have in flight: a second of the stream. The lane paces
-	// the datagrams and backs off, and a second controller below it would collapse under random loss.
-	window = 256 << 10
-	// sctpOverhead is SCTP's header and a data chunk's.
-	sctpOverhead = 28
-	// maxReceiveBytes bounds what a browser can make SCTP hold.
-	maxReceiveBytes = 128 << 10
-	// streamMessage is a message size that every browser takes.
-	streamMessage = 16 << 10
+	sctpHeaderSize  = 12
+	chunkHeaderSize = 4
+	dataHeaderSize  = 16
+	initSize        = 16 // the fixed part, which is also the least for an acknowledgement
+	sctpPort        = 5000
+
+	dataChunk         = 0
+	initChunk         = 1
+	initAckChunk      = 2
+	sackChunk         = 3
+	heartbeatChunk    = 4
+	heartbeatAckChunk = 5
+	abortChunk        = 6
+	cookieEchoChunk   = 10
+	cookieAckChunk    = 11
+	forwardChunk      = 192 // RFC 3758
+
+	// A data chunk's flags.
+	lastPart, firstPart, unordered = 1, 2, 4
+	binaryMessage                  = 53 // RFC 8831
+
+	// channelPrefix is what stands before a datagram in its record.
+	channelPrefix = recordPrefix + sctpHeaderSize + dataHeaderSize
+	// window is what the browser is told that it may send. Nothing is ever held.
+	window = 1 << 20
 )
 
-// channel is a data channel that both ends assume to exist, with the number 0.
-type channel struct{ stream *sctp.Stream }
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// associate opens the channel. The caller closes conn, which ends the association.
-func (l *link) associate(conn net.Conn, options ...sctp.ClientOption) (*channel, error) {
-	late := time.AfterFunc(handshakeTimeout, l.cancel)
-	defer late.Stop()
-	association, err := sctp.ClientWithOptions(append(options,
-		sctp.WithNetConn(conn), sctp.WithLoggerFactory(silent), sctp.WithEnableInterleaving(false), sctp.WithMaxReceiveBufferSize(maxReceiveBytes))...)
-	if err != nil {
-		return nil, err
-	}
-	stream, err := association.OpenStream(0, sctp.PayloadTypeWebRTCBinary)
-	return &channel{stream}, err
+// channel is an unordered data channel that repeats nothing, with the number 0. That needs so little of SCTP
+// that it has no timer, no queue and no congestion control: the lane above does those. It only answers the
+// browser, and numbers what is sent. It feeds many times as many children as pion/sctp does; see
+// journal/data-channel-sender.md. It is safe for concurrent use.
+type channel struct {
+	mu      sync.Mutex
+	records *records
+	tag     uint32 // the browser's
+	first   uint32 // this end's tag, and the number of its first chunk
+	sent    uint32 // the number of the last chunk
+	heard   uint32 // the highest number that has come
+	// parts is the start of a message that the browser has split, up to the chunk with the number heard.
+	parts []byte
 }
 
-// serveChannel passes on the browser's datagrams until the connection ends.
-func (l *link) serveChannel(conn net.Conn) {
-	options := []sctp.ClientOption{sctp.WithMinCwnd(window)}
-	if l.path.Remote.Addr().Is4() { // on IPv6, a whole datagram in one packet would pass the least MTU
-		options = append(options, sctp.WithMTU(wire.MaxDatagram+sctpOverhead))
-	}
-	c, err := l.associate(conn, options...)
-	if err != nil {
-		return
-	}
-	c.stream.SetReliabilityParams(true, sctp.ReliabilityTypeRexmit, 0)
-	l.channel = c
-	l.carries.Store(true)
-	buffer, batch := make([]byte, wire.MaxDatagram), make([]datagram.Datagram, 1)
-	for {
-		n, err := c.stream.Read(buffer)
-		if err != nil {
-			return
-		}
-		if data := l.unwrap(buffer[:n]); len(data) > 0 {
-			batch[0] = datagram.Datagram{Path: l.path, Data: data}
-			l.server.handle(batch)
-		}
-	}
+func newChannel(state *dtls.State) (*channel, error) {
+	r, err := newRecords(state)
+	first := rand.Uint32() | 1
+	return &channel{records: r, first: first, sent: first - 1}, err
 }
 
-// send never blocks. It loses the datagram if a whole window is waiting.
-func (c *channel) send(data []byte) {
-	if c.stream.BufferedAmount() < window {
-		_, _ = c.stream.WriteSCTP(data, sctp.PayloadTypeWebRTCBinary)
+func padded(size int) int { return (size + 3) &^ 3 }
+
+// channelSize returns the size of the record for a datagram.
+func channelSize(size int) int { return channelPrefix + padded(size) + recordTagSize }
+
+// seal makes a record, in place, of a datagram that has channelPrefix bytes before it.
+func (c *channel) seal(record []byte, size int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sealPart(record, size, firstPart|lastPart)
+}
+
+// split returns two records for a datagram.
+func (c *channel) split(data []byte) (halves [2][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, part := range [...][]byte{data[:len(data)/2], data[len(data)/2:]} {
+		halves[i] = make([]byte, channelSize(len(part)))
+		copy(halves[i][channelPrefix:], part)
+		c.sealPart(halves[i], len(part), firstPart>>i)
 	}
+	return halves
 }
 
-// serveStream gives a reliable channel to Config.Stream.
-func (l *link) serveStream(conn net.Conn) {
-	if c, err := l.associate(conn, sctp.WithBlockWrite(true)); err == nil {
-		l.server.Stream(byteStream{bufio.NewReaderSize(c.stream, streamMessage), conn, c}, l.path.Remote)
+func (c *channel) sealPart(record []byte, size int, flags byte) {
+	c.sent++
+	chunk := record[recordPrefix+sctpHeaderSize : len(record)-recordTagSize]
+	chunk[0], chunk[1] = dataChunk, unordered|flags
+	binary.BigEndian.PutUint16(chunk[2:], uint16(dataHeaderSize+size))
+	binary.BigEndian.PutUint32(chunk[4:], c.sent)
+	binary.BigEndian.PutUint64(chunk[8:], binaryMessage) // after zeros for the stream and the place in it
+	clear(chunk[dataHeaderSize+size:])
+	c.sealPacket(record)
+}
+
+// sealPacket completes a record whose chunks are in place.
+func (c *channel) sealPacket(record []byte) {
+	packet := record[recordPrefix : len(record)-recordTagSize]
+	binary.BigEndian.PutUint32(packet, sctpPort<<16|sctpPort)
+	binary.BigEndian.PutUint64(packet[4:], uint64(c.tag)<<32)
+	binary.LittleEndian.PutUint32(packet[8:], crc32.Checksum(packet, castagnoli))
+	c.records.seal(record)
+}
+
+// outcome is what a record from the browser has brought.
+type outcome struct {
+	messages       [][]byte
+	answer         []byte // a record to send, or nil
+	opened, closed bool
+}
+
+// receive opens a record in place. DTLS has checked it, so SCTP's own tag and checksum are ignored.
+func (c *channel) receive(record []byte) (o outcome) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	packet := c.records.open(record)
+	if len(packet) < sctpHeaderSize || record[0] != dataRecord {
+		return outcome{closed: packet != nil && record[0] == alertRecord}
 	}
-}
-
-// byteStream is a reliable channel without its message boundaries. A browser's messages may have up to streamMessage bytes.
-type byteStream struct {
-	io.Reader
-	io.Closer
-	*channel
-}
-
-func (s byteStream) Write(b []byte) (written int, err error) {
-	for message := range slices.Chunk(b, streamMessage) {
-		if _, err = s.stream.WriteSCTP(message, sctp.PayloadTypeWebRTCBinary); err != nil {
+	var answer []byte
+	acknowledge := false
+	for rest := packet[sctpHeaderSize:]; len(rest) >= chunkHeaderSize && len(answer) < wire.MaxDatagram/2; {
+		size := int(binary.BigEndian.Uint16(rest[2:]))
+		if size < chunkHeaderSize || size > len(rest) {
 			break
 		}
-		written += len(message)
+		kind, flags, body := rest[0], rest[1], rest[chunkHeaderSize:size:size]
+		rest = rest[min(padded(size), len(rest)):]
+		switch {
+		case kind == dataChunk && size > dataHeaderSize:
+			if message := c.onData(flags, body); message != nil {
+				o.messages = append(o.messages, message)
+			}
+			acknowledge = true
+		case kind == sackChunk && size >= dataHeaderSize:
+			answer = c.skipGaps(answer, body)
+		case kind == forwardChunk && len(body) >= 4:
+			c.hear(binary.BigEndian.Uint32(body))
+			acknowledge = true
+		case kind == initChunk && len(body) >= initSize:
+			answer = c.onInit(answer, body)
+		case kind == cookieEchoChunk:
+			answer, o.opened = appendChunk(answer, cookieAckChunk), true
+		case kind == heartbeatChunk && size < wire.MaxDatagram/2:
+			answer = append(append(answer, heartbeatAckChunk, 0, byte(size>>8), byte(size)), body...)
+			answer = append(answer, make([]byte, padded(size)-size)...)
+		case kind == abortChunk:
+			o.closed = true
+		}
 	}
-	return written, err
+	if acknowledge { // of everything, also of what was lost, so the browser never slows down
+		answer = appendChunk(answer, sackChunk, c.heard, window, 0)
+	}
+	if answer != nil {
+		o.answer = make([]byte, recordPrefix+sctpHeaderSize+len(answer)+recordTagSize)
+		copy(o.answer[recordPrefix+sctpHeaderSize:], answer)
+		c.sealPacket(o.answer)
+	}
+	return o
+}
+
+func appendChunk(to []byte, kind byte, words ...uint32) []byte {
+	to = append(to, kind, 0, 0, byte(chunkHeaderSize+4*len(words)))
+	for _, word := range words {
+		to = binary.BigEndian.AppendUint32(to, word)
+	}
+	return to
+}
+
+// onInit accepts the browser's association. Its address is proven already, so the cookie means nothing.
+func (c *channel) onInit(answer, body []byte) []byte {
+	const (
+		streams = 16<<16 | 16
+		// Parameters, each with its type and length. Receivers differ in which of the last two they look for.
+		cookie     = 7<<16 | 8
+		extensions = 0x8008<<16 | 5
+		forwarding = 0xc000<<16 | 4
+	)
+	if tag := binary.BigEndian.Uint32(body); tag != c.tag {
+		c.tag, c.heard = tag, binary.BigEndian.Uint32(body[12:])-1
+	}
+	return appendChunk(answer, initAckChunk, c.first, window, streams, c.first, cookie, c.first, extensions, forwardChunk<<24, forwarding)
+}
+
+// hear notes a chunk's number, and reports whether it is the next one.
+func (c *channel) hear(number uint32) (next bool) {
+	ahead := int32(number - c.heard)
+	if ahead > 0 {
+		c.heard = number
+	}
+	if ahead > 1 {
+		c.parts = nil
+	}
+	return ahead == 1
+}
+
+// onData returns the message that a chunk completes, if any. One whose parts come out of order is lost.
+func (c *channel) onData(flags byte, body []byte) (message []byte) {
+	number, part := binary.BigEndian.Uint32(body), body[dataHeaderSize-chunkHeaderSize:]
+	next := c.hear(number)
+	switch flags &= firstPart | lastPart; {
+	case flags == firstPart|lastPart:
+		return part
+	case flags == firstPart && number == c.heard:
+		c.parts = append([]byte(nil), part...)
+	case !next:
+	case c.parts == nil || len(c.parts)+len(part) > wire.MaxDatagram:
+		c.parts = nil
+	case flags == lastPart:
+		message, c.parts = append(c.parts, part...), nil
+	default:
+		c.parts = append(c.parts, part...)
+	}
+	return message
+}
+
+// skipGaps answers an acknowledgement that has gaps: the browser is to wait for none of those chunks.
+func (c *channel) skipGaps(answer, sack []byte) []byte {
+	const gapsAt = 12
+	end := gapsAt + 4*int(binary.BigEndian.Uint16(sack[8:]))
+	if end == gapsAt || end > len(sack) {
+		return answer
+	}
+	return appendChunk(answer, forwardChunk, binary.BigEndian.Uint32(sack)+uint32(binary.BigEndian.Uint16(sack[end-2:])))
 }

@@ -3,37 +3,24 @@ package webrtc
 import (
 	"bytes"
 	"context"
-	"net"
 	"sync/atomic"
 	"time"
-
-	"github.com/pion/dtls/v3"
-	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
-	"github.com/pion/logging"
-	"github.com/pion/transport/v5/packetio"
 
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
 
 const (
-	// handshakeTimeout is longer than any dial of the tree's.
-	handshakeTimeout = 6 * time.Second
-	// repeatFlightAfter is over most round trips. DTLS's own second would lose the dial.
-	repeatFlightAfter = 300 * time.Millisecond
-	// maxInboxBytes bounds the DTLS records that wait for a link's goroutine.
-	maxInboxBytes = 64 << 10
 	// maxEarly is how many packets wait for the handshake's goroutine to make their keys.
 	maxEarly = 6
 	// headerBytes is what IPv6 and UDP add to a datagram.
 	headerBytes = 48
+	// leastMTU is IPv6's.
+	leastMTU = 1280
 )
 
 // ping is the datagram with which a browser tests a link. It comes back as it went.
 var ping = []byte{0}
-
-// silent keeps pion from logging what strangers can provoke.
-var silent = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 
 // link is one browser's connection.
 type link struct {
@@ -51,11 +38,11 @@ type link struct {
 	pipe  atomic.Pointer[pipe]   // nil once DTLS is no longer needed
 	hello atomic.Pointer[[]byte] // the ClientHello, until the browser answers it
 
-	carries atomic.Bool // set after the next two, of which RTP is used for sending if it is there
+	keyed   atomic.Bool // set after the next two, of which RTP is used for sending if it is there
 	rtp     *rtpSession
 	channel *channel
-
-	early chan []byte // RTP packets that came right behind the browser's last handshake message
+	carries atomic.Bool // the browser can take datagrams
+	early   chan []byte // what came right behind the browser's last handshake message
 
 	// Sweeps since the browser was heard, and since it was sent part of the stream.
 	unheard, unstreamed atomic.Int32
@@ -67,9 +54,7 @@ const streamedWithin = 3
 func newLink(s *Server, now time.Time, path datagram.Path, r request) *link {
 	l := &link{request: r, server: s, path: path, began: now, early: make(chan []byte, maxEarly)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	p := &pipe{Buffer: packetio.NewBuffer(), link: l}
-	p.SetLimitSize(maxInboxBytes)
-	l.pipe.Store(p)
+	l.pipe.Store(newPipe(l))
 	l.unstreamed.Store(streamedWithin)
 	return l
 }
@@ -104,38 +89,63 @@ func (l *link) repeatHello() {
 	}
 }
 
-func (l *link) onDTLS(record []byte) {
-	if p := l.pipe.Load(); p != nil {
-		l.earn(len(record))
-		l.hello.Store(nil)
-		_, _ = p.Write(record, nil) // a full inbox loses it
+// receive takes a DTLS or RTP datagram, and appends what it holds for the lanes to a batch.
+func (l *link) receive(d datagram.Datagram, batch []datagram.Datagram) []datagram.Datagram {
+	isRTP := d.Data[0] >= 0x80
+	if !l.keyed.Load() {
+		l.beforeKeys(d.Data, isRTP)
+		return batch
 	}
+	var o outcome
+	if !isRTP {
+		o = l.channel.receive(d.Data)
+	} else if l.mode == rtpOnly {
+		o.messages = [][]byte{l.rtp.open(d.Data)}
+	}
+	if o.answer != nil {
+		l.write(l.path, o.answer)
+	}
+	if o.opened {
+		l.carries.Store(true)
+	}
+	if o.closed {
+		l.server.links.remove(l)
+	}
+	for _, d.Data = range o.messages {
+		if bytes.Equal(d.Data, ping) {
+			l.send(ping)
+		} else if len(d.Data) > 0 {
+			batch = append(batch, d)
+		}
+	}
+	return batch
 }
 
-// onRTP returns a packet's datagram, if it has one for the lanes.
-func (l *link) onRTP(packet []byte) []byte {
-	switch {
-	case l.mode != rtpOnly:
-	case l.carries.Load():
-		return l.unwrap(l.rtp.open(packet))
-	case len(packet) <= wire.MaxDatagram+rtpOverhead:
+// beforeKeys passes a datagram to pion/dtls, or keeps it until the link has its own keys.
+func (l *link) beforeKeys(data []byte, isRTP bool) {
+	if p := l.pipe.Load(); p != nil && !isRTP && (data[0] != dataRecord || l.mode == reliable) {
+		l.earn(len(data))
+		l.hello.Store(nil)
+		_, _ = p.Write(data, nil) // a full inbox loses it
+		return
+	}
+	if len(data) <= channelSize(wire.MaxDatagram) && l.mode != reliable {
 		select {
-		case l.early <- bytes.Clone(packet):
+		case l.early <- bytes.Clone(data):
 		default:
 		}
-		if l.carries.Load() {
-			l.takeEarly()
-		}
 	}
-	return nil
+	if l.keyed.Load() {
+		l.takeEarly()
+	}
 }
 
 func (l *link) takeEarly() {
 	for {
 		select {
-		case packet := <-l.early:
-			if data := l.onRTP(packet); len(data) > 0 {
-				l.server.handle([]datagram.Datagram{{Path: l.path, Data: data}})
+		case data := <-l.early:
+			if batch := l.receive(datagram.Datagram{Path: l.path, Data: data}, nil); len(batch) > 0 {
+				l.server.handle(batch)
 			}
 		default:
 			return
@@ -143,109 +153,32 @@ func (l *link) takeEarly() {
 	}
 }
 
+// wrapping returns the size of the packet for a datagram, and where the datagram lies in it.
+func (l *link) wrapping(size int) (total, prefix int) {
+	if l.rtp != nil {
+		return size + rtpOverhead, rtpHeaderSize
+	}
+	return channelSize(size), channelPrefix
+}
+
+// mustSplit reports whether a datagram's packet could be too large for the path.
+func (l *link) mustSplit(size int) bool {
+	total, _ := l.wrapping(size)
+	return l.path.Remote.Addr().Is6() && total > leastMTU-headerBytes
+}
+
+func (l *link) seal(packet []byte, size int) {
+	if l.rtp != nil {
+		l.rtp.seal(packet)
+	} else {
+		l.channel.seal(packet, size)
+	}
+}
+
 // send wraps and sends one datagram, outside the server's queue.
 func (l *link) send(data []byte) {
-	if l.rtp == nil {
-		l.channel.send(data)
-		return
-	}
-	packet := make([]byte, len(data)+rtpOverhead)
-	copy(packet[rtpHeaderSize:], data)
-	l.rtp.seal(packet)
+	total, prefix := l.wrapping(len(data))
+	packet := make([]byte, total)
+	l.seal(packet, copy(packet[prefix:], data))
 	l.write(l.path, packet)
 }
-
-// unwrap takes what a packet or a message held, and returns it if it is for the lanes.
-func (l *link) unwrap(data []byte) []byte {
-	if bytes.Equal(data, ping) {
-		l.send(ping)
-		return nil
-	}
-	return data
-}
-
-// run shakes hands, and then reads the data channel if there is one.
-func (l *link) run() {
-	p := l.pipe.Load()
-	defer l.pipe.Store(nil)
-	conn, err := l.handshake(p)
-	if err == nil && l.mode == rtpOnly {
-		// Only the keys are kept, so such a link has no goroutine and no buffers. The browser is not told.
-		p.muted.Store(true)
-		conn.Close()
-		l.carries.Store(true)
-		l.takeEarly()
-		return
-	}
-	defer l.server.links.remove(l)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
-	if l.mode == reliable {
-		l.serveStream(conn)
-	} else {
-		l.serveChannel(conn)
-	}
-}
-
-func (l *link) handshake(p *pipe) (*dtls.Conn, error) {
-	options := []dtls.ClientOption{
-		dtls.WithCertificates(certificate()),
-		dtls.WithInsecureSkipVerify(true), // a browser proves who it is in the lane's handshake
-		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
-		dtls.WithEllipticCurves(elliptic.P256),
-		dtls.WithFlightInterval(repeatFlightAfter),
-		dtls.WithDisableRetransmitBackoff(true),
-		dtls.WithLoggerFactory(silent),
-	}
-	usesRTP := l.mode == rtpOnly || l.mode == rtpDown
-	if usesRTP {
-		options = append(options, dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM))
-	}
-	conn, err := dtls.ClientWithOptions(p, p.LocalAddr(), options...)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
-	defer cancel()
-	if err = conn.HandshakeContext(ctx); err == nil && usesRTP {
-		l.rtp, err = newRTPSession(conn, true)
-	}
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
-	l.proven.Store(true)
-	return conn, nil
-}
-
-// pipe is a link's share of the port, as pion/dtls sees it.
-type pipe struct {
-	*packetio.Buffer
-	link           *link
-	started, muted atomic.Bool
-}
-
-func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
-	n, _, err := p.Read(b, nil)
-	return n, p.LocalAddr(), err
-}
-
-func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
-	if !p.started.Swap(true) {
-		p.link.hello.Store(new(bytes.Clone(b)))
-	}
-	if !p.muted.Load() {
-		p.link.write(p.link.path, b)
-	}
-	return len(b), nil
-}
-
-// anywhere stands for both ends of a pipe.
-var anywhere = &net.UDPAddr{}
-
-func (p *pipe) LocalAddr() net.Addr              { return anywhere }
-func (p *pipe) SetDeadline(t time.Time) error    { return p.SetReadDeadline(t) }
-func (p *pipe) SetWriteDeadline(time.Time) error { return nil }

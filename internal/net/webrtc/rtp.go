@@ -35,10 +35,9 @@ type rtpSession struct {
 	sources []uint32
 }
 
-func newRTPSession(conn *dtls.Conn, isClient bool) (r *rtpSession, err error) {
-	state, _ := conn.ConnectionState()
+func newRTPSession(state *dtls.State) (r *rtpSession, err error) {
 	cfg := srtp.Config{Profile: srtp.ProtectionProfileAeadAes128Gcm}
-	if err = cfg.ExtractSessionKeysFromDTLS(&state, isClient); err != nil {
+	if err = cfg.ExtractSessionKeysFromDTLS(state, true); err != nil {
 		return nil, err
 	}
 	r = new(rtpSession)

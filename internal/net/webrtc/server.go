@@ -46,8 +46,9 @@ type Server struct {
 
 	// Owned by the caller of Queue: the datagram that it is filling, and the link that it goes through.
 	filling []byte
+	packet  []byte // around filling, or nil if that is aside
 	through *link
-	message [wire.WideDatagram]byte
+	aside   [wire.WideDatagram]byte
 }
 
 // New returns a server that does nothing before Serve.
@@ -73,23 +74,18 @@ func (s *Server) receive(batch []datagram.Datagram) {
 	now := time.Now()
 	s.links.sweep(now)
 	kept := batch[:0]
-	for _, d := range batch {
+	for i, d := range batch {
 		switch first := d.Data[0]; {
 		case first == 0:
-			d.Data = s.onSTUN(now, d)
-		case first >= 20 && first <= 23:
+			if d.Data = s.onSTUN(now, d); d.Data != nil {
+				kept = append(kept, d)
+			}
+		case first >= 20 && first <= 23 || first >= 0x80:
 			if l := s.links.at(d.Remote); l != nil {
-				l.onDTLS(d.Data)
+				// One record can hold several datagrams, and those must not overwrite the rest of the batch.
+				kept = l.receive(d, kept[:len(kept):min(cap(kept), max(len(kept), i+1))])
 			}
-			continue
-		case first >= 0x80:
-			l := s.links.at(d.Remote)
-			if l == nil {
-				continue
-			}
-			d.Data = l.onRTP(d.Data)
-		}
-		if len(d.Data) > 0 {
+		default:
 			kept = append(kept, d)
 		}
 	}
@@ -98,7 +94,7 @@ func (s *Server) receive(batch []datagram.Datagram) {
 	}
 }
 
-// Queue implements datagram.Port. An RTP packet is sealed where it lies in the outbox, so that trains stay whole.
+// Queue implements datagram.Port. A packet is sealed where it lies in the outbox, so that trains stay whole.
 func (s *Server) Queue(path datagram.Path, size int) []byte {
 	s.finish()
 	l := s.links.opened(path.Remote)
@@ -106,32 +102,34 @@ func (s *Server) Queue(path datagram.Path, size int) []byte {
 		return s.Port.Queue(path, size)
 	}
 	if size > wire.MaxDatagram {
-		return s.message[:size] // it is lost, as on any path that is too narrow for it
+		return s.aside[:size] // it is lost, as on any path that is too narrow for it
 	}
-	if s.through = l; l.rtp == nil {
-		s.filling = s.message[:size]
-		return s.filling
+	if s.through = l; l.mustSplit(size) {
+		s.packet, s.filling = nil, s.aside[:size]
+	} else {
+		total, prefix := l.wrapping(size)
+		s.packet = s.Port.Queue(l.path, total)
+		s.filling = s.packet[prefix:][:size]
 	}
-	s.filling = s.Port.Queue(l.path, size+rtpOverhead)
-	return s.filling[rtpHeaderSize:][:size]
+	return s.filling
 }
 
 // finish wraps the datagram that the caller of Queue has filled.
 func (s *Server) finish() {
-	l, data := s.through, s.filling
+	l, added := s.through, len(s.packet)-len(s.filling)
 	if l == nil {
 		return
 	}
 	s.through = nil
-	if l.rtp != nil {
-		l.noteSent(data[rtpHeaderSize:])
-		l.rtp.seal(data)
-		s.overhead.Add(rtpOverhead)
+	if l.noteSent(s.filling); s.packet != nil {
+		l.seal(s.packet, len(s.filling))
 	} else {
-		l.noteSent(data)
-		l.channel.send(data)
-		s.overhead.Add(-int64(len(data) + wire.IPOverhead)) // all that DTLS writes is counted
+		added += headerBytes
+		for _, half := range l.channel.split(s.filling) {
+			added += copy(s.Port.Queue(l.path, len(half)), half)
+		}
 	}
+	s.overhead.Add(int64(added))
 }
 
 // Flush implements datagram.Port.
@@ -151,11 +149,7 @@ func (s *Server) Write(path datagram.Path, data []byte) {
 
 // TakeOverhead returns the bytes that WebRTC has added to the lanes' traffic since the last call.
 func (s *Server) TakeOverhead() int {
-	bytes := max(s.overhead.Load(), 0)
-	if bytes > 0 {
-		s.overhead.Add(-bytes)
-	}
-	return int(bytes)
+	return int(s.overhead.Swap(0))
 }
 
 // Connections returns how many browsers are connected or connecting.

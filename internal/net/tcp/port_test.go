@@ -1,0 +1,168 @@
+package tcp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"umbra/internal/net/datagram"
+	"umbra/internal/net/socket"
+	"umbra/internal/net/wire"
+	"umbra/lab/testport"
+)
+
+const patience = 30 * time.Second
+
+// firewall is a socket that sends nothing while it is on.
+type firewall struct {
+	*socket.Socket
+	on atomic.Bool
+}
+
+func (f *firewall) Queue(path datagram.Path, size int) []byte {
+	if f.on.Load() {
+		return make([]byte, size)
+	}
+	return f.Socket.Queue(path, size)
+}
+
+type peer struct {
+	*Port
+	wall *firewall
+	mu   sync.Mutex
+	got  chan datagram.Datagram
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newPeer(t *testing.T) *peer {
+	addr := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(testport.Reserve(t)))
+	s, err := socket.Listen(addr.String())
+	must(t, err)
+	p := &peer{wall: &firewall{Socket: s}, got: make(chan datagram.Datagram, 4096)}
+	p.Port = New(p.wall, addr, true)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		p.Serve(func(batch []datagram.Datagram) {
+			for _, d := range batch {
+				p.got <- datagram.Datagram{Path: d.Path, Data: bytes.Clone(d.Data)}
+			}
+		})
+	})
+	t.Cleanup(func() { s.Close(); serving.Wait() })
+	eventually(t, "the listener", p.Listening)
+	return p
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("waited in vain for ", what)
+		}
+	}
+}
+
+func (p *peer) send(to netip.AddrPort, data []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	copy(p.Queue(datagram.Path{Remote: to}, len(data)), data)
+	p.Flush()
+}
+
+func (p *peer) dial(t *testing.T) net.Conn {
+	c, err := net.Dial("tcp", p.addr.String())
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	must(t, c.SetDeadline(time.Now().Add(patience)))
+	return c
+}
+
+func frame(data []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(data))), data...)
+}
+
+func TestViewerTurnsToTCPAndComesBack(t *testing.T) {
+	t.Parallel()
+	viewer, relay, ask := newPeer(t), newPeer(t), (&wire.Packet{Msg: &wire.Ask{}}).Append(nil)
+	askUntil := func(what string, done func() bool) {
+		eventually(t, what, func() bool {
+			for viewer.send(relay.addr, ask); len(relay.got) > 0; {
+				relay.send((<-relay.got).Remote, []byte("\x02welcome"))
+			}
+			return done()
+		})
+	}
+	viewer.wall.on.Store(true)
+	askUntil("an answer over TCP", func() bool { return len(viewer.got) > 0 })
+	if d := <-viewer.got; d.Remote != relay.addr || !viewer.Blocked() || relay.Blocked() {
+		t.Fatalf("the answer came from %v, and UDP is blocked: %v", d.Remote, viewer.Blocked())
+	}
+	viewer.wall.on.Store(false)
+	viewer.fallback.mu.Lock()
+	viewer.fallback.triedUDP = time.Now().Add(-retryUDPEvery)
+	viewer.fallback.mu.Unlock()
+	askUntil("UDP to be used again", func() bool { return !viewer.Blocked() && viewer.count.Load() == 0 })
+}
+
+func TestFramesAreFoundHoweverTheyAreCut(t *testing.T) {
+	t.Parallel()
+	p := newPeer(t)
+	var sent [][]byte
+	var stream []byte
+	for size := 1; size <= maxFrame; size += 7 {
+		sent = append(sent, bytes.Repeat([]byte{byte(size)}, size))
+		stream = append(stream, frame(sent[len(sent)-1])...)
+	}
+	for _, cut := range []int{3, 1499, len(stream)} {
+		c := p.dial(t)
+		for rest := stream; len(rest) > 0; rest = rest[min(cut, len(rest)):] {
+			_, err := c.Write(rest[:min(cut, len(rest))])
+			must(t, err)
+		}
+		for _, want := range sent {
+			if d := <-p.got; !bytes.Equal(d.Data, want) {
+				t.Fatalf("in cuts of %d, got %d bytes for %d", cut, len(d.Data), len(want))
+			}
+		}
+	}
+}
+
+func TestOtherProtocolsAreTurnedAway(t *testing.T) {
+	t.Parallel()
+	p := newPeer(t)
+	for _, hello := range []string{"GET / HTTP/1.1\r\n\r\n", "\x16\x03\x01\x02\x00", "\x00\x00"} {
+		c := p.dial(t)
+		io.WriteString(c, hello)
+		if answer, err := io.ReadAll(c); len(answer) > 0 || len(p.got) > 0 || err != nil && err.(net.Error).Timeout() {
+			t.Errorf("%q got %q and %v", hello, answer, err)
+		}
+	}
+}
+
+func TestViewerThatDoesNotReadLosesDatagramsAndHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	p := newPeer(t)
+	p.dial(t).Write(frame([]byte{1}))
+	remote := (<-p.got).Remote
+	for range 50_000 {
+		p.send(remote, make([]byte, wire.MaxDatagram))
+	}
+	c := p.at(remote)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiting) > maxWaiting+lengthBytes {
+		t.Errorf("%d bytes wait", len(c.waiting))
+	}
+}
