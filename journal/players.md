@@ -55,3 +55,11 @@ players must get the same chunks as `/played`, and a recording would lose second
 
 Opened on HLS over 15 s before the first picture, all three players give up on the
 503. On `/live.ts` all three waited 100 s and then played.
+
+## A replay whose sound ends first
+
+The replay of a show whose picture had changed size sometimes never ended. The size was innocent: the second encoder's sound had stopped a second before its picture,
+and a browser plays only what has both. A first guess, that hls.js passed over segments which the playlist gave as very short, changed nothing.
+
+Silence up to the last picture still left 3 of 16 such shows hanging. Where the silence began after a small hole in the sound, Chromium dropped the pictures up to the next keyframe.
+So the silence now goes on from the last sound, for which the replay reads the chunk before. After that, 28 of 28 shows ended.

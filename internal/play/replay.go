@@ -30,7 +30,7 @@ type Entry struct {
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself and passes its query on to them. Listing reads no chunk, and a
-// segment reads one, or two if it is no keyframe. The query "skip=7,12" leaves out those chunks.
+// segment reads one, and one more each if it is no keyframe or its sound has stopped. The query "skip=7,12" leaves out those chunks.
 type Replay struct {
 	Entries []Entry // by rising Seq
 	// Load returns a chunk's verified bytes.
@@ -57,7 +57,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
 		return
 	}
-	seg, err := rp.segment(r.Context(), seq, rp.Entries[key].Seq, !rp.follows(i+1) || rp.resumes(i+1))
+	seg, err := rp.segment(r.Context(), i, key)
 	switch {
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusBadGateway)
@@ -141,22 +141,29 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	list.serve(w, r)
 }
 
-// segment makes the segment of chunk seq, whose settings are in chunk key.
-func (rp Replay) segment(ctx context.Context, seq, key uint64, last bool) (*media.Segment, error) {
-	content, err := rp.content(ctx, key)
+// segment makes the segment of entry i, whose settings are in entry key.
+func (rp Replay) segment(ctx context.Context, i, key int) (*media.Segment, error) {
+	content, err := rp.content(ctx, rp.Entries[key].Seq)
 	if err != nil {
 		return nil, err
 	}
 	settings := content.Settings
 	if settings == nil {
-		return nil, fmt.Errorf("chunk %d does not start with a keyframe", key)
+		return nil, fmt.Errorf("chunk %d does not start with a keyframe", rp.Entries[key].Seq)
 	}
-	if seq != key {
-		if content, err = rp.content(ctx, seq); err != nil {
+	if i != key {
+		if content, err = rp.content(ctx, rp.Entries[i].Seq); err != nil {
 			return nil, err
 		}
 	}
-	return media.Standalone(content, *settings, last), nil
+	seg := media.Standalone(content, *settings, !rp.follows(i+1) || rp.resumes(i+1))
+	// Where the sound has stopped, the silence must go on from it with no hole. Without the chunk before, the hole stays.
+	if len(content.Audio) == 0 && settings.Audio != (media.Audio{}) && !rp.resumes(i) {
+		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
+			seg.JoinSound(media.Standalone(before, *settings, false))
+		}
+	}
+	return seg, nil
 }
 
 func (rp Replay) content(ctx context.Context, seq uint64) (media.Content, error) {

@@ -250,3 +250,35 @@ func TestTheSoundOfALongExposureIsNotReplacedBySilence(t *testing.T) {
 		t.Errorf("of %v of sound, %v is heard", next.Duration(), heard.Duration())
 	}
 }
+
+func TestSegmentsMadeApartHaveNoHoleInTheirSound(t *testing.T) {
+	for _, audio := range []media.Audio{{}, {Rate: 44100, Channels: 1}, {Rate: 48000, Channels: 2}} {
+		settings := media.Settings{SPS: []byte{1}, PPS: []byte{2}, Audio: audio}
+		var before *media.Segment
+		for i := range media.Ticks(4) {
+			var c media.Content
+			for dts := 1e9 + i*media.Second; len(c.Video) < 25; dts += media.Second / 25 {
+				c.Video = append(c.Video, media.Frame{DTS: dts, Length: media.Second / 25})
+			}
+			for n := int64(0); i == 0 && audio.Rate > 0 && n < 30; n++ { // it stops early in the first chunk
+				c.Audio = append(c.Audio, media.Frame{DTS: 1e9 + audio.Span(n), Data: []byte{1}})
+			}
+			seg := media.Standalone(c, settings, i == 3)
+			if before != nil {
+				if audio.Rate > 0 {
+					seg.JoinSound(before)
+				}
+				sound := append([]media.Frame{before.Audio[len(before.Audio)-1]}, seg.Audio...)
+				for j, f := range sound[1:] {
+					if step := f.DTS - sound[j].DTS; step <= 0 || step >= 2*f.Length {
+						t.Errorf("%+v: frame %d of segment %d comes %v after the last", audio, j, i, step.Duration())
+					}
+				}
+			}
+			before = seg
+		}
+		if last := before.Audio[len(before.Audio)-1]; last.DTS+last.Length < 1e9+4*media.Second {
+			t.Errorf("%+v: the sound ends before the picture", audio)
+		}
+	}
+}

@@ -136,13 +136,16 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 		c.Audio = nil
 	}
 	sound := newSoundtrack(settings.Audio, 0)
+	due := seg.soundDue(settings.Audio)
 	if len(c.Audio) > 0 {
 		sound.start = max(c.Audio[0].DTS, 0)
-	} else { // on a grid, so that the silence of one chunk ends where that of the next begins
+	} else {
+		// On a grid, so that the silence of one chunk ends where that of the next begins. It begins before
+		// the first picture, because a browser that meets a hole in the sound drops pictures until the next keyframe.
 		one := sound.format.Span(1)
-		sound.start, sound.silent = (c.Video[0].DTS+one-1)/one*one, true
+		onGrid := func(t Ticks) Ticks { return max(0, (t-1)/one*one) }
+		sound.start, sound.silent, due = onGrid(c.Video[0].DTS), true, max(onGrid(due), onGrid(c.Video[0].DTS)+1)
 	}
-	due := seg.soundDue(settings.Audio)
 	seg.Settings.Audio, seg.Audio = sound.format, sound.add(c.Audio, due)
 	// A browser plays only what has both picture and sound, and waits for ever where the sound ends first.
 	if last {
@@ -151,6 +154,16 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 		seg.Audio = sound.pad(seg.Audio, due)
 	}
 	return seg
+}
+
+// JoinSound puts silence before the segment's sound, back to where that of the segment before it ended.
+func (s *Segment) JoinSound(before *Segment) {
+	if len(s.Audio) == 0 || len(before.Audio) == 0 {
+		return
+	}
+	last, format := before.Audio[len(before.Audio)-1], s.Settings.Audio
+	sound := newSoundtrack(format, max(last.DTS+last.Length, s.Audio[0].DTS-MaxSpan))
+	s.Audio = append(sound.pad(nil, s.Audio[0].DTS-format.Span(1)/2), s.Audio...)
 }
 
 // Shifted returns a copy of the frames, moved in time.
