@@ -62,6 +62,7 @@ func TestARelayHoldsItsOwnWhenNobodyElseUploads(t *testing.T) {
 		"CoDel and random loss":    {"", "codel = true\nloss = 0.02", ""},
 		"Wi-Fi":                    {"", "jitter_ms = 30\nloss = 0.02\nstalls = { every_s = [2, 8], for_ms = [50, 300] }", ""},
 		"a small MTU":              {"", "", "mtu = 1280"},
+		"stalls on a short queue":  {"", "queue_ms = 100\nloss = 0.02\nstalls = { every_s = [2, 8], for_ms = [50, 300] }", ""},
 		"a policer":                {"", "policer_kb = 15", ""},
 		"a bucket under one slice": {"", "policer_kb = 5", ""},
 		"a child's download":       {fmt.Sprintf(download, "phones"), "", "download_mbps = 20"},
@@ -72,6 +73,18 @@ func TestARelayHoldsItsOwnWhenNobodyElseUploads(t *testing.T) {
 		if yields := r.Extra["counters"].(tree.Counters).Yields; r.Lost > 0 || yields > 0 {
 			t.Errorf("%s: %d chunks were lost, and the relay gave way %d times", name, r.Lost, yields)
 		}
+	}
+}
+
+// A slice's datagrams wait for each other longest on a slow line. A link with CoDel delivers them one by one, as real ones do.
+func TestSlowRelaysDoNotTakeRandomLossForAnUpload(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	s := load(t, "household")
+	s.Faults, s.Network.Loss, s.Crowds[1].Count = nil, 0.01, 10
+	s.Crowds[0].Upload[0].Mbps, s.Crowds[0].CoDel = scenario.Range{5.3, 7.5}, true
+	if yields := play(t, s, Options{Workers: 1}).Extra["counters"].(tree.Counters).Yields; yields > 0 {
+		t.Errorf("relays gave way %d times", yields)
 	}
 }
 

@@ -31,7 +31,7 @@ type Lane struct {
 	seen   wire.Feedback
 	losses overdue
 	uneven unevenness
-	busy   busyLevel
+	delays delayLevels
 
 	// One-way delays are in microseconds and relative to the first, as the clocks differ.
 	first     uint32
@@ -77,8 +77,8 @@ func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, la
 	gap := min(p.Num-l.expect, math.MaxUint16)
 	l.expect = p.Num + count
 	l.losses.skip(now, gap, l.expect, l.Reorder())
-	if l.busy.exceeded(p.Sent, queue, count, l.Reorder()) {
-		l.seen.QueuedLosses += uint8(l.losses.lost - lost)
+	if evidence := l.delays.note(p.Sent, queue, count, l.uneven.unexplained()); l.losses.lost != lost {
+		l.seen.Crowding += uint8(evidence)
 	}
 	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false
 }

@@ -61,6 +61,14 @@ func (u *unevenness) note(now unit.Instant, sent uint32, queue time.Duration, la
 	u.queue, u.sent = queue, sent
 }
 
+// unexplained returns how much of a datagram's delay says nothing of other traffic. A short queue that fills can look like a short stall.
+func (u *unevenness) unexplained() time.Duration {
+	if stall := u.stall.Value(); stall > StrainQueue {
+		return stall
+	}
+	return u.reorder.Value()
+}
+
 // overdue counts skipped datagrams as lost only once they are later than reordering explains.
 type overdue struct {
 	lost uint32

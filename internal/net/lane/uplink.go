@@ -29,7 +29,7 @@ const (
 	starvedAfter = 750 * time.Millisecond
 
 	// Beside another upload, the peer plans with only yieldShare of its line. It cannot see that upload end, so it tries again after yieldFor.
-	yieldShare = 0.1
+	yieldShare = 0.05
 	yieldFor   = time.Minute
 	// Its children get the stream at full pace for leaveWithin more, while they move.
 	leaveWithin = 3 * time.Second

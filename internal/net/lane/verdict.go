@@ -11,53 +11,61 @@ import (
 // Another upload behind a short queue causes too little delay or loss to strain a path. But its losses come when the queue is
 // at its longest, while a line's random losses come at any time. journal/good-neighbour.md has the odds of a mistake.
 const (
-	// A loss counts as queued if its train was queuedMargin slower than busyShare of all, beyond the path's jitter.
-	// So at most a fifth of random losses do, however the path's delay varies.
-	busyShare    = 0.8
-	queuedMargin = time.Millisecond
-	// That level moves by about busyStep in busyMemory datagrams, and faster on a new lane.
-	busyStep   = 25 * time.Millisecond
-	busyMemory = 1024
-	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to two for
+	// A loss is evidence for another upload if its train was slower than four fifths of the lane's, or than half of them.
+	// Any other is evidence against. So random losses add up to less than nothing, however the path's delay varies.
+	inTopFifth, inTopHalf, inLowerHalf = 2, 1, -4
+	// It must be slower by slowerBy, beyond the path's jitter and its long stalls.
+	slowerBy = 500 * time.Microsecond
+	// Those levels move by about levelStep in levelMemory datagrams, and faster on a new lane.
+	levelStep   = 25 * time.Millisecond
+	levelMemory = 1024
+	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to usualCrowding for
 	// each path. One path gives at most mostCrowding, because it cannot show where the queue is.
-	enoughCrowding = 7
-	mostCrowding   = 4
+	enoughCrowding = 18
+	usualCrowding  = 4
+	mostCrowding   = 10
 )
 
 // A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
 const judgePause = 10 * time.Microsecond
 
-// busyLevel follows the delay that busyShare of a lane's datagrams stay under. All of a train count with the delay
-// of its first, because the others also wait for each other.
-type busyLevel struct {
-	level, train time.Duration
-	sent, count  uint32
+// delayLevels follows the delays that half of a lane's datagrams, and four fifths of them, stay under. All of
+// a train count with the delay of its first, because the others also wait for each other.
+type delayLevels struct {
+	half, fourFifths, train time.Duration
+	sent, count             uint32
 }
 
-// exceeded takes datagrams that have come, and reports whether they met an unusual queue. One that would strain the path is a stall.
-func (b *busyLevel) exceeded(sent uint32, queue time.Duration, count uint32, jitter time.Duration) bool {
-	if sent != b.sent || b.count == 0 {
-		b.sent, b.train = sent, queue
+// note takes datagrams that have come, and returns what a loss just before them would be evidence of.
+func (d *delayLevels) note(sent uint32, queue time.Duration, count uint32, jitter time.Duration) (evidence int) {
+	if sent != d.sent || d.count == 0 {
+		d.sent, d.train = sent, queue
 	}
-	b.count = min(b.count+count, busyMemory)
-	over, step := b.train-b.level, float64(busyStep)*float64(count)/float64(b.count)
-	if over > 0 {
-		b.level += time.Duration(step * busyShare)
-	} else {
-		b.level -= time.Duration(step * (1 - busyShare))
+	d.count = min(d.count+count, levelMemory)
+	step := levelStep * time.Duration(count) / time.Duration(d.count)
+	d.half, d.fourFifths = follow(d.half, d.train, step, 0.5), follow(d.fourFifths, d.train, step, 0.8)
+	switch delay := d.train - slowerBy - jitter; {
+	case delay > d.fourFifths:
+		return inTopFifth
+	case delay > d.half:
+		return inTopHalf
 	}
-	return over > queuedMargin+jitter && over < StrainQueue
+	return inLowerHalf
 }
 
-// crowding rises with each report whose losses were mostly queued, and falls with each other report of loss.
+// follow moves a level towards the value that the given share of samples stays under.
+func follow(level, sample, step time.Duration, share float64) time.Duration {
+	if sample <= level {
+		share--
+	}
+	return level + time.Duration(share*float64(step))
+}
+
+// crowding is the evidence that one path has gathered. A run of losses counts as one.
 type crowding int
 
 func (c *crowding) note(last, f *wire.Feedback) {
-	if lost, queued := int32(f.Lost-last.Lost), int32(f.QueuedLosses-last.QueuedLosses); lost > 0 && 2*queued > lost {
-		*c = min(*c+1, mostCrowding)
-	} else if lost > 0 {
-		*c = max(*c-1, 0)
-	}
+	*c = min(max(*c+crowding(min(int8(f.Crowding-last.Crowding), inTopFifth)), 0), mostCrowding)
 }
 
 // Judge acts on feedback that the reporter has just taken. It decides from all the children's paths whether the trouble is
@@ -108,5 +116,5 @@ func crowded(all iter.Seq[*Path]) bool {
 			witnesses, sum = witnesses+1, sum+p.crowding
 		}
 	}
-	return 4*witnesses >= 3*paths && sum >= max(enoughCrowding, crowding(2*paths))
+	return 4*witnesses >= 3*paths && sum >= max(enoughCrowding, crowding(usualCrowding*paths))
 }

@@ -44,9 +44,9 @@ type Feedback struct {
 	Bytes uint32        // so far; it wraps
 	Queue time.Duration // the least queueing delay since the last feedback
 	Echo  uint32        // the newest Sent, plus the microseconds since it came
-	// QueuedLosses counts the losses that came while the delay was unusually long; it wraps.
-	QueuedLosses uint8
-	Wide         bool // a SizeTest has come
+	// Crowding rises with each loss that came while the delay was long, and falls with each other; it wraps.
+	Crowding uint8
+	Wide     bool // a SizeTest has come
 }
 
 func (m *Feedback) code(c *coder) {
@@ -56,7 +56,7 @@ func (m *Feedback) code(c *coder) {
 		u32(c, &m.Bytes)
 		c.millis(&m.Queue)
 		u32(c, &m.Echo)
-		u8(c, &m.QueuedLosses)
+		u8(c, &m.Crowding)
 		c.flag(&m.Wide)
 	})
 }
