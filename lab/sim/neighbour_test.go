@@ -47,7 +47,7 @@ func TestARelayGivesWayToAnUploadOnAnyQueue(t *testing.T) {
 			t.Errorf("behind %g ms the upload got %.2f of the line, and %d chunks were lost", queueMs, rivalShare(r), r.Lost)
 		}
 	}
-	for _, phones := range []string{"count = 2", "count = 4"} {
+	for _, phones := range []string{"count = 2", "count = 4", "count = 3\nloss = 0.004"} {
 		if r := oneLine(t, `fault = [{ at_s = 15, do = "compete", who = "crowd:relay" }]`, "codel = true", phones); rivalShare(r) < 0.7 {
 			t.Errorf("with CoDel and %s, the upload got %.2f of the line", phones, rivalShare(r))
 		}
