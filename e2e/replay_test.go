@@ -35,8 +35,8 @@ func TestTheReplayEndsAfterAChangeOfSize(t *testing.T) {
 	must(t, err)
 	for _, data := range [][]byte{
 		mediatest.Encoded(t, "-s 640x360 -b:v 500k -bf 0 -ar 48000 -t 1"),
-		mediatest.Chunk(t, media.Content{Settings: large.Settings, Break: true, Video: large.Video[:20], Audio: large.Audio[:33]}),
-		mediatest.Chunk(t, media.Content{Settings: large.Settings, Video: large.Video[20:40]}),
+		mediatest.Chunk(t, media.Content{Settings: large.Settings, Break: true, Video: large.Video[:20], Audio: large.Audio[:37]}),
+		mediatest.Chunk(t, media.Content{Settings: large.Settings, Video: large.Video[20:40], Audio: large.Audio[37:41]}),
 		mediatest.Chunk(t, media.Content{Settings: large.Settings, Video: large.Video[40:46]}),
 	} {
 		postBody(t, origin, "/source", fmt.Sprintf(`{"event":"chunk","size":%d}`+"\n%s", len(data), data))
