@@ -214,4 +214,6 @@ func TestArchiveAndKeeperPages(t *testing.T) {
 	p.tabTo("dialog [value=yes]")
 	p.press(kb.Enter)
 	p.waitText("state", "Retired")
+	p.waitText("quota", "Nothing lent")
+	p.waitText("retire-title", "Retired")
 }

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 
@@ -59,14 +60,23 @@ func (f *lastFlag[T]) holds(value *T) bool {
 	return !f.Overruled
 }
 
+// last is the value that was last given, or nil.
+func (f lastFlag[T]) last() *T {
+	if !f.Given {
+		return nil
+	}
+	return &f.Value
+}
+
 // start notes the flags of this start, and returns the choices that take effect.
 func (s *savedSettings) start(cfg Config) choices {
 	now := s.choices
 	if s.UploadFlag.holds(cfg.MaxUpload) {
 		now.MaxUpload, s.UploadLost = *cfg.MaxUpload, false
 	}
-	if s.KeepFlag.holds(cfg.Keep) {
-		now.Keep, now.Retiring, s.KeepLost = *cfg.Keep, false, false
+	// Others count on a pledge, so a start without the flag goes on with the last one.
+	if s.KeepFlag.holds(cmp.Or(cfg.Keep, s.KeepFlag.last())) {
+		now.Keep, now.Retiring, s.KeepLost = s.KeepFlag.Value, false, false
 		if s.Retiring && now.Keep > 0 {
 			s.Keep, s.Retiring = now.Keep, false // the owner lends again, for later starts too
 		}

@@ -71,6 +71,9 @@ func (v *viewer) loadSettings() error {
 	if v.cfg.Headless && !v.cfg.Relay && now.Keep == 0 && !now.Retiring {
 		return errors.New("a keeper needs --keep SIZE, the most disk that it may use")
 	}
+	if v.cfg.Keep == nil && now.Keep > 0 && !now.Retiring {
+		v.Log.Info("keeping with the last pledge", "bytes", now.Keep, "advice", "To change it, give --keep or use the page.")
+	}
 	s.now.Store(&now)
 	// A viewer that keeps nothing and has never used the page has nothing to save.
 	s.unsaved = needsSave || s.saved != before && (now.Keep > 0 || before != savedSettings{})

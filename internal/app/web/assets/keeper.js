@@ -41,13 +41,14 @@ function showArchive(archive, canControl) {
   const leaving = !!keeper && (keeper.retiring || keeper.retired);
   show({ retire: canControl && !!keeper && !leaving });
   write({
+    "retire-title": keeper?.retired ? "Retired" : leaving ? "Retiring" : "Stop keeping",
     "retire-detail": leaving ? detail
       : "Switching off for a night is fine. To stop for good, retire first: the keeper hands its data to others, so that no copy is lost.",
   });
   if (!keeper) return;
   write({
-    holding: `You keep ${bytes(keeper.used_bytes)} of the archive`,
-    quota: `${bytes(keeper.quota_bytes)} lent`,
+    holding: keeper.retired ? "You keep nothing of the archive" : `You keep ${bytes(keeper.used_bytes)} of the archive`,
+    quota: keeper.retired ? "Nothing lent" : keeper.retiring ? "Being given back" : `${bytes(keeper.quota_bytes)} lent`,
     shelves: count(keeper.shelves),
     served: bytes(keeper.served_bytes),
     repaired: bytes(keeper.repaired_bytes),

@@ -51,7 +51,7 @@ onSubmit("keep", async () => {
   if (isZero(size) && !keeping) return "You lend no disk.";
   if (isZero(size) && !await confirmed("retire-dialog")) return "";
   await control("keep", { size });
-  return isZero(size) ? "Retiring. Leave umbra running until all is handed over." : "Saved. Thank you.";
+  return isZero(size) ? "Saved. Leave umbra running until it holds nothing." : "Saved. Thank you.";
 });
 
 /** @param {Status} status */
