@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -100,11 +101,27 @@ func (w *world) addBatch(ctx context.Context, telescope, folder string, sizes ..
 		os.WriteFile(path, w.noteSent(sent{item: fmt.Sprintf("%s/%s/%d", telescope, folder, i), due: w.now()}, size), 0o666)
 		os.Chtimes(path, w.began.Add(-time.Hour), w.began.Add(-time.Hour)) // a fresh file is left to settle
 	}
+	return w.addFolder(ctx, telescope, dir)
+}
+
+// addFolder has a station add a folder as it is. If the command succeeds, it must have called each file's present bytes archived.
+func (w *world) addFolder(ctx context.Context, telescope, dir string, args ...string) error {
+	asked, said := w.now(), map[string]bool{}
 	_, err := w.archive(ctx, func(l line) {
 		if l.Event == "archived" {
-			w.write(func(now time.Duration) { w.claims = append(w.claims, claim{Item: l.Item, SHA256: l.SHA256, at: now}) })
+			at, copies := w.now(), w.copies()
+			said[l.SHA256] = true
+			w.write(func(time.Duration) {
+				w.claims = append(w.claims, claim{Item: l.Item, SHA256: l.SHA256, at: at, asked: asked, copies: copies})
+			})
 		}
-	}, "add", "--station", filepath.Join(w.dir, telescope), dir)
+	}, append([]string{"add", "--station", filepath.Join(w.dir, telescope), dir}, args...)...)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if content, _ := os.ReadFile(filepath.Join(dir, entry.Name())); err == nil && !said[hash(content)] {
+			w.surprised("add succeeded, and did not call the bytes of %s archived", filepath.Join(dir, entry.Name()))
+		}
+	}
 	return err
 }
 
@@ -176,7 +193,7 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 	defer hung.Stop()
 	began, failures := w.now(), map[string]string{}
 	said, err := w.archive(bounded, func(l line) {
-		failures[l.Item] = l.Error
+		failures[l.Item] = cmp.Or(l.Error, failures[l.Item])
 		hung.Reset(silence)
 	}, append([]string{"get", link, "--out", dir}, args...)...)
 	if ctx.Err() != nil {
@@ -187,10 +204,11 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 	}
 	during := span{began, w.now()}
 	var fetches []fetch
+	unordered := func(item string) bool { return err != nil && strings.Contains(failures[item], "added last is unknown") }
 	fs.WalkDir(os.DirFS(dir), ".", func(item string, _ fs.DirEntry, _ error) error {
 		failure, named := failures[item]
 		if content, err := os.ReadFile(filepath.Join(dir, item)); err == nil && (named && failure == "" || slices.Contains(expected, item)) {
-			fetches = append(fetches, fetch{span: during, item: item, coverage: said, sha256: hash(content)})
+			fetches = append(fetches, fetch{span: during, item: item, coverage: said, sha256: hash(content), unordered: unordered(item)})
 		}
 		return nil
 	})

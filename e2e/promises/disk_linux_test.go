@@ -92,3 +92,17 @@ func TestTheOriginsDiskFills(t *testing.T) {
 	s.waitForResume(s.waitForSource(), resumeLimit)
 	s.finish()
 }
+
+// The origin's disk is full, and one of three keepers is off for 20 s. The origin is restarted before it returns.
+func TestWhatTwoKeepersHeldOutlastsARestartOnAFullDisk(t *testing.T) {
+	s, _ := newSmallShow(t, 3)
+	fill := s.moveToSmallDisk(s.origin)
+	s.waitForResume(s.waitForSource(), resumeLimit)
+	fill()
+	back := kill.do(s.world, s.keepers[0])
+	time.Sleep(20 * time.Second)
+	quit.do(s.world, s.origin)()
+	back()
+	s.waitForResume(s.waitForSource(), resumeLimit)
+	s.finish()
+}

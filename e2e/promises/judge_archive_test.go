@@ -22,6 +22,7 @@ func (r *record) judgeClaims(v *verdict) {
 			v.add("revoked in vain", "%s was archived at %.1f s, and its station revoked at %.1f s", c.Item, c.at.Seconds(), at.Seconds())
 		}
 		if c.by == nil {
+			r.judgeStationsClaim(v, c)
 			continue
 		}
 		if len(c.Shelves) == 0 {
@@ -41,6 +42,23 @@ func (r *record) judgeClaims(v *verdict) {
 	}
 }
 
+// judgeStationsClaim wants a file that a station calls archived to be on three hosts' disks at that
+// moment, unless a keeper has lost its disk since the command began. The origin's claims name its shelves.
+func (r *record) judgeStationsClaim(v *verdict, c claim) {
+	if c.copies == nil || slices.ContainsFunc(r.peers[1:], func(h *history) bool {
+		return slices.ContainsFunc(h.lostDisk, func(s span) bool { return c.asked <= s.to && s.to <= c.at+time.Second })
+	}) {
+		return
+	}
+	origins := slices.DeleteFunc(slices.Clone(r.claims), func(o claim) bool { return o.by == nil || o.SHA256 != c.SHA256 })
+	onDisks := func(o claim) bool {
+		return !slices.ContainsFunc(o.Shelves, func(shelf string) bool { return len(r.hosts(c.copies[shelf])) < 3 })
+	}
+	if len(origins) > 0 && !slices.ContainsFunc(origins, onDisks) {
+		v.add("false archived", "a station called %s archived at %.1f s, when fewer than three hosts had it", c.Item, c.at.Seconds())
+	}
+}
+
 // holders gives those who hold any of a claim's shelves.
 func (r *record) holders(c claim) []*history { return slices.Concat(c.holders...) }
 
@@ -54,7 +72,8 @@ func (r *record) hosts(peers []*history) (hosts []string) {
 	return hosts
 }
 
-// judgeCopies wants every archived shelf on three hosts' disks at every count.
+// judgeCopies wants every archived shelf on three hosts' disks at every count, and on those of the holders
+// that acknowledged it until their owners want the disk back.
 // Counts are taken only in runs that lose no disk, so that only umbra itself removes copies.
 func (r *record) judgeCopies(v *verdict) {
 	for _, c := range r.claims {
@@ -62,6 +81,14 @@ func (r *record) judgeCopies(v *verdict) {
 			if j := slices.IndexFunc(r.counts, func(n count) bool { return n.from >= c.at && len(r.hosts(n.copies[shelf])) < 3 }); j >= 0 {
 				v.add("copies deleted", "shelf %d of %s, archived at %.1f s, was on the hosts %v at %.1f s, and on %v at the end", i+1, c.Item, c.at.Seconds(),
 					r.hosts(r.counts[j].copies[shelf]), r.counts[j].from.Seconds(), r.hosts(r.counts[len(r.counts)-1].copies[shelf]))
+				continue
+			}
+			for _, h := range c.holders[i] {
+				if j := slices.IndexFunc(r.counts, func(n count) bool {
+					return n.from >= c.at && !slices.Contains(n.copies[shelf], h) && !h.mayHandOver(c, n.to)
+				}); j >= 0 {
+					v.add("acknowledged copy deleted", "shelf %d of %s, archived at %.1f s, had left %s at %.1f s", i+1, c.Item, c.at.Seconds(), h.name, r.counts[j].from.Seconds())
+				}
 			}
 		}
 	}
@@ -111,25 +138,60 @@ func (r *record) promised(f fetch) bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.Item == f.item && r.fetchable(c, f.span) })
 }
 
-// fetchable reports whether an item was archived before a fetch, and each of its shelves had at most two hosts down.
+// fetchable reports whether an item was archived before a fetch, and the promise held for each of its shelves.
 func (r *record) fetchable(c claim, during span) bool {
-	return !r.ruined[c.Item] && c.by != nil && c.at <= during.from &&
-		!slices.ContainsFunc(c.holders, func(holders []*history) bool { return r.hostsDown(c, holders, during) > 2 })
-}
-
-// hostsDown counts a shelf's hosts that were down, or had lost it, at any time
-// during a fetch. Once a holder has been asked to shrink, any keeper may have its
-// copy instead, so all keepers count. One that has retired needs to be up no more.
-func (r *record) hostsDown(c claim, holders []*history, during span) int {
-	moved := slices.ContainsFunc(holders, func(h *history) bool { return h.shrunk.touch(c.at-ackAge, during.to) })
-	down := map[string]bool{}
-	for _, h := range r.peers {
-		lost := h.lost(c, during.to) || moved && h.lostDisk.touch(c.at, during.to)
-		if (slices.Contains(holders, h) || moved && h.keeps) && !h.retired.touch(0, during.from) && (lost || h.away(during)) {
-			down[h.host] = true
+	for i := range c.holders {
+		if !r.shelfPromised(c, i, during) {
+			return false
 		}
 	}
-	return len(down)
+	return !r.ruined[c.Item] && c.by != nil && c.at <= during.from
+}
+
+// shelfPromised reports whether a holder that acknowledged a shelf, and had to have it, was up all through a
+// fetch. If one has given it up at its owner's wish, those that took it over count with the rest, and two of
+// all those may be down. One that has retired needs to be up no more.
+func (r *record) shelfPromised(c claim, shelf int, during span) bool {
+	holders, moved := c.holders[shelf], false
+	for _, h := range holders {
+		if h.mayHandOver(c, during.to) && !r.seenThroughout(h, c.Shelves[shelf], during) {
+			moved = true
+		} else if !h.lost(c, during.to) && !h.away(during) {
+			return true
+		}
+	}
+	var down []*history
+	for _, h := range r.peers {
+		counted := slices.Contains(holders, h) || h.keeps && r.mayHaveHad(h, c.Shelves[shelf], during)
+		if counted && !h.retired.touch(0, during.from) && (h.lost(c, during.to) || h.lostDisk.touch(c.at, during.to) || h.away(during)) {
+			down = append(down, h)
+		}
+	}
+	return moved && len(r.hosts(down)) <= 2
+}
+
+// mayHandOver reports whether a holder's owner had wanted its disk back, between its ack and some time.
+func (h *history) mayHandOver(c claim, by time.Duration) bool { return h.shrunk.touch(c.at-ackAge, by) }
+
+// countsAround gives the counts from the last before a span to the first after it, or nil if one of those is missing.
+func (r *record) countsAround(s span) []count {
+	first := slices.IndexFunc(r.counts, func(n count) bool { return n.to > s.from }) - 1
+	last := slices.IndexFunc(r.counts, func(n count) bool { return n.from >= s.to })
+	if first < 0 || last < 0 {
+		return nil
+	}
+	return r.counts[first : last+1]
+}
+
+func (r *record) seenThroughout(h *history, shelf string, s span) bool {
+	counts := r.countsAround(s)
+	return counts != nil && !slices.ContainsFunc(counts, func(n count) bool { return !slices.Contains(n.copies[shelf], h) })
+}
+
+// mayHaveHad is false only if the counts show that a keeper had no copy of a shelf in a span.
+func (r *record) mayHaveHad(h *history, shelf string, s span) bool {
+	counts := r.countsAround(s)
+	return counts == nil || slices.ContainsFunc(counts, func(n count) bool { return slices.Contains(n.copies[shelf], h) })
 }
 
 // judgeFetches holds each fetch to the second half of promise 3.
@@ -152,11 +214,37 @@ func (r *record) judgeFetches(v *verdict) {
 		case f.sha256 == "":
 		case !genuine || s.item == "" && claimed && f.sha256 != want || s.item != "" && s.item != f.item:
 			v.add("wrong bytes", "%s came back as %s", f.item, f.sha256)
-		case slices.ContainsFunc(r.claims, func(c claim) bool {
-			return c.Item == f.item && r.sent[c.SHA256].due > s.due && c.at <= f.from && r.mustKnow(c, f.span, f.coverage)
-		}):
-			v.add("old version", "%s, from %.1f to %.1f s, came back as it was at %.1f s", f.item, f.from.Seconds(), f.to.Seconds(), s.due.Seconds())
+		default:
+			r.judgeVersion(v, f)
 		}
+	}
+}
+
+// judgeVersion wants the version that was added last, unless the origin had lost its disk
+// since the first and the command failed for that. What it says of the newest must be true.
+func (r *record) judgeVersion(v *verdict, f fetch) {
+	first, added := forever, time.Duration(0) // of any version, and when the one that came was last added
+	for _, c := range r.claims {
+		if c.Item == f.item {
+			if first = min(first, c.at); c.SHA256 == f.sha256 && c.at <= f.to {
+				added = max(added, c.asked, r.sent[c.SHA256].due)
+			}
+		}
+	}
+	added = max(added, r.sent[f.sha256].due)
+	replaced := func(known func(claim) bool) bool {
+		return slices.ContainsFunc(r.claims, func(c claim) bool {
+			again := slices.ContainsFunc(r.claims, func(s claim) bool { return s.SHA256 == c.SHA256 && s.asked > added && s.asked <= c.at })
+			return c.Item == f.item && c.SHA256 != f.sha256 && (r.sent[c.SHA256].due > added || again) && known(c)
+		})
+	}
+	switch {
+	case f.unordered && !r.peers[0].lostDisk.touch(first, f.to):
+		v.add("false doubt", "%s, at %.1f s, had versions of unknown order, though the origin had lost nothing", f.item, f.to.Seconds())
+	case !f.unordered && replaced(func(c claim) bool { return c.at <= f.from && r.mustKnow(c, f.span, f.coverage) }):
+		v.add("old version", "%s, from %.1f to %.1f s, came back as it was at %.1f s", f.item, f.from.Seconds(), f.to.Seconds(), added.Seconds())
+	case f.newestAsOf != nil && (*f.newestAsOf > f.to+clockLimit || replaced(func(c claim) bool { return c.at < *f.newestAsOf })):
+		v.add("false newest", "%s, at %.1f s, was called the newest version as of %.1f s", f.item, f.to.Seconds(), f.newestAsOf.Seconds())
 	}
 }
 

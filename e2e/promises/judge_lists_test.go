@@ -11,20 +11,18 @@ const (
 	freshLimit = 6 * time.Second  // how far a healthy archive's list may lag behind the question
 	settleTime = 15 * time.Second // without a fault, after which the archive is healthy
 	exitLimit  = 5 * time.Second  // from a signal to the origin's last act
+	clockLimit = 5 * time.Second  // how far in the future a stated time may be
 )
 
 // runOf finds the origin's process that a stated span belongs to, and gives the
-// span by the test's clock. It gives nil if no process lived through that span.
+// span by the test's clock. It gives nil if no process lived through that span, by its own clock.
 func (r *record) runOf(stated span) (run *life, real span) {
 	for _, l := range r.lives {
-		// The switch that sets a clock wrong need not reach the archive, so either clock may have dated the span.
-		for _, skew := range []time.Duration{l.skew, 0} {
-			s := span{stated.from - skew, stated.to - skew}
-			// A sentence gives whole seconds.
-			lived := l.history == r.peers[0] && l.from-time.Second <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
-			if lived && (run == nil || (s.from-l.from).Abs() < (real.from-run.from).Abs()) {
-				run, real = l, s
-			}
+		s := span{stated.from - l.skew, stated.to - l.skew}
+		// A sentence gives whole seconds.
+		lived := l.history == r.peers[0] && l.from-time.Second <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
+		if lived && (run == nil || (s.from-l.from).Abs() < (real.from-run.from).Abs()) {
+			run, real = l, s
 		}
 	}
 	return run, real
@@ -97,6 +95,9 @@ func (r *record) judgeSpans(v *verdict, l listing) {
 	if l.whole && !l.stated {
 		v.add("no spans", "%s, at %.1f s, does not say what it is complete for", l.by, l.from.Seconds())
 		return
+	}
+	if l.asOf != nil && *l.asOf > l.to+clockLimit {
+		v.add("false span", "%s, at %.1f s, is complete as of %.1f s", l.by, l.to.Seconds(), l.asOf.Seconds())
 	}
 	fresh := false
 	for _, stated := range l.runs {

@@ -45,7 +45,7 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		r.sent["f"] = sent{item: "east/f", due: seconds(3)}
 		r.claims = append(r.claims, claim{Item: "east/f", SHA256: "f", Shelves: []string{"t"}, holders: r.claims[0].holders, at: seconds(7), by: r.lives[0]})
 	}
-	upTo := func(to float64) coverage { return coverage{true, spans{{0, seconds(to)}}} }
+	upTo := func(to float64) coverage { return coverage{stated: true, runs: spans{{0, seconds(to)}}} }
 	list := func(r *record, from float64, whole bool, items ...string) {
 		file(r)
 		r.listings = []listing{{span: span{seconds(from), seconds(20)}, items: items, whole: whole, coverage: upTo(from)}}
@@ -79,6 +79,32 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		r.sent["g"] = sent{item: "east/f", due: seconds(8)}
 		r.claims = append(r.claims, claim{Item: "east/f", SHA256: "g", Shelves: []string{"u"}, holders: r.claims[0].holders, at: seconds(at), by: r.lives[0]})
 		r.fetches[0].item, r.fetches[0].sha256 = "east/f", fetched
+	}
+	// handOver has keeper 1 shrink and leave its copy to keeper 5, and stops 2, 3 and one other during a failed fetch.
+	handOver := func(r *record, down int) {
+		failFetch(r, 0)
+		r.peers[1].shrunk, r.peers[4].host = spans{{seconds(7.5), forever}}, "d"
+		copies := map[string][]*history{"s": {r.peers[2], r.peers[3], r.peers[5]}}
+		r.counts = []count{{span{seconds(9), seconds(9)}, copies}, {span{seconds(12), seconds(12)}, copies}}
+		for _, i := range []int{2, 3, 4, down} {
+			r.peers[i].stopped = spans{{seconds(9), forever}}
+		}
+	}
+	stationSays := func(r *record, copies []*history) {
+		file(r)
+		r.claims = append(r.claims, claim{Item: "east/f", SHA256: "f", asked: seconds(8), at: seconds(9), copies: map[string][]*history{"t": copies}})
+	}
+	unreachedCorrection := func(r *record, newestAsOf float64) {
+		correct(r, 9, "f")
+		r.claims[2].holders, r.peers[5].stopped = [][]*history{{r.peers[1], r.peers[2], r.peers[5]}}, spans{{seconds(9), forever}}
+		r.peers[1].stopped, r.peers[2].stopped = r.peers[5].stopped, r.peers[5].stopped
+		r.fetches[0].coverage = upTo(8)
+		r.fetches[0].newestAsOf = new(seconds(newestAsOf))
+	}
+	addAgain := func(r *record) {
+		again := r.claims[1]
+		again.at = seconds(9.6)
+		r.claims = append(r.claims, again, claim{Item: "east/f", SHA256: "f", asked: seconds(9.5), at: seconds(9.7)})
 	}
 	revoke := func(r *record, at float64) { file(r); r.revoked = map[string]time.Duration{"east": seconds(at)} }
 	for _, c := range []struct {
@@ -162,10 +188,36 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		}},
 		{"no fetch after three retired", "fetch failed", func(r *record, _ *life) { failFetch(r, 0); retire(r, 1, 2, 3) }},
 		{"no fetch after one retired, with three other hosts down", "", func(r *record, _ *life) { failFetch(r, 5); retire(r, 1) }},
+		{"no fetch from a holder that is up, after another shrank", "fetch failed", func(r *record, _ *life) {
+			failFetch(r, 2)
+			r.peers[1].shrunk, r.peers[5].stopped = spans{{seconds(8), forever}}, r.peers[1].stopped
+		}},
+		{"no fetch from a successor, while a keeper without the shelf is down", "fetch failed", func(r *record, _ *life) { handOver(r, 3) }},
+		{"no fetch with the successor down too", "", func(r *record, _ *life) { handOver(r, 5) }},
+		{"a copy that left a holder for another keeper", "acknowledged copy deleted", func(r *record, _ *life) { countAt(r, 8, r.peers[2:]) }},
+		{"a station's claim with no copies", "false archived", func(r *record, _ *life) { stationSays(r, nil) }},
+		{"a station's claim with three", "", func(r *record, _ *life) { stationSays(r, r.peers[1:4]) }},
+		{"a span by another clock than its run's", "false span", func(r *record, _ *life) {
+			list(r, 10, true, "east/f")
+			r.lives[0].skew = time.Hour
+		}},
+		{"a list as of the future", "false span", func(r *record, _ *life) { list(r, 10, true, "east/f"); r.listings[0].asOf = new(time.Hour) }},
+		{"the newest as of after its correction", "false newest", func(r *record, _ *life) { unreachedCorrection(r, 9.5) }},
+		{"the newest as of before its correction", "", func(r *record, _ *life) { unreachedCorrection(r, 8.5) }},
+		{"the first version, added again", "", func(r *record, _ *life) { correct(r, 9, "f"); addAgain(r) }},
+		{"the second, after the first was added again", "old version", func(r *record, _ *life) { correct(r, 9, "g"); addAgain(r) }},
+		{"an unknown order after a lost disk", "", func(r *record, _ *life) {
+			correct(r, 9, "f")
+			r.fetches[0].unordered, r.peers[0].lostDisk = true, spans{{0, seconds(8)}}
+		}},
+		{"an unknown order for no reason", "false doubt", func(r *record, _ *life) { correct(r, 9, "g"); r.fetches[0].unordered = true }},
 		{"no fetch from halves", "fetch failed", func(r *record, _ *life) { failFetch(r, 3); r.nights = map[string]span{"x": {seconds(9), forever}} }},
 		{"three halves at night", "", func(r *record, _ *life) { night(r, "even", "odd", "xor") }},
 		{"two halves at night", "halves deleted", func(r *record, _ *life) { night(r, "even", "odd") }},
-		{"three copies left", "", func(r *record, _ *life) { countAt(r, 8, r.peers[2:]) }},
+		{"three copies left after a holder shrank", "", func(r *record, _ *life) {
+			countAt(r, 8, r.peers[2:])
+			r.peers[1].shrunk = spans{{seconds(7.5), forever}}
+		}},
 		{"three copies left on two hosts", "copies deleted", func(r *record, _ *life) { countAt(r, 8, r.peers[3:]) }},
 		{"no copy before it was archived", "", func(r *record, _ *life) { countAt(r, 6, nil) }},
 		{"added before it was revoked", "", func(r *record, _ *life) { revoke(r, 4) }},

@@ -24,8 +24,21 @@ func (w *world) readCoverage(answer []byte) (c coverage) {
 	for _, run := range runs {
 		c.runs = append(c.runs, span{run.From.Sub(w.began), run.To.Sub(w.began)})
 	}
+	var asOf time.Time
+	if json.Unmarshal(keys["as_of"], &asOf); !asOf.IsZero() {
+		c.asOf = new(asOf.Sub(w.began))
+	}
+	if match := newestInText.FindSubmatch(keys["coverage"]); match != nil {
+		if at, err := time.Parse(time.RFC3339, string(match[1])); err == nil {
+			c.newestAsOf = new(at.Sub(w.began))
+		} else {
+			c.newestAsOf = c.asOf
+		}
+	}
 	return c
 }
+
+var newestInText = regexp.MustCompile(`the newest version as of (then|\d{4}-[\d:TZ-]+Z)`)
 
 var spanInText = regexp.MustCompile(`from (\d{4}-[\d:.TZ-]+Z) to (\d{4}-[\d:.TZ-]+Z)`)
 

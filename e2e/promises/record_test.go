@@ -101,6 +101,10 @@ type claim struct {
 	by      *life        // the origin's process, or nil for a station
 	holders [][]*history // of each shelf
 	lacking []string     // holders on whose disks their shelf was not, when it was read
+
+	// A station's claim has these.
+	asked  time.Duration         // when its command began
+	copies map[string][]*history // on the keepers' disks, when it was read
 }
 
 type holder struct{ Peer string }
@@ -115,6 +119,8 @@ type count struct {
 type coverage struct {
 	stated bool
 	runs   spans // one for each run of the origin, by that run's clock
+	// asOf is the time up to which it calls itself complete, and newestAsOf that up to which it calls a file the newest version.
+	asOf, newestAsOf *time.Duration
 }
 
 // fetch is one try at one item.
@@ -124,6 +130,8 @@ type fetch struct {
 	sha256  string // of the file that came, if one did
 	failure string
 	unknown bool // it was told that there is no such item
+	// unordered says that the command failed, and said that it cannot tell which version is the newest.
+	unordered bool
 	coverage
 }
 

@@ -45,3 +45,53 @@ func TestFullKeepersMakeRoomAndLoseNothing(t *testing.T) {
 	s.fetch(s.ctx, s.archiveLink(), s.archived(), "--stream")
 	s.judge(s.judgeNumbers)
 }
+
+// Seven keepers fill up during a show. Then every keeper but one that acknowledged the oldest file is killed.
+func TestOneHolderThatAcknowledgedIsEnoughOnFullKeepers(t *testing.T) {
+	w := newWorld(t, "--upload", "30Mbps")
+	s := &show{world: w, origin: w.all[0], source: w.feed(w.all[0])}
+	s.keepers = w.crowd(7, "keep", "--keep", "40MB", "--max-upload", "200Mbps")
+	s.runCounter(s.ctx)
+	s.authorise("west")
+	sizes := slices.Repeat([]int{2_000_000}, 14)
+	first := s.addFiles("first", sizes...)
+	eventually(t, "five copies of each file", func() bool {
+		copies := s.copies()
+		return !slices.ContainsFunc(first, func(c claim) bool { return len(copies[c.Shelves[0]]) < 5 })
+	})
+	s.addFiles("second", sizes...)
+	time.Sleep(20 * time.Second) // while the show presses on the keepers
+	s.stop(s.origin, syscall.SIGKILL)
+	for _, p := range s.keepers {
+		if p.history != first[0].holders[0][0] {
+			s.stop(p, syscall.SIGKILL)
+		}
+	}
+	var promised []string
+	for _, c := range s.files("west/") {
+		if slices.Contains(c.holders[0], first[0].holders[0][0]) {
+			promised = append(promised, c.Item)
+		}
+	}
+	s.fetchWithin(s.ctx, doubtLimit, s.archiveLink(), promised, promised...)
+	s.judge(s.judgeNumbers)
+}
+
+// Six keepers hold five copies of everything. Each has over a fifth of its pledge free, and none has room for the next file.
+func TestExtraCopiesGiveWayToOneLargeFile(t *testing.T) {
+	w := newWorld(t, "--upload", "30Mbps")
+	s := &show{world: w, origin: w.all[0], stopClients: func() {}}
+	s.keepers = w.crowd(6, "keep", "--keep", "100MB", "--max-upload", "200Mbps")
+	s.runCounter(s.ctx)
+	s.authorise("west")
+	files := s.addFiles("first", slices.Repeat([]int{3_000_000}, 28)...)
+	eventually(t, "nearly five copies of each file", func() bool {
+		copies, total := s.copies(), 0
+		for _, c := range files {
+			total += len(copies[c.Shelves[0]])
+		}
+		return total >= 5*len(files)-3
+	})
+	s.addFiles("large", 34_000_000)
+	s.fetchAll()
+}

@@ -1,15 +1,17 @@
 package promises
 
 import (
+	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
 )
 
-// damageVersions changes one of the four version bytes in each of a stopped keeper's archive files.
-func (w *world) damageVersions(p *peer, which int) {
+// damageVersions flips bits of one of the four version bytes in each of a stopped keeper's archive files.
+func (w *world) damageVersions(p *peer, which int, bits byte) {
 	const magicBytes = 4
 	for _, pattern := range []string{"roster", "checkpoints", "catalogue/*.log", "shelves/*"} {
 		paths, _ := filepath.Glob(filepath.Join(p.data, "archive", pattern))
@@ -20,7 +22,7 @@ func (w *world) damageVersions(p *peer, which int) {
 			content, err := os.ReadFile(path)
 			must(w.t, err)
 			if at := magicBytes + which; at < len(content) {
-				content[at] ^= 0xff
+				content[at] ^= bits
 			}
 			must(w.t, os.WriteFile(path, content, 0o666))
 		}
@@ -44,7 +46,7 @@ func TestANameGivesItsNewestVersionAmongStaleAndDamagedKeepers(t *testing.T) {
 	})
 	for i, p := range stale {
 		s.stop(p, syscall.SIGTERM)
-		s.damageVersions(p, i+1)
+		s.damageVersions(p, i+1, 0xff)
 	}
 	must(t, s.addBatch(s.ctx, "west", "edited", 400_000))
 	for _, p := range []*peer{s.origin, fresh[0], fresh[1]} {
@@ -67,4 +69,36 @@ func TestANameGivesItsNewestVersionAmongStaleAndDamagedKeepers(t *testing.T) {
 			}
 		}
 	})
+}
+
+// On each of the three keepers, one bit turns the version of every file from 1 into 3, 5 or 9.
+func TestOneFlippedBitOfEveryVersionIsMended(t *testing.T) {
+	s, _ := newSmallShow(t, 3)
+	verify := func(p *peer) error { return exec.Command(program(false), "archive", "verify", "--data", p.data).Run() }
+	eventually(t, "every keeper to have checkpoints", func() bool {
+		saved, _ := filepath.Glob(filepath.Join(s.dir, "keep*", "archive", "checkpoints"))
+		return len(saved) == len(s.keepers)
+	})
+	for i, p := range s.keepers {
+		s.stop(p, syscall.SIGTERM)
+		s.damageVersions(p, 3, 2<<i)
+		records, _ := filepath.Glob(filepath.Join(p.data, "*.*"))
+		for _, path := range records {
+			content, err := os.ReadFile(path)
+			must(t, err)
+			must(t, os.WriteFile(path, bytes.Replace(content, []byte(`"version":1`), []byte(`"version":`+"359"[i:i+1]), 1), 0o600))
+		}
+		if verify(p) == nil {
+			t.Errorf("verify finds no damage on %s", p.name)
+		}
+	}
+	for _, p := range s.keepers {
+		s.start(p)
+	}
+	s.nextFile()
+	s.stop(s.origin, syscall.SIGKILL)
+	for _, p := range s.keepers {
+		eventually(t, p.name+" to be mended", func() bool { return verify(p) == nil })
+	}
+	s.fetchAll()
 }

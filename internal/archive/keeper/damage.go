@@ -25,6 +25,9 @@ func (k *repairer) repairDamaged(ctx context.Context, id store.ID) bool {
 }
 
 func (k *repairer) rewrite(ctx context.Context, id store.ID) error {
+	if k.store.MendMagic(id) == nil {
+		return nil
+	}
 	s, ok := k.viewCopy(id)
 	if !ok {
 		return client.ErrUnavailable

@@ -153,8 +153,8 @@ func (r *uploadRun) dropIfFailed(m *uploadTarget, err error) bool {
 // drop keeps a keeper that failed out of the rest of the job.
 func (r *uploadRun) drop(k *placement.Keeper, err error) {
 	r.dropped[k.Key] = true
-	if errors.Is(err, store.ErrFull) && k.Free < store.FileBytes(r.Manifest.Size()) {
-		r.release(k, rpc.ErrBusy) // it was known to be full, and may have room soon
+	if errors.Is(err, store.ErrFull) && r.Displace {
+		r.release(k, rpc.ErrBusy) // it may be able to make room soon
 	} else {
 		r.release(k, err)
 	}
