@@ -12,8 +12,9 @@ import (
 
 // keeping is the part of /status that tells what a peer does for the archive.
 type keeping struct {
-	Link   string
-	Keeper struct {
+	Link    string
+	Keepers int
+	Keeper  struct {
 		Quota              int64 `json:"quota_bytes"`
 		Shelves            int
 		Reachable, Retired bool

@@ -29,7 +29,7 @@ const (
 // serviceFlags are the flags of "umbra keep" that make sense with nobody at the keyboard.
 // relayFlags are those that "umbra relay" has besides.
 var (
-	serviceFlags = []string{"data", "keep", "max-upload", "listen", "http", "no-portmap"}
+	serviceFlags = []string{"data", "keep", "max-upload", "monthly-cap", "listen", "http", "no-portmap"}
 	relayFlags   = []string{"upload", "gateway"}
 )
 

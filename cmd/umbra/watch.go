@@ -33,6 +33,7 @@ func addViewerFlags(cmd *cobra.Command, data, listen string) func([]string, view
 	var serve serveFlags
 	serve.add(cmd, data, listen, "127.0.0.1, a free port")
 	maxUpload := addParsedFlag(cmd, "max-upload", "", viewer.ParseMaxUpload, "never send faster than `RATE`, such as 5Mbps")
+	monthlyCap := addParsedFlag(cmd, "monthly-cap", "", viewer.ParseMonthlyCap, "stop helping after `SIZE` of traffic in a month, such as 500GB")
 	keep := addParsedFlag(cmd, "keep", "", viewer.ParseKeep, "keep up to `SIZE` of the archive, such as 20GB")
 
 	return func(args []string, cfg viewer.Config, greet func(daemon.Ready) greeting) (err error) {
@@ -48,6 +49,7 @@ func addViewerFlags(cmd *cobra.Command, data, listen string) func([]string, view
 		keepHeapSmall()
 		ctx, options, _ := serve.start(cmd, false, greet)
 		cfg.Options, cfg.MaxUpload, cfg.Keep = options, maxUpload.value, keep.value
+		cfg.MonthlyCap = monthlyCap.value
 		return viewer.Run(ctx, cfg)
 	}
 }

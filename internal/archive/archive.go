@@ -86,6 +86,8 @@ type Config struct {
 	Fresh bool
 	// Standby says that the origin begins by standing by for another.
 	Standby bool
+	// RoomShort, if set, tells the origin whether the tree is short of room for viewers.
+	RoomShort func() bool
 	// Archived is called on the origin for each item, from many goroutines.
 	Archived func(Event)
 	// Conduct, if set, replaces a keeper's honest one.

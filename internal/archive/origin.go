@@ -112,6 +112,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
+	r.RoomShort = o.cfg.RoomShort
 	o.dutyMu.Lock()
 	o.opened = r
 	r.SetActing(!o.standby)

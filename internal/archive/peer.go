@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
@@ -90,14 +91,17 @@ func (p *Peer) Run(ctx context.Context) error {
 	}
 	retire := sync.OnceFunc(func() { close(p.retired) })
 	for ctx.Err() == nil {
-		if err := p.keep(ctx, retire); err != nil {
+		if p.pledge.Limits().Off {
+			wait.For(ctx, offCheck)
+		} else if err := p.keep(ctx, retire); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// keep waits for the data folder, and runs a keeper until ctx ends or the folder's drive goes away.
+// keep waits for the data folder, and runs a keeper until ctx ends or the folder's
+// drive goes away, or the month's traffic is used up.
 func (p *Peer) keep(ctx context.Context, retire func()) error {
 	k := open(ctx, p.cfg, func(node membership.Config) (*keeper.Keeper, error) {
 		return keeper.Open(ctx, keeper.Config{Config: node, Pledge: &p.pledge, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn()})
@@ -111,8 +115,8 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	return k.Run(ctx, func(ctx context.Context) {
 		p.own.Store(new(ownSource(k.Node, k.Store())))
 		p.keeper.Store(k)
-		for wait.For(ctx, k.Tick/3) {
-			if p.cfg.checkDir() != nil {
+		for p.waitUnlessOff(ctx, k.Tick/3) {
+			if p.cfg.checkDir() != nil || p.pledge.Limits().Off {
 				p.keeper.Store(nil)
 				p.warn(keeper.Status{})
 				stop()
@@ -124,6 +128,16 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 			}
 		}
 	})
+}
+
+// offCheck is how often the keeper looks whether its traffic is used up, or is allowed again.
+const offCheck = 100 * time.Millisecond
+
+// waitUnlessOff is wait.For that ends early if the keeper is to stop.
+func (p *Peer) waitUnlessOff(ctx context.Context, d time.Duration) bool {
+	for ; d > 0 && !p.pledge.Limits().Off && wait.For(ctx, min(d, offCheck)); d -= offCheck {
+	}
+	return ctx.Err() == nil
 }
 
 func (c Config) checkDir() error {

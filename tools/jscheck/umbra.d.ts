@@ -1,6 +1,6 @@
 // The parts of umbra's JSON that the pages read.
 
-type State = "joining" | "queued" | "refused" | "live" | "behind" | "source-idle" | "ended";
+type State = "joining" | "queued" | "refused" | "live" | "behind" | "source-idle" | "ended" | "resting";
 type Tone = "plain" | "good" | Warning["severity"];
 
 interface Warning {
@@ -44,6 +44,8 @@ interface Status {
   /** In a page with no program: the programme, as JSON. */
   notes?: string;
   archive?: ArchiveStatus;
+  role: string;
+  traffic?: { month_bytes: number; monthly_cap_bytes: number };
 }
 
 interface OriginStatus {

@@ -23,12 +23,10 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
-	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/invite"
 	"umbra/internal/net/portmap"
 	"umbra/internal/net/socket"
-	"umbra/internal/tree"
 )
 
 // portMapDelay puts off the search for a router until the viewer has joined.
@@ -153,6 +151,7 @@ func (d *Daemon) ArchiveConfig() archive.Config {
 		Conduct:     d.Hooks.Conduct,
 		ClockOffset: d.Hooks.ClockOffset,
 		Spare:       func() float64 { return d.Peer.Spare().InMbps() },
+		RoomShort:   func() bool { return d.Peer.Status().Tight },
 		Archived:    func(event archive.Event) { d.Emit(event) },
 	}
 }
@@ -208,7 +207,7 @@ func (d *Daemon) MapPort(origins []netip.AddrPort, mapped func(netip.AddrPort)) 
 	d.Go(func(ctx context.Context) error {
 		if wait.For(ctx, portMapDelay) {
 			portmap.Keep(ctx, d.Log, d.Socket.Addr().Port(), func(outside netip.AddrPort) {
-				d.Peer.Do(func(node tree.Node, now unit.Instant) { node.Mapped(now, outside) })
+				d.Peer.Mapped(outside)
 				if mapped != nil {
 					mapped(outside)
 				}

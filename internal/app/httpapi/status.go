@@ -63,6 +63,13 @@ type Status struct {
 	Encoder    any             `json:"encoder,omitempty"`
 	Player     any             `json:"player,omitempty"`
 	Archive    any             `json:"archive,omitempty"`
+	Traffic    *Traffic        `json:"traffic,omitempty"`
+}
+
+// Traffic is what a volunteer has sent and received in this calendar month, and the cap on that, or 0.
+type Traffic struct {
+	MonthBytes      int64 `json:"month_bytes"`
+	MonthlyCapBytes int64 `json:"monthly_cap_bytes"`
 }
 
 // Child describes one child.

@@ -7,6 +7,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -80,6 +81,11 @@ type Peer struct {
 	recentSpare RecentMean   // of spare, which drops briefly whenever slices wait to be sent
 	quitting    bool
 	stopped     bool
+	exiting     bool // HandOver has been called
+	resting     bool
+	mapped      netip.AddrPort
+	viewer      tree.ViewerConfig // from which newViewer makes a node
+	newViewer   func() tree.Node
 }
 
 // env joins the node to the endpoint and to its sink.
@@ -121,7 +127,12 @@ func New(cfg Config) (*Peer, error) {
 			p.filter = cfg.Filter(*cfg.Viewer, e)
 			e = p.filter
 		}
-		p.node = tree.NewViewer(p.now, *cfg.Viewer, e)
+		p.viewer = *cfg.Viewer
+		p.newViewer = func() tree.Node {
+			rand.Read(p.viewer.Seed[:])
+			return tree.NewViewer(p.now, p.viewer, e)
+		}
+		p.node = p.newViewer()
 	}
 	p.socket.LimitQUIC(0)
 	return p, nil
@@ -147,7 +158,7 @@ func (p *Peer) Run(ctx context.Context) error {
 func (p *Peer) HandOver() {
 	p.Do(func(node tree.Node, now unit.Instant) {
 		node.Quit(now)
-		p.quitting = !node.Done() // a second call finds handedOver closed
+		p.quitting, p.exiting = p.quitting || !p.exiting, true // a second call finds handedOver closed
 	})
 	select {
 	case <-p.handedOver:
@@ -188,6 +199,9 @@ type Status struct {
 func (p *Peer) Status() (s Status) {
 	p.Do(func(node tree.Node, now unit.Instant) {
 		s = Status{node.Status(now), p.endpoint.Counters, p.endpoint.Sessions(), p.recentSpare.Value, p.socket.SendFailure()}
+		if p.resting {
+			s.State, s.Lag, s.Unanswered, s.Parent, s.Standby, s.Depth, s.Slots = Resting, 0, 0, identity.ID{}, identity.ID{}, 0, 0
+		}
 	})
 	return s
 }
@@ -254,7 +268,11 @@ func (p *Peer) advance() {
 		now := p.clock.Peek()
 		p.alarm.set(min(next.Sub(now), time.Hour))
 	}
-	if spare := p.node.SpareRate(); spare != p.spare {
+	spare := p.node.SpareRate()
+	if p.resting && p.node.Done() {
+		spare = cmp.Or(p.viewer.MaxUpload, restingUpload)
+	}
+	if spare != p.spare {
 		p.spare = spare
 		p.socket.LimitQUIC(float64(spare) / 8)
 	}

@@ -12,9 +12,10 @@ import (
 
 // choices are what a person can set both with a flag and on the page.
 type choices struct {
-	MaxUpload unit.Rate `json:"max_upload_bps"`
-	Keep      int64     `json:"keep_bytes"`
-	Retiring  bool      `json:"retiring"`
+	MaxUpload  unit.Rate `json:"max_upload_bps"`
+	Keep       int64     `json:"keep_bytes"`
+	Retiring   bool      `json:"retiring"`
+	MonthlyCap int64     `json:"monthly_cap_bytes,omitempty"`
 }
 
 // savedSettings is what was set on the page, and what is needed to tell whether a flag is newer.
@@ -22,6 +23,7 @@ type savedSettings struct {
 	choices
 	UploadFlag lastFlag[unit.Rate] `json:"max_upload_flag,omitzero"`
 	KeepFlag   lastFlag[int64]     `json:"keep_flag,omitzero"`
+	CapFlag    lastFlag[int64]     `json:"monthly_cap_flag,omitzero"`
 	RetireFlag lastFlag[bool]      `json:"retire_flag,omitzero"`
 	// These are set when a value stands in for one that was lost, until the owner chooses again.
 	UploadLost bool `json:"max_upload_lost,omitempty"`
@@ -35,7 +37,7 @@ func (s *savedSettings) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &read); err != nil {
 		return err
 	}
-	if read.Keep < 0 || read.MaxUpload < 0 {
+	if read.Keep < 0 || read.MaxUpload < 0 || read.MonthlyCap < 0 {
 		return errors.New("a setting is negative")
 	}
 	*s = savedSettings(read)
@@ -81,6 +83,9 @@ func (s *savedSettings) start(cfg Config) choices {
 			s.Keep, s.Retiring = now.Keep, false // the owner lends again, for later starts too
 		}
 	}
+	if s.CapFlag.holds(cmp.Or(cfg.MonthlyCap, s.CapFlag.last())) {
+		now.MonthlyCap = s.CapFlag.Value
+	}
 	if !cfg.Retire {
 		s.RetireFlag = lastFlag[bool]{}
 	} else if s.RetireFlag.holds(&cfg.Retire) {
@@ -96,6 +101,12 @@ func uploadLimit(rate unit.Rate) choice {
 	return func(now *choices, s *savedSettings) {
 		now.MaxUpload, s.MaxUpload = rate, rate
 		s.UploadFlag.Overruled, s.UploadLost = true, false
+	}
+}
+
+func monthlyCap(bytes int64) choice {
+	return func(now *choices, s *savedSettings) {
+		now.MonthlyCap, s.MonthlyCap, s.CapFlag.Overruled = bytes, bytes, true
 	}
 }
 

@@ -27,6 +27,8 @@ func TestTheLaterChoiceHolds(t *testing.T) {
 		"no flag after a flag":           {[]any{keep(gb), Config{}}, choices{Keep: gb}},
 		"no flag after a later flag":     {[]any{keep(gb), pledge(5 * gb), keep(2 * gb), Config{}, Config{}}, choices{Keep: 2 * gb}},
 		"no flag after a retirement":     {[]any{keep(gb), choice(retirement), Config{}}, choices{Keep: gb, Retiring: true}},
+		"a cap with no flag":             {[]any{Config{MonthlyCap: new(int64(gb))}, Config{}}, choices{MonthlyCap: gb}},
+		"a cap lifted on the page":       {[]any{Config{MonthlyCap: new(int64(gb))}, monthlyCap(0), Config{MonthlyCap: new(int64(gb))}}, choices{}},
 		"another setting's flag":         {[]any{keep(gb), pledge(5 * gb), Config{Keep: new(int64(gb)), MaxUpload: new(unit.Rate(9e6))}}, choices{Keep: 5 * gb, MaxUpload: 9e6}},
 		"lending again with a flag":      {[]any{keep(gb), choice(retirement), keep(2 * gb), Config{}}, choices{Keep: 2 * gb}},
 		"lending again on the page":      {[]any{keep(gb), choice(retirement), keep(gb), pledge(gb), keep(gb)}, choices{Keep: gb}},

@@ -65,6 +65,11 @@ func (v *viewer) watchOrigin(origins []netip.AddrPort, lookupErr error) {
 }
 
 func (c *originCheck) check(ctx context.Context, s peer.Status) {
+	if s.State == peer.Resting {
+		c.Health.Clear(noOriginCode)
+		c.Health.Clear(udpBlockedCode)
+		return
+	}
 	if s.Datagrams.Received > c.received {
 		c.received, c.heard = s.Datagrams.Received, time.Now()
 	}

@@ -17,7 +17,6 @@ import (
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
-	"umbra/internal/tree"
 )
 
 const (
@@ -76,7 +75,7 @@ func (v *viewer) loadSettings() error {
 	}
 	s.now.Store(&now)
 	// A viewer that keeps nothing and has never used the page has nothing to save.
-	s.unsaved = needsSave || s.saved != before && (now.Keep > 0 || before != savedSettings{})
+	s.unsaved = needsSave || s.saved != before && (now.Keep > 0 || now.MonthlyCap > 0 || before != savedSettings{})
 	v.warnOfLostSettings()
 	// The first write is a task too, so that joining does not wait for the disk.
 	v.Go(func(ctx context.Context) error {
@@ -158,7 +157,5 @@ func (v *viewer) setMaxUpload(body struct{ Rate *string }) error {
 	if err != nil {
 		return err
 	}
-	return v.change(uploadLimit(rate), func() {
-		v.Peer.DoViewer(func(node *tree.Viewer, now unit.Instant) { node.SetMaxUpload(now, rate) })
-	})
+	return v.change(uploadLimit(rate), func() { v.applyUploadLimit(limitsFor(v.settings.read(), v.limiter.used.Load()).Off) })
 }

@@ -32,6 +32,8 @@ type Config struct {
 	// What was set on the page holds until a flag has a new value.
 	MaxUpload *unit.Rate
 	Keep      *int64
+	// MonthlyCap is the flag for the most bytes to send and receive in a month, or nil. Zero is no cap.
+	MonthlyCap *int64
 	// Headless makes a keeper: it relays too, but serves no player.
 	Headless bool
 	// Relay makes a headless peer a relay: it need keep nothing, and listens on the usual port.
@@ -52,6 +54,7 @@ type viewer struct {
 	settings settings
 	hub      *play.Hub
 	keeper   *archive.Peer
+	limiter  *limiter
 	sawEnd   bool // an earlier process saw the broadcast end
 }
 
@@ -113,6 +116,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if err := v.startLimits(); err != nil {
+		return err
+	}
 	token, err := v.loadToken()
 	if err != nil {
 		return err
@@ -158,7 +164,7 @@ func (v *viewer) loadToken() (string, error) {
 
 func (v *viewer) route(token string) {
 	v.Serve(httpapi.OwnerGuard(token), func(s *httpapi.Status) {
-		s.MaxUploadMbps = v.settings.read().MaxUpload.InMbps()
+		s.MaxUploadMbps, s.Traffic = v.settings.read().MaxUpload.InMbps(), v.trafficStatus()
 		if !v.cfg.Headless {
 			s.Player = v.hub.Status()
 		}
@@ -173,6 +179,7 @@ func (v *viewer) route(token string) {
 		v.Web.LimitSendBuffers(play.SendBuffer)
 	}
 	httpapi.Control(v.Web, "max-upload", v.setMaxUpload)
+	httpapi.Control(v.Web, "monthly-cap", v.setMonthlyCap)
 	httpapi.Control(v.Web, "keep", v.setKeep)
 	httpapi.Control(v.Web, "retire", v.retire)
 }

@@ -51,6 +51,7 @@ type Pledge struct {
 	Conduct
 	Env    task.Env // the keeper's
 	chunks recent
+	limits atomic.Pointer[Limits]
 }
 
 // Chunk offers a chunk that the tree brought. It never blocks.
@@ -67,6 +68,7 @@ type Keeper struct {
 	guard      *deletion.Guard
 	uploader   *upload.Uploader
 	demand     *demand
+	need       streamNeed
 	waiting    waitingChunks
 	self       self
 	retired    atomic.Bool
@@ -199,7 +201,7 @@ func (k *Keeper) noteDisk(err error) error {
 
 // accepting returns an error if the keeper takes no new shelves now.
 func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.unwritable() {
+	if k.pledge.Retiring.Load() || k.unwritable() || k.pledge.Limits().NoNewCopies {
 		return store.ErrFull
 	}
 	return nil

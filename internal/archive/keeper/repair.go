@@ -58,10 +58,11 @@ func (k *repairer) repair(ctx context.Context, j placement.RepairJob) bool {
 	k.withQueue(func(a *placement.RepairQueue) { a.Copy(j.ID) })
 	holders := slices.Concat(s.me, slices.DeleteFunc(s.others, roll.lacks))
 	known := s.with(holders)
-	plan := s.policy.Plan(known, s.policy.Takers(s.present), k.uploader.Choose)
+	takers := s.policy.Takers(s.present)
+	plan := s.policy.Plan(known, takers, k.uploader.Choose)
 	known.Halves = slices.Concat(known.Halves, plan.Halves)
 	added := k.copyTo(ctx, s, upload.Upload{
-		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: s.policy.Taken(known),
+		Want: len(plan.Wholes), Prefer: plan.Wholes, Seeds: slices.Concat(s.me, placement.Only(holders, roll.holds)), Avoid: s.policy.Avoided(known, takers),
 	})
 	return k.orderHalves(ctx, s, plan.Halves) && len(added) == len(plan.Wholes) && !plan.Empty()
 }

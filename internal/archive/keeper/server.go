@@ -85,6 +85,7 @@ func serve(keeper *Keeper) {
 	})
 	rpc.Acknowledge.Handle(k.Mux, k.acknowledge)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
+	rpc.Summon.Handle(k.Mux, k.answerSummon)
 	rpc.HoldChunk.Handle(k.Mux, k.holdChunk)
 	rpc.ListRecent.Handle(k.Mux, k.listRecent)
 	rpc.GetRecent.Handle(k.Mux, k.getRecent)

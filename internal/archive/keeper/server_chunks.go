@@ -16,6 +16,9 @@ func (k *server) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef)
 	if err := k.accepting(); err != nil {
 		return nil, err
 	}
+	if k.noteAsked(); k.pledge.Limits().Resting {
+		return nil, store.ErrNotHeld
+	}
 	c := k.pledge.chunks.await(ctx, ref)
 	if c == nil {
 		return nil, store.ErrNotHeld

@@ -32,7 +32,7 @@ func Choose(candidates, taken []*Keeper, size int64, rng *rand.Rand, share func(
 		}
 		// Taking the smallest of these exponential draws picks each keeper in proportion to its weight.
 		draw := rng.ExpFloat64() / weight(k, part)
-		if (best == nil || draw < bestDraw) && !onHostOf(k, taken) {
+		if (best == nil || draw < bestDraw) && !OnHostOf(k, taken) {
 			best, bestDraw = k, draw
 		}
 	}

@@ -16,7 +16,26 @@ const (
 	rotateEvery = 8
 	// backoffChunks is how long a keeper that failed to answer is passed over.
 	backoffChunks = 30
+	// leastRoom is a few seconds of the stream. A keeper with less counts as full.
+	leastRoom = 1 << 20
+	// NarrowUpload is the stream's usual rate, in bits a second. A keeper that may send less can relay to nobody.
+	NarrowUpload = 2_000_000
 )
+
+// HasRoomForChunks reports whether a keeper could store the show for a while.
+func HasRoomForChunks(k *Keeper) bool { return k.Free >= leastRoom }
+
+// TakesChunks reports whether a keeper gets the stream from the tree, and has room for it.
+func TakesChunks(k *Keeper) bool { return k.Viewing && HasRoomForChunks(k) }
+
+// sparedDuringShow returns, while the show is on, the keepers that stay off the stream with a narrow
+// upload. Extra copies of chunks would bring them all of it after all, so those wait until it is over.
+func sparedDuringShow(present []*Keeper) []*Keeper {
+	if !slices.ContainsFunc(present, func(k *Keeper) bool { return k.Viewing }) {
+		return nil
+	}
+	return Only(present, func(k *Keeper) bool { return !k.Viewing && k.Spare > 0 && k.Spare < NarrowUpload })
+}
 
 // Committee decides which keepers the origin asks for each chunk's acks.
 // The zero value is ready for use.

@@ -66,7 +66,8 @@ func SameHost(a, b *Keeper) bool {
 	return a.Key == b.Key || a.Machine == b.Machine || SameNetwork(a.Addr.Addr(), b.Addr.Addr())
 }
 
-func onHostOf(k *Keeper, others []*Keeper) bool {
+// OnHostOf reports whether a keeper shares a host with any of the others.
+func OnHostOf(k *Keeper, others []*Keeper) bool {
 	return slices.ContainsFunc(others, func(other *Keeper) bool { return SameHost(k, other) })
 }
 
@@ -91,6 +92,17 @@ func Distinct(keepers []*Keeper) []*Keeper {
 		}
 	}
 	return firsts
+}
+
+// CountHosts is a quick count of the keepers' hosts, which stops at most.
+func CountHosts(keepers []*Keeper, most int) int {
+	var hosts []*Keeper
+	for _, k := range keepers {
+		if len(hosts) < most && !OnHostOf(k, hosts) {
+			hosts = append(hosts, k)
+		}
+	}
+	return len(hosts)
 }
 
 // Only returns the keepers that pass a test, and leaves its argument alone.

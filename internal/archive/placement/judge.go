@@ -145,7 +145,7 @@ func count(holders []*Keeper, halves []Half, counts func(*Keeper) bool) (t hostC
 	hosts := Distinct(Only(holders, counts))
 	t.wholes = len(hosts)
 	for _, h := range halves {
-		if counts(h.Keeper) && !t.kinds[h.Kind] && !onHostOf(h.Keeper, hosts) {
+		if counts(h.Keeper) && !t.kinds[h.Kind] && !OnHostOf(h.Keeper, hosts) {
 			t.halves, t.kinds[h.Kind], hosts = t.halves+1, true, append(hosts, h.Keeper)
 		}
 	}

@@ -21,6 +21,7 @@ type Takers struct {
 	steady   []*Keeper
 	sleepers []*Keeper // all that are not steady
 	idle     []*Keeper // settled, and with room for copies beyond the usual
+	spared   []*Keeper // see sparedDuringShow
 	withRoom int       // see hostsWithRoom
 }
 
@@ -30,6 +31,7 @@ func (p Policy) Takers(present []*Keeper) Takers {
 	return Takers{
 		all:      all,
 		withRoom: hostsWithRoom(all),
+		spared:   sparedDuringShow(present),
 		steady:   Only(all, p.Steady),
 		sleepers: Only(all, func(k *Keeper) bool { return !p.Steady(k) }),
 		idle:     Only(all, func(k *Keeper) bool { return k.Uptime >= settledUptime && halfEmpty(k) }),
@@ -59,7 +61,7 @@ type ChooseFunc func(candidates, taken []*Keeper, size int64) *Keeper
 // chooseFirst takes the first keeper that fits. It is for checking cheaply whether any plan exists.
 func chooseFirst(candidates, taken []*Keeper, size int64) *Keeper {
 	for _, k := range candidates {
-		if fits(k, size) && !onHostOf(k, taken) {
+		if fits(k, size) && !OnHostOf(k, taken) {
 			return k
 		}
 	}
@@ -90,7 +92,7 @@ func (p Policy) Plan(s Shelf, takers Takers, draw ChooseFunc) Plan {
 		return Plan{Halves: plan.Halves}
 	}
 	s.Holders, s.Halves = slices.Concat(s.Holders, plan.Wholes), slices.Concat(s.Halves, plan.Halves)
-	v, taken := p.Judge(s.Holders, s.Halves...), p.Taken(s)
+	v, taken := p.Judge(s.Holders, s.Halves...), p.Avoided(s, takers)
 	add := func(missing int, from ...[]*Keeper) (added int) {
 		for _, candidates := range from {
 			for ; added < missing; added++ {
@@ -127,7 +129,7 @@ func (p Policy) cover(s Shelf, takers Takers, draw ChooseFunc) Plan {
 		}
 		return takers.sparing(size)
 	}
-	taken := p.Taken(s)
+	taken := p.Avoided(s, takers)
 	var plan Plan
 	if k := draw(candidates(s.Size), taken, s.Size); k != nil {
 		plan.Wholes = []*Keeper{k}
@@ -165,3 +167,11 @@ func halve(s Shelf, have hostCount, candidates, taken []*Keeper, draw ChooseFunc
 
 // Taken returns the keepers that have the shelf or a half of it. Their hosts are given no more of it.
 func (p Policy) Taken(s Shelf) []*Keeper { return Only(s.keepers(), p.Expected) }
+
+// Avoided returns the keepers whose hosts repair gives nothing of the shelf.
+func (p Policy) Avoided(s Shelf, takers Takers) []*Keeper {
+	if p.Copies == StreamCopies && len(takers.spared) > 0 && count(s.Holders, nil, p.Present).wholes >= Quorum {
+		return append(p.Taken(s), takers.spared...)
+	}
+	return p.Taken(s)
+}

@@ -32,15 +32,7 @@ func extraOnly(draw ChooseFunc) ChooseFunc {
 
 // hostsWithRoom counts the hosts that have more than their last room, up to one more than a quorum.
 func hostsWithRoom(present []*Keeper) int {
-	var hosts []*Keeper
-	for _, k := range present {
-		if !NearlyFull(k) && !onHostOf(k, hosts) {
-			if hosts = append(hosts, k); len(hosts) > Quorum {
-				break
-			}
-		}
-	}
-	return len(hosts)
+	return CountHosts(Only(present, func(k *Keeper) bool { return !NearlyFull(k) }), Quorum+1)
 }
 
 // nextToMakeRoom returns the one holder that should give up its copy while room is short, or nil. It is

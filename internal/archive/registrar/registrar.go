@@ -45,6 +45,9 @@ type Archived struct {
 // Registrar is safe for concurrent use.
 type Registrar struct {
 	*membership.Node
+	// RoomShort, if set before Run, reports whether the tree is short of room for viewers.
+	RoomShort func() bool
+
 	// ackEndpoint calls keepers from a port that none of them has ever sent to, so their routers have no
 	// mapping for it. An ack that arrives thus also shows that strangers, such as fetchers, can reach the
 	// keeper.

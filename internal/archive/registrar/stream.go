@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -30,9 +31,10 @@ const (
 // a file.
 type stream struct {
 	*Registrar
-	feed    *Feed
-	spool   *spool
-	unsaved unsavedChunks
+	feed       *Feed
+	spool      *spool
+	unsaved    unsavedChunks
+	onAirUntil atomic.Int64 // in node time
 
 	mu        sync.Mutex
 	committee placement.Committee
@@ -47,6 +49,7 @@ func (s *stream) run(ctx context.Context) {
 	defer group.Wait()
 	group.SetLimit(maxLive)
 	group.Go(func() { s.shelter(ctx) })
+	group.Go(func() { s.summon(ctx) })
 	if !s.Fresh {
 		group.Go(func() { s.salvage(ctx) })
 	}
@@ -62,6 +65,7 @@ func (s *stream) run(ctx context.Context) {
 }
 
 func (s *stream) live(ctx context.Context, c queuedChunk) {
+	s.onAirUntil.Store(int64(s.Now() + onAirTicks*s.Tick))
 	item := spooledOf(c.Chunk)
 	var err error
 	if !c.saved {

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// A keeper with less than leastRoom counts as full. That is a few seconds of the stream.
-	leastRoom = 1 << 20
 	// maxCompared keepers are compared with each other, which takes quadratic time.
 	// Any more count as a host each.
 	maxCompared = 512
@@ -41,7 +39,7 @@ func (r *Registrar) countTakers(present []*placement.Keeper, answers map[rpc.Con
 			t.SameHost++
 		case !k.Open || !r.Network.Counts(k.Addr):
 			t.Unreachable++
-		case k.Free < leastRoom:
+		case !placement.HasRoomForChunks(k):
 			t.Full++
 		default:
 			able = append(able, k)
@@ -83,7 +81,7 @@ func (r *Registrar) noteTaken(e *catalogue.Entry) {
 func (r *Registrar) stillRefused(counted []*placement.Keeper) int64 {
 	size := r.refusedBytes.Load()
 	roomy := placement.Only(counted, func(k *placement.Keeper) bool { return k.Free >= store.FileBytes(size) })
-	if len(placement.Distinct(roomy[:min(len(roomy), maxCompared)])) >= placement.Quorum {
+	if placement.CountHosts(roomy, placement.Quorum) == placement.Quorum {
 		r.refusedBytes.CompareAndSwap(size, 0)
 		return 0
 	}

@@ -93,6 +93,8 @@ var (
 	ListRecent  = Method[ChunkRef, []RecentChunk]{60, smallMessage, MaxRecent * smallMessage / 2, 2, shortTimeout, 0}
 	GetRecent   = Method[ChunkRef, []byte]{61, smallMessage, chunk.MaxSize + smallMessage, 1, longTimeout, 1}
 	HoldChunk   = Method[WholeChunk, None]{62, chunk.MaxSize + smallMessage, smallMessage, 1, longTimeout, 1}
+	// Summon asks a keeper to take the live stream. The reply says whether its owner's limits allow that.
+	Summon = Method[Summons, bool]{64, smallMessage, smallMessage, 2, shortTimeout, 0}
 
 	// The origin answers these for stations. CheckGrant fails if the caller's grant has been revoked,
 	// and otherwise names the origin's run.

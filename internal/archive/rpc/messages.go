@@ -261,3 +261,9 @@ type WholeChunk struct {
 	Chunk RecentChunk
 	Data  []byte
 }
+
+// Summons is Urgent if nothing can be archived from the tree without this keeper.
+type Summons struct {
+	_      struct{} `cbor:",toarray"`
+	Urgent bool
+}

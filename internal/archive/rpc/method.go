@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -100,7 +101,7 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 // Handle has mux answer the method.
 func (m Method[Request, Reply]) Handle(mux *Mux, answer func(ctx context.Context, from Contact, request Request) (Reply, error)) {
 	mux.routes[m.id] = route{
-		originOnly: m.id == Acknowledge.id || m.id == KeepChunk.id || m.id == ListRecent.id || m.id == GetRecent.id || m.id == HoldChunk.id,
+		originOnly: slices.Contains([]byte{Acknowledge.id, KeepChunk.id, ListRecent.id, GetRecent.id, HoldChunk.id, Summon.id}, m.id),
 		maxRequest: m.maxRequest, slots: make(chan struct{}, m.slots), queueTime: m.timeout / 2, pace: new(atomic.Int64),
 		answer: func(ctx context.Context, from Contact, body io.Reader, length int64) (any, error) {
 			var request Request

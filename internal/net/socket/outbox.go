@@ -57,6 +57,9 @@ func (o *outbox) latest(path Path) *train {
 func (s *Socket) Flush() {
 	if s.outbox.used > 0 {
 		s.outbox.failure = nil
+		for i := range s.outbox.used {
+			s.count(s.outbox.trains[i].data, s.outbox.trains[i].segment)
+		}
 		s.system.send(s.outbox.trains[:s.outbox.used])
 		s.outbox.used = 0
 	}
@@ -77,6 +80,7 @@ func (s *Socket) sendSingly(t *train) {
 
 // Write sends one datagram at once. Unlike Queue, it is safe for concurrent use.
 func (s *Socket) Write(path Path, data []byte) {
+	s.count(data, len(data))
 	_ = s.write(path, data) // a refused datagram is lost like any other
 }
 

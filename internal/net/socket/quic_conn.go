@@ -18,6 +18,7 @@ import (
 // Serve fills, and writes straight to the socket once the limiter allows.
 // Having ReadBatch and WriteMsgUDP keeps quic-go on its batched, segmented path.
 type quicConn struct {
+	traffic atomic.Int64 // bytes sent, with their headers
 	conn    udpConn
 	nat64   *nat64.Translator
 	inbox   *inbox
@@ -69,6 +70,7 @@ func (c *quicConn) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, e
 		if !c.limiter.wait(len(burst), (len(burst)+segment-1)/segment) {
 			break // lost, as in a full queue
 		}
+		c.traffic.Add(int64(Cost(len(burst), (len(burst)+segment-1)/segment)))
 		if _, _, err := c.conn.WriteMsgUDP(burst, oob, addr); err != nil && !isDatagramLoss(err) {
 			return 0, 0, err
 		} else if err != nil {

@@ -47,10 +47,11 @@ type ancillary struct {
 // Socket is safe for concurrent use, except for Queue, Flush and SendFailure,
 // which the caller must serialise.
 type Socket struct {
-	conn   *net.UDPConn
-	system *system
-	closed atomic.Bool
-	nat64  nat64.Translator
+	conn    *net.UDPConn
+	system  *system
+	closed  atomic.Bool
+	traffic atomic.Int64 // all but what QUIC sends
+	nat64   nat64.Translator
 
 	received []Datagram // owned by Serve
 	outbox   outbox     // owned by the caller of Queue and Flush
@@ -116,6 +117,7 @@ func (s *Socket) Serve(handle func([]Datagram)) error {
 // QUIC's and ours may lie side by side.
 func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
 	segment, from := cmp.Or(about.segment, len(data)), s.nat64.In(from)
+	s.count(data, segment)
 	for len(data) > 0 {
 		end := min(segment, len(data))
 		if data[0]&quicBit == 0 {
@@ -146,6 +148,13 @@ func (s *Socket) ShareQUICLimit(bytes int) bool {
 	const payload, wrapping = 1100, 80 // of a data channel's packet
 	packets := (bytes + payload - 1) / payload
 	return s.shared.limiter.queue(Cost(bytes+packets*wrapping, packets))
+}
+
+// Traffic counts the bytes that have come and gone, IP and UDP headers included.
+func (s *Socket) Traffic() int64 { return s.traffic.Load() + s.shared.traffic.Load() }
+
+func (s *Socket) count(train []byte, segment int) {
+	s.traffic.Add(int64(Cost(len(train), (len(train)+segment-1)/max(segment, 1))))
 }
 
 // TakeQUICSent returns the bytes that QUIC has sent since the last call.

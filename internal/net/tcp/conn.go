@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/net/datagram"
@@ -26,6 +27,7 @@ const (
 
 // conn is one TCP connection.
 type conn struct {
+	traffic *atomic.Int64 // its port's
 	remote  netip.AddrPort
 	dialled bool
 	ctx     context.Context
@@ -90,6 +92,7 @@ func (c *conn) write(socket net.Conn) {
 		c.mu.Lock()
 		frames, c.waiting = c.waiting, frames[:0]
 		c.mu.Unlock()
+		c.traffic.Add(int64(len(frames)))
 		if _, err := socket.Write(frames); err != nil {
 			return
 		}
@@ -118,6 +121,7 @@ func (c *conn) read(socket net.Conn, handle func([]datagram.Datagram)) {
 				}
 				batch = append(batch, datagram.Datagram{Path: datagram.Path{Remote: c.remote}, Data: rest[lengthBytes:need:need]})
 				rest = rest[need:]
+				c.traffic.Add(int64(need))
 			}
 			_, _ = reader.Discard(reader.Buffered() - len(rest)) // the bytes stay where they are until the next Peek
 		}

@@ -27,6 +27,7 @@ const (
 
 // Port is a datagram.Port that sends over a TCP connection where an address has one, and otherwise over UDP.
 type Port struct {
+	traffic  atomic.Int64
 	udp      datagram.Port
 	addr     netip.AddrPort
 	fallback *fallback // nil if the port never dials
@@ -64,6 +65,9 @@ func New(udp datagram.Port, addr netip.AddrPort, dials bool) *Port {
 
 // Listening reports whether others can connect. They cannot if another program has the TCP port.
 func (p *Port) Listening() bool { return p.listening.Load() }
+
+// Traffic counts the bytes that have come and gone over TCP, without its headers.
+func (p *Port) Traffic() int64 { return p.traffic.Load() }
 
 // Serve implements datagram.Port. It closes every connection before it returns.
 func (p *Port) Serve(handle func([]datagram.Datagram)) error {
@@ -112,6 +116,7 @@ func (p *Port) start(remote netip.AddrPort, socket net.Conn) *conn {
 		return nil
 	}
 	c := newConn(p.ctx, remote, socket == nil)
+	c.traffic = &p.traffic
 	p.conns[remote] = c
 	p.hosts[host]++
 	p.count.Add(1)

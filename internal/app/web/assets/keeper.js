@@ -9,10 +9,12 @@ import { showWarnings } from "./warnings.js";
 
 /**
  * @param {ArchiveStatus} archive
+ * @param {boolean} capped whether the month's traffic is used up
  * @returns {[label: string, tone: Tone, detail: string]}
  */
-function describe({ keeper, caught_up }) {
+function describe({ keeper, caught_up }, capped) {
   if (!keeper) return ["Not keeping", "plain", "Lend some disk below to become a keeper."];
+  if (capped) return ["Paused", "degraded", "This month's traffic is used up. What is here stays, and is served again next month."];
   if (keeper.retired) return ["Retired", "plain", "Everything is safe with other keepers. You may stop umbra and delete its data folder. Thank you."];
   if (keeper.retiring && keeper.stuck) return ["Retiring", "degraded", "Too few other keepers can take what is here. umbra keeps trying; if you stop it now, the archive loses copies."];
   if (keeper.retiring) return ["Retiring", "notice", "Handing over to other keepers. Leave umbra running until this is done."];
@@ -24,12 +26,14 @@ function describe({ keeper, caught_up }) {
   return ["Keeping", "good", "Every piece is checked against the origin's signature, and checked again on your disk from time to time."];
 }
 
-/** @param {ArchiveStatus} archive @param {boolean} canControl */
-function showArchive(archive, canControl) {
-  const [label, tone, detail] = describe(archive);
+/** @param {ArchiveStatus} archive @param {Status} status */
+function showArchive(archive, { can_control: canControl, warnings, state, role }) {
+  const [label, tone, detail] = describe(archive, warnings.some(({ code }) => code === "monthly-cap"));
   say("state", label, tone);
   write({
     "holding-detail": detail,
+    "stream-use": role !== "keeper" ? "" : state === "resting" ? "It is not taking the live stream, because it is not needed for that or your limits do not allow it."
+      : state === "live" ? "It is taking the live stream, about 1 GB an hour, for as long as it is needed to store it or pass it on." : "",
     "items": count(archive.items),
     "size": bytes(archive.bytes),
     "keepers": count(archive.keepers),
@@ -65,7 +69,7 @@ followStatus((status) => {
   showWarnings(status);
   if (!status) return say("state", "Not running", "critical");
   showSettings(status);
-  if (status.archive) showArchive(status.archive, status.can_control);
+  if (status.archive) showArchive(status.archive, status);
   retired = !!status.archive?.keeper?.retired;
 }, token);
 

@@ -14,6 +14,7 @@ const STATES = {
   "live": ["Relaying", "good"],
   "behind": ["Behind", "degraded"],
   "source-idle": ["Source offline", "plain"],
+  "resting": ["Resting", "degraded"],
   "ended": ["Ended", "plain"],
 };
 
