@@ -28,6 +28,9 @@ func (w *world) control(p *peer, name, body string) {
 	}
 }
 
+// leastPledge is what shrink leaves, in bytes.
+const leastPledge = 1_000_000
+
 // shrink lowers a keeper's pledge to the least that is allowed.
 var shrink = fault{"pledge lowered", func(w *world, p *peer) func() {
 	w.write(func(now time.Duration) { p.shrunk.set(now, true) })
@@ -81,6 +84,17 @@ func (w *world) shelvesOn(h *history) (names []string) {
 		names = append(names, entry.Name())
 	}
 	return names
+}
+
+// archiveBytes adds up all the files that count towards a keeper's pledge.
+func (w *world) archiveBytes(h *history) (total int64) {
+	filepath.Walk(filepath.Dir(w.shelvesOf(h)), func(_ string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
 }
 
 // copies reads which keepers have each shelf. It goes over the disks twice, so

@@ -84,7 +84,7 @@ func TestHoldersOfALaterShelfShrinkWhileCutOff(t *testing.T) {
 	}
 	heal()
 	if !within(retireLimit, func() bool {
-		return !slices.ContainsFunc(holders, func(p *peer) bool { return len(s.shelvesOn(p.history)) > 4 })
+		return !slices.ContainsFunc(holders, func(p *peer) bool { return s.archiveBytes(p.history) > leastPledge })
 	}) {
 		t.Errorf("the keepers still have more than their pledges after %v", retireLimit)
 	}
