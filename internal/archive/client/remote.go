@@ -124,11 +124,19 @@ func (r *Remote) discover(ctx context.Context) error {
 			timeout = silentTimeout
 		}
 		if task.Since(ctx, began) > timeout || !task.Sleep(ctx, hedgeAfter) {
+			if otherVersion(err) {
+				return err
+			}
 			return errors.Join(ctx.Err(), ErrNobody)
 		}
 		r.Network.Resolve(ctx, r.Endpoint.Socket) // the link's names may lead elsewhere by now
 		r.Suggest(r.Network.Keepers()...)
 	}
+}
+
+// otherVersion reports whether a peer runs an earlier or a later umbra, which says more than another's silence.
+func otherVersion(err error) bool {
+	return errors.Is(err, rpc.ErrUpgrade) || errors.Is(err, rpc.ErrOutdated)
 }
 
 // learn adds the online keepers from a reply to the contacts, directly after the first.
@@ -174,7 +182,7 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 		if got, ok := task.RecvBy(context.WithoutCancel(ctx), results, silence); ok {
 			asking--
 			if got.err != nil {
-				if !errors.Is(failure, rpc.ErrBusy) {
+				if !errors.Is(failure, rpc.ErrBusy) && !otherVersion(failure) {
 					failure = got.err
 				}
 				r.rank(got.from, false)

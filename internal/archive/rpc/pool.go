@@ -150,6 +150,9 @@ func (e *Endpoint) dial(to Contact, l *pooledConn) {
 		l.conn = conn
 		l.open.Store(true)
 		task.AfterFunc(conn.Context(), drop)
+	case err == ErrOutdated:
+		l.err = fmt.Errorf("%w (%v): %w", ErrUnreachable, to.Addr, err)
+		drop()
 	case refused:
 		l.err = ErrBusy
 		drop()
