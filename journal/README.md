@@ -56,6 +56,10 @@ describes the product as it is today.
 - [Five copies, and halves for the night](archive-copies.md)
 - [One rule for every deletion](archive-deletion.md)
 - [Making room for new items, and not waiting for dead keepers](archive-room.md)
+- [Keeping an item on the hosts that acknowledged it](archive-acknowledged.md)
+- [Damaged version numbers, and chunks that have no entry](archive-recovery.md)
+- [What the operator is told about keepers](archive-roll-call.md)
+- [Keepers that leave the stream, and a monthly cap](volunteers-traffic.md)
 - [Repairing without waiting for gossip](archive-urgency.md)
 - [Copying popular files on demand](archive-demand.md)
 - [When a list may be short](archive-doubt.md), and [what it is complete for](archive-checkpoints.md)

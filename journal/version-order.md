@@ -28,3 +28,18 @@ The origin used to answer a repeated registration with the entry that it had. Th
 The unused `Seq` of a file could have held the number with no change of format. It was left alone, because one field would then have two meanings.
 
 Entries of version 1 have no number. They count as older than all others, and keep their order by file time. Sorting them by position within a run and by time across runs is no order at all: three entries can form a cycle. Running `add` again makes the file on the station's disk the newest.
+
+## When the order cannot be known
+
+That design was wrong in six of six tries on real processes, in two ways. An origin with only its key and a slow clock gave a correction the lower number. And an origin restored from a backup answered "add A again" with A's old entry, though B had been added since. `get` gave the older version and exited with 0.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse files until the origin has read its old keepers | A restored disk looks like any other, and old keepers may be gone for good. |
+| Add the station's clock, or the keepers' | A better guess, and still a guess. The station's clock is kept, but only to choose which version is listed first. |
+| Take the order from the runs' checkpoints | They are dated by the same clocks. |
+| Each entry names what its run knew of the other runs | Chosen. It is a version vector, and two versions that do not follow each other are reported as such. |
+
+`Follows` costs one byte in a chunk's entry or for new names, and about 19 for each earlier run otherwise. A repeat of another run's entry is now signed anew, so adding a folder again after a restart grows the catalogue, though it uploads nothing.
+
+The price is an exit status of 1 where the clocks happened to be right. A model of 100 random histories found one more fault before it landed: two runs with slow clocks can give the same `Added`, so a repeat must be recognised by its run too.
