@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -69,7 +70,9 @@ func (r release) start(name, role string, args ...string) *node {
 	cmd := umbra(r.t, slices.Concat([]string{role, "--json", "--data", r.path(name), "--http", anyPort, "--listen", fmt.Sprint("127.0.0.1:", r.basePort+releasePorts[name])}, args)...)
 	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+name)
 	n := startNode(r.t, cmd)
-	if got, want := (identity{n.Link, n.status().Peer, n.Token}), r.identity(name); got != want {
+	want := r.identity(name)
+	want.Token = cmp.Or(want.Token, n.Token) // only an origin had one then
+	if got := (identity{n.Link, n.status().Peer, n.Token}); got != want {
 		r.t.Errorf("%s was %+v, and is now %+v", name, want, got)
 	}
 	return n

@@ -218,5 +218,5 @@ func TestArchiveAndKeeperPages(t *testing.T) {
 	p.press(kb.Enter)
 	p.waitText("state", "Retired")
 	p.waitText("quota", "Nothing lent")
-	p.waitText("retire-title", "Retired")
+	p.waitText("retire-title", "RETIRED")
 }
