@@ -35,6 +35,9 @@ describes the product as it is today.
 - [A peer's event loop](peer-loop.md)
 - [Protocol 2](protocol-2.md)
 - [Port mapping](port-mapping.md)
+- [Between browsers: RTP, or several data channels](browser-carrier.md)
+- [One certificate for every program, and signalling through the tree](webrtc-certificate.md)
+- [Sending on a data channel without an SCTP stack](data-channel-sender.md)
 
 ## The tree
 

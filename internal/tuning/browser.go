@@ -10,6 +10,9 @@ const (
 	BrowserSetup = time.Second
 )
 
+// A browser first measures its upload while its page is still starting, which can stall it. It measures again after BrowserRemeasure.
+const BrowserRemeasure = 2 * time.Second
+
 // Each of a browser's peers needs a connection of its own, so it takes fewer than a program.
 const (
 	// BrowserSlots keeps a relay in a tab to about half a core.

@@ -205,11 +205,15 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 		upload = max(upload, n.Uplink.Capacity()) // one bad round must not cost children their place
 	}
 	n.Uplink.Measured(upload, ample && n.Uplink.Limit == 0)
+	first := m.best == 0
 	m.misses, m.best = 0, max(m.best, upload)
 	m.doubted = !ample && upload < m.best.Times(tuning.DoubtBelow)
 	// A partner that was stalled makes a figure too low. Checking a low one costs only a few datagrams.
 	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
 		m.repeatLater(now)
+	}
+	if first && !ample && n.Conns.NAT.Traits().Browser {
+		m.due = now.Add(tuning.BrowserRemeasure)
 	}
 	n.Rounds.Now(now)
 	m.viewer.Measured(now)
