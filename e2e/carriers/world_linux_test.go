@@ -18,7 +18,6 @@ import (
 	"umbra/internal/app/site"
 	"umbra/internal/net/invite"
 	"umbra/lab/fabric"
-	"umbra/lab/feeder"
 	"umbra/lab/netmodel"
 )
 
@@ -105,7 +104,7 @@ func (w *world) startOrigin() {
 	w.origin.startProgram("origin", "--rtmp", "off", "--upload", fmt.Sprint(w.uploadMbps, "Mbps"))
 	ready := w.origin.ready
 	w.running.Go(func() {
-		feeder.Run(w.ctx, w.origin.client, ready, func(chunk []byte, ends time.Time) {
+		feed(w.ctx, w.origin.client, ready, func(chunk []byte, ends time.Time) {
 			w.sent.Store(sha256.Sum256(chunk), sentChunk{int(w.made.Add(1)), ends})
 		})
 	})

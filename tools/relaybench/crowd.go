@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -99,6 +100,11 @@ func (c *crowd) start(ctx context.Context) *child {
 		listen = fmt.Sprintf("127.1.%d.%d:0", c.started>>7, 1+c.started&127)
 	}
 	ctx, ch.stop = context.WithCancel(ctx)
+	if modes[*by] != 0 {
+		from, _ := netip.ParseAddrPort(listen) // zero for any address
+		runStandIn(ctx, from.Addr(), c.link.Key, c.config, ch)
+		return ch
+	}
 	runPeer(ctx, listen, peer.Config{Broadcast: c.link.Key, Sink: ch, Viewer: &tree.ViewerConfig{Config: c.config, Leaf: true}})
 	return ch
 }

@@ -1,10 +1,11 @@
 //go:build linux
 
-// Relaybench measures what it costs one relay to feed many programs, and checks that each of them gets every chunk.
+// Relaybench measures what it costs one relay to feed many programs or browsers, and checks that each of them gets every chunk.
 // The relay is the real program, held to one thread. The origin and the children are the product's own nodes,
 // each on a socket of its own, but all in this process.
 //
 //	go run ./tools/relaybench -umbra bin/umbra -children 1500
+//	go run ./tools/relaybench -umbra bin/umbra -by rtp -chromium   # stand-ins for browsers, and a real one
 //	go run ./tools/relaybench -floor -children 1500     # only sealing and sending, which is the limit
 //
 // On several machines, start the relay on one, and children with the link that it prints on the others:
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"umbra/internal/net/invite"
+	"umbra/lab/procs"
 )
 
 var (
@@ -34,6 +36,8 @@ var (
 	host     = flag.String("host", "127.0.0.1", "the address of the origin and the relay")
 	upload   = flag.String("upload", "10Gbps", "the relay's declared upload")
 	linkText = flag.String("link", "", "run only children, of this broadcast")
+	by       = flag.String("by", "udp", "how the children connect: udp as programs, or rtp or channel as browsers")
+	chromium = flag.Bool("chromium", false, "have a real browser watch too")
 	floor    = flag.Bool("floor", false, "measure a loop that only seals and sends the same datagrams")
 )
 
@@ -43,6 +47,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	switch {
+	case *by != "udp" && modes[*by] == 0:
+		log.Fatal("-by takes udp, rtp or channel")
 	case *floor:
 		measureFloor(ctx)
 	case *linkText != "":
@@ -59,11 +65,19 @@ func main() {
 func measureRelay(ctx context.Context) {
 	link, pid, stop := startBroadcast(ctx)
 	fmt.Printf("relay: process %d\nlink: %v\n", pid, link)
+	_, alone := procs.Usage(pid)
+	reportChromium := func() {}
+	if *chromium {
+		reportChromium = openChromium(ctx, link)
+	}
 	crowd := gather(ctx, link)
 	threads := fmt.Sprintf("/proc/%d/task/*", pid)
 	began, before := time.Now(), processorTime(threads)
 	crowd.watch(ctx)
 	reportCost(processorTime(threads)-before, time.Since(began))
+	_, resident := procs.Usage(pid)
+	fmt.Printf("%d kB for each child\n", (resident-alone)/1000/int64(max(*children, 1)))
+	reportChromium()
 	stop()
 	crowd.report()
 }

@@ -1,5 +1,4 @@
-// Package feeder sends an origin 2 Mbps of random chunks, at an encoder's pace.
-package feeder
+package carriers
 
 import (
 	"context"
@@ -18,8 +17,9 @@ const (
 	pieces     = 25
 )
 
-// Run feeds the origin until ctx ends or the origin goes. made, which may be nil, is given each chunk before it is sent, with the time of its last byte.
-func Run(ctx context.Context, client *http.Client, origin daemon.Ready, made func(chunk []byte, ends time.Time)) {
+// feed sends the origin 2 Mbps of random chunks at an encoder's pace, until ctx ends or the origin goes.
+// made is given each chunk before it is sent, with the time of its last byte.
+func feed(ctx context.Context, client *http.Client, origin daemon.Ready, made func(chunk []byte, ends time.Time)) {
 	body, source := io.Pipe()
 	defer source.Close()
 	go func() {
@@ -33,9 +33,8 @@ func Run(ctx context.Context, client *http.Client, origin daemon.Ready, made fun
 	}()
 	chunk, due := make([]byte, chunkBytes), time.Now()
 	for record.WriteSourceLine(source, chunkBytes) == nil {
-		if rand.Read(chunk); made != nil {
-			made(chunk, due.Add(time.Second))
-		}
+		rand.Read(chunk)
+		made(chunk, due.Add(time.Second))
 		for i := range pieces {
 			if due = due.Add(time.Second / pieces); !wait.For(ctx, time.Until(due)) {
 				return

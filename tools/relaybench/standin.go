@@ -1,0 +1,100 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"net/netip"
+	"sync"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/datagram"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/nat"
+	"umbra/internal/net/transport"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/lab/standin"
+)
+
+// modes gives the stand-in's mode for each way in which browsers connect.
+var modes = map[string]standin.Mode{"rtp": standin.RTP, "channel": standin.Channel}
+
+// standIn is a browser's node over a stand-in's connection, which leads only to the relay.
+type standIn struct {
+	mu       sync.Mutex // guards all below
+	began    time.Time
+	relay    netip.AddrPort
+	conn     *standin.Conn
+	node     *tree.Viewer
+	endpoint *transport.Endpoint
+	queued   [][]byte
+	timer    *time.Timer
+	armed    unit.Instant
+}
+
+// runStandIn runs a leaf until ctx ends. from may be zero.
+func runStandIn(ctx context.Context, from netip.Addr, broadcast ed25519.PublicKey, cfg tree.Config, sink playout.Sink) {
+	v := &standIn{began: time.Now(), relay: cfg.Entries[0]}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	public, key, err := ed25519.GenerateKey(nil)
+	check(err)
+	cfg.Self, err = identity.Of(public)
+	check(err)
+	if v.conn, err = standin.Dial(ctx, from, v.relay, modes[*by], v.receive); ctx.Err() != nil {
+		return
+	}
+	check(err)
+	context.AfterFunc(ctx, v.conn.Vanish)
+	cfg.Carrier = v
+	rand.Read(cfg.Seed[:])
+	v.endpoint = transport.NewEndpoint(key, broadcast, v)
+	v.node = tree.NewViewer(v.now(), tree.ViewerConfig{Config: cfg, Leaf: true}, struct {
+		*transport.Endpoint
+		playout.Sink
+	}{v.endpoint, sink})
+	v.timer = time.AfterFunc(0, func() {
+		if ctx.Err() == nil {
+			v.turn(func(unit.Instant) { v.armed = 0 })
+		}
+	})
+}
+
+func (v *standIn) now() unit.Instant { return unit.Instant(time.Second + time.Since(v.began)) }
+
+func (v *standIn) receive(data []byte) {
+	v.turn(func(now unit.Instant) {
+		d := datagram.Datagram{Path: datagram.Path{Remote: v.relay}, Data: data}
+		v.endpoint.Receive(time.Now(), d, func(p *wire.Packet) { v.node.Receive(now, p) })
+	})
+}
+
+func (v *standIn) turn(event func(now unit.Instant)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	now := v.now()
+	event(now)
+	if next := v.node.Advance(now); v.armed == 0 || next < v.armed {
+		v.armed = next
+		v.timer.Reset(min(next.Sub(now), time.Hour))
+	}
+	for _, data := range v.queued {
+		v.conn.Send(data)
+	}
+	v.queued = v.queued[:0]
+}
+
+func (v *standIn) Queue(path datagram.Path, size int) []byte {
+	data := make([]byte, size)
+	if path.Remote == v.relay {
+		v.queued = append(v.queued, data)
+	}
+	return data
+}
+
+func (v *standIn) Traits() nat.Traits { return nat.Traits{Browser: true} }
