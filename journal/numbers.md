@@ -34,3 +34,23 @@ is within 1/64 of a lost run's length of that run's start, as when one snapshot 
 
 Reading the code for this found a wrong answer in the archive. `export` and the replay took the first chunk under
 each number, so two origins on one key were mixed silently. They now follow one run, as a viewer does.
+
+## Epochs of their own
+
+The blocks had two faults. The snapshot above was one. The other came with a backup origin: a run that starts a second after another is 64 numbers
+ahead of it, so two runs that go on apart meet after a minute.
+
+| Option | Why not, or why |
+| --- | --- |
+| Odd and even numbers for the two origins | A step of two would be a gap, and the snapshot would remain |
+| Longer blocks | They cure the second fault only. Two restores of one snapshot still compute the same block. |
+| A random leap whenever no peer answers | Numbers would not rise across blind restarts with a right clock |
+| 64-bit numbers, with 20 random bits more | JavaScript and jq round above 2^53 |
+| **A random epoch from the last second's, and a random first place** (bfcd2a2) | Rises with the clock, and leaves the snapshot a chance of 1 in 25,000 for two shows of three hours |
+
+Two machines in the same state can be told apart only by chance, so no scheme gives certainty there. The chance is set by how many numbers
+pass in a second. Epochs pass ever more slowly so that 32 bits never run out, and the price is that it grows to 1 in 350 for a key that is a year old.
+
+Only the last was built. Its low bits also serve as the chunk's place in the source. A new field for that would have changed the signed
+header, the viewer's stored proof and the catalogue's entries. Times alone would have needed no field, but two feeds can be
+half a second apart after one stall, and a viewer would then drop or repeat a second.

@@ -1,0 +1,49 @@
+# When a backup origin takes over
+
+The problem: there are two machines, so there is no majority. A backup that hears nothing cannot tell whether the first origin is dead,
+or its own line is. A slow decision costs the audience its 8 s. A hasty one moves the whole tree for nothing.
+
+## Deciding
+
+All the options are one piece of code (0eb4339), chosen with `--tune TakeOverAfter=…,Witnesses=…`. With no witnesses it is a plain timeout.
+
+- *Needless takeovers* are from `hiccups`: one simulated hour in which the first origin never fails. Every 30 s or so it freezes for up to 350 ms,
+  one of its children vanishes, and the backup's line drops out for up to 3 s. Viewers' lines stall too. The count includes the hand-backs.
+- *Recovery* is from `failover --scale 0.2`, seeds 1 to 5: the worst lag of any chunk. It is about 1.2 s with no fault.
+
+| Silence | Witnesses | Takeovers in the hour | Chunks lost in it, of 348,000 | Worst lag at a real failure, s | Chunks lost there |
+| --- | --- | --- | --- | --- | --- |
+| 250 ms | none | 268 | 179 | 2.66 to 3.09 | 0 |
+| 500 ms | none | 220 | 25 | 3.10 to 3.42 | 0 |
+| 1 s | none | 177 | 3 | 3.42 to 4.11 | 1 |
+| 2 s | none | 79 | 4 | 4.54 to 5.59 | 246 |
+| 250 ms | 3 | 74 | 2 | 2.73 to 3.25 | 0 |
+| 500 ms | 1 | 18 | 0 | 2.87 to 3.52 | 0 |
+| **500 ms** | **3** | **0** | **0** | **2.87 to 3.52** | **0** |
+| 1 s | 3 | 0 | 0 | 3.53 to 4.18 | 0 |
+
+No timeout alone is both quick and quiet, because the backup's own outages look like a death however long it waits. Witnesses cost no time: they
+speak after 250 ms, before the silence is up. One is not enough, since a viewer's own stall can fall together with the backup's.
+At 250 ms the origin's own freezes get through. Each second of waiting adds about a second of lag, which full relays then take long to work off.
+
+The witnesses write to the backup. The backup does not poll them, because most of the origin's children are behind NATs.
+The answer to that same message tells each where the new root is.
+
+## Other choices
+
+- **One relay under both roles.** A fresh node at each change would have been simpler. But an origin that is outranked for nothing would drop
+  all its children, and the backup may have a third of its slots. It now keeps feeding them from under the backup.
+- **The backup stands by as a leaf.** As a relay it would add a few slots, and have none free when they count.
+- **The archive still knows the origin by the broadcast's key.** The origin that stands by refuses calls, so clients meet one origin as before.
+  Separate identities would have needed a certificate and a change in every keeper.
+- **The backup signs the last six chunks again,** for the archive alone. The first origin needs about 1.5 s to archive a chunk, and may take its spool with it.
+
+## What went wrong first
+
+| Found by | Fault | Cure |
+| --- | --- | --- |
+| The export, with ffmpeg | The first origin closed a chunk short when its encoder left. The backup's next chunk referred to pictures that were cut. | A short chunk is held for 2 s if the backup has a source. |
+| Random schedules | An origin woke from a freeze, took over, and dated its backlog as live. Viewers went back by up to 5 s. | The buffer dates a backlog from the freeze. |
+| Random schedules | An origin restarted alone on a wrong clock and outranked the other. Viewers were sent 4 s that they had. | A time that fits no chunk means "start at live", and a viewer gives up a chunk that may be a repeat. |
+| A backup that is cut off alone | It reported its own stall to its own address in the link, and took over. | An origin is no witness. |
+| A hand-back under load | It began at the very end of a chunk, so the new origin's children lost that chunk's last slices. | It waits 300 ms. |
