@@ -29,7 +29,7 @@ import (
 	"umbra/internal/tuning"
 )
 
-// Node is a Viewer or an Origin. It is not safe for concurrent use. After any call that is given the
+// Node is a Viewer, an Origin, or a Broadcaster, which is one or the other in turn. It is not safe for concurrent use. After any call that is given the
 // time, the driver calls Advance (once for a batch will do), and again at the time that it returns.
 type Node interface {
 	// Receive handles a packet, which the transport has opened and checked for replay. It does not keep the pointer.

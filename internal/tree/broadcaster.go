@@ -31,6 +31,9 @@ type BroadcasterConfig struct {
 // Broadcaster is the Node of a machine that has the broadcast's key. It is an Origin while it acts, and a Viewer
 // while it stands by for another origin. Both are built on one relay, so its children stay when it changes roles.
 type Broadcaster struct {
+	// Feed takes the source's chunks.
+	Feed Feed
+
 	cfg    BroadcasterConfig
 	env    Env
 	random *rand.Rand
@@ -42,7 +45,6 @@ type Broadcaster struct {
 
 	clock    sharedClock
 	partner  partner
-	feed     feed
 	evidence evidence
 
 	since     unit.Instant // when it took its present role
@@ -56,7 +58,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcast
 	seed[0]++ // not the stream that the first role draws from
 	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(relay), since: now, led: !cfg.Backup}
 	b.clock.last, b.partner.mask = now, b.random.Uint64()
-	b.feed.buffer.Fingerprint = cfg.Fingerprint
+	b.Feed.node, b.Feed.buffer.Fingerprint = b, cfg.Fingerprint
 	b.evidence.aliveAt = now
 	b.cfg.Reserve = func(seq uint64) {
 		b.evidence.epoch = max(b.evidence.epoch, chunk.EpochOf(seq))
@@ -79,7 +81,7 @@ type signing struct {
 
 func (e signing) Play(c *chunk.Chunk) {
 	if e.b.paired() {
-		e.b.feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
+		e.b.Feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
 		e.b.partner.sendAt = 0
 	}
 	e.Env.Play(c)
@@ -120,7 +122,7 @@ func (b *Broadcaster) keepChildren() {
 // standBy gives the show up to a run that outranks this one's.
 func (b *Broadcaster) standBy(now unit.Instant) {
 	b.cfg.Ended, b.cfg.LearnEnd = b.origin.Slicer.Ended(), nil
-	b.feed.dropped += b.origin.Slicer.Dropped
+	b.Feed.dropped += b.origin.Slicer.Dropped
 	b.since, b.evidence.aliveAt, b.partner.sendAt = now, now, 0
 	if b.watch(now); b.relay.node.Store.Tip() != nil {
 		b.viewer.player.Clock.Keep(now, b.clock.run)
@@ -140,7 +142,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 		cfg.Ended = true
 	}
 	lacked, began := b.resumeAt(now, why)
-	plan := b.feed.buffer.Succeed(now, e.epoch, lacked, began, why == OriginSilent || why == OriginLeft)
+	plan := b.Feed.buffer.Succeed(now, e.epoch, lacked, began, why == OriginSilent || why == OriginLeft)
 	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
 		b.clock.run = 0 // viewers are on a clock that this node has not been set by
 	}
@@ -153,7 +155,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	if !cfg.Ended {
 		b.origin.Slicer.Resume(now)
 	}
-	b.feed.onAir, b.feed.heldUntil = true, 0
+	b.Feed.onAir, b.Feed.heldUntil = true, 0
 	b.origin.pair, b.origin.reached = b.pair, true // by the other origin, or by a witness
 	b.origin.signBulletin(now)
 	b.relay.down.PositionChanged(now)
@@ -207,8 +209,8 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 	now, next := b.wake(local), unit.Never
 	if b.paired() && !b.relay.node.Quitting {
-		if now >= b.feed.heldUntil {
-			b.releaseHeld(now)
+		if now >= b.Feed.heldUntil {
+			b.Feed.releaseHeld(now)
 		}
 		if b.viewer != nil {
 			b.keepChildren()
@@ -286,7 +288,7 @@ func (b *Broadcaster) Parent() identity.ID { return b.role().Parent() }
 func (b *Broadcaster) Status(local unit.Instant) Status {
 	now := b.wake(local)
 	s := b.role().Status(now)
-	s.Origin.DroppedChunks += b.feed.dropped
+	s.Origin.DroppedChunks += b.Feed.dropped
 	s.Origin.Epoch, s.Origin.Pair = b.evidence.epoch, b.pairStatus(now)
 	if b.viewer != nil {
 		s.Origin.Run = max(b.clock.run, 1)

@@ -12,8 +12,10 @@ import (
 // backlogFor is how long after a freeze, or after a chunk of its backlog, the next chunk is taken to be one too.
 const backlogFor = 400 * time.Millisecond
 
-// feed is the source at a Broadcaster. Once there are two origins, it also goes into a buffer, from which a takeover goes on.
-type feed struct {
+// Feed is the source at a Broadcaster. Once there are two origins, it also goes into a buffer, from which a takeover goes on.
+type Feed struct {
+	node *Broadcaster
+
 	buffer slicer.Buffer
 	// onAir says that the open chunk goes to the slicer, if the node acts.
 	onAir bool
@@ -28,12 +30,12 @@ type feed struct {
 }
 
 // silence returns how long ago the source last wrote, up to a minute.
-func (f *feed) silence(now unit.Instant) time.Duration {
+func (f *Feed) silence(now unit.Instant) time.Duration {
 	return now.Sub(max(f.wroteAt, now.Add(-time.Minute)))
 }
 
 // steadyFor returns how long the source has been there, or zero if it is not.
-func (f *feed) steadyFor(now unit.Instant) time.Duration {
+func (f *Feed) steadyFor(now unit.Instant) time.Duration {
 	if f.silence(now) >= tuning.SourceLostAfter {
 		return 0
 	}
@@ -41,11 +43,10 @@ func (f *feed) steadyFor(now unit.Instant) time.Duration {
 }
 
 // backlog reports whether what the source sends may have waited while this node was frozen.
-func (b *Broadcaster) backlog(now unit.Instant) bool { return now.Sub(b.evidence.wokeAt) < backlogFor }
+func (f *Feed) backlog(now unit.Instant) bool { return now.Sub(f.node.evidence.wokeAt) < backlogFor }
 
-func (b *Broadcaster) wrote(now unit.Instant) {
-	f := &b.feed
-	if f.silence(now) >= tuning.SourceLostAfter && !(b.backlog(now) && f.wroteAt != 0) {
+func (f *Feed) wrote(now unit.Instant) {
+	if f.silence(now) >= tuning.SourceLostAfter && !(f.backlog(now) && f.wroteAt != 0) {
 		f.steadySince = now
 		f.buffer.Interrupted()
 	}
@@ -53,94 +54,94 @@ func (b *Broadcaster) wrote(now unit.Instant) {
 }
 
 // slicer returns what signs the source's open chunk, or nil.
-func (b *Broadcaster) slicer() *slicer.Slicer {
-	if b.origin == nil || !b.feed.onAir {
+func (f *Feed) slicer() *slicer.Slicer {
+	if f.node.origin == nil || !f.onAir {
 		return nil
 	}
-	return b.origin.Slicer
+	return f.node.origin.Slicer
 }
 
 // BeginChunk starts a chunk of the source. It, Write, SignChunk, EndChunk and AbortChunk are those of slicer.Slicer, in either role.
-func (b *Broadcaster) BeginChunk(local unit.Instant, keyframe bool) {
-	now := b.wake(local)
-	b.releaseHeld(now)
-	b.wrote(now)
-	b.feed.onAir, b.feed.brokenOff = true, false
-	if b.paired() {
+func (f *Feed) BeginChunk(local unit.Instant, keyframe bool) {
+	now := f.node.wake(local)
+	f.releaseHeld(now)
+	f.wrote(now)
+	f.onAir, f.brokenOff = true, false
+	if f.node.paired() {
 		var frozeAt unit.Instant
-		if b.backlog(now) {
-			frozeAt, b.evidence.wokeAt = b.feed.frozeAt, now // it is over when chunks come at their own pace again
+		if f.backlog(now) {
+			frozeAt, f.node.evidence.wokeAt = f.frozeAt, now // it is over when chunks come at their own pace again
 		}
-		take := b.feed.buffer.Begin(now, keyframe, frozeAt)
-		b.feed.onAir = b.origin == nil || b.origin.Slicer.Wants(take)
+		take := f.buffer.Begin(now, keyframe, frozeAt)
+		f.onAir = f.node.origin == nil || f.node.origin.Slicer.Wants(take)
 	}
-	if s := b.slicer(); s != nil {
+	if s := f.slicer(); s != nil {
 		s.BeginChunk(now, keyframe)
 	}
 }
 
 // Write adds a copy of p to the open chunk.
-func (b *Broadcaster) Write(local unit.Instant, p []byte) {
-	now := b.wake(local)
-	if len(p) == 0 || !b.feed.brokenOff {
-		b.wrote(now)
+func (f *Feed) Write(local unit.Instant, p []byte) {
+	now := f.node.wake(local)
+	if len(p) == 0 || !f.brokenOff {
+		f.wrote(now)
 	}
-	b.feed.buffer.Write(p)
-	if s := b.slicer(); s != nil {
+	f.buffer.Write(p)
+	if s := f.slicer(); s != nil {
 		s.Write(now, p)
 	}
 }
 
 // SignChunk returns the open chunk as EndChunk will release it, or nil if this node will not release it.
-func (b *Broadcaster) SignChunk() *chunk.Chunk {
-	if s := b.slicer(); s != nil {
+func (f *Feed) SignChunk() *chunk.Chunk {
+	if s := f.slicer(); s != nil {
 		return s.SignChunk()
 	}
 	return nil
 }
 
 // EndChunk ends the open chunk.
-func (b *Broadcaster) EndChunk(local unit.Instant) {
-	now, p := b.wake(local), &b.partner
-	b.feed.buffer.End()
-	if b.feed.brokenOff && p.present(now) && p.last.Silence < tuning.StalledAfter {
-		b.feed.heldUntil = b.feed.wroteAt.Add(tuning.HoldShortChunk)
-	} else if s := b.slicer(); s != nil {
+func (f *Feed) EndChunk(local unit.Instant) {
+	now, p := f.node.wake(local), &f.node.partner
+	f.buffer.End()
+	if f.brokenOff && p.present(now) && p.last.Silence < tuning.StalledAfter {
+		f.heldUntil = f.wroteAt.Add(tuning.HoldShortChunk)
+	} else if s := f.slicer(); s != nil {
 		s.EndChunk(now)
 	}
 }
 
 // BreakOff says that the source has stopped within the open chunk, which is about to be ended short. If the other
 // origin's source goes on, that origin will take over and sign the chunk whole, so viewers should not get this part.
-func (b *Broadcaster) BreakOff() { b.feed.brokenOff = true }
+func (f *Feed) BreakOff() { f.brokenOff = true }
 
 // releaseHeld ends a short chunk that the other origin has not replaced.
-func (b *Broadcaster) releaseHeld(now unit.Instant) {
-	if s := b.slicer(); s != nil && b.feed.heldUntil != 0 {
+func (f *Feed) releaseHeld(now unit.Instant) {
+	if s := f.slicer(); s != nil && f.heldUntil != 0 {
 		s.EndChunk(now)
 	}
-	b.feed.heldUntil = 0
+	f.heldUntil = 0
 }
 
 // AbortChunk gives up the open chunk.
-func (b *Broadcaster) AbortChunk() {
-	b.feed.buffer.Abort()
-	if s := b.slicer(); s != nil {
+func (f *Feed) AbortChunk() {
+	f.buffer.Abort()
+	if s := f.slicer(); s != nil {
 		s.AbortChunk()
 	}
 }
 
 // Ahead is that of slicer.Slicer. It is zero while the node stands by.
-func (b *Broadcaster) Ahead(local unit.Instant, size int) time.Duration {
-	if s := b.slicer(); s != nil {
-		return s.Ahead(b.wake(local), size)
+func (f *Feed) Ahead(local unit.Instant, size int) time.Duration {
+	if s := f.slicer(); s != nil {
+		return s.Ahead(f.node.wake(local), size)
 	}
 	return 0
 }
 
 // SkipBacklog is that of slicer.Slicer.
-func (b *Broadcaster) SkipBacklog(local unit.Instant, age time.Duration) {
-	if s := b.slicer(); s != nil {
-		s.SkipBacklog(b.wake(local), age)
+func (f *Feed) SkipBacklog(local unit.Instant, age time.Duration) {
+	if s := f.slicer(); s != nil {
+		s.SkipBacklog(f.node.wake(local), age)
 	}
 }

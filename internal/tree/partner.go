@@ -41,7 +41,7 @@ func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
 	c := &b.clock
 	now := max(c.last, local.Add(c.offset))
 	if now.Sub(c.last) > frozenAfter {
-		b.feed.frozeAt, b.evidence.wokeAt = c.last, now
+		b.Feed.frozeAt, b.evidence.wokeAt = c.last, now
 	}
 	c.last = now
 	return now
@@ -60,9 +60,9 @@ func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Durat
 	}
 	now = m.Time
 	*c = sharedClock{run: m.Run, offset: c.offset + behind, last: now}
-	b.feed.buffer.Shift(behind)
-	if b.feed.wroteAt != 0 {
-		b.feed.steadySince, b.feed.wroteAt = b.feed.steadySince.Add(behind), b.feed.wroteAt.Add(behind)
+	b.Feed.buffer.Shift(behind)
+	if b.Feed.wroteAt != 0 {
+		b.Feed.steadySince, b.Feed.wroteAt = b.Feed.steadySince.Add(behind), b.Feed.wroteAt.Add(behind)
 	}
 	b.evidence = evidence{epoch: b.evidence.epoch, newest: b.evidence.newest, aliveAt: now}
 	b.partner.mask -= uint64(behind)
@@ -139,7 +139,7 @@ func (b *Broadcaster) sendBeacons(now unit.Instant) unit.Instant {
 }
 
 func (b *Broadcaster) sendBeacon(now unit.Instant, to netip.AddrPort, echo uint64) {
-	children, signed := 0, b.feed.signed
+	children, signed := 0, b.Feed.signed
 	for _, ch := range b.relay.down.Children.Status() {
 		if ch.Peer != b.partner.last.From {
 			children++
@@ -147,8 +147,8 @@ func (b *Broadcaster) sendBeacon(now unit.Instant, to netip.AddrPort, echo uint6
 	}
 	m := &wire.Beacon{
 		From: b.cfg.Self, Stamp: uint64(now) + b.partner.mask, Echo: echo, Duty: b.duty(), Backup: b.cfg.Backup,
-		Run: b.clock.run, Time: now, Epoch: b.evidence.epoch, Upload: b.cfg.Upload, Children: uint16(children), Silence: b.feed.silence(now),
-		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, InStep: b.feed.buffer.InStep(), Ended: b.ended(), Decided: b.cfg.Decided,
+		Run: b.clock.run, Time: now, Epoch: b.evidence.epoch, Upload: b.cfg.Upload, Children: uint16(children), Silence: b.Feed.silence(now),
+		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, InStep: b.Feed.buffer.InStep(), Ended: b.ended(), Decided: b.cfg.Decided,
 		Addr: b.ownAddr(), Observed: to, InLink: slices.Contains(b.cfg.Origins, b.partner.linkAddr(b.cfg.Origins)),
 	}
 	m.Sig = b.signer().Statement(wire.BeaconDomain, m.Signed())
@@ -160,21 +160,21 @@ func (b *Broadcaster) signer() chunk.Signer {
 }
 
 // mayCheck bounds the signatures that strangers can make the node check.
-func (b *Broadcaster) mayCheck(now unit.Instant) bool {
-	return b.partner.checks.Take(now, 8*checkRate, 1, checkBurst)
+func (p *partner) mayCheck(now unit.Instant) bool {
+	return p.checks.Take(now, 8*checkRate, 1, checkBurst)
 }
 
 // mayCheckBeacon gives the other origin's address a budget of its own, so that strangers cannot drown its beacons.
-func (b *Broadcaster) mayCheckBeacon(now unit.Instant, from netip.AddrPort) bool {
-	if p := &b.partner; from == p.addr {
+func (p *partner) mayCheckBeacon(now unit.Instant, from netip.AddrPort) bool {
+	if from == p.addr {
 		return p.beacons.Take(now, 8*checkRate, 1, checkBurst)
 	}
-	return b.mayCheck(now)
+	return p.mayCheck(now)
 }
 
 func (b *Broadcaster) onBeacon(local unit.Instant, from netip.AddrPort, m *wire.Beacon) {
 	now, p := b.wake(local), &b.partner
-	if m.From == b.cfg.Self || !b.mayCheckBeacon(now, from) || b.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
+	if m.From == b.cfg.Self || !b.partner.mayCheckBeacon(now, from) || b.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
 		return
 	}
 	p.rumour = true
@@ -231,7 +231,7 @@ func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.
 		b.viewer.SetOrigins([]netip.AddrPort{b.partner.addr})
 	}
 	if chunk.EpochOf(m.Seq) == m.Epoch {
-		b.feed.buffer.Compare(slicer.Signed{Moment: chunk.Moment{Seq: m.Seq, Time: m.Began}, Print: m.Print})
+		b.Feed.buffer.Compare(slicer.Signed{Moment: chunk.Moment{Seq: m.Seq, Time: m.Began}, Print: m.Print})
 	}
 }
 
@@ -261,7 +261,7 @@ func (b *Broadcaster) pairStatus(now unit.Instant) *PairStatus {
 	if !b.paired() {
 		return nil
 	}
-	s := &PairStatus{Acting: b.origin != nil, Backup: b.cfg.Backup, HasSource: b.feed.steadyFor(now) > 0, Takeovers: b.takeovers, InStep: b.feed.buffer.InStep()}
+	s := &PairStatus{Acting: b.origin != nil, Backup: b.cfg.Backup, HasSource: b.Feed.steadyFor(now) > 0, Takeovers: b.takeovers, InStep: b.Feed.buffer.InStep()}
 	if p := &b.partner; p.heardAt != 0 {
 		s.Other = &OtherOrigin{
 			Addr: p.linkAddr(b.cfg.Origins), Present: p.present(now), Silence: now.Sub(p.heardAt),

@@ -77,7 +77,7 @@ func (b *Broadcaster) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) 
 	news := m.Newest != nil && (b.origin == nil || m.Newest.Epoch() > b.origin.Slicer.Epoch())
 	// A restarted origin gives nobody its clock while it may yet hear that the other one acts.
 	hushed := b.duty() == wire.Listening && (b.partner.rumour && b.partner.heardAt == 0 || len(b.cfg.Origins) > 1 && now.Sub(b.since) < 2*tuning.BeaconEvery)
-	if news && (b.paired() || hushed) && b.mayCheck(now) {
+	if news && (b.paired() || hushed) && b.partner.mayCheck(now) {
 		if h, err := m.Newest.Open(b.cfg.Verifier); err == nil {
 			b.noteSlice(now, h)
 		}
@@ -89,7 +89,7 @@ func (b *Broadcaster) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) 
 }
 
 func (b *Broadcaster) onStalled(now unit.Instant, from netip.AddrPort, m *wire.Stalled) {
-	if b.origin != nil && m.Tip.Epoch() == b.origin.Slicer.Epoch() || !b.mayCheck(now) {
+	if b.origin != nil && m.Tip.Epoch() == b.origin.Slicer.Epoch() || !b.partner.mayCheck(now) {
 		return
 	}
 	h, err := m.Tip.Open(b.cfg.Verifier)
@@ -178,7 +178,7 @@ func (b *Broadcaster) causeToTakeOver(now unit.Instant) Cause {
 // comesFirst chooses between two origins that both stand by: the one with a source, and otherwise the first origin.
 func (b *Broadcaster) comesFirst(now unit.Instant) bool {
 	other := &b.partner.last
-	if has := b.feed.steadyFor(now) > 0; has != (other.Silence < tuning.SourceLostAfter) {
+	if has := b.Feed.steadyFor(now) > 0; has != (other.Silence < tuning.SourceLostAfter) {
 		return has
 	}
 	if b.cfg.Backup != other.Backup {
@@ -189,7 +189,7 @@ func (b *Broadcaster) comesFirst(now unit.Instant) bool {
 
 // outlastsSource reports whether this origin's source has gone on for a second after the acting one's stopped.
 func (b *Broadcaster) outlastsSource(now unit.Instant) bool {
-	p, f := &b.partner, &b.feed
+	p, f := &b.partner, &b.Feed
 	stopped := p.heardAt.Add(-p.last.Silence)
 	return p.last.Silence >= tuning.SourceLostAfter && now.Sub(p.dutyAt) >= tuning.SourceLostAfter && f.steadyFor(now) > tuning.LoneWitnessAfter &&
 		f.wroteAt.Sub(stopped) >= time.Second && f.buffer.Ahead()
@@ -198,14 +198,14 @@ func (b *Broadcaster) outlastsSource(now unit.Instant) bool {
 // mayTakeBack reports whether it is time for a planned hand-over. That begins shortly after the acting origin has
 // ended a chunk: late enough for viewers to have had its last slices repaired, and early enough that little is sent twice.
 func (b *Broadcaster) mayTakeBack(now unit.Instant) bool {
-	p, steady := &b.partner, min(b.feed.steadyFor(now), now.Sub(max(b.since, b.evidence.wokeAt, b.partner.dutyAt)))
+	p, steady := &b.partner, min(b.Feed.steadyFor(now), now.Sub(max(b.since, b.evidence.wokeAt, b.partner.dutyAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (b.relay.down.Children.Len() == 0 || b.viewer.player.Played == p.last.Seq)
 	return b.led && b.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && drained
 }
 
 // resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.
 func (b *Broadcaster) resumeAt(now unit.Instant, why Cause) (lacked uint64, began unit.Instant) {
-	e, last := &b.evidence, b.feed.buffer.Newest()
+	e, last := &b.evidence, b.Feed.buffer.Newest()
 	if last.Seq == 0 || chunk.EpochOf(last.Seq) != e.epoch {
 		// The chunk that was under way at the last slice began at most a second before that.
 		stopped := e.aliveAt

@@ -82,3 +82,16 @@ func (c *Checker) takeovers() (count int) {
 	}
 	return count
 }
+
+// runsAtEnd counts the different numbers under which viewers played one of the last chunks.
+func (c *Checker) runsAtEnd() int {
+	index, numbers := c.seconds()-int(liveLimit/time.Second), map[uint64]bool{}
+	for _, p := range c.procs {
+		for _, n := range p.numbering {
+			if n.index <= index && index < n.index+n.count {
+				numbers[n.seq+uint64(index-n.index)] = true
+			}
+		}
+	}
+	return len(numbers)
+}

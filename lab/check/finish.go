@@ -44,7 +44,7 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 		Faults: c.faults, Notes: append([]string{}, c.notes...), Timeline: make([]report.Second, c.seconds()),
 	}
 	down := c.downtimes()
-	r.Takeovers = c.takeovers()
+	r.Takeovers, r.Recovery.RunsAtEnd = c.takeovers(), c.runsAtEnd()
 	var viewers []viewer
 	for _, p := range c.procs {
 		if !p.isOrigin() {

@@ -154,6 +154,7 @@ type Delay struct {
 
 // Recovery says how the crowd stood once the faults had stopped.
 type Recovery struct {
+	RunsAtEnd  int     `json:"runs_at_end"`  // that viewers were on, 8 s before the end
 	LastFaultS float64 `json:"last_fault_s"` // the last fault or undoing
 	// BackWithinS is how long after that the last honest, admitted viewer with
 	// a path to the origin was over 8 s from live.

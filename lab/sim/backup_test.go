@@ -47,7 +47,7 @@ func TestTwoOriginsLoseNothing(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if r := play(t, s, Options{Workers: 1}); r.ViolationCount > 0 || r.LostAdmitted > 0 || r.Takeovers != takeovers {
+			if r := play(t, s, Options{Workers: 1}); r.ViolationCount > 0 || r.LostAdmitted > 0 || r.Takeovers != takeovers || r.Recovery.RunsAtEnd != 1 {
 				r.WriteSummary(t.Output())
 				t.Errorf("%d takeovers, want %d", r.Takeovers, takeovers)
 			}

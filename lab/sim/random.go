@@ -17,6 +17,9 @@ const recoveryLimit = 15
 // NotBack is the kind of violation that a crowd which does not recover is given.
 const NotBack = "not-back-in-time"
 
+// TwoRuns is the kind that a crowd is given which still follows two origins by then.
+const TwoRuns = "two-runs-at-the-end"
+
 // DemandRecovery adds a violation to r if an honest viewer was not playing within
 // 8 s of live 15 s after the faults and the churn had stopped. Capacity allows it,
 // and demanded is true, if the crowd was within 85% of the safe slots from then on.
@@ -30,6 +33,10 @@ func DemandRecovery(s *scenario.Scenario, r *report.Report) (demanded bool) {
 	}
 	if calm+recoveryLimit >= r.DurationS {
 		return false
+	}
+	if r.Recovery.RunsAtEnd > 1 {
+		r.ViolationCount++
+		r.Violations = append(r.Violations, report.Violation{Kind: TwoRuns, AtS: r.DurationS, Evidence: fmt.Sprintf("calm from %.1f s, and viewers ended on %d runs", calm, r.Recovery.RunsAtEnd)})
 	}
 	for _, second := range r.Timeline[int(calm)+1:] {
 		if 100*second.Running > 85*second.SafeSlots {

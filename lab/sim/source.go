@@ -35,12 +35,12 @@ func (p *process) write(index int, bytes []byte, first, last bool) {
 	}
 	p.host.active = p
 	if first {
-		p.node.(*tree.Broadcaster).BeginChunk(p.now(), true)
+		p.node.(*tree.Broadcaster).Feed.BeginChunk(p.now(), true)
 	}
-	p.node.(*tree.Broadcaster).Write(p.now(), bytes)
+	p.node.(*tree.Broadcaster).Feed.Write(p.now(), bytes)
 	if last {
 		p.host.record(func() { p.host.sim.added(index) })
-		p.node.(*tree.Broadcaster).EndChunk(p.now())
+		p.node.(*tree.Broadcaster).Feed.EndChunk(p.now())
 	}
 	p.advance()
 }

@@ -107,10 +107,10 @@ func encode(ctx context.Context, origin *peer.Peer) {
 			}
 			origin.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 				if i == 0 {
-					node.BeginChunk(now, true)
+					node.Feed.BeginChunk(now, true)
 				}
-				if node.Write(now, piece.Bytes); i == len(pieces)-1 {
-					node.EndChunk(now)
+				if node.Feed.Write(now, piece.Bytes); i == len(pieces)-1 {
+					node.Feed.EndChunk(now)
 				}
 			})
 		}

@@ -69,8 +69,8 @@ func (f *feed) BeginChunk(keyframe bool) {
 		f.onAir, f.inChunk, f.heard = f, true, now
 		f.posted.Store(f.disconnect != nil)
 		f.drops.beginChunk(time.Now())
-		f.backlog.beginChunk(time.Now(), node.Ahead(now, 0))
-		node.BeginChunk(now, keyframe)
+		f.backlog.beginChunk(time.Now(), node.Feed.Ahead(now, 0))
+		node.Feed.BeginChunk(now, keyframe)
 	})
 	if contested {
 		f.health.RaiseFor(twoSources, 30*time.Second)
@@ -84,14 +84,14 @@ func (f *feed) EndChunk()      { f.write(nil, true) }
 func (f *feed) KeepAlive() {
 	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 		if f.onAir == f {
-			node.Write(now, nil)
+			node.Feed.Write(now, nil)
 		}
 	})
 }
 
 // BreakOff lets a backup origin supply the whole of a chunk that this one has only a part of.
 func (f *feed) BreakOff() {
-	f.whileOnAir(func(node *tree.Broadcaster, _ unit.Instant) { node.BreakOff() })
+	f.whileOnAir(func(node *tree.Broadcaster, _ unit.Instant) { node.Feed.BreakOff() })
 }
 
 // write adds to the open chunk. A whole chunk is saved before its last slice goes
@@ -102,10 +102,10 @@ func (f *feed) write(p []byte, last bool) {
 	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
 		if len(p) > 0 {
 			f.drops.write(len(p))
-			node.Write(now, p)
+			node.Feed.Write(now, p)
 		}
 		if last {
-			whole = node.SignChunk()
+			whole = node.Feed.SignChunk()
 		}
 	})
 	if whole != nil {
@@ -114,7 +114,7 @@ func (f *feed) write(p []byte, last bool) {
 	if last {
 		f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
 			f.inChunk = false
-			node.EndChunk(now)
+			node.Feed.EndChunk(now)
 		})
 	}
 }
@@ -123,8 +123,8 @@ func (f *feed) write(p []byte, last bool) {
 func (f *feed) awaitBudget(size int) {
 	var wait, tooOld time.Duration
 	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
-		if wait, tooOld = f.backlog.admit(node.Ahead(now, size)); tooOld > 0 {
-			node.SkipBacklog(now, tooOld)
+		if wait, tooOld = f.backlog.admit(node.Feed.Ahead(now, size)); tooOld > 0 {
+			node.Feed.SkipBacklog(now, tooOld)
 		}
 	})
 	if tooOld > 0 {
@@ -157,7 +157,7 @@ func (f *feed) leave() (replaced bool) {
 func (s *source) abort(node *tree.Broadcaster) {
 	if s.inChunk {
 		s.inChunk = false
-		node.AbortChunk()
+		node.Feed.AbortChunk()
 	}
 }
 
