@@ -203,7 +203,9 @@ func (g *Gate) answered(now unit.Instant, j joiner, w *wire.Welcome) {
 	if len(w.Offers) > 0 {
 		a.queue.admitted++
 		for class := range nat.ServedBy(&w.Offers[0].Contact).All {
-			g.classes[class].handed++
+			if w.Offers[0].Permit != (wire.Permit{}) {
+				g.classes[class].handed++
+			}
 		}
 		return
 	}

@@ -140,9 +140,6 @@ func (cs *Children) free(now unit.Instant) int {
 	if now < cs.doubtedUntil {
 		free = min(free, cs.delivered-cs.Staying())
 	}
-	if now < cs.neededUntil && cs.node.Position.Short != 0 {
-		return 0
-	}
 	if now < max(cs.heldUntil, cs.neededUntil) {
 		free--
 	}
@@ -151,6 +148,14 @@ func (cs *Children) free(now unit.Instant) int {
 
 // room returns the slots that an orphan may have.
 func (cs *Children) room() int { return cs.node.SafeSlots() - cs.Staying() }
+
+// mostKept returns how many children may stay. Those beyond the safe slots may only while all keep up.
+func (cs *Children) mostKept(now unit.Instant) int {
+	if cs.backlogged(now) {
+		return cs.node.SafeSlots()
+	}
+	return cs.node.MostFed()
+}
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
 func (cs *Children) overbooked() bool {

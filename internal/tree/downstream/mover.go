@@ -70,7 +70,7 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.followUp(now, ch)
 	}
 	cs.noteBacklog(now)
-	for cs.Staying() > mv.node.MostFed() {
+	for cs.Staying() > cs.mostKept(now) {
 		mv.dismiss(now, cs.firstToGo(func(*child) bool { return true }), true, nil)
 	}
 	// Headroom that orphans have borrowed is taken back, one child at a time, once the branch has mended.
@@ -96,7 +96,7 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 		mv.node.Conns.Close(now, ch.link.Conn)
 	case ch.dormant(now):
 		ch.suspectAt = now
-	case ch.urgent && mv.children.Staying() < mv.node.MostFed() && !mv.node.Quitting:
+	case ch.urgent && mv.children.Staying() < mv.children.mostKept(now) && !mv.node.Quitting:
 		ch.leaveBy, ch.urgent = 0, false // the upload is back, or another child has gone
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})

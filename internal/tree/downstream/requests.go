@@ -84,7 +84,7 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 		return nil, true
 	case m.Lead > 0: // the asker is still being fed, so it takes nothing from anyone
 		return nil, false
-	case staying > most || leaving > cs.movesAtOnce() || leaving > 0 && cs.backlogged(now):
+	case staying > cs.mostKept(now) || leaving > cs.movesAtOnce() || leaving > 0 && cs.backlogged(now) && m.Intent != wire.Join:
 		return nil, false
 	}
 	if victim = cs.weakestMovable(asker); victim != nil && r.mayReplace(now, m, victim, leaving) {
@@ -104,7 +104,8 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	free := cs.free(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	switch {
 	case m.Intent == wire.Join:
-		return free && r.node.Permits.Redeem(now, m.Permit)
+		needed := now < cs.neededUntil && r.node.Position.Short != 0 && m.Rank.Slots == 0
+		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
 	case m.Intent == wire.Need || m.Lead == 0 && !cs.backlogged(now):
