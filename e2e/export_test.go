@@ -53,18 +53,27 @@ func TestReplayFollowsAQuickChangeOfSettings(t *testing.T) {
 	}
 	viewer := startViewer(t, origin.Link)
 	const playlist = "/archive/replay/replay.m3u8"
-	// waitForStretch waits until the nth stretch between discontinuities has three segments.
-	waitForStretch := func(n int) {
+	// waitForEncoders waits until so many different initialisation segments each head a stretch of three segments.
+	// An encoder that is short of processor time pauses, and each pause begins one more stretch with the same settings.
+	waitForEncoders := func(count int) {
 		eventually(t, "the replay to grow", func() bool {
 			_, list := viewer.get(playlist)
-			stretches := strings.Split(string(list), "#EXT-X-DISCONTINUITY\n")
-			return len(stretches) > n && strings.Contains(stretches[n], "#EXT-X-MAP") && strings.Count(stretches[n], ".m4s") >= 3
+			settings := map[string]bool{}
+			for stretch := range strings.SplitSeq(string(list), "#EXT-X-DISCONTINUITY\n") {
+				if _, named, found := strings.Cut(stretch, `#EXT-X-MAP:URI="`); found && strings.Count(stretch, ".m4s") >= 3 {
+					name, _, _ := strings.Cut(named, `"`)
+					if code, init := viewer.get("/archive/replay/" + name); code == http.StatusOK {
+						settings[string(init)] = true
+					}
+				}
+			}
+			return len(settings) == count
 		})
 	}
 	publishClock(t, origin.RTMPURL)
-	waitForStretch(0)
+	waitForEncoders(1)
 	publishClock(t, origin.RTMPURL, "-vf", "scale=1280:720,setsar=1", "-ar", "44100", "-ac", "2") // takes over with no pause
-	waitForStretch(1)
+	waitForEncoders(2)
 
 	p := openPage(t, viewer.HTTP+"/browse")
 	p.waitText("show-detail", "About")

@@ -63,3 +63,6 @@ and a browser plays only what has both. A first guess, that hls.js passed over s
 
 Silence up to the last picture still left 3 of 16 such shows hanging. Where the silence began after a small hole in the sound, Chromium dropped the pictures up to the next keyframe.
 So the silence now goes on from the last sound, for which the replay reads the chunk before. After that, 28 of 28 shows ended.
+
+There was a second cause. The playlist gives the last chunk before a change of encoder a rough length, which can leave a hole of 40 ms. Chromium plays the sound across it
+and leaves the picture standing. On a busy machine that happened in 4 of 24 runs. The page now seeks once on the spot when it crosses a hole, and it happened in none of 28.

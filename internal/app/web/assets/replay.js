@@ -125,6 +125,17 @@ async function showChapters() {
   setTimeout(showChapters, CHAPTERS_MS);
 }
 
+// A playlist knows its segments' lengths only roughly, so a new encoder's may begin after a tiny hole. Chromium
+// plays the sound across it, but its picture stops there for good. A seek starts that again.
+let lastPositionS = 0;
+video.addEventListener("timeupdate", () => {
+  const { buffered, currentTime, seeking } = video;
+  for (let i = 1; i < buffered.length && !seeking; i++) {
+    if (lastPositionS < buffered.start(i) && buffered.start(i) <= currentTime) video.currentTime = currentTime;
+  }
+  lastPositionS = currentTime;
+});
+
 function recover() {
   const failed = picture.failedSegment;
   if (failed && failed === suspect) {
