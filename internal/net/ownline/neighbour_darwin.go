@@ -8,7 +8,7 @@ import (
 	"golang.org/x/net/route"
 )
 
-// hardwareAddress returns a neighbour's address from the system's ARP table, or nil.
+// hardwareAddress returns a neighbour's address from the system's ARP table, or nil. It is empty while the system is asking.
 func hardwareAddress(neighbour netip.Addr) net.HardwareAddr {
 	table, _ := route.FetchRIB(syscall.AF_INET, syscall.NET_RT_FLAGS, syscall.RTF_LLINFO) // without it, the neighbour is not known
 	rows, _ := route.ParseRIB(syscall.NET_RT_FLAGS, table)
@@ -17,7 +17,7 @@ func hardwareAddress(neighbour netip.Addr) net.HardwareAddr {
 			ip, isIP := m.Addrs[syscall.RTAX_DST].(*route.Inet4Addr)
 			link, isLink := m.Addrs[syscall.RTAX_GATEWAY].(*route.LinkAddr)
 			if isIP && isLink && ip.IP == neighbour.As4() {
-				return link.Addr
+				return append(net.HardwareAddr{}, link.Addr...)
 			}
 		}
 	}

@@ -17,9 +17,9 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// A router's hardware address is waited for up to routerAnswersIn, which allows for Wi-Fi that was asleep.
+// A router's hardware address is waited for up to routerAnswersIn, which allows for the system to ask twice.
 const (
-	routerAnswersIn = 500 * time.Millisecond
+	routerAnswersIn = 1500 * time.Millisecond
 	lookEvery       = 5 * time.Millisecond
 )
 
@@ -42,12 +42,14 @@ func Name(salt []byte, origins []netip.AddrPort) wire.Line {
 // routerAddress returns the router's hardware address, or nil.
 func routerAddress(router netip.Addr, origins []netip.AddrPort) net.HardwareAddr {
 	address := hardwareAddress(router)
-	if address != nil || !slices.ContainsFunc(origins, nudge) {
+	if len(address) > 0 || !slices.ContainsFunc(origins, nudge) {
 		return address
 	}
-	for waited := time.Duration(0); address == nil && waited < routerAnswersIn; waited += lookEvery {
+	for waited := time.Duration(0); waited < routerAnswersIn; waited += lookEvery {
 		time.Sleep(lookEvery)
-		address = hardwareAddress(router)
+		if address = hardwareAddress(router); address == nil || len(address) > 0 {
+			break // the system is not asking the router, or has its answer
+		}
 	}
 	return address
 }
