@@ -13,7 +13,7 @@ func TestProbesThatAreHandedOverTogetherCannotFloodANarrowDownlink(t *testing.T)
 	for _, together := range []int{1, 3, 5, FirstCount} {
 		var timer Timer
 		now := unit.Instant(time.Hour)
-		prober := NewProber(now, 0, 2*unit.Mbps, 40*unit.Mbps)
+		prober := NewProber(now, 0, 2*unit.Mbps, 40*unit.Mbps, 0)
 		for upload := unit.Rate(0); upload == 0; {
 			began, count := now, prober.count
 			if queue := downlink.Time(count*probeSize) - prober.roundTime; queue > 100*time.Millisecond {

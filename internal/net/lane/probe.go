@@ -13,9 +13,11 @@ const (
 	FirstCount = 8
 	// Each later one is paced for roundTime at overshoot times the last figure, so it
 	// queues for at most half of roundTime anywhere, the partner's downlink included.
-	roundTime = 160 * time.Millisecond
-	proofTime = 60 * time.Millisecond // replaces roundTime in NewProof
-	overshoot = 1.35
+	roundTime = 100 * time.Millisecond
+	// On a path with jitter a round lasts twice that much longer, up to mostStretch.
+	mostStretch = 60 * time.Millisecond
+	proofTime   = 40 * time.Millisecond // replaces roundTime in NewProof
+	overshoot   = 1.35
 	// firstTop bounds the first paced round, as the rough figure can be far too high.
 	firstTop = 24 * unit.Mbps
 	// A rough figure above firstTop usually means that the datagrams were handed over together. The next round
@@ -43,14 +45,14 @@ type Prober struct {
 }
 
 // NewProber starts a measurement. It stops early below floor, where no figure would give a slot, and never sends above top.
-func NewProber(now unit.Instant, round uint8, floor, top unit.Rate) *Prober {
-	return &Prober{roundTime: roundTime, floor: floor, top: top, round: round, count: FirstCount, left: FirstCount, began: now}
+func NewProber(now unit.Instant, round uint8, floor, top unit.Rate, jitter time.Duration) *Prober {
+	return &Prober{roundTime: roundTime + min(2*jitter, mostStretch), floor: floor, top: top, round: round, count: FirstCount, left: FirstCount, began: now}
 }
 
 // NewProof starts a measurement that proves an already known rate to a partner. It is one
 // short round, because everything else that the peer has to send waits for it. It must outlast the path's jitter, though.
 func NewProof(now unit.Instant, round uint8, floor, rate unit.Rate, jitter time.Duration) *Prober {
-	p := NewProber(now, round, floor, rate)
+	p := NewProber(now, round, floor, rate, 0)
 	p.rounds, p.roundTime, p.jitter = maxRounds-1, proofTime+jitter, jitter
 	return p
 }
@@ -77,7 +79,7 @@ func (p *Prober) Next(now unit.Instant) *wire.Probe {
 func (p *Prober) Rate() unit.Rate { return p.rate }
 
 // GiveUpAt returns when an answer is overdue.
-func (p *Prober) GiveUpAt() unit.Instant { return p.began.Add(roundTime + time.Second) }
+func (p *Prober) GiveUpAt() unit.Instant { return p.began.Add(roundTime + mostStretch + time.Second) }
 
 // Awaits reports whether m answers the present round.
 func (p *Prober) Awaits(m *wire.Probed) bool { return m.Round == p.round && p.left == 0 }

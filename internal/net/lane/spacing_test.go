@@ -43,7 +43,7 @@ func TestJitterDoesNotHideAnUpload(t *testing.T) {
 		for _, line := range []unit.Rate{unit.Mbps, 5 * unit.Mbps, 12 * unit.Mbps} {
 			var measured, proved []unit.Rate
 			for seed := range uint64(runs) {
-				measured = append(measured, timeWithJitter(NewProber(start, 0, floor, top), line, jitter, seed))
+				measured = append(measured, timeWithJitter(NewProber(start, 0, floor, top, jitter), line, jitter, seed))
 				proved = append(proved, timeWithJitter(NewProof(start, 0, floor, line, jitter), line, jitter, seed))
 			}
 			slices.Sort(measured)

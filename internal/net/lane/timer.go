@@ -52,7 +52,7 @@ func (r *round) mayGrow() bool {
 // that out, so it is given the rate floor if that is within its error, and the paced rounds then decide.
 func (r *round) span(floor unit.Rate) time.Duration {
 	whole := r.last.Sub(r.first)
-	if !r.spacing.reordered && r.count <= FirstCount && r.count > r.withFirst {
+	if !r.spacing.reordered && r.count > r.withFirst {
 		// Network cards and Wi-Fi hand over several datagrams at once. Those that came with the first took no time that was seen.
 		return whole * time.Duration(r.count-1) / time.Duration(r.count-r.withFirst)
 	}

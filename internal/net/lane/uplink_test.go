@@ -18,7 +18,7 @@ const start = unit.Instant(time.Hour)
 func measure(mbps float64, loss float64, seed uint64) (upload unit.Rate, ample bool, took, queue time.Duration) {
 	const floor, top = 2 * unit.Mbps, 42 * unit.Mbps
 	line, now := netmodel.NewLine(0, mbps, mbps, netmodel.Quality{Queue: 100 * ms}, seed), start
-	prober := NewProber(now, 0, floor, top)
+	prober := NewProber(now, 0, floor, top, 0)
 	for upload == 0 {
 		var timer Timer
 		for prober.Due() != unit.Never {

@@ -162,7 +162,7 @@ func (m *Meter) start(now unit.Instant) {
 		// The user's limit gives no slot. Probing at it would leave nothing for this viewer's own requests for seconds.
 		m.finish(now, m.top(), false)
 	default:
-		m.prober = lane.NewProber(now, m.nextRound(), n.Rate, m.top())
+		m.prober = lane.NewProber(now, m.nextRound(), n.Rate, m.top(), m.partner.Reorder())
 	}
 }
 
