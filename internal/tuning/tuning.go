@@ -45,7 +45,7 @@ var Default = Values{
 	Pulse:           65 * time.Millisecond,
 	Silence:         200 * time.Millisecond,
 	Probation:       10 * time.Second,
-	SliceFragments:  7,
+	SliceFragments:  8,
 	TakeOverAfter:   500 * time.Millisecond,
 	Witnesses:       3,
 }

@@ -77,7 +77,7 @@ func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, la
 	gap := min(p.Num-l.expect, math.MaxUint16)
 	l.expect = p.Num + count
 	l.losses.skip(now, gap, l.expect, l.Reorder())
-	if evidence := l.delays.note(p.Sent, queue, count, l.uneven.unexplained()); l.losses.lost != lost {
+	if evidence := l.delays.note(p.Sent, queue, count, l.uneven.unexplained(now)); l.losses.lost != lost {
 		l.seen.Crowding += uint8(evidence)
 	}
 	return wire.Range{From: p.Num - gap, Count: uint16(gap)}, false

@@ -137,6 +137,12 @@ func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
+	if p.limit != 0 && p.wideEnough && !p.lossy && (p.last.Queue-p.usualQueue).Abs() < growingBy {
+		// The queue stands still, so the child may catch up a little faster.
+		p.holdUntil = p.lastAt.Add(cutShowsIn)
+		p.limit = max(min(p.limit.Times(1+firstGrowth), p.arriving().Times(catchUpSpeed)), min(stream.Times(wholeSpeed), 2*p.arriving()))
+		return
+	}
 	least := stream.Times(leastSpeed)
 	if p.limit == 0 {
 		least = stream.Times(wholeSpeed)

@@ -41,6 +41,9 @@ type round struct {
 	whole       bool          // its last probe has come
 	queue       time.Duration // that this one met
 	spacing     spacing
+	// gapAt is when the first probe after a lost one came, and afterGap how many have come since.
+	gapAt    unit.Instant
+	afterGap int
 }
 
 // mayGrow reports whether probes may still come that the last one has overtaken.
@@ -52,6 +55,10 @@ func (r *round) mayGrow() bool {
 // that out, so it is given the rate floor if that is within its error, and the paced rounds then decide.
 func (r *round) span(floor unit.Rate) time.Duration {
 	whole := r.last.Sub(r.first)
+	if !r.spacing.reordered && r.afterGap >= max(FirstCount, r.count/4) {
+		// A policer passes a bucketful before it drops anything, so only what came after that shows its rate, to within one probe.
+		return max(whole, r.last.Sub(r.gapAt)*time.Duration(r.count-1)/time.Duration(r.afterGap-1))
+	}
 	if !r.spacing.reordered && r.count > r.withFirst {
 		// Network cards and Wi-Fi hand over several datagrams at once. Those that came with the first took no time that was seen.
 		return whole * time.Duration(r.count-1) / time.Duration(r.count-r.withFirst)
@@ -79,6 +86,11 @@ func (t *Timer) Arrived(now unit.Instant, from wire.ConnID, m *wire.Probe, queue
 	r.count, r.last, r.due = r.count+1, now, now.Add(roundQuiet)
 	if now.Sub(r.first) <= sameMoment {
 		r.withFirst++
+	}
+	if r.gapAt != 0 {
+		r.afterGap++
+	} else if r.count > 1 && m.Left+1 < r.spacing.lowest {
+		r.gapAt = now
 	}
 	r.spacing.add(m.Left, now.Sub(r.first))
 	if m.Left == 0 {

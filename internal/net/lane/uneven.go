@@ -16,6 +16,8 @@ const (
 	leastStall   = StrainQueue / 2
 	stallSpacing = 100 * time.Millisecond
 	maxStall     = 400 * time.Millisecond
+	// What a stall lets go at once stays in a busy uplink's queue for up to stallDrainsIn.
+	stallDrainsIn = 3 * time.Second
 )
 
 // Peak is the largest recent sample of a delay. The zero value is ready.
@@ -38,8 +40,9 @@ func (p *Peak) Value() time.Duration { return max(p.windows[0], p.windows[1], p.
 
 // unevenness measures how a path delays some datagrams more than others.
 type unevenness struct {
-	reorder Peak // how much longer a datagram took than the one that overtook it
-	stall   Peak
+	reorder   Peak // how much longer a datagram took than the one that overtook it
+	stall     Peak
+	drainedAt unit.Instant // when what the last long stall held back will have left the queue
 
 	// Of the datagram with the highest number so far.
 	queue time.Duration
@@ -56,15 +59,18 @@ func (u *unevenness) note(now unit.Instant, sent uint32, queue time.Duration, la
 	if rise < leastStall || u.queue > StrainQueue || time.Duration(sent-u.sent)*time.Microsecond > stallSpacing {
 		rise = 0
 	}
+	if rise > StrainQueue {
+		u.drainedAt = now.Add(stallDrainsIn)
+	}
 	u.reorder.Note(now, 0)
 	u.stall.Note(now, min(rise, maxStall))
 	u.queue, u.sent = queue, sent
 }
 
-// unexplained returns how much of a datagram's delay says nothing of other traffic. A short queue that fills can look like a short stall.
-func (u *unevenness) unexplained() time.Duration {
-	if stall := u.stall.Value(); stall > StrainQueue {
-		return stall
+// unexplained returns how much of a datagram's delay says nothing of other traffic: the path's jitter, or a stall that has just ended.
+func (u *unevenness) unexplained(now unit.Instant) time.Duration {
+	if now < u.drainedAt {
+		return maxStall
 	}
 	return u.reorder.Value()
 }

@@ -15,9 +15,9 @@ import (
 const start = unit.Instant(time.Hour)
 
 // measure probes through a shaped link, and returns the figure, the time it took and the longest queue.
-func measure(mbps float64, loss float64, seed uint64) (upload unit.Rate, ample bool, took, queue time.Duration) {
+func measure(mbps float64, loss float64, seed uint64, shaper netmodel.Shaper) (upload unit.Rate, ample bool, took, queue time.Duration) {
 	const floor, top = 2 * unit.Mbps, 42 * unit.Mbps
-	line, now := netmodel.NewLine(0, mbps, mbps, netmodel.Quality{Queue: 100 * ms}, seed), start
+	line, now := netmodel.NewLine(0, mbps, mbps, netmodel.Quality{Queue: 100 * ms, Uplink: shaper}, seed), start
 	prober := NewProber(now, 0, floor, top, 0)
 	for upload == 0 {
 		var timer Timer
@@ -39,20 +39,28 @@ func measure(mbps float64, loss float64, seed uint64) (upload unit.Rate, ample b
 func TestMeasuringIsQuickRightAndGentle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mbps := rapid.Float64Range(0.5, 36).Draw(t, "Mbps")
-		upload, ample, took, queue := measure(mbps, 0, 0)
+		upload, ample, took, queue := measure(mbps, 0, 0, netmodel.Shaper{})
 		if math.Abs(upload.InMbps()/mbps-1) > 0.02 || ample || took > time.Second || mbps > 2 && queue > roundTime/2+2*probeStep {
 			t.Fatalf("measured %.2f in %v, with a queue of %v", upload.InMbps(), took, queue)
 		}
 	})
-	if upload, ample, _, _ := measure(1000, 0, 0); !ample || upload != 42*unit.Mbps {
+	if upload, ample, _, _ := measure(1000, 0, 0, netmodel.Shaper{}); !ample || upload != 42*unit.Mbps {
 		t.Errorf("a gigabit measured %v; ample: %v", upload, ample)
 	}
 }
 
 func TestLossNeverMakesAFigureTooHigh(t *testing.T) {
 	for seed := range uint64(200) {
-		if upload, _, _, _ := measure(10, 0.02, seed); upload.InMbps() > 10.1 || upload.InMbps() < 8 {
+		if upload, _, _, _ := measure(10, 0.02, seed, netmodel.Shaper{}); upload.InMbps() > 10.1 || upload.InMbps() < 8 {
 			t.Errorf("seed %d: 10 Mbps measured %.2f", seed, upload.InMbps())
+		}
+	}
+}
+
+func TestAPolicersBucketIsNotTakenForUpload(t *testing.T) {
+	for _, mbps := range []float64{5, 10, 14} {
+		if upload, _, _, _ := measure(mbps, 0, 0, netmodel.Shaper{PolicerBytes: 15_000}); math.Abs(upload.InMbps()/mbps-1) > 0.04 {
+			t.Errorf("%g Mbps measured %.2f", mbps, upload.InMbps())
 		}
 	}
 }
