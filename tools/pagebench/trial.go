@@ -35,7 +35,8 @@ const (
 // probe runs in the page, and posts a sample each second. Times count from the navigation, which is the tap.
 const probe = `
 if (!%t) localStorage.setItem("umbra-relay", "off");
-if (!%t) SourceBuffer.prototype.appendBuffer = () => {};
+const listen = Object.getOwnPropertyDescriptor(Worker.prototype, "onmessage").set;
+if (!%t) Object.defineProperty(Worker.prototype, "onmessage", {set(take) { listen.call(this, (e) => e.data.kind === "segment" || take(e)) }});
 const video = document.querySelector("video"), sample = {stalls: 0};
 addEventListener("umbra-status", ({detail}) => {
 	sample.loadedMs = performance.getEntriesByType("resource").find(({name}) => name.endsWith(".bin")).responseEnd;
