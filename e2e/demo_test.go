@@ -1,3 +1,5 @@
+//go:build unix
+
 package e2e
 
 import (
@@ -5,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 
 	"umbra/internal/app/daemon"
 )
@@ -15,7 +19,7 @@ func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
 	demo := startNode(t, cmd)
 	var ready struct {
 		Depth            int
-		Origin           string
+		Origin, Site     string
 		Viewers, Keepers []string
 	}
 	must(t, json.Unmarshal([]byte(demo.stdout.String()), &ready))
@@ -25,6 +29,14 @@ func TestDemoIsSeveralHopsDeepAndDiesWithItsProcess(t *testing.T) {
 	for _, page := range ready.Viewers {
 		(&node{process: demo.process, Ready: daemon.Ready{HTTP: page}}).waitState("live")
 	}
+	// This browser connects to nobody, as Firefox does not on loopback.
+	p := openBrowser(t)
+	p.prepare("RTCPeerConnection.prototype.setRemoteDescription = async () => {}")
+	p.visit(ready.Site)
+	eventually(t, "the page to turn to a program's player", func() bool {
+		address, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("location.origin")) // it fails during the move
+		return address == demo.HTTP
+	})
 	demo.kill()
 	for _, page := range slices.Concat(ready.Viewers, ready.Keepers, []string{ready.Origin}) {
 		eventually(t, page+" to close", func() bool {

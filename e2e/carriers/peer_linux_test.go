@@ -133,7 +133,7 @@ func (w *world) prepareBrowser(name string, l line, program, before string) *pee
 		listener, err = net.Listen("tcp", launch.AnyPort)
 		return err
 	}))
-	observer := browser.NewObserver(browser.WithScript(files, before))
+	observer := browser.NewObserver(files.WithScript(before))
 	server := &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		select {
 		case <-p.tapped:

@@ -2,11 +2,9 @@ package browser
 
 import (
 	"bufio"
-	"bytes"
 	_ "embed"
 	"encoding/json"
 	"io"
-	"maps"
 	"net/http"
 	"sync/atomic"
 
@@ -20,7 +18,7 @@ import (
 const keptRecords = 64
 
 //go:embed observer.js
-var script []byte
+var script string
 
 // Observer serves a site to one browser, with a script added that reports back. It serves what that reports
 // at /status and, to one reader, at /played. The status also has the key "page", with its label and the frames decoded.
@@ -30,15 +28,11 @@ type Observer struct {
 	status  atomic.Pointer[json.RawMessage]
 }
 
-// NewObserver does not change files.
+// NewObserver returns one for a site.
 func NewObserver(files site.Files) *Observer {
-	files = maps.Clone(files)
-	files["observer.js"] = script
-	// It must come first, so that it misses no event.
-	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script type="module" src="observer.js"></script><title>`), 1)
 	o := &Observer{records: make(chan []byte, keptRecords)}
 	o.status.Store(new(json.RawMessage(`{"state":"joining"}`)))
-	o.Handle("/", files)
+	o.Handle("/", files.WithScript(script))
 	o.Handle("/observe", websocket.Handler(o.observe))
 	o.HandleFunc("/played", o.servePlayed)
 	o.HandleFunc("/status", o.serveStatus)
@@ -86,16 +80,8 @@ func (o *Observer) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	w.Write(*o.status.Load())
 }
 
-// Scripts for WithScript, which take something away from the browser.
+// Scripts for site.Files.WithScript, which take something away from the browser.
 const (
 	WithoutRTP        = "delete self.RTCRtpScriptTransform"
 	WithoutSendingRTP = "delete self.MediaStreamTrackGenerator; delete self.AudioContext"
 )
-
-// WithScript returns a site that runs a script before its own.
-func WithScript(files site.Files, script string) site.Files {
-	files = maps.Clone(files)
-	files["before.js"] = []byte(script)
-	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script src="before.js"></script><title>`), 1)
-	return files
-}

@@ -3,11 +3,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -18,7 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"umbra/internal/app/site"
 	"umbra/lab/browser"
 	"umbra/lab/clockstream"
 	"umbra/lab/netmodel"
@@ -64,11 +61,8 @@ type result struct {
 
 // serveSite serves the page from a host of its own, by HTTP/2 over TLS unless the browser is Firefox, which cannot be told to trust it.
 func (w *world) serveSite(samples chan<- sample) *httptest.Server {
-	files := maps.Clone(w.files)
-	files["probe.js"] = fmt.Appendf(nil, probe, *children > 0, *decode, clockstream.LagScript)
-	files[site.Home] = bytes.Replace(files[site.Home], []byte("<title>"), []byte(`<script type="module" src="probe.js"></script><title>`), 1)
 	mux := http.NewServeMux()
-	mux.Handle("/", files)
+	mux.Handle("/", w.files.WithScript(fmt.Sprintf(probe, *children > 0, *decode, clockstream.LagScript)))
 	mux.HandleFunc("POST /sample", func(_ http.ResponseWriter, r *http.Request) {
 		var s sample
 		if json.NewDecoder(r.Body).Decode(&s) == nil {

@@ -25,7 +25,7 @@ func openChromium(ctx context.Context, link invite.Link) (report func()) {
 	files, err := site.Build(ctx, site.Config{Link: link}, node)
 	check(err)
 	if *by == "channel" {
-		files = browser.WithScript(files, browser.WithoutRTP)
+		files = files.WithScript(browser.WithoutRTP)
 	}
 	server := httptest.NewServer(browser.NewObserver(files))
 	profile, err := os.MkdirTemp("", "relaybench")

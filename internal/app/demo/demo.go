@@ -105,14 +105,14 @@ func broadcast(ctx context.Context, all *processes, page *sitePage, announce fun
 				keeperPorts = append(keeperPorts, p.Listen)
 			}
 		}
-		var err error
-		if ready.Site, err = page.serve(ctx, origin.Link+"/keepers/"+strings.Join(keeperPorts, ",")); err != nil && ctx.Err() == nil {
-			fmt.Fprintln(all.log, "The demo goes on without the page that needs no install:", err)
-		}
 		for deadline := time.Now().Add(playTimeout); !pickDeepest(ctx, &ready) && time.Now().Before(deadline); {
 			if !wait.For(ctx, 200*time.Millisecond) {
 				return nil
 			}
+		}
+		var err error
+		if ready.Site, err = page.serve(ctx, origin.Link+"/keepers/"+strings.Join(keeperPorts, ","), ready.HTTP); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(all.log, "The demo goes on without the page that needs no install:", err)
 		}
 		announce(ready)
 		return nil

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"net"
 	"net/http"
@@ -26,8 +27,12 @@ func prepareSite(ctx context.Context, source fs.FS) *sitePage {
 	return p
 }
 
-// serve returns the page's address.
-func (p *sitePage) serve(ctx context.Context, link string) (string, error) {
+// toPlayer leaves the page for a program's player if nothing answers. A page may not connect to loopback,
+// where the demo's peers are, in Firefox, or in Chromium on a computer that has no network.
+const toPlayer = `addEventListener("umbra-status", ({detail}) => detail.unanswered_s > 4 && !detail.counters.chunks && location.replace(%q));`
+
+// serve returns the page's address. player is that of a program's page.
+func (p *sitePage) serve(ctx context.Context, link, player string) (string, error) {
 	node, err := p.node()
 	if err != nil {
 		return "", err
@@ -36,9 +41,11 @@ func (p *sitePage) serve(ctx context.Context, link string) (string, error) {
 	if cfg.Link, err = invite.Parse(link); err != nil {
 		return "", err
 	}
-	if p.server.Handler, err = site.Build(ctx, cfg, node); err != nil {
+	files, err := site.Build(ctx, cfg, node)
+	if err != nil {
 		return "", err
 	}
+	p.server.Handler = files.WithScript(fmt.Sprintf(toPlayer, player))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err

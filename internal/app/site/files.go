@@ -77,6 +77,15 @@ func (f Files) Write(dir string) error {
 	return nil
 }
 
+// WithScript returns a site whose page runs one more script before its own, so that it misses none of their events.
+func (f Files) WithScript(script string) Files {
+	f = maps.Clone(f)
+	name := fmt.Sprintf("added-%d.js", len(f))
+	f[name] = []byte(script)
+	f[Home] = bytes.Replace(f[Home], []byte("<title>"), []byte(`<script type="module" src="`+name+`"></script><title>`), 1)
+	return f
+}
+
 // ServeHTTP serves the files as a static host would.
 func (f Files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimPrefix(r.URL.Path, "/")
