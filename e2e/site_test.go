@@ -107,9 +107,9 @@ func (p *page) freeze(length time.Duration) {
 }
 
 func TestSiteIsSmallAndLeavesOtherPagesAlone(t *testing.T) {
-	t.Parallel()
 	files, err := plainSite()
 	must(t, err)
+	t.Parallel() // only now: the compiler would starve the tests that watch a picture
 	if size := files.CompressedSize(); size > siteLimit {
 		t.Errorf("the site takes %d bytes compressed. Has internal/app/tab come to import a large package?", size)
 	} else {
