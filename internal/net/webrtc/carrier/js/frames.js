@@ -4,8 +4,9 @@
 // Frames kept for each track.
 const stock = 48;
 // Where frames are made on demand, they are ordered this many at a time, and an order is taken for lost after orderMs.
+// The first ones often are, because a connection says that it is open a moment before it takes sound.
 const order = 16;
-const orderMs = 100;
+const orderMs = 20;
 // Beyond this many waiting datagrams, the oldest is lost, as in a router's queue.
 const maxWaiting = 128;
 
@@ -29,6 +30,7 @@ export class FrameSender {
   #ordered = 0;
   #orderedAt = 0;
   #microseconds = 0;
+  #retry = 0;
 
   /** @param {WritableStream<AudioData>} silence makes a frame for each 10 ms that is written */
   makeFramesWith(silence) {
@@ -70,17 +72,23 @@ export class FrameSender {
   #restock() {
     if (!this.#silence) return;
     const now = performance.now();
-    if (now - this.#orderedAt > orderMs) this.#ordered = 0;
+    if (now - this.#orderedAt >= orderMs) this.#ordered = 0;
     while ((this.#tracks[0]?.frames.length ?? 0) + this.#ordered < stock) {
       const timestamp = this.#microseconds += samples.length / sampleRate * 1e6;
       this.#silence.write(new AudioData({format: 's16', sampleRate, numberOfChannels: 1, numberOfFrames: samples.length, timestamp, data: samples})).catch(ignoreClosed);
       this.#ordered += order;
       this.#orderedAt = now;
     }
+    if (!this.#waiting.length) return;
+    this.#retry ||= setTimeout(() => {
+      this.#retry = 0;
+      this.flush();
+    }, orderMs);
   }
 
   close() {
     this.#silence?.close().catch(ignoreClosed);
+    this.#silence = undefined;
     this.#waiting = [];
     for (const track of this.#tracks) track.frames = [];
   }
