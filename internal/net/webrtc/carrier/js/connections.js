@@ -9,8 +9,15 @@ const maxBuffered = 64 << 10;
 // How long the answers of STUN servers are waited for.
 const probeMs = 2000;
 
+// Chromium allows a page 500 connections, and counts closed ones until it collects them. A large
+// buffer, which takes no memory while it is untouched, makes it collect.
+const collectEvery = 100;
+const collectBytes = 128 << 20;
+let made = 0;
+
 /** @param {string[]} stun */
 function newConnection(stun) {
+  if (++made % collectEvery === 0) new ArrayBuffer(collectBytes);
   return new RTCPeerConnection({bundlePolicy: 'max-bundle', iceServers: stun.map(address => ({urls: `stun:${address}`}))});
 }
 
