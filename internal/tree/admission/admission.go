@@ -129,8 +129,8 @@ func (q *question) answer(w *wire.Welcome) {
 	case wire.ToReattach:
 		w.Offers, w.Bulletin = q.forNeed(), q.Node.Bulletins.Signed
 	case wire.ToMakeRoom:
-		if q.Gate.lacking(q.Subtree.Pool.Stock()) != 0 {
-			w.Offers = q.take(nil, q.Node.Position.Short, false)
+		if lacking := q.Gate.lacking(q.Subtree.Pool.Stock()); lacking != 0 {
+			w.Offers = q.take(nil, lacking, false)
 		}
 	default:
 		q.asked[q.class]++

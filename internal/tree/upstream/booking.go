@@ -96,8 +96,11 @@ func (s *standby) keep(now unit.Instant) {
 }
 
 // parentChanged has the standby check that it is outside the new parent's subtree.
+// A standby that has become the parent over another connection is let go, because a request on it would replace the feed.
 func (s *standby) parentChanged(now unit.Instant) {
-	if s.link != nil {
+	if s.end(now); s.link.id() == s.u.Parent() {
+		s.u.node.Conns.Close(now, s.link.Conn)
+	} else if s.link != nil {
 		s.u.request(now, s.link, wire.Standby)
 	}
 	s.retryAt = 0

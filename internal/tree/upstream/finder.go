@@ -56,9 +56,12 @@ func (f *finder) callOff(now unit.Instant) {
 	}
 }
 
-// onLeave starts a move that the parent asks for.
+// onLeave starts a move that the parent asks for, or ends a trial with a candidate that has run out of room.
 func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 	if l != f.u.parent.link {
+		if m.Urgent && f.attemptOn(l) != nil && !f.cutOff() {
+			f.abandon(now, l)
+		}
 		return
 	}
 	if !f.active || m.Urgent && !f.urgent && f.intent < wire.Rescue {
@@ -94,7 +97,10 @@ func (f *finder) offerToMakeRoom(now unit.Instant) {
 	if n.Position.Depth() == 1 {
 		served = n.Position.Short // the origin is reached at each of the link's addresses
 	}
-	if n.Position.Short.Has(nat.ClassOf(&self)) || served&n.Position.Short == 0 {
+	if n.Position.Short.Has(nat.ClassOf(&self)) { // then only a slot that is better than an ordinary one is worth freeing
+		served &^= nat.ServedBy(&wire.Contact{Way: wire.Way{Addr: self.Addr, Reach: wire.Cone}})
+	}
+	if served&n.Position.Short == 0 || nat.NeedsOpen(&self) && n.Position.Short.Has(nat.ClassOf(&self)) {
 		f.roomAt, f.roomBackoff = 0, 0
 		return
 	}
