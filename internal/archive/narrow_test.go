@@ -13,7 +13,11 @@ import (
 // Before the replay starts, the viewer's requests must fit in a few seconds of the least upload limit.
 func TestAViewerWithLittleUploadListsTheShowFromFewKeepers(t *testing.T) {
 	const limit, keepers, seconds = 100_000 / 8, 17, 4
-	s, socket := newSwarmAlone(t, keepers), new(sending)
+	s, socket := newSlowSwarm(t), new(sending)
+	for range keepers {
+		s.addKeeper(func(h *host) { h.cfg.Tick = slowTick })
+	}
+	s.awaitKeepers(keepers)
 	for seq := range uint64(8) {
 		s.archived(s.show(seq+1, noise(1000), s.keepers))
 	}

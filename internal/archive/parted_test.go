@@ -39,13 +39,25 @@ func (w walled) WriteTo(p []byte, to net.Addr) (int, error) {
 	return len(p), nil
 }
 
+// slowTick lets a swarm of dozens run beside other tests.
+const slowTick = 5 * tick
+
+func newSlowSwarm(t *testing.T) *swarm {
+	s := newSwarm(t, 0)
+	s.origin.stop()
+	s.origin.cfg.Tick = slowTick
+	s.origin.start()
+	return s
+}
+
 // The keepers that answer first are many and agree with each other. Those with the correction are slower.
 func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
 	const many = 33 // more than a client learns from its first answer
-	a := adder{newSwarmAlone(t, 0), t.TempDir() + "/receipt"}
+	a := adder{newSlowSwarm(t), t.TempDir() + "/receipt"}
 	var nearSide, farSide sync.Map
 	for range 3 {
 		a.addKeeper(func(h *host) {
+			h.cfg.Tick = slowTick
 			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &nearSide, 20 * time.Millisecond} }
 		})
 	}
@@ -53,7 +65,7 @@ func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
 	a.run(a.write(dir, "wrong", longAgo))
 	for range many {
 		a.addKeeper(func(h *host) {
-			h.cfg.KeepBytes = 1 << 20
+			h.cfg.KeepBytes, h.cfg.Tick = 1<<20, slowTick
 			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &farSide, 0} }
 		})
 	}
@@ -76,7 +88,7 @@ func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
 	right, _ := a.event(frame)
 	a.origin.stop()
 	a.await("the near side has forgotten the far one", func() bool { return near[0].peer.Status().Keepers == many })
-	time.Sleep(20 * tick) // and has heard no news for long
+	time.Sleep(12 * slowTick) // and has heard no news for long
 	caller, err := archive.Dial(t.Context(), link, nil, "")
 	must(t, err)
 	defer caller.Close()
