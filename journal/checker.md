@@ -106,6 +106,19 @@ small, so they were seldom excused. In `few-liars`, where the test had been off 
 | Chunks played, and lost after admission | 3,161,995, 25,652 |
 | Mean `room_used` | 0.784 |
 
+## What only real processes showed
+
+| Runs in which an admitted viewer lost a chunk, of 20 | b90d308 | b421e19, with permits | d34e4f0 |
+| --- | --- | --- | --- |
+| `shared-lines` | 6 | 3 | 0 |
+| `operator-player` | 17 | 9 | 1, overloaded |
+
+Of each set of 20, eight runs were overloaded at b90d308, and two or three later. The simulator lost nothing in 40 runs with permits. Tracing each peer's figure for its
+upload showed the cause: relays took random loss for a household's upload, and gave up nine tenths of their line. With that rule off, three seeds lost nothing.
+
+`nat-rush` had a join p99 of 31.5 s at b90d308, 4.0 s at b421e19 and 3.2 s at d34e4f0. Half of the slow joiners at b421e19 were behind a symmetric NAT.
+A first try on ten machines was too overloaded to use.
+
 ## Showing that old video cannot pass for live
 
 The fault `delay` holds back the origin's proofs of the time, and relays the stream as late. To see whether `bad-entries` could

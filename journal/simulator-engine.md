@@ -65,6 +65,9 @@ In that run two thirds of the time is in the tree's own code, spread thinly. A v
 and only two at each turn before the others push it out of the cache. `million` has about 8 billion packets. In ten minutes of 32 cores each would have to take 2.4 µs,
 which is less than they take in a crowd of 1,000.
 
+So the large runs gained little. `eclipse` had taken 35 minutes and 14 GB on 8 cores. With these changes, and with permits, it took 31 minutes and 17 GB,
+of which 7.3 GB were live. A sixth of that is the simulator's own events and mailboxes, and most of the rest is the nodes' state.
+
 ## What it is not
 
 Trains arrive whole, timers are exact and computing takes no time. So the simulator cannot show false
