@@ -32,6 +32,9 @@ describes the product as it is today.
 - [Paced UDP with repeats on request](transport.md)
 - [A Noise handshake in place of QUIC](handshake.md)
 - [What goes first on an uplink](uplink-order.md)
+- [Sharing a line with other traffic](good-neighbour.md)
+- [Where the bytes beside the stream go](bytes-beside-the-stream.md)
+- [One relay and hundreds of children](many-children.md)
 - [A peer's event loop](peer-loop.md)
 - [Protocol 2](protocol-2.md)
 - [Port mapping](port-mapping.md)
