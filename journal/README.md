@@ -45,6 +45,9 @@ describes the product as it is today.
 ## The tree
 
 - [Finding a free slot](offers.md), and [the queue](admission.md)
+- [Permits, and the reserve](permits.md)
+- [Joining without the origin](entry-peers.md)
+- [One relay for each line](line-leases.md)
 - [How many children a relay takes](fill-level.md)
 - [The least upload that carries a crowd](thin-crowds.md)
 - [Counting room by who can reach it](room-by-reach.md)

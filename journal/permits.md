@@ -1,0 +1,70 @@
+# Permits, and the reserve
+
+**Problem.** Admission was only advice. The origin decided from a sum of claims, and no relay checked what it had decided. In 107 of 2,000
+schedules of `umbra-lab random --lines`, an admitted viewer lost a chunk to a joiner. The question of who gets a slot had seven reserves
+and eight ways to choose who gives way, and each new kind of line had brought another.
+
+**Design.** A relay issues a permit for each free slot, and a joiner gets a slot only with one. The origin keeps its reserve as permits
+that it does not hand out. A viewer that has been playing needs none. One order says who gives way.
+
+All figures are simulated. Unless a row says otherwise, they are for seeds 1 to 1,008 of `random --lines`. *Breaches* are schedules with
+`lost-to-joiner`. Any change reshuffles which seeds fail, and a difference of under 8 breaches or 1,500 chunks is chance.
+
+## What each change gained
+
+Each row adds to the last one that was kept.
+
+| Change | Breaches | Lost after admission | Played, in thousands |
+| --- | --- | --- | --- |
+| b90d308, scaled from 2,000 seeds | 54 | 12,900 | 1,594 |
+| Permits, needs and one order (2ef6d82), scaled from 672 seeds | 42 | 16,200 | 1,619 |
+| A reserve of up to a fifth of the crowd, and fewer trials (1388c2a) | 24 | 13,100 | 1,573 |
+| Joiners keep off slots that have lately failed (ec9fbb5) | 19 | 13,200 | 1,572 |
+| A narrow downlink times nobody, and does not climb (4fc7a6c) | 16 | 11,900 | 1,577 |
+
+The last row also took `narrow-relays` from 199 chunks lost after admission to 40. Probes and trials had been flooding downlinks of 2.6 Mbps.
+
+## The reserve
+
+| Option | Breaches | Lost after admission | Played | Elsewhere |
+| --- | --- | --- | --- | --- |
+| 8% of all slots (b90d308) | 54 | 12,900 | 1,594 | `just-enough` loses 7.5%, with the larger slots of that release |
+| **The widest relay's children and 0.8 √n, up to 20%** | 24 | 13,100 | 1,573 | `just-enough` loses 0.3% |
+| The same with 1.2 √n, up to 30% | 22 | 9,900 | 1,507 | `just-enough` loses 1.3% |
+
+## Fill against the time to repair
+
+A child takes 1.065 times the stream's rate on the wire. What a slot has beyond that is what children catch up with.
+
+| `SafeCost` | Breaches | Lost after admission | Played | `hard-nat` loses | `thin` lag p99 |
+| --- | --- | --- | --- | --- | --- |
+| **1.13** | 16 | 11,000 | 1,577 | 8.3% | 1.42 s |
+| 1.11 | 28 | 12,400 | 1,602 | 7.4% | 1.47 s |
+| 1.09, with 1.0 √n | 27 | 13,000 | 1,619 | 6.8% | 1.55 s |
+
+Fuller relays play about 2% more chunks, and break promise 4 nearly twice as often. The promise comes first.
+
+## What lost
+
+| Idea | Result |
+| --- | --- |
+| A relay whose upload sags spreads the shortfall over all its children, to use their 8 s (a81175a) | 22 breaches against 24, and no fewer lost. It made whole branches late, and they could not catch up. |
+| An orphan that has watched longer evicts a newer leaf (a81175a) | Each evicted leaf evicted another. `relays-restart` lost 30% in place of 5%. |
+| A viewer in need holds permits from its first question, or from every class | 14 to 18 breaches against 16. Stalls on Wi-Fi look like needs, so `long-stalls` queued joiners for 21 s. |
+| A relay that has refused a need offers no slots at all (20bb81b) | 14 breaches against 16, but it also kept out the joiners that bring room. `relays-restart` lost 8 to 64%. |
+| Feed a silent child for 7 s, in case it is only frozen | Dead children used the upload that their orphans needed. |
+| Estimate the queue's length from the rate of questions | The estimate set the pause, which set the rate, and it oscillated. The origin now counts the times at which it has told joiners to return. |
+
+## What is left
+
+The targets were no breach in 10,000 schedules, and a fifth of the chunks lost after admission. Both are missed.
+
+- Most chunks lost after admission follow a fault that takes away more slots than the reserve has, in a tree of a few dozen. Somebody must then lose
+  the stream. A reserve that covered this would play fewer chunks than before, which the table above shows.
+- The breaches that remain have many causes. The commonest is a new open relay that has not yet met a stranger, so that viewers behind a symmetric NAT
+  do not get its slots. The next is a viewer with a round trip of over 500 ms, which cannot move within its buffer.
+- `sagging-relays` loses more after admission than at b90d308: about 2,000 chunks against 392, while it loses less in all (15% against 18%).
+  Each sag takes about 120 slots, and the reserve is 35. A reserve of 120 would put `room_used` near 0.83, where the target is 0.95.
+- `relays-restart` loses 4 to 7%, where the limit is 2.5%. Phones fill each returning relay at once, so the tree grows only by exchanges, and doubles every 2 s.
+- The rules did not shrink as hoped. `scarce.go`, the accounts of slots, pre-emption, the emergency slot size, trials on shared lines and the bound on the audience
+  are gone, with 13 transcripts. But entry peers, the backup origin and browsers brought constants of their own, and the tuning and the lane have about 275 where they had 246.
