@@ -22,6 +22,8 @@ const (
 	maxCalled, maxRedialled = 32, 8
 	// A keeper is silent once a call has had no answer for silentAfter. The first call needs a handshake, and gets longer.
 	silentAfter = 2 * time.Second
+	// callEvery does not grow or shrink with the tick, since it is the operator who waits.
+	callEvery = time.Second
 )
 
 // rollCall is safe for concurrent use. The zero value is ready.
@@ -43,7 +45,7 @@ func (c *calledKeeper) silent(now time.Duration) bool { return c.due != 0 && now
 func (r *Registrar) callRoll(ctx context.Context) {
 	calls := task.NewGroup(ctx)
 	defer calls.Wait()
-	for task.Sleep(ctx, r.Tick/3) {
+	for task.Sleep(ctx, callEvery) {
 		present, _ := r.View(nil)
 		for _, to := range r.rollCall.next(r.Now(), present) {
 			calls.Go(func() {
