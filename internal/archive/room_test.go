@@ -54,13 +54,21 @@ func fullSwarm(t *testing.T, keepers int, pledge int64, files, copies int) (*swa
 	}
 	s.awaitKeepers(keepers)
 	contents := map[string][]byte{}
-	for i := range files {
-		name, content := fmt.Sprint(i), noise(1<<20)
-		s.add(map[string][]byte{name: content})
+	s.addMebibytes(contents, "first", files)
+	for _, content := range contents {
 		s.awaitCopies(store.Describe(content).ID(), content, copies)
-		contents["east/night/"+name] = content
 	}
 	return s, contents
+}
+
+// addMebibytes adds so many files of 1 MiB, and notes them in contents.
+func (s *swarm) addMebibytes(contents map[string][]byte, prefix string, count int) {
+	files := map[string][]byte{}
+	for i := range count {
+		name, content := fmt.Sprint(prefix, i), noise(1<<20)
+		files[name], contents["east/night/"+name] = content, content
+	}
+	s.add(files)
 }
 
 // expectOnAcknowledgers checks the disks of the keepers that each item's "archived" event names.
@@ -87,11 +95,7 @@ func TestFullKeepersKeepWhatTheyAcknowledged(t *testing.T) {
 		contents[item] = data
 		s.archived(item)
 	}
-	for i := range 12 {
-		name, content := fmt.Sprint("later", i), noise(1<<20)
-		s.add(map[string][]byte{name: content})
-		contents["east/night/"+name] = content
-	}
+	s.addMebibytes(contents, "later", 12)
 	time.Sleep(2 * membership.SettleTicks * tick) // for surplus copies to go too
 	s.expectOnAcknowledgers(contents)
 }
