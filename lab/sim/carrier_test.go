@@ -50,3 +50,13 @@ func TestTCPCannotCarryTheStreamOverALongLossyPath(t *testing.T) {
 		t.Errorf("UDP lost %d chunks and TCP %d", udp.Lost, tcp.Lost)
 	}
 }
+
+// The programs have room for a third of this crowd, so the rest play only if the exchange through introducers works.
+func TestSimulatedBrowsersRelayToEachOther(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	if r := play(t, load(t, "browsers"), Options{}); r.LostShare > 0.01 || r.ViewersPeak < 100 {
+		r.WriteSummary(t.Output())
+		t.Fail()
+	}
+}
