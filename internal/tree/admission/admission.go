@@ -121,6 +121,16 @@ func (q *question) refer(w *wire.Welcome) {
 		q.referred++
 	}
 	w.Entries = q.Node.Entries.Draw(q.now, q.Node.Rand, count, w.Observed)
+	if w.Verdict != wire.Queued {
+		return
+	}
+	// The peers below this one have passed their permits to it, so one outside its subtree is more likely to have some.
+	for _, o := range q.Node.Position.Outside.Sample(q.Node.Rand, wire.MaxOffers) {
+		if way := nat.WayIn(&o.Contact, w.Observed.Addr()); o.Free > 0 && way != nil && way.Reach == wire.Open && way.Addr.IsValid() && nat.Compatible(&q.asker, &o.Contact) {
+			w.Entries = append([]netip.AddrPort{way.Addr}, w.Entries[:min(len(w.Entries), 1)]...)
+			return
+		}
+	}
 }
 
 func (q *question) answer(w *wire.Welcome) {

@@ -48,7 +48,7 @@ func (q *question) forRelay(closed wire.ReachClasses) []wire.Offer {
 // forNeed names the origin itself if it can help, free slots, relays with emergency headroom, and last the places of leaves.
 func (q *question) forNeed() []wire.Offer {
 	var offers []wire.Offer
-	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
+	if self := q.Subtree.SelfOffer(q.now); self.Room > 0 || q.Gate != nil && len(q.Gate.needs) < maxNeeds/4 && (q.ask.Slots > 1 && q.Node.Position.Tight || q.Node.Rand.IntN(4) == 0) {
 		offers = append(offers, self)
 	}
 	if !q.repeats {
