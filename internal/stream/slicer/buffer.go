@@ -66,14 +66,14 @@ func (b *Buffer) Begin(now unit.Instant, keyframe bool, frozeAt unit.Instant) *T
 	if frozeAt != 0 {
 		t.Began = min(now, frozeAt)
 	}
-	b.takes, b.open = append(b.takes, t), true
 	size := 0
 	for i, old := range slices.Backward(b.takes) {
-		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i > maxTakes || now.Sub(old.Began) > bufferFor {
+		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i >= maxTakes || now.Sub(old.Began) > bufferFor {
 			b.takes = slices.Delete(b.takes, 0, i+1)
 			break
 		}
 	}
+	b.takes, b.open = append(b.takes, t), true
 	return t
 }
 
