@@ -68,7 +68,11 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 func (s *Slicer) Resume(now unit.Instant) {
 	plan := s.cfg.Succeeds
 	for _, t := range plan.unshown {
-		s.cfg.OnUnshown(s.cfg.Signer.Chunk(s.header(t.Began, t.Keyframe), [][]byte{t.Bytes}))
+		s.allow(t.Began, maxOpen)
+		s.unshown.open = &chunk.Chunk{Header: s.header(t.Began, t.Keyframe), Parts: [][]byte{slices.Clip(t.Bytes)}}
+		if t.Whole {
+			s.endUnshown()
+		}
 		s.numbers.next()
 	}
 	for _, t := range plan.shown {

@@ -67,3 +67,33 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 		}
 	}
 }
+
+func TestATakeoverArchivesNoChunkThatIsStillOpen(t *testing.T) {
+	buffer, now := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
+	buffer.Compare(Signed{chunk.Moment{Seq: chunk.Number(7, 101), Time: now}, 'a'})
+	buffer.Begin(now, true, 0)
+	buffer.Write([]byte("a, whole"))
+	buffer.End()
+	now = now.Add(time.Second)
+	// The first origin signs the next chunk and dies, while this one has only the start of it.
+	buffer.Compare(Signed{chunk.Moment{Seq: chunk.Number(7, 102), Time: now}, 'b'})
+	buffer.Begin(now, true, 0)
+	buffer.Write([]byte("b, w"))
+
+	var got []string
+	note := func(c *chunk.Chunk) { got = append(got, fmt.Sprintf("%d: %s", chunk.PlaceOf(c.Seq), c.Bytes())) }
+	s := New(now, Config{
+		Signer: signer, Rate: rate, SliceSize: sliceSize, Began: began, Restarted: true, Backup: true, Reserve: func(uint64) {},
+		Succeeds: buffer.Succeed(now, 7, chunk.Number(7, 103), now, true),
+		OnSlice:  func(*chunk.Slice) {}, OnChunk: note, OnUnshown: note,
+	})
+	s.Resume(now)
+	s.Write(now, []byte("hole"))
+	s.EndChunk(now)
+	s.BeginChunk(now, true)
+	s.Write(now, []byte("c, whole"))
+	s.EndChunk(now)
+	if want := "101: a, whole; 102: b, whole; 103: c, whole"; strings.Join(got, "; ") != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
