@@ -11,10 +11,10 @@
 | Slice headers and signatures | 1.31% | 1.0% |
 | Probes | 0.77% | 0.55% |
 | Reports, counts and heartbeats | 0.61% | 0.6% |
-| All other messages, pulses included | 0.05% | 0.06% |
+| All other messages, pulses included | 0.05% | 0.13% |
 | Stream that is not played: repairs, copies during moves, a leaver's last chunk | 1.0% | 1.1% |
 
-Partly filled fragments and pulses were suspects, and cost under 0.1% together.
+Partly filled last fragments were a suspect, and add only 0.15% to the headers.
 
 ## What each change gains
 

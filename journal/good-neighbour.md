@@ -57,7 +57,7 @@ processes: the simulator delivers a train at once, and a real line delivers its 
 For random loss, the sum of one path reaches a value n with odds of about 1.5 to the power of −n at worst. A verdict needs 18, from at least two paths.
 
 Cutting a little first, and giving way only if the losses go on, was meant to spare a line that has merely sagged. Such lines gave way
-23 times instead of 29, and with the lower pace the signal of a real upload faded: its share fell by up to 28 points. So the relay gives way at once, to a twentieth, for a minute.
+23 times instead of 29, and with the lower pace the signal of a real upload faded: its share fell by up to a third of the line. So the relay gives way at once, to a twentieth, for a minute.
 
 Ignoring a lane for 45 s after a stall hid one upload in ten, because an upload's first spike looks like one. Three seconds are enough.
 
