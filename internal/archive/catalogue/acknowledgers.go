@@ -32,25 +32,43 @@ func (c *Catalogue) Acknowledgers(id store.ShortID) Acknowledgers {
 	return slices.Concat(named[:], c.earlier[id])
 }
 
+func pathsChecksum(e *Entry) uint32 {
+	sum := crc32.Checksum([]byte(e.Telescope), castagnoli)
+	for _, f := range e.Files {
+		sum = crc32.Update(sum, castagnoli, []byte("//"+f.Name))
+	}
+	return sum
+}
+
+// Repeats reports whether the latest entries of e's shelves have the same files, so that e would add nothing to the Totals.
+func (c *Catalogue) Repeats(e *Entry) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.repeats(e, pathsChecksum(e))
+}
+
+func (c *Catalogue) repeats(e *Entry, files uint32) bool {
+	return !slices.ContainsFunc(e.Shelves, func(sh Shelf) bool {
+		before, known := c.shelves[sh.ID.Short()]
+		return !known || before.files != files
+	})
+}
+
 // indexShelves makes e the latest entry of its shelves. It reports whether they all had the same files before.
 func (c *Catalogue) indexShelves(at Position, e *Entry) (repeat bool) {
-	files := crc32.Checksum([]byte(e.Telescope), castagnoli)
-	for _, f := range e.Files {
-		files = crc32.Update(files, castagnoli, []byte("//"+f.Name))
-	}
-	repeat = true
+	files := pathsChecksum(e)
+	repeat = c.repeats(e, files)
 	for _, sh := range e.Shelves {
 		id, now := sh.ID.Short(), listed{run: at.Run, index: at.Index, files: files, stream: e.Telescope == Stream}
 		for i, h := range sh.Holders[:min(len(sh.Holders), MaxHolders)] {
 			now.named[i] = tagOf(h.Key)
 		}
-		before, known := c.shelves[id]
-		for _, tag := range before.named {
+		for _, tag := range c.shelves[id].named {
 			if tag != 0 && !slices.Contains(now.named[:], tag) && !slices.Contains(c.earlier[id], tag) {
 				c.earlier[id] = append(c.earlier[id], tag)
 			}
 		}
-		c.shelves[id], repeat = now, repeat && known && before.files == files
+		c.shelves[id] = now
 	}
 	return repeat
 }

@@ -230,7 +230,7 @@ func asHolders(keepers []*placement.Keeper) (holders []catalogue.Holder) {
 
 func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*placement.Keeper) {
 	r.checkpointer.sign(signed.Position())
-	r.unannounced.remove(signed.Position())
+	r.unannounced.remove(e)
 	r.noteTaken(e)
 	r.archived(Archived{e, holders})
 }

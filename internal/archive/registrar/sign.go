@@ -44,7 +44,7 @@ func (r *Registrar) sign(e *catalogue.Entry, holders [][]*placement.Keeper) (cat
 		*next = catalogue.Position{Run: r.checkpointer.newLog()}
 	}
 	signed := catalogue.Sign(r.Key, *next, e)
-	if len(holders[0]) > 0 { // a revocation has no holders, and no items
+	if !e.IsRecord() && !r.Catalogue.Repeats(e) { // neither adds an item
 		r.unannounced.add(*next, e)
 	}
 	// If this fails the entry has reached nobody, so its position is still free.

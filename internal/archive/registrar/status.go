@@ -58,25 +58,40 @@ func (r *Registrar) Status() Status {
 }
 
 // unannounced holds the entries that are in the origin's catalogue, but not yet
-// on three hosts. Their items do not count as archived.
+// on three hosts. Their items do not count as archived, until that entry or a repeat with other holders is announced.
 type unannounced struct {
 	mu      sync.Mutex
-	entries map[catalogue.Position]*catalogue.Entry
+	entries map[entryKey]signedAt
+}
+
+// entryKey is the same for an entry and its repeats.
+type entryKey struct {
+	shelf           store.ID
+	telescope, name string
+}
+
+func keyOf(e *catalogue.Entry) entryKey {
+	return entryKey{e.Shelves[0].ID, e.Telescope, e.Files[0].Name}
+}
+
+type signedAt struct {
+	*catalogue.Entry
+	at catalogue.Position
 }
 
 func (u *unannounced) add(at catalogue.Position, e *catalogue.Entry) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.entries == nil {
-		u.entries = map[catalogue.Position]*catalogue.Entry{}
+		u.entries = map[entryKey]signedAt{}
 	}
-	u.entries[at] = e
+	u.entries[keyOf(e)] = signedAt{e, at}
 }
 
-func (u *unannounced) remove(at catalogue.Position) {
+func (u *unannounced) remove(e *catalogue.Entry) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	delete(u.entries, at)
+	delete(u.entries, keyOf(e))
 }
 
 func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64) {
@@ -84,9 +99,9 @@ func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64)
 	defer u.mu.Unlock()
 	totals, heads := c.Totals(), c.Heads()
 	chunks, files = totals.Chunks, totals.Items-totals.Chunks
-	for at, e := range u.entries {
+	for _, e := range u.entries {
 		switch {
-		case at.Index >= heads[at.Run]: // not in the catalogue yet
+		case e.at.Index >= heads[e.at.Run]: // not in the catalogue yet
 		case e.Telescope == catalogue.Stream:
 			chunks -= int64(len(e.Files))
 		default:
