@@ -3,7 +3,9 @@
 package deletion_test
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -65,6 +67,25 @@ func TestACopyThatWasAcknowledgedAgainGoesOnlyWhenItsKeeperRetires(t *testing.T)
 		if deleted := w.finish(k, 0, always); deleted != retiring {
 			t.Errorf("retiring is %v, and deleted is %v", retiring, deleted)
 		}
+	}
+}
+
+func TestAnOfferToReplaceADamagedCopyLeavesItAcknowledged(t *testing.T) {
+	w := newWorld(t)
+	k := w.keepers[0]
+	w.give(t, k, whole)
+	must(t, k.guard.Acknowledge(k.id()))
+	file, err := k.disk.OpenFile(k.path(), os.O_RDWR)
+	must(t, err)
+	_, err = file.WriteAt([]byte("rot"), int64(len(forms[whole].manifest)))
+	must(t, errors.Join(err, file.Close()))
+	if _, err := k.store.Piece(k.id(), 0, nil); err == nil {
+		t.Fatal("the damage was not found")
+	}
+	w.give(t, k, whole)
+	w.begin(k)
+	if w.finish(k, 0, always) {
+		t.Error("an acknowledged copy was deleted with no proof")
 	}
 }
 

@@ -37,11 +37,12 @@ func openMarks(fsys disk.FS, shelves *store.Store) (*marks, error) {
 	return m, err
 }
 
-// add marks a shelf that is still arriving. One that is complete may have been acknowledged.
+// add marks a shelf that is still arriving. One that is complete may have been acknowledged, and so may
+// a damaged copy whose replacement is arriving.
 func (m *marks) add(id store.ID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if _, marked := m.marked[id]; marked || !m.store.Arriving(id) {
+	if _, marked := m.marked[id]; marked || !m.store.Arriving(id) || m.store.Size(id) > 0 {
 		return
 	}
 	m.marked[id] = nil
