@@ -18,21 +18,25 @@ import (
 )
 
 const (
-	// A restarted origin asks every keeper once: salvageAtOnce in a tick at first, and one in a tick after
-	// promptKeepers, since each costs it a connection.
+	// An origin asks every keeper once after a restart or a takeover: salvageAtOnce in a tick at first,
+	// and one in a tick after promptKeepers, since each costs it a connection.
 	promptKeepers, salvageAtOnce = 48, 4
 	// Chunks whose files were damaged are looked for in the catalogue every lookupTicks, for the first lookupSpanTicks.
 	lookupTicks, lookupSpanTicks = 10, 200
 )
 
 // salvage archives the chunks of an earlier run that its spool did not get, because the disk was full, slow
-// or lost. Keepers have those that they stored, and the last few that they watched.
+// or lost, or was the other origin's. Keepers have those that they stored, and the last few that they watched.
 func (s *stream) salvage(ctx context.Context) {
-	answered := map[identity.Key]bool{}
+	answered, term := map[identity.Key]bool{}, int64(0)
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
-		if s.Mux.Standby.Load() {
-			continue // the origin that acts archives those chunks
+		if now := s.duty.term.Load(); now != term {
+			term = now
+			clear(answered)
+		}
+		if term == 0 || s.Mux.Standby.Load() {
+			continue // no run came before, or the origin that acts archives its chunks
 		}
 		present, _ := s.View(nil)
 		keepers := placement.Only(present, func(k *placement.Keeper) bool { return !answered[k.Key] })

@@ -50,9 +50,7 @@ func (s *stream) run(ctx context.Context) {
 	group.SetLimit(maxLive)
 	group.Go(func() { s.shelter(ctx) })
 	group.Go(func() { s.summon(ctx) })
-	if !s.Fresh {
-		group.Go(func() { s.salvage(ctx) })
-	}
+	group.Go(func() { s.salvage(ctx) })
 	for {
 		c, ok := task.Recv(ctx, s.feed.chunks)
 		if !ok && len(s.feed.chunks) == 0 {
