@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -80,10 +79,7 @@ func TestARevokedStationStaysOut(t *testing.T) {
 	s, clients := newSmallShow(t, 3)
 	s.authorise("west")
 	s.backUp(s.origin)
-	if out, err := exec.Command(program(false), "archive", "revoke", "--data", s.origin.data, "--telescope", "east").CombinedOutput(); err != nil {
-		t.Fatalf("revoke: %v: %s", err, out)
-	}
-	s.write(func(now time.Duration) { s.revoked["east"] = now })
+	s.revoke(s.origin, "east")
 	for _, f := range []fault{{"no fault", func(*world, *peer) func() { return func() {} }}, kill, rollBack, wipe} {
 		t.Logf("%5.1f s: origin: %s", s.now().Seconds(), f.name)
 		f.do(s.world, s.origin)()

@@ -77,8 +77,8 @@ func (w *world) pause(p *peer) (undo func()) {
 		w.write(func(now time.Duration) {
 			p.life.paused.set(now, on)
 			p.stopped.set(now, on)
-			if on && p.role == "origin" {
-				w.unfed.set(now, true)
+			if on {
+				p.unfed.set(now, true)
 			}
 		})
 		must(w.t, p.cmd.Process.Signal(signal))

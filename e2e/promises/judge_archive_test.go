@@ -45,8 +45,8 @@ func (r *record) judgeClaims(v *verdict) {
 // judgeStationsClaim wants a file that a station calls archived to be on three hosts' disks at that
 // moment, unless a keeper has lost its disk since the command began. The origin's claims name its shelves.
 func (r *record) judgeStationsClaim(v *verdict, c claim) {
-	if c.copies == nil || slices.ContainsFunc(r.peers[1:], func(h *history) bool {
-		return slices.ContainsFunc(h.lostDisk, func(s span) bool { return c.asked <= s.to && s.to <= c.at+time.Second })
+	if c.copies == nil || slices.ContainsFunc(r.peers, func(h *history) bool {
+		return !h.origin && slices.ContainsFunc(h.lostDisk, func(s span) bool { return c.asked <= s.to && s.to <= c.at+time.Second })
 	}) {
 		return
 	}
@@ -62,10 +62,10 @@ func (r *record) judgeStationsClaim(v *verdict, c claim) {
 // holders gives those who hold any of a claim's shelves.
 func (r *record) holders(c claim) []*history { return slices.Concat(c.holders...) }
 
-// hosts names the peers' hosts, each once, without the origin's.
+// hosts names the peers' hosts, each once, without those of the origins.
 func (r *record) hosts(peers []*history) (hosts []string) {
 	for _, h := range peers {
-		if h.host != r.peers[0].host && !slices.Contains(hosts, h.host) {
+		if !r.anyOrigin(func(o *history) bool { return o.host == h.host }) && !slices.Contains(hosts, h.host) {
 			hosts = append(hosts, h.host)
 		}
 	}
@@ -145,7 +145,7 @@ func (r *record) fetchable(c claim, during span) bool {
 			return false
 		}
 	}
-	return !r.ruined[c.Item] && c.by != nil && c.at <= during.from
+	return !r.ruined[c.Item] && !r.mayBeWithdrawn(c.Item, during) && c.by != nil && c.at <= during.from
 }
 
 // shelfPromised reports whether a holder that acknowledged a shelf, and had to have it, was up all through a
@@ -239,7 +239,7 @@ func (r *record) judgeVersion(v *verdict, f fetch) {
 		})
 	}
 	switch {
-	case f.unordered && !r.peers[0].lostDisk.touch(first, f.to):
+	case f.unordered && !r.originLostDisk(first, f.to):
 		v.add("false doubt", "%s, at %.1f s, had versions of unknown order, though the origin had lost nothing", f.item, f.to.Seconds())
 	case !f.unordered && replaced(func(c claim) bool { return c.at <= f.from && r.mustKnow(c, f.span, f.coverage) }):
 		v.add("old version", "%s, from %.1f to %.1f s, came back as it was at %.1f s", f.item, f.from.Seconds(), f.to.Seconds(), added.Seconds())
@@ -248,9 +248,39 @@ func (r *record) judgeVersion(v *verdict, f fetch) {
 	}
 }
 
+// originLostDisk reports whether what an origin stored at some time in a span is gone.
+func (r *record) originLostDisk(from, to time.Duration) bool {
+	return r.anyOrigin(func(h *history) bool { return h.lostDisk.touch(from, to) })
+}
+
 // unarchived lists the numbers played before a time that nobody has called
 // archived, or fetched. It leaves out those that may have gone with the origin's disk.
 func (r *record) unarchived(before time.Duration) (numbers []uint64) {
+	archived := r.archivedSums()
+	for _, l := range r.lives {
+		for _, e := range l.chunks() {
+			due := r.sent[e.sha256].due
+			if e.at < before && !archived[e.sha256] && !slices.Contains(numbers, e.Seq) && !r.originLostDisk(due, due+time.Second) {
+				numbers = append(numbers, e.Seq)
+			}
+		}
+	}
+	return numbers
+}
+
+// secondsUnarchived lists the source's chunks of a span that nobody has called archived, or fetched.
+func (r *record) secondsUnarchived(during span) (indexes []int) {
+	archived := r.archivedSums()
+	for sum, s := range r.sent {
+		if s.item == "" && during.from <= s.due && s.due <= during.to && !archived[sum] {
+			indexes = append(indexes, s.index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+func (r *record) archivedSums() map[string]bool {
 	archived := map[string]bool{}
 	for _, c := range r.claims {
 		archived[c.SHA256] = true
@@ -258,15 +288,7 @@ func (r *record) unarchived(before time.Duration) (numbers []uint64) {
 	for _, f := range r.fetches {
 		archived[f.sha256] = true
 	}
-	for _, l := range r.lives {
-		for _, e := range l.chunks() {
-			due := r.sent[e.sha256].due
-			if e.at < before && !archived[e.sha256] && !slices.Contains(numbers, e.Seq) && !r.peers[0].lostDisk.touch(due, due+time.Second) {
-				numbers = append(numbers, e.Seq)
-			}
-		}
-	}
-	return numbers
+	return archived
 }
 
 // judge applies the rules that hold in every run.

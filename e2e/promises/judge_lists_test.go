@@ -16,24 +16,26 @@ const (
 
 // runOf finds the origin's process that a stated span belongs to, and gives the
 // span by the test's clock. It gives nil if no process lived through that span, by its own clock.
-func (r *record) runOf(stated span) (run *life, real span) {
+// The answer is a guess if processes of two origins did.
+func (r *record) runOf(stated span) (run *life, real span, guess bool) {
 	for _, l := range r.lives {
 		s := span{stated.from - l.skew, stated.to - l.skew}
 		// A sentence gives whole seconds.
-		lived := l.history == r.peers[0] && l.from-time.Second <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
+		lived := l.origin && l.from-time.Second <= s.from && s.from <= s.to && s.to <= l.to+exitLimit
+		guess = guess || lived && run != nil && run.history != l.history
 		if lived && (run == nil || (s.from-l.from).Abs() < (real.from-run.from).Abs()) {
 			run, real = l, s
 		}
 	}
-	return run, real
+	return run, real, guess
 }
 
 // covers reports whether an answer calls itself complete for the moment of a
 // claim. An answer that states no spans passes for complete at all times.
 func (r *record) covers(said coverage, c claim) bool {
 	return !said.stated || slices.ContainsFunc(said.runs, func(stated span) bool {
-		run, s := r.runOf(stated)
-		return run == c.by && s.from <= c.at && c.at <= s.to
+		run, s, guess := r.runOf(stated)
+		return run == c.by && !guess && s.from <= c.at && c.at <= s.to
 	})
 }
 
@@ -41,13 +43,19 @@ func (r *record) covers(said coverage, c claim) bool {
 // item had to be fetchable, whatever the answer's spans. It is also so if the item
 // was archived inside those spans, however many of its holders are down.
 func (r *record) mustKnow(c claim, question span, said coverage) bool {
-	if c.by != nil && r.covers(said, c) {
+	if c.by != nil && r.covers(said, c) && !r.mayBeWithdrawn(c.Item, question) {
 		lost := slices.ContainsFunc(r.holders(c), func(h *history) bool { return h.lost(c, question.to) })
 		if said.stated || c.at <= question.from && !lost {
 			return true
 		}
 	}
 	return r.fetchable(c, question)
+}
+
+// mayBeWithdrawn reports whether the operator had begun to withdraw an item by the end of a question.
+func (r *record) mayBeWithdrawn(item string, question span) bool {
+	command, ok := r.withdrawn[item]
+	return ok && command.from <= question.to
 }
 
 // undeniable reports whether an answer must know of an item.
@@ -59,7 +67,7 @@ func (r *record) undeniable(item string, question span, said coverage) bool {
 func (r *record) healthy(question span) bool {
 	s := span{question.from - settleTime, question.to}
 	return s.from >= 0 && !r.stalls.touch(s.from, s.to) &&
-		!slices.ContainsFunc(r.peers, func(h *history) bool { return (h.keeps || h == r.peers[0]) && h.away(s) })
+		!slices.ContainsFunc(r.peers, func(h *history) bool { return (h.keeps || h.origin) && h.away(s) })
 }
 
 // judgeListings wants every undeniable item in each list that passed for whole, and nothing that nobody added.
@@ -75,6 +83,9 @@ func (r *record) judgeListings(v *verdict) {
 			// A chunk's name is the origin's choice. Fetching it shows whether it is genuine.
 			if listed[item] = true; !added[item] && !(l.chunks && isChunk(item)) {
 				v.add("false list", "%s lists %s, which nobody added", l.by, item)
+			}
+			if command, ok := r.withdrawn[item]; ok && command.to < l.from && !l.cached {
+				v.add("withdrawn in vain", "%s, at %.1f s, lists %s, which was withdrawn at %.1f s", l.by, l.from.Seconds(), item, command.to.Seconds())
 			}
 		}
 		question := l.span
@@ -101,7 +112,7 @@ func (r *record) judgeSpans(v *verdict, l listing) {
 	}
 	fresh := false
 	for _, stated := range l.runs {
-		run, s := r.runOf(stated)
+		run, s, _ := r.runOf(stated)
 		if run == nil || s.to > l.to+step {
 			v.add("false span", "%s, from %.1f to %.1f s, is complete for %v, which no origin has lived through", l.by, l.from.Seconds(), l.to.Seconds(), stated)
 		}

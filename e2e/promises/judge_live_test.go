@@ -1,6 +1,10 @@
 package promises
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
 	liveLimit  = 8 * time.Second
@@ -75,7 +79,7 @@ func (r *record) judgeNumbers(v *verdict) {
 // judgeReports holds a viewer to promise 2, and to the telling in promise 4, by
 // walking through its life in small steps.
 func (r *record) judgeReports(v *verdict, l *life) {
-	origin, admitted := r.peers[0], l.admitted()
+	admitted, paired := l.admitted(), r.paired()
 	state, position, events := "joining", admitted, l.events
 	wrongFor, said := map[string]time.Duration{}, map[string]bool{}
 	for t := l.from; t < min(l.to, r.end); t += step {
@@ -98,10 +102,13 @@ func (r *record) judgeReports(v *verdict, l *life) {
 		}
 		behind := t >= admitted && t-position > liveLimit
 		reported := state == "behind" || state == "source-idle" || state == "ended"
-		reachesOrigin := !origin.stopped.at(t) && origin.cut.at(t) == l.cut.at(t)
+		reachesOrigin := r.anyOrigin(func(o *history) bool { return !o.stopped.at(t) && o.cut.at(t) == l.cut.at(t) })
+		fed := r.anyOrigin(func(o *history) bool {
+			return !o.unfed.touch(t-time.Second, t) && (!paired || o.cut.at(t) == l.cut.at(t))
+		})
 		hold("behind unreported", behind && !reported, grace)
 		hold("stale behind", state == "behind" && t >= admitted && !behind, staleLimit)
-		hold("stale source-idle", state == "source-idle" && !r.unfed.touch(t-time.Second, t), staleLimit)
+		hold("stale source-idle", state == "source-idle" && fed, staleLimit)
 		hold("false ended", state == "ended", 0)
 		hold("joiner not told", t < admitted && reachesOrigin && state != "queued" && state != "refused" && state != "source-idle", tellLimit)
 	}
@@ -131,6 +138,29 @@ func (r *record) judgeKeptIn(v *verdict, l *life, during span) {
 		owed := s.item == "" && s.due >= max(l.admitted(), during.from) && s.due+liveLimit <= min(l.to, during.to)
 		if owed && !r.stalls.touch(s.due-liveLimit, s.due+liveLimit) && (lag[sum] == 0 || lag[sum] > liveLimit) {
 			v.add("stream lost", "%v: the chunk of %.0f s had a lag of %v (0 is never)", l, s.due.Seconds(), lag[sum])
+		}
+	}
+}
+
+// judgeShortage holds every viewer to promise 4, in a run in which somebody must have been left waiting.
+func (r *record) judgeShortage(v *verdict) {
+	for _, l := range r.viewers() {
+		r.judgeKept(v, l)
+	}
+	if !slices.ContainsFunc(r.viewers(), func(l *life) bool { return l.admitted() == forever && l.events[len(l.events)-1].State == "queued" }) {
+		v.add("nothing tested", "nobody was queued")
+	}
+}
+
+// judgeFirstChunk wants a joiner not to begin with old video while it says that it is live, even for a moment.
+func (r *record) judgeFirstChunk(v *verdict, l *life) {
+	state := ""
+	for _, e := range l.events {
+		if state = cmp.Or(e.State, state); e.Event == "chunk" {
+			if due := r.sent[e.sha256].due; state != "behind" && e.at-due > liveLimit+grace && !r.stalls.touch(due, e.at) {
+				v.add("old video as live", "%v began at %.1f s with the chunk of %.1f s, and said %s", l, e.at.Seconds(), due.Seconds(), state)
+			}
+			return
 		}
 	}
 }

@@ -15,7 +15,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func soundRecord() (*record, *life) {
 	r := &record{sent: map[string]sent{}, end: seconds(31)}
 	for i, host := range []string{"o", "a", "b", "c", "c", "v"} {
-		h := &history{name: fmt.Sprint(i), host: host, keeps: i > 0}
+		h := &history{name: fmt.Sprint(i), host: host, origin: i == 0, keeps: i > 0}
 		r.peers, r.lives = append(r.peers, h), append(r.lives, &life{history: h, id: h.name, span: span{0, forever}})
 	}
 	l := r.lives[5]
@@ -105,6 +105,12 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		again := r.claims[1]
 		again.at = seconds(9.6)
 		r.claims = append(r.claims, again, claim{Item: "east/f", SHA256: "f", asked: seconds(9.5), at: seconds(9.7)})
+	}
+	withdraw := func(r *record, at float64) { r.withdrawn = map[string]span{"east/f": {seconds(at), seconds(at)}} }
+	// takeOver has the viewer play this chunk last, under a later run's number.
+	takeOver := func(l *life, chunk string) {
+		at := l.events[30].at
+		l.events = append(l.events[:30], event{Event: "gap", From: 129, To: 999, at: at}, event{Event: "chunk", Seq: 1000, sha256: chunk, at: at})
 	}
 	revoke := func(r *record, at float64) { file(r); r.revoked = map[string]time.Duration{"east": seconds(at)} }
 	for _, c := range []struct {
@@ -220,6 +226,13 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 		}},
 		{"three copies left on two hosts", "copies deleted", func(r *record, _ *life) { countAt(r, 8, r.peers[3:]) }},
 		{"no copy before it was archived", "", func(r *record, _ *life) { countAt(r, 6, nil) }},
+		{"listed after it was withdrawn", "withdrawn in vain", func(r *record, _ *life) { list(r, 10, true, "east/f"); withdraw(r, 9) }},
+		{"listed while it was withdrawn", "", func(r *record, _ *life) { list(r, 10, true, "east/f"); withdraw(r, 11) }},
+		{"not listed once it is withdrawn", "", func(r *record, _ *life) { list(r, 10, true); withdraw(r, 9) }},
+		{"not listed before it is withdrawn", "short list", func(r *record, _ *life) { list(r, 10, true); withdraw(r, 21) }},
+		{"a second played twice across a takeover", "wrong bytes", func(_ *record, l *life) { takeOver(l, "28") }},
+		{"the next second after a takeover", "", func(_ *record, l *life) { takeOver(l, "29") }},
+		{"a holder on the backup's host", "false archived", func(r *record, _ *life) { r.peers = append(r.peers, &history{host: "a", origin: true}) }},
 		{"added before it was revoked", "", func(r *record, _ *life) { revoke(r, 4) }},
 		{"added after it was revoked", "revoked in vain", func(r *record, _ *life) { revoke(r, 2) }},
 	} {
@@ -243,6 +256,13 @@ func TestTheJudgeFindsEachBreachAndNothingElse(t *testing.T) {
 	}
 
 	var v verdict
+	r.judgeFirstChunk(&v, l)
+	late := &life{history: l.history, events: []event{l.events[0], {Event: "chunk", sha256: "0", at: seconds(9.5)}}}
+	if r.judgeFirstChunk(&v, late); len(v) != 1 || v[0].kind != "old video as live" {
+		t.Errorf("a joiner that begins with old video: %v", v)
+	}
+
+	v = nil
 	r.judgeKept(&v, l)
 	r.judgeResumed(&v, l, seconds(10), 2*time.Second)
 	starve(l)

@@ -97,12 +97,5 @@ func TestShortageCostsThoseWatchingNothing(t *testing.T) {
 	time.Sleep(tellLimit + time.Second)
 	w.storm(*faultFor, late, kill, quit)
 	time.Sleep(liveLimit)
-	w.judge(func(v *verdict) {
-		for _, l := range w.viewers() {
-			w.judgeKept(v, l)
-		}
-		if !slices.ContainsFunc(w.viewers(), func(l *life) bool { return l.admitted() == forever && l.events[len(l.events)-1].State == "queued" }) {
-			v.add("nothing tested", "nobody was queued")
-		}
-	})
+	w.judge(w.judgeShortage)
 }

@@ -32,21 +32,21 @@ func (s *spans) set(t time.Duration, on bool) {
 
 // record is all that was sent, done and seen. The judge reads nothing else.
 type record struct {
-	sent     map[string]sent // by SHA-256
-	unfed    spans           // no source was sending to a running origin
-	peers    []*history      // the origin is first
-	lives    []*life
-	claims   []claim
-	fetches  []fetch
-	listings []listing
-	counts   []count
-	nights   map[string]span          // by item: when the keepers that stay on must give it, though all others are off
-	halves   map[string]string        // the name of each half that was seen on a disk, and of its whole shelf
-	ruined   map[string]bool          // items of which no sound copy is left
-	revoked  map[string]time.Duration // by telescope
-	stalls   spans                    // the test machine itself stood still
-	surprise []string
-	end      time.Duration
+	sent      map[string]sent // by SHA-256
+	peers     []*history      // the first origin is first
+	lives     []*life
+	claims    []claim
+	fetches   []fetch
+	listings  []listing
+	counts    []count
+	nights    map[string]span          // by item: when the keepers that stay on must give it, though all others are off
+	halves    map[string]string        // the name of each half that was seen on a disk, and of its whole shelf
+	ruined    map[string]bool          // items of which no sound copy is left
+	revoked   map[string]time.Duration // by telescope
+	withdrawn map[string]span          // by item: when the command ran
+	stalls    spans                    // the test machine itself stood still
+	surprise  []string
+	end       time.Duration
 }
 
 // sent is a chunk or a file.
@@ -61,6 +61,8 @@ type sent struct {
 // history is what was done to one data folder on one host.
 type history struct {
 	name, host string
+	origin     bool
+	unfed      spans // it is an origin, and was not running or had no source
 	stopped    spans // no process, or a frozen one
 	cut        spans // parted from the test's clients
 	lostDisk   spans // what it stored in these times is gone, since their ends
@@ -153,6 +155,16 @@ type verdict []breach
 
 func (v *verdict) add(kind, format string, args ...any) {
 	*v = append(*v, breach{kind, fmt.Sprintf(format, args...)})
+}
+
+// anyOrigin reports whether something holds for the origin, or for its backup.
+func (r *record) anyOrigin(holds func(*history) bool) bool {
+	return slices.ContainsFunc(r.peers, func(h *history) bool { return h.origin && holds(h) })
+}
+
+// paired reports whether there is more than one origin.
+func (r *record) paired() bool {
+	return r.anyOrigin(func(h *history) bool { return h != r.peers[0] })
 }
 
 func (l *life) String() string {

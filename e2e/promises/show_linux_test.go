@@ -67,7 +67,7 @@ func (s *show) open() (clients context.Context) {
 // waitForSource gives the time since which a restarted origin has been fed.
 func (s *show) waitForSource() (fed time.Duration) {
 	eventually(s.t, "the source to connect", func() bool {
-		s.write(func(time.Duration) { fed = s.unfed[len(s.unfed)-1].to })
+		s.write(func(time.Duration) { fed = s.origin.unfed[len(s.origin.unfed)-1].to })
 		return fed != forever
 	})
 	return fed
@@ -126,16 +126,20 @@ func (s *show) nextFile() (holders []*history) {
 	return holders
 }
 
-// finish wants everybody back after the faults, and the show archived. Then,
-// just as a file is archived, it kills the origin and two of that file's
-// holders, and fetches everything.
+// finish wants everybody back after the faults, and the show archived and fetchable.
 func (s *show) finish() {
 	calm := s.now()
 	s.waitForResume(calm, recoveryLimit)
 	s.t.Logf("%5.1f s: everybody plays", s.now().Seconds())
 	s.waitForArchive(calm)
 	s.t.Logf("%5.1f s: the show is archived", s.now().Seconds())
-	s.fetch(s.ctx, s.link, s.archived(), "--stream") // this link names only the origin
+	s.fetchWithTwoHoldersDown(func(*verdict) {})
+}
+
+// fetchWithTwoHoldersDown fetches everything through the origin. Then, just as a file is archived, it
+// kills the origin and two of that file's holders, fetches everything again, and judges the record.
+func (s *show) fetchWithTwoHoldersDown(more func(*verdict)) {
+	s.fetch(s.ctx, s.link, s.archived(), "--stream") // this link names no keeper
 	holders := s.nextFile()
 	s.stop(s.origin, syscall.SIGKILL)
 	s.t.Logf("%5.1f s: the origin and two holders are killed", s.now().Seconds())
@@ -146,5 +150,5 @@ func (s *show) finish() {
 		}
 	}
 	s.fetch(s.ctx, s.archiveLink(), s.archived(), "--stream")
-	s.judge(s.judgeNumbers)
+	s.judge(func(v *verdict) { s.judgeNumbers(v); more(v) })
 }

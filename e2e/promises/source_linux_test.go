@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http/httputil"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,24 +32,54 @@ func (s *source) chunkSize() int {
 }
 
 func (w *world) feed(origin *peer) *source {
-	s, number := &source{finished: make(chan struct{})}, slices.Index(w.all, origin)
+	number, index := slices.Index(w.all, origin), 0
+	return w.runSource(origin, w.now(), func(s *source, due time.Duration, sending bool) (c sent) {
+		if c = (sent{source: number, index: index, due: due}); sending {
+			c.bytes = w.noteSent(c, s.chunkSize())
+		}
+		if sending || !s.off.Load() {
+			index++ // a source that is off makes no chunks, so none is missing
+		}
+		return c
+	})
+}
+
+// feedAlike sends one stream to each origin, over a line of its own. Switching one off cuts only that line.
+func (w *world) feedAlike(origins ...*peer) map[*peer]*source {
+	var mu sync.Mutex
+	began, made, lines := w.now(), map[time.Duration][]byte{}, map[*peer]*source{}
+	for _, origin := range origins {
+		lines[origin] = w.runSource(origin, began, func(_ *source, due time.Duration, sending bool) sent {
+			mu.Lock()
+			defer mu.Unlock()
+			c := sent{index: int((due - began) / time.Second), due: due}
+			if sending && made[due] == nil {
+				made[due] = w.noteSent(c, chunkBytes)
+			}
+			c.bytes = made[due]
+			return c
+		})
+	}
+	return lines
+}
+
+// runSource calls next for each second from began on, and sends its chunk if it can.
+func (w *world) runSource(origin *peer, began time.Duration, next func(s *source, due time.Duration, sending bool) sent) *source {
+	s := &source{finished: make(chan struct{})}
 	w.workers.Go(func() {
 		var conn net.Conn
-		for index, due := 0, w.now(); w.ctx.Err() == nil; due += time.Second {
+		for due := began; w.ctx.Err() == nil; due += time.Second {
 			time.Sleep(due - w.now())
 			off := s.off.Load()
 			if conn == nil && !off && w.now()-due < time.Second/2 {
 				conn = w.openSource(origin)
 			}
-			if conn != nil && (off || w.sendChunk(conn, origin, sent{source: number, index: index, due: due}, s.chunkSize()) != nil) {
+			if c := next(s, due, conn != nil && !off); conn != nil && (off || w.sendChunk(conn, origin, c) != nil) {
 				conn.Close()
 				conn = nil
-				w.write(func(now time.Duration) { w.unfed.set(now, true) })
+				w.write(func(now time.Duration) { origin.unfed.set(now, true) })
 			}
 			tell(s.finished)
-			if !off {
-				index++ // a source that is off makes no chunks, so none is missing
-			}
 		}
 	})
 	return s
@@ -63,14 +94,13 @@ func (w *world) openSource(origin *peer) net.Conn {
 	return conn
 }
 
-func (w *world) sendChunk(conn net.Conn, origin *peer, s sent, size int) error {
-	s.bytes = w.noteSent(s, size)
-	body := httputil.NewChunkedWriter(conn)
+func (w *world) sendChunk(conn net.Conn, origin *peer, s sent) error {
+	size, body := len(s.bytes), httputil.NewChunkedWriter(conn)
 	_, err := fmt.Fprintf(body, `{"event":"chunk","size":%d}`+"\n", size)
 	for i := 0; i < pieces && err == nil; i++ {
 		time.Sleep(s.due + time.Duration(i)*time.Second/(pieces-1) - w.now())
 		if _, err = body.Write(s.bytes[i*size/pieces:][:size/pieces]); err == nil && i == 1 {
-			w.write(func(now time.Duration) { w.unfed.set(s.due, origin.stopped.touch(s.due, now)) })
+			w.write(func(now time.Duration) { origin.unfed.set(s.due, origin.stopped.touch(s.due, now)) })
 		}
 	}
 	return err

@@ -59,7 +59,7 @@ func newWorld(t *testing.T, originArgs ...string) *world {
 	t.Parallel()
 	name := sha256.Sum256([]byte(t.Name()))
 	w := &world{t: t, number: worlds.Add(1), dir: t.TempDir(), began: time.Now(), played: make(chan struct{}), random: rand.New(rand.NewPCG(*seed, uint64(name[0])))}
-	w.record = record{sent: map[string]sent{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, unfed: spans{{0, forever}}, end: forever}
+	w.record = record{sent: map[string]sent{}, nights: map[string]span{}, halves: map[string]string{}, ruined: map[string]bool{}, revoked: map[string]time.Duration{}, withdrawn: map[string]span{}, end: forever}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.ctx, w.clients = ctx, w.host(250)
 	t.Cleanup(func() {
@@ -111,7 +111,7 @@ func (w *world) host(n int) string {
 // add makes a peer, on a new host unless one is named.
 func (w *world) add(role, host string, args ...string) *peer {
 	n := len(w.all) + 1
-	p := &peer{history: &history{name: fmt.Sprint(role, n), host: cmp.Or(host, w.host(n)), stopped: spans{{0, forever}}, keeps: slices.Contains(args, "--keep")}, role: role, args: args}
+	p := &peer{history: &history{name: fmt.Sprint(role, n), host: cmp.Or(host, w.host(n)), origin: role == "origin", unfed: spans{{0, forever}}, stopped: spans{{0, forever}}, keeps: slices.Contains(args, "--keep")}, role: role, args: args}
 	p.data, p.listen, p.http = filepath.Join(w.dir, p.name), fmt.Sprint(p.host, ":", 7400+n), fmt.Sprintf("127.%d.0.%d:7480", w.number, n)
 	w.write(func(time.Duration) { w.all, w.peers = append(w.all, p), append(w.peers, p.history) })
 	return p
@@ -205,9 +205,7 @@ func (w *world) stop(p *peer, signal syscall.Signal) {
 	w.write(func(now time.Duration) {
 		p.life.to = now
 		p.stopped.set(now, true)
-		if p.role == "origin" {
-			w.unfed.set(now, true)
-		}
+		p.unfed.set(now, true)
 	})
 	p.cmd.Process.Signal(signal)
 	<-p.exited
