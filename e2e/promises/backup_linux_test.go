@@ -56,12 +56,11 @@ func (s *pair) fill() {
 // duty is what an origin says of itself and the other.
 type duty struct {
 	Acting, Ready bool
-	Takeovers     int
 }
 
 func (w *world) dutyOf(origin *peer) duty {
-	var status struct{ Backup duty }
-	_, body, _ := page(w.ctx, origin, "/status", nil)
+	_, body, err := page(w.ctx, origin, "/status", nil)
+	status := struct{ Backup duty }{duty{Acting: err == nil}} // one that has met no other says nothing, and acts
 	json.Unmarshal(body, &status)
 	return status.Backup
 }

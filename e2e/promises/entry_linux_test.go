@@ -46,22 +46,21 @@ func TestJoinersGetPastBadEntryPeers(t *testing.T) {
 	s.waitForState("live", entries...)
 	s.join(4, "all is well")
 
-	undo := []func(){kill.do(w, entries[0]), pause.do(w, entries[1]), partition.do(w, entries[2])}
+	stranded := []*peer{w.add("watch", ""), w.add("watch", ""), w.add("watch", "")}
+	w.stop(entries[0], syscall.SIGKILL)
+	thaw, heal := w.pause(entries[1]), w.partition(slices.Concat(entries[1:], stranded)...)
 	failed := s.now()
 	s.join(3, "one entry peer is dead, one frozen and one cut off")
 	s.waitForResume(failed, recoveryLimit)
 
-	// These joiners reach only an entry peer that has been frozen, or cut off, for longer than a viewer may lag.
+	// These joiners reach only entry peers that have been frozen or cut off for longer than a viewer may lag.
 	time.Sleep(failed + liveLimit + 2*time.Second - s.now())
-	stranded := []*peer{w.add("watch", ""), w.add("watch", ""), w.add("watch", "")}
-	heal := w.partition(append(stranded, entries[1])...)
-	undo[1]()
+	thaw()
 	for _, p := range stranded {
 		w.start(p)
 	}
 	time.Sleep(4 * time.Second)
 	heal()
-	undo[2]()
 	s.viewers = append(s.viewers, stranded...)
 	s.waitForResume(s.now(), recoveryLimit)
 

@@ -81,7 +81,7 @@ func (w *world) pause(p *peer) (undo func()) {
 				p.unfed.set(now, true)
 			}
 		})
-		must(w.t, p.cmd.Process.Signal(signal))
+		must(w.t, p.signal(signal))
 	}
 	set(true, syscall.SIGSTOP)
 	return func() { set(false, syscall.SIGCONT) }

@@ -207,7 +207,10 @@ func (w *world) stop(p *peer, signal syscall.Signal) {
 		p.stopped.set(now, true)
 		p.unfed.set(now, true)
 	})
-	p.cmd.Process.Signal(signal)
+	p.signal(signal)
 	<-p.exited
 	p.cmd = nil
 }
+
+// signal reaches the peer's whole process group, since a browser is many processes.
+func (p *peer) signal(signal syscall.Signal) error { return syscall.Kill(-p.cmd.Process.Pid, signal) }
