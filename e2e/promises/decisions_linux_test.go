@@ -3,10 +3,12 @@ package promises
 import (
 	"context"
 	"fmt"
+	"path"
 	"path/filepath"
 	"regexp"
 	"syscall"
 	"testing"
+	"time"
 )
 
 var editionLink = regexp.MustCompile(`umbra://\S+/edition/[0-9a-f]{64}`)
@@ -33,6 +35,8 @@ func TestDecisionsOutlastATakeover(t *testing.T) {
 		if editions[published] = string(editionLink.Find(out)); err != nil {
 			t.Fatalf("publish: %v: %s", err, out)
 		}
+		id := path.Base(editions[published])
+		s.write(func(now time.Duration) { s.sent[id] = sent{item: "editions/" + id + ".jsonl", due: now} })
 		s.correct(nil, false)
 		s.withdraw(acting, withdrawn)
 		s.revoke(acting, telescope)
