@@ -151,8 +151,24 @@ func (b *Broadcaster) sendBeacon(now unit.Instant, to netip.AddrPort, echo uint6
 		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, InStep: b.Feed.buffer.InStep(), Ended: b.ended(), Decided: b.cfg.Decided,
 		Addr: b.ownAddr(), Observed: to, InLink: slices.Contains(b.cfg.Origins, b.partner.linkAddr(b.cfg.Origins)),
 	}
+	m.Lacked = b.lackedByAll(now)
 	m.Sig = b.signer().Statement(wire.BeaconDomain, m.Signed())
 	b.relay.node.Conns.SendPlain(now, to, m)
+}
+
+// lackedByAll returns the first chunk that no viewer can have whole yet, if the children are all late. Otherwise it is zero.
+func (b *Broadcaster) lackedByAll(now unit.Instant) uint64 {
+	var furthest chunk.Pos
+	for _, ch := range b.relay.down.Children.Progress() {
+		if ch.Peer != b.partner.last.From && now.Sub(ch.HeardAt) <= tuning.WitnessFor {
+			furthest = max(furthest, ch.Head)
+		}
+	}
+	store := b.relay.node.Store
+	if next := store.At(furthest); next != nil && store.Tip().Time.Sub(next.Time) > tuning.LateAtTakeover {
+		return next.Seq
+	}
+	return 0
 }
 
 func (b *Broadcaster) signer() chunk.Signer {

@@ -42,8 +42,8 @@ type evidence struct {
 type witness struct {
 	addr  netip.AddrPort
 	at    unit.Instant
-	nonce uint64 // of its Stalled, or zero if it only asked for a place
-	lacks uint64 // the first chunk that it does not have whole, or zero
+	nonce uint64 // of its Stalled, or zero if it has sent none
+	lacks uint64 // the first chunk that it does not have whole, or zero if it only asked for a place
 }
 
 // noteEpoch takes signed word that a run has reached an epoch. A node that is outranked by it stands by.
@@ -96,14 +96,30 @@ func (b *Broadcaster) onStalled(now unit.Instant, from netip.AddrPort, m *wire.S
 	if err != nil {
 		return
 	}
-	w := witness{addr: from, at: now, nonce: m.Nonce, lacks: h.Seq}
-	if h.Marks&chunk.Last != 0 {
-		w.lacks++
-	}
+	w := witness{addr: from, at: now, nonce: m.Nonce, lacks: lackedAfter(h)}
 	if b.noteSlice(now, h); b.duty() == wire.Acting {
 		b.rally(now, w)
 	} else {
 		b.evidence.hear(w)
+	}
+}
+
+// lackedAfter returns the first chunk that is not whole at a peer with this newest slice.
+func lackedAfter(tip chunk.SliceHeader) uint64 {
+	if tip.Marks&chunk.Last != 0 {
+		return tip.Seq + 1
+	}
+	return tip.Seq
+}
+
+// hearChildren takes the node's own children as witnesses. They get nothing while it gets nothing, but
+// do not say so, because their parent is not silent. Just after it has stood down, they may be the whole audience.
+func (b *Broadcaster) hearChildren(tip chunk.SliceHeader) {
+	e := &b.evidence
+	for _, ch := range b.relay.down.Children.Progress() {
+		if ch.HeardAt.Sub(e.aliveAt) >= tuning.StalledAfter {
+			e.hear(witness{addr: ch.Addr, at: ch.HeardAt, lacks: lackedAfter(tip)})
+		}
 	}
 }
 
@@ -112,9 +128,9 @@ func (e *evidence) hear(w witness) {
 		e.accusedAt = w.at
 	}
 	e.witnesses = slices.DeleteFunc(e.witnesses, func(old witness) bool {
-		return w.at.Sub(old.at) > tuning.WitnessFor || old.addr == w.addr && (old.nonce == 0 || w.nonce != 0)
+		return w.at.Sub(old.at) > tuning.WitnessFor || old.addr == w.addr && (old.lacks == 0 || w.lacks != 0)
 	})
-	if len(e.witnesses) < maxWitnesses || w.nonce != 0 {
+	if len(e.witnesses) < maxWitnesses || w.lacks != 0 {
 		e.witnesses = append(e.witnesses[max(0, len(e.witnesses)+1-maxWitnesses):], w)
 	}
 }
@@ -123,7 +139,7 @@ func (e *evidence) hear(w witness) {
 func (e *evidence) confirming(now unit.Instant) (stalled, all int) {
 	for _, w := range e.witnesses {
 		if w.at > max(e.aliveAt, e.wokeAt) && now.Sub(w.at) <= tuning.WitnessFor {
-			if all++; w.nonce != 0 {
+			if all++; w.lacks != 0 {
 				stalled++
 			}
 		}
@@ -150,6 +166,7 @@ func (b *Broadcaster) causeToTakeOver(now unit.Instant) Cause {
 	e, p, values := &b.evidence, &b.partner, b.relay.node.Tuning
 	if tip := b.relay.node.Store.Tip(); tip != nil {
 		b.noteSlice(now, tip.SliceHeader)
+		b.hearChildren(tip.SliceHeader)
 	}
 	// A node that was frozen blames nobody before it has read what came meanwhile.
 	silence, awake := now.Sub(max(e.aliveAt, e.wokeAt)), now.Sub(e.wokeAt)
@@ -224,6 +241,10 @@ func (b *Broadcaster) resumeAt(now unit.Instant, why Cause) (lacked uint64, bega
 		if why != HandBack && w.at > e.aliveAt && w.lacks+1 == furthest {
 			lacked = w.lacks
 		}
+	}
+	// What was signed and reached no viewer must be signed again, unless viewers have got further since that was said.
+	if late := b.partner.last.Lacked; chunk.EpochOf(late) == e.epoch && late != 0 && furthest <= b.partner.last.Seq+2 {
+		lacked = min(lacked, late)
 	}
 	return lacked, last.Time.Add(time.Duration(int64(lacked-last.Seq-1)) * time.Second)
 }

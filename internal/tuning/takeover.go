@@ -17,6 +17,9 @@ const (
 	// A report counts for WitnessFor.
 	WitnessFor = time.Second
 
+	// If all children of the acting origin are over LateAtTakeover behind, a takeover goes on from what they have, not from what was signed.
+	LateAtTakeover = 500 * time.Millisecond
+
 	// After LoneWitnessAfter of silence, one peer's word is enough for a takeover: the others may have gone with the origin.
 	LoneWitnessAfter = 2 * time.Second
 	// The backup then waits SecondThought from that peer's first word, which is time for two round trips of beacons.

@@ -64,6 +64,9 @@ func (s *Sender) Defer() { s.deferred = true }
 // Deferred reports whether the Sender is still waiting for that chunk.
 func (s *Sender) Deferred() bool { return s.deferred }
 
+// Head returns the first slice that the child lacks, by its last report.
+func (s *Sender) Head() chunk.Pos { return s.head }
+
 // StartsAfter reports whether the stream begins later than the given slice, so that the child will never get it.
 func (s *Sender) StartsAfter(pos chunk.Pos) bool { return s.deferred || pos < s.first }
 

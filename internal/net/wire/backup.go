@@ -61,6 +61,8 @@ type Beacon struct {
 	// Addr is the sender's address for the link, and Observed is where it sees the receiver.
 	Addr, Observed netip.AddrPort
 	InLink         bool // the sender's link names the receiver
+	// Lacked is the first chunk that none of those children has whole, if they are all late. Otherwise it is zero.
+	Lacked uint64
 	Signature
 }
 
@@ -91,6 +93,7 @@ func (m *Beacon) fields(c *coder) {
 	c.addr(&m.Addr)
 	c.addr(&m.Observed)
 	c.flag(&m.InLink)
+	u64(c, &m.Lacked)
 }
 
 // Stalled tells both origins that a viewer gets nothing new.
