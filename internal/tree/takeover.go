@@ -243,8 +243,13 @@ func (b *Broadcaster) resumeAt(now unit.Instant, why Cause) (lacked uint64, bega
 		}
 	}
 	// What was signed and reached no viewer must be signed again, unless viewers have got further since that was said.
-	if late := b.partner.last.Lacked; chunk.EpochOf(late) == e.epoch && late != 0 && furthest <= b.partner.last.Seq+2 {
-		lacked = min(lacked, late)
+	other := &b.partner.last
+	unsent := other.Lacked
+	if unsent == 0 && why == OriginLeft && now.Sub(b.partner.chunkAt) < tuning.LateAtTakeover {
+		unsent = other.Seq // it stops at once, and no witness has had the time to say that the chunk's end is missing
+	}
+	if unsent != 0 && chunk.EpochOf(unsent) == e.epoch && furthest <= other.Seq+2 {
+		lacked = min(lacked, unsent)
 	}
 	return lacked, last.Time.Add(time.Duration(int64(lacked-last.Seq-1)) * time.Second)
 }
