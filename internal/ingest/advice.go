@@ -110,12 +110,15 @@ func pictureOverdue() health.Warning {
 		Advice: "Check the camera. If it takes long exposures, repeat frames: in OBS set Video > FPS to 30. With ffmpeg use -vf fps=30."}
 }
 
-// rateAdvice leaves a tenth of the declared rate for sound and framing.
 func rateAdvice(declaredMbps float64) string {
+	return SettingsFor(declaredMbps) + " Or raise the stream's rate on the console, which leaves room for fewer viewers."
+}
+
+// SettingsFor says how to set an encoder for a declared rate. It leaves a tenth for sound and framing.
+func SettingsFor(declaredMbps float64) string {
 	video, sound := int(math.Round(declaredMbps*900)), min(96, int(declaredMbps*64))
 	return fmt.Sprintf("In OBS set Output > Rate Control to CBR, Video Bitrate to %[1]d Kbps and Audio Bitrate to %[2]d. "+
-		"With ffmpeg use -b:v %[1]dk -maxrate %[1]dk -bufsize %[3]dk -b:a %[2]dk. "+
-		"Or restart the origin with a higher --stream, which leaves room for fewer viewers.", video, sound, video/2)
+		"With ffmpeg use -b:v %[1]dk -maxrate %[1]dk -bufsize %[3]dk -b:a %[2]dk.", video, sound, video/2)
 }
 
 func bitrateTooHigh(mbps, declaredMbps float64) health.Warning {

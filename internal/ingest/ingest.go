@@ -40,8 +40,8 @@ type Config struct {
 	Sink Sink
 	// Key is the stream key. SRT needs 10 to 79 characters.
 	Key string
-	// Rate is the stream's declared rate. The Sink enforces it; here it shapes the advice.
-	Rate   unit.Rate
+	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
+	Rate   func() unit.Rate
 	Health *health.Set
 	Log    *slog.Logger
 }
@@ -51,7 +51,7 @@ type Config struct {
 type Ingest struct {
 	*input   // the one that takes Config.Key
 	health   *health.Set
-	rate     unit.Rate
+	rate     func() unit.Rate
 	switcher switcher
 
 	adding sync.Mutex // held while the list of inputs is changed

@@ -42,7 +42,7 @@ const (
 
 // meter watches the chunks of one input, and raises and clears the warnings about it.
 type meter struct {
-	declared unit.Rate
+	declared func() unit.Rate
 	health   *inputHealth
 
 	mu       sync.Mutex
@@ -125,7 +125,7 @@ func (m *meter) chunk(facts chunkFacts) {
 	m.now.Mbps, m.now.PeakMbps = round(mbps(size, length)), round(peak)
 	m.now.FPS, m.now.KeyframeS = round(m.fps(facts.interval)), round(facts.gop.Duration().Seconds())
 
-	declared := m.declared.InMbps()
+	declared := m.declared().InMbps()
 	settled := len(m.window) >= meterSettle
 	m.health.Clear(codeOffline)
 	m.health.RaiseIf(settled && m.now.Mbps > declared*rateTolerance, bitrateTooHigh(m.now.Mbps, declared))

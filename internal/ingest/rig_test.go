@@ -51,7 +51,7 @@ type rig struct {
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t}
 	log := slog.New(slog.NewTextHandler(logWriter{r}, nil))
-	r.Ingest = New(Config{Sink: r, Key: testKey, Rate: 2 * unit.Mbps, Health: health.NewSet(log), Log: log})
+	r.Ingest = New(Config{Sink: r, Key: testKey, Rate: func() unit.Rate { return 2 * unit.Mbps }, Health: health.NewSet(log), Log: log})
 	return r
 }
 

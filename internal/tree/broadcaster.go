@@ -243,6 +243,19 @@ func (b *Broadcaster) SetEnded(ended bool, at unit.Instant) {
 	}
 }
 
+// Rate returns the stream's rate. A node that stands by has it from the acting origin, and would take over with it.
+func (b *Broadcaster) Rate() unit.Rate { return b.cfg.Rate }
+
+// SetRate changes the stream's rate, which viewers learn from the next slice. It reports false if the node stands by.
+func (b *Broadcaster) SetRate(rate unit.Rate) bool {
+	if b.origin == nil {
+		return false
+	}
+	b.cfg.Rate, b.origin.node.Rate, b.partner.sendAt = rate, rate, 0
+	b.origin.Slicer.SetRate(rate)
+	return true
+}
+
 // decide follows a decision that was made at the other origin.
 func (b *Broadcaster) decide(ended bool, at unit.Instant) {
 	if b.SetEnded(ended, at); b.cfg.OnDecision != nil {

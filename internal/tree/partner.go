@@ -147,7 +147,7 @@ func (b *Broadcaster) sendBeacon(now unit.Instant, to netip.AddrPort, echo uint6
 	}
 	m := &wire.Beacon{
 		From: b.cfg.Self, Stamp: uint64(now) + b.partner.mask, Echo: echo, Duty: b.duty(), Backup: b.cfg.Backup,
-		Run: b.clock.run, Time: now, Epoch: b.evidence.epoch, Upload: b.cfg.Upload, Children: uint16(children), Silence: b.Feed.silence(now),
+		Run: b.clock.run, Time: now, Epoch: b.evidence.epoch, Upload: b.cfg.Upload, Rate: b.cfg.Rate, Children: uint16(children), Silence: b.Feed.silence(now),
 		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, InStep: b.Feed.buffer.InStep(), Ended: b.ended(), Decided: b.cfg.Decided,
 		Addr: b.ownAddr(), Observed: to, InLink: slices.Contains(b.cfg.Origins, b.partner.linkAddr(b.cfg.Origins)),
 	}
@@ -240,7 +240,7 @@ func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.
 	if b.noteEpoch(now, m.Epoch); b.origin != nil {
 		return
 	}
-	now = b.setClock(now, m, trip)
+	now, b.cfg.Rate = b.setClock(now, m, trip), m.Rate
 	b.partner.heardAt, b.evidence.aliveAt = now, now
 	b.partner.dutyAt, b.partner.chunkAt = min(b.partner.dutyAt, now), min(b.partner.chunkAt, now)
 	if moved {

@@ -51,6 +51,12 @@ func Live(viewers, places int, stream unit.Rate) Advice {
 	return advise(viewers, stream, UsualServer, func(r unit.Rate) float64 { return float64(places) * (float64(stream) / float64(r)) })
 }
 
+// Keeps reports whether those who have a place surely keep it if the rate rises. Each line,
+// the origin's too, then feeds fewer in proportion, and may lose up to one more slot by rounding down.
+func Keeps(placed, spare int, from, to unit.Rate) bool {
+	return placed == 0 || float64(placed+spare)*float64(from)/float64(to)-float64(placed+1) >= float64(placed)
+}
+
 func advise(viewers int, stream, server unit.Rate, placesAt func(stream unit.Rate) float64) Advice {
 	places := int(placesAt(stream))
 	a := Advice{Viewers: viewers, Carried: min(places, viewers), Spare: max(places-viewers, 0)}

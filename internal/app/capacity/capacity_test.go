@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -48,5 +49,26 @@ func TestMistakesInUploadsAreNamed(t *testing.T) {
 		if _, err := ParseTiers(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestARateThatKeepsEveryoneHasASlotForEach(t *testing.T) {
+	random, kept := rand.New(rand.NewPCG(1, 2)), 0
+	for range 10_000 {
+		from := unit.Mbps.Times(0.3 + 2*random.Float64())
+		to, placed := from.Times(1+2*random.Float64()), 1+random.IntN(30)
+		var before, after int
+		for range placed + 1 {
+			upload := unit.Mbps.Times(8 * random.ExpFloat64())
+			before, after = before+slots(upload, from), after+slots(upload, to)
+		}
+		if Keeps(placed, before-placed, from, to) {
+			if kept++; after < placed {
+				t.Fatalf("%d viewers have %d slots at %v, and %d at %v", placed, before, from, after, to)
+			}
+		}
+	}
+	if kept < 3000 {
+		t.Errorf("only %d raises needed no confirmation", kept)
 	}
 }

@@ -68,6 +68,14 @@ func (s *Server) Guarded(pattern string, handler http.Handler) {
 // ErrNotSaved marks a control's error as the disk's fault, and not the request's.
 var ErrNotSaved = errors.New("it could not be saved")
 
+// Unconfirmed is a control's error if it would do harm, which the caller has yet to accept.
+type Unconfirmed struct{ error }
+
+// NeedsConfirming returns an Unconfirmed error that says what the harm is.
+func NeedsConfirming(format string, args ...any) error {
+	return Unconfirmed{fmt.Errorf(format, args...)}
+}
+
 // Control adds POST /control/NAME, which decodes its JSON body and calls act.
 // An empty body stands for {}. An error from act goes back as plain text.
 func Control[Body any](s *Server, name string, act func(Body) error) {
@@ -87,6 +95,8 @@ func Control[Body any](s *Server, name string, act func(Body) error) {
 		switch {
 		case errors.Is(err, ErrNotSaved):
 			http.Error(w, err.Error(), http.StatusInsufficientStorage)
+		case errors.As(err, new(Unconfirmed)):
+			http.Error(w, err.Error(), http.StatusConflict)
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		default:

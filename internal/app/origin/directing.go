@@ -23,19 +23,29 @@ import (
 func (o *origin) loadDirections() error {
 	var saved directions
 	if err := o.Dir.Load(programmeFile, &saved); errors.Is(err, datadir.ErrDamaged) {
-		o.Log.Warn("the title, markers and telescopes that were set on the console are lost", "err", err)
+		o.Log.Warn("the title, markers, telescopes and rate that were set on the console are lost", "err", err)
 		saved = directions{}
 	} else if err != nil {
 		return err
 	}
+	overridden := saved.RateFlag != 0 && (o.cfg.Title != saved.TitleFlag || o.cfg.StartsMS != saved.StartsFlag || o.cfg.Rate != saved.RateFlag)
 	if o.cfg.Title != saved.TitleFlag {
 		saved.TitleFlag, saved.Programme.Title = o.cfg.Title, o.cfg.Title
 	}
 	if o.cfg.StartsMS != saved.StartsFlag {
 		saved.StartsFlag, saved.Programme.StartsMS = o.cfg.StartsMS, o.cfg.StartsMS
 	}
+	if err := checkRate("the rate", saved.Rate, o.cfg.Upload); err != nil || o.cfg.Rate != saved.RateFlag {
+		saved.RateFlag, saved.Rate = o.cfg.Rate, o.cfg.Rate
+	} else if saved.Rate != o.cfg.Rate {
+		o.Log.Info("the stream's rate is the one that was set on the console", "mbps", saved.Rate.InMbps())
+	}
 	o.director = &director{dir: o.Dir, onAir: func() string { return o.ingest.OnAir() }}
 	o.director.now.Store(&saved)
+	if overridden {
+		// Otherwise a later start with the earlier flag would bring back what the console had set.
+		go o.director.change(func(*directions) error { return nil })
+	}
 	return nil
 }
 
@@ -64,7 +74,9 @@ func (o *origin) routeDirecting() {
 	httpapi.Control(o.Web, "announce", o.announce)
 	httpapi.Control(o.Web, "mark", o.mark)
 	httpapi.Control(o.Web, "unmark", o.unmark)
+	httpapi.Control(o.Web, "rate", o.setRate)
 	o.EachSecond(o.followOtherOrigin)
+	o.EachSecond(o.followRate)
 }
 
 func (o *origin) addTelescope(body named) error {

@@ -25,7 +25,7 @@ const (
 // dropReporter tells the operator why the origin drops seconds of the source: they
 // are too large, or they came all at once. It is safe for concurrent use.
 type dropReporter struct {
-	rate   unit.Rate // as declared
+	rate   func() unit.Rate // as declared
 	health *health.Set
 
 	mu                          sync.Mutex
@@ -66,8 +66,8 @@ func (j *dropReporter) cause(now time.Time) health.Warning {
 	w := health.Warning{Code: dropWarning, Severity: health.Critical}
 	switch {
 	case j.tooLarge(j.sizes):
-		w.Text = fmt.Sprintf("The source sends more than the declared %v Mbps, so seconds are dropped and viewers see gaps.", j.rate.InMbps())
-		w.Advice = "Lower the encoder's bitrate and cap it (CBR, or -maxrate and -bufsize), or restart with a higher --stream."
+		w.Text = fmt.Sprintf("The source sends more than the declared %v Mbps, so seconds are dropped and viewers see gaps.", j.rate().InMbps())
+		w.Advice = "Lower the encoder's bitrate and cap it (CBR, or -maxrate and -bufsize), or raise the stream's rate on the console."
 	case now.Sub(j.resumedAt) < backlogFor:
 		w.Text = "The source paused and then sent several seconds at once. Some were dropped, and viewers saw a gap."
 		w.Advice = "Check the encoder's computer, and the network between it and the origin."
@@ -84,11 +84,23 @@ func (j *dropReporter) tooLarge(sizes []int) bool {
 	if len(sizes) == 0 {
 		return false
 	}
-	second, sum := float64(j.rate.Bytes(time.Second)), 0
+	second, sum := float64(j.rate().Bytes(time.Second)), 0
 	for _, size := range sizes[:len(sizes)-1] {
 		sum += size
 	}
 	return float64(sum) > slicer.BudgetFactor*second*float64(len(sizes)-1) || float64(slices.Max(sizes)) > slicer.BudgetFactor*slicer.BudgetBurst.Seconds()*second
+}
+
+// sent returns the mean and the peak of the source's recent chunks, taking each as a second. They are zero until one is whole.
+func (j *dropReporter) sent(now time.Time) (mean, peak unit.Rate, sending bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	whole := j.sizes[:max(0, len(j.sizes)-1)]
+	for _, size := range whole {
+		rate := unit.RateOf(size, time.Second)
+		mean, peak = mean+rate/unit.Rate(len(whole)), max(peak, rate)
+	}
+	return mean, peak, now.Sub(j.beganAt) < quietFor
 }
 
 func newest(sizes []int, count int) []int { return sizes[max(0, len(sizes)-count):] }

@@ -35,7 +35,7 @@ func (o *origin) ingestURLs() ingestURLs {
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
 	o.ingest = ingest.New(ingest.Config{
-		Sink: o.source.newFeed(nil), Key: o.secrets.StreamKey, Rate: o.cfg.Rate, Health: o.Health, Log: o.Log,
+		Sink: o.source.newFeed(nil), Key: o.secrets.StreamKey, Rate: o.director.rate, Health: o.Health, Log: o.Log,
 	})
 	if !strings.EqualFold(o.cfg.RTMP, Off) {
 		listener, err := o.BindTCP(rtmpPort, o.cfg.RTMP)

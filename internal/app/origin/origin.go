@@ -4,7 +4,6 @@ package origin
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
@@ -71,7 +70,7 @@ type origin struct {
 
 // Run is the origin, until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cfg.check(); err != nil {
+	if err := checkRate("--stream", cfg.Rate, cfg.Upload); err != nil {
 		return err
 	}
 	if cfg.Backup != nil {
@@ -100,20 +99,6 @@ func Run(ctx context.Context, cfg Config) error {
 	o.EachSecond(o.watcher())
 	urls := o.ingestURLs()
 	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.Token})
-}
-
-const leastRate = 50 * unit.Kbps
-
-func (cfg Config) check() error {
-	if cfg.Rate < leastRate || cfg.Rate > chunk.MaxRate {
-		return fmt.Errorf("--stream must be from %v to %v Mbps", leastRate.InMbps(), chunk.MaxRate.InMbps())
-	}
-	// A slot takes a quarter more than the stream, for headers and repairs.
-	if least := cfg.Rate.Times(1.25); cfg.Upload < least {
-		return fmt.Errorf("--upload %vMbps cannot feed one viewer: a %v Mbps stream needs %v Mbps",
-			cfg.Upload.InMbps(), cfg.Rate.InMbps(), least.InMbps())
-	}
-	return nil
 }
 
 // openDisk puts a new key on disk before any link that names it is shown. The
@@ -154,7 +139,7 @@ func (o *origin) makeRoot() (err error) {
 			}
 		})
 	})
-	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.cfg.Rate, health: o.Health}}
+	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.rate, health: o.Health}}
 	err = o.NewPeer(peer.Config{
 		Key:    o.machineKey(),
 		Sink:   chunkSink(keep.Chunk),
@@ -162,7 +147,7 @@ func (o *origin) makeRoot() (err error) {
 		Origin: &tree.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
-			Rate:       o.cfg.Rate,
+			Rate:       o.director.rate(),
 			Began:      unit.Instant(o.Key.Made.UnixNano()),
 			Restarted:  !o.FreshKey,
 			Reserved:   o.record.reserved(),

@@ -15,6 +15,7 @@ import (
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/slicer"
 )
 
@@ -68,9 +69,11 @@ func (p programme) checkSize() error {
 type directions struct {
 	Programme  programme `json:"programme"`
 	Telescopes []string  `json:"telescopes,omitempty"` // those added on the console
+	Rate       unit.Rate `json:"rate_bps,omitempty"`   // the stream's
 	// The flags as they were last given. One wins over the console only when it has changed.
-	TitleFlag  string `json:"title_flag,omitempty"`
-	StartsFlag int64  `json:"starts_flag_ms,omitempty"`
+	TitleFlag  string    `json:"title_flag,omitempty"`
+	StartsFlag int64     `json:"starts_flag_ms,omitempty"`
+	RateFlag   unit.Rate `json:"rate_flag_bps,omitempty"`
 }
 
 // director holds the directions. It is safe for concurrent use.
@@ -88,6 +91,8 @@ type encodedNotes struct {
 	telescope string
 	text      []byte
 }
+
+func (d *director) rate() unit.Rate { return d.now.Load().Rate }
 
 // notes is tree.OriginConfig.Notes.
 func (d *director) notes() []byte {

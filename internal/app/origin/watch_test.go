@@ -54,7 +54,7 @@ func TestDroppedSecondsAreBlamedOnTheirCause(t *testing.T) {
 		"paused":                   {steady, {1, fits, 6 * time.Second}, {5, fits, time.Millisecond}},
 		"faster than real time":    {{30, fits, time.Second / 4}},
 	} {
-		j := dropReporter{rate: 2 * unit.Mbps, health: health.NewSet(slog.New(slog.DiscardHandler))}
+		j := dropReporter{rate: func() unit.Rate { return 2 * unit.Mbps }, health: health.NewSet(slog.New(slog.DiscardHandler))}
 		now := time.Now()
 		send := func(c chunks) {
 			for range c.count {

@@ -47,6 +47,7 @@ type Beacon struct {
 	Time        unit.Instant // on that run's clock
 	Epoch       uint32       // the highest that it knows of
 	Upload      unit.Rate
+	Rate        unit.Rate     // the stream's
 	Children    uint16        // other than the receiver
 	Silence     time.Duration // of its source, up to a minute
 
@@ -82,6 +83,7 @@ func (m *Beacon) fields(c *coder) {
 	u64(c, &m.Time)
 	u32(c, &m.Epoch)
 	c.rate(&m.Upload)
+	c.rate(&m.Rate)
 	u16(c, &m.Children)
 	c.millis(&m.Silence)
 	u64(c, &m.Seq)

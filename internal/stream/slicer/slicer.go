@@ -240,6 +240,9 @@ func (s *Slicer) End() {
 // Reopen takes End back.
 func (s *Slicer) Reopen() { s.cfg.Ended = false }
 
+// SetRate declares another rate, from the next slice on.
+func (s *Slicer) SetRate(rate unit.Rate) { s.cfg.Rate = rate }
+
 // Ended reports whether the broadcast has ended.
 func (s *Slicer) Ended() bool { return s.cfg.Ended }
 

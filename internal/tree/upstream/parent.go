@@ -65,7 +65,9 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 	}
 	head := store.Head()
 	if u.player.Add(now, slice) {
-		u.node.Rate, u.monitor.newSliceAt = slice.Rate, now
+		if u.monitor.newSliceAt = now; slice.Pos+1 >= store.End() { // a repair may be from before the rate changed
+			u.node.Rate = slice.Rate
+		}
 		u.down.Stored(now, slice)
 	}
 	if beat := l.feed.heartbeat; beat != nil && beat.Base > store.Head() && u.finder.maySkip(now) {

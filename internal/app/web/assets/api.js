@@ -3,6 +3,15 @@
 const STATUS_TIMEOUT_MS = 3000;
 const TIMEOUT_MS = 30000;
 
+/** An answer of umbra's that is an error. */
+export class Refusal extends Error {
+  /** @param {string} message @param {number} status the HTTP code */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
 /**
  * Sends a request and returns the response. A refusal is thrown with umbra's own words.
  * @param {string} path
@@ -21,7 +30,7 @@ export async function send(path, { body, token, timeoutMs = TIMEOUT_MS } = {}) {
     if (error.name === "TimeoutError") throw new Error("No answer came in time.");
     throw new Error("umbra does not answer. Is it still running?");
   });
-  if (!response.ok) throw new Error((await response.text()).trim() || response.statusText);
+  if (!response.ok) throw new Refusal((await response.text()).trim() || response.statusText, response.status);
   return response;
 }
 

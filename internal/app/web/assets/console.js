@@ -9,6 +9,7 @@ import { showDirecting } from "./directing.js";
 import { find, say, show, write } from "./dom.js";
 import { count, mbps, percent, plural, seconds } from "./format.js";
 import { offer } from "./forms.js";
+import { showRate } from "./rate.js";
 import { showTelescopes } from "./telescopes.js";
 import { showTreeTop } from "./treetop.js";
 import { showWarnings } from "./warnings.js";
@@ -117,6 +118,7 @@ followStatus((status) => {
   showControls(status);
   showTelescopes(status);
   showDirecting(status);
+  showRate(status);
   if (status) showLink(status.link);
   refreshCharts(status?.origin?.run);
 });

@@ -1,0 +1,30 @@
+// The console's control of the stream's rate.
+
+import { messageOf, Refusal } from "./api.js";
+import { control } from "./controls.js";
+import { find, write } from "./dom.js";
+import { confirmed, onSubmit, preset } from "./forms.js";
+
+/** The origin's answer to a change that may cost viewers their places. */
+const UNCONFIRMED = 409;
+
+const field = find("rate-mbps", HTMLInputElement);
+
+/** @param {Status | null} status */
+export function showRate(status) {
+  if (status?.stream_mbps) preset(field, String(status.stream_mbps));
+}
+
+onSubmit("rate", async () => {
+  const text = field.value.trim().replace(",", ".");
+  const rate = /\d$/.test(text) ? `${text} Mbps` : text;
+  try {
+    await control("rate", { rate });
+  } catch (error) {
+    if (!(error instanceof Refusal && error.status === UNCONFIRMED)) throw error;
+    write({ "rate-harm": messageOf(error) });
+    if (!await confirmed("rate-dialog")) return "The rate stays as it is.";
+    await control("rate", { rate, confirm: true });
+  }
+  return `The stream's rate is now ${rate}.`;
+});
