@@ -20,15 +20,13 @@ const noNames = "MAP * ~NOTFOUND, EXCLUDE *0, EXCLUDE *1, EXCLUDE *2, EXCLUDE *3
 
 const phoneAgent = "Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Mobile Safari/537.36"
 
-// firefoxSettings stop Firefox from calling its maker or showing a welcome. Sound may start without a click,
-// which stands for the one that lets Firefox relay. The rest lets a test's peers be on loopback.
+// firefoxSettings stop Firefox from calling its maker or showing a welcome. The last one lets a test's peers be on loopback.
 const firefoxSettings = `user_pref("network.dns.disabled", true);
 user_pref("network.captive-portal-service.enabled", false);
 user_pref("network.connectivity-service.enabled", false);
 user_pref("datareporting.policy.dataSubmissionEnabled", false);
 user_pref("browser.aboutwelcome.enabled", false);
 user_pref("browser.shell.checkDefaultBrowser", false);
-user_pref("media.autoplay.default", 0);
 user_pref("media.peerconnection.ice.loopback", true);
 `
 
