@@ -45,6 +45,7 @@ type Meter struct {
 	provedAt unit.Instant
 	best     unit.Rate // the highest figure so far
 	doubted  bool      // there is a reason to think that the present figure is too low
+	second   bool      // the next figure is a browser's second, which can only raise its first
 
 	headroom headroom
 }
@@ -201,7 +202,7 @@ func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	n := m.node
 	m.stop()
-	if m.viewer.HasChildren() {
+	if m.viewer.HasChildren() || m.second {
 		upload = max(upload, n.Uplink.Capacity()) // one bad round must not cost children their place
 	}
 	n.Uplink.Measured(upload, ample && n.Uplink.Limit == 0)
@@ -212,7 +213,7 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	if m.due = unit.Never; n.Slots() == 0 && n.MostChildren == nil || n.SlotsIn(upload, n.Tuning.SafeCost) == 0 || m.doubted {
 		m.repeatLater(now)
 	}
-	if first && !ample && n.Conns.NAT.Traits().Browser {
+	if m.second = first && !ample && n.Conns.NAT.Traits().Browser; m.second {
 		m.due = now.Add(tuning.BrowserRemeasure)
 	}
 	n.Rounds.Now(now)
