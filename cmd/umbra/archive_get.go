@@ -50,6 +50,22 @@ func newArchiveGet() *cobra.Command {
 	return cmd
 }
 
+// saveEdition never leaves a part of the file under its name: the next run would take that for another
+// edition, and the file that is there may be this command's SOURCE.
+func saveEdition(root *os.Root, content []byte, replace bool) error {
+	if old, err := root.ReadFile(edition.FileName); err == nil && bytes.Equal(old, content) {
+		return nil
+	} else if err == nil && !replace {
+		return fmt.Errorf("%s holds another edition: choose another folder, or use --replace", root.Name())
+	}
+	if err := root.WriteFile(partialEdition, content, 0o666); err != nil {
+		return err
+	}
+	return root.Rename(partialEdition, edition.FileName)
+}
+
+const partialEdition = ".umbra-edition.part"
+
 func (p *picked) download(dir string, replace bool) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
@@ -60,10 +76,7 @@ func (p *picked) download(dir string, replace bool) error {
 	}
 	defer root.Close()
 	if p.edition != nil {
-		if old, err := root.ReadFile(edition.FileName); err == nil && !replace && !bytes.Equal(old, p.edition.File) {
-			return fmt.Errorf("%s holds another edition: choose another folder, or use --replace", dir)
-		}
-		if err := root.WriteFile(edition.FileName, p.edition.File, 0o666); err != nil {
+		if err := saveEdition(root, p.edition.File, replace); err != nil {
 			return err
 		}
 	}
