@@ -2,7 +2,9 @@ package archive_test
 
 import (
 	"errors"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +54,36 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 	if status := s.origin.origin.Status(); status.Items != 2 {
 		t.Errorf("the revocation counts as an item: %+v", status)
 	}
+}
+
+func TestARevocationReachesAKeeperThatWasTakenForGone(t *testing.T) {
+	s := newSwarm(t, 2)
+	var cut atomic.Bool
+	s.addKeeper(func(h *host) {
+		h.wrap = func(c net.PacketConn) net.PacketConn { return muted{c, &cut} }
+	})
+	s.awaitKeepers(3)
+	s.addFrame(1000)
+	cut.Store(true)
+	s.await("it is gone from the roster", func() bool {
+		status := s.origin.origin.Status()
+		return status.Keepers <= 2 && status.Origin.Takers.Silent == 0
+	})
+	cut.Store(false)
+	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+}
+
+// muted sends nothing while it is cut.
+type muted struct {
+	net.PacketConn
+	cut *atomic.Bool
+}
+
+func (m muted) WriteTo(p []byte, to net.Addr) (int, error) {
+	if m.cut.Load() {
+		return len(p), nil
+	}
+	return m.PacketConn.WriteTo(p, to)
 }
 
 // registerAs goes straight to the origin, past any keeper's refusal.

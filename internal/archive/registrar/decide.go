@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,10 +39,24 @@ func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) error {
 		return err
 	}
 	present, _ := r.View(nil)
-	present = placement.Distinct(present[:min(len(present), 4*maxTold)])
-	if len(present) < placement.Quorum || len(r.sendEntry(ctx, present[:min(len(present), maxTold)], signed)) < placement.Quorum {
+	// After a pause or a partition, the roster shows keepers as absent that answer again.
+	if !r.tell(ctx, present, signed) && !r.tell(ctx, r.lastHeard(), signed) {
 		return ErrFewTold
 	}
 	r.checkpointer.sign(signed.Position())
 	return nil
+}
+
+// tell sends a record to the first hosts among the keepers, and reports whether three have it.
+func (r *Registrar) tell(ctx context.Context, keepers []*placement.Keeper, record catalogue.Signed) bool {
+	hosts := placement.Distinct(keepers[:min(len(keepers), 4*maxTold)])
+	return len(hosts) >= placement.Quorum && len(r.sendEntry(ctx, hosts[:min(len(hosts), maxTold)], record)) >= placement.Quorum
+}
+
+// lastHeard returns the keepers that count, however long they have been silent. The latest to be heard of comes first.
+func (r *Registrar) lastHeard() []*placement.Keeper {
+	keepers, _ := r.Roster.View(r.Now(), nil)
+	keepers = placement.Only(keepers, func(k *placement.Keeper) bool { return k.Open })
+	slices.SortStableFunc(keepers, func(a, b *placement.Keeper) int { return cmp.Compare(a.Silence, b.Silence) })
+	return keepers
 }
