@@ -24,6 +24,8 @@ const (
 	enoughCrowding = 18
 	usualCrowding  = 4
 	mostCrowding   = 10
+	// A peer that uses this share of its line can fill the queue by itself.
+	fillsQueue = 0.8
 )
 
 // A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
@@ -76,7 +78,10 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		if now.Sub(u.probedAt) < cutShowsIn {
 			reporter.crowding = 0 // probes overflow a short queue too
 		}
-		return reporter.crowding > 0 && !u.declared && !u.Yielding() && crowded(all) && u.yield(now), false
+		if reporter.crowding <= 0 || u.declared || u.Yielding() || !crowded(all) {
+			return false, false
+		}
+		return u.onCrowding(now, all, stream)
 	}
 	if now >= u.judgeAt {
 		u.look(now, all, parentQueue, stream)
@@ -86,6 +91,19 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		return false, false
 	}
 	congested = u.Congested(now, u.delivered, stream)
+	return congested, congested
+}
+
+// onCrowding gives way to another upload, unless the peer's own load is enough to fill the queue. It then cuts that, and gathers new evidence.
+func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.Rate) (lowered, congested bool) {
+	var load unit.Rate
+	for p := range all {
+		load, p.crowding = load+p.delivered, 0
+	}
+	if load < u.measured.Times(fillsQueue) {
+		return u.yield(now), false
+	}
+	congested = u.Congested(now, load, stream)
 	return congested, congested
 }
 

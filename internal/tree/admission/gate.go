@@ -118,21 +118,25 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
 		a.handed.decay(since / 2)
-		a.held = int(reserve * math.Sqrt(min(1, float64(totals.Viewers)/float64(max(1, t.Size)))))
+		share := math.Sqrt(min(1, float64(totals.Viewers)/float64(max(1, t.Size))))
+		// A server's children need more room than permits can bring here, so half the room that stays below counts towards theirs.
+		forServer := int(min(reserve, float64(max(t.Widest, tuning.ProbedSlots)-tuning.ProbedSlots)) * share)
+		below := min(forServer, max(0, int(totals.Room)-stock[class])/2)
+		a.held = int(reserve*share) - below
 		for _, n := range g.needs {
 			if n.class == class {
 				a.held += n.held
 			}
 		}
 		if people := int(totals.Viewers) + a.queue.length(); people > most {
-			most, g.spare = people, max(0, int(totals.Room)-a.held)
+			most, g.spare = people, max(0, int(totals.Room)-a.held-below)
 		}
 		if totals.Viewers == 0 && now >= a.askedUntil {
 			a.short, a.tight = false, false
 			continue
 		}
 		g.wanted |= class.Set()
-		low := 2*a.held + tuning.ShortMargin
+		low := 2*a.held - (forServer - below) + tuning.ShortMargin
 		demand[class] += float64(2 * low)
 		if a.judge(now, stock[class], low, totals); a.short {
 			p.Short |= class.Set()

@@ -115,7 +115,7 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 // believe returns what of a child's summary the node accepts. A child that failed its audit counts as a leaf.
 func (au *auditor) believe(ch *child, s *wire.Summary) *wire.Summary {
 	a, most := &ch.audit, ch.link.shown.Times(tuning.AuditSlack)
-	a.claim = s.Rank.Upload
+	a.claim = min(s.Rank.Upload, au.node.Rate.Times(au.node.Tuning.SafeCost*tuning.ProbedSlots)) // no burst shows more
 	if !a.failed && (!a.tested() || a.claim <= most) {
 		return s
 	}

@@ -104,7 +104,8 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	free := cs.free(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	switch {
 	case m.Intent == wire.Join:
-		needed := now < cs.neededUntil && r.node.Position.Short != 0 && m.Rank.Slots == 0
+		// A relay whose displaced peer has not come may have to give its place back, and then its children would lose theirs.
+		needed := now < max(cs.neededUntil, cs.heldUntil) && r.node.Position.Short != 0 && m.Rank.Slots == 0
 		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
