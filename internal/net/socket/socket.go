@@ -154,7 +154,7 @@ func (s *Socket) ShareQUICLimit(bytes int) bool {
 func (s *Socket) Traffic() int64 { return s.traffic.Load() + s.shared.traffic.Load() }
 
 func (s *Socket) count(train []byte, segment int) {
-	s.traffic.Add(int64(Cost(len(train), (len(train)+segment-1)/max(segment, 1))))
+	s.traffic.Add(int64(Cost(len(train), max(1, (len(train)+segment-1)/max(segment, 1)))))
 }
 
 // TakeQUICSent returns the bytes that QUIC has sent since the last call.

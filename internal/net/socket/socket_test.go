@@ -226,3 +226,13 @@ func BenchmarkQUIC(b *testing.B) {
 		})
 	}
 }
+
+func TestAnEmptyDatagramCountsAsItsHeaders(t *testing.T) {
+	server, got := serve(t, "127.0.0.1:0")
+	client, _ := serve(t, "127.0.0.1:0")
+	client.Write(Path{Remote: server.Addr()}, nil)
+	client.Write(Path{Remote: server.Addr()}, []byte{1})
+	if <-got; server.Traffic() != int64(Cost(1, 2)) {
+		t.Errorf("counted %d bytes, not %d", server.Traffic(), Cost(1, 2))
+	}
+}
