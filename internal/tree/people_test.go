@@ -121,7 +121,7 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 	t.Parallel()
 	for want, rates := range map[tree.WaitCause]struct{ source, download unit.Rate }{
 		upstream.ForSource:   {8 * streamRate, 100 * streamRate},
-		upstream.ForDownload: {streamRate, streamRate / 5},
+		upstream.ForDownload: {streamRate, streamRate / 4}, // with a third, it plays some of the chunks
 	} {
 		w := newInternet(t)
 		w.broadcast(10, rates.source, nil)
