@@ -66,6 +66,9 @@ func (l *log) sent(from, to *host, p *wire.Packet) {
 		l.add("verdict", to, "the origin tells %s to upgrade", b)
 	case *wire.Welcome:
 		l.add("verdict", to, "%s asks %s %s: %s", b, title(a), to.question, verdicts[m.Verdict])
+		if m.Verdict != wire.Referred {
+			l.add("full-answer", to, "%s answers %s in full", title(a), b)
+		}
 		l.named(from, to, m.Offers)
 	case *wire.Attach:
 		from.asked[to] = m.Intent
