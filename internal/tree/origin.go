@@ -155,15 +155,11 @@ func (o *Origin) signTime(now unit.Instant) unit.Instant {
 
 func (o *Origin) countPeople(now unit.Instant) {
 	o.census.Round(now)
-	o.census.Settle(now, o.onAir(), wire.MaxCount)
+	o.census.Settle(now, o.onAir())
 	o.watching = 0
-	if people := o.people(now); people != nil {
+	if people := o.census.People(now); people != nil {
 		o.watching = people.Watching
 	}
-}
-
-func (o *Origin) people(now unit.Instant) *wire.People {
-	return o.census.People(now, wire.MaxCount)
 }
 
 // bulletin returns what is true now.
@@ -240,7 +236,7 @@ func (o *Origin) Status(now unit.Instant) Status {
 		s.State = playout.Live
 	}
 	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
-	s.Origin.People, s.Audience = o.people(now), int(o.watching)
-	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now, wire.MaxCount), o.reached
+	s.Origin.People, s.Audience = o.census.People(now), int(o.watching)
+	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
 	return s
 }

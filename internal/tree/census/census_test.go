@@ -26,11 +26,8 @@ func TestLostAndRepeatedMessagesAndAMoveCountOnce(t *testing.T) {
 
 	relay.Receive(&child, &wire.Count{Tallies: []wire.Tally{{Second: secondOf(start), People: wire.People{Watching: 5, Behind: 2}}}})
 	total.Receive(start, &fromNew, relay.Send(&newParent, noChildren, false))
-	if got, want := *total.People(start.Add(time.Second), 100), (wire.People{Watching: 6, Behind: 2}); got != want {
+	if got, want := *total.People(start.Add(time.Second)), (wire.People{Watching: 6, Behind: 2}); got != want {
 		t.Errorf("counted %+v, not %+v", got, want)
-	}
-	if got := total.People(start.Add(time.Second), 3); got.Watching != 3 {
-		t.Errorf("believed in %+v where there can be 3", got)
 	}
 }
 
@@ -45,11 +42,11 @@ func TestALargeCrowdOutsideTheTreeIsCountedToOnePercent(t *testing.T) {
 			total.ReceiveAsk(start, &wire.Ask{Waiter: waiter})
 		}
 	}
-	p := total.People(start, wire.MaxCount)
+	p := total.People(start)
 	if math.Abs(float64(p.Behind)/crowd-1) > 0.01 || math.Abs(float64(p.Queued)/crowd-1) > 0.01 {
 		t.Errorf("counted %+v, with %d behind and as many queued", p, crowd)
 	}
-	if left := total.People(start.Add(5*time.Second), wire.MaxCount); *left != (wire.People{}) {
+	if left := total.People(start.Add(5*time.Second)); *left != (wire.People{}) {
 		t.Errorf("5 s after all have gone, the origin counts %+v", left)
 	}
 }

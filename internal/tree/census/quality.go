@@ -51,14 +51,13 @@ type ledger struct {
 }
 
 // Settle must be called at each round. Nothing is owed for a second in which the origin had no source.
-// No more than most admitted viewers are believed.
-func (t *Total) Settle(now unit.Instant, onAir bool, most uint32) {
+func (t *Total) Settle(now unit.Instant, onAir bool) {
 	l, second := &t.ledger, secondOf(now)
 	oldest := second - tuning.CountSeconds + 1
 	for l.next = max(l.next, oldest-RecentSeconds); l.next < oldest; l.next++ {
 		var closed Seconds
 		if second-l.next < wire.MaxTallies { // older ones have lost their place
-			closed = t.secondsOf(l.next, most)
+			closed = t.secondsOf(l.next)
 		}
 		l.closed[l.next%RecentSeconds] = closed
 		l.total.add(closed)
@@ -68,8 +67,8 @@ func (t *Total) Settle(now unit.Instant, onAir bool, most uint32) {
 	}
 }
 
-func (t *Total) secondsOf(second, most uint32) Seconds {
-	p := t.tallyOf(second, most)
+func (t *Total) secondsOf(second uint32) Seconds {
+	p := t.tallyOf(second)
 	people := uint64(admitted(p.People))
 	// What was lost is reported later, perhaps after the source has stopped.
 	s := Seconds{Lost: min(uint64(p.Lost), people*uint64(MostLostAtOnce))}
@@ -80,7 +79,7 @@ func (t *Total) secondsOf(second, most uint32) Seconds {
 }
 
 // Quality returns what the audience has reported. The lags are those of the fullest recent second.
-func (t *Total) Quality(now unit.Instant, most uint32) Quality {
+func (t *Total) Quality(now unit.Instant) Quality {
 	l, newest := &t.ledger, secondOf(now)
 	q := Quality{Total: l.total}
 	var fullest wire.Tally
@@ -88,8 +87,8 @@ func (t *Total) Quality(now unit.Instant, most uint32) Quality {
 		if second < l.next {
 			q.Recent.add(l.closed[second%RecentSeconds])
 		} else if current(second, newest) {
-			q.Recent.add(t.secondsOf(second, most))
-			if p := t.tallyOf(second, most); admitted(p.People) >= admitted(fullest.People) {
+			q.Recent.add(t.secondsOf(second))
+			if p := t.tallyOf(second); admitted(p.People) >= admitted(fullest.People) {
 				fullest = p
 			}
 		}

@@ -59,14 +59,13 @@ func (t *Total) addBatch(now unit.Instant, b wire.Batch) {
 // People returns the figures of the fullest recent second, or nil if the origin has not listened for long enough to know them.
 // Those who are cut off take longest to be heard from, so a young second is used only if neither watching nor behind is lower.
 // The queue reports at a pace of its own, so its fullest second is chosen separately.
-// Peers may lie, so no more than most of them are believed to be watching, or behind.
-func (t *Total) People(now unit.Instant, most uint32) *wire.People {
+func (t *Total) People(now unit.Instant) *wire.People {
 	if t.stalled(now) || now.Sub(t.listenedFrom) < tuning.CountLife {
 		return nil
 	}
 	var best wire.People
 	for second := secondOf(now.Add(-tuning.CountLife)) + 1; second <= secondOf(now); second++ {
-		p := t.tallyOf(second, most).People
+		p := t.tallyOf(second).People
 		settled := now.Sub(unit.Instant(second)*unit.Instant(time.Second)) >= min(CrowdPause(admitted(p)), tuning.OrphanRetry)+tuning.CountTravel
 		if settled && admitted(p) >= admitted(best) || p.Watching >= best.Watching && p.Behind >= best.Behind {
 			best.Watching, best.Behind = p.Watching, p.Behind
@@ -78,13 +77,13 @@ func (t *Total) People(now unit.Instant, most uint32) *wire.People {
 
 func admitted(p wire.People) uint32 { return p.Watching + p.Behind }
 
-func (t *Total) tallyOf(second, most uint32) wire.Tally {
+func (t *Total) tallyOf(second uint32) wire.Tally {
 	p := *t.fromTree.of(second)
 	if d := &t.direct[second%wire.MaxTallies]; d.second == second {
 		p.Watching, p.Behind, p.Queued = p.Watching+rounded(d.watching), p.Behind+rounded(d.behind), p.Queued+rounded(d.queued)
 		p.Lost, p.LagSum, p.MaxLag = p.Lost+rounded(d.lost), p.LagSum+time.Duration(min(d.lagSum, float64(mostLagSum))), max(p.MaxLag, d.maxLag)
 	}
-	p.Watching, p.Behind = min(p.Watching, most), min(p.Behind, most)
+	p.Watching, p.Behind = min(p.Watching, wire.MaxCount), min(p.Behind, wire.MaxCount)
 	return p
 }
 
