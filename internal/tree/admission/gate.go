@@ -105,7 +105,7 @@ func (g *Gate) want(class wire.ReachClass, until unit.Instant) {
 // and chance departures grow with the square root of the crowd. The origin's own children need none.
 func (g *Gate) reserve(t *wire.Totals, ownChildren int) float64 {
 	exposed := float64(max(0, int(t.Size)-ownChildren))
-	return min(g.values.MostReserve*exposed, float64(t.Widest)+g.values.ReserveRoots*math.Sqrt(min(exposed, tuning.ReserveCrowd)))
+	return min(g.values.MostReserve*exposed, float64(min(t.Widest, tuning.MaxSlots))+g.values.ReserveRoots*math.Sqrt(min(exposed, tuning.ReserveCrowd)))
 }
 
 // round judges each class's room, and adds the permits that the origin wants to demand.
