@@ -46,7 +46,7 @@ func TestALargeCrowdOutsideTheTreeIsCountedToOnePercent(t *testing.T) {
 	if math.Abs(float64(p.Behind)/crowd-1) > 0.01 || math.Abs(float64(p.Queued)/crowd-1) > 0.01 {
 		t.Errorf("counted %+v, with %d behind and as many queued", p, crowd)
 	}
-	if left := total.People(start.Add(5*time.Second)); *left != (wire.People{}) {
+	if left := total.People(start.Add(5 * time.Second)); *left != (wire.People{}) {
 		t.Errorf("5 s after all have gone, the origin counts %+v", left)
 	}
 }
