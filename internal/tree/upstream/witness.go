@@ -16,19 +16,26 @@ type witness struct {
 	exempt bool // the viewer is one of the origins
 	nonce  uint64
 	sentAt unit.Instant
+	// topAt is when the viewer was last next to the origin. If the stream stopped about then, it stays
+	// a witness under another parent. Otherwise orphans that adopt each other would leave too few to confirm.
+	topAt unit.Instant
 }
 
 // testify reports a stall, and returns when to call it next.
 func (u *Upstream) testify(now unit.Instant) unit.Instant {
 	w, n, tip := &u.witness, u.node, u.node.Store.Tip()
 	after, every := tuning.StalledAfter, tuning.StalledEvery
-	if n.Position.Depth() > 1 {
+	since := u.monitor.newSliceAt
+	if n.Position.Depth() == 1 {
+		w.topAt = now
+	}
+	deep := n.Position.Depth() > 1 && since.Sub(w.topAt) > tuning.StalledAfter
+	if deep {
 		after, every = tuning.DeepStalledAfter, tuning.DeepStalledEvery
 	}
-	if !u.player.TwoOrigins || w.exempt || tip == nil || n.Quitting || n.Position.Depth() > 1 && u.monitor.trouble != silent {
+	if !u.player.TwoOrigins || w.exempt || tip == nil || n.Quitting || deep && u.monitor.trouble != silent {
 		return unit.Never
 	}
-	since := u.monitor.newSliceAt
 	every = min(max(every, w.sentAt.Sub(since)/8), tuning.LastStalledEvery)
 	if due := max(since.Add(after), w.sentAt.Add(every), n.Rounds.DrainUntil()); now < due {
 		return due
