@@ -47,3 +47,6 @@ The answer to that same message tells each where the new root is.
 | Random schedules | An origin restarted alone on a wrong clock and outranked the other. Viewers were sent 4 s that they had. | A time that fits no chunk means "start at live", and a viewer gives up a chunk that may be a repeat. |
 | A backup that is cut off alone | It reported its own stall to its own address in the link, and took over. | An origin is no witness. |
 | A hand-back under load | It began at the very end of a chunk, so the new origin's children lost that chunk's last slices. | It waits 300 ms. |
+| The independent check, with a second takeover 3 s after the first | The origin that had stood down still fed everybody, so no viewer was next to the dead one. The takeover took 4 s, and a second was lost. | Its own children count as witnesses. |
+| The same run | Viewers were then 3 s late, and the next takeover went on from what had been signed. They lost those 3 s. | Beacons say what all the children lack. |
+| The same check, with a stop 0.1 s after a chunk | The origin ended before that chunk's last slices had left, and every viewer lost it. | The backup signs that chunk again. |

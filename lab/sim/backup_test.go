@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 
 	"umbra/lab/scenario"
@@ -52,6 +53,20 @@ func TestTwoOriginsLoseNothing(t *testing.T) {
 				t.Errorf("%d takeovers, want %d", r.Takeovers, takeovers)
 			}
 		})
+	}
+}
+
+// A chunk ends at 12 s, and its last slices are still on their way.
+func TestAnOriginThatQuitsJustAfterAChunkCostsNothing(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	s, err := scenario.Parse(fmt.Appendf(nil, strings.Replace(withBackup, "12.4", "12.01", 1), `who = "origin", do = "quit"`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := play(t, s, Options{Workers: 1}); r.ViolationCount > 0 || r.LostAdmitted > 0 {
+		r.WriteSummary(t.Output())
+		t.Fail()
 	}
 }
 
