@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
@@ -108,7 +109,7 @@ func (v *View) Page(ctx context.Context, q catalogue.Query) (items []catalogue.I
 		if err != nil {
 			return nil, first, err
 		}
-		more, err := v.verify(q.Filter, page)
+		more, err := v.verify(q, page)
 		if err != nil {
 			return nil, first, err
 		}
@@ -145,7 +146,7 @@ func (v *View) All(ctx context.Context, q catalogue.Query) iter.Seq2[catalogue.I
 		})
 		for whole := false; !whole; {
 			page, ok := task.Recv(ctx, pages)
-			items, err := v.verify(q.Filter, page)
+			items, err := v.verify(q, page)
 			if !ok {
 				fetching.Wait()
 				err = cmp.Or(ctx.Err(), failure)
@@ -185,14 +186,17 @@ func (v *View) fetch(ctx context.Context, q catalogue.Query) (catalogue.Page, er
 	return page, err
 }
 
-func (v *View) verify(filter catalogue.Filter, page catalogue.Page) ([]catalogue.Item, error) {
-	matcher, tooLarge := filter.Matcher()
+func (v *View) verify(q catalogue.Query, page catalogue.Page) ([]catalogue.Item, error) {
+	matcher, tooLarge := q.Filter.Matcher()
 	entries, err := catalogue.OpenAll(page.Entries, v.remote.Endpoint.Broadcast)
 	if err = cmp.Or(tooLarge, err); err != nil {
 		return nil, err
 	}
 	items, err := page.Items(entries)
-	if slices.ContainsFunc(items, func(it catalogue.Item) bool { return !matcher.Matches(it) }) {
+	folder := catalogue.NormalName(strings.TrimPrefix(q.Folder, "/"))
+	if slices.ContainsFunc(items, func(it catalogue.Item) bool {
+		return !matcher.Matches(it) || folder != "" && !strings.HasPrefix(catalogue.NormalName(it.Path()), folder)
+	}) {
 		err = errors.New("the keeper's page has files that were not asked for")
 	}
 	return items, err
