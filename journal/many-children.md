@@ -32,4 +32,7 @@ Each turn looked at them twice more, for pulses and for waiting slices.
 On the idle machine, 5cdfc11 fed 1,500 children at 1,995, 2,156 and 2,158 for each core, which is two thirds of the limit. The rest is spread thinly over reports,
 heartbeats, encoding and the relay's own stream. The connection table is still searched in full, but only for a dial or an introduction, and it did not show in the profile.
 
+Two ten-minute runs fed 400 children on other machines. The second is in [the figures](../docs/figures.md). In the first, the children were of an older
+build than the relay. They lost no chunk, but lag p99 was 3.2 s and one child's picture had stopped. The cause was not found.
+
 A child's turn also depends on whether it is leaving. The heap sees that up to one slice late, which changed no transcript.
