@@ -3,7 +3,7 @@
 import { followStatus } from "./api.js";
 import { say, show, write } from "./dom.js";
 import { count, mbps, plural } from "./format.js";
-import { showSettings } from "./settings.js";
+import { showSettings, token } from "./settings.js";
 import { showWarnings } from "./warnings.js";
 
 /** @type {Record<State, [label: string, tone: Tone]>} */
@@ -33,4 +33,4 @@ followStatus((status) => {
     "entry": status.reach === "open" ? `The operator can name this relay in the link, with --entry ${status.addr}` : "",
   });
   show({ "keeper-link": !!status.archive?.keeper });
-});
+}, token);
