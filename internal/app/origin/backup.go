@@ -50,12 +50,12 @@ func withNew(list, more []invite.Address) []invite.Address {
 }
 
 // ownAddr returns this origin's first address, or zero. A backup's is the first that it adds to the link, if it adds any.
-func (o *origin) ownAddr() netip.AddrPort {
+func (o *origin) ownAddr(ctx context.Context) netip.AddrPort {
 	own := o.Link.Origins
 	if o.cfg.Backup != nil {
 		own = own[len(o.cfg.Backup.Origins):]
 	}
-	if addrs, _ := invite.Resolve(context.Background(), own[:min(1, len(own))]); len(addrs) > 0 {
+	if addrs, _ := invite.Resolve(ctx, own[:min(1, len(own))]); len(addrs) > 0 {
 		return addrs[0]
 	}
 	return netip.AddrPort{}

@@ -159,7 +159,7 @@ func (o *origin) makeRoot() (err error) {
 			Notes:      o.director.notes,
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
-		}, Addr: o.ownAddr(), Fingerprint: fingerprint, OnDecision: o.followDecision, OnDuty: o.changeDuty},
+		}, Addr: o.ownAddr(starting), Fingerprint: fingerprint, OnDecision: o.followDecision, OnDuty: o.changeDuty},
 	})
 	o.source.peer = o.Peer
 	return err
