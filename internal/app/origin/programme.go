@@ -27,6 +27,8 @@ const (
 	usualAnnouncement, longestAnnouncement   = 30 * time.Second, time.Hour
 	// roomForTelescope is kept free in the notes for the name of whichever telescope is on air.
 	roomForTelescope = 200
+	// The start of 1970 stands for no time, and the archive's nanoseconds run out in 2262.
+	firstYear, lastYear = 1971, 2261
 )
 
 // programme is what the operator tells the audience. Its JSON travels in the stream's notes. Times are Unix milliseconds on the origin's clock.
@@ -143,9 +145,14 @@ func ParseTime(text string) (int64, error) {
 		return 0, nil
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		if t, err := time.Parse(layout, strings.TrimSuffix(text, "TUTC")); err == nil {
-			return t.UnixMilli(), nil
+		t, err := time.Parse(layout, strings.TrimSuffix(text, "TUTC"))
+		if err != nil {
+			continue
 		}
+		if t.Year() < firstYear || t.Year() > lastYear {
+			return 0, fmt.Errorf("the year must be from %d to %d", firstYear, lastYear)
+		}
+		return t.UnixMilli(), nil
 	}
 	return 0, errors.New("that is not a time such as 2027-08-02 10:05, in UTC, or 2027-08-02T12:05+02:00")
 }
