@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,7 +28,12 @@ func newSiteCommand() *cobra.Command {
 	cmd.MarkFlagRequired("out")
 	gateway := addParsedFlag(cmd, "gateway", "", site.ParseGateway, "the `URL` of an HLS gateway, for browsers that cannot run umbra")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		var cfg site.Config
+		if *out == "" {
+			return errors.New("--out needs a folder")
+		}
+		cfg := site.Config{LeftOut: func(err error) {
+			cmd.PrintErrf("umbra: the page lacks part of the link, so write it again once these names can be looked up:\n%v\n", err)
+		}}
 		if cfg.Link, err = invite.Parse(args[0]); err != nil {
 			return err
 		}

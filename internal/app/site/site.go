@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"umbra/internal/app/web"
 	"umbra/internal/net/invite"
@@ -39,6 +40,8 @@ type Config struct {
 	Link invite.Link
 	// Gateway, if not nil, is an HLS playlist for browsers that cannot run umbra.
 	Gateway *url.URL
+	// LeftOut, if not nil, is told of names in the link that have no address, which the page then lacks.
+	LeftOut func(error)
 }
 
 // broadcast is what the page is told. A browser cannot look up a name, so these are IP addresses.
@@ -118,15 +121,36 @@ func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
 		b.Gateway = cfg.Gateway.String()
 	}
 	resolve := func(addresses []invite.Address) []netip.AddrPort {
-		found, failure := invite.Resolve(ctx, addresses)
-		err = errors.Join(err, failure)
-		return append([]netip.AddrPort{}, found...)
+		found, failure := resolveEach(ctx, addresses)
+		if len(found) == 0 {
+			err = errors.Join(err, failure)
+		} else if failure != nil && cfg.LeftOut != nil {
+			cfg.LeftOut(failure)
+		}
+		return found
 	}
 	b.Origins, b.Entries, b.Keepers = resolve(cfg.Link.Origins), resolve(cfg.Link.Entries), resolve(cfg.Link.Keepers)
 	if err != nil {
 		err = fmt.Errorf("a browser cannot look up the names in the link, and neither can this computer: %w", err)
 	}
 	return b, err
+}
+
+// resolveEach waits for every name, because the page keeps the answers for good. It returns what it has found even with an error.
+func resolveEach(ctx context.Context, addresses []invite.Address) ([]netip.AddrPort, error) {
+	answers, failures := make([][]netip.AddrPort, len(addresses)), make([]error, len(addresses))
+	var lookups sync.WaitGroup
+	for i := range addresses {
+		lookups.Go(func() { answers[i], failures[i] = invite.Resolve(ctx, addresses[i:i+1]) })
+	}
+	lookups.Wait()
+	found := []netip.AddrPort{}
+	for _, addr := range slices.Concat(answers...) {
+		if !slices.Contains(found, addr) {
+			found = append(found, addr)
+		}
+	}
+	return found, errors.Join(failures...)
 }
 
 var (

@@ -2,7 +2,10 @@ package site
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +53,21 @@ func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 		if strings.Contains(page, `="/`) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 2 {
 			t.Errorf("the page has an absolute path, no origin or a stray tag:\n%s", page)
 		}
+	}
+}
+
+func TestANameThatThePageLacksIsReported(t *testing.T) {
+	net.DefaultResolver.PreferGo = true
+	net.DefaultResolver.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no name server") }
+	var leftOut error
+	origins := []invite.Address{{Host: "192.0.2.1", Port: 7400}, {Host: "spare.invalid", Port: 7400}}
+	cfg := Config{Link: invite.Link{Key: make([]byte, 32), Origins: origins}, LeftOut: func(err error) { leftOut = err }}
+	if b, err := describe(t.Context(), cfg); err != nil || len(b.Origins) != 1 || leftOut == nil || !strings.Contains(leftOut.Error(), "spare.invalid") {
+		t.Errorf("the page has %v (%v), and the report is %v", b.Origins, err, leftOut)
+	}
+	cfg.Link.Origins = origins[1:]
+	if _, err := describe(t.Context(), cfg); err == nil {
+		t.Error("a page with no origin was made")
 	}
 }
 
