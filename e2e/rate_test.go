@@ -16,9 +16,10 @@ var halfRate = strings.Fields("-b:v 900k -maxrate 900k -bufsize 450k -b:a 64k")
 // rateStatus is the part of /status that a change of rate moves.
 type rateStatus struct {
 	State      string
+	WaitingFor string  `json:"waiting_for"`
 	StreamMbps float64 `json:"stream_mbps"`
 	Counters   struct{ Chunks, Gaps int }
-	Origin     struct{ Watching, Spare int }
+	Origin     struct{ Watching, Behind, Queue, Spare int }
 	Encoder    struct{ Mbps float64 }
 }
 
@@ -55,6 +56,13 @@ func playOn(t *testing.T, chunks int, viewers ...*node) {
 	}
 }
 
+// publishAtHalfRate starts an encoder, and waits until the origin has seen that it fits 1 Mbps.
+func publishAtHalfRate(t *testing.T, origin *node) {
+	t.Helper()
+	publish(t, origin.RTMPURL, halfRate...)
+	eventually(t, "the encoder to fit", func() bool { mbps := origin.rated().Encoder.Mbps; return mbps > 0 && mbps < 1.02 })
+}
+
 func TestHalvingTheRateLetsTheQueueIn(t *testing.T) {
 	t.Parallel()
 	// At 2 Mbps the origin feeds two and no viewer feeds any. At 1 Mbps it feeds four, and each viewer one.
@@ -76,8 +84,7 @@ func TestHalvingTheRateLetsTheQueueIn(t *testing.T) {
 	}
 
 	encoder.stop()
-	publish(t, origin.RTMPURL, halfRate...)
-	eventually(t, "the encoder to fit", func() bool { mbps := origin.rated().Encoder.Mbps; return mbps > 0 && mbps < 1.02 })
+	publishAtHalfRate(t, origin)
 	console.enter("rate-mbps", "1")
 	console.waitText("rate-result", "is now 1 Mbps")
 	console.look("console-rate")
@@ -97,7 +104,7 @@ func TestHalvingTheRateLetsTheQueueIn(t *testing.T) {
 }
 
 // startAtHalfRate starts a show at 1 Mbps, with a viewer for each upload. raiseEncoder doubles the encoder's bitrate.
-func startAtHalfRate(t *testing.T, uploads ...string) (origin *node, viewers []*node, raiseEncoder func()) {
+func startAtHalfRate(t *testing.T, uploads ...string) (origin *node, viewers []*node, raiseEncoder func() (stop func() int)) {
 	origin = startOrigin(t, "--upload", "5.5Mbps", "--stream", "1Mbps")
 	encoder := publish(t, origin.RTMPURL, halfRate...)
 	for i, upload := range uploads {
@@ -105,9 +112,9 @@ func startAtHalfRate(t *testing.T, uploads ...string) (origin *node, viewers []*
 		viewers[i].waitState("live")
 	}
 	eventually(t, "the audience to be counted", func() bool { return origin.rated().Origin.Watching == len(uploads) })
-	return origin, viewers, func() {
+	return origin, viewers, func() func() int {
 		encoder.stop()
-		publish(t, origin.RTMPURL)
+		return publish(t, origin.RTMPURL).stop
 	}
 }
 
@@ -130,14 +137,37 @@ func TestAConfirmedRaiseKeepsTheStreamForAllWhoStillFit(t *testing.T) {
 	console.enter("rate-mbps", "2")
 	console.click(`#rate-dialog [value="yes"]`)
 	origin.waitRate(2)
-	raiseEncoder()
-	eventually(t, "five to say that they are behind", func() bool {
-		viewers = slices.DeleteFunc(viewers, func(n *node) bool { return n.status().State == "behind" })
-		return len(viewers) <= 2
-	})
-	if playOn(t, 4, viewers...); len(viewers) != 2 {
-		t.Errorf("%d kept the stream, and the origin can feed 2", len(viewers))
+	stopEncoder := raiseEncoder()
+
+	// They were admitted, so they say that they are behind, and why. The queue is for newcomers.
+	var kept []*node
+	fiveAreDisplaced := func() bool {
+		kept = slices.DeleteFunc(slices.Clone(viewers), func(n *node) bool {
+			s := n.rated()
+			if s.State != "live" && s.State != "behind" && s.State != "source-idle" {
+				t.Fatalf("an admitted viewer has %+v", s)
+			}
+			return s.State == "behind" && s.WaitingFor == "room"
+		})
+		return len(kept) == 2
 	}
+	eventually(t, "five to say that they are behind for want of room", fiveAreDisplaced)
+	playOn(t, 4, kept...)
+	if before := kept; !fiveAreDisplaced() || !slices.Equal(kept, before) {
+		t.Errorf("%d have the stream now, and it should be the same 2", len(kept))
+	}
+	eventually(t, "the origin to count them", func() bool {
+		o := origin.rated().Origin
+		return o.Watching == 2 && o.Behind == 5 && o.Queue == 0
+	})
+
+	stopEncoder()
+	publishAtHalfRate(t, origin)
+	origin.control("rate", `{"rate":"1Mbps"}`, http.StatusNoContent)
+	for _, viewer := range viewers {
+		viewer.waitState("live")
+	}
+	playOn(t, 2, kept...)
 }
 
 func TestTheRateOutlastsATakeoverAndARestart(t *testing.T) {
