@@ -58,7 +58,7 @@ func TestServiceSetupIsUndoneEvenIfACommandFails(t *testing.T) {
 
 func TestTheLinuxServiceDoesNotRunAsRoot(t *testing.T) {
 	data := t.TempDir()
-	for _, name := range []string{"peer.key", "settings.json.copy", "holiday.json"} {
+	for _, name := range []string{"peer.key", "settings.json.copy", "traffic.json", "holiday.json"} {
 		if err := os.WriteFile(filepath.Join(data, name), nil, 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -72,7 +72,7 @@ func TestTheLinuxServiceDoesNotRunAsRoot(t *testing.T) {
 		}
 		commands := fmt.Sprint(s.grant)
 		if strings.Contains(commands, "sysusers") != (account == serviceName) || strings.Contains(commands, "holiday") ||
-			!strings.Contains(commands, "peer.key") || !strings.Contains(commands, "settings.json.copy") {
+			!strings.Contains(commands, "peer.key") || !strings.Contains(commands, "settings.json.copy") || !strings.Contains(commands, "traffic.json") {
 			t.Errorf("with SUDO_USER=%q it runs %s", sudoUser, commands)
 		}
 	}
