@@ -17,6 +17,7 @@ var halfRate = strings.Fields("-b:v 900k -maxrate 900k -bufsize 450k -b:a 64k")
 type rateStatus struct {
 	State      string
 	WaitingFor string  `json:"waiting_for"`
+	LagS       float64 `json:"lag_s"`
 	StreamMbps float64 `json:"stream_mbps"`
 	Counters   struct{ Chunks, Gaps int }
 	Origin     struct{ Watching, Behind, Queue, Spare int }
@@ -139,24 +140,26 @@ func TestAConfirmedRaiseKeepsTheStreamForAllWhoStillFit(t *testing.T) {
 	origin.waitRate(2)
 	stopEncoder := raiseEncoder()
 
-	// They were admitted, so they say that they are behind, and why. The queue is for newcomers.
-	var kept []*node
-	fiveAreDisplaced := func() bool {
-		kept = slices.DeleteFunc(slices.Clone(viewers), func(n *node) bool {
-			s := n.rated()
-			if s.State != "live" && s.State != "behind" && s.State != "source-idle" {
+	// The displaced were admitted, so they say that they are behind, and are not queued. One whose parent's
+	// line is now too narrow still plays a chunk now and then, and may say "live" only while that is true.
+	kept := slices.Clone(viewers)
+	watch := func() {
+		for _, viewer := range viewers {
+			switch s := viewer.rated(); {
+			case s.State == "behind" && s.WaitingFor == "room":
+				kept = slices.DeleteFunc(kept, func(n *node) bool { return n == viewer })
+			case s.State == "live" && s.LagS > livePromise.Seconds(), !slices.Contains([]string{"live", "behind", "source-idle"}, s.State):
 				t.Fatalf("an admitted viewer has %+v", s)
 			}
-			return s.State == "behind" && s.WaitingFor == "room"
-		})
-		return len(kept) == 2
+		}
 	}
-	eventually(t, "five to say that they are behind for want of room", fiveAreDisplaced)
+	eventually(t, "five to say that they are behind for want of room", func() bool { watch(); return len(kept) <= 2 })
 	playOn(t, 4, kept...)
-	if before := kept; !fiveAreDisplaced() || !slices.Equal(kept, before) {
-		t.Errorf("%d have the stream now, and it should be the same 2", len(kept))
+	if watch(); len(kept) != 2 {
+		t.Errorf("%d kept the stream, and the origin can feed 2", len(kept))
 	}
 	eventually(t, "the origin to count them", func() bool {
+		watch()
 		o := origin.rated().Origin
 		return o.Watching == 2 && o.Behind == 5 && o.Queue == 0
 	})
