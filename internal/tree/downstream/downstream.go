@@ -78,6 +78,7 @@ type link struct {
 	stamps   unit.Bucket // the same, for the time
 	shown    unit.Rate   // the best upload that the peer has shown this node
 	counted  census.Link
+	replaced bool // another connection with the same key has taken the child's place
 }
 
 func (l *link) InUse() bool { return l.child != nil || l.client != 0 }
@@ -100,7 +101,7 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	case *wire.Report:
 		d.onReport(now, l, m)
 	case *wire.Count:
-		if l.child != nil {
+		if l.child != nil || l.replaced {
 			d.source.Count(now, &l.counted, m)
 		}
 	case *wire.StampRequest:

@@ -52,7 +52,9 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	}
 	for _, ch := range slices.Backward(r.children.list) {
 		if ch.id() == l.Peer.ID {
-			r.node.Conns.Drop(now, ch.link.Conn) // it has restarted, or has a new address
+			// It has restarted, or has a new address. If the old one still runs, it goes on sending its subtree's counts, so the connection stays.
+			r.children.remove(ch)
+			ch.link.replaced = true
 		} else if ch.id() == m.Parent.ID && m.Silent && now.Sub(ch.link.HeardAt) > r.node.Tuning.Silence {
 			ch.suspectAt = now
 		}
