@@ -59,3 +59,8 @@ which a viewer that is cut off is not in. The count of people already reaches th
 
 Counting reported gaps alone would be late, because a gap is reported only when the next chunk comes. So a viewer also counts a second as lost once it is too old to be played.
 The first version forgave what was outstanding whenever the source went idle, and counted 258 of 310 skipped chunks. The test now holds it to within 5%.
+
+A parent gives a child's place to a newer connection with the same key. It used to forget the older connection, and a relay that still ran
+sent its subtree's counts into it. With two top relays squatting in `smoke`, 4 of 24 seeds showed too few watching. The parent now keeps
+taking counts on that connection, and none of the 24 does. A wrong guess was that false claims to be behind made the origin choose the
+wrong second. Taking the most watching of any second changed none of the four.
