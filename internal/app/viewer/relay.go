@@ -29,8 +29,8 @@ func (v *viewer) serveRelay() {
 	v.EachSecond(func(_ context.Context, s peer.Status) {
 		v.Health.RaiseIf(s.Reach == wire.Cone || s.Reach == wire.Symmetric, health.Warning{
 			Code: "relay-not-open", Severity: health.Degraded,
-			Text:   "A firewall or a router keeps others from calling this relay. It cannot answer joiners, and some viewers cannot use it.",
-			Advice: fmt.Sprintf("Open or forward UDP port %d.", v.Socket.Addr().Port()),
+			Text:   "No test call has reached this relay yet. Until one does, it cannot answer joiners, and some viewers cannot use it.",
+			Advice: fmt.Sprintf("The test needs other viewers or relays. If this lasts while they are watching, open or forward UDP port %d.", v.Socket.Addr().Port()),
 		})
 	})
 }
