@@ -2,12 +2,14 @@ package upload
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	firstPushWindow = 2
 	maxPushWindow   = 6
 	// A keeper stops pulling from another after maxPullFailures failed pulls, or after one that took
-	// slowFailure to fail.
+	// slowFailure to fail or was given up.
 	maxPullFailures = 2
 	slowFailure     = 15 * time.Second
 	// A keeper is assumed to need usualPace to pass on a piece, until that has been measured. It counts as
@@ -122,7 +124,7 @@ func (r *uploadRun) forwardingLimit(m *uploadTarget) int {
 	}) {
 		return 0
 	}
-	if len(r.pushes) < maxPushes/2 {
+	if r.hasSpareUpload() {
 		return firstPushWindow + 2*m.given
 	}
 	return m.window()
@@ -148,11 +150,7 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 	call := func() error { return r.push(m.keeper, piece) }
 	if source != nil {
 		source.giving++
-		call = func() error {
-			order := rpc.PullRequest{Piece: rpc.PieceRef{Shelf: r.id, Index: piece}, From: rpc.To(source.keeper), Grant: r.grant}
-			_, err := rpc.Pull.Call(r.ctx, r.endpoint, rpc.To(m.keeper), order)
-			return err
-		}
+		call = func() error { return r.pull(m.keeper, source.keeper, piece) }
 	}
 	started := r.env.Now()
 	r.start(call, func(err error) {
@@ -161,7 +159,7 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 		if source != nil {
 			source.giving--
 			if errors.Is(err, rpc.ErrSource) {
-				if m.pullFailures[source]++; r.env.Since(started) > slowFailure {
+				if m.pullFailures[source]++; r.env.Since(started) >= slowFailure {
 					m.pullFailures[source] = maxPullFailures
 				}
 				return
@@ -173,6 +171,28 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 		m.have[piece] = r.dropIfFailed(m, err)
 	})
 }
+
+// pull has one keeper fetch a piece from another. A source whose line is taken by the stream may need minutes.
+// So a pull that has taken slowFailure counts as failed once this peer has upload to spare, and could send the piece itself.
+func (r *uploadRun) pull(to, from *placement.Keeper, piece int) error {
+	ctx, giveUp := context.WithCancel(r.ctx)
+	defer giveUp()
+	r.calls.Go(func() {
+		for wait := slowFailure; task.Sleep(ctx, wait); wait = usualPace {
+			if r.hasSpareUpload() {
+				giveUp()
+			}
+		}
+	})
+	order := rpc.PullRequest{Piece: rpc.PieceRef{Shelf: r.id, Index: piece}, From: rpc.To(from), Grant: r.grant}
+	_, err := rpc.Pull.Call(ctx, r.endpoint, rpc.To(to), order)
+	if err != nil && ctx.Err() != nil && r.ctx.Err() == nil {
+		return rpc.ErrSource
+	}
+	return err
+}
+
+func (r *uploadRun) hasSpareUpload() bool { return len(r.pushes) < maxPushes/2 }
 
 func (r *uploadRun) report() {
 	if r.Progress == nil {
