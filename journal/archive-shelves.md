@@ -24,6 +24,14 @@ Measured in the first 115 s of `archive.toml`, one run each, on a busy machine:
 
 The first version ran at 19 Mbps, and then spent 10 s on its last few pieces, which waited on relays. The two changes were not measured apart. A third try, half the spare rate while slices wait, ran on an overloaded machine and showed nothing.
 
+A keeper that relays may have 3% of its line for the archive, and the only copy of a piece. So a pull is given up after 15 s if the sender
+has upload to spare, and the piece comes from another holder or from the sender. The small `eclipse-stations`, on seeds 1, 2 and 3:
+
+| Version | Unarchived | Least copies at the end | Source copies |
+| --- | --- | --- | --- |
+| Wait for each pull to end | 6, 0, 0 | 2, 4, 3 | 1.11, 1.10, 1.14 |
+| Give it up after 15 s | 0, 0, 0 | 3, 5, 3 | 1.20, 1.15, 1.15 |
+
 ## Wrong guesses
 
 - **"Three witnesses give the whole catalogue."** A new entry is on three keepers, not on any three. With the origin killed just after an add, a listing left files out and exited with 0. Now a listing hears from all present keepers but two, until the origin has been silent for 72 s, or fails. The same fault came back twice: once through errors that were ignored, and once because keepers with a new key were started as if they had nothing to catch up on. All three were found from outside, by `e2e/promises` and its scripts.
