@@ -173,8 +173,10 @@ func (b *Broadcaster) causeToTakeOver(now unit.Instant) Cause {
 	stalled, all := e.confirming(now)
 	enough := min(values.Witnesses, max(1, (int(p.last.Children)+1)/2))
 	talking := p.heardAt != 0 && now.Sub(p.heardAt) < values.TakeOverAfter && awake > values.TakeOverAfter
-	// After a long silence it may be this node that was cut off, so a beacon gets the time to arrive that the witness had.
-	accused := now.Sub(e.accusedAt) >= tuning.SecondThought || silence < tuning.LoneWitnessAfter
+	// After a long silence, or if the beacons stopped well before the stream did, it may be this node
+	// that was cut off. A beacon then gets the time to arrive that the witness had.
+	sudden := silence < tuning.LoneWitnessAfter && e.aliveAt.Sub(p.heardAt) < tuning.StalledAfter
+	accused := sudden || now.Sub(e.accusedAt) >= tuning.SecondThought
 	switch {
 	case talking && p.last.Duty == wire.Leaving:
 		return OriginLeft
