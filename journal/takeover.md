@@ -51,3 +51,4 @@ The answer to that same message tells each where the new root is.
 | The same run | Viewers were then 3 s late, and the next takeover went on from what had been signed. They lost those 3 s. | Beacons say what all the children lack. |
 | The same check, with a stop 0.1 s after a chunk | The origin ended before that chunk's last slices had left, and every viewer lost it. | The backup signs that chunk again. |
 | The same check, on a network with no delay | The origin's orphans adopted each other before they had testified, so one witness was left and the takeover took 2 s. The lag passed 3 s in 3 of 8 runs. | They stay witnesses. It passed 3 s in none of 20. |
+| `hiccups` on eight seeds in place of one | Its zero was luck: there were 12 takeovers and hand-backs in eight hours, and 16 with the new witnesses. | The backup waits for a beacon if the beacons stopped before the stream. That gives 12 again, and no zero. |
