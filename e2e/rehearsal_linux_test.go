@@ -51,9 +51,9 @@ func newOutpost(t *testing.T, number int) outpost {
 	s := outpost{start(t, exec.Command("unshare", "--net", "sh", "-c", "echo ready; exec sleep 600"))}
 	eventually(t, "the site's network", func() bool { return s.holder.stdout.String() != "" })
 	shell(t, `ip link add site%[1]d type veth peer name modem netns %[2]d
-		ip addr add 10.77.%[1]d.1/24 dev site%[1]d; ip link set site%[1]d up
-		nsenter -t %[2]d -n sh -ec 'ip link set lo up; ip addr add 10.77.%[1]d.2/24 dev modem; ip link set modem up
-			ip route add default via 10.77.%[1]d.1; tc qdisc add dev modem root tbf rate 2mbit burst 3k latency 300ms'`, number, s.holder.cmd.Process.Pid)
+		ip addr add 10.211.%[1]d.1/24 dev site%[1]d; ip link set site%[1]d up
+		nsenter -t %[2]d -n sh -ec 'ip link set lo up; ip addr add 10.211.%[1]d.2/24 dev modem; ip link set modem up
+			ip route add default via 10.211.%[1]d.1; tc qdisc add dev modem root tbf rate 2mbit burst 3k latency 300ms'`, number, s.holder.cmd.Process.Pid)
 	return s
 }
 
@@ -140,8 +140,8 @@ type rehearsal struct {
 
 func startRehearsal(t *testing.T) *rehearsal {
 	address := func(host int) string {
-		shell(t, "ip addr add 10.77.0.%d/32 dev lo", host)
-		return fmt.Sprintf("10.77.0.%d:0", host)
+		shell(t, "ip addr add 10.211.0.%d/32 dev lo", host)
+		return fmt.Sprintf("10.211.0.%d:0", host)
 	}
 	r := &rehearsal{observatory: observatory{t: t, files: map[string][]byte{}}, known: map[string]picture{}, sites: []outpost{newOutpost(t, 1), newOutpost(t, 2)}}
 	own := address(1)
