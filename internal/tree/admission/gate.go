@@ -123,6 +123,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		forServer := int(min(reserve, float64(max(t.Widest, tuning.ProbedSlots)-tuning.ProbedSlots)) * share)
 		below := min(forServer, max(0, int(totals.Room)-stock[class])/2)
 		a.held = int(reserve*share) - below
+		starved := max(stock[class], int(totals.Room)/tuning.RoomPerPermit) <= a.held
 		for _, n := range g.needs {
 			if n.class == class {
 				a.held += n.held
@@ -138,7 +139,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		g.wanted |= class.Set()
 		low := 2*a.held - (forServer - below) + tuning.ShortMargin
 		demand[class] += float64(2 * low)
-		if a.judge(now, stock[class], low, totals); a.short {
+		if a.judge(now, stock[class], low, starved, totals); a.short {
 			p.Short |= class.Set()
 		}
 		if a.tight {
@@ -151,16 +152,15 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 // judge decides whether the class is short of permits, and whether its relays should fill more of their upload.
 // The permits that the origin has just handed out count as supply, so its own work cannot keep a class short.
 // So does a part of the room that is reported, because in a rush entry peers use up most permits before they get here.
-func (a *account) judge(now unit.Instant, stock, low int, t *wire.ClassTotals) {
-	reported := int(t.Room) / tuning.RoomPerPermit
-	supply := max(stock+int(a.handed), reported)
+// A class is starved when it lacks its reserve. Viewers in need do not count there: most are only late, and fuller relays would keep them so.
+func (a *account) judge(now unit.Instant, stock, low int, starved bool, t *wire.ClassTotals) {
+	supply := max(stock+int(a.handed), int(t.Room)/tuning.RoomPerPermit)
 	a.short = supply <= low || a.short && supply <= low*3/2
 	fill := float64(int(t.Fed)+a.queue.length()) / float64(max(t.Usual, 1))
-	if fill > tuning.EasyFill || a.short {
+	if fill > tuning.EasyFill || starved {
 		a.pressedAt = now
 	}
-	starved := max(stock, reported) <= a.held || a.short && fill > tuning.EasyFill
-	a.tight = starved || fill > tuning.TightFill || a.tight && fill > tuning.AmpleFill && now.Sub(a.pressedAt) < tuning.EaseAfter
+	a.tight = starved || a.short && fill > tuning.EasyFill || fill > tuning.TightFill || a.tight && fill > tuning.AmpleFill && now.Sub(a.pressedAt) < tuning.EaseAfter
 }
 
 // joiner is what the gate knows of one asker.

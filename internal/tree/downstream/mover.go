@@ -73,6 +73,12 @@ func (mv *mover) shed(now unit.Instant) {
 	for cs.Staying() > cs.mostKept(now) {
 		mv.dismiss(now, cs.firstToGo(func(*child) bool { return true }), true, nil)
 	}
+	// A full upload would take a minute to clear a long backlog. One leaf at a time moves below a sibling, if there is room.
+	if cs.backlogged(now) && cs.Staying() > max(1, mv.node.UsualSlots()) && cs.Staying() == cs.Len()-cs.count(func(ch *child) bool { return ch.suspect() || ch.urgent }) {
+		if ch := cs.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) }); ch != nil {
+			mv.dismiss(now, ch, false, nil)
+		}
+	}
 	// Headroom that orphans have borrowed is taken back, one child at a time, once the branch has mended.
 	switch {
 	case cs.Staying() <= mv.node.Slots():

@@ -106,12 +106,11 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	free := cs.free(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	switch {
 	case m.Intent == wire.Join:
-		// A relay whose displaced peer has not come may have to give its place back, and then its children would lose theirs.
-		needed := now < max(cs.neededUntil, cs.heldUntil) && r.node.Position.Short != 0 && m.Rank.Slots == 0
+		needed := now < cs.neededUntil && r.node.Position.Short != 0 && m.Rank.Slots == 0
 		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
-	case m.Intent == wire.Need || m.Lead == 0 && !cs.backlogged(now):
+	case m.Intent == wire.Need && (m.Lead == 0 || !cs.backlogged(now)) || m.Lead == 0 && !cs.backlogged(now):
 		return cs.room() > 1 || cs.room() == 1 && (now >= cs.heldUntil || m.Intent == wire.Displaced)
 	}
 	return free

@@ -59,9 +59,6 @@ func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 		if st.children.backlogged(now) {
 			o.Room = o.Free
 		}
-		if st.source.Behind(now) {
-			o.Free = 0
-		}
 	}
 	return o
 }
@@ -118,7 +115,9 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 			t.Add(&ch.summary.Totals)
 		}
 	}
-	st.totals = t
+	if st.totals = t; st.source.Behind(now) {
+		self.Free = 0 // its slots suit those who are as late, and no joiner
+	}
 	if self.Free != st.offeredFree || self.Free > 0 && now.Sub(st.offeredAt) >= tuning.OfferEvery {
 		self.Permit = n.Permits.Batch(now)
 		st.Pool.Add(now, self, n.Limits.MaxPooled)

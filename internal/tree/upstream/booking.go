@@ -152,7 +152,7 @@ func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
 	return children, full && m.monitor.flowing(now) && m.monitor.trouble == healthy
 }
 
-func (m measured) HasChildren() bool { return m.down.Children.Len() > 0 }
+func (m measured) HasChildren() bool { return m.down.Children.Staying() > 0 }
 
 // MeasureMissed replaces a queued joiner's assistant when measuring against it keeps failing.
 func (m measured) MeasureMissed(now unit.Instant, partner *conn.Conn, misses int) {
