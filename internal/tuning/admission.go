@@ -59,7 +59,7 @@ const (
 	TightFill = 0.9
 	EasyFill  = 0.8
 	AmpleFill = 0.6
-	EaseAfter = 10 * time.Second
+	EaseAfter = 2 * time.Second
 	// A viewer whose slot a short class could use asks for another about every MakeRoomEvery, and less often the more it carries.
 	MakeRoomEvery = 2 * time.Second
 )
@@ -73,6 +73,8 @@ const (
 	MostQueueRetry  = time.Minute
 	// After the end, a viewer with no place asks only every EndedRetry, to learn whether the broadcast has been reopened.
 	EndedRetry = 10 * time.Second
+	// The wait that a joiner is told comes from the pace of admissions over about PaceMemory.
+	PaceMemory = 10 * time.Second
 	// After ManyJoins joins from an address, its further joiners wait behind the others. One joiner's first question may arrive a few times.
 	ManyJoins = 4
 	// They also leave a slot for each other address that has joined in about the last DemandMemory, up to MostKeptFromCrowded.

@@ -10,7 +10,6 @@ import (
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
-	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
@@ -41,7 +40,6 @@ type Gate struct {
 // account is the room of one class.
 type account struct {
 	held         int // permits that no joiner gets unless it brings room
-	handed       meter
 	askedUntil   unit.Instant
 	short, tight bool
 	pressedAt    unit.Instant
@@ -117,7 +115,6 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 	for class := range wire.ReachClassCount {
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
-		a.handed.decay(since / 2)
 		share := math.Sqrt(min(1, float64(totals.Viewers)/float64(max(1, t.Size))))
 		// A server's children need more room than permits can bring here, so half the room that stays below counts towards theirs.
 		forServer := int(min(reserve, float64(max(t.Widest, tuning.ProbedSlots)-tuning.ProbedSlots)) * share)
@@ -150,11 +147,10 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 }
 
 // judge decides whether the class is short of permits, and whether its relays should fill more of their upload.
-// The permits that the origin has just handed out count as supply, so its own work cannot keep a class short.
-// So does a part of the room that is reported, because in a rush entry peers use up most permits before they get here.
+// A part of the room that is reported counts as supply, because in a rush entry peers use up most permits before they get here.
 // A class is starved when it lacks its reserve. Viewers in need do not count there: most are only late, and fuller relays would keep them so.
 func (a *account) judge(now unit.Instant, stock, low int, starved bool, t *wire.ClassTotals) {
-	supply := max(stock+int(a.handed), int(t.Room)/tuning.RoomPerPermit)
+	supply := max(stock, int(t.Room)/tuning.RoomPerPermit)
 	a.short = supply <= low || a.short && supply <= low*3/2
 	fill := float64(int(t.Fed)+a.queue.length()) / float64(max(t.Usual, 1))
 	if fill > tuning.EasyFill || starved {
@@ -206,11 +202,6 @@ func (g *Gate) answered(now unit.Instant, j joiner, w *wire.Welcome) {
 	a := &g.classes[j.class]
 	if len(w.Offers) > 0 {
 		a.queue.admitted++
-		for class := range nat.ServedBy(&w.Offers[0].Contact).All {
-			if w.Offers[0].Permit != (wire.Permit{}) {
-				g.classes[class].handed++
-			}
-		}
 		return
 	}
 	waiting := 0

@@ -14,7 +14,7 @@ import (
 // its further joiners are crowded, and wait in a second line that gets what the first leaves.
 type queue struct {
 	first, second line
-	admitted      meter // over about tuning.EaseAfter
+	admitted      meter // over about tuning.PaceMemory
 	newcomers     meter // hosts that have joined, over about tuning.DemandMemory
 }
 
@@ -60,7 +60,7 @@ func (l *line) longest(now unit.Instant) time.Duration { return now.Sub(cmp.Or(l
 func (q *queue) length() int { return q.first.all.count + q.second.all.count }
 
 func (q *queue) round(now unit.Instant, since time.Duration) {
-	q.admitted.decay(since / (tuning.EaseAfter / time.Second))
+	q.admitted.decay(since / (tuning.PaceMemory / time.Second))
 	q.newcomers.decay(since / (tuning.DemandMemory / time.Second))
 	q.first.round(now)
 	q.second.round(now)
@@ -91,7 +91,7 @@ func (q *queue) add(now unit.Instant, j joiner, pause time.Duration) (wait time.
 	own, before := q.lineOf(j)
 	if q.admitted >= 1 {
 		ahead := float64(before) + float64(own.all.count)*max(0, 1-float64(j.waited)/float64(own.longest(now)+1))
-		wait = pause + time.Duration(ahead/float64(q.admitted)*float64(tuning.EaseAfter))
+		wait = pause + time.Duration(ahead/float64(q.admitted)*float64(tuning.PaceMemory))
 	}
 	one := waiters{1, now.Add(-j.waited)}
 	own.due[stepOf(now.Add(pause))%steps].add(one)
