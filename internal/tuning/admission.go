@@ -48,6 +48,8 @@ const (
 const (
 	// The reserve stops growing at a crowd of ReserveCrowd. Slots then come free faster than chance takes them.
 	ReserveCrowd = 1 << 16
+	// For the reserve, the origin believes in at most ViewersPerHeard viewers for each joiner or line that it has heard from.
+	ViewersPerHeard = 4
 	// A class is short when the origin has twice the permits that it holds back, and ShortMargin more, or fewer.
 	ShortMargin = 4
 	// RoomPerPermit free slots in the summaries count as much as one permit that has reached the origin.

@@ -34,7 +34,8 @@ type Gate struct {
 	secret     []byte
 	joinCounts joinCounts
 	lines      lineHolders
-	retryRate  int // Asks a second from the queue
+	heard      uint32 // joiners and lines that the origin has met itself, which no summary can inflate
+	retryRate  int    // Asks a second from the queue
 }
 
 // account is the room of one class.
@@ -110,8 +111,12 @@ func (g *Gate) reserve(t *wire.Totals, ownChildren int) float64 {
 func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Subtree, p *local.Position, demand *wire.ByClass[float64]) {
 	g.needs = slices.DeleteFunc(g.needs, func(n need) bool { return now.Sub(n.askedAt) >= tuning.NeedLasts })
 	t, stock := tree.Totals(), tree.Pool.Stock()
+	// Phones that join at entry peers are never heard from, so the audience may be a few times those that are.
+	if now.Sub(g.lines.since) > 2*tuning.LastRetry {
+		t.Size = min(t.Size, uint32(tree.Fed())+tuning.ViewersPerHeard*min(g.heard, wire.MaxCount))
+	}
 	reserve, most := g.reserve(&t, tree.Fed()), -1
-	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, t.Size
+	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, tree.Totals().Size
 	for class := range wire.ReachClassCount {
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
@@ -174,6 +179,9 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
 	joins := g.joinCounts.count(now, w.Observed, !ticketed).joins
+	if !ticketed && joins <= tuning.ManyJoins {
+		g.heard++
+	}
 	if j.crowded = joins > tuning.ManyJoins; !ticketed && joins == 1 {
 		g.classes[class].queue.newcomers++
 	}
