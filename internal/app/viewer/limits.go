@@ -120,7 +120,11 @@ func (v *viewer) startLimits() error {
 		defer mark.Close()
 		saved := l.traffic
 		for running := true; running; {
-			running = wait.For(ctx, checkEvery)
+			pause := checkEvery
+			if v.settings.read().MonthlyCap == 0 && !v.cfg.Headless {
+				pause = time.Second // each timer also wakes the runtime's monitor, which cost a viewer a tenth of its processor time
+			}
+			running = wait.For(ctx, pause)
 			l.check(time.Now())
 			chosen := v.settings.read()
 			due := !running || l.traffic.Month != saved.Month || l.traffic.Bytes-saved.Bytes >= saveStep
