@@ -54,7 +54,9 @@ func (k *repairer) maintain(ctx context.Context) {
 	defer workers.Wait()
 	slots := make(chan struct{}, maxJobs)
 	for ctx.Err() == nil {
-		k.store.Sweep(resumeTime)
+		if k.store.Sweep(resumeTime); k.store.Overfull() {
+			k.store.Sweep(crowdedTime) // a stalled upload is no reason to stay over the pledge
+		}
 		k.guard.Sweep()
 		started := task.Now(ctx)
 		jobs := k.survey()

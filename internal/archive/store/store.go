@@ -111,6 +111,13 @@ func (s *Store) free() int64 {
 	return max(0, s.limit()-s.used)
 }
 
+// Overfull reports whether the store uses more than its limit, which has been lowered.
+func (s *Store) Overfull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used > s.limit()
+}
+
 // Count counts the shelves.
 func (s *Store) Count() (sound, damaged int) {
 	s.mu.Lock()
