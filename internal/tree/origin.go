@@ -61,7 +61,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	}
 	o.ending = newEnding(now, cfg)
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
-	o.desk.Gate = o.gate
+	o.desk.Gate, o.gate.First = o.gate, !cfg.Restarted && plan == nil
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.WideFragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,

@@ -48,7 +48,7 @@ const (
 const (
 	// The reserve stops growing at a crowd of ReserveCrowd. Slots then come free faster than chance takes them.
 	ReserveCrowd = 1 << 16
-	// For the reserve, the origin believes in at most ViewersPerHeard viewers for each joiner or line that it has heard from.
+	// The origin believes in at most ViewersPerHeard viewers for each joiner or line that it has heard from.
 	ViewersPerHeard = 4
 	// A class is short when the origin has twice the permits that it holds back, and ShortMargin more, or fewer.
 	ShortMargin = 4
@@ -61,7 +61,7 @@ const (
 	TightFill = 0.9
 	EasyFill  = 0.8
 	AmpleFill = 0.6
-	EaseAfter = 2 * time.Second
+	EaseAfter = 10 * time.Second
 	// A viewer whose slot a short class could use asks for another about every MakeRoomEvery, and less often the more it carries.
 	MakeRoomEvery = 2 * time.Second
 )

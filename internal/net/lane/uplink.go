@@ -102,9 +102,9 @@ func (u *Uplink) Congested(now unit.Instant, delivered, stream unit.Rate) bool {
 	if u.capacity == 0 || now.Sub(u.cutAt) < cutEvery || now.Sub(u.probedAt) < cutShowsIn {
 		return false
 	}
-	// The first cut is mild, as one bad interval may be chance.
+	// The first cut is mild, as one bad interval may be chance. Another mild one would change nothing while the load is far below the figure.
 	floor := u.capacity.Times(0.85)
-	if now.Sub(u.cutAt) < 4*cutEvery {
+	if now.Sub(u.cutAt) < 4*cutEvery || u.Reduced() && delivered < u.capacity.Times(0.6) {
 		floor = u.capacity / 4
 	}
 	if u.declared { // whatever the cause, one child must go on getting the stream

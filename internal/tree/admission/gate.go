@@ -25,6 +25,8 @@ const maxNeeds = 256
 type Gate struct {
 	// Tight holds the classes whose relays should fill more of their upload.
 	Tight wire.ReachClasses
+	// First says that the broadcast had no audience before this gate. Any other takes some time to hear from its viewers.
+	First bool
 
 	values     *tuning.Values
 	classes    wire.ByClass[account]
@@ -112,11 +114,11 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 	g.needs = slices.DeleteFunc(g.needs, func(n need) bool { return now.Sub(n.askedAt) >= tuning.NeedLasts })
 	t, stock := tree.Totals(), tree.Pool.Stock()
 	// Phones that join at entry peers are never heard from, so the audience may be a few times those that are.
-	if now.Sub(g.lines.since) > 2*tuning.LastRetry {
+	if g.First || now.Sub(g.lines.since) > 2*tuning.LastRetry {
 		t.Size = min(t.Size, uint32(tree.Fed())+tuning.ViewersPerHeard*min(g.heard, wire.MaxCount))
 	}
 	reserve, most := g.reserve(&t, tree.Fed()), -1
-	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, tree.Totals().Size
+	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, t.Size
 	for class := range wire.ReachClassCount {
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
