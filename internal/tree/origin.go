@@ -158,7 +158,7 @@ func (o *Origin) countPeople(now unit.Instant) {
 	o.census.Settle(now, o.onAir())
 	o.watching = 0
 	if people := o.census.People(now); people != nil {
-		o.watching = people.Watching
+		o.watching, o.gate.Counted = people.Watching, people.Watching+people.Behind
 	}
 }
 

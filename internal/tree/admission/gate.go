@@ -27,6 +27,8 @@ type Gate struct {
 	Tight wire.ReachClasses
 	// First says that the broadcast had no audience before this gate. Any other takes some time to hear from its viewers.
 	First bool
+	// Counted is how many admitted people the census last found.
+	Counted uint32
 
 	values     *tuning.Values
 	classes    wire.ByClass[account]
@@ -109,14 +111,20 @@ func (g *Gate) reserve(t *wire.Totals, ownChildren int) float64 {
 	return min(g.values.MostReserve*exposed, float64(min(t.Widest, tuning.MaxSlots))+g.values.ReserveRoots*math.Sqrt(min(exposed, tuning.ReserveCrowd)))
 }
 
+// believed bounds the audience that the summaries claim, so that one relay's cannot inflate the reserve.
+// Phones that join at entry peers are never heard from, so the census counts too.
+func (g *Gate) believed(now unit.Instant, claimed uint32, ownChildren int) uint32 {
+	if !g.First && now.Sub(g.lines.since) <= 2*tuning.LastRetry {
+		return claimed
+	}
+	return min(claimed, uint32(ownChildren)+max(tuning.ViewersPerHeard*min(g.heard, wire.MaxCount), 2*g.Counted))
+}
+
 // round judges each class's room, and adds the permits that the origin wants to demand.
 func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Subtree, p *local.Position, demand *wire.ByClass[float64]) {
 	g.needs = slices.DeleteFunc(g.needs, func(n need) bool { return now.Sub(n.askedAt) >= tuning.NeedLasts })
 	t, stock := tree.Totals(), tree.Pool.Stock()
-	// Phones that join at entry peers are never heard from, so the audience may be a few times those that are.
-	if g.First || now.Sub(g.lines.since) > 2*tuning.LastRetry {
-		t.Size = min(t.Size, uint32(tree.Fed())+tuning.ViewersPerHeard*min(g.heard, wire.MaxCount))
-	}
+	t.Size = g.believed(now, t.Size, tree.Fed())
 	reserve, most := g.reserve(&t, tree.Fed()), -1
 	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, t.Size
 	for class := range wire.ReachClassCount {
