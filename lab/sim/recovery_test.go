@@ -30,3 +30,17 @@ func TestHardSchedulesRecoverInTime(t *testing.T) {
 		})
 	}
 }
+
+// In this schedule two holders restart on old disks between their acks and the arrival of the entry, and the third's copy rots.
+func TestAcksThatHaveGrownStaleArchiveNothing(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	err := RunRandom(t.Context(), scenario.Random, 101652, 1, 1, nil, func(o Outcome) {
+		for _, v := range o.Report.Violations {
+			t.Error(v)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -195,6 +195,7 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 	if err := e.Validate(); err != nil {
 		return reply, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
+	asked := r.Now()
 	holders := r.collect(ctx, e)
 	for i, keepers := range holders {
 		for _, k := range keepers {
@@ -206,7 +207,10 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 		if err != nil {
 			return reply, err
 		}
-		if holders = r.replicateEntry(ctx, holders, signed); hasQuorum(holders) {
+		if holders = r.replicateEntry(ctx, holders, signed); hasQuorum(holders) && r.Now()-asked > ackLife {
+			holders = r.stillHolding(ctx, e, holders)
+		}
+		if hasQuorum(holders) {
 			reply.Entry, reply.Withdrawn = signed, r.Catalogue.Withdrawn(e)
 			r.announce(signed, e, holders)
 		}
@@ -215,6 +219,20 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 		reply.Holders = append(reply.Holders, asHolders(keepers))
 	}
 	return reply, nil
+}
+
+// ackLife is how long an ack counts without being asked for again. In a longer time a keeper can restart on an old disk.
+const ackLife = 2 * time.Second
+
+// stillHolding returns those of each shelf's holders that acknowledge it again.
+func (r *Registrar) stillHolding(ctx context.Context, e *catalogue.Entry, holders [][]*placement.Keeper) [][]*placement.Keeper {
+	again := r.collect(ctx, e)
+	for i := range again {
+		again[i] = placement.Only(again[i], func(k *placement.Keeper) bool {
+			return slices.ContainsFunc(holders[i], func(h *placement.Keeper) bool { return h.Key == k.Key })
+		})
+	}
+	return again
 }
 
 func hasQuorum(holders [][]*placement.Keeper) bool {
