@@ -137,6 +137,10 @@ func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
+	// A queue that does not fall while a trickle is sent, all of which arrives, is somebody else's too.
+	if p.limit != 0 && p.limit <= stream.Times(1.2*leastSpeed) && !p.lossy && p.arriving() >= p.limit.Times(0.9) && p.last.Queue >= p.usualQueue {
+		p.wideEnough = true
+	}
 	if p.limit != 0 && p.wideEnough && !p.lossy && (p.last.Queue-p.usualQueue).Abs() < growingBy {
 		// The queue stands still, so the child may catch up a little faster.
 		p.holdUntil = p.lastAt.Add(cutShowsIn)
