@@ -19,7 +19,7 @@ All figures are simulated unless they say otherwise.
 | **Any open peer answers, and any busy one refers the joiner to others, weighted by their room** | `alert` loses nothing, with a join p99 of 2.7 s. `stampede` has a join p99 of 7 s and loses 0.01%. |
 
 An entry peer's room is only its word, so it counts up to 48. A liar then draws no more joiners than a good peer. A joiner asks the origin
-after 1.5 s in any case. With a tenth of the entry peers lying or silent (`bad-entries`), join p99 is 3.6 to 5.2 s.
+after 1.5 s in any case. With a tenth of the entry peers lying or silent (`bad-entries`), join p99 is 3 to 5.3 s.
 
 ## What each later change gained
 
@@ -32,6 +32,9 @@ after 1.5 s in any case. With a tenth of the entry peers lying or silent (`bad-e
 | A queued joiner keeps its entry peers unless room is short | 14.6, 3.1, 4.3, 3.9, 4.5, 4.4 s |
 | Instead, the origin refers joiners that it has no permit for (dropped) | 15.9, 6.7, 3.9, 4.1, 4.5, 4.1 s |
 | **A quarter of the reported room counts as supply** | 3.0, 3.2, 4.6, 3.5, 2.9, 4.5 s |
+
+Two more changes followed. Sparing open relays during a rush took the seeds that meet 3.5 s from 7 of 10 to 9 of 10. Referring a joiner outside
+an empty subtree took `bad-entries` from 5.5 and 6.3 s to 3.0 and 5.3 s. Weighting referrals by the permits for symmetric NATs gained nothing.
 
 The first three rows treated symptoms. A trace of the origin showed the cause. Entry peers used up most permits on their way, and two children's
 summaries carry only about 90 at a time. So the origin called room short with 1,400 slots free, and then had to admit everyone itself.

@@ -9,6 +9,7 @@ that it does not hand out. A viewer that has been playing needs none. One order 
 
 All figures are simulated. Unless a row says otherwise, they are for seeds 1 to 1,008 of `random --lines`. *Breaches* are schedules with
 `lost-to-joiner`. Any change reshuffles which seeds fail, and a difference of under 8 breaches or 1,500 chunks is chance.
+These seeds flatter the result, because the changes were chosen on them. On 10,008 fresh seeds, 5b5e38e has 27 breaches a thousand.
 
 ## What each change gained
 
@@ -55,6 +56,18 @@ Fuller relays play about 2% more chunks, and break promise 4 nearly twice as oft
 | Feed a silent child for 7 s, in case it is only frozen | Dead children used the upload that their orphans needed. |
 | Estimate the queue's length from the rate of questions | The estimate set the pause, which set the rate, and it oscillated. The origin now counts the times at which it has told joiners to return. |
 
+## Faults that the first version had
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Four of the six hard schedules recovered late. | Late viewers counted as a shortage, so relays filled the upload that they needed to catch up with. | Only a lack of the reserve fills relays, and a backlogged relay moves a leaf down (7b1d72d). Plain schedules that recover late fell from 11 in 4,000 to 2 in 2,000. |
+| Squatters cost honest joiners 0.5% of the show. | Permits just handed out counted as supply, so entry peers went on admitting through the reserve. | They no longer count (2e7a3ce). Nothing is lost. |
+| `public` lost 4.2% at full size. | No burst shows over 16 slots, so a server under a server failed its audit and counted as a leaf. A reserve for 440 children also needed more permits than reach the origin. | The audit asks only for what a burst can show, and reported room counts towards that reserve (077931f). At a twentieth of the size, the loss fell from 0.21% to 0.07%. |
+| One relay's claim of 5,000 viewers queued every joiner. | The reserve grew with the claim. | The audience is bounded by those heard from and by the census. Without the census, a restarted origin lost its reserve. |
+
+A relay that awaits a displaced peer could refuse all joiners. That gave 40 breaches in 2,016 schedules against 53, but `relays-restart` lost 38 to 60%.
+Refusing only joiners without upload gave 48 (077931f), and slowed `weak-first`, so it was dropped.
+
 ## What is left
 
 The targets were no breach in 10,000 schedules, and a fifth of the chunks lost after admission. Both are missed.
@@ -64,7 +77,9 @@ The targets were no breach in 10,000 schedules, and a fifth of the chunks lost a
 - The breaches that remain have many causes. The commonest is a new open relay that has not yet met a stranger, so that viewers behind a symmetric NAT
   do not get its slots. The next is a viewer with a round trip of over 500 ms, which cannot move within its buffer.
 - `sagging-relays` loses more after admission than at b90d308: about 2,000 chunks against 392, while it loses less in all (15% against 18%).
-  Each sag takes about 120 slots, and the reserve is 35. A reserve of 120 would put `room_used` near 0.83, where the target is 0.95.
-- `relays-restart` loses 4 to 7%, where the limit is 2.5%. Phones fill each returning relay at once, so the tree grows only by exchanges, and doubles every 2 s.
-- The rules did not shrink as hoped. `scarce.go`, the accounts of slots, pre-emption, the emergency slot size, trials on shared lines and the bound on the audience
-  are gone, with 13 transcripts. But entry peers, the backup origin and browsers brought constants of their own, and the tuning and the lane have about 275 where they had 246.
+  Each sag takes about 120 slots, and the reserve is 35. A reserve of 120 would put `room_used` under 0.85, where the target is 0.95.
+- `relays-restart` loses 4 to 6%, where the limit is 2.5%. Phones fill each returning relay at once, so the tree grows only by exchanges, and doubles every 2 s.
+- `weak-first` meets all its limits on about a third of seeds, where it met them on most. Its lag p99 is 1.6 to 2.0 s against a limit of 1.8 s, because fuller relays clear
+  a backlog more slowly. Easing off after 2 s, climbing twice as often, and taking a place one level higher each changed no more than chance does.
+- The rules did not shrink as hoped. `scarce.go`, the accounts of slots, pre-emption, the emergency slot size, and trials on shared lines
+  are gone. But entry peers, the backup origin and browsers brought constants of their own, and the tuning and the lane have about 275 where they had 246.
