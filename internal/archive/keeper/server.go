@@ -196,7 +196,20 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 		have, err = k.beginInPlaceOfExtras(ctx, m)
 	}
 	k.guard.NoteUpload(id)
+	if err == nil && k.store.Size(id) != 0 {
+		k.reuseSoundPieces(id, have)
+	}
 	return have, k.noteDisk(err)
+}
+
+// reuseSoundPieces starts a replacement with what is sound in the damaged copy, so that only the rest is sent.
+func (k *server) reuseSoundPieces(id store.ID, have []bool) {
+	for piece := range have {
+		if !have[piece] {
+			data, err := k.store.Piece(id, piece, nil)
+			have[piece] = err == nil && k.store.Put(id, piece, data) == nil
+		}
+	}
 }
 
 func (k *server) pull(ctx context.Context, from rpc.Contact, order rpc.PullRequest) error {
