@@ -41,12 +41,17 @@ func TestViewerSettingsByKeyboard(t *testing.T) {
 
 func TestQueuedViewerIsTold(t *testing.T) {
 	t.Parallel()
-	origin := startOrigin(t, "--upload", oneSlot)
+	origin := startOrigin(t, "--upload", oneSlot, "--title", "Luxor", "--starts", time.Now().Add(90*time.Minute).UTC().Format(time.RFC3339))
 	publish(t, origin.RTMPURL)
 	watching := startViewer(t, origin.Link, "--max-upload", "1Mbps")
 	watching.waitState("live")
 	p := openPage(t, startViewer(t, origin.Link, "--max-upload", "1Mbps").HTTP)
 	p.waitText("curtain-title", "You are in the queue")
+	p.waitText("title", "Luxor")
+	p.waitText("countdown", "Starts in 1:")
+	origin.control("announce", `{"text":"Totality in 2 minutes"}`, 204)
+	p.waitText("announcement", "Totality in 2 minutes")
+	eventually(t, "the announcement to lie above the curtain", func() bool { return p.seen("announcement") })
 	p.look("viewer-queued")
 	watching.stop()
 	p.waitText("state", "Live")

@@ -20,7 +20,23 @@ and a takeover starts from there. In the test, with a keyframe every 1 s or 2 s 
 | In each chunk | There are no chunks before the show, so there could be no countdown. The archive would store the title 10,000 times. |
 | As the payload of a tick, between chunks | Chosen. The origin signs ticks even with no source, and relays pass them on unread. |
 
-The price is that the queue sees no announcements. Notes are repeated every 2 s, so 300 bytes of them add about 0.1% to the stream, and none add nothing.
+Notes are repeated every 2 s, so 300 bytes of them add about 0.1% to the stream, and none add nothing.
+
+## How notes reach the queue
+
+A queued viewer gets no ticks, so it must fetch the slice from somebody.
+
+| Option | Result |
+| --- | --- |
+| With the origin's answer to a joiner | The notes can be 2,100 bytes, and the question is 800. A 60 Mbps origin sees 675 of the queue a second, so with 40,000 waiting each would hear once a minute. Not built. |
+| Entry peers keep a list of listeners, and push | It saves an eighth of a second on average. But a peer would hold state for strangers, and need a handshake so that it could not be aimed at a victim. Not built. |
+| The viewer asks an entry peer four times a second | Chosen. A question and its answer are 60 bytes each, so a waiting viewer costs a peer 2 kbps, a thousandth of a slot. |
+
+A wrong guess: that the origin's answers name enough entry peers. A relay is listed only while it has permits, so in a full tree only open leaves are.
+With relays and firewalled leaves alone, the whole queue fell back on the origin. A viewer therefore also asks the entry peers in its link.
+
+A peer can withhold a change, but for at most 30 s, and cannot forge one. The simulator's origin has no notes and its viewers do not ask for them,
+so this traffic is in no simulated figure. `internal/tree/notes_test.go` runs it on the same code.
 
 ## Captions
 

@@ -92,6 +92,8 @@ type ViewerConfig struct {
 	Witness *chunk.Proof
 	// Keeper says that nobody watches here, so the node is left out of the count of people.
 	Keeper bool
+	// ShowsNotes says that the operator's notes are shown here. The viewer then fetches them while it waits for a place.
+	ShowsNotes bool
 	// Leaf says that the viewer never relays, as on a phone or a metered line.
 	Leaf bool
 	// Line identifies the machine's internet connection, among others that share its public address.

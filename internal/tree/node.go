@@ -13,6 +13,7 @@ import (
 	"umbra/internal/tree/admission"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/notes"
 	"umbra/internal/tree/permit"
 	"umbra/internal/tuning"
 )
@@ -22,9 +23,10 @@ const unlimited = 100_000 * unit.Mbps
 
 // relay is what a Viewer and an Origin have in common.
 type relay struct {
-	node local.Node
-	down downstream.Downstream
-	desk admission.Desk
+	node      local.Node
+	down      downstream.Downstream
+	desk      admission.Desk
+	notesDesk notes.Desk
 	// source is down's, and is replaced when a Broadcaster changes roles.
 	source struct{ downstream.Source }
 

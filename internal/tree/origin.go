@@ -26,6 +26,7 @@ type Origin struct {
 	Slicer *slicer.Slicer
 
 	store    playout.Store
+	notes    *chunk.Slice // the newest that holds the operator's notes
 	gate     *admission.Gate
 	outdated outdatedPeers
 	proofs   unit.Bucket
@@ -67,6 +68,9 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,
 		Notes: cfg.Notes,
 		OnSlice: func(s *chunk.Slice) {
+			if s.Marks&chunk.Notes != 0 {
+				o.notes = s
+			}
 			o.store.Add(s, false)
 			o.down.Stored(s.Time, s)
 		},
@@ -114,6 +118,8 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 	switch m := p.Msg.(type) {
 	case *wire.Ask:
 		o.onAsk(now, p.Addr, m)
+	case *wire.AskNotes:
+		o.notesDesk.Answer(now, &o.node, p.Addr, m, o.notes)
 	case *wire.LineClaim:
 		o.desk.AnswerClaim(now, p.Addr, m)
 	default:

@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/notes"
 	"umbra/internal/tree/upstream"
 	"umbra/internal/tuning"
 )
@@ -38,6 +39,9 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.node.Line = cfg.Line
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
+	if cfg.ShowsNotes {
+		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
+	}
 	v.AddEntries(cfg.Entries)
 	v.serve(&v.player.Store, v.up.Source())
 	return v
@@ -56,6 +60,9 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	}
 	if m, ok := p.Msg.(*wire.Ask); ok && !v.node.Quitting {
 		v.desk.Answer(now, p.Addr, m)
+	}
+	if m, ok := p.Msg.(*wire.AskNotes); ok && !v.node.Quitting && v.source.Flowing(now) {
+		v.notesDesk.Answer(now, &v.node, p.Addr, m, v.player.NotesSlice())
 	}
 	if v.up.OnAnswer(now, p.Msg) {
 		return
@@ -156,6 +163,9 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	}
 	return s
 }
+
+// Notes returns Status.Notes, at less cost.
+func (v *Viewer) Notes() []byte { return v.player.Notes() }
 
 // SetLine changes ViewerConfig.Line.
 func (v *Viewer) SetLine(line wire.Line) { v.node.Line = line }

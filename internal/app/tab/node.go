@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"net/netip"
@@ -34,6 +35,7 @@ type node struct {
 	endpoint *transport.Endpoint
 	output   *output
 	parent   identity.ID // as the page was last told
+	notes    []byte      // likewise
 
 	clock *clock.Clock
 	armed unit.Instant // when the timer rings; zero once it has
@@ -53,7 +55,7 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 	n.endpoint = transport.NewEndpoint(key, broadcast, n.carrier)
 	n.ring = callback(func() { n.turn(func(unit.Instant) { n.armed = 0 }) })
 
-	cfg := tree.ViewerConfig{Leaf: start.Get("leaf").Bool(), Config: tree.Config{
+	cfg := tree.ViewerConfig{ShowsNotes: true, Leaf: start.Get("leaf").Bool(), Config: tree.Config{
 		Self: self, Verifier: chunk.NewVerifier(broadcast), MaxUpload: n.limit, Carrier: n.carrier,
 		Origins: addresses(start.Get("origins")),
 	}}
@@ -98,8 +100,8 @@ func (n *node) turn(event func(now unit.Instant)) {
 		worker.Call("clearTimeout", n.timer)
 		n.timer = worker.Call("setTimeout", n.ring, wait.Milliseconds())
 	}
-	if parent := n.viewer.Parent(); n.output.changed || parent != n.parent {
-		n.output.changed, n.parent = false, parent
+	if parent, notes := n.viewer.Parent(), n.viewer.Notes(); n.output.changed || parent != n.parent || !bytes.Equal(notes, n.notes) {
+		n.output.changed, n.parent, n.notes = false, parent, notes
 		n.postStatus(now)
 	}
 }

@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 		},
 		Viewer: &tree.ViewerConfig{
 			Config: tree.Config{Origins: origins, Entries: v.awaitEntries(entries), Upload: cfg.Upload, MaxUpload: v.settings.read().MaxUpload}, Played: last.Seq, Witness: last.proof(), Keeper: cfg.Headless,
-			Line: ownline.Name(d.Link.Key, origins),
+			Line: ownline.Name(d.Link.Key, origins), ShowsNotes: !cfg.Headless,
 		},
 	})
 	if err != nil {

@@ -35,6 +35,8 @@ const (
 	kindBeacon
 	kindStalled
 	kindRally
+	kindAskNotes
+	kindNotes
 )
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
@@ -81,7 +83,7 @@ var makers = map[kind]func() Message{
 	kindBye: fresh[Bye], kindAdvice: fresh[Advice], kindProbe: fresh[Probe], kindProbed: fresh[Probed],
 	kindCheck: fresh[Check], kindKnock: fresh[Knock], kindCount: fresh[Count], kindSignal: fresh[Signal],
 	kindOutdated: fresh[Outdated], kindPlainStamp: fresh[PlainStamp], kindLineClaim: fresh[LineClaim], kindLineVerdict: fresh[LineVerdict],
-	kindStampRequest: fresh[StampRequest], kindStamp: fresh[Stamp],
+	kindStampRequest: fresh[StampRequest], kindStamp: fresh[Stamp], kindAskNotes: fresh[AskNotes], kindNotes: fresh[Notes],
 }
 
 // Append encodes p, which must be one datagram (see Cut). A plain packet is then

@@ -104,6 +104,8 @@ func (f filler) packet(k kind) *Packet {
 		m.Version, m.Purpose = Version, m.Purpose%ToBeCounted
 	case *Welcome:
 		m.Verdict |= 1
+	case *AskNotes:
+		m.Count %= MaxNotesPart + 1
 	}
 	if p.Sealed() {
 		p.Num, p.Sent = f.Uint32N(1<<16), f.Uint32N(1<<16)*SentStep

@@ -102,7 +102,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	if p.Store.tip != nil && !p.Store.inEpoch(s) {
 		p.playWhole(now) // before the new epoch replaces them
 	}
-	p.keepNotes(s)
+	p.KeepNotes(s)
 	p.Clock.noteSlice(now, s.Time, s.Run)
 	return p.Store.Add(s, p.skipsTo(now, s))
 }

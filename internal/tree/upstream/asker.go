@@ -290,6 +290,9 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	if q.toOrigin {
 		u.counter.onWelcome(m)
 	}
+	if u.Notes != nil {
+		u.Notes.Learn(q.to, q.toOrigin, m)
+	}
 	if m.Bulletin != nil {
 		u.timekeeper.heardOf(now, m.Bulletin.Run)
 		u.onBulletin(m.Bulletin)

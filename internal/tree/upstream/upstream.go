@@ -17,12 +17,14 @@ import (
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/measure"
+	"umbra/internal/tree/notes"
 	"umbra/internal/tuning"
 )
 
 // Upstream joins the parts of this package. It must not be copied after Init.
 type Upstream struct {
 	Meter measure.Meter
+	Notes *notes.Reader // nil if nobody reads them here
 
 	node     *local.Node
 	down     *downstream.Downstream
@@ -146,6 +148,10 @@ func (u *Upstream) OnAnswer(now unit.Instant, m wire.Message) bool {
 		u.timekeeper.onStamp(now, &m.Stamp)
 	case *wire.Outdated:
 		u.asker.onOutdated(now, m)
+	case *wire.Notes:
+		if u.Notes != nil {
+			u.Notes.Receive(now, m)
+		}
 	case *wire.LineVerdict:
 		u.sharing.onVerdict(now, m)
 	default:
@@ -233,7 +239,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),
-		u.asker.advance(now), u.timekeeper.advance(now), u.parent.sendNacks(now), u.testify(now),
+		u.asker.advance(now), u.timekeeper.advance(now), u.parent.sendNacks(now), u.testify(now), u.readNotes(now),
 	)
 }
 
@@ -271,6 +277,9 @@ func (u *Upstream) Woke(now unit.Instant) {
 
 // AddEntries gives the node more entry peers to ask. It tries them in a random order, so that a crowd spreads over them.
 func (u *Upstream) AddEntries(addrs []netip.AddrPort) {
+	if u.Notes != nil {
+		u.Notes.AddEntries(addrs)
+	}
 	for _, i := range u.node.Rand.Perm(len(addrs)) {
 		if !slices.Contains(u.asker.entries, addrs[i]) {
 			u.asker.entries = append(u.asker.entries, addrs[i])

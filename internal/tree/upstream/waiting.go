@@ -55,3 +55,11 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	}
 	return ForConnection
 }
+
+// readNotes fetches the operator's notes while the viewer is in the queue, or has lost its place. It returns when to call it next.
+func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
+	if u.Notes == nil {
+		return unit.Never
+	}
+	return u.Notes.Advance(now, u.parent.link == nil && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.player.State() == playout.Behind))
+}

@@ -31,9 +31,10 @@ function timeLeft(ms) {
  * Brings the page up to date.
  * @param {number} pictureMs when the frame on the screen left the source; NaN if there is none
  * @param {(timeMs: number) => string} replayAt the address of the replay from a time
+ * @param {boolean} waitingForSource if so, and there is no picture, the curtain has the countdown
  * @returns {{title: string, countdown: string, spoken: string}} spoken is the text for a full screen that shows only captions
  */
-export function showProgramme(pictureMs, replayAt) {
+export function showProgramme(pictureMs, replayAt, waitingForSource) {
   const { title = "", telescope = "", starts_ms: startsMs = 0, announcement, markers = [] } = programme;
   if (!(pictureMs < cutAtMs)) shownTelescope = telescope;
   const announced = announcement && originMs() < announcement.until_ms ? announcement.text : "";
@@ -44,7 +45,7 @@ export function showProgramme(pictureMs, replayAt) {
     telescope: shownTelescope,
     credit: [title, shownTelescope].filter(Boolean).join(" · "),
     announcement: announced,
-    countdown: Number.isNaN(pictureMs) ? "" : countdown, // with no picture, the curtain has it
+    countdown: waitingForSource && Number.isNaN(pictureMs) ? "" : countdown,
   });
   fill("chapters", chapterLinks(markers.filter(({ time_ms }) => time_ms <= originMs()), replayAt));
   return { title, countdown, spoken: announced };

@@ -42,7 +42,7 @@ function showStage({ picture, describe, keepers }) {
   if (latest === undefined) return;
   const now = performance.now();
   if (latest?.state !== "live" || picture.showing || document.hidden) blankSince = now;
-  const programme = showProgramme(picture.sourceTimeMs, (timeMs) => `${find("replay", HTMLAnchorElement).getAttribute("href")}#at=${timeMs}`);
+  const programme = showProgramme(picture.sourceTimeMs, (timeMs) => `${find("replay", HTMLAnchorElement).getAttribute("href")}#at=${timeMs}`, latest?.state === "source-idle");
   const words = withCountdown(describe(latest, picture, { recentGap: now - gapAt < GAP_NOTE_MS, blankS: (now - blankSince) / 1000 }), latest, picture.showing ? "" : programme.countdown);
   const over = latest?.state === "ended" && (video.ended || !picture.showing || picture.lagS > PLAYED_OUT_S);
   const archiveOnly = !picture.showing && !!(keepers ?? latest?.archive?.keepers) && !!latest?.warnings.some(({ code }) => code === "no-origin");

@@ -9,8 +9,8 @@ import { showSettings, token } from "./settings.js";
 import { openStage, video } from "./stage.js";
 import { describe } from "./states.js";
 
-/** An announcement takes up to a second to reach umbra, and should be on the screen within two. */
-const POLL_MS = 400;
+/** An announcement takes up to 1.4 s to reach umbra in the queue, and should be on the screen within two. */
+const POLL_MS = 250;
 
 const showStage = openStage({ picture: new LivePicture(video), describe, staying: "Leave umbra running" });
 
