@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/health"
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/wait"
@@ -44,24 +46,48 @@ func ParseMonthlyCap(text string) (int64, error) {
 	return size, err
 }
 
-// monthlyTraffic is the bytes sent and received in one calendar month, in UTC.
-type monthlyTraffic struct {
+// monthCount is the bytes sent and received since a calendar month began, in UTC.
+type monthCount struct {
 	Month string `json:"month"` // such as 2027-08
 	Bytes int64  `json:"bytes"`
 }
 
-// earliestMonth is before any umbra ran. An earlier date comes from a clock that has not been set yet.
-const earliestMonth = "2026-01"
+// monthlyTraffic is the count of the month that the clock shows. Those of the last
+// few that it has shown go on running, in case the clock was wrong and returns to one.
+type monthlyTraffic struct {
+	monthCount
+	Left []monthCount `json:"left,omitempty"`
+}
 
-// add counts bytes. Only a later month starts anew, so that no wrong clock lifts the cap.
+const (
+	// earliestMonth is before any umbra ran. An earlier date comes from a clock that has not been set yet.
+	earliestMonth = "2026-01"
+	maxMonthsLeft = 4
+)
+
+// add counts bytes. Only a later month that the clock has not shown before starts anew.
 func (m *monthlyTraffic) add(now time.Time, bytes int64) {
-	if month := now.UTC().Format("2006-01"); month >= earliestMonth {
-		if month > m.Month && m.Month != "" {
-			m.Bytes = 0
-		}
-		m.Month = month
+	if month := now.UTC().Format("2006-01"); month >= earliestMonth && month != m.Month {
+		m.turnTo(month)
 	}
 	m.Bytes = max(m.Bytes, 0) + bytes
+	for i := range m.Left {
+		m.Left[i].Bytes += bytes
+	}
+}
+
+func (m *monthlyTraffic) turnTo(month string) {
+	last := m.monthCount
+	if m.Month = month; last.Month == "" {
+		return
+	}
+	if i := slices.IndexFunc(m.Left, func(left monthCount) bool { return left.Month == month }); i >= 0 {
+		m.Bytes = m.Left[i].Bytes
+		m.Left = slices.Delete(m.Left, i, i+1)
+	} else if month > last.Month {
+		m.Bytes = 0
+	}
+	m.Left = bounded.Push(m.Left, last, maxMonthsLeft)
 }
 
 // limitsFor says what the owner's choices allow, after so many bytes this month.
@@ -118,7 +144,7 @@ func (v *viewer) startLimits() error {
 	l.check(time.Now())
 	v.Go(func(ctx context.Context) error {
 		defer mark.Close()
-		saved := l.traffic
+		saved := l.traffic.monthCount
 		for running := true; running; {
 			pause := checkEvery
 			if v.settings.read().MonthlyCap == 0 && !v.cfg.Headless {
@@ -129,7 +155,7 @@ func (v *viewer) startLimits() error {
 			chosen := v.settings.read()
 			due := !running || l.traffic.Month != saved.Month || l.traffic.Bytes-saved.Bytes >= saveStep
 			if due && (chosen.MonthlyCap > 0 || chosen.Keep > 0) && mark.Set(l.traffic) == nil {
-				saved = l.traffic
+				saved = l.traffic.monthCount
 			}
 		}
 		return nil

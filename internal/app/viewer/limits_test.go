@@ -15,7 +15,12 @@ func TestOnlyALaterMonthStartsTheCountAnew(t *testing.T) {
 	for _, step := range []struct {
 		date string
 		want int64
-	}{{"2027-08-02", 1}, {"2027-08-31", 2}, {"1970-01-01", 3}, {"2027-08-31", 4}, {"2027-09-01", 1}, {"2096-01-01", 1}, {"2027-09-02", 2}, {"2027-10-01", 1}} {
+	}{
+		{"2027-08-02", 1}, {"2027-08-31", 2}, {"1970-01-01", 3}, {"2027-08-31", 4},
+		{"2027-07-31", 5}, {"2027-08-31", 6}, // back a month, and right again
+		{"2027-09-01", 1}, {"2096-01-01", 1}, {"2027-09-02", 3}, // far ahead, and right again
+		{"2027-10-01", 1}, {"2027-09-30", 5}, {"2027-10-01", 3}, {"2027-11-01", 1},
+	} {
 		now, _ := time.Parse(time.DateOnly, step.date)
 		if m.add(now, 1); m.Bytes != step.want {
 			t.Errorf("on %s the count is %d, not %d", step.date, m.Bytes, step.want)
