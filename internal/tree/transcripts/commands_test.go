@@ -89,7 +89,7 @@ func (c command) upload(otherwise unit.Rate) unit.Rate {
 	return c.rate("upload", otherwise)
 }
 
-// startOrigin is "origin slots=N" or "origin upload=RATE". A second one restarts the origin.
+// startOrigin is "origin slots=N" or "origin upload=RATE". A second one restarts the origin, and clock=DURATION sets its clock on or back.
 func (w *network) startOrigin(c command) {
 	restarted := len(w.hosts) > 0
 	if !restarted {
@@ -98,7 +98,8 @@ func (w *network) startOrigin(c command) {
 	h := w.hosts[0]
 	h.config.Seed[2]++
 	h.config.Upload = c.upload(0).Times(1 / (1 - tuning.OriginReserve))
-	h.node = tree.NewOrigin(w.now, tree.OriginConfig{Config: h.config, Key: broadcastKey, Rate: streamRate, Began: start, Restarted: restarted, Reserve: func(uint64) {}}, h)
+	h.ahead = c.duration("clock", 0)
+	h.node = tree.NewOrigin(h.now(), tree.OriginConfig{Config: h.config, Key: broadcastKey, Rate: streamRate, Began: start, Restarted: restarted, Reserve: func(uint64) {}}, h)
 	h.program = h.node
 	w.run(c.duration("wait", 1400*time.Millisecond))
 }
@@ -229,7 +230,7 @@ func (w *network) printTree(h *host, indent string) {
 	if h.node == nil {
 		return
 	}
-	children := h.node.Status(w.now).Children
+	children := h.node.Status(h.now()).Children
 	for _, other := range w.hosts {
 		for _, ch := range children {
 			if ch.Peer == other.id {
@@ -241,7 +242,7 @@ func (w *network) printTree(h *host, indent string) {
 
 // printStatus is "status NAME FIELD...".
 func (w *network) printStatus(c command) {
-	s := c.host().node.Status(w.now)
+	s := c.host().node.Status(c.host().now())
 	values := map[string]any{
 		"state": s.State, "parent": w.nameOf(s.Parent), "standby": w.nameOf(s.Standby), "depth": s.Depth, "slots": s.Slots,
 		"children": len(s.Children), "reach": reaches[s.Reach], "audience": s.Audience, "short-of-room": s.Tight, "address": s.Addr.Addr(),

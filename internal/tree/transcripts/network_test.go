@@ -97,6 +97,7 @@ type host struct {
 	up, down link
 	paused   bool
 
+	ahead       time.Duration // how far its clock is ahead of the network's
 	delay       time.Duration // added to each datagram that it sends or is sent
 	stalledTill unit.Instant  // its line holds all datagrams until then
 
@@ -137,6 +138,8 @@ func (w *network) nameOf(id identity.ID) string {
 	}
 	return "nobody"
 }
+
+func (h *host) now() unit.Instant { return h.net.now.Add(h.ahead) }
 
 // publicPort returns the port that the host's NAT uses towards an address.
 func (h *host) publicPort(to netip.AddrPort) uint16 {
@@ -222,7 +225,7 @@ func (w *network) deliver(d datagram) {
 			h.newest = max(h.newest, p.Data.Pos)
 		}
 		h.guide.rewrite(h, p)
-		h.program.Receive(w.now, p)
+		h.program.Receive(h.now(), p)
 		h.wake = w.now
 	}
 }
@@ -233,7 +236,7 @@ func (w *network) run(d time.Duration) {
 		next := w.sourceAt
 		for _, h := range w.hosts {
 			if !h.paused && h.wake <= w.now {
-				h.wake = max(h.program.Advance(w.now), w.now.Add(time.Microsecond))
+				h.wake = max(min(h.program.Advance(h.now()), h.now().Add(time.Hour)).Add(-h.ahead), w.now.Add(time.Microsecond))
 				w.log.changes(h)
 			}
 			if !h.paused {
@@ -264,11 +267,11 @@ func (w *network) feedOrigin() {
 	origin := w.hosts[0]
 	slicer := origin.node.(*tree.Origin).Slicer
 	if w.now.Sub(start)%time.Second == 0 {
-		if slicer.EndChunk(w.now); !w.stopped {
-			slicer.BeginChunk(w.now, true)
+		if slicer.EndChunk(origin.now()); !w.stopped {
+			slicer.BeginChunk(origin.now(), true)
 		}
 	}
-	slicer.Write(w.now, sourceBytes)
+	slicer.Write(origin.now(), sourceBytes)
 	origin.wake = w.now
 }
 

@@ -18,8 +18,15 @@ type timekeeper struct {
 	open    []timeRequest
 	due     unit.Instant // when the clock should next be set
 	askedAt unit.Instant
-	misses  int          // requests through a parent since the last answer
+	misses  int // requests by the route since the last answer
+	route   timeRoute
 	refine  unit.Backoff // until a slow answer is asked for again
+}
+
+// timeRoute is the way by which requests reach the origin. Those that were lost on one say nothing about another.
+type timeRoute struct {
+	parent *link
+	run    uint64 // whose slices that parent sends
 }
 
 type timeRequest struct {
@@ -62,6 +69,11 @@ func (t *timekeeper) advance(now unit.Instant) unit.Instant {
 	}
 	if parent == nil || !t.wanted(now) {
 		return n.Stamps.Due()
+	}
+	if tip := n.Store.Tip(); tip != nil && t.route != (timeRoute{parent, tip.Run}) {
+		if t.route = (timeRoute{parent, tip.Run}); t.misses > 0 {
+			t.misses, t.askedAt = 0, 0
+		}
 	}
 	pause := min(tuning.FirstRetry<<min(t.misses, 2), tuning.OrphanRetry) + 2*u.line.distance()
 	if now.Sub(t.askedAt) >= pause {
