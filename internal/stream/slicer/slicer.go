@@ -300,10 +300,17 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 	s.cfg.OnSlice(slice)
 }
 
+// noticeStall handles a freeze of the origin. One that comes before the last one's backlog has been read prolongs that.
 func (s *Slicer) noticeStall(now unit.Instant) {
-	if now.Sub(s.seenAt) > stalledAfter {
-		s.SkipBacklog(now, now.Sub(s.seenAt))
-	} else if now.Sub(s.seenAt) > delayedAfter {
+	switch frozen := now.Sub(s.seenAt); {
+	case frozen > stalledAfter:
+		s.SkipBacklog(now, frozen)
+	case frozen <= delayedAfter:
+	case s.seenAt < s.settleAt:
+		s.settleAt = now.Add(settleFor)
+	case s.seenAt < s.delayedUntil:
+		s.delayedUntil = now.Add(settleFor)
+	default:
 		s.delayedFrom, s.delayedUntil = s.seenAt, now.Add(settleFor)
 	}
 	s.seenAt = now
