@@ -199,6 +199,9 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 		must(t, umbra(t, "archive", "authorise", backup.Link, "--data", first.data, "--telescope", telescope, "--out", filepath.Join(dir, telescope)).Run())
 		add(telescope, 0)
 	}
+	if out, err := umbra(t, "archive", "add", "--data", backupData, "--telescope", "north", filepath.Join(dir, "east.receipt")).CombinedOutput(); err == nil || !strings.Contains(string(out), "stands by") {
+		t.Errorf("adding at the origin that stands by: %v, %s", err, out)
+	}
 	must(t, umbra(t, "archive", "revoke", "--data", first.data, "--telescope", "west").Run())
 	first.kill()
 	backup.waitActing(true)

@@ -117,6 +117,8 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 		var err error
 		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
+		} else if r.Mux.Standby.Load() {
+			err = registrar.ErrStandingBy
 		} else if job.Curate != nil {
 			err = o.curate(request.Context(), r, *job.Curate, emit)
 		} else {

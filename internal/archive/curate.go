@@ -75,9 +75,6 @@ type curator struct {
 }
 
 func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curation, emit func(station.AddEvent)) error {
-	if r.Mux.Standby.Load() {
-		return errors.New("this origin stands by for another: use that one")
-	}
 	o.curating.Lock() // so that no file is withdrawn while it goes into an edition
 	defer o.curating.Unlock()
 	c := curator{job, r, ownSource(r.Node, nil).Fetcher, emit}

@@ -120,8 +120,8 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp)...)
 }
 
-// Depositor adds from the origin itself, within the upload that live traffic leaves.
-func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
+// depositor adds from the origin itself, within the upload that live traffic leaves.
+func (r *Registrar) depositor(timeout time.Duration) *upload.Depositor {
 	return &upload.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout,
 		ReportFull: func(_ context.Context, size int64) { r.noteRefused(size) },
 		OriginRun:  func(context.Context) catalogue.RunID { return r.checkpointer.runID() },

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 )
@@ -28,6 +31,25 @@ func (r *Registrar) SetActing(acting bool) {
 		r.duty.term.Add(1)
 	}
 	r.Mux.Standby.Store(!acting)
+}
+
+// ErrStandingBy refuses the operator's additions at an origin that does not act.
+var ErrStandingBy = errors.New("this origin stands by for another: use that one")
+
+// Depositor adds the operator's files at the origin itself. Like a station's files, they are signed only by an origin
+// which acts and has caught up. Otherwise the other one could call a list complete that lacks them.
+func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
+	d := r.depositor(timeout)
+	d.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
+		if r.Mux.Standby.Load() {
+			return rpc.RegisterReply{}, ErrStandingBy
+		}
+		if err := r.awaitCatchUp(ctx); err != nil {
+			return rpc.RegisterReply{}, err
+		}
+		return r.register(ctx, e)
+	}
+	return d
 }
 
 // awaitCatchUp returns once the origin has read the keepers in reach. Its own disk may be old, and lack a revocation.

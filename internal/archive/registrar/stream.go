@@ -194,7 +194,7 @@ func (t *chunkRound) answered(k *placement.Keeper) {
 
 // retry deposits the spool's chunks whenever three hosts have room.
 func (s *stream) retry(ctx context.Context) {
-	depositor := s.Depositor(s.Tick)
+	depositor := s.depositor(s.Tick)
 	group := task.NewGroup(ctx)
 	defer group.Wait()
 	for range retriers {
