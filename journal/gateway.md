@@ -15,5 +15,9 @@ It starts from the time, so it rises across restarts, and stays under 2^31, whic
 A viewer's own playlist starts its numbers from the time too. It used the chunk's number, which passed 2^31 after a restore,
 and went back after a restart when a long exposure had made several segments of one chunk.
 
+A gateway used the chunk's number too, which passes 2^31 at the first restart or takeover. No function of that number will do: its low bits start
+at random in each run, and a playlist's must never go back. A count kept where the video is cut would differ between two origins, and could go back at a takeover,
+as the count of breaks did. So the origin fills both counts in when it signs, and starts them from the time of each run's first chunk. That takes 20 bytes more.
+
 The cost is that a gateway cannot split a long exposure, so its target duration then grows.
 [The figures](../docs/figures.md#the-gateway) have the run with 500 players. Exactly one request for each segment misses the cache, because nginx makes the others wait for it.

@@ -70,7 +70,7 @@ func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBrea
 		}
 		c.open, c.facts = true, chunkFacts{}
 		c.sink.BeginChunk(f.IDR)
-		c.write(media.WithStretch(media.Head(init, isBreak), c.stretch))
+		c.write(media.WithCounts(media.Head(init, isBreak), c.stretch, 0))
 	}
 	f.Length = c.frameRate.interval()
 	c.video = append(c.video, f)

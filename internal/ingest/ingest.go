@@ -15,11 +15,9 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
-	"umbra/internal/stream/media"
 )
 
 // Sink receives each chunk as its bytes are made. Calls never overlap, every BeginChunk is followed
@@ -62,7 +60,7 @@ func New(cfg Config) *Ingest {
 	in := &Ingest{health: cfg.Health, rate: cfg.Rate}
 	sw := &in.switcher
 	sw.health, sw.log = cfg.Health, cfg.Log
-	sw.cutter = cutter{sink: cfg.Sink, closed: func(chunkFacts) { sw.chunks.Add(1) }, stretch: media.FirstStretch(time.Now())}
+	sw.cutter = cutter{sink: cfg.Sink, closed: func(chunkFacts) { sw.chunks.Add(1) }}
 	in.input = in.newInput("", cfg.Key, cfg.Log)
 	sw.inputs.Store(&[]*input{in.input})
 	sw.onAir.Store(in.input)

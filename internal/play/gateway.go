@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -46,6 +47,7 @@ type gatewayView struct {
 
 type gatewayFile struct {
 	liveFile
+	seq            uint64 // the chunk's
 	name, initName string
 	data, initData []byte
 }
@@ -88,7 +90,7 @@ func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
 	if len(v.files) > 0 {
 		last = v.files[len(v.files)-1]
 	}
-	follows := last != nil && c.Seq == last.number+1
+	follows := last != nil && c.Seq == last.seq+1
 	content, err := media.Parse(c.Bytes())
 	if v.problem = err; err != nil || content.Settings != nil || !follows {
 		g.settings = content.Settings
@@ -101,7 +103,7 @@ func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
 		return
 	}
 	// A playlist's numbers can have no hole. So after a gap it begins anew, as if the player had fallen behind it.
-	if follows && (f.breaks == last.breaks && !content.Break || f.breaks == last.breaks+1) {
+	if follows && f.number == last.number+1 && (f.breaks == last.breaks && !content.Break || f.breaks == last.breaks+1) {
 		f.start, v.unbroken = last.start+last.length, min(v.unbroken+1, gatewayFiles)
 	} else {
 		v.unbroken = 1
@@ -113,9 +115,10 @@ func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Setting
 	seg := media.Standalone(content, settings, false)
 	f = &gatewayFile{
 		liveFile: liveFile{
-			number: c.Seq, breaks: uint64(content.Stretch), keyframe: seg.Keyframe(),
+			number: uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq))), breaks: uint64(content.Stretch), keyframe: seg.Keyframe(),
 			time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration(),
 		},
+		seq:  c.Seq,
 		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
 	}
 	if f.initData, err = seg.Settings.Init(); err != nil {
@@ -205,5 +208,5 @@ func (v *gatewayView) find(name string) []byte {
 func (v *gatewayView) awaits(name string) bool {
 	_, file, _ := strings.Cut(name, "-")
 	number, isInit, ok := parseFileName(file)
-	return ok && !isInit && len(v.files) > 0 && number-v.files[len(v.files)-1].number-1 < furthestAhead
+	return ok && !isInit && len(v.files) > 0 && number-v.files[len(v.files)-1].seq-1 < furthestAhead
 }

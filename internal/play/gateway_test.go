@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
 )
@@ -107,5 +108,26 @@ func TestAGatewayIsReadOnlyAndNoRefusalIsCached(t *testing.T) {
 		}
 		h.State(playout.Behind)
 		want("GET", "/live.m3u8", http.StatusServiceUnavailable, noCaching)
+	})
+}
+
+func TestAGatewayListsChunksOfAHighEpochUnderTheirSignedCount(t *testing.T) {
+	var chunks []*chunk.Chunk
+	for i := range uint32(3) {
+		c := chunkOf(uint64(i), second(t, uint64(i), true, func(c *media.Content) { c.Sequence = 500 + i }))
+		c.Seq = chunk.Number(1<<27, 9+i)
+		chunks = append(chunks, c)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		h := New()
+		g := NewGateway(h)
+		go g.Run(t.Context())
+		for _, c := range chunks {
+			h.Chunk(c)
+			synctest.Wait()
+		}
+		if listed := listedBy(g); len(listed) != 3 || askGateway(g, "GET", "/"+listed[502].uri).Code != http.StatusOK {
+			t.Errorf("the playlist has %v", listed)
+		}
 	})
 }

@@ -18,8 +18,6 @@ const (
 	playlistLength = 6
 	// longestPlaylist reaches from holdBack to a keyframe even at OBS's default of one in 8.3 s.
 	longestPlaylist = holdBack + 9*time.Second
-	// filesPerSecond is more than a stream makes, even while it catches up.
-	filesPerSecond = 2
 	// keptFiles is how long a file stays: while it is listed, and then for its own length and the playlist's.
 	keptFiles = 2 * (longestPlaylist + 2*liveTarget)
 )
@@ -49,9 +47,9 @@ func filesOf(signed time.Time, seg *media.Segment, last *liveFile) (files liveLi
 	}
 	length := seg.Length().Duration() / time.Duration(count)
 	// Both sequences start from the time, and rise more slowly than that. So they rise across restarts of this viewer.
-	first := uint64(media.FirstStretch(signed))*filesPerSecond + uint64(signed.Nanosecond())*filesPerSecond/1e9
+	first := uint64(media.FirstSequence(signed))
 	for i, part := range seg.Split(count) {
-		f := &liveFile{number: first, breaks: first / filesPerSecond, init: first, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
+		f := &liveFile{number: first, breaks: uint64(media.FirstStretch(signed)), init: first, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
 			time: signed.Add(time.Duration(i) * length), length: length, part: part}
 		if last != nil {
 			f.number, f.breaks, f.init, f.start = last.number+1, last.breaks, last.init, last.start+last.length

@@ -52,7 +52,7 @@ func picturesOf(t *testing.T, seqs ...uint64) (hashes []string) {
 
 // firstNumber is the media sequence number of a playlist that begins with chunk seq.
 func firstNumber(seq uint64) uint64 {
-	return filesPerSecond * uint64(media.FirstStretch(epoch.Add(time.Duration(seq)*time.Second)))
+	return media.SequencesPerSecond * uint64(media.FirstStretch(epoch.Add(time.Duration(seq)*time.Second)))
 }
 
 func TestPlaylist(t *testing.T) {

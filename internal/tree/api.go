@@ -132,6 +132,8 @@ type OriginConfig struct {
 	LearnEnd func(ended bool)
 	// Notes, if set, returns what the audience is to be told, in at most slicer.MaxNotes bytes. It must not block.
 	Notes func() []byte
+	// Label, if set, is given the first bytes of each chunk that viewers get, and returns as many to sign in their place.
+	Label func(start []byte, h *chunk.Header) []byte
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the
 	// origin was frozen or had only just restarted. It must not block.
 	Unshown func(*chunk.Chunk)

@@ -19,6 +19,7 @@ import (
 	"umbra/internal/ingest"
 	"umbra/internal/net/invite"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 )
@@ -157,12 +158,21 @@ func (o *origin) makeRoot() (err error) {
 			Decided:    o.record.current().Decided,
 			LearnEnd:   o.endLearner(),
 			Notes:      o.director.notes,
+			Label:      hlsCounts(),
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
 		}, Addr: o.ownAddr(starting), Fingerprint: fingerprint, OnDecision: o.followDecision, OnDuty: o.changeDuty},
 	})
 	o.source.peer = o.Peer
 	return err
+}
+
+// hlsCounts returns a tree.OriginConfig.Label that numbers chunks for gateways.
+func hlsCounts() func([]byte, *chunk.Header) []byte {
+	var numbering media.Numbering
+	return func(start []byte, h *chunk.Header) []byte {
+		return numbering.Label(start, chunk.EpochOf(h.Seq), chunk.PlaceOf(h.Seq), time.Unix(0, int64(h.Time)))
+	}
 }
 
 // chunkSink is a playout.Sink that passes on the signed chunks and ignores the rest.

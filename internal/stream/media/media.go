@@ -5,6 +5,7 @@
 //	[ftyp moov]      only if the chunk starts on an IDR frame
 //	free             "umbra", the format version, flags
 //	free             "stretch" and a count of breaks; chunks of earlier releases lack it
+//	free             "sequence" and a count of chunks; likewise
 //	(moof mdat)...   a few frames each, written as the encoder makes them
 //
 // The tree treats these bytes as opaque and signs them, so settings and breaks are signed too.
@@ -57,6 +58,8 @@ type Content struct {
 	// Stretch rises by one at each break, and by more when the origin restarts. It is zero if the chunk does not say.
 	// It lets peers that joined at different times agree on how many breaks there have been.
 	Stretch uint32
+	// Sequence is the same for chunks. Unlike their numbers, it stays under 2^31. Numbering sets both.
+	Sequence uint32
 
 	Video []Frame // never empty; DTS strictly rises
 	Audio []Frame

@@ -3,7 +3,6 @@ package media
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -22,14 +21,20 @@ const (
 	maxFrames = 1 << 16
 )
 
-// Parse takes a chunk apart. The frames point into data.
-func Parse(data []byte) (Content, error) {
-	init, rest := data[:0], data
+// cutInit splits off a chunk's ftyp and moov, if it has them.
+func cutInit(data []byte) (init, rest []byte) {
+	init, rest = data[:0], data
 	for _, name := range []string{"ftyp", "moov"} {
 		if size := boxSize(rest, name); size > 0 {
 			init, rest = data[:len(init)+size], rest[size:]
 		}
 	}
+	return init, rest
+}
+
+// Parse takes a chunk apart. The frames point into data.
+func Parse(data []byte) (Content, error) {
+	init, rest := cutInit(data)
 	rest, found := bytes.CutPrefix(rest, []byte(mark))
 	if !found || len(rest) < 2 {
 		return Content{}, ErrNotMedia
@@ -38,10 +43,8 @@ func Parse(data []byte) (Content, error) {
 		return Content{}, fmt.Errorf("the chunk has media format %d, and this umbra knows only %d: upgrade it", rest[0], formatVersion)
 	}
 	c := Content{Break: rest[1]&flagBreak != 0}
-	rest = rest[2:]
-	if count, found := bytes.CutPrefix(rest, []byte(stretchMark)); found && len(count) >= 4 {
-		c.Stretch, rest = binary.BigEndian.Uint32(count), count[4:]
-	}
+	c.Stretch, rest = cutCount(rest[2:], stretchMark)
+	c.Sequence, rest = cutCount(rest, sequenceMark)
 	if err := c.readFragments(rest); err != nil {
 		return Content{}, fmt.Errorf("reading a chunk's frames: %w", err)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
@@ -16,7 +15,6 @@ const (
 
 	// mark is the start of the box that every chunk carries. Players skip a `free` box.
 	mark          = "\x00\x00\x00\x0ffreeumbra"
-	stretchMark   = "\x00\x00\x00\x13freestretch"
 	formatVersion = 1
 	flagBreak     = 1
 
@@ -97,18 +95,6 @@ func Head(init []byte, isBreak bool) []byte {
 	}
 	head := make([]byte, 0, len(init)+len(mark)+2)
 	return append(append(append(head, init...), mark...), formatVersion, flags)
-}
-
-// WithStretch appends Content.Stretch to the result of Head.
-func WithStretch(head []byte, stretch uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(head, stretchMark...), stretch)
-}
-
-// FirstStretch returns a count of breaks that is above any that began before the given time, since breaks
-// come less often than once a second. It stays under 2^31, which is all that some HLS players can read.
-func FirstStretch(at time.Time) uint32 {
-	const from2026 = 1_767_225_600
-	return 1 + uint32(at.Unix()-from2026)%(1<<30)
 }
 
 // Fragment returns one moof and mdat that hold the frames. Either list may be empty.

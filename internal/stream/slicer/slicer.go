@@ -53,6 +53,7 @@ type Config struct {
 	Reserve    func(seq uint64)
 	Ended      bool
 	Notes      func() []byte
+	Label      func(start []byte, h *chunk.Header) []byte
 	// OnSlice and OnChunk take what is signed.
 	OnSlice func(*chunk.Slice)
 	OnChunk func(*chunk.Chunk)
@@ -167,7 +168,9 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 		return
 	}
 	s.budget.Charge(now, s.budgetRate(), len(b))
-	c.whole = nil
+	if c.whole = nil; s.size == len(b) && s.cfg.Label != nil {
+		b = s.cfg.Label(b, &c.header)
+	}
 	for full := s.cfg.SliceSize - chunk.Overhead; len(b) > 0; {
 		if len(c.pending) == full {
 			s.sign(now, nil)
