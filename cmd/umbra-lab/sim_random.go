@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"runtime"
 	"slices"
@@ -20,8 +21,28 @@ import (
 
 func init() { root.AddCommand(newRandomCommand(), newReplayCommand()) }
 
-// shownSeeds is how many failing seeds are spelled out for each kind of violation.
-const shownSeeds = 8
+// findings holds, for each kind of violation, the schedules that had it.
+type findings map[string][]finding
+
+type finding struct {
+	seed uint64
+	report.Violation
+}
+
+func (fs findings) add(seed uint64, v report.Violation) {
+	fs[v.Kind] = append(fs[v.Kind], finding{seed, v})
+}
+
+// write counts each kind, and gives the commands that replay the first few schedules.
+func (fs findings) write(out io.Writer, remark, replay string, most uint) {
+	for _, kind := range slices.Sorted(maps.Keys(fs)) {
+		list := slices.SortedFunc(slices.Values(fs[kind]), func(a, b finding) int { return cmp.Compare(a.seed, b.seed) })
+		fmt.Fprintf(out, "%s: %d runs%s\n", kind, len(list), remark)
+		for _, f := range list[:min(uint(len(list)), most)] {
+			fmt.Fprintf(out, "  %s %d  # %s\n", replay, f.seed, f.Violation)
+		}
+	}
+}
 
 // scheduleFlag chooses among the families of random schedules.
 type scheduleFlag struct{ lines, backup bool }
@@ -65,6 +86,7 @@ func newRandomCommand() *cobra.Command {
 	schedules := addScheduleFlag(cmd)
 	runs := cmd.Flags().Int("runs", 1000, "how many seeds to play")
 	first := cmd.Flags().Uint64("first", 1, "the first `seed`")
+	shown := cmd.Flags().Uint("list", 8, "how many seeds to list for each kind of violation")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options, err := tree.options()
 		if err != nil {
@@ -73,11 +95,7 @@ func newRandomCommand() *cobra.Command {
 		if *runs < 1 {
 			return errors.New("--runs must be 1 or more")
 		}
-		type failure struct {
-			seed uint64
-			report.Violation
-		}
-		failures := map[string][]failure{} // by the kind of the run's first violation
+		failures, breaches := findings{}, findings{}
 		var failed int
 		var totals sim.Totals
 		var wrongFigures []string
@@ -88,27 +106,23 @@ func newRandomCommand() *cobra.Command {
 					wrongFigures = append(wrongFigures, fmt.Sprintf("  seed %5d, %s: %s\n", o.Report.Seed, name, f))
 				}
 			}
+			for _, b := range o.Report.Breaches {
+				breaches.add(o.Report.Seed, b.First)
+			}
 			if o.Report.ViolationCount > 0 {
 				failed++
-				v := o.Report.Violations[0]
-				failures[v.Kind] = append(failures[v.Kind], failure{o.Report.Seed, v})
+				failures.add(o.Report.Seed, o.Report.Violations[0])
 			}
 		})
 		if err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
-		for _, kind := range slices.Sorted(maps.Keys(failures)) {
-			list := failures[kind]
-			slices.SortFunc(list, func(a, b failure) int { return cmp.Compare(a.seed, b.seed) })
-			fmt.Fprintf(out, "%s: %d runs\n", kind, len(list))
-			for _, f := range list[:min(len(list), shownSeeds)] {
-				fmt.Fprintf(out, "  %s %d  # %s\n", schedules.replayCommand(), f.seed, f.Violation)
-			}
-		}
+		failures.write(out, "", schedules.replayCommand(), *shown)
+		breaches.write(out, ", which fails none", schedules.replayCommand(), *shown)
 		if slices.Sort(wrongFigures); len(wrongFigures) > 0 {
-			shown := wrongFigures[:min(len(wrongFigures), shownSeeds)]
-			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(shown, ""))
+			list := wrongFigures[:min(len(wrongFigures), int(*shown))]
+			fmt.Fprintf(out, "%d of the origin's figures were wrong at some time, which fails no run:\n%s", len(wrongFigures), strings.Join(list, ""))
 		}
 		fmt.Fprintf(out, "%d of %d runs failed\n%v\n", failed, *runs, totals)
 		if failed > 0 {

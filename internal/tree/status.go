@@ -32,6 +32,7 @@ type Status struct {
 	Upload     unit.Rate // measured or declared; zero until then
 	Rate       unit.Rate // the stream's
 	Slots      int
+	SafeSlots  int           // the most that it takes, when room is short or viewers have lost their parent
 	Audience   int           // people watching the broadcast; zero if not known
 	Room       int           // how many more viewers the origin would admit, by its newest bulletin
 	Tight      bool          // the broadcast is short of room
@@ -75,7 +76,7 @@ func (r *relay) status() Status {
 	n, self := &r.node, r.node.Conns.NAT.Self()
 	s := Status{
 		Peer: n.ID, Children: r.down.Children.Status(), Subtree: r.down.Subtree.Totals(),
-		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(),
+		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.SafeSlots(),
 		Audience: int(n.Bulletins.Newest.Watching), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	s.Counters.SentBytes = n.Conns.SentBytes

@@ -17,6 +17,7 @@ const (
 	SawParent               // /status named Parent, or NoProc; repeats are free
 	SawRefusals             // the process's own count of refusals so far: Size
 	SawExit                 // the process ended by itself; State says how
+	SawBreach               // the process broke a Rule of package invariant; State says how
 )
 
 // NotSource is the Index of bytes that are no chunk of the source's.
@@ -29,6 +30,7 @@ type Observation struct {
 	Proc    ProcID
 	At      time.Duration
 	State   string
+	Rule    string
 	Seq, To uint64
 	Size    int
 	Index   int // which of the source's chunks the bytes equal, or NotSource
@@ -73,6 +75,7 @@ type record struct {
 
 	violations []report.Violation
 	violated   int
+	breaches   []report.Violation
 }
 
 const longLag = math.MaxUint16
@@ -124,6 +127,8 @@ func (c *Checker) Observe(o Observation) {
 		}
 	case SawRefusals:
 		p.refusals = o.Size
+	case SawBreach:
+		p.breaches = append(p.breaches, violation(o.Rule, p.id, o.At, "%s", o.State))
 	case SawExit:
 		p.violate(SelfExit, o.At, "%s", o.State)
 	}

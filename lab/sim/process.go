@@ -10,6 +10,7 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 	"umbra/lab/check"
+	"umbra/lab/invariant"
 	"umbra/lab/misbehave"
 )
 
@@ -29,6 +30,7 @@ type process struct {
 	seat      int32
 
 	stream streamSecond
+	watch  invariant.Watch
 
 	isOrigin, traced, paused, quitting bool
 
@@ -72,7 +74,9 @@ func (p *process) deliver(packet *wire.Packet, size int) {
 		p.countStream(packet, size)
 	}
 	if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
+		p.watch.Received(p.now(), packet)
 		p.node.Receive(p.now(), packet)
+		p.checkStep()
 	}
 	p.advance()
 }
@@ -113,6 +117,7 @@ func (p *process) advance() {
 		p.overhead = 0
 	}
 	next := p.node.Advance(now)
+	p.checkStep()
 	if p.archivist != nil {
 		p.archivist.limit()
 	}
@@ -137,6 +142,13 @@ func (p *process) advance() {
 			p.archivist = nil
 		}
 		p.exit()
+	}
+}
+
+// checkStep holds what the node has just done to the rules of the slots.
+func (p *process) checkStep() {
+	for _, b := range p.watch.Step(p.now(), p.node) {
+		p.observe(check.Observation{Kind: check.SawBreach, Rule: b.Kind, State: b.Evidence})
 	}
 }
 
@@ -173,11 +185,11 @@ func (p *process) observeParent() {
 	p.observe(check.Observation{Kind: check.SawParent, Parent: p.host.sim.processOf(p.parent)})
 }
 
-// front is the Env that the Node is given. It goes by way of the rogue, if there is one.
+// front is the Env that the Node is given. It goes by way of the watch, and of the rogue if there is one.
 type front struct{ *process }
 
 func (f front) Send(packet *wire.Packet) {
-	if f.rogue != nil {
+	if f.watch.Sent(f.now(), packet); f.rogue != nil {
 		f.rogue.Send(packet)
 	} else {
 		f.process.Send(packet)

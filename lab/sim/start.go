@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
@@ -12,7 +13,9 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
+	"umbra/internal/tuning"
 	"umbra/lab/director"
+	"umbra/lab/invariant"
 	"umbra/lab/misbehave"
 	"umbra/lab/scenario"
 )
@@ -88,11 +91,12 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 		old.exit()
 	}
 	p := &process{host: h, id: spec.ID, seat: int32(spec.Seat), identity: self, disk: d, isOrigin: spec.IsOrigin()}
+	p.watch = invariant.New(cmp.Or(s.Tuning, &tuning.Default))
 	p.traced = s.Trace != nil && s.Trace.Process == p.id
 	h.seats[spec.Seat], h.active = p, p
 	if spec.IsOrigin() {
 		p.epoch = firstChunkAt.Add(spec.Skew)
-		p.node = tree.NewBroadcaster(p.now(), s.broadcasterConfig(p, spec, origin), p)
+		p.node = tree.NewBroadcaster(p.now(), s.broadcasterConfig(p, spec, origin), front{p})
 	} else {
 		// A viewer has only a monotonic clock, whose zero is anywhere in the past.
 		p.epoch = unit.Instant(s.seed64(seedClock, int(p.id))>>8) + 1

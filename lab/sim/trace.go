@@ -65,6 +65,8 @@ func (p *process) traceObservation(o check.Observation) {
 	switch o.Kind {
 	case check.SawState:
 		p.trace("STATE %s", o.State)
+	case check.SawBreach:
+		p.trace("BREACH %s: %s", o.Rule, o.State)
 	case check.SawGap:
 		p.trace("GAP %d to %d", o.Seq, o.To)
 	case check.SawChunk:

@@ -170,6 +170,7 @@ func (s *simulation) Stop(spec director.Process, how scenario.Action) {
 	s.onProcess(spec, func(p *process) {
 		if how == scenario.Quit {
 			p.quitting = true
+			p.watch.Quit()
 			p.node.Quit(p.now())
 			p.advance()
 			return

@@ -1,0 +1,130 @@
+package invariant
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tree"
+	"umbra/internal/tuning"
+)
+
+// budget returns how many children the relay's upload figure feeds, if each takes cost times the stream's rate. An origin always takes one.
+func budget(s *tree.Status, cost float64) int {
+	if s.Rate == 0 {
+		return 1
+	}
+	return max(min(1, s.SafeSlots), int(s.Upload/s.Rate.Times(cost)))
+}
+
+// load returns the children that the relay means to keep, less one for each child on trial, for which another will go.
+func (w *Watch) load(now unit.Instant) (load, trials int) {
+	trials = w.leases.count(func(l *lease) bool { return l.onTrial(now) })
+	return w.leases.count(func(l *lease) bool { return l.staying(now) }) - trials, trials
+}
+
+func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, reply *wire.Reply, evicted bool) {
+	m := w.asked
+	if m.Silent {
+		w.leases.accuse(now, m.Parent.ID)
+	}
+	switch {
+	case !m.Intent.Feeds():
+		delete(w.leases, lane)
+	case reply.Answer != wire.Granted:
+		w.judgeRefusal(now, s, m, reply)
+	case w.leases[lane] == nil:
+		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap})
+		w.judgeGrant(now, s, m, reply, evicted)
+	}
+}
+
+// judgeGrant holds that a relay takes a child only within its budget, or on trial for another's place.
+func (w *Watch) judgeGrant(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply, evicted bool) {
+	most := budget(s, w.values.SafeCost)
+	if reply.Swap || evicted { // one child for another
+		most = budget(s, w.values.KeepCost)
+	}
+	if load, trials := w.load(now); load > most {
+		w.breach(Overbooked, "it took %v, and then had %d children and %d on trial, where %.1f Mbps feeds %d", m.Self.ID, load, trials, s.Upload.InMbps(), most)
+	}
+	switch {
+	case m.Intent != wire.Join:
+	case !reply.Swap:
+		w.judgePermit(now, m)
+		w.judgeJoiner(now, s, m, reply)
+	case m.Self.Room == 0:
+		w.breach(NoPermit, "it gave another child's place to the joiner %v, which brings no room", m.Self.ID)
+	}
+}
+
+// judgeJoiner holds that a permit's slot does not depend on another child's leaving, and that a viewer in need comes first.
+func (w *Watch) judgeJoiner(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply) {
+	fed := w.leases.count(func(l *lease) bool { return l.alive(now) && !l.onTrial(now) && !l.makingWay(now) })
+	most := budget(s, w.values.SafeCost)
+	if fed > most {
+		w.breach(JoinerOnTrial, "the joiner %v is one of %d children, where %.1f Mbps feeds %d, so it keeps its only parent only if another child moves", m.Self.ID, fed, s.Upload.InMbps(), most)
+	}
+	if w.refusedNeed == 0 || now.Sub(w.refusedNeed) >= tuning.NeedLasts {
+		return
+	}
+	bulletin := reply.Heartbeat.Bulletin
+	if short := bulletin != nil && bulletin.Short != 0; short && m.Rank.Slots == 0 {
+		w.breach(JoinerFirst, "it took the joiner %v, which has no upload, %v after it refused a viewer in need, while room was short", m.Self.ID, since(now, w.refusedNeed))
+	} else if load, _ := w.load(now); load >= most {
+		w.breach(JoinerFirst, "it gave the joiner %v its last slot, %v after it refused a viewer in need", m.Self.ID, since(now, w.refusedNeed))
+	}
+}
+
+// judgeRefusal holds that a viewer in need gets any slot that the upload feeds. One may be held for a displaced peer that is on its way.
+func (w *Watch) judgeRefusal(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply) {
+	if m.Intent != wire.Need || m.Lead > 0 { // with a lead, its parent still feeds it
+		return
+	}
+	w.refusedNeed = now
+	if free := s.SafeSlots - len(s.Children); reply.Answer == wire.Full && free > 1 && !w.quitting {
+		w.breach(NeedRefused, "it told %v, which is in need, that it was full, with %d of %d slots free", m.Self.ID, free, s.SafeSlots)
+	}
+}
+
+// judgeLoad holds that a relay whose upload figure has fallen soon has no more children than that feeds.
+func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
+	load, trials := w.load(now)
+	most := budget(s, w.values.KeepCost)
+	switch {
+	case load <= most:
+		w.overSince = 0
+	case w.overSince == 0:
+		w.overSince = now
+	case now.Sub(w.overSince) >= lookEvery:
+		w.breach(Overbooked, "for %v it has kept %d children and %d on trial, where %.1f Mbps feeds %d", since(now, w.overSince), load, trials, s.Upload.InMbps(), most)
+		w.overSince = 0
+	}
+}
+
+// uploadHasGone reports whether the relay has fewer slots than when it took one of its children.
+func (w *Watch) uploadHasGone(s *tree.Status) bool {
+	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots }) > 0
+}
+
+// judgeDismissal holds that a child is sent away without a place only if the upload has gone, and that the smallest subtree then goes first.
+func (w *Watch) judgeDismissal(now unit.Instant, s *tree.Status, gone *lease) {
+	if !w.uploadHasGone(s) {
+		if !gone.givenPlace && gone.settled {
+			w.breach(SentAway, "it sent %v away after %v and named no place, though it still has its %d slots", gone.peer, since(now, gone.since), s.SafeSlots)
+		}
+		return
+	}
+	if _, trials := w.load(now); w.quitting || w.answered() || trials > 0 || gone.trial || !gone.settled {
+		return
+	}
+	if smaller := w.leases.count(func(l *lease) bool { return l.staying(now) && l.size < gone.size }); smaller > 0 {
+		w.breach(WrongOrder, "it sent %v away with a subtree of %d, and kept %d children with smaller ones", gone.peer, gone.size, smaller)
+	}
+}
+
+// judgeClose holds that a relay goes on feeding a child until that has another place, if only with what the others leave.
+func (w *Watch) judgeClose(now unit.Instant, s *tree.Status, lane wire.ConnID) {
+	if l := w.leases[lane]; l != nil && l.settled && l.alive(now) && s.SafeSlots > 0 && !w.quitting {
+		w.breach(CutOff, "it closed the lane of its child %v, which it had heard %v before", l.peer, since(now, l.heardAt))
+	}
+	delete(w.leases, lane)
+}

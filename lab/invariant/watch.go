@@ -1,0 +1,150 @@
+// Package invariant holds a relay to the rules by which it gives out its slots: see "Joining" in docs/protocol.md.
+//
+// A Watch sees only the messages that pass in and out of one node, and the node's Status. It keeps its own account of
+// permits and children, and shares no state with the node. It asks for the Status only when a step has given or taken
+// a slot, and once a second while there are children, so it can stay on in the largest runs.
+package invariant
+
+import (
+	"fmt"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tree"
+	"umbra/internal/tuning"
+)
+
+// The kinds of breach.
+const (
+	NoPermit      = "joiner-without-permit"
+	PermitReused  = "permit-used-twice"
+	PermitExpired = "permit-expired"
+	Overbooked    = "relay-overbooked"
+	JoinerOnTrial = "joiner-on-trial"
+	JoinerFirst   = "joiner-before-need"
+	NeedRefused   = "need-refused"
+	SentAway      = "sent-away"
+	CutOff        = "child-cut-off"
+	WrongOrder    = "wrong-child-gives-way"
+)
+
+// Breach is one broken rule.
+type Breach struct{ Kind, Evidence string }
+
+// Node is what a Watch asks of a tree.Node.
+type Node interface {
+	Status(now unit.Instant) tree.Status
+}
+
+// lookEvery is how often a relay's children are counted if nothing happens. A relay needs one round to act on a new upload figure.
+const lookEvery = 2 * tuning.SlowRound
+
+// Watch follows one node. The driver shows it each packet, and calls Step after each call of the node.
+type Watch struct {
+	values *tuning.Values
+	lookAt unit.Instant // when Step next has work
+
+	asked    *wire.Attach // the request that the node is answering
+	reporter *lease       // the child whose report it is acting on
+	acts     []act        // of this step
+	leases   leases
+	issued   permits
+
+	refusedNeed unit.Instant // when a viewer in need was last refused, or zero
+	overSince   unit.Instant // zero while its children fit its upload
+	quitting    bool
+	breaches    []Breach
+}
+
+// act is a message by which the node gave, refused or took back a slot.
+type act struct {
+	lane wire.ConnID
+	msg  wire.Message
+}
+
+// New returns the Watch of a node that has the given tuning.
+func New(values *tuning.Values) Watch { return Watch{values: values, lookAt: unit.Never} }
+
+// Received takes a packet that the node is about to get.
+func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
+	switch m := p.Msg.(type) {
+	case *wire.Attach:
+		w.asked = m
+	case *wire.Report:
+		w.reporter = w.leases.onReport(now, p.Local, m)
+	case *wire.Bye:
+		delete(w.leases, p.Local)
+	}
+}
+
+// Sent takes a packet that the node has sent.
+func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
+	switch m := p.Msg.(type) {
+	case *wire.Report:
+		if m.Summary != nil {
+			w.issued.addBatches(now, m.Summary.Self.ID, m.Summary.Free)
+		}
+	case *wire.Welcome:
+		w.issued.addSingles(now, m.Offers)
+	case *wire.Reply, *wire.Leave, *wire.Bye:
+		w.acts, w.lookAt = append(w.acts, act{p.Local, m}), now
+	}
+}
+
+// Quit says that the node has been told to quit, so that it may send all its children away.
+func (w *Watch) Quit() { w.quitting = true }
+
+// Step judges what the node has done since the last call.
+func (w *Watch) Step(now unit.Instant, node Node) []Breach {
+	if now < w.lookAt {
+		w.asked, w.reporter = nil, nil
+		return nil
+	}
+	return w.look(now, node)
+}
+
+func (w *Watch) look(now unit.Instant, node Node) []Breach {
+	w.breaches = nil
+	if len(w.leases) > 0 || w.answered() {
+		status := node.Status(now)
+		w.judge(now, &status)
+	}
+	if w.acts, w.asked, w.reporter, w.lookAt = nil, nil, nil, unit.Never; len(w.leases) > 0 {
+		w.lookAt = now.Add(lookEvery)
+	}
+	return w.breaches
+}
+
+// answered reports whether the step has answered a request for the stream.
+func (w *Watch) answered() bool { return w.asked != nil && w.asked.Intent.Feeds() }
+
+func (w *Watch) judge(now unit.Instant, s *tree.Status) {
+	for _, a := range w.acts {
+		if _, closed := a.msg.(*wire.Bye); closed {
+			w.judgeClose(now, s, a.lane)
+		}
+	}
+	w.leases.follow(s.Children)
+	var urgent []*lease
+	for _, a := range w.acts {
+		if m, ok := a.msg.(*wire.Leave); ok && w.leases.onLeave(now, a.lane, m, w.reporter) {
+			urgent = append(urgent, w.leases[a.lane])
+		}
+	}
+	for _, a := range w.acts {
+		if m, ok := a.msg.(*wire.Reply); ok {
+			w.judgeReply(now, s, a.lane, m, len(urgent) > 0)
+		}
+	}
+	for _, l := range urgent {
+		w.judgeDismissal(now, s, l)
+	}
+	w.judgeLoad(now, s)
+}
+
+func (w *Watch) breach(kind, format string, args ...any) {
+	w.breaches = append(w.breaches, Breach{kind, fmt.Sprintf(format, args...)})
+}
+
+func since(now, then unit.Instant) time.Duration { return now.Sub(then).Round(time.Millisecond) }
