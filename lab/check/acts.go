@@ -93,7 +93,7 @@ func (c *Checker) AddPeer() PeerID {
 // must go on rising from those of the peer's last process.
 func (c *Checker) Start(at time.Duration, peer PeerID, on HostID, sameDisk bool) ProcID {
 	p := &process{id: ProcID(len(c.procs)), peer: peer, host: on, earlier: NoProc, life: span{at, forever}, record: newRecord()}
-	p.origin = slices.Contains(origins(c.scenario), peer)
+	p.origin = slices.Contains(c.origins.peers, peer)
 	if lives := c.peers[peer]; sameDisk && len(lives) > 0 {
 		p.earlier = lives[len(lives)-1]
 	}
@@ -177,6 +177,9 @@ func (c *Checker) Fault(f report.Fault, victims []ProcID) {
 		line.struck = append(line.struck, scenario.Seconds(f.AtS).D())
 	}
 }
+
+// HostOf is the host that a peer lives on.
+func (c *Checker) HostOf(peer PeerID) HostID { return c.procs[c.peers[peer][0]].host }
 
 // noPath is when the scenario let nothing pass both ways between two hosts.
 func (c *Checker) noPath(a, b HostID) spans {

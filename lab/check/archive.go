@@ -35,7 +35,9 @@ type Fetch struct {
 	Error      string
 }
 
-type archive struct {
+// Archive is the part of a Checker that holds the archive to its promise. A world with no archive never calls it.
+type Archive struct {
+	run     *Checker
 	items   map[string]Item
 	claims  []Claim
 	fetches []Fetch
@@ -45,50 +47,47 @@ type archive struct {
 	keepers     []PeerID
 }
 
-func newArchive() archive {
-	return archive{items: map[string]Item{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
+func newArchive(run *Checker) *Archive {
+	return &Archive{run: run, items: map[string]Item{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
 }
 
-// Added records an item. A world with no archive calls none of this file.
-func (c *Checker) Added(item Item) { c.archive.items[item.SHA256] = item }
+// Added records an item.
+func (a *Archive) Added(item Item) { a.items[item.SHA256] = item }
 
 // Archived records a claim.
-func (c *Checker) Archived(claim Claim) { c.archive.claims = append(c.archive.claims, claim) }
+func (a *Archive) Archived(claim Claim) { a.claims = append(a.claims, claim) }
 
 // Fetched records the end of a fetch.
-func (c *Checker) Fetched(f Fetch) { c.archive.fetches = append(c.archive.fetches, f) }
+func (a *Archive) Fetched(f Fetch) { a.fetches = append(a.fetches, f) }
 
 // Claims lists the claims so far. The caller must not change it.
-func (c *Checker) Claims() []Claim { return c.archive.claims }
+func (a *Archive) Claims() []Claim { return a.claims }
 
 // FilesBySize names the archived files, largest first. Chunks are not files.
-func (c *Checker) FilesBySize() (names []string) {
+func (a *Archive) FilesBySize() (names []string) {
 	sizes := map[string]int64{}
-	for _, claim := range c.archive.claims {
+	for _, claim := range a.claims {
 		_, listed := sizes[claim.Name]
-		if item, known := c.archive.items[claim.SHA256]; known && !item.IsChunk && !listed {
+		if item, known := a.items[claim.SHA256]; known && !item.IsChunk && !listed {
 			sizes[claim.Name], names = item.Size, append(names, claim.Name)
 		}
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(sizes[b], sizes[a]) })
+	slices.SortStableFunc(names, func(x, y string) int { return cmp.Compare(sizes[y], sizes[x]) })
 	return names
 }
 
 // Keeps records that a peer pledges disk.
-func (c *Checker) Keeps(peer PeerID) { c.archive.keepers = append(c.archive.keepers, peer) }
+func (a *Archive) Keeps(peer PeerID) { a.keepers = append(a.keepers, peer) }
 
 // HandOver records that a keeper's owner retired it or changed its pledge, so
 // that it may pass its copies on to other keepers.
-func (c *Checker) HandOver(at time.Duration, peer PeerID) {
-	if _, earlier := c.archive.handingOver[peer]; !earlier {
-		c.archive.handingOver[peer] = at
+func (a *Archive) HandOver(at time.Duration, peer PeerID) {
+	if _, earlier := a.handingOver[peer]; !earlier {
+		a.handingOver[peer] = at
 	}
 }
 
 // Harm records that the scenario destroyed archive data on a peer's disk.
-func (c *Checker) Harm(at time.Duration, peer PeerID) {
-	c.archive.harmed[peer] = append(c.archive.harmed[peer], at)
+func (a *Archive) Harm(at time.Duration, peer PeerID) {
+	a.harmed[peer] = append(a.harmed[peer], at)
 }
-
-// HostOf is the host that a peer lives on.
-func (c *Checker) HostOf(peer PeerID) HostID { return c.procs[c.peers[peer][0]].host }

@@ -10,10 +10,10 @@ func twoShelves(first, second []PeerID) run {
 	r := newRun()
 	for peer := range PeerID(6) {
 		r.watcher(58)
-		r.Keeps(peer + 1)
+		r.Archive.Keeps(peer + 1)
 	}
-	r.Added(Item{SHA256: "ff", Size: 70e6, At: at(5)})
-	r.Archived(Claim{At: at(12), Name: "file", SHA256: "ff", Holders: [][]PeerID{first, second}})
+	r.Archive.Added(Item{SHA256: "ff", Size: 70e6, At: at(5)})
+	r.Archive.Archived(Claim{At: at(12), Name: "file", SHA256: "ff", Holders: [][]PeerID{first, second}})
 	return r
 }
 
@@ -46,12 +46,12 @@ func TestALossIsJudgedByEachShelfsOwnHolders(t *testing.T) {
 	} {
 		r := twoShelves([]PeerID{1, 2, 3}, c.second)
 		for _, peer := range c.retired {
-			r.HandOver(at(13), peer)
+			r.Archive.HandOver(at(13), peer)
 		}
 		for _, p := range c.down {
 			r.Stop(at(20), p)
 		}
-		r.Fetched(Fetch{Client: r.AddHost(10), Name: "file", Began: at(30), End: at(35), Error: "none"})
+		r.Archive.Fetched(Fetch{Client: r.AddHost(10), Name: "file", Began: at(30), End: at(35), Error: "none"})
 		var want []string
 		if c.promised {
 			want = []string{FetchFailed, ItemLost}
@@ -72,21 +72,24 @@ func TestWhatCountsAsUnarchived(t *testing.T) {
 		fault func(run)
 		want  int
 	}{
-		"a played chunk":                        {20, func(run) {}, 1},
-		"just before the last 5 s":              {54, func(run) {}, 1},
-		"in the last 5 s":                       {55, func(run) {}, 0},
-		"before a restart on the same disk":     {20, func(r run) { restart(r, true) }, 1},
-		"within 5 s before the disk is lost":    {17, func(r run) { r.Harm(at(22), OriginPeer); restart(r, false) }, 0},
-		"longer before the disk is lost":        {16, func(r run) { r.Harm(at(22), OriginPeer); restart(r, false) }, 1},
-		"after the disk is lost":                {24, func(r run) { r.Harm(at(22), OriginPeer); restart(r, false) }, 1},
-		"before the origin stops for good":      {20, func(r run) { r.Stop(at(22), 0) }, 1},
-		"before bytes rot on its disk":          {20, func(r run) { r.Harm(at(22), OriginPeer) }, 1},
-		"before its disk is lost for good":      {20, func(r run) { r.Harm(at(22), OriginPeer); r.Stop(at(22), 0) }, 0},
-		"a file, and a chunk that nobody plays": {55, func(r run) { r.Added(Item{SHA256: "f", At: at(9)}); r.Added(Item{SHA256: "c", IsChunk: true}) }, 1},
+		"a played chunk":                     {20, func(run) {}, 1},
+		"just before the last 5 s":           {54, func(run) {}, 1},
+		"in the last 5 s":                    {55, func(run) {}, 0},
+		"before a restart on the same disk":  {20, func(r run) { restart(r, true) }, 1},
+		"within 5 s before the disk is lost": {17, func(r run) { r.Archive.Harm(at(22), OriginPeer); restart(r, false) }, 0},
+		"longer before the disk is lost":     {16, func(r run) { r.Archive.Harm(at(22), OriginPeer); restart(r, false) }, 1},
+		"after the disk is lost":             {24, func(r run) { r.Archive.Harm(at(22), OriginPeer); restart(r, false) }, 1},
+		"before the origin stops for good":   {20, func(r run) { r.Stop(at(22), 0) }, 1},
+		"before bytes rot on its disk":       {20, func(r run) { r.Archive.Harm(at(22), OriginPeer) }, 1},
+		"before its disk is lost for good":   {20, func(r run) { r.Archive.Harm(at(22), OriginPeer); r.Stop(at(22), 0) }, 0},
+		"a file, and a chunk that nobody plays": {55, func(r run) {
+			r.Archive.Added(Item{SHA256: "f", At: at(9)})
+			r.Archive.Added(Item{SHA256: "c", IsChunk: true})
+		}, 1},
 	} {
 		r := newRun()
 		r.play(r.start(0, 1), c.index, c.index, 1.5)
-		r.Added(Item{SHA256: "aa", At: Due(c.index + 1), IsChunk: true, Index: c.index})
+		r.Archive.Added(Item{SHA256: "aa", At: Due(c.index + 1), IsChunk: true, Index: c.index})
 		c.fault(r)
 		equal(t, name, r.finish().Archive.Unarchived, c.want)
 	}

@@ -1,10 +1,6 @@
 package check
 
-import (
-	"time"
-
-	"umbra/lab/scenario"
-)
+import "time"
 
 // In a scenario with a backup origin, it has the next host and peer after the first origin's.
 const (
@@ -18,45 +14,50 @@ const StandingBy Figure = "standing by"
 // readingEvery is a little over the longest time between two readings of an origin's figures.
 const readingEvery = 1100 * time.Millisecond
 
-// origins lists the peers that are origins. Each is on the host of the same number.
-func origins(s *scenario.Scenario) []PeerID {
-	if s.Backup != nil {
-		return []PeerID{OriginPeer, BackupPeer}
-	}
-	return []PeerID{OriginPeer}
+// origins says when the run's one or two origins were down, out of reach, acting or standing by.
+type origins struct {
+	run   *Checker
+	peers []PeerID // each is on the host of the same number
 }
 
-// forAllOrigins is when something held of every origin at once.
-func (c *Checker) forAllOrigins(when func(origin PeerID) spans) spans {
+func newOrigins(run *Checker) origins {
+	if run.scenario.Backup != nil {
+		return origins{run, []PeerID{OriginPeer, BackupPeer}}
+	}
+	return origins{run, []PeerID{OriginPeer}}
+}
+
+// forAll is when something held of every origin at once.
+func (o origins) forAll(when func(origin PeerID) spans) spans {
 	all := spans{{-forever, forever}}
-	for _, origin := range origins(c.scenario) {
+	for _, origin := range o.peers {
 		all = all.minus(all.minus(when(origin)))
 	}
 	return all
 }
 
-// originsDown is when no origin ran.
-func (c *Checker) originsDown() spans { return c.forAllOrigins(c.down) }
+// allDown is when no origin ran.
+func (o origins) allDown() spans { return o.forAll(o.run.down) }
 
 // outOfReach is when a host had no path to an origin that ran. down is when each origin did not.
-func (c *Checker) outOfReach(host HostID, down []spans) spans {
-	return c.forAllOrigins(func(origin PeerID) spans { return union(down[origin], c.noPath(host, HostID(origin))) })
+func (o origins) outOfReach(host HostID, down []spans) spans {
+	return o.forAll(func(origin PeerID) spans { return union(down[origin], o.run.noPath(host, HostID(origin))) })
 }
 
 // downtimes returns when each origin was down or frozen. Its first start is no fault.
-func (c *Checker) downtimes() (down []spans) {
-	for _, origin := range origins(c.scenario) {
-		down = append(down, c.down(origin).minus(spans{{-forever, 0}}))
+func (o origins) downtimes() (down []spans) {
+	for _, origin := range o.peers {
+		down = append(down, o.run.down(origin).minus(spans{{-forever, 0}}))
 	}
 	return down
 }
 
 // duty returns when an origin's readings showed that it acted, or that it stood by.
-func (c *Checker) duty(origin PeerID, acting bool) (when spans) {
-	for _, id := range c.peers[origin] {
-		for _, seen := range c.procs[id].readings {
+func (o origins) duty(origin PeerID, acting bool) (when spans) {
+	for _, id := range o.run.peers[origin] {
+		for _, seen := range o.run.procs[id].readings {
 			if (seen.figure != StandingBy) == acting {
-				when = when.add(seen.at, min(seen.at+readingEvery, c.procs[id].life.to))
+				when = when.add(seen.at, min(seen.at+readingEvery, o.run.procs[id].life.to))
 			}
 		}
 	}
@@ -64,16 +65,16 @@ func (c *Checker) duty(origin PeerID, acting bool) (when spans) {
 }
 
 // notAlone is when an origin stood by, or the other one acted too. It could not hear of the whole audience then.
-func (c *Checker) notAlone(origin PeerID) spans {
-	if c.scenario.Backup == nil {
+func (o origins) notAlone(origin PeerID) spans {
+	if o.run.scenario.Backup == nil {
 		return nil
 	}
-	return union(c.duty(origin, false), c.duty(1-origin, true))
+	return union(o.duty(origin, false), o.duty(1-origin, true))
 }
 
 // takeovers counts the times that an origin went from standing by to acting.
-func (c *Checker) takeovers() (count int) {
-	for _, p := range c.procs {
+func (o origins) takeovers() (count int) {
+	for _, p := range o.run.procs {
 		for i := 1; i < len(p.readings); i++ {
 			if p.readings[i-1].figure == StandingBy && p.readings[i].figure != StandingBy {
 				count++

@@ -70,8 +70,12 @@ const (
 	SelfExit        = "process-exited"
 )
 
-// Checker gathers one run's record.
+// Checker gathers one run's record of hosts, processes and faults. Its parts judge that, each for one promise.
 type Checker struct {
+	Archive *Archive
+	Console Console
+	origins origins
+
 	scenario   *scenario.Scenario
 	end        time.Duration
 	hosts      []host
@@ -81,12 +85,13 @@ type Checker struct {
 	faults     []report.Fault
 	notes      []string
 	violations []report.Violation
-	archive    archive
 }
 
 // New starts the record of a run of s.
 func New(s *scenario.Scenario) *Checker {
-	return &Checker{scenario: s, end: s.Duration.D(), archive: newArchive()}
+	c := &Checker{scenario: s, end: s.Duration.D()}
+	c.Archive, c.Console, c.origins = newArchive(c), Console{c}, newOrigins(c)
+	return c
 }
 
 // Note adds a remark to the report.
@@ -118,6 +123,17 @@ func (c *Checker) ticks() int { return int(c.end/tick) + 2 }
 func (c *Checker) tickOf(t time.Duration) int {
 	return int((min(max(t, 0), c.end+1) + tick - 1) / tick)
 }
+
+// countSpans adds one to changes for the length of each span.
+func (c *Checker) countSpans(changes []int, all spans) {
+	for _, s := range all {
+		changes[c.tickOf(s.from)]++
+		changes[c.tickOf(s.to)]--
+	}
+}
+
+// measured reports whether figures count at a time.
+func (c *Checker) measured(at time.Duration) bool { return at >= c.scenario.MeasureFrom.D() }
 
 // seconds is the number of chunks that begin during the run.
 func (c *Checker) seconds() int { return int((c.end + time.Second - 1) / time.Second) }

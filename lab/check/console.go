@@ -27,6 +27,9 @@ const (
 // NotKnown is the value of a figure that the origin says it does not know.
 const NotKnown = -1
 
+// Console is the part of a Checker that holds the origins' figures against the record.
+type Console struct{ run *Checker }
+
 type reading struct {
 	figure Figure
 	at     time.Duration
@@ -34,16 +37,16 @@ type reading struct {
 }
 
 // SawFigure takes in one figure that an origin showed. Like Observe, it may run concurrently for different processes.
-func (c *Checker) SawFigure(origin ProcID, at time.Duration, figure Figure, value int) {
-	if p := c.procs[origin]; at >= 0 && at < c.end {
+func (cn Console) SawFigure(origin ProcID, at time.Duration, figure Figure, value int) {
+	if p := cn.run.procs[origin]; at >= 0 && at < cn.run.end {
 		p.readings = append(p.readings, reading{figure, at, value})
 	}
 }
 
 // Lie records that a process began or ceased to make false claims about the tree.
 // While any does, the origin may count people who do not exist. It must still count those who do.
-func (c *Checker) Lie(at time.Duration, id ProcID, on bool) {
-	c.procs[id].lying = c.procs[id].lying.set(at, on)
+func (cn Console) Lie(at time.Duration, id ProcID, on bool) {
+	cn.run.procs[id].lying = cn.run.procs[id].lying.set(at, on)
 }
 
 // truth has, for each tick, the least and the most that a figure may count.
@@ -51,39 +54,31 @@ func (c *Checker) Lie(at time.Duration, id ProcID, on bool) {
 type truth struct{ least, most []int }
 
 // during returns the least and the most at any tick in a span.
-func (c *Checker) during(t truth, s span) (least, most int) {
-	from, to := c.tickOf(s.from-tick+1), c.tickOf(s.to)+1
+func (cn Console) during(t truth, s span) (least, most int) {
+	from, to := cn.run.tickOf(s.from-tick+1), cn.run.tickOf(s.to)+1
 	return slices.Min(t.least[from:to]), slices.Max(t.most[from:to])
 }
 
-// countSpans adds one to changes for the length of each span.
-func (c *Checker) countSpans(changes []int, all spans) {
-	for _, s := range all {
-		changes[c.tickOf(s.from)]++
-		changes[c.tickOf(s.to)]--
-	}
-}
-
 // peopleIn counts the viewers in some states. The states are their own word, which judgeReports holds against what they played.
-func (c *Checker) peopleIn(origin PeerID, viewers []viewer, states []string, perhaps ...string) truth {
-	least, most := make([]int, c.ticks()), make([]int, c.ticks())
-	absent := union(c.downtimes()[origin], c.notAlone(origin))
+func (cn Console) peopleIn(origin PeerID, viewers []viewer, states []string, perhaps ...string) truth {
+	least, most := make([]int, cn.run.ticks()), make([]int, cn.run.ticks())
+	absent := union(cn.run.origins.downtimes()[origin], cn.run.origins.notAlone(origin))
 	for _, v := range viewers {
-		unheard := union(absent, c.noPath(v.host, HostID(origin)), v.paused)
-		c.countSpans(least, v.inState(states...).minus(unheard))
-		c.countSpans(most, v.inState(slices.Concat(states, perhaps)...))
+		unheard := union(absent, cn.run.noPath(v.host, HostID(origin)), v.paused)
+		cn.run.countSpans(least, v.inState(states...).minus(unheard))
+		cn.run.countSpans(most, v.inState(slices.Concat(states, perhaps)...))
 	}
 	return truth{levels(least), levels(most)}
 }
 
 // archivedItems counts the items that the origin has called archived. One that it announced twice may count twice.
-func (c *Checker) archivedItems() truth {
-	least, most, seen := make([]int, c.ticks()), make([]int, c.ticks()), map[[2]string]bool{}
-	for _, claim := range c.archive.claims {
-		most[c.tickOf(claim.At)]++
+func (cn Console) archivedItems() truth {
+	least, most, seen := make([]int, cn.run.ticks()), make([]int, cn.run.ticks()), map[[2]string]bool{}
+	for _, claim := range cn.run.Archive.claims {
+		most[cn.run.tickOf(claim.At)]++
 		if item := [2]string{claim.Name, claim.SHA256}; !seen[item] {
 			seen[item] = true
-			least[c.tickOf(claim.At)]++
+			least[cn.run.tickOf(claim.At)]++
 		}
 	}
 	return truth{levels(least), levels(most)}
@@ -91,13 +86,13 @@ func (c *Checker) archivedItems() truth {
 
 // originOutage is when the origin may say that it does not know a figure: while it was down or frozen,
 // and for the archive's figure, which it must confirm with a keeper, also while it was cut off.
-func (c *Checker) originOutage(origin PeerID, f Figure) spans {
-	outage := union(c.down(origin), c.notAlone(origin))
+func (cn Console) originOutage(origin PeerID, f Figure) spans {
+	outage := union(cn.run.down(origin), cn.run.origins.notAlone(origin))
 	if f != Archived {
 		return outage
 	}
-	outage = union(outage, c.hosts[origin].muted)
-	for _, p := range c.partitions {
+	outage = union(outage, cn.run.hosts[origin].muted)
+	for _, p := range cn.run.partitions {
 		if slices.Contains(p.hosts, HostID(origin)) {
 			outage = union(outage, spans{p.span})
 		}
@@ -105,24 +100,24 @@ func (c *Checker) originOutage(origin PeerID, f Figure) spans {
 	return outage
 }
 
-func (c *Checker) judgeFigures(r *report.Report, viewers []viewer) {
+func (cn Console) judge(r *report.Report, viewers []viewer) {
 	r.Figures = map[string]report.Figure{}
-	for _, origin := range origins(c.scenario) {
-		c.judgeFiguresOf(origin, r, viewers)
+	for _, origin := range cn.run.origins.peers {
+		cn.judgeOrigin(origin, r, viewers)
 	}
 	for _, name := range []Figure{Watching, Behind, Queue, Archived} {
-		if f := r.Figures[string(name)]; f.Wrong > 0 && !c.scenario.FiguresOnlyReported {
-			c.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
+		if f := r.Figures[string(name)]; f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported {
+			cn.run.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
 		}
 	}
 }
 
-func (c *Checker) judgeFiguresOf(origin PeerID, r *report.Report, viewers []viewer) {
+func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer) {
 	truths := map[Figure]truth{
-		Watching: c.peopleIn(origin, viewers, []string{stateLive, stateIdle, stateEnded}),
-		Behind:   c.peopleIn(origin, viewers, []string{stateBehind}),
-		Queue:    c.peopleIn(origin, viewers, []string{stateQueued}, stateJoining),
-		Archived: c.archivedItems(),
+		Watching: cn.peopleIn(origin, viewers, []string{stateLive, stateIdle, stateEnded}),
+		Behind:   cn.peopleIn(origin, viewers, []string{stateBehind}),
+		Queue:    cn.peopleIn(origin, viewers, []string{stateQueued}, stateJoining),
+		Archived: cn.archivedItems(),
 	}
 	var lying spans
 	for _, v := range viewers {
@@ -132,16 +127,16 @@ func (c *Checker) judgeFiguresOf(origin PeerID, r *report.Report, viewers []view
 	}
 	outages := map[Figure]spans{}
 	for f := range truths {
-		outages[f] = c.originOutage(origin, f)
+		outages[f] = cn.originOutage(origin, f)
 	}
-	notAlone := c.notAlone(origin)
-	for _, id := range c.peers[origin] {
-		for _, seen := range c.procs[id].readings {
+	notAlone := cn.run.origins.notAlone(origin)
+	for _, id := range cn.run.peers[origin] {
+		for _, seen := range cn.run.procs[id].readings {
 			if seen.figure == StandingBy {
 				continue
 			}
 			recent := span{seen.at - figureDelay, seen.at + 1}
-			least, most := c.during(truths[seen.figure], recent)
+			least, most := cn.during(truths[seen.figure], recent)
 			off := max(0, least-seen.value-slack(least), seen.value-most-slack(most))
 			switch {
 			case seen.value == NotKnown && outages[seen.figure].overlaps(recent):

@@ -28,11 +28,11 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 		"unknown for too long":  {36, Watching, NotKnown, pauseOrigin, true},
 		"cut off":               {40, Watching, 2, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, false},
 		"more than the cut off": {40, Watching, 0, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, true},
-		"while a peer lies":     {40, Watching, 99, func(r run) { r.Lie(at(30), 6, true) }, false},
-		"too few beside a liar": {40, Watching, 2, func(r run) { r.Lie(at(30), 6, true) }, true},
+		"while a peer lies":     {40, Watching, 99, func(r run) { r.Console.Lie(at(30), 6, true) }, false},
+		"too few beside a liar": {40, Watching, 2, func(r run) { r.Console.Lie(at(30), 6, true) }, true},
 		"unknown when cut off":  {40, Watching, NotKnown, cutOffOrigin, true},
 		"archive not confirmed": {40, Archived, NotKnown, cutOffOrigin, false},
-		"a liar that has left":  {40, Watching, 99, func(r run) { r.Lie(at(10), 1, true) }, true},
+		"a liar that has left":  {40, Watching, 99, func(r run) { r.Console.Lie(at(10), 1, true) }, true},
 	} {
 		r := newRun()
 		for i := range 10 {
@@ -43,7 +43,7 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 		if c.fault != nil {
 			c.fault(r)
 		}
-		r.SawFigure(0, at(c.when), c.figure, c.shown)
+		r.Console.SawFigure(0, at(c.when), c.figure, c.shown)
 		got := r.Finish(Totals{})
 		if slices.ContainsFunc(got.Violations, func(v report.Violation) bool { return v.Kind == WrongFigure }) != c.wrong {
 			t.Errorf("%s: %v", name, got.Figures)

@@ -110,10 +110,10 @@ func TestTree(t *testing.T) {
 func TestArchiveFigures(t *testing.T) {
 	r := newRun()
 	fetch(r, Fetch{SHA256: "aa"})
-	r.Added(Item{SHA256: "never archived", Size: 10, At: at(20)})
-	r.Added(Item{SHA256: "too young to count", Size: 20, At: at(46)})
-	r.Added(Item{SHA256: "added with the origin down", At: at(52)})
-	r.Harm(at(50), OriginPeer)
+	r.Archive.Added(Item{SHA256: "never archived", Size: 10, At: at(20)})
+	r.Archive.Added(Item{SHA256: "too young to count", Size: 20, At: at(46)})
+	r.Archive.Added(Item{SHA256: "added with the origin down", At: at(52)})
+	r.Archive.Harm(at(50), OriginPeer)
 	r.Stop(at(50), 0)
 	got := r.Finish(Totals{SourceBytes: 45, Copies: map[string]int{"aa": 4}})
 	equal(t, "archive", *got.Archive, report.Archive{

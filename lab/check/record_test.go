@@ -64,8 +64,8 @@ func (r run) outage(p ProcID) {
 
 // archived adds an item with the given peers as its holders.
 func (r run) archived(holders ...PeerID) {
-	r.Added(Item{SHA256: "aa", Size: 10, At: at(10), IsChunk: true, Index: 9})
-	r.Archived(Claim{At: at(12), Name: "item", Seq: firstSeq + 9, SHA256: "aa", Holders: [][]PeerID{holders}})
+	r.Archive.Added(Item{SHA256: "aa", Size: 10, At: at(10), IsChunk: true, Index: 9})
+	r.Archive.Archived(Claim{At: at(12), Name: "item", Seq: firstSeq + 9, SHA256: "aa", Holders: [][]PeerID{holders}})
 }
 
 // keepers starts three flawless viewers, which are peers 1 to 3.

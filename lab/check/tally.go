@@ -46,15 +46,15 @@ func (t *chunkTally) count(lag time.Duration, lost bool) {
 const viewersPerWorker = 5000
 
 // judgeViewers applies the timing rules to every viewer, in parallel.
-func (c *Checker) judgeViewers(viewers []viewer) *tally {
+func (lv live) judgeViewers(viewers []viewer) *tally {
 	tallies := make([]*tally, min(runtime.GOMAXPROCS(0), 1+len(viewers)/viewersPerWorker))
 	var workers sync.WaitGroup
 	for w := range tallies {
 		t := &tally{
-			seconds: make([]chunkTally, c.seconds()),
+			seconds: make([]chunkTally, lv.run.seconds()),
 			lags:    make([]int64, longLag+1),
-			running: make([]int, c.ticks()),
-			playing: make([]int, c.ticks()),
+			running: make([]int, lv.run.ticks()),
+			playing: make([]int, lv.run.ticks()),
 		}
 		tallies[w] = t
 		workers.Go(func() {
@@ -62,9 +62,9 @@ func (c *Checker) judgeViewers(viewers []viewer) *tally {
 				v := viewers[i]
 				behind := v.behindBy(liveLimit)
 				v.judgeReports(behind)
-				v.countChunks(t, c.scenario.MeasureFrom.D())
-				c.countSpans(t.running, spans{v.life})
-				c.countSpans(t.playing, v.playing(behind))
+				v.countChunks(t, lv.run.scenario.MeasureFrom.D())
+				lv.run.countSpans(t.running, spans{v.life})
+				lv.run.countSpans(t.playing, v.playing(behind))
 			}
 		})
 	}

@@ -76,9 +76,9 @@ type treeEvent struct {
 }
 
 // reportTree replays every change of parent in order.
-func (c *Checker) reportTree(r *report.Report) {
+func (lv live) reportTree(r *report.Report) {
 	var events []treeEvent
-	for _, p := range c.procs {
+	for _, p := range lv.run.procs {
 		for _, change := range p.parents {
 			if change.at < p.life.to {
 				events = append(events, treeEvent{change.at, p.id, change.parent, false})
@@ -90,16 +90,16 @@ func (c *Checker) reportTree(r *report.Report) {
 	}
 	slices.SortStableFunc(events, func(a, b treeEvent) int { return cmp.Compare(a.at, b.at) })
 
-	parents := slices.Repeat([]ProcID{NoProc}, len(c.procs))
-	children := make([][]ProcID, len(c.procs))
+	parents := slices.Repeat([]ProcID{NoProc}, len(lv.run.procs))
+	children := make([][]ProcID, len(lv.run.procs))
 	var orphans, moves int
 	var total, sample depths
 	largest := 0
 	for second := range r.Timeline {
 		row := &r.Timeline[second]
 		if second%depthEvery == 0 {
-			sample = c.sampleDepths(c.shape(parents, Due(second)), Due(second))
-			if c.measured(Due(second)) {
+			sample = lv.sampleDepths(lv.run.shape(parents, Due(second)), Due(second))
+			if lv.run.measured(Due(second)) {
 				total.viewers, total.sum, total.bestSum = total.viewers+sample.viewers, total.sum+sample.sum, total.bestSum+sample.bestSum
 				r.Depth.Max = max(r.Depth.Max, sample.deepest)
 			}
@@ -115,13 +115,13 @@ func (c *Checker) reportTree(r *report.Report) {
 			}
 			if parents[e.proc] = e.parent; e.parent != NoProc {
 				children[e.parent] = append(children[e.parent], e.proc)
-				if e.at > c.procs[e.proc].parents[0].at {
+				if e.at > lv.run.procs[e.proc].parents[0].at {
 					row.Moves++
 				}
 			}
-			if e.departs && c.measured(e.at) && e.at+movesWindow <= c.end && !c.procs[e.proc].isOrigin() {
+			if e.departs && lv.run.measured(e.at) && e.at+movesWindow <= lv.run.end && !lv.run.procs[e.proc].isOrigin() {
 				orphans += len(children[e.proc])
-				moves += c.movesBelow(children, e.proc, span{e.at, e.at + movesWindow})
+				moves += lv.movesBelow(children, e.proc, span{e.at, e.at + movesWindow})
 			}
 		}
 	}
@@ -147,26 +147,26 @@ func depthGrowth(timeline []report.Second) *float64 {
 }
 
 // reportMoves needs the timeline's moves. A viewer watches from its first chunk until it stops.
-func (c *Checker) reportMoves(r *report.Report, viewers []viewer) {
+func (lv live) reportMoves(r *report.Report, viewers []viewer) {
 	var moves, minutes float64
 	for _, row := range r.Timeline {
-		if c.measured(Due(row.AtS)) {
+		if lv.run.measured(Due(row.AtS)) {
 			moves += float64(row.Moves)
 		}
 	}
 	for _, v := range viewers {
-		minutes += max(0, v.alive.to-max(v.firstPlay, c.scenario.MeasureFrom.D())).Minutes()
+		minutes += max(0, v.alive.to-max(v.firstPlay, lv.run.scenario.MeasureFrom.D())).Minutes()
 	}
 	r.MovesPerViewerMin = ratio(moves, minutes)
 }
 
 // movesBelow counts the new parents that root's descendants took in a window.
 // Root has no parent, so no loop can be reached from it.
-func (c *Checker) movesBelow(children [][]ProcID, root ProcID, window span) int {
+func (lv live) movesBelow(children [][]ProcID, root ProcID, window span) int {
 	moves := 0
 	for _, child := range children[root] {
 		last := NoProc
-		for _, change := range c.procs[child].parents {
+		for _, change := range lv.run.procs[child].parents {
 			if change.parent == NoProc {
 				continue
 			}
@@ -175,7 +175,7 @@ func (c *Checker) movesBelow(children [][]ProcID, root ProcID, window span) int 
 			}
 			last = change.parent
 		}
-		moves += c.movesBelow(children, child, window)
+		moves += lv.movesBelow(children, child, window)
 	}
 	return moves
 }
@@ -188,15 +188,15 @@ type depths struct {
 
 var bandsMbps = []float64{0, 3, 6, 10, 15}
 
-func (c *Checker) sampleDepths(s Shape, at time.Duration) depths {
+func (lv live) sampleDepths(s Shape, at time.Duration) depths {
 	d := depths{bands: make([]report.UploadBand, len(bandsMbps))}
 	for i, from := range bandsMbps {
 		d.bands[i].FromMbps = from
 	}
-	sharers := make([]int32, len(c.hosts))
+	sharers := make([]int32, len(lv.run.hosts))
 	for id, depth := range s.Depth {
 		if depth > 0 {
-			sharers[c.hosts[c.procs[id].host].line]++
+			sharers[lv.run.hosts[lv.run.procs[id].host].line]++
 		}
 	}
 	var fanouts []int
@@ -204,8 +204,8 @@ func (c *Checker) sampleDepths(s Shape, at time.Duration) depths {
 		if depth <= 0 {
 			continue
 		}
-		host := c.hosts[c.procs[id].host].line
-		mbps := c.hosts[host].uploadAt(at) / float64(sharers[host])
+		host := lv.run.hosts[lv.run.procs[id].host].line
+		mbps := lv.run.hosts[host].uploadAt(at) / float64(sharers[host])
 		fanouts = append(fanouts, int(mbps/bestSlotMbps))
 		d.viewers++
 		d.sum += int(depth)
@@ -218,7 +218,7 @@ func (c *Checker) sampleDepths(s Shape, at time.Duration) depths {
 		band.Viewers = append(band.Viewers, make([]int, max(0, int(depth)-len(band.Viewers)))...)
 		band.Viewers[depth-1]++
 	}
-	d.bestSum = bestDepthSum(int(c.hosts[OriginHost].uploadAt(at)/bestSlotMbps), fanouts)
+	d.bestSum = bestDepthSum(int(lv.run.hosts[OriginHost].uploadAt(at)/bestSlotMbps), fanouts)
 	return d
 }
 

@@ -19,9 +19,9 @@ type viewer struct {
 func (c *Checker) viewer(p *process, down []spans) viewer {
 	originDown := down[OriginPeer]
 	if len(down) > 1 {
-		originDown = c.outOfReach(p.host, down)
+		originDown = c.origins.outOfReach(p.host, down)
 	}
-	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.outOfReach(p.host, down), p.paused, p.dishonest)}
+	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest)}
 }
 
 // inState is when one of the states stood.
@@ -147,14 +147,14 @@ func (v viewer) countChunks(t *tally, measureFrom time.Duration) {
 
 // judgeNumbers finds a number that was played or archived with two contents,
 // and a viewer that went back in sequence after a restart on its own disk.
-func (c *Checker) judgeNumbers() {
+func (lv live) judgeNumbers() {
 	type played struct {
 		index int
 		by    ProcID
 	}
 	contents := map[uint64]played{}
 	compared := map[numbering]bool{}
-	for _, p := range c.procs {
+	for _, p := range lv.run.procs {
 		for _, n := range p.numbering {
 			if compared[n] {
 				continue
@@ -171,22 +171,22 @@ func (c *Checker) judgeNumbers() {
 				}
 			}
 		}
-		for id := p.earlier; id != NoProc && len(p.numbering) > 0; id = c.procs[id].earlier {
-			if before := c.procs[id]; before.firstPlay != forever && p.numbering[0].seq <= before.lastSeq {
+		for id := p.earlier; id != NoProc && len(p.numbering) > 0; id = lv.run.procs[id].earlier {
+			if before := lv.run.procs[id]; before.firstPlay != forever && p.numbering[0].seq <= before.lastSeq {
 				p.violate(NotRising, p.firstPlay, "played %d after a restart, and %d before it", p.numbering[0].seq, before.lastSeq)
 				break
 			}
 		}
 	}
-	for _, claim := range c.archive.claims {
-		item := c.archive.items[claim.SHA256]
+	for _, claim := range lv.run.Archive.claims {
+		item := lv.run.Archive.items[claim.SHA256]
 		if !item.IsChunk {
 			continue
 		}
 		if other, ok := contents[claim.Seq]; !ok {
 			contents[claim.Seq] = played{item.Index, 0}
 		} else if other.index != item.Index {
-			c.Violate(TwoContents, 0, claim.At, "archived the source's chunk %d as %d, which was its chunk %d for process %d",
+			lv.run.Violate(TwoContents, 0, claim.At, "archived the source's chunk %d as %d, which was its chunk %d for process %d",
 				item.Index, claim.Seq, other.index, other.by)
 		}
 	}

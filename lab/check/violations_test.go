@@ -79,12 +79,12 @@ var records = []struct {
 	}},
 	{"archived under a strange hash", FalseArchived, func(r run) {
 		r.keepers()
-		r.Archived(Claim{Name: "item", SHA256: "bb", Holders: [][]PeerID{{1, 2, 3}}})
+		r.Archive.Archived(Claim{Name: "item", SHA256: "bb", Holders: [][]PeerID{{1, 2, 3}}})
 	}},
 	{"archived under a number that was played with other bytes", TwoContents, func(r run) {
 		r.keepers()
-		r.Added(Item{SHA256: "bb", IsChunk: true, Index: 20})
-		r.Archived(Claim{Name: "another run's", Seq: firstSeq + 9, SHA256: "bb", Holders: [][]PeerID{{1, 2, 3}}})
+		r.Archive.Added(Item{SHA256: "bb", IsChunk: true, Index: 20})
+		r.Archive.Archived(Claim{Name: "another run's", Seq: firstSeq + 9, SHA256: "bb", Holders: [][]PeerID{{1, 2, 3}}})
 	}},
 	{"a fetch of other bytes", WrongBytes, func(r run) { fetch(r, Fetch{SHA256: "bb"}) }},
 	{"a fetch that fails with two holders down", FetchFailed, func(r run) { fetch(r, Fetch{Error: "none"}, 1, 2) }},
@@ -114,8 +114,8 @@ func fedTwice(r run, fromParent int64) {
 func wipedBeforeTheClaim(r run, back float64) {
 	fetch(r, Fetch{Error: "none"}, 1, 2)
 	wiped := r.start(0, 10)
-	r.archive.claims[0].Holders[0][2] = PeerID(wiped)
-	r.Harm(at(3), PeerID(wiped))
+	r.Archive.claims[0].Holders[0][2] = PeerID(wiped)
+	r.Archive.Harm(at(3), PeerID(wiped))
 	r.Stop(at(3), wiped)
 	r.state(r.Start(at(back), PeerID(wiped), r.HostOf(PeerID(wiped)), false), back, "queued")
 }
@@ -163,7 +163,7 @@ func fetch(r run, f Fetch, down ...ProcID) {
 		r.Stop(at(20), p)
 	}
 	f.Client, f.Name, f.Began, f.End = r.AddHost(10), "item", at(30), at(35)
-	r.Fetched(f)
+	r.Archive.Fetched(f)
 }
 
 func TestEachBrokenPromiseIsFoundAndNothingElse(t *testing.T) {

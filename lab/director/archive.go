@@ -83,13 +83,13 @@ func (d *Director) planFetch(f scenario.Fetch, rng *rand.Rand) {
 // wanted returns a function that gives one client's names, or nil if there is nothing to ask for.
 func (d *Director) wanted(f scenario.Fetch, rng *rand.Rand) func() []string {
 	if f.Of == scenario.OfLargest {
-		files := d.checker.FilesBySize()
+		files := d.checker.Archive.FilesBySize()
 		if len(files) == 0 {
 			return nil
 		}
 		return func() []string { return files[:min(f.Count, len(files))] }
 	}
-	claims := d.checker.Claims()
+	claims := d.checker.Archive.Claims()
 	if len(claims) == 0 {
 		return nil
 	}

@@ -228,7 +228,7 @@ func (d *Director) addPeer(h *host, crowd *scenario.Crowd) *peer {
 		p.UploadMbps = h.UploadMbps / float64(*crowd.PerHost**crowd.PerLine)
 	}
 	if p.KeepBytes > 0 {
-		d.checker.Keeps(p.Peer)
+		d.checker.Archive.Keeps(p.Peer)
 	}
 	h.peers = append(h.peers, p)
 	d.peers = append(d.peers, p)

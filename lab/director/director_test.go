@@ -64,8 +64,8 @@ func (w *diary) Ingest(h check.HostID, files []File) {
 	if files[0].Size > 64<<20 {
 		holders = append(holders, []check.PeerID{1, 4})
 	}
-	w.checker.Added(check.Item{SHA256: files[0].Name, Size: files[0].Size})
-	w.checker.Archived(check.Claim{Name: files[0].Name, SHA256: files[0].Name, Holders: holders})
+	w.checker.Archive.Added(check.Item{SHA256: files[0].Name, Size: files[0].Size})
+	w.checker.Archive.Archived(check.Claim{Name: files[0].Name, SHA256: files[0].Name, Holders: holders})
 }
 
 const network = "duration_s = 60\nstream = { mbps = 2, size_jitter = 0.2 }\norigin.upload_mbps = 8\nnetwork.rtt_ms = [20, 160]\n"

@@ -31,7 +31,7 @@ func (d *Director) planOnLargeFile(f *scenario.Fault, rng *rand.Rand) {
 	var seen int
 	var tick func()
 	tick = func() {
-		for claims := d.checker.Claims(); seen < len(claims); seen++ {
+		for claims := d.checker.Archive.Claims(); seen < len(claims); seen++ {
 			if len(claims[seen].Holders) > 1 {
 				d.playFault(f, when, &claims[seen], rng)
 			}
@@ -195,7 +195,7 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		d.stop(p, f.Do)
 		return func() { d.start(p, true) }
 	case scenario.Wipe, scenario.Rollback:
-		d.checker.Harm(d.now, p.Peer)
+		d.checker.Archive.Harm(d.now, p.Peer)
 		d.stop(p, f.Do)
 		return func() { d.start(p, false) }
 	case scenario.Pause:
@@ -207,7 +207,7 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 			}
 		}
 	case scenario.Rot:
-		d.checker.Harm(d.now, p.Peer)
+		d.checker.Archive.Harm(d.now, p.Peer)
 		d.world.Rot(p.Process)
 		return nil
 	case scenario.Skew:
@@ -216,7 +216,7 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		return func() { d.alter(p, func() { p.Skew -= offset }) }
 	case scenario.Retire, scenario.Pledge:
 		bytes := int64(f.MB.Draw(rng) * bytesPerMB)
-		d.checker.HandOver(d.now, p.Peer)
+		d.checker.Archive.HandOver(d.now, p.Peer)
 		d.setPledges(p, append(p.pledges, bytes))
 		return func() { d.setPledges(p, withoutOne(p.pledges, bytes)) }
 	case scenario.Fill:
@@ -282,5 +282,5 @@ func (d *Director) Lose(lastHeard time.Duration, hosts []check.HostID) {
 // noteConduct tells the checker how a running peer behaves from now on.
 func (d *Director) noteConduct(p *peer) {
 	d.checker.Misbehave(d.now, p.ID, len(p.Misbehaviours) > 0)
-	d.checker.Lie(d.now, p.ID, slices.Contains(p.Misbehaviours, scenario.Boast) || slices.Contains(p.Misbehaviours, scenario.Squat))
+	d.checker.Console.Lie(d.now, p.ID, slices.Contains(p.Misbehaviours, scenario.Boast) || slices.Contains(p.Misbehaviours, scenario.Squat))
 }

@@ -63,7 +63,7 @@ func (p *peer) open(do scenario.Action) bool {
 // drawHolders draws an archived item that has a holder running, and returns
 // the hosts that acknowledged it, in random order.
 func (d *Director) drawHolders(f *scenario.Fault, rng *rand.Rand) (hosts []check.HostID) {
-	claims := d.checker.Claims()
+	claims := d.checker.Archive.Claims()
 	for _, i := range rng.Perm(len(claims)) {
 		if found := d.openHosts(f, slices.Concat(claims[i].Holders...)); len(found) > len(hosts) {
 			hosts = found

@@ -29,33 +29,33 @@ func newArchive() archive {
 	return archive{fetching: map[check.HostID]bool{}, stretches: map[string][]part.Stretch{}, shelves: map[string][]string{}}
 }
 
-func (c *conductor) Ingest(station check.HostID, files []director.File) {
-	c.archive.telescopes++
-	c.hosts[station].station = true
-	ingest := part.Ingest{Host: station, Telescope: c.archive.telescopes, Files: files}
+func (w *world) Ingest(station check.HostID, files []director.File) {
+	w.archive.telescopes++
+	w.hosts[station].station = true
+	ingest := part.Ingest{Host: station, Telescope: w.archive.telescopes, Files: files}
 	if station == check.OriginHost {
-		c.sources.adding++
-		c.order(station, ingest)
+		w.sources.adding++
+		w.order(station, ingest)
 	} else {
-		c.order(check.OriginHost, part.Authorise{Ingest: ingest, Link: c.link})
+		w.order(check.OriginHost, part.Authorise{Ingest: ingest, Link: w.link})
 	}
 }
 
-func (c *conductor) Fetch(client check.HostID, names []string) {
-	c.archive.fetching[client] = true
-	c.order(client, part.Fetch{Host: client, Link: cmp.Or(c.archive.link, c.link), Names: names})
+func (w *world) Fetch(client check.HostID, names []string) {
+	w.archive.fetching[client] = true
+	w.order(client, part.Fetch{Host: client, Link: cmp.Or(w.archive.link, w.link), Names: names})
 }
 
 func (c *conductor) takeFetched(f part.Fetched) {
 	for _, result := range f.Results {
-		c.checker.Fetched(result)
+		c.checker.Archive.Fetched(result)
 		delete(c.archive.fetching, result.Client)
 	}
 }
 
 func (c *conductor) takeAdded(a part.Added) {
 	if !a.IsChunk || c.scenario.HasKeepers() && !c.NoArchive {
-		c.checker.Added(a.Item)
+		c.checker.Archive.Added(a.Item)
 		c.archive.stretches[a.SHA256] = a.Stretches
 	}
 }
@@ -77,7 +77,7 @@ func (c *conductor) takeArchived(a part.Archived) {
 			}
 		}
 	}
-	c.checker.Archived(claim)
+	c.checker.Archive.Archived(claim)
 	c.archive.shelves[a.SHA256] = append(c.archive.shelves[a.SHA256], a.Shelves...)
 }
 

@@ -17,23 +17,23 @@ func backupMbps(s *scenario.Scenario) float64 {
 }
 
 // orderStart has a part start a process. The backup origin's first start waits for the first origin's key.
-func (c *conductor) orderStart(p director.Process) {
-	start := part.Start{Process: p, At: c.now(), Link: c.link}
+func (w *world) orderStart(p director.Process) {
+	start := part.Start{Process: p, At: w.now(), Link: w.link}
 	switch {
-	case p.Backup && c.key == nil:
+	case p.Backup && w.key == nil:
 		return
 	case p.Backup:
-		start.Key = c.key
-	case p.IsOrigin() && c.scenario.Backup != nil:
-		start.BackupLine = new(c.hosts[check.BackupHost].line)
+		start.Key = w.key
+	case p.IsOrigin() && w.scenario.Backup != nil:
+		start.BackupLine = new(w.hosts[check.BackupHost].line)
 	}
-	c.order(p.Host, start)
+	w.order(p.Host, start)
 }
 
 // takeKey starts the backup origin, if there is one, when the first origin has made the key.
-func (c *conductor) takeKey(key []byte) {
-	first := c.key == nil
-	if c.key = key; first && c.scenario.Backup != nil {
-		c.orderStart(c.procs[c.latest[check.BackupPeer]])
+func (w *world) takeKey(key []byte) {
+	first := w.key == nil
+	if w.key = key; first && w.scenario.Backup != nil {
+		w.orderStart(w.procs[w.latest[check.BackupPeer]])
 	}
 }

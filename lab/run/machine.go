@@ -43,6 +43,9 @@ type machine struct {
 	load            machineLoad
 }
 
+// fleet is the machines of a run, by number.
+type fleet []*machine
+
 // batch is some notes from a part, or the error that ended them.
 type batch struct {
 	from  *machine
@@ -138,13 +141,13 @@ func (c *conductor) lose(m *machine, err error) {
 	if m.final != nil {
 		return
 	}
-	if c.link == "" || m.number == 0 {
+	if c.world.link == "" || m.number == 0 {
 		c.fail(fmt.Errorf("lost machine %d (%v): %w", m.number, m.Conn.RemoteAddr(), err))
 		return
 	}
 	m.lost = true
 	var hosts []check.HostID
-	for id, h := range c.hosts {
+	for id, h := range c.world.hosts {
 		if h.machine == m {
 			hosts = append(hosts, check.HostID(id))
 			delete(c.archive.fetching, check.HostID(id))
@@ -156,15 +159,15 @@ func (c *conductor) lose(m *machine, err error) {
 	c.director.Lose(at, hosts)
 }
 
-func (c *conductor) broadcast(order part.Order) {
-	for _, m := range c.machines {
+func (f fleet) broadcast(order part.Order) {
+	for _, m := range f {
 		m.send(order)
 	}
 }
 
 // each makes a condition that holds once it does for every machine not lost.
-func (c *conductor) each(holds func(*machine) bool) func() bool {
+func (f fleet) each(holds func(*machine) bool) func() bool {
 	return func() bool {
-		return !slices.ContainsFunc(c.machines, func(m *machine) bool { return !m.lost && !holds(m) })
+		return !slices.ContainsFunc(f, func(m *machine) bool { return !m.lost && !holds(m) })
 	}
 }

@@ -14,9 +14,9 @@ const (
 
 // place picks the machine for a new host. Like machines can differ in speed by
 // a factor of two, and the slowest would decide the run.
-func (c *conductor) place() *machine {
+func (f fleet) place() *machine {
 	known, busy := true, false
-	for _, m := range c.machines {
+	for _, m := range f {
 		if !m.lost {
 			known, busy = known && m.load.processes >= leastProcesses, busy || m.load.busy > unevenFrom
 		}
@@ -31,8 +31,8 @@ func (c *conductor) place() *machine {
 		}
 		return load
 	}
-	best := c.machines[0]
-	for _, m := range c.machines {
+	best := f[0]
+	for _, m := range f {
 		if !m.lost && cost(m) < cost(best) {
 			best = m
 		}

@@ -12,7 +12,6 @@ import (
 	"io"
 	"time"
 
-	"umbra/internal/net/invite"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/netmodel"
@@ -45,23 +44,18 @@ type Config struct {
 	Progress, Trace io.Writer
 }
 
-// conductor belongs to the goroutine that calls Run.
+// conductor plays a run, and takes in what the parts report. It belongs to the goroutine that calls Run.
 type conductor struct {
-	Config
-	scenario *scenario.Scenario
+	*setting
 	checker  *check.Checker
 	director *director.Director
-
-	start    time.Time     // zero on the clock that the parts follow
-	epoch    time.Duration // the first chunk, on that clock
-	machines []*machine
+	world    *world
 	inbox    chan batch
-	failure  error
+	remarks  int
 
-	world
 	shape   shape
-	archive archive
-	sources sources
+	archive *archive
+	sources *sources
 	costs   costs
 	load    load
 	homes   homes
@@ -69,11 +63,13 @@ type conductor struct {
 }
 
 func newConductor(s *scenario.Scenario, config Config) *conductor {
-	return &conductor{
-		Config: config, scenario: s, checker: check.New(s), start: time.Now(), inbox: make(chan batch, inboxSize),
-		world: newWorld(), shape: newShape(), archive: newArchive(),
-		traffic: make([]check.Traffic, int(s.Duration)+1), sources: newSources(int(s.Duration) + 1),
+	c := &conductor{
+		setting: &setting{Config: config, scenario: s, start: time.Now()}, checker: check.New(s), inbox: make(chan batch, inboxSize),
+		shape: newShape(), archive: new(newArchive()),
+		traffic: make([]check.Traffic, int(s.Duration)+1), sources: new(newSources(int(s.Duration) + 1)),
 	}
+	c.world = newWorld(c.setting, c.archive, c.sources)
+	return c
 }
 
 // Run plays a scenario to its end. An error means that it could not be played.
@@ -82,11 +78,11 @@ func Run(ctx context.Context, s *scenario.Scenario, config Config) (*report.Repo
 	defer cancel()
 	c := newConductor(s, config)
 	c.connect(ctx)
-	if err := c.await(ctx, readyLimit+compileLimit, "the machines to be ready", c.each(func(m *machine) bool { return m.ready })); err != nil {
+	if err := c.await(ctx, readyLimit+compileLimit, "the machines to be ready", c.machines.each(func(m *machine) bool { return m.ready })); err != nil {
 		return nil, err
 	}
 	var err error
-	if c.director, err = director.New(s, c, c.checker); err != nil {
+	if c.director, err = director.New(s, c.world, c.checker); err != nil {
 		return nil, err
 	}
 	if c.NoArchive && s.HasKeepers() {
@@ -98,8 +94,8 @@ func Run(ctx context.Context, s *scenario.Scenario, config Config) (*report.Repo
 	if err := c.await(ctx, director.FetchOvertime+readyLimit, "the fetches to end", func() bool { return len(c.archive.fetching) == 0 }); err != nil {
 		return nil, err
 	}
-	c.broadcast(part.Finish{Wanted: c.archive.close()})
-	if err := c.await(ctx, countLimit, "the count of copies", c.each(func(m *machine) bool { return m.final != nil })); err != nil {
+	c.machines.broadcast(part.Finish{Wanted: c.archive.close()})
+	if err := c.await(ctx, countLimit, "the count of copies", c.machines.each(func(m *machine) bool { return m.final != nil })); err != nil {
 		return nil, err
 	}
 	r := c.report()
@@ -108,9 +104,9 @@ func Run(ctx context.Context, s *scenario.Scenario, config Config) (*report.Repo
 
 func (c *conductor) play(ctx context.Context) error {
 	c.epoch = time.Since(c.start) + director.OriginLead
-	c.broadcast(part.Begin{Epoch: c.epoch})
+	c.machines.broadcast(part.Begin{Epoch: c.epoch})
 	c.director.StartOrigin()
-	if err := c.await(ctx, readyLimit, "the origin to be ready", func() bool { return c.link != "" }); err != nil {
+	if err := c.await(ctx, readyLimit, "the origin to be ready", func() bool { return c.world.link != "" }); err != nil {
 		return err
 	}
 	end := c.scenario.Duration.D()
@@ -130,9 +126,6 @@ func (c *conductor) play(ctx context.Context) error {
 	}
 	return nil
 }
-
-// now counts from the first chunk.
-func (c *conductor) now() time.Duration { return time.Since(c.start) - c.epoch }
 
 // hear takes in one batch of notes, unless the alarm comes first.
 func (c *conductor) hear(ctx context.Context, alarm <-chan time.Time) (rang bool, err error) {
@@ -174,10 +167,10 @@ func (c *conductor) take(from *machine, note part.Note) {
 	case part.Ready:
 		from.ready, from.switches = true, n.Switches
 	case part.OriginUp:
-		c.takeLink(n.Link)
-		c.takeKey(n.Key)
+		c.world.takeLink(n.Link)
+		c.world.takeKey(n.Key)
 	case part.Ingest:
-		c.order(n.Host, n)
+		c.world.order(n.Host, n)
 	case part.Added:
 		c.takeAdded(n)
 	case part.Archived:
@@ -195,27 +188,11 @@ func (c *conductor) take(from *machine, note part.Note) {
 	}
 }
 
-// takeLink adds the entry peers to the origin's link.
-func (c *conductor) takeLink(text string) {
-	link, err := invite.Parse(text)
-	if err != nil {
-		c.fail(fmt.Errorf("the origin's link: %w", err))
-	}
-	link.Entries = c.entries
-	c.link = link.String()
-}
-
-func (c *conductor) fail(err error) {
-	if c.failure == nil {
-		c.failure = err
-	}
-}
-
 func (c *conductor) observe(o check.Observation) {
 	if o.At > c.scenario.Duration.D() {
 		return
 	}
-	if o.Kind == check.SawExit && c.link == "" {
+	if o.Kind == check.SawExit && c.world.link == "" {
 		c.fail(fmt.Errorf("the origin did not start: %s", o.State))
 	}
 	c.checker.Observe(o)
@@ -233,10 +210,6 @@ func (c *conductor) observe(o check.Observation) {
 
 // tracedLag is the lag past which a chunk gets a line in the trace.
 const tracedLag = 2 * time.Second
-
-func (c *conductor) trace(at time.Duration, proc check.ProcID, format string, args ...any) {
-	fmt.Fprintf(c.Trace, "%8.3f p%d %s\n", at.Seconds(), proc, fmt.Sprintf(format, args...))
-}
 
 // maxRemarks bounds the parts' lines in the report.
 const maxRemarks = 60

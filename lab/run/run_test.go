@@ -31,7 +31,7 @@ crowd = [{ count = 2, upload = [{ share = 1, mbps = 10 }] }]`))
 	c := newConductor(s, Config{MaxUploadMbps: 4, Progress: io.Discard, Trace: io.Discard})
 	m := &machine{outbox: make(chan part.Order, outboxSize)}
 	c.machines = []*machine{m}
-	if c.director, err = director.New(s, c, c.checker); err != nil {
+	if c.director, err = director.New(s, c.world, c.checker); err != nil {
 		t.Fatal(err)
 	}
 	c.director.StartOrigin()
@@ -102,13 +102,13 @@ func TestOnlyPiecesAreLeftOutOfTheOriginsControlTraffic(t *testing.T) {
 }
 
 func TestHostsGoWhereThereIsRoom(t *testing.T) {
-	c := &conductor{machines: []*machine{{number: 0}, {number: 1}, {number: 2}, {number: 3, lost: true}}}
+	c := &conductor{setting: &setting{machines: fleet{{number: 0}, {number: 1}, {number: 2}, {number: 3, lost: true}}}}
 	deal := func(hosts int, busy ...float64) (got [4]int) {
 		for i, share := range busy {
 			c.load.add(c.machines[i], &part.Second{Busy: share, Usage: make([]part.Usage, 100)}, false)
 		}
 		for range hosts {
-			got[c.place().number]++
+			got[c.machines.place().number]++
 		}
 		return got
 	}

@@ -23,7 +23,7 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 	measured := check.Due(s.Index) >= c.scenario.MeasureFrom.D()
 	total := &c.traffic[s.Index]
 	for _, t := range s.Traffic {
-		h := c.hosts[t.Host]
+		h := c.world.hosts[t.Host]
 		h.stream = t.StreamFrom
 		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream]
 		if t.Host == int(check.OriginHost) {
@@ -34,7 +34,7 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 		c.sources.takeTraffic(s.Index, t, h.station)
 	}
 	for _, u := range s.Usage {
-		c.costs.add(u, c.procs[u.Proc], s.Index, measured)
+		c.costs.add(u, c.world.procs[u.Proc], s.Index, measured)
 	}
 	c.load.add(from, s, measured)
 	if late, tunnel := s.Switch.Lateness.Quantile(0.99), s.Switch.Tunnel.Quantile(0.99); max(late, tunnel) > switchLimit {

@@ -47,21 +47,21 @@ func (c *conductor) takeStatus(s part.Status) {
 		c.shape.links[s.Proc] = l
 	}
 	if _, known := c.shape.peers[s.Name]; !known && s.Name != "" {
-		c.shape.peers[s.Name] = c.procs[s.Proc].Peer
+		c.shape.peers[s.Name] = c.world.procs[s.Proc].Peer
 		c.trace(s.At, s.Proc, "is %s", s.Name)
 	}
 	for figure, value := range s.Figures {
-		c.checker.SawFigure(s.Proc, s.At, figure, value)
+		c.checker.Console.SawFigure(s.Proc, s.At, figure, value)
 	}
 	if s.ArchiveLink != "" {
 		c.archive.link = s.ArchiveLink
-		if !c.procs[s.Proc].Backup {
+		if !c.world.procs[s.Proc].Backup {
 			c.sources.takeStatus(s)
 		}
 	}
 	parent := check.NoProc
 	if peer, known := c.shape.peers[s.Parent]; known {
-		parent = c.latest[peer]
+		parent = c.world.latest[peer]
 	}
 	if parent != l.parent {
 		l.parent, l.named = parent, 0
@@ -73,8 +73,8 @@ func (c *conductor) takeStatus(s part.Status) {
 		l.uploadMbps = s.UploadMbps
 		c.trace(s.At, s.Proc, "takes its upload for %.2f Mbps", s.UploadMbps)
 	}
-	if p := c.procs[s.Proc]; !p.IsOrigin() && c.hosts[p.Host].seats == 1 {
-		l.uploadRatio = s.UploadMbps / c.hosts[p.Host].line.UploadMbps
+	if p := c.world.procs[s.Proc]; !p.IsOrigin() && c.world.hosts[p.Host].seats == 1 {
+		l.uploadRatio = s.UploadMbps / c.world.hosts[p.Host].line.UploadMbps
 	}
 	if l.named++; l.named >= settledPolls && parent != check.NoProc {
 		c.holdAgainstSwitch(s, l)
@@ -83,7 +83,7 @@ func (c *conductor) takeStatus(s part.Status) {
 
 // holdAgainstSwitch leaves out shared hosts, whose bytes cannot be told apart.
 func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
-	h := c.hosts[c.procs[s.Proc].Host]
+	h := c.world.hosts[c.world.procs[s.Proc].Host]
 	if h.seats > 1 {
 		return
 	}
@@ -91,7 +91,7 @@ func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 	for _, bytes := range h.stream {
 		all += bytes
 	}
-	switch judged, agrees := c.checker.SawStream(s.Proc, s.At, all, h.stream[int(c.procs[l.parent].Host)]); {
+	switch judged, agrees := c.checker.SawStream(s.Proc, s.At, all, h.stream[int(c.world.procs[l.parent].Host)]); {
 	case agrees:
 		c.shape.check.Agreed++
 	case judged:

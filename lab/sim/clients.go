@@ -115,7 +115,7 @@ func (s *simulation) writeFrames(dir string, files []director.File) error {
 		if err := errors.Join(err, f.Close(), os.Chtimes(f.Name(), time.Time{}, timeZero.Add(-24*time.Hour))); err != nil {
 			return err
 		}
-		s.checker.Added(check.Item{SHA256: sum, Size: file.Size, At: s.actAt})
+		s.checker.Archive.Added(check.Item{SHA256: sum, Size: file.Size, At: s.actAt})
 	}
 	return nil
 }

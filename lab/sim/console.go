@@ -17,7 +17,7 @@ func (p *process) readConsole() {
 		return
 	}
 	p.readAt = h.now + consoleEvery
-	saw := func(figure check.Figure, value int) { h.sim.checker.SawFigure(p.id, h.now, figure, value) }
+	saw := func(figure check.Figure, value int) { h.sim.checker.Console.SawFigure(p.id, h.now, figure, value) }
 	if p.node.(*tree.Broadcaster).Acting() == nil {
 		saw(check.StandingBy, 0)
 		return

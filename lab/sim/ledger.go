@@ -55,7 +55,7 @@ func (s *simulation) closeLedger() (copies map[string]int) {
 			s.checker.Note("%s", c.unfinished)
 		}
 		for _, f := range c.fetches {
-			s.checker.Fetched(f)
+			s.checker.Archive.Fetched(f)
 		}
 	}
 	hosts := map[store.ID]int{}

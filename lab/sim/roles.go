@@ -151,7 +151,7 @@ func (a *archivist) claim(archived registrar.Archived) {
 		sum := hex.EncodeToString(item.Hash[:])
 		claim := check.Claim{At: a.host.now, Name: item.Path(), Seq: item.Seq, SHA256: sum, Holders: holders}
 		a.host.record(func() {
-			s.checker.Archived(claim)
+			s.checker.Archive.Archived(claim)
 			s.shelves[sum] = archived.Entry.Shelves
 		})
 	}
