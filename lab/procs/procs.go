@@ -58,11 +58,11 @@ func Usage(pids ...int) (cpu time.Duration, rss int64) {
 	return cpu, rss
 }
 
-// Proportional returns the processes' resident bytes, with each page divided among those that share it. It is slow.
-func Proportional(pids ...int) (size int64) {
+// Private returns the processes' resident bytes that no file backs, which other programs therefore cannot share.
+func Private(pids ...int) (size int64) {
 	for _, pid := range pids {
-		sums, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
-		if _, rest, found := bytes.Cut(sums, []byte("\nPss:")); found {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if _, rest, found := bytes.Cut(status, []byte("\nRssAnon:")); found {
 			size += Numbers(rest)[0] << 10
 		}
 	}

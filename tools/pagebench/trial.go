@@ -39,7 +39,7 @@ addEventListener("umbra-status", ({detail}) => {
 	sample.loadedMs = performance.getEntriesByType("resource").find(({name}) => name.endsWith(".bin")).responseEnd;
 	sample.startedMs ??= performance.now();
 	if (detail.parent) sample.placedMs ??= performance.now();
-	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps});
+	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps, heap: detail.memory.heap_bytes, webAssembly: detail.memory.webassembly_bytes});
 });
 addEventListener("umbra-played", ({detail}) => detail.bytes && (sample.playedMs ??= performance.now()));
 video.addEventListener("waiting", () => sample.movingMs && sample.stalls++);
@@ -51,6 +51,7 @@ setInterval(() => fetch("sample", {method: "POST", body: JSON.stringify({...samp
 
 type sample struct {
 	AtMS, LoadedMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
+	Heap, WebAssembly                                              int64
 	Depth, Children, Gaps, Stalls                                  int
 }
 
@@ -101,8 +102,10 @@ func (w *world) trial(ctx context.Context, number int) result {
 	check(os.WriteFile(waiting, fmt.Appendf(nil, "<script>setTimeout(() => location = %q, %d)</script>", address, 3000+rand.N(1000)), 0o644))
 	cmd, err := browser.Command(ctx, browser.Config{Program: *program, Profile: h.folder, Address: "file://" + waiting, Phone: *phone})
 	check(err)
+	var used memory
 	if *program == browser.Chromium {
 		cmd.Args = append(cmd.Args, "--ignore-certificate-errors")
+		used.tools = attachDevTools(cmd)
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	check(h.Start(cmd))
@@ -110,7 +113,7 @@ func (w *world) trial(ctx context.Context, number int) result {
 
 	var r result
 	var s, from sample
-	var usedBefore time.Duration
+	var busyBefore time.Duration
 	for s.AtMS < hold.Seconds()*1000 {
 		select {
 		case s = <-samples:
@@ -126,14 +129,16 @@ func (w *world) trial(ctx context.Context, number int) result {
 		if *decode && !*replay {
 			r.lagsS = append(r.lagsS, s.LagMS/1000)
 		}
+		if *hold >= time.Minute {
+			used.read(cmd.Process.Pid, s)
+		}
 		// With children, the first stretch holds the time in which they join, so a long trial's later ones count.
 		if stretch := s.AtMS - from.AtMS; from.AtMS == 0 || stretch > min(reportEvery, *hold/2).Seconds()*1000 || s.AtMS >= hold.Seconds()*1000 {
-			pids := procs.Groups()[cmd.Process.Pid]
-			used, _ := procs.Usage(pids...)
+			busy, _ := procs.Usage(procs.Groups()[cmd.Process.Pid]...)
 			if from.AtMS > 0 && stretch > 5000 {
-				fmt.Printf("  to %.0f s: %.3f cores, %.0f MB, %d children\n", s.AtMS/1000, (used-usedBefore).Seconds()*1000/stretch, float64(procs.Proportional(pids...))/1e6, s.Children)
+				fmt.Printf("  to %.0f s: %.3f cores, %d children%s\n", s.AtMS/1000, (busy-busyBefore).Seconds()*1000/stretch, s.Children, used.report())
 			}
-			from, usedBefore = s, used
+			from, busyBefore = s, busy
 		}
 	}
 	if r.tapS = s.MovingMS / 1000; r.tapS == 0 {

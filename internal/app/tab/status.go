@@ -3,6 +3,7 @@
 package main
 
 import (
+	"runtime"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -20,6 +21,8 @@ func (n *node) postStatus(now unit.Instant) {
 	for i, addr := range s.Keepers {
 		keepers[i] = addr.String()
 	}
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
 	c := s.Counters
 	status := object{
 		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
@@ -31,6 +34,7 @@ func (n *node) postStatus(now unit.Instant) {
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "sent_bytes": c.SentBytes,
 		},
 		"player": object{"chunk_interval_s": n.output.interval.Seconds()},
+		"memory": object{"heap_bytes": heap.HeapAlloc, "webassembly_bytes": worker.Get("memory").Get("buffer").Get("byteLength")},
 		"notes":  string(s.Notes), "can_relay": n.carrier.CanRelay(), "over_tcp": links.TCP, "links": links.Links, "reach": s.Reach.String(),
 	}
 	if s.OriginNow != 0 {

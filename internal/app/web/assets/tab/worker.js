@@ -10,7 +10,9 @@ let links;
 function run(module) {
   // All in one go, so that no later message from the page comes before the node listens.
   const go = new Go();
-  return go.run(new WebAssembly.Instance(module, go.importObject));
+  const instance = new WebAssembly.Instance(module, go.importObject);
+  Object.assign(self, { memory: instance.exports.mem });
+  return go.run(instance);
 }
 
 onmessage = async ({ data: message }) => {
