@@ -8,7 +8,7 @@ import "embed"
 //
 // A pattern cannot say "not _test.go", so each line lists the other ways in which a name can end.
 //
-//go:embed go.mod go.sum internal/app/tab/*.go internal/archive/archived/chunk.go
+//go:embed go.mod go.sum internal/app/tab/*.go internal/archive/archived/*[^t].go internal/archive/archived/checkpoint.go internal/archive/archived/list.go
 //go:embed internal/t*/*[^t].go internal/*/*[^s]t.go internal/*/*[^e]st.go internal/*/*[^t]est.go
 //go:embed internal/[bnpst]*/*/*[^t].go internal/[bnpst]*/*/*[^s]t.go internal/*/*/*[^e]st.go internal/*/*/*[^t]est.go
 //go:embed internal/net/*/*/*[^t].go

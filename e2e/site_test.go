@@ -6,6 +6,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -25,6 +26,8 @@ import (
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/site"
+	"umbra/internal/archive/archived"
+	"umbra/internal/base/codec"
 	"umbra/internal/net/invite"
 	"umbra/lab/browser"
 )
@@ -277,6 +280,21 @@ func TestABrowserThatCannotRunUmbraSaysWhyAndUsesTheGateway(t *testing.T) {
 	blocked.waitText("verified", "Checked in your browser")
 }
 
+// withoutUDPOrLists is a script that takes the list to put in the place of keepers' own, in base64.
+const withoutUDPOrLists = `{
+	const describe = RTCPeerConnection.prototype.setRemoteDescription, post = Worker.prototype.postMessage;
+	RTCPeerConnection.prototype.setRemoteDescription = function ({ type, sdp }) {
+		return describe.call(this, { type, sdp: sdp.replace(/a=candidate:.* udp .*\r\n/g, "") });
+	};
+	let last, first;
+	Worker.prototype.postMessage = function (message, ...rest) {
+		if (message.kind === "list" && performance.now() - last > 1500) first = message.from;
+		if (message.kind === "list" && (!window.mended || message.from === first)) message.bytes = Uint8Array.fromBase64(%q);
+		if (message.kind === "list") last = performance.now();
+		post.call(this, message, ...rest);
+	};
+}`
+
 func TestTheReplayPlaysInTheBrowserWithTheOriginGone(t *testing.T) {
 	t.Parallel()
 	const seconds = 24 // more than the page fetches ahead, so that a seek needs the keepers
@@ -305,6 +323,17 @@ func TestTheReplayPlaysInTheBrowserWithTheOriginGone(t *testing.T) {
 	origin.kill()
 	watcher.visit(early.HTTP + "/?replay")
 	watcher.waitText("clock", "Shown live at")
+
+	// UDP is blocked. At first every keeper's list is empty, and then only the first of each round is.
+	watcher.prepare(fmt.Sprintf(withoutUDPOrLists, base64.StdEncoding.EncodeToString(codec.Encode(archived.List{Informed: true}))))
+	watcher.visit(early.HTTP + "/?replay")
+	watcher.waitText("warnings", "Too few keepers answer")
+	eval[bool](watcher, "window.mended = true")
+	watcher.waitText("clock", "Shown live at")
+	watcher.waitText("as-of", "Complete as of")
+	if length := eval[float64](watcher, `document.querySelector("video").duration`); length < seconds-1 || watcher.text("warnings") != "" {
+		t.Errorf("the replay has %.0f s of %d, and warns %q", length, seconds, watcher.text("warnings"))
+	}
 
 	// The link names a dead keeper and one that lives, and the first chunk to arrive is spoilt on its way.
 	address := serveSite(t, origin.Link+"/keepers/"+ownPort(t)+","+keepers[0]).HTTP

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/stream/media"
@@ -39,7 +40,7 @@ func newArchiveExport() *cobra.Command {
 			return flags.run(cmd, args, func(p *picked) error {
 				p.items = slices.DeleteFunc(p.items, func(it catalogue.Item) bool { return it.Seq < first || it.Seq > last })
 				var rivals int
-				if p.items, rivals = catalogue.Show(p.items); rivals > 0 {
+				if p.items, rivals = archived.Show(p.items); rivals > 0 {
 					p.flags.print(cmd, map[string]any{"event": "rivals", "chunks": rivals},
 						"%s left out: two origins ran on one key, and only one is followed at a time", count(rivals, "chunk"))
 				}

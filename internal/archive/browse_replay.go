@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/play"
@@ -19,7 +20,7 @@ import (
 // chunksOf returns the chunks of the show in the span that a request asks for.
 func (s *browser) chunksOf(r *http.Request, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
 	chunks, report, err := s.matchingChunks(r, archive, life)
-	chunks, _ = catalogue.Show(chunks)
+	chunks, _ = archived.Show(chunks)
 	return chunks, report, err
 }
 

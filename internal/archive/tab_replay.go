@@ -1,31 +1,31 @@
 package archive
 
 // A keeper serves the replay to browsers, over a reliable data channel. docs/archive-format.md gives the protocol.
-// The browser trusts none of it: it checks each chunk against the origin's signed entry.
+// The browser trusts none of it: it compares several keepers' lists, and checks each chunk against the origin's signed entry.
 
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"compress/gzip"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper"
+	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/codec"
 )
 
 const (
@@ -53,30 +53,24 @@ var errNoSuchChunk = errors.New("this keeper lists no such chunk")
 
 // tabReplay is what a keeper remembers for browsers.
 type tabReplay struct {
-	chunks       listing
+	shown        recent[ownShow]
 	availability availability
 
 	tabsMu sync.Mutex
 	tabs   []netip.Addr
 
-	listMu sync.Mutex
-	list   []byte
-	listed time.Time
+	list recent[[]byte]
 }
 
-// tabList is the show as a browser gets it. The lists run in step, and hold the differences from the chunk before, which pack well.
-type tabList struct {
-	Seqs        []uint64 `json:"seqs"`
-	TimesMS     []int64  `json:"times_ms"`
-	Keyframes   []bool   `json:"keyframes"`
-	Unavailable int      `json:"unavailable"`
-	catalogue.CoverageReport
+// ownShow is the chunks in a keeper's own catalogue, in order, with what that catalogue is complete for.
+type ownShow struct {
+	chunks []catalogue.Item
+	state  rpc.SyncState
+	heads  catalogue.Heads
 }
 
 func newTabReplay() *tabReplay {
-	r := new(tabReplay)
-	r.chunks.filter.Telescope, r.availability.answers = catalogue.Stream, map[store.ID]answer{}
-	return r
+	return &tabReplay{availability: availability{answers: map[store.ID]answer{}}}
 }
 
 // Pacer waits until so many bytes may be sent, and returns false if they may not yet.
@@ -98,9 +92,9 @@ func (p *Peer) ServeTab(channel io.ReadWriteCloser, from netip.AddrPort, pace Pa
 	}
 	serveTab(channel, pace, keepers, func(ctx context.Context, request string) ([]byte, error) {
 		if request == "list" {
-			return p.tabs.wholeList(ctx, *archive)
+			return p.tabs.wholeList(ctx, *archive, k.Node)
 		}
-		return p.tabs.chunk(ctx, *archive, k.Catalogue, request)
+		return p.tabs.chunk(ctx, *archive, k.Node, request)
 	})
 }
 
@@ -185,68 +179,60 @@ func someOf(addrs []netip.AddrPort) []byte {
 	return []byte(strings.Join(some, " "))
 }
 
-// wholeList returns a gzipped tabList of the chunks that can be fetched.
-func (r *tabReplay) wholeList(ctx context.Context, archive httpSource) ([]byte, error) {
-	r.listMu.Lock()
-	defer r.listMu.Unlock()
-	if time.Since(r.listed) < listingLife {
-		return r.list, nil
+// show reads only the keeper's own catalogue. The browser compares several keepers itself.
+func (r *tabReplay) show(ctx context.Context, node *membership.Node, life time.Duration) (ownShow, error) {
+	return r.shown.get(life, func() (s ownShow, sure bool, err error) {
+		s.state, s.heads = node.SyncState(nil), node.Catalogue.Heads() // first, so that the chunks include all that these claim
+		s.chunks, err = client.List(ctx, node, catalogue.Filter{Telescope: catalogue.Stream})
+		return s, true, err
+	})
+}
+
+// wholeList returns an archived.List in CBOR.
+func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *membership.Node) ([]byte, error) {
+	return r.list.get(listingLife, func() ([]byte, bool, error) {
+		s, err := r.show(ctx, node, listingLife)
+		if err != nil {
+			return nil, false, err
+		}
+		checked := r.availability.check(ctx, archive, s.chunks)
+		rows := make([]archived.Row, len(s.chunks))
+		for i, it := range s.chunks {
+			available, known := checked.Of(it)
+			rows[i] = archived.Row{At: it.Place(), Keyframe: it.Start != catalogue.NoKeyframe, Available: available || !known}
+		}
+		list := archived.List{Informed: s.state.Informed, Heads: s.heads, Checkpoints: s.state.Checkpoints}
+		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(node, s.chunks[i]) })
+		return codec.Encode(list), false, errors.Join(err, ctx.Err())
+	})
+}
+
+func signedEntry(node *membership.Node, chunk catalogue.Item) ([]byte, error) {
+	if signed, _ := node.Catalogue.Find(chunk.Entry.Shelves[0].ID); signed != nil {
+		return signed, nil
 	}
-	all, report, err := r.chunks.get(ctx, archive, listingLife)
-	if err != nil {
-		return nil, err
-	}
-	show, _ := catalogue.Show(slices.Clone(all))
-	playable := r.availability.withoutUnavailable(ctx, archive, show)
-	list := tabList{Unavailable: len(show) - len(playable), CoverageReport: report}
-	var seq uint64
-	var timeMS int64
-	for _, it := range playable {
-		began := time.Duration(it.Time).Milliseconds()
-		list.Seqs, list.TimesMS = append(list.Seqs, it.Seq-seq), append(list.TimesMS, began-timeMS)
-		list.Keyframes, seq, timeMS = append(list.Keyframes, it.Start != catalogue.NoKeyframe), it.Seq, began
-	}
-	var packed bytes.Buffer
-	w := gzip.NewWriter(&packed)
-	if err := errors.Join(json.NewEncoder(w).Encode(list), w.Close(), ctx.Err()); err != nil {
-		return nil, err
-	}
-	r.list, r.listed = packed.Bytes(), time.Now()
-	return r.list, nil
+	return nil, errNoSuchChunk
 }
 
 // chunk returns the length of a chunk's signed entry, that entry, and the chunk.
-func (r *tabReplay) chunk(ctx context.Context, archive httpSource, entries *catalogue.Catalogue, number string) ([]byte, error) {
+func (r *tabReplay) chunk(ctx context.Context, archive httpSource, node *membership.Node, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, tabFetchLimit)
 	defer cancel()
-	seq, err := strconv.ParseUint(number, 10, 64)
-	if err != nil {
-		return nil, err
-	}
 	// The browser's list may be from another keeper, and newer than this one's.
 	for _, life := range []time.Duration{replayLife, listingLife} {
-		all, _, err := r.chunks.get(ctx, archive, life)
+		s, err := r.show(ctx, node, life)
 		if err != nil {
 			return nil, err
 		}
-		i, found := slices.BinarySearchFunc(all, seq, func(it catalogue.Item, seq uint64) int { return cmp.Compare(it.Seq, seq) })
-		if !found {
-			continue
+		if i := slices.IndexFunc(s.chunks, func(it catalogue.Item) bool { return it.Name == name }); i >= 0 {
+			signed, err := signedEntry(node, s.chunks[i])
+			if err != nil {
+				return nil, err
+			}
+			answer := bytes.NewBuffer(archived.Head(signed))
+			err = archive.Fetcher.Copy(ctx, answer, s.chunks[i], nil)
+			return answer.Bytes(), err
 		}
-		if i+1 < len(all) && all[i+1].Seq == seq { // two origins with one key both used the number
-			all, _ = catalogue.Show(slices.Clone(all))
-			i = slices.IndexFunc(all, func(it catalogue.Item) bool { return it.Seq == seq })
-		}
-		if i < 0 {
-			break
-		}
-		signed, _ := entries.Find(all[i].Entry.Shelves[0].ID)
-		if signed == nil {
-			break
-		}
-		answer := bytes.NewBuffer(archived.Head(signed))
-		err = archive.Fetcher.Copy(ctx, answer, all[i], nil)
-		return answer.Bytes(), err
 	}
 	return nil, errNoSuchChunk
 }

@@ -35,11 +35,16 @@ interface Played {
 /** What the node is to do, as its first message says. */
 type Role = { replay: true } | { first?: string; leaf: boolean; relay: boolean; played: string };
 
-/** The answer to "archived" or "keepers". */
+/** The answer to "list", "show", "archived" or "keepers". */
 interface Checked {
   kind: "checked";
   genuine?: boolean;
   allowed?: string[];
+  /** The chunks of the show that can be fetched. Each line has a name, a time in Unix ms, and whether it is a keyframe. */
+  bytes?: Uint8Array<ArrayBuffer>;
+  unavailable?: number;
+  coverage?: string;
+  mayBeShort?: boolean;
 }
 
 type FromNode =
@@ -56,7 +61,11 @@ type ToNode =
   | { kind: "restart" }
   | { kind: "quit" }
   /** A keeper's answer to a request for a chunk. */
-  | { kind: "archived"; seq: number; bytes: Uint8Array }
+  | { kind: "archived"; name: string; bytes: Uint8Array }
+  /** A keeper's list of the show. */
+  | { kind: "list"; from: string; bytes: Uint8Array }
+  /** Asks for the show that all the lists so far make. */
+  | { kind: "show" }
   /** Addresses that a keeper has named. */
   | { kind: "keepers"; addresses: string[] };
 

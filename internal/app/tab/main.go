@@ -12,6 +12,8 @@ package main
 import (
 	"syscall/js"
 	"time"
+
+	"umbra/internal/net/identity"
 )
 
 const statusEvery = 500 * time.Millisecond
@@ -21,7 +23,7 @@ var worker = js.Global()
 func main() {
 	start := worker.Get("start")
 	broadcast := bytesOf(start.Get("key"))
-	obey := (&replayer{broadcast: broadcast, anchors: append(addresses(start.Get("origins")), addresses(start.Get("keepers"))...)}).obey
+	obey := newReplayer(identity.Key(broadcast), start).obey
 	if !start.Get("replay").Truthy() {
 		n := newNode(broadcast, start)
 		obey = n.obey

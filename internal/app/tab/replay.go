@@ -3,36 +3,47 @@
 package main
 
 import (
-	"crypto/ed25519"
+	"fmt"
 	"net/netip"
 	"slices"
 	"syscall/js"
+	"time"
 
 	"umbra/internal/archive/archived"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 )
 
-// replayer checks the chunks that the page fetches from keepers, and gives back their video.
+// replayer checks the lists and the chunks that the page fetches from keepers, and gives back the show and its video.
 type replayer struct {
-	broadcast ed25519.PublicKey
+	broadcast identity.Key
 	anchors   []netip.AddrPort // the addresses that the page names
+	survey    *archived.Survey
 	output    output
 	last      uint64 // the last chunk since the decoder started
 }
 
-// obey carries out a message from the page. It answers each chunk with "checked", after any segment.
+func newReplayer(broadcast identity.Key, start js.Value) *replayer {
+	anchors := append(addresses(start.Get("origins")), addresses(start.Get("keepers"))...)
+	return &replayer{broadcast: broadcast, anchors: anchors, survey: archived.NewSurvey(broadcast)}
+}
+
+// obey carries out a message from the page. It answers all but "restart" with "checked", after any segment.
 func (r *replayer) obey(message js.Value) {
 	switch message.Get("kind").String() {
 	case "restart":
 		r.last = 0
 		r.output.restart()
+	case "list":
+		post("checked", object{"genuine": r.survey.Add(message.Get("from").String(), bytesOf(message.Get("bytes"))) == nil}, nil)
+	case "show":
+		r.postShow()
 	case "archived":
-		seq := uint64(message.Get("seq").Float())
-		data, signed, err := archived.Open(r.broadcast, seq, bytesOf(message.Get("bytes")))
-		genuine := err == nil && seq > r.last
+		data, at, err := archived.Open(r.broadcast, message.Get("name").String(), bytesOf(message.Get("bytes")))
+		genuine := err == nil && at.Seq > r.last
 		if genuine {
-			r.last = seq
-			r.output.show(seq, signed, data)
+			r.last = at.Seq
+			r.output.show(at.Seq, at.Time, data)
 		}
 		post("checked", object{"genuine": genuine}, nil)
 	case "keepers": // a public broadcast must not make a browser send into its own network
@@ -44,4 +55,19 @@ func (r *replayer) obey(message js.Value) {
 		}
 		post("checked", object{"allowed": allowed}, nil)
 	}
+}
+
+// postShow sends the chunks as lines of text, which is far quicker than making an object of each.
+func (r *replayer) postShow() {
+	rows, unavailable := []byte{}, 0
+	for _, row := range r.survey.Show() {
+		if row.Available {
+			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.Keyframe)
+		} else {
+			unavailable++
+		}
+	}
+	coverage, doubt := r.survey.Coverage()
+	coverage.ReadAt = time.Now()
+	post("checked", object{"unavailable": unavailable, "coverage": coverage.String(), "mayBeShort": doubt != nil}, rows)
 }

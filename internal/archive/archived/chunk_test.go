@@ -11,10 +11,12 @@ import (
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/net/identity"
 )
 
 func TestOnlyTheSignedBytesPassAsTheSignedChunk(t *testing.T) {
-	origin, key, _ := ed25519.GenerateKey(nil)
+	_, key, _ := ed25519.GenerateKey(nil)
+	origin := identity.KeyOf(key)
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	rapid.Check(t, func(t *rapid.T) {
 		data := rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "data")
@@ -29,8 +31,8 @@ func TestOnlyTheSignedBytesPassAsTheSignedChunk(t *testing.T) {
 		}
 		at := catalogue.Position{Run: 7, Index: 3}
 		signed := catalogue.Sign(key, at, &entry)
-		if opened, got, err := archived.Open(origin, seq, append(archived.Head(signed), data...)); err != nil || !bytes.Equal(opened, data) || int64(got) != began {
-			t.Fatalf("got time %d (%v), want %d", got, err, began)
+		if opened, got, err := archived.Open(origin, catalogue.ChunkName(7, seq), append(archived.Head(signed), data...)); err != nil || !bytes.Equal(opened, data) || int64(got.Time) != began {
+			t.Fatalf("got time %d (%v), want %d", got.Time, err, began)
 		}
 		flipped := func(b []byte) []byte {
 			b = bytes.Clone(b)
@@ -38,7 +40,7 @@ func TestOnlyTheSignedBytesPassAsTheSignedChunk(t *testing.T) {
 			return b
 		}
 		refuse := func(what string, entry []byte, seq uint64, data []byte) {
-			if _, _, err := archived.Open(origin, seq, append(archived.Head(entry), data...)); err == nil {
+			if _, _, err := archived.Open(origin, catalogue.ChunkName(7, seq), append(archived.Head(entry), data...)); err == nil {
 				t.Fatalf("%s passed", what)
 			}
 		}

@@ -15,22 +15,6 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// MaxRuns bounds the logs in a catalogue. Only the origin's key can add one.
-const MaxRuns = 4096
-
-// Heads says how many entries of each run's log a catalogue has.
-type Heads map[uint64]uint32
-
-// Ahead reports whether h has an entry that other lacks.
-func (h Heads) Ahead(other Heads) bool {
-	for run, count := range h {
-		if count > other[run] {
-			return true
-		}
-	}
-	return false
-}
-
 // Totals count what a catalogue lists. An entry that repeats the one before it for the same shelves adds nothing.
 type Totals struct {
 	Items, Bytes int64

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/sign"
@@ -159,7 +160,7 @@ func (s Signed) decode() (*Entry, error) {
 		return nil, errors.New("an entry is cut short or too long")
 	}
 	body := s[positionBytes : len(s)-sign.Size]
-	e := &Entry{run: RunOf(s.Position().Run)}
+	e := &Entry{run: archived.RunOf(s.Position().Run)}
 	if len(body) > 0 && body[0] >= cborArray+firstFields && body[0] < cborArray+entryFields {
 		e.formatsAgo = cborArray + entryFields - body[0]
 		body = slices.Concat([]byte{cborArray + entryFields}, body[1:], bytes.Repeat([]byte{cborNull}, int(e.formatsAgo)))

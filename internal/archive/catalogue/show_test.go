@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/stream/chunk"
 )
 
@@ -23,10 +24,10 @@ func TestShowNeverJoinsTwoRunsWithoutAGap(t *testing.T) {
 				chunks = append(chunks, Item{File: &File{Name: ChunkName(s.run, seq), Seq: seq}, Entry: &Entry{Telescope: Stream}})
 			}
 		}
-		show, leftOut := Show(Order(chunks))
+		show, leftOut := archived.Show(Order(chunks))
 		var names []string
 		for _, it := range show {
-			names = append(names, fmt.Sprint(strings.TrimLeft(it.run(), "0"), it.Seq))
+			names = append(names, fmt.Sprint(strings.TrimLeft(it.Place().Run, "0"), it.Seq))
 		}
 		if got := fmt.Sprint(strings.Join(names, " "), ", ", leftOut); got != want {
 			t.Errorf("got %s, want %s", got, want)
@@ -51,7 +52,7 @@ func TestShowGivesEachSecondOfATakeoverOnce(t *testing.T) {
 				chunks = append(chunks, Item{File: &File{Name: ChunkName(uint64(s.run), seq), Seq: seq, Time: int64(place) * 1e9}, Entry: &Entry{Telescope: Stream}})
 			}
 		}
-		show, rivals := Show(Order(chunks))
+		show, rivals := archived.Show(Order(chunks))
 		var names []string
 		for _, it := range show {
 			names = append(names, fmt.Sprintf("%d.%d", chunk.EpochOf(it.Seq), chunk.PlaceOf(it.Seq)))

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// peersCompared keepers are asked for the first and last page of a search, in case one is behind.
-	peersCompared = 3
 	// searchTimeout is long enough for keepers that have just started to catch up.
 	searchTimeout = time.Minute
 	// namedTimeout bounds the look for a newer version of a file that has been found.
@@ -27,12 +24,7 @@ const (
 )
 
 // ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
-var ErrMayBeShort = errors.New("too few keepers answer to tell whether the archive has more than was found; try again later, or with a newer link")
-
-var (
-	errEntriesMissing = fmt.Errorf("the origin signed entries that no peer in reach has: %w", ErrMayBeShort)
-	errHistoryLost    = fmt.Errorf("no peer in reach knows how the archive began, as after the origin lost its disk: %w", ErrMayBeShort)
-)
+var ErrMayBeShort = archived.ErrMayBeShort
 
 type page struct {
 	rpc.SearchReply
@@ -177,15 +169,7 @@ func (s *search) askKeepers(ctx context.Context) bool {
 
 // incompleteness returns the reason, if any, to think that entries are missing.
 func (s *search) incompleteness() error {
-	switch checkpoints := s.checkpoints.All(); {
-	case catalogue.Lacks(s.reached, checkpoints):
-		return errEntriesMissing
-	case catalogue.HistoryLost(s.reached, checkpoints):
-		return errHistoryLost
-	case !s.informed:
-		return ErrMayBeShort
-	}
-	return nil
+	return archived.Incompleteness(s.reached, s.checkpoints.All(), s.informed)
 }
 
 // result decides whether a reason to think that entries are missing makes the search fail. If every file
@@ -195,8 +179,8 @@ func (s *search) result(doubt error) error {
 	switch {
 	case s.settled(false):
 		return nil
-	case catalogue.Lacks(s.reached, s.checkpoints.All()):
-		return errEntriesMissing
+	case archived.Lacks(s.reached, s.checkpoints.All()):
+		return archived.ErrEntriesMissing
 	case s.settled(true):
 		return nil
 	}
@@ -204,7 +188,7 @@ func (s *search) result(doubt error) error {
 }
 
 func (s *search) coverage() catalogue.Coverage {
-	return catalogue.Cover(s.reached, s.checkpoints.All())
+	return archived.Cover(s.reached, s.checkpoints.All())
 }
 
 // settled reports whether the filter names single items, and all have been
@@ -243,7 +227,7 @@ func (s *search) preferSynced() {
 
 // pages reads the catalogue from one keeper, and its first and last page from several.
 func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
-	for asked := peersCompared; ; {
+	for asked := archived.PeersCompared; ; {
 		replies, err := askKeepers(ctx, s.Remote, asked, s.ask(from))
 		if err != nil {
 			return err
@@ -254,9 +238,9 @@ func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
 		more := slices.IndexFunc(replies, func(p page) bool { return p.More })
 		switch {
 		case more >= 0:
-			from, asked = furthest(from, replies[more].Reached), 1
+			from, asked = from.Furthest(replies[more].Reached), 1
 		case asked == 1:
-			from, asked = furthest(from, replies[0].Reached), peersCompared
+			from, asked = from.Furthest(replies[0].Reached), archived.PeersCompared
 		default:
 			return nil
 		}
@@ -276,18 +260,8 @@ func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
 		if s.take(p); !p.More {
 			return nil
 		}
-		reached = furthest(reached, p.Reached)
+		reached = reached.Furthest(p.Reached)
 	}
-}
-
-func furthest(a, b catalogue.Heads) catalogue.Heads {
-	merged := maps.Clone(a)
-	for run, count := range b {
-		if _, known := merged[run]; known || len(merged) < catalogue.MaxRuns {
-			merged[run] = max(merged[run], count)
-		}
-	}
-	return merged
 }
 
 func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (page, error) {
@@ -329,7 +303,7 @@ func (s *search) take(p page) {
 	for i, signed := range p.Entries {
 		s.give(signed, s.matcher.Pick(p.entries[i]))
 	}
-	if s.reached = furthest(s.reached, p.Reached); p.More {
+	if s.reached = s.reached.Furthest(p.Reached); p.More {
 		return
 	}
 	s.informed = s.informed || p.SyncState.Informed
@@ -338,7 +312,7 @@ func (s *search) take(p page) {
 		return
 	}
 	s.quiet = s.quiet || p.SyncState.Quiet && !s.originHeard
-	if p.SyncState.Informed && len(s.syncedKeepers) < peersCompared && !slices.Contains(s.syncedKeepers, p.from) {
+	if p.SyncState.Informed && len(s.syncedKeepers) < archived.PeersCompared && !slices.Contains(s.syncedKeepers, p.from) {
 		s.syncedKeepers = append(s.syncedKeepers, p.from)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
@@ -47,7 +48,7 @@ func (r *Remote) View(ctx context.Context) (*View, error) {
 		from    rpc.Contact
 		entries int64
 	}
-	offers, err := askKeepers(ctx, r, peersCompared, func(ctx context.Context, c rpc.Contact) (o offer, err error) {
+	offers, err := askKeepers(ctx, r, archived.PeersCompared, func(ctx context.Context, c rpc.Contact) (o offer, err error) {
 		o.from = c
 		o.ListReply, err = rpc.List.Call(ctx, r.Endpoint, c, catalogue.Query{})
 		for count := range maps.Values(o.Heads) {

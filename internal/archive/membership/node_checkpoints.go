@@ -3,6 +3,7 @@ package membership
 import (
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/codec"
@@ -36,7 +37,7 @@ func (n *Node) SaveCheckpoints() {
 
 // PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.
 func (n *Node) PublishCheckpoint(c catalogue.Checkpoint) {
-	signed := c.Sign(n.Key)
+	signed := c.Sign(n.Key, codec.Encode)
 	n.Checkpoints.Add(n.Self, signed)
 	n.checkpoint.Store(&signed)
 }
@@ -82,7 +83,7 @@ func (n *Node) noteCaughtUp() {
 		return
 	}
 	checkpoints, heads := n.Checkpoints.All(), n.Catalogue.Heads()
-	if !catalogue.Lacks(heads, checkpoints) && !catalogue.HistoryLost(heads, checkpoints) {
+	if !archived.Lacks(heads, checkpoints) && !archived.HistoryLost(heads, checkpoints) {
 		n.caughtUp.Store(true)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
@@ -31,7 +32,7 @@ func (n *Node) Search(ctx context.Context, filter catalogue.Filter, use func(cat
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return catalogue.Coverage{}, err
 	}
-	return catalogue.Cover(heads, checkpoints), nil
+	return archived.Cover(heads, checkpoints), nil
 }
 
 // Locate returns present keepers, and the likeliest holders of the sorted shelves.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/base/task"
@@ -24,7 +25,7 @@ type checkpointer struct {
 
 func newCheckpointer(node *membership.Node, lostDisk bool) *checkpointer {
 	c := &checkpointer{node: node, began: node.Env.Now()}
-	c.latest = catalogue.Checkpoint{Run: catalogue.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk}
+	c.latest = catalogue.Checkpoint{Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk}
 	c.sign()
 	node.SaveCheckpoints()
 	return c

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
@@ -108,7 +109,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 			}
 		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
-		if len(read) > 0 && !catalogue.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.unreadKeepers(read))) < placement.Quorum {
+		if len(read) > 0 && !archived.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.unreadKeepers(read))) < placement.Quorum {
 			r.recovering.Store(false)
 			// The mark stays unless the history is on the disk. Then the next start only reads the keepers again.
 			if r.stream.spool.fs.Flush() {
@@ -129,7 +130,7 @@ func (r *Registrar) unreadKeepers(read map[identity.Key]bool) []*placement.Keepe
 			earlier = append(earlier, c)
 		}
 	}
-	asOf := catalogue.Cover(r.Catalogue.Heads(), earlier).AsOf()
+	asOf := archived.Cover(r.Catalogue.Heads(), earlier).AsOf()
 	leftBefore := func(silence time.Duration) bool {
 		return asOf != nil && silence-r.Policy(false).Absent > max(r.Now(), r.Env.Wall().Sub(*asOf))
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 )
 
@@ -63,7 +64,7 @@ func (v *versions) readOtherRuns(c *catalogue.Catalogue, run catalogue.RunID) er
 	heads := c.Heads()
 	files, _ := catalogue.Filter{NoStream: true}.Matcher()
 	err := c.Search(v.read, files, func(signed catalogue.Signed, items []catalogue.Item) bool {
-		if other := catalogue.RunOf(signed.Position().Run); other != run {
+		if other := archived.RunOf(signed.Position().Run); other != run {
 			v.note(other, items)
 		}
 		return true

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/disk/fakedisk"
@@ -46,7 +47,7 @@ func (r *originRun) add(content byte, follows ...catalogue.Stamp) catalogue.Sign
 	for _, s := range follows {
 		e.Follow(s)
 	}
-	if err := r.assign(r.Catalogue, e, catalogue.RunOf(r.log), r.now); err != nil {
+	if err := r.assign(r.Catalogue, e, archived.RunOf(r.log), r.now); err != nil {
 		r.t.Fatal(err)
 	}
 	signed := catalogue.Sign(versionsKey, catalogue.Position{Run: r.log, Index: r.Heads()[r.log]}, e)

@@ -8,10 +8,12 @@ const WANTED = 3;
 const TRY_NEXT_MS = 400;
 /** A keeper that sends nothing for this long is given up. It may first have to fetch the chunk, for up to 8 s. */
 const SILENCE_MS = 10000;
-const CONNECT_MS = 5000;
+const CONNECT_MS = 6000;
+/** A keeper that has not answered over UDP after this long is dialled over TCP too, as in the live show. */
+const TCP_AFTER_MS = 800;
 /** A keeper that has failed or is busy is left alone for this long. */
 const REST_MS = 15000;
-/** A request is given up when this many keepers have said that they cannot answer it. */
+/** A request is given up when this many keepers have said that they cannot answer it, or as many as have given lists. */
 const MAX_REFUSALS = 3;
 const MAX_KNOWN = 256;
 /** The largest chunk with its entry. */
@@ -20,7 +22,10 @@ const [ANSWERED, UNAVAILABLE] = [0, 1];
 
 /** One keeper's channel. Its answers come in the order of the requests. */
 class Keeper {
-  #channel;
+  /** Until one of them opens, there may be one over UDP and one over TCP. @type {RTCDataChannel[]} */
+  #channels = [];
+  #tcpTimer;
+  overTCP = false;
   /** @type {((answer: Uint8Array<ArrayBuffer> | undefined) => void)[]} */
   #waiting = [];
   #received = new Uint8Array();
@@ -30,19 +35,35 @@ class Keeper {
   /** @type {"connecting" | "open" | "closed"} */
   state = "connecting";
 
-  /** @param {string} address @param {() => void} onChange called when its state changes */
-  constructor(address, onChange) {
+  /** @param {string} address @param {number} tcpAfterMs @param {() => void} onChange called when its state changes */
+  constructor(address, tcpAfterMs, onChange) {
     this.address = address;
     this.#onChange = onChange;
-    const channel = this.#channel = openStream(address);
-    channel.onmessage = ({ data }) => this.#receive(new Uint8Array(data));
-    channel.onclose = () => this.close();
-    channel.onopen = () => {
-      this.state = "open";
-      this.#expect();
-      onChange();
-    };
+    this.#dial(false);
+    this.#tcpTimer = setTimeout(() => this.#dial(true), tcpAfterMs);
     this.#silence = setTimeout(() => this.close(), CONNECT_MS);
+  }
+
+  /** @param {boolean} tcp */
+  #dial(tcp) {
+    const channel = openStream(this.address, { tcp });
+    this.#channels.push(channel);
+    channel.onmessage = ({ data }) => this.#receive(new Uint8Array(data));
+    channel.onclose = () => this.state === "open" && this.#channels.includes(channel) && this.close();
+    channel.onopen = () => {
+      if (this.state !== "connecting") return;
+      this.#closeAllBut(channel);
+      [this.state, this.overTCP] = ["open", tcp];
+      this.#expect();
+      this.#onChange();
+    };
+  }
+
+  /** @param {RTCDataChannel} [kept] */
+  #closeAllBut(kept) {
+    clearTimeout(this.#tcpTimer);
+    for (const channel of this.#channels) if (channel !== kept) channel.close();
+    this.#channels = kept ? [kept] : [];
   }
 
   get load() {
@@ -53,7 +74,7 @@ class Keeper {
   ask(request) {
     return new Promise((answered) => {
       if (this.#waiting.push(answered) === 1) this.#expect();
-      if (this.#channel.readyState === "open") this.#channel.send(new TextEncoder().encode(`${request}\n`));
+      if (this.#channels[0]?.readyState === "open") this.#channels[0].send(new TextEncoder().encode(`${request}\n`));
       else this.close();
     });
   }
@@ -63,7 +84,7 @@ class Keeper {
     if (this.state === "closed") return;
     this.state = "closed";
     clearTimeout(this.#silence);
-    this.#channel.close();
+    this.#closeAllBut();
     this.#onChange();
   }
 
@@ -99,6 +120,10 @@ export class Keepers {
   #allowed;
   /** How many answers that name keepers are on their way. */
   #learning = 0;
+  /** Whether the last connection to open was over TCP. */
+  #overTCP = false;
+  /** The keepers that have answered askAnother. @type {Set<string>} */
+  #listers = new Set();
 
   /**
    * @param {string[]} addresses
@@ -120,13 +145,34 @@ export class Keepers {
     /** @type {Set<string>} */
     const refused = new Set();
     const began = performance.now();
-    for (let keeper; refused.size < MAX_REFUSALS && (keeper = await this.#pick(refused, began)); ) {
+    for (let keeper; refused.size < Math.max(MAX_REFUSALS, this.#listers.size) && (keeper = await this.#pick(refused, began, WANTED)); ) {
       const answer = await keeper.ask(request);
       if (answer?.[0] === ANSWERED) return { body: answer.subarray(1), from: keeper.address };
       if (answer?.[0] === UNAVAILABLE) refused.add(keeper.address);
       else keeper.close();
     }
     return refused.size ? "unavailable" : "unanswered";
+  }
+
+  /**
+   * Gives the answer of a keeper that is not in asked, and adds it there. It gives nothing if there is none left to try.
+   * @param {string} request
+   * @param {Set<string>} asked
+   * @param {number} wanted how many keepers the caller means to ask in all, so that they connect together
+   */
+  async askAnother(request, asked, wanted) {
+    const began = performance.now();
+    for (let keeper; (keeper = await this.#pick(asked, began, Math.max(1, wanted - asked.size))); ) {
+      if (asked.has(keeper.address)) continue; // another call took it meanwhile
+      asked.add(keeper.address);
+      const answer = await keeper.ask(request);
+      if (answer?.[0] === ANSWERED) {
+        this.#listers.add(keeper.address);
+        return { body: answer.subarray(1), from: keeper.address };
+      }
+      if (answer?.[0] !== UNAVAILABLE) keeper.close();
+    }
+    return undefined;
   }
 
   /** Never uses a keeper again, because it has lied. @param {string} address */
@@ -143,13 +189,13 @@ export class Keepers {
     }
   }
 
-  /** Waits for the least busy keeper, and gives none if there is none left to try. @param {Set<string>} refused @param {number} began */
-  async #pick(refused, began) {
+  /** Waits for the least busy keeper, and gives none if there is none left to try. @param {Set<string>} refused @param {number} began @param {number} wanted */
+  async #pick(refused, began, wanted) {
     for (;;) {
       const usable = this.#keepers.filter(({ address }) => !refused.has(address));
       const [best] = usable.filter(({ state }) => state === "open").sort((a, b) => a.load - b.load);
       const [next] = [...this.#known].filter(([address, from]) => from <= began && !refused.has(address)).sort((a, b) => a[1] - b[1]);
-      if (next && (usable.length < WANTED || !best && performance.now() - this.#triedAt > TRY_NEXT_MS)) this.#connect(next[0]);
+      if (next && (usable.length < wanted || !best && performance.now() - this.#triedAt > TRY_NEXT_MS)) this.#connect(next[0]);
       else if (best || usable.length + this.#learning === 0) return best;
       else await this.#change();
     }
@@ -168,9 +214,9 @@ export class Keepers {
     this.#triedAt = performance.now();
     this.#known.set(address, Infinity);
     let openedAt = Infinity;
-    const keeper = new Keeper(address, () => {
+    const keeper = new Keeper(address, this.#overTCP ? 0 : TCP_AFTER_MS, () => {
       if (keeper.state === "open") {
-        openedAt = performance.now();
+        [openedAt, this.#overTCP] = [performance.now(), keeper.overTCP];
         this.#askForOthers(keeper);
       } else {
         this.#keepers = this.#keepers.filter((other) => other !== keeper);

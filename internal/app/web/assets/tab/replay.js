@@ -6,7 +6,7 @@ import { askedTimeMs } from "../programme.js";
 import { Screen } from "../screen.js";
 import { Keepers } from "./keepers.js";
 import { Node } from "./node.js";
-import { readShow } from "./show.js";
+import { pause, survey } from "./show.js";
 import { VideoSource } from "./source.js";
 
 /** How far past the playhead the video is filled, and how much is kept behind it. */
@@ -17,7 +17,10 @@ const AT_ONCE = 4;
 const RETRY_MS = 2000;
 const LOOK_EVERY_MS = 250;
 
-const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
+/** @type {Omit<Warning, "text">} */
+const LEFT_OUT = { code: "left-out", severity: "degraded" };
+/** @type {Warning} */
+const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
 
 export class Replay extends Screen {
   #node;
@@ -25,6 +28,8 @@ export class Replay extends Screen {
   #report;
   /** @type {import("./show.js").Show | undefined} */
   #show;
+  /** A better show, which takes over between two chunks. @type {import("./show.js").Show | undefined} */
+  #better;
   /** @type {VideoSource | undefined} */
   #source;
   /** Where the decoder is to start anew, if anywhere. @type {number | undefined} */
@@ -34,11 +39,13 @@ export class Replay extends Screen {
   #endS = 0;
   /** From the node's timeline to the video's; NaN until the first segment after a jump. */
   #offsetS = NaN;
-  /** @type {Map<number, ReturnType<Keepers["ask"]>>} by chunk number */
+  /** @type {Map<string, ReturnType<Keepers["ask"]>>} by chunk name */
   #asked = new Map();
-  /** The chunks that were left out, by number. @type {Set<number>} */
+  /** The chunks that were left out, by name. @type {Set<string>} */
   #skipped = new Set();
   #unanswered = false;
+  /** Ends the pause between two looks. */
+  #wake = () => {};
 
   /**
    * @param {HTMLVideoElement} video
@@ -60,6 +67,11 @@ export class Replay extends Screen {
       if (!held) this.#jumpToS = currentTime;
     });
     setInterval(() => write({ clock: this.sourceTimeMs ? `Shown live at ${utc(this.sourceTimeMs)} UTC` : "" }), LOOK_EVERY_MS);
+    survey(this.#keepers, this.#node, (show) => {
+      if (!this.#show?.chunks.length) this.#unanswered = !show;
+      this.#better = show ?? this.#better;
+      this.#wake();
+    });
     this.#run();
   }
 
@@ -74,37 +86,41 @@ export class Replay extends Screen {
       return { label, tone: "degraded", title: "No keeper answers", detail: "The show is kept on volunteers' computers, and none of those known to this page can give it now. The page keeps trying." };
     }
     if (this.#show?.chunks.length === 0) {
-      return { label, tone: "notice", title: "Nothing to replay yet", detail: this.#show.unavailable ? "No computer that keeps the show answers. The page keeps trying." : "Nothing of the show has been archived." };
+      const { unavailable, mayBeShort, coverage } = this.#show;
+      if (coverage) return { label, tone: "notice", title: "Nothing to replay yet", detail: unavailable || mayBeShort ? "No computer that keeps the show answers. The page keeps trying." : "Nothing of the show has been archived." };
     }
     return this.showing || this.paused ? { label, tone: "plain" } : { label, tone: "notice", title: "Watch the show again", detail: "Asking the keepers…" };
   }
 
   async #run() {
-    while (!(await this.#fetchList())?.length) await pause(RETRY_MS);
-    this.#jumpToS = this.#show?.chunks.findLast(({ timeMs }) => timeMs <= askedTimeMs())?.positionS ?? this.#jumpToS;
-    for (const chunks = this.#show?.chunks ?? []; ; ) {
+    for (;;) {
+      if (this.#better) this.#adopt(this.#better);
+      const chunks = this.#show?.chunks ?? [];
       if (this.failed) [this.#jumpToS, this.#source] = [this.#failedAtS(), undefined];
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
       if (this.#next === chunks.length) this.#source?.end();
       if (this.#next < chunks.length && this.#endS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
-      else await pause(LOOK_EVERY_MS);
+      else await new Promise((look) => setTimeout((this.#wake = () => look(undefined)), LOOK_EVERY_MS));
     }
+  }
+
+  /** The picture goes on if the new show begins as the old one has so far. Otherwise it starts again at the same moment. @param {import("./show.js").Show} show */
+  #adopt(show) {
+    const played = this.#show?.chunks.slice(0, this.#next) ?? [];
+    if (!this.#source || played.some(({ name }, i) => show.chunks[i]?.name !== name)) {
+      const atMs = this.#source ? this.playheadMs : askedTimeMs();
+      this.#jumpToS = show.chunks.findLast(({ timeMs }) => timeMs <= atMs)?.positionS ?? 0;
+    }
+    [this.#show, this.#better] = [show, undefined];
+    this.#source?.lengthen(show.lengthS);
+    write({ "as-of": withUtcTimes(show.coverage) });
+    this.#warn();
   }
 
   /** A chunk that the decoder refuses would stop it again, so it goes on after the last one that it was given. */
   #failedAtS() {
     this.failed = false;
     return this.#show?.chunks.slice(this.#next).find(({ keyframe }) => keyframe)?.positionS ?? 0;
-  }
-
-  async #fetchList() {
-    const answer = await this.#keepers.ask("list");
-    this.#unanswered = typeof answer === "string";
-    if (typeof answer === "string") return;
-    this.#show = await readShow(answer.body).catch(() => void this.#keepers.shun(answer.from));
-    write({ "as-of": withUtcTimes(this.#show?.coverage ?? "") });
-    this.#reportSkipped();
-    return this.#show?.chunks;
   }
 
   /** @param {import("./show.js").Show["chunks"]} chunks @param {number} toS */
@@ -118,21 +134,21 @@ export class Replay extends Screen {
 
   /** @param {import("./show.js").Show["chunks"]} chunks */
   async #playNext(chunks) {
-    const { seq } = chunks[this.#next];
+    const { name } = chunks[this.#next];
     for (const later of chunks.slice(this.#next, this.#next + AT_ONCE)) {
-      if (!this.#asked.has(later.seq)) this.#asked.set(later.seq, this.#keepers.ask(String(later.seq)));
+      if (!this.#asked.has(later.name)) this.#asked.set(later.name, this.#keepers.ask(later.name));
     }
-    const answer = await this.#asked.get(seq) ?? "unanswered";
-    this.#asked.delete(seq);
+    const answer = await this.#asked.get(name) ?? "unanswered";
+    this.#asked.delete(name);
     if (this.#jumpToS !== undefined) return;
     if ((this.#unanswered = answer === "unanswered")) {
       this.#asked.clear();
       return pause(RETRY_MS);
     }
     if (typeof answer === "string") {
-      this.#skipped.add(seq);
-      this.#reportSkipped();
-    } else if (!(await this.#node.ask({ kind: "archived", seq, bytes: answer.body })).genuine) {
+      this.#skipped.add(name);
+      this.#warn();
+    } else if (!(await this.#node.ask({ kind: "archived", name, bytes: answer.body })).genuine) {
       return this.#keepers.shun(answer.from);
     }
     this.#next++;
@@ -155,9 +171,9 @@ export class Replay extends Screen {
     this.#source.add(segment, this.#offsetS);
   }
 
-  #reportSkipped() {
+  #warn() {
     const skipped = this.#skipped.size + (this.#show?.unavailable || 0);
     const text = `The replay skips ${plural(skipped, "second")}, because no computer that keeps that part answers now.`;
-    this.#report(skipped ? [{ code: "left-out", severity: "degraded", text }] : []);
+    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...this.#show?.mayBeShort ? [MAY_BE_SHORT] : []]);
   }
 }

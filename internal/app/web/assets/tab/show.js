@@ -1,32 +1,70 @@
-// The list of the archived show, as a keeper gives it. It only says what to ask for: each chunk is checked when it comes.
+// Finds out what the archived show is. The node joins several keepers' lists, and judges them by the origin's checkpoints.
 
-/** A day of show takes a fifth of this. */
-const MAX_LIST_BYTES = 8 << 20;
+/** How many keepers are asked for their lists, as archived.PeersCompared is in a program. */
+const COMPARED = 3;
+/** While the show may be short, further keepers are asked, up to this many in a round. */
+const MAX_ASKED = 12;
+/** After the first list, the picture waits this long for the others. */
+const PATIENCE_MS = 700;
+/** The pause before another round, while there is nothing to play, and while the show may be short. */
+const RETRY_MS = 2000;
+const RECHECK_MS = 15000;
 /** The time from one chunk to the next is its length, unless it is more than this, as when the source paused. */
 const LONGEST_CHUNK_MS = 30000;
 
 /**
  * @typedef {object} Show
- * @property {{seq: number, timeMs: number, keyframe: boolean, positionS: number}[]} chunks
+ * @property {{name: string, timeMs: number, keyframe: boolean, positionS: number}[]} chunks
  * @property {number} lengthS
  * @property {number} unavailable how many chunks were left out, because no keeper that answers has them
- * @property {string} coverage as of when the list is complete, in words
+ * @property {string} coverage as of when the list is complete, in words; empty while keepers are still being asked
+ * @property {boolean} mayBeShort
  */
 
-/** Throws if the bytes are no list. @param {Uint8Array<ArrayBuffer>} packed @returns {Promise<Show>} */
-export async function readShow(packed) {
-  let size = 0;
-  const bounded = new TransformStream({
-    transform: (bytes, out) => ((size += bytes.length) > MAX_LIST_BYTES ? out.error(new Error("the list is too long")) : out.enqueue(bytes)),
+export const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
+
+/**
+ * Gives take each better show, until there is one that nothing suggests to be short. It gives nothing if no keeper answers.
+ * @param {import("./keepers.js").Keepers} keepers
+ * @param {import("./node.js").Node} node
+ * @param {(show: Show | undefined) => void} take
+ */
+export async function survey(keepers, node, take) {
+  for (;;) {
+    /** @type {Set<string>} */
+    const asked = new Set();
+    let lists = 0;
+    /** Reports whether it got one. @param {number} wanted */
+    const addList = async (wanted) => {
+      for (let answer; (answer = await keepers.askAnother("list", asked, wanted)); ) {
+        if ((await node.ask({ kind: "list", from: answer.from, bytes: answer.body })).genuine) return ++lists > 0;
+        keepers.shun(answer.from);
+      }
+      return false;
+    };
+    const first = Array.from({ length: COMPARED }, () => addList(COMPARED));
+    const all = Promise.all(first);
+    await Promise.race([all, Promise.race(first).then(() => pause(PATIENCE_MS))]);
+    if (lists > 0 && lists < COMPARED) take({ ...await readShow(node), coverage: "", mayBeShort: false });
+    await all;
+    let show = lists ? await readShow(node) : undefined;
+    take(show);
+    while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await readShow(node)));
+    if (show?.chunks.length && !show.mayBeShort) return;
+    await pause(show?.chunks.length ? RECHECK_MS : RETRY_MS);
+  }
+}
+
+/** @param {import("./node.js").Node} node @returns {Promise<Show>} */
+async function readShow(node) {
+  const { bytes, unavailable = 0, coverage = "", mayBeShort = true } = await node.ask({ kind: "show" });
+  let [lastSeq, lastMs, positionS] = [NaN, NaN, -1];
+  const chunks = new TextDecoder().decode(bytes).split("\n").slice(0, -1).map((line) => {
+    const [name, time, keyframe] = line.split(" ");
+    const [seq, timeMs] = [parseInt(name), Number(time)];
+    positionS += seq === lastSeq + 1 && timeMs > lastMs && timeMs - lastMs <= LONGEST_CHUNK_MS ? (timeMs - lastMs) / 1000 : 1;
+    [lastSeq, lastMs] = [seq, timeMs];
+    return { name, timeMs, keyframe: keyframe === "true", positionS };
   });
-  /** @type {{seqs: number[] | null, times_ms: number[], keyframes: boolean[], unavailable: number, coverage: string}} */
-  const list = await new Response(new Blob([packed]).stream().pipeThrough(new DecompressionStream("gzip")).pipeThrough(bounded)).json();
-  let [seq, timeMs, positionS] = [0, 0, 0];
-  const chunks = (list.seqs ?? []).map((step, i) => {
-    const stepMs = list.times_ms[i];
-    if (!Number.isSafeInteger(step) || step < 1 || !Number.isSafeInteger(stepMs)) throw new Error("the list is out of order");
-    if (i > 0) positionS += step === 1 && stepMs > 0 && stepMs <= LONGEST_CHUNK_MS ? stepMs / 1000 : 1;
-    return { seq: (seq += step), timeMs: (timeMs += stepMs), keyframe: !!list.keyframes[i], positionS };
-  });
-  return { chunks, lengthS: positionS + 1, unavailable: Number(list.unavailable), coverage: String(list.coverage) };
+  return { chunks, lengthS: positionS + 1, unavailable, coverage, mayBeShort };
 }

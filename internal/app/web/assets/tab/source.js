@@ -17,6 +17,7 @@ export class VideoSource {
   /** The places of the segments that the video has. @type {Omit<Segment, "bytes">[]} */
   #placed = [];
   #keepFromS = 0;
+  #lengthS;
   /** The source says "open" a moment before its event, and its length cannot be set once a segment is going in. */
   #opened = false;
   #ending = false;
@@ -29,7 +30,8 @@ export class VideoSource {
    * @param {(failed: boolean) => void} onChange called when the video has taken all that it was given, or cannot
    * @param {number} [lengthS] of a recording
    */
-  constructor(video, onChange, lengthS) {
+  constructor(video, onChange, lengthS = 0) {
+    this.#lengthS = lengthS;
     this.#onChange = onChange;
     this.#captions = captionsOf(video);
     // A managed source opens only if it is sure that the video will not go to another screen by AirPlay.
@@ -37,7 +39,6 @@ export class VideoSource {
     const address = video.src = URL.createObjectURL(this.#source);
     this.#source.addEventListener("sourceopen", () => {
       URL.revokeObjectURL(address);
-      if (lengthS) this.#source.duration = lengthS;
       this.#opened = true;
       this.#next();
     }, { once: true });
@@ -52,6 +53,12 @@ export class VideoSource {
   /** Lets go of everything. The next segment may lie anywhere. */
   clear() {
     [this.#waiting, this.#placed, this.#ending, this.#clearing] = [[], [], false, !!this.#buffer];
+    this.#next();
+  }
+
+  /** Makes a recording at least this long. @param {number} lengthS */
+  lengthen(lengthS) {
+    this.#lengthS = lengthS;
     this.#next();
   }
 
@@ -81,6 +88,7 @@ export class VideoSource {
     const source = this.#source;
     if (!this.#opened || source.readyState === "closed" || this.#buffer?.updating) return;
     try {
+      if (this.#lengthS > (source.duration || 0) && source.readyState === "open") source.duration = this.#lengthS;
       if (this.#clearing) {
         this.#clearing = false;
         return this.#buffer?.remove(0, Infinity);

@@ -1,14 +1,14 @@
-package catalogue
+package archived
 
 import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
-	"umbra/internal/base/codec"
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
 )
@@ -19,6 +19,33 @@ const (
 	// CheckpointBytes is about the most that one message or file holds of them.
 	CheckpointBytes = 64 << 10
 )
+
+// MaxRuns bounds the logs in a catalogue. Only the origin's key can add one.
+const MaxRuns = 4096
+
+// Heads says how many entries of each run's log a catalogue has.
+type Heads map[uint64]uint32
+
+// Ahead reports whether h has an entry that other lacks.
+func (h Heads) Ahead(other Heads) bool {
+	for run, count := range h {
+		if count > other[run] {
+			return true
+		}
+	}
+	return false
+}
+
+// Furthest returns the entries that either has.
+func (h Heads) Furthest(other Heads) Heads {
+	merged := maps.Clone(h)
+	for run, count := range other {
+		if _, known := merged[run]; known || len(merged) < MaxRuns {
+			merged[run] = max(merged[run], count)
+		}
+	}
+	return merged
+}
 
 // RunID names one start of an origin. The logs that it signs are named RunID,
 // RunID+1 and so on, so a log's name shows which run it belongs to.
@@ -43,9 +70,9 @@ type Checkpoint struct {
 // SignedCheckpoint is a checkpoint as it is stored and sent.
 type SignedCheckpoint []byte
 
-// Sign is for the origin.
-func (c Checkpoint) Sign(origin ed25519.PrivateKey) SignedCheckpoint {
-	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), codec.Encode(c))
+// Sign is for the origin, which brings the CBOR encoder that a browser does without.
+func (c Checkpoint) Sign(origin ed25519.PrivateKey, encode func(any) []byte) SignedCheckpoint {
+	return sign.Checkpoint.Sign(origin, identity.KeyOf(origin), encode(c))
 }
 
 // Open checks the origin's signature.
@@ -54,7 +81,11 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 	if err != nil {
 		return c, err
 	}
-	return c, codec.Decode(body, &c)
+	r := items(body)
+	if r.length() != 6 {
+		return c, errors.New("the checkpoint is of a later version")
+	}
+	return Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}, nil
 }
 
 // Serials says which checkpoint of each run a peer has.
@@ -147,6 +178,32 @@ func (cs *Checkpoints) Newer(than Serials) (signed []SignedCheckpoint) {
 		}
 	}
 	return signed
+}
+
+// PeersCompared is how many keepers a reader asks for the same list, in case one is behind.
+const PeersCompared = 3
+
+// ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
+var ErrMayBeShort = errors.New("too few keepers answer to tell whether the archive has more than was found; try again later, or with a newer link")
+
+var (
+	// ErrEntriesMissing is the ErrMayBeShort that a checkpoint proves.
+	ErrEntriesMissing = fmt.Errorf("the origin signed entries that no peer in reach has: %w", ErrMayBeShort)
+	errHistoryLost    = fmt.Errorf("no peer in reach knows how the archive began, as after the origin lost its disk: %w", ErrMayBeShort)
+)
+
+// Incompleteness returns the reason, if any, to think that a list which was read up to heads misses entries.
+// informed says that one of the peers that gave it has synced with another since it started.
+func Incompleteness(heads Heads, checkpoints []Checkpoint, informed bool) error {
+	switch {
+	case Lacks(heads, checkpoints):
+		return ErrEntriesMissing
+	case HistoryLost(heads, checkpoints):
+		return errHistoryLost
+	case !informed:
+		return ErrMayBeShort
+	}
+	return nil
 }
 
 // Lacks reports whether any of the checkpoints names an entry beyond heads.

@@ -1,20 +1,38 @@
-package catalogue
+package archived
 
 import (
 	"crypto/ed25519"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
+	"umbra/internal/base/codec"
 	"umbra/internal/net/identity"
 )
+
+func TestACheckpointOpensAsItWasSigned(t *testing.T) {
+	_, origin, _ := ed25519.GenerateKey(nil)
+	rapid.Check(t, func(t *rapid.T) {
+		c := Checkpoint{Run: RunID(rapid.Uint64().Draw(t, "run")), Serial: rapid.Uint64().Draw(t, "serial"),
+			From: rapid.Int64().Draw(t, "from"), To: rapid.Int64().Draw(t, "to"), LostDisk: rapid.Bool().Draw(t, "lost disk")}
+		if rapid.Bool().Draw(t, "has heads") {
+			c.Heads = rapid.MapOf(rapid.Uint64(), rapid.Uint32()).Draw(t, "heads")
+		}
+		if got, err := c.Sign(origin, codec.Encode).Open(identity.KeyOf(origin)); err != nil || !reflect.DeepEqual(got, c) {
+			t.Fatalf("got %+v (%v), want %+v", got, err, c)
+		}
+	})
+}
 
 func TestOnlyTheOriginsNewestCheckpointOfEachRunIsKept(t *testing.T) {
 	_, origin, _ := ed25519.GenerateKey(nil)
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	var held Checkpoints
 	add := func(key ed25519.PrivateKey, c Checkpoint) bool {
-		added, _ := held.Add(identity.KeyOf(origin), c.Sign(key))
+		added, _ := held.Add(identity.KeyOf(origin), c.Sign(key, codec.Encode))
 		return added
 	}
 	if !add(origin, Checkpoint{Run: 1, Serial: 2, Heads: Heads{1: 1}}) || add(origin, Checkpoint{Run: 1, Serial: 1}) || add(stranger, Checkpoint{Run: 1, Serial: 3}) {

@@ -1,0 +1,182 @@
+package archived
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+)
+
+// maxRows bounds one keeper's list. It is three days of chunks.
+const maxRows = 1 << 18
+
+// The bits of a row's last byte.
+const keyframeBit, availableBit = 1, 2
+
+var errMalformed = errors.New("the list is malformed")
+
+// List is the show in one keeper's catalogue, as a browser gets it in CBOR.
+type List struct {
+	_           struct{} `cbor:",toarray"`
+	Informed    bool
+	Heads       Heads
+	Checkpoints []SignedCheckpoint
+	Stretches   []Stretch
+}
+
+// Stretch is chunks of one run that follow each other. The entries of all would be a hundred times as large. Those
+// of the two ends show that the origin signed these numbers, so a keeper cannot make up a part of the show.
+type Stretch struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last []byte   // signed entries
+	// Rows has for each chunk its milliseconds after the one before, as a varint, and a byte of bits.
+	Rows []byte
+}
+
+// Row is a chunk in a list. Only its number and its run are sure.
+type Row struct {
+	At        Place
+	Keyframe  bool
+	Available bool // some keeper that has it answers
+}
+
+// Place implements Placed.
+func (r Row) Place() Place { return r.At }
+
+func (r Row) milliseconds() int64 { return time.Duration(r.At.Time).Milliseconds() }
+
+// Stretches packs rows that are sorted by number. entry gives the signed entry of the row with that index.
+func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch, err error) {
+	var members [][]int        // the indexes of each stretch's rows
+	latest := map[string]int{} // the latest stretch of each run
+	for i, row := range rows {
+		s, found := latest[row.At.Run]
+		if !found || !row.At.Follows(rows[members[s][len(members[s])-1]].At) {
+			s, members = len(members), append(members, nil)
+			latest[row.At.Run] = s
+		}
+		members[s] = append(members[s], i)
+	}
+	for _, indexes := range members {
+		first, errFirst := entry(indexes[0])
+		last, errLast := entry(indexes[len(indexes)-1])
+		if err := cmp.Or(errFirst, errLast); err != nil {
+			return nil, err
+		}
+		s, before := Stretch{First: first, Last: last}, rows[indexes[0]]
+		for _, i := range indexes {
+			var bits byte
+			if rows[i].Keyframe {
+				bits |= keyframeBit
+			}
+			if rows[i].Available {
+				bits |= availableBit
+			}
+			s.Rows, before = append(binary.AppendVarint(s.Rows, rows[i].milliseconds()-before.milliseconds()), bits), rows[i]
+		}
+		stretches = append(stretches, s)
+	}
+	return stretches, nil
+}
+
+// appendRows checks the stretch's two ends, and appends what lies from one to the other.
+func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
+	first, _, errFirst := openEntry(origin, s.First)
+	last, _, errLast := openEntry(origin, s.Last)
+	if err := cmp.Or(errFirst, errLast); err != nil {
+		return nil, err
+	}
+	at := first
+	for packed := s.Rows; len(packed) > 0; at.Seq++ {
+		step, n := binary.Varint(packed)
+		if n <= 0 || n == len(packed) || len(rows) == maxRows {
+			return nil, errMalformed
+		}
+		at.Time += unit.Instant(step) * unit.Instant(time.Millisecond)
+		rows, packed = append(rows, Row{at, packed[n]&keyframeBit != 0, packed[n]&availableBit != 0}), packed[n+1:]
+	}
+	if !at.Follows(last) {
+		return nil, errMalformed
+	}
+	return rows, nil
+}
+
+// Survey joins several keepers' lists, as a program's search does: a chunk is in the show if any keeper lists it,
+// and the origin's checkpoints say what that is complete for.
+type Survey struct {
+	origin      identity.Key
+	rows        map[string][]Row // by keeper
+	reached     Heads
+	informed    bool
+	checkpoints Checkpoints
+}
+
+// NewSurvey returns one that has no list yet.
+func NewSurvey(origin identity.Key) *Survey {
+	return &Survey{origin: origin, rows: map[string][]Row{}, reached: Heads{}}
+}
+
+// Add takes a keeper's List, unless it has something that the origin did not sign.
+func (s *Survey) Add(keeper string, list []byte) (err error) {
+	r := items(list)
+	if r.length() != 4 {
+		return errMalformed
+	}
+	informed, heads := r.flag(), r.heads()
+	var checkpoints []SignedCheckpoint
+	for range min(r.length(), maxCheckpoints+1) {
+		checkpoints = append(checkpoints, r.text())
+	}
+	if _, err := s.checkpoints.Add(s.origin, checkpoints...); err != nil {
+		return err
+	}
+	var rows []Row
+	for range r.length() {
+		r.length()
+		if rows, err = (Stretch{First: r.text(), Last: r.text(), Rows: r.text()}).appendRows(rows, s.origin); err != nil {
+			return err
+		}
+	}
+	// A keeper that has lost its disk since its last list must not take back chunks that reached still counts.
+	rows = append(rows, s.rows[keeper]...)
+	slices.SortStableFunc(rows, byName)
+	s.rows[keeper] = slices.CompactFunc(rows, func(a, b Row) bool { return byName(a, b) == 0 })
+	s.reached, s.informed = s.reached.Furthest(heads), s.informed || informed
+	return nil
+}
+
+func byName(a, b Row) int {
+	return cmp.Or(cmp.Compare(a.At.Seq, b.At.Seq), cmp.Compare(a.At.Run, b.At.Run))
+}
+
+// Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time, and is a keyframe or available if any says so.
+func (s *Survey) Show() []Row {
+	var all, joined []Row
+	for _, rows := range s.rows {
+		all = append(all, rows...)
+	}
+	slices.SortStableFunc(all, func(a, b Row) int { return cmp.Or(byName(a, b), cmp.Compare(a.At.Time, b.At.Time)) })
+	for len(all) > 0 {
+		count := 1
+		for count < len(all) && byName(all[0], all[count]) == 0 {
+			count++
+		}
+		row := all[count/2]
+		for _, other := range all[:count] {
+			row.Keyframe, row.Available = row.Keyframe || other.Keyframe, row.Available || other.Available
+		}
+		joined, all = append(joined, row), all[count:]
+	}
+	show, _ := Show(joined)
+	return show
+}
+
+// Coverage says what the show is complete for. The error is the reason, if any, to think that it misses chunks.
+func (s *Survey) Coverage() (Coverage, error) {
+	checkpoints := s.checkpoints.All()
+	return Cover(s.reached, checkpoints), Incompleteness(s.reached, checkpoints, s.informed)
+}

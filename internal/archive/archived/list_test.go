@@ -1,0 +1,125 @@
+package archived_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/codec"
+	"umbra/internal/net/identity"
+)
+
+var (
+	originKey   = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	strangerKey = ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+)
+
+const log = archived.MaxRuns
+
+// rowsOf returns chunks of one run, of which each begins at the second with its number.
+func rowsOf(run uint64, seqs ...uint64) (rows []archived.Row) {
+	for _, seq := range seqs {
+		rows = append(rows, archived.Row{At: archived.PlaceOf(catalogue.ChunkName(run, seq), seq, int64(seq)*1e9), Keyframe: true, Available: true})
+	}
+	return rows
+}
+
+// listOf returns the list of a keeper that has so many entries, and a checkpoint that names so many.
+func listOf(signer ed25519.PrivateKey, has, named uint32, rows []archived.Row) archived.List {
+	point := archived.Checkpoint{Run: log, Serial: uint64(named), To: int64(named) * 1e9, Heads: archived.Heads{log: named}}
+	stretches, _ := archived.Stretches(rows, func(i int) ([]byte, error) {
+		file := catalogue.File{Name: rows[i].At.Name(), Seq: rows[i].At.Seq, Time: int64(rows[i].At.Time)}
+		return catalogue.Sign(signer, catalogue.Position{Run: log}, &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{file}}), nil
+	})
+	return archived.List{Informed: true, Heads: archived.Heads{log: has}, Checkpoints: []archived.SignedCheckpoint{point.Sign(originKey, codec.Encode)}, Stretches: stretches}
+}
+
+func surveyOf(t *testing.T, lists ...archived.List) *archived.Survey {
+	s := archived.NewSurvey(identity.KeyOf(originKey))
+	for i, list := range lists {
+		if err := s.Add(fmt.Sprint(i), codec.Encode(list)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
+	whole := rowsOf(7, 1, 2, 3, 4, 5, 6, 9)
+	lies := rowsOf(7, 1, 2, 3, 4)
+	lies[1].At.Time += 500e6
+	lies[2].Keyframe, lies[2].Available = false, false
+	for liar := range archived.PeersCompared {
+		lists := slices.Repeat([]archived.List{listOf(originKey, 7, 7, whole)}, archived.PeersCompared)
+		lists[liar] = listOf(originKey, 7, 7, lies)
+		if got := surveyOf(t, lists...).Show(); !slices.Equal(got, whole) {
+			t.Errorf("got %v, want %v", got, whole)
+		}
+	}
+}
+
+func TestAListOfWhatTheOriginDidNotSignIsRefused(t *testing.T) {
+	changed := func(change func(*archived.List)) []byte {
+		list := listOf(originKey, 3, 3, slices.Concat(rowsOf(7, 1, 2), rowsOf(8, 4)))
+		change(&list)
+		return codec.Encode(list)
+	}
+	for what, list := range map[string][]byte{
+		"a stranger's entries": codec.Encode(listOf(strangerKey, 2, 2, rowsOf(7, 1, 2))),
+		"a forged checkpoint": changed(func(l *archived.List) {
+			l.Checkpoints[0] = archived.Checkpoint{Run: log, Serial: 9}.Sign(strangerKey, codec.Encode)
+		}),
+		"a chunk past the last entry": changed(func(l *archived.List) { l.Stretches[0].Rows = append(l.Stretches[0].Rows, 0, 3) }),
+		"two runs in one stretch": changed(func(l *archived.List) {
+			l.Stretches[0].Last, l.Stretches[0].Rows = l.Stretches[1].Last, append(l.Stretches[0].Rows, 0, 3, 0, 3)
+		}),
+		"half a row": changed(func(l *archived.List) { l.Stretches[1].Rows = l.Stretches[1].Rows[:1] }),
+		"nothing":    nil,
+	} {
+		if s := surveyOf(t); s.Add("a", list) == nil || len(s.Show()) > 0 {
+			t.Errorf("%s passed", what)
+		}
+	}
+}
+
+func TestTheShowIsShortUntilItHasAllThatAnyCheckpointNames(t *testing.T) {
+	old, behind := listOf(originKey, 2, 2, rowsOf(7, 1, 2)), listOf(originKey, 3, 4, rowsOf(7, 1, 2, 3))
+	if coverage, err := surveyOf(t, old).Coverage(); err != nil || !coverage.AsOf().Equal(time.Unix(2, 0)) {
+		t.Errorf("an old keeper alone gives: %v (%v)", coverage, err)
+	}
+	s := surveyOf(t, old, behind)
+	if coverage, err := s.Coverage(); !errors.Is(err, archived.ErrMayBeShort) || strings.Contains(coverage.String(), "Complete") {
+		t.Errorf("with a keeper that knows that it is behind: %v (%v)", coverage, err)
+	}
+	// The third keeper gives all, and then loses its disk.
+	for _, list := range []archived.List{listOf(originKey, 4, 4, rowsOf(7, 1, 2, 3, 4)), {}} {
+		added := s.Add("third", codec.Encode(list))
+		if coverage, err := s.Coverage(); added != nil || err != nil || !coverage.AsOf().Equal(time.Unix(4, 0)) || len(s.Show()) != 4 {
+			t.Errorf("%d chunks, %v (%v, %v)", len(s.Show()), coverage, added, err)
+		}
+	}
+}
+
+func TestTheListsOfTwoOriginsMakeOneShow(t *testing.T) {
+	s := surveyOf(t, listOf(originKey, 3, 3, rowsOf(8, 1, 2, 3)), listOf(originKey, 3, 3, rowsOf(7, 2, 3, 4, 5)))
+	if got, want := s.Show(), slices.Concat(rowsOf(8, 1, 2, 3), rowsOf(7, 5)); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func FuzzList(f *testing.F) {
+	f.Add(codec.Encode(listOf(originKey, 3, 3, rowsOf(7, 1, 2, 4))))
+	f.Fuzz(func(t *testing.T, list []byte) {
+		s := surveyOf(t)
+		s.Add("a", list)
+		if show := s.Show(); slices.ContainsFunc(show, func(r archived.Row) bool { return r.At.Seq < 1 || r.At.Seq > 4 }) {
+			t.Errorf("the show has a chunk that the origin never signed: %v", show)
+		}
+	})
+}
