@@ -6,6 +6,8 @@
 //
 //	go build ./cmd/umbra && go run ./tools/archivebench -umbra ./umbra
 //
+// With -entries it times queries of a generated catalogue instead.
+//
 // It needs five times the large file's size in free disk.
 package main
 
@@ -30,15 +32,20 @@ func main() {
 	megabytes := flag.Int64("mb", 10_000, "the size of the large file; 0 leaves it out")
 	files := flag.Int("files", 20_000, "how many small files; 0 leaves them out")
 	rsync := flag.Bool("rsync", true, "time rsync too")
+	entries := flag.Int("entries", 0, "time only queries, of a catalogue of so many files")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	fmt.Printf("%-34s %8s %8s %8s %11s %9s\n", "", "wall s", "CPU s", "peak MB", "servers CPU", "peak MB")
-	for _, load := range []workload{
+	fmt.Printf("%-44s %8s %8s %8s %11s %9s\n", "", "wall s", "CPU s", "peak MB", "servers CPU", "peak MB")
+	loads := []workload{
 		{fmt.Sprint(*megabytes, " MB"), int(min(*megabytes, 1)), *megabytes * 1e6, *megabytes * 1e6},
 		{fmt.Sprint(*files, " files"), *files, leastSmall, mostSmall},
-	} {
+	}
+	if *entries > 0 {
+		loads = []workload{{name: fmt.Sprint(*entries, " entries"), files: *entries}}
+	}
+	for _, load := range loads {
 		if load.files <= 0 {
 			continue
 		}
@@ -49,7 +56,7 @@ func main() {
 	}
 }
 
-// workload is a folder of files with sizes from least to most.
+// workload is a folder of files with sizes from least to most. Without sizes, the files are only listed in a catalogue.
 type workload struct {
 	name        string
 	files       int
@@ -66,6 +73,9 @@ func (w workload) run(ctx context.Context, scratch, umbra string, rsync bool) (e
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	frames := filepath.Join(dir, "frames")
+	if w.most == 0 {
+		return (&trial{workload: w, frames: frames}).in(ctx, filepath.Join(dir, "umbra"), umbra, (*trial).queries)
+	}
 	if err := w.write(frames); err != nil {
 		return err
 	}

@@ -19,17 +19,25 @@ import (
 	"umbra/internal/archive/placement"
 )
 
-func (t *trial) umbra() error {
-	origin, stopOrigin, err := t.node("origin", "origin", "--rtmp", launch.AnyPort)
+func keeperName(i int) string { return fmt.Sprint("keeper-", i) }
+
+// startArchive starts an origin and three keepers, and returns the functions that stop them, the origin's first.
+func (t *trial) startArchive() (origin daemon.Ready, stops []func(), err error) {
+	origin, stop, err := t.node("origin", "origin", "--rtmp", launch.AnyPort)
+	stops = append(stops, stop)
+	for i := 0; i < placement.Quorum && err == nil; i++ {
+		_, stop, err = t.node(keeperName(i), "keep", origin.Link, "--keep", "1TB")
+		stops = append(stops, stop)
+	}
 	if err != nil {
-		return err
+		return origin, nil, err
 	}
-	for i := range placement.Quorum {
-		if _, _, err := t.node(fmt.Sprint("keeper-", i), "keep", origin.Link, "--keep", "1TB"); err != nil {
-			return err
-		}
-	}
-	if err := await(t.ctx, "the keepers", func() bool { return archiveOf(origin).Keepers == placement.Quorum }); err != nil {
+	return origin, stops, await(t.ctx, "the keepers", func() bool { return archiveOf(origin).Keepers == placement.Quorum })
+}
+
+func (t *trial) umbra() error {
+	origin, stops, err := t.startArchive()
+	if err != nil {
 		return err
 	}
 	station, out := filepath.Join(t.dir, "station"), filepath.Join(t.dir, "out")
@@ -50,7 +58,7 @@ func (t *trial) umbra() error {
 		return err
 	}
 	link := archiveOf(origin).Link
-	stopOrigin()
+	stops[0]()
 	if err := t.time("ls, origin off", t.command("archive", "ls", link)); err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func (t *trial) time(step string, commands ...*exec.Cmd) error {
 	}
 	wall := time.Since(began)
 	serverCPU, serverKB := t.serverUsage()
-	fmt.Printf("%-34s %8.2f %8.2f %8.0f %11.2f %9.0f\n", t.name+": "+step,
+	fmt.Printf("%-44s %8.2f %8.2f %8.0f %11.2f %9.0f\n", t.name+": "+step,
 		wall.Seconds(), cpu.Seconds(), megabytes(peakKB), (serverCPU - cpuBefore).Seconds(), megabytes(serverKB))
 	return nil
 }
