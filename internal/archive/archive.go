@@ -73,8 +73,10 @@ type Config struct {
 	CheckDir func() error
 	// Transport must not have been used. Its owner closes it after Run returns.
 	Transport *quic.Transport
-	Key       ed25519.PrivateKey
-	Link      invite.Link
+	// TCP, if set, carries pieces between peers that have fast lines.
+	TCP  rpc.TCP
+	Key  ed25519.PrivateKey
+	Link invite.Link
 	// KeepBytes is a peer's pledge. With none it only browses.
 	KeepBytes int64
 	// Spare, if set, gives the Mbps that live traffic leaves over, or 0 if unknown.
@@ -102,6 +104,8 @@ type Config struct {
 	Tick     time.Duration
 }
 
+func (c Config) socket() rpc.QUIC { return rpc.QUIC{Transport: c.Transport, TCP: c.TCP} }
+
 func (c Config) node() (membership.Config, error) {
 	if err := c.checkDir(); err != nil {
 		return membership.Config{}, err
@@ -113,7 +117,7 @@ func (c Config) node() (membership.Config, error) {
 	}
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return membership.Config{
-		FS: dir, Socket: rpc.QUIC{Transport: c.Transport}, Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh, Standby: c.Standby,
+		FS: dir, Socket: c.socket(), Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh, Standby: c.Standby,
 		Machine: placement.Machine(sum[:]), Tick: cmp.Or(c.Tick, membership.DefaultTick), ClockOffset: c.ClockOffset,
 	}, err
 }

@@ -75,7 +75,7 @@ func Dial(ctx context.Context, link invite.Link, key ed25519.PrivateKey, listen 
 	if err != nil {
 		return nil, err
 	}
-	client, err := newClient(rpc.QUIC{Transport: own.QUIC()}, network, link, key)
+	client, err := newClient(rpc.QUIC{Transport: own.QUIC(), TCP: own}, network, link, key)
 	if err != nil {
 		own.Close()
 		return nil, err

@@ -210,7 +210,7 @@ func (p *Peer) source(ctx context.Context) (httpSource, error) {
 		return httpSource{}, context.Canceled
 	}
 	if p.client == nil {
-		socket, network := rpc.QUIC{Transport: p.cfg.Transport}, rpc.NewNetwork(p.cfg.Link)
+		socket, network := p.cfg.socket(), rpc.NewNetwork(p.cfg.Link)
 		network.Learnt = p.KnownKeepers
 		if err := resolve(ctx, socket, network); err != nil {
 			return httpSource{}, err

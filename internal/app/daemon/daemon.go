@@ -145,7 +145,7 @@ func (d *Daemon) NewPeer(cfg peer.Config) (err error) {
 // ArchiveConfig returns what every role gives its archive. Link must be set.
 func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
-		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
+		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), TCP: d.Socket, Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:       d.FreshKey,
 		CheckDir:    d.Dir.Check,
 		Conduct:     d.Hooks.Conduct,

@@ -16,6 +16,7 @@ type carriers struct {
 
 func newCarriers(cfg Config, self identity.ID) carriers {
 	port := tcp.New(cfg.Socket, cfg.Socket.Addr(), cfg.Origin == nil)
+	port.TLS = cfg.Socket.AdoptTCP
 	return carriers{webrtc.New(webrtc.Config{Port: port, Self: self, Stream: cfg.Stream}), port}
 }
 

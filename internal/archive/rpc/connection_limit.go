@@ -13,20 +13,23 @@ import (
 
 const maxInbound, maxInboundPerHost = 192, 64
 
+// TCP connections are counted apart, so that they keep no QUIC connection out.
+const maxInboundTCP, maxInboundTCPPerHost = 96, 4 * BulkConns * tcpPerConn
+
 // connectionLimit counts inbound connections in all and by host, from the moment that their address is
 // verified.
 type connectionLimit struct {
 	newConnections *unit.Limiter
 	mu             sync.Mutex
 	hosts          map[netip.Prefix]*hostUsage
-	total          int
+	total, tcp     int
 }
 
 // hostUsage is one host's connections. It is in their contexts, under hostUsageKey.
 type hostUsage struct {
-	limit       *connectionLimit
-	connections int      // guarded by limit.mu
-	shares      sync.Map // by method, the slots that the host may hold
+	limit            *connectionLimit
+	connections, tcp int      // guarded by limit.mu
+	shares           sync.Map // by method, the slots that the host may hold
 }
 
 type hostUsageKey struct{}
@@ -67,4 +70,21 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 		}
 	})
 	return context.WithValue(ctx, hostUsageKey{}, v), nil
+}
+
+// admitTCP counts a TCP connection until leave is called. It returns nil if there is no room, or the host has no QUIC connection.
+func (d *connectionLimit) admitTCP(from netip.AddrPort) (_ *hostUsage, leave func()) {
+	host, _ := placement.Network(from.Addr())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v := d.hosts[host]
+	if v == nil || d.tcp >= maxInboundTCP || v.tcp >= maxInboundTCPPerHost {
+		return nil, nil
+	}
+	d.tcp, v.tcp = d.tcp+1, v.tcp+1
+	return v, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.tcp, v.tcp = d.tcp-1, v.tcp-1
+	}
 }

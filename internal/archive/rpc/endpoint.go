@@ -48,6 +48,8 @@ type Endpoint struct {
 	Config
 	Env  task.Env // the socket's
 	self Identity
+	tcp  TCP // the socket's, or nil
+	pace fetchPace
 
 	life context.Context // ends dials at Close
 	stop context.CancelFunc
@@ -69,6 +71,9 @@ func NewEndpoint(cfg Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{Config: cfg, Env: cfg.Socket.Env(), self: self, pool: map[Contact][]*pooledConn{}, dialTurn: make(chan struct{}, 1)}
+	if socket, real := cfg.Socket.(QUIC); real {
+		e.tcp = socket.TCP
+	}
 	e.life, e.stop = context.WithCancel(e.Env.Background())
 	return e, nil
 }

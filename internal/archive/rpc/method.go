@@ -33,7 +33,7 @@ func (m Method[Request, Reply]) Ask(ctx context.Context, e *Endpoint, to Contact
 	return reply, from, err
 }
 
-// Use is Call that gives the reply to use, which can read a Flow.
+// Use is Call that gives the reply to use, which can read a Flow. If TCP fails while it does, it is called again.
 func (m Method[Request, Reply]) Use(ctx context.Context, e *Endpoint, to Contact, request Request, use func(Reply) error) error {
 	return m.call(ctx, e, to, request, new(identity.Key), use)
 }
@@ -51,14 +51,31 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 		return err
 	}
 	defer e.release(to, l, m.bulk)
-	conn := l.conn
-	*from = conn.Peer().Key
+	*from = l.conn.Peer().Key
+	if l.tcp != nil && fetchesPiece(m.id) {
+		defer func() {
+			if err == nil {
+				e.pace.fetched(time.Now())
+			}
+		}()
+		if s := l.tcp.open(ctx); s != nil {
+			if err := m.exchange(ctx, e, l, s, request, use); !s.broken.Load() || ctx.Err() != nil {
+				return err
+			}
+			l.tcp.giveUp()
+		}
+	}
 	opening, cancel := task.WithTimeout(ctx, m.timeout)
-	s, err := conn.Open(opening)
+	s, err := l.conn.Open(opening)
 	cancel()
 	if err != nil {
 		return err
 	}
+	return m.exchange(ctx, e, l, s, request, use)
+}
+
+// exchange sends the request on a new stream, and gives use the reply.
+func (m Method[Request, Reply]) exchange(ctx context.Context, e *Endpoint, l *pooledConn, s Stream, request Request, use func(Reply) error) error {
 	defer s.StopReading()
 	defer task.AfterFunc(ctx, func() { s.StopReading(); s.StopWriting() })()
 

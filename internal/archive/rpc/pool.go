@@ -29,6 +29,7 @@ type pooledConn struct {
 	number      uint64        // in the order of dialling
 	ready       chan struct{} // closed once conn or err is set
 	conn        Conn
+	tcp         *tcpPool // nil if the endpoint has no TCP
 	err         error
 	open        atomic.Bool // conn is set
 	peerHasRoom atomic.Bool // the last reply came without crowdedFlag
@@ -147,7 +148,9 @@ func (e *Endpoint) dial(to Contact, l *pooledConn) {
 	refused := errors.Is(err, ErrBusy)
 	switch {
 	case err == nil:
-		l.conn = conn
+		if l.conn = conn; e.tcp != nil {
+			l.tcp = newTCPPool(e, conn)
+		}
 		l.open.Store(true)
 		task.AfterFunc(conn.Context(), drop)
 	case err == ErrOutdated:

@@ -27,7 +27,10 @@ const (
 )
 
 // QUIC is the real Socket.
-type QUIC struct{ Transport *quic.Transport }
+type QUIC struct {
+	Transport *quic.Transport
+	TCP       TCP // nil if there is none
+}
 
 // Prepare must come before a transport's first use. It gives it a reset key
 // that is the same after a restart, so that peers' old connections end at once.
@@ -42,7 +45,7 @@ func OpenQUIC(local *net.UDPAddr) (Socket, func(), error) {
 		return nil, nil, err
 	}
 	transport := &quic.Transport{Conn: conn}
-	return QUIC{transport}, func() {
+	return QUIC{Transport: transport}, func() {
 		transport.Close()
 		conn.Close()
 	}, nil
@@ -75,6 +78,19 @@ func newIdentity(key ed25519.PrivateKey, broadcast identity.Key) (Identity, erro
 	}}, err
 }
 
+// dialling returns the settings for a handshake with the peer that has a key. A zero key accepts whoever answers.
+func (id Identity) dialling(want identity.Key) *tls.Config {
+	config := id.tls.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		key, err := keyIn(state)
+		if err == nil && want != (identity.Key{}) && key != want {
+			return ErrOtherPeer
+		}
+		return err
+	}
+	return config
+}
+
 func keyIn(state tls.ConnectionState) (identity.Key, error) {
 	if len(state.PeerCertificates) == 1 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
@@ -104,14 +120,7 @@ func quicConfig(connectionWindow uint64) *quic.Config {
 }
 
 func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error) {
-	c := new(quicConn)
-	config := self.tls.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
-		if c.key, err = keyIn(state); err == nil && to.Key != (identity.Key{}) && c.key != to.Key {
-			return ErrOtherPeer
-		}
-		return err
-	}
+	config := self.dialling(to.Key)
 	settings := quicConfig(clientWindow)
 	settings.KeepAlivePeriod = KeepAlive
 	conn, err := q.Transport.Dial(ctx, net.UDPAddrFromAddrPort(to.Addr), config, settings)
@@ -120,8 +129,9 @@ func (q QUIC) Dial(ctx context.Context, self Identity, to Contact) (Conn, error)
 	} else if err != nil {
 		return nil, err
 	}
-	c.Conn, c.outdated = conn, conn.ConnectionState().TLS.NegotiatedProtocol != config.NextProtos[0]
-	return c, nil
+	state := conn.ConnectionState().TLS
+	key, _ := keyIn(state) // the handshake has checked it
+	return &quicConn{conn, key, state.NegotiatedProtocol != config.NextProtos[0]}, nil
 }
 
 func (q QUIC) Listen(self Identity, limit AdmitFunc) (Listener, error) {

@@ -19,6 +19,10 @@ import (
 )
 
 func endpoint(t *testing.T, broadcast identity.Key, mux *Mux) (*Endpoint, Contact) {
+	return endpointWith(t, broadcast, mux, nil)
+}
+
+func endpointWith(t *testing.T, broadcast identity.Key, mux *Mux, tcp TCP) (*Endpoint, Contact) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	socket, closeSocket, err := OpenQUIC(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -26,7 +30,7 @@ func endpoint(t *testing.T, broadcast identity.Key, mux *Mux) (*Endpoint, Contac
 	}
 	t.Cleanup(closeSocket)
 	e, err := NewEndpoint(Config{
-		Socket: socket, Key: key, Broadcast: broadcast, Linger: time.Second, Allowed: func(a netip.AddrPort) bool { return a.Addr().IsLoopback() },
+		Socket: QUIC{socket.(QUIC).Transport, tcp}, Key: key, Broadcast: broadcast, Linger: time.Second, Allowed: func(a netip.AddrPort) bool { return a.Addr().IsLoopback() },
 	})
 	if err != nil {
 		t.Fatal(err)

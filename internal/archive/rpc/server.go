@@ -53,6 +53,11 @@ func (e *Endpoint) Listen(mux *Mux, admit *unit.Limiter) (serve func(context.Con
 		work := task.NewGroup(ctx)
 		defer work.Wait()
 		defer listener.Close()
+		if e.tcp != nil {
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			work.Go(func() { e.acceptTCP(ctx, mux, limit) })
+		}
 		for {
 			conn, err := listener.Accept(ctx)
 			if err != nil {
@@ -94,11 +99,15 @@ func (mux *Mux) serveConn(ctx context.Context, conn Conn, e *Endpoint) {
 				err = mux.serveCall(env, s, from, from.Key == e.Broadcast, usage)
 			}
 			if err != nil {
-				kind, text := encodeError(err)
-				writeFrame(env, s, kind|usage.flag(), text, 0)
+				writeError(env, s, usage, err)
 			}
 		})
 	}
+}
+
+func writeError(env task.Env, s Stream, usage *hostUsage, err error) {
+	kind, text := encodeError(err)
+	writeFrame(env, s, kind|usage.flag(), text, 0)
 }
 
 func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, usage *hostUsage) error {

@@ -56,8 +56,9 @@ type Socket struct {
 	received []Datagram // owned by Serve
 	outbox   outbox     // owned by the caller of Queue and Flush
 
-	shared *quicConn
-	quic   *quic.Transport
+	shared  *quicConn
+	quic    *quic.Transport
+	adopted chan net.Conn
 }
 
 // Listen binds addr. A missing host means every IPv4 and IPv6 address.
@@ -66,7 +67,7 @@ func Listen(addr string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{conn: packetConn.(*net.UDPConn)}
+	s := &Socket{conn: packetConn.(*net.UDPConn), adopted: make(chan net.Conn)}
 	_ = s.conn.SetReadBuffer(kernelBufferBytes)
 	_ = s.conn.SetWriteBuffer(kernelBufferBytes)
 	forbidFragments(s.conn)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -15,7 +16,7 @@ import (
 
 const (
 	lengthBytes = 2
-	// maxFrame is the largest datagram. A longer frame closes the connection, as the first bytes of HTTP and TLS do.
+	// maxFrame is the largest datagram. A longer frame closes the connection, as the first bytes of HTTP do.
 	maxFrame = 1500
 	// maxWaiting bounds what waits for a connection here, and also in the kernel: half a second of the stream in each.
 	// Beyond that, datagrams are lost as in a router's queue, and the lane slows down.
@@ -62,22 +63,56 @@ func (c *conn) flush() {
 	}
 }
 
-// run returns when the connection has ended. It dials if socket is nil.
-func (c *conn) run(socket net.Conn, handle func([]datagram.Datagram)) {
+// run returns when the connection has ended. It dials if socket is nil. With spareTLS, it returns an accepted connection that is TLS, unread and open.
+func (c *conn) run(socket net.Conn, spareTLS bool, handle func([]datagram.Datagram)) (tls net.Conn) {
 	defer c.close()
 	if socket == nil {
 		var err error
 		if socket, err = (&net.Dialer{Timeout: firstTimeout}).DialContext(c.ctx, "tcp", c.remote.String()); err != nil {
-			return
+			return nil
 		}
 	}
+	keepOpen := context.AfterFunc(c.ctx, func() { socket.Close() })
+	begun := &begunConn{Conn: socket}
+	if spareTLS && !c.dialled && begun.isTLS() && keepOpen() {
+		return begun
+	}
 	_ = socket.(*net.TCPConn).SetWriteBuffer(maxWaiting)
-	context.AfterFunc(c.ctx, func() { socket.Close() })
 	var writing sync.WaitGroup
 	writing.Go(func() { c.write(socket) })
-	c.read(socket, handle)
+	c.read(begun, handle)
 	c.close()
 	writing.Wait()
+	return nil
+}
+
+// begunConn is a connection whose first byte can be looked at before it is read.
+type begunConn struct {
+	net.Conn
+	first []byte
+}
+
+// isTLS closes the connection if no byte comes.
+func (c *begunConn) isTLS() bool {
+	const handshakeRecord = 22
+	first := make([]byte, 1)
+	_ = c.SetReadDeadline(time.Now().Add(firstTimeout))
+	if _, err := io.ReadFull(c.Conn, first); err != nil {
+		c.Close()
+		return false
+	}
+	_ = c.SetReadDeadline(time.Time{})
+	c.first = first
+	return first[0] == handshakeRecord
+}
+
+func (c *begunConn) Read(p []byte) (int, error) {
+	if len(c.first) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.first)
+	c.first = c.first[n:]
+	return n, nil
 }
 
 func (c *conn) write(socket net.Conn) {

@@ -27,6 +27,9 @@ const (
 
 // Port is a datagram.Port that sends over a TCP connection where an address has one, and otherwise over UDP.
 type Port struct {
+	// TLS, if it is set before Serve, takes over each accepted connection that begins with a TLS handshake.
+	TLS func(net.Conn)
+
 	traffic  atomic.Int64
 	udp      datagram.Port
 	addr     netip.AddrPort
@@ -121,21 +124,28 @@ func (p *Port) start(remote netip.AddrPort, socket net.Conn) *conn {
 	p.hosts[host]++
 	p.count.Add(1)
 	p.running.Go(func() {
-		c.run(socket, func(batch []datagram.Datagram) {
+		other := c.run(socket, p.TLS != nil, func(batch []datagram.Datagram) {
 			if c.dialled {
 				p.fallback.heardTCP()
 			}
 			p.handle(batch)
 		})
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		delete(p.conns, remote)
-		if p.hosts[host]--; p.hosts[host] == 0 {
-			delete(p.hosts, host)
+		if p.forget(remote); other != nil {
+			p.TLS(other)
 		}
-		p.count.Add(-1)
 	})
 	return c
+}
+
+func (p *Port) forget(remote netip.AddrPort) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	host := wire.HostOf(remote.Addr())
+	delete(p.conns, remote)
+	if p.hosts[host]--; p.hosts[host] == 0 {
+		delete(p.hosts, host)
+	}
+	p.count.Add(-1)
 }
 
 func (p *Port) at(remote netip.AddrPort) *conn {

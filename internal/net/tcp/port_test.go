@@ -166,3 +166,33 @@ func TestViewerThatDoesNotReadLosesDatagramsAndHoldsNobodyUp(t *testing.T) {
 		t.Errorf("%d bytes wait", len(c.waiting))
 	}
 }
+
+func TestATLSConnectionIsHandedOverUnread(t *testing.T) {
+	t.Parallel()
+	addr := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(testport.Reserve(t)))
+	s, err := socket.Listen(addr.String())
+	must(t, err)
+	port := New(s, addr, false)
+	port.TLS = s.AdoptTCP
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer s.Close()
+	serving.Go(func() { port.Serve(func([]datagram.Datagram) {}) })
+	for deadline := time.Now().Add(patience); !port.Listening() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	client, err := net.Dial("tcp", addr.String())
+	must(t, err)
+	hello := []byte{22, 3, 1, 0, 0}
+	client.Write(hello)
+	client.Close()
+	select {
+	case conn := <-s.AcceptedTCP():
+		defer conn.Close()
+		if got, err := io.ReadAll(conn); err != nil || !bytes.Equal(got, hello) || port.count.Load() != 0 || s.Traffic() < int64(len(hello)) {
+			t.Errorf("read %v (%v), counted %d bytes, and the port still has %d connections", got, err, s.Traffic(), port.count.Load())
+		}
+	case <-time.After(patience):
+		t.Error("nothing was handed over")
+	}
+}
