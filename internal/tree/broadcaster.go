@@ -47,8 +47,6 @@ type Broadcaster struct {
 	partner  partner
 	evidence evidence
 
-	since     unit.Instant // when it took its present role
-	led       bool         // it is the first origin, or has acted
 	takeovers int
 }
 
@@ -56,12 +54,15 @@ type Broadcaster struct {
 func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcaster {
 	seed := cfg.Seed
 	seed[0]++ // not the stream that the first role draws from
-	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(relay), since: now, led: !cfg.Backup}
-	b.clock.last, b.partner.mask = now, b.random.Uint64()
+	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(relay)}
+	b.clock.last = now
+	b.partner = partner{cfg: &b.cfg, mask: b.random.Uint64(), describe: b.describe, post: func(now unit.Instant, to netip.AddrPort, m *wire.Beacon) {
+		b.relay.node.Conns.SendPlain(now, to, m)
+	}}
 	b.Feed.node, b.Feed.buffer.Fingerprint = b, cfg.Fingerprint
-	b.evidence.aliveAt = now
+	b.evidence = evidence{cfg: &b.cfg, clock: &b.clock, other: &b.partner, feed: &b.Feed, since: now, aliveAt: now, led: !cfg.Backup}
 	b.cfg.Reserve = func(seq uint64) {
-		b.evidence.epoch = max(b.evidence.epoch, chunk.EpochOf(seq))
+		b.evidence.noteEpoch(chunk.EpochOf(seq))
 		cfg.Reserve(seq)
 	}
 	if cfg.Backup {
@@ -80,9 +81,9 @@ type signing struct {
 }
 
 func (e signing) Play(c *chunk.Chunk) {
-	if e.b.paired() {
+	if e.b.partner.paired() {
 		e.b.Feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
-		e.b.partner.sendAt = 0
+		e.b.partner.hurry()
 	}
 	e.Env.Play(c)
 }
@@ -93,9 +94,6 @@ type standingBy struct{ Env }
 func (standingBy) Play(*chunk.Chunk)   {}
 func (standingBy) Gap(_, _ uint64)     {}
 func (standingBy) State(playout.State) {}
-
-// paired reports whether the broadcast has had two origins while this node ran.
-func (b *Broadcaster) paired() bool { return b.cfg.Backup || b.partner.heardAt != 0 }
 
 // watch makes the node a viewer.
 func (b *Broadcaster) watch(now unit.Instant) {
@@ -123,7 +121,8 @@ func (b *Broadcaster) keepChildren() {
 func (b *Broadcaster) standBy(now unit.Instant) {
 	b.cfg.Ended, b.cfg.LearnEnd = b.origin.Slicer.Ended(), nil
 	b.Feed.dropped += b.origin.Slicer.Dropped
-	b.since, b.evidence.aliveAt, b.partner.sendAt = now, now, 0
+	b.evidence.since, b.evidence.aliveAt = now, now
+	b.partner.hurry()
 	if b.watch(now); b.relay.node.Store.Tip() != nil {
 		b.viewer.player.Clock.Keep(now, b.clock.run)
 		b.viewer.up.Rejoin(now, b.partner.last.From, b.partner.addr)
@@ -141,13 +140,14 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 		b.decide(true, b.cfg.Decided)
 		cfg.Ended = true
 	}
-	lacked, began := b.resumeAt(now, why)
+	lacked, began := e.resumeAt(now, why)
 	plan := b.Feed.buffer.Succeed(now, e.epoch, lacked, began, why == OriginSilent || why == OriginLeft)
 	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
 		b.clock.run = 0 // viewers are on a clock that this node has not been set by
 	}
 	b.viewer, b.origin = nil, newOrigin(now, cfg, signing{b.env, b}, b.relay, b.clock.run, plan)
-	b.clock.run, b.since, b.led, b.partner.sendAt = b.origin.run, now, true, 0
+	b.clock.run, e.since, e.led = b.origin.run, now, true
+	b.partner.hurry()
 	b.takeovers++
 	if b.cfg.OnDuty != nil {
 		b.cfg.OnDuty(true, why)
@@ -159,17 +159,20 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	b.origin.pair, b.origin.reached = b.pair, true // by the other origin, or by a witness
 	b.origin.signBulletin(now)
 	b.relay.down.PositionChanged(now)
-	b.rallyWitnesses(now)
+	for _, w := range e.witnesses {
+		b.rally(now, w)
+	}
+	e.witnesses = nil
 }
 
 // pair returns what the next bulletin says of the two origins. The first of a run names the one that acts.
 func (b *Broadcaster) pair() *wire.Pair {
-	if !b.paired() {
+	if !b.partner.paired() {
 		return nil
 	}
-	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.ownAddr(), Acts: true}, b.relay.node.Bulletins.Signed
+	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.partner.ownAddr(), Acts: true}, b.relay.node.Bulletins.Signed
 	if last != nil && last.Epoch() == m.Epoch && last.Pair != nil && last.Pair.Acts {
-		m.Addr, m.Acts = b.partner.linkAddr(b.cfg.Origins), false
+		m.Addr, m.Acts = b.partner.linkAddr(), false
 	}
 	return m
 }
@@ -193,7 +196,7 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 	now := b.wake(local)
 	switch m := p.Msg.(type) {
 	case *wire.Beacon:
-		b.onBeacon(local, p.Addr, m)
+		b.onBeacon(now, p.Addr, m)
 	case *wire.Stalled:
 		b.onStalled(now, p.Addr, m)
 	case *wire.Ask:
@@ -208,17 +211,17 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 // Advance implements Node.
 func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 	now, next := b.wake(local), unit.Never
-	if b.paired() && !b.relay.node.Quitting {
+	if b.partner.paired() && !b.relay.node.Quitting {
 		if now >= b.Feed.heldUntil {
 			b.Feed.releaseHeld(now)
 		}
 		if b.viewer != nil {
 			b.keepChildren()
-			if why := b.causeToTakeOver(now); why != "" {
+			if why := b.evidence.causeToTakeOver(now, b.viewer); why != "" {
 				b.takeOver(now, why)
 			}
 		}
-		next = min(b.sendBeacons(now), now.Add(tuning.BeaconEvery/4))
+		next = min(b.partner.advance(now), now.Add(tuning.BeaconEvery/4))
 	}
 	if next = min(next, b.role().Advance(now)); next == unit.Never {
 		return next
@@ -229,15 +232,16 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 // Quit implements Node. It tells the other origin, which then takes over without waiting.
 func (b *Broadcaster) Quit(local unit.Instant) {
 	now := b.wake(local)
-	if b.role().Quit(now); b.origin != nil && b.partner.present(now) {
-		b.sendBeacon(now, b.partner.addr, b.partner.last.Stamp)
+	if b.role().Quit(now); b.origin != nil {
+		b.partner.leave(now)
 	}
 }
 
 // SetEnded carries out the operator's decision to end the broadcast or to reopen it, here and at the other origin.
 // Of two decisions, the one with the later date holds.
 func (b *Broadcaster) SetEnded(ended bool, at unit.Instant) {
-	b.cfg.Ended, b.cfg.Decided, b.partner.sendAt = ended, at, 0
+	b.cfg.Ended, b.cfg.Decided = ended, at
+	b.partner.hurry()
 	if b.origin != nil {
 		b.origin.SetEnded(ended)
 	}
@@ -251,7 +255,8 @@ func (b *Broadcaster) SetRate(rate unit.Rate) bool {
 	if b.origin == nil {
 		return false
 	}
-	b.cfg.Rate, b.origin.node.Rate, b.partner.sendAt = rate, rate, 0
+	b.cfg.Rate, b.origin.node.Rate = rate, rate
+	b.partner.hurry()
 	b.origin.Slicer.SetRate(rate)
 	return true
 }

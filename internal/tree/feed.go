@@ -29,6 +29,14 @@ type Feed struct {
 	dropped              int           // by earlier runs of this node
 }
 
+// shift follows a step of the clock.
+func (f *Feed) shift(step time.Duration) {
+	f.buffer.Shift(step)
+	if f.wroteAt != 0 {
+		f.steadySince, f.wroteAt = f.steadySince.Add(step), f.wroteAt.Add(step)
+	}
+}
+
 // silence returns how long ago the source last wrote, up to a minute.
 func (f *Feed) silence(now unit.Instant) time.Duration {
 	return now.Sub(max(f.wroteAt, now.Add(-time.Minute)))
@@ -67,7 +75,7 @@ func (f *Feed) BeginChunk(local unit.Instant, keyframe bool) {
 	f.releaseHeld(now)
 	f.wrote(now)
 	f.onAir, f.brokenOff = true, false
-	if f.node.paired() {
+	if f.node.partner.paired() {
 		var frozeAt unit.Instant
 		if f.backlog(now) {
 			frozeAt, f.node.evidence.wokeAt = f.frozeAt, now // it is over when chunks come at their own pace again

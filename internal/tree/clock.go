@@ -1,0 +1,66 @@
+package tree
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+)
+
+const (
+	// A clock that is off by less than clockStep is corrected gradually: forward by at most
+	// slewAhead for each beacon, and back by slewBack, which is more than any two clocks drift.
+	clockStep           = 250 * time.Millisecond
+	slewAhead, slewBack = 5 * time.Millisecond, 50 * time.Microsecond
+	// A node that was not called for frozenAfter was frozen itself.
+	frozenAfter = 250 * time.Millisecond
+)
+
+// sharedClock turns the machine's time into the broadcast's. A node that stands by keeps it just behind the acting
+// origin's, so that viewers need not ask for the time after a takeover, and never think a chunk newer than it is.
+type sharedClock struct {
+	run    uint64 // whose clock it follows, or zero
+	offset time.Duration
+	last   unit.Instant
+}
+
+// follow takes the time from a beacon that was on its way for at most trip. It returns by how much the clock had to step, if it did.
+func (c *sharedClock) follow(now unit.Instant, m *wire.Beacon, trip time.Duration) (step time.Duration) {
+	behind := m.Time.Sub(now)
+	if behind < clockStep && behind+trip > -clockStep {
+		c.run, c.offset = m.Run, c.offset+min(max(behind, -slewBack), slewAhead)
+		return 0
+	}
+	*c = sharedClock{run: m.Run, offset: c.offset + behind, last: m.Time}
+	return behind
+}
+
+// wake returns the broadcast's time. It begins every call of the node.
+func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
+	c := &b.clock
+	now := max(c.last, local.Add(c.offset))
+	if now.Sub(c.last) > frozenAfter {
+		b.Feed.frozeAt, b.evidence.wokeAt = c.last, now
+	}
+	c.last = now
+	return now
+}
+
+// setClock follows the acting origin's time, and returns it.
+func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Duration) unit.Instant {
+	step := b.clock.follow(now, m, trip)
+	if step == 0 {
+		return now
+	}
+	// The relay has too many timers in the old time, so it starts afresh.
+	for conn := range b.relay.node.Conns.All() {
+		b.relay.node.Conns.Close(now, conn)
+	}
+	now = now.Add(step)
+	b.Feed.shift(step)
+	b.partner.shift(step)
+	b.evidence.restart(now)
+	b.relay = new(relay)
+	b.watch(now)
+	return now
+}

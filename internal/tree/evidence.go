@@ -1,0 +1,213 @@
+package tree
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/downstream"
+	"umbra/internal/tuning"
+)
+
+// Cause says why an origin took over or stood by.
+type Cause string
+
+// The causes.
+const (
+	OriginSilent Cause = "the other origin fell silent, and viewers confirmed it"
+	OriginLeft   Cause = "the other origin is stopping"
+	SourceLost   Cause = "the other origin has no source"
+	NobodyActs   Cause = "both origins were standing by"
+	HandBack     Cause = "this origin is healthy again, and is the stronger"
+	Outranked    Cause = "the other origin has a later run"
+)
+
+// maxWitnesses bounds the reports that a node holds.
+const maxWitnesses = 64
+
+// evidence is what a Broadcaster knows of the other origin's run, from any peer. It decides when to take over, and where to go on.
+type evidence struct {
+	cfg   *BroadcasterConfig
+	clock *sharedClock
+	other *partner
+	feed  *Feed
+
+	since unit.Instant // when this node took its present role
+	led   bool         // it is the first origin, or has acted
+
+	epoch  uint32            // the highest that is in use
+	newest chunk.SliceHeader // the furthest slice that any peer has shown
+	// aliveAt is when the acting origin is last known to have worked, and wokeAt when this node was last frozen itself.
+	aliveAt, wokeAt unit.Instant
+	witnesses       []witness
+	// accusedAt is when the first of an unbroken series of witnesses spoke.
+	accusedAt unit.Instant
+}
+
+// A witness is a peer that reaches this node and gets nothing from the acting origin.
+type witness struct {
+	addr  netip.AddrPort
+	at    unit.Instant
+	nonce uint64 // of its Stalled, or zero if it has sent none
+	lacks uint64 // the first chunk that it does not have whole, or zero if it only asked for a place
+}
+
+// restart forgets all that was timed by the clock before it stepped.
+func (e *evidence) restart(now unit.Instant) {
+	e.since, e.aliveAt, e.wokeAt, e.witnesses, e.accusedAt = now, now, 0, nil, 0
+}
+
+func (e *evidence) noteEpoch(epoch uint32) { e.epoch = max(e.epoch, epoch) }
+
+// noteSlice takes a verified slice's header.
+func (e *evidence) noteSlice(now unit.Instant, h chunk.SliceHeader) {
+	if h.Pos > e.newest.Pos {
+		if e.newest = h; h.Run == e.clock.run {
+			e.aliveAt = max(e.aliveAt, min(h.Time, now))
+		} else {
+			e.aliveAt = now
+		}
+	}
+}
+
+// lackedAfter returns the first chunk that is not whole at a peer with this newest slice.
+func lackedAfter(tip chunk.SliceHeader) uint64 {
+	if tip.Marks&chunk.Last != 0 {
+		return tip.Seq + 1
+	}
+	return tip.Seq
+}
+
+// hearChildren takes the node's own children as witnesses. They get nothing while it gets nothing, but
+// do not say so, because their parent is not silent. Just after it has stood down, they may be the whole audience.
+func (e *evidence) hearChildren(children []downstream.Progress, tip chunk.SliceHeader) {
+	for _, ch := range children {
+		if ch.HeardAt.Sub(e.aliveAt) >= tuning.StalledAfter {
+			e.hear(witness{addr: ch.Addr, at: ch.HeardAt, lacks: lackedAfter(tip)})
+		}
+	}
+}
+
+func (e *evidence) hear(w witness) {
+	if _, all := e.confirming(w.at); all == 0 {
+		e.accusedAt = w.at
+	}
+	e.witnesses = slices.DeleteFunc(e.witnesses, func(old witness) bool {
+		return w.at.Sub(old.at) > tuning.WitnessFor || old.addr == w.addr && (old.lacks == 0 || w.lacks != 0)
+	})
+	if len(e.witnesses) < maxWitnesses || w.lacks != 0 {
+		e.witnesses = append(e.witnesses[max(0, len(e.witnesses)+1-maxWitnesses):], w)
+	}
+}
+
+// confirming returns the witnesses that have spoken since the acting origin was last known to work.
+func (e *evidence) confirming(now unit.Instant) (stalled, all int) {
+	for _, w := range e.witnesses {
+		if w.at > max(e.aliveAt, e.wokeAt) && now.Sub(w.at) <= tuning.WitnessFor {
+			if all++; w.lacks != 0 {
+				stalled++
+			}
+		}
+	}
+	return stalled, all
+}
+
+// causeToTakeOver returns why a node that stands by should take over now, if it should. There is
+// no vote, so it may be wrong. That is harmless: viewers follow the later run, and lose nothing by it.
+func (e *evidence) causeToTakeOver(now unit.Instant, v *Viewer) Cause {
+	p, values := e.other, v.node.Tuning
+	if tip := v.node.Store.Tip(); tip != nil {
+		e.noteSlice(now, tip.SliceHeader)
+		e.noteEpoch(chunk.EpochOf(tip.Seq))
+		e.hearChildren(v.down.Children.Progress(), tip.SliceHeader)
+	}
+	// A node that was frozen blames nobody before it has read what came meanwhile.
+	silence, awake := now.Sub(max(e.aliveAt, e.wokeAt)), now.Sub(e.wokeAt)
+	stalled, all := e.confirming(now)
+	enough := min(values.Witnesses, max(1, (int(p.last.Children)+1)/2))
+	talking := p.heardAt != 0 && now.Sub(p.heardAt) < values.TakeOverAfter && awake > values.TakeOverAfter
+	// After a long silence, or if the beacons stopped well before the stream did, it may be this node
+	// that was cut off. A beacon then gets the time to arrive that the witness had.
+	sudden := silence < tuning.LoneWitnessAfter && e.aliveAt.Sub(p.heardAt) < tuning.StalledAfter
+	accused := sudden || now.Sub(e.accusedAt) >= tuning.SecondThought
+	switch {
+	case talking && p.last.Duty == wire.Leaving:
+		return OriginLeft
+	case accused && (silence >= values.TakeOverAfter && stalled >= enough && p.last.Epoch >= e.epoch || silence >= tuning.LoneWitnessAfter && all > 0):
+		return OriginSilent
+	case !talking:
+	case p.last.Duty == wire.StandingBy && now.Sub(max(p.dutyAt, e.since)) > tuning.LoneWitnessAfter && e.comesFirst(now):
+		return NobodyActs
+	case p.last.Duty != wire.Acting || e.cfg.Ended:
+	case e.outlastsSource(now):
+		return SourceLost
+	case e.mayTakeBack(now, v):
+		return HandBack
+	}
+	return ""
+}
+
+// comesFirst chooses between two origins that both stand by: the one with a source, and otherwise the first origin.
+func (e *evidence) comesFirst(now unit.Instant) bool {
+	other := &e.other.last
+	if has := e.feed.steadyFor(now) > 0; has != (other.Silence < tuning.SourceLostAfter) {
+		return has
+	}
+	if e.cfg.Backup != other.Backup {
+		return other.Backup
+	}
+	return e.cfg.Self.Name < other.From.Name
+}
+
+// outlastsSource reports whether this origin's source has gone on for a second after the acting one's stopped.
+func (e *evidence) outlastsSource(now unit.Instant) bool {
+	p, f := e.other, e.feed
+	stopped := p.heardAt.Add(-p.last.Silence)
+	return p.last.Silence >= tuning.SourceLostAfter && now.Sub(p.dutyAt) >= tuning.SourceLostAfter && f.steadyFor(now) > tuning.LoneWitnessAfter &&
+		f.wroteAt.Sub(stopped) >= time.Second && f.buffer.Ahead()
+}
+
+// mayTakeBack reports whether it is time for a planned hand-over. That begins shortly after the acting origin has
+// ended a chunk: late enough for viewers to have had its last slices repaired, and early enough that little is sent twice.
+func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
+	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt)))
+	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
+	return e.led && e.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && drained
+}
+
+// resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.
+func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began unit.Instant) {
+	last := e.feed.buffer.Newest()
+	if last.Seq == 0 || chunk.EpochOf(last.Seq) != e.epoch {
+		// The chunk that was under way at the last slice began at most a second before that.
+		stopped := e.aliveAt
+		if e.newest.Run == e.clock.run {
+			stopped = min(e.newest.Time, now)
+		}
+		return 0, stopped.Add(-1400 * time.Millisecond)
+	}
+	furthest := last.Seq + 1
+	if e.newest.Pos.Epoch() == e.epoch {
+		furthest = max(furthest, e.newest.Seq)
+	}
+	lacked = furthest
+	for _, w := range e.witnesses {
+		// One that is further behind than this will find what it lacks at other viewers.
+		if why != HandBack && w.at > e.aliveAt && w.lacks+1 == furthest {
+			lacked = w.lacks
+		}
+	}
+	// What was signed and reached no viewer must be signed again, unless viewers have got further since that was said.
+	other := &e.other.last
+	unsent := other.Lacked
+	if unsent == 0 && why == OriginLeft && now.Sub(e.other.chunkAt) < tuning.LateAtTakeover {
+		unsent = other.Seq // it stops at once, and no witness has had the time to say that the chunk's end is missing
+	}
+	if unsent != 0 && chunk.EpochOf(unsent) == e.epoch && furthest <= other.Seq+2 {
+		lacked = min(lacked, unsent)
+	}
+	return lacked, last.Time.Add(time.Duration(int64(lacked-last.Seq-1)) * time.Second)
+}
