@@ -92,7 +92,7 @@ func (e *evidence) hearChildren(children []downstream.Progress, tip chunk.SliceH
 }
 
 func (e *evidence) hear(w witness) {
-	if _, all := e.confirming(w.at); all == 0 {
+	if _, all := e.confirming(w.at, e.silentSince()); all == 0 {
 		e.accusedAt = w.at
 	}
 	e.witnesses = slices.DeleteFunc(e.witnesses, func(old witness) bool {
@@ -103,16 +103,32 @@ func (e *evidence) hear(w witness) {
 	}
 }
 
-// confirming returns the witnesses that have spoken since the acting origin was last known to work.
-func (e *evidence) confirming(now unit.Instant) (stalled, all int) {
+// confirming counts the witnesses that have spoken lately, and after a given time.
+func (e *evidence) confirming(now, after unit.Instant) (stalled, all int) {
 	for _, w := range e.witnesses {
-		if w.at > max(e.aliveAt, e.wokeAt) && now.Sub(w.at) <= tuning.WitnessFor {
+		if w.at > after && now.Sub(w.at) <= tuning.WitnessFor {
 			if all++; w.lacks != 0 {
 				stalled++
 			}
 		}
 	}
 	return stalled, all
+}
+
+// silentSince is when the silence began that can be held against the acting origin. A node that was frozen blames nobody for that time.
+func (e *evidence) silentSince() unit.Instant { return max(e.aliveAt, e.wokeAt) }
+
+// confirmsSilence reports whether the acting origin has failed, and not this node's own line. A witness shows that the line
+// worked when it spoke, and no more. So witnesses count only if they still speak when a beacon is overdue on a working line.
+func (e *evidence) confirmsSilence(now unit.Instant, values *tuning.Values) bool {
+	since, last := e.silentSince(), &e.other.last
+	if now.Sub(since) >= tuning.LoneWitnessAfter {
+		_, all := e.confirming(now, since)
+		return values.Witnesses == 0 || all > 0 && now.Sub(e.accusedAt) >= tuning.SecondThought
+	}
+	stalled, _ := e.confirming(now, max(since.Add(values.TakeOverAfter), e.accusedAt.Add(tuning.BeaconOverdue)))
+	enough := min(values.Witnesses, max(1, (int(last.Children)+1)/2))
+	return now.Sub(since) >= values.TakeOverAfter && stalled >= enough && last.Epoch >= e.epoch
 }
 
 // causeToTakeOver returns why a node that stands by should take over now, if it should. There is
@@ -124,19 +140,11 @@ func (e *evidence) causeToTakeOver(now unit.Instant, v *Viewer) Cause {
 		e.noteEpoch(chunk.EpochOf(tip.Seq))
 		e.hearChildren(v.down.Children.Progress(), tip.SliceHeader)
 	}
-	// A node that was frozen blames nobody before it has read what came meanwhile.
-	silence, awake := now.Sub(max(e.aliveAt, e.wokeAt)), now.Sub(e.wokeAt)
-	stalled, all := e.confirming(now)
-	enough := min(values.Witnesses, max(1, (int(p.last.Children)+1)/2))
-	talking := p.heardAt != 0 && now.Sub(p.heardAt) < values.TakeOverAfter && awake > values.TakeOverAfter
-	// After a long silence, or if the beacons stopped well before the stream did, it may be this node
-	// that was cut off. A beacon then gets the time to arrive that the witness had.
-	sudden := silence < tuning.LoneWitnessAfter && e.aliveAt.Sub(p.heardAt) < tuning.StalledAfter
-	accused := sudden || now.Sub(e.accusedAt) >= tuning.SecondThought
+	talking := p.heardAt != 0 && now.Sub(p.heardAt) < values.TakeOverAfter && now.Sub(e.wokeAt) > values.TakeOverAfter
 	switch {
 	case talking && p.last.Duty == wire.Leaving:
 		return OriginLeft
-	case accused && (silence >= values.TakeOverAfter && stalled >= enough && p.last.Epoch >= e.epoch || silence >= tuning.LoneWitnessAfter && all > 0):
+	case e.confirmsSilence(now, values):
 		return OriginSilent
 	case !talking:
 	case p.last.Duty == wire.StandingBy && now.Sub(max(p.dutyAt, e.since)) > tuning.LoneWitnessAfter && e.comesFirst(now):

@@ -16,6 +16,8 @@ const (
 	LastStalledEvery               = 30 * time.Second
 	// A report counts for WitnessFor.
 	WitnessFor = time.Second
+	// The first report shows that the backup's line works. A live origin's beacon would come within BeaconOverdue of that, even if one were lost.
+	BeaconOverdue = 2*BeaconEvery + BeaconEvery/4
 
 	// If all children of the acting origin are over LateAtTakeover behind, a takeover goes on from what they have, not from what was signed.
 	LateAtTakeover = 500 * time.Millisecond
