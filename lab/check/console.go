@@ -71,14 +71,36 @@ func (cn Console) peopleIn(origin PeerID, viewers []viewer, states []string, per
 	return truth{levels(least), levels(most)}
 }
 
-// archivedItems counts the items that the origin has called archived. One that it announced twice may count twice.
-func (cn Console) archivedItems() truth {
-	least, most, seen := make([]int, cn.run.ticks()), make([]int, cn.run.ticks()), map[[2]string]bool{}
-	for _, claim := range cn.run.Archive.claims {
-		most[cn.run.tickOf(claim.At)]++
-		if item := [2]string{claim.Name, claim.SHA256}; !seen[item] {
-			seen[item] = true
-			least[cn.run.tickOf(claim.At)]++
+// archivedItems counts the items that an origin has called archived. One that it announced twice may count twice.
+//
+// An origin can fail after the keepers have taken an item's entry, and before it has heard so. An origin that gets its
+// catalogue from the keepers then finds that item archived. So what was under way when a catalogue was lost may count too.
+func (cn Console) archivedItems(origin PeerID) truth {
+	c := cn.run
+	least, most, first := make([]int, c.ticks()), make([]int, c.ticks()), map[[2]string]bool{}
+	claimedAt := map[string]time.Duration{}
+	for _, claim := range c.Archive.claims {
+		most[c.tickOf(claim.At)]++
+		if item := [2]string{claim.Name, claim.SHA256}; !first[item] {
+			first[item] = true
+			least[c.tickOf(claim.At)]++
+		}
+		if _, again := claimedAt[claim.SHA256]; !again {
+			claimedAt[claim.SHA256] = claim.At
+		}
+	}
+	losses := slices.Clone(c.Archive.harmed[origin])
+	for _, s := range c.origins.notAlone(origin) {
+		losses = append(losses, s.to)
+	}
+	slices.Sort(losses)
+	for sum, item := range c.Archive.items {
+		until, claimed := claimedAt[sum]
+		if !claimed {
+			until = forever
+		}
+		if i, _ := slices.BinarySearch(losses, item.At); i < len(losses) {
+			c.countSpans(most, spans{}.add(losses[i], until))
 		}
 	}
 	return truth{levels(least), levels(most)}
@@ -117,7 +139,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 		Watching: cn.peopleIn(origin, viewers, []string{stateLive, stateIdle, stateEnded}),
 		Behind:   cn.peopleIn(origin, viewers, []string{stateBehind}),
 		Queue:    cn.peopleIn(origin, viewers, []string{stateQueued}, stateJoining),
-		Archived: cn.archivedItems(),
+		Archived: cn.archivedItems(origin),
 	}
 	var lying spans
 	for _, v := range viewers {

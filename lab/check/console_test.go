@@ -16,23 +16,27 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 		fault  func(run)
 		wrong  bool
 	}{
-		"off by one":            {10, Watching, 9, nil, false},
-		"too few":               {10, Watching, 8, nil, true},
-		"a false peak":          {22, Watching, 12, nil, true},
-		"4.9 s old":             {24.9, Watching, 10, nil, false},
-		"5.1 s old":             {25.1, Watching, 10, nil, true},
-		"a false queue":         {10, Queue, 2, nil, true},
-		"false archived":        {10, Archived, 2, nil, true},
-		"unknown for no reason": {10, Behind, NotKnown, nil, true},
-		"unknown after a pause": {34, Watching, NotKnown, pauseOrigin, false},
-		"unknown for too long":  {36, Watching, NotKnown, pauseOrigin, true},
-		"cut off":               {40, Watching, 2, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, false},
-		"more than the cut off": {40, Watching, 0, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, true},
-		"while a peer lies":     {40, Watching, 99, func(r run) { r.Console.Lie(at(30), 6, true) }, false},
-		"too few beside a liar": {40, Watching, 2, func(r run) { r.Console.Lie(at(30), 6, true) }, true},
-		"unknown when cut off":  {40, Watching, NotKnown, cutOffOrigin, true},
-		"archive not confirmed": {40, Archived, NotKnown, cutOffOrigin, false},
-		"a liar that has left":  {40, Watching, 99, func(r run) { r.Console.Lie(at(10), 1, true) }, true},
+		"off by one":              {10, Watching, 9, nil, false},
+		"too few":                 {10, Watching, 8, nil, true},
+		"a false peak":            {22, Watching, 12, nil, true},
+		"4.9 s old":               {24.9, Watching, 10, nil, false},
+		"5.1 s old":               {25.1, Watching, 10, nil, true},
+		"a false queue":           {10, Queue, 2, nil, true},
+		"false archived":          {10, Archived, 2, nil, true},
+		"unknown for no reason":   {10, Behind, NotKnown, nil, true},
+		"unknown after a pause":   {34, Watching, NotKnown, pauseOrigin, false},
+		"unknown for too long":    {36, Watching, NotKnown, pauseOrigin, true},
+		"cut off":                 {40, Watching, 2, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, false},
+		"more than the cut off":   {40, Watching, 0, func(r run) { r.Partition(at(30), []HostID{6, 7, 8}) }, true},
+		"while a peer lies":       {40, Watching, 99, func(r run) { r.Console.Lie(at(30), 6, true) }, false},
+		"too few beside a liar":   {40, Watching, 2, func(r run) { r.Console.Lie(at(30), 6, true) }, true},
+		"unknown when cut off":    {40, Watching, NotKnown, cutOffOrigin, true},
+		"archive not confirmed":   {40, Archived, NotKnown, cutOffOrigin, false},
+		"under way at a wipe":     {40, Archived, 3, threeFilesAnd(func(r run) { r.Archive.Harm(at(30), OriginPeer) }), false},
+		"more than was under way": {40, Archived, 5, threeFilesAnd(func(r run) { r.Archive.Harm(at(30), OriginPeer) }), true},
+		"added after a wipe":      {40, Archived, 3, threeFilesAnd(func(r run) { r.Archive.Harm(at(20), OriginPeer) }), true},
+		"under way at a pause":    {40, Archived, 3, threeFilesAnd(pauseOrigin), true},
+		"a liar that has left":    {40, Watching, 99, func(r run) { r.Console.Lie(at(10), 1, true) }, true},
 	} {
 		r := newRun()
 		for i := range 10 {
@@ -48,6 +52,16 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 		if slices.ContainsFunc(got.Violations, func(v report.Violation) bool { return v.Kind == WrongFigure }) != c.wrong {
 			t.Errorf("%s: %v", name, got.Figures)
 		}
+	}
+}
+
+// threeFilesAnd adds three files at 25 s, which are never announced.
+func threeFilesAnd(fault func(run)) func(run) {
+	return func(r run) {
+		for _, sum := range []string{"a", "b", "c"} {
+			r.Archive.Added(Item{SHA256: sum, At: at(25)})
+		}
+		fault(r)
 	}
 }
 
