@@ -92,6 +92,9 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	}
 	r.relay.turn = make(chan struct{}, 1)
 	r.stream = newStream(r, feed)
+	if err := r.recallUnannounced(); err != nil {
+		r.Log.Warn("the catalogue cannot be read, so the count of archived chunks may be a few too high", "err", err)
+	}
 	if r.ackEndpoint, r.closeAckEndpoint, err = node.Endpoint.OnNewPort(ackLinger); err != nil {
 		return nil, err
 	}

@@ -166,6 +166,13 @@ func (s *spool) enqueue(file string) {
 	}
 }
 
+// holds reports whether a chunk waits to be deposited.
+func (s *spool) holds(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.waiting[name] || s.waiting[name+disk.TempSuffix]
+}
+
 // next takes the oldest file from the queue. The caller ends with postpone, remove or lose.
 func (s *spool) next() (file string, ok bool) {
 	s.mu.Lock()

@@ -94,6 +94,25 @@ func (u *unannounced) remove(e *catalogue.Entry) {
 	delete(u.entries, keyOf(e))
 }
 
+// recallUnannounced finds the entries that an earlier run signed and did not live to announce. They are among the
+// last of their logs, and their chunks are still in the spool.
+func (r *Registrar) recallUnannounced() error {
+	if waiting, _ := r.stream.spool.count(); waiting == 0 {
+		return nil
+	}
+	from := r.Catalogue.Heads()
+	for log, count := range from {
+		from[log] = count - min(count, maxLive+retriers)
+	}
+	all, _ := catalogue.Filter{}.Matcher()
+	return r.Catalogue.Search(from, all, func(signed catalogue.Signed, items []catalogue.Item) bool {
+		if len(items) > 0 && items[0].Entry.Telescope == catalogue.Stream && r.stream.spool.holds(items[0].Name) {
+			r.unannounced.add(signed.Position(), items[0].Entry)
+		}
+		return true
+	})
+}
+
 func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -73,7 +73,6 @@ func (s *stream) live(ctx context.Context, c queuedChunk) {
 	if c.shown {
 		round := s.ask(ctx, rpc.ChunkRef{Run: c.Run, Seq: c.Seq}, item)
 		if holders = placement.Distinct(round.acked); round.archived {
-			s.spool.remove(item.File.Name)
 			return
 		}
 	}
@@ -163,6 +162,7 @@ func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRe
 	if hosts := placement.Distinct(t.replicated); !t.archived && len(hosts) >= placement.Quorum {
 		t.archived = true
 		t.announce(t.signed, t.entry, [][]*placement.Keeper{hosts})
+		t.spool.remove(t.item.File.Name) // at once, so that a restart finds only what is not archived
 	}
 	return nil
 }
