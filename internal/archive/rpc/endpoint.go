@@ -49,7 +49,7 @@ type Endpoint struct {
 	Env  task.Env // the socket's
 	self Identity
 	tcp  TCP // the socket's, or nil
-	pace fetchPace
+	pace piecePace
 
 	life context.Context // ends dials at Close
 	stop context.CancelFunc

@@ -52,10 +52,10 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 	}
 	defer e.release(to, l, m.bulk)
 	*from = l.conn.Peer().Key
-	if l.tcp != nil && fetchesPiece(m.id) {
+	if rewind := rewinder(request); l.tcp != nil && movesPiece(m.id) && rewind != nil {
 		defer func() {
 			if err == nil {
-				e.pace.fetched(time.Now())
+				e.pace.moved(time.Now())
 			}
 		}()
 		if s := l.tcp.open(ctx); s != nil {
@@ -63,6 +63,7 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 				return err
 			}
 			l.tcp.giveUp()
+			rewind()
 		}
 	}
 	opening, cancel := task.WithTimeout(ctx, m.timeout)

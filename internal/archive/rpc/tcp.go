@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -16,7 +17,7 @@ import (
 )
 
 // QUIC handles each packet in the program, which costs several times as much processor time as TCP does.
-// So between peers that have fast lines, pieces are fetched over TCP connections beside the QUIC one. Each carries
+// So between peers that have fast lines, pieces go over TCP connections beside the QUIC one. Each carries
 // one call at a time, in the same frames. journal/archive-tcp.md has the measurements.
 
 // TCP is the TCP port that has the number of a QUIC socket.
@@ -27,8 +28,23 @@ type TCP interface {
 	AcceptedTCP() <-chan net.Conn
 }
 
-// fetchesPiece reports whether a method may go over TCP. Those can be repeated if that fails.
-func fetchesPiece(method byte) bool { return method == Get.id || method == GetForKeeper.id }
+// movesPiece reports whether a method may go over TCP. Those do no harm if they are repeated.
+func movesPiece(method byte) bool {
+	return method == Get.id || method == GetForKeeper.id || method == Put.id
+}
+
+// rewinder returns the function that makes a request ready to be sent again, or nil if it cannot be. That
+// keeps a station's paced pieces on QUIC, from whose round trips the pace is set.
+func rewinder(request any) func() {
+	piece, ok := request.(PieceStream)
+	if !ok {
+		return func() {}
+	}
+	if whole, ok := piece.Bytes.(*bytes.Reader); ok {
+		return func() { whole.Seek(0, io.SeekStart) }
+	}
+	return nil
+}
 
 // gathered is a connection that sends TLS's records of 16 kB in larger writes.
 type gathered struct {
@@ -140,7 +156,7 @@ func (e *Endpoint) acceptTCP(ctx context.Context, mux *Mux, limit *connectionLim
 	}
 }
 
-// serveTCP answers one connection's requests for pieces, for as long as this peer's upload is ample.
+// serveTCP answers one connection's calls, for as long as this peer's upload is ample.
 func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimit, raw net.Conn) {
 	defer raw.Close()
 	addr := raw.RemoteAddr().(*net.TCPAddr).AddrPort()
@@ -161,7 +177,7 @@ func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimi
 	for open := true; open; {
 		s := &tcpStream{tcpConn: conn, ctx: ctx, end: func(reusable bool) { open = open && reusable }}
 		conn.SetReadDeadline(time.Now().Add(maxQuiet))
-		if _, err := s.Read(nil); err != nil || !fetchesPiece(s.head[0]) || !e.tcp.Ample() {
+		if _, err := s.Read(nil); err != nil || !movesPiece(s.head[0]) || !e.tcp.Ample() {
 			return
 		}
 		conn.gather(func() {
@@ -170,6 +186,9 @@ func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimi
 			}
 			s.Close()
 		})
+		if s.left <= int64(pieceFrameBytes) {
+			io.Copy(io.Discard, s) // a piece that was refused, or is here already
+		}
 		s.StopReading()
 	}
 }

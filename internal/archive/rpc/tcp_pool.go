@@ -10,19 +10,19 @@ import (
 const (
 	// tcpPerConn TCP connections go with one QUIC connection. With BulkConns of those, that fills a host's share of a keeper's slots.
 	tcpPerConn = 3
-	// An endpoint tries TCP for fastFor after it has fetched fastPieces within fastSpan, which is 17 Mbps. Below that, QUIC takes a few percent of a core.
+	// An endpoint tries TCP for fastFor after it has moved fastPieces within fastSpan, which is 17 Mbps. Below that, QUIC takes a few percent of a core.
 	fastPieces, fastSpan, fastFor = 16, 2 * time.Second, 30 * time.Second
 )
 
-// fetchPace notices when an endpoint fetches pieces quickly. It is safe for concurrent use.
-type fetchPace struct {
+// piecePace notices when an endpoint moves pieces quickly. It is safe for concurrent use.
+type piecePace struct {
 	mu        sync.Mutex
 	count     int
 	since     time.Time
 	fastUntil time.Time
 }
 
-func (f *fetchPace) fetched(now time.Time) {
+func (f *piecePace) moved(now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if now.Sub(f.since) > fastSpan {
@@ -33,7 +33,7 @@ func (f *fetchPace) fetched(now time.Time) {
 	}
 }
 
-func (f *fetchPace) fast(now time.Time) bool {
+func (f *piecePace) fast(now time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return now.Before(f.fastUntil)

@@ -82,6 +82,14 @@ func newFetching(t *testing.T) *fetching {
 		}
 		return Piece{PieceRef: ref, Data: pieceOf(ref.Index)}.Stream(), nil
 	})
+	Put.Handle(mux, func(_ context.Context, _ Contact, s PieceStream) (None, error) {
+		if s.Index < 0 {
+			return None{}, store.ErrNotHeld
+		} else if p, err := s.Whole(); err != nil || !bytes.Equal(p.Data, pieceOf(s.Index)) {
+			return None{}, store.ErrDamaged
+		}
+		return None{}, nil
+	})
 	f := &fetching{t: t, serverTCP: newTestTCP(t)}
 	f.clientTCP = &testTCP{listener: f.serverTCP.listener}
 	_, f.server = endpointWith(t, identity.Key{1}, mux, f.serverTCP)
@@ -149,6 +157,27 @@ func TestPiecesComeWholeOverTCPAndAfterItFails(t *testing.T) {
 	}
 }
 
+func TestAPieceIsSentAgainFromItsStartAndARefusalKeepsItsReason(t *testing.T) {
+	t.Parallel()
+	f := newFetching(t)
+	f.fetchOverTCP(20)
+	put := func(index int) error {
+		_, err := Put.Call(t.Context(), f.client, f.server, Piece{PieceRef: PieceRef{Index: index}, Data: pieceOf(max(index, 0))}.Stream())
+		return err
+	}
+	before := f.clientTCP.received.Load()
+	if err := put(1); err != nil || f.clientTCP.received.Load() == before {
+		t.Errorf("the piece did not go over TCP: %v", err)
+	}
+	if err := put(-1); !errors.Is(err, store.ErrNotHeld) {
+		t.Errorf("a refusal gave %v", err)
+	}
+	f.serverTCP.narrow.Store(true)
+	if err := put(2); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestNoCallWaitsForAFilteredTCPPort(t *testing.T) {
 	t.Parallel()
 	f := newFetching(t)
@@ -163,14 +192,14 @@ func TestNoCallWaitsForAFilteredTCPPort(t *testing.T) {
 	}
 }
 
-func TestOnlyQuickFetchingTriesTCP(t *testing.T) {
+func TestOnlyQuickTransfersTryTCP(t *testing.T) {
 	t.Parallel()
 	for gap, want := range map[time.Duration]bool{fastSpan / fastPieces / 2: true, 2 * fastSpan / fastPieces: false} {
-		var pace fetchPace
+		var pace piecePace
 		now := time.Now()
 		for range 4 * fastPieces {
 			now = now.Add(gap)
-			pace.fetched(now)
+			pace.moved(now)
 		}
 		if pace.fast(now) != want || pace.fast(now.Add(fastFor)) {
 			t.Errorf("with a piece every %v, fast is %v", gap, !want)
