@@ -238,6 +238,17 @@ func TestTheArchivePageFindsPreviewsAndZipsTheFramesOfAMoment(t *testing.T) {
 	eventually(t, "the download", func() bool { frames, _ = zip.OpenReader(filepath.Join(downloads, "frames.zip")); return frames != nil })
 	defer frames.Close()
 	o.expectFiles(frames, map[string][]byte{"east/lights/3.fits": o.files["east/lights/3.fits"], "east/lights/4.fits": o.files["east/lights/4.fits"]})
+
+	p.visit(eval[string](p, "location.origin") + "/browse?lang=es&telescope=east")
+	p.waitText("zip", "Descargar los 7 ficheros")
+	p.waitText("as-of", "Lista completa a fecha de 20")
+	p.waitText("command-label", "Para descargar estos ficheros")
+	p.look("archive-spanish")
+	p.enter("within", "5s")
+	p.waitText("found", "el margen necesita una hora")
+	p.visit(eval[string](p, "location.origin") + "/keeper") // the choice holds on the next page
+	p.waitText("holding-detail", "Presta algo de disco")
+	p.look("keeper-spanish")
 }
 
 func TestTheConsolesMarkersAreMomentsOfTheArchive(t *testing.T) {

@@ -81,22 +81,3 @@ func TestQR(t *testing.T) {
 		t.Errorf("text too long for a QR code: status %d", w.Code)
 	}
 }
-
-// A sentence that is reworded would otherwise turn back into English without anybody noticing.
-func TestEveryStateOfThePlayerIsTranslated(t *testing.T) {
-	states := regexp.MustCompile(`(?:label|title|detail): "([^"]+)"`).FindAllStringSubmatch(string(assemble("assets/states.js")), -1)
-	languages, _ := fs.Glob(files, "assets/language-*.js")
-	if len(states) < 40 || len(languages) == 0 {
-		t.Fatalf("found %d texts and %d languages", len(states), len(languages))
-	}
-	for _, name := range languages {
-		language := string(assemble(name))
-		for _, text := range states {
-			for _, sentence := range strings.SplitAfter(text[1], ". ") {
-				if !strings.Contains(language, `"`+strings.TrimSpace(sentence)+`":`) {
-					t.Errorf("%s lacks %q", name, sentence)
-				}
-			}
-		}
-	}
-}

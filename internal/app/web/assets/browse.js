@@ -5,6 +5,7 @@ import { fill, find, make, say, show, write } from "./dom.js";
 import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
 import { bytes, count, plural, utc, withUtcTimes } from "./format.js";
 import { offer } from "./forms.js";
+import "./language.js";
 import { offerPreview } from "./preview.js";
 import "./replay.js";
 import { clearTicks, showSelection, tickBox } from "./selection.js";
@@ -37,13 +38,13 @@ const mark = (text, tone) => make("span", { "class": "mark", "data-tone": tone }
 
 /** @param {Item} item */
 function row(item) {
-  const link = make("a", { "href": item.url, "download": "", "title": `SHA-256 ${item.sha256}` }, item.name);
+  const link = make("a", { "href": item.url, "download": "", "title": `SHA-256 ${item.sha256}`, "translate": "no" }, item.name);
   const marks = [];
   if (item.available === false) marks.push(mark("Unavailable now", "degraded"));
   if (item.version) marks.push(mark(item.version, item.order_unknown ? "degraded" : "plain"));
   return make("tr", {},
     make("td", {}, tickBox(item), link, ...[...marks, ...offerPreview(item)].flatMap((one) => [" ", one])),
-    make("td", {}, item.telescope),
+    make("td", { translate: "no" }, item.telescope),
     make("td", {}, `${utc(item.time)}.${new Date(item.time).toISOString().slice(20, 23)}`),
     make("td", {}, bytes(item.size)));
 }
@@ -59,9 +60,8 @@ function showListing({ items, total, bytes: size, telescopes, may_be_short, cove
   previous.disabled = offset === 0;
   next.disabled = offset + PAGE_SIZE >= total;
   const none = String(filters) ? "No file matches." : "No telescope has added a file yet.";
-  const range = paged ? `${count(offset + 1)} to ${count(offset + items.length)} of ` : "";
-  const found = total ? range + plural(total, "file") : none;
-  if (may_be_short) say("found", `${total ? `${found}. ` : ""}Too few keepers answer to tell whether there are ${total ? "more" : "any"}.`, "notice");
+  const found = paged ? `${count(offset + 1)} to ${count(offset + items.length)} of ${count(total)} files` : total ? plural(total, "file") : none;
+  if (may_be_short) say("found", total ? `${found}. Too few keepers answer to tell whether there are more.` : "Too few keepers answer to tell whether there are any.", "notice");
   else say("found", found, "plain");
 
   const missing = items.filter((item) => item.available === false).length;
@@ -77,7 +77,7 @@ function showListing({ items, total, bytes: size, telescopes, may_be_short, cove
 function showFailure(error, filters) {
   if (String(filters) === String(shown?.filters)) {
     fill("files", shownItems.map((item) => row({ ...item, available: false })));
-    say("archive-notice", `The archive cannot be reached, so the files below cannot be fetched now. The page goes on trying. (${messageOf(error)})`, "critical");
+    say("archive-notice", `The archive cannot be reached, so the files below cannot be fetched now. The page goes on trying. The reason: ${messageOf(error)}`, "critical");
     return;
   }
   say("found", messageOf(error), "critical");
@@ -91,7 +91,8 @@ function showFailure(error, filters) {
 function showCommand() {
   const command = archiveLink && shown?.total ? fetchCommand(archiveLink, shown.filters) : "";
   offer("command", command);
-  write({ "command-label": `To fetch ${shown?.total === 1 ? "this file" : "these files"} into a folder named frames, paste this into ${SHELL}:` });
+  const what = shown?.total === 1 ? "this file" : "these files";
+  write({ "command-label": `To fetch ${what} into a folder named frames, paste this into ${SHELL}:` });
   show({ "command-offer": !!command });
 }
 
@@ -133,11 +134,10 @@ async function download(href, name) {
     /** @type {HTMLElement} */ (make("a", { href, download: "" })).click();
     status.remove();
   } catch (error) {
-    status.dataset.tone = "critical";
-    status.textContent = `${name} could not be downloaded: ${messageOf(error).replace(/\.?(\n[^]*)?$/, "")}. Try again later.`;
+    const why = messageOf(error).replace(/\.?(\n[^]*)?$/, "");
     const close = make("button", {}, "Close");
     close.addEventListener("click", () => fill("downloads", []));
-    find("downloads", HTMLElement).replaceChildren(status, close);
+    find("downloads", HTMLElement).replaceChildren(mark(`${name} could not be downloaded: ${why}. Try again later.`, "critical"), close);
   }
 }
 

@@ -4,6 +4,9 @@
 /** Puts the page's English into the reader's language. @type {(text: string) => string} */
 let translate = (text) => text;
 
+/** The attributes whose values people read or hear. */
+export const SPOKEN = ["aria-label", "alt", "placeholder"];
+
 /** From now on, all text is translated, except in elements marked translate="no". @param {typeof translate} translator */
 export function translateWith(translator) {
   translate = translator;
@@ -59,7 +62,7 @@ export function make(tag, attributes = {}, ...children) {
   const element = tag.startsWith("svg:")
     ? document.createElementNS("http://www.w3.org/2000/svg", tag.slice(4))
     : document.createElement(tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, SPOKEN.includes(name) ? translate(String(value)) : String(value));
   element.append(...children.map((child) => (typeof child === "string" && attributes.translate !== "no" ? translate(child) : child)));
   return element;
 }

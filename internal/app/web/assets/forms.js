@@ -1,7 +1,7 @@
 // Forms that call umbra, and fields that people copy from.
 
 import { messageOf } from "./api.js";
-import { find, say } from "./dom.js";
+import { find, make, say } from "./dom.js";
 
 /**
  * Runs act when the form is submitted, and shows its answer or its error in
@@ -78,7 +78,7 @@ for (const button of document.querySelectorAll("button[data-copy]")) {
       return;
     }
     await navigator.clipboard.writeText(field.value);
-    button.textContent = "Copied";
-    setTimeout(() => (button.textContent = "Copy"), 1500);
+    button.replaceChildren(make("span", {}, "Copied"));
+    setTimeout(() => button.replaceChildren(make("span", {}, "Copy")), 1500);
   });
 }

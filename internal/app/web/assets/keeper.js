@@ -4,6 +4,7 @@ import { followStatus } from "./api.js";
 import { find, say, show, write } from "./dom.js";
 import { bytes, count } from "./format.js";
 import { offer, onConfirm } from "./forms.js";
+import "./language.js";
 import { control, showSettings, token } from "./settings.js";
 import { showWarnings } from "./warnings.js";
 

@@ -1,23 +1,39 @@
-// Shows the viewer's page in the browser's language. The page is written in English, and each other language is
-// one file that maps English sentences to its own. In those, {} stands for a part that varies, such as a number.
+// Shows every page but the operator's console in the browser's language. The pages are written in English, and each other
+// language is one file that maps English sentences to its own. In those, {} stands for a part that varies and is translated
+// in turn, such as "3 minutes", and {name} for one that stays as it is, such as a file's name.
 // A sentence that a file lacks stays in English.
 
-import { translateWith, write } from "./dom.js";
+import { SPOKEN, translateWith, write } from "./dom.js";
 
 /** @type {Record<string, (() => Promise<{credit: string, sentences: Record<string, string>}>) | undefined>} */
 const LANGUAGES = {
   es: () => import("./language-es.js"),
 };
 
-const wanted = [new URLSearchParams(location.search).get("lang") ?? "", ...navigator.languages].map((tag) => tag.split("-")[0].toLowerCase());
+/** The language that an address of this tab has asked for, so that it holds on the next page too. */
+function chosen() {
+  const asked = new URLSearchParams(location.search).get("lang");
+  try {
+    if (asked) sessionStorage.setItem("umbra-language", asked);
+    return sessionStorage.getItem("umbra-language");
+  } catch {
+    return asked; // the browser denies storage to a page in another site's frame
+  }
+}
+
+const wanted = [chosen() ?? "", ...navigator.languages].map((tag) => tag.split("-")[0].toLowerCase());
 const code = wanted.find((tag) => tag === "en" || Object.hasOwn(LANGUAGES, tag)) ?? "en";
 const language = await LANGUAGES[code]?.().catch(() => undefined);
 
+const PART = /\{(?:name)?\}/g;
 const sentences = new Map(Object.entries(language?.sentences ?? {}));
-const patterns = [...sentences].filter(([english]) => english.includes("{}")).map(([english, own]) => ({
-  english: new RegExp(`^${english.split("{}").map((part) => part.replace(/[^\w ]/g, "\\$&")).join("(.+)")}$`),
-  own,
-}));
+// The pattern with the most fixed text is tried first.
+const patterns = [...sentences].filter(([english]) => english.match(PART))
+  .sort(([a], [b]) => b.replace(PART, "").length - a.replace(PART, "").length)
+  .map(([english, own]) => ({
+    english: new RegExp(`^${english.split(PART).map((text) => text.replace(/[^\w ]/g, "\\$&")).join("(.+?)")}$`),
+    own,
+  }));
 
 /** @param {string} sentence @returns {string} */
 function translateSentence(sentence) {
@@ -25,19 +41,24 @@ function translateSentence(sentence) {
   if (known) return known;
   for (const { english, own } of patterns) {
     const parts = english.exec(sentence)?.slice(1);
-    if (parts) return own.replaceAll("{}", () => translateSentence(parts.shift() ?? ""));
+    if (parts) return own.replace(PART, (part) => (part === "{}" ? translateSentence : String)(parts.shift() ?? ""));
   }
-  return sentence;
+  return sentence.endsWith(".") ? `${translateSentence(sentence.slice(0, -1))}.` : sentence;
 }
 
 /** @param {string} text one or more sentences */
-export const translate = (text) => (language ? text.replace(/\S.*?(?:[.?](?= )|(?=\s*$))/gs, translateSentence) : text);
+export const translate = (text) => (language ? text.replace(/\S.*?(?:[.?](?= )|(?=\s*$)|(?=\n))/gs, translateSentence) : text);
 
 if (language) {
   document.documentElement.lang = code;
-  const walker = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT);
-  while (walker.nextNode()) walker.currentNode.nodeValue = translate(walker.currentNode.nodeValue ?? "");
-  for (const element of document.querySelectorAll("[aria-label]")) element.setAttribute("aria-label", translate(element.getAttribute("aria-label") ?? ""));
+  const walker = document.createTreeWalker(document.documentElement, NodeFilter.SHOW_TEXT);
+  while (walker.nextNode()) {
+    const text = walker.currentNode;
+    if (!text.parentElement?.closest("[translate=no], script, style")) text.nodeValue = translate(text.nodeValue ?? "");
+  }
+  for (const name of SPOKEN) {
+    for (const element of document.querySelectorAll(`[${name}]`)) element.setAttribute(name, translate(element.getAttribute(name) ?? ""));
+  }
   write({ translated: language.credit });
   translateWith(translate);
 }

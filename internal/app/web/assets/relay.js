@@ -3,6 +3,7 @@
 import { followStatus } from "./api.js";
 import { say, show, write } from "./dom.js";
 import { count, mbps, plural } from "./format.js";
+import "./language.js";
 import { showSettings, token } from "./settings.js";
 import { showWarnings } from "./warnings.js";
 

@@ -36,8 +36,8 @@ async function findShow() {
     /** @type {Listing} */
     const { items: [first], total, may_be_short, coverage } = await request("/archive/items?stream=1&limit=1");
     if (first) {
-      const doubt = may_be_short ? " Too few keepers answer to tell whether there is more." : "";
-      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC.${doubt}`, "show-as-of": withUtcTimes(coverage) });
+      const doubt = may_be_short ? "Too few keepers answer to tell whether there is more." : "";
+      write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim(), "show-as-of": withUtcTimes(coverage) });
       return reachedMs ? play() : show({ play: true });
     }
     write({ "show-detail": "Nothing of the show has been archived yet." });

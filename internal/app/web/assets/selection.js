@@ -1,7 +1,7 @@
 // Offers the ticked files of the archive's list, or else all that match, as one ZIP file.
 
 import { find, make, show, write } from "./dom.js";
-import { bytes, plural } from "./format.js";
+import { bytes, count, plural } from "./format.js";
 
 /** Their hashes must fit in one address. */
 const MAX_TICKED = 150;
@@ -24,9 +24,10 @@ export function showSelection(filters, total, size) {
   for (const sha256 of ticked.keys()) query.append("item", sha256);
   const what = ticked.size
     ? `${plural(ticked.size, "ticked file")} (${bytes([...ticked.values()].reduce((a, b) => a + b))})`
-    : `${total > 1 ? "all " : ""}${plural(total, "file")} (${bytes(size)})`;
+    : `${total > 1 ? `all ${count(total)} files` : plural(total, "file")} (${bytes(size)})`;
   find("zip", HTMLAnchorElement).href = `/archive/selection.zip?${query}`;
-  write({ zip: `Download ${what} as a ZIP file${ticked.size === MAX_TICKED ? ". For more, use the filters." : ""}` });
+  const offer = `Download ${what} as a ZIP file`;
+  write({ zip: ticked.size === MAX_TICKED ? `${offer}. For more, use the filters.` : offer });
   show({ "zip-offer": total > 0, "untick": ticked.size > 0 });
 }
 

@@ -100,7 +100,10 @@ async function replay() {
 }
 
 document.documentElement.classList.toggle("embedded", self !== top);
-if (replaying) Object.assign(find("other-view", HTMLAnchorElement), { href: location.pathname, textContent: "Live" });
+if (replaying) {
+  find("other-view", HTMLAnchorElement).href = location.pathname;
+  write({ "other-view": "Live" });
+}
 offer("link", broadcast.link);
 offer("address", location.href);
 keepAwake(video);
