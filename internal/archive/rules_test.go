@@ -12,7 +12,7 @@ import (
 
 // unsimulated are the files that the simulator never runs, or that wait only
 // for work on other cores.
-var unsimulated = []string{"rpc/quic.go", "catalogue/decode.go", "catalogue/index_shares.go", "client/reader.go"}
+var unsimulated = []string{"rpc/quic.go", "rpc/tcp", "catalogue/decode.go", "catalogue/index_shares.go", "client/reader.go"}
 
 var instead = map[string]string{
 	"time.Now": "Now", "time.Since": "Since", "time.Until": "Now", "time.Sleep": "Sleep", "wait.For": "Sleep",

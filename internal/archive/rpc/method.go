@@ -55,7 +55,7 @@ func (m Method[Request, Reply]) call(ctx context.Context, e *Endpoint, to Contac
 	if rewind := rewinder(request); l.tcp != nil && movesPiece(m.id) && rewind != nil {
 		defer func() {
 			if err == nil {
-				e.pace.moved(time.Now())
+				e.pace.moved(e.Env.Now())
 			}
 		}()
 		if s := l.tcp.open(ctx); s != nil {
