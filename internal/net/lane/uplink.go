@@ -43,6 +43,8 @@ type Uplink struct {
 	Ample bool
 	// Needed says that the broadcast is short of room, so the capacity grows back as fast as a declared rate.
 	Needed bool
+	// NoRoom says that the broadcast has no free place, so the peer gives way to another upload only if it is sure of that.
+	NoRoom bool
 	// Starved says that the capacity is too low for the children to keep up.
 	Starved bool
 
@@ -51,6 +53,7 @@ type Uplink struct {
 	probedAt           unit.Instant
 	cutAt, healAt      unit.Instant
 	yieldUntil         unit.Instant // zero unless it is giving way to another upload
+	unsure             bool         // the other transfer may be in a child's home
 	pacer              pacer
 
 	// What the last look at the paths found, and when the next may be.
@@ -124,10 +127,12 @@ func (u *Uplink) Congested(now unit.Instant, delivered, stream unit.Rate) bool {
 }
 
 // yield gives most of the line to somebody else's upload.
-func (u *Uplink) yield(now unit.Instant) bool {
-	u.yieldUntil, u.Ample = now.Add(yieldFor), false
-	return true
+func (u *Uplink) yield(now unit.Instant, sure bool) {
+	u.yieldUntil, u.unsure, u.Ample = now.Add(yieldFor), !sure, false
 }
+
+// Unsure reports whether the peer is yielding to an upload that it only suspects. It feeds its children until they have other places.
+func (u *Uplink) Unsure() bool { return u.unsure }
 
 // Yielding reports whether the peer is leaving its line to another upload, which measuring would disturb.
 func (u *Uplink) Yielding() bool { return u.yieldUntil != 0 }
@@ -150,8 +155,8 @@ func (u *Uplink) Drain(now unit.Instant, queue time.Duration) {
 
 // Heal lets a reduced capacity grow back.
 func (u *Uplink) Heal(now unit.Instant) {
-	if now >= u.yieldUntil {
-		u.yieldUntil = 0
+	if now >= u.yieldUntil || u.unsure && u.NoRoom {
+		u.yieldUntil, u.unsure = 0, false
 	}
 	eager := u.declared && u.Starved
 	if eager && u.step == 0 {
@@ -173,7 +178,7 @@ func (u *Uplink) Heal(now unit.Instant) {
 // Charge counts bytes that have been sent.
 func (u *Uplink) Charge(now unit.Instant, bytes int) {
 	r := u.Capacity()
-	if now < u.yieldUntil.Add(leaveWithin-yieldFor) {
+	if u.unsure || now < u.yieldUntil.Add(leaveWithin-yieldFor) {
 		r = u.Capped(u.capacity)
 	}
 	if r > 0 {

@@ -20,7 +20,7 @@ const (
 	levelStep   = 25 * time.Millisecond
 	levelMemory = 1024
 	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to usualCrowding for
-	// each path. One path gives at most mostCrowding, because it cannot show where the queue is.
+	// each path. One path gives at most mostCrowding, because it cannot show where the queue is. That much makes it likely.
 	enoughCrowding = 18
 	usualCrowding  = 4
 	mostCrowding   = 10
@@ -78,7 +78,7 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		if now.Sub(u.probedAt) < cutShowsIn {
 			reporter.crowding = 0 // probes overflow a short queue too
 		}
-		if reporter.crowding <= 0 || u.declared || u.Yielding() || !crowded(all) {
+		if reporter.crowding <= 0 || u.declared || u.Yielding() && !u.unsure {
 			return false, false
 		}
 		return u.onCrowding(now, all, stream)
@@ -96,12 +96,22 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 
 // onCrowding gives way to another upload, unless the peer's own load is enough to fill the queue. It then cuts that, and gathers new evidence.
 func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.Rate) (lowered, congested bool) {
+	likely, sure := crowded(now, all)
+	if !likely || !sure && (u.Yielding() || u.NoRoom) {
+		return false, false
+	}
 	var load unit.Rate
 	for p := range all {
-		load, p.crowding = load+p.delivered, 0
+		if load += p.delivered; sure {
+			p.crowding = 0
+		}
 	}
 	if load < u.measured.Times(fillsQueue) {
-		return u.yield(now), false
+		u.yield(now, sure)
+		return true, false
+	}
+	if !sure {
+		return false, false
 	}
 	congested = u.Congested(now, load, stream)
 	return congested, congested
@@ -125,14 +135,34 @@ func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Du
 	u.judgeAt = now.Add(time.Duration(heard) * judgePause)
 }
 
-// crowded reports whether the paths have a short, full queue in common.
-func crowded(all iter.Seq[*Path]) bool {
-	var paths, witnesses int
-	var sum crowding
+// crowded reports whether the paths show a short, full queue, and whether that is sure to be in the uplink. It may be in
+// the child's own home if there is one child, or if its downlink has been full. A strained path shows nothing either way.
+func crowded(now unit.Instant, all iter.Seq[*Path]) (likely, sure bool) {
+	var every, wide votes
 	for p := range all {
-		if paths++; p.crowding > 0 && !p.narrow {
-			witnesses, sum = witnesses+1, sum+p.crowding
+		if p.Strained(now) {
+			continue
+		}
+		if every.add(p.crowding); !p.narrow {
+			wide.add(p.crowding)
 		}
 	}
-	return 4*witnesses >= 3*paths && sum >= max(enoughCrowding, crowding(usualCrowding*paths))
+	sure = wide.reach(enoughCrowding)
+	return sure || every.reach(mostCrowding), sure
+}
+
+// votes adds up the crowding on some paths.
+type votes struct {
+	paths, witnesses int
+	sum              crowding
+}
+
+func (v *votes) add(c crowding) {
+	if v.paths++; c > 0 {
+		v.witnesses, v.sum = v.witnesses+1, v.sum+c
+	}
+}
+
+func (v *votes) reach(enough crowding) bool {
+	return 4*v.witnesses >= 3*v.paths && v.sum >= max(enough, crowding(usualCrowding*v.paths))
 }

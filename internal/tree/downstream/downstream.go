@@ -175,6 +175,7 @@ func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
+	n.Uplink.NoRoom = n.Bulletins.Newest.Room == 0
 	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0
 	n.Uplink.Heal(now)
 	if !n.Position.IsRoot() {

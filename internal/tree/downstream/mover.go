@@ -70,6 +70,14 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.followUp(now, ch)
 	}
 	cs.noteBacklog(now)
+	if mv.node.Uplink.Unsure() {
+		for _, ch := range cs.list {
+			if !ch.leaving() {
+				mv.dismiss(now, ch, false, nil)
+			}
+		}
+		return
+	}
 	for cs.Staying() > cs.mostKept(now) {
 		mv.dismiss(now, cs.firstToGo(func(*child) bool { return true }), true, nil)
 	}
