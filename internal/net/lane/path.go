@@ -56,13 +56,15 @@ type Path struct {
 	got, lost uint32 // the child's counts when lossy was last judged
 	// overloaded says that more is being sent than gets through. A queue that merely stands may be somebody else's.
 	overloaded bool
-	crowding   crowding
-	sizing     sizing
+	// othersQueue says that the stream is not the cause of any queue, because the path is wide enough for it and loses little.
+	othersQueue bool
+	crowding    crowding
+	sizing      sizing
 	// bytes and span are what arrived lately and over how long, with older intervals counting less.
 	bytes, span float64
 	usualQueue  time.Duration
 
-	wideEnough bool      // it has carried the whole stream
+	wideEnough bool      // it has carried the whole stream, or sending less has been shown not to help
 	carried    unit.Rate // what arrived while the path was last strained
 	limit      unit.Rate // zero while nothing has shown one
 	growth     float64   // the share by which the limit last rose
@@ -102,7 +104,6 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	kept := math.Exp(-interval.Seconds() / rateMemory.Seconds())
 	p.delivered = unit.RateOf(int(bytes), interval)
 	p.bytes, p.span = p.bytes*kept+float64(bytes), p.span*kept+interval.Seconds()
-	p.wideEnough = p.wideEnough || p.arriving() >= stream
 
 	// On a slow path it takes several intervals to make a sample.
 	if got, lost := f.Got-p.got, f.Lost-p.lost; got+lost >= strainSample {
@@ -113,12 +114,20 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	policed := p.lossy && f.Queue <= StrainQueue
 	p.overloaded = p.lossy && (!policed || now < p.sizing.carefulUntil) || f.Queue > max(StrainQueue, p.usualQueue+growingBy)
 	p.usualQueue = f.Queue + time.Duration(kept*float64(p.usualQueue-f.Queue))
+	p.wideEnough = p.wideEnough || p.arriving() >= stream || p.outlastsTrickle(now, f, stream)
+	p.othersQueue = p.wideEnough && !p.lossy
 	if policed {
 		p.sizing.carefulUntil = now.Add(carefulFor)
 	}
 	if !p.strained {
 		p.crowding.note(&p.last, f)
 	}
+}
+
+// outlastsTrickle reports whether the queue does not fall although only a trickle is sent, all of which arrives.
+func (p *Path) outlastsTrickle(now unit.Instant, f *wire.Feedback, stream unit.Rate) bool {
+	trickle := p.limit != 0 && p.limit <= stream.Times(1.2*leastSpeed) && now >= p.holdUntil
+	return trickle && !p.lossy && p.arriving() >= p.limit.Times(0.9) && f.Queue > StrainQueue && f.Queue >= p.usualQueue
 }
 
 func (p *Path) arriving() unit.Rate {
@@ -130,30 +139,27 @@ func (p *Path) Strained(now unit.Instant) bool {
 	return p.strained && now.Sub(p.lastAt) < judgementLasts
 }
 
-// Slow lowers the rate to this child to just under what it has been getting. The first cut leaves it the whole stream, as one
-// bad interval may be chance. So does any cut for delay on a path that has carried the stream: that queue is somebody else's.
-// Such a path is sent at most twice what arrives, in case it has become narrow since.
+// Slow lowers the rate to this child to just under what it has been getting. The first cut leaves it the whole stream, as one bad
+// interval may be chance. So does somebody else's queue, but at most twice what arrives, in case the path has become narrow since.
 func (p *Path) Slow(stream unit.Rate) {
 	if p.lastAt < p.holdUntil {
 		return
 	}
-	// A queue that does not fall while a trickle is sent, all of which arrives, is somebody else's too.
-	if p.limit != 0 && p.limit <= stream.Times(1.2*leastSpeed) && !p.lossy && p.arriving() >= p.limit.Times(0.9) && p.last.Queue >= p.usualQueue {
-		p.wideEnough = true
+	p.holdUntil = p.lastAt.Add(cutShowsIn)
+	least := stream.Times(wholeSpeed)
+	switch {
+	case p.limit == 0:
+	case p.othersQueue:
+		least = max(min(least, 2*p.arriving()), stream.Times(leastSpeed))
+	default:
+		least = stream.Times(leastSpeed)
 	}
-	if p.limit != 0 && p.wideEnough && !p.lossy && (p.last.Queue-p.usualQueue).Abs() < growingBy {
+	if p.limit != 0 && p.othersQueue && (p.last.Queue-p.usualQueue).Abs() < growingBy {
 		// The queue stands still, so the child may catch up a little faster.
-		p.holdUntil = p.lastAt.Add(cutShowsIn)
-		p.limit = max(min(p.limit.Times(1+firstGrowth), p.arriving().Times(catchUpSpeed)), min(stream.Times(wholeSpeed), 2*p.arriving()))
+		p.limit = max(min(p.limit.Times(1+firstGrowth), p.arriving().Times(catchUpSpeed)), least)
 		return
 	}
-	least := stream.Times(leastSpeed)
-	if p.limit == 0 {
-		least = stream.Times(wholeSpeed)
-	} else if p.wideEnough && !p.lossy {
-		least = max(least, min(stream.Times(wholeSpeed), 2*p.arriving()))
-	}
-	p.holdUntil, p.growth, p.carried = p.lastAt.Add(cutShowsIn), 0, max(p.arriving(), least)
+	p.growth, p.carried = 0, max(p.arriving(), least)
 	p.limit = max(p.carried.Times(min(drainShare, 1-p.last.Queue.Seconds()/drainTime.Seconds())), p.limit/2, least)
 }
 
