@@ -121,7 +121,7 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 	t.Parallel()
 	for want, rates := range map[tree.WaitCause]struct{ source, download unit.Rate }{
 		upstream.ForSource:   {8 * streamRate, 100 * streamRate},
-		upstream.ForDownload: {streamRate, streamRate / 4}, // with a third, it plays some of the chunks
+		upstream.ForDownload: {streamRate, streamRate / 4},
 	} {
 		w := newInternet(t)
 		w.broadcast(10, rates.source, nil)
@@ -134,6 +134,28 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 			}
 		})
 		w.expectPeople("while it cannot play", wire.People{Queued: 1})
+	}
+}
+
+// Such a line lets a chunk through now and then. Whenever the viewer is not live, it says why.
+func TestAViewerWithAPartOfTheRateSaysThatItsDownloadIsTooSlow(t *testing.T) {
+	t.Parallel()
+	for _, download := range []unit.Rate{streamRate / 3, streamRate / 2, streamRate.Times(0.7)} {
+		w := newInternet(t)
+		w.broadcast(10, streamRate, nil)
+		m := w.add(hasIPv4, leafUpload)
+		m.Node = &slowLine{Node: tree.NewViewer(w.now, tree.ViewerConfig{Config: m.config}, m), rate: download}
+		w.broadcast(6, streamRate, nil)
+		var told bool
+		w.broadcast(30, streamRate, func() {
+			s := m.Status(w.now)
+			if told = told || s.State != playout.Live; s.State != playout.Live && s.WaitingFor != upstream.ForDownload {
+				t.Fatalf("with %v, the viewer is %v and waits for %q", download, s.State, s.WaitingFor)
+			}
+		})
+		if !told {
+			t.Errorf("with %v, the viewer was never told", download)
+		}
 	}
 }
 

@@ -68,3 +68,8 @@ func (s *shortfall) proven() bool {
 
 // short reports whether the stream has come too slowly for a while, whoever is to blame.
 func (s *shortfall) short(now unit.Instant) bool { return now.Sub(s.enoughAt) > tuning.DownlinkFullFor }
+
+// outpaced reports whether it is still coming too slowly, from a sender that has plenty to send.
+func (s *shortfall) outpaced(now unit.Instant) bool {
+	return s.short(now) && now.Sub(s.backlogAt) < tuning.LevelFor
+}

@@ -44,6 +44,8 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ForDownload
 	case u.player.State() == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
 		return ForRoom // its questions are answered, and there is no place
+	case u.player.State() == playout.Behind && u.shortfall.outpaced(now) && (u.node.Bulletins.Newest.Room > 0 || u.node.Position.Depth() == 1):
+		return ForDownload // there may be too few senders to prove it, but it has the best parent or could have had another
 	case u.player.State() != playout.Queued:
 		return ""
 	case u.parent.link == nil && u.asker.queued:
