@@ -54,6 +54,37 @@ func TestARelayGivesWayToAnUploadOnAnyQueue(t *testing.T) {
 	}
 }
 
+func TestARelayWithOneChildGivesWayOnlyIfTheChildHasAnotherPlace(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	// The early viewers fill the origin, so the phone goes to the relay. Then they leave.
+	s, err := scenario.Parse([]byte(`seed = 1
+duration_s = 90
+stream = { mbps = 2, size_jitter = 0.15 }
+origin = { upload_mbps = 20 }
+network = { rtt_ms = 40, queue_ms = 1000 }
+fault = [{ at_s = 15, do = "quit", who = "crowd:early", share = 1 }, { at_s = 20, do = "compete", who = "crowd:relay" }]
+crowd = [
+  { name = "relay", count = 1, arrive_s = 1, upload = [{ share = 1, mbps = 10 }], codel = true },
+  { name = "early", count = 5, arrive_s = 3, upload = [{ share = 1, mbps = 0.1 }] },
+  { name = "phone", count = 1, arrive_s = 8, upload = [{ share = 1, mbps = 0.1 }] },
+]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := play(t, s, Options{Workers: 1}); rivalShare(r) < 0.7 || r.Lost > 0 {
+		t.Errorf("the upload got %.2f of the line, and %d chunks were lost", rivalShare(r), r.Lost)
+	}
+	const upload = `fault = [{ at_s = 15, do = "compete", who = "crowd:relay" }]`
+	if r := oneLine(t, upload, "codel = true", "count = 1"); r.Lost > 0 {
+		t.Errorf("with no other place, %d chunks were lost", r.Lost)
+	}
+	const download = `fault = [{ at_s = 15, do = "download", who = "crowd:phones" }]`
+	if r := oneLine(t, download, "", "count = 1\ndownload_mbps = 20\nqueue_ms = 40"); r.Lost > 0 {
+		t.Errorf("beside a download in the child's own home, %d chunks were lost", r.Lost)
+	}
+}
+
 func TestARelayHoldsItsOwnWhenNobodyElseUploads(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)
