@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 type walled struct {
 	net.PacketConn
 	beyond *sync.Map
-	delay  time.Duration
+	delay  func() time.Duration
 }
 
 func (w walled) ReadFrom(p []byte) (int, net.Addr, error) {
@@ -35,7 +36,7 @@ func (w walled) ReadFrom(p []byte) (int, net.Addr, error) {
 
 func (w walled) WriteTo(p []byte, to net.Addr) (int, error) {
 	data := append([]byte{}, p...)
-	time.AfterFunc(w.delay, func() { w.PacketConn.WriteTo(data, to) })
+	time.AfterFunc(w.delay(), func() { w.PacketConn.WriteTo(data, to) })
 	return len(p), nil
 }
 
@@ -55,10 +56,13 @@ func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
 	const many = 33 // more than a client learns from its first answer
 	a := adder{newSlowSwarm(t), t.TempDir() + "/receipt"}
 	var nearSide, farSide sync.Map
+	var longLine atomic.Int64
+	nearDelay := func() time.Duration { return time.Duration(longLine.Load()) }
+	farDelay := func() time.Duration { return nearDelay()*3/2 + 20*time.Millisecond }
 	for range 3 {
 		a.addKeeper(func(h *host) {
 			h.cfg.Tick = slowTick
-			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &nearSide, 20 * time.Millisecond} }
+			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &nearSide, farDelay} }
 		})
 	}
 	far, dir := a.keepers, t.TempDir()
@@ -66,7 +70,7 @@ func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
 	for range many {
 		a.addKeeper(func(h *host) {
 			h.cfg.KeepBytes, h.cfg.Tick = 1<<20, slowTick
-			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &farSide, 0} }
+			h.wrap = func(c net.PacketConn) net.PacketConn { return walled{c, &farSide, nearDelay} }
 		})
 	}
 	near := a.keepers[len(far):]
@@ -89,11 +93,15 @@ func TestANameGivesTheCorrectionThatOnlyTheLinksOtherKeepersHave(t *testing.T) {
 	a.origin.stop()
 	a.await("the near side has forgotten the far one", func() bool { return near[0].peer.Status().Keepers == many })
 	time.Sleep(12 * slowTick) // and has heard no news for long
-	caller, err := archive.Dial(t.Context(), link, nil, "")
-	must(t, err)
-	defer caller.Close()
-	items, err := client.List(t.Context(), caller, catalogue.Filter{Wanted: []string{frame}})
-	if must(t, err); fmt.Sprintf("%x", items[0].Hash) != right.SHA256 || items[1].Hash != sha256.Sum256([]byte("wrong")) {
-		t.Errorf("it gave %d versions, and not the correction first", len(items))
+	// On a satellite line, finding the first version takes all the time that a search usually has.
+	for _, delay := range []time.Duration{0, 600 * time.Millisecond} {
+		longLine.Store(int64(delay))
+		caller, err := archive.Dial(t.Context(), link, nil, "")
+		must(t, err)
+		defer caller.Close()
+		items, err := client.List(t.Context(), caller, catalogue.Filter{Wanted: []string{frame}})
+		if must(t, err); fmt.Sprintf("%x", items[0].Hash) != right.SHA256 || items[1].Hash != sha256.Sum256([]byte("wrong")) {
+			t.Errorf("with a delay of %v it gave %d versions, and not the correction first", delay, len(items))
+		}
 	}
 }

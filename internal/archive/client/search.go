@@ -34,11 +34,12 @@ type page struct {
 
 type search struct {
 	*Remote
-	filter  catalogue.Filter
-	matcher *catalogue.Matcher
-	began   time.Time
-	use     func(catalogue.Signed, []catalogue.Item)
-	heard   map[rpc.Contact]*placement.Keeper // those that answered queryAllKeepers
+	filter    catalogue.Filter
+	matcher   *catalogue.Matcher
+	began     time.Time
+	firstTook time.Duration // to read the first keepers
+	use       func(catalogue.Signed, []catalogue.Item)
+	heard     map[rpc.Contact]*placement.Keeper // those that answered queryAllKeepers
 	// While the origin archives, each round of questions brings newer checkpoints.
 	// So the search keeps to those of its first round, and ends once it has their entries.
 	checkpoints catalogue.Checkpoints
@@ -114,6 +115,7 @@ func (s *search) run(ctx context.Context) error {
 	if err := s.pages(ctx, s.reached); err != nil {
 		return err
 	}
+	s.firstTook = task.Since(ctx, s.began)
 	defer s.preferSynced()
 	if s.keepersSuffice(ctx, probe) {
 		return nil

@@ -15,7 +15,8 @@ import (
 // cut off from the rest, and so may know of no newer entries. It reports whether that has proved to be so.
 func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 	// Dead addresses are common in an old link. They may cost a search its first seconds, once a minute.
-	patience := max(hedgeAfter/2, namedTimeout-task.Since(ctx, s.began))
+	// On a long line or a busy computer, they get a few times as long as the first keepers needed.
+	patience := max(hedgeAfter/2, namedTimeout-task.Since(ctx, s.began), min(3*s.firstTook, rpc.HandshakeTimeout))
 	if s.originHeard {
 		patience = hedgeAfter / 2
 	}
