@@ -227,15 +227,14 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 // ackLife is how long an ack counts without being asked for again. In a longer time a keeper can restart on an old disk.
 const ackLife = 2 * time.Second
 
-// stillHolding returns those of each shelf's holders that acknowledge it again.
+// stillHolding returns those of each shelf's holders that acknowledge it again. It does not
+// ask any that failed to take the entry, because the others' acks would grow stale while it waited.
 func (r *Registrar) stillHolding(ctx context.Context, e *catalogue.Entry, holders [][]*placement.Keeper) [][]*placement.Keeper {
-	again := r.collect(ctx, e)
-	for i := range again {
-		again[i] = placement.Only(again[i], func(k *placement.Keeper) bool {
-			return slices.ContainsFunc(holders[i], func(h *placement.Keeper) bool { return h.Key == k.Key })
-		})
+	shelves := slices.Clone(e.Shelves)
+	for i := range shelves {
+		shelves[i].Holders = asHolders(holders[i])
 	}
-	return again
+	return r.collect(ctx, &catalogue.Entry{Shelves: shelves})
 }
 
 func hasQuorum(holders [][]*placement.Keeper) bool {
