@@ -71,7 +71,8 @@ func (t *timekeeper) advance(now unit.Instant) unit.Instant {
 		return n.Stamps.Due()
 	}
 	if tip := n.Store.Tip(); tip != nil && t.route != (timeRoute{parent, tip.Run}) {
-		if t.route = (timeRoute{parent, tip.Run}); t.misses > 0 {
+		// A viewer that plays a new run by the last one's clock may be saying that it is behind, so it cannot wait.
+		if t.route = (timeRoute{parent, tip.Run}); t.misses > 0 && u.player.Admitted() && !t.agrees() {
 			t.misses, t.askedAt = 0, 0
 		}
 	}
