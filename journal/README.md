@@ -10,6 +10,7 @@ describes the product as it is today.
 - [The baseline that umbra is measured against](baseline.md)
 - [What breaks first at a million viewers](a-million.md)
 - [The figures of the first release](first-release-figures.md)
+- [Protocol 3 beside the last release and the baseline](release-comparison.md)
 
 ## Encoders, players and pages
 
@@ -28,6 +29,7 @@ describes the product as it is today.
 
 - [Sending a chunk in signed slices](slices.md), and [how large a slice should be](slice-size.md)
 - [Never using a chunk number twice](numbers.md)
+- [Why viewers said "behind" when they were not, and "live" when they were behind](stale-states.md)
 - [When a backup origin takes over](takeover.md)
 - [Paced UDP with repeats on request](transport.md)
 - [A Noise handshake in place of QUIC](handshake.md)
@@ -75,6 +77,8 @@ describes the product as it is today.
 - [Telling which files can be fetched](archive-availability.md)
 - [Which version of a name is the newest](version-order.md)
 - [Saying "archived" and "newest" only of what was checked](archive-checked-now.md)
+- [Acks that grow stale before an item is announced](archive-stale-acks.md)
+- [Replacing a damaged copy from its own sound pieces](archive-sound-pieces.md)
 - [Adding beside a live feed](station-yield.md)
 - [The replay with almost no upload](replay-narrow.md)
 - [Queries over a million files](archive-queries.md)

@@ -61,9 +61,27 @@ Cutting a little first, and giving way only if the losses go on, was meant to sp
 
 Ignoring a lane for 45 s after a stall hid one upload in ten, because an upload's first spike looks like one. Three seconds are enough.
 
+## One child, and children that cannot tell
+
+One path cannot show whether the queue is in the relay's home or the child's. Traces of `short-queues` showed two more relays that never gave way.
+One had a child beside a download, whose path gathers no evidence. The other had children that had once found their downlinks full. Both counted as votes against.
+
+Such paths now abstain. If the evidence is too little to be sure, the relay takes no new child, and asks its children to move only to free places.
+It goes on feeding them at full pace meanwhile, and takes children again as soon as the broadcast has no room. So a mistake costs no chunk.
+
+| Design | Runs of `short-queues` in which both uploads got 70% | Times that slow, lossy relays gave way to nobody, in 12 runs |
+| --- | --- | --- |
+| Only a sure verdict | 8 of 16 | |
+| Unsure at a sum of 18, and not while any class is short of room | 18 of 24 | |
+| **Unsure at 10** | 24 of 24 | 2 |
+| At 8 | 23 of 24 | 9 |
+| At 6 | 23 of 24 | 14 |
+
+On seeds 1 to 64 the chosen design reached 70% in 61 runs, where the first did in 34. The worst share rose from 26 to 65%.
+
 ## What is not solved
 
-- A relay with one child cannot tell its uplink from that child's downlink, and does not give way. On 5 Mbps the upload then gets half.
+- A relay with one child goes on feeding it if there is no other place. On 10 Mbps with CoDel the upload then gets about 63%.
 - An upload that is there before the children come takes longer to notice. Over the first minute it got 53 to 74%.
 - A line with a queue under 60 ms that sags by a quarter looks like an upload. The relay then sheds all its children and not just one.
 - The children of a relay that gives way lose the stream if there is no other place for them.
