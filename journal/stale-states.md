@@ -15,7 +15,7 @@ origin yet. By the time the stream came, its pause between requests had grown to
 | Take a new run's first slice to be no older than the last run's newest | Not built. With two origins that is false, and old video would pass for live. |
 | Hold the picture until the time is known | Not built. It trades a wrong label for a frozen picture. |
 | Ask for the time with every question to the origin | Not built. It adds to the origin's traffic just when the whole audience asks. |
-| **Ask at once when a new run's stream comes, or comes from a new parent** | No viewer said "behind" in 3 runs. |
+| **Ask at once when a new run's stream comes, or comes from a new parent** | No viewer said "behind" in 3 runs. Of 30,200 simulated viewers, none said it for over 3 s, where one did before. |
 
 A viewer that first gets a run's slices after that run has ended still cannot date them, and says "behind" until the next run comes.
 
