@@ -20,8 +20,9 @@ type limiter struct {
 
 	began time.Time
 
-	mu     sync.Mutex
-	budget Budget
+	mu      sync.Mutex
+	budget  Budget
+	ampleAt time.Time // when an ample limit was last changed
 }
 
 func newLimiter() *limiter {
@@ -31,6 +32,9 @@ func newLimiter() *limiter {
 func (l *limiter) set(bytesPerSecond float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.budget.burst() >= ampleBurst {
+		l.ampleAt = time.Now()
+	}
 	if l.budget.Set(time.Since(l.began), bytesPerSecond) {
 		select {
 		case l.raised <- struct{}{}:
@@ -44,6 +48,12 @@ func (l *limiter) burstBytes() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return int(min(l.budget.burst(), math.MaxInt32))
+}
+
+func (l *limiter) ample() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.budget.burst() >= ampleBurst || time.Since(l.ampleAt) < ampleDip
 }
 
 // take returns how much longer cost must wait, or zero once it is charged.

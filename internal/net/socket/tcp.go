@@ -13,6 +13,8 @@ const (
 	tcpSegment = 1400
 	// ampleBurst is the longest write on a TCP connection, which leaves back to back.
 	ampleBurst = 64 << 10
+	// A relay's limit drops whenever slices wait for its children. It counts as ample through a drop of up to ampleDip.
+	ampleDip = 200 * time.Millisecond
 	// adoptTimeout is how long a connection waits for the archive to take it.
 	adoptTimeout = time.Second
 )
@@ -21,7 +23,7 @@ const (
 // count in the socket's traffic, and come out of QUIC's limit.
 
 // Ample reports whether QUIC's limit is so high, over 130 Mbps, that TCP's bursts delay nothing.
-func (s *Socket) Ample() bool { return s.shared.limiter.burstBytes() >= ampleBurst }
+func (s *Socket) Ample() bool { return s.shared.limiter.ample() }
 
 // DialTCP connects from the socket's host.
 func (s *Socket) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
