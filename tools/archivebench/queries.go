@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"umbra/internal/app/daemon"
@@ -83,6 +84,11 @@ func (t *trial) keepersOfCatalogue() (link string, keeper daemon.Ready, err erro
 	stopAll[0]()
 	folder := func(i int) string { return filepath.Join(t.dir, keeperName(i), "archive") }
 	if err := t.writeCatalogue(t.frames); err != nil {
+		return "", keeper, err
+	}
+	// A child starts with its parent's peak of memory, so that is reset.
+	debug.FreeOSMemory()
+	if err := os.WriteFile("/proc/self/clear_refs", []byte("5"), 0); err != nil {
 		return "", keeper, err
 	}
 	var keepers []daemon.Ready

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/placement"
@@ -39,6 +40,7 @@ type Remote struct {
 	// Timeout is how long a search tries to be sure that it missed nothing. Zero is a minute.
 	Timeout time.Duration
 
+	greeting    atomic.Int64 // how long the first peer took to connect and answer, in nanoseconds
 	discovering sync.Mutex
 	mu          sync.Mutex
 	// contacts are the keepers to ask. Those that answered most recently come first.
@@ -114,6 +116,7 @@ func (r *Remote) discover(ctx context.Context) error {
 		if err == nil {
 			r.learn(replies[0])
 			r.met = task.Now(ctx)
+			r.greeting.Store(int64(r.met.Sub(began)))
 			return nil
 		}
 		if errors.Is(err, rpc.ErrBusy) {

@@ -90,7 +90,7 @@ func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {
 // and so is the search's coverage. It is tried for named files, and for any list once the origin has long been silent.
 func (s *search) keepersSuffice(ctx context.Context, probe *originProbe) bool {
 	few, calm := len(s.keepers()) < discoverSample, s.quiet && !s.unmatched()
-	wait := max(originTimeout/4, 3*task.Since(ctx, s.began))
+	wait := max(originTimeout/4, 3*time.Duration(s.greeting.Load())) // the probe is only a greeting, however long the keepers searched
 	if probe.outwaited.Load() {
 		wait = 0
 	}
