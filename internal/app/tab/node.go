@@ -91,6 +91,7 @@ func (n *node) turn(event func(now unit.Instant)) {
 		n.viewer.Woke(now)
 	}
 	event(now)
+	n.limitUpload(now)
 	next := n.viewer.Advance(now)
 	n.carrier.Flush()
 	// A timer that rings too early costs less than setting it again for each datagram.
@@ -131,17 +132,17 @@ func (n *node) obey(message js.Value) {
 	}
 }
 
-// report brings the upload limit up to date, and tells the page the status.
-func (n *node) report() {
-	n.turn(func(now unit.Instant) {
-		limit := watchingUpload
-		if n.willing && n.carrier.CanRelay() {
-			limit = 0
-		}
-		if limit != n.limit {
-			n.limit = limit
-			n.viewer.SetMaxUpload(now, limit)
-		}
-		n.output.changed = true
-	})
+// limitUpload follows the user's choice, and what the carrier has learnt about the browser and its line.
+func (n *node) limitUpload(now unit.Instant) {
+	limit := watchingUpload
+	if n.willing && n.carrier.CanRelay() {
+		limit = 0
+	}
+	if limit != n.limit {
+		n.limit = limit
+		n.viewer.SetMaxUpload(now, limit)
+	}
 }
+
+// report tells the page the status.
+func (n *node) report() { n.turn(func(unit.Instant) { n.output.changed = true }) }

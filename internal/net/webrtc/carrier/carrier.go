@@ -232,7 +232,9 @@ func (c *Carrier) OnOpen(id ID) {
 		return
 	}
 	c.use(l, id)
-	l.opened = c.clock()
+	if l.opened = c.clock(); l.toBrowser {
+		c.send(l.addr, primer)
+	}
 	for _, data := range l.held {
 		c.send(l.addr, data)
 	}
@@ -258,7 +260,7 @@ func (c *Carrier) OnDatagram(id ID, data []byte) {
 	}
 	l.unanswered = time.Time{}
 	c.heard(l)
-	if !bytes.Equal(data, ping) {
+	if !bytes.Equal(data, ping) && !bytes.Equal(data, primer) {
 		c.receive([]datagram.Datagram{{Path: datagram.Path{Remote: l.addr}, Data: data}})
 	}
 }

@@ -191,7 +191,7 @@ func TestBrowserIsDialledThroughItsIntroducer(t *testing.T) {
 	r.expect("2: meet 203.0.113.9:6000")
 	r.OnOpen(2)
 	r.OnDatagram(2, sealedDatagram)
-	r.expect("2: Dial", "got from 203.0.113.9:5000")
+	r.expect("2: 256 bytes", "2: Dial", "got from 203.0.113.9:5000")
 }
 
 func TestKnockIsAnsweredAgainWithTheSameConnection(t *testing.T) {

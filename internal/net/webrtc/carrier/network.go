@@ -18,6 +18,11 @@ const (
 // ping is the datagram that a program sends back.
 var ping = []byte{0}
 
+// primer is the first datagram to a browser, which ignores it. Chromium tests a new connection with its first packets
+// of over 200 bytes, and holds them to about 1 Mbps. It gives that up if none follows at once. Without the primer the
+// test falls on the first burst, which then shows the upload as 1 Mbps.
+var primer = make([]byte, 256)
+
 // network is what the carrier has learnt about the browser and its line.
 type network struct {
 	sendsRTP, receivesRTP bool
