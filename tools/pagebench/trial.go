@@ -4,6 +4,8 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -34,14 +36,16 @@ const probe = `
 if (!%t) localStorage.setItem("umbra-relay", "off");
 const listen = Object.getOwnPropertyDescriptor(Worker.prototype, "onmessage").set;
 if (!%t) Object.defineProperty(Worker.prototype, "onmessage", {set(take) { listen.call(this, (e) => e.data.kind === "segment" || take(e)) }});
-const video = document.querySelector("video"), sample = {stalls: 0};
+const video = document.querySelector("video"), sample = {stalls: 0, chunks: 0, bytes: 0};
 addEventListener("umbra-status", ({detail}) => {
 	sample.loadedMs = performance.getEntriesByType("resource").find(({name}) => name.endsWith(".bin")).responseEnd;
 	sample.startedMs ??= performance.now();
 	if (detail.parent) sample.placedMs ??= performance.now();
 	Object.assign(sample, {depth: detail.depth, children: detail.children.length, gaps: detail.counters.gaps, heap: detail.memory.heap_bytes, webAssembly: detail.memory.webassembly_bytes});
 });
-addEventListener("umbra-played", ({detail}) => detail.bytes && (sample.playedMs ??= performance.now()));
+addEventListener("umbra-played", ({detail}) => {
+	if (detail.bytes) Object.assign(sample, {playedMs: sample.playedMs ?? performance.now(), chunks: sample.chunks + 1, bytes: sample.bytes + detail.bytes.length});
+});
 video.addEventListener("waiting", () => sample.movingMs && sample.stalls++);
 video.requestVideoFrameCallback(function look(_, frame) {
 	if (frame.presentedFrames > 1 && !video.paused) sample.movingMs = performance.now();
@@ -52,7 +56,7 @@ setInterval(() => fetch("sample", {method: "POST", body: JSON.stringify({...samp
 type sample struct {
 	AtMS, LoadedMS, StartedMS, PlacedMS, PlayedMS, MovingMS, LagMS float64
 	Heap, WebAssembly                                              int64
-	Depth, Children, Gaps, Stalls                                  int
+	Depth, Children, Gaps, Stalls, Chunks, Bytes                   int
 }
 
 type result struct {
@@ -104,7 +108,9 @@ func (w *world) trial(ctx context.Context, number int) result {
 	check(err)
 	var used memory
 	if *program == browser.Chromium {
-		cmd.Args = append(cmd.Args, "--ignore-certificate-errors")
+		// Chromium would cache nothing from a host whose certificate it merely ignores.
+		key := sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)
+		cmd.Args = append(cmd.Args, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(key[:]))
 		used.tools = attachDevTools(cmd)
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -144,7 +150,7 @@ func (w *world) trial(ctx context.Context, number int) result {
 	if r.tapS = s.MovingMS / 1000; r.tapS == 0 {
 		r.tapS = math.Inf(1)
 	}
-	fmt.Printf("trial %d: loaded %.2f s, started %.2f s, parent %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls; lag %s\n",
-		number, s.LoadedMS/1000, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, spread(r.lagsS))
+	fmt.Printf("trial %d: loaded %.2f s, started %.2f s, parent %.2f s, first chunk %.2f s, moving %.2f s; depth %d, %d gaps, %d stalls, %d kB a chunk; lag %s\n",
+		number, s.LoadedMS/1000, s.StartedMS/1000, s.PlacedMS/1000, s.PlayedMS/1000, r.tapS, s.Depth, s.Gaps, s.Stalls, s.Bytes/max(s.Chunks, 1)/1000, spread(r.lagsS))
 	return r
 }

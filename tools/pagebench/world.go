@@ -23,8 +23,8 @@ const (
 	oneSlot    = "3.5Mbps"
 	threeSlots = "9Mbps"
 	noSlot     = "100kbps"
-	// fullRate makes the encoder send 2 Mbps, however plain the picture.
-	fullRate = "-vf scale=640:360:flags=neighbor,setsar=1 -threads 1 -preset ultrafast -x264-params nal-hrd=cbr"
+	// fullRate adds noise, so that the encoder sends 2 Mbps. Filler would not do, as the origin removes it.
+	fullRate = "-vf scale=640:360:flags=neighbor,setsar=1,format=yuv420p,noise=c0s=30:c0f=t -threads 1 -preset ultrafast"
 )
 
 // world is a live broadcast and its page.
