@@ -135,6 +135,9 @@ func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, l
 // givesWay reports whether a child must find another place at once, for an orphan that has found none.
 func (r *requests) givesWay(ch *child, m *wire.Attach, asker *wire.Contact) bool {
 	orphan, holder, short := &m.Rank, &ch.rank, r.node.Position.Short
+	if nat.NeedsOpen(&ch.link.Peer.Contact) && !nat.NeedsOpen(asker) && !short.Has(nat.ClassOf(asker)) {
+		return false // the orphan has room elsewhere, and the child may have none
+	}
 	if orphan.Size > 1 { // that is only its word, so it cannot cost many viewers their place
 		return promotion.Weight(orphan) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree
 	}
