@@ -10,6 +10,10 @@ const (
 	BrowserSetup = time.Second
 )
 
+// BrowserCatchUp is JoinerCatchUp for a browser. A dial to it takes longer than this, so no child can inherit its backlog.
+// It may therefore start at the chunk before the newest even when room is short, which shows its picture about 0.4 s sooner.
+const BrowserCatchUp = 600 * time.Millisecond
+
 // A browser first measures its upload while its page is still starting, which can stall it. It measures again after BrowserRemeasure.
 const BrowserRemeasure = 2 * time.Second
 

@@ -41,7 +41,9 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	switch {
 	case m.Head != 0:
 		ch.out.Start(now, store.Resume(m.Head, m.Tip))
-	case store.Head() == 0, tightJoin && (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !s.catchesUpSoon(spare):
+	case tightJoin && ch.link.Conn.Peer.Features.Has(wire.Browser) && s.alone(now, ch) && s.catchesUp(spare, tuning.YoungChunk, tuning.BrowserCatchUp):
+		ch.out.Start(now, store.LiveStart(tuning.YoungChunk))
+	case store.Head() == 0, tightJoin && (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !s.catchesUp(spare, 0, tuning.JoinerCatchUp):
 		// When room is short a backlog can take seconds to clear, and the joiner's own children would inherit it.
 		ch.out.Start(now, store.End())
 		ch.out.Defer()
@@ -68,11 +70,20 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	}
 }
 
-// catchesUpSoon reports whether the spare upload would soon bring a new child from the start of the newest chunk to live.
-func (s *sender) catchesUpSoon(spare unit.Rate) bool {
+// catchesUp reports whether the spare upload would bring a new child from LiveStart(young) to live within that time.
+func (s *sender) catchesUp(spare unit.Rate, young, within time.Duration) bool {
 	store, rate := s.node.Store, s.node.Rate
-	backlog := store.Tip().Time.Sub(store.From(store.LiveStart(0)).Time)
-	return spare >= rate.Times(tuning.QuickStart) && rate.Bytes(backlog) < (spare-rate.Times(tuning.WireCost)).Bytes(tuning.JoinerCatchUp)
+	first := store.From(store.LiveStart(young))
+	return first != nil && spare >= rate.Times(tuning.QuickStart) && rate.Bytes(store.Tip().Time.Sub(first.Time)) < (spare-rate.Times(tuning.WireCost)).Bytes(within)
+}
+
+// alone reports whether a new child would have the spare upload to itself, because no sibling is catching up.
+func (s *sender) alone(now unit.Instant, ch *child) bool {
+	store := s.node.Store
+	return !slices.ContainsFunc(s.children.list, func(sibling *child) bool {
+		next := sibling.out.Next(store)
+		return sibling != ch && !sibling.dormant(now) && next != nil && store.Tip().Time.Sub(next.Time) > tuning.JoinerCatchUp
+	})
 }
 
 // stored offers a new slice to the children.
