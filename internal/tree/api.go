@@ -19,6 +19,7 @@ package tree
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -94,6 +95,8 @@ type ViewerConfig struct {
 	Keeper bool
 	// ShowsNotes says that the operator's notes are shown here. The viewer then fetches them while it waits for a place.
 	ShowsNotes bool
+	// Waited is how long the user had waited before the viewer could start, as for a page's download. It says "queued" that much sooner.
+	Waited time.Duration
 	// Leaf says that the viewer never relays, as on a phone or a metered line.
 	Leaf bool
 	// Line identifies the machine's internet connection, among others that share its public address.

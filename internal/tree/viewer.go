@@ -39,6 +39,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	v.node.Line = cfg.Line
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
+	v.up.Backdate(cfg.Waited)
 	if cfg.ShowsNotes {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
 	}

@@ -28,6 +28,10 @@ import (
 // watchingUpload is enough to receive the stream, and too little to pass it on.
 const watchingUpload = unit.Mbps / 10
 
+// A joiner is told within 5 s that it must wait. That leaves usualLoad for the page to load, and a longer time counts
+// as waiting, up to mostCounted, so that the node still has a second in which to find a place.
+const usualLoad, mostCounted = 1500 * time.Millisecond, tuning.QueuedAfter - time.Second
+
 // node drives a tree.Viewer with the browser's connections and timer, as package peer does with a socket.
 type node struct {
 	viewer   *tree.Viewer
@@ -60,6 +64,7 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 		Origins: addresses(start.Get("origins")),
 	}}
 	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
+	cfg.Waited = min(max(time.Duration(start.Get("loadedMs").Int())*time.Millisecond-usualLoad, 0), mostCounted)
 	rand.Read(cfg.Seed[:])
 	n.viewer = tree.NewViewer(n.clock.Peek(), cfg, struct {
 		*transport.Endpoint

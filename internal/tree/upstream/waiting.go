@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"time"
+
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tuning"
@@ -65,3 +67,6 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 	}
 	return u.Notes.Advance(now, u.parent.link == nil && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.player.State() == playout.Behind))
 }
+
+// Backdate says how long the user had waited before the node started.
+func (u *Upstream) Backdate(waited time.Duration) { u.asker.born = u.asker.born.Add(-waited) }

@@ -42,7 +42,7 @@ export class Node {
       else take(message);
     };
     const key = Uint8Array.from(atob(start.key), (c) => c.charCodeAt(0));
-    this.#started = compile().then((module) => worker.postMessage({ ...start, kind: "start", module, key })).catch((error) => fail(error.message));
+    this.#started = compile().then((module) => worker.postMessage({ ...start, kind: "start", module, key, loadedMs: performance.now() })).catch((error) => fail(error.message));
   }
 
   /** @param {ToNode} message */
