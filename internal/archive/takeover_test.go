@@ -23,3 +23,18 @@ func TestEveryTakeoverArchivesWhatTheOtherOriginLeft(t *testing.T) {
 		time.Sleep(5 * tick) // for every keeper to have been asked
 	}
 }
+
+func TestAnOriginThatTakesOverHasNotCaughtUpUntilAKeeperAnswers(t *testing.T) {
+	s := newSwarm(t, 3)
+	caughtUp := func() bool { return s.origin.origin.Status().CaughtUp }
+	s.await("it has caught up", caughtUp)
+	s.origin.origin.SetActing(false)
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	if s.origin.origin.SetActing(true); caughtUp() {
+		t.Error("it gives its count as final, though the other origin may have archived more")
+	}
+	s.keepers[0].start()
+	s.await("it has caught up again", caughtUp)
+}

@@ -115,7 +115,8 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 	}
 
 	ahead := reply.Heads.Ahead(n.Catalogue.Heads())
-	leftToKeepers := ahead && key == n.Endpoint.Broadcast && n.leaveToKeepers(reply.Heads)
+	// An origin that stands by does not wait for gossip, which among 500 keepers would leave it half a minute behind at a takeover.
+	leftToKeepers := ahead && key == n.Endpoint.Broadcast && !n.IsOrigin() && n.leaveToKeepers(reply.Heads)
 	if ahead && !leftToKeepers {
 		if err = n.pull(ctx, with); errors.Is(err, rpc.ErrBusy) {
 			return err

@@ -78,6 +78,12 @@ func (n *Node) CaughtUp() bool {
 	return n.caughtUp.Load() && !n.Catalogue.LostEntries()
 }
 
+// FallBehind says that another origin may have signed entries since this one last heard. It must catch up again, as after a restart.
+func (n *Node) FallBehind() {
+	n.lastNews.Store(int64(n.Now()))
+	n.caughtUp.Store(false)
+}
+
 func (n *Node) noteCaughtUp() {
 	if n.caughtUp.Load() {
 		return

@@ -29,6 +29,7 @@ type duty struct {
 func (r *Registrar) SetActing(acting bool) {
 	if acting && r.Mux.Standby.Load() {
 		r.duty.term.Add(1)
+		r.FallBehind()
 	}
 	r.Mux.Standby.Store(!acting)
 }
