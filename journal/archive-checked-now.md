@@ -16,7 +16,7 @@ Four wrong answers were found by using b90d308. Each came from a guess that save
   Running `add` again on 300 MB takes 1.4 to 1.6 s with the reading, on loopback with five keepers.
 - **Reading everything before a watch adds new files.** A restart during totality would wait for a whole disk. A watch reads for 5 s at a time, and adds new files in between.
 - **Giving the link's keepers what is left of 2.4 s, and at least 0.5 s.** That was the first form. With a delay of 600 ms, finding the first version took longer,
-  and the correction was missed. They now get at least three times as long as the first keepers needed, up to 5 s.
+  and the correction was missed. They now get at least three times as long as the first keepers needed, up to 10 s. A limit of 5 s still missed it in one run of three.
 
 ## What the tests found
 

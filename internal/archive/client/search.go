@@ -162,7 +162,7 @@ func (s *search) askKeepers(ctx context.Context) bool {
 		return true
 	}
 	if s.settled(true) {
-		ctx, cancel := task.WithTimeout(ctx, namedTimeout)
+		ctx, cancel := task.WithTimeout(ctx, max(namedTimeout, s.slowAnswer()))
 		defer cancel()
 		return s.queryAllKeepers(ctx)
 	}

@@ -15,8 +15,7 @@ import (
 // cut off from the rest, and so may know of no newer entries. It reports whether that has proved to be so.
 func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 	// Dead addresses are common in an old link. They may cost a search its first seconds, once a minute.
-	// On a long line or a busy computer, they get a few times as long as the first keepers needed.
-	patience := max(hedgeAfter/2, namedTimeout-task.Since(ctx, s.began), min(3*s.firstTook, rpc.HandshakeTimeout))
+	patience := max(hedgeAfter/2, namedTimeout-task.Since(ctx, s.began), s.slowAnswer())
 	if s.originHeard {
 		patience = hedgeAfter / 2
 	}
@@ -44,6 +43,11 @@ func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 	}
 	calls.Wait()
 	return !s.originHeard && s.reached.Ahead(before) || s.incompleteness() != nil
+}
+
+// slowAnswer returns how long a keeper may need on a long line or a busy computer: a few times as long as the first ones did.
+func (s *search) slowAnswer() time.Duration {
+	return min(3*max(s.firstTook, time.Duration(s.greeting.Load())), 2*rpc.HandshakeTimeout)
 }
 
 // wasSilent reports whether one of the link's keepers has failed to answer for up to a minute.
