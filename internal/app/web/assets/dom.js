@@ -39,7 +39,7 @@ export function write(texts) {
 
 /** @param {Record<string, boolean>} shown by id */
 export function show(shown) {
-  for (const [id, visible] of Object.entries(shown)) find(id, HTMLElement).hidden = !visible;
+  for (const [id, visible] of Object.entries(shown)) find(id, HTMLElement).toggleAttribute("hidden", !visible);
 }
 
 /**
@@ -50,7 +50,12 @@ export function show(shown) {
  */
 export function say(id, text, tone) {
   write({ [id]: text });
-  find(id, HTMLElement).dataset.tone = tone;
+  setAttribute(find(id, HTMLElement), "data-tone", tone);
+}
+
+/** Leaves an unchanged attribute alone, as even that would make the browser draw the page again. @param {Element} element @param {string} name @param {string} value */
+export function setAttribute(element, name, value) {
+  if (element.getAttribute(name) !== value) element.setAttribute(name, value);
 }
 
 /**

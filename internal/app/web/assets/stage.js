@@ -1,7 +1,7 @@
 // The part of the viewer's page that is the same whether umbra runs as a program or in the page itself.
 
 import { captionsOf } from "./captions.js";
-import { fill, find, make, say, show, write } from "./dom.js";
+import { fill, find, make, say, setAttribute, show, write } from "./dom.js";
 import { count, plural, seconds } from "./format.js";
 import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
 import { translate } from "./language.js";
@@ -58,14 +58,15 @@ function showStage({ picture, describe, keepers }) {
   show({ curtain: !!words.title, sound: uncovered && video.muted, replay: over || archiveOnly });
   caption([translate(words.title ?? ""), translate(words.detail ?? ""), programme.spoken].filter(Boolean).join("\n"));
   const { track } = captionsOf(video);
-  captionsButton.hidden = !track;
-  captionsButton.setAttribute("aria-pressed", String(track?.mode === "showing"));
+  show({ captions: !!track });
+  setAttribute(captionsButton, "aria-pressed", String(track?.mode === "showing"));
   curtain.classList.toggle("note", uncovered);
   // Above a full screen, the link to the replay could be seen but not pressed.
   if (over && document.fullscreenElement) document.exitFullscreen().catch(() => {});
   // Controls under the curtain would take the keyboard's focus unseen.
-  video.controls = uncovered;
-  document.title = `${translate(words.label)} · ${programme.title || "umbra"}`;
+  video.toggleAttribute("controls", uncovered);
+  const title = `${translate(words.label)} · ${programme.title || "umbra"}`;
+  if (document.title !== title) document.title = title;
 }
 
 /** @param {Status} status @param {string} staying what a person does to stay */

@@ -24,11 +24,12 @@ func New(links js.Value, receive func([]datagram.Datagram)) *Carrier {
 	on := func(handle func(args []js.Value)) js.Func {
 		return js.FuncOf(func(_ js.Value, args []js.Value) any { handle(args); return nil })
 	}
-	var arrived [wire.MaxDatagram]byte
+	inbox := links.Get("inbox")
+	arrived := make([]byte, inbox.Length())
 	links.Call("listen", map[string]any{
-		"datagram": on(func(a []js.Value) { c.OnDatagram(ID(a[0].Int()), arrived[:js.CopyBytesToGo(arrived[:], a[1])]) }),
-		"open":     on(func(a []js.Value) { c.OnOpen(ID(a[0].Int())) }),
-		"closed":   on(func(a []js.Value) { c.OnClosed(ID(a[0].Int()), a[1].String()) }),
+		"datagrams": on(func(a []js.Value) { c.OnDatagrams(arrived[:js.CopyBytesToGo(arrived[:a[0].Int()], inbox)]) }),
+		"open":      on(func(a []js.Value) { c.OnOpen(ID(a[0].Int())) }),
+		"closed":    on(func(a []js.Value) { c.OnClosed(ID(a[0].Int()), a[1].String()) }),
 		"prepared": on(func(a []js.Value) {
 			c.OnPrepared(ID(a[0].Int()), wire.Session{Port: uint16(a[1].Int()), Description: []byte(a[2].String())})
 		}),

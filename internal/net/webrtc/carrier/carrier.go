@@ -75,6 +75,8 @@ type Carrier struct {
 	network
 	prober
 
+	arrived []datagram.Datagram // reused by OnDatagrams
+
 	batch []byte
 	// The last datagram in batch, while the caller of Queue fills it.
 	filling bool
@@ -252,16 +254,23 @@ func (c *Carrier) OnClosed(id ID, failure string) {
 	}
 }
 
-// OnDatagram takes one that has arrived. It may change data.
-func (c *Carrier) OnDatagram(id ID, data []byte) {
-	l := c.named(id)
-	if l == nil || l.id != id || len(data) == 0 {
-		return
+// OnDatagrams takes those that have arrived, in the form that Browser.Send takes. It may change them.
+func (c *Carrier) OnDatagrams(batch []byte) {
+	c.arrived = c.arrived[:0]
+	for len(batch) > 0 {
+		id, end := ID(binary.BigEndian.Uint32(batch)), frameHeader+int(binary.BigEndian.Uint16(batch[4:]))
+		l, data := c.named(id), batch[frameHeader:end:end]
+		if batch = batch[end:]; l == nil || l.id != id || len(data) == 0 {
+			continue
+		}
+		l.unanswered = time.Time{}
+		c.heard(l)
+		if !bytes.Equal(data, ping) && !bytes.Equal(data, primer) {
+			c.arrived = append(c.arrived, datagram.Datagram{Path: datagram.Path{Remote: l.addr}, Data: data})
+		}
 	}
-	l.unanswered = time.Time{}
-	c.heard(l)
-	if !bytes.Equal(data, ping) && !bytes.Equal(data, primer) {
-		c.receive([]datagram.Datagram{{Path: datagram.Path{Remote: l.addr}, Data: data}})
+	if len(c.arrived) > 0 {
+		c.receive(c.arrived)
 	}
 }
 

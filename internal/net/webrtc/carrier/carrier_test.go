@@ -48,6 +48,10 @@ func (r *rig) expect(want ...string) {
 	r.log = nil
 }
 
+func (r *rig) OnDatagram(id ID, data []byte) {
+	r.OnDatagrams(append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(nil, uint32(id)), uint16(len(data))), data...))
+}
+
 func (r *rig) wait(d time.Duration) { r.now = r.now.Add(d) }
 
 func (r *rig) ask(to netip.AddrPort, nonce uint64) { r.sendPlain(to, &wire.Ask{Nonce: nonce}) }

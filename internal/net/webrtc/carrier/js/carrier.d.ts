@@ -31,7 +31,8 @@ declare namespace Carrier {
     abilities(sends: boolean, receives: boolean): void;
     prepared(id: number, port: number, description: string): void;
     open(id: number): void;
-    datagram(id: number, data: Uint8Array): void;
+    /** So many bytes of the inbox are filled. */
+    datagrams(size: number): void;
     closed(id: number, failure: string): void;
     probed(ports: number): void;
   }

@@ -4,6 +4,9 @@ import {eachFrame, FrameSender} from './frames.js';
 
 // A connection that was opened ahead of the node is closed if the node has not used it by then.
 const earlyMs = 10000;
+// A datagram has its connection's ID and its length before it, and is dropped if it is longer than any that a peer sends.
+const headerBytes = 6;
+const maxDatagram = 1500;
 
 /** @typedef {{sender: FrameSender, byRTP?: boolean, stops: (() => void)[]}} Link byRTP is unset until it is open */
 
@@ -19,10 +22,17 @@ class Links {
   /** @type {[boolean, boolean]} */
   #abilities = [false, true];
 
+  /** What has arrived since the node's last turn. A turn costs more than a datagram, so it waits for those that are already queued. */
+  inbox = new Uint8Array(32 << 10);
+  #inboxView = new DataView(this.inbox.buffer);
+  #filled = 0;
+  #afterQueued = new MessageChannel();
+
   /** @param {MessagePort} port */
   constructor(port) {
     this.#port = port;
     port.onmessage = ({data}) => this.#onEvent(data);
+    this.#afterQueued.port1.onmessage = () => this.#handOver();
     self.onrtctransform = ({transformer}) => {
       const {id, sending} = transformer.options;
       const link = this.#links.get(id);
@@ -98,7 +108,7 @@ class Links {
     const senders = new Set();
     for (let at = 0; at < size;) {
       const id = view.getUint32(at);
-      const data = batch.buffer.slice(at + 6, at += 6 + view.getUint16(at + 4));
+      const data = batch.buffer.slice(at + headerBytes, at += headerBytes + view.getUint16(at + 4));
       const link = this.#links.get(id);
       if (link?.byRTP) {
         link.sender.queue(data);
@@ -115,7 +125,19 @@ class Links {
    * @param {ArrayBuffer} data
    */
   #deliver(id, data) {
-    this.#listener?.datagram(id, new Uint8Array(data));
+    if (data.byteLength > maxDatagram) return;
+    if (this.#filled + headerBytes + data.byteLength > this.inbox.length) this.#handOver();
+    if (this.#filled === 0) this.#afterQueued.port2.postMessage(null);
+    this.#inboxView.setUint32(this.#filled, id);
+    this.#inboxView.setUint16(this.#filled + 4, data.byteLength);
+    this.inbox.set(new Uint8Array(data), this.#filled + headerBytes);
+    this.#filled += headerBytes + data.byteLength;
+  }
+
+  #handOver() {
+    const size = this.#filled;
+    this.#filled = 0;
+    if (size) this.#listener?.datagrams(size);
   }
 
   /** @param {Carrier.Event} event */
@@ -127,6 +149,7 @@ class Links {
       case 'prepared': return this.#listener?.prepared(event.id, event.port, event.description);
       case 'probed': return this.#listener?.probed(event.ports);
       case 'closed':
+        this.#handOver();
         if (this.#forget(event.id)) this.#listener?.closed(event.id, event.failure);
         return;
       case 'abilities':
