@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"umbra/internal/net/invite"
 	"umbra/lab/browser"
@@ -36,6 +37,14 @@ func TestBrowserFeedsProgramsAndBrowsersThatCannotSendRTP(t *testing.T) {
 	open := w.startViewer("open program", line{uploadMbps: noSlot})
 	leaf := w.startBrowser("leaf", home(noSlot), browser.Chromium, browser.WithoutSendingRTP)
 	w.keepPlaying(5, relay, hidden.playsUnder(relay), open.playsUnder(relay), leaf.playsUnder(relay))
+}
+
+// The leaf answers the relay's checks sooner than the origin can tell the relay its port.
+func TestBrowserFeedsANearBrowserThatHasNoNAT(t *testing.T) {
+	w := newWorld(t, oneSlot)
+	leaf := w.prepareBrowser("leaf", line{uploadMbps: noSlot, rtt: 10 * time.Millisecond}, browser.Chromium, "")
+	relay := w.startBrowser("relay", home(12), browser.Chromium, "").playsUnder(w.origin).hasSlot()
+	leaf.tap().playsUnder(relay)
 }
 
 func TestProgramBehindNATFeedsBrowsers(t *testing.T) {

@@ -78,11 +78,9 @@ class Connection {
       transport?.addEventListener('statechange', () => transport.state === 'closed' && shared.close(id, ''));
       if (this.#tracks.length) this.#open();
     };
-    let prepared = false;
-    watchPorts(pc, port => {
-      if (!prepared && stun.length) shared.post({op: 'prepared', id, port, description: pack(ownSDP(pc))});
-      prepared = true;
-    });
+    /** @type {Promise<number>} */
+    const seenAt = new Promise(found => watchPorts(pc, found));
+    this.prepared = seenAt.then(port => stun.length && shared.post({op: 'prepared', id, port, description: pack(ownSDP(pc))}));
   }
 
   #open() {
@@ -161,8 +159,12 @@ class Connection {
       this.#addChannel();
       sections.push({audio: false, mid: `${sections.length}`, sends: false});
     }
-    await this.pc.setRemoteDescription({type: 'offer', sdp: describe(end, sections, {candidates: [candidate(address)], setup: 'active'})});
+    await this.pc.setRemoteDescription({type: 'offer', sdp: describe(end, sections, {candidates: [], setup: 'active'})});
     await this.pc.setLocalDescription();
+    // Chromium stops asking for its port once a check has succeeded, as one does at once with a near peer that has no NAT.
+    // That peer would then never get the answer, so the checks wait for the port.
+    await this.prepared;
+    await this.pc.addIceCandidate({candidate: candidate(address).slice('a='.length), sdpMLineIndex: 0});
   }
 
   close() {
