@@ -88,8 +88,10 @@ func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 		return
 	}
 	var all int64
-	for _, bytes := range h.stream {
-		all += bytes
+	for sender, bytes := range h.stream {
+		if !c.onlyProbes(sender, s.Proc) {
+			all += bytes
+		}
 	}
 	switch judged, agrees := c.checker.SawStream(s.Proc, s.At, all, h.stream[int(c.world.procs[l.parent].Host)]); {
 	case agrees:
@@ -97,4 +99,18 @@ func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 	case judged:
 		c.shape.check.Disagreed++
 	}
+}
+
+// onlyProbes reports whether a host runs a browser that cannot be feeding the viewer, because it is the viewer's child or
+// has no parent. The switch cannot tell the bursts with which such a browser measures its upload from the stream.
+func (c *conductor) onlyProbes(host int, viewer check.ProcID) bool {
+	if c.world.hosts[host].seats > 1 {
+		return false
+	}
+	for id, l := range c.shape.links {
+		if p := c.world.procs[id]; int(p.Host) == host && p.Kind.InBrowser() && c.world.latest[p.Peer] == id {
+			return id != c.shape.links[viewer].parent && (l.parent == viewer || l.parent == check.NoProc)
+		}
+	}
+	return false
 }
