@@ -18,6 +18,9 @@ const (
 // noNames lets Chromium look up nothing. Its rules also apply to IP addresses, so what ends in a digit is left out.
 const noNames = "MAP * ~NOTFOUND, EXCLUDE *0, EXCLUDE *1, EXCLUDE *2, EXCLUDE *3, EXCLUDE *4, EXCLUDE *5, EXCLUDE *6, EXCLUDE *7, EXCLUDE *8, EXCLUDE *9"
 
+// ownPages are the features by which Chromium prepares pages of its own, which nobody sees here. They more than double the work of its start.
+const ownPages = "WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,PreloadTopChromeWebUI,InitialWebUI,SpareRendererForSitePerProcess"
+
 const phoneAgent = "Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Mobile Safari/537.36"
 
 // firefoxSettings stop Firefox from calling its maker or showing a welcome. The last one lets a test's peers be on loopback.
@@ -45,6 +48,7 @@ func Command(ctx context.Context, c Config) (*exec.Cmd, error) {
 		args = []string{"--headless", "--no-sandbox", "--disable-gpu", "--user-data-dir=" + c.Profile, "--no-first-run",
 			"--remote-debugging-port=0", // without which a headless browser exits
 			"--no-proxy-server", "--host-resolver-rules=" + noNames, "--disable-background-networking",
+			"--disable-features=" + ownPages,
 			"--disable-component-update", "--disable-crash-reporter", "--disable-extensions", "--force-prefers-reduced-motion", "--enable-logging=stderr"}
 		if c.Phone {
 			args = append(args, "--user-agent="+phoneAgent)
