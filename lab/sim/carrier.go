@@ -23,7 +23,7 @@ const (
 	openTimeout        = 6 * time.Second
 	idleTimeout        = 8 * time.Second
 	// A browser and a program try TCP after these waits.
-	browserTCPAfter, programTCPAfter = 800 * time.Millisecond, 1500 * time.Millisecond
+	browserTCPAfter, programTCPAfter = 400 * time.Millisecond, 1500 * time.Millisecond
 	// makeConnection is a browser's time before it sends anything. A STUN server tells it its port a round trip later.
 	makeConnection = 70 * time.Millisecond
 	// probeTime is how long a browser takes to see that its NAT is symmetric, once it knows two open programs.

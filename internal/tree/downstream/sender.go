@@ -6,6 +6,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/lane"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree/local"
@@ -38,12 +39,16 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	s.outdated = true
 	ch.path.StartAt(now, m.Downlink, n.Rate)
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
+	peer := &ch.link.Peer.Contact
+	browser := peer.Features.Has(wire.Browser)
+	// Only open programs can dial a browser that is behind a strict NAT, so it will hardly get children.
+	mayRelay := (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !(browser && nat.NeedsOpen(peer))
 	switch {
 	case m.Head != 0:
 		ch.out.Start(now, store.Resume(m.Head, m.Tip))
-	case tightJoin && ch.link.Conn.Peer.Features.Has(wire.Browser) && s.alone(now, ch) && s.catchesUp(spare, tuning.YoungChunk, tuning.BrowserCatchUp):
+	case tightJoin && browser && s.alone(now, ch) && s.catchesUp(spare, tuning.YoungChunk, tuning.BrowserCatchUp):
 		ch.out.Start(now, store.LiveStart(tuning.YoungChunk))
-	case store.Head() == 0, tightJoin && (m.Rank.Slots > 0 || m.Rank.Upload == 0) && !s.catchesUp(spare, 0, tuning.JoinerCatchUp):
+	case store.Head() == 0, tightJoin && mayRelay && !s.catchesUp(spare, 0, tuning.JoinerCatchUp):
 		// When room is short a backlog can take seconds to clear, and the joiner's own children would inherit it.
 		ch.out.Start(now, store.End())
 		ch.out.Defer()

@@ -9,7 +9,7 @@ import (
 const (
 	// While nothing has come over UDP for udpMemory, a program that has not answered after tcpAfter is dialled over TCP too.
 	udpMemory = 10 * time.Second
-	tcpAfter  = 800 * time.Millisecond
+	tcpAfter  = 400 * time.Millisecond
 	// Until RTP has been seen to work, an open link is pinged every pingEvery. After maxPings, the browser gives RTP up.
 	pingEvery = 250 * time.Millisecond
 	maxPings  = 6

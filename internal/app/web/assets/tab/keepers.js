@@ -9,7 +9,7 @@ const TRY_NEXT_MS = 400;
 /** A keeper that sends nothing for this long is given up. It may first have to fetch the chunk, for up to 8 s. */
 const SILENCE_MS = 10000;
 const CONNECT_MS = 6000;
-/** A keeper that has not answered over UDP after this long is dialled over TCP too, as in the live show. */
+/** A keeper that has not answered over UDP after this long is dialled over TCP too. A data channel takes four round trips to open. */
 const TCP_AFTER_MS = 800;
 /** A keeper that has failed or is busy is left alone for this long. */
 const REST_MS = 15000;
