@@ -86,6 +86,7 @@ describes the product as it is today.
 - [How a viewer finds the archive](viewers-learn-keepers.md)
 - [When the origin's disk fails](origin-disk.md)
 - [The speed of adding and fetching](archive-speed.md)
+- [Pieces over TCP between fast peers](archive-tcp.md)
 - [Why a keeper's memory grows](keeper-memory.md)
 
 ## Testing

@@ -48,7 +48,7 @@ One run each, adding 3 GB, where the product took 6.4 s. These were settings in 
 | 4 shelves at once, not 12 | 6.7 s | No gain. |
 | 6 cores, not 8 | 8.4 s | Slower. |
 
-With 1.5 GB, one connection to a peer in place of three made `get` take 3.0 s, not 1.7. Pieces over TCP would cost far less processor time, as rsync shows. That was not built: it needs a second forwarded port, and would pass by the limiter.
+With 1.5 GB, one connection to a peer in place of three made `get` take 3.0 s, not 1.7. Pieces over TCP would cost far less processor time, as rsync shows. That was [built later](archive-tcp.md).
 
 A wrong reading: the first run on a fresh virtual machine is up to three times slower, whatever the code. One such run made the old `get` look three times slower than the new, where it is 2.3. The final runs came after memory and disk had been written once.
 
