@@ -151,7 +151,7 @@ func (s *Status) fill(node *membership.Node) {
 	present, _ := node.View(nil)
 	totals := node.Catalogue.Totals()
 	s.Link = linkWithKeepers(node.ArchiveLink())
-	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), totals.Items, totals.Bytes, node.CaughtUp()
+	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), totals.Items, totals.Bytes, node.Freshness.CaughtUp()
 	s.PushedBytes = node.Endpoint.Pushed()
 }
 
@@ -184,12 +184,12 @@ func (o ownIndex) suggestKeepers() {
 
 func (o ownIndex) view(ctx context.Context) (*client.View, error) {
 	o.suggestKeepers()
-	return o.remote.OwnView(ctx, o.Catalogue, o.SyncState(nil))
+	return o.remote.OwnView(ctx, o.Catalogue, o.Freshness.SyncState(nil))
 }
 
 func (o ownIndex) Search(ctx context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	o.suggestKeepers()
-	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.SyncState(nil), Heads: o.Catalogue.Heads()}, filter, use)
+	return o.remote.SearchBeyond(ctx, client.LocalCatalogue{Searcher: o.Node, SyncState: o.Freshness.SyncState(nil), Heads: o.Catalogue.Heads()}, filter, use)
 }
 
 // reopenPause is the wait between attempts to open an archive whose disk fails.

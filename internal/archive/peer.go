@@ -201,7 +201,7 @@ func (p *Peer) warn(s keeper.Status) {
 // source returns the keeper's own index if there is one, or else a client on the shared socket. A new
 // keeper's index is empty, so the client is used until that keeper has synced with another.
 func (p *Peer) source(ctx context.Context) (httpSource, error) {
-	if k := p.keeper.Load(); k != nil && (k.Synced() || k.Catalogue.Totals().Items > 0) {
+	if k := p.keeper.Load(); k != nil && (k.Freshness.Synced() || k.Catalogue.Totals().Items > 0) {
 		return *p.own.Load(), nil
 	}
 	p.mu.Lock()

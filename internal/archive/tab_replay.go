@@ -182,7 +182,7 @@ func someOf(addrs []netip.AddrPort) []byte {
 // show reads only the keeper's own catalogue. The browser compares several keepers itself.
 func (r *tabReplay) show(ctx context.Context, node *membership.Node, life time.Duration) (ownShow, error) {
 	return r.shown.get(life, func() (s ownShow, sure bool, err error) {
-		s.state, s.heads = node.SyncState(nil), node.Catalogue.Heads() // first, so that the chunks include all that these claim
+		s.state, s.heads = node.Freshness.SyncState(nil), node.Catalogue.Heads() // first, so that the chunks include all that these claim
 		s.chunks, err = client.List(ctx, node, catalogue.Filter{Telescope: catalogue.Stream})
 		return s, true, err
 	})

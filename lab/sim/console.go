@@ -31,7 +31,7 @@ func (p *process) readConsole() {
 	saw(check.Queue, queue)
 	if a := p.archivist; a != nil && a.registrar != nil {
 		archived := check.NotKnown
-		if s := a.registrar.Status(); a.registrar.CaughtUp() {
+		if s := a.registrar.Status(); a.registrar.Freshness.CaughtUp() {
 			archived = int(s.ChunksArchived + s.FilesArchived)
 		}
 		saw(check.Archived, archived)

@@ -126,7 +126,7 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 		must(r.Run(a.ctx, func(ctx context.Context) {
 			for task.Sleep(ctx, time.Second) {
 				// An origin that has just lost its list of keepers would give a worse link than the last.
-				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.CaughtUp() {
+				if link := r.ArchiveLink(); len(link.Keepers) > 0 || r.Freshness.CaughtUp() {
 					a.host.record(func() { a.host.sim.archiveLink = link })
 				}
 			}

@@ -70,7 +70,7 @@ func (k *Keeper) announce(ctx context.Context) {
 		}
 		k.publish(false)
 		if k.viewing() && k.need.unannounced.Swap(false) {
-			k.VisitOrigin(ctx) // which is waiting to ask it for chunks
+			k.Gossip.VisitOrigin(ctx) // which is waiting to ask it for chunks
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (k *Keeper) publish(urgent bool) {
 		Addr: s.addr, Machine: k.Machine, Open: s.open, Viewing: k.viewing(),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
-	if k.accepting() == nil && k.Synced() {
+	if k.accepting() == nil && k.Freshness.Synced() {
 		_, me.Free = k.store.Usage()
 	}
 	// A roster's copy can be newer than this keeper's own, if its disk is old.
@@ -125,21 +125,21 @@ func (k *Keeper) publish(urgent bool) {
 func (k *Keeper) announceNow(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
-	if !k.Synced() { // a record offers room only after a sync
+	if !k.Freshness.Synced() { // a record offers room only after a sync
 		task.Hedge(ctx, k.hedgeDelay(), append(k.others(proberCount), k.Network.Origins()...), func(ctx context.Context, with rpc.Contact) bool {
-			k.Exchange(ctx, with)
-			return k.Synced()
+			k.Gossip.Exchange(ctx, with)
+			return k.Freshness.Synced()
 		})
 	}
 	k.publish(true)
-	group.Go(func() { k.VisitOrigin(ctx) })
+	group.Go(func() { k.Gossip.VisitOrigin(ctx) })
 	others := k.others(proberCount)
 	// The keeper that last answered may be the only one whose address is known.
-	if last := k.Observed(); last != nil && last.By.Key != k.Endpoint.Broadcast && !slices.Contains(others, last.By) {
+	if last := k.Gossip.Observed(); last != nil && last.By.Key != k.Endpoint.Broadcast && !slices.Contains(others, last.By) {
 		others = append(others, last.By)
 	}
 	for _, other := range others {
-		group.Go(func() { k.Exchange(ctx, other) })
+		group.Go(func() { k.Gossip.Exchange(ctx, other) })
 	}
 }
 

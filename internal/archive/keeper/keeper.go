@@ -183,7 +183,7 @@ func (k *Keeper) Status() Status {
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.listBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
-		Outdated: k.MustUpgrade(), Outgrown: k.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
+		Outdated: k.MustUpgrade(), Outgrown: k.Gossip.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
 	}
 }
 

@@ -138,7 +138,7 @@ func (k *repairer) pace() placement.RepairPace {
 // survey returns the jobs that are due.
 func (k *repairer) survey() (jobs []placement.RepairJob) {
 	// A keeper with no room for the catalogue's news cannot sync, and must still hand over.
-	if !k.Synced() && (k.excess() <= 0 || k.Observed() == nil) {
+	if !k.Freshness.Synced() && (k.excess() <= 0 || k.Gossip.Observed() == nil) {
 		return nil
 	}
 	now, input := k.Now(), k.repairInput()

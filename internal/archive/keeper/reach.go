@@ -24,7 +24,7 @@ func (k *Keeper) testReachability(ctx context.Context) {
 		seen[last.Addr.Addr().Is4()] = last.Addr // it may have moved while it was off
 	}
 	for pause := k.Tick / 60; task.Sleep(ctx, pause); pause = min(2*pause, k.Tick/3) {
-		observed := k.Observed()
+		observed := k.Gossip.Observed()
 		// A keeper with both kinds of address is seen at either, which is no move.
 		if observed == nil || k.Now() < due && observed.Addr == seen[observed.Addr.Addr().Is4()] {
 			continue

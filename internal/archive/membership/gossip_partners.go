@@ -30,44 +30,41 @@ type Observation struct {
 }
 
 // Observed returns the latest Observation. It is nil until a peer has answered.
-func (n *Node) Observed() *Observation { return n.observed.Load() }
-
-// alone reports whether no peer has answered lately.
-func (n *Node) alone() bool { return int64(n.Now()-n.Ticks(absentTicks)) > n.lastSync.Load() }
+func (g *Gossip) Observed() *Observation { return g.observed.Load() }
 
 // partners chooses whom to gossip with in this round. The link's addresses are
 // drawn apart from all others, so that a long list of old addresses cannot
 // crowd out the few that work.
-func (n *Node) partners() []rpc.Contact {
-	keepers, _ := n.Roster.View(n.Now(), nil)
-	policy := n.Policy(false)
+func (g *Gossip) partners() []rpc.Contact {
+	keepers, _ := g.node.Roster.View(g.node.Now(), nil)
+	policy := g.node.Policy(false)
 	var present []rpc.Contact
-	silent := slices.DeleteFunc(n.Network.LearntKeepers(), func(c rpc.Contact) bool {
+	silent := slices.DeleteFunc(g.node.Network.LearntKeepers(), func(c rpc.Contact) bool {
 		return slices.ContainsFunc(keepers, func(k *placement.Keeper) bool { return k.Addr == c.Addr })
 	})
 	for _, k := range keepers {
 		switch {
-		case k.Key == n.Self || !k.Open:
+		case k.Key == g.node.Self || !k.Open:
 		case policy.Present(k):
 			present = append(present, rpc.To(k))
 		default:
 			silent = append(silent, rpc.To(k))
 		}
 	}
-	linked := n.Network.LinkKeepers()
-	if n.alone() || len(present) == 0 {
+	linked := g.node.Network.LinkKeepers()
+	if g.node.Freshness.alone() || len(present) == 0 {
 		// Only the first few may find a free slot, so the order is random too.
-		all := slices.Concat(task.Sample(n.Env, linked, alonePartners), task.Sample(n.Env, present, alonePartners), task.Sample(n.Env, silent, alonePartners))
-		return task.Sample(n.Env, all, len(all))
+		all := slices.Concat(task.Sample(g.node.Env, linked, alonePartners), task.Sample(g.node.Env, present, alonePartners), task.Sample(g.node.Env, silent, alonePartners))
+		return task.Sample(g.node.Env, all, len(all))
 	}
-	partners := slices.Clone(task.Sample(n.Env, present, 1))
-	if n.Env.Rand().IntN(min(searchOdds, 1+len(present)/groupSearches)) == 0 {
+	partners := slices.Clone(task.Sample(g.node.Env, present, 1))
+	if g.node.Env.Rand().IntN(min(searchOdds, 1+len(present)/groupSearches)) == 0 {
 		linked = slices.DeleteFunc(linked, func(c rpc.Contact) bool {
 			return slices.ContainsFunc(present, func(known rpc.Contact) bool { return known.Addr == c.Addr })
 		})
-		partners = slices.Concat(partners, task.Sample(n.Env, silent, 1), task.Sample(n.Env, linked, 1))
+		partners = slices.Concat(partners, task.Sample(g.node.Env, silent, 1), task.Sample(g.node.Env, linked, 1))
 	}
-	if rec := n.Roster.Disputed(); rec != nil {
+	if rec := g.node.Roster.Disputed(); rec != nil {
 		partners = append(partners, rpc.To(&rec.Keeper))
 	}
 	return partners

@@ -20,7 +20,8 @@ func TestOldAddressesDoNotCrowdOutTheLinks(t *testing.T) {
 		Network: rpc.NewNetwork(invite.Link{Keepers: []invite.Address{invite.AddressOf(fresh)}}),
 		Roster:  NewRoster(identity.Key{}, func(netip.AddrPort) bool { return true }),
 	}
-	n.lastSync.Store(never)
+	n.Gossip.node, n.Freshness.node = n, n
+	n.Freshness.lastSync.Store(never)
 	n.Network.Resolve(t.Context(), rpc.QUIC{})
 	var learnt []netip.AddrPort
 	for i := range byte(100) {
@@ -32,7 +33,7 @@ func TestOldAddressesDoNotCrowdOutTheLinks(t *testing.T) {
 	n.Network.Learnt = func() []netip.AddrPort { return learnt }
 
 	for range 20 {
-		if partners := n.partners(); !slices.Contains(partners, rpc.Contact{Addr: fresh}) {
+		if partners := n.Gossip.partners(); !slices.Contains(partners, rpc.Contact{Addr: fresh}) {
 			t.Fatalf("a keeper that is alone tries only %v", partners)
 		}
 	}
@@ -45,13 +46,14 @@ func TestASmallGroupCallsASilentKeeperInEveryRound(t *testing.T) {
 		Network: rpc.NewNetwork(invite.Link{}),
 		Roster:  NewRoster(identity.Key{}, func(netip.AddrPort) bool { return true }),
 	}
+	n.Gossip.node, n.Freshness.node = n, n
 	for i, silence := range []time.Duration{0, 0, 10 * time.Minute} {
 		_, key, _ := ed25519.GenerateKey(nil)
 		k := placement.Keeper{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), 7400), Open: true}
 		n.Roster.Add(0, SignRecord(key, identity.Key{}, 1, k, nil), silence)
 	}
 	for range 20 {
-		if partners := n.partners(); !slices.ContainsFunc(partners, func(c rpc.Contact) bool { return c.Addr.Addr().As4()[3] == 2 }) {
+		if partners := n.Gossip.partners(); !slices.ContainsFunc(partners, func(c rpc.Contact) bool { return c.Addr.Addr().As4()[3] == 2 }) {
 			t.Fatalf("it calls only %v", partners)
 		}
 	}

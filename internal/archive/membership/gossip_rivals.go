@@ -15,34 +15,34 @@ const maxRivalChecks = 8
 
 // resolveRivals finds keepers that have lost their disk and come back under a new key. Anybody can claim
 // an address, so only this peer's own calls decide which key is there now.
-func (n *Node) resolveRivals(ctx context.Context) {
+func (g *Gossip) resolveRivals(ctx context.Context) {
 	checks := task.NewGroup(ctx)
 	defer checks.Wait()
 	var running atomic.Int32
-	for n.Sleep(ctx, 1.0/3) {
-		for _, group := range n.Roster.Rivals(n.Now(), n.Ticks(absentTicks), n.Ticks(2), maxRivalChecks-int(running.Load())) {
+	for g.node.Sleep(ctx, 1.0/3) {
+		for _, group := range g.node.Roster.Rivals(g.node.Now(), g.node.Ticks(absentTicks), g.node.Ticks(2), maxRivalChecks-int(running.Load())) {
 			running.Add(1)
 			checks.Go(func() {
 				defer running.Add(-1)
-				n.checkRivals(ctx, group)
+				g.checkRivals(ctx, group)
 			})
 		}
 	}
 }
 
-func (n *Node) checkRivals(ctx context.Context, rivals []*Record) {
-	called, failures := n.Now(), make([]error, len(rivals))
+func (g *Gossip) checkRivals(ctx context.Context, rivals []*Record) {
+	called, failures := g.node.Now(), make([]error, len(rivals))
 	calls := task.NewGroup(ctx)
 	for i, rec := range rivals {
-		if rec.Key != n.Self {
-			calls.Go(func() { _, failures[i] = rpc.Held.Call(ctx, n.Endpoint, rpc.To(&rec.Keeper), nil) })
+		if rec.Key != g.node.Self {
+			calls.Go(func() { _, failures[i] = rpc.Held.Call(ctx, g.node.Endpoint, rpc.To(&rec.Keeper), nil) })
 		}
 	}
 	calls.Wait()
 	for i, rec := range rivals {
 		if errors.Is(failures[i], rpc.ErrUnreachable) && slices.Contains(failures, nil) {
-			n.Log.Debug("a keeper has given way to another on its host; its copies no longer count", "peer", rec.Key)
-			n.Roster.Displace(called, rec.Key)
+			g.node.Log.Debug("a keeper has given way to another on its host; its copies no longer count", "peer", rec.Key)
+			g.node.Roster.Displace(called, rec.Key)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -26,13 +27,26 @@ const (
 	firstSyncTicks = 0.5
 )
 
-func (n *Node) rounds(ctx context.Context) {
+// Gossip keeps a node's roster and catalogue in sync with those of other peers.
+type Gossip struct {
+	node *Node
+
+	observed   atomic.Pointer[Observation]
+	metKeeper  atomic.Bool // a keeper has answered since the start
+	pulling    sync.Mutex
+	roomNeeded atomic.Int64 // before the catalogue's news is fetched again
+	seenMu     sync.Mutex
+	seenHeads  catalogue.Heads // the origin's, at seenAt
+	seenAt     time.Duration
+}
+
+func (g *Gossip) rounds(ctx context.Context) {
 	group := task.NewGroup(ctx)
 	defer group.Wait()
 	var mu sync.Mutex
 	underWay := map[rpc.Contact]bool{}
-	for ok := true; ok; ok = n.Sleep(ctx, n.roundTicks()) {
-		for _, partner := range n.partners() {
+	for ok := true; ok; ok = g.node.Sleep(ctx, g.roundTicks()) {
+		for _, partner := range g.partners() {
 			mu.Lock()
 			free := len(underWay) < maxExchanges && !underWay[partner]
 			if free {
@@ -41,7 +55,7 @@ func (n *Node) rounds(ctx context.Context) {
 			mu.Unlock()
 			if free {
 				group.Go(func() {
-					n.Exchange(ctx, partner)
+					g.Exchange(ctx, partner)
 					mu.Lock()
 					defer mu.Unlock()
 					delete(underWay, partner)
@@ -52,85 +66,85 @@ func (n *Node) rounds(ctx context.Context) {
 }
 
 // roundTicks is the pause between rounds. It is short while a restarted origin cannot tell its operator what is archived.
-func (n *Node) roundTicks() float64 {
-	if n.IsOrigin() && !n.Fresh && !n.caughtUp.Load() && n.Now() < n.Ticks(SettleTicks) {
+func (g *Gossip) roundTicks() float64 {
+	if g.node.IsOrigin() && !g.node.Fresh && !g.node.Freshness.caughtUp.Load() && g.node.Now() < g.node.Ticks(SettleTicks) {
 		return hurriedTicks
 	}
 	return 1
 }
 
 // visitOrigin is how an origin with an empty disk learns of the keepers, and how one that stands by does.
-func (n *Node) visitOrigin(ctx context.Context) {
-	for n.IsOrigin() {
-		if n.Mux.Standby.Load() {
-			n.VisitOrigin(ctx)
+func (g *Gossip) visitOrigin(ctx context.Context) {
+	for g.node.IsOrigin() {
+		if g.node.Mux.Standby.Load() {
+			g.VisitOrigin(ctx)
 		}
-		if !task.Sleep(ctx, n.Tick) {
+		if !task.Sleep(ctx, g.node.Tick) {
 			return
 		}
 	}
 	for {
-		n.VisitOrigin(ctx)
-		ticks := max(2, originTicks*float64(n.Roster.Len()))
-		if n.Observed() == nil {
+		g.VisitOrigin(ctx)
+		ticks := max(2, originTicks*float64(g.node.Roster.Len()))
+		if g.Observed() == nil {
 			ticks = 0.5
 		}
-		if !task.Sleep(ctx, time.Duration(ticks*(0.5+n.Env.Rand().Float64())*float64(n.Tick))) {
+		if !task.Sleep(ctx, time.Duration(ticks*(0.5+g.node.Env.Rand().Float64())*float64(g.node.Tick))) {
 			return
 		}
 	}
 }
 
 // VisitOrigin gossips with the origin now, at the first address that answers.
-func (n *Node) VisitOrigin(ctx context.Context) {
-	n.Network.AtOrigin(nil, func(origin rpc.Contact) error { return n.Exchange(ctx, origin) })
+func (g *Gossip) VisitOrigin(ctx context.Context) {
+	g.node.Network.AtOrigin(nil, func(origin rpc.Contact) error { return g.Exchange(ctx, origin) })
 }
 
 // Exchange syncs the roster and the catalogue with one peer.
-func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
-	asked := n.Now()
-	n.Roster.Reached(asked, n.Self)
-	request := rpc.GossipRequest{Digest: n.Roster.Digest(asked), Known: n.Checkpoints.Serials()}
-	if rec := n.record.Load(); rec != nil {
+func (g *Gossip) Exchange(ctx context.Context, with rpc.Contact) error {
+	asked := g.node.Now()
+	g.node.Roster.Reached(asked, g.node.Self)
+	request := rpc.GossipRequest{Digest: g.node.Roster.Digest(asked), Known: g.node.Checkpoints.Serials()}
+	if rec := g.node.record.Load(); rec != nil {
 		request.Record = rec.Raw
 	}
-	if own := n.checkpoint.Load(); own != nil {
+	if own := g.node.Freshness.checkpoint.Load(); own != nil {
 		request.Checkpoints = append(request.Checkpoints, *own)
 	}
-	reply, key, err := rpc.Gossip.Ask(ctx, n.Endpoint, with, request)
+	reply, key, err := rpc.Gossip.Ask(ctx, g.node.Endpoint, with, request)
 	if errors.Is(err, rpc.ErrUpgrade) {
-		n.toldToUpgrade.Store(int64(asked))
+		g.node.toldToUpgrade.Store(int64(asked))
 	}
-	if err != nil || key == n.Self && !n.Mux.Standby.Load() { // two origins have one key
+	if err != nil || key == g.node.Self && !g.node.Mux.Standby.Load() { // two origins have one key
 		return err
 	}
-	now := n.Now()
-	if err := n.Roster.Learn(now, asked, reply.News); err != nil {
+	now := g.node.Now()
+	if err := g.node.Roster.Learn(now, asked, reply.News); err != nil {
 		return err
 	}
-	n.Roster.Compare(now, asked, reply.Digest, 0)
-	n.observed.Store(&Observation{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
-	if key != n.Endpoint.Broadcast {
-		n.metKeeper.Store(true)
+	g.node.Roster.Compare(now, asked, reply.Digest, 0)
+	g.observed.Store(&Observation{By: rpc.Contact{Key: key, Addr: with.Addr}, Addr: reply.Observed})
+	if key != g.node.Endpoint.Broadcast {
+		g.metKeeper.Store(true)
 	}
 
-	ahead := reply.Heads.Ahead(n.Catalogue.Heads())
+	ahead := reply.Heads.Ahead(g.node.Catalogue.Heads())
 	// An origin that stands by does not wait for gossip, which among 500 keepers would leave it half a minute behind at a takeover.
-	leftToKeepers := ahead && key == n.Endpoint.Broadcast && !n.IsOrigin() && n.leaveToKeepers(reply.Heads)
+	leftToKeepers := ahead && key == g.node.Endpoint.Broadcast && !g.node.IsOrigin() && g.leaveToKeepers(reply.Heads)
 	if ahead && !leftToKeepers {
-		if err = n.pull(ctx, with); errors.Is(err, rpc.ErrBusy) {
+		if err = g.pull(ctx, with); errors.Is(err, rpc.ErrBusy) {
 			return err
 		}
 	}
 	// Checkpoints are taken last, so that a peer in mid-pull does not pass on old ones
 	// with no entries. They are taken even if the pull failed, so that it knows what it lacks.
-	if err = errors.Join(err, n.learnCheckpoints(reply.Checkpoints)); err != nil || leftToKeepers {
+	if err = errors.Join(err, g.node.Freshness.learnCheckpoints(reply.Checkpoints)); err != nil || leftToKeepers {
 		return err
 	}
-	n.lastSync.Store(int64(asked))
-	n.noteCaughtUp()
-	if key != n.Endpoint.Broadcast {
-		n.Roster.Expire(now) // only after a sync, so that a peer that is cut off keeps every address
+	g.node.Freshness.lastSync.Store(int64(asked))
+	g.node.Freshness.noteCaughtUp()
+	if key != g.node.Endpoint.Broadcast {
+		g.node.Roster.Expire(now) // only after a sync, so that a peer that is cut off keeps every address
 	}
 	return nil
 }
@@ -138,55 +152,55 @@ func (n *Node) Exchange(ctx context.Context, with rpc.Contact) error {
 // leaveToKeepers reports whether to wait for gossip to bring the origin's newer entries, which saves the
 // origin's uplink. They are fetched from the origin only if no keeper has supplied them within
 // SettleTicks, or within firstSyncTicks if this peer has yet to sync and no keeper has answered it.
-func (n *Node) leaveToKeepers(heads catalogue.Heads) bool {
-	n.seenMu.Lock()
-	defer n.seenMu.Unlock()
-	if !n.seenHeads.Ahead(n.Catalogue.Heads()) {
-		n.seenHeads, n.seenAt = heads, n.Now()
+func (g *Gossip) leaveToKeepers(heads catalogue.Heads) bool {
+	g.seenMu.Lock()
+	defer g.seenMu.Unlock()
+	if !g.seenHeads.Ahead(g.node.Catalogue.Heads()) {
+		g.seenHeads, g.seenAt = heads, g.node.Now()
 	}
-	present, _ := n.View(nil)
-	wait := n.Ticks(SettleTicks)
-	if !n.Synced() && !n.metKeeper.Load() {
-		wait = n.Ticks(firstSyncTicks)
+	present, _ := g.node.View(nil)
+	wait := g.node.Ticks(SettleTicks)
+	if !g.node.Freshness.Synced() && !g.metKeeper.Load() {
+		wait = g.node.Ticks(firstSyncTicks)
 	}
-	return n.Now()-n.seenAt < wait && slices.ContainsFunc(present, func(k *placement.Keeper) bool { return k.Key != n.Self })
+	return g.node.Now()-g.seenAt < wait && slices.ContainsFunc(present, func(k *placement.Keeper) bool { return k.Key != g.node.Self })
 }
 
 // pullTimeout ends one pull, so that a slow partner gives way to the next.
 const pullTimeout = time.Minute
 
-func (n *Node) pull(ctx context.Context, from rpc.Contact) error {
-	if !n.pulling.TryLock() {
+func (g *Gossip) pull(ctx context.Context, from rpc.Contact) error {
+	if !g.pulling.TryLock() {
 		return rpc.ErrBusy
 	}
-	defer n.pulling.Unlock()
+	defer g.pulling.Unlock()
 	// With no more room than at the last failure, the same page would be fetched in vain in every round.
-	if n.Outgrown() {
+	if g.Outgrown() {
 		return store.ErrFull
 	}
-	err := n.readFrom(ctx, from)
-	if n.roomNeeded.Store(math.MinInt64); errors.Is(err, store.ErrFull) {
-		n.roomNeeded.Store(n.room() + 1)
+	err := g.readFrom(ctx, from)
+	if g.roomNeeded.Store(math.MinInt64); errors.Is(err, store.ErrFull) {
+		g.roomNeeded.Store(g.node.room() + 1)
 	}
 	return err
 }
 
 // Outgrown reports whether the catalogue lacks entries because there is no room for them.
-func (n *Node) Outgrown() bool { return n.room() < n.roomNeeded.Load() }
+func (g *Gossip) Outgrown() bool { return g.node.room() < g.roomNeeded.Load() }
 
-func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
+func (g *Gossip) readFrom(ctx context.Context, from rpc.Contact) error {
 	ctx, cancel := task.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	for {
-		before := n.Catalogue.Heads()
-		page, err := rpc.Search.Call(ctx, n.Endpoint, from, rpc.SearchRequest{From: before, Known: n.Checkpoints.Serials()})
+		before := g.node.Catalogue.Heads()
+		page, err := rpc.Search.Call(ctx, g.node.Endpoint, from, rpc.SearchRequest{From: before, Known: g.node.Checkpoints.Serials()})
 		if err != nil {
 			return err
 		}
-		if err := n.Append(page.Entries); err != nil || !page.More {
+		if err := g.node.Append(page.Entries); err != nil || !page.More {
 			return err
 		}
-		if !n.Catalogue.Heads().Ahead(before) {
+		if !g.node.Catalogue.Heads().Ahead(before) {
 			return errors.New("the peer sends no entry that is new")
 		}
 	}
@@ -196,7 +210,7 @@ func (n *Node) readFrom(ctx context.Context, from rpc.Contact) error {
 func (n *Node) Append(entries []catalogue.Signed) error {
 	added, err := n.Catalogue.Append(entries)
 	for _, e := range added {
-		n.lastNews.Store(int64(n.Now()))
+		n.Freshness.lastNews.Store(int64(n.Now()))
 		if n.Added != nil {
 			n.Added(e)
 		}

@@ -77,36 +77,26 @@ type Node struct {
 	Catalogue   *catalogue.Catalogue
 	Checkpoints catalogue.Checkpoints
 	Mux         *rpc.Mux
+	Gossip      Gossip
+	Freshness   Freshness
 	// Added, if set before Run, is called for each entry that is added to the catalogue.
 	Added func(*catalogue.Entry)
 
-	clock      clock
-	room       func() int64
-	record     atomic.Pointer[Record]
-	observed   atomic.Pointer[Observation]
-	lastSync   atomic.Int64 // when it last synced with another peer, in node time, or never
-	caughtUp   atomic.Bool
-	metKeeper  atomic.Bool  // a keeper has answered since the start
-	lastNews   atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
-	saved      atomic.Int64 // bytes of the roster's file
-	pulling    sync.Mutex
-	roomNeeded atomic.Int64 // before the catalogue's news is fetched again
-
-	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
-	checkpointBytes atomic.Int64                               // of their file
+	clock  clock
+	room   func() int64
+	record atomic.Pointer[Record]
+	saved  atomic.Int64 // bytes of the roster's file
 
 	outdated      outdatedKeepers
 	toldToUpgrade atomic.Int64 // when a peer last said that this program is too old, in node time, or never
 
-	seenMu    sync.Mutex
-	seenHeads catalogue.Heads // the origin's, at seenAt
-	seenAt    time.Duration
 }
 
 // Open reads what is on disk. room gives the bytes by which that may grow.
 func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	broadcast := identity.Key(cfg.Link.Key)
 	n := &Node{Config: cfg, Env: task.Of(ctx), Self: identity.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
+	n.Gossip.node, n.Freshness.node = n, n
 	n.Env.ClockOffset = cfg.ClockOffset
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
@@ -119,7 +109,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	if err := n.loadFile(rosterFile, maxFileBytes, &n.saved, loadRoster); err != nil {
 		return nil, err
 	}
-	if err := n.loadFile(checkpointsFile, 2*catalogue.CheckpointBytes, &n.checkpointBytes, n.loadCheckpoints); err != nil {
+	if err := n.loadFile(checkpointsFile, 2*catalogue.CheckpointBytes, &n.Freshness.checkpointBytes, n.Freshness.loadCheckpoints); err != nil {
 		return nil, err
 	}
 	n.Endpoint, err = rpc.NewEndpoint(rpc.Config{
@@ -138,11 +128,11 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 		return nil, err
 	}
 	if n.Fresh {
-		n.lastNews.Store(never)
+		n.Freshness.lastNews.Store(never)
 	}
-	n.lastSync.Store(never)
+	n.Freshness.lastSync.Store(never)
 	n.toldToUpgrade.Store(never)
-	n.roomNeeded.Store(math.MinInt64)
+	n.Gossip.roomNeeded.Store(math.MinInt64)
 	serve(n)
 	return n, nil
 }
@@ -187,9 +177,6 @@ func (n *Node) Publish(rec *Record) {
 	n.Roster.Add(n.Now(), rec, 0)
 }
 
-// Synced reports whether the catalogue has been synced with another peer's since the start.
-func (n *Node) Synced() bool { return n.lastSync.Load() != never }
-
 // ArchiveLink names the present keepers that have served longest.
 func (n *Node) ArchiveLink() invite.Link {
 	present, _ := n.View(nil)
@@ -207,20 +194,20 @@ func (n *Node) Run(ctx context.Context, connections *unit.Limiter, tasks ...func
 		return err
 	}
 	group := task.NewGroup(ctx)
-	for _, task := range append(tasks, serve, n.rounds, n.visitOrigin, n.saveAndResolve, n.resolveRivals) {
+	for _, task := range append(tasks, serve, n.Gossip.rounds, n.Gossip.visitOrigin, n.saveAndResolve, n.Gossip.resolveRivals) {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
 	n.Endpoint.Close()
 	n.saveRoster()
-	n.SaveCheckpoints()
+	n.Freshness.SaveCheckpoints()
 	return nil
 }
 
 func (n *Node) saveAndResolve(ctx context.Context) {
 	var saved catalogue.Serials // both files are saved at the first tick, which mends any damage
 	for tick, known := 1, 0; n.Sleep(ctx, 1); tick++ {
-		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.alone() {
+		if tick%saveTicks == 0 || tick%aloneResolveTicks == 0 && n.Freshness.alone() {
 			n.Network.Resolve(ctx, n.Socket)
 		}
 		// New keepers are saved at once, because after a crash their addresses may be the only ones that
@@ -232,7 +219,7 @@ func (n *Node) saveAndResolve(ctx context.Context) {
 		// Checkpoints are saved at once for a new run, and otherwise now and then.
 		if serials := n.Checkpoints.Serials(); len(serials) > len(saved) || tick%checkpointSaveTicks == 0 && !maps.Equal(serials, saved) {
 			saved = serials
-			n.SaveCheckpoints()
+			n.Freshness.SaveCheckpoints()
 		}
 	}
 }

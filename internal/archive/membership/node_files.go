@@ -49,7 +49,7 @@ func CheckFiles(fsys disk.FS, damaged func(file string, err error)) {
 
 // DiskBytes is what the catalogue, the checkpoints and the roster take.
 func (n *Node) DiskBytes() int64 {
-	return n.Catalogue.Totals().DiskBytes + n.saved.Load() + n.checkpointBytes.Load()
+	return n.Catalogue.Totals().DiskBytes + n.saved.Load() + n.Freshness.checkpointBytes.Load()
 }
 
 // saveFile writes a file that loadFile reads, if there is room, and notes its size.

@@ -14,7 +14,7 @@ func (n *server) answerList(ctx context.Context, _ rpc.Contact, q catalogue.Quer
 		return reply, errors.New("damage has cost this peer's catalogue some entries")
 	}
 	if q.Limit == 0 && !q.Count {
-		return rpc.ListReply{SyncState: n.SyncState(nil), Heads: n.Catalogue.Heads()}, nil
+		return rpc.ListReply{SyncState: n.Freshness.SyncState(nil), Heads: n.Catalogue.Heads()}, nil
 	}
 	reply.Heads = n.Catalogue.Heads()
 	if reply.Page, err = n.Catalogue.Page(q); err != nil {

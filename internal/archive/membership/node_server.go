@@ -61,7 +61,7 @@ func (n *server) answerGossip(_ context.Context, from rpc.Contact, request rpc.G
 	n.addSendersRecord(from, request.Record)
 	n.outdated.forget(from.Key)
 	if from.Key == n.Endpoint.Broadcast {
-		n.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
+		n.Freshness.learnCheckpoints(request.Checkpoints) // one that does not verify is passed over
 	}
 	now := n.Now()
 	n.Roster.Reached(now, n.Self)
@@ -91,7 +91,7 @@ func (n *server) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Se
 	if err != nil {
 		return rpc.SearchReply{}, err
 	}
-	page := rpc.SearchReply{SyncState: n.SyncState(request.Known), Reached: n.Catalogue.Heads()}
+	page := rpc.SearchReply{SyncState: n.Freshness.SyncState(request.Known), Reached: n.Catalogue.Heads()}
 	size := 0
 	err = n.Catalogue.Search(request.From, matcher, func(s catalogue.Signed, _ []catalogue.Item) bool {
 		page.Entries, size = append(page.Entries, s), size+len(s)

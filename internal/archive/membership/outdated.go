@@ -65,4 +65,4 @@ func (n *Node) Outdated() (addrs []netip.AddrPort) {
 }
 
 // MustUpgrade reports whether other peers say that this program is too old, and none has synced with it since.
-func (n *Node) MustUpgrade() bool { return n.toldToUpgrade.Load() > n.lastSync.Load() }
+func (n *Node) MustUpgrade() bool { return n.toldToUpgrade.Load() > n.Freshness.lastSync.Load() }

@@ -78,9 +78,9 @@ func (n *Node) AnswerReplicate(ctx context.Context, from rpc.Contact, request rp
 		defer cancel()
 		// If that fails, the origin sends the entries after all.
 		if n.needsRoster(request.From.Key, request.Run) {
-			n.Exchange(ctx, *request.From)
+			n.Gossip.Exchange(ctx, *request.From)
 		} else {
-			n.readFrom(ctx, *request.From)
+			n.Gossip.readFrom(ctx, *request.From)
 		}
 	}
 	var err error

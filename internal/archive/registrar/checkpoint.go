@@ -27,7 +27,7 @@ func newCheckpointer(node *membership.Node, lostDisk bool) *checkpointer {
 	c := &checkpointer{node: node, began: node.Env.Now()}
 	c.latest = catalogue.Checkpoint{Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk}
 	c.sign()
-	node.SaveCheckpoints()
+	node.Freshness.SaveCheckpoints()
 	return c
 }
 
@@ -66,7 +66,7 @@ func (c *checkpointer) sign(archived ...catalogue.Position) {
 	c.latest.To = catalogue.Nanos(c.node.Env.Wall())
 	c.latest.From = c.latest.To - int64(c.node.Env.Now().Sub(c.began))
 	c.latest.Serial++
-	c.node.PublishCheckpoint(c.latest)
+	c.node.Freshness.PublishCheckpoint(c.latest)
 }
 
 func (c *checkpointer) run(ctx context.Context) {

@@ -29,7 +29,7 @@ type duty struct {
 func (r *Registrar) SetActing(acting bool) {
 	if acting && r.Mux.Standby.Load() {
 		r.duty.term.Add(1)
-		r.FallBehind()
+		r.Freshness.FallBehind()
 	}
 	r.Mux.Standby.Store(!acting)
 }
@@ -98,7 +98,7 @@ func (r *Registrar) readKeepers(ctx context.Context) (answered bool) {
 func (r *Registrar) exchangeWith(ctx context.Context, keepers []*placement.Keeper) []error {
 	failures, calls := make([]error, len(keepers)), task.NewGroup(ctx)
 	for i, k := range keepers {
-		calls.Go(func() { failures[i] = r.Exchange(ctx, rpc.To(k)) })
+		calls.Go(func() { failures[i] = r.Gossip.Exchange(ctx, rpc.To(k)) })
 	}
 	calls.Wait()
 	return failures

@@ -1,0 +1,115 @@
+package membership
+
+import (
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/codec"
+	"umbra/internal/net/identity"
+)
+
+// The file is checkpointsMagic, then the signed checkpoints as a CBOR list.
+// Losing it loses no item: peers supply them again.
+const (
+	checkpointsFile     = "checkpoints"
+	checkpointsMagic    = "UMBK\x00\x00\x00\x01"
+	checkpointSaveTicks = 5
+)
+
+// Freshness knows how up to date a node's catalogue is, from the origin's checkpoints and from when gossip last worked.
+type Freshness struct {
+	node *Node
+
+	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
+	lastNews        atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
+	caughtUp        atomic.Bool
+	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
+	checkpointBytes atomic.Int64                               // of their file
+}
+
+func (f *Freshness) loadCheckpoints(data []byte) error {
+	var signed []catalogue.SignedCheckpoint
+	if err := codec.DecodeFile(data, checkpointsMagic, &signed); err != nil {
+		return err
+	}
+	_, err := f.node.Checkpoints.Add(identity.Key(f.node.Link.Key), signed...)
+	return err
+}
+
+// SaveCheckpoints writes the checkpoints if there is room. They are signed and
+// gossiped from memory, so a failure only matters after a restart.
+func (f *Freshness) SaveCheckpoints() {
+	if signed := f.node.Checkpoints.Newer(nil); len(signed) > 0 {
+		f.node.saveFile(checkpointsFile, codec.EncodeFile(checkpointsMagic, signed), &f.checkpointBytes)
+	}
+}
+
+// PublishCheckpoint signs a checkpoint of the origin's present run, and gossips it.
+func (f *Freshness) PublishCheckpoint(c catalogue.Checkpoint) {
+	signed := c.Sign(f.node.Key, codec.Encode)
+	f.node.Checkpoints.Add(f.node.Self, signed)
+	f.checkpoint.Store(&signed)
+}
+
+func (f *Freshness) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
+	added, err := f.node.Checkpoints.Add(f.node.Endpoint.Broadcast, signed...)
+	if added {
+		f.lastNews.Store(int64(f.node.Now()))
+	}
+	return err
+}
+
+// SyncState tells a client how up to date this peer's catalogue is. Call it before reading the catalogue,
+// so that the checkpoints are no newer than the entries.
+func (f *Freshness) SyncState(known catalogue.Serials) rpc.SyncState {
+	return rpc.SyncState{Checkpoints: f.node.Checkpoints.Newer(known), Informed: f.informed() && !f.node.Catalogue.LostEntries(), Quiet: f.quiet()}
+}
+
+// informed reports whether this peer has synced with another since it started. An origin may have no
+// keepers at all, so it counts as informed once any keeper would have had time to call.
+func (f *Freshness) informed() bool { return f.Synced() || f.node.IsOrigin() && f.quiet() }
+
+// quiet reports whether gossip has brought nothing new for as long as news takes to reach every keeper. It
+// is false for a keeper that has not synced recently, which cannot know.
+func (f *Freshness) quiet() bool {
+	now := f.node.Now()
+	inTouch := f.node.IsOrigin() || now-time.Duration(f.lastSync.Load()) < f.node.Ticks(inTouchTicks)
+	return inTouch && now-time.Duration(f.lastNews.Load()) > f.node.Ticks(SettleTicks)
+}
+
+// CaughtUp reports whether, at some time since this peer started, it had heard
+// from another and held every entry that it knew of. It is for status pages.
+// It does not show that the catalogue is whole, so nothing may be deleted on it.
+func (f *Freshness) CaughtUp() bool {
+	if f.node.IsOrigin() && f.quiet() {
+		f.noteCaughtUp()
+	}
+	return f.caughtUp.Load() && !f.node.Catalogue.LostEntries()
+}
+
+// FallBehind says that another origin may have signed entries since this one last heard. It must catch up again, as after a restart.
+func (f *Freshness) FallBehind() {
+	f.lastNews.Store(int64(f.node.Now()))
+	f.caughtUp.Store(false)
+}
+
+func (f *Freshness) noteCaughtUp() {
+	if f.caughtUp.Load() {
+		return
+	}
+	checkpoints, heads := f.node.Checkpoints.All(), f.node.Catalogue.Heads()
+	if !archived.Lacks(heads, checkpoints) && !archived.HistoryLost(heads, checkpoints) {
+		f.caughtUp.Store(true)
+	}
+}
+
+// Synced reports whether the catalogue has been synced with another peer's since the start.
+func (f *Freshness) Synced() bool { return f.lastSync.Load() != never }
+
+// alone reports whether no peer has answered lately.
+func (f *Freshness) alone() bool {
+	return int64(f.node.Now()-f.node.Ticks(absentTicks)) > f.lastSync.Load()
+}
