@@ -96,6 +96,7 @@ type originSource struct {
 
 func (originSource) Flowing(unit.Instant) bool                { return true }
 func (originSource) Late(unit.Instant) bool                   { return false }
+func (originSource) Lateness(unit.Instant) time.Duration      { return 0 }
 func (originSource) Behind(unit.Instant) bool                 { return false }
 func (originSource) CanServe(unit.Instant, *wire.Attach) bool { return true }
 func (originSource) Fallbacks() []wire.Offer                  { return nil }
@@ -173,14 +174,14 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
-		Watching: o.watching, Short: p.Short,
+		Watching: o.watching, Short: p.Short, Full: p.Full,
 	}
 }
 
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Ended == o.Slicer.Ended() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.Slicer.Ended() {
 		return
 	}
 	keepers := slices.Clone(n.Position.Keepers)

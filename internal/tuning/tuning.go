@@ -14,8 +14,8 @@ type Values struct {
 	// the broadcast is short of room or the child has lost its parent. The stream itself takes
 	// WireCost times its rate on the wire, and the rest lets children catch up.
 	SlotCost, SafeCost float64
-	// A relay sends children away when each has less than KeepCost.
-	KeepCost float64
+	// FullCost is the least that keeps a child at the stream's pace. With less, a relay is living on credit.
+	FullCost float64
 	// The origin's reserve is the widest relay's children and ReserveRoots times the square root of the crowd, up to MostReserve of the crowd.
 	ReserveRoots, MostReserve float64
 	// MostHeldForNeed bounds the permits that the origin holds for one viewer in need, and so what a liar costs the queue.
@@ -38,8 +38,8 @@ type Values struct {
 var Default = Values{
 	SlotCost:        1.45,
 	SafeCost:        1.13,
-	KeepCost:        1.07,
-	ReserveRoots:    0.8,
+	FullCost:        1.09,
+	ReserveRoots:    0.3,
 	MostReserve:     0.2,
 	MostHeldForNeed: 4,
 	Pulse:           65 * time.Millisecond,
@@ -134,8 +134,12 @@ const (
 	SlowLead = 800 * time.Millisecond
 	// A viewer that is TooLateToRelay takes no new children, because they could not play its chunks in time.
 	TooLateToRelay = 6 * time.Second
-	// A viewer that is FarBehind is in need, unless its own line is the cause. It then takes a parent that lacks some of what it lacks.
+	// A viewer that is FarBehind is in need, unless its own line is the cause.
 	FarBehind = 3 * time.Second
+	// Such a viewer keeps KeptForLate of its free slots from joiners.
+	KeptForLate = 2
+	// After SkipAfter it also takes a parent that lacks some of what it lacks, and so loses chunks. Until then, others may have them.
+	SkipAfter = 5500 * time.Millisecond
 	// A viewer judges its own downlink over DownlinkInterval, which is longer than a keyframe's burst. After finding it full, it
 	// does not blame its parent for DownlinkFullFor. For DownlinkMemory it does not climb, and has new parents start at that rate.
 	DownlinkInterval = 400 * time.Millisecond
@@ -194,6 +198,19 @@ const (
 	QueuedAfter = 2500 * time.Millisecond
 	// The clock is set again every ClockEvery, against drift.
 	ClockEvery = 40 * time.Minute
+)
+
+// Credit: feeding more children for a while than the upload carries, from the time that leaves have in hand. journal/credit.md has the measurements.
+const (
+	// A leaf may be let fall LeafLateness behind the origin. That leaves it the time to move before it loses a chunk.
+	LeafLateness = 4800 * time.Millisecond
+	// A leaf waits at most LeafWait for its next slice, so it gives up at most MostLent of the stream's rate.
+	LeafWait = 150 * time.Millisecond
+	MostLent = 0.65
+	// A relay takes a child on credit if that would last for LoanLasts.
+	LoanLasts = 8 * time.Second
+	// When the tree has been full for LoanLasts, a relay with LeavesToFill leaves gives each child only FullCost times the stream's rate.
+	LeavesToFill = 3
 )
 
 // Sharing the uplink among children.
@@ -277,6 +294,8 @@ const (
 	// An upload that failed within RecentFailure may soon be back, so it is measured every QuickRemeasure.
 	RecentFailure  = time.Minute
 	QuickRemeasure = 4 * time.Second
+	// Joiners get none of the slots that it failed to feed until it has been back for DoubtUploadFor.
+	DoubtUploadFor = 10 * time.Second
 	// A figure under DoubtBelow of the best one so far may have been taken during a passing fault.
 	DoubtBelow = 0.7
 	// A figure is the uplink's own if its last probe queued for TellingQueue, and for
@@ -289,6 +308,8 @@ const (
 	HeadroomGain  = 1.15
 	HeadroomPause = time.Second
 	HeadroomTries = 3
+	// A smaller gain is taken at HeadroomTrusted of what the test showed, because the best of several noisy tests is too high.
+	HeadroomTrusted = 0.97
 	// BusyPause is the wait for each time in a row that a partner was busy or silent.
 	BusyPause = 200 * time.Millisecond
 	// A parent believes a child's claim up to AuditSlack times what it has timed itself.

@@ -32,16 +32,23 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	case reply.Answer != wire.Granted:
 		w.judgeRefusal(now, s, m, reply)
 	case w.leases[lane] == nil:
-		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap})
+		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap, borrowed: !reply.Swap && len(s.Children) > s.SafeSlots})
 		w.judgeGrant(now, s, m, reply, evicted)
 	}
 }
 
-// judgeGrant holds that a relay takes a child only within its budget, or on trial for another's place.
+// mostOnCredit returns how many children the relay can have while its leaves give up as much of their rate as they may.
+func (w *Watch) mostOnCredit(now unit.Instant, s *tree.Status) int {
+	leaves := w.leases.count(func(l *lease) bool { return l.size <= 1 && l.alive(now) && !l.urgent(now) })
+	carried := float64(s.Upload) / float64(max(1, s.Rate.Times(w.values.FullCost)))
+	return max(budget(s, w.values.FullCost), int(carried+tuning.MostLent*float64(leaves)))
+}
+
+// judgeGrant holds that a relay takes a child only within its budget, on trial for another's place, or on credit if it has lost its parent.
 func (w *Watch) judgeGrant(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply, evicted bool) {
-	most := budget(s, w.values.SafeCost)
-	if reply.Swap || evicted { // one child for another
-		most = budget(s, w.values.KeepCost)
+	most := min(s.SafeSlots, budget(s, w.values.FullCost))
+	if reply.Swap || evicted || m.Intent >= wire.Rescue {
+		most = w.mostOnCredit(now, s)
 	}
 	if load, trials := w.load(now); load > most {
 		w.breach(Overbooked, "it took %v, and then had %d children and %d on trial, where %.1f Mbps feeds %d", m.Self.ID, load, trials, s.Upload.InMbps(), most)
@@ -59,7 +66,7 @@ func (w *Watch) judgeGrant(now unit.Instant, s *tree.Status, m *wire.Attach, rep
 // judgeJoiner holds that a permit's slot does not depend on another child's leaving, and that a viewer in need comes first.
 func (w *Watch) judgeJoiner(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply) {
 	fed := w.leases.count(func(l *lease) bool { return l.alive(now) && !l.onTrial(now) && !l.makingWay(now) })
-	most := budget(s, w.values.SafeCost)
+	most := min(s.SafeSlots, budget(s, w.values.FullCost))
 	if fed > most {
 		w.breach(JoinerOnTrial, "the joiner %v is one of %d children, where %.1f Mbps feeds %d, so it keeps its only parent only if another child moves", m.Self.ID, fed, s.Upload.InMbps(), most)
 	}
@@ -85,10 +92,10 @@ func (w *Watch) judgeRefusal(now unit.Instant, s *tree.Status, m *wire.Attach, r
 	}
 }
 
-// judgeLoad holds that a relay whose upload figure has fallen soon has no more children than that feeds.
+// judgeLoad holds that a relay whose upload figure has fallen soon has no more children than that and its credit feed.
 func (w *Watch) judgeLoad(now unit.Instant, s *tree.Status) {
 	load, trials := w.load(now)
-	most := budget(s, w.values.KeepCost)
+	most := w.mostOnCredit(now, s)
 	switch {
 	case load <= most:
 		w.overSince = 0
@@ -105,9 +112,9 @@ func (w *Watch) uploadHasGone(s *tree.Status) bool {
 	return w.quitting || w.leases.count(func(l *lease) bool { return l.slots > s.SafeSlots }) > 0
 }
 
-// judgeDismissal holds that a child is sent away without a place only if the upload has gone, and that the smallest subtree then goes first.
+// judgeDismissal holds that a child is sent away without a place only if the upload has gone or it was on credit, and that the smallest subtree then goes first.
 func (w *Watch) judgeDismissal(now unit.Instant, s *tree.Status, gone *lease) {
-	if !w.uploadHasGone(s) {
+	if !w.uploadHasGone(s) && !gone.borrowed {
 		if !gone.givenPlace && gone.settled {
 			w.breach(SentAway, "it sent %v away after %v and named no place, though it still has its %d slots", gone.peer, since(now, gone.since), s.SafeSlots)
 		}

@@ -104,6 +104,9 @@ func (l *Lane) aboveBase(delay int32) time.Duration {
 // Reorder returns how long a skipped datagram may still come, going by the path's recent past.
 func (l *Lane) Reorder() time.Duration { return l.uneven.reorder.Value() }
 
+// Uneven reports whether the path has lately stalled, or changed the order of datagrams.
+func (l *Lane) Uneven() bool { return l.Reorder() > 0 || l.uneven.stall.Value() > StrainQueue }
+
 // Queue returns the least queueing delay that incoming datagrams have met since the last Feedback, or the last one's if none has come.
 // It leaves out as much as the path's stalls cause, because sending less would not shorten those.
 func (l *Lane) Queue() time.Duration {

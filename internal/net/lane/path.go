@@ -31,6 +31,8 @@ const (
 	wholeSpeed = 1.15
 	// The stream's own variation does not reach catchUpSpeed for long.
 	catchUpSpeed = 1.27
+	// A path that has carried wideSpeed times the stream is not narrow.
+	wideSpeed = 2
 	// The rate is cut to drainShare of what arrives, or less if the queue would not empty in drainTime.
 	// Feedback within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
 	drainShare = 0.92
@@ -65,7 +67,7 @@ type Path struct {
 	usualQueue  time.Duration
 
 	wideEnough bool      // it has carried the whole stream, or sending less has been shown not to help
-	carried    unit.Rate // what arrived while the path was last strained
+	carried    unit.Rate // the most that has arrived since the path was last strained
 	limit      unit.Rate // zero while nothing has shown one
 	growth     float64   // the share by which the limit last rose
 	holdUntil  unit.Instant
@@ -91,7 +93,12 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	}
 	if !p.strained && p.limit != 0 && now >= p.holdUntil {
 		p.growth = min(max(firstGrowth, p.growth*growthSpeedUp), 1)
-		if p.limit = p.limit.Times(1 + p.growth); p.limit > stream.Times(topSpeed) {
+		grown := p.limit.Times(1 + p.growth)
+		// A limit that the stream has not used says nothing. It would let the next backlog flood a narrow line before any feedback came.
+		if p.carried = max(p.carried, p.arriving(), p.delivered); p.carried < stream.Times(wideSpeed) {
+			grown = min(grown, max(p.limit, max(p.carried, stream.Times(wholeSpeed)).Times(catchUpSpeed)))
+		}
+		if p.limit = grown; p.limit > stream.Times(topSpeed) {
 			p.limit = 0
 		}
 	}

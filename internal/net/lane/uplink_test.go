@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -127,6 +128,13 @@ func TestASlowChildIsSlowedAndLetGoAgain(t *testing.T) {
 		t.Errorf("a child that gets %v is sent %v", path.delivered, path.limit)
 	}
 	for range 40 {
+		report(0)
+	}
+	if path.limit <= stream.Times(wholeSpeed) || path.limit > stream.Times(1.5) {
+		t.Errorf("a child whose line has carried no more than the stream is sent %v", path.limit)
+	}
+	for range 10 { // it has a backlog, and its line carries all that is sent
+		feedback.Bytes += uint32(cmp.Or(path.limit, stream).Bytes(100 * ms))
 		report(0)
 	}
 	if path.limit != 0 || path.Strained(now) {

@@ -21,6 +21,7 @@ type Bulletin struct {
 	Keepers  []netip.AddrPort // a few of the archive's
 	Watching uint32           // people; zero if not known
 	Short    ReachClasses     // only the origin gives joiners the permits that these can use
+	Full     ReachClasses     // of those, the ones that have little more than their reserve
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -33,6 +34,7 @@ func (m *Bulletin) fields(c *coder) {
 	list(c, &m.Keepers, MaxKeepers, func(a *netip.AddrPort, c *coder) { c.addr(a) })
 	u32(c, &m.Watching)
 	u8(c, &m.Short)
+	u8(c, &m.Full)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

@@ -39,6 +39,14 @@ func (s *Store) End() chunk.Pos { return s.base + chunk.Pos(len(s.held)) }
 // Tip returns the newest slice with none missing before it, or nil if the store is empty.
 func (s *Store) Tip() *chunk.Slice { return s.tip }
 
+// Behind returns how much older than the tip a slice is. It is zero for nil, and for a newer one.
+func (s *Store) Behind(sl *chunk.Slice) time.Duration {
+	if sl == nil {
+		return 0
+	}
+	return max(0, s.tip.Time.Sub(sl.Time))
+}
+
 // Newest returns the highest slice, or nil.
 func (s *Store) Newest() *chunk.Slice { return s.At(s.End() - 1) }
 

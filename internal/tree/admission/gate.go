@@ -44,11 +44,11 @@ type Gate struct {
 
 // account is the room of one class.
 type account struct {
-	held         int // permits that no joiner gets unless it brings room
-	askedUntil   unit.Instant
-	short, tight bool
-	pressedAt    unit.Instant
-	queue        queue
+	held               int // permits that no joiner gets unless it brings room
+	askedUntil         unit.Instant
+	short, tight, full bool
+	pressedAt          unit.Instant
+	queue              queue
 }
 
 type need struct {
@@ -126,7 +126,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 	t, stock := tree.Totals(), tree.Pool.Stock()
 	t.Size = g.believed(now, t.Size, tree.Fed())
 	reserve, most := g.reserve(&t, tree.Fed()), -1
-	g.wanted, g.Tight, p.Short, p.Audience = 0, 0, 0, t.Size
+	g.wanted, g.Tight, p.Short, p.Full, p.Audience = 0, 0, 0, 0, t.Size
 	for class := range wire.ReachClassCount {
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
@@ -136,6 +136,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		below := min(forServer, max(0, int(totals.Room)-stock[class])/2)
 		a.held = int(reserve*share) - below
 		starved := max(stock[class], int(totals.Room)/tuning.RoomPerPermit) <= a.held
+		few := 2*a.held + tuning.ShortMargin // needs do not count, because most are only late
 		for _, n := range g.needs {
 			if n.class == class {
 				a.held += n.held
@@ -145,7 +146,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 			most, g.spare = people, max(0, int(totals.Room)-a.held-below)
 		}
 		if totals.Viewers == 0 && now >= a.askedUntil {
-			a.short, a.tight = false, false
+			a.short, a.tight, a.full = false, false, false
 			continue
 		}
 		g.wanted |= class.Set()
@@ -153,6 +154,9 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		demand[class] += float64(2 * low)
 		if a.judge(now, stock[class], low, starved, totals); a.short {
 			p.Short |= class.Set()
+		}
+		if a.full = a.short && (stock[class] <= few || a.full && stock[class] <= few*3/2); a.full {
+			p.Full |= class.Set()
 		}
 		if a.tight {
 			g.Tight |= class.Set()

@@ -33,7 +33,7 @@ func (g *Gate) admits(now unit.Instant, permits int, j joiner) bool {
 
 func TestTheReserveFitsTheWidestRelayAndGrowsSlowly(t *testing.T) {
 	for _, c := range []struct{ size, widest, own, least, most int }{
-		{20, 0, 20, 0, 0}, {1000, 8, 20, 20, 50}, {10_000, 300, 20, 300, 400}, {1_000_000, 8, 20, 100, 300}, {100, wire.MaxCount, 0, 0, 20},
+		{20, 0, 20, 0, 0}, {1000, 8, 20, 16, 25}, {10_000, 300, 20, 300, 400}, {1_000_000, 8, 20, 75, 150}, {100, wire.MaxCount, 0, 0, 20},
 		{wire.MaxCount, wire.MaxCount, 0, 0, tuning.MaxSlots + 300},
 	} {
 		if got := int(testGate().reserve(&wire.Totals{Size: uint32(c.size), Widest: uint32(c.widest)}, c.own)); got < c.least || got > c.most {

@@ -31,6 +31,7 @@ type child struct {
 	order    int32         // its place in the list when the children were last lined up
 	ticket   uint32        // of its spot in a lineup
 	handicap time.Duration // how much later than its slices' own time it is served
+	servedAt unit.Instant  // when it was last sent data
 	easedAt  unit.Instant  // when the handicap was last lowered
 
 	// The child is suspect from when it has missed reports, or one of its orphans says that it has failed, until it is next heard.
@@ -39,6 +40,7 @@ type child struct {
 
 	// The mover's state.
 	leaveBy   unit.Instant // zero unless it has been asked to move, or is about to be
+	borrowed  bool         // it was taken on credit, which the relay still needs
 	urgent    bool         // the upload does not feed it, so it soon gets only what the others leave
 	intent    wire.Intent
 	oldParent wire.Offer
@@ -69,6 +71,14 @@ func (ch *child) overdue(now unit.Instant) bool {
 // staying reports whether the child takes up a slot for good.
 func (ch *child) staying() bool { return !ch.leaving() && !ch.suspect() }
 
+// releaseVictim lets the sibling stay whose place the child was to take.
+func (ch *child) releaseVictim() {
+	if ch.victim != nil && !ch.victim.urgent {
+		ch.victim.leaveBy = 0
+	}
+	ch.victim = nil
+}
+
 // counts reports whether the child's subtree is part of this node's.
 func (ch *child) counts() bool { return ch.summary != nil && !ch.suspect() }
 
@@ -90,6 +100,9 @@ type Children struct {
 	doubtedUntil unit.Instant
 	displacedAt  unit.Instant // when a child last had to give way
 	distrusted   local.Blocklist
+
+	leafDelay   time.Duration // how far a leaf may fall behind this node
+	steadySince unit.Instant  // the tree has been full since then, and the children have kept up
 }
 
 // Len returns the number of children, those that are leaving included.
@@ -127,15 +140,15 @@ func (cs *Children) noteUpload(now unit.Instant) {
 		if now >= cs.doubtedUntil || fed < cs.delivered {
 			cs.delivered = fed
 		}
-		cs.doubtedUntil = now.Add(tuning.RecentFailure)
+		cs.doubtedUntil = now.Add(tuning.DoubtUploadFor)
 	}
 }
 
 // free returns the slots that joiners and climbers may have.
 func (cs *Children) free(now unit.Instant) int {
-	free := cs.node.Slots() - cs.count(func(ch *child) bool { return !ch.leaving() || ch.urgent })
+	free := cs.node.Slots() - len(cs.list)
 	if cs.backlogged(now) {
-		free = max(1, cs.node.UsualSlots()) - len(cs.list)
+		free = min(free, max(1, cs.node.UsualSlots())-len(cs.list))
 	}
 	if now < cs.doubtedUntil {
 		free = min(free, cs.delivered-cs.Staying())
@@ -148,14 +161,6 @@ func (cs *Children) free(now unit.Instant) int {
 
 // room returns the slots that an orphan may have.
 func (cs *Children) room() int { return cs.node.SafeSlots() - cs.Staying() }
-
-// mostKept returns how many children may stay. Those beyond the safe slots may only while all keep up.
-func (cs *Children) mostKept(now unit.Instant) int {
-	if cs.backlogged(now) {
-		return cs.node.SafeSlots()
-	}
-	return cs.node.MostFed()
-}
 
 // overbooked reports whether the children, with those that are leaving, need more than the uplink carries.
 func (cs *Children) overbooked() bool {
@@ -183,10 +188,13 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 }
 
 // firstToGo returns the staying child that gives way first, among those that match, or nil. This is the one order
-// for that: a child on trial goes first, then the newest leaf, and then the smallest subtree.
+// for that: a child on trial or a leaf on credit goes first, then the newest leaf, and then the smallest subtree.
 func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 	size := func(ch *child) uint32 {
-		if ch.summary == nil && ch.intent < wire.Displaced {
+		if ch.adopts && ch.victim != nil { // it brings the room that is lacking
+			return ch.rank.Size + ch.victim.rank.Size
+		}
+		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() {
 			return 0
 		}
 		return ch.rank.Size
@@ -248,9 +256,7 @@ func (cs *Children) sort() {
 func (cs *Children) remove(gone *child) {
 	gone.link.child = nil
 	cs.list = slices.DeleteFunc(cs.list, func(ch *child) bool { return ch == gone })
-	if gone.victim != nil && !gone.victim.urgent {
-		gone.victim.leaveBy = 0
-	}
+	gone.releaseVictim()
 	for _, ch := range cs.list {
 		if ch.victim == gone {
 			ch.victim = nil
@@ -268,7 +274,7 @@ func (cs *Children) noteBacklog(now unit.Instant) {
 		if ch.rank.Size <= 1 {
 			limit *= 2
 		}
-		if next := ch.out.Next(store); next != nil && ch.staying() && !ch.path.Limited() && store.Tip().Time.Sub(next.Time) > limit {
+		if next := ch.out.Next(store); next != nil && ch.staying() && !ch.path.Limited() && store.Behind(next) > limit {
 			cs.backloggedUntil = now.Add(tuning.BacklogLingers)
 			ch.handicap -= time.Duration(tuning.CatchUpRate * float64(min(now.Sub(ch.easedAt), tuning.SlowRound)))
 			ch.easedAt = now

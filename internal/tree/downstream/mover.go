@@ -78,14 +78,13 @@ func (mv *mover) shed(now unit.Instant) {
 		}
 		return
 	}
-	for cs.Staying() > cs.mostKept(now) {
+	for !cs.fit() {
 		mv.dismiss(now, cs.firstToGo(func(*child) bool { return true }), true, nil)
 	}
-	// A full upload would take a minute to clear a long backlog. One leaf at a time moves below a sibling, if there is room.
-	if cs.backlogged(now) && cs.Staying() > max(1, mv.node.UsualSlots()) && cs.Staying() == cs.Len()-cs.count(func(ch *child) bool { return ch.suspect() || ch.urgent }) {
-		if ch := cs.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) }); ch != nil {
-			mv.dismiss(now, ch, false, nil)
-		}
+	// Credit runs out, and a full upload would take a minute to clear a long backlog. So one child at a time moves, if there is room.
+	overfull := cs.Staying() > mv.node.MostFed() || cs.backlogged(now) && cs.Staying() > max(1, mv.node.UsualSlots())
+	if overfull && cs.count(func(ch *child) bool { return ch.leaving() && !ch.suspect() && !ch.urgent }) == 0 {
+		mv.moveOne(now)
 	}
 	// Headroom that orphans have borrowed is taken back, one child at a time, once the branch has mended.
 	switch {
@@ -95,14 +94,22 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.overfullSince = now
 	case now.Sub(mv.overfullSince) > tuning.BorrowFor && now >= mv.node.Position.CalmUntil:
 		mv.overfullSince = now.Add(tuning.MoveTime - tuning.BorrowFor) // the next one is asked when this one has had its time
-		if ch := cs.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) }); ch != nil {
-			mv.dismiss(now, ch, false, nil)
-		}
+		mv.moveOne(now)
+	}
+}
+
+// moveOne asks a child to move, if a place is known for it.
+func (mv *mover) moveOne(now unit.Instant) {
+	if ch := mv.children.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) }); ch != nil {
+		mv.dismiss(now, ch, false, nil)
 	}
 }
 
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
+	if ch.borrowed = ch.borrowed && mv.children.room() < 0; !ch.displaced && !ch.staying() {
+		ch.releaseVictim()
+	}
 	switch {
 	case ch.urgent && now >= ch.leaveBy && mv.node.Uplink.Limit != 0 && mv.node.Uplink.Limit < mv.node.Rate:
 		mv.node.Conns.Close(now, ch.link.Conn) // the owner has switched relaying off, so what is left can never feed it
@@ -110,7 +117,7 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 		mv.node.Conns.Close(now, ch.link.Conn)
 	case ch.dormant(now):
 		ch.suspectAt = now
-	case ch.urgent && mv.children.Staying() < mv.children.mostKept(now) && !mv.node.Quitting:
+	case ch.urgent && mv.children.Staying() < mv.node.MostFed() && !mv.node.Quitting:
 		ch.leaveBy, ch.urgent = 0, false // the upload is back, or another child has gone
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})

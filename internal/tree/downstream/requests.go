@@ -64,6 +64,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 		return wire.Full
 	}
 	ch := &child{link: l, rank: m.Rank, since: now, intent: m.Intent, oldParent: wire.Offer{Contact: m.Parent}, victim: victim}
+	ch.borrowed = victim == nil && r.children.room() <= 0
 	ch.adopts = victim != nil && r.addsRoom(m, victim)
 	r.sender.start(now, ch, m)
 	r.children.add(now, ch)
@@ -80,13 +81,19 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	staying, most := cs.Staying(), r.node.SafeSlots()
 	leaving := cs.count(func(ch *child) bool { return ch.leaving() && !ch.overdue(now) && !ch.suspect() })
 	switch {
-	case r.node.Quitting || cs.Len() >= wire.MaxSeat || staying+leaving > most+cs.movesAtOnce():
+	case r.node.Quitting || cs.Len() >= wire.MaxSeat:
+		return nil, false
+	case r.mayBorrow(m, asker) && cs.mayLend(m):
+		return nil, true
+	case staying > most && r.adoptee(m, asker) != nil:
+		return r.adoptee(m, asker), true
+	case staying+leaving > most+cs.movesAtOnce():
 		return nil, false
 	case r.hasSlot(now, m):
 		return nil, true
 	case m.Lead > 0: // the asker is still being fed, so it takes nothing from anyone
 		return nil, false
-	case staying > cs.mostKept(now) || leaving > cs.movesAtOnce() || leaving > 0 && cs.backlogged(now) && m.Intent != wire.Join:
+	case !cs.fit() || leaving > cs.movesAtOnce() || leaving > 0 && cs.backlogged(now) && m.Intent != wire.Join:
 		return nil, false
 	}
 	if victim = cs.weakestMovable(asker); victim != nil && r.mayReplace(now, m, victim, leaving) {
@@ -116,6 +123,33 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	return free
 }
 
+// mayBorrow reports whether the asker may be fed on credit: the tree is full for it, it has no other feed,
+// and it is in need or has others below it. One that could adopt a child does better to add its room.
+func (r *requests) mayBorrow(m *wire.Attach, asker *wire.Contact) bool {
+	if !r.node.Position.Full.Has(nat.ClassOf(asker)) {
+		return false
+	}
+	if m.Rank.Size > 1 {
+		return m.Intent >= wire.Rescue && m.Lead == 0
+	}
+	return m.Intent == wire.Need && m.Lead == 0 && (m.Rank.Slots == 0 || m.Self.Room == 0 || r.children.room() > 0)
+}
+
+// adoptee returns the leaf that gives its place to a peer which brings room, on a relay that is living on credit. That is the
+// leaf which is least late, because the newcomer will have only new slices. Without this, a tree full of loans could not grow.
+func (r *requests) adoptee(m *wire.Attach, asker *wire.Contact) (leaf *child) {
+	cs := r.children
+	if cs.count(func(ch *child) bool { return ch.victim != nil }) > cs.movesAtOnce() {
+		return nil
+	}
+	for _, ch := range cs.list {
+		if ch.staying() && ch.leaf() && ch.movable(asker) && r.addsRoom(m, ch) && (leaf == nil || ch.out.Head() > leaf.out.Head()) {
+			leaf = ch
+		}
+	}
+	return leaf
+}
+
 // deprived returns the short classes that can reach this node, and not the slot that a climber would leave.
 func (r *requests) deprived(m *wire.Attach) wire.ReachClasses {
 	self := r.node.Conns.NAT.Self()
@@ -132,16 +166,14 @@ func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, l
 		r.children.mayDisplace(now) && promotion.Outranks(&m.Rank, &victim.rank, r.node.Tuning.Probation)
 }
 
-// givesWay reports whether a child must find another place at once, for an orphan that has found none.
+// givesWay reports whether a child must find another place at once, for an orphan that has found none and has others below it.
+// That is only the orphan's word, so it cannot cost many viewers their place.
 func (r *requests) givesWay(ch *child, m *wire.Attach, asker *wire.Contact) bool {
-	orphan, holder, short := &m.Rank, &ch.rank, r.node.Position.Short
-	if nat.NeedsOpen(&ch.link.Peer.Contact) && !nat.NeedsOpen(asker) && !short.Has(nat.ClassOf(asker)) {
+	if nat.NeedsOpen(&ch.link.Peer.Contact) && !nat.NeedsOpen(asker) && !r.node.Position.Short.Has(nat.ClassOf(asker)) {
 		return false // the orphan has room elsewhere, and the child may have none
 	}
-	if orphan.Size > 1 { // that is only its word, so it cannot cost many viewers their place
-		return promotion.Weight(orphan) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree
-	}
-	return holder.Size == 1 && short.Has(nat.ClassOf(asker)) && !short.Has(nat.ClassOf(&ch.link.Peer.Contact)) // the child has room elsewhere
+	orphan, holder := &m.Rank, &ch.rank
+	return orphan.Size > 1 && promotion.Weight(orphan) >= 2*promotion.Weight(holder) && holder.Size < tuning.LargeSubtree
 }
 
 // addsRoom reports whether a peer that has no place adds slots to the tree by taking a child's place and adopting it.

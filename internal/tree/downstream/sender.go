@@ -15,9 +15,12 @@ import (
 
 // sender shares the uplink among the children.
 //
-// The oldest slice goes first, and to the largest subtree first. An orphan that is a little behind thus
-// gets its backlog at once, at a small cost to its new siblings. A child with a longer backlog, or a
+// Children that relay come first. Among them the oldest slice goes first, and to the largest subtree first. An orphan that is a
+// little behind thus gets its backlog at once, at a small cost to its new siblings. A child with a longer backlog, or a
 // newcomer, has a handicap: it keeps pace on equal terms, and catches up only on what the others leave.
+//
+// Leaves take turns at the rest, because their delay goes no further. None waits so long that it would take its parent for stuck.
+// Unless the tree is full, one that has fallen PriorityBacklog behind is served like the others, since it may need its time itself.
 type sender struct {
 	node     *local.Node
 	children *Children
@@ -26,6 +29,7 @@ type sender struct {
 	// They are lined up afresh once for each new slice or child, and otherwise one at a time.
 	ready, held lineup
 	outdated    bool
+	linedUpAt   unit.Instant
 	pulseAt     unit.Instant // no child needs a pulse before then
 }
 
@@ -156,6 +160,7 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 		sent := n.Conns.SendData(now, ch.link.Conn, data)
 		ch.path.Charge(now, sent.Size(), n.Rate)
 		ch.out.Sent(sent)
+		ch.servedAt = now
 		s.lineUp(now, ch)
 	}
 }
@@ -179,6 +184,7 @@ func (s *sender) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instan
 }
 
 func (s *sender) lineUpAll(now unit.Instant) {
+	s.linedUpAt = now
 	s.ready.clear()
 	s.held.clear()
 	for i, ch := range s.children.list {
@@ -206,7 +212,7 @@ func (s *sender) lineUp(now unit.Instant, ch *child) {
 // turn orders children for the uplink; the earliest goes first.
 func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Instant {
 	tip, children := s.node.Store.Tip(), s.children.list
-	backlog := max(0, tip.Time.Sub(next.Time))
+	backlog := s.node.Store.Behind(next)
 	ch.handicap = max(min(ch.handicap, backlog+tuning.Yield), backlog-tuning.PriorityBacklog)
 	turn := next.Time.Add(ch.handicap)
 	switch {
@@ -215,6 +221,12 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
 	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
 		return next.Time
+	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
+		// The time of the newest slice stands for the present. A leaf that has no more time in hand waits for nobody.
+		if turn = tip.Time.Add(max(ch.servedAt.Sub(s.linedUpAt), -tuning.PriorityBacklog)); backlog <= s.children.leafDelay {
+			turn = turn.Add(tuning.LeafWait)
+		}
+		return turn
 	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
 	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():
 		return turn.Add(tuning.PriorityBacklog)

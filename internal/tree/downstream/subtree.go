@@ -116,7 +116,10 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 		}
 	}
 	if st.totals = t; st.source.Behind(now) {
-		self.Free = 0 // its slots suit those who are as late, and no joiner
+		// Its slots suit those who are as late. It offers joiners some too, because the whole tree may be this late.
+		if self.Free -= min(self.Free, tuning.KeptForLate); st.source.Lateness(now) > tuning.LeafLateness {
+			self.Free = 0
+		}
 	}
 	if self.Free != st.offeredFree || self.Free > 0 && now.Sub(st.offeredAt) >= tuning.OfferEvery {
 		self.Permit = n.Permits.Batch(now)

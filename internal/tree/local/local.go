@@ -42,6 +42,8 @@ type Node struct {
 	MostChildren *int
 	// Narrow says that the node's downlink has little room beside the stream. Others' bursts would delay it.
 	Narrow bool
+	// Brimful says that the tree has long been full, and that the node keeps no upload for its children to catch up with.
+	Brimful bool
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

@@ -24,6 +24,8 @@ type Position struct {
 	Tight bool
 	// Short holds the classes whose permits only the origin gives to joiners.
 	Short wire.ReachClasses
+	// Full holds those that have little more than their reserve. Relays then give up their margins for them.
+	Full wire.ReachClasses
 	// CalmUntil is when the branch may plan moves again after a repair.
 	CalmUntil unit.Instant
 	// Queue is the delay that this node's datagrams meet on the way to its parent.

@@ -2,6 +2,7 @@ package local
 
 import (
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/tuning"
 )
 
@@ -38,15 +39,36 @@ func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
 // UsualSlots returns how many children the node takes while the broadcast has room enough.
 func (n *Node) UsualSlots() int { return n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SlotCost)) }
 
-// SafeSlots returns the most that it feeds: when room is short, and when viewers have lost their parent.
+// SafeSlots returns the most that it takes for good: when room is short, and when viewers have lost their parent.
 func (n *Node) SafeSlots() int {
-	return max(n.Limits.MinSlots, n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost)))
+	cost := n.Tuning.SafeCost
+	if n.Brimful {
+		cost = n.Tuning.FullCost
+	}
+	return max(n.Limits.MinSlots, n.Allowed(n.SlotsIn(n.Uplink.Capacity(), cost)))
 }
 
-// MostFed returns how many children the upload carries with nothing to spare. It takes no more than SafeSlots,
-// but sends none away below this, so that a small change of its upload figure costs nobody a place.
+// MostFed returns how many children the upload carries with nothing to spare.
 func (n *Node) MostFed() int {
-	return max(n.SafeSlots(), n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.KeepCost)))
+	return max(n.SafeSlots(), n.Allowed(n.SlotsIn(n.Uplink.Capacity(), n.Tuning.FullCost)))
+}
+
+// Carries returns how many children the upload carries when it is full to the brim, with the fraction.
+func (n *Node) Carries() float64 {
+	return float64(n.Uplink.Capacity().Times(1-n.Limits.Reserve)) / float64(max(1, n.Rate.Times(n.Tuning.FullCost)))
+}
+
+// MostOnCredit bounds the children of a node whose leaves lend their time. One that cannot feed a child in full keeps none.
+func (n *Node) MostOnCredit() int {
+	if n.MostFed() == 0 {
+		return 0
+	}
+	return n.Allowed(n.Limits.MaxSlots)
+}
+
+// Wanted reports whether the tree is full for some viewers that can reach this node.
+func (n *Node) Wanted() bool {
+	return n.Position.Full != 0 && n.Position.Full&nat.ServedBy(new(n.Conns.NAT.Self())) != 0
 }
 
 // Slots returns how many it takes now.

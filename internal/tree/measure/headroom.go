@@ -12,19 +12,20 @@ import (
 
 // headroom looks for more upload than a partner could time. A figure is never above the downlink of the peer that
 // timed it. So when the broadcast is short of room, a node whose slots are all in use tests for twice its figure.
+// A stall can spoil any measurement, so a node on an uneven line does the same once the tree is full.
 type headroom struct {
 	test       *lane.HeadroomTest // nil unless one is under way
 	neighbours []*conn.Conn
 	// tries is how many more tests may find nothing before the figure is taken to be the uplink's own.
 	tries     int
 	notBefore unit.Instant
+	// likely says that the partner may have limited the figure.
+	likely bool
 }
 
 // expect says whether a new figure may be lower than the uplink's own.
 func (h *headroom) expect(more bool) {
-	if h.tries = 0; more {
-		h.tries = tuning.HeadroomTries
-	}
+	h.tries, h.likely = tuning.HeadroomTries, more
 }
 
 // Round starts a test for more upload, if one is worth its cost.
@@ -33,6 +34,9 @@ func (m *Meter) Round(now unit.Instant) {
 	top := n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * tuning.MaxSlots))
 	if h.tries == 0 || now < h.notBefore || m.Running() || !n.Position.Tight || n.Quitting ||
 		n.Uplink.Reduced() || upload < n.Rate/2 || upload >= top || n.MostChildren != nil || n.Position.Queue > lane.StrainQueue {
+		return
+	}
+	if parent := m.viewer.Partners()[0]; !h.likely && (parent == nil || !parent.Uneven() || !n.Wanted()) {
 		return
 	}
 	neighbours, full := m.viewer.FullLoad(now)
@@ -77,6 +81,9 @@ func (m *Meter) endHeadroom(now unit.Instant, upload unit.Rate) {
 	n.Uplink.Drain(now, h.test.Queue())
 	h.test, h.neighbours = nil, nil
 	if upload < n.Uplink.Capacity().Times(tuning.HeadroomGain) {
+		if upload = upload.Times(tuning.HeadroomTrusted); upload > n.Uplink.Capacity() {
+			n.Uplink.Measured(upload, false)
+		}
 		h.tries, h.notBefore = h.tries-1, now.Add(tuning.HeadroomPause+unit.Jitter(n.Rand, tuning.HeadroomPause))
 		return
 	}

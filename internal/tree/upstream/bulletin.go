@@ -14,14 +14,14 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
 	if b.Signed != before {
 		u.followPair(b.Signed.Pair)
 	}
-	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Ended != before.Ended)
+	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended)
 }
 
 // followBulletin acts on the newest bulletin.
 func (u *Upstream) followBulletin() {
 	n, newest := u.node, &u.node.Bulletins.Newest
 	self := n.Conns.NAT.Self()
-	n.Position.Audience, n.Position.Short = newest.Audience, newest.Short
+	n.Position.Audience, n.Position.Short, n.Position.Full = newest.Audience, newest.Short, newest.Full
 	n.Position.Tight = nat.ServedBy(&self)&newest.Tight != 0
 	n.SetKeepers(newest.Keepers)
 	u.player.Announce(newest.Run, newest.Ended)

@@ -42,6 +42,9 @@ func (d *downlink) narrow(stream, timed unit.Rate) bool {
 	return d.fullAt != 0 && max(d.peak, timed/2) < stream.Times(2*tuning.WireCost)
 }
 
+// most returns the highest rate that the line has carried since it was last found full.
+func (d *downlink) most() unit.Rate { return max(d.rate, d.peak) }
+
 // limit returns the rate at which a new parent should start to send, or zero if there is none.
 func (d *downlink) limit(now unit.Instant) unit.Rate {
 	if d.fullAt == 0 || now.Sub(d.fullAt) > tuning.DownlinkMemory {

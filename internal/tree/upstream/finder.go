@@ -292,7 +292,7 @@ func (f *finder) farBehind(now unit.Instant) bool {
 
 // maySkip reports whether the viewer gives up the slices that a peer lacks, to have its newer ones.
 func (f *finder) maySkip(now unit.Instant) bool {
-	return f.active && f.intent == wire.Need && f.farBehind(now)
+	return f.active && f.intent == wire.Need && f.u.player.Lateness(now) > tuning.SkipAfter+f.u.line.repairTime()
 }
 
 // adopt makes l the parent, and only then lets the old one go.

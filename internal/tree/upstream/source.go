@@ -15,6 +15,8 @@ func (s source) Flowing(now unit.Instant) bool { return s.monitor.flowing(now) }
 func (s source) Late(now unit.Instant) bool    { return s.monitor.late(now) }
 func (s source) Fallbacks() []wire.Offer       { return s.parent.fallbacks.All() }
 
+func (s source) Lateness(now unit.Instant) time.Duration { return s.player.Lateness(now) }
+
 func (s source) Congested(now unit.Instant) { s.Meter.UploadFailed(now) }
 
 func (s source) Behind(now unit.Instant) bool {
@@ -52,7 +54,7 @@ func (s source) CanServe(now unit.Instant, m *wire.Attach) bool {
 	sameEpoch := m.Head.Epoch() == store.Head().Epoch()
 	switch {
 	case m.Intent == wire.Join:
-		return s.takesJoiners(now) && !s.Behind(now)
+		return s.takesJoiners(now) && (!s.Behind(now) || s.Lateness(now) <= tuning.LeafLateness)
 	case !s.Flowing(now) || m.Head.Epoch() > store.Head().Epoch():
 		return false
 	case sameEpoch && m.Head < store.Base():

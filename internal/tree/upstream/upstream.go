@@ -176,7 +176,9 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		} else if m.Head != 0 && u.player.TwoOrigins {
 			m.Tip = u.player.NextBegan()
 		}
-		m.Downlink = u.downlink.limit(now)
+		if m.Downlink = u.downlink.limit(now); u.node.Narrow {
+			m.Downlink = u.downlink.most()
+		}
 		if l.feed == nil {
 			l.feed = new(feed)
 		}
