@@ -10,6 +10,8 @@ const (
 	CountSeconds = 5
 	// A count takes about CountTravel from a viewer to the origin, once it is sent.
 	CountTravel = 800 * time.Millisecond
+	// A late count is passed on at once if it has ManyCounted people, and one for every ManyCounted that came before it.
+	ManyCounted = 4
 	// An origin that has had no round for CountStall has missed counts.
 	CountStall = 1400 * time.Millisecond
 	// When the origin does not answer, peers slow down so that together they send it at most about CrowdDatagrams a second.

@@ -8,6 +8,7 @@ import (
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 // Relay is a viewer's part of the count.
@@ -48,7 +49,7 @@ func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.C
 			completed = completed && child.complete >= r.second
 		}
 	}
-	if !completed && !round {
+	if !completed && !round && !r.holdsMany(parent) {
 		return nil
 	}
 	held := r.take()
@@ -63,6 +64,17 @@ func (r *Relay) Send(parent *Link, children iter.Seq[*Link], round bool) *wire.C
 	}
 	r.repeat = len(held) > 0
 	return &wire.Count{Complete: parent.complete, Tallies: parent.passed.list(r.second)}
+}
+
+// holdsMany reports whether a late count is large enough to matter. It would be too old to use if it waited for a round at every level.
+func (r *Relay) holdsMany(parent *Link) bool {
+	for i := range r.held {
+		late, passed := &r.held[i], &parent.passed[i]
+		if many := admitted(late.People); many >= tuning.ManyCounted && late.Second == passed.Second && many*tuning.ManyCounted >= admitted(passed.People) {
+			return current(late.Second, r.second)
+		}
+	}
+	return false
 }
 
 // Holds reports whether any counts wait to be passed on, or to be repeated.
