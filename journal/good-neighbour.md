@@ -73,11 +73,13 @@ It goes on feeding them at full pace meanwhile, and takes children again as soon
 | --- | --- | --- |
 | Only a sure verdict | 8 of 16 | |
 | Unsure at a sum of 18, and not while any class is short of room | 18 of 24 | |
-| **Unsure at 10** | 24 of 24 | 2 |
-| At 8 | 23 of 24 | 9 |
+| Unsure at 10 | 24 of 24 | 2 |
+| **At 8** | 23 of 24 | 9 |
 | At 6 | 23 of 24 | 14 |
 
-On seeds 1 to 64 the chosen design reached 70% in 61 runs, where the first did in 34. The worst share rose from 26 to 65%.
+On seeds 1 to 64 a sum of 10 reached 70% in 61 runs, where the first design did in 34. The worst share rose from 26 to 65%.
+Those 24 runs were too few to tell 10 from 8. After [credit](credit.md) had shifted every seed, 10 missed a limit on 19 of 128 seeds and 8 on six, so 8 was chosen.
+Weighing losses as 2, 0 and -2 in place of 2, 1 and -4 gained nothing (12 misses in 64 against 11).
 
 ## What is not solved
 

@@ -20,10 +20,11 @@ const (
 	levelStep   = 25 * time.Millisecond
 	levelMemory = 1024
 	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to usualCrowding for
-	// each path. One path gives at most mostCrowding, because it cannot show where the queue is. That much makes it likely.
+	// each path. One path gives at most mostCrowding, because it cannot show where the queue is. A sum of likelyCrowding makes it likely.
 	enoughCrowding = 18
 	usualCrowding  = 4
 	mostCrowding   = 10
+	likelyCrowding = 8
 	// A peer that uses this share of its line can fill the queue by itself.
 	fillsQueue = 0.8
 )
@@ -148,7 +149,7 @@ func crowded(now unit.Instant, all iter.Seq[*Path]) (likely, sure bool) {
 		}
 	}
 	sure = wide.reach(enoughCrowding)
-	return sure || every.reach(mostCrowding), sure
+	return sure || every.reach(likelyCrowding), sure
 }
 
 // votes adds up the crowding on some paths.
