@@ -57,11 +57,9 @@ type Uplink struct {
 	pacer              pacer
 
 	// What the last look at the paths found, and when the next may be.
-	atFault, lossy bool
-	queue          time.Duration
-	drainedAt      unit.Instant
-	delivered      unit.Rate
-	judgeAt        unit.Instant
+	atFault   bool
+	delivered unit.Rate
+	judgeAt   unit.Instant
 
 	declared bool
 	wait     time.Duration // from a cut to the first step back

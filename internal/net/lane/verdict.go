@@ -91,15 +91,6 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 		reporter.Slow(stream)
 		return false, false
 	}
-	if !u.lossy && now.Sub(u.cutAt) > 4*cutEvery {
-		if since := now.Sub(u.drainedAt); since > 3*cutShowsIn {
-			u.drainedAt = now
-			u.Charge(now, u.Capacity().Bytes(min(u.queue, cutEvery/2)))
-			return false, false
-		} else if since < cutShowsIn {
-			return false, false
-		}
-	}
 	congested = u.Congested(now, u.delivered, stream)
 	return congested, congested
 }
@@ -131,18 +122,17 @@ func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.R
 // Nor do those that are catching up, which can fill a downlink too, or those whose queue stands still, as behind a download in their own home.
 func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Duration, stream unit.Rate) {
 	var heard, strained, witnesses int
-	u.delivered, u.queue, u.lossy = 0, time.Hour, false
+	u.delivered = 0
 	for p := range all {
 		heard, u.delivered = heard+1, u.delivered+p.delivered
 		if !p.Strained(now) {
 			continue
 		}
-		u.queue, u.lossy = min(u.queue, p.last.Queue), u.lossy || p.lossy
 		if strained++; p.overloaded && !p.narrow && p.arriving() < stream.Times(catchUpSpeed) {
 			witnesses++
 		}
 	}
-	u.atFault = witnesses >= 2 && witnesses > heard-strained || parentQueue > max(StrainQueue, u.queue/2) && 2*strained >= heard
+	u.atFault = witnesses >= 2 && witnesses > heard-strained || parentQueue > StrainQueue && 2*strained >= heard
 	u.judgeAt = now.Add(time.Duration(heard) * judgePause)
 }
 
