@@ -8,6 +8,9 @@ import (
 	"umbra/internal/net/wire"
 )
 
+// TimedAtOnce is the most peers that have a turn together.
+const TimedAtOnce = maxOpenRounds / 2
+
 const (
 	// A peer keeps its turn until it has been quiet for turnLingers.
 	turnLingers = 220 * time.Millisecond
@@ -64,7 +67,7 @@ func (ts *turns) take(now unit.Instant, from wire.ConnID, rough unit.Rate) bool 
 	for _, t := range ts.held {
 		sum += t.rough
 	}
-	if together && (now < ts.singlyUntil || len(ts.held) == maxOpenRounds/2 || sum > min(togetherTop, togetherTimes*ts.highest)) {
+	if together && (now < ts.singlyUntil || len(ts.held) == TimedAtOnce || sum > min(togetherTop, togetherTimes*ts.highest)) {
 		return false
 	}
 	for i := range ts.held {

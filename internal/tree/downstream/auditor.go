@@ -24,7 +24,6 @@ type audit struct {
 	checked  unit.Rate    // the claim that the last audit was of
 	askedAt  unit.Instant // zero unless an audit is open
 	openedAt unit.Instant // askedAt before any postponement
-	rivals   int          // the most other audits that were open with it
 	failed   bool
 	closedAt unit.Instant // when an audit last ran out of time
 }
@@ -33,9 +32,8 @@ type audit struct {
 func (a *audit) tested() bool { return a.claim <= a.checked.Times(tuning.AuditSlack) }
 
 // postponable reports whether an audit is open and may still be given more time.
-// Children are timed one at a time, so each rival adds a turn.
 func (a *audit) postponable(now unit.Instant) bool {
-	return a.askedAt != 0 && now.Sub(a.openedAt) < tuning.PostponeAuditFor+time.Duration(a.rivals)*tuning.ProveEvery
+	return a.askedAt != 0 && now.Sub(a.openedAt) < tuning.PostponeAuditFor
 }
 
 func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
@@ -52,9 +50,7 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 		}
 		answer.Busy = answer.Busy || n.Narrow && answer.Count < lane.FirstCount && lane.Shown(answer, n.Rate) >= n.Rate
 		if incoming && answer.Busy && l.child != nil && l.child.audit.postponable(now) {
-			a := &l.child.audit
-			a.askedAt = now // it is not the child's fault that this node was timing someone else
-			a.rivals = max(a.rivals, au.children.count(func(ch *child) bool { return ch != l.child && ch.audit.askedAt != 0 }))
+			l.child.audit.askedAt = now // it is not the child's fault that this node was timing someone else
 		}
 		answer.Outpaced = answer.Outpaced || au.queuedElsewhere(now, c, answer.Queue)
 		n.Conns.Send(now, c, answer)
@@ -85,8 +81,19 @@ func (au *auditor) steady(c *conn.Conn) bool {
 	return p.Depth() > 0 && c.Peer.ID.Tag() == p.Path[p.Depth()-1]
 }
 
+// round opens and closes audits, the largest subtrees' first. It keeps no more open than the node can time at once,
+// because a child whose burst goes unanswered would fail, and its whole subtree would then be left out of the summaries.
+func (au *auditor) round(now unit.Instant) {
+	open := au.children.count(func(ch *child) bool { return ch.audit.askedAt != 0 })
+	for _, ch := range au.children.list {
+		if au.audit(now, ch, open < lane.TimedAtOnce); ch.audit.openedAt == now {
+			open++
+		}
+	}
+}
+
 // audit opens or closes the check of a child's claim.
-func (au *auditor) audit(now unit.Instant, ch *child) {
+func (au *auditor) audit(now unit.Instant, ch *child, mayOpen bool) {
 	a, shown, position := &ch.audit, ch.link.shown, &au.node.Position
 	if a.failed && now.Sub(a.closedAt) >= tuning.AuditAgainAfter {
 		a.checked = 0
@@ -98,8 +105,8 @@ func (au *auditor) audit(now unit.Instant, ch *child) {
 		a.checked, a.askedAt, a.failed = a.claim, 0, false
 	case a.askedAt == 0:
 		// When room is short, a newcomer's uplink is busy starting its own children.
-		if now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.since) > tuning.AuditTime) {
-			a.askedAt, a.openedAt, a.rivals, ch.told.at = now, now, 0, 0
+		if mayOpen && now >= position.CalmUntil && !au.children.backlogged(now) && (!position.Tight || now.Sub(ch.since) > tuning.AuditTime) {
+			a.askedAt, a.openedAt, ch.told.at = now, now, 0
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:
 		a.checked, a.askedAt, a.closedAt = a.claim, 0, now

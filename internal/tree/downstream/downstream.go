@@ -189,8 +189,8 @@ func (d *Downstream) Round(now unit.Instant) {
 
 // SendHeartbeats sends those that are due. One goes early if it has news of demand or of delay.
 func (d *Downstream) SendHeartbeats(now unit.Instant) {
+	d.auditor.round(now)
 	for _, ch := range d.Children.list {
-		d.auditor.audit(now, ch)
 		demand := d.Subtree.demandFrom(ch)
 		news := slices.Max(demand[:]) > 2*ch.told.demand+tuning.UrgentDemand || ch.told.queued != (ch.link.Queue() > lane.StrainQueue)
 		if news || now.Sub(ch.told.at) >= tuning.HeartbeatEvery {
