@@ -11,7 +11,7 @@ import (
 const (
 	// A round is answered after its last datagram, or after this much quiet.
 	roundQuiet    = 90 * time.Millisecond
-	maxOpenRounds = 8
+	maxOpenRounds = 32
 	// A burst beside the stream gets well over half of a downlink that limits it.
 	outpacedBy = 2
 	// Allowing for jitter raises a rate at most mostCorrection times, because a liar can reorder its probes.
@@ -27,6 +27,9 @@ type Timer struct {
 	turns   turns
 	fastest unit.Rate
 }
+
+// Carries says that the downlink carries at least this rate. A server can then time many peers at once.
+func (t *Timer) Carries(rate unit.Rate) { t.turns.spare = rate / 2 }
 
 // Fastest returns the highest rate that the Timer has timed, which this peer's downlink therefore carries.
 func (t *Timer) Fastest() unit.Rate { return t.fastest }

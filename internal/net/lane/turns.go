@@ -8,8 +8,8 @@ import (
 	"umbra/internal/net/wire"
 )
 
-// TimedAtOnce is the most peers that have a turn together.
-const TimedAtOnce = maxOpenRounds / 2
+// TimedAtOnce is the most peers that have a turn together, unless the downlink is known to carry far more.
+const TimedAtOnce = 4
 
 const (
 	// A peer keeps its turn until it has been quiet for turnLingers.
@@ -27,6 +27,7 @@ const (
 // turns decides which peers may send paced rounds to one Timer. Most downlinks carry several uploads at once,
 // and a queued joiner cannot be let in before it has been timed.
 type turns struct {
+	spare       unit.Rate // that the downlink is known to have for bursts
 	held        []turn
 	highest     unit.Rate
 	singlyUntil unit.Instant
@@ -67,7 +68,11 @@ func (ts *turns) take(now unit.Instant, from wire.ConnID, rough unit.Rate) bool 
 	for _, t := range ts.held {
 		sum += t.rough
 	}
-	if together && (now < ts.singlyUntil || len(ts.held) == TimedAtOnce || sum > min(togetherTop, togetherTimes*ts.highest)) {
+	if len(ts.held) < maxOpenRounds/2 && togetherTop*unit.Rate(len(ts.held)+1) <= ts.spare { // no burst is faster than togetherTop
+		ts.held = append(ts.held, turn{from, rough, now.Add(turnLingers), false})
+		return true
+	}
+	if together && (now < ts.singlyUntil || len(ts.held) >= TimedAtOnce || sum > min(togetherTop, togetherTimes*ts.highest)) {
 		return false
 	}
 	for i := range ts.held {

@@ -84,6 +84,9 @@ func (au *auditor) steady(c *conn.Conn) bool {
 // round opens and closes audits, the largest subtrees' first. It keeps no more open than the node can time at once,
 // because a child whose burst goes unanswered would fail, and its whole subtree would then be left out of the summaries.
 func (au *auditor) round(now unit.Instant) {
+	if au.node.Uplink.Declared() { // an operator's line receives at least what it sends
+		au.timer.Carries(au.node.Uplink.Capacity())
+	}
 	open := au.children.count(func(ch *child) bool { return ch.audit.askedAt != 0 })
 	for _, ch := range au.children.list {
 		if au.audit(now, ch, open < lane.TimedAtOnce); ch.audit.openedAt == now {
@@ -110,7 +113,7 @@ func (au *auditor) audit(now unit.Instant, ch *child, mayOpen bool) {
 		}
 	case now.Sub(a.askedAt) > tuning.AuditTime:
 		a.checked, a.askedAt, a.closedAt = a.claim, 0, now
-		// A child can show no more than this node's downlink carries. An operator's line receives at least what it sends.
+		// A child can show no more than this node's downlink carries.
 		carried := max(au.timer.Fastest(), au.node.Rate)
 		if au.node.Uplink.Declared() {
 			carried = au.node.Uplink.Capacity()
