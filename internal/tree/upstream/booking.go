@@ -74,19 +74,25 @@ func (s *standby) keep(now unit.Instant) {
 	if s.link != nil && u.finder.attemptOn(s.link) == nil {
 		s.renew(now, wire.Standby)
 	}
+	// TCP carries more the shorter the round trip is, so a viewer that it holds back tries standbys until one is nearer than its parent.
+	capped := u.downlink.cappedAt > u.monitor.since && now.Sub(u.downlink.cappedAt) < tuning.DownlinkFullFor
+	if capped && s.link != nil && u.parent.link != nil && s.link.RTT < u.parent.link.RTT*4/5 && !u.finder.active {
+		u.finder.restart(now, wire.Displaced)
+		u.finder.reuse(now, s.link)
+	}
 	if s.active || now < s.retryAt || !u.monitor.flowing(now) || u.finder.active || u.node.Quitting {
 		return
 	}
 	// A large subtree should not land much deeper, so it keeps looking for a higher standby.
 	deepest := wire.MaxDepth
-	if s.link != nil {
+	if s.link != nil && !capped {
 		if deepest = int(s.link.Peer.Depth) - 1; u.down.Subtree.Totals().Size < tuning.QuickRoundSize || deepest < u.node.Position.Depth()-1 {
 			return
 		}
 	}
 	s.begin(now, wire.Standby)
 	for _, o := range u.parent.fallbacks.Best() {
-		if int(o.Depth) <= deepest && o.Room > 0 && o.ID != u.Parent() && len(s.queue) < maxStandbyCandidates {
+		if int(o.Depth) <= deepest && o.Room > 0 && o.ID != u.Parent() && o.ID != s.link.id() && len(s.queue) < maxStandbyCandidates {
 			s.consider(o)
 		}
 	}

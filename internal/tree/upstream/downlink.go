@@ -15,15 +15,20 @@ type downlink struct {
 	bytes int
 	queue time.Duration // the least that a datagram met in it
 
+	// Over TCP, a queue shows that the window is too small for the round trip to this parent, and says nothing of the line.
+	cappedAt unit.Instant
+
 	fullAt unit.Instant
 	rate   unit.Rate // at which the stream arrived then
 	peak   unit.Rate // the most that has arrived since
 }
 
-func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, stream unit.Rate) {
+func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, stream unit.Rate, overTCP bool) {
 	d.bytes, d.queue = d.bytes+bytes, min(d.queue, queue)
 	if span := now.Sub(d.since); span >= tuning.DownlinkInterval {
-		if rate := unit.RateOf(d.bytes, span); d.queue > lane.StrainQueue && rate >= stream.Times(tuning.WireCost) {
+		if rate := unit.RateOf(d.bytes, span); d.queue > lane.StrainQueue && overTCP {
+			d.cappedAt = now
+		} else if d.queue > lane.StrainQueue && rate >= stream.Times(tuning.WireCost) {
 			d.fullAt, d.rate, d.peak = now, rate, 0
 		}
 		d.peak = max(d.peak, unit.RateOf(d.bytes, span))

@@ -114,7 +114,7 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	}
 	switch m := p.Msg.(type) {
 	case nil:
-		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate)
+		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, u.node.Conns.NAT.Traits().OverTCP)
 		u.shortfall.arrived(now, l.Peer.ID, p, u.node.Store.Head(), u.node.Rate)
 		u.parent.onData(now, l, &p.Data)
 	case *wire.Pulse:
