@@ -95,22 +95,43 @@ type batchSum struct {
 	second                   uint32
 	seen                     [tuning.CountCells / 8]byte
 	filled                   int
+	large                    map[uint32]bool // the IDs of batches that count many people, each of which must be counted exactly
 	watching, behind, queued float64
 	lost, lagSum             float64
 	maxLag                   time.Duration
+}
+
+// maxLarge bounds the large batches of one second.
+const maxLarge = 1 << 13
+
+// weigh returns how much a batch counts, which is nothing if it is a repeat.
+func (s *batchSum) weigh(b wire.Batch) float64 {
+	cell, bit := &s.seen[b.ID%tuning.CountCells/8], byte(1)<<(b.ID%8)
+	switch {
+	case s.large[b.ID]:
+		return 0
+	case admitted(b.People) >= tuning.LargeSubtree && len(s.large) < maxLarge:
+		if s.large == nil {
+			s.large = map[uint32]bool{}
+		}
+		s.large[b.ID] = true
+		return 1
+	case *cell&bit != 0:
+		return 0
+	}
+	*cell |= bit
+	s.filled++
+	return tuning.CountCells / float64(tuning.CountCells-s.filled+1)
 }
 
 func (s *batchSum) add(b wire.Batch) {
 	if s.second != b.Second {
 		*s = batchSum{second: b.Second}
 	}
-	cell, bit := &s.seen[b.ID%tuning.CountCells/8], byte(1)<<(b.ID%8)
-	if *cell&bit != 0 {
+	weight := s.weigh(b)
+	if weight == 0 {
 		return
 	}
-	weight := tuning.CountCells / float64(tuning.CountCells-s.filled)
-	*cell |= bit
-	s.filled++
 	s.watching += weight * float64(b.Watching)
 	s.behind += weight * float64(b.Behind)
 	s.queued += weight * float64(b.Queued)
