@@ -17,6 +17,9 @@ import (
 // maxCatchUp keepers are read before a station is answered. A revocation starts on a dozen, and gossip takes it to the rest.
 const maxCatchUp = 48
 
+// exchangesAtOnce of those start together.
+const exchangesAtOnce = 4
+
 // duty is which of two origins this is at present. Both have the broadcast's key, so only the one that acts answers
 // as the origin. The other refuses every call and signs no checkpoint of its own accord. It follows the catalogue
 // as a keeper does, and goes on archiving what it signed while it acted.
@@ -94,10 +97,14 @@ func (r *Registrar) readKeepers(ctx context.Context) (answered bool) {
 	return answered
 }
 
-// exchangeWith syncs with all the keepers at once, and returns how each went.
+// exchangeWith syncs with the keepers side by side, and returns how each went. An exchange costs about 13 kB,
+// so all but the first few start one by one. A restarted origin needs its upload for its returning viewers.
 func (r *Registrar) exchangeWith(ctx context.Context, keepers []*placement.Keeper) []error {
 	failures, calls := make([]error, len(keepers)), task.NewGroup(ctx)
 	for i, k := range keepers {
+		if i >= exchangesAtOnce {
+			task.Sleep(ctx, r.Tick/20)
+		}
 		calls.Go(func() { failures[i] = r.Gossip.Exchange(ctx, rpc.To(k)) })
 	}
 	calls.Wait()
