@@ -74,6 +74,10 @@ func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 		m.isSlow = m.compareAt != 0 && m.late(now) && lateness > m.lateness-tuning.SlowFor/20 && m.u.timekeeper.agrees()
 		m.compareAt, m.lateness = now.Add(tuning.SlowFor), lateness
 	}
+	// A parent that has nothing to send is not slow. If it counted as that, a pause at the origin would put the whole audience in need.
+	if now.Sub(m.progressAt) > tuning.StarvedAfter && l.feed.head <= n.Store.Head() {
+		m.isSlow, m.compareAt = false, 0
+	}
 	switch {
 	case now >= silentAt:
 		return silent, unit.Never
