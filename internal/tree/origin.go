@@ -62,7 +62,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	}
 	o.ending = newEnding(now, cfg)
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
-	o.desk.Gate, o.gate.First = o.gate, !cfg.Restarted && plan == nil
+	o.desk.Gate = o.gate
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.WideFragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Ended: cfg.Ended,
@@ -163,7 +163,7 @@ func (o *Origin) signTime(now unit.Instant) unit.Instant {
 func (o *Origin) countPeople(now unit.Instant) {
 	o.census.Round(now)
 	o.census.Settle(now, o.onAir())
-	o.watching = 0
+	o.watching, o.gate.Counted = 0, wire.MaxCount
 	if people := o.census.People(now); people != nil {
 		o.watching, o.gate.Counted = people.Watching, people.Watching+people.Behind
 	}
@@ -174,7 +174,7 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
-		Watching: o.watching, Short: p.Short, Full: p.Full,
+		Watching: o.watching, Short: p.Short, Full: p.Full, Scarce: p.Scarce,
 	}
 }
 

@@ -44,6 +44,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
 	}
 	v.AddEntries(cfg.Entries)
+	v.desk.Fetch, v.up.Restocked = v.up.Restock, v.desk.Restock
 	v.serve(&v.player.Store, v.up.Source())
 	return v
 }
@@ -97,7 +98,7 @@ func (v *Viewer) Advance(now unit.Instant) unit.Instant {
 		v.beginRound(now)
 		v.desk.Round(now)
 		v.up.Round(now)
-		if v.desk.Overloaded() {
+		if v.desk.Busy() {
 			v.up.LookAround(now)
 		}
 		v.down.SendHeartbeats(now)

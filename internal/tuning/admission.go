@@ -11,9 +11,8 @@ const (
 	PermitLife = 2 * OfferLife
 	// JoinTime is how long a joiner takes to use a permit, and so to show in the relay's next batch.
 	JoinTime = 600 * time.Millisecond
-	// MaxPooled bounds the relays whose permits a peer holds, and MaxPooledAtOrigin those of the origin.
-	MaxPooled         = 128
-	MaxPooledAtOrigin = 1536
+	// MaxPooled bounds the relays whose permits a peer holds.
+	MaxPooled = 1536
 	// A desk asks for DemandPerJoin permits for each joiner, and keeps up to IdleDemand a second coming for a sudden rush.
 	DemandPerJoin = 2.5
 	IdleDemand    = 100
@@ -26,11 +25,11 @@ const (
 
 // Answering joiners.
 const (
-	// The origin spends JoinerShare of its upload on joiners, and NeedShare times that on viewers in need. A desk
+	// The origin spends JoinerShare of its upload on all its messages, and joiners get what the others leave. Viewers in need may have NeedShare of it. A desk
 	// answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
-	JoinerShare   = 0.06
-	NeedShare     = 0.35
-	AnswerBurst   = 100 * time.Millisecond
+	JoinerShare   = 0.07
+	NeedShare     = 0.3
+	AnswerBurst   = 50 * time.Millisecond
 	AnswersAtOnce = 16
 	// An entry peer counts as having room for at most MostEntryRoom joiners, so that a liar draws few.
 	MostEntryRoom = 48
@@ -50,6 +49,8 @@ const (
 	ReserveCrowd = 1 << 16
 	// The origin believes in at most ViewersPerHeard viewers for each joiner or line that it has heard from.
 	ViewersPerHeard = 4
+	// The part of the reserve that is for more viewers than it has heard from holds a joiner back for at most HearsayHolds.
+	HearsayHolds = 10 * time.Second
 	// A class is short when the origin has twice the permits that it holds back, and ShortMargin more, or fewer.
 	ShortMargin = 4
 	// RoomPerPermit free slots in the summaries count as much as one permit that has reached the origin.
@@ -62,14 +63,16 @@ const (
 	EasyFill  = 0.8
 	AmpleFill = 0.6
 	EaseAfter = 10 * time.Second
-	// A viewer whose slot a short class could use asks for another about every MakeRoomEvery, and less often the more it carries.
+	// A class's slots are scarce when fewer are free than one for every ViewersPerFreeSlot of its viewers.
+	ViewersPerFreeSlot = 4
+	// A viewer whose slot a scarce class could use looks for another about every MakeRoomEvery, and less often the more it carries.
 	MakeRoomEvery = 2 * time.Second
 )
 
 // The queue.
 const (
 	// Queued joiners may use QueueShare of the joiners' budget, which leaves the rest for new ones.
-	QueueShare = 0.45
+	QueueShare = 0.4
 	// A queued joiner comes back after LeastQueueRetry, or up to MostQueueRetry if the queue is long.
 	LeastQueueRetry = 400 * time.Millisecond
 	MostQueueRetry  = time.Minute

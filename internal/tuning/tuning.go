@@ -81,9 +81,9 @@ const (
 	// A dial is repeated every RedialAfter, until DialTimeout and three round trips to the origin have passed.
 	RedialAfter = 350 * time.Millisecond
 	DialTimeout = 1200 * time.Millisecond
-	// Answers to strangers may use StrangerShare of the upload, and at least StrangerFloor, in
+	// Answers to strangers' dials, and introductions, may each use StrangerShare of the upload, and at least StrangerFloor, in
 	// bursts of StrangerBurst. A flood of dials thus costs the children nothing.
-	StrangerShare = 0.02
+	StrangerShare = 0.01
 	StrangerFloor = 60 * unit.Kbps
 	StrangerBurst = time.Second
 	// A peer that no stranger has reached tests again after FirstReachTest, and then

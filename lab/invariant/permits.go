@@ -33,7 +33,7 @@ func remember(list []dated, now unit.Instant, p dated) []dated {
 	return append(list, p)
 }
 
-// addBatches notes the node's own batch among those that it passes to its parent.
+// addBatches notes the node's own batch among those that it passes on.
 func (ps *permits) addBatches(now unit.Instant, self identity.ID, offers []wire.Offer) {
 	for i := range offers {
 		if o := &offers[i]; o.ID == self && o.Free > 0 {
@@ -42,10 +42,10 @@ func (ps *permits) addBatches(now unit.Instant, self identity.ID, offers []wire.
 	}
 }
 
-// addSingles notes the node's own permits among those that it gives a joiner. Those have no address.
-func (ps *permits) addSingles(now unit.Instant, offers []wire.Offer) {
+// addSingles notes the node's own permits among those that it gives a joiner. The origin's have no address.
+func (ps *permits) addSingles(now unit.Instant, self identity.ID, offers []wire.Offer) {
 	for i := range offers {
-		if o := &offers[i]; !o.Addr.IsValid() && o.Permit != (wire.Permit{}) {
+		if o := &offers[i]; (o.ID == self || !o.Addr.IsValid()) && o.Permit != (wire.Permit{}) {
 			ps.singles = remember(ps.singles, now, dated{o.Permit, now.Add(-o.Age)})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
 	"umbra/internal/tuning"
@@ -43,6 +44,7 @@ const lookEvery = 2 * tuning.SlowRound
 // Watch follows one node. The driver shows it each packet, and calls Step after each call of the node.
 type Watch struct {
 	values *tuning.Values
+	self   identity.ID  // as its summaries give it
 	lookAt unit.Instant // when Step next has work
 
 	asked    *wire.Attach // the request that the node is answering
@@ -83,10 +85,12 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	switch m := p.Msg.(type) {
 	case *wire.Report:
 		if m.Summary != nil {
-			w.issued.addBatches(now, m.Summary.Self.ID, m.Summary.Free)
+			w.self = m.Summary.Self.ID
+			w.issued.addBatches(now, w.self, m.Summary.Free)
 		}
 	case *wire.Welcome:
-		w.issued.addSingles(now, m.Offers)
+		w.issued.addSingles(now, w.self, m.Offers)
+		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer
 	case *wire.Reply, *wire.Leave, *wire.Bye:
 		w.acts, w.lookAt = append(w.acts, act{p.Local, m}), now
 	}

@@ -55,7 +55,7 @@ func TestTCPCannotCarryTheStreamOverALongLossyPath(t *testing.T) {
 func TestSimulatedBrowsersRelayToEachOther(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)
-	if r := play(t, load(t, "browsers"), Options{}); r.LostShare > 0.01 || r.ViewersPeak < 100 {
+	if r := play(t, load(t, "browsers"), Options{}); len(r.Missed) > 0 || r.ViolationCount > 0 {
 		r.WriteSummary(t.Output())
 		t.Fail()
 	}

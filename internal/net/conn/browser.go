@@ -7,7 +7,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
-	"umbra/internal/tuning"
 )
 
 // A browser is dialled through its introducer, like any peer behind a NAT. It answers the Knock by preparing
@@ -55,16 +54,6 @@ func (t *Table) SetCarrier(carrier Carrier, entries []netip.AddrPort) {
 
 // SetupTime returns how much longer than a dial over UDP this one usually takes.
 func (c *Conn) SetupTime() time.Duration { return c.setup }
-
-func (t *Table) setupTime(peer *wire.Contact) time.Duration {
-	switch {
-	case peer.Features.Has(wire.Browser):
-		return tuning.BrowserSetup
-	case t.connector != nil:
-		return tuning.ProgramSetup
-	}
-	return 0
-}
 
 func (t *Table) onSignal(now unit.Instant, from netip.AddrPort, m *wire.Signal) {
 	if m.To.IsValid() {

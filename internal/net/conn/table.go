@@ -88,6 +88,8 @@ type Table struct {
 	// OriginID is zero until the origin has answered.
 	OriginID  identity.ID
 	SentBytes int
+	// LaneBytes are those of the messages that open and run lanes. The stream and answers to strangers' questions are not among them.
+	LaneBytes int
 
 	connector     Connector // nil in a program
 	conns         []*Conn
@@ -161,7 +163,7 @@ func (t *Table) Dial(now unit.Instant, peer wire.Offer) *Conn {
 	peer.Contact = nat.Towards(&self, peer.Contact)
 	c := t.add(now, peer, dialling)
 	if c != nil {
-		c.setup = t.setupTime(&peer.Contact)
+		c.setup = nat.SetupTime(&self, &peer.Contact)
 		t.Redial(now, c)
 	}
 	return c
@@ -283,6 +285,9 @@ func (t *Table) flush(now unit.Instant) {
 	size := t.out.Size()
 	t.Uplink.Charge(now, size)
 	t.SentBytes += size
+	if t.out.Msg != nil && t.out.Local != 0 {
+		t.LaneBytes += size
+	}
 	t.Network.Send(&t.out)
 }
 

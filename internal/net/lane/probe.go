@@ -18,9 +18,9 @@ const (
 	mostStretch = 60 * time.Millisecond
 	proofTime   = 40 * time.Millisecond // replaces roundTime in NewProof
 	overshoot   = 1.35
-	// firstTop bounds the first paced round, as the rough figure can be far too high.
-	firstTop = 24 * unit.Mbps
-	// A rough figure above firstTop usually means that the datagrams were handed over together. The next round
+	// FirstTop bounds the first paced round, as the rough figure can be far too high.
+	FirstTop = 24 * unit.Mbps
+	// A rough figure above FirstTop usually means that the datagrams were handed over together. The next round
 	// then lasts only scoutTime and gives another rough figure, so that it cannot block a narrow downlink for long.
 	scoutTime = 25 * time.Millisecond
 	maxRounds = 6
@@ -91,11 +91,11 @@ func (p *Prober) Answered(now unit.Instant, m *wire.Probed) (upload unit.Rate, a
 	if p.rate == 0 {
 		got = probedRate(&wire.Probed{Count: m.Count, Span: m.Span - p.jitter})
 	}
-	next := min(got.Times(overshoot), firstTop)
+	next := min(got.Times(overshoot), FirstTop)
 	if p.rate == 0 && got < p.floor {
 		return max(got, leastCapacity), false
 	}
-	scout := p.rate == 0 && got > firstTop && p.rounds == 0
+	scout := p.rate == 0 && got > FirstTop && p.rounds == 0
 	if p.rate != 0 && !p.scouting {
 		sent := min(p.rate, unit.RateOf((p.count-1)*probeSize, max(p.endedAt.Sub(p.began), time.Microsecond)))
 		got = max(min(got, p.rate), leastCapacity)

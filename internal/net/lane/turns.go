@@ -85,7 +85,7 @@ func (ts *turns) take(now unit.Instant, from wire.ConnID, rough unit.Rate) bool 
 // spoiled reports whether other peers' rounds may have slowed one that arrived at the given rate. That ends the peer's turn.
 func (ts *turns) spoiled(now unit.Instant, from wire.ConnID, rate unit.Rate) bool {
 	t := ts.of(now, from)
-	if t == nil || !t.together || rate >= min(t.rough, firstTop).Times(agreesAt) {
+	if t == nil || !t.together || rate >= min(t.rough, FirstTop).Times(agreesAt) {
 		return false
 	}
 	t.until, ts.singlyUntil = now, now.Add(singlyFor)

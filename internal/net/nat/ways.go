@@ -2,8 +2,10 @@ package nat
 
 import (
 	"net/netip"
+	"time"
 
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 // AnyHome stands for a relay that is not known yet. Like most, it is behind an ordinary NAT.
@@ -53,6 +55,17 @@ func strict(reach wire.Reach) bool { return reach == wire.Symmetric || reach == 
 
 // Compatible reports whether from can dial to. It is the one test of that.
 func Compatible(from, to *wire.Contact) bool { return choose(from, to) != nil }
+
+// SetupTime returns how much longer than a dial over UDP it usually takes from to reach to.
+func SetupTime(from, to *wire.Contact) time.Duration {
+	switch {
+	case to.Features.Has(wire.Browser):
+		return tuning.BrowserSetup
+	case from.Features.Has(wire.Browser):
+		return tuning.ProgramSetup
+	}
+	return 0
+}
 
 // Towards returns to's contact with the way that from should dial in front.
 func Towards(from *wire.Contact, to wire.Contact) wire.Contact { return inFront(to, choose(from, &to)) }

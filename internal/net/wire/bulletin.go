@@ -22,6 +22,7 @@ type Bulletin struct {
 	Watching uint32           // people; zero if not known
 	Short    ReachClasses     // only the origin gives joiners the permits that these can use
 	Full     ReachClasses     // of those, the ones that have little more than their reserve
+	Scarce   ReachClasses     // other viewers leave the relays that these can reach
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -35,6 +36,7 @@ func (m *Bulletin) fields(c *coder) {
 	u32(c, &m.Watching)
 	u8(c, &m.Short)
 	u8(c, &m.Full)
+	u8(c, &m.Scarce)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

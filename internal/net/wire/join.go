@@ -15,12 +15,12 @@ const Version = 3
 // Purpose is why a peer asks.
 type Purpose uint8
 
-// Purposes of an Ask. Only the origin answers those from ToMakeRoom on.
+// Purposes of an Ask.
 const (
 	ToJoin       Purpose = iota
 	ToReattach           // an admitted viewer is in need of a parent; it never queues
 	ToLookAround         // the asker wants only its own address, entry peers, and perhaps the time
-	ToMakeRoom           // the asker would move, to leave its slot to a class that is short of room
+	ToRestock            // a busy entry peer wants batches of permits, for joiners that have the reach which it gives as its own
 	ToBeCounted          // it only brings counts, and is neither padded nor answered
 )
 

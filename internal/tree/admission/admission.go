@@ -4,6 +4,7 @@ package admission
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -24,10 +25,14 @@ type Desk struct {
 	Subtree *downstream.Subtree
 	// Gate is nil except at the origin.
 	Gate *Gate
+	// Fetch asks another entry peer for permits that suit joiners with the given reach. It is nil at the origin.
+	Fetch func(now unit.Instant, reach wire.Reach)
 
 	joiners, needs, claims unit.Bucket
+	laneBytes              int                 // as of the last charge
 	asked                  wire.ByClass[meter] // joiners that got a whole answer
 	referred               meter               // those that were sent on
+	drawn                  wire.ByClass[int]   // joiners since the desk last restocked
 }
 
 // meter counts events, and forgets them with a time constant of one second. Its value is thus their rate.
@@ -35,8 +40,23 @@ type meter float64
 
 func (m *meter) decay(since time.Duration) { *m *= meter(max(0, 1-since.Seconds())) }
 
-// Overloaded reports whether the desk sends so many joiners on that it should know more entry peers than its subtree has.
-func (d *Desk) Overloaded() bool { return d.referred > tuning.AnswersAtOnce }
+// Busy reports whether so many joiners come that the desk should draw on more than its own subtree.
+func (d *Desk) Busy() bool {
+	joiners := d.referred
+	for _, asked := range d.asked {
+		joiners += asked
+	}
+	return joiners > tuning.AnswersAtOnce
+}
+
+// Restock takes the batches of permits that another entry peer has sent.
+func (d *Desk) Restock(now unit.Instant, batches []wire.Offer) {
+	for _, o := range batches {
+		if o.Addr.IsValid() {
+			d.Subtree.Pool.Borrow(now, o, tuning.MaxPooled)
+		}
+	}
+}
 
 // share returns what the desk may spend on joiners. A relay spends only upload that its children leave.
 func (d *Desk) share() unit.Rate {
@@ -48,8 +68,19 @@ func (d *Desk) share() unit.Rate {
 	return max(rate, tuning.StrangerFloor)
 }
 
+// chargeLanes takes what the origin has sent on its lanes, beside the stream, out of the joiners' budget.
+// However many come back after a restart, its messages then keep to one share of its upload.
+func (d *Desk) chargeLanes(now unit.Instant) {
+	sent := d.Node.Conns.LaneBytes
+	if d.Gate != nil && d.joiners.Backlog(now) < time.Second {
+		d.joiners.Charge(now, d.share(), sent-d.laneBytes)
+	}
+	d.laneBytes = sent
+}
+
 // Round tells the subtree how many permits this desk wants, and how many joiners it can take.
 func (d *Desk) Round(now unit.Instant) {
+	d.chargeLanes(now)
 	since := d.Node.Rounds.Since(now)
 	var wanted wire.ByClass[float64]
 	open := d.Node.Conns.NAT.Open()
@@ -75,8 +106,9 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	if m.Purpose == wire.ToReattach {
 		budget, rate = &d.needs, max(rate.Times(tuning.NeedShare), tuning.StrangerFloor)
 	}
+	d.chargeLanes(now)
 	backlog, burst := budget.Backlog(now), max(tuning.AnswerBurst, rate.Time(tuning.AnswersAtOnce*2*stampBytes))
-	if backlog > 2*burst || m.Version != wire.Version || m.Purpose > wire.ToLookAround && d.Gate == nil || m.Purpose > wire.ToMakeRoom {
+	if backlog > 2*burst || m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose > wire.ToRestock {
 		return
 	}
 	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
@@ -95,7 +127,9 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		n.Stamps.Add(stamp.Request{Leaf: stamp.LeafOf(m.Nonce), Stranger: from, Room: wire.AskSize + wire.IPOverhead - size})
 		size += stampBytes
 	}
-	budget.Charge(now, rate, size)
+	if budget.Charge(now, rate, size); d.Gate != nil && budget != &d.joiners {
+		d.joiners.Charge(now, d.share(), size)
+	}
 	n.Counters.Answers++
 	n.Conns.SendPlain(now, from, w)
 }
@@ -103,34 +137,55 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 // question is one Ask that a Desk is answering.
 type question struct {
 	*Desk
-	now     unit.Instant
-	ask     *wire.Ask
-	asker   wire.Contact
-	class   wire.ReachClass
-	repeats bool // the asker has just been given a permit
+	now         unit.Instant
+	ask         *wire.Ask
+	asker       wire.Contact
+	class       wire.ReachClass
+	repeats     bool // the asker has just been given a permit
+	emptyHanded bool // the desk has looked for a permit, and has none
 }
 
 // refer names other entry peers. An asker that has offers gets one, to learn its NAT from and to ask next.
 func (q *question) refer(w *wire.Welcome) {
 	count := 1
 	switch {
+	case q.ask.Purpose == wire.ToRestock:
+		return
 	case q.ask.Purpose == wire.ToLookAround:
 		count = wire.MaxEntries
 	case w.Verdict != wire.Admitted:
 		count = 2
 		q.referred++
 	}
-	w.Entries = q.Node.Entries.Draw(q.now, q.Node.Rand, count, w.Observed)
-	if w.Verdict != wire.Queued {
-		return
-	}
-	// The peers below this one have passed their permits to it, so one outside its subtree is more likely to have some.
-	for _, o := range q.Node.Position.Outside.Sample(q.Node.Rand, wire.MaxOffers) {
-		if way := nat.WayIn(&o.Contact, w.Observed.Addr()); o.Free > 0 && way != nil && way.Reach == wire.Open && way.Addr.IsValid() && nat.Compatible(&q.asker, &o.Contact) {
-			w.Entries = append([]netip.AddrPort{way.Addr}, w.Entries[:min(len(w.Entries), 1)]...)
-			return
+	add := func(o *wire.Offer) {
+		way := nat.WayIn(&o.Contact, w.Observed.Addr())
+		if o.Free > 0 && o.ID != q.Node.ID && way != nil && way.Reach == wire.Open && way.Addr.IsValid() && nat.Compatible(&q.asker, &o.Contact) && !slices.Contains(w.Entries, way.Addr) {
+			w.Entries = append(w.Entries, way.Addr)
 		}
 	}
+	// The peers below this one have passed their permits to it. So if it has none, one outside its subtree is more likely to have some.
+	if q.emptyHanded {
+		for _, o := range q.Node.Position.Outside.Sample(q.Node.Rand, wire.MaxOffers) {
+			if add(&o); len(w.Entries) > 0 {
+				break
+			}
+		}
+	}
+	listed := func(room uint8) {
+		for _, addr := range q.Node.Entries.Draw(q.now, q.Node.Rand, count-len(w.Entries), w.Observed, room) {
+			if !slices.Contains(w.Entries, addr) {
+				w.Entries = append(w.Entries, addr)
+			}
+		}
+	}
+	listed(2)
+	// In a surge the listed room is soon spoken for. But any open relay with a free slot can admit a joiner itself.
+	for draws := 0; draws < maxDraws && len(w.Entries) < count; draws++ {
+		if o, ok := q.Subtree.Pool.Random(q.now, q.Node.Rand); ok {
+			add(&o)
+		}
+	}
+	listed(1)
 }
 
 func (q *question) answer(w *wire.Welcome) {
@@ -138,13 +193,25 @@ func (q *question) answer(w *wire.Welcome) {
 	switch q.ask.Purpose {
 	case wire.ToReattach:
 		w.Offers, w.Bulletin = q.forNeed(), q.Node.Bulletins.Signed
-	case wire.ToMakeRoom:
-		if lacking := q.Gate.lacking(q.Subtree.Pool.Stock()); lacking != 0 {
-			w.Offers = q.take(nil, lacking, false)
-		}
+	case wire.ToRestock:
+		q.asked[q.class] += wire.MaxOffers
+		w.Offers = q.forDesk()
 	default:
 		q.asked[q.class]++
 		q.answerJoiner(w)
+		q.restock()
+	}
+}
+
+// restock fetches a batch from elsewhere for each joiner that a busy desk answers. Otherwise the entry peers in the link would
+// put the whole crowd into their own subtrees, and a browser needs a new connection for each peer that it is referred to.
+func (q *question) restock() {
+	if q.Gate != nil || !q.Busy() || q.Node.Position.Short.Has(q.class) {
+		return
+	}
+	if q.drawn[q.class]++; q.drawn[q.class] == wire.MaxOffers {
+		q.drawn[q.class] = 0
+		q.Fetch(q.now, q.asker.Reach)
 	}
 }
 
@@ -163,15 +230,20 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 	} else if admits {
 		w.Offers = q.forLeaf(closed)
 	}
+	// Unless the class is short, there is room elsewhere. But that is only the summaries' word, so the origin queues a joiner that comes back.
+	bulletin, first := q.Node.Bulletins.Signed, !q.ask.Self.Addr.IsValid()
+	ended := bulletin != nil && bulletin.Ended
+	if q.emptyHanded = len(w.Offers) == 0; q.emptyHanded && !ended && !q.Node.Position.Short.Has(q.class) && (q.Gate == nil || first && !j.crowded && q.Gate.Spare() > tuning.MostEntryRoom) {
+		w.Verdict = wire.Referred
+		return
+	}
 	if q.Gate != nil {
 		q.Gate.answered(q.now, j, w)
 	}
-	if len(w.Offers) == 0 {
-		w.Verdict, w.Bulletin = wire.Queued, q.Node.Bulletins.Signed
-		if w.Bulletin != nil && w.Bulletin.Ended {
-			w.Retry, w.Wait = max(w.Retry, tuning.EndedRetry), 0
-		} else {
-			w.Offers = q.forMeasuring()
-		}
+	switch {
+	case q.emptyHanded && ended:
+		w.Verdict, w.Bulletin, w.Retry, w.Wait = wire.Queued, bulletin, max(w.Retry, tuning.EndedRetry), 0
+	case q.emptyHanded:
+		w.Verdict, w.Bulletin, w.Offers = wire.Queued, bulletin, q.forMeasuring()
 	}
 }

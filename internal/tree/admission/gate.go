@@ -25,9 +25,7 @@ const maxNeeds = 256
 type Gate struct {
 	// Tight holds the classes whose relays should fill more of their upload.
 	Tight wire.ReachClasses
-	// First says that the broadcast had no audience before this gate. Any other takes some time to hear from its viewers.
-	First bool
-	// Counted is how many admitted people the census last found.
+	// Counted is how many admitted people the census last found, or wire.MaxCount while it does not know.
 	Counted uint32
 
 	values     *tuning.Values
@@ -38,13 +36,14 @@ type Gate struct {
 	secret     []byte
 	joinCounts joinCounts
 	lines      lineHolders
-	heard      uint32 // joiners and lines that the origin has met itself, which no summary can inflate
-	retryRate  int    // Asks a second from the queue
+	heard      heard
+	retryRate  int // Asks a second from the queue
 }
 
 // account is the room of one class.
 type account struct {
 	held               int // permits that no joiner gets unless it brings room
+	hearsay            int // those of them that are for viewers which the origin knows of only from others
 	askedUntil         unit.Instant
 	short, tight, full bool
 	pressedAt          unit.Instant
@@ -62,7 +61,7 @@ type need struct {
 func NewGate(now unit.Instant, key ed25519.PrivateKey, upload unit.Rate, values *tuning.Values) *Gate {
 	secret := sha256.Sum256(append([]byte("umbra ticket 1"), key.Seed()...))
 	retryRate := upload.Times(tuning.QueueShare*tuning.JoinerShare).Bytes(time.Second) / stampBytes
-	return &Gate{values: values, secret: secret[:], joinCounts: joinCounts{secret: secret}, lines: lineHolders{secret: secret, since: now}, retryRate: max(1, retryRate)}
+	return &Gate{values: values, secret: secret[:], joinCounts: joinCounts{secret: secret}, heard: heard{secret: secret}, lines: lineHolders{secret: secret, since: now}, retryRate: max(1, retryRate)}
 }
 
 // Spare estimates how many more viewers without upload the tree can take, of the class that most are in.
@@ -89,16 +88,6 @@ func (g *Gate) noteNeed(now unit.Instant, from netip.Addr, class wire.ReachClass
 	return true
 }
 
-// lacking returns the classes that have viewers waiting, or less than their reserve.
-func (g *Gate) lacking(stock wire.ByClass[int]) (classes wire.ReachClasses) {
-	for class := range g.wanted.All {
-		if a := &g.classes[class]; stock[class] <= a.held+a.queue.length() {
-			classes |= class.Set()
-		}
-	}
-	return classes
-}
-
 func (g *Gate) want(class wire.ReachClass, until unit.Instant) {
 	g.wanted |= class.Set()
 	g.classes[class].askedUntil = max(g.classes[class].askedUntil, until)
@@ -112,21 +101,19 @@ func (g *Gate) reserve(t *wire.Totals, ownChildren int) float64 {
 }
 
 // believed bounds the audience that the summaries claim, so that one relay's cannot inflate the reserve.
-// Phones that join at entry peers are never heard from, so the census counts too.
-func (g *Gate) believed(now unit.Instant, claimed uint32, ownChildren int) uint32 {
-	if !g.First && now.Sub(g.lines.since) <= 2*tuning.LastRetry {
-		return claimed
-	}
-	return min(claimed, uint32(ownChildren)+max(tuning.ViewersPerHeard*min(g.heard, wire.MaxCount), 2*g.Counted))
+// Phones that join at entry peers are never heard from, so the census counts too. A liar can inflate that, but see judge.
+func (g *Gate) believed(claimed uint32, ownChildren int) uint32 {
+	return min(claimed, uint32(ownChildren)+max(tuning.ViewersPerHeard*g.heard.count(), 2*g.Counted))
 }
 
 // round judges each class's room, and adds the permits that the origin wants to demand.
 func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Subtree, p *local.Position, demand *wire.ByClass[float64]) {
 	g.needs = slices.DeleteFunc(g.needs, func(n need) bool { return now.Sub(n.askedAt) >= tuning.NeedLasts })
 	t, stock := tree.Totals(), tree.Pool.Stock()
-	t.Size = g.believed(now, t.Size, tree.Fed())
+	t.Size = g.believed(t.Size, tree.Fed())
 	reserve, most := g.reserve(&t, tree.Fed()), -1
-	g.wanted, g.Tight, p.Short, p.Full, p.Audience = 0, 0, 0, 0, t.Size
+	proved := g.reserve(&wire.Totals{Size: min(t.Size, uint32(tree.Fed())+g.heard.count()), Widest: t.Widest}, tree.Fed())
+	g.wanted, g.Tight, p.Short, p.Full, p.Scarce, p.Audience = 0, 0, 0, 0, 0, t.Size
 	for class := range wire.ReachClassCount {
 		a, totals := &g.classes[class], &t.Classes[class]
 		a.queue.round(now, since)
@@ -135,6 +122,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		forServer := int(min(reserve, float64(max(t.Widest, tuning.ProbedSlots)-tuning.ProbedSlots)) * share)
 		below := min(forServer, max(0, int(totals.Room)-stock[class])/2)
 		a.held = int(reserve*share) - below
+		a.hearsay = max(0, a.held-int(proved*share))
 		starved := max(stock[class], int(totals.Room)/tuning.RoomPerPermit) <= a.held
 		few := 2*a.held + tuning.ShortMargin // needs do not count, because most are only late
 		for _, n := range g.needs {
@@ -157,6 +145,9 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		}
 		if a.full = a.short && (stock[class] <= few || a.full && stock[class] <= few*3/2); a.full {
 			p.Full |= class.Set()
+		}
+		if a.short && stock[class] <= a.held+a.queue.length()+tuning.ShortMargin/2 || totals.Room < min(totals.Viewers, t.Size)/tuning.ViewersPerFreeSlot {
+			p.Scarce |= class.Set()
 		}
 		if a.tight {
 			g.Tight |= class.Set()
@@ -193,9 +184,7 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
 	joins := g.joinCounts.count(now, w.Observed, !ticketed).joins
-	if !ticketed && joins <= tuning.ManyJoins {
-		g.heard++
-	}
+	g.heard.note(now, host, uint16(min(joins, tuning.ManyJoins)))
 	if j.crowded = joins > tuning.ManyJoins; !ticketed && joins == 1 {
 		g.classes[class].queue.newcomers++
 	}
@@ -205,10 +194,14 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 }
 
 // judge returns the classes that have no permit to spare, and whether it is the turn of a joiner that brings no room.
+// The part of the reserve that rests on hearsay holds a joiner back only for a while, so a peer that inflates the audience can only delay it.
 func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (closed wire.ReachClasses, turn bool) {
 	spare := stock[j.class]
 	for class := range g.wanted.All {
 		beyond := stock[class] - g.classes[class].held
+		if j.waited >= tuning.HearsayHolds {
+			beyond += g.classes[class].hearsay
+		}
 		if beyond <= 0 {
 			closed |= class.Set()
 		}

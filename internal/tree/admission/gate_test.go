@@ -156,22 +156,32 @@ func TestOneViewerHoldsEachLineUntilItStopsClaiming(t *testing.T) {
 
 func TestTheAudienceIsBelievedAsFarAsTheOriginHasEvidence(t *testing.T) {
 	const claimed, own = 2000, 5
-	for name, c := range map[string]struct {
-		first                bool
-		age                  time.Duration
-		heard, counted, want uint32
-	}{
-		"a liar at the start":             {true, time.Second, 3, 3, own + 12},
-		"a liar long after a restart":     {false, time.Minute, 3, 3, own + 12},
-		"a crowd just after a restart":    {false, time.Second, 0, 0, claimed},
-		"phones long after a restart":     {false, time.Minute, 0, 1900, claimed},
-		"phones that joined at entries":   {true, time.Minute, 0, 1900, claimed},
-		"a rush that the census has lost": {true, time.Minute, 1500, 0, claimed},
+	for name, c := range map[string]struct{ heard, counted, want uint32 }{
+		"a liar":                          {3, 3, own + 12},
+		"a crowd just after a restart":    {0, wire.MaxCount, claimed},
+		"phones that joined at entries":   {0, 1900, claimed},
+		"a rush that the census has lost": {1500, 0, claimed},
 	} {
 		g := testGate()
-		g.First, g.heard, g.Counted = c.first, c.heard, c.counted
-		if got := g.believed(start.Add(c.age), claimed, own); got != c.want {
+		g.heard.this, g.Counted = c.heard, c.counted
+		if got := g.believed(claimed, own); got != c.want {
 			t.Errorf("%s: the origin believes in %d viewers, want %d", name, got, c.want)
 		}
+	}
+}
+
+func TestOneHostIsHeardAsFewViewersAndThoseWhoLeftAreForgotten(t *testing.T) {
+	var h heard
+	for line := range 1 << 16 {
+		h.note(start, host(1).Addr(), uint16(line))
+	}
+	if h.count() > perHost {
+		t.Errorf("one host counts as %d viewers", h.count())
+	}
+	for period := range 3 {
+		h.note(start.Add(time.Duration(period)*time.Hour), host(2).Addr(), 0)
+	}
+	if h.count() != 1 {
+		t.Errorf("one viewer is left, and %d are counted", h.count())
 	}
 }

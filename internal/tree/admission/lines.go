@@ -40,18 +40,10 @@ func (h *lineHolders) holds(now unit.Instant, host netip.Addr, m *wire.LineClaim
 	return true
 }
 
-// isNew reports whether no claim to the line is remembered.
-func (h *lineHolders) isNew(host netip.Addr, line wire.Line) bool {
-	index, tag := cellOf(h.secret, host, line)
-	return h.cells == nil || h.cells[index].tag != tag
-}
-
 // AnswerClaim takes a viewer's claim to its line, and corrects the viewer if it is mistaken.
 func (d *Desk) AnswerClaim(now unit.Instant, from netip.AddrPort, m *wire.LineClaim) {
 	lease := tuning.ClaimsPerLease * local.ClaimEvery(d.Node.Position.Audience)
-	if d.Gate.lines.isNew(from.Addr(), m.Line) {
-		d.Gate.heard++
-	}
+	d.Gate.heard.note(now, from.Addr(), uint16(m.Line))
 	if verdict := (&wire.LineVerdict{Nonce: m.Nonce}); d.Gate.lines.holds(now, from.Addr(), m, lease) != m.Holds &&
 		d.claims.Take(now, max(d.share().Times(tuning.NeedShare), tuning.StrangerFloor), wire.SizeOf(verdict), time.Second) {
 		d.Node.Conns.SendPlain(now, from, verdict)

@@ -21,10 +21,18 @@ func (q *question) forLeaf(closed wire.ReachClasses) []wire.Offer {
 	if len(offers) == 0 && q.Gate == nil { // Most permits that were passed on go unused while the class is not short.
 		return q.take(nil, closed, true)
 	}
-	if tight := q.Node.Bulletins.Newest.Tight; len(offers) > 0 && !tight.Has(q.class) {
-		offers = q.take(offers, closed|tight, false)
+	if full := q.Node.Position.Short & q.Node.Bulletins.Newest.Tight; len(offers) > 0 && !full.Has(q.class) {
+		offers = q.take(offers, closed|full, false)
 	}
 	return offers
+}
+
+// forDesk returns batches of permits for another entry peer.
+func (q *question) forDesk() (batches []wire.Offer) {
+	for range wire.MaxOffers {
+		batches = q.Subtree.TakePermit(q.now, batches, permit.Want{Asker: &q.asker, Closed: q.Node.Position.Short, Batch: true})
+	}
+	return batches
 }
 
 // forRelay returns places for a joiner that brings room. It may use the reserve, because it gives back what it takes.

@@ -211,6 +211,16 @@ func (cs *Children) weakestMovable(to *wire.Contact) *child {
 	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
 }
 
+// easiest returns the child that pick chooses among those that can move to any relay, or nil. If that would move a large subtree, a child
+// that reaches only open relays may be chosen too. Otherwise such leaves would in time take all the slots at the top of the tree.
+func easiest(pick func(match func(*child) bool) *child) *child {
+	ch := pick(func(ch *child) bool { return ch.movable(&nat.AnyHome) })
+	if ch != nil && ch.rank.Size >= tuning.LargeSubtree {
+		return pick(func(ch *child) bool { return ch.summary != nil })
+	}
+	return ch
+}
+
 // fromRandom returns all children, beginning with a random one.
 func (cs *Children) fromRandom() iter.Seq[*child] {
 	return func(yield func(*child) bool) {

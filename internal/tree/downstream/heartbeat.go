@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/lane"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
@@ -34,7 +35,7 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	} else {
 		m.Fallbacks = p.Outside.Sample(st.node.Rand, wire.MaxFallbacks)
 	}
-	if ch.rank.Slots > 0 || ch.rank.Size > 1 || ch.summary == nil {
+	if ch.rank.Slots > 0 || ch.rank.Size > 1 || ch.summary == nil || p.Scarce&nat.ServedBy(new(st.node.Conns.NAT.Self())) != 0 {
 		m.Outside = st.around(now, ch)
 	}
 	return m

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
@@ -100,7 +99,7 @@ func (mv *mover) shed(now unit.Instant) {
 
 // moveOne asks a child to move, if a place is known for it.
 func (mv *mover) moveOne(now unit.Instant) {
-	if ch := mv.children.firstToGo(func(ch *child) bool { return ch.movable(&nat.AnyHome) }); ch != nil {
+	if ch := easiest(mv.children.firstToGo); ch != nil {
 		mv.dismiss(now, ch, false, nil)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // TakePermit adds a permit from the pool to offers, if there is one. It spares the slots of the
 // classes that are short of room, and does not use up a relay while the asker's class is short.
 func (st *Subtree) TakePermit(now unit.Instant, offers []wire.Offer, w permit.Want) []wire.Offer {
-	w.Spared, w.Except = st.node.Bulletins.Newest.Tight, offers
+	w.Spared, w.Except = st.node.Bulletins.Newest.Tight|st.node.Position.Scarce, offers
 	if !w.First && st.node.Position.MostDemand() > 2*tuning.UrgentDemand { // a rush would use up the open relays before the bulletin could say so
 		w.Spared |= wire.StrictIPv4.Set()
 	}

@@ -150,10 +150,10 @@ func (r *requests) adoptee(m *wire.Attach, asker *wire.Contact) (leaf *child) {
 	return leaf
 }
 
-// deprived returns the short classes that can reach this node, and not the slot that a climber would leave.
+// deprived returns the short and scarce classes that can reach this node, and not the slot that a climber would leave.
 func (r *requests) deprived(m *wire.Attach) wire.ReachClasses {
 	self := r.node.Conns.NAT.Self()
-	return r.node.Position.Short & nat.ServedBy(&self) &^ nat.ServedBy(&m.Parent)
+	return (r.node.Position.Short | r.node.Position.Scarce) & nat.ServedBy(&self) &^ nat.ServedBy(&m.Parent)
 }
 
 // mayReplace reports whether the asker is better for the tree than a child, which will have a place before it goes.

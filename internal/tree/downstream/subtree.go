@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/local"
@@ -86,7 +87,7 @@ func (st *Subtree) absorb(now unit.Instant, ch *child, s *wire.Summary) {
 	for _, o := range s.Free {
 		o.Free, o.Depth = min(o.Free, tuning.MaxSlots), max(o.Depth, uint8(n.Position.Depth()+1))
 		if o.Age += ch.link.RTT / 2; o.Age < tuning.OfferLife {
-			st.Pool.Add(now, o, n.Limits.MaxPooled)
+			st.Pool.Add(now, o, tuning.MaxPooled)
 		}
 	}
 	for _, e := range s.Entries {
@@ -112,7 +113,12 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	for _, ch := range st.children.list {
 		if ch.counts() {
 			t.Classes[nat.ClassOf(&ch.link.Peer.Contact)].Viewers++
-			t.Add(&ch.summary.Totals)
+			below := ch.summary.Totals
+			// Servers belong at the top of the tree. Word of one counts towards the reserve only from a child that has shown nearly all that an audit can.
+			if ch.link.shown < min(lane.FirstTop, n.Rate.Times(tuning.ProbedSlots)).Times(0.85) {
+				below.Widest = min(below.Widest, tuning.ProbedSlots)
+			}
+			t.Add(&below)
 		}
 	}
 	if st.totals = t; st.source.Behind(now) {
@@ -123,7 +129,7 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	}
 	if self.Free != st.offeredFree || self.Free > 0 && now.Sub(st.offeredAt) >= tuning.OfferEvery {
 		self.Permit = n.Permits.Batch(now)
-		st.Pool.Add(now, self, n.Limits.MaxPooled)
+		st.Pool.Add(now, self, tuning.MaxPooled)
 		st.offeredAt, st.offeredFree = now, self.Free
 	}
 }
@@ -160,7 +166,7 @@ func (st *Subtree) ownPlace(now unit.Instant) *wire.Place {
 	if self.Free > 0 {
 		return &wire.Place{Offer: self}
 	}
-	ch := cs.weakestMovable(&nat.AnyHome)
+	ch := easiest(cs.weakest)
 	if ch == nil || !self.Reachable() || cs.Len()-cs.Staying() >= cs.movesAtOnce() || cs.room() < 0 || ch.rank.Upload == 0 || !cs.mayDisplace(now) {
 		return nil
 	}

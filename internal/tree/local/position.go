@@ -26,6 +26,8 @@ type Position struct {
 	Short wire.ReachClasses
 	// Full holds those that have little more than their reserve. Relays then give up their margins for them.
 	Full wire.ReachClasses
+	// Scarce holds the classes that have so little room that others should leave the relays which they can reach.
+	Scarce wire.ReachClasses
 	// CalmUntil is when the branch may plan moves again after a repair.
 	CalmUntil unit.Instant
 	// Queue is the delay that this node's datagrams meet on the way to its parent.

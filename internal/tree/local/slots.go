@@ -13,19 +13,14 @@ type Limits struct {
 	MinSlots, MaxSlots int
 	// MaxClients bounds the peers that use the node as their standby, and also those that use it as their assistant.
 	MaxClients int
-	// MaxPooled bounds the offers of free slots that the node holds.
-	MaxPooled int
 }
 
 // The limits of each kind of node.
 var (
-	LeafLimits    = Limits{MaxPooled: tuning.MaxPooled}
-	BrowserLimits = Limits{MaxSlots: tuning.BrowserSlots, MaxClients: tuning.BrowserClients, MaxPooled: tuning.MaxPooled}
-	ViewerLimits  = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients, MaxPooled: tuning.MaxPooled}
-	OriginLimits  = Limits{
-		Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: tuning.MaxSlots,
-		MaxClients: 2 * tuning.MaxClients, MaxPooled: tuning.MaxPooledAtOrigin,
-	}
+	LeafLimits    = Limits{}
+	BrowserLimits = Limits{MaxSlots: tuning.BrowserSlots, MaxClients: tuning.BrowserClients}
+	ViewerLimits  = Limits{MaxSlots: tuning.MaxSlots, MaxClients: tuning.MaxClients}
+	OriginLimits  = Limits{Reserve: tuning.OriginReserve, MinSlots: 1, MaxSlots: tuning.MaxSlots, MaxClients: 2 * tuning.MaxClients}
 )
 
 // SlotsIn returns how many children an upload feeds if each takes cost times the stream's rate.

@@ -17,6 +17,9 @@ import (
 // maxSuspects bounds the relays whose permits have been reported not to work.
 const maxSuspects = 64
 
+// handful is how many of one relay's permits are passed on together, if it has that many and no more are wanted.
+const handful = tuning.ProbedSlots / 2
+
 // Pool holds the permits that have reached a node, one batch for each relay. Each permit is passed to the parent or
 // handed to a joiner, and not both. The pool remembers those that it has passed on, for viewers that come before joiners.
 type Pool struct {
@@ -30,9 +33,11 @@ type batch struct {
 	issued unit.Instant
 	// The lowest indexes go to the parent, and the highest to viewers.
 	passed, given uint16
-	givenAt       unit.Instant
-	listedAbove   bool // the parent holds an earlier batch of this relay's
-	doubted       bool // the relay is a suspect
+	arriveBy      unit.Instant // the viewers that were given some will have used them by then
+	listedAbove   bool         // the parent holds an earlier batch of this relay's
+	lent          bool         // those that were passed went to another entry peer, and not to the parent
+	borrowed      bool         // it came from another entry peer, and goes no further
+	doubted       bool         // the relay is a suspect
 }
 
 type suspect struct {
@@ -51,14 +56,24 @@ func (b *batch) aged(now unit.Instant) wire.Offer {
 }
 
 // Add takes a relay's batch in place of its last one. An empty batch withdraws that. The deepest batches go if there are over limit.
-func (p *Pool) Add(now unit.Instant, o wire.Offer, limit int) {
-	b := batch{Offer: o, serves: nat.ServedBy(&o.Contact), issued: now.Add(-o.Age)}
+func (p *Pool) Add(now unit.Instant, o wire.Offer, limit int) { p.add(now, batch{Offer: o}, limit) }
+
+// Borrow takes a batch from another entry peer. That is only a stranger's word, so it replaces none, and few of its permits count.
+func (p *Pool) Borrow(now unit.Instant, o wire.Offer, limit int) {
+	if o.Free = min(o.Free, handful); !slices.ContainsFunc(p.batches, func(b batch) bool { return b.ID == o.ID && !b.borrowed }) {
+		p.add(now, batch{Offer: o, borrowed: true}, limit)
+	}
+}
+
+func (p *Pool) add(now unit.Instant, b batch, limit int) {
+	o := b.Offer
+	b.serves, b.issued = nat.ServedBy(&o.Contact), now.Add(-o.Age)
 	b.doubted = slices.ContainsFunc(p.suspects, func(s suspect) bool { return s.tag == o.ID.Tag() && s.reports >= tuning.FailuresToDoubt })
 	if i := slices.IndexFunc(p.batches, func(b batch) bool { return b.ID == o.ID }); i >= 0 {
 		old := &p.batches[i]
-		if b.listedAbove = old.listedAbove || old.passed > 0; old.givenAt.Add(tuning.JoinTime) > b.issued {
+		if b.listedAbove = old.listedAbove || old.passed > 0 && !old.lent; old.arriveBy > b.issued {
 			arrived := max(0, int(old.Free)-int(o.Free))
-			b.given, b.givenAt = uint16(max(0, int(old.given)-arrived)), old.givenAt // the rest are still on their way
+			b.given, b.arriveBy = uint16(max(0, int(old.given)-arrived)), old.arriveBy // the rest are still on their way
 		}
 		p.batches = slices.Delete(p.batches, i, i+1)
 	}
@@ -121,8 +136,8 @@ func (p *Pool) Pass(now unit.Instant, wanted wire.ByClass[int], room int) (offer
 		if idle {
 			most = max(most, 1)
 		}
-		count := min(b.own(), max(most, min(most, 1)*tuning.ProbedSlots/2))
-		if withdrawn := b.listedAbove && b.own() == 0; b.passed > 0 || count == 0 && !withdrawn {
+		count := min(b.own(), max(most, min(most, 1)*handful))
+		if withdrawn := b.listedAbove && b.own() == 0; b.passed > 0 || b.borrowed || count == 0 && !withdrawn {
 			continue
 		}
 		o := b.aged(now)
@@ -147,11 +162,13 @@ type Want struct {
 	Evenly bool
 	// First says that the asker comes before other joiners, so it may have a permit that has been passed on.
 	First bool
+	// Batch asks for the key to a handful, for another entry peer to hand out.
+	Batch bool
 	// Except lists the offers that the asker has already.
 	Except []wire.Offer
 }
 
-// Take hands out one permit.
+// Take hands out one permit, or one batch.
 func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	var best *batch
 	bestCost := 0
@@ -161,7 +178,7 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 		if w.First {
 			left = int(b.Free) - int(b.given)
 		}
-		if left <= 0 || b.serves&w.Closed != 0 {
+		if left <= 0 || w.Batch && (b.passed > 0 || b.borrowed) || b.serves&w.Closed != 0 {
 			continue
 		}
 		cost := bits.OnesCount8(uint8(b.serves&w.Spared)) << 16
@@ -178,8 +195,13 @@ func (p *Pool) Take(now unit.Instant, w Want) (wire.Offer, bool) {
 	if best == nil {
 		return wire.Offer{}, false
 	}
-	best.given, best.givenAt = best.given+1, now
 	o := best.aged(now)
+	if w.Batch {
+		o.Free = uint16(min(best.own(), handful))
+		best.passed, best.lent = o.Free, true
+		return o, true
+	}
+	best.given, best.arriveBy = best.given+1, now.Add(tuning.JoinTime+nat.SetupTime(w.Asker, &best.Contact))
 	o.Permit = Single(best.Permit, best.Free-best.given)
 	return o, true
 }

@@ -153,6 +153,8 @@ func (w *network) join(c command) {
 // ask is "ask NAME to=NAME for=INTENT". It starts a scripted peer, or restarts it, and lets 300 ms pass.
 //
 //	size=N, slots=N, age=DURATION  its rank; by default that of a leaf that has just joined
+//	counted                        it also adds that many people to the census
+//	widest=N                       the most children that it says a peer below it has
 //	free=N                         the slots that it offers; by default none
 //	behind=DURATION                the age of the first slice that it lacks; by default 300 ms, except for a joiner
 //	lead=DURATION                  it is only late, and wants a parent that is this far ahead
@@ -193,6 +195,9 @@ func (w *network) ask(c command) {
 	}
 	s := newScripted(h, c.named("to"), m)
 	s.settles, s.proves, s.pesters = !c.has("unsettled"), !c.has("lying"), c.has("pestering")
+	if s.widest = uint32(c.number("widest", 0)); c.has("counted") {
+		s.people = m.Rank.Size
+	}
 	h.program, h.node, h.newest = s, nil, 0
 	w.run(c.duration("wait", 300*time.Millisecond))
 	if !s.fed && m.Intent.Feeds() && !c.has("show") {

@@ -15,7 +15,7 @@ var (
 		wire.Need: "need", wire.Standby: "standby", wire.Guest: "guest",
 	}
 	answers  = map[wire.Answer]string{wire.Granted: "granted", wire.Full: "full", wire.Stale: "stale", wire.Descendant: "would make a loop"}
-	purposes = map[wire.Purpose]string{wire.ToJoin: "to join", wire.ToReattach: "for a new parent", wire.ToLookAround: "for its address or the time", wire.ToMakeRoom: "to make room"}
+	purposes = map[wire.Purpose]string{wire.ToJoin: "to join", wire.ToReattach: "for a new parent", wire.ToLookAround: "for its address or the time", wire.ToRestock: "for permits"}
 	verdicts = map[wire.Verdict]string{wire.Admitted: "admitted", wire.Queued: "queued", wire.Referred: "referred"}
 	reaches  = map[wire.Reach]string{wire.Open: "open", wire.Cone: "cone", wire.Symmetric: "symmetric"}
 )

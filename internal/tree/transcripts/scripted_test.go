@@ -24,9 +24,11 @@ type scripted struct {
 	table    conn.Table
 	conn     *conn.Conn
 	attach   wire.Attach
-	settles  bool // it sends summaries
-	proves   bool // it shows its upload when asked
-	pesters  bool // it keeps the other end busy with bursts that are too short to prove anything
+	settles  bool   // it sends summaries
+	proves   bool   // it shows its upload when asked
+	pesters  bool   // it keeps the other end busy with bursts that are too short to prove anything
+	people   uint32 // that it counts in each second
+	widest   uint32 // the most children that it says a peer below it has
 	fed      bool
 	reportAt unit.Instant
 }
@@ -66,6 +68,10 @@ func (s *scripted) Advance(now unit.Instant) unit.Instant {
 	if now >= s.reportAt {
 		s.reportAt = now.Add(reportEvery)
 		s.table.Send(now, s.conn, &wire.Report{Feedback: s.conn.Feedback(now), Head: s.head(), Summary: s.summary()})
+		if s.people > 0 {
+			second := uint32(s.host.net.hosts[0].now() / unit.Instant(time.Second))
+			s.table.Send(now, s.conn, &wire.Count{Complete: second, Tallies: []wire.Tally{{Second: second, People: wire.People{Watching: s.people}}}})
+		}
 		if s.pesters {
 			s.probe(now, 2)
 		}
@@ -91,7 +97,7 @@ func (s *scripted) summary() *wire.Summary {
 		return nil
 	}
 	rank := s.attach.Rank
-	totals := wire.Totals{Size: rank.Size, Slots: uint32(rank.Slots), Safe: uint32(rank.Slots)}
+	totals := wire.Totals{Size: rank.Size, Slots: uint32(rank.Slots), Safe: uint32(rank.Slots), Widest: s.widest}
 	totals.Classes[wire.OpenIPv4] = wire.ClassTotals{Viewers: rank.Size - 1, Fed: rank.Size - 1, Usual: totals.Slots}
 	return &wire.Summary{Totals: totals, Rank: rank, Self: s.attach.Self}
 }

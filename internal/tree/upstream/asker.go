@@ -19,8 +19,8 @@ import (
 
 // Bounds on the unanswered questions that an answer is still accepted for, and on the entry peers that a viewer remembers.
 const (
-	maxOpenQuestions = 6
-	maxEntries       = 6
+	maxOpenQuestions = 12
+	maxEntries       = wire.MaxEntries
 )
 
 // asker asks for a place. It asks entry peers one after another, and the origin at a pace of its own, so no entry peer can hold it up for long.
@@ -30,9 +30,11 @@ type asker struct {
 
 	origin, entry turn
 	entries       []netip.AddrPort // the next to ask first
+	repeated      netip.AddrPort   // the last one that was given a second chance
 	referrals     int              // followed since the last question was wanted
 	// The rescue that began at rescueOf may next ask at rescueAt.
 	rescueOf, rescueAt unit.Instant
+	urgent             bool
 
 	open      []question
 	firstOpen unit.Instant // when the oldest of a series of unanswered questions to the origin left
@@ -70,6 +72,7 @@ type question struct {
 	at       unit.Instant
 	to       netip.AddrPort
 	purpose  wire.Purpose
+	reach    wire.Reach // of the joiners that a restock is for
 	toOrigin bool
 	target   int
 }
@@ -129,7 +132,7 @@ func (a *asker) askForRescue(now, began unit.Instant, urgent bool) {
 		a.rescueAt = now.Add(pause)
 		a.askSoon(now)
 	}
-	a.rescueOf = began
+	a.rescueOf, a.urgent = began, urgent
 }
 
 // crowdDelay returns a random delay that spreads a question which the whole audience has.
@@ -186,10 +189,8 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 	if len(a.entries) == 0 {
 		a.entry.due = 0
 	} else if a.entry.due != 0 && now >= a.entry.due {
-		to := a.entries[0]
-		a.entries = append(a.entries[1:], to)
 		a.entry.due = now.Add(tuning.FirstRetry/2 + a.setupTime() + a.entry.backoff.Next(n.Rand, tuning.FirstRetry, a.patientRetry(now, tuning.FirstRetry)))
-		a.send(now, question{to: to, purpose: purpose})
+		a.send(now, question{to: a.nextEntry(), purpose: purpose})
 	}
 	if a.origin.due != 0 && now >= a.origin.due {
 		a.askOrigin(now, purpose)
@@ -198,7 +199,18 @@ func (a *asker) advance(now unit.Instant) unit.Instant {
 			a.origin.due = max(a.origin.due, now.Add(unit.Jitter(n.Rand, tuning.EndedRetry)))
 		}
 	}
+	// While the parent is alive, the whole audience may have this question. Only askForRescue repeats it then, at the crowd's pace.
+	if purpose == wire.ToReattach && !a.urgent {
+		a.origin.due, a.entry.due = 0, 0
+	}
 	return min(cmp.Or(a.origin.due, unit.Never), cmp.Or(a.entry.due, unit.Never))
+}
+
+// nextEntry returns the entry peer whose turn it is, and puts it last.
+func (a *asker) nextEntry() netip.AddrPort {
+	to := a.entries[0]
+	a.entries = append(a.entries[1:], to)
+	return to
 }
 
 // askOrigin sends the origin one question. If the last one has no answer, it goes to the origin's next address.
@@ -224,6 +236,9 @@ func (a *asker) send(now unit.Instant, q question) {
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
 	if u.claim.roundTrips == 0 && q.to == a.observer && !a.queued && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
 		m.Self = nat.AtWorst(m.Self)
+	}
+	if q.purpose == wire.ToRestock {
+		m.Self.Reach, m.Self.Other = q.reach, nil
 	}
 	if q.toOrigin {
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
@@ -281,6 +296,10 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	if !ok {
 		return
 	}
+	if q.purpose == wire.ToRestock {
+		u.Restocked(now, m.Offers)
+		return
+	}
 	a.answered, a.rtt = true, max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4)
 	compared := a.observe(now, q, m.Observed)
 	named := a.learnEntries(now, m.Entries, q.purpose == wire.ToLookAround)
@@ -298,12 +317,15 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		u.onBulletin(m.Bulletin)
 	}
 	switch purpose, wanted := a.purpose(); {
-	case q.purpose == wire.ToMakeRoom:
-		u.finder.makeRoom(now, m.Offers)
 	case q.purpose != purpose || !wanted:
 	case m.Verdict == wire.Admitted && len(m.Offers) > 0:
 		a.queued, a.origin.due, a.entry = false, 0, turn{}
 		a.pause(now, q, m)
+		// Each new peer costs a browser a handshake. So if these offers fail, it gives the peer that made them a second chance.
+		if a.setupTime() > 0 && !q.toOrigin && q.to != a.repeated {
+			a.repeated = q.to
+			a.putFirst(q.to)
+		}
 		u.finder.takeOffers(m.Offers)
 	default:
 		a.turnedAway(now, q, m, named, compared)
@@ -314,7 +336,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 func (a *asker) pause(now unit.Instant, q question, m *wire.Welcome) {
 	if q.toOrigin {
 		a.origin = turn{notBefore: now.Add(max(m.Retry, 2*a.rtt))}
-		a.ticket = cmp.Or(m.Ticket, a.ticket)
+		a.ticket, a.referrals = cmp.Or(m.Ticket, a.ticket), 0
 	} else if a.referrals++; a.referrals >= tuning.FreeReferrals {
 		a.entry = turn{notBefore: now.Add(unit.Jitter(a.u.node.Rand, a.patientRetry(now, tuning.FirstRetry)))}
 	} else {
@@ -327,7 +349,12 @@ func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named,
 	if m.Verdict == wire.Referred && q.toOrigin {
 		m = &wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}
 	}
-	a.pause(now, q, m)
+	if named && !q.toOrigin && len(a.entries) > 2 { // it has none, and each further question would take its time from others
+		a.entries = slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == q.to })
+	}
+	if a.pause(now, q, m); q.toOrigin && named && m.Verdict == wire.Referred {
+		a.entry = turn{}
+	}
 	if m.Verdict == wire.Queued {
 		a.queued, a.partners = true, m.Offers
 		a.u.assistant.keep(now)
@@ -354,10 +381,14 @@ func (a *asker) learnEntries(now unit.Instant, named []netip.AddrPort, forOthers
 		if any = true; forOthers {
 			n.Entries.Add(now, wire.Entry{Addr: addr, Room: tuning.MostEntryRoom})
 		}
-		a.entries = slices.Insert(slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == addr }), 0, addr)
+		a.putFirst(addr)
 	}
-	a.entries = a.entries[:min(len(a.entries), maxEntries)]
 	return any
+}
+
+func (a *asker) putFirst(entry netip.AddrPort) {
+	a.entries = slices.Insert(slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == entry }), 0, entry)
+	a.entries = a.entries[:min(len(a.entries), maxEntries)]
 }
 
 // observe takes the node's address as an answer gives it, and reports whether two peers have now seen it, which shows its NAT.

@@ -21,7 +21,8 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
 func (u *Upstream) followBulletin() {
 	n, newest := u.node, &u.node.Bulletins.Newest
 	self := n.Conns.NAT.Self()
-	n.Position.Audience, n.Position.Short, n.Position.Full = newest.Audience, newest.Short, newest.Full
+	n.Position.Audience = newest.Audience
+	n.Position.Short, n.Position.Full, n.Position.Scarce = newest.Short, newest.Full, newest.Scarce
 	n.Position.Tight = nat.ServedBy(&self)&newest.Tight != 0
 	n.SetKeepers(newest.Keepers)
 	u.player.Announce(newest.Run, newest.Ended)

@@ -16,14 +16,13 @@ import (
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.
 type finder struct {
 	search
-	urgent      bool         // the parent cannot feed this node
-	urgedAt     unit.Instant // when it last said so
-	outpaced    bool         // in this search, a peer has had slices that this node lacks
-	roomAt      unit.Instant // when the node next offers to make room
-	roomBackoff unit.Backoff
-	restUntil   unit.Instant // the node does not climb before this
-	pauseUntil  unit.Instant // no trial starts before this, unless the node is cut off
-	avoided     local.Blocklist
+	urgent     bool         // the parent cannot feed this node
+	urgedAt    unit.Instant // when it last said so
+	outpaced   bool         // in this search, a peer has had slices that this node lacks
+	roomAt     unit.Instant // when the node next offers to make room
+	restUntil  unit.Instant // the node does not climb before this
+	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
+	avoided    local.Blocklist
 }
 
 func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
@@ -87,39 +86,30 @@ func (f *finder) onAdvice(now unit.Instant, l *link, m *wire.Advice) {
 	}
 }
 
-// offerToMakeRoom asks the origin for another place, if the node's slot could go to a class that is short of room and its own is not.
-func (f *finder) offerToMakeRoom(now unit.Instant) {
-	u, n := f.u, f.u.node
-	if n.Position.Short == 0 || u.parent.link == nil || !f.mayClimb(now) || now < n.Position.CalmUntil || u.claim.newcomer() {
+// makeRoom moves to a free slot nearby that no scarce class can use, if such a class could use the node's own.
+func (f *finder) makeRoom(now unit.Instant) {
+	u, n, scarce := f.u, f.u.node, f.u.node.Position.Scarce
+	// The origin is reached at each of the link's addresses, so every class could use a slot there.
+	if scarce == 0 || u.parent.link == nil || u.claim.newcomer() || n.Position.Depth() > 1 && scarce&nat.ServedBy(&u.parent.link.Peer.Contact) == 0 {
+		f.roomAt = 0
 		return
 	}
-	self, served := n.Conns.NAT.Self(), nat.ServedBy(&u.parent.link.Peer.Contact)
-	if n.Position.Depth() == 1 {
-		served = n.Position.Short // the origin is reached at each of the link's addresses
-	}
-	if n.Position.Short.Has(nat.ClassOf(&self)) { // then only a slot that is better than an ordinary one is worth freeing
-		served &^= nat.ServedBy(&wire.Contact{Way: wire.Way{Addr: self.Addr, Reach: wire.Cone}})
-	}
-	if served&n.Position.Short == 0 || nat.NeedsOpen(&self) && n.Position.Short.Has(nat.ClassOf(&self)) {
-		f.roomAt, f.roomBackoff = 0, 0
+	if now < f.roomAt || !f.mayClimb(now) || now < n.Position.CalmUntil {
 		return
 	}
-	if f.roomAt != 0 && now < f.roomAt {
+	offers := slices.DeleteFunc(append(u.parent.fallbacks.Best(), n.Position.Outside.Best()...), func(o wire.Offer) bool {
+		return o.Free == 0 || scarce&nat.ServedBy(&o.Contact) != 0 || !n.Conns.CanReach(&o.Contact)
+	})
+	if len(offers) == 0 {
 		return
 	}
 	if f.roomAt != 0 {
-		u.asker.askOrigin(now, wire.ToMakeRoom)
-	}
-	least := tuning.MakeRoomEvery * time.Duration(min(u.down.Subtree.Totals().Size, tuning.LargeSubtree/4))
-	f.roomAt = now.Add(f.roomBackoff.Next(n.Rand, least, max(least, tuning.LastRetry)) + tuning.WaitPerRetry*u.asker.crowdDelay())
-}
-
-// makeRoom moves to the place that the origin has named for that.
-func (f *finder) makeRoom(now unit.Instant, offers []wire.Offer) {
-	if !f.active && len(offers) > 0 {
 		f.restart(now, wire.Displaced)
 		f.consider(offers...)
 	}
+	// Leaves go first, and a large crowd goes slowly enough for the bulletin to stop it.
+	size := time.Duration(u.down.Subtree.Totals().Size)
+	f.roomAt = now.Add(unit.Jitter(n.Rand, tuning.MakeRoomEvery*min(size, tuning.LargeSubtree/4)) + size*(u.asker.crowdDelay()%tuning.LastRetry))
 }
 
 func (f *finder) advance(now unit.Instant) unit.Instant {
@@ -200,6 +190,7 @@ func (f *finder) tryFallbacks(now unit.Instant, cutOff bool) {
 		f.backOff(now, time.Second, 2*time.Second)
 		return
 	}
+	fallbacks = slices.DeleteFunc(fallbacks, func(o wire.Offer) bool { return o.Depth == 0 }) // askForRescue goes there, at the crowd's pace
 	if len(fallbacks) > 0 && (u.standby.link == nil || again) {
 		f.consider(fallbacks[u.node.Rand.IntN(len(fallbacks))])
 	}

@@ -24,7 +24,9 @@ import (
 // Upstream joins the parts of this package. It must not be copied after Init.
 type Upstream struct {
 	Meter measure.Meter
-	Notes *notes.Reader // nil if nobody reads them here
+	// Restocked takes the batches of permits that answer Restock.
+	Restocked func(now unit.Instant, batches []wire.Offer)
+	Notes     *notes.Reader // nil if nobody reads them here
 
 	node     *local.Node
 	down     *downstream.Downstream
@@ -176,7 +178,9 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 		} else if m.Head != 0 && u.player.TwoOrigins {
 			m.Tip = u.player.NextBegan()
 		}
-		if m.Downlink = u.downlink.limit(now); u.node.Narrow {
+		if m.Downlink = u.downlink.limit(now); u.node.Conns.NAT.Traits().OverTCP {
+			m.Downlink = u.node.Rate.Times(u.node.Tuning.SlotCost) // a backlog at a server's pace would overrun the connection
+		} else if u.node.Narrow {
 			m.Downlink = u.downlink.most()
 		}
 		if l.feed == nil {
@@ -265,7 +269,7 @@ func (u *Upstream) Round(now unit.Instant) {
 		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
 	}
 	u.asker.round(now)
-	u.finder.offerToMakeRoom(now)
+	u.finder.makeRoom(now)
 	u.Meter.Round(now)
 	u.waiting.round(now)
 	u.dualStack.round(now)
@@ -291,6 +295,13 @@ func (u *Upstream) AddEntries(addrs []netip.AddrPort) {
 
 // LookAround asks the origin for entry peers that the node can refer joiners to.
 func (u *Upstream) LookAround(now unit.Instant) { u.asker.askOrigin(now, wire.ToLookAround) }
+
+// Restock asks the next entry peer for permits that suit joiners with the given reach.
+func (u *Upstream) Restock(now unit.Instant, reach wire.Reach) {
+	if a := &u.asker; len(a.entries) > 0 {
+		a.send(now, question{to: a.nextEntry(), purpose: wire.ToRestock, reach: reach})
+	}
+}
 
 // Parent returns the node's parent, or zero.
 func (u *Upstream) Parent() identity.ID { return u.parent.link.id() }
