@@ -28,7 +28,7 @@ const (
 	// The origin spends JoinerShare of its upload on all its messages, and joiners get what the others leave. Viewers in need may have NeedShare of it. A desk
 	// answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
 	JoinerShare   = 0.07
-	NeedShare     = 0.3
+	NeedShare     = 0.25
 	AnswerBurst   = 50 * time.Millisecond
 	AnswersAtOnce = 16
 	// An entry peer counts as having room for at most MostEntryRoom joiners, so that a liar draws few.

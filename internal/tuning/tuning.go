@@ -85,7 +85,7 @@ const (
 	// bursts of StrangerBurst. A flood of dials thus costs the children nothing.
 	StrangerShare = 0.01
 	StrangerFloor = 60 * unit.Kbps
-	StrangerBurst = time.Second
+	StrangerBurst = 500 * time.Millisecond
 	// A peer that no stranger has reached tests again after FirstReachTest, and then
 	// less and less often, up to LastReachTest. Most such peers are behind a NAT for good.
 	FirstReachTest = 500 * time.Millisecond

@@ -60,3 +60,34 @@ func TestSimulatedBrowsersRelayToEachOther(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// TCP carries the stream only from the nearer half of these relays.
+func TestViewersOnTCPFindANearParentAmongServers(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	s, err := scenario.Parse([]byte(`duration_s = 45
+measure_from_s = 5
+stream = { mbps = 2 }
+origin = { upload_mbps = 20 }
+network = { rtt_ms = [20, 200], loss = 0.002 }
+[[crowd]]
+count = 16
+arrive_s = [0, 2]
+upload = [{ share = 1, mbps = 1000 }]
+download_mbps = 1000
+kind = "relay"
+[[crowd]]
+count = 100
+arrive_s = [5, 10]
+upload = [{ share = 1, mbps = 1 }]
+kind = "browser"
+udp = false
+rtt_ms = [20, 60]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := play(t, s, Options{Workers: 1}); r.Lost > 0 {
+		r.WriteSummary(t.Output())
+		t.Fail()
+	}
+}

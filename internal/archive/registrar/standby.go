@@ -103,7 +103,7 @@ func (r *Registrar) exchangeWith(ctx context.Context, keepers []*placement.Keepe
 	failures, calls := make([]error, len(keepers)), task.NewGroup(ctx)
 	for i, k := range keepers {
 		if i >= exchangesAtOnce {
-			task.Sleep(ctx, r.Tick/20)
+			task.Sleep(ctx, r.Tick/14)
 		}
 		calls.Go(func() { failures[i] = r.Gossip.Exchange(ctx, rpc.To(k)) })
 	}

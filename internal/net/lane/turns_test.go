@@ -53,3 +53,13 @@ func TestARoundThatOthersSlowedDoesNotCount(t *testing.T) {
 		t.Error("a slow round was not accepted although it was alone")
 	}
 }
+
+func TestAServerMeasuresManyFastPeersAtOnce(t *testing.T) {
+	var timer Timer
+	timer.Carries(1000 * unit.Mbps)
+	for from := range wire.ConnID(10) {
+		if busyAfter(&timer, from, time.Duration(from)*10*ms, FirstCount, 20*unit.Mbps) {
+			t.Fatalf("it was busy with %d", from)
+		}
+	}
+}

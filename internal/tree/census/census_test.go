@@ -50,3 +50,20 @@ func TestALargeCrowdOutsideTheTreeIsCountedToOnePercent(t *testing.T) {
 		t.Errorf("5 s after all have gone, the origin counts %+v", left)
 	}
 }
+
+func TestLargeSubtreesAreCountedExactlyAmongManySmallOnes(t *testing.T) {
+	const small, large, size = 20_000, 8, 20_000
+	total, random := new(Total), rand.New(rand.NewPCG(1, 2))
+	for i := range small + large {
+		people := wire.People{Queued: 1}
+		if i >= small {
+			people = wire.People{Behind: size}
+		}
+		m := &wire.Ask{Batches: []wire.Batch{{ID: random.Uint32(), Tally: wire.Tally{Second: secondOf(start), People: people}}}}
+		total.ReceiveAsk(start, m)
+		total.ReceiveAsk(start, m)
+	}
+	if got := total.People(start).Behind; got != large*size {
+		t.Errorf("counted %d of %d", got, large*size)
+	}
+}

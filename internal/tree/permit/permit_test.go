@@ -116,3 +116,27 @@ func TestPermitsThatHaveFailedStopCountingAndGoLast(t *testing.T) {
 		t.Errorf("%d batches outlived their time", p.Len())
 	}
 }
+
+func TestALentBatchIsHandedOutOnlyByTheBorrower(t *testing.T) {
+	var lender, borrower Pool
+	issuer, asker := NewIssuer([32]byte{1}), peer(9, wire.Cone)
+	lender.Add(start, wire.Offer{Contact: peer(1, wire.Open), Free: handful + 2, Permit: issuer.Batch(start)}, 10)
+	lent := takeAll(&lender, Want{Asker: &asker, Batch: true})
+	if len(lent) != 1 {
+		t.Fatalf("%d batches were lent", len(lent))
+	}
+	lent[0].Free = tuning.MaxSlots // the lender may lie
+	borrower.Borrow(start, lent[0], 10)
+	if passed := borrower.Pass(start, wire.ByClass[int]{100}, 1000); len(passed) > 0 {
+		t.Error("a borrowed batch went to the parent")
+	}
+	permits := append(takeAll(&lender, Want{Asker: &asker}), takeAll(&borrower, Want{Asker: &asker})...)
+	for _, o := range permits {
+		if !issuer.Redeem(start, o.Permit) {
+			t.Errorf("the permit %v was handed out twice", o.Permit)
+		}
+	}
+	if len(permits) != handful+2 {
+		t.Errorf("%d permits were handed out for %d slots", len(permits), handful+2)
+	}
+}

@@ -190,7 +190,6 @@ func (f *finder) tryFallbacks(now unit.Instant, cutOff bool) {
 		f.backOff(now, time.Second, 2*time.Second)
 		return
 	}
-	fallbacks = slices.DeleteFunc(fallbacks, func(o wire.Offer) bool { return o.Depth == 0 }) // askForRescue goes there, at the crowd's pace
 	if len(fallbacks) > 0 && (u.standby.link == nil || again) {
 		f.consider(fallbacks[u.node.Rand.IntN(len(fallbacks))])
 	}

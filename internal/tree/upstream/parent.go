@@ -95,7 +95,10 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 		return
 	}
 	news := n.Follow(now, m)
-	p.fallbacks.Add(now, m.Fallbacks)
+	// In a large crowd, only those who carry much of it keep the origin to fall back on. It could not answer everyone's dials.
+	if p.fallbacks.Add(now, m.Fallbacks); n.Position.Audience/tuning.CrowdRate > u.down.Subtree.Totals().Size {
+		p.fallbacks.Remove(n.Conns.OriginID)
+	}
 	if m.Prove {
 		u.Meter.Prove(now, l.Conn)
 	}
