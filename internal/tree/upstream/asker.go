@@ -347,7 +347,10 @@ func (a *asker) pause(now unit.Instant, q question, m *wire.Welcome) {
 // turnedAway handles an answer that has no place in it. A joiner that the origin will soon see again asks entry peers only to learn its NAT.
 func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named, compared bool) {
 	if m.Verdict == wire.Referred && q.toOrigin {
-		m = &wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}
+		if m = (&wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}); !named && len(a.u.node.Conns.Origins) > 1 {
+			a.tryNextAddress(now) // this may be the origin that stands by
+			m.Retry = tuning.FirstRetry
+		}
 	}
 	if named && !q.toOrigin && len(a.entries) > 2 { // it has none, and each further question would take its time from others
 		a.entries = slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == q.to })
