@@ -300,7 +300,8 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		u.Restocked(now, m.Offers)
 		return
 	}
-	a.answered, a.rtt = true, max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4)
+	// An answer that took over a second was held up, as by an origin that was frozen, and says nothing of the path.
+	a.answered, a.rtt = true, min(max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4), time.Second)
 	compared := a.observe(now, q, m.Observed)
 	named := a.learnEntries(now, m.Entries, q.purpose == wire.ToLookAround)
 	if n.Rate == 0 {
