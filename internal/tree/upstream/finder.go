@@ -44,7 +44,7 @@ func (f *finder) acceptable(id identity.ID) bool {
 
 func (f *finder) restart(now unit.Instant, intent wire.Intent) {
 	f.begin(now, intent)
-	f.backoff, f.retryAt, f.outpaced, f.staleInARow = 0, now, false, 0
+	f.backoff, f.retryAt, f.outpaced = 0, now, false
 }
 
 func (f *finder) rescue(now unit.Instant) { f.restart(now, wire.Rescue) }
@@ -234,11 +234,11 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 // restIfAllAreLate pauses the search of a viewer whose parent still delivers, once several peers in a row have had nothing better.
 // The delay is then further up, or everywhere. Each try costs both sides a handshake, and a busy computer falls further behind by them.
 func (f *finder) restIfAllAreLate(now unit.Instant, answer wire.Answer) {
-	if f.staleInARow++; answer != wire.Stale || f.intent < wire.Rescue || f.cutOff() {
+	if f.staleInARow++; f.intent < wire.Rescue || f.cutOff() {
 		f.staleInARow = 0
 	} else if f.staleInARow >= tuning.StaleInARow {
 		f.clearQueue()
-		f.pauseUntil = now.Add(unit.Jitter(f.u.node.Rand, tuning.StalePause))
+		f.pauseUntil = now.Add(unit.Jitter(f.u.node.Rand, 3*tuning.StalePause))
 	}
 }
 
