@@ -132,9 +132,6 @@ const (
 	// A late viewer that has gained nothing in SlowFor looks for a parent that is SlowLead ahead of it.
 	SlowFor  = 1500 * time.Millisecond
 	SlowLead = 800 * time.Millisecond
-	// After StaleInARow peers have had nothing better than its parent, it pauses for up to StalePause between tries.
-	StaleInARow = 4
-	StalePause  = 2 * time.Second
 	// A viewer that is TooLateToRelay takes no new children, because they could not play its chunks in time.
 	TooLateToRelay = 6 * time.Second
 	// A viewer that is FarBehind is in need, unless its own line is the cause.

@@ -16,14 +16,13 @@ import (
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.
 type finder struct {
 	search
-	urgent      bool         // the parent cannot feed this node
-	urgedAt     unit.Instant // when it last said so
-	outpaced    bool         // in this search, a peer has had slices that this node lacks
-	staleInARow int          // how many peers in a row have had nothing better than the parent
-	roomAt      unit.Instant // when the node next offers to make room
-	restUntil   unit.Instant // the node does not climb before this
-	pauseUntil  unit.Instant // no trial starts before this, unless the node is cut off
-	avoided     local.Blocklist
+	urgent     bool         // the parent cannot feed this node
+	urgedAt    unit.Instant // when it last said so
+	outpaced   bool         // in this search, a peer has had slices that this node lacks
+	roomAt     unit.Instant // when the node next offers to make room
+	restUntil  unit.Instant // the node does not climb before this
+	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
+	avoided    local.Blocklist
 }
 
 func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
@@ -216,7 +215,6 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 		} else if f.intent != wire.Climb {
 			f.consider(m.Offers...)
 		}
-		f.restIfAllAreLate(now, m.Answer)
 		f.abandon(now, l)
 	case m.Heartbeat == nil || !u.validPath(l, m.Heartbeat.Path):
 		u.node.Conns.Close(now, l.Conn)
@@ -228,17 +226,6 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 		if f.intent == wire.Join || u.node.Narrow || safe && u.monitor.trouble != healthy {
 			f.adopt(now, l)
 		}
-	}
-}
-
-// restIfAllAreLate pauses the search of a viewer whose parent still delivers, once several peers in a row have had nothing better.
-// The delay is then further up, or everywhere. Each try costs both sides a handshake, and a busy computer falls further behind by them.
-func (f *finder) restIfAllAreLate(now unit.Instant, answer wire.Answer) {
-	if f.staleInARow++; f.intent < wire.Rescue || f.cutOff() {
-		f.staleInARow = 0
-	} else if f.staleInARow >= tuning.StaleInARow {
-		f.clearQueue()
-		f.pauseUntil = now.Add(unit.Jitter(f.u.node.Rand, 3*tuning.StalePause))
 	}
 }
 
