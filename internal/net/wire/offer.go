@@ -44,6 +44,8 @@ const (
 	Browser
 	// AcceptsTCP says that the peer can be dialled over TCP wherever it is Open.
 	AcceptsTCP
+	// Booked says that the peer takes no further standbys or guests for now. Being refused would cost a browser, and the peer, a handshake.
+	Booked
 )
 
 // Has reports whether the set includes the given features.

@@ -176,6 +176,7 @@ func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.audi
 func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
+	d.Subtree.booked = d.requests.full(wire.Standby) || d.requests.full(wire.Guest)
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
 	n.Uplink.NoRoom = n.Bulletins.Newest.Room == 0
 	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0

@@ -195,7 +195,7 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	renewal := l.client == m.Intent
 	l.client, l.clientOf = 0, m.Parent.ID
-	if n.Quitting || !renewal && r.countClients(func(o *link) bool { return o.client == m.Intent }) >= n.Limits.MaxClients {
+	if n.Quitting || !renewal && r.full(m.Intent) {
 		return wire.Full
 	}
 	if m.Intent == wire.Standby {
@@ -211,6 +211,11 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	l.client = m.Intent
 	return wire.Granted
+}
+
+// full reports whether the node has as many standbys, or as many guests, as it takes.
+func (r *requests) full(client wire.Intent) bool {
+	return r.countClients(func(l *link) bool { return l.client == client }) >= r.node.Limits.MaxClients
 }
 
 func (r *requests) countClients(match func(*link) bool) (count int) {

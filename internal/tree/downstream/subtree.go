@@ -29,6 +29,7 @@ type Subtree struct {
 
 	offeredAt   unit.Instant // when the node last put its own free slots in the pool
 	offeredFree uint16
+	booked      bool // it has as many standbys or guests as it takes
 
 	// What the node's own desk wants: permits a second, and the joiners a second that it can answer.
 	deskDemand wire.ByClass[float64]
@@ -55,6 +56,9 @@ func (st *Subtree) SetDesk(demand wire.ByClass[float64], room int) {
 func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 	contact, hasRoom := st.source.Advertise(now)
 	o := wire.Offer{Contact: contact, Depth: uint8(st.node.Position.Depth())}
+	if st.booked {
+		o.Features |= wire.Booked
+	}
 	if hasRoom && !st.node.Quitting {
 		o.Free, o.Room = uint16(st.children.free(now)), uint16(max(0, st.children.room()))
 		if st.children.backlogged(now) {

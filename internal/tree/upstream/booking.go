@@ -92,7 +92,7 @@ func (s *standby) keep(now unit.Instant) {
 	}
 	s.begin(now, wire.Standby)
 	for _, o := range u.parent.fallbacks.Best() {
-		if int(o.Depth) <= deepest && o.Room > 0 && o.ID != u.Parent() && o.ID != s.link.id() && len(s.queue) < maxStandbyCandidates {
+		if int(o.Depth) <= deepest && o.Room > 0 && !o.Features.Has(wire.Booked) && o.ID != u.Parent() && o.ID != s.link.id() && len(s.queue) < maxStandbyCandidates {
 			s.consider(o)
 		}
 	}
@@ -136,12 +136,18 @@ func (a *assistant) keep(now unit.Instant) {
 		a.consider(u.asker.partners...)
 		return
 	}
-	introducers := append(u.parent.fallbacks.Best(), u.parent.link.Peer)
-	for i, o := range introducers {
-		introducers[i] = nat.IntroducerAt(o)
+	// Open neighbours come before the neighbours' own introducers, or a whole subtree would come to use the server at its top.
+	var near, theirs []wire.Offer
+	neighbours := slices.Concat(u.parent.fallbacks.All(), n.Position.Outside.All(), []wire.Offer{u.parent.link.Peer})
+	n.Rand.Shuffle(len(neighbours), func(i, j int) { neighbours[i], neighbours[j] = neighbours[j], neighbours[i] })
+	for _, o := range neighbours {
+		if !nat.CanIntroduce(&o.Contact) {
+			theirs = append(theirs, nat.IntroducerAt(o))
+		} else if !o.Features.Has(wire.Booked) {
+			near = append(near, o)
+		}
 	}
-	n.Rand.Shuffle(len(introducers), func(i, j int) { introducers[i], introducers[j] = introducers[j], introducers[i] })
-	a.consider(introducers...)
+	a.consider(append(near, theirs...)...)
 }
 
 // measured is the node as its Meter sees it.

@@ -32,7 +32,10 @@ func (s *sharing) round(now unit.Instant) {
 	n := s.u.node
 	own := n.Conns.NAT.Self().Addr.Addr()
 	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
-	if now >= s.claimAt && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
+	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
+	affordable := !n.Conns.NAT.Traits().Browser || local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
+	s.yields = s.yields && affordable
+	if now >= s.claimAt && affordable && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
 		s.nonce, s.claimAt = n.Rand.Uint64(), now.Add(local.ClaimEvery(n.Position.Audience))
 		if s.claims++; s.claims == 1 && n.Position.Audience < tuning.ReserveCrowd { // in case the first is lost
 			s.claimAt = now.Add(tuning.FirstRetry)
