@@ -4,7 +4,6 @@ package admission
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -157,35 +156,17 @@ func (q *question) refer(w *wire.Welcome) {
 		count = 2
 		q.referred++
 	}
-	add := func(o *wire.Offer) {
-		way := nat.WayIn(&o.Contact, w.Observed.Addr())
-		if o.Free > 0 && o.ID != q.Node.ID && way != nil && way.Reach == wire.Open && way.Addr.IsValid() && nat.Compatible(&q.asker, &o.Contact) && !slices.Contains(w.Entries, way.Addr) {
-			w.Entries = append(w.Entries, way.Addr)
+	w.Entries = q.Node.Entries.Draw(q.now, q.Node.Rand, count, w.Observed)
+	if !q.emptyHanded {
+		return
+	}
+	// The peers below this one have passed their permits to it, so one outside its subtree is more likely to have some.
+	for _, o := range q.Node.Position.Outside.Sample(q.Node.Rand, wire.MaxOffers) {
+		if way := nat.WayIn(&o.Contact, w.Observed.Addr()); o.Free > 0 && way != nil && way.Reach == wire.Open && way.Addr.IsValid() && nat.Compatible(&q.asker, &o.Contact) {
+			w.Entries = append([]netip.AddrPort{way.Addr}, w.Entries[:min(len(w.Entries), 1)]...)
+			return
 		}
 	}
-	// The peers below this one have passed their permits to it. So if it has none, one outside its subtree is more likely to have some.
-	if q.emptyHanded {
-		for _, o := range q.Node.Position.Outside.Sample(q.Node.Rand, wire.MaxOffers) {
-			if add(&o); len(w.Entries) > 0 {
-				break
-			}
-		}
-	}
-	listed := func(room uint8) {
-		for _, addr := range q.Node.Entries.Draw(q.now, q.Node.Rand, count-len(w.Entries), w.Observed, room) {
-			if !slices.Contains(w.Entries, addr) {
-				w.Entries = append(w.Entries, addr)
-			}
-		}
-	}
-	listed(2)
-	// In a surge the listed room is soon spoken for. But any open relay with a free slot can admit a joiner itself.
-	for draws := 0; draws < maxDraws && len(w.Entries) < count; draws++ {
-		if o, ok := q.Subtree.Pool.Random(q.now, q.Node.Rand); ok {
-			add(&o)
-		}
-	}
-	listed(1)
 }
 
 func (q *question) answer(w *wire.Welcome) {

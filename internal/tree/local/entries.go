@@ -30,13 +30,10 @@ func (l *EntryList) Add(now unit.Instant, e wire.Entry) {
 	l.listed = bounded.Push(l.listed, listedEntry{e, now}, maxEntries)
 }
 
-// Draw returns up to count entry peers that a viewer at the given address can reach, and that have at least the given room.
-// Each has a chance in proportion to its room.
-func (l *EntryList) Draw(now unit.Instant, random *rand.Rand, count int, viewer netip.AddrPort, room uint8) (addrs []netip.AddrPort) {
+// Draw returns up to count entry peers that a viewer at the given address can reach, each with a chance in proportion to its room.
+func (l *EntryList) Draw(now unit.Instant, random *rand.Rand, count int, viewer netip.AddrPort) (addrs []netip.AddrPort) {
 	outside := wire.ScopeOf(viewer.Addr()) == wire.Public
-	for _, e := range l.sample(now, random, count, func(e *wire.Entry) bool {
-		return e.Room >= room && e.Addr.Addr().Is4() == viewer.Addr().Is4() && e.Addr != viewer
-	}) {
+	for _, e := range l.sample(now, random, count, func(e *wire.Entry) bool { return e.Addr.Addr().Is4() == viewer.Addr().Is4() && e.Addr != viewer }) {
 		if !outside || wire.ScopeOf(e.Addr.Addr()) == wire.Public {
 			addrs = append(addrs, e.Addr)
 		}
