@@ -26,6 +26,7 @@ fault = [{ at_s = 12.4, %s }]
 `
 
 func TestTwoOriginsLoseNothing(t *testing.T) {
+	t.Parallel()
 	skipUnderRace(t)
 	for fault, takeovers := range map[string]int{
 		`who = "origin", do = "vanish"`:                            1,
@@ -71,6 +72,7 @@ func TestAnOriginThatQuitsJustAfterAChunkCostsNothing(t *testing.T) {
 }
 
 func TestTwoOriginsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	skipUnderRace(t)
 	err := RunRandom(t.Context(), scenario.RandomBackup, 2, 30, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		if o.Report.ViolationCount > 0 {

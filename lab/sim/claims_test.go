@@ -37,6 +37,9 @@ func TestClaims(t *testing.T) {
 	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
 		t.Skip("SKIPPED: the claims need four cores, and neither -short nor -race")
 	}
+	if !*ownSize {
+		t.Parallel()
+	}
 	for _, claim := range claims {
 		t.Run(claim.scenario, func(t *testing.T) {
 			s, options := load(t, claim.scenario), Options{}

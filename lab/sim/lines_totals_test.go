@@ -15,6 +15,7 @@ func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {
 	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
 		t.Skip("SKIPPED: it needs four cores, and neither -short nor -race")
 	}
+	t.Parallel()
 	const seeds, mostLostToJoiner, mostOthers, leastPlayed = 200, 6, 3, 305_000
 	counted := []string{check.LostToJoiner, check.TreeMisreported, NotBack}
 	var totals Totals

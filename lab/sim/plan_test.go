@@ -10,6 +10,7 @@ import (
 
 // The draws of a thousand uploads differ from their mean by about 5%, which the plan does not know of.
 func TestThePlanAgreesWithTheSimulator(t *testing.T) {
+	t.Parallel()
 	skipUnderRace(t)
 	const viewers, tolerance = 1000, 0.12
 	for name, c := range map[string]struct{ phones, most, open, symmetric float64 }{

@@ -8,6 +8,7 @@ import (
 )
 
 func TestHardSchedulesRecoverInTime(t *testing.T) {
+	t.Parallel()
 	skipUnderRace(t)
 	paths, _ := filepath.Glob("../../scenarios/recovery/*.toml")
 	if len(paths) == 0 {

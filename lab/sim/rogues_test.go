@@ -9,6 +9,7 @@ import (
 
 // The rogues scenario mixes four vices among peers drawn at random. Here the whole tenth has one, and is the strongest.
 func TestTheStrongestTenthWithOneViceCostsLittle(t *testing.T) {
+	t.Parallel()
 	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
 		t.Skip("SKIPPED: it needs four cores, and neither -short nor -race")
 	}

@@ -98,6 +98,7 @@ func TestFaultsBite(t *testing.T) {
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
+	t.Parallel()
 	first, runs := uint64(1), 300
 	if testing.Short() || raceDetector {
 		first, runs = 2, 10 // seed 1 has a large file, which takes minutes under -race
