@@ -45,7 +45,9 @@ func (p *picked) printList() error {
 		p.flags.print(p.cmd, l, "%s %9s  %s", l.Time.Format(listedTime), byteSize(l.Size), label(it))
 		none = false
 	}
-	if none {
+	if none && !p.flags.stream {
+		fmt.Fprintln(p.cmd.ErrOrStderr(), "No item matches. To list the chunks of the show too, add --stream.")
+	} else if none {
 		fmt.Fprintln(p.cmd.ErrOrStderr(), "No item matches.")
 	}
 	return out.Flush()

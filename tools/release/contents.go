@@ -31,7 +31,7 @@ func contents(system, arch, version string) ([]file, error) {
 	if system == "windows" {
 		files[0].name += ".exe"
 	}
-	manual, err := output(nil, "git", "ls-files", "-z", "LICENSE", ":(glob)*.md", "docs")
+	manual, err := output(nil, "git", "ls-files", "-z", "LICENSE", ":(glob)*.md", "docs", "journal/*.md", "*.LICENSE") // all that the docs link to
 	if err != nil {
 		return nil, err
 	}

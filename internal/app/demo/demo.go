@@ -110,6 +110,9 @@ func broadcast(ctx context.Context, all *processes, page *sitePage, announce fun
 				return nil
 			}
 		}
+		if !page.ready.Load() {
+			fmt.Fprintln(all.log, "Compiling the page's WebAssembly. The first time, that can take a minute.")
+		}
 		var err error
 		if ready.Site, err = page.serve(ctx, origin.Link+"/keepers/"+strings.Join(keeperPorts, ","), ready.HTTP); err != nil && ctx.Err() == nil {
 			fmt.Fprintln(all.log, "The demo goes on without the page that needs no install:", err)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"umbra/internal/app/site"
 	"umbra/internal/net/invite"
@@ -15,6 +16,7 @@ import (
 // sitePage serves the page that needs no install, as a static host would.
 type sitePage struct {
 	node   func() (site.Files, error)
+	ready  atomic.Bool // node would not wait
 	cancel func()
 	server http.Server
 }
@@ -23,7 +25,10 @@ type sitePage struct {
 func prepareSite(ctx context.Context, source fs.FS) *sitePage {
 	ctx, cancel := context.WithCancel(ctx)
 	p := &sitePage{cancel: cancel, node: sync.OnceValues(func() (site.Files, error) { return site.Node(ctx, source) })}
-	go p.node()
+	go func() {
+		p.node()
+		p.ready.Store(true)
+	}()
 	return p
 }
 
