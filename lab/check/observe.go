@@ -11,13 +11,14 @@ import (
 type Kind uint8
 
 const (
-	SawState    Kind = iota // a state record of /played: State
-	SawGap                  // a gap record: Seq to To, both included
-	SawChunk                // a whole chunk, At its last byte: Seq, Size and Index
-	SawParent               // /status named Parent, or NoProc; repeats are free
-	SawRefusals             // the process's own count of refusals so far: Size
-	SawExit                 // the process ended by itself; State says how
-	SawBreach               // the process broke a Rule of package invariant; State says how
+	SawState     Kind = iota // a state record of /played: State
+	SawGap                   // a gap record: Seq to To, both included
+	SawChunk                 // a whole chunk, At its last byte: Seq, Size and Index
+	SawParent                // /status named Parent, or NoProc; repeats are free
+	SawRefusals              // the process's own count of refusals so far: Size
+	SawExit                  // the process ended by itself; State says how
+	SawBreach                // the process broke a Rule of package invariant; State says how
+	SawViolation             // the same, for a rule that fails the run
 )
 
 // NotSource is the Index of bytes that are no chunk of the source's.
@@ -129,6 +130,8 @@ func (c *Checker) Observe(o Observation) {
 		p.refusals = o.Size
 	case SawBreach:
 		p.breaches = append(p.breaches, violation(o.Rule, p.id, o.At, "%s", o.State))
+	case SawViolation:
+		p.violate(o.Rule, o.At, "%s", o.State)
 	case SawExit:
 		p.violate(SelfExit, o.At, "%s", o.State)
 	}

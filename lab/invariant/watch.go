@@ -7,6 +7,7 @@ package invariant
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -30,8 +31,14 @@ const (
 	WrongOrder    = "wrong-child-gives-way"
 )
 
+// Unmet lists the rules that the tree is known to break. They are counted in every report, and fail no run.
+var Unmet = []string{Overbooked, JoinerOnTrial, SentAway, WrongOrder}
+
 // Breach is one broken rule.
 type Breach struct{ Kind, Evidence string }
+
+// Fails reports whether the breach fails a run.
+func (b Breach) Fails() bool { return !slices.Contains(Unmet, b.Kind) }
 
 // Node is what a Watch asks of a tree.Node.
 type Node interface {

@@ -65,7 +65,7 @@ func (p *process) traceObservation(o check.Observation) {
 	switch o.Kind {
 	case check.SawState:
 		p.trace("STATE %s", o.State)
-	case check.SawBreach:
+	case check.SawBreach, check.SawViolation:
 		p.trace("BREACH %s: %s", o.Rule, o.State)
 	case check.SawGap:
 		p.trace("GAP %d to %d", o.Seq, o.To)
