@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
+	"syscall"
 	"testing"
 )
 
@@ -35,6 +37,12 @@ func Reserve(t testing.TB) int {
 func address(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 func isFree(port int) bool {
+	// A child that another test forks meanwhile would hold these sockets until it has started, and so keep the port
+	// busy after they are closed here. Other systems take this lock themselves to make a socket, and it is not reentrant.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	tcp, err := net.Listen("tcp", address(port))
 	if err != nil {
 		return false
