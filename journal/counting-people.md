@@ -47,10 +47,17 @@ What is left, and why a wrong figure fails no random schedule yet:
 - Counts that are on a link when it fails are lost. While the origin or large relays are throttled or flooded, that can happen in each
   of several seconds, and the figure dips. Sending them again would count some twice.
 - A restarted origin says "at least" until a keeper has confirmed its catalogue. That takes over 5 s when most keepers are down too.
-- A restarted origin also counts the entries that its last run signed but did not live to announce, usually 1 to 4. Three hosts had
-  acknowledged each, the archive lists them, and the eight that were traced ended on 5 to 8 hosts. So they are archived, but
-  the checker knows only of announcements. An origin that has lost its disk cannot tell the two kinds apart, so the checker needs its
-  own record of the keepers' disks over time.
+- An origin that has lost its disk believes the first keeper that it reads. If that one was cut off, it shows too few archived for some seconds (seed 2865 at 0989444).
+
+Of 2,000 schedules at 0989444, 40 had a wrong figure: 17 a count of people, 12 an archive that was unknown for over 5 s, 1 too few archived, and 10 too many.
+Those ten had two causes, and none of the ten is wrong now:
+
+- An origin that restarted on its own disk counted the entries that its last run had signed and not lived to announce. Three hosts had those chunks, but
+  perhaps not their entries. It now leaves out the last entries whose chunks are still in its spool.
+- An origin that got its catalogue from the keepers rightly counted such entries, and the checker knew only of announcements. It now lets that origin count
+  what was under way when it lost its disk or stood by. An exact answer would need the checker's own record of the keepers' disks over time.
+
+With two origins, 8 of 240 schedules still have a wrong count of archived items, in either direction, and those were not traced.
 
 ## What the audience lost
 
