@@ -95,6 +95,8 @@ describes the product as it is today.
 - [The lab's switch](lab-switch.md), and [the lab on many machines](lab-machines.md)
 - [The simulator's engine](simulator-engine.md), and [the archive in the simulator](simulator-archive.md)
 - [What random fault schedules found](random-faults.md)
+- [The rules of the slots, checked at every step](slot-invariants.md)
+- [Where the tests' time goes](test-time.md)
 - [Tests that fail by chance](steady-tests.md)
 - [Switching each rule of the tree off](switching-rules-off.md)
 - [Sleep, other systems and Firefox](other-systems.md)

@@ -64,6 +64,7 @@ func newSwarm(t *testing.T, keepers int) *swarm {
 }
 
 // newSwarmAlone is for a test that uses every core. Swarms beside it would take their keepers for gone.
+// scripts/test must name such a test too.
 func newSwarmAlone(t *testing.T, keepers int) *swarm {
 	s := &swarm{t: t, events: map[string]archive.Event{}}
 	s.origin = s.newHost("origin")

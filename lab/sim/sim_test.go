@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 
 	"umbra/internal/tree"
@@ -106,7 +108,13 @@ func TestRandomFaultSchedules(t *testing.T) {
 		runs = 100
 	}
 	t.Logf("playing %d of the 300 seeds", runs)
-	err := RunRandom(t.Context(), scenario.Random, first, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
+	// A schedule with a large file takes 50 times as long as most. Begun last, it would leave the other cores idle.
+	var schedules []*scenario.Scenario
+	for i := range uint64(runs) {
+		schedules = append(schedules, scenario.Random(first+i))
+	}
+	slices.SortStableFunc(schedules, func(a, b *scenario.Scenario) int { return cmp.Compare(b.Duration, a.Duration) })
+	err := RunRandom(t.Context(), func(i uint64) *scenario.Scenario { return schedules[i] }, 0, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		if o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
