@@ -23,8 +23,8 @@ type lease struct {
 	slots      int          // that the relay had when it took the child
 	settled    bool         // it has sent a summary, so it has chosen this parent
 	trial      bool         // it was taken beyond the slots, for another child's place
-	borrowed   bool         // it was taken beyond the slots, on credit
 	displaced  bool         // and that child has been told
+	borrowed   bool         // it was taken beyond the slots, on credit
 	successor  *lease       // the child on trial for its place
 	askedAt    unit.Instant // when it was last asked to move
 	urgentAt   unit.Instant // when it was last told that the upload does not feed it

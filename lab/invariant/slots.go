@@ -32,7 +32,7 @@ func (w *Watch) judgeReply(now unit.Instant, s *tree.Status, lane wire.ConnID, r
 	case reply.Answer != wire.Granted:
 		w.judgeRefusal(now, s, m, reply)
 	case w.leases[lane] == nil:
-		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap, borrowed: !reply.Swap && len(s.Children) > s.SafeSlots})
+		w.leases.add(lane, &lease{peer: m.Self.ID, since: now, heardAt: now, size: int(m.Rank.Size), slots: s.SafeSlots, trial: reply.Swap, borrowed: m.Intent >= wire.Rescue && !reply.Swap && len(s.Children) > s.SafeSlots})
 		w.judgeGrant(now, s, m, reply, evicted)
 	}
 }
