@@ -1,1 +1,36 @@
 # Where the tests' time goes
+
+**Problem.** `scripts/test` took 23 minutes on 32 cores, and 17 of those were the timed packages, one after another.
+
+All figures are single runs on a virtual machine with 32 cores that others were using, so they are rough.
+
+| Part | Seconds before | Processor time, in core-seconds | What set the pace |
+| --- | --- | --- | --- |
+| Lint and unit tests | 374 to 450 | 6,200 to 6,900, with compiling | The simulator. Its long tests took turns, and each ended with one seed on one core. |
+| `e2e/promises` | 320 | About one core for each of 10 worlds | Clocks |
+| `internal/archive` | 177, and 256 to over 370 beside other work | 2,400, of which 920 in the kernel | The race detector's page faults |
+| `cmd/umbra-lab` | 156 to 177 | 430 | Clocks, and then 69 s of a test that only simulates |
+| `e2e` | 164 | 960 | Clocks |
+| `e2e/carriers` | 41 to 71 | 450 | Clocks |
+
+## What each change gained
+
+| Change | Gain |
+| --- | --- |
+| The race detector writes zeroes to its shadow memory, and does not map it anew (`GORACE`, tried with a threshold of 1 GiB) | Two of the archive's tests took 6.5 s in the kernel in place of 23 s, and 34 s outside it in place of 45 s. |
+| Each of the archive's tests has its own process | 108 s for the package, with the row above. In one process, 70% of the time went to `smp_call_function_many_cond`: each first write to a shadow page interrupts every core that runs the process, and waits for any that the host has paused. |
+| The simulator's long tests run side by side, with the longest schedules first | The stage's end, with half the cores or more idle, shrank from about 90 s to 60 s. The stage took 390 s and then 370 s, while others used about a quarter of the machine. |
+| `TestSimulatorCommands` runs with the unit tests, which also compiles the timed ones | 69 s leave the timed stage. |
+
+The simulator's own profile is flat. Its largest entry is SHA-256, at a quarter of a schedule with an archive, and those hashes are the product's.
+
+## What lost
+
+Running `cmd/umbra-lab` and `e2e/carriers` beside `e2e/promises` would save about 150 s, and on paper needs 17 of the 32 cores (COMMIT).
+In its one trial the host took 40% of the machine's time, the lab's switch ran 25 ms late, and both packages failed. A quiet machine might pass,
+but the tests cannot know that they have one, so the timed packages still take turns.
+
+## A test that failed by chance
+
+A port that `lab/testport` had just tried was sometimes still in use. Another test had forked meanwhile, and a child holds its parent's sockets until it starts its program.
+With four goroutines starting programs, 10 of 10 runs of 300 ports met that. The trial now excludes forks, and 12 of 12 pass.
