@@ -26,7 +26,7 @@ The simulator's own profile is flat. Its largest entry is SHA-256, at a quarter 
 
 ## What lost
 
-Running `cmd/umbra-lab` and `e2e/carriers` beside `e2e/promises` would save about 150 s, and on paper needs 17 of the 32 cores (COMMIT).
+Running `cmd/umbra-lab` and `e2e/carriers` beside `e2e/promises` would save about 150 s, and on paper needs 17 of the 32 cores (3641db6).
 In its one trial the host took 40% of the machine's time, the lab's switch ran 25 ms late, and both packages failed. A quiet machine might pass,
 but the tests cannot know that they have one, so the timed packages still take turns.
 
