@@ -33,7 +33,7 @@ func (s *sharing) round(now unit.Instant) {
 	own := n.Conns.NAT.Self().Addr.Addr()
 	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
-	affordable := !n.Conns.NAT.Traits().Browser || local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
+	affordable := !n.Conns.NAT.Traits().Browser || n.Bulletins.Newest.Run != 0 && local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
 	s.yields = s.yields && affordable
 	if now >= s.claimAt && affordable && s.measured() && couldRelay && own.IsValid() && !own.IsLoopback() && len(n.Conns.Origins) > 0 {
 		s.nonce, s.claimAt = n.Rand.Uint64(), now.Add(local.ClaimEvery(n.Position.Audience))
