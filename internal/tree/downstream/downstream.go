@@ -176,7 +176,8 @@ func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.audi
 func (d *Downstream) Round(now unit.Instant) {
 	n := d.node
 	d.Subtree.Pool.Expire(now)
-	d.Subtree.booked = d.requests.full(wire.Standby) || d.requests.full(wire.Guest)
+	clients := max(d.requests.clients(wire.Standby), d.requests.clients(wire.Guest))
+	d.Subtree.booked = clients >= n.Limits.MaxClients || d.Subtree.booked && clients > n.Limits.MaxClients/2
 	n.Uplink.Needed = n.Position.Tight && n.Position.Queue <= lane.StrainQueue
 	n.Uplink.NoRoom = n.Bulletins.Newest.Room == 0
 	n.Uplink.Starved = d.Children.backlogged(now) || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) == 0

@@ -195,7 +195,7 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	}
 	renewal := l.client == m.Intent
 	l.client, l.clientOf = 0, m.Parent.ID
-	if n.Quitting || !renewal && r.full(m.Intent) {
+	if n.Quitting || !renewal && r.clients(m.Intent) >= n.Limits.MaxClients {
 		return wire.Full
 	}
 	if m.Intent == wire.Standby {
@@ -213,9 +213,9 @@ func (r *requests) grantClient(l *link, m *wire.Attach) wire.Answer {
 	return wire.Granted
 }
 
-// full reports whether the node has as many standbys, or as many guests, as it takes.
-func (r *requests) full(client wire.Intent) bool {
-	return r.countClients(func(l *link) bool { return l.client == client }) >= r.node.Limits.MaxClients
+// clients returns the number of the node's standbys, or of its guests.
+func (r *requests) clients(kind wire.Intent) int {
+	return r.countClients(func(l *link) bool { return l.client == kind })
 }
 
 func (r *requests) countClients(match func(*link) bool) (count int) {

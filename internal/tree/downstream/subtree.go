@@ -29,7 +29,7 @@ type Subtree struct {
 
 	offeredAt   unit.Instant // when the node last put its own free slots in the pool
 	offeredFree uint16
-	booked      bool // it has as many standbys or guests as it takes
+	booked      bool // from when it has all the standbys or guests that it takes, until half have gone
 
 	// What the node's own desk wants: permits a second, and the joiners a second that it can answer.
 	deskDemand wire.ByClass[float64]
