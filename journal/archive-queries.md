@@ -28,6 +28,9 @@ Seconds at a million files, on a machine under changing load.
 | Waiting for it once in a command, and searching on all cores: `ls` of 20 s | 0.86 | 0.40 to 0.44 |
 | Taking a long `ls` in pages | 39, in 1,213 MB | 100 to 122, in 48 MB |
 | Fetching four pages ahead of the one that is verified | 100 to 122 | 29 |
+| Waiting for a silent origin three times as long as a keeper took to answer, and not to search: `ls` of a part of a name, on 8 idle cores | 0.37 to 0.39 | 0.33 |
+
+That last step matters when the keepers' search is slow. The old rule tripled it, which is the likely cause of one `ls` of 0.77 s on a busy machine.
 
 Reading only an entry's own bytes, and not 64 kB around it, was the first guess for the slow pages. It changed nothing that could be seen.
 

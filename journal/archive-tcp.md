@@ -42,6 +42,20 @@ Acks, proofs and every other call stay on QUIC, so no promise rests on TCP.
 
 [The figures](../docs/figures.md#the-archive) compare the whole with rsync. A station that yields still sends by QUIC, because it reads the queue on its line from QUIC's round trips.
 
+## The limit
+
+On the machine of the figures, one core hashes 1.76 GB a second with SHA-256, and encrypts 5.0 GB with AES-GCM. rsync, as it is run here, does neither.
+These are processor seconds for 2 GB, from one run under `perf` at 24f7f58.
+
+| | Hashes and ciphers that are needed | That takes | Time outside the kernel |
+| --- | --- | --- | --- |
+| `get`, the client | Each piece and the whole file are hashed, and decrypted once | 2.7 | 3.5 |
+| `add`, the station and three keepers | Five hashes, and three transfers | 8.1 | 29.3 |
+
+So `get` is near its limit. The client's other large cost, 5.4 s, was the kernel clearing new pages for the file, which is slow in a virtual machine that has not used them yet.
+rsync runs after umbra's files have been deleted, so the comparison probably favours it. `add` is not near its limit: the first copy still travels by QUIC.
+Moving that to TCP needs a way to read the line's queue from the kernel's round trips, on each system.
+
 ## What the run on 56 machines showed
 
 The aim was 300 GB within a fixed allowance of machine time, and 141 GB fitted. Five copies of 300 GB need about 54 disks of that size, and each stored GB took 70 to 110 s of a core,
