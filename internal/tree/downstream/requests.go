@@ -167,7 +167,7 @@ func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, l
 }
 
 // givesWay reports whether a child must find another place at once, for an orphan that has found none and has others below it.
-// That is only the orphan's word, so it cannot cost many viewers their place.
+// That is only the orphan's word, so no large subtree gives way.
 func (r *requests) givesWay(ch *child, m *wire.Attach, asker *wire.Contact) bool {
 	if nat.NeedsOpen(&ch.link.Peer.Contact) && !nat.NeedsOpen(asker) && !r.node.Position.Short.Has(nat.ClassOf(asker)) {
 		return false // the orphan has room elsewhere, and the child may have none

@@ -19,7 +19,7 @@ import (
 // little behind thus gets its backlog at once, at a small cost to its new siblings. A child with a longer backlog, or a
 // newcomer, has a handicap: it keeps pace on equal terms, and catches up only on what the others leave.
 //
-// Leaves take turns at the rest, because their delay goes no further. None waits so long that it would take its parent for stuck.
+// Leaves take turns at the rest, because their delay goes no further. While the others are on time, none waits so long that it would take its parent for stuck.
 // Unless the tree is full, one that has fallen PriorityBacklog behind is served like the others, since it may need its time itself.
 type sender struct {
 	node     *local.Node

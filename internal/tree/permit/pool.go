@@ -58,7 +58,7 @@ func (b *batch) aged(now unit.Instant) wire.Offer {
 // Add takes a relay's batch in place of its last one. An empty batch withdraws that. The deepest batches go if there are over limit.
 func (p *Pool) Add(now unit.Instant, o wire.Offer, limit int) { p.add(now, batch{Offer: o}, limit) }
 
-// Borrow takes a batch from another entry peer. That is only a stranger's word, so it replaces none, and few of its permits count.
+// Borrow takes a batch from another entry peer. That is only a stranger's word, so it replaces only another borrowed one, and few of its permits count.
 func (p *Pool) Borrow(now unit.Instant, o wire.Offer, limit int) {
 	if o.Free = min(o.Free, handful); !slices.ContainsFunc(p.batches, func(b batch) bool { return b.ID == o.ID && !b.borrowed }) {
 		p.add(now, batch{Offer: o, borrowed: true}, limit)
