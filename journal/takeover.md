@@ -29,6 +29,37 @@ At 250 ms the origin's own freezes get through. Each second of waiting adds abou
 The witnesses write to the backup. The backup does not poll them, because most of the origin's children are behind NATs.
 The answer to that same message tells each where the new root is.
 
+## When a witness counts
+
+The table's zero was one seed's luck: eight seeds gave six needless takeovers. In the one that was traced, a relay stalled, its children reported that,
+and the backup's line dropped out 30 ms later. The reports were still counted half a second on.
+A report shows that the backup's line worked when it came, and nothing about the time before or after.
+
+| Rule | Needless takeovers in `hiccups` | Lag p99.9 in `failover`, seeds 1 to 8, s |
+| --- | --- | --- |
+| Any three reports since the last beacon, and a wait if the beacons stopped before the stream | 6 in 8 hours | 2.76 to 3.11 |
+| **Three reports after the 500 ms are up, and at least 225 ms after the first** (61ee492) | 0 in 24 hours | 2.81 to 3.10 |
+
+It costs next to nothing, because witnesses repeat themselves every 100 ms, and it replaces the rule about the beacons.
+
+## A takeover on saturated cores
+
+Real `failover` lost 11% and 43% on 32 cores, and nothing on 72. The guess was that a takeover does something costly in each viewer. It does not.
+With 140 viewers, `perf` showed a viewer's time rising from 15.5 to 19.6 millicores over the 15 s after one, in about the same proportion in every large function.
+And 200 viewers on 4 cores, under `perf`, lost 52% to the rush with no takeover at all, and 55% with one.
+
+What is needless comes once the cores are full. Everybody is then late, and asks about four peers a second for a better place. Nine answers in ten say
+"I have nothing newer", and the handshakes take a fifth of the processor time. Two pauses in that search were tried, on a 100 s `failover` with 4 cores:
+
+| Pause, after four refusals in a row | Lost by 185 viewers, seeds 1 and 2 | By 210 | By 250, seed 1 | Refusals with 210 | `random --lines`, 400 seeds: lost after admission |
+| --- | --- | --- | --- | --- | --- |
+| **None** | 0, 13% | 21%, 41% | 74% | 38,000 and 51,000 | 4,655 |
+| 1 to 2 s, if all four had nothing newer (8e0d695) | | 33%, 30% | 63% | 16,000 and 22,000 | 4,828 |
+| 3 to 6 s, after any four (73c9567) | 1.4%, 0 | 14%, 12% | | 6,000 and 6,500 | Not run |
+
+Neither was kept. The short pause gains nothing. The long one lowers the loss, but the tree still does not catch up: half the chunks come over 5 s late.
+It would also hold back a viewer that has a better place to find. A real viewer has its cores to itself, and the handshakes cost it 4 millicores.
+
 ## Other choices
 
 - **One relay under both roles.** A fresh node at each change would have been simpler. But an origin that is outranked for nothing would drop
@@ -51,4 +82,5 @@ The answer to that same message tells each where the new root is.
 | The same run | Viewers were then 3 s late, and the next takeover went on from what had been signed. They lost those 3 s. | Beacons say what all the children lack. |
 | The same check, with a stop 0.1 s after a chunk | The origin ended before that chunk's last slices had left, and every viewer lost it. | The backup signs that chunk again. |
 | The same check, on a network with no delay | The origin's orphans adopted each other before they had testified, so one witness was left and the takeover took 2 s. The lag passed 3 s in 3 of 8 runs. | They stay witnesses. It passed 3 s in none of 20. |
-| `hiccups` on eight seeds in place of one | Its zero was luck: there were 12 takeovers and hand-backs in eight hours, and 16 with the new witnesses. | The backup waits for a beacon if the beacons stopped before the stream. That gives 12 again, and no zero. |
+| `eclipse-failover` | Among 500 keepers, gossip left the backup's catalogue 26 chunks behind. Its console gave that count as final for 4.5 s after the takeover. | It reads new entries from the acting origin every 3 s, and says "at least" after a takeover until a keeper has answered. |
+| Reading the code | An origin that stood by signed the files of `add --data`, so the other could call a list complete without them. | It refuses them. |
