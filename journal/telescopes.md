@@ -35,6 +35,8 @@ A queued viewer gets no ticks, so it must fetch the slice from somebody.
 A wrong guess: that the origin's answers name enough entry peers. A relay is listed only while it has permits, so in a full tree only open leaves are.
 With relays and firewalled leaves alone, the whole queue fell back on the origin. A viewer therefore also asks the entry peers in its link.
 
+A viewer at first stopped asking when it got a parent. One announcement then took 2.5 s, because the stream began just after it. The viewer now asks for 3 s more.
+
 A peer can withhold a change, but for at most 30 s, and cannot forge one. The simulator's origin has no notes and its viewers do not ask for them,
 so this traffic is in no simulated figure. `internal/tree/notes_test.go` runs it on the same code.
 

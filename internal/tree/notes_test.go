@@ -140,3 +140,30 @@ func TestAnswersAboutNotesAreNoLargerThanTheQuestionsAndBounded(t *testing.T) {
 		t.Errorf("a flood got %d bytes, where the most is %d", sent, most)
 	}
 }
+
+func TestAViewerThatLeavesTheQueueMissesNoChangeAndThenStopsAsking(t *testing.T) {
+	t.Parallel()
+	w := newShow(t, 0, 1)
+	viewer, answers, streams := w.queued[0], 0, false
+	viewer.Node = overheard{viewer.Node, func(p *wire.Packet) {
+		if _, ok := p.Msg.(*wire.Notes); ok {
+			answers++
+		} else if p.Msg == nil && !streams {
+			p.Msg = &wire.LineVerdict{} // the stream's datagram is lost
+		}
+	}}
+	w.hosts[1].Quit(w.now)
+	for began := w.now; viewer.Parent().IsZero() && w.now.Sub(began) < time.Minute; {
+		w.pass(10 * time.Millisecond)
+	}
+	w.notes = "an announcement"
+	w.pass(600 * time.Millisecond)
+	w.expectNotes("before its first slice")
+	streams = true
+	w.pass(10 * time.Second)
+	w.expect("with a place", playout.SourceIdle, w.queued)
+	answers = 0
+	if w.pass(5 * time.Second); answers > 0 {
+		t.Errorf("it was answered %d more times", answers)
+	}
+}

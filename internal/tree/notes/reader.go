@@ -36,6 +36,7 @@ type Reader struct {
 	since      unit.Instant // when it became the source
 	answeredAt unit.Instant
 	due        unit.Instant
+	until      unit.Instant // when it stops asking, unless the viewer is still waiting
 
 	digest digest
 	// The slice that is being fetched, and where its missing parts start.
@@ -78,9 +79,11 @@ func (r *Reader) learnOf(entry netip.AddrPort) {
 	}
 }
 
-// Advance asks if that is due and the viewer is waiting for a place. It returns when to call it next.
+// Advance asks if that is due and the viewer is waiting for a place, or has only just got one. It returns when to call it next.
 func (r *Reader) Advance(now unit.Instant, waiting bool) unit.Instant {
-	if !waiting {
+	if waiting {
+		r.until = now.Add(tuning.NotesOverlap)
+	} else if now >= r.until {
 		r.source, r.origin, r.due = netip.AddrPort{}, netip.AddrPort{}, 0
 		return unit.Never
 	}
