@@ -38,12 +38,15 @@ A relay with five children, at 160 ms and 2% loss, on a machine with twice as ma
 
 The whole Chromium took 0.20 cores as a leaf and 0.73 to 0.80 with five children, with no video and with the test's own reporting. **That is over the aim of 0.5,** though on that machine a core was slow.
 Of the 107 millicores for each child, the Worker took 51, WebRTC's thread 24, the network process 16, and messages and the audio encoder 14. In the Worker, 43% was Go and JavaScript,
-and under a third of that was AES. So the cost is the browser's own, for each packet. Giving Go all waiting datagrams in one call gained nothing (0.73 before, 0.76 after), and was not kept.
+and under a third of that was AES. So the cost is the browser's own, for each packet. [What a browser costs](browser-cost.md) has the later measurements.
 
 ## What the prototype had not shown
 
 - **Frames can be kept.** A sender holds a stock of 48 for each track, so a burst leaves at once even in Firefox, which makes only 50 a second. It uses one track until that is empty, as tracks overtake each other.
 - **Firefox needs no click.** Its track makes frames even while the `AudioContext` is suspended. The first version waited for the context to run, which never happens without a sound card.
 - **Chromium drops the first sound** after it says that a connection is open. Five of ten connections lost their first datagram, which cost a dial 350 ms. A sender now orders frames again after 20 ms: 1,199 of 1,200 got theirs back.
+- **Chromium holds a connection's first large packets to 1 Mbps,** for about 65 ms, which looks like its test of the path's rate. The first burst of a measurement fell on that, so of 100 joiners about 60 took their upload for 0.9 to 1.3 Mbps, and could not relay for 2 s.
+  We had blamed a page that was still starting. With one ignored datagram first (5447f91), none did.
+- **Chromium stops asking for its port once a check succeeds.** A relay then never answered a browser that had no NAT and was nearer than the introducer. None of four such joiners played in 6 to 15 s, and all four do now that the checks wait for the port (81a6b05).
 - **Chromium counts closed connections** until it collects them, and the 501st failed. An untouched buffer of 128 MB at every hundredth makes it collect. It then made 1,200 in 66 s, in a steady 202 MB.
 - **Firefox does not connect to a loopback address,** unless `media.peerconnection.ice.loopback` is set.

@@ -38,14 +38,3 @@ Gzipped, on a trial program with the tree and the transport, which took 1.40 MB.
 | Brotli | | No. Chromium's `DecompressionStream` lacks it, and a static host cannot be relied on to send it. |
 
 Every figure is gzip's unless it says otherwise. The module is stored gzipped under a neutral name, and the page unpacks it while it compiles. So it is small on any host, whatever that knows about WebAssembly.
-
-## From the tap to the picture
-
-Measured with `tools/pagebench`, at 80 ms to the web host and between peers, on a busy machine with four to nine trials each. The changes were made together with others in the tree, so only the parts of the time are comparable.
-
-| Change | Effect |
-| --- | --- |
-| Fetch the Worker's scripts before the node, so that the first connection is made during the download | From the node's start to a parent fell from about 1.0 s to 0.6 s. The first figure was read twice a second, so it is up to 0.5 s too high. |
-| Start the video's timeline at zero, to save the first seek | None: 0.23 s from the first chunk to a moving picture either way. Dropped. |
-
-Go's start takes about 0.1 s of the rest. The wait for a whole chunk is the largest part that is left, and the first promise needs it.

@@ -19,7 +19,7 @@ const BrowserRemeasure = 2 * time.Second
 
 // Each of a browser's peers needs a connection of its own, so it takes fewer than a program.
 const (
-	// BrowserSlots keeps a relay in a tab to about half a core.
+	// BrowserSlots keeps a relay in a tab to about one core.
 	BrowserSlots = 8
 	// BrowserClients is MaxClients for a browser.
 	BrowserClients = 10
