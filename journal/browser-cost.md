@@ -31,7 +31,7 @@ handing frames to the browser about 100. So a relay would take about 0.45 even i
 | Datagrams of 1,432 bytes over RTP | | | Not built. It would save a sixth of the packets, but a browser lets IP cut them, so the test of the path's size would always pass. |
 | WebCrypto | | | Not built. It answers later, where the tree expects an answer at once, and a page on plain http lacks it. |
 
-Both targets are missed.
+Later runs of the same code gave as little as 0.16 and 0.57, so the gain from waiting may be noise. Both targets are missed.
 
 ## Memory
 

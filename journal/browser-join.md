@@ -40,7 +40,7 @@ A host that forbids caching the scripts still costs its visitors the 0.3 s.
 | A relay never answered a near browser without a NAT | The same viewer took 6.9 and 5.9 s in two runs | [The checks wait for the port](browser-carrier.md) |
 | A browser without UDP tried TCP late, and then waited for the next chunk | 3.6 to 5.1 s | TCP after 0.4 s, and no wait for a browser behind a strict NAT (9d2e292). The simulator shows no gain from the second alone, and no more lag. |
 | The lab's Chromium spent over 2 s of a core on its address bar's pages | Up to 3.3 s before the page ran, and once `joiner-not-told` | They are switched off (a2e8512). The node also counts a slow download towards saying "queued" (3b50723). |
-| A phone behind a symmetric NAT queues until others leave an open relay | 5.6 to 7.0 s | Having browsers make room twice as often changed nothing in 32 simulated seeds: the slowest join was 4.2 s without and 4.5 s with it. Not kept. |
+| A phone behind a symmetric NAT queues until others leave an open relay | 5.6 to 7.0 s | Having browsers make room twice as often changed nothing in 32 simulated seeds: the slowest join was 4.2 s without and 4.5 s with it. Not kept. At 1e19fe1, after other changes to the tree, the slowest join of three seeds took 4.85 s. |
 
 ## A browser without UDP that lost chunks
 
