@@ -202,16 +202,24 @@ func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *mem
 			rows[i] = archived.Row{At: it.Place(), Keyframe: it.Start != catalogue.NoKeyframe, Available: available || !known}
 		}
 		list := archived.List{Informed: s.state.Informed, Heads: s.heads, Checkpoints: s.state.Checkpoints}
-		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(node, s.chunks[i]) })
+		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(ctx, node, s.chunks[i]) })
 		return codec.Encode(list), false, errors.Join(err, ctx.Err())
 	})
 }
 
-func signedEntry(node *membership.Node, chunk catalogue.Item) ([]byte, error) {
-	if signed, _ := node.Catalogue.Find(chunk.Entry.Shelves[0].ID); signed != nil {
+// signedEntry returns a chunk's own entry. That is the latest for its shelf, unless a later item has the same bytes.
+func signedEntry(ctx context.Context, node *membership.Node, chunk catalogue.Item) ([]byte, error) {
+	signed, latest := node.Catalogue.Find(chunk.Entry.Shelves[0].ID)
+	if latest != nil && latest.Telescope == catalogue.Stream && latest.Files[0].Name == chunk.Name {
 		return signed, nil
 	}
-	return nil, errNoSuchChunk
+	signed = nil
+	named := catalogue.Filter{Wanted: []string{catalogue.Stream + "/" + chunk.Name}}
+	_, err := node.Search(ctx, named, func(s catalogue.Signed, _ []catalogue.Item) { signed = slices.Clone(s) })
+	if err == nil && signed == nil {
+		err = errNoSuchChunk
+	}
+	return signed, err
 }
 
 // chunk returns the length of a chunk's signed entry, that entry, and the chunk.
@@ -225,7 +233,7 @@ func (r *tabReplay) chunk(ctx context.Context, archive httpSource, node *members
 			return nil, err
 		}
 		if i := slices.IndexFunc(s.chunks, func(it catalogue.Item) bool { return it.Name == name }); i >= 0 {
-			signed, err := signedEntry(node, s.chunks[i])
+			signed, err := signedEntry(ctx, node, s.chunks[i])
 			if err != nil {
 				return nil, err
 			}
