@@ -1,5 +1,5 @@
 // Package rpc is how the archive's peers talk: one request and one reply on
-// each QUIC stream, between ends that have proved their keys.
+// each QUIC stream, between ends that have proved their keys. Between fast peers, pieces go over TCP in the same frames.
 package rpc
 
 import (

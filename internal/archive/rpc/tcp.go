@@ -159,6 +159,9 @@ func (e *Endpoint) acceptTCP(ctx context.Context, mux *Mux, limit *connectionLim
 // serveTCP answers one connection's calls, for as long as this peer's upload is ample.
 func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimit, raw net.Conn) {
 	defer raw.Close()
+	if !e.tcp.Ample() {
+		return // before the handshake, which no limit on new connections covers
+	}
 	addr := raw.RemoteAddr().(*net.TCPAddr).AddrPort()
 	from := Contact{Addr: netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port())}
 	usage, leave := limit.admitTCP(from.Addr)

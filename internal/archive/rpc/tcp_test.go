@@ -206,3 +206,15 @@ func TestOnlyQuickTransfersTryTCP(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerWithALimitedUploadMakesNoHandshakeOverTCP(t *testing.T) {
+	t.Parallel()
+	f := newFetching(t)
+	f.serverTCP.narrow.Store(true)
+	for range 3 {
+		f.fetch()
+	}
+	if sent := f.clientTCP.received.Load(); sent > 0 {
+		t.Errorf("it sent %d bytes over TCP", sent)
+	}
+}
