@@ -25,7 +25,7 @@ Each row adds to those above it.
 | The link's servers put all joiners into their own subtrees, and then referred them. | A busy entry peer fetches permits from others. A browser asks the same peer again when it learns its NAT. | With 60,000 viewers, and with the rows above, join p99 fell from 5.4 to 3.8 s. |
 | To take back headroom, the origin moved only children that could go to any relay. Leaves behind symmetric NATs collected at the top, until one server carried 43,000 of 47,000 viewers. | Such a leaf moves if the alternative is a large subtree. | The mean depth fell from 4.2 to 3.3, and join p99 from 4.3 to 3.7 s. |
 | Viewers left the scarce open relays only by asking the origin, a few dozen a second. | They move to free slots nearby, from when a class has under one free slot for four viewers. | The class never became short. This change was not run by itself. |
-| Whole subtrees dialled the server at their top as a standby, and were refused. From 70,000 viewers on, that used up its handshakes. Each joiner then dialled every server in turn, which kept them used up. | A peer says when it is booked. | Join p99 up to 240 s fell from 21 to 3.7 s. |
+| Whole subtrees dialled the server at their top as a standby, and were refused. From 70,000 viewers on, that used up its handshakes. Each joiner then dialled every server in turn, which kept them used up. | A peer says when it is booked. | Join p99 in the first four minutes fell from 21 to 3.7 s. |
 
 The last cause did not show at a quarter of the size, or in the first 110 s. It returns if the link names too few servers.
 
@@ -39,6 +39,7 @@ A shorter scenario stood in for it, with the same crowd of 190,000 and the same 
 | A parent with nothing to send is not slow, and a viewer under it does not repeat its question | 316 | 15.0 |
 | All the origin's messages share one budget, and it reads its keepers one by one | 4,245 | 6.4 |
 | Small subtrees in a large crowd do not keep the origin as a fallback | 420 | 5.6 |
+| Referrals name only listed entry peers again (see below), and relays give credit | 1,011 | 5.7 |
 
 During the outage, much of the audience had judged its parent slow, and so counted as in need. It sent the origin 26,000 questions a second, and changed
 parents as soon as the stream came back. The waiting joiners found the entry peers busy with that for ten seconds.
@@ -64,6 +65,8 @@ A peer that has shown 20 Mbps at the top of the tree is still believed about the
 | Refer joiners to any open relay that has a permit in the pool (in 2af1e1f, out in 312e441) | Its permits were mostly spent. `nat-rush` met its limit for joining on none of eight seeds, and on seven without it. |
 | Viewers make room whenever a class is short | Relays moved down and climbed back. Moves in `browsers` rose from 1 to 4 a minute. |
 | Without restocking, in `nat-rush` | Join p99 was 3.6 to 6.5 s on eight seeds, against 3.5 to 5.2 s with it. |
+
+`stampede` has become a little slower, with a join p99 of 8.2 s against 7.7 s, and so has `alert`, with 1.9 s against 1.7 s. Which change costs that was not traced.
 
 The rules did not shrink. The origin's part in making room, the audits' rivals, the second size of pool and the grace after a restart are gone.
 Restocking, scarce classes, booked peers and the limit on hearsay came in their place.
