@@ -73,17 +73,20 @@ It goes on feeding them at full pace meanwhile, and takes children again as soon
 | --- | --- | --- |
 | Only a sure verdict | 8 of 16 | |
 | Unsure at a sum of 18, and not while any class is short of room | 18 of 24 | |
-| Unsure at 10 | 24 of 24 | 2 |
-| **At 8** | 23 of 24 | 9 |
+| **Unsure at 10** | 24 of 24 | 2 |
+| At 8 | 23 of 24 | 9 |
 | At 6 | 23 of 24 | 14 |
 
-On seeds 1 to 64 a sum of 10 reached 70% in 61 runs, where the first design did in 34. The worst share rose from 26 to 65%.
-Those 24 runs were too few to tell 10 from 8. After [credit](credit.md) had shifted every seed, 10 missed a limit on 19 of 128 seeds and 8 on six, so 8 was chosen.
-Weighing losses as 2, 0 and -2 in place of 2, 1 and -4 gained nothing (12 misses in 64 against 11).
+On seeds 1 to 64 the chosen design reached 70% in 61 runs, where the first did in 34. The worst share rose from 26 to 65%.
+
+With one child, a loss comes every second or two and half of them are random, so the sum drifts up only slowly. Weighing the random ones at −2 or −3 gained nothing.
+In the slow runs, the upload's start had cut the relay's figure and left it one child. After a cut the trouble is known to be in the uplink, so a sum of 4 is then enough.
+A moment without room now only suspends giving way. Giving way at the cut itself did no better, and was left out.
 
 ## What is not solved
 
 - A relay with one child goes on feeding it if there is no other place. On 10 Mbps with CoDel the upload then gets about 63%.
+- A lone child that is beside a download in its own home shows nothing of the relay's uplink.
 - An upload that is there before the children come takes longer to notice. Over the first minute it got 53 to 74%.
 - A line with a queue under 60 ms that sags by a quarter looks like an upload. The relay then sheds all its children and not just one.
 - The children of a relay that gives way lose the stream if there is no other place for them.

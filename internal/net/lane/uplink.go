@@ -132,10 +132,10 @@ func (u *Uplink) yield(now unit.Instant, sure bool) {
 }
 
 // Unsure reports whether the peer is yielding to an upload that it only suspects. It feeds its children until they have other places.
-func (u *Uplink) Unsure() bool { return u.unsure }
+func (u *Uplink) Unsure() bool { return u.unsure && u.Yielding() }
 
 // Yielding reports whether the peer is leaving its line to another upload, which measuring would disturb.
-func (u *Uplink) Yielding() bool { return u.yieldUntil != 0 }
+func (u *Uplink) Yielding() bool { return u.yieldUntil != 0 && !(u.unsure && u.NoRoom) }
 
 // Probing calls send, which sends a probe of a burst at the given rate. The probe is charged at that rate if it is above the
 // capacity, so the stream waits only while the burst takes the line. The delay that it causes is no reason to cut the capacity.
@@ -155,7 +155,7 @@ func (u *Uplink) Drain(now unit.Instant, queue time.Duration) {
 
 // Heal lets a reduced capacity grow back.
 func (u *Uplink) Heal(now unit.Instant) {
-	if now >= u.yieldUntil || u.unsure && u.NoRoom {
+	if now >= u.yieldUntil {
 		u.yieldUntil, u.unsure = 0, false
 	}
 	eager := u.declared && u.Starved

@@ -20,11 +20,10 @@ const (
 	levelStep   = 25 * time.Millisecond
 	levelMemory = 1024
 	// The uplink is shared once three paths in four show crowding, and that adds up to enoughCrowding and to usualCrowding for
-	// each path. One path gives at most mostCrowding, because it cannot show where the queue is. A sum of likelyCrowding makes it likely.
+	// each path. One path gives at most mostCrowding, because it cannot show where the queue is. That much makes it likely.
 	enoughCrowding = 18
 	usualCrowding  = 4
 	mostCrowding   = 10
-	likelyCrowding = 8
 	// A peer that uses this share of its line can fill the queue by itself.
 	fillsQueue = 0.8
 )
@@ -97,13 +96,17 @@ func (u *Uplink) Judge(now unit.Instant, reporter *Path, all iter.Seq[*Path], pa
 
 // onCrowding gives way to another upload, unless the peer's own load is enough to fill the queue. It then cuts that, and gathers new evidence.
 func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.Rate) (lowered, congested bool) {
-	likely, sure := crowded(now, all)
-	if !likely || !sure && (u.Yielding() || u.NoRoom) {
+	hint := crowding(mostCrowding)
+	if u.Reduced() {
+		hint = usualCrowding // the cut has shown trouble in the uplink already
+	}
+	likely, sure := crowded(now, all, hint)
+	if !likely || !sure && u.unsure {
 		return false, false
 	}
 	var load unit.Rate
 	for p := range all {
-		if load += p.delivered; sure {
+		if load += p.arriving(); sure {
 			p.crowding = 0
 		}
 	}
@@ -136,9 +139,9 @@ func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Du
 	u.judgeAt = now.Add(time.Duration(heard) * judgePause)
 }
 
-// crowded reports whether the paths show a short, full queue, and whether that is sure to be in the uplink. It may be in
+// crowded reports whether the paths give at least a hint of a short, full queue, and whether that is sure to be in the uplink. It may be in
 // the child's own home if there is one child, or if its downlink has been full. A strained path shows nothing either way.
-func crowded(now unit.Instant, all iter.Seq[*Path]) (likely, sure bool) {
+func crowded(now unit.Instant, all iter.Seq[*Path], hint crowding) (likely, sure bool) {
 	var every, wide votes
 	for p := range all {
 		if p.Strained(now) {
@@ -149,7 +152,7 @@ func crowded(now unit.Instant, all iter.Seq[*Path]) (likely, sure bool) {
 		}
 	}
 	sure = wide.reach(enoughCrowding)
-	return sure || every.reach(likelyCrowding), sure
+	return sure || every.reach(hint), sure
 }
 
 // votes adds up the crowding on some paths.
