@@ -50,6 +50,7 @@ describes the product as it is today.
 - [Finding a free slot](offers.md), and [the queue](admission.md)
 - [Permits, and the reserve](permits.md)
 - [Joining without the origin](entry-peers.md), and [in the largest crowds](large-rushes.md)
+- [Credit: leaves lend their time](credit.md)
 - [One relay for each line](line-leases.md)
 - [How many children a relay takes](fill-level.md)
 - [The least upload that carries a crowd](thin-crowds.md)
