@@ -42,15 +42,21 @@ func (mv *mover) sendTo(now unit.Instant, ch *child, urgent bool, offers []wire.
 // Others may get to those slots first, so an overbooked relay asks again with each of the newcomer's summaries.
 func (mv *mover) displaceVictim(now unit.Instant, newcomer *child, hasStream bool) {
 	victim := newcomer.victim
-	if newcomer.summary == nil || victim == nil || newcomer.displaced && (!victim.leaving() || !mv.children.overbooked()) ||
-		newcomer.adopts && (newcomer.summary.Self.Room == 0 || !hasStream) {
+	if newcomer.summary == nil || victim == nil || newcomer.displaced && (!victim.leaving() || !mv.children.overbooked()) {
+		return
+	}
+	self := newcomer.summary.Self
+	if newcomer.adopts && self.Reachable() && newcomer.summary.Size == 1 {
+		self.Room = max(self.Room, newcomer.rank.Slots) // it shows none until it has caught up, which it cannot while both are fed
+	}
+	if newcomer.adopts && (self.Room == 0 || !hasStream) {
 		return
 	}
 	var offers []wire.Offer
 	if newcomer.intent == wire.Climb && newcomer.oldParent.ID != victim.id() {
 		offers = append(offers, newcomer.oldParent)
 	}
-	if self := newcomer.summary.Self; self.Room > 1 || self.Room > 0 && mv.node.Position.Tight || victim.rank.Size >= newcomer.rank.Size {
+	if self.Room > 1 || self.Room > 0 && mv.node.Position.Tight || victim.rank.Size >= newcomer.rank.Size {
 		offers = slices.Insert(offers, 0, self)
 	} else if self.Room > 0 {
 		offers = append(offers, self)

@@ -222,11 +222,7 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
 		return next.Time
 	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
-		// The time of the newest slice stands for the present. A leaf that has no more time in hand waits for nobody.
-		if turn = tip.Time.Add(max(ch.servedAt.Sub(s.linedUpAt), -tuning.PriorityBacklog)); backlog <= s.children.leafDelay {
-			turn = turn.Add(tuning.LeafWait)
-		}
-		return turn
+		return s.leafTurn(now, ch, backlog)
 	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
 	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():
 		return turn.Add(tuning.PriorityBacklog)
@@ -236,6 +232,18 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 		return turn.Add(tuning.Yield)
 	}
 	return turn
+}
+
+// leafTurn puts a leaf behind the children that relay, until it has waited for LeafWait. The time of the newest slice stands for the present.
+func (s *sender) leafTurn(now unit.Instant, ch *child, backlog time.Duration) unit.Instant {
+	present := s.node.Store.Tip().Time
+	switch {
+	case now.Sub(ch.servedAt) >= tuning.LeafWait:
+		return present.Add(-2 * tuning.PriorityBacklog)
+	case backlog > s.children.leafDelay: // it has no more time in hand
+		return present.Add(ch.servedAt.Sub(s.linedUpAt))
+	}
+	return present.Add(ch.servedAt.Sub(s.linedUpAt) + tuning.LeafWait)
 }
 
 // onReport takes a child's account of what it has received, and reports whether that cut the upload figure.

@@ -75,6 +75,9 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 	}
 	progress := store.Head() != head
 	if progress {
+		if u.monitor.progressAt == 0 && l.feed.swap {
+			u.node.Rounds.Now(now) // the child whose place it takes can move to it now
+		}
 		u.monitor.progressed(now)
 	}
 	if l != p.link {
