@@ -19,8 +19,8 @@ import (
 // little behind thus gets its backlog at once, at a small cost to its new siblings. A child with a longer backlog, or a
 // newcomer, has a handicap: it keeps pace on equal terms, and catches up only on what the others leave.
 //
-// Leaves take turns at the rest, because their delay goes no further. While the others are on time, none waits so long that it would take its parent for stuck.
-// Unless the tree is full, one that has fallen PriorityBacklog behind is served like the others, since it may need its time itself.
+// Leaves take turns at the rest, because their delay goes no further. None waits so long that it would take its parent for stuck.
+// One that has fallen PriorityBacklog behind is served like the others, unless the tree is full and it still has time in hand.
 type sender struct {
 	node     *local.Node
 	children *Children
@@ -221,8 +221,8 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
 	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
 		return next.Time
-	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
-		return s.leafTurn(now, ch, backlog)
+	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || backlog <= s.children.leafDelay && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
+		return s.leafTurn(now, ch)
 	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
 	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():
 		return turn.Add(tuning.PriorityBacklog)
@@ -235,13 +235,10 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 }
 
 // leafTurn puts a leaf behind the children that relay, until it has waited for LeafWait. The time of the newest slice stands for the present.
-func (s *sender) leafTurn(now unit.Instant, ch *child, backlog time.Duration) unit.Instant {
+func (s *sender) leafTurn(now unit.Instant, ch *child) unit.Instant {
 	present := s.node.Store.Tip().Time
-	switch {
-	case now.Sub(ch.servedAt) >= tuning.LeafWait:
+	if now.Sub(ch.servedAt) >= tuning.LeafWait {
 		return present.Add(-2 * tuning.PriorityBacklog)
-	case backlog > s.children.leafDelay: // it has no more time in hand
-		return present.Add(ch.servedAt.Sub(s.linedUpAt))
 	}
 	return present.Add(ch.servedAt.Sub(s.linedUpAt) + tuning.LeafWait)
 }

@@ -164,6 +164,7 @@ func (w *network) join(c command) {
 //	unsettled, lying               it sends no summaries; it does not show its upload
 //	no-permit                      it joins without one
 //	pestering                      it asks to be timed ten times a second
+//	greedy                         it keeps asking for the last few seconds again
 func (w *network) ask(c command) {
 	h := c.hostOrNew()
 	m := wire.Attach{Try: 1, Self: h.offer(), Lead: c.duration("lead", 0), Silent: c.has("silent")}
@@ -195,6 +196,7 @@ func (w *network) ask(c command) {
 	}
 	s := newScripted(h, c.named("to"), m)
 	s.settles, s.proves, s.pesters = !c.has("unsettled"), !c.has("lying"), c.has("pestering")
+	s.greedy = c.has("greedy")
 	if s.widest = uint32(c.number("widest", 0)); c.has("counted") {
 		s.people = m.Rank.Size
 	}

@@ -27,6 +27,7 @@ type scripted struct {
 	settles  bool   // it sends summaries
 	proves   bool   // it shows its upload when asked
 	pesters  bool   // it keeps the other end busy with bursts that are too short to prove anything
+	greedy   bool   // it keeps saying that it lacks slices which it has been sent
 	people   uint32 // that it counts in each second
 	widest   uint32 // the most children that it says a peer below it has
 	fed      bool
@@ -86,6 +87,9 @@ func (s *scripted) probe(now unit.Instant, count int) {
 }
 
 func (s *scripted) head() chunk.Pos {
+	if w := s.host.net; s.greedy {
+		return w.sliceAt(w.now.Add(-2*time.Second - w.now.Sub(start)%(2*time.Second)))
+	}
 	if s.host.newest == 0 {
 		return s.attach.Head
 	}
