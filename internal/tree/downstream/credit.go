@@ -22,15 +22,18 @@ func isLeaf(r *wire.Rank) bool { return r.Size <= 1 && r.Slots == 0 }
 
 func (ch *child) leaf() bool { return isLeaf(&ch.rank) }
 
+func (ch *child) fedInFull() bool { return !ch.suspect() && !ch.urgent }
+
 // credit sums up the children that are being fed in full.
 func (cs *Children) credit() credit {
 	c := credit{shortfall: -cs.node.Carries()}
 	for _, ch := range cs.list {
-		if ch.victim != nil && !ch.victim.urgent {
-			c.shortfall-- // the two share a slot only for a moment
+		if !ch.fedInFull() {
+			continue
 		}
-		if !ch.suspect() && !ch.urgent {
-			c.add(ch.leaf(), cs.leafDelay-cs.node.Store.Behind(ch.out.Next(cs.node.Store)))
+		c.add(ch.leaf(), cs.leafDelay-cs.node.Store.Behind(ch.out.Next(cs.node.Store)))
+		if ch.victim != nil && ch.victim.leaving() && ch.victim.fedInFull() {
+			c.shortfall-- // the two share a slot only for a moment
 		}
 	}
 	return c
