@@ -112,7 +112,7 @@ func (mv *mover) moveOne(now unit.Instant) {
 
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
-	if ch.borrowed = ch.borrowed && mv.children.room() < 0; !ch.displaced && !ch.staying() {
+	if ch.borrowed = ch.borrowed && mv.children.Len() > mv.node.SafeSlots(); !ch.displaced && !ch.staying() {
 		ch.releaseVictim()
 	}
 	switch {
