@@ -10,6 +10,9 @@ import (
 	"umbra/internal/tuning"
 )
 
+// mostLooks bounds the siblings that are searched for a leaf's heartbeat, because a server may have thousands of leaves.
+const mostLooks = 64
+
 // lastHeartbeat is what a child was last told.
 type lastHeartbeat struct {
 	at       unit.Instant
@@ -60,7 +63,11 @@ func (st *Subtree) around(now unit.Instant, ch *child) []wire.Offer {
 	offers := append(make([]wire.Offer, 0, wire.MaxOffers), st.SelfOffer(now))
 	offers[0].Room++ // the child's own slot, if it is the one that fails
 	var below []wire.Offer
+	looks := 0
 	for sibling := range st.children.fromRandom() {
+		if looks++; looks > mostLooks && ch.leaf() {
+			break
+		}
 		if sibling == ch || sibling.summary == nil || !sibling.staying() {
 			continue
 		}
