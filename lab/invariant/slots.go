@@ -44,10 +44,10 @@ func (w *Watch) mostOnCredit(now unit.Instant, s *tree.Status) int {
 	return max(budget(s, w.values.FullCost), int(carried+tuning.MostLent*float64(leaves)))
 }
 
-// judgeGrant holds that a relay takes a child only within its budget, on trial for another's place, or on credit if it has lost its parent.
+// judgeGrant holds that a relay takes a child only within its budget, on trial for another's place, or on credit if it has lost its parent and the tree is full.
 func (w *Watch) judgeGrant(now unit.Instant, s *tree.Status, m *wire.Attach, reply *wire.Reply, evicted bool) {
 	most := min(s.SafeSlots, budget(s, w.values.FullCost))
-	if reply.Swap || evicted || m.Intent >= wire.Rescue {
+	if b := reply.Heartbeat.Bulletin; reply.Swap || evicted || m.Intent >= wire.Rescue && b != nil && b.Full != 0 {
 		most = w.mostOnCredit(now, s)
 	}
 	if load, trials := w.load(now); load > most {

@@ -254,6 +254,9 @@ func (cs *Children) add(now unit.Instant, ch *child) {
 	cs.list = append(cs.list, ch)
 	cs.sort()
 	cs.noteBacklog(now)
+	if ch.borrowed && ch.rank.Size > 1 {
+		cs.displacedAt = now
+	}
 	if ch.victim != nil {
 		ch.victim.leaveBy, cs.displacedAt = now.Add(tuning.MoveTime), now
 	}
@@ -284,7 +287,7 @@ func (cs *Children) noteBacklog(now unit.Instant) {
 		if ch.rank.Size <= 1 {
 			limit *= 2
 		}
-		if next := ch.out.Next(store); next != nil && ch.staying() && !ch.path.Limited() && store.Behind(next) > limit {
+		if next := ch.out.Next(store); next != nil && ch.staying() && !ch.path.Limited(now) && store.Behind(next) > limit {
 			cs.backloggedUntil = now.Add(tuning.BacklogLingers)
 			ch.handicap -= time.Duration(tuning.CatchUpRate * float64(min(now.Sub(ch.easedAt), tuning.SlowRound)))
 			ch.easedAt = now

@@ -83,7 +83,7 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat:
 		return nil, false
-	case r.mayBorrow(m, asker) && cs.mayLend(m):
+	case r.mayBorrow(now, m, asker) && cs.mayLend(m):
 		return nil, true
 	case staying > most && r.adoptee(m, asker) != nil:
 		return r.adoptee(m, asker), true
@@ -125,12 +125,12 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 
 // mayBorrow reports whether the asker may be fed on credit: the tree is full for it, it has no other feed,
 // and it is in need or has others below it. One that could adopt a child does better to add its room.
-func (r *requests) mayBorrow(m *wire.Attach, asker *wire.Contact) bool {
+func (r *requests) mayBorrow(now unit.Instant, m *wire.Attach, asker *wire.Contact) bool {
 	if !r.node.Position.Full.Has(nat.ClassOf(asker)) {
 		return false
 	}
-	if m.Rank.Size > 1 {
-		return m.Intent >= wire.Rescue && m.Lead == 0
+	if m.Rank.Size > 1 { // that is only its word, and a leaf will have to go for it
+		return m.Intent >= wire.Rescue && m.Lead == 0 && now.Sub(r.children.displacedAt) >= tuning.EvictEvery
 	}
 	return m.Intent == wire.Need && m.Lead == 0 && (m.Rank.Slots == 0 || m.Self.Room == 0 || r.children.room() > 0)
 }
