@@ -77,9 +77,12 @@ func (r *Relay) holdsMany(parent *Link) bool {
 	return false
 }
 
+// HoldsNew reports whether any counts have not been sent at all.
+func (r *Relay) HoldsNew() bool { return len(r.held.list(r.second)) > 0 }
+
 // Holds reports whether any counts wait to be passed on, or to be repeated.
 func (r *Relay) Holds() bool {
-	return len(r.held.list(r.second)) > 0 || slices.ContainsFunc(r.batches, func(b wire.Batch) bool { return current(b.Second, r.second) })
+	return r.HoldsNew() || slices.ContainsFunc(r.batches, func(b wire.Batch) bool { return current(b.Second, r.second) })
 }
 
 // Batches returns what a viewer with no parent tells the origin. Earlier batches are repeated, in case a question was lost.

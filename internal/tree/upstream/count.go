@@ -103,7 +103,11 @@ func (c *counter) pause() time.Duration {
 	if c.retry > 0 || c.waitingSince != 0 {
 		return max(tuning.QueueReport, c.retry/(tuning.MostQueueRetry/tuning.LongQueueReport))
 	}
-	return census.CrowdPause(c.u.node.Position.Audience)
+	audience := c.u.node.Position.Audience
+	if audience > 0 && c.relay.HoldsNew() { // a small crowd can afford to be counted without delay
+		return min(census.CrowdPause(audience), max(tuning.ReportGap, time.Duration(audience)*time.Second/tuning.CrowdRate))
+	}
+	return census.CrowdPause(audience)
 }
 
 // addTo gives the origin the counts that have no parent to go to.
