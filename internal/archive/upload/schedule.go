@@ -101,7 +101,7 @@ func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, 
 	var awaited *uploadTarget
 	for _, from := range r.targets {
 		switch {
-		case !m.uses(from):
+		case !m.uses(from), from.pace() >= slowFailure && r.hasSpareUpload(): // a pull from it would be given up
 		case from.has(piece) && (source == nil || from.delay() < source.delay()):
 			source = from
 		case from.awaits(piece):
@@ -160,7 +160,7 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 			source.giving--
 			if errors.Is(err, rpc.ErrSource) {
 				if m.pullFailures[source]++; r.env.Since(started) >= slowFailure {
-					m.pullFailures[source] = maxPullFailures
+					m.pullFailures[source], source.took = maxPullFailures, r.env.Since(started)
 				}
 				return
 			}
