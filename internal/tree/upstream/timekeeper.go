@@ -82,7 +82,9 @@ func (t *timekeeper) advance(now unit.Instant) unit.Instant {
 		t.asking(now, nonce)
 		n.Conns.Send(now, parent.Conn, &wire.StampRequest{Leaf: stamp.LeafOf(nonce)})
 		// An ancestor may be holding the answers back. If the stream has stopped too, the origin is more likely away.
-		if t.misses++; t.misses > tuning.MaxRequests && u.monitor.flowing(now) {
+		// A joiner cannot skip a gap without the time. It then changes parents too often for an answer to come down the tree.
+		stranded := u.player.Clock.Now(now) == 0 && n.Store.Head() != 0 && now.Sub(u.monitor.progressAt) > tuning.StuckAfter
+		if t.misses++; stranded || t.misses > tuning.MaxRequests && u.monitor.flowing(now) {
 			u.asker.askOrigin(now, wire.ToLookAround)
 		}
 	}
