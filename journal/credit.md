@@ -53,6 +53,9 @@ Testing on every line raised the lag in `weak-first` from 1.70 to 1.92 s, so onl
 | `long-stalls` lost 46 chunks a run beside 350 free slots. | Relays lent time that their leaves then needed for stalls of their own. | Lending waits until the bulletin says that the tree is full. Otherwise a late leaf is served like any child. About 10 are lost. |
 | After a collapse, the origin sent away each strong joiner 0.2 s after taking it. | It counted the joiner and the leaf that was to move below it as two, and a child on trial goes first. | The two count as one. |
 | The last joiner waited beside 40 free slots. | The whole tree was 3.2 s late, and late relays issued no permits. | They keep only two slots back. |
+| A leaf waited seconds behind a joiner's backlog, though its slot had been promised to its successor. | Nothing bounded the wait, and the leaf was told to move only when its successor was ready. | The wait is short, and the leaf moves sooner. Lag p99 in `weak-first` fell from 1.76 to 1.73 s. |
+| About 2 plain schedules in 1,000 recovered late. | A path that had been slowed long ago counted as limited for ever, so its backlog was not blamed on the relay. | A limit counts only while it is recent. |
+| A child that asked for more than its share cost every leaf chunks. Three more faults hid a child from the credit, or searched all siblings for each heartbeat. | A second reader found them, in cases that no scenario has. | Each is mended, and the first three have transcripts. |
 
 ## What lost
 
@@ -64,7 +67,9 @@ Testing on every line raised the lag in `weak-first` from 1.70 to 1.92 s, so onl
 | A joiner that has not played gives up its slot when the bulletin says that viewers are starving | 31 breaches in 2,000 against 34 |
 | Do not move a child that is late because of its own line | 33 against 34 |
 | Drain an uplink's queue once before cutting its figure (f616566) | 9 breaches against 9, and the same room used on Wi-Fi |
-| Report the counts that went to a failed parent as unsure, so that the console does not dip (UNSURE) | The console then showed too many viewers after a mass failure. Passing late counts on at once mended the dip that had been seen. |
+| Serve the lighter of two relaying children last, or spare a tall subtree when children must go | Recovery was slower with the first, and the second changed nothing. |
+| Shorten the first round of repairs on a path with much jitter | No change |
+| Report the counts that went to a failed parent as unsure, so that the console does not dip (not committed) | The console then showed too many viewers after a mass failure. Passing late counts on at once mended the dip that had been seen. |
 
 ## What is left
 

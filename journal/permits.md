@@ -76,9 +76,7 @@ The targets were no breach in 10,000 schedules, and a fifth of the chunks lost a
   the stream. A reserve that covered this would play fewer chunks than before, which the table above shows.
 - The breaches that remain have many causes. The commonest is a new open relay that has not yet met a stranger, so that viewers behind a symmetric NAT
   do not get its slots. The next is a viewer with a round trip of over 500 ms, which cannot move within its buffer.
-- `sagging-relays` loses more after admission than at b90d308: about 2,000 chunks against 392, while it loses less in all (15% against 18%).
-  Each sag takes about 120 slots, and the reserve is 35. A reserve of 120 would put `room_used` under 0.85, where the target is 0.95.
-- `relays-restart` loses 4 to 6%, where the limit is 2.5%. Phones fill each returning relay at once, so the tree grows only by exchanges, and doubles every 2 s.
+- `sagging-relays` then lost about 2,000 chunks after admission, against 392 at b90d308. [Credit](credit.md) has mended that. `relays-restart` still misses its limit.
 - `weak-first` meets all its limits on about a third of seeds, where it met them on most. Its lag p99 is 1.6 to 2.0 s against a limit of 1.8 s, because fuller relays clear
   a backlog more slowly. Easing off after 2 s, climbing twice as often, and taking a place one level higher each changed no more than chance does.
 - The rules did not shrink as hoped. `scarce.go`, the accounts of slots, pre-emption, the emergency slot size, and trials on shared lines
