@@ -152,7 +152,8 @@ func crowded(now unit.Instant, all iter.Seq[*Path], hint crowding) (likely, sure
 		}
 	}
 	sure = wide.reach(enoughCrowding)
-	return sure || every.reach(hint), sure
+	hint += crowding(inTopFifth * (every.paths - 1)) // chance alone gives each further path a little
+	return sure || every.reach(min(hint, enoughCrowding)), sure
 }
 
 // votes adds up the crowding on some paths.
