@@ -36,9 +36,10 @@ type asker struct {
 	rescueOf, rescueAt unit.Instant
 	urgent             bool
 
-	open      []question
-	firstOpen unit.Instant // when the oldest of a series of unanswered questions to the origin left
-	target    int          // index of the origin's address in use
+	open       []question
+	firstOpen  unit.Instant   // when the oldest of a series of unanswered questions to the origin left
+	referredBy netip.AddrPort // the origin that last named entry peers and no place
+	target     int            // index of the origin's address in use
 
 	observer      netip.AddrPort // the peer that last told the node its address
 	checkedAt     unit.Instant   // when the node last doubted that address
@@ -351,7 +352,10 @@ func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named,
 		if m = (&wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}); !named && len(a.u.node.Conns.Origins) > 1 {
 			a.tryNextAddress(now) // this may be the origin that stands by
 			m.Retry = tuning.FirstRetry
+		} else if q.to == a.referredBy && len(a.u.node.Conns.Origins) > 1 {
+			a.tryNextAddress(now) // likewise, and the entry peers that it names may have gone
 		}
+		a.referredBy = q.to
 	}
 	if named && !q.toOrigin && len(a.entries) > 2 { // it has none, and each further question would take its time from others
 		a.entries = slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == q.to })
