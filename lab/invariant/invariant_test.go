@@ -158,6 +158,15 @@ var stories = []struct {
 		r.refuseNeed(wire.Stale)
 		r.join(1, 0)
 	}},
+	{"it does so on the strength of an answer that was for another peer", JoinerFirst, func(r *relay, broken bool) {
+		r.short = wire.StrictIPv4.Set()
+		r.refuseNeed(wire.Stale)
+		ample := &wire.Stamp{Time: wire.SignedTime{Bulletin: wire.Bulletin{Time: r.now}}}
+		if r.receive(60, ample); broken {
+			r.send(61, ample)
+		}
+		r.join(1, 0)
+	}},
 	{"it refuses a need beside free slots", NeedRefused, func(r *relay, broken bool) {
 		r.fill(choose[wire.ConnID](broken, 4, 2))
 		r.refuseNeed(wire.Full)

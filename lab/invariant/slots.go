@@ -73,12 +73,20 @@ func (w *Watch) judgeJoiner(now unit.Instant, s *tree.Status, m *wire.Attach, re
 	if w.refusedNeed == 0 || now.Sub(w.refusedNeed) >= tuning.NeedLasts {
 		return
 	}
-	bulletin := reply.Heartbeat.Bulletin
-	if short := bulletin != nil && bulletin.Short != 0; short && m.Rank.Slots == 0 {
+	if w.short(reply.Heartbeat.Bulletin) && m.Rank.Slots == 0 {
 		w.breach(JoinerFirst, "it took the joiner %v, which has no upload, %v after it refused a viewer in need, while room was short", m.Self.ID, since(now, w.refusedNeed))
 	} else if load, _ := w.load(now); load >= most {
 		w.breach(JoinerFirst, "it gave the joiner %v its last slot, %v after it refused a viewer in need", m.Self.ID, since(now, w.refusedNeed))
 	}
+}
+
+// short reports whether the bulletin that the relay passes on says that room is short, and the origin has not told it otherwise since.
+func (w *Watch) short(passed *wire.SignedBulletin) bool {
+	if passed == nil || passed.Short == 0 {
+		return false
+	}
+	newer := w.stamped
+	return newer == nil || newer.Run != passed.Run || newer.Time <= passed.Time || newer.Short != 0
 }
 
 // judgeRefusal holds that a viewer in need gets any slot that the upload feeds. One may be held for a displaced peer that is on its way.

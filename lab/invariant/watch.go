@@ -60,6 +60,8 @@ type Watch struct {
 	leases   leases
 	issued   permits
 
+	stamped, stampedBefore *wire.Bulletin // in the last two answers to its own requests for the time
+
 	refusedNeed unit.Instant // when a viewer in need was last refused, or zero
 	overSince   unit.Instant // zero while its children fit its upload
 	quitting    bool
@@ -84,6 +86,9 @@ func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
 		w.reporter = w.leases.onReport(now, p.Local, m)
 	case *wire.Bye:
 		delete(w.leases, p.Local)
+	case *wire.Stamp:
+		bulletin := m.Time.Bulletin
+		w.stamped, w.stampedBefore = &bulletin, w.stamped
 	}
 }
 
@@ -98,6 +103,8 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	case *wire.Welcome:
 		w.issued.addSingles(now, w.self, m.Offers)
 		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer
+	case *wire.Stamp:
+		w.stamped = w.stampedBefore // that was another peer's answer
 	case *wire.Reply, *wire.Leave, *wire.Bye:
 		w.acts, w.lookAt = append(w.acts, act{p.Local, m}), now
 	}
