@@ -81,6 +81,8 @@ On seeds 1 to 64 the chosen design reached 70% in 61 runs, where the first did i
 
 With one child, a loss comes every second or two and half of them are random, so the sum drifts up only slowly. Weighing the random ones at −2 or −3 gained nothing.
 In the slow runs, the upload's start had cut the relay's figure and left it one child. After a cut the trouble is known to be in the uplink, so a sum of 4 is then enough.
+Two paths reach 10 by chance more often than one does, so each further path adds 2. Needless yields by slow, lossy relays fell from 5 to 2 in 64 runs, and runs of
+`short-queues` that miss a limit went from 12 to 14 in 96. Adding 4 gave none in 64, but doubled those misses on the 48 seeds that it was tried on.
 A moment without room now only suspends giving way. Giving way at the cut itself did no better, and was left out.
 
 ## What is not solved
