@@ -179,7 +179,9 @@ func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
 }
 
 // Limited reports whether the path has lately been slowed. Its limit may last much longer, but then it is not what holds the child back.
-func (p *Path) Limited(now unit.Instant) bool { return p.limit != 0 && now.Sub(p.holdUntil) < drainTime }
+func (p *Path) Limited(now unit.Instant) bool {
+	return p.limit != 0 && now.Sub(p.holdUntil) < drainTime
+}
 
 // Charge counts bytes sent to the child.
 func (p *Path) Charge(now unit.Instant, bytes int, stream unit.Rate) {
