@@ -29,6 +29,9 @@ Each row adds to those above it.
 
 The last cause did not show at a quarter of the size, or in the first 110 s. It returns if the link names too few servers.
 
+Joining is still too slow in the last part of `public`, in which the largest relays vanish. The first answer's p99 then rises from 0.95 to 1.9 s. The likely cause is dead servers
+in the link, each of which costs a browser 0.9 s. Asking two at once would halve that, and double the handshakes. It was not tried.
+
 ## `restart-rush`
 
 A shorter scenario stood in for it, with the same crowd of 190,000 and the same outage.
