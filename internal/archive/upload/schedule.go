@@ -101,7 +101,7 @@ func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, 
 	var awaited *uploadTarget
 	for _, from := range r.targets {
 		switch {
-		case !m.uses(from), from.pace() >= slowFailure && r.hasSpareUpload(): // a pull from it would be given up
+		case !m.uses(from), r.passesOver(from):
 		case from.has(piece) && (source == nil || from.delay() < source.delay()):
 			source = from
 		case from.awaits(piece):
@@ -114,6 +114,11 @@ func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, 
 		source = nil
 	}
 	return source, soon || awaited != nil
+}
+
+// passesOver reports whether nobody pulls from a keeper, because the pull would be given up.
+func (r *uploadRun) passesOver(from *uploadTarget) bool {
+	return from.pace() >= slowFailure && r.hasSpareUpload()
 }
 
 // forwardingLimit is how many pieces may wait on m to be passed on. A keeper that is far slower than
@@ -132,7 +137,7 @@ func (r *uploadRun) forwardingLimit(m *uploadTarget) int {
 
 // backlog counts the pieces that only m has or awaits, while others look to it for them.
 func (r *uploadRun) backlog(m *uploadTarget) (count int) {
-	if !slices.ContainsFunc(r.targets, func(other *uploadTarget) bool { return !other.seed && other.uses(m) }) {
+	if r.passesOver(m) || !slices.ContainsFunc(r.targets, func(other *uploadTarget) bool { return !other.seed && other.uses(m) }) {
 		return m.arriving
 	}
 	for piece := range m.have {
