@@ -103,7 +103,7 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 	case *wire.Welcome:
 		w.issued.addSingles(now, w.self, m.Offers)
 		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer
-	case *wire.Stamp:
+	case *wire.Stamp, *wire.PlainStamp:
 		w.stamped = w.stampedBefore // that was another peer's answer
 	case *wire.Reply, *wire.Leave, *wire.Bye:
 		w.acts, w.lookAt = append(w.acts, act{p.Local, m}), now
