@@ -39,6 +39,7 @@ type Fetch struct {
 type Archive struct {
 	run     *Checker
 	items   map[string]Item
+	listed  map[string]bool // the items whose signed entry a keeper has
 	claims  []Claim
 	fetches []Fetch
 	harmed  map[PeerID][]time.Duration
@@ -48,7 +49,7 @@ type Archive struct {
 }
 
 func newArchive(run *Checker) *Archive {
-	return &Archive{run: run, items: map[string]Item{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
+	return &Archive{run: run, items: map[string]Item{}, listed: map[string]bool{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
 }
 
 // Added records an item.
@@ -56,6 +57,9 @@ func (a *Archive) Added(item Item) { a.items[item.SHA256] = item }
 
 // Archived records a claim.
 func (a *Archive) Archived(claim Claim) { a.claims = append(a.claims, claim) }
+
+// Listed records that a keeper's disk has the origin's signed entry for an item.
+func (a *Archive) Listed(sha256 string) { a.listed[sha256] = true }
 
 // Fetched records the end of a fetch.
 func (a *Archive) Fetched(f Fetch) { a.fetches = append(a.fetches, f) }

@@ -74,7 +74,7 @@ func (cn Console) peopleIn(origin PeerID, viewers []viewer, states []string, per
 // archivedItems counts the items that an origin has called archived. One that it announced twice may count twice.
 //
 // An origin can fail after the keepers have taken an item's entry, and before it has heard so. An origin that gets its
-// catalogue from the keepers then finds that item archived. So what was under way when a catalogue was lost may count too.
+// catalogue from the keepers then finds that item archived. So an item that a keeper lists may count from when a catalogue was lost.
 func (cn Console) archivedItems(origin PeerID) truth {
 	c := cn.run
 	least, most, first := make([]int, c.ticks()), make([]int, c.ticks()), map[[2]string]bool{}
@@ -99,7 +99,7 @@ func (cn Console) archivedItems(origin PeerID) truth {
 		if !claimed {
 			until = forever
 		}
-		if i, _ := slices.BinarySearch(losses, item.At); i < len(losses) {
+		if i, _ := slices.BinarySearch(losses, item.At); i < len(losses) && c.Archive.listed[sum] {
 			c.countSpans(most, spans{}.add(losses[i], until))
 		}
 	}

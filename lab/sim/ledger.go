@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -58,6 +59,7 @@ func (s *simulation) closeLedger() (copies map[string]int) {
 			s.checker.Archive.Fetched(f)
 		}
 	}
+	s.noteListed()
 	hosts := map[store.ID]int{}
 	s.eachHost(func(h *host) {
 		var sound []store.ID
@@ -79,6 +81,34 @@ func (s *simulation) closeLedger() (copies map[string]int) {
 		}
 	}
 	return copies
+}
+
+// noteListed tells the checker which items the running keepers have signed entries for.
+func (s *simulation) noteListed() {
+	origin, seen := identity.KeyOf(s.key), map[catalogue.Position]bool{}
+	note := func(signed catalogue.Signed) bool {
+		if seen[signed.Position()] {
+			return true
+		}
+		if entry, err := signed.Open(origin); err == nil {
+			seen[signed.Position()] = true
+			for _, item := range entry.Items() {
+				s.checker.Archive.Listed(hex.EncodeToString(item.Hash[:]))
+			}
+		}
+		return true
+	}
+	s.eachHost(func(h *host) {
+		for _, a := range h.archivists {
+			if a.pledge == nil {
+				continue
+			}
+			// A disk that the scenario has broken lists nothing, or only a part.
+			if c, err := catalogue.Open(a.mount, origin, func() int64 { return 0 }); err == nil {
+				_ = c.Since(nil, note)
+			}
+		}
+	})
 }
 
 // killArchivists frees their coroutines.
