@@ -58,7 +58,7 @@ Moving that to TCP needs a way to read the line's queue from the kernel's round 
 
 ## What the run on 56 machines showed
 
-The aim was 300 GB within a fixed allowance of machine time, and 141 GB fitted. Five copies of 300 GB need about 54 disks of that size, and each stored GB took 70 to 110 s of a core,
+The aim was 300 GB, and 141 GB were added in the time that the machines were up. Five copies of 300 GB need about 54 disks of that size, and each stored GB took 70 to 110 s of a core,
 much of it in the tunnel between the machines. The first 13 minutes added only 33 GB, for two reasons:
 
 - **Keepers measured their upload while their one core was full.** They found 3 to 30 Mbps, and a keeper on the live stream keeps the archive within that figure. That is right for a home line, and here it also ruled out TCP.
