@@ -58,8 +58,14 @@ func (a *Archive) Added(item Item) { a.items[item.SHA256] = item }
 // Archived records a claim.
 func (a *Archive) Archived(claim Claim) { a.claims = append(a.claims, claim) }
 
-// Listed records that a keeper's disk has the origin's signed entry for an item.
-func (a *Archive) Listed(sha256 string) { a.listed[sha256] = true }
+// Listed records that a keeper's disk has the origin's signed entry for an item, with these holders for
+// each shelf. An entry that names too few hosts counts for nothing.
+func (a *Archive) Listed(sha256 string, holders [][]PeerID) {
+	tooFew := func(peers []PeerID) bool { return len(a.hostsOf(peers, anyPeer)) < neededCopies }
+	if len(holders) > 0 && !slices.ContainsFunc(holders, tooFew) {
+		a.listed[sha256] = true
+	}
+}
 
 // Fetched records the end of a fetch.
 func (a *Archive) Fetched(f Fetch) { a.fetches = append(a.fetches, f) }

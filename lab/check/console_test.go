@@ -55,14 +55,18 @@ func TestTheOriginsFiguresAreHeldAgainstTheRecord(t *testing.T) {
 	}
 }
 
-// threeFilesAnd adds three files at 25 s that keepers list, and three that reach no keeper. None is ever announced.
+// threeFilesAnd adds three files at 25 s that are listed with three holders, three with two, and three that reach no keeper. None is ever announced.
 func threeFilesAnd(fault func(run)) func(run) {
 	return func(r run) {
 		for _, sum := range []string{"a", "b", "c"} {
 			r.Archive.Added(Item{SHA256: sum, At: at(25)})
-			r.Archive.Listed(sum)
+			r.Archive.Listed(sum, [][]PeerID{{1, 2, 3}})
 		}
 		for _, sum := range []string{"d", "e", "f"} {
+			r.Archive.Added(Item{SHA256: sum, At: at(25)})
+			r.Archive.Listed(sum, [][]PeerID{{1, 2}})
+		}
+		for _, sum := range []string{"g", "h", "i"} {
 			r.Archive.Added(Item{SHA256: sum, At: at(25)})
 		}
 		fault(r)

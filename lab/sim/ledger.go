@@ -92,8 +92,16 @@ func (s *simulation) noteListed() {
 		}
 		if entry, err := signed.Open(origin); err == nil {
 			seen[signed.Position()] = true
+			holders := make([][]check.PeerID, len(entry.Shelves))
+			for i, shelf := range entry.Shelves {
+				for _, holder := range shelf.Holders {
+					if peer, known := s.keepers[holder.Key]; known {
+						holders[i] = append(holders[i], peer)
+					}
+				}
+			}
 			for _, item := range entry.Items() {
-				s.checker.Archive.Listed(hex.EncodeToString(item.Hash[:]))
+				s.checker.Archive.Listed(hex.EncodeToString(item.Hash[:]), holders)
 			}
 		}
 		return true
