@@ -19,7 +19,7 @@ var claims = []struct {
 	{"eclipse", 0.002}, {"eclipse-stations", 0.002}, {"archive", 0.3}, {"eclipse-nat", 0.002}, {"cold-rush", 0.02}, {"cut", 0.03},
 	{"hour", 0.01}, {"stampede", 0.02}, {"rogues", 0.4}, {"thin", 0.4}, {"shortage", 0.4}, {"chaos", 0.4},
 	{"wild", 0.2}, {"far", 0.3},
-	{"households", 0.4}, {"hard-nat", 1}, {"narrow", 0.5},
+	{"households", 0.4}, {"hard-nat", 1}, {"narrow", 0.5}, {"sagging-relays", 1},
 	{"shared-lines", 1}, {"operator-player", 1}, {"bad-entries", 0.3}, {"dead-entries", 0.3}, {"server-lost", 1},
 }
 
