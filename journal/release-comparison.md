@@ -7,6 +7,29 @@ No run overloaded the lab unless its table says so.
 
 Each commit ran in its own lab, with the archive on. No run had a violation or lost a chunk, of about 65,000 owed in each.
 
+| `totality`: a 60 Mbps origin | b90d308 | bd4fb07 |
+| --- | --- | --- |
+| Chunks owed | 65,549 / 65,366 / 65,876 | 65,595 / 65,375 / 65,900 |
+| Lag p50, s | 1.18 / 1.18 / 1.18 | 1.18 / 1.19 / 1.18 |
+| Lag p99, s | 1.43 / 1.39 / 1.45 | 1.39 / 1.39 / 1.38 |
+| Lag p99.9, s | 1.70 / 1.55 / 1.62 | 1.65 / 1.62 / 1.59 |
+| Longest lag, s | 2.00 / 1.94 / 1.98 | 2.01 / 1.98 / 2.11 |
+| Join p50, s | 0.79 / 0.74 / 0.74 | 0.72 / 0.73 / 0.70 |
+| Join p99, s | 1.37 / 1.30 / 1.34 | 1.31 / 1.36 / 1.32 |
+| Longest join, s | 1.53 / 1.72 / 1.84 | 1.77 / 1.69 / 1.90 |
+| Mean depth (best 3.00) | 3.16 / 3.11 / 3.12 | 3.14 / 3.14 / 3.14 |
+| Overhead, % | 12.0 / 12.3 / 12.1 | 9.4 / 9.3 / 9.3 |
+| Cores, all viewers | 10.6 / 9.5 / 10.1 | 10.0 / 9.7 / 9.7 |
+| Median peer, MB | 20.7 / 20.5 / 20.6 | 23.6 / 23.6 / 23.7 |
+| Largest peer, MB | 29.4 / 28.3 / 28.6 | 32.3 / 32.1 / 31.7 |
+
+Overhead is better on every seed, by nearly 3 points. Memory is worse on every seed, by 3 to 4 MB a peer, and the longest lag is worse by 0.01 to 0.12 s.
+Lag p50, p99 and p99.9, join p99, depth and processor time show no clear change: each median is within the release's range. Join p50 is 0.01 to 0.07 s lower.
+The virtual machine's host was busier during the release's seeds 1 and 3: the cores waited 105 s and 226 s for it in all, against 3 to 11 s in the other runs.
+That favours bd4fb07. On seed 2, where both were quiet, lag p99 is the same, and bd4fb07 is slightly worse in lag p99.9, join p99, depth and processor time.
+
+The next two tables are of earlier commits.
+
 | `totality`: a 60 Mbps origin | b90d308 | d55e41b |
 | --- | --- | --- |
 | The lab was overloaded | yes / no / yes | yes / no / no |
@@ -36,11 +59,31 @@ in the only pair that was not overloaded, the later commit's p99 is higher. Its 
 
 On `branch`, the later commit has less overhead. It is worse on every seed in lag p50 and p99, in join p99 and in memory, and its median
 processor time is 33% higher. c87b2f6 and 3edd487, below, are from before cbc3768, which made a viewer wake less often to check its limits.
-Only the first table was measured after that change.
+d55e41b and bd4fb07 are from after that change. `branch` was not measured again.
 
 ## Beside the baseline
 
 [The baseline](baseline.md) has no archive, so the later commit's lab ran both programs with `--no-archive`. No run lost a chunk, of about 65,000 owed in each.
+
+| `totality`, without the archive | 9be77f4 | bd4fb07 |
+| --- | --- | --- |
+| Chunks owed | 65,052 / 64,801 / 65,381 | 65,608 / 65,357 / 65,887 |
+| Lag p50, s | 1.21 / 1.20 / 1.19 | 1.18 / 1.19 / 1.17 |
+| Lag p99, s | 1.55 / 1.50 / 1.49 | 1.38 / 1.39 / 1.38 |
+| Lag p99.9, s | 1.81 / 1.69 / 1.70 | 1.58 / 1.57 / 1.64 |
+| Longest lag, s | 3.32 / 2.16 / 2.20 | 2.25 / 2.05 / 2.22 |
+| Join p50, s | 1.27 / 1.25 / 1.23 | 0.72 / 0.73 / 0.69 |
+| Join p99, s | 2.61 / 2.46 / 2.34 | 1.49 / 1.38 / 1.45 |
+| Longest join, s | 3.02 / 3.22 / 3.00 | 1.79 / 1.86 / 1.66 |
+| Mean depth (best 3.00) | 3.03 / 3.02 / 3.03 | 3.15 / 3.14 / 3.14 |
+| Overhead, % | 12.0 / 12.1 / 12.0 | 9.2 / 9.2 / 9.3 |
+| Cores, all viewers | 8.8 / 7.9 / 7.8 | 9.3 / 9.1 / 8.9 |
+| Median peer, MB | 19.8 / 19.8 / 19.7 | 23.6 / 23.6 / 23.5 |
+| Largest peer, MB | 21.9 / 21.9 / 21.8 | 25.8 / 25.2 / 25.2 |
+| Violations | 3 / 3 / 3 | 0 / 0 / 0 |
+
+Lag p50, p99 and p99.9, joining and overhead are better on every seed. Depth, memory and processor time are worse on every seed: the median processor time is 15% higher.
+Join p99 is also worse than that of the earlier 3edd487, below, by 0.07 to 0.18 s. Those two commits did not run alternately, and the cause was not looked for.
 
 | `totality`, without the archive | 9be77f4 | 3edd487 |
 | --- | --- | --- |
@@ -56,7 +99,7 @@ Only the first table was measured after that change.
 | Violations | 3 / 3 / 3 | 0 / 0 / 0 |
 
 Lag, joining and overhead are better on every seed. Depth and memory are worse on every seed, and the median processor time is 41% higher.
-The baseline's violations are all `wrong-figure`: the checker reads figures from the console, such as `behind` and `archived`, that the baseline does not give.
+In both tables, the baseline's violations are all `wrong-figure`: the checker reads figures from the console, such as `behind` and `archived`, that the baseline does not give.
 
 ## In the simulator
 
