@@ -110,4 +110,4 @@ In both tables, the baseline's violations are all `wrong-figure`: the checker re
 | `restart-rush` | 0.37% | 0.15% | 077931f |
 
 With `random --lines`, a viewer lost chunks while a joiner was let in in 5.4% of 2,000 schedules at b90d308, and in 2.7% of 10,008 with permits.
-The chunks lost after admission fell from 8.1 to 7.4 for each 1,000 played.
+The chunks lost after admission fell from 8.1 to 7.4 for each 1,000 played. With credit, at bd4fb07, the figures are 1.8% of 10,000 and 4.6.
