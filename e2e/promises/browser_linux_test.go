@@ -98,12 +98,22 @@ func plugIn(pid int, gateway, host string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(
+	err = errors.Join(
 		netlink.LinkSetUp(cable), inside.LinkSetUp(end), inside.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}),
 		inside.AddrAdd(end, &netlink.Addr{IPNet: &net.IPNet{IP: net.ParseIP(host), Mask: net.CIDRMask(24, 32)}}),
 		inside.RouteAdd(&netlink.Route{LinkIndex: end.Attrs().Index, Gw: net.ParseIP(gateway)}),
 		netlink.RouteAdd(&netlink.Route{LinkIndex: cable.Index, Dst: only(host)}),
 	)
+	// Chromium aborts its requests whenever the network changes. So the link must be up, and its IPv6 address confirmed, before it starts.
+	tentative := func(a netlink.Addr) bool { return a.Flags&syscall.IFA_F_TENTATIVE != 0 }
+	for deadline := time.Now().Add(10 * time.Second); err == nil; time.Sleep(50 * time.Millisecond) {
+		var addresses []netlink.Addr
+		addresses, err = inside.AddrList(end, netlink.FAMILY_V6)
+		if len(addresses) > 0 && !slices.ContainsFunc(addresses, tentative) || time.Now().After(deadline) {
+			break
+		}
+	}
+	return err
 }
 
 // Two browsers watch through a takeover. One is then frozen, and the other cut off, for longer than a viewer may lag,
