@@ -32,6 +32,9 @@ has upload to spare, and the piece comes from another holder or from the sender.
 | Wait for each pull to end | 6, 0, 0 | 2, 4, 3 | 1.11, 1.10, 1.14 |
 | Give it up after 15 s | 0, 0, 0 | 3, 5, 3 | 1.20, 1.15, 1.15 |
 
+At first each new keeper waited those 15 s again on the same slow source, and one seed left 1 of 528 items unarchived. Now all pass over such a source, and that seed archives everything.
+The first form of this could stall when every keeper was slow, because pieces that nobody would pull still held pushes back. They no longer count.
+
 ## Wrong guesses
 
 - **"Three witnesses give the whole catalogue."** A new entry is on three keepers, not on any three. With the origin killed just after an add, a listing left files out and exited with 0. Now a listing hears from all present keepers but two, until the origin has been silent for 72 s, or fails. The same fault came back twice: once through errors that were ignored, and once because keepers with a new key were started as if they had nothing to catch up on. All three were found from outside, by `e2e/promises` and its scripts.

@@ -84,3 +84,4 @@ It would also hold back a viewer that has a better place to find. A real viewer 
 | The same check, on a network with no delay | The origin's orphans adopted each other before they had testified, so one witness was left and the takeover took 2 s. The lag passed 3 s in 3 of 8 runs. | They stay witnesses. It passed 3 s in none of 20. |
 | `eclipse-failover` | Among 500 keepers, gossip left the backup's catalogue 26 chunks behind. Its console gave that count as final for 4.5 s after the takeover. | It reads new entries from the acting origin every 3 s, and says "at least" after a takeover until a keeper has answered. |
 | Reading the code | An origin that stood by signed the files of `add --data`, so the other could call a list complete without them. | It refuses them. |
+| An hour of `wild` with a backup | A joiner kept asking the origin that stood by, which named only an entry peer that did not answer. It waited 172 s, and the run lost 162 chunks (328 at a later commit). | A second referral by the same origin sends it to the other. The run at bd4fb07, which has other changes too, lost none. |
