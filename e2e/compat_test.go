@@ -71,7 +71,7 @@ func (r release) start(name, role string, args ...string) *node {
 	cmd.Env = append(cmd.Env, "UMBRA_MACHINE_ID="+name)
 	n := startNode(r.t, cmd)
 	want := r.identity(name)
-	want.Token = cmp.Or(want.Token, n.Token) // only an origin had one then
+	want.Token = cmp.Or(want.Token, n.Token) // only an origin had one at first
 	if got := (identity{n.Link, n.status().Peer, n.Token}); got != want {
 		r.t.Errorf("%s was %+v, and is now %+v", name, want, got)
 	}
@@ -168,8 +168,60 @@ func TestDataOfTheSecondReleaseOpensWhole(t *testing.T) {
 	}
 }
 
+// This release added editions, withdrawals, moments, the programme, and chunks that wait at keepers.
+func TestDataOfTheThirdReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	r := unpackRelease(t, "release-3", 9420)
+	origin, keepers := r.opensWhole()
+	link := r.said("archive-link")
+
+	published := storedItems(t, []byte(r.said("edition.json")))
+	if len(published) != 5 {
+		t.Fatalf("the stored edition is short: %v", published)
+	}
+	r.fetches(published, r.said("edition-link"))
+	r.fetches(published, r.path("edition.jsonl"))
+	if got := r.items("ls", link, "--telescope", "dome"); len(got) != 1 {
+		t.Errorf("one of two files was withdrawn, and the list has %v", got)
+	}
+	if got := r.items("ls", link, "--at", "First contact", "--within", "1m"); len(got) < 4 {
+		t.Errorf("at the stored moment the list has %v", got)
+	}
+
+	type marker struct {
+		Name   string
+		TimeMs int64 `json:"time_ms"`
+	}
+	var then, now struct {
+		StreamMbps float64 `json:"stream_mbps"`
+		Programme  struct {
+			Title    string
+			StartsMs int64 `json:"starts_ms"`
+			Markers  []marker
+		}
+	}
+	must(t, json.Unmarshal([]byte(r.said("status.json")), &then))
+	origin.getJSON("/status", &now)
+	if was, is := then.Programme, now.Programme; now.StreamMbps != then.StreamMbps || is.Title != was.Title || is.StartsMs != was.StartsMs || !slices.Contains(is.Markers, was.Markers[0]) {
+		t.Errorf("the operator had decided %+v, and the origin now has %+v", then, now)
+	}
+	var inputs struct{ Telescopes []struct{ Name string } }
+	if origin.getJSON("/status", &inputs); len(inputs.Telescopes) != 2 || inputs.Telescopes[1].Name != "ship" {
+		t.Errorf("the origin had the telescope ship, and now has %+v", inputs)
+	}
+	var keeper struct {
+		Traffic struct {
+			Cap int64 `json:"monthly_cap_bytes"`
+		}
+	}
+	if keepers[0].getJSON("/status", &keeper); keeper.Traffic.Cap != 500e9 {
+		t.Errorf("the keeper's monthly cap was 500 GB, and is now %d", keeper.Traffic.Cap)
+	}
+}
+
 // opensWhole runs today's build on all the stored data, and leaves its processes running.
-func (r release) opensWhole() {
+func (r release) opensWhole() (origin *node, keepers []*node) {
 	t := r.t
 	link, archiveLink := r.identity("origin").Link, r.said("archive-link")
 	archived := storedItems(t, []byte(r.said("ls.json")))
@@ -180,7 +232,6 @@ func (r release) opensWhole() {
 	}
 
 	t.Log("with the origin off")
-	var keepers []*node
 	for _, name := range []string{"keeper1", "keeper2", "keeper3"} {
 		archiveCommand(t, 0, "verify", "--data", r.path(name))
 		keepers = append(keepers, r.start(name, "keep", link, "--keep", "1GB"))
@@ -193,7 +244,7 @@ func (r release) opensWhole() {
 	r.exportsTheShow(archiveLink)
 
 	t.Log("with the origin on")
-	origin := r.start("origin", "origin", "--rtmp", "off")
+	origin = r.start("origin", "origin", "--rtmp", "off")
 	eventually(t, "the three chunks in the spool to be archived", func() bool {
 		return !slices.ContainsFunc([]string{"spooled 1", "spooled 2", "spooled 3"}, func(chunk string) bool {
 			return !strings.Contains(origin.stdout.String(), fmt.Sprintf("%x", sha256.Sum256([]byte(chunk))))
@@ -202,6 +253,7 @@ func (r release) opensWhole() {
 	r.serves(link, archived)
 	r.stationsWork(link)
 	r.viewerPlaysOn(origin, link)
+	return origin, keepers
 }
 
 func (r release) exportsTheShow(link string) {
