@@ -2,14 +2,12 @@ package frame
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"strconv"
 	"strings"
-	"time"
 )
 
 var fitsMagic = []byte("SIMPLE  =")
@@ -19,6 +17,7 @@ const (
 	cardBytes, blockBytes = 80, 2880
 	maxHeaderBlocks       = 256
 	maxAxes               = 8
+	maxUnits              = 4096
 )
 
 var errNotFITS = errors.New("it is not a FITS file")
@@ -83,38 +82,25 @@ func (h header) dataBytes() float64 {
 	return size + max(h.number("PCOUNT", 0), 0)
 }
 
-func describeFITS(r io.Reader, size int64) Info {
-	h, headerBytes, err := readHeader(r)
-	info := Info{Observed: h.observed(), Unfinished: err != nil || float64(headerBytes)+h.dataBytes() > float64(size)}
-	// A compressed image, and that of many an observatory, follows an empty first unit.
-	if info.Observed.IsZero() && err == nil && h.dataBytes() == 0 {
-		next, _, _ := readHeader(r)
-		next["TIMESYS"] = cmp.Or(next["TIMESYS"], h["TIMESYS"])
-		info.Observed = next.observed()
-	}
-	return info
-}
-
-// aheadOfUTC is how far the other time scales have been ahead of UTC since 2017.
-var aheadOfUTC = map[string]time.Duration{"TAI": 37 * time.Second, "TT": 69184 * time.Millisecond, "TDT": 69184 * time.Millisecond, "GPS": 18 * time.Second}
-
-var dateLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", "02/01/06T15:04:05"}
-
-// observed is zero unless the header gives a time of day.
-func (h header) observed() time.Time {
-	ahead := aheadOfUTC[strings.ToUpper(h["TIMESYS"])]
-	date := cmp.Or(h["DATE-OBS"], h["DATE_OBS"])
-	for _, text := range []string{date, date + " " + cmp.Or(h["TIME-OBS"], h["UT-START"], h["UTSTART"], h["UT"]), h["DATE-BEG"]} {
-		text = strings.ToUpper(strings.Join(strings.Fields(text), "T"))
-		for _, layout := range dateLayouts {
-			if t, err := time.Parse(layout, text); err == nil && !plausible(t).IsZero() {
-				return t.Add(-ahead).UTC()
+// unfinishedFITS reports whether a file ends inside one of its units, or before the units that its first announces.
+func unfinishedFITS(file io.ReaderAt, size int64) bool {
+	var at, announced float64
+	for unit := range maxUnits {
+		if at >= float64(size) && unit > 0 {
+			return float64(unit) <= announced
+		}
+		h, headerBytes, err := readHeader(io.NewSectionReader(file, int64(at), size-int64(at)))
+		if errors.Is(err, errNotFITS) && unit > 0 {
+			return float64(unit) <= announced // other bytes may follow the last unit
+		}
+		if at += float64(headerBytes) + h.dataBytes(); err != nil || at > float64(size) {
+			return true
+		}
+		if at = math.Ceil(at/blockBytes) * blockBytes; unit == 0 {
+			if announced = h.number("NEXTEND", 0); h["EXTEND"] == "T" && h.dataBytes() == 0 {
+				announced = max(announced, 1)
 			}
 		}
 	}
-	const mjdOf1970, dayMs = 40587, 86_400_000
-	if mjd := h.number("MJD-OBS", 0); mjd > 0 && mjd < 1e6 {
-		return plausible(time.UnixMilli(int64(math.Round((mjd - mjdOf1970) * dayMs))).Add(-ahead).UTC())
-	}
-	return time.Time{}
+	return false
 }

@@ -3,8 +3,10 @@
 package frame
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"io"
 	"time"
 )
@@ -15,26 +17,43 @@ type Info struct {
 	Observed time.Time
 	// Unfinished says that the header promises other data than the file has, as during a capture.
 	Unfinished bool
+	// UnreadTime quotes a time in the header that could not be used, if Observed is zero.
+	UnreadTime string
 }
 
 var gzipMagic = []byte{0x1f, 0x8b}
 
 // Describe reads the header of a file of that size.
 func Describe(file io.ReaderAt, size int64) Info {
-	start := make([]byte, len(serMagic))
+	start := make([]byte, len(fitsMagic))
 	file.ReadAt(start, 0) // a shorter file matches no format
-	whole := io.NewSectionReader(file, 0, size)
 	switch {
 	case bytes.HasPrefix(start, fitsMagic):
-		return describeFITS(whole, size)
-	case bytes.Equal(start, serMagic):
-		return describeSER(file, size)
+		info := observedFITS(io.NewSectionReader(file, 0, size))
+		info.Unfinished = unfinishedFITS(file, size)
+		return info
 	case bytes.HasPrefix(start, gzipMagic):
-		if unpacked, err := gzip.NewReader(whole); err == nil {
-			return Info{Observed: describeFITS(unpacked, 0).Observed}
-		}
+		return describeGzip(file, size)
 	}
-	return Info{}
+	return describeSER(file, size)
+}
+
+func describeGzip(file io.ReaderAt, size int64) Info {
+	unpacked, err := gzip.NewReader(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return Info{}
+	}
+	r := bufio.NewReader(unpacked)
+	if start, _ := r.Peek(len(fitsMagic)); !bytes.Equal(start, fitsMagic) {
+		return Info{}
+	}
+	info := observedFITS(r)
+	// A finished file ends with its unpacked size, which is a whole number of blocks.
+	var last [4]byte
+	file.ReadAt(last[:], size-int64(len(last)))
+	unpackedSize := binary.LittleEndian.Uint32(last[:])
+	info.Unfinished = unpackedSize == 0 || unpackedSize%blockBytes != 0
+	return info
 }
 
 // plausible is the time, or zero for what cameras write when they have no clock.

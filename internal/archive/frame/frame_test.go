@@ -50,12 +50,12 @@ func TestHeadersGiveTheTimeOfObservation(t *testing.T) {
 		"no clock":            {fits("DATE-OBS= '1970-01-01T00:00:00'"), silent},
 		"not FITS":            {[]byte("DATE-OBS= '2027-08-02T10:05:07.250'"), silent},
 		"empty":               {nil, silent},
-		"half an image":       {frametest.Corona(100, contact)[:9000], Info{contact, true}},
+		"half an image":       {frametest.Corona(100, contact)[:9000], Info{Observed: contact, Unfinished: true}},
 		"SER":                 {append(frametest.SER(2, contact), video...), observed},
 		"SER with a trailer":  {binary.LittleEndian.AppendUint64(append(frametest.SER(2, time.Time{}), video...), frametest.Ticks(contact)), observed},
 		"SER with no time":    {append(frametest.SER(2, time.Time{}), video...), silent},
-		"SER with no count":   {append(frametest.SER(0, contact), video...), Info{contact, true}},
-		"SER short of frames": {append(frametest.SER(3, contact), video...), Info{contact, true}},
+		"SER with no count":   {append(frametest.SER(0, contact), video...), Info{Observed: contact, Unfinished: true}},
+		"SER short of frames": {append(frametest.SER(3, contact), video...), Info{Observed: contact, Unfinished: true}},
 	} {
 		if got := Describe(bytes.NewReader(c.file), int64(len(c.file))); !got.Observed.Equal(c.want.Observed) || got.Unfinished != c.want.Unfinished {
 			t.Errorf("%s: %+v", name, got)

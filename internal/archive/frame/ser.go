@@ -3,10 +3,12 @@ package frame
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 )
 
-var serMagic = []byte("LUCAM-RECORDER")
+// serMagics begin the files of most capture programs, and of INDI. Others are known by their size.
+var serMagics = []string{"LUCAM-RECORDER", "INDI-RECORDER\x00"}
 
 // serHeader begins a SER file. The frames follow it, and then perhaps a time for each.
 type serHeader struct {
@@ -26,8 +28,10 @@ const (
 
 func describeSER(file io.ReaderAt, size int64) Info {
 	var h serHeader
+	file.ReadAt(h.Magic[:], 0)
+	named := slices.Contains(serMagics, string(h.Magic[:]))
 	if binary.Read(io.NewSectionReader(file, 0, size), binary.LittleEndian, &h) != nil {
-		return Info{Unfinished: true}
+		return Info{Unfinished: named}
 	}
 	frameBytes := float64(h.Width) * float64(h.Height) // a damaged header's sizes can overflow an integer
 	if h.Depth > 8 {
@@ -37,6 +41,10 @@ func describeSER(file io.ReaderAt, size int64) Info {
 		frameBytes *= 3
 	}
 	end := serHeaderBytes + float64(h.Frames)*frameBytes
+	fits := end > serHeaderBytes && h.Depth >= 1 && h.Depth <= 16 && (float64(size) == end || float64(size) == end+8*float64(h.Frames))
+	if !named && !fits {
+		return Info{}
+	}
 	// A capture program writes the count of frames last.
 	info := Info{Observed: serTime(h.UTC), Unfinished: h.Frames == 0 || float64(size) < end || float64(size) >= end+8*float64(h.Frames)+frameBytes}
 	var first [8]byte
@@ -44,6 +52,9 @@ func describeSER(file io.ReaderAt, size int64) Info {
 		if _, err := file.ReadAt(first[:], int64(end)); err == nil {
 			info.Observed = serTime(int64(binary.LittleEndian.Uint64(first[:])))
 		}
+	}
+	if local := serTime(h.LocalTime); info.Observed.IsZero() && !local.IsZero() {
+		info.UnreadTime = local.Format(time.DateTime) + " in an unknown time zone"
 	}
 	return info
 }
