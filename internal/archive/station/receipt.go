@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
@@ -43,55 +45,132 @@ type Receipt struct {
 	Link    invite.Link // names the holders of its last lines; zero if it is empty
 	Signed  []catalogue.Signed
 	Entries []*catalogue.Entry
+	// Damaged are the numbers of the lines that cannot be read or verified, and whose items no later line lists.
+	Damaged []int
 }
 
 // errNotReceipt says that no line of a file is a receipt's.
 var errNotReceipt = errors.New("not a receipt of format 1")
 
-var lineStart = []byte(`{"umbra_receipt":1,`)
+var (
+	lineStart  = []byte(`{"umbra_receipt":1,`)
+	itemsStart = []byte(string(lineStart) + `"items":`)
+)
 
-// ReadReceipt verifies a receipt. It passes over lines that a crash cut short.
+// ReadReceipt verifies a receipt. A damaged line costs only its own items, and is named in Damaged.
 func ReadReceipt(r io.Reader) (*Receipt, error) {
+	lines, err := readLines(r)
+	if err != nil {
+		return nil, err
+	}
 	receipt := new(Receipt)
-	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(nil, maxLineBytes)
-	for scanner.Scan() {
-		var l receiptLine
-		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+	for _, l := range lines {
+		if l.link.Key == nil {
 			continue
 		}
-		err := json.Unmarshal(scanner.Bytes(), &l)
-		link, badLink := invite.Parse(l.Link)
-		if err != nil || badLink != nil || disk.Later(l.Version, receiptVersion) {
-			// Even a first line may be torn, but it must start like one.
-			if len(receipt.Signed) == 0 && !bytes.HasPrefix(scanner.Bytes(), lineStart) && !bytes.HasPrefix(lineStart, scanner.Bytes()) {
-				return nil, errNotReceipt
-			}
-			continue
-		}
-		if receipt.Link.Key != nil && !receipt.Link.Key.Equal(link.Key) {
-			return nil, errors.New("the receipt mixes two broadcasts")
+		if receipt.Link.Key != nil && !receipt.Link.Key.Equal(l.link.Key) {
+			return nil, fmt.Errorf("the receipt mixes two broadcasts, from line %d on", l.number)
 		}
 		for _, known := range receipt.Link.Keepers {
-			if len(link.Keepers) < invite.MaxKeepers && !slices.Contains(link.Keepers, known) {
-				link.Keepers = append(link.Keepers, known)
+			if len(l.link.Keepers) < invite.MaxKeepers && !slices.Contains(l.link.Keepers, known) {
+				l.link.Keepers = append(l.link.Keepers, known)
 			}
 		}
-		receipt.Link, receipt.Signed = link, append(receipt.Signed, l.Entry)
+		receipt.Link = l.link
 	}
-	if scanner.Err() != nil {
+	receipt.verify(lines)
+	if len(receipt.Entries) == 0 && receipt.Link.Key != nil {
+		return nil, receipt.damage()
+	}
+	return receipt, nil
+}
+
+// readLine is a line of a receipt that has not been verified yet. Its link is zero if it could not be parsed.
+type readLine struct {
+	receiptLine
+	number int
+	link   invite.Link
+}
+
+func readLines(r io.Reader) (lines []readLine, err error) {
+	scanner := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxLineBytes)
+	recognised := false
+	// One of the first two lines must look like a receipt's, so that a frame is neither read to its end nor appended to.
+	for number := 1; (recognised || len(lines) < 2) && scanner.Scan(); number++ {
+		text := bytes.TrimSpace(scanner.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		l := readLine{number: number}
+		if json.Unmarshal(text, &l.receiptLine) != nil {
+			// A line that a crash cut short may still have its list of items whole.
+			if items, ok := bytes.CutPrefix(text, itemsStart); ok {
+				json.NewDecoder(bytes.NewReader(items)).Decode(&l.Items)
+			}
+		} else if link, err := invite.Parse(l.Link); err == nil && !disk.Later(l.Version, receiptVersion) {
+			l.link = link
+		}
+		recognised = recognised || l.link.Key != nil || bytes.HasPrefix(text, lineStart) || bytes.HasPrefix(lineStart, text)
+		lines = append(lines, l)
+	}
+	if scanner.Err() != nil || len(lines) > 0 && !recognised {
 		return nil, errors.Join(errNotReceipt, scanner.Err())
 	}
-	if len(receipt.Signed) == 0 {
-		return receipt, nil
+	return lines, nil
+}
+
+// verify keeps the lines that the origin has signed, and notes the others.
+func (r *Receipt) verify(lines []readLine) {
+	origin, signed := identity.Key{}, make([]catalogue.Signed, len(lines))
+	copy(origin[:], r.Link.Key)
+	for i, l := range lines {
+		signed[i] = l.Entry
 	}
-	var err error
-	receipt.Entries, err = catalogue.OpenAll(receipt.Signed, identity.Key(receipt.Link.Key))
-	return receipt, err
+	entries, _ := catalogue.OpenAll(signed, origin)
+	listedLater := map[string]bool{}
+	for i, l := range slices.Backward(lines) {
+		e, err := entries[i], error(nil)
+		if e == nil { // OpenAll leaves out the neighbours of a bad entry too
+			e, err = signed[i].Open(origin)
+		}
+		if err == nil {
+			r.Signed, r.Entries = append(r.Signed, signed[i]), append(r.Entries, e)
+			for _, it := range e.Items() {
+				listedLater[it.Path()] = true
+			}
+		} else if len(l.Items) == 0 || slices.ContainsFunc(l.Items, func(item string) bool { return !listedLater[item] }) {
+			r.Damaged = append(r.Damaged, l.number)
+		}
+	}
+	slices.Reverse(r.Signed)
+	slices.Reverse(r.Entries)
+	slices.Reverse(r.Damaged)
+}
+
+// damage is nil for a receipt that is whole.
+func (r *Receipt) damage() error {
+	if len(r.Damaged) == 0 {
+		return nil
+	}
+	return damagedLines(r.Damaged)
+}
+
+// damagedLines is the reason why a receipt's list may be short.
+type damagedLines []int
+
+func (d damagedLines) Unwrap() error { return client.ErrMayBeShort }
+
+func (d damagedLines) Error() string {
+	more := ""
+	if len(d) > 1 {
+		more = fmt.Sprintf(" (and %d more, up to line %d)", len(d)-1, d[len(d)-1])
+	}
+	return fmt.Sprintf("line %d of the receipt is damaged%s, so its items are left out. Use the link instead, or add those files again and delete the line", d[0], more)
 }
 
 // Search gives use each of the receipt's entries that has items which match.
-// A receipt has no checkpoint, so it covers no span of time.
+// A receipt has no checkpoint, so it covers no span of time. If lines are damaged, it ends with client.ErrMayBeShort.
 func (r *Receipt) Search(_ context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	matcher, err := filter.Matcher()
 	if err != nil {
@@ -102,7 +181,7 @@ func (r *Receipt) Search(_ context.Context, filter catalogue.Filter, use func(ca
 			use(r.Signed[i], items)
 		}
 	}
-	return catalogue.Coverage{}, nil
+	return catalogue.Coverage{}, r.damage()
 }
 
 // ReceiptWriter appends to a receipt file. It is safe for concurrent use.
