@@ -11,6 +11,7 @@ import (
 
 	"umbra"
 	"umbra/internal/app/site"
+	"umbra/internal/base/secret"
 	"umbra/internal/net/invite"
 )
 
@@ -43,6 +44,9 @@ func newSiteCommand() *cobra.Command {
 		home := filepath.Join(*out, site.Home)
 		if old, err := os.ReadFile(home); err == nil && !bytes.Contains(old, []byte(site.Signature)) {
 			return fmt.Errorf("%s is not umbra's page, so it is left alone. Give --out a folder of its own", home)
+		}
+		if err := secret.CheckFolder(*out); err != nil {
+			return fmt.Errorf("%w. The page's folder is for publishing, so give --out a folder of its own, and never a data folder", err)
 		}
 		node, err := site.Node(cmd.Context(), umbra.Source)
 		if err != nil {
