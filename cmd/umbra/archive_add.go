@@ -111,6 +111,9 @@ func printAddEvent(cmd *cobra.Command, flags *archiveFlags, bar progressBar, e s
 	case "done":
 		text = fmt.Sprintf("%s archived, %s. The receipt is %s", count(int(*e.Files), "file"), byteSize(*e.Bytes), e.Receipt)
 	}
+	if e.Warning != "" {
+		text += " (" + e.Warning + ")"
+	}
 	if flags.json || text != "" {
 		flags.print(cmd, e, "%s", text)
 	}

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +34,8 @@ const (
 	maxJobBytes = 8 << 20
 	// maxJobs is also the most connections, as each carries one job. More wait.
 	maxJobs = 64
+	// stopPatience is how long a command that is being stopped waits for the origin to say how the job ended.
+	stopPatience = 10 * time.Second
 )
 
 type adminAddress struct {
@@ -41,10 +45,11 @@ type adminAddress struct {
 }
 
 // adminJob adds files, unless it revokes the job's telescope or has a curation.
+// It is sent as a gob, because JSON would change the bytes of a path that is not UTF-8.
 type adminJob struct {
 	station.AddJob
-	Revoke bool      `json:",omitempty"`
-	Curate *Curation `json:",omitempty"`
+	Revoke bool
+	Curate *Curation
 }
 
 // adminLine is one line of the admin API's reply. The last has End set.
@@ -103,7 +108,7 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var job adminJob
 		if !address.admits(o.cfg.Disk, request) ||
-			json.NewDecoder(http.MaxBytesReader(w, request.Body, maxJobBytes)).Decode(&job) != nil || !jobs.TryRLock() {
+			gob.NewDecoder(http.MaxBytesReader(w, request.Body, maxJobBytes)).Decode(&job) != nil || !jobs.TryRLock() {
 			http.Error(w, "refused", http.StatusForbidden)
 			return
 		}
@@ -157,32 +162,37 @@ func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown erro
 	if err != nil {
 		return errDown
 	}
-	body, _ := json.Marshal(job)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address.Addr, bytes.NewReader(body))
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(job); err != nil {
+		return err
+	}
+	request, err := http.NewRequest(http.MethodPost, "http://"+address.Addr, &body)
 	if err != nil {
 		return err
 	}
 	request.Header.Set("Authorization", address.Secret)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request) // never through a proxy
+	dialled, err := new(net.Dialer).DialContext(ctx, "tcp", address.Addr)
 	if err != nil {
 		return errDown
 	}
-	defer response.Body.Close()
-	left := 0 // files that a watch had not archived at its last report
+	conn := dialled.(*net.TCPConn)
+	defer conn.Close()
+	// Closing one direction stops the job, and leaves the origin a way to say how it ended.
+	defer context.AfterFunc(ctx, func() { conn.CloseWrite(); conn.SetReadDeadline(time.Now().Add(stopPatience)) })()
+	request.Write(conn) // if it fails, so does the reading
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		return errDown
+	}
 	for decoder := json.NewDecoder(response.Body); ; {
 		var line adminLine
 		switch err := decoder.Decode(&line); {
-		case err != nil && ctx.Err() != nil && job.Watch && left == 0:
-			return nil
 		case err != nil:
 			return errors.New("interrupted: run the same command again to go on")
 		case line.Failure != "":
 			return errors.New(line.Failure)
 		case line.End:
 			return nil
-		}
-		if line.Left != nil {
-			left = *line.Left
 		}
 		emit(line.AddEvent)
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -35,10 +34,12 @@ const (
 type AddJob struct {
 	Telescope string
 	Paths     []string
+	// WorkDir is the folder in which the job was typed. Check sets it.
+	WorkDir string
 	// Receipt is the file that records what is archived. A file that it lists with the same bytes and time is
 	// not added again, unless its copies are lost or the archive has a newer version of its name.
 	Receipt string
-	// Private are files and folders never to add.
+	// Private are files and folders never to add, besides those that are known by their content.
 	Private []string
 	// Watch goes on adding new and changed files until the context ends.
 	Watch bool
@@ -59,6 +60,8 @@ type AddEvent struct {
 	Size   *int64     `json:"size,omitempty"`
 	Time   *time.Time `json:"time,omitempty"` // under which it is listed
 	Error  string     `json:"error,omitempty"`
+	// Warning says why a frame is not listed under the time in its header.
+	Warning string `json:"warning,omitempty"`
 	// Sent of Total new bytes have reached a keeper.
 	Sent  *int64 `json:"sent,omitempty"`
 	Total *int64 `json:"total,omitempty"`
@@ -86,46 +89,48 @@ type adder struct {
 	originRun    catalogue.RunID           // zero if the origin did not answer
 	waitingFiles []file                    // what the last scan left to add
 	activity     map[fileLocation]activity // of those, and of the files that were added lately
+	harmless     map[file]bool             // the files in which the last scan found no secret
 	pacer        *upload.Pacer
 	records      catalogue.Records
 
 	sent, total atomic.Int64
 	unsent      atomic.Int64 // shelves of this pass that have not wholly left
 
-	mu            sync.Mutex // guards what follows, and keeps events in order
-	emit          func(AddEvent)
-	versions      map[string][]catalogue.Item // the receipt's, by name
-	known         map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
-	registered    map[string]bool             // the names that this job has had an entry signed for
-	read          map[file]version            // the files that were found, and that this job has read
-	unread        int                         // files that a watch has yet to compare with the receipt
-	withdrawn     map[version]bool            // as the origin said when this job added them
-	reported      map[version]bool
-	left          map[file]time.Time // files to add, and when each was first seen as it is
-	failed        map[file]time.Time
-	rereads       map[file]int
-	troubles      map[fileLocation]string // the last event of each file that had one
-	met           map[fileLocation]bool   // the files in troubles that the current scan has seen
-	failedAndGone int                     // files that failed, and were then deleted
-	files, bytes  int64
-	waited        time.Time
+	mu           sync.Mutex // guards what follows, and keeps events in order
+	emit         func(AddEvent)
+	versions     map[string][]catalogue.Item // the receipt's, by name
+	known        map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
+	registered   map[string]bool             // the names that this job has had an entry signed for
+	read         map[file]version            // the files that were found, and that this job has read
+	unread       int                         // files that a watch has yet to compare with the receipt
+	withdrawn    map[version]bool            // as the origin said when this job added them
+	reported     map[version]bool
+	left         map[file]time.Time // files to add, and when each was first seen as it is
+	failed       map[file]time.Time
+	rereads      map[file]int
+	troubles     map[fileLocation]string // the last event of each file that had one
+	met          map[fileLocation]bool   // the files in troubles that the current scan has seen
+	vanished     []file                  // files that went before they were archived
+	files, bytes int64
+	waited       time.Time
 }
 
 // Check fails for a job that cannot be done, and makes its paths mean the same from any working folder.
 func (j *AddJob) Check() (err error) {
-	if err := errors.Join(catalogue.CheckTelescope(j.Telescope), j.checkExcludes()); err != nil {
+	if err := catalogue.CheckTelescope(j.Telescope); err != nil {
+		return err
+	}
+	if j.WorkDir, err = filepath.Abs(j.WorkDir); err != nil {
 		return err
 	}
 	for i, path := range j.Paths {
 		if _, err := os.Stat(path); err != nil {
 			return err
 		}
-		if j.Paths[i], err = filepath.Abs(path); err != nil {
-			return err
-		}
+		j.Paths[i] = j.fromWorkDir(path)
 	}
-	j.Receipt, err = filepath.Abs(j.Receipt)
-	return err
+	j.Receipt = j.fromWorkDir(j.Receipt)
+	return j.checkExcludes()
 }
 
 func newAdder(ctx context.Context, job AddJob, receipt *Receipt, emit func(AddEvent)) *adder {
@@ -181,11 +186,7 @@ func (s *adder) passes(ctx context.Context) error {
 		s.reportGone(files)
 		s.forgetAllBut(files)
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
-		wereLeft := len(s.waitingFiles)
 		quiet, busy := s.sort(left)
-		if s.Watch && wereLeft == 0 && len(left)+s.unread > 0 {
-			s.progress() // a watch through the origin must know at once that stopping would leave files out
-		}
 		if len(quiet) > 0 {
 			complete, err := s.pass(ctx, quiet)
 			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err)) {
@@ -211,6 +212,7 @@ func (s *adder) passes(ctx context.Context) error {
 func (s *adder) finish(err error) error {
 	if s.Watch && errors.Is(err, context.Canceled) {
 		err = nil // that is how a watch ends
+		s.lookOnceMore()
 	}
 	failed := s.unfinished()
 	s.progress()
@@ -231,7 +233,7 @@ func (s *adder) finish(err error) error {
 // unfinished counts the files that have failed, or are still to be added. The
 // caller holds mu, or is the only task.
 func (s *adder) unfinished() int {
-	count := s.failedAndGone + s.unread
+	count := len(s.vanished) + s.unread
 	for _, event := range s.troubles {
 		if event == "failed" {
 			count++
@@ -258,6 +260,7 @@ func (s *adder) report(f file) {
 	delete(s.troubles, f.source())
 	s.files, s.bytes = s.files+1, s.bytes+f.size
 	event := AddEvent{Event: "archived", Item: s.item(f.name), SHA256: hex.EncodeToString(sum[:]), Size: &f.size, Time: new(time.Unix(0, s.read[f].time).UTC())}
+	event.Warning = f.timeWarning(s.read[f].time)
 	if wasLeft && len(s.left) == 0 {
 		event.Left = new(s.unfinished())
 	}
@@ -276,29 +279,6 @@ func (s *adder) trouble(at fileLocation, event string, err error) {
 		}
 		s.emit(AddEvent{Event: event, Item: item, Error: err.Error()})
 	}
-}
-
-// forgetAllBut forgets the failures of files that the last scan did not find, so that a long watch does
-// not grow without limit.
-func (s *adder) forgetAllBut(files []file) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	defer clear(s.met)
-	if len(s.failed)+len(s.rereads)+len(s.troubles) == 0 {
-		return
-	}
-	found := map[file]bool{}
-	for _, f := range files {
-		found[f], s.met[f.source()] = true, true
-	}
-	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return !found[f] })
-	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return !found[f] })
-	maps.DeleteFunc(s.troubles, func(at fileLocation, event string) bool {
-		if !s.met[at] && event == "failed" {
-			s.failedAndGone++
-		}
-		return !s.met[at]
-	})
 }
 
 func (s *adder) fail(f file, err error) {

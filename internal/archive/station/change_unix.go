@@ -11,5 +11,5 @@ func readChange(path string) change {
 	if unix.Stat(path, &stat) != nil {
 		return change{}
 	}
-	return change{uint64(stat.Ino), stat.Ctim.Nano()}
+	return change{inode: uint64(stat.Ino), at: stat.Ctim.Nano(), born: readBirth(path)}
 }

@@ -31,5 +31,5 @@ func readChange(path string) change {
 		basic.changed == (windows.Filetime{}) {
 		return change{}
 	}
-	return change{uint64(id.FileIndexHigh)<<32 | uint64(id.FileIndexLow), basic.changed.Nanoseconds()}
+	return change{uint64(id.FileIndexHigh)<<32 | uint64(id.FileIndexLow), basic.changed.Nanoseconds(), basic.created.Nanoseconds()}
 }

@@ -3,8 +3,10 @@ package station
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,44 +18,146 @@ var systemFiles = []string{"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.
 
 var errHidden = errors.New("it is hidden, or the system's own; --include-hidden adds it")
 
-// globOf is a pattern in the form in which it is compared.
-func globOf(pattern string) string {
-	return strings.Trim(path.Clean(catalogue.FoldName(filepath.ToSlash(strings.TrimSpace(pattern)))), "/")
+// otherDialect finds what other programs' patterns have, and what would silently match nothing here.
+var otherDialect = regexp.MustCompile(`\{.*,.*\}|\\[\pL\pN]|^~[^/]*/`)
+
+// parts are the folders and the last name of a path or a pattern, in the form in which they are compared.
+type parts []string
+
+func partsOf(name string) (p parts) {
+	for part := range strings.SplitSeq(path.Clean(catalogue.FoldName(filepath.ToSlash(name))), "/") {
+		if part != "" {
+			p = append(p, strings.TrimSpace(part))
+		}
+	}
+	return p
 }
 
-// checkExcludes fails on a malformed pattern, which would let through what it was meant to keep private.
-func (j *AddJob) checkExcludes() error {
+func partMatches(glob, name string) bool {
+	matched, _ := path.Match(glob, name)
+	return matched || glob == name // real names contain brackets
+}
+
+// matches compares a pattern with a whole path. ** stands for any number of folders.
+func (glob parts) matches(name parts) bool {
+	switch {
+	case len(glob) == 0:
+		return len(name) == 0
+	case glob[0] == "**":
+		return glob[1:].matches(name) || len(name) > 0 && glob.matches(name[1:])
+	}
+	return len(name) > 0 && partMatches(glob[0], name[0]) && glob[1:].matches(name[1:])
+}
+
+// matchesOrAbove reports whether a pattern matches a path, or a folder above it.
+func (glob parts) matchesOrAbove(name parts) bool {
+	return slices.Concat(glob, parts{"**"}).matches(name)
+}
+
+// reaches reports whether a pattern can match a path, something in it, or a folder above it.
+func (glob parts) reaches(name parts) bool {
+	for i := range min(len(glob), len(name)) {
+		if glob[i] == "**" || !partMatches(glob[i], name[i]) {
+			return glob[i] == "**"
+		}
+	}
+	return true
+}
+
+// exclusion is one pattern, read in both of the ways in which it may be meant.
+type exclusion struct {
+	pattern string
+	// floating is the pattern from any folder on.
+	floating parts
+	// places are the pattern as a path from the working folder: as it was typed, and with its links followed.
+	places []parts
+}
+
+func (j *AddJob) exclusions() (all []exclusion) {
 	for _, pattern := range j.Exclude {
-		if _, err := path.Match(globOf(pattern), ""); err != nil || strings.TrimSpace(pattern) == "" {
-			return fmt.Errorf("--exclude %q is not a pattern such as '*.txt' or 'darks/*'", pattern)
+		typed := j.fromWorkDir(strings.TrimSpace(pattern))
+		all = append(all, exclusion{pattern, slices.Concat(parts{"**"}, partsOf(pattern)), []parts{partsOf(typed), partsOf(followLinks(typed))}})
+	}
+	return all
+}
+
+func (j *AddJob) fromWorkDir(name string) string {
+	if filepath.IsAbs(name) {
+		return filepath.Clean(name)
+	}
+	if strings.HasPrefix(name, "..") { // the system goes up from where a link has led
+		return filepath.Join(followLinks(j.WorkDir), name)
+	}
+	return filepath.Join(j.WorkDir, name)
+}
+
+// followLinks resolves as much of an absolute path as exists.
+func followLinks(name string) string {
+	if resolved, err := filepath.EvalSymlinks(name); err == nil {
+		return resolved
+	}
+	if above := filepath.Dir(name); above != name {
+		return filepath.Join(followLinks(above), filepath.Base(name))
+	}
+	return name
+}
+
+// checkExcludes fails on a pattern that can match nothing, which would let through what it was meant to keep private.
+func (j *AddJob) checkExcludes() error {
+	for _, e := range j.exclusions() {
+		text := strings.TrimSpace(e.pattern)
+		_, missing := os.Lstat(j.fromWorkDir(text))
+		isPath := filepath.IsAbs(text) || slices.Contains(e.floating, "..") || slices.Contains(e.floating, ".")
+		_, malformed := path.Match(filepath.ToSlash(text), "")
+		switch {
+		case text == "" || missing != nil && (malformed != nil || otherDialect.MatchString(filepath.ToSlash(text))):
+			return fmt.Errorf("--exclude %q is not a pattern such as '*.txt' or 'darks/*'. Write folders with /, spell out ~, and repeat the flag for several patterns", e.pattern)
+		case isPath && !slices.ContainsFunc(j.Paths, e.reaches):
+			return fmt.Errorf("--exclude %q can match nothing, because it lies outside the paths that are added", e.pattern)
+		case isPath && missing != nil && !j.Watch && !strings.ContainsAny(text, "*?["):
+			return fmt.Errorf("--exclude %q can match nothing: %w", e.pattern, missing)
 		}
 	}
 	return nil
 }
 
-// whyLeftOut returns nil unless a file or folder is to be passed over. name is its name in the archive, and
-// at its place on the disk. What was asked for by name is never hidden.
-func (j *AddJob) whyLeftOut(name, at string, askedFor bool) error {
-	base := path.Base(name)
-	if !askedFor && !j.IncludeHidden && (strings.HasPrefix(base, ".") || slices.Contains(systemFiles, strings.ToLower(base))) {
+func (e exclusion) reaches(root string) bool {
+	return slices.ContainsFunc(e.places, func(place parts) bool {
+		return place.reaches(partsOf(root)) || place.reaches(partsOf(followLinks(root)))
+	})
+}
+
+// found is a file or folder that a scan has come to.
+type found struct {
+	fileLocation
+	typedPath string // with no link followed
+	askedFor  bool   // it was named, and not found in a folder
+}
+
+// whyLeftOut returns nil unless a file or folder is to be passed over. What was asked for by name is never hidden.
+func (j *AddJob) whyLeftOut(f found, exclusions []exclusion) error {
+	base := path.Base(f.name)
+	if !f.askedFor && !j.IncludeHidden && (strings.HasPrefix(base, ".") || slices.Contains(systemFiles, strings.ToLower(base))) {
 		return errHidden
 	}
-	for _, pattern := range j.Exclude {
-		glob := globOf(pattern)
-		if endsLike(glob, j.Telescope+"/"+name) || strings.Contains(glob, "/") && endsLike(glob, filepath.ToSlash(at)) {
-			return fmt.Errorf("it matches --exclude %q", pattern)
+	for _, e := range exclusions {
+		if j.excludes(e, f) {
+			return fmt.Errorf("it matches --exclude %q", e.pattern)
 		}
 	}
 	return nil
 }
 
-// endsLike reports whether a pattern matches a path from some folder on. A leading **/ thus changes nothing.
-func endsLike(glob, name string) bool {
-	glob, name = strings.TrimPrefix(glob, "**/"), catalogue.FoldName(name)
-	for more := true; more; _, name, more = strings.Cut(name, "/") {
-		if matched, _ := path.Match(glob, name); matched || glob == name { // real names contain brackets
+func (j *AddJob) excludes(e exclusion, f found) bool {
+	for _, onDisk := range []parts{partsOf(f.typedPath), partsOf(f.path)} {
+		namesFolders := len(e.floating) > 2
+		if namesFolders && e.floating.matches(onDisk) || slices.ContainsFunc(e.places, func(place parts) bool { return place.matchesOrAbove(onDisk) }) {
 			return true
 		}
 	}
-	return false
+	// A shell's pattern names files one by one, so no scan passes through the folders that it has reached into.
+	if below, err := filepath.Rel(j.WorkDir, f.typedPath); f.askedFor && err == nil && filepath.IsLocal(below) && e.floating.matchesOrAbove(partsOf(below)) {
+		return true
+	}
+	return e.floating.matches(partsOf(j.Telescope + "/" + f.name))
 }

@@ -46,9 +46,10 @@ func (s *adder) isSurelyNewest(v version) bool {
 // That uploads nothing. The files of any other entry, or of one that fails, are added in the usual way.
 func (s *adder) renew(ctx context.Context, sound []catalogue.Item, copies client.CopyCount) {
 	var entries []*catalogue.Entry
-	doubtful := map[*catalogue.Entry]int{}
+	doubtful, counted := map[*catalogue.Entry]int{}, map[*catalogue.File]bool{}
 	for _, it := range sound {
-		if v := versionOf(it.File); s.newest(it.Name).Entry.Stamp() == it.Entry.Stamp() && !s.isSurelyNewest(v) {
+		if v := versionOf(it.File); !counted[it.File] && s.newest(it.Name).Entry.Stamp() == it.Entry.Stamp() && !s.isSurelyNewest(v) {
+			counted[it.File] = true // several paths may have the same name and bytes
 			if doubtful[it.Entry]++; doubtful[it.Entry] == len(it.Entry.Files) {
 				entries = append(entries, it.Entry)
 			}

@@ -2,15 +2,12 @@ package station
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 )
-
-var errGone = errors.New("it disappeared before it was archived")
 
 // unarchived returns the files that need adding, and reports the others as archived, once. A watch
 // leaves the files that it has not read within budget to a later call, so that new ones need not wait
@@ -98,28 +95,4 @@ func (s *adder) gaveUp(f file) bool {
 	defer s.mu.Unlock()
 	at, failed := s.failed[f]
 	return failed && !(s.Watch && s.env.Since(at) > retryFailed)
-}
-
-// reportGone reports each file that was waiting to be added, and that a scan no
-// longer finds under any name.
-func (s *adder) reportGone(found []file) {
-	if len(s.waitingFiles) == 0 {
-		return
-	}
-	sources, sizes := map[fileLocation]bool{}, map[uint64]int64{}
-	for _, f := range found {
-		sources[f.source()], sizes[f.change.inode] = true, f.size
-	}
-	for _, f := range s.waitingFiles {
-		size, exists := sizes[f.change.inode]
-		renamed := exists && f.change.inode != 0 && size >= f.size
-		if _, left := s.left[f]; !left || renamed || sources[f.source()] {
-			continue
-		}
-		if s.Watch && s.env.Since(s.left[f]) < watchQuiet {
-			s.trouble(f.source(), "skipped", errGone) // a capture program's temporary file
-		} else {
-			s.trouble(f.source(), "failed", errGone)
-		}
-	}
 }

@@ -38,6 +38,7 @@ func Plan(ctx context.Context, job AddJob, emit func(AddEvent)) error {
 		if len(s.inReceipt(f)) == 0 {
 			event.Event, files, bytes = "planned", files+1, bytes+f.size
 		}
+		event.Warning = f.timeWarning(event.Time.UnixNano())
 		if openForWriting(f.path) {
 			event.Error = fmt.Sprint("it ", errOpen)
 		}

@@ -122,3 +122,14 @@ func (f file) listedTime() int64 {
 	}
 	return f.time
 }
+
+// timeWarning is empty unless a file is listed under the time of its last change although its header has another.
+func (f file) timeWarning(listed int64) string {
+	if listed != f.time {
+		return ""
+	}
+	if unread := f.describe().UnreadTime; unread != "" {
+		return fmt.Sprintf("it is listed under the time of its last change, because its own cannot be read: %s", unread)
+	}
+	return ""
+}

@@ -13,6 +13,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/secret"
 )
 
 const (
@@ -37,10 +38,10 @@ type file struct {
 	change     change
 }
 
-// change is a file's inode and change time, or zero where the system has none.
+// change is a file's inode, change time and birth time, or zero where the system has none.
 type change struct {
-	inode uint64
-	at    int64
+	inode    uint64
+	at, born int64
 }
 
 // changeOf leaves out the inode on a drive whose times are whole hundredths of a
@@ -48,7 +49,7 @@ type change struct {
 func changeOf(path string) change {
 	c := readChange(path)
 	if c.at%int64(10*time.Millisecond) == 0 {
-		c.inode = 0
+		c.inode, c.born = 0, 0
 	}
 	return c
 }
@@ -74,12 +75,7 @@ func (f file) unchanged() error {
 // scan lists the files at and below the paths. A path itself may be a symbolic
 // link, but none below it is followed: it could lead to something private.
 func (s *adder) scan() (files []file) {
-	var own []fs.FileInfo
-	for _, path := range slices.Concat(s.Private, []string{s.Receipt, s.Receipt + placedSuffix, s.Receipt + hashesSuffix}) {
-		if info, err := os.Stat(path); err == nil {
-			own = append(own, info)
-		}
-	}
+	own, exclusions, harmless := s.ownFiles(), s.exclusions(), map[file]bool{}
 	for _, path := range s.Paths {
 		root, err := filepath.EvalSymlinks(path)
 		if err != nil {
@@ -93,7 +89,7 @@ func (s *adder) scan() (files []file) {
 			if at == root {
 				passOver = "failed" // it was asked for by name
 			}
-			switch reason := s.whyLeftOut(name, at, at == root); {
+			switch reason := s.whyLeftOut(found{fileLocation{name, at}, filepath.Join(path, below), at == root}, exclusions); {
 			case errors.Is(err, fs.ErrNotExist): // gone since its folder was read
 			case reason != nil:
 				s.trouble(fileLocation{name, at}, "skipped", reason)
@@ -102,8 +98,11 @@ func (s *adder) scan() (files []file) {
 				}
 			case err != nil:
 				s.trouble(fileLocation{name, at}, "failed", err)
-			case slices.ContainsFunc(own, func(private fs.FileInfo) bool { return os.SameFile(private, info) }):
-				s.trouble(fileLocation{name, at}, passOver, errors.New("it is umbra's own, and may hold a key"))
+			case own.has(at, info) || at == root && own.hasFolderAbove(at):
+				if reason = errInDataFolder; own.has(at, info) {
+					reason = errOwn
+				}
+				s.trouble(fileLocation{name, at}, passOver, reason)
 				if info.IsDir() {
 					return filepath.SkipDir
 				}
@@ -115,11 +114,19 @@ func (s *adder) scan() (files []file) {
 			case catalogue.CheckName(name) != nil:
 				s.trouble(fileLocation{name, at}, "failed", catalogue.CheckName(name))
 			default:
-				files = append(files, fileOf(name, at, info))
+				f := fileOf(name, at, info)
+				err := s.checkContent(f)
+				if errors.As(err, new(secret.Found)) {
+					s.trouble(f.source(), passOver, err)
+					break
+				}
+				// One that cannot be read now, as while another program has it open, is checked again before it is sent.
+				files, harmless[f] = append(files, f), err == nil
 			}
 			return nil
 		})
 	}
+	s.harmless = harmless
 	return files
 }
 

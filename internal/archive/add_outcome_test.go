@@ -1,0 +1,110 @@
+package archive_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/frame/frametest"
+	"umbra/internal/archive/station"
+)
+
+// On most file systems the new frame is given the deleted one's inode.
+func TestANewFileDoesNotPassForOneThatWasDeleted(t *testing.T) {
+	a := newAdder(t)
+	if a.disturb(t.TempDir(), func(path string) {
+		time.Sleep(30 * time.Millisecond) // longer than one step of the clock for files' times
+		must(t, os.Remove(path))
+		must(t, os.WriteFile(path+".next", []byte("second"), 0o600))
+		must(t, os.Chtimes(path+".next", time.Time{}, longAgo))
+	}) == nil {
+		t.Error("the job succeeded without its file")
+	}
+}
+
+// watchers start a watch at a station, and through the origin.
+func (a adder) watchers() map[string]func(context.Context, station.AddJob, func(station.AddEvent)) error {
+	return map[string]func(context.Context, station.AddJob, func(station.AddEvent)) error{
+		"a station": func(ctx context.Context, job station.AddJob, emit func(station.AddEvent)) error {
+			return a.addAs(ctx, a.authority(), job, emit)
+		},
+		"the origin": func(ctx context.Context, job station.AddJob, emit func(station.AddEvent)) error {
+			return archive.AddAtOrigin(ctx, a.origin.cfg.Dir, job, emit)
+		},
+	}
+}
+
+func TestAStoppedWatchAnswersForTheFilesThatCameLast(t *testing.T) {
+	a := newAdder(t)
+	for place, watch := range a.watchers() {
+		for _, oneMore := range []bool{false, true} {
+			night := a.write(t.TempDir(), "frame", longAgo)
+			a.run(night)
+			ctx, stop := context.WithCancel(t.Context())
+			err := watch(ctx, station.AddJob{Telescope: "east", Paths: []string{night}, Receipt: a.receipt, Watch: true}, func(e station.AddEvent) {
+				if e.Event != "archived" {
+					return
+				}
+				if oneMore {
+					must(t, os.WriteFile(filepath.Join(night, "last.fits"), []byte("last"), 0o600))
+				}
+				stop()
+			})
+			if stop(); (err != nil) != oneMore {
+				t.Errorf("at %s, with a file left: %v, the watch ended with %v", place, oneMore, err)
+			}
+		}
+	}
+}
+
+func TestAWatchSucceedsIfItsFolderWasOnlyAway(t *testing.T) {
+	a := newAdder(t)
+	night := a.write(t.TempDir(), "frame", longAgo)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	away := false
+	must(t, a.addAs(ctx, a.authority(), station.AddJob{Paths: []string{night}, Receipt: a.receipt, Watch: true}, func(e station.AddEvent) {
+		switch {
+		case e.Event == "sent" && !away:
+			away = true
+			must(t, os.Rename(night, night+".away"))
+		case e.Event == "failed" && e.Item == night:
+			must(t, os.Rename(night+".away", night))
+		case e.Event == "archived":
+			stop()
+		}
+	}))
+	a.expectVersions("frame")
+}
+
+func TestAddingAgainDoesNotReviveAFileThatWasNotAdded(t *testing.T) {
+	a := newAdder(t)
+	cards := []string{a.write(t.TempDir(), "frame", longAgo), a.write(t.TempDir(), "frame", longAgo)}
+	notes := filepath.Join(cards[0], "notes.txt")
+	for _, text := range []string{"wrong", "corrected"} {
+		must(t, os.WriteFile(notes, []byte(text), 0o600))
+		must(t, os.Chtimes(notes, time.Time{}, longAgo))
+		a.run(cards...)
+	}
+	must(t, os.Remove(notes))
+	a.origin.stop()
+	a.origin.start()
+	a.run(cards...)
+	a.expect(a.link, "east/night/notes.txt", []byte("corrected"))
+}
+
+func TestAddSaysWhenAFramesTimeCannotBeRead(t *testing.T) {
+	a := newAdder(t)
+	night := frames(t, map[string][]byte{"frame.fits": frametest.Header("SIMPLE  = T", "DATE-OBS= '02/08/2027 10:05:07'")})
+	job, warnings := station.AddJob{Telescope: "east", Paths: []string{night}, Receipt: a.receipt}, ""
+	note := func(e station.AddEvent) { warnings += e.Warning }
+	must(t, station.Plan(t.Context(), job, note))
+	must(t, a.addAs(t.Context(), a.authority(), job, note))
+	if strings.Count(warnings, "02/08/2027 10:05:07") != 2 {
+		t.Errorf("the dry run and the job said %q", warnings)
+	}
+}

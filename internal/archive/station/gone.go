@@ -1,0 +1,108 @@
+package station
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"time"
+)
+
+var errGone = errors.New("it disappeared before it was archived")
+
+// sameAs reports whether two states are of one file, perhaps renamed or grown. An inode alone does
+// not show that, because the next new file is given that of one which has just been deleted.
+func (f file) sameAs(earlier file) bool {
+	if f.change.born != 0 && earlier.change.born != 0 {
+		return f.change.inode == earlier.change.inode && f.change.born == earlier.change.born && f.size >= earlier.size
+	}
+	return f.change.inode == earlier.change.inode && f.size == earlier.size && f.time == earlier.time
+}
+
+// reportGone reports each file that was waiting to be added, and that a scan no
+// longer finds under any name.
+func (s *adder) reportGone(found []file) {
+	if len(s.waitingFiles) == 0 {
+		return
+	}
+	sources, byInode := map[fileLocation]bool{}, map[uint64][]file{}
+	for _, f := range found {
+		if sources[f.source()] = true; f.change.inode != 0 {
+			byInode[f.change.inode] = append(byInode[f.change.inode], f)
+		}
+	}
+	for _, f := range s.waitingFiles {
+		renamed := slices.ContainsFunc(byInode[f.change.inode], func(other file) bool { return other.sameAs(f) })
+		if _, left := s.left[f]; !left || renamed || sources[f.source()] {
+			continue
+		}
+		if s.Watch && s.env.Since(s.left[f]) < watchQuiet {
+			s.trouble(f.source(), "skipped", errGone) // a capture program's temporary file
+			continue
+		}
+		s.mu.Lock()
+		s.vanished = append(s.vanished, f)
+		delete(s.left, f)
+		s.emit(AddEvent{Event: "failed", Item: s.item(f.name), Error: errGone.Error()})
+		s.mu.Unlock()
+	}
+}
+
+// forgetAllBut forgets the troubles that the last scan did not meet again, so that a long watch does not grow
+// without limit. A file that failed and has gone still counts as failed, until it is back, as a network share may be.
+func (s *adder) forgetAllBut(files []file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer clear(s.met)
+	if len(s.failed)+len(s.rereads)+len(s.troubles)+len(s.vanished) == 0 {
+		return
+	}
+	found, failedAs := map[fileLocation]file{}, map[fileLocation]file{}
+	for _, f := range files {
+		found[f.source()], s.met[f.source()] = f, true
+	}
+	for f := range s.failed {
+		failedAs[f.source()] = f
+	}
+	maps.DeleteFunc(s.failed, func(f file, _ time.Time) bool { return found[f.source()] != f })
+	maps.DeleteFunc(s.rereads, func(f file, _ int) bool { return found[f.source()] != f })
+	for at, event := range s.troubles {
+		if s.met[at] {
+			continue
+		}
+		if delete(s.troubles, at); event == "failed" {
+			f, known := failedAs[at]
+			if !known { // a folder, or a file that the scan itself refused
+				f = file{name: at.name, path: at.path, size: unknownSize}
+			}
+			s.vanished = append(s.vanished, f)
+		}
+	}
+	s.vanished = slices.DeleteFunc(s.vanished, func(f file) bool {
+		if f.size == unknownSize {
+			_, err := os.Lstat(f.path)
+			return err == nil
+		}
+		now, back := found[f.source()]
+		return back && (now.sameAs(f) || now.size == f.size && now.time == f.time) // a share may number its inodes anew
+	})
+}
+
+const unknownSize = -1
+
+// lookOnceMore scans when a watch is stopped, so that its outcome covers the files that came since its last scan.
+func (s *adder) lookOnceMore() {
+	files := s.scan()
+	s.reportGone(files)
+	s.forgetAllBut(files)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	left := map[file]time.Time{}
+	for _, f := range files {
+		v, read := s.read[f]
+		if _, was := s.left[f]; was || !read || !s.reported[v] && s.troubles[f.source()] != "skipped" {
+			left[f] = s.env.Now()
+		}
+	}
+	s.left, s.unread = left, 0
+}
