@@ -30,7 +30,7 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 	}
 	dir, err := disk.Make(filepath.Join(dataDir, Folder))
 	if err == nil {
-		err = registrar.RecordStation(dir, identity.KeyOf(authority.Key))
+		err = registrar.RecordStation(dir, identity.KeyOf(authority.Key), telescope)
 	}
 	if err != nil {
 		return file, fmt.Errorf("%w: %w", ErrUnrecorded, err)

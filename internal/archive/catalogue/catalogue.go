@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"umbra/internal/archive/store"
@@ -41,7 +40,7 @@ type Catalogue struct {
 	totals  Totals
 	records Records
 	names   index
-	revoked map[string]bool // telescopes, in lower case
+	revoked map[string]bool // telescopes, by FoldName
 	had     Heads           // the greatest length that each log has had
 }
 
@@ -114,7 +113,7 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 	c.totals.DiskBytes += frameBytes + int64(len(s))
 	c.names.add(at, e)
 	if telescope, ok := e.revokes(); ok {
-		c.revoked[strings.ToLower(telescope)] = true
+		c.revoked[FoldName(telescope)] = true
 	}
 	if e.IsRecord() {
 		c.records.Note(e)
@@ -312,7 +311,15 @@ func (c *Catalogue) FindShort(id store.ShortID) (signed Signed, entry *Entry) {
 	c.mu.Lock()
 	l, known := c.shelves[id]
 	c.mu.Unlock()
-	if !known || c.readUpTo(Position{l.run, l.index}, 1, func(s Signed) bool { signed = s; return false }) != nil {
+	if !known {
+		return nil, nil
+	}
+	return c.At(Position{l.run, l.index})
+}
+
+// At reads one entry from the disk. It returns nil if that is not there, or cannot be read.
+func (c *Catalogue) At(at Position) (signed Signed, entry *Entry) {
+	if c.readUpTo(at, 1, func(s Signed) bool { signed = s; return false }) != nil || signed == nil {
 		return nil, nil
 	}
 	entry, err := signed.decode()

@@ -28,11 +28,11 @@ func (e *Entry) revokes() (telescope string, ok bool) {
 // ErrRevoked refuses a grant that was once good.
 var ErrRevoked = errors.New("the operator has revoked this station's grant")
 
-// Revoked reports whether a telescope's grants have ended. Its name may be in any case.
+// Revoked reports whether a telescope's grants have ended. Its name may be in any case and Unicode form.
 func (c *Catalogue) Revoked(telescope string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.revoked[strings.ToLower(telescope)]
+	return c.revoked[FoldName(telescope)]
 }
 
 // Admit returns the telescope that a station may add to.

@@ -25,7 +25,11 @@ func (k *Keeper) audit(ctx context.Context) {
 			continue
 		}
 		other := others[k.Env.Rand().IntN(len(others))]
-		fails := func() bool { return errors.Is(k.challenge(ctx, other, id), upload.ErrProof) }
+		fails := func() bool {
+			err := k.challenge(ctx, other, id)
+			_, own := errors.AsType[upload.SourceError](err)
+			return !own && (errors.Is(err, upload.ErrProof) || errors.Is(err, store.ErrNotHeld))
+		}
 		if fails() && k.stillClaims(ctx, other, id) && fails() {
 			k.Log.Warn("a keeper claims a shelf that it cannot show; its copies no longer count", "peer", other.Key)
 			k.Roster.Distrust(k.Now(), other.Key)
@@ -78,7 +82,7 @@ func (k *server) refreshRecord(_ context.Context, _ rpc.Contact, raw []byte) ([]
 func (k *Keeper) challenge(ctx context.Context, other *placement.Keeper, id store.ID) error {
 	manifest, err := k.store.Manifest(id)
 	if err != nil {
-		return err
+		return nil // this keeper's own copy is at fault
 	}
 	return upload.Audit(ctx, k.Endpoint, rpc.To(other), manifest, func(piece int, buf []byte) ([]byte, error) {
 		return k.store.Piece(id, piece, buf)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,6 +85,7 @@ func serve(keeper *Keeper) {
 		return none(k.keepHalf(ctx, from, ref))
 	})
 	rpc.Acknowledge.Handle(k.Mux, k.acknowledge)
+	rpc.Vouch.Handle(k.Mux, k.vouch)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
 	rpc.Summon.Handle(k.Mux, k.answerSummon)
 	rpc.HoldChunk.Handle(k.Mux, k.holdChunk)
@@ -123,6 +125,9 @@ func (k *server) prove(_ context.Context, _ rpc.Contact, challenge rpc.Challenge
 	// A held shelf that lacks the piece is the empty one, whose proof is of nothing.
 	if err != nil && !errors.Is(err, store.ErrNotHeld) || !k.store.Has(challenge.Piece.Shelf) {
 		k.publish(true) // the auditor will check that the record no longer claims the shelf
+		if slices.Contains(k.store.Unreadable(), challenge.Piece.Shelf) {
+			return proof, store.ErrDisk // the copy may well be intact
+		}
 		return proof, store.ErrNotHeld
 	}
 	return store.Proof(challenge.Nonce, k.Self, p.Data), nil

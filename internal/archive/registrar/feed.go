@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/stream/chunk"
@@ -25,6 +27,8 @@ type Feed struct {
 	saved  atomic.Pointer[chunk.Chunk]
 	epoch  atomic.Uint32 // of the chunks that it gets
 	lost   atomic.Int64
+
+	unsaved unsavedChunks
 }
 
 type queuedChunk struct {
@@ -90,9 +94,23 @@ func (f *Feed) add(c queuedChunk, room int) {
 		default:
 		}
 	}
-	if c.saved {
-		f.spool.Load().enqueue(catalogue.ChunkName(c.Run, c.Seq))
-	} else {
+	s := f.spool.Load()
+	if s == nil {
 		f.lost.Add(1)
+		return
 	}
+	spooled := c.saved || s.put(spooledOf(c.Chunk), 0) == nil
+	s.mark(catalogue.ChunkName(c.Run, c.Seq)) // there is no time to learn whether the disk takes the bytes
+	f.leaveWaiting(c.Chunk, spooled, nil)
+}
+
+// leaveWaiting has a chunk that is not archived deposited and sheltered, or counts it as lost if the spool refused it.
+func (f *Feed) leaveWaiting(c *chunk.Chunk, spooled bool, holders []*placement.Keeper) {
+	if !spooled {
+		f.lost.Add(1)
+		return
+	}
+	name := catalogue.ChunkName(c.Run, c.Seq)
+	f.spool.Load().enqueue(name)
+	f.unsaved.add(name, &unsavedChunk{RecentChunk: rpc.RecentChunk{Header: c.Header, Sig: c.Sig}, holders: holders})
 }

@@ -23,8 +23,6 @@ const (
 	// lostDiskFile is an empty file that exists from a start on an empty disk until that recovery is done.
 	// Its name is the one that the first release used.
 	lostDiskFile = "adrift"
-	// stationsFolder has an empty file for each station authorised on this disk.
-	stationsFolder = "stations"
 	// maxRecovering keepers are read at once.
 	maxRecovering = 16
 	// A station is kept waiting for recoveryTicks before it is refused.
@@ -43,19 +41,6 @@ func markLostDisk(cfg membership.Config) (lost bool, err error) {
 		return false, nil
 	}
 	return true, err
-}
-
-func stationFile(station identity.Key) string {
-	return fmt.Sprintf("%s/%x", stationsFolder, station[:])
-}
-
-// RecordStation notes on the origin's disk that a station was authorised there. Any later revocation is on
-// the same disk, so the origin can accept the grant without asking the keepers.
-func RecordStation(origin disk.FS, station identity.Key) error {
-	if _, err := disk.Folder(origin, stationsFolder); err != nil {
-		return err
-	}
-	return disk.WriteFile(origin, stationFile(station), nil)
 }
 
 // admit checks that a station may add to a telescope.

@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -198,7 +197,6 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 	if err := e.Validate(); err != nil {
 		return reply, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
-	asked := r.Now()
 	holders := r.collect(ctx, e)
 	for i, keepers := range holders {
 		for _, k := range keepers {
@@ -210,12 +208,12 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 		if err != nil {
 			return reply, err
 		}
-		if holders = r.replicateEntry(ctx, holders, signed); hasQuorum(holders) && r.Now()-asked > ackLife {
-			holders = r.stillHolding(ctx, e, holders)
+		for i := range holders {
+			holders[i] = holders[i][:len(e.Shelves[i].Holders)] // only those that the entry names are bound to keep the shelf
 		}
-		if hasQuorum(holders) {
+		var archived bool
+		if holders, archived = r.conclude(ctx, signed, e, r.replicateEntry(ctx, holders, signed)); archived {
 			reply.Entry, reply.Withdrawn = signed, r.Catalogue.Withdrawn(e)
-			r.announce(signed, e, holders)
 		}
 	}
 	for _, keepers := range holders {
@@ -224,33 +222,9 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 	return reply, nil
 }
 
-// ackLife is how long an ack counts without being asked for again. In a longer time a keeper can restart on an old disk.
-const ackLife = 2 * time.Second
-
-// stillHolding returns those of each shelf's holders that acknowledge it again. It does not
-// ask any that failed to take the entry, because the others' acks would grow stale while it waited.
-func (r *Registrar) stillHolding(ctx context.Context, e *catalogue.Entry, holders [][]*placement.Keeper) [][]*placement.Keeper {
-	shelves := slices.Clone(e.Shelves)
-	for i := range shelves {
-		shelves[i].Holders = asHolders(holders[i])
-	}
-	return r.collect(ctx, &catalogue.Entry{Shelves: shelves})
-}
-
-func hasQuorum(holders [][]*placement.Keeper) bool {
-	return !slices.ContainsFunc(holders, func(keepers []*placement.Keeper) bool { return len(keepers) < placement.Quorum })
-}
-
 func asHolders(keepers []*placement.Keeper) (holders []catalogue.Holder) {
 	for _, k := range keepers[:min(len(keepers), catalogue.MaxHolders)] {
 		holders = append(holders, catalogue.Holder{Key: k.Key, Addr: k.Addr})
 	}
 	return holders
-}
-
-func (r *Registrar) announce(signed catalogue.Signed, e *catalogue.Entry, holders [][]*placement.Keeper) {
-	r.checkpointer.sign(signed.Position())
-	r.unannounced.remove(e)
-	r.noteTaken(e)
-	r.archived(Archived{e, holders})
 }

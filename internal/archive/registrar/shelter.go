@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -24,8 +25,9 @@ type unsavedChunks struct {
 
 type unsavedChunk struct {
 	rpc.RecentChunk
-	since   time.Duration       // in node time
-	holders []*placement.Keeper // only shelter changes them
+	// Only shelter changes these.
+	since   time.Duration // when it first saw the chunk, in node time
+	holders []*placement.Keeper
 }
 
 func (u *unsavedChunks) add(name string, c *unsavedChunk) {
@@ -48,7 +50,7 @@ func (u *unsavedChunks) keep(still func(name string, c *unsavedChunk) bool) map[
 // shelter puts unsaved chunks on keepers.
 func (s *stream) shelter(ctx context.Context) {
 	for task.Sleep(ctx, s.Tick/6) {
-		unsaved := s.unsaved.keep(func(name string, c *unsavedChunk) bool {
+		unsaved := s.feed.unsaved.keep(func(name string, c *unsavedChunk) bool {
 			return len(c.holders) < shelterHosts && s.spool.onlyInMemory(name)
 		})
 		if len(unsaved) == 0 {
@@ -58,7 +60,8 @@ func (s *stream) shelter(ctx context.Context) {
 		takers = placement.Only(takers, func(k *placement.Keeper) bool { return k.Machine != s.Machine })
 		for _, name := range slices.Sorted(maps.Keys(unsaved)) {
 			// An ordinary deposit gets a moment first, so that the chunk seldom leaves twice.
-			if c := unsaved[name]; s.Now()-c.since > s.Tick/3 {
+			c := unsaved[name]
+			if c.since = cmp.Or(c.since, s.Now()); s.Now()-c.since > s.Tick/6 {
 				s.shelterChunk(ctx, name, c, takers)
 			}
 		}

@@ -113,9 +113,13 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 
 // markIfUnsaved leaves a mark for a chunk that is not archived, unless the disk has its bytes.
 func (s *spool) markIfUnsaved(name string, refused bool) {
-	if !refused && s.fs.Stored(spoolPath(name)) {
-		return
+	if refused || !s.fs.Stored(spoolPath(name)) {
+		s.mark(name)
 	}
+}
+
+// mark never blocks.
+func (s *spool) mark(name string) {
 	s.mu.Lock()
 	s.marked[name] = true
 	s.mu.Unlock()

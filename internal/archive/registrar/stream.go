@@ -33,7 +33,6 @@ type stream struct {
 	*Registrar
 	feed       *Feed
 	spool      *spool
-	unsaved    unsavedChunks
 	onAirUntil atomic.Int64 // in node time
 
 	mu        sync.Mutex
@@ -76,13 +75,11 @@ func (s *stream) live(ctx context.Context, c queuedChunk) {
 			return
 		}
 	}
-	if s.spool.markIfUnsaved(item.File.Name, err != nil); err != nil {
-		s.feed.lost.Add(1)
+	if err != nil {
 		s.Log.Error("a chunk found too few keepers and cannot be kept here", "seq", c.Seq, "err", err)
-	} else {
-		s.spool.enqueue(item.File.Name)
-		s.unsaved.add(item.File.Name, &unsavedChunk{rpc.RecentChunk{Header: c.Header, Sig: c.Sig}, s.Now(), holders})
 	}
+	s.spool.markIfUnsaved(item.File.Name, err != nil)
+	s.feed.leaveWaiting(c.Chunk, err == nil, holders)
 }
 
 // ask has the committee store a chunk, and returns the finished round.
@@ -153,18 +150,32 @@ func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRe
 	if err := errors.Join(t.Replicate(ctx, to, t.signed, membership.ReplicationPath{Small: t.ackEndpoint}), task.Take(ctx, proved)); err != nil {
 		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	// Only those that the entry names are bound to keep the chunk. If one of them fails, it is deposited from the spool.
-	if slices.ContainsFunc(t.entry.Shelves[0].Holders, func(h catalogue.Holder) bool { return h.Key == k.Key }) {
-		t.replicated = append(t.replicated, k)
-	}
-	if hosts := placement.Distinct(t.replicated); !t.archived && len(hosts) >= placement.Quorum {
-		t.archived = true
-		t.announce(t.signed, t.entry, [][]*placement.Keeper{hosts})
-		t.spool.remove(t.item.File.Name) // at once, so that a restart finds only what is not archived
+	if hosts := t.tookEntry(k); hosts != nil {
+		counted, archived := t.conclude(ctx, t.signed, t.entry, [][]*placement.Keeper{hosts})
+		if archived {
+			t.spool.remove(t.item.File.Name) // at once, so that a restart finds only what is not archived
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.archived = archived
+		t.acked = placement.Only(t.acked, func(k *placement.Keeper) bool { return !slices.Contains(hosts, k) || slices.Contains(counted[0], k) })
 	}
 	return nil
+}
+
+// tookEntry notes that a member has the entry. To the last of the holders that the entry names, it returns them all.
+// Only they are bound to keep the chunk, so if one of them fails, it is deposited from the spool.
+func (t *chunkRound) tookEntry(k *placement.Keeper) (holders []*placement.Keeper) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	named := t.entry.Shelves[0].Holders
+	if !slices.ContainsFunc(named, func(h catalogue.Holder) bool { return h.Key == k.Key }) {
+		return nil
+	}
+	if t.replicated = append(t.replicated, k); len(t.replicated) < len(named) {
+		return nil
+	}
+	return t.replicated
 }
 
 // answered signs the entry at the ack that makes a quorum.

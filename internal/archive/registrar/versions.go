@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -19,8 +20,9 @@ type versions struct {
 	mu     sync.Mutex
 	read   catalogue.Heads                      // how far the catalogue has been read into the fields below
 	latest map[string]map[catalogue.RunID]int64 // the highest Added, by telescope and run
-	// byPath has the stamp of the version that was noted last, by a hash of its path. A collision only costs a spare entry.
-	byPath map[uint64]catalogue.Stamp
+	// byPath has the stamps of the versions that no later one is known to follow, by a hash of their path.
+	// A collision only costs a spare entry.
+	byPath map[uint64][]catalogue.Stamp
 }
 
 // assign sets e.Added and e.Follows, which come in with what the station knows. A station can thus affect
@@ -43,15 +45,30 @@ func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, run catalo
 		e.Added, e.Follows = old.Added, old.Follows
 		return nil
 	}
-	e.Follows = nil
-	for _, s := range given {
-		e.Follow(catalogue.Stamp{Run: s.Run, Added: min(s.Added, maxAdded)})
-	}
 	e.Added = min(max(e.Added, catalogue.Nanos(now)), maxAdded)
-	replaces := slices.ContainsFunc(e.Items(), func(it catalogue.Item) bool { _, known := v.byPath[pathHash(it)]; return known })
+	for i := range given {
+		given[i].Added = min(given[i].Added, maxAdded)
+	}
+	var replaced, others []catalogue.Stamp
+	for _, it := range e.Items() {
+		replaced = append(replaced, v.byPath[pathHash(it)]...)
+	}
 	for other, added := range v.latest[e.Telescope] {
-		if e.Added = max(e.Added, added); replaces && other != run {
-			e.Follow(catalogue.Stamp{Run: other, Added: added})
+		if e.Added = max(e.Added, added); len(replaced) > 0 {
+			others = append(others, catalogue.Stamp{Run: other, Added: added})
+		}
+	}
+	// An entry has room for only so many runs, so those with a version that it replaces go first.
+	e.Follows = nil
+	for _, stamps := range [][]catalogue.Stamp{replaced, given, others} {
+		slices.SortFunc(stamps, func(a, b catalogue.Stamp) int {
+			return cmp.Or(cmp.Compare(b.Added, a.Added), cmp.Compare(a.Run, b.Run))
+		})
+		for _, s := range stamps {
+			e.Added = max(e.Added, s.Added)
+			if s.Run != run && (len(e.Follows) < catalogue.MaxFollows || slices.ContainsFunc(e.Follows, func(f catalogue.Stamp) bool { return f.Run == s.Run })) {
+				e.Follow(s)
+			}
 		}
 	}
 	e.Added++
@@ -78,16 +95,21 @@ func (v *versions) readOtherRuns(c *catalogue.Catalogue, run catalogue.RunID) er
 
 // repeats reports whether old already says all that e would. given are the stamps that e must follow.
 func (v *versions) repeats(e *catalogue.Entry, given []catalogue.Stamp, old *catalogue.Entry) bool {
-	unknownToOld := func(s catalogue.Stamp) bool {
-		return !slices.ContainsFunc(old.Follows, func(f catalogue.Stamp) bool { return f.Run == s.Run && f.Added >= s.Added })
+	hasRival := func(it catalogue.Item) bool {
+		return !slices.Equal(v.byPath[pathHash(it)], []catalogue.Stamp{old.Stamp()})
 	}
-	return old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && !slices.ContainsFunc(given, unknownToOld) &&
-		!slices.ContainsFunc(old.Items(), func(it catalogue.Item) bool { return v.byPath[pathHash(it)] != old.Stamp() })
+	return old.Telescope == e.Telescope && slices.Equal(old.Files, e.Files) && !slices.ContainsFunc(old.Items(), hasRival) &&
+		!slices.ContainsFunc(given, func(s catalogue.Stamp) bool { return !follows(old, s) })
+}
+
+// follows reports whether an entry says that it comes after another run's entry with this stamp.
+func follows(e *catalogue.Entry, s catalogue.Stamp) bool {
+	return slices.ContainsFunc(e.Follows, func(f catalogue.Stamp) bool { return f.Run == s.Run && f.Added >= s.Added })
 }
 
 func (v *versions) note(run catalogue.RunID, items []catalogue.Item) {
 	if v.byPath == nil {
-		v.latest, v.byPath = map[string]map[catalogue.RunID]int64{}, map[uint64]catalogue.Stamp{}
+		v.latest, v.byPath = map[string]map[catalogue.RunID]int64{}, map[uint64][]catalogue.Stamp{}
 	}
 	for _, it := range items {
 		e := it.Entry
@@ -95,7 +117,14 @@ func (v *versions) note(run catalogue.RunID, items []catalogue.Item) {
 			v.latest[e.Telescope] = map[catalogue.RunID]int64{}
 		}
 		v.latest[e.Telescope][run] = max(v.latest[e.Telescope][run], e.Added)
-		v.byPath[pathHash(it)] = catalogue.Stamp{Run: run, Added: e.Added}
+		own, path := catalogue.Stamp{Run: run, Added: e.Added}, pathHash(it)
+		rivals := slices.DeleteFunc(v.byPath[path], func(s catalogue.Stamp) bool {
+			if s.Run == run {
+				own.Added = max(own.Added, s.Added)
+			}
+			return s.Run == run || follows(e, s)
+		})
+		v.byPath[path] = append(rivals, own)
 	}
 }
 

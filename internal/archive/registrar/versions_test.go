@@ -43,7 +43,11 @@ func (r *originRun) learn(entries ...catalogue.Signed) {
 
 // add gives the entry for a content. follows is what the station knows.
 func (r *originRun) add(content byte, follows ...catalogue.Stamp) catalogue.Signed {
-	e := &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{ID: store.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
+	return r.addAs("frame", content, follows...)
+}
+
+func (r *originRun) addAs(name string, content byte, follows ...catalogue.Stamp) catalogue.Signed {
+	e := &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{ID: store.ID{content}}}, Files: []catalogue.File{{Name: name, Hash: [32]byte{content}}}}
 	for _, s := range follows {
 		e.Follow(s)
 	}
@@ -123,5 +127,28 @@ func TestTheNewestVersionIsTheLastAddedOrIsMarked(t *testing.T) {
 	}
 	if marked == 0 {
 		t.Error("no history had an unknown order")
+	}
+}
+
+func TestACorrectionIsTheNewestAfterMoreRunsThanAnEntryCanName(t *testing.T) {
+	var others []catalogue.Signed
+	first := newOriginRun(t, 0, time.Unix(1e9, 0)).add(1)
+	for run := range catalogue.MaxFollows + 10 {
+		others = append(others, newOriginRun(t, 1+run, time.Unix(2e9+int64(run), 0)).addAs("other", 9))
+	}
+	correction := newOriginRun(t, 1000, time.Unix(3e9, 0), append(others, first)...).add(2)
+	if newest := catalogue.Order(opened(t, first, correction))[0]; newest.Hash[0] != 2 || newest.OrderUnknown {
+		t.Errorf("the newest is %d; order unknown: %v", newest.Hash[0], newest.OrderUnknown)
+	}
+}
+
+func TestAddingAgainSettlesMoreRivalsThanAnEntryCanName(t *testing.T) {
+	var all []catalogue.Signed
+	for run := range catalogue.MaxFollows + 10 {
+		all = append(all, newOriginRun(t, run, time.Unix(1e9+int64(run), 0)).add(1))
+	}
+	r := newOriginRun(t, 1000, time.Unix(2e9, 0), all...)
+	if newest := catalogue.Order(opened(t, append(all, r.add(2), r.add(2))...))[0]; newest.Hash[0] != 2 || newest.OrderUnknown {
+		t.Errorf("the newest is %d; order unknown: %v", newest.Hash[0], newest.OrderUnknown)
 	}
 }

@@ -93,6 +93,9 @@ var (
 	ListRecent  = Method[ChunkRef, []RecentChunk]{60, smallMessage, MaxRecent * smallMessage / 2, 2, shortTimeout, 0}
 	GetRecent   = Method[ChunkRef, []byte]{61, smallMessage, chunk.MaxSize + smallMessage, 1, longTimeout, 1}
 	HoldChunk   = Method[WholeChunk, None]{62, chunk.MaxSize + smallMessage, smallMessage, 1, longTimeout, 1}
+	// Vouch names an entry that the keeper has taken. The reply has the numbers of the shelves which the entry
+	// names it for, and which it lacks.
+	Vouch = Method[catalogue.Position, []int]{65, smallMessage, catalogue.MaxShelves*3 + smallMessage, 64, shortTimeout, 0}
 	// Summon asks a keeper to take the live stream. The reply says whether its owner's limits allow that.
 	Summon = Method[Summons, bool]{64, smallMessage, smallMessage, 2, shortTimeout, 0}
 

@@ -4,13 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
 
-// ErrProof says that a keeper could not show a piece that it acknowledged.
+// ErrProof says that a keeper cannot show a piece of a shelf that it says it holds.
 var ErrProof = errors.New("the keeper does not have what it acknowledged")
 
 // SourceError says that the uploader's own copy could not be read, or no longer matches its hash.
@@ -36,9 +37,25 @@ func (read PieceSource) piece(id store.ID, piece int) (rpc.Piece, error) {
 	return p, nil
 }
 
-// Audit has a keeper prove that it holds a random piece of a shelf. It fails
-// with ErrProof if the keeper answers, but not with the proof.
+// Audit has a keeper prove that it holds a random piece of a shelf. It fails with ErrProof only for a lie: the
+// keeper gave no proof, still said that it held the shelf, and gave none again. One whose drive was pulled, or
+// that restarted on an old disk, admits that the shelf is gone. Then the error is store.ErrNotHeld.
 func Audit(ctx context.Context, endpoint *rpc.Endpoint, keeper rpc.Contact, m store.Manifest, read PieceSource) error {
+	if err := challenge(ctx, endpoint, keeper, m, read); err != ErrProof {
+		return err
+	}
+	held, err := rpc.Held.Call(ctx, endpoint, keeper, []store.ID{m.ID()})
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(held.Shelves, true) {
+		return store.ErrNotHeld
+	}
+	return challenge(ctx, endpoint, keeper, m, read)
+}
+
+// challenge fails with ErrProof if the keeper answers, but not with the proof.
+func challenge(ctx context.Context, endpoint *rpc.Endpoint, keeper rpc.Contact, m store.Manifest, read PieceSource) error {
 	challenge := rpc.Challenge{Piece: rpc.PieceRef{Shelf: m.ID()}}
 	rand.Read(challenge.Nonce[:]) // no decision depends on the value, so the simulator stays deterministic
 	want := store.Proof(challenge.Nonce, keeper.Key, nil)
