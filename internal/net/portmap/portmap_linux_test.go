@@ -162,3 +162,11 @@ func TestOnlyTheGatewayIsFollowed(t *testing.T) {
 		})
 	})
 }
+
+func TestTheRouterIsNotAskedThroughAProxy(t *testing.T) {
+	inHouse(t, func(t *testing.T, r *fakeRouter) {
+		t.Setenv("http_proxy", "http://127.0.0.1:9") // in the house's own namespace, where nothing listens there
+		r.with(func(s *routerState) { s.uPnP, s.service = true, "WANIPConnection:1" })
+		lifeCycle(t, r, 2*time.Second)
+	})
+}

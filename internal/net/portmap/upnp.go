@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"time"
@@ -33,6 +34,16 @@ const (
 	faultPortReserved     = 729 // by another mechanism, such as a rule set by hand
 	maxMappingAttempts    = 6
 )
+
+// toRouter goes straight to the router. A proxy that the environment names cannot reach it, and must not
+// learn of the home's network. A redirect could lead away from the gateway, so none is followed.
+var toRouter = http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// The library takes its client for device descriptions only from this variable.
+func init() { goupnp.HTTPClientDefault = &toRouter }
 
 // connection is what the three kinds of WAN service have in common.
 type connection interface {
@@ -187,6 +198,7 @@ func (r *uPnP) connections(root *goupnp.RootDevice) []connection {
 			return
 		}
 		client := goupnp.ServiceClient{SOAPClient: s.NewSOAPClient(), RootDevice: root, Service: s}
+		client.SOAPClient.HTTPClient = toRouter
 		switch s.ServiceType {
 		case igd.URN_WANIPConnection_2:
 			found = append(found, &igd.WANIPConnection2{ServiceClient: client})
