@@ -11,8 +11,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net/netip"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -170,9 +172,20 @@ func (p *Peer) HandOver() {
 func (p *Peer) Do(act func(node tree.Node, now unit.Instant)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	defer exitOnPanic()
 	p.now = max(p.now, p.read(time.Now()))
 	act(p.node, p.now)
 	p.advance()
+}
+
+// exitOnPanic ends the process even if the caller would recover, as an HTTP handler does. A turn
+// that broke off leaves the node half changed, and a crash is a fault that the promises allow for.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		report := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go panic(report)
+		select {}
+	}
 }
 
 // DoOrigin is Do for a peer that was made with Config.Origin.
