@@ -15,8 +15,10 @@ import (
 	"github.com/kardianos/service"
 	"github.com/spf13/cobra"
 
+	"umbra/internal/app/daemon"
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
+	"umbra/internal/app/viewer"
 	"umbra/internal/net/invite"
 )
 
@@ -108,6 +110,9 @@ func keeperServiceCommand(name, short string, act func(*cobra.Command, *service.
 		if i := slices.IndexFunc(relayFlags, flags.Changed); i >= 0 && !*isRelay {
 			return fmt.Errorf("--%s goes with --relay", relayFlags[i])
 		}
+		if err := checkServiceSettings(cmd, *isRelay); err != nil {
+			return err
+		}
 		// The service starts in another folder.
 		data, err := filepath.Abs(cmd.Flag("data").Value.String())
 		if err != nil {
@@ -137,6 +142,23 @@ func keeperServiceCommand(name, short string, act func(*cobra.Command, *service.
 		return act(cmd, c)
 	}
 	return cmd
+}
+
+// checkServiceSettings refuses what the keeper itself would refuse only once it runs.
+func checkServiceSettings(cmd *cobra.Command, isRelay bool) error {
+	value := func(flag string) string { return cmd.Flag(flag).Value.String() }
+	for _, flag := range []string{"listen", "http", "gateway"} {
+		if err := (daemon.Port{Flag: flag}).Check(value(flag)); err != nil {
+			return err
+		}
+	}
+	if pledge, _ := viewer.ParseKeep(value("keep")); pledge == 0 && !isRelay {
+		return errors.New("a keeper needs a pledge above 0, such as --keep 200GB")
+	}
+	if _, err := os.Stat(filepath.Join(value("data"), string(datadir.OriginKey))); err == nil {
+		return fmt.Errorf("data folder %s belongs to an origin: give the service a folder of its own", value("data"))
+	}
+	return nil
 }
 
 // serviceConfig is a service of the user's own, but the system's for root and on Windows.

@@ -76,6 +76,12 @@ func (d *Daemon) BindTCP(p Port, value string) (listener net.Listener, err error
 	return listener, err
 }
 
+// Check fails for a value that is not an address.
+func (p Port) Check(value string) error {
+	_, _, err := p.split(value)
+	return err
+}
+
 // split reads HOST:PORT, :PORT (every address), PORT or nothing.
 func (p Port) split(value string) (host string, port uint16, err error) {
 	host, number := p.Host, strings.TrimSpace(value)
