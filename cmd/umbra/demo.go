@@ -32,6 +32,7 @@ func newDemoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		queueOutput(cmd, output.json)
 		fmt.Fprintln(cmd.ErrOrStderr(), "Starting an origin, 20 viewers and 4 keepers. Ctrl+C ends them.")
 		return demo.Run(cmd.Context(), program, umbra.Source, cmd.ErrOrStderr(), func(r demo.Ready) {
 			own := func(page string) string { return httpapi.OwnerURL(page, r.Tokens[page]) }

@@ -39,7 +39,9 @@ func run() int {
 		args = append([]string{"watch"}, args...)
 	}
 	if err := runCommand(ctx, args); err != nil {
-		fmt.Fprintln(os.Stderr, "umbra:", err)
+		last := newQueuedWriter(os.Stderr, "")
+		fmt.Fprintln(last, "umbra:", err)
+		last.drain()
 		return 1
 	}
 	return 0
@@ -54,6 +56,7 @@ func isLink(text string) bool {
 func runCommand(ctx context.Context, args []string) error {
 	root := newRootCommand()
 	root.SetArgs(args)
+	defer func() { drain(root.OutOrStdout(), root.ErrOrStderr()) }()
 	return root.ExecuteContext(ctx)
 }
 

@@ -53,11 +53,6 @@ func newOriginCommand() *cobra.Command {
 			}
 			cfg.Backup = &link
 		}
-		events, log := newQueuedWriter(cmd.OutOrStdout(), false), newQueuedWriter(cmd.ErrOrStderr(), true)
-		defer events.drain()
-		defer log.drain()
-		cmd.SetOut(events)
-		cmd.SetErr(log)
 		ctx, options, input := serve.start(cmd, *stdin, greetOperator)
 		cfg.Options, cfg.Upload, cfg.Rate = options, *upload.value, *stream.value
 		if title.value != nil {

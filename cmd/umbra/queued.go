@@ -1,73 +1,111 @@
 package main
 
 import (
+	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spf13/cobra"
 )
 
 const (
-	// queuedWrites is the length of the queue, which holds hours of an origin's log or events.
-	queuedWrites = 1 << 14
+	// queuedBytes may wait for an output, which is a day and a half of an origin's events, or those of 100,000 files.
+	queuedBytes = 64 << 20
 	// writeWait is how long a write waits for an output that has kept up so far.
 	writeWait = 100 * time.Millisecond
 	// drainWait is how long an exit waits for what is queued.
-	drainWait = 5 * time.Second
+	drainWait = 2 * time.Second
 )
 
-// queuedWriter keeps the origin running while its output blocks, as when that
-// is a file on a disk that hangs. Writes keep their order, and never fail.
-type queuedWriter struct {
-	queue chan queuedWrite
-	lossy bool // a full queue drops writes, and does not make them wait
+// queueOutput keeps a long-running command at work whatever becomes of its output. runCommand drains the queues.
+func queueOutput(cmd *cobra.Command, json bool) {
+	notice := "umbra: %d lines were left out here, because nothing read them\n"
+	cmd.Root().SetErr(newQueuedWriter(cmd.ErrOrStderr(), notice))
+	if json {
+		notice = `{"event":"dropped","events":%d}` + "\n"
+	}
+	cmd.Root().SetOut(newQueuedWriter(cmd.OutOrStdout(), notice))
+	slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+}
 
-	mu   sync.Mutex
-	last chan struct{} // closed when the newest write is done
+// drain waits for what those of the outputs that have a queue have yet to write, but not for ever.
+func drain(outputs ...io.Writer) {
+	var all sync.WaitGroup
+	for _, out := range outputs {
+		if w, ok := out.(*queuedWriter); ok {
+			all.Go(w.drain)
+		}
+	}
+	all.Wait()
+}
+
+// queuedWriter stands before an output that may block: a paused terminal, a pipe that nobody reads, or
+// a file on a disk that hangs. Writes keep their order, and never fail. Those that the queue has no room
+// for are left out, and a notice takes their place.
+type queuedWriter struct {
+	out    io.Writer
+	notice string // a format for the number of writes that were left out
+
+	mu    sync.Mutex
+	queue []queuedWrite
+	bytes int
+	idle  chan struct{} // closed when the queue is empty, and nil from then on
 }
 
 type queuedWrite struct {
-	data []byte
-	done chan struct{}
+	data    []byte
+	dropped int // writes that came after this one
 }
 
-func newQueuedWriter(out io.Writer, lossy bool) *queuedWriter {
-	w := &queuedWriter{queue: make(chan queuedWrite, queuedWrites), lossy: lossy, last: make(chan struct{})}
-	close(w.last)
-	go func() {
-		for write := range w.queue {
-			out.Write(write.data)
-			close(write.done)
-		}
-	}()
-	return w
+func newQueuedWriter(out io.Writer, notice string) *queuedWriter {
+	return &queuedWriter{out: out, notice: notice}
 }
 
 func (w *queuedWriter) Write(p []byte) (int, error) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.lossy && len(w.queue) == queuedWrites {
-		return len(p), nil
+	if len(w.queue) > 0 && w.bytes+len(p) > queuedBytes {
+		w.queue[len(w.queue)-1].dropped++
+	} else {
+		w.queue, w.bytes = append(w.queue, queuedWrite{data: slices.Clone(p)}), w.bytes+len(p)
 	}
-	before := w.last
-	w.last = make(chan struct{})
-	select {
-	case <-before:
-		defer awaitWrite(w.last, writeWait)
-	default:
+	if w.idle == nil {
+		w.idle = make(chan struct{})
+		defer closedWithin(w.idle, writeWait)
+		go w.flush()
 	}
-	w.queue <- queuedWrite{slices.Clone(p), w.last}
+	w.mu.Unlock()
 	return len(p), nil
 }
 
-// drain waits for what is queued, but not for ever.
-func (w *queuedWriter) drain() {
+func (w *queuedWriter) flush() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	awaitWrite(w.last, drainWait)
+	for len(w.queue) > 0 {
+		next := w.queue[0]
+		w.queue[0], w.queue, w.bytes = queuedWrite{}, w.queue[1:], w.bytes-len(next.data)
+		w.mu.Unlock()
+		if w.out.Write(next.data); next.dropped > 0 {
+			fmt.Fprintf(w.out, w.notice, next.dropped)
+		}
+		w.mu.Lock()
+	}
+	close(w.idle)
+	w.idle = nil
 }
 
-func awaitWrite(done <-chan struct{}, limit time.Duration) {
+func (w *queuedWriter) drain() {
+	w.mu.Lock()
+	idle := w.idle
+	w.mu.Unlock()
+	if idle != nil {
+		closedWithin(idle, drainWait)
+	}
+}
+
+func closedWithin(done <-chan struct{}, limit time.Duration) {
 	select {
 	case <-done:
 	case <-time.After(limit):

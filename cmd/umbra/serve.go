@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"os/signal"
-	"sync"
 	"syscall"
 	"text/tabwriter"
 
@@ -22,18 +21,11 @@ import (
 type outputFlags struct {
 	json bool
 	open bool
-	mu   sync.Mutex // keeps events on lines of their own
 }
 
 func (f *outputFlags) add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.json, "json", false, "print events as JSON, one a line")
 	cmd.Flags().BoolVar(&f.open, "open", false, "open the page in a browser")
-}
-
-func (f *outputFlags) printJSON(w io.Writer, event any) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	writeJSON(w, event)
 }
 
 // writeJSON prints one line. It ignores errors: a reader that has gone must not end a broadcast.
@@ -52,7 +44,7 @@ type greeting struct {
 // announce reports the ready event, to a program or to a person.
 func (f *outputFlags) announce(w io.Writer, ready any, g greeting) {
 	if f.json {
-		f.printJSON(w, ready)
+		writeJSON(w, ready)
 	} else {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		for _, row := range g.rows {
@@ -99,6 +91,7 @@ func (f *serveFlags) add(cmd *cobra.Command, data, listen, http string) {
 func (f *serveFlags) start(cmd *cobra.Command, readsStdin bool, greet func(daemon.Ready) greeting) (context.Context, daemon.Options, io.ReadCloser) {
 	// Otherwise a closed pipe on standard output or error would kill the process.
 	signal.Ignore(syscall.SIGPIPE)
+	queueOutput(cmd, f.json)
 
 	options := f.options
 	options.Version, options.Hooks = programVersion(), hooks
@@ -107,7 +100,7 @@ func (f *serveFlags) start(cmd *cobra.Command, readsStdin bool, greet func(daemo
 		if ready, ok := event.(daemon.Ready); ok {
 			f.announce(cmd.OutOrStdout(), ready, greet(ready))
 		} else if f.json {
-			f.printJSON(cmd.OutOrStdout(), event)
+			writeJSON(cmd.OutOrStdout(), event)
 		}
 	}
 	if !f.tethered {
