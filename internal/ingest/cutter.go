@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"slices"
+	"time"
 
 	"umbra/internal/stream/media"
 )
@@ -36,6 +37,7 @@ type cutter struct {
 
 	open      bool
 	facts     chunkFacts // of the open chunk
+	made      time.Time  // its first picture
 	fragments uint32
 	stretch   uint32
 	lastSound media.Ticks
@@ -46,13 +48,14 @@ type cutter struct {
 
 // picture takes the next picture, whose DTS is above lastDTS, and the sound that came before it. A
 // break is always a keyframe. It returns how many AAC frames it left out because they overlap others.
-func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBreak bool) (overlap int) {
+func (c *cutter) picture(p shot) (overlap int) {
+	f, init, isBreak := p.frame, p.init, p.isBreak
 	if isBreak {
 		c.close()
 		c.audio, c.lastSound = nil, 0
 		c.stretch++
 	}
-	for _, s := range sound {
+	for _, s := range p.sound {
 		if s.DTS > c.lastSound {
 			c.lastSound, c.audio = s.DTS, append(c.audio, s)
 		} else {
@@ -62,14 +65,16 @@ func (c *cutter) picture(f media.Frame, sound []media.Frame, init []byte, isBrea
 	if c.endsBefore(f) {
 		c.close()
 	}
-	first := !c.open
+	first, after := !c.open, (f.DTS - c.start).Duration()
 	c.add(f, first, isBreak)
 	if first {
 		if !f.IDR {
 			init = nil
 		}
 		c.open, c.facts = true, chunkFacts{}
-		c.sink.BeginChunk(f.IDR)
+		early := !isBreak && p.made.Sub(c.made) < after/2
+		c.sink.BeginChunk(Start{Keyframe: f.IDR, Made: p.made, After: after, Early: early})
+		c.made = p.made
 		c.write(media.WithCounts(media.Head(init, isBreak), c.stretch, 0))
 	}
 	f.Length = c.frameRate.interval()

@@ -3,7 +3,8 @@
 //
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
-//	session.go, h264.go, fields.go, sound.go, pace.go  one encoder's frames, moved onto the timeline
+//	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
+//	pace.go, age.go                                    how early or late they come
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	schedule.go, cutter.go                             chunks, written to the Sink
 //	meter.go, advice.go                                what the operator is told about them
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
@@ -23,14 +25,25 @@ import (
 // Sink receives each chunk as its bytes are made. Calls never overlap, every BeginChunk is followed
 // by an EndChunk, and the Sink may keep the slices.
 type Sink interface {
-	// BeginChunk starts a chunk. keyframe says that its first frame is a keyframe.
-	BeginChunk(keyframe bool)
+	BeginChunk(Start)
 	Write(p []byte)
 	EndChunk()
 	// KeepAlive comes between chunks, once a second, while a slow camera makes its next picture.
 	KeepAlive()
 	// BreakOff says that the encoder has stopped within the open chunk, which is about to be ended short.
 	BreakOff()
+}
+
+// Start describes a chunk that begins.
+type Start struct {
+	// Keyframe says that its first frame is a keyframe.
+	Keyframe bool
+	// Made is when that frame would have come, by its timestamp, had nothing held it up.
+	Made time.Time
+	// After is how much of the stream has passed since the last chunk began.
+	After time.Duration
+	// Early says that the last chunk was older than its Made said, and so this one may be too.
+	Early bool
 }
 
 // Config is what an Ingest needs. All of it is required.

@@ -35,6 +35,7 @@ type input struct {
 
 	mu      sync.Mutex  // taken before the switcher's
 	cutter  cutter      // makes chunks only to measure them, on air or not
+	clock   sourceClock // dates the pictures
 	current *session    // its encoder, if any
 	stall   *time.Timer // runs while current is set
 }
@@ -49,15 +50,15 @@ func (in *Ingest) newInput(name, key string, log *slog.Logger) *input {
 
 type noSink struct{}
 
-func (noSink) BeginChunk(bool) {}
-func (noSink) Write([]byte)    {}
-func (noSink) EndChunk()       {}
-func (noSink) KeepAlive()      {}
-func (noSink) BreakOff()       {}
+func (noSink) BeginChunk(Start) {}
+func (noSink) Write([]byte)     {}
+func (noSink) EndChunk()        {}
+func (noSink) KeepAlive()       {}
+func (noSink) BreakOff()        {}
 
 // take passes a picture on. It returns how many AAC frames overlapped others. The caller holds mu.
 func (in *input) take(s shot) (overlap int) {
-	overlap = in.cutter.picture(s.frame, s.sound, s.init, s.isBreak)
+	overlap = in.cutter.picture(s)
 	in.sending.Store(true)
 	in.switcher.picture(in, s)
 	return overlap

@@ -8,14 +8,23 @@ import (
 	"umbra/internal/stream/media"
 )
 
-// maxAhead is how far a source may run ahead of real time. A live encoder never gets there.
-const maxAhead = 2 * time.Second
+const (
+	// maxAhead is how far a source may run ahead of real time.
+	maxAhead = 2 * time.Second
+	// maxQueued is the longest backlog that an encoder is taken to bring when it connects again.
+	maxQueued = time.Minute
+)
 
 // pace holds a source that is faster than real time, such as a file, to real time. The source's
 // own flow control then holds it back. A source that has fallen behind is never held: it would
 // stay late for good.
 type pace struct {
+	// reconnects says that the protocol's timestamps count from the encoder's start. One whose first picture is not
+	// its very first may have queued the others while it connected, and is no file. It is let catch up.
+	reconnects bool
+
 	running bool
+	ahead   time.Duration
 	last    media.Ticks
 	due     time.Time // when the picture at last would come from a live source
 }
@@ -33,12 +42,14 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) {
 	p.last = dts
 	if !p.running {
 		p.start()
-		p.running = true
+		if p.running, p.ahead = true, maxAhead; p.reconnects && dts.Duration() > maxAhead {
+			p.ahead = maxQueued
+		}
 	} else if step > 0 && step <= maxSkew || exposed {
 		// The 0.2% lets an encoder's clock run fast for days without building up lag.
 		p.due = p.due.Add(step.Duration() * 998 / 1000)
 	}
-	if early := p.due.Sub(now) - maxAhead; early > 0 {
+	if early := p.due.Sub(now) - p.ahead; early > 0 {
 		wait.For(ctx, early)
 	}
 }

@@ -31,6 +31,7 @@ const (
 
 // made is a chunk as the Sink got it.
 type made struct {
+	start        Start
 	keyframe     bool
 	data         []byte
 	began, ended time.Time
@@ -63,11 +64,11 @@ func (w logWriter) Write(p []byte) (int, error) {
 	return w.log.Write(p)
 }
 
-func (r *rig) BeginChunk(keyframe bool) {
+func (r *rig) BeginChunk(st Start) {
 	if r.open != nil {
 		r.t.Error("a chunk began inside another")
 	}
-	r.open = &made{keyframe: keyframe, began: time.Now()}
+	r.open = &made{keyframe: st.Keyframe, start: st, began: time.Now()}
 }
 
 func (r *rig) Write(p []byte) { r.open.data = append(r.open.data, p...) }

@@ -93,7 +93,9 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	limited.N = math.MaxInt64
 	peer.Accept()
 
-	err = input.newSession(ctx, src, func() { conn.Close() }).readRTMP(func() (rtmp.Message, error) {
+	session := input.newSession(ctx, src, func() { conn.Close() })
+	session.pace.reconnects = true
+	err = session.readRTMP(func() (rtmp.Message, error) {
 		conn.SetDeadline(time.Now().Add(idleLimit))
 		return peer.Read()
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/base/health"
 	"umbra/internal/stream/media"
@@ -16,6 +17,7 @@ type shot struct {
 	sound   []media.Frame // what came before it
 	init    []byte
 	isBreak bool
+	made    time.Time
 }
 
 // switcher passes one input's pictures to the Sink, and changes input only at a keyframe.
@@ -77,7 +79,8 @@ func (sw *switcher) cutTo(in *input) bool {
 
 func (sw *switcher) write(s shot) {
 	s.frame.DTS += sw.shift
-	sw.cutter.picture(s.frame, media.Shifted(s.sound, sw.shift), s.init, s.isBreak)
+	s.sound = media.Shifted(s.sound, sw.shift)
+	sw.cutter.picture(s)
 }
 
 // pause closes the open chunk of an input whose next picture is late. expected says that it is a slow camera's.

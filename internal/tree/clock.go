@@ -40,7 +40,8 @@ func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
 	c := &b.clock
 	now := max(c.last, local.Add(c.offset))
 	if now.Sub(c.last) > frozenAfter {
-		b.Feed.frozeAt, b.evidence.wokeAt = c.last, now
+		b.evidence.wokeAt = now
+		b.Feed.cadence.Delayed()
 	}
 	c.last = now
 	return now

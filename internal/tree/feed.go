@@ -9,14 +9,15 @@ import (
 	"umbra/internal/tuning"
 )
 
-// backlogFor is how long after a freeze, or after a chunk of its backlog, the next chunk is taken to be one too.
+// backlogFor is how long after a freeze the source's bytes may be ones that waited.
 const backlogFor = 400 * time.Millisecond
 
 // Feed is the source at a Broadcaster. Once there are two origins, it also goes into a buffer, from which a takeover goes on.
 type Feed struct {
 	node *Broadcaster
 
-	buffer slicer.Buffer
+	buffer  slicer.Buffer
+	cadence slicer.Cadence
 	// onAir says that the open chunk goes to the slicer, if the node acts.
 	onAir bool
 	// brokenOff says that the source stopped within its last chunk. That chunk is not released before heldUntil, unless that is zero.
@@ -24,7 +25,6 @@ type Feed struct {
 	heldUntil unit.Instant
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
-	frozeAt              unit.Instant  // when this node was last frozen
 	signed               slicer.Signed // the last chunk that this node signed
 	dropped              int           // by earlier runs of this node
 }
@@ -32,6 +32,7 @@ type Feed struct {
 // shift follows a step of the clock.
 func (f *Feed) shift(step time.Duration) {
 	f.buffer.Shift(step)
+	f.cadence.Shift(step)
 	if f.wroteAt != 0 {
 		f.steadySince, f.wroteAt = f.steadySince.Add(step), f.wroteAt.Add(step)
 	}
@@ -69,28 +70,47 @@ func (f *Feed) slicer() *slicer.Slicer {
 	return f.node.origin.Slicer
 }
 
-// BeginChunk starts a chunk of the source. It, Write, SignChunk, EndChunk and AbortChunk are those of slicer.Slicer, in either role.
+// Connected says that the source's next chunk is the first of a new connection.
+func (f *Feed) Connected() { f.cadence.Connected() }
+
+// BeginChunk starts a chunk of a source that has no timestamps. Write, SignChunk, EndChunk and AbortChunk are those of slicer.Slicer, in either role.
 func (f *Feed) BeginChunk(local unit.Instant, keyframe bool) {
 	now := f.node.wake(local)
+	f.begin(now, f.cadence.Begin(now, keyframe))
+}
+
+// BeginTimed starts a chunk that its source has dated, on the machine's clock.
+func (f *Feed) BeginTimed(local unit.Instant, st slicer.Start) {
+	now := f.node.wake(local)
+	st.Made, f.cadence = now.Add(st.Made.Sub(local)), slicer.Cadence{}
+	f.begin(now, st)
+}
+
+func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	f.releaseHeld(now)
 	f.wrote(now)
 	f.onAir, f.brokenOff = true, false
 	if f.node.partner.paired() {
-		var frozeAt unit.Instant
-		if f.backlog(now) {
-			frozeAt, f.node.evidence.wokeAt = f.frozeAt, now // it is over when chunks come at their own pace again
-		}
-		take := f.buffer.Begin(now, keyframe, frozeAt)
+		take := f.buffer.Begin(now, st)
 		f.onAir = f.node.origin == nil || f.node.origin.Slicer.Wants(take)
+		f.forgetIfEnded()
 	}
 	if s := f.slicer(); s != nil {
-		s.BeginChunk(now, keyframe)
+		s.Begin(now, st)
+	}
+}
+
+// forgetIfEnded keeps what is sent while the broadcast is ended from any later takeover.
+func (f *Feed) forgetIfEnded() {
+	if f.node.ended() {
+		f.buffer.Clear()
 	}
 }
 
 // Write adds a copy of p to the open chunk.
 func (f *Feed) Write(local unit.Instant, p []byte) {
 	now := f.node.wake(local)
+	f.forgetIfEnded()
 	if len(p) == 0 || !f.brokenOff {
 		f.wrote(now)
 	}
@@ -111,6 +131,7 @@ func (f *Feed) SignChunk() *chunk.Chunk {
 // EndChunk ends the open chunk.
 func (f *Feed) EndChunk(local unit.Instant) {
 	now, p := f.node.wake(local), &f.node.partner
+	f.cadence.End(now)
 	f.buffer.End()
 	if f.brokenOff && p.present(now) && p.last.Silence < tuning.StalledAfter {
 		f.heldUntil = f.wroteAt.Add(tuning.HoldShortChunk)
@@ -139,17 +160,13 @@ func (f *Feed) AbortChunk() {
 	}
 }
 
-// Ahead is that of slicer.Slicer. It is zero while the node stands by.
-func (f *Feed) Ahead(local unit.Instant, size int) time.Duration {
+// Wait is that of slicer.Slicer. It is zero while the node stands by.
+func (f *Feed) Wait(local unit.Instant, size int) (wait time.Duration) {
 	if s := f.slicer(); s != nil {
-		return s.Ahead(f.node.wake(local), size)
+		wait = s.Wait(f.node.wake(local), size)
 	}
-	return 0
-}
-
-// SkipBacklog is that of slicer.Slicer.
-func (f *Feed) SkipBacklog(local unit.Instant, age time.Duration) {
-	if s := f.slicer(); s != nil {
-		s.SkipBacklog(f.node.wake(local), age)
+	if wait > 0 {
+		f.cadence.Delayed()
 	}
+	return wait
 }

@@ -11,8 +11,10 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
 	framing "umbra/internal/play/record"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
 )
 
@@ -36,7 +38,7 @@ type source struct {
 	// Guarded by the peer's lock.
 	onAir   *feed
 	inChunk bool
-	backlog backlog
+	late    int          // the slicer's count, when it was last looked at
 	heard   unit.Instant // when onAir last wrote
 }
 
@@ -49,7 +51,15 @@ type feed struct {
 
 func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disconnect: disconnect} }
 
-func (f *feed) BeginChunk(keyframe bool) {
+// BeginChunk starts a chunk of an encoder.
+func (f *feed) BeginChunk(st ingest.Start) {
+	f.begin(func(node *tree.Broadcaster, now unit.Instant) {
+		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), After: st.After, Unsure: st.Early})
+	})
+}
+
+// begin puts f on air, if it may be, and then calls start.
+func (f *feed) begin(start func(*tree.Broadcaster, unit.Instant)) {
 	var contested bool
 	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 		if f.replaced {
@@ -65,12 +75,13 @@ func (f *feed) BeginChunk(keyframe bool) {
 				old.disconnect()
 			}
 		}
-		f.abort(node)
+		if f.abort(node); f.onAir != f {
+			node.Feed.Connected()
+		}
 		f.onAir, f.inChunk, f.heard = f, true, now
 		f.posted.Store(f.disconnect != nil)
 		f.drops.beginChunk(time.Now())
-		f.backlog.beginChunk(time.Now(), node.Feed.Ahead(now, 0))
-		node.Feed.BeginChunk(now, keyframe)
+		start(node, now)
 	})
 	if contested {
 		f.health.RaiseFor(twoSources, 30*time.Second)
@@ -99,6 +110,7 @@ func (f *feed) BreakOff() {
 func (f *feed) write(p []byte, last bool) {
 	f.awaitBudget(len(p))
 	var whole *chunk.Chunk
+	var late bool
 	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
 		if len(p) > 0 {
 			f.drops.write(len(p))
@@ -115,22 +127,12 @@ func (f *feed) write(p []byte, last bool) {
 		f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
 			f.inChunk = false
 			node.Feed.EndChunk(now)
+			late = f.noticeLate(node)
 		})
 	}
-}
-
-// awaitBudget holds back a source that is catching up, until size more bytes fit the stream's budget.
-func (f *feed) awaitBudget(size int) {
-	var wait, tooOld time.Duration
-	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
-		if wait, tooOld = f.backlog.admit(node.Feed.Ahead(now, size)); tooOld > 0 {
-			node.Feed.SkipBacklog(now, tooOld)
-		}
-	})
-	if tooOld > 0 {
+	if late {
 		f.health.RaiseFor(backlogSkipped, 2*quietFor)
 	}
-	time.Sleep(wait)
 }
 
 func (f *feed) whileOnAir(act func(*tree.Broadcaster, unit.Instant)) {
@@ -203,7 +205,7 @@ func (f *feed) copy(in *framing.Reader) error {
 		case f.ended():
 			return errEnded
 		}
-		f.BeginChunk(true) // opaque bytes: a reader may start at any chunk
+		f.begin(func(node *tree.Broadcaster, now unit.Instant) { node.Feed.BeginChunk(now, true) })
 		for left := line.Size; ; {
 			n, err := in.Read(buffer)
 			left -= n

@@ -20,8 +20,12 @@ var ErrForged = errors.New("not signed by the origin")
 // Flags tell a player what kind of chunk it has.
 type Flags uint8
 
-// Keyframe marks a chunk at which a player can start.
-const Keyframe Flags = 1
+const (
+	// Keyframe marks a chunk at which a player can start.
+	Keyframe Flags = 1 << iota
+	// Unseen marks a chunk that no viewer was given.
+	Unseen
+)
 
 // Header is what a chunk's signature covers, along with the broadcast's key.
 type Header struct {

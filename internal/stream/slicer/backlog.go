@@ -1,26 +1,47 @@
 package slicer
 
 import (
-	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
 )
 
-// Ahead returns how far the source will be ahead of its budget once it has written size more bytes.
-// Write drops the open chunk if that is over BudgetBurst.
-func (s *Slicer) Ahead(now unit.Instant, size int) time.Duration {
-	return s.budget.Backlog(now) + s.budgetRate().Time(size)
+const (
+	// oldestBacklog is the age up to which a chunk can still reach viewers within 8 s of when it was made.
+	oldestBacklog = 6500 * time.Millisecond
+	// After the origin has been frozen for stalledAfter, what its source made meanwhile is not shown.
+	stalledAfter = 2 * time.Second
+	// A shorter freeze, of over delayedAfter, only makes the source seem slower than it is.
+	delayedAfter = 3 * tickAfter
+	// settleFor is how long after a freeze the source's chunks still count as made during it.
+	settleFor = 400 * time.Millisecond
+)
+
+// backlog decides which chunks of a late source are passed over, so that viewers get back to live. That helps only while
+// the source catches up. The chunks of one that stays late are shown with their true dates, and viewers say that they are behind.
+type backlog struct {
+	liveFrom unit.Instant // what was made before this, was made while the origin was frozen
+	woke     bool         // it has been frozen since the last chunk began
+	skipping bool         // the last chunk was passed over for its age
 }
 
-// SkipBacklog says that what the source sends now is so old that it is no longer live. It goes only to the
-// archive, starting with the open chunk, until chunks come at their own pace again.
-func (s *Slicer) SkipBacklog(now unit.Instant, age time.Duration) {
-	s.allow(now.Add(-age), age)
-	if c := s.open; c != nil {
-		s.unshown.begin(c.header)
-		s.unshown.write(slices.Concat(append(c.parts, c.pending)...))
+// skips takes the start of each chunk, and the time since the last one's.
+func (b *backlog) skips(now unit.Instant, st Start, interval time.Duration) bool {
+	gaining, limit := interval < st.After/4*3, oldestBacklog
+	if b.skipping {
+		limit = BudgetBurst // the budget lets the rest out at once
 	}
-	s.skip()
-	s.settleAt = now.Add(settleFor)
+	frozen := st.Made < b.liveFrom && (gaining || b.woke)
+	b.skipping, b.woke = !frozen && gaining && now.Sub(st.Made) > limit, false
+	return frozen || b.skipping
+}
+
+// noticeStall handles a freeze of the origin.
+func (s *Slicer) noticeStall(now unit.Instant) {
+	frozen := now.Sub(s.seenAt)
+	s.seenAt, s.backlog.woke = now, s.backlog.woke || frozen > delayedAfter
+	if frozen > stalledAfter {
+		s.backlog.liveFrom = now.Add(settleFor)
+		s.hide()
+	}
 }

@@ -19,10 +19,9 @@ const (
 
 // Take is one chunk as the source gave it, before it has a number.
 type Take struct {
-	Began    unit.Instant
-	Keyframe bool
-	Bytes    []byte
-	Whole    bool
+	Start
+	Bytes []byte
+	Whole bool
 	// Place is where the other origin counts it in the source, or zero if that is not known.
 	Place uint32
 
@@ -50,25 +49,18 @@ type Buffer struct {
 }
 
 // Begin starts a chunk, and gives up one that is still open. It returns the new one.
-// Unless frozeAt is zero, the chunk is of a backlog that began then, and is dated by when it must have been made.
-func (b *Buffer) Begin(now unit.Instant, keyframe bool, frozeAt unit.Instant) *Take {
+func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	b.Abort()
-	t := &Take{Began: now, Keyframe: keyframe}
+	t := &Take{Start: st}
 	if n := len(b.takes); n > 0 {
 		last := b.takes[n-1]
 		if t.Bytes = make([]byte, 0, len(last.Bytes)*5/4); last.Whole && last.Place != 0 {
 			t.Place = last.Place + 1
 		}
-		if frozeAt != 0 {
-			frozeAt = max(frozeAt, last.Began.Add(chunkTime))
-		}
-	}
-	if frozeAt != 0 {
-		t.Began = min(now, frozeAt)
 	}
 	size := 0
 	for i, old := range slices.Backward(b.takes) {
-		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i >= maxTakes || now.Sub(old.Began) > bufferFor {
+		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i >= maxTakes || now.Sub(old.Made) > bufferFor {
 			b.takes = slices.Delete(b.takes, 0, i+1)
 			break
 		}
@@ -104,10 +96,13 @@ func (b *Buffer) Abort() {
 	}
 }
 
+// Clear forgets the source's chunks, which must never be signed.
+func (b *Buffer) Clear() { b.takes, b.open = nil, false }
+
 // Interrupted says that the source has been silent, so that its next chunk need not follow its last.
 func (b *Buffer) Interrupted() {
 	if n := len(b.takes); n > 0 && !b.open && b.takes[n-1].Whole {
-		b.takes = append(b.takes, &Take{Began: b.takes[n-1].Began})
+		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start})
 	}
 }
 
@@ -139,7 +134,7 @@ func (b *Buffer) match() {
 			if !t.Whole || t.print != s.Print {
 				continue
 			}
-			if found < 0 || t.Began.Sub(s.Time).Abs() < b.takes[found].Began.Sub(s.Time).Abs() {
+			if found < 0 || t.Made.Sub(s.Time).Abs() < b.takes[found].Made.Sub(s.Time).Abs() {
 				found = i
 			}
 		}
@@ -191,6 +186,6 @@ func (b *Buffer) Takes() (takes []*Take) {
 // Shift moves all times, after the clock has been set.
 func (b *Buffer) Shift(by time.Duration) {
 	for _, t := range b.takes {
-		t.Began = t.Began.Add(by)
+		t.Made = t.Made.Add(by)
 	}
 }

@@ -8,7 +8,7 @@ import (
 func TestABufferTakesTheBacklogOfAFreezeLongerThanItHolds(t *testing.T) {
 	buffer, frozeAt := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
 	for _, letter := range []byte("abc") {
-		buffer.Begin(frozeAt.Add(2*bufferFor), true, frozeAt)
+		buffer.Begin(frozeAt.Add(2*bufferFor), Start{Keyframe: true, Made: frozeAt})
 		buffer.Write([]byte{letter})
 		buffer.End()
 	}

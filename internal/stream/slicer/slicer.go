@@ -21,20 +21,6 @@ const (
 	idleAfter = 2500 * time.Millisecond
 	// maxOpen is how long a chunk may take; it could not be played in time after that.
 	maxOpen = 6 * time.Second
-
-	// The source may send BudgetFactor times the declared rate, and get BudgetBurst ahead of that.
-	BudgetFactor = 1.1
-	BudgetBurst  = 2500 * time.Millisecond
-	// For this long after going over that budget, a source is expected to do so again.
-	overBudgetFor = 10 * time.Second
-
-	// After the origin has been frozen for stalledAfter, what its source sends is a
-	// backlog, not live. It is not shown until chunks begin at least settleFor apart.
-	stalledAfter = 2 * time.Second
-	settleFor    = 400 * time.Millisecond
-	// After a shorter freeze the backlog is kept, and dated by when it must have been made.
-	delayedAfter = 3 * tickAfter
-	chunkTime    = time.Second
 )
 
 // Config configures a Slicer. See tree.OriginConfig for the fields that it shares.
@@ -57,93 +43,115 @@ type Config struct {
 	// OnSlice and OnChunk take what is signed.
 	OnSlice func(*chunk.Slice)
 	OnChunk func(*chunk.Chunk)
-	// OnUnshown takes a whole chunk that was too late or too early to go out.
+	// OnUnshown takes a whole chunk that was too late or too early to go out, for the archive.
 	OnUnshown func(*chunk.Chunk)
 }
 
 // Slicer turns source bytes into signed slices.
 type Slicer struct {
-	// Dropped counts chunks over the budget, and Jumps the times that Shown moved the numbers on.
-	Dropped, Jumps int
+	// Dropped counts chunks over the budget, Late those that were hidden because the
+	// source was late, and Jumps the times that Shown moved the numbers on.
+	Dropped, Late, Jumps int
 
-	cfg      Config
-	numbers  numbers
-	budget   unit.Bucket
-	lastSize int // of the source's previous chunk, sent or not
-	size     int // of its present one so far
-	idle     bool
+	cfg     Config
+	numbers numbers
+	own     sourceBudget
+	sent    unit.Bucket
+	backlog backlog
+	idle    bool
 
-	overBudgetUntil unit.Instant
+	start    Start // of the source's newest chunk
+	lastSize int   // of its previous chunk, sent or not
+	size     int   // of its newest one so far
 
-	settleAt                  unit.Instant
 	signedAt, wroteAt, seenAt unit.Instant
-	beganAt                   unit.Instant // of the source's newest chunk
-	delayedFrom, delayedUntil unit.Instant // a chunk that begins before delayedUntil may be as old as delayedFrom
+	beganAt                   unit.Instant // when the newest chunk began to arrive
+	reopenedAt                unit.Instant
 
-	open    *openChunk // nil between chunks, and while one is being dropped
-	unshown unshown
-	notes   sentNotes
+	open       *openChunk   // nil between chunks, and while one is being dropped
+	unnumbered []*openChunk // whole, but the run has yet to start
+	notes      sentNotes
 }
 
 type openChunk struct {
-	header       chunk.Header
+	header       chunk.Header // Seq is zero until the run has started
+	hidden       bool
 	slices       int
 	parts        [][]byte
 	pending      []byte
 	pendingSince unit.Instant
-	whole        *chunk.Chunk // set by SignChunk
+	whole        *chunk.Chunk // set by sign
+}
+
+func (c *openChunk) sign(signer chunk.Signer) *chunk.Chunk {
+	if c.whole == nil {
+		c.whole = signer.Chunk(c.header, append(slices.Clip(c.parts), slices.Clone(c.pending)))
+	}
+	return c.whole
 }
 
 // New returns a Slicer whose numbers are past all that cfg knows to be used.
 func New(now unit.Instant, cfg Config) *Slicer {
-	s := &Slicer{cfg: cfg, numbers: newNumbers(now, &cfg), idle: true, seenAt: now}
-	s.allow(now, listenFor)
-	return s
+	return &Slicer{cfg: cfg, numbers: newNumbers(now, &cfg), idle: true, seenAt: now}
 }
 
 // Shown takes a verified header that a peer holds. If another run has reached this
 // run's numbers, the Slicer moves past them, which viewers see as a gap.
 func (s *Slicer) Shown(now unit.Instant, h chunk.SliceHeader) {
 	if own := h.Run == s.cfg.Run && s.numbers.owns(h.Seq); !own && s.numbers.shown(now, usedNumber{h.Seq, h.Time}) {
-		// The source is not idle just because the jump costs it the chunk that it was in.
-		s.idle, s.open, s.unshown.open = s.idle && s.open == nil, nil, nil
+		if c := s.open; c != nil {
+			// The source is not idle just because the jump costs viewers the chunk that it was in.
+			s.hide()
+			s.number(c)
+			s.idle = false
+		}
 		s.Jumps++
 	}
 }
 
-// BeginChunk starts a chunk, and aborts one that is still open.
+// BeginChunk is Begin for a source that is never late.
 func (s *Slicer) BeginChunk(now unit.Instant, keyframe bool) {
+	s.Begin(now, Start{Keyframe: keyframe, Made: now, After: now.Sub(s.beganAt)})
+}
+
+// Begin starts a chunk, and aborts one that is still open. Every chunk uses up a number, so viewers know of each that they miss.
+func (s *Slicer) Begin(now unit.Instant, st Start) {
 	s.noticeStall(now)
 	s.AbortChunk()
-	s.lastSize, s.size, s.wroteAt = s.size, 0, now
-	if now < s.delayedUntil {
-		s.beganAt = min(now, max(s.delayedFrom, s.beganAt.Add(chunkTime)))
-	} else {
-		s.beganAt = now
-	}
-	started := s.started(now)
-	switch header := s.header(s.beganAt, keyframe); {
-	case s.cfg.Ended:
+	skipped, started := s.backlog.skips(now, st, now.Sub(s.beganAt)), s.started(now)
+	s.noteStart(now, st)
+	switch {
+	case s.cfg.Ended || st.Made < s.reopenedAt:
+		if started {
+			s.numbers.next()
+		}
 	case !started:
 		s.idle = false // otherwise slices would say "idle" until the first live chunk ends
-		s.unshown.begin(header)
-	case now < s.settleAt:
-		s.settleAt, header.Time = now.Add(settleFor), min(now, s.unshown.madeAt)
-		s.unshown.begin(header)
-		s.numbers.next()
-	case now < s.overBudgetUntil && s.budget.Backlog(now) > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
+		s.open = &openChunk{header: s.header(st), hidden: true}
+		s.open.header.Flags |= chunk.Unseen
+	case now < s.own.overUntil && s.own.debt > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
 		// A chunk of the last one's size would not fit. Dropping it now leaves budget for a later one to go out whole.
 		s.drop(now)
 		s.numbers.next()
 	default:
-		s.open = &openChunk{header: header}
+		if s.open = (&openChunk{header: s.header(st)}); skipped {
+			s.hide()
+		}
+		if s.backlog.skipping {
+			s.Late++
+		}
 	}
 }
 
+func (s *Slicer) noteStart(now unit.Instant, st Start) {
+	s.start, s.lastSize, s.size, s.beganAt, s.wroteAt = st, s.size, 0, now, now
+	s.own.debt = max(0, s.own.debt-st.After)
+}
+
 // header returns that of the chunk with the next number.
-func (s *Slicer) header(began unit.Instant, keyframe bool) chunk.Header {
-	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: began}
-	if keyframe {
+func (s *Slicer) header(st Start) chunk.Header {
+	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made}
+	if st.Keyframe {
 		h.Flags = chunk.Keyframe
 	}
 	return h
@@ -159,15 +167,22 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 	s.wroteAt = now
 	c := s.open
 	if c == nil {
-		s.unshown.write(b)
 		return
 	}
-	if s.size > chunk.MaxSize || s.budget.Backlog(now)+s.budgetRate().Time(len(b)) > BudgetBurst {
+	if s.size > chunk.MaxSize || s.tooLarge(now, len(b)) {
 		s.drop(now)
 		s.AbortChunk()
 		return
 	}
-	s.budget.Charge(now, s.budgetRate(), len(b))
+	if s.charge(now, len(b)); !c.hidden && s.excess(now, len(b)) > 0 {
+		s.hide()
+		s.Late++
+	}
+	if c.hidden {
+		c.pending, c.whole = append(c.pending, b...), nil
+		return
+	}
+	s.sent.Charge(now, s.budgetRate(), len(b))
 	if c.whole = nil; s.size == len(b) && s.cfg.Label != nil {
 		b = s.cfg.Label(b, &c.header)
 	}
@@ -183,30 +198,22 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 	}
 }
 
-func (s *Slicer) drop(now unit.Instant) {
-	s.Dropped++
-	s.idle, s.overBudgetUntil = false, now.Add(overBudgetFor)
-}
-
-// SignChunk returns the open chunk as EndChunk will release it, or nil if there is
-// none. No viewer can play it yet, so the caller has time to save it first.
+// SignChunk returns the open chunk as EndChunk will release it, or nil if there is none, or it has no
+// number yet. No viewer can play it yet, so the caller has time to save it first.
 func (s *Slicer) SignChunk() *chunk.Chunk {
-	c := s.open
-	if c == nil {
+	if s.open == nil || s.open.header.Seq == 0 {
 		return nil
 	}
-	if c.whole == nil {
-		c.whole = s.cfg.Signer.Chunk(c.header, append(slices.Clip(c.parts), slices.Clone(c.pending)))
-	}
-	return c.whole
+	return s.open.sign(s.cfg.Signer)
 }
 
 // EndChunk signs the open chunk and releases its last slice.
 func (s *Slicer) EndChunk(now unit.Instant) {
-	s.noticeStall(now)
-	c := s.open
-	if c == nil {
-		s.endUnshown()
+	switch s.noticeStall(now); {
+	case s.open == nil:
+		return
+	case s.open.hidden:
+		s.endHidden()
 		return
 	}
 	s.idle = false
@@ -222,16 +229,8 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 
 // AbortChunk gives up the open chunk. Its number is not used again.
 func (s *Slicer) AbortChunk() {
-	s.unshown.open = nil
-	s.skip()
-}
-
-// skip gives up the open chunk for viewers, but leaves any copy that is being gathered for the archive.
-func (s *Slicer) skip() {
-	if s.open != nil {
-		s.open = nil
-		s.numbers.next()
-	}
+	s.hide()
+	s.open = nil
 }
 
 // End ends the broadcast: from now on every slice is a tick that says so.
@@ -240,8 +239,15 @@ func (s *Slicer) End() {
 	s.cfg.Ended = true
 }
 
-// Reopen takes End back.
-func (s *Slicer) Reopen() { s.cfg.Ended = false }
+// Reopen takes End back. What the source made before this is not kept, however late it comes.
+func (s *Slicer) Reopen() {
+	if !s.cfg.Ended {
+		return
+	}
+	if s.cfg.Ended, s.reopenedAt = false, s.seenAt; s.Epoch() != 0 {
+		s.numbers.next() // there is a gap, even if the source sent nothing meanwhile
+	}
+}
 
 // SetRate declares another rate, from the next slice on.
 func (s *Slicer) SetRate(rate unit.Rate) { s.cfg.Rate = rate }
@@ -256,8 +262,9 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 		return s.numbers.startAt
 	}
 	s.idle = s.idle || now.Sub(s.wroteAt) > idleAfter
-	if c := s.open; c != nil && (now.Sub(c.header.Time) > maxOpen || c.slices >= math.MaxUint16/2) {
-		s.AbortChunk()
+	if c := s.shown(); c != nil && (now.Sub(s.beganAt) > maxOpen || c.slices >= math.MaxUint16/2) {
+		s.hide()
+		s.Late++
 	}
 	if now >= s.due() {
 		s.sign(now, nil)
@@ -266,7 +273,7 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 }
 
 func (s *Slicer) due() unit.Instant {
-	c := s.open
+	c := s.shown()
 	switch {
 	case c == nil || len(c.pending) == 0:
 		return s.signedAt.Add(tickAfter)
@@ -286,7 +293,7 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 		h.Marks |= chunk.Ended
 	}
 	var slice *chunk.Slice
-	if c := s.open; c != nil {
+	if c := s.shown(); c != nil {
 		h.Index = uint16(c.slices)
 		slice = s.cfg.Signer.Slice(h, c.pending, ends)
 		c.parts, c.pending = append(c.parts, slice.Payload()), c.pending[:0]
@@ -302,21 +309,3 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 	s.signedAt = now
 	s.cfg.OnSlice(slice)
 }
-
-// noticeStall handles a freeze of the origin. One that comes before the last one's backlog has been read prolongs that.
-func (s *Slicer) noticeStall(now unit.Instant) {
-	switch frozen := now.Sub(s.seenAt); {
-	case frozen > stalledAfter:
-		s.SkipBacklog(now, frozen)
-	case frozen <= delayedAfter:
-	case s.seenAt < s.settleAt:
-		s.settleAt = now.Add(settleFor)
-	case s.seenAt < s.delayedUntil:
-		s.delayedUntil = now.Add(settleFor)
-	default:
-		s.delayedFrom, s.delayedUntil = s.seenAt, now.Add(settleFor)
-	}
-	s.seenAt = now
-}
-
-func (s *Slicer) budgetRate() unit.Rate { return s.cfg.Rate.Times(BudgetFactor) }

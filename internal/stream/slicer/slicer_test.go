@@ -27,6 +27,7 @@ var signer = chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedS
 type rig struct {
 	*Slicer
 	now      unit.Instant
+	cadence  Cadence
 	disk     usedNumber
 	diskFull bool
 	unsafe   int // slices signed beyond what the disk had
@@ -53,6 +54,28 @@ func start(now unit.Instant, run uint64, disk usedNumber) *rig {
 		OnChunk:   func(c *chunk.Chunk) { r.chunks = append(r.chunks, c) },
 	})
 	return r
+}
+
+// BeginChunk, Advance and EndChunk date the chunks as the origin does those of a source without timestamps.
+func (r *rig) BeginChunk(now unit.Instant, keyframe bool) {
+	r.noticeFreeze(now)
+	r.Begin(now, r.cadence.Begin(now, keyframe))
+}
+
+func (r *rig) Advance(now unit.Instant) unit.Instant {
+	r.noticeFreeze(now)
+	return r.Slicer.Advance(now)
+}
+
+func (r *rig) EndChunk(now unit.Instant) {
+	r.cadence.End(now)
+	r.Slicer.EndChunk(now)
+}
+
+func (r *rig) noticeFreeze(now unit.Instant) {
+	if now.Sub(r.seenAt) > delayedAfter {
+		r.cadence.Delayed()
+	}
 }
 
 func (r *rig) wait(d time.Duration) {

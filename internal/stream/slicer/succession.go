@@ -36,7 +36,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		takes = slices.DeleteFunc(takes, func(t *Take) bool { return t.Place == 0 })
 	}
 	next := slices.IndexFunc(takes, func(t *Take) bool {
-		return s.counted && t.Place >= place || !s.counted && t.Began.Sub(began) > chunkTime/2
+		return s.counted && t.Place >= place || !s.counted && t.Made.Sub(began) > chunkTime/2
 	})
 	if next < 0 {
 		next = len(takes)
@@ -45,7 +45,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	if lost && s.counted {
 		from = max(0, next-unarchivedChunks)
 	}
-	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Began) > maxResumed {
+	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > maxResumed {
 		next++
 	}
 	if lacked == 0 {
@@ -67,18 +67,14 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 // Resume signs what the succession found in the buffer. The source's open chunk, if it is among that, stays open.
 func (s *Slicer) Resume(now unit.Instant) {
 	plan := s.cfg.Succeeds
-	for _, t := range plan.unshown {
-		s.allow(t.Began, maxOpen)
-		s.unshown.open = &chunk.Chunk{Header: s.header(t.Began, t.Keyframe), Parts: [][]byte{slices.Clip(t.Bytes)}}
-		if t.Whole {
-			s.endUnshown()
+	for i, t := range slices.Concat(plan.unshown, plan.shown) {
+		s.noteStart(now, t.Start)
+		s.own, s.sent = sourceBudget{}, unit.Bucket{} // these bytes came over seconds
+		if s.open = (&openChunk{header: s.header(t.Start)}); i < len(plan.unshown) {
+			s.hide()
+		} else {
+			s.idle = false
 		}
-		s.numbers.next()
-	}
-	for _, t := range plan.shown {
-		s.idle, s.wroteAt, s.beganAt, s.lastSize, s.size = false, now, t.Began, s.size, 0
-		s.open = &openChunk{header: s.header(t.Began, t.Keyframe)}
-		s.budget = unit.Bucket{} // these bytes came over seconds
 		if s.Write(now, t.Bytes); t.Whole {
 			s.EndChunk(now)
 		}

@@ -30,7 +30,7 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 			buffer.Compare(Signed{last, uint64(letter)})
 		}
 		for _, letter := range []byte(c.buffered) {
-			buffer.Begin(now, true, 0)
+			buffer.Begin(now, Start{Keyframe: true, Made: now})
 			buffer.Write([]byte{letter})
 			buffer.End()
 			now = now.Add(time.Second)
@@ -54,7 +54,7 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 		})
 		s.Resume(now)
 		for _, letter := range []byte(c.next) {
-			if s.Wants(buffer.Begin(now, true, 0)) {
+			if s.Wants(buffer.Begin(now, Start{Keyframe: true, Made: now})) {
 				s.BeginChunk(now, true)
 				s.Write(now, []byte{letter})
 				s.EndChunk(now)
@@ -71,13 +71,13 @@ func TestATakeoverGoesOnAtTheNextChunk(t *testing.T) {
 func TestATakeoverArchivesNoChunkThatIsStillOpen(t *testing.T) {
 	buffer, now := Buffer{Fingerprint: func(b []byte) uint64 { return uint64(b[0]) }}, began.Add(time.Hour)
 	buffer.Compare(Signed{chunk.Moment{Seq: chunk.Number(7, 101), Time: now}, 'a'})
-	buffer.Begin(now, true, 0)
+	buffer.Begin(now, Start{Keyframe: true, Made: now})
 	buffer.Write([]byte("a, whole"))
 	buffer.End()
 	now = now.Add(time.Second)
 	// The first origin signs the next chunk and dies, while this one has only the start of it.
 	buffer.Compare(Signed{chunk.Moment{Seq: chunk.Number(7, 102), Time: now}, 'b'})
-	buffer.Begin(now, true, 0)
+	buffer.Begin(now, Start{Keyframe: true, Made: now})
 	buffer.Write([]byte("b, w"))
 
 	var got []string

@@ -1,62 +1,45 @@
 package slicer
 
 import (
-	"time"
-
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 )
 
-const (
-	// At most maxUnshown of stream is kept from one freeze. A chunk counts as at least leastCharge bytes.
-	maxUnshown  = time.Minute
-	leastCharge = 8 << 10
-)
+// A chunk that cannot go out live is hidden: an old backlog, one that takes too long, and what comes while a
+// restarted origin listens. Viewers get a gap in its place, and the archive gets it under the number of that gap.
 
-// unshown gathers the chunks that cannot go out live: the backlog after a
-// freeze, and what comes while a restarted origin listens. Viewers get a gap in
-// their place, and the archive gets them under the numbers of that gap.
-type unshown struct {
-	room    int            // bytes that may still be gathered
-	open    *chunk.Chunk   // nil between chunks; its Seq is zero until the run has started
-	waiting []*chunk.Chunk // whole, but with no number yet
-	madeAt  unit.Instant   // the estimated start of the next chunk
-}
-
-// allow lets unshown gather the given length of stream, which began at from.
-func (s *Slicer) allow(from unit.Instant, length time.Duration) {
-	u := &s.unshown
-	u.room, u.madeAt = max(u.room, s.budgetRate().Bytes(min(length, maxUnshown)+BudgetBurst)), max(u.madeAt, from)
-}
-
-// begin opens a chunk that has its number already, or zero.
-func (u *unshown) begin(h chunk.Header) {
-	if u.room -= leastCharge; u.room >= 0 {
-		u.open, u.madeAt = &chunk.Chunk{Header: h, Parts: [][]byte{nil}}, h.Time.Add(chunkTime)
+// shown returns the open chunk if viewers are getting it.
+func (s *Slicer) shown() *openChunk {
+	if s.open == nil || s.open.hidden {
+		return nil
 	}
+	return s.open
 }
 
-func (u *unshown) write(b []byte) {
-	c := u.open
+// hide keeps the open chunk for the archive alone.
+func (s *Slicer) hide() {
+	c := s.shown()
 	if c == nil {
 		return
 	}
-	if u.room -= len(b); u.room < 0 || len(c.Parts[0])+len(b) > chunk.MaxSize {
-		u.open = nil
-		return
-	}
-	c.Parts[0] = append(c.Parts[0], b...)
+	c.hidden, c.parts, c.pending, c.whole = true, append(c.parts, c.pending), nil, nil
+	c.header.Flags |= chunk.Unseen
+	s.numbers.next()
 }
 
-func (s *Slicer) endUnshown() {
-	c := s.unshown.open
-	switch s.unshown.open = nil; {
-	case c == nil:
-	case c.Seq == 0:
-		s.unshown.waiting = append(s.unshown.waiting, c)
-	default:
-		s.cfg.OnUnshown(s.cfg.Signer.Chunk(c.Header, c.Parts))
+func (s *Slicer) endHidden() {
+	if c := s.open; c.header.Seq == 0 {
+		s.unnumbered = append(s.unnumbered, c)
+	} else {
+		s.cfg.OnUnshown(s.SignChunk())
 	}
+	s.open = nil
+}
+
+// number gives a hidden chunk the next number.
+func (s *Slicer) number(c *openChunk) {
+	c.header.Seq, c.whole = s.numbers.seq, nil
+	s.numbers.next()
 }
 
 // started reports whether the run has its numbers. It gives the first ones to the chunks that came before that.
@@ -64,17 +47,12 @@ func (s *Slicer) started(now unit.Instant) bool {
 	if !s.numbers.started(now) {
 		return false
 	}
-	number := func(c *chunk.Chunk) {
-		c.Seq = s.numbers.seq
-		s.numbers.next()
+	for _, c := range s.unnumbered {
+		s.number(c)
+		s.cfg.OnUnshown(c.sign(s.cfg.Signer))
 	}
-	u := &s.unshown
-	for _, c := range u.waiting {
-		number(c)
-		s.cfg.OnUnshown(s.cfg.Signer.Chunk(c.Header, c.Parts))
-	}
-	if u.waiting = nil; u.open != nil && u.open.Seq == 0 {
-		number(u.open)
+	if s.unnumbered = nil; s.open != nil && s.open.header.Seq == 0 {
+		s.number(s.open)
 	}
 	return true
 }

@@ -54,7 +54,7 @@ func TestAFloodAfterAFreezeIsNotKept(t *testing.T) {
 		for range 2000 {
 			r.feed(size, 0)
 		}
-		if kept := len(r.unshown) * max(size, leastCharge); kept == 0 || kept > 70*usual {
+		if kept := len(r.unshown) * max(size, 8<<10); kept == 0 || kept > 70*usual {
 			t.Errorf("%d chunks of %d bytes were kept", len(r.unshown), size)
 		}
 	}

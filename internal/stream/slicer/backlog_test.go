@@ -1,0 +1,143 @@
+package slicer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+// A trouble is a time in which the source's line is slower than usual. Speeds are multiples of the stream's rate.
+type trouble struct {
+	from, length time.Duration
+	speed, usual float64
+}
+
+// arrival returns when a tenth of a second of the stream is through the line, if it sets out at the given time.
+func (l trouble) arrival(at unit.Instant) unit.Instant {
+	for left := 0.1; left > 0; at = at.Add(time.Millisecond) {
+		speed := l.usual
+		if since := at.Sub(began) - l.from; since >= 0 && since < l.length {
+			speed = l.speed
+		}
+		left -= speed / 1000
+	}
+	return at
+}
+
+// send gives the rig so many seconds of a source that queues what its line cannot take, and waits when it is told to.
+func (r *rig) send(seconds int, line trouble, timed bool) {
+	for tenth := range 10 * seconds {
+		made := began.Add(time.Duration(tenth) * time.Second / 10)
+		r.wait(line.arrival(max(r.now, made)).Sub(r.now))
+		if tenth%10 == 0 && timed {
+			r.Begin(r.now, Start{Keyframe: true, Made: made, After: time.Second})
+		} else if tenth%10 == 0 {
+			r.BeginChunk(r.now, true)
+		}
+		if wait := r.Wait(r.now, usual/10); wait > 0 {
+			r.cadence.Delayed()
+			r.wait(wait)
+		}
+		if r.Write(r.now, make([]byte, usual/10)); tenth%10 == 9 {
+			r.EndChunk(r.now)
+		}
+	}
+}
+
+func TestEverySecondOfALateSourceIsShownOrArchivedWithItsTrueDate(t *testing.T) {
+	const s, seconds = time.Second, 150
+	for name, c := range map[string]struct {
+		line     trouble
+		allShown bool
+	}{
+		"a short outage":                {trouble{5300 * time.Millisecond, 5 * s, 0, 100}, true},
+		"a short one on a narrow line":  {trouble{5 * s, 5 * s, 0, 2}, true},
+		"a long one on a narrow line":   {trouble{5 * s, 9 * s, 0, 2}, false},
+		"a longer one on a wider line":  {trouble{5500 * time.Millisecond, 50 * s, 0, 4}, false},
+		"a line that sags a little":     {trouble{5 * s, 14 * s, 0.7, 100}, true},
+		"a line that nearly stops":      {trouble{5 * s, 10 * s, 0.07, 100}, false},
+		"a line with very little spare": {trouble{5 * s, 9 * s, 0, 1.2}, true},
+	} {
+		for _, timed := range []bool{true, false} {
+			r := start(began, 1, usedNumber{})
+			r.send(seconds, c.line, timed)
+			all := slices.Concat(r.chunks, r.unshown)
+			if len(all) != seconds || r.Dropped > 0 || c.allShown != (len(r.unshown) == 0) || c.allShown != (r.Late == 0) {
+				t.Errorf("%s, timed %v: %d shown, %d only archived, %d dropped", name, timed, len(r.chunks), len(r.unshown), r.Dropped)
+			}
+			for _, got := range all {
+				if late := got.Time.Sub(began) - time.Duration(got.Seq-1)*s; late.Abs() > 200*time.Millisecond {
+					t.Errorf("%s, timed %v: chunk %d is dated %v too late", name, timed, got.Seq, late)
+					break
+				}
+			}
+			if age := r.now.Sub(r.chunks[len(r.chunks)-1].Time); age > 1200*time.Millisecond {
+				t.Errorf("%s, timed %v: the stream is still %v late", name, timed, age)
+			}
+		}
+	}
+}
+
+func TestASourceThatOnlyPausedLosesNothingAndIsSoonOnTime(t *testing.T) {
+	for _, over := range []time.Duration{0, time.Second} {
+		for _, reconnects := range []bool{false, true} {
+			r := start(began, 1, usedNumber{}).feedSeconds(3)
+			if r.wait(20 * time.Second); reconnects {
+				r.cadence.Connected()
+			}
+			for i := range 5 {
+				at := r.now
+				r.feed(usual, over)
+				r.wait(time.Second - over)
+				if got := r.chunks[len(r.chunks)-1]; got.Seq != uint64(4+i) || (i > 0 || reconnects) && got.Time != at {
+					t.Errorf("chunks that take %v, reconnects %v: chunk %d after the pause is number %d, and %v old", over, reconnects, i, got.Seq, at.Sub(got.Time))
+				}
+			}
+		}
+	}
+}
+
+func TestASourceWithoutTimestampsMayKeepASlowPace(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	for i := range 10 {
+		r.feed(usual, 0)
+		if age := r.now.Sub(r.chunks[i].Time); i > 1 && age > 0 {
+			t.Errorf("chunk %d is %v old", i, age)
+		}
+		r.wait(10 * time.Second)
+	}
+}
+
+func TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile(t *testing.T) {
+	for _, sent := range []int{0, 3} {
+		r := start(began, 1, usedNumber{}).feedSeconds(2)
+		r.End()
+		ended := r.now
+		r.feedSeconds(sent).wait(2 * time.Second)
+		r.Reopen()
+		r.Begin(r.now, Start{Made: r.now.Add(-time.Second), After: time.Second}) // it waited on the source's line
+		r.EndChunk(r.now)
+		reopened := r.now
+		r.cadence.Connected()
+		r.feedSeconds(1)
+		offAir := func(c *chunk.Chunk) bool { return c.Time >= ended && c.Time < reopened }
+		if got := r.seqs(); len(got) != 3 || got[2] <= uint64(3+sent) || slices.ContainsFunc(slices.Concat(r.chunks, r.unshown), offAir) {
+			t.Errorf("with %d chunks sent while ended, %v were shown and %d only archived", sent, got, len(r.unshown))
+		}
+	}
+}
+
+func TestTheChunkThatAJumpInterruptsIsArchived(t *testing.T) {
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
+	r.BeginChunk(r.now, true)
+	r.Write(r.now, []byte("wh"))
+	r.Shown(r.now, chunk.SliceHeader{Run: 9, Seq: chunk.Number(5, 1), Time: r.now})
+	r.Write(r.now, []byte("ole"))
+	r.EndChunk(r.now)
+	if r.feedSeconds(1); len(r.unshown) != 1 || string(r.unshown[0].Bytes()) != "whole" || r.unshown[0].Seq != r.chunks[1].Seq-1 {
+		t.Errorf("%d were archived, and %v shown", len(r.unshown), r.seqs())
+	}
+}

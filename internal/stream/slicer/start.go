@@ -1,0 +1,83 @@
+package slicer
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+// Start is what the source says of a chunk that begins.
+type Start struct {
+	Keyframe bool
+	// Made is when the chunk would have begun to arrive, had nothing held it up.
+	Made unit.Instant
+	// After is the time on the source's own clock since its last chunk began.
+	After time.Duration
+	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.
+	Unsure bool
+}
+
+const (
+	// chunkTime is how much of the source a chunk usually holds.
+	chunkTime = time.Second
+	// Chunks that begin chunkTime apart, give or take paceJitter, come at the source's own pace.
+	paceJitter = 100 * time.Millisecond
+	// A source that sends nothing for restAfter between two chunks had none waiting, or its line failed.
+	restAfter = 400 * time.Millisecond
+	// maxUntimed is the most that a source without timestamps is taken to be late.
+	maxUntimed = time.Minute
+)
+
+// Cadence dates the chunks of a source that has no timestamps, by counting each as a second. After a pause it cannot know
+// whether a backlog follows, so it takes the source to be late until chunks come at their own pace again.
+type Cadence struct {
+	made, arrivedAt, endedAt unit.Instant // of the last chunk
+	interval                 time.Duration
+	paced                    bool // that interval was the source's own
+	delayed                  bool // the origin has held the source up since
+	// A source that has just connected is taken to be on time. The pause before that only excuses a burst.
+	connected, trusted bool
+}
+
+// Connected says that the next chunk is the first of a new connection.
+func (c *Cadence) Connected() { c.connected = true }
+
+// Delayed says that the origin has been frozen, or has made the source wait.
+func (c *Cadence) Delayed() { c.delayed = true }
+
+// End notes the end of a chunk.
+func (c *Cadence) End(now unit.Instant) { c.endedAt = now }
+
+// Begin dates a chunk.
+func (c *Cadence) Begin(now unit.Instant, keyframe bool) Start {
+	if c.arrivedAt == 0 {
+		c.made, c.arrivedAt = now.Add(-chunkTime), now.Add(-chunkTime)
+	}
+	interval, made := now.Sub(c.arrivedAt), c.made.Add(chunkTime)
+	slow := !c.delayed && interval > chunkTime-paceJitter
+	paced := slow && (interval < chunkTime+paceJitter || now.Sub(c.endedAt) >= restAfter)
+	switch {
+	case c.connected:
+		c.trusted = true
+	case paced && c.paced || slow && c.trusted:
+		step := chunkTime
+		if !c.trusted {
+			step = max(step, c.interval)
+		}
+		made, c.trusted = max(made, c.arrivedAt.Add(step)), false
+	}
+	made = min(now, max(made, now.Add(-maxUntimed)))
+	st := Start{Keyframe: keyframe, Made: made, After: made.Sub(c.made)}
+	if c.trusted = c.trusted && made < now; c.trusted {
+		st.Made, st.Unsure = now, now.Sub(made) > oldestBacklog
+	}
+	*c = Cadence{made: made, arrivedAt: now, endedAt: unit.Never, interval: interval, paced: paced, trusted: c.trusted}
+	return st
+}
+
+// Shift moves all times, after the clock has been set.
+func (c *Cadence) Shift(by time.Duration) {
+	if c.arrivedAt != 0 {
+		c.made, c.arrivedAt, c.endedAt = c.made.Add(by), c.arrivedAt.Add(by), unit.Never
+	}
+}

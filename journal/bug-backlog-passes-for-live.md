@@ -1,0 +1,14 @@
+# A stalled encoder's backlog passed for live
+
+**Found by** an outside test that recorded what viewers played. The project's own records had admitted it.
+
+**How it showed.** The source's line stalled for 12 s and then delivered everything. A viewer said `live` while it played video that was 12 s old.
+
+**Cause.** A chunk was dated by its arrival, unless the origin itself had been frozen.
+
+**Fix.** A chunk is dated by the source's timestamps, or by counting chunks as seconds if it has none. See [the design](source-time.md).
+
+**Test.** TestABacklogIsDatedByItsTimestamps, TestEverySecondOfALateSourceIsShownOrArchivedWithItsTrueDate.
+
+**Cost.** An encoder whose clock stood still during a pause looks late until its lateness has been steady for 4 s, so after a pause of over 7 s its viewers say `behind` for that long.
+For `POST /source` it is one chunk. An encoder that stays slower than real time makes its viewers say `behind`.
