@@ -115,6 +115,9 @@ func (c Config) node() (membership.Config, error) {
 	if dir == nil {
 		dir, err = disk.Make(filepath.Join(c.Dir, Folder))
 	}
+	if err == nil {
+		err = checkOwner(dir, c.Link.Key)
+	}
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return membership.Config{
 		FS: dir, Socket: c.socket(), Key: c.Key, Link: c.Link, Log: c.Log, Fresh: c.Fresh, Standby: c.Standby,
@@ -197,13 +200,14 @@ const reopenPause = 5 * time.Second
 
 // open keeps trying, so that the stream goes on without the archive until its
 // disk is usable. It returns nil if ctx ends first.
-func open[Role any](ctx context.Context, cfg Config, try func(membership.Config) (*Role, error)) *Role {
+func open[Role interface{ Member() *membership.Node }](ctx context.Context, cfg Config, try func(membership.Config) (Role, error)) (none Role) {
 	const code = "archive-disk"
 	for {
 		node, err := cfg.node()
 		if err == nil {
-			var role *Role
+			var role Role
 			if role, err = try(node); err == nil {
+				markOwner(role.Member())
 				cfg.Health.Clear(code)
 				return role
 			}
@@ -213,7 +217,7 @@ func open[Role any](ctx context.Context, cfg Config, try func(membership.Config)
 			Advice: "Check that the data folder's drive is mounted, writable and not full.",
 		})
 		if !wait.For(ctx, reopenPause) {
-			return nil
+			return none
 		}
 	}
 }
@@ -245,6 +249,9 @@ func CheckShelves(ctx context.Context, dataDir string, damaged func(shelf string
 func CheckLists(dataDir string, damaged func(file string, err error)) {
 	folder := disk.Dir(filepath.Join(dataDir, Folder))
 	report := func(file string, err error) { damaged(Folder+"/"+file, err) }
+	if owner, err := readOwner(folder); owner == nil && !errors.Is(err, fs.ErrNotExist) {
+		report(ownerFile, cmp.Or(err, errors.New("the file is damaged")))
+	}
 	catalogue.CheckLogs(folder, report)
 	membership.CheckFiles(folder, report)
 }

@@ -6,17 +6,21 @@ import (
 	"time"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/archive"
 	"umbra/internal/base/health"
 )
 
-// newKeyNotice is how long the page says that a damaged key was replaced.
-const newKeyNotice = 24 * time.Hour
+// noticeTime is how long the page tells of something that was done to the data folder at the start.
+const noticeTime = 24 * time.Hour
 
 // loadKey reads the key, or makes one. A peer's damaged key is replaced, because it only
 // names the peer. An origin's is an error, because the broadcast's link depends on it.
 func (d *Daemon) loadKey() (err error) {
 	now := d.Hooks.Wall(time.Now())
 	d.Key, d.FreshKey, err = d.Dir.Key(d.role.KeyFile, now)
+	if err == nil && d.role.KeyFile == datadir.OriginKey {
+		return d.claimForOrigin()
+	}
 	if !errors.Is(err, datadir.ErrDamaged) {
 		return err
 	}
@@ -28,7 +32,7 @@ func (d *Daemon) loadKey() (err error) {
 		Code: "new-key", Severity: health.Notice,
 		Text:   fmt.Sprintf("%s was damaged, so this peer has a new key. It keeps all that it held.", d.role.KeyFile),
 		Advice: "Check the disk. If it holds part of the archive, run 'umbra archive verify --data DIR'.",
-	}, newKeyNotice)
+	}, noticeTime)
 	return nil
 }
 
@@ -36,6 +40,11 @@ func (d *Daemon) loadKey() (err error) {
 func (d *Daemon) SaveKey() error {
 	if !d.FreshKey {
 		return nil
+	}
+	if d.role.KeyFile == datadir.OriginKey {
+		if err := archive.Begin(d.Dir.Path); err != nil {
+			return err
+		}
 	}
 	return d.Dir.Save(string(d.role.KeyFile), d.Key)
 }

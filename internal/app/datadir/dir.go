@@ -4,9 +4,11 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/bits"
@@ -24,7 +26,8 @@ import (
 const (
 	version        = 1
 	maxRecordBytes = 64 << 10
-	lockFile       = "lock"
+	// LockFile is empty, and keeps a second process out.
+	LockFile = "lock"
 )
 
 // Errors that callers act on.
@@ -48,7 +51,7 @@ func Open(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	d := &Dir{Path: path, lock: flock.New(filepath.Join(path, lockFile))}
+	d := &Dir{Path: path, lock: flock.New(filepath.Join(path, LockFile))}
 	err := d.takeLock()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS) {
 		// The lock's file cannot be made, and an origin must start all the same. The folder itself is locked instead.
@@ -78,7 +81,7 @@ func (d *Dir) takeLock() error {
 // Exists reports whether Open has been called on this folder before. That is
 // false for the empty folder that an unmounted drive leaves behind.
 func Exists(path string) bool {
-	return slices.ContainsFunc([]string{lockFile, string(PeerKey), string(OriginKey)}, func(name string) bool {
+	return slices.ContainsFunc([]string{LockFile, string(PeerKey), string(OriginKey)}, func(name string) bool {
 		_, err := os.Stat(filepath.Join(path, name))
 		return err == nil
 	})
@@ -105,6 +108,15 @@ func (d *Dir) Close() error { return d.lock.Close() }
 type envelope struct {
 	Version int             `json:"version"`
 	Record  json.RawMessage `json:"record"`
+	// Sum is absent from files that people edit, and from those written up to the third release.
+	Sum string `json:"crc32,omitempty"`
+}
+
+// checksum ignores white space, so that a record may pass through an editor or a password manager.
+func checksum(record []byte) string {
+	var compact bytes.Buffer
+	json.Compact(&compact, record) // it has been parsed already
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(compact.Bytes()))
 }
 
 // Load reads the named record. A missing one leaves record as it is, and is no error.
@@ -148,11 +160,16 @@ var head = fmt.Sprintf(`{"version":%d,"record":`, version)
 
 // flippedHead reports whether text begins with head, but for one bit. No version's head does: see disk.Later.
 func flippedHead(text []byte) bool {
+	return OneBitApart(string(text[:min(len(text), len(head))]), head)
+}
+
+// OneBitApart reports whether one flipped bit would turn a text into the other.
+func OneBitApart(a, b string) bool {
 	flipped := 0
-	for i := range min(len(text), len(head)) {
-		flipped += bits.OnesCount8(text[i] ^ head[i])
+	for i := range min(len(a), len(b)) {
+		flipped += bits.OnesCount8(a[i] ^ b[i])
 	}
-	return len(text) >= len(head) && flipped == 1
+	return len(a) == len(b) && flipped == 1
 }
 
 func decode(text []byte, record any) error {
@@ -163,7 +180,7 @@ func decode(text []byte, record any) error {
 	switch err := json.Unmarshal(text, &e); {
 	case err == nil && e.Version > version:
 		return fmt.Errorf("it has format %d and this umbra reads format %d: get a newer umbra", e.Version, version)
-	case err != nil || e.Version != version || json.Unmarshal(e.Record, record) != nil:
+	case err != nil || e.Version != version || e.Sum != "" && e.Sum != checksum(e.Record) || json.Unmarshal(e.Record, record) != nil:
 		return ErrDamaged
 	}
 	return nil
@@ -171,12 +188,8 @@ func decode(text []byte, record any) error {
 
 // CheckRecords reads the records in a folder, changes nothing, and calls damaged for each that does not have its form.
 func CheckRecords(folder string, damaged func(file string, err error)) {
-	entries, _ := os.ReadDir(folder)
-	for _, entry := range entries {
-		if !slices.Contains([]string{".json", ".key", mirrorSuffix}, filepath.Ext(entry.Name())) {
-			continue
-		}
-		text, err := readRecord(filepath.Join(folder, entry.Name()))
+	for _, name := range recordFiles(folder) {
+		text, err := readRecord(filepath.Join(folder, name))
 		if err == nil {
 			err = decode(text, new(any))
 		}
@@ -184,24 +197,50 @@ func CheckRecords(folder string, damaged func(file string, err error)) {
 			err = ErrDamaged
 		}
 		if err != nil {
-			damaged(entry.Name(), err)
+			damaged(name, err)
 		}
 	}
 }
 
-func encode(record any) ([]byte, error) {
+// recordFiles lists the files that are named as records are.
+func recordFiles(folder string) (names []string) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		if slices.Contains([]string{".json", ".key", mirrorSuffix}, filepath.Ext(entry.Name())) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}
+
+// DiscardDamaged deletes the damaged ones among some records that the process can do without, and may never write again.
+func (d *Dir) DiscardDamaged(pattern string) {
+	for _, name := range recordFiles(d.Path) {
+		if matches, _ := filepath.Match(pattern, name); matches && errors.Is(d.Load(name, new(any)), ErrDamaged) {
+			os.Remove(filepath.Join(d.Path, name))
+		}
+	}
+}
+
+func encode(record any) ([]byte, error) { return encodeWith(record, checksum) }
+
+func encodeWith(record any, sum func([]byte) string) ([]byte, error) {
 	body, err := json.Marshal(record)
 	if err != nil {
 		return nil, err
 	}
-	text, err := json.Marshal(envelope{version, body})
+	text, err := json.Marshal(envelope{version, body, sum(body)})
 	return append(text, '\n'), err
 }
 
 // Save replaces the named record, and returns once that would survive a power
 // cut. It must not be called concurrently for one name.
 func (d *Dir) Save(name string, record any) error {
-	text, err := encode(record)
+	sum := checksum
+	if name == SecretsFile { // people edit it
+		sum = func([]byte) string { return "" }
+	}
+	text, err := encodeWith(record, sum)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package datadir
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,6 +29,16 @@ type Key struct {
 	// Made is when the broadcast began, from which an origin with an empty disk
 	// works out which chunk numbers may have been used.
 	Made time.Time `json:"made"`
+	// Secrets are the origin's, once the operator has replaced those that follow from Seed.
+	Secrets OriginSecrets `json:"secrets,omitzero"`
+	// Unchecked says that the file which it was read from has no checksum.
+	Unchecked bool `json:"-"`
+}
+
+// OriginSecrets let their holders publish and control.
+type OriginSecrets struct {
+	Token     string `json:"token"`
+	StreamKey string `json:"stream_key"`
 }
 
 // Private returns the signing key.
@@ -46,7 +57,10 @@ func ReadKey(folder string, name KeyFile) (Key, error) {
 	if len(key.Seed) != ed25519.SeedSize {
 		return Key{}, fmt.Errorf("%s: %w", path, ErrDamaged)
 	}
-	return key, nil
+	var e envelope
+	text, err := readRecord(path)
+	key.Unchecked = json.Unmarshal(text, &e) == nil && e.Sum == ""
+	return key, err
 }
 
 // NewKey makes a key for the caller to Save.

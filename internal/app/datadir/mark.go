@@ -8,14 +8,15 @@ import (
 )
 
 // markBytes is a mark's fixed size, well within one disk sector.
-const markBytes = 384
+const markBytes = 448
 
 // Mark is a small record that changes too often to Save. It is overwritten in place
 // and not synced: it survives the death of the process, but after a power cut
 // it may be half a minute old.
 type Mark struct {
+	dir  *Dir
 	path string
-	file *os.File // opened by the first Set
+	file *os.File // opened by Set
 }
 
 // Mark returns the named mark, and reads its value unless it is missing or damaged.
@@ -23,7 +24,7 @@ func (d *Dir) Mark(name string, value any) (*Mark, error) {
 	if err := d.Load(name, value); err != nil && !errors.Is(err, ErrDamaged) {
 		return nil, err
 	}
-	return &Mark{path: filepath.Join(d.Path, name)}, nil
+	return &Mark{dir: d, path: filepath.Join(d.Path, name)}, nil
 }
 
 // Set stores value, which must fit markBytes. It must not be called concurrently.
@@ -32,19 +33,39 @@ func (m *Mark) Set(value any) error {
 	if err != nil {
 		return err
 	}
-	if m.file == nil {
-		if m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
-			return err
+	text = fmt.Appendf(nil, "%-*s", markBytes, text)
+	if m.current() {
+		if _, err := m.file.WriteAt(text, 0); err == nil {
+			return nil
 		}
-		_ = m.file.Truncate(markBytes) // matters only if the file is damaged
 	}
-	_, err = m.file.WriteAt(fmt.Appendf(nil, "%-*s", markBytes, text), 0)
+	// A file that was open while its drive was away stays dead.
+	m.Close()
+	if err := m.dir.Check(); err != nil {
+		return err
+	}
+	if m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	_ = m.file.Truncate(markBytes) // matters only if the file is damaged
+	_, err = m.file.WriteAt(text, 0)
 	return err
+}
+
+// current reports whether the file that is open is the one in the folder.
+func (m *Mark) current() bool {
+	if m.file == nil {
+		return false
+	}
+	open, err := m.file.Stat()
+	named, namedErr := os.Stat(m.path)
+	return err == nil && namedErr == nil && os.SameFile(open, named)
 }
 
 // Close releases the file.
 func (m *Mark) Close() {
 	if m.file != nil {
 		m.file.Close()
+		m.file = nil
 	}
 }

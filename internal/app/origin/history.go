@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/app/daemon"
 	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/disk"
@@ -24,7 +25,7 @@ import (
 
 const (
 	// historyFile has one sample a line, as JSON. Lines that do not parse are skipped.
-	historyFile     = "history.jsonl"
+	historyFile     = daemon.HistoryFile
 	historySeconds  = 3600
 	maxHistoryBytes = 4 << 20
 	// After a failed read or write, the disk is left alone for retryHistory.

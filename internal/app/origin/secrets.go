@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"time"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/base/health"
 )
 
 const (
@@ -17,39 +19,69 @@ const (
 	secretBytes = 16
 	// What SRT takes as a passphrase.
 	leastSecret, longestSecret = 10, 79
+	// backupNotice is how long the console asks for a new backup of the key.
+	backupNotice = time.Hour
 )
 
-// secrets let their holders publish and control. They are derived from the
-// key, so an origin restored from its key alone still takes the same encoder.
-// An operator replaces one that has leaked by editing the file.
-type secrets struct {
-	Token     string `json:"token"`
-	StreamKey string `json:"stream_key"`
+// secrets are derived from the key, so an origin restored from its key alone still takes the same encoder.
+// An operator replaces one that has leaked by editing the file. The key's file then gets the new ones too.
+type secrets = datadir.OriginSecrets
+
+// secretsOf returns those that go with a key.
+func secretsOf(key datadir.Key) (secrets, error) {
+	if key.Secrets != (secrets{}) {
+		return key.Secrets, nil
+	}
+	raw, err := hkdf.Key(sha256.New, key.Seed, nil, "umbra secrets 1", 2*secretBytes)
+	if err != nil {
+		return secrets{}, err
+	}
+	return secrets{Token: hex.EncodeToString(raw[:secretBytes]), StreamKey: hex.EncodeToString(raw[secretBytes:])}, nil
 }
 
 func (o *origin) loadSecrets() error {
-	s := &o.secrets
-	if err := o.Dir.Load(secretsFile, s); errors.Is(err, datadir.ErrDamaged) {
-		// Deriving them again would bring back a secret that was replaced because it had leaked.
-		return fmt.Errorf("%w. Put it back from a backup, or delete it to go back to the first token and stream key", err)
+	known, err := secretsOf(o.Key)
+	if err != nil {
+		return err
+	}
+	s, path := &o.secrets, filepath.Join(o.Dir.Path, secretsFile)
+	err = o.Dir.Load(secretsFile, s)
+	// The file has no checksum, since people edit it. They do not replace a secret with one that is a bit away.
+	if err == nil && (datadir.OneBitApart(s.Token, known.Token) || datadir.OneBitApart(s.StreamKey, known.StreamKey)) {
+		err = fmt.Errorf("%s: %w, or only one letter of a secret was changed", path, datadir.ErrDamaged)
+	}
+	if errors.Is(err, datadir.ErrDamaged) {
+		// The damage may be a slip in an edit that was to replace a secret which has leaked.
+		return fmt.Errorf("%w. Put it back from a backup, or delete it to go back to the token and stream key of the last start", err)
 	} else if err != nil {
 		return err
 	}
 	if *s == (secrets{}) {
-		raw, err := hkdf.Key(sha256.New, o.Key.Seed, nil, "umbra secrets 1", 2*secretBytes)
-		if err != nil {
-			return err
-		}
-		*s = secrets{Token: hex.EncodeToString(raw[:secretBytes]), StreamKey: hex.EncodeToString(raw[secretBytes:])}
-		// The file is only there to be read and edited: the next start derives the same.
-		o.SaveLater(secretsFile, s, "the token and the stream key were not written")
-		return nil
+		*s = known
+		// The file is only there to be read and edited: the next start gets the same from the key.
+		o.SaveLater(secretsFile, known, "the token and the stream key were not written")
 	}
 	for _, secret := range []string{s.Token, s.StreamKey} {
 		if len(secret) < leastSecret || len(secret) > longestSecret || url.QueryEscape(secret) != secret {
-			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits",
-				filepath.Join(o.Dir.Path, secretsFile), leastSecret, longestSecret)
+			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits", path, leastSecret, longestSecret)
 		}
 	}
+	o.updateKeyFile(*s != known)
 	return nil
+}
+
+// updateKeyFile writes the key's file again if it lacks new secrets, or a checksum.
+func (o *origin) updateKeyFile(newSecrets bool) {
+	key := o.Key
+	if newSecrets {
+		key.Secrets = o.secrets
+		o.Health.RaiseFor(health.Warning{
+			Code: "key-backup-outdated", Severity: health.Notice,
+			Text:   "The token or the stream key has changed. An older copy of origin.key would bring back the old ones.",
+			Advice: "Back up origin.key again, and copy it to the backup origin if there is one.",
+		}, backupNotice)
+	}
+	if newSecrets || key.Unchecked {
+		o.SaveLater(string(datadir.OriginKey), key, "origin.key was not brought up to date; the next start tries again")
+	}
 }

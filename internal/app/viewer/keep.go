@@ -12,6 +12,8 @@ import (
 // retrySave is the pause after a write to the data folder has failed.
 const retrySave = 5 * time.Second
 
+var errNotRetired = errors.New("stopped before everything was handed over: keep the data folder, and run the same command again to go on")
+
 // startKeeping sets up the viewer's part in the archive. exit ends the process.
 func (v *viewer) startKeeping(exit func()) {
 	cfg, chosen := v.ArchiveConfig(), v.settings.read()
@@ -42,6 +44,9 @@ func (v *viewer) startKeeping(exit func()) {
 				return v.change(retirement, exit)
 			}
 		case <-ctx.Done():
+			if v.cfg.Retire && v.settings.read().Retiring {
+				return errNotRetired
+			}
 		}
 		return nil
 	})

@@ -82,12 +82,16 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	d.Link = cfg.Link
+	if err := d.ClaimForPeer(); err != nil {
+		return err
+	}
 	v := &viewer{Daemon: d, cfg: cfg, hub: play.New()}
 	defer v.hub.Close()
 	if err := v.loadSettings(); err != nil {
 		return err
 	}
 	var last played
+	dir.DiscardDamaged("played-*.json")
 	mark, err := dir.Mark("played-"+name+".json", &last)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
+	"umbra/internal/net/identity"
 )
 
 // loadFile reads a file whose content peers can supply again, and notes its size. It
@@ -65,3 +66,30 @@ func (n *Node) saveFile(name string, data []byte, size *atomic.Int64) {
 }
 
 func (n *Node) saveRoster() { n.saveFile(rosterFile, n.Roster.Save(n.Now(), n.Env.Wall()), &n.saved) }
+
+// Member returns the node itself, for code that is given a keeper or a registrar.
+func (n *Node) Member() *Node { return n }
+
+// SignedForOthers reports whether the roster or the checkpoints in fsys have signatures, and none is good for this broadcast.
+func SignedForOthers(fsys disk.FS, broadcast identity.Key) bool {
+	var roster rosterOnDisk
+	var checkpoints []catalogue.SignedCheckpoint
+	// A file that cannot be read gives no signatures.
+	if data, err := disk.ReadFile(fsys, rosterFile, maxFileBytes); err == nil {
+		_ = codec.DecodeFile(data, fileMagic, &roster)
+	}
+	if data, err := disk.ReadFile(fsys, checkpointsFile, maxFileBytes); err == nil {
+		_ = codec.DecodeFile(data, checkpointsMagic, &checkpoints)
+	}
+	for _, news := range roster.News {
+		if _, err := ParseRecord(broadcast, news.Record); err == nil {
+			return false
+		}
+	}
+	for _, signed := range checkpoints {
+		if _, err := new(catalogue.Checkpoints).Add(broadcast, signed); err == nil {
+			return false
+		}
+	}
+	return len(roster.News)+len(checkpoints) > 0
+}

@@ -20,9 +20,9 @@ import (
 // An origin that has lost its disk has also lost its revocations. So it honours
 // no earlier grant until it has read the keepers that could hold one.
 const (
-	// lostDiskFile is an empty file that exists from a start on an empty disk until that recovery is done.
+	// LostDiskFile is an empty file that exists from a start on an empty disk until that recovery is done.
 	// Its name is the one that the first release used.
-	lostDiskFile = "adrift"
+	LostDiskFile = "adrift"
 	// maxRecovering keepers are read at once.
 	maxRecovering = 16
 	// A station is kept waiting for recoveryTicks before it is refused.
@@ -35,12 +35,20 @@ var errGrantUnconfirmed = errors.New("the origin lost its data folder, and canno
 // empty, it records that. It must run before the catalogue's folder is made.
 func markLostDisk(cfg membership.Config) (lost bool, err error) {
 	if !cfg.Fresh && !catalogue.Exists(cfg.FS) {
-		return true, disk.WriteFile(cfg.FS, lostDiskFile, nil)
+		return true, disk.WriteFile(cfg.FS, LostDiskFile, nil)
 	}
-	if _, err = cfg.FS.Size(lostDiskFile); errors.Is(err, fs.ErrNotExist) {
+	if _, err = cfg.FS.Size(LostDiskFile); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	return true, err
+}
+
+// Begin records on a disk that the broadcast has no earlier history.
+func Begin(origin disk.FS) error {
+	if err := origin.Remove(LostDiskFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return catalogue.Create(origin)
 }
 
 // admit checks that a station may add to a telescope.
@@ -98,7 +106,7 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 			r.recovering.Store(false)
 			// The mark stays unless the history is on the disk. Then the next start only reads the keepers again.
 			if r.stream.spool.fs.Flush() {
-				r.FS.Remove(lostDiskFile)
+				r.FS.Remove(LostDiskFile)
 			}
 		}
 	}

@@ -339,3 +339,6 @@ func checkAll(f disk.File, m Manifest, pause func(int) bool) (err error) {
 	}
 	return nil
 }
+
+// Path is where a shelf lies in a store's folder.
+func (id ID) Path() string { return fileName(id) }

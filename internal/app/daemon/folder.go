@@ -1,0 +1,85 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/archive"
+	"umbra/internal/base/health"
+)
+
+// A data folder belongs to one broadcast. This file refuses the folder of another, or moves that one's files out of the way.
+
+// HistoryFile has the samples of an origin's charts.
+const HistoryFile = "history.jsonl"
+
+// claimForOrigin makes sure that nothing in the folder comes from another key than the origin's.
+func (d *Daemon) claimForOrigin() error {
+	if !d.FreshKey {
+		if archive.BelongsElsewhere(d.Dir.Path, d.Key.Public()) {
+			return fmt.Errorf("%s is damaged, or is not the key of the broadcast in that folder. Put the right one back from a backup, or give this one an empty folder",
+				filepath.Join(d.Dir.Path, string(datadir.OriginKey)))
+		}
+		if d.Key.Unchecked && d.nothingWasLost() {
+			return archive.Begin(d.Dir.Path)
+		}
+		return nil
+	}
+	// The earlier key may have leaked, and the token and the stream key follow from it.
+	names := slices.DeleteFunc(d.Dir.Records(), func(name string) bool { return name == portsFile })
+	return d.setAside(append(names, datadir.SecretsFile, HistoryFile, archive.Folder)...)
+}
+
+// ClaimForPeer makes sure that the folder has no part of another broadcast's archive. Link must be set.
+func (d *Daemon) ClaimForPeer() error {
+	if !archive.BelongsElsewhere(d.Dir.Path, d.Link.Key) {
+		strays, err := archive.Strays(d.Dir.Path, d.Link.Key)
+		if err != nil {
+			return fmt.Errorf("data folder %s has parts of several broadcasts, and cannot be read: %w", d.Dir.Path, err)
+		}
+		return d.setAside(strays...)
+	}
+	if archive.HasShelves(d.Dir.Path) {
+		return fmt.Errorf("data folder %s: %w than the link's. Use the link that it was lent under, or give this broadcast a folder of its own with --data", d.Dir.Path, archive.ErrOtherBroadcast)
+	}
+	return d.setAside(archive.Folder)
+}
+
+func (d *Daemon) setAside(names ...string) error {
+	folder, err := d.Dir.SetAside(names...)
+	if err != nil {
+		return fmt.Errorf("data folder %s has another broadcast's files, which cannot be moved: %w", d.Dir.Path, err)
+	}
+	if folder != "" {
+		d.Health.RaiseFor(health.Warning{
+			Code: "other-broadcast", Severity: health.Notice,
+			Text:   fmt.Sprintf("The data folder had files of another broadcast. They are now in %s.", folder),
+			Advice: "To go on with that broadcast, give that folder to --data. An origin also needs its origin.key there.",
+		}, noticeTime)
+	}
+	return nil
+}
+
+// nothingWasLost finds a mistake of the releases whose keys had no checksum. If the very first start failed, they took the
+// key without an archive for what a lost disk had left. It reports whether the key was made in this very folder, and
+// no origin ran here before the archive was found missing. The lock's file is made by the first start, and
+// machine.key by the first that succeeds.
+func (d *Daemon) nothingWasLost() bool {
+	madeAt := func(name string, t time.Time) bool {
+		const sameStart = 2 * time.Second // also the step of some file systems' times
+		info, err := os.Stat(filepath.Join(d.Dir.Path, name))
+		return err == nil && info.ModTime().Sub(t).Abs() <= sameStart
+	}
+	if !madeAt(datadir.LockFile, d.Key.Made) {
+		return false
+	}
+	if !archive.Begun(d.Dir.Path) {
+		return len(d.Dir.Records()) == 1 // the key alone
+	}
+	machine, err := datadir.ReadKey(d.Dir.Path, datadir.MachineKey)
+	return err == nil && madeAt(archive.LostDiskFile, machine.Made)
+}

@@ -1,0 +1,65 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"umbra/internal/base/disk"
+)
+
+// asideFolder begins the name of a folder, inside the data folder, that has what belongs to another broadcast.
+const asideFolder = "other-broadcast"
+
+// SetAside moves files and folders to a new data folder inside this one, in order, and returns its path.
+// That is empty if none of them exists. After a crash, the same call goes on where it stopped.
+func (d *Dir) SetAside(names ...string) (string, error) {
+	root, staging := disk.Dir(d.Path), asideFolder+disk.TempSuffix
+	changed := map[string]bool{}
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(d.Path, name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		to := path.Join(staging, name)
+		if !changed[path.Dir(to)] {
+			if _, err := disk.Make(filepath.Join(d.Path, path.Dir(to))); err != nil {
+				return "", err
+			}
+		}
+		if err := root.Rename(name, to); err != nil {
+			return "", err
+		}
+		changed[path.Dir(name)], changed[path.Dir(to)] = true, true
+	}
+	if len(changed) == 0 {
+		return "", nil
+	}
+	// With a lock's file, Exists takes it for a data folder.
+	err := disk.WriteFile(root, path.Join(staging, LockFile), nil)
+	for folder := range changed {
+		err = errors.Join(err, root.SyncDir(folder))
+	}
+	if err != nil {
+		return "", err
+	}
+	for i := 1; ; i++ {
+		name := fmt.Sprintf("%s-%d", asideFolder, i)
+		if _, err := root.Size(name); err != nil {
+			return filepath.Join(d.Path, name), errors.Join(root.Rename(staging, name), root.SyncDir("."))
+		}
+	}
+}
+
+// Records names the files in the folder that begin as a record does.
+func (d *Dir) Records() (names []string) {
+	for _, name := range recordFiles(d.Path) {
+		if text, _ := readRecord(filepath.Join(d.Path, name)); bytes.HasPrefix(text, []byte(head)) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
