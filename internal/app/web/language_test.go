@@ -51,7 +51,7 @@ func shownSentences(t *testing.T) (all []string) {
 		add(literal.FindAllStringSubmatch(comment.ReplaceAllString(string(text), ""), -1))
 	}
 	sources, _ := filepath.Glob("../viewer/*.go")
-	for _, name := range append(sources, "../daemon/key.go", "../../archive/peer.go") {
+	for _, name := range append(sources, "../daemon/key.go", "../daemon/folder.go", "../../archive/peer.go") {
 		text, err := os.ReadFile(name)
 		if err != nil {
 			t.Fatal(err)
