@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -112,7 +113,8 @@ func (l liveList) playlist(forPage bool, names func(i int) (uri, initURI string)
 
 func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
 	if number, isInit, ok := parseFileName(r.PathValue("file")); ok {
-		for _, f := range h.cache.view().files {
+		view := h.cache.view()
+		for _, f := range slices.Concat(view.files, view.lapsed) {
 			if isInit && f.init == number {
 				serveMP4(w, r, f.settings.Init)
 				return

@@ -30,7 +30,9 @@ type liveFile struct {
 	init          uint64 // the number of the first file with these settings
 	settings      media.Settings
 	keyframe      bool
+	continues     bool          // it is a later part of a long chunk
 	time          time.Time     // on the origin's clock
+	came          time.Time     // when its chunk reached this viewer
 	start, length time.Duration // start is the sum of the lengths before it
 	part          *media.Segment
 }
@@ -49,7 +51,7 @@ func filesOf(signed time.Time, seg *media.Segment, last *liveFile) (files liveLi
 	// Both sequences start from the time, and rise more slowly than that. So they rise across restarts of this viewer.
 	first := uint64(media.FirstSequence(signed))
 	for i, part := range seg.Split(count) {
-		f := &liveFile{number: first, breaks: uint64(media.FirstStretch(signed)), init: first, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(),
+		f := &liveFile{number: first, breaks: uint64(media.FirstStretch(signed)), init: first, settings: seg.Settings, keyframe: i == 0 && seg.Keyframe(), continues: i > 0,
 			time: signed.Add(time.Duration(i) * length), length: length, part: part}
 		if last != nil {
 			f.number, f.breaks, f.init, f.start = last.number+1, last.breaks, last.init, last.start+last.length
@@ -67,11 +69,28 @@ func filesOf(signed time.Time, seg *media.Segment, last *liveFile) (files liveLi
 
 // with returns a new list that has more files, and lacks those that no player may still ask for.
 func (l liveList) with(more liveList) liveList {
+	if len(more) == 0 {
+		return l
+	}
 	l = slices.Concat(l, more)
-	for len(l) > playlistLength && l.fromEnd(0) > keptFiles {
+	// A long chunk lengthens the playlist, and with it the time for which its files are owed.
+	var longest time.Duration
+	for i, f := range l {
+		longest = max(longest, f.start-l[l.chunkStart(i)].start)
+	}
+	listed := len(l.window())
+	for len(l) > listed && l.fromEnd(0) > keptFiles+4*longest {
 		l = l[1:]
 	}
 	return l
+}
+
+// chunkStart returns the first file of the chunk that file i is a part of.
+func (l liveList) chunkStart(i int) int {
+	for i > 0 && l[i].continues {
+		i--
+	}
+	return i
 }
 
 func (l liveList) last() *liveFile { return l[len(l)-1] }
@@ -83,7 +102,7 @@ func (l liveList) fromEnd(i int) time.Duration { return l.last().start + l.last(
 
 // keyframeBefore returns the newest keyframe that is at least distance from the end, or -1.
 func (l liveList) keyframeBefore(distance time.Duration) int {
-	for i := len(l) - 1; i >= 0 && l.fromEnd(i) <= longestPlaylist; i-- {
+	for i := len(l) - 1; i >= 0 && (l.fromEnd(i) <= longestPlaylist || i+1 < len(l) && l[i+1].continues); i-- {
 		if l[i].keyframe && l.fromEnd(i) >= distance {
 			return i
 		}
@@ -91,7 +110,7 @@ func (l liveList) keyframeBefore(distance time.Duration) int {
 	return -1
 }
 
-// window returns the files to list. Its first file never moves back.
+// window returns the files to list. Its first file never moves back, and begins a chunk, since a long one comes all at once.
 func (l liveList) window() liveList {
 	first := max(0, len(l)-playlistLength)
 	for first > 0 && l.fromEnd(first) < holdBack {
@@ -99,6 +118,11 @@ func (l liveList) window() liveList {
 	}
 	if key := l.keyframeBefore(holdBack + startInside); key >= 0 && !l[first:].allKeyframes() {
 		first = min(first, key)
+	}
+	// A long chunk may come together with the one before, as a camera's second does. Each must stay until players have reloaded.
+	first = l.chunkStart(first)
+	for first > 0 && (l[first-1].continues || first+1 < len(l) && l[first+1].continues) && l.last().came.Sub(l[first-1].came) < holdBack && l.fromEnd(first) < 2*media.MaxSpan.Duration() {
+		first = l.chunkStart(first - 1)
 	}
 	return l[first:]
 }

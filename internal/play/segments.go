@@ -40,6 +40,7 @@ type segmentCache struct {
 type view struct {
 	segments []*segment // for /live.ts
 	files    liveList   // for HLS
+	lapsed   liveList   // files from before a time in which nobody looked, which a player may have been told of
 	at       position   // how far the hub was read
 	problem  error      // why the last chunk could not be parsed
 }
@@ -57,15 +58,15 @@ func (r *segmentCache) view() view {
 			return r.current
 		}
 		if r.current.at.index > before+1 { // nobody looked for a while: what we have is stale
-			r.current.segments, r.current.files = nil, nil
+			r.current.segments, r.current.files, r.current.lapsed = nil, nil, r.current.lapsed.with(r.current.files)
 		}
 		if e.chunk != nil {
-			r.add(e.chunk)
+			r.add(e.chunk, e.at)
 		}
 	}
 }
 
-func (r *segmentCache) add(c *chunk.Chunk) {
+func (r *segmentCache) add(c *chunk.Chunk, came time.Time) {
 	content, err := media.Parse(c.Bytes())
 	if r.current.problem = err; err != nil {
 		return
@@ -75,7 +76,14 @@ func (r *segmentCache) add(c *chunk.Chunk) {
 		return
 	}
 	files := filesOf(time.Unix(0, int64(c.Time)), spliced, r.lastFile)
+	for _, f := range files {
+		f.came = came
+	}
 	r.current.files, r.lastFile = r.current.files.with(files), files.last()
+
+	if old := r.current.lapsed; len(old) > 0 && r.lastFile.start-old.last().start > keptFiles {
+		r.current.lapsed = nil
+	}
 
 	seg := &segment{Segment: spliced, number: c.Seq}
 	if r.last != nil {
