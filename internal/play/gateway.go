@@ -18,11 +18,17 @@ import (
 
 const (
 	// A name stands for the same bytes for ever. A playlist changes each second, which is the least that a cache can count.
-	fileCaching, playlistCaching = "public, max-age=86400, immutable", "public, max-age=1"
+	// Players quit at an error, so a cache that no gateway answers should go on with the playlist that it has.
+	fileCaching, playlistCaching = "public, max-age=86400, immutable", "public, max-age=1, stale-if-error=300"
 	// gatewayFiles is how many segments a gateway keeps: all that it lists, and those that a slow player has yet to ask for.
 	gatewayFiles = 60
 	// Another gateway may list a segment that has not come here yet. A request for it waits this long.
 	earlyWait = 2 * time.Second
+	// stoppedWait is how long a request for the playlist waits for a segment while the show has stopped. It is longer than
+	// the documented web server waits, so that one tries the other gateway all the same.
+	stoppedWait = 4 * time.Second
+	// stoppedFor is how long the show counts as stopped after the last sign of it. Viewers play again within that.
+	stoppedFor = 15 * time.Second
 )
 
 // Gateway serves the live stream as HLS that a web server or CDN can cache. A segment's name, number and bytes
@@ -32,6 +38,7 @@ type Gateway struct {
 	hub     *Hub
 	current atomic.Pointer[gatewayView]
 	mux     http.ServeMux
+	stopped atomic.Pointer[time.Time] // when the show last seemed to have stopped
 
 	settings *media.Settings // of the last keyframe chunk; nil while chunks cannot be decoded. Only Run uses it.
 }
@@ -41,13 +48,17 @@ type gatewayView struct {
 	files    []*gatewayFile // oldest first
 	unbroken int            // how many of the newest can stand in one playlist
 	state    playout.State
-	problem  error
-	replaced chan struct{} // closed when there is a newer view
+	// catchingUp says that the gateway came in part-way, and lists fewer segments than the others do.
+	catchingUp bool
+	added      time.Time // when the newest file came
+	problem    error
+	replaced   chan struct{} // closed when there is a newer view
 }
 
 type gatewayFile struct {
 	liveFile
 	seq            uint64 // the chunk's
+	isBreak        bool
 	name, initName string
 	data, initData []byte
 }
@@ -79,6 +90,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 		if e.chunk != nil {
 			g.add(&next, e.chunk)
 		}
+		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle
+		next.catchingUp = (next.catchingUp || cameIn) && !next.listsAll()
 		g.current.Store(&next)
 		close(old.replaced)
 	}
@@ -108,6 +121,7 @@ func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
 	} else {
 		v.unbroken = 1
 	}
+	v.added = time.Now()
 	v.files = append(slices.Clone(v.files[max(0, len(v.files)+1-gatewayFiles):]), f)
 }
 
@@ -118,7 +132,7 @@ func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Setting
 			number: uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq))), breaks: uint64(content.Stretch), keyframe: seg.Keyframe(),
 			time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration(),
 		},
-		seq:  c.Seq,
+		seq: c.Seq, isBreak: content.Break,
 		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
 	}
 	if f.initData, err = seg.Settings.Init(); err != nil {
@@ -149,21 +163,64 @@ func (w errorsUncached) WriteHeader(code int) {
 
 func (w errorsUncached) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// servePlaylist refuses while this gateway is behind, so that the web server in front turns to another.
+// NoteStopped tells the gateway that the show seems to have stopped for everybody, so that no other gateway has more.
+func (g *Gateway) NoteStopped() { g.stopped.Store(new(time.Now())) }
+
+func (g *Gateway) showHasStopped() bool {
+	at := g.stopped.Load()
+	return at != nil && time.Since(*at) < stoppedFor
+}
+
+// run is the newest files that can stand in one playlist.
+func (v *gatewayView) run() (files []*gatewayFile, all liveList) {
+	files = v.files[len(v.files)-v.unbroken:]
+	for _, f := range files {
+		all = append(all, &f.liveFile)
+	}
+	return files, all
+}
+
+// listsAll reports whether the playlist reaches as far back as any player reads, or to where the stream began anew.
+func (v *gatewayView) listsAll() bool {
+	files, all := v.run()
+	return len(files) > 0 && (files[0].isBreak || len(files) >= playlistLength || all.fromEnd(0) >= holdBack)
+}
+
+// whyRefused is empty unless another gateway may have a better playlist.
+func (v *gatewayView) whyRefused() string {
+	last := v.files[len(v.files)-1]
+	exposing := last.length > holdBack && time.Since(v.added) < last.length+liveTarget // a slow camera's next picture is not due yet
+	switch {
+	case v.state == playout.Ended:
+	case v.state == playout.Behind && !exposing:
+		return "This gateway is cut off from the stream."
+	case v.catchingUp:
+		return "This gateway has only just joined the stream."
+	}
+	return ""
+}
+
+// servePlaylist refuses while this gateway has less than others may have, so that the web server in front turns
+// to another. If the show itself has stopped, a refusal would only end every player, so they get a slow answer.
 func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	v := g.current.Load()
 	if len(v.files) == 0 {
 		unavailable(w, view{problem: v.problem, at: position{state: v.state}}.whyEmpty())
 		return
-	} else if v.state == playout.Behind {
-		unavailable(w, "This gateway is cut off from the stream.")
-		return
 	}
-	files := v.files[len(v.files)-v.unbroken:]
-	var all liveList
-	for _, f := range files {
-		all = append(all, &f.liveFile)
+	if reason := v.whyRefused(); reason != "" {
+		if !g.showHasStopped() {
+			unavailable(w, reason)
+			return
+		}
+		select {
+		case <-v.replaced:
+		case <-time.After(stoppedWait):
+		case <-r.Context().Done():
+		}
+		v = g.current.Load()
 	}
+	files, all := v.run()
 	listed := all.window()
 	list := listed.playlist(false, func(i int) (uri, initURI string) {
 		f := files[len(files)-len(listed)+i]

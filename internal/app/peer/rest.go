@@ -23,6 +23,10 @@ func (p *Peer) Rest(rest bool) {
 		case rest:
 			p.resting = true
 			node.Quit(now)
+			// A node that has left reports nothing more, so its last word would stand for ever.
+			if node.Done() && node.Status(now).State != playout.Ended {
+				p.sink.State(playout.Behind)
+			}
 		case p.resting && node.Done():
 			p.viewer.Played, p.resting = max(p.viewer.Played, node.Status(now).Played), false
 			if p.node = p.newViewer(); p.mapped.IsValid() {

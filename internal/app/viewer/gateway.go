@@ -2,9 +2,11 @@ package viewer
 
 import (
 	"context"
+	"time"
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/httpapi"
+	"umbra/internal/base/wait"
 	"umbra/internal/net/ownaddr"
 	"umbra/internal/play"
 )
@@ -22,6 +24,21 @@ func (v *viewer) openGateway() (string, error) {
 	}
 	gateway := play.NewGateway(v.hub)
 	v.Go(gateway.Run)
+	v.Go(func(ctx context.Context) error { v.watchForOutages(ctx, gateway); return nil })
 	v.Go(func(ctx context.Context) error { return httpapi.Serve(ctx, listener, gateway, v.Log) })
 	return "http://" + ownaddr.Shared(listener.Addr()).String() + "/live.m3u8", nil
+}
+
+// originSilence is how long the origin must have left questions unanswered to count as away.
+const originSilence = 2 * time.Second
+
+// watchForOutages tells a stopped show from a fault of the gateway's own line: the origin is silent, and other peers are not.
+func (v *viewer) watchForOutages(ctx context.Context, gateway *play.Gateway) {
+	for heard := uint64(0); wait.For(ctx, time.Second); {
+		s := v.Peer.Status()
+		if s.Unanswered >= originSilence && s.Datagrams.Received > heard {
+			gateway.NoteStopped()
+		}
+		heard = s.Datagrams.Received
+	}
 }
