@@ -102,3 +102,37 @@ describes the product as it is today.
 - [Tests that fail by chance](steady-tests.md)
 - [Switching each rule of the tree off](switching-rules-off.md)
 - [Sleep, other systems and Firefox](other-systems.md)
+
+## Decisions behind the fixes
+
+- [The source says how old a chunk is](source-time.md)
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+- [`add` took a new frame for a deleted one](bug-add-inode-reuse.md)
+- [`add` published keys and tokens](bug-add-publishes-secrets.md)
+- [A stalled encoder's backlog passed for live](bug-backlog-passes-for-live.md)
+- [`--exclude` silently missed private files](bug-exclude-misses.md)
+- [A half-written FITS extension was archived for good](bug-fits-half-written.md)
+- [Ordinary frames were listed under the wrong time](bug-frame-times.md)
+- [A gateway at its cap served a dead playlist](bug-gateway-at-its-cap.md)
+- [A hung or restarted gateway cost the players behind nginx](bug-gateway-behind-nginx.md)
+- [An origin that was away ended every gateway player](bug-gateway-origin-away.md)
+- [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
+- [A listed segment was gone after 12 s](bug-listed-segment-gone.md)
+- [HLS never listed the pictures of long exposures](bug-long-exposure-hls.md)
+- [Video from while the broadcast was ended was archived](bug-off-air-video-archived.md)
+- [A panic under an HTTP handler left a peer half changed](bug-panic-half-changes-peer.md)
+- [A paused terminal froze a peer](bug-paused-terminal.md)
+- [A damaged line of a receipt was passed over in silence](bug-receipt-damaged-line.md)
+- [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
+- [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
+- [Adding again revived a replaced version of another file](bug-rerun-revives-version.md)
+- [A service was installed with settings that cannot work](bug-service-settings.md)
+- [`site` wrote the public page into the origin's data folder](bug-site-in-data-folder.md)
+- [Unread events stopped the archive](bug-unread-events.md)
+- [UPnP asked the proxy](bug-upnp-through-proxy.md)
+- [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
+- [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)

@@ -100,9 +100,9 @@ func glob(t *testing.T, root fs.FS, patterns ...string) []string {
 	return all
 }
 
-func declaredTests(t *testing.T, root fs.FS) map[string]bool {
+// inTests returns the first group of each match of a pattern in the Go tests.
+func inTests(t *testing.T, root fs.FS, pattern *regexp.Regexp) (found []string) {
 	t.Helper()
-	declared := map[string]bool{}
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -114,15 +114,15 @@ func declaredTests(t *testing.T, root fs.FS) map[string]bool {
 			return nil
 		}
 		source, err := fs.ReadFile(root, name)
-		for _, match := range testDeclaration.FindAllSubmatch(source, -1) {
-			declared[string(match[1])] = true
+		for _, match := range pattern.FindAllSubmatch(source, -1) {
+			found = append(found, string(match[1]))
 		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return declared
+	return found
 }
 
 func linkWorks(t *testing.T, root fs.FS, from, link string) bool {
@@ -143,7 +143,7 @@ func linkWorks(t *testing.T, root fs.FS, from, link string) bool {
 // brokenReferences returns "PAGE: REFERENCE" for each link, path or test name that leads nowhere.
 func brokenReferences(t *testing.T, root fs.FS) []string {
 	var broken []string
-	declared := declaredTests(t, root)
+	declared := inTests(t, root, testDeclaration)
 	for _, name := range glob(t, root, "*.md", "docs/*.md", "journal/*.md") {
 		p := readPage(t, root, name)
 		report := func(references []string, exists func(string) bool) {
@@ -155,7 +155,7 @@ func brokenReferences(t *testing.T, root fs.FS) []string {
 		// The journal and the changelog describe the past, so they may name code that has gone.
 		if path.Dir(name) != "journal" && name != "CHANGELOG.md" {
 			report(p.paths, func(pattern string) bool { return len(glob(t, root, pattern)) > 0 })
-			report(p.tests, func(test string) bool { return declared[test] })
+			report(p.tests, func(test string) bool { return slices.Contains(declared, test) })
 		}
 	}
 	return broken
