@@ -79,6 +79,8 @@ func TestSixTelescopesAreCutOnTheConsoleAndOneDies(t *testing.T) {
 
 	console.enter("telescope-name", "spare")
 	console.waitText("telescopes", "7 · spare")
+	origin.control("end", "", 204)
+	eventually(t, `no tile to say "On air" after the end`, func() bool { return !strings.Contains(console.text("telescopes"), "On air") })
 	if restarted := origin.restart(); len(restarted.Telescopes) != 7 {
 		t.Errorf("after a restart the telescopes are %+v", restarted.Telescopes)
 	}

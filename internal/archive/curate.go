@@ -37,13 +37,23 @@ func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(s
 // maxMarks moments wait for the registrar.
 const maxMarks = 256
 
-// Mark records a named moment in the archive, in place of an earlier one of that name.
+// Marks returns the latest word on each named moment that this origin's catalogue has. It reports false until that is open.
+func (o *Origin) Marks() ([]catalogue.Mark, bool) {
+	r := o.registrar.Load()
+	if r == nil {
+		return nil, false
+	}
+	return r.Catalogue.Marks(), true
+}
+
+// Mark records a named moment in the archive, in place of one of that name with a lower Seq.
 // The zero time removes it. It never blocks.
-func (o *Origin) Mark(name string, at time.Time) error {
-	decision, err := catalogue.Moment{Name: name, Time: at}.Decision()
+func (o *Origin) Mark(m catalogue.Mark) error {
+	decision, err := m.Decision()
 	if err != nil {
 		return err
 	}
+	decision.Seq = m.Seq
 	select {
 	case o.marks <- decision:
 		return nil

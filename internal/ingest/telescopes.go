@@ -106,6 +106,13 @@ func (in *Ingest) Cut(name string) error {
 	return nil
 }
 
+// Prefer is Cut for a telescope that may have yet to connect. It holds until that one is on air, or until the next Cut.
+func (in *Ingest) Prefer(name string) {
+	if to, err := in.named(name); err == nil && in.Cut(name) != nil {
+		in.switcher.wanted.Store(to)
+	}
+}
+
 // Telescopes lists the inputs in the order in which they stand in for each other. It never waits for the Sink.
 func (in *Ingest) Telescopes() (list []Telescope) {
 	sw := &in.switcher

@@ -124,15 +124,10 @@ type OriginConfig struct {
 	// Reserve notes that chunk numbers up to seq may be in use, for a later start to
 	// check its clock against. It is called when a run begins, and must not block.
 	Reserve func(seq uint64)
-	// Decided is when the operator last ended or reopened the broadcast, or zero if that is not known.
-	Decided unit.Instant
 	// Backup says that this is the second of two origins. A Broadcaster then begins by standing by.
 	Backup bool
 	// Ended says that an earlier run ended the broadcast.
 	Ended bool
-	// LearnEnd is set if the origin has lost its record of whether the broadcast has ended. It then
-	// goes by what returning peers show it, and reports each change here. It must not block.
-	LearnEnd func(ended bool)
 	// Notes, if set, returns what the audience is to be told, in at most slicer.MaxNotes bytes. It must not block.
 	Notes func() []byte
 	// Label, if set, is given the first bytes of each chunk that viewers get, and returns as many to sign in their place.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
@@ -11,7 +12,9 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree/decision"
 	"umbra/internal/tree/local"
+	"umbra/internal/tree/notes"
 	"umbra/internal/tuning"
 )
 
@@ -22,8 +25,14 @@ type BroadcasterConfig struct {
 	Addr netip.AddrPort
 	// Fingerprint gives the same value for a second of the source at both origins.
 	Fingerprint func(chunk []byte) uint64
-	// OnDecision, if set, takes an end or a reopening that the other origin has told of. It must not block.
-	OnDecision func(ended bool, at unit.Instant)
+	// Decisions are the operator's, as the disk has them. They replace Ended, and Rate if they have one.
+	Decisions decision.Set
+	// Reopen says that the operator has just decided to reopen the broadcast.
+	Reopen bool
+	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
+	OnDecisions func(decision.Set)
+	// Recall is set if the origin has lost its disk. It takes the newest slices of notes that returning viewers have. It must not block.
+	Recall func(*chunk.Slice)
 	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
 	OnDuty func(acting bool, why Cause)
 }
@@ -46,6 +55,8 @@ type Broadcaster struct {
 	clock    sharedClock
 	partner  partner
 	evidence evidence
+	ending   ending
+	recall   notes.Recall
 
 	takeovers int
 }
@@ -63,13 +74,18 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcast
 	b.evidence = evidence{cfg: &b.cfg, clock: &b.clock, other: &b.partner, feed: &b.Feed, since: now, aliveAt: now, led: !cfg.Backup}
 	b.cfg.Reserve = func(seq uint64) {
 		b.evidence.noteEpoch(chunk.EpochOf(seq))
+		b.ending.own = append(b.ending.own, chunk.EpochOf(seq))
 		cfg.Reserve(seq)
+	}
+	b.ending = ending{since: chunk.EpochOf(cfg.Reserved), until: now.Add(learnEndFor)}
+	if b.followDecisions(); cfg.Reopen {
+		b.SetEnded(now, false)
 	}
 	if cfg.Backup {
 		b.watch(now)
 	} else {
 		b.origin = newOrigin(now, b.cfg.OriginConfig, signing{env, b}, b.relay, 0, nil)
-		b.clock.run, b.origin.pair = b.origin.run, b.pair
+		b.clock.run, b.origin.pair, b.origin.shown = b.origin.run, b.pair, b.shown
 	}
 	return b
 }
@@ -119,7 +135,9 @@ func (b *Broadcaster) keepChildren() {
 
 // standBy gives the show up to a run that outranks this one's.
 func (b *Broadcaster) standBy(now unit.Instant) {
-	b.cfg.Ended, b.cfg.LearnEnd = b.origin.Slicer.Ended(), nil
+	if b.origin.Slicer.Epoch() != 0 {
+		b.ending.ended, b.ending.at = b.cfg.Ended, now // its own last statement
+	}
 	b.Feed.dropped += b.origin.Slicer.Dropped
 	b.evidence.since, b.evidence.aliveAt = now, now
 	b.partner.hurry()
@@ -134,12 +152,10 @@ func (b *Broadcaster) standBy(now unit.Instant) {
 
 // takeOver starts a run that outranks all that the node knows of, and goes on from where viewers have got to.
 func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
+	b.ending.until = now.Add(learnEndFor)
+	b.adopt(b.ending.correct(b.cfg.Decisions))
 	cfg, e := b.cfg.OriginConfig, &b.evidence
 	cfg.Restarted = true
-	if e.newest.Marks&chunk.Ended != 0 && e.newest.Time > b.cfg.Decided && !cfg.Ended {
-		b.decide(true, b.cfg.Decided)
-		cfg.Ended = true
-	}
 	lacked, began := e.resumeAt(now, why)
 	plan := b.Feed.buffer.Succeed(now, e.epoch, lacked, began, why == OriginSilent || why == OriginLeft)
 	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
@@ -156,7 +172,8 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 		b.origin.Slicer.Resume(now)
 	}
 	b.Feed.onAir, b.Feed.heldUntil = true, 0
-	b.origin.pair, b.origin.reached = b.pair, true // by the other origin, or by a witness
+	b.origin.pair, b.origin.shown = b.pair, b.shown
+	b.origin.reached = true // by the other origin, or by a witness
 	b.origin.signBulletin(now)
 	b.relay.down.PositionChanged(now)
 	for _, w := range e.witnesses {
@@ -199,6 +216,10 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 		b.onBeacon(now, p.Addr, m)
 	case *wire.Stalled:
 		b.onStalled(now, p.Addr, m)
+	case *wire.Notes:
+		if s := b.recall.Receive(m, b.cfg.Verifier); s != nil && !slices.Contains(b.ending.own, s.Pos.Epoch()) {
+			b.cfg.Recall(s)
+		}
 	case *wire.Ask:
 		if m.Self.ID != b.cfg.Self && b.onAsk(now, p.Addr, m) { // the link names this node too
 			b.role().Receive(now, p)
@@ -217,6 +238,9 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 		}
 		if b.viewer != nil {
 			b.keepChildren()
+			if tip := b.relay.node.Store.Tip(); tip != nil {
+				b.learnOfEnd(now, tip.SliceHeader)
+			}
 			if why := b.evidence.causeToTakeOver(now, b.viewer); why != "" {
 				b.takeOver(now, why)
 			}
@@ -235,44 +259,6 @@ func (b *Broadcaster) Quit(local unit.Instant) {
 	if b.role().Quit(now); b.origin != nil {
 		b.partner.leave(now)
 	}
-}
-
-// SetEnded carries out the operator's decision to end the broadcast or to reopen it, here and at the other origin.
-// Of two decisions, the one with the later date holds.
-func (b *Broadcaster) SetEnded(ended bool, at unit.Instant) {
-	b.cfg.Ended, b.cfg.Decided = ended, at
-	b.partner.hurry()
-	if b.origin != nil {
-		b.origin.SetEnded(ended)
-	}
-}
-
-// Rate returns the stream's rate. A node that stands by has it from the acting origin, and would take over with it.
-func (b *Broadcaster) Rate() unit.Rate { return b.cfg.Rate }
-
-// SetRate changes the stream's rate, which viewers learn from the next slice. It reports false if the node stands by.
-func (b *Broadcaster) SetRate(rate unit.Rate) bool {
-	if b.origin == nil {
-		return false
-	}
-	b.cfg.Rate, b.origin.node.Rate = rate, rate
-	b.partner.hurry()
-	b.origin.Slicer.SetRate(rate)
-	return true
-}
-
-// decide follows a decision that was made at the other origin.
-func (b *Broadcaster) decide(ended bool, at unit.Instant) {
-	if b.SetEnded(ended, at); b.cfg.OnDecision != nil {
-		b.cfg.OnDecision(ended, at)
-	}
-}
-
-func (b *Broadcaster) ended() bool {
-	if b.origin != nil {
-		return b.origin.Slicer.Ended()
-	}
-	return b.cfg.Ended
 }
 
 // SetOrigins implements Node.
@@ -309,7 +295,7 @@ func (b *Broadcaster) Status(local unit.Instant) Status {
 	s.Origin.DroppedChunks += b.Feed.dropped
 	s.Origin.Epoch, s.Origin.Pair = b.evidence.epoch, b.pairStatus(now)
 	if b.viewer != nil {
-		s.Origin.Run = max(b.clock.run, 1)
+		s.Origin.Run, s.OriginNow = max(b.clock.run, 1), now
 	}
 	return s
 }

@@ -1,59 +1,91 @@
 package tree
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree/decision"
 )
 
-// learnEndFor is how long a restarted origin listens for the end. Peers that lost it ask again at least four times as often.
+// learnEndFor is how long an origin that has begun to act listens for an end or a reopening that it has missed.
+// Peers that lost it ask again at least four times as often.
 const learnEndFor = time.Minute
 
-// ending lets an origin with an old or empty disk find out whether the broadcast was ended. Peers show it what
-// its earlier runs signed, and the latest statement holds. So a peer that replays an old end is overruled by
-// any other that has seen the show go on since.
+// ending lets an origin find out whether the broadcast was ended or reopened while it was away, when the other origin
+// cannot tell it. Peers show it what other runs signed, and the latest statement holds if no decision is later.
+// So an old end, on a disk or at a peer, is overruled by any peer that has seen the show go on since.
 type ending struct {
-	report           func(ended bool)
-	until            unit.Instant // zero once there is nothing to learn
-	endedAt, onAirAt unit.Instant
-	since            uint32 // the epoch of the last run that the disk knows of
+	// The latest statement.
+	ended bool
+	at    unit.Instant
+
+	since uint32       // runs below this epoch have nothing to add
+	own   []uint32     // the epochs in which this node has signed
+	until unit.Instant // while it acts, it listens until then
+	// untold says that the last decision was made here, and has not reached the other origin. No run can know better.
+	untold bool
 }
 
-func newEnding(now unit.Instant, cfg OriginConfig) ending {
-	if cfg.LearnEnd == nil {
-		return ending{}
+// agreed takes a beacon from an origin that has the same decisions. If that one acts, its word replaces all statements.
+func (e *ending) agreed(m *wire.Beacon, ended bool) {
+	if e.untold = false; m.Duty == wire.Acting {
+		e.ended, e.at, e.since = ended, m.Time, m.Epoch
 	}
-	return ending{report: cfg.LearnEnd, until: now.Add(learnEndFor), onAirAt: cfg.Decided, since: chunk.EpochOf(cfg.Reserved)}
 }
 
 // learnOfEnd takes the verified header of a peer's newest slice.
-func (o *Origin) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
-	e := &o.ending
-	switch {
-	case now >= e.until || h.Run == o.run || chunk.EpochOf(h.Seq) < e.since:
+func (b *Broadcaster) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
+	e, epoch := &b.ending, h.Pos.Epoch()
+	if e.untold || h.Time <= e.at || epoch < e.since || slices.Contains(e.own, epoch) {
 		return
-	case h.Marks&chunk.Ended != 0:
-		e.endedAt = max(e.endedAt, h.Time)
-	default:
-		e.onAirAt = max(e.onAirAt, h.Time)
 	}
-	if ended := e.endedAt > e.onAirAt; ended != o.Slicer.Ended() {
-		o.setEnded(ended)
-		e.report(ended)
+	// A higher run began while this one acted, and so knows less of the show.
+	if b.origin != nil && (now >= e.until || b.duty() == wire.Acting && epoch > b.origin.Slicer.Epoch()) {
+		return
+	}
+	if e.ended, e.at = h.Marks&chunk.Ended != 0, h.Time; b.origin != nil {
+		b.adopt(e.correct(b.cfg.Decisions))
 	}
 }
 
-// SetEnded ends the broadcast, or puts it on air again. The operator's word outranks all that peers show.
-func (o *Origin) SetEnded(ended bool) {
-	o.ending = ending{}
-	o.setEnded(ended)
+// correct returns the decisions with the latest statement, if that is later and says otherwise.
+func (e *ending) correct(set decision.Set) decision.Set {
+	if ended, asOf := set.Ended(); ended == e.ended || e.at <= asOf {
+		return set
+	}
+	return set.Merge(decision.Decision{Key: decision.EndShown, Value: decision.EndValue(e.ended), Basis: decision.Decided, At: e.at})
+}
+
+// weighEnd returns the merged decisions, with what this node knows of an end or a reopening that is new among them.
+func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.Set {
+	if merged.Get(decision.End) == b.cfg.Decisions.Get(decision.End) {
+		return merged
+	}
+	if b.origin != nil {
+		merged = b.ending.correct(merged)
+	}
+	if ended, _ := merged.Ended(); ended != b.cfg.Ended && ended == (merged.Get(decision.End).Value != "") && len(b.ending.own) > 0 {
+		merged = merged.Merge(merged.Next(now, decision.EndHeard, ""))
+	}
+	return merged
+}
+
+// SetEnded carries out the operator's decision to end the broadcast or to reopen it, here and at the other origin. It outranks all that peers show.
+func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
+	e := &b.ending
+	e.until, e.untold = 0, true
+	b.adopt(b.cfg.Decisions.Merge(b.cfg.Decisions.NextEnd(max(b.wake(local), e.at+1), ended)))
 }
 
 func (o *Origin) setEnded(ended bool) {
-	if ended {
+	switch {
+	case ended == o.Slicer.Ended():
+	case ended:
 		o.Slicer.End()
-	} else {
+	default:
 		o.Slicer.Reopen()
 	}
 }

@@ -183,7 +183,7 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
 	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
-	return e.led && e.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && drained
+	return e.led && e.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && p.agrees() && drained
 }
 
 // resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.

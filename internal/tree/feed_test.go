@@ -60,7 +60,7 @@ func (b *loneBackup) feed(letters string) {
 // hear tells it that the first origin has signed a letter, at a place, and dated it so long ago.
 func (b *loneBackup) hear(letter byte, place uint32, age time.Duration) {
 	b.followPartner(b.now, &wire.Beacon{
-		Duty: wire.Acting, Run: 7, Time: b.now, Epoch: 1, Rate: unit.Mbps, Seq: chunk.Number(1, place), Began: b.now.Add(-age), Print: uint64(letter),
+		Duty: wire.Acting, Run: 7, Time: b.now, Epoch: 1, Seq: chunk.Number(1, place), Began: b.now.Add(-age), Print: uint64(letter),
 	}, 0, false)
 }
 
@@ -68,9 +68,9 @@ func TestATakeoverSignsNothingFromWhileTheBroadcastWasEnded(t *testing.T) {
 	b := newLoneBackup()
 	b.feed("a")
 	b.hear('a', 101, time.Second)
-	b.SetEnded(true, b.now)
+	b.SetEnded(b.now, true)
 	b.feed("bcdefgh")
-	b.SetEnded(false, b.now)
+	b.SetEnded(b.now, false)
 	b.feed("i")
 	b.takeOver(b.now, HandBack)
 	if b.feed("j"); b.signed != "ij" {

@@ -30,7 +30,6 @@ type Origin struct {
 	gate     *admission.Gate
 	outdated outdatedPeers
 	proofs   unit.Bucket
-	ending   ending
 	reached  bool
 	census   census.Total
 	signer   chunk.Signer
@@ -40,6 +39,8 @@ type Origin struct {
 	signed   uint64            // the newest chunk
 	named    []netip.AddrPort  // the keepers that bulletins name at present
 	pair     func() *wire.Pair // set by a Broadcaster
+	// shown, if a Broadcaster has set it, takes the verified header of the newest slice that an asker has.
+	shown func(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader)
 }
 
 // NewOrigin returns the root of a tree.
@@ -60,7 +61,6 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	if cfg.Restarted {
 		o.census.Restarted(now)
 	}
-	o.ending = newEnding(now, cfg)
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
 	o.desk.Gate = o.gate
 	o.Slicer = slicer.New(now, slicer.Config{
@@ -140,7 +140,9 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		if m.Newest != nil && o.proofs.Take(now, 8*tuning.CrowdRate, 1, time.Second) {
 			if h, err := m.Newest.Open(o.verifier); err == nil {
 				o.Slicer.Shown(now, h)
-				o.learnOfEnd(now, h)
+				if o.shown != nil {
+					o.shown(now, from, h)
+				}
 			}
 		}
 		o.desk.Answer(now, from, m)

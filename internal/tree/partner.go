@@ -34,6 +34,8 @@ type partner struct {
 	chunkAt unit.Instant // when they first showed its newest chunk
 	rumour  bool         // some beacon has come, which may have been a replay
 
+	nextPage int // the place of the next decisions to send
+
 	mask                     uint64 // a stamp is the time plus this
 	sendAt                   unit.Instant
 	checks, beacons, answers unit.Bucket
@@ -80,7 +82,7 @@ func (p *partner) advance(now unit.Instant) unit.Instant {
 	p.sendAt = now.Add(tuning.BeaconEvery)
 	own := p.describe(now)
 	if p.addr.IsValid() {
-		p.send(now, own, p.addr, p.last.Stamp)
+		p.send(now, p.withDecisions(now, own), p.addr, p.last.Stamp)
 	}
 	if p.cfg.Backup && !p.present(now) {
 		for _, addr := range p.cfg.Origins {
@@ -90,6 +92,19 @@ func (p *partner) advance(now unit.Instant) unit.Instant {
 		}
 	}
 	return p.sendAt
+}
+
+// agrees reports whether the other origin's last beacon showed the same decisions as this one has.
+func (p *partner) agrees() bool { return p.last.Decided == p.cfg.Decisions.Digest() }
+
+// withDecisions adds the next page of them to a beacon, until the other origin agrees.
+func (p *partner) withDecisions(now unit.Instant, m wire.Beacon) wire.Beacon {
+	if p.agrees() || !p.present(now) {
+		p.nextPage = 0
+	} else {
+		m.Decisions, p.nextPage = p.cfg.Decisions.Page(p.nextPage, wire.MaxDecisions)
+	}
+	return m
 }
 
 // send addresses and signs a beacon.
@@ -103,7 +118,7 @@ func (p *partner) send(now unit.Instant, m wire.Beacon, to netip.AddrPort, echo 
 // leave sends a last beacon.
 func (p *partner) leave(now unit.Instant) {
 	if p.present(now) {
-		p.send(now, p.describe(now), p.addr, p.last.Stamp)
+		p.send(now, p.withDecisions(now, p.describe(now)), p.addr, p.last.Stamp)
 	}
 }
 

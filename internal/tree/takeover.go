@@ -2,6 +2,7 @@ package tree
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -24,12 +25,21 @@ func (b *Broadcaster) noteEpoch(now unit.Instant, epoch uint32) {
 // noteSlice takes a verified slice's header.
 func (b *Broadcaster) noteSlice(now unit.Instant, h chunk.SliceHeader) {
 	b.evidence.noteSlice(now, h)
+	b.learnOfEnd(now, h)
 	// A higher run is a dead one if the other origin is here and does not act.
 	if p := &b.partner; b.origin != nil && (!b.partner.paired() || b.duty() == wire.Listening || p.present(now) && p.last.Duty != wire.Acting && now.Sub(p.heardAt) < tuning.StalledAfter && p.last.Epoch >= chunk.EpochOf(h.Seq)) {
 		b.origin.Slicer.Shown(now, h)
 		return
 	}
 	b.noteEpoch(now, chunk.EpochOf(h.Seq))
+}
+
+// shown takes the verified header of the newest slice of a peer that asks this node while it acts.
+func (b *Broadcaster) shown(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader) {
+	b.learnOfEnd(now, h)
+	if b.cfg.Recall != nil && now < b.ending.until && !slices.Contains(b.ending.own, h.Pos.Epoch()) {
+		b.recall.Ask(now, &b.relay.node, from, h)
+	}
 }
 
 // onAsk takes what a question shows of the other origin, and reports whether the node's role should answer it.
@@ -88,9 +98,7 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 
 // followPartner acts on a beacon that is no replay.
 func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.Duration, moved bool) {
-	if m.Decided > b.cfg.Decided || m.Decided == b.cfg.Decided && m.Ended != b.ended() && m.Duty == wire.Acting && b.duty() != wire.Acting {
-		b.decide(m.Ended, m.Decided)
-	}
+	b.mergeDecisions(now, m)
 	if m.Duty != wire.Acting {
 		if b.origin != nil && m.Epoch > b.origin.Slicer.Epoch() {
 			b.origin.Slicer.Shown(now, chunk.SliceHeader{Seq: chunk.Number(m.Epoch, 1), Time: now})
@@ -101,7 +109,7 @@ func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.
 	if b.noteEpoch(now, m.Epoch); b.origin != nil {
 		return
 	}
-	b.evidence.aliveAt, b.cfg.Rate = b.setClock(now, m, trip), m.Rate
+	b.evidence.aliveAt = b.setClock(now, m, trip)
 	if moved {
 		b.viewer.SetOrigins([]netip.AddrPort{b.partner.addr})
 	}
@@ -127,8 +135,8 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 	signed := b.Feed.signed
 	m := wire.Beacon{
 		From: b.cfg.Self, Duty: b.duty(), Backup: b.cfg.Backup, Run: b.clock.run, Time: now, Epoch: b.evidence.epoch,
-		Upload: b.cfg.Upload, Rate: b.cfg.Rate, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.InStep(),
-		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, Ended: b.ended(), Decided: b.cfg.Decided,
+		Upload: b.cfg.Upload, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.InStep(),
+		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, Decided: b.cfg.Decisions.Digest(),
 	}
 	var furthest chunk.Pos
 	for _, ch := range b.relay.down.Children.Progress() {

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"net/netip"
+	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -63,7 +64,8 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	if m, ok := p.Msg.(*wire.Ask); ok && !v.node.Quitting {
 		v.desk.Answer(now, p.Addr, m)
 	}
-	if m, ok := p.Msg.(*wire.AskNotes); ok && !v.node.Quitting && v.source.Flowing(now) {
+	// Without the stream its notes may be old. They are still of use to an origin that has lost its disk.
+	if m, ok := p.Msg.(*wire.AskNotes); ok && !v.node.Quitting && (v.source.Flowing(now) || slices.Contains(v.node.Conns.Origins, p.Addr)) {
 		v.notesDesk.Answer(now, &v.node, p.Addr, m, v.player.NotesSlice())
 	}
 	if v.up.OnAnswer(now, p.Msg) {

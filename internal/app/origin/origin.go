@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"umbra/internal/app/daemon"
@@ -67,6 +68,10 @@ type origin struct {
 	history    *history
 	keep       *archive.Origin
 	linkAddrs  []netip.AddrPort // the link's origins, as they resolved at the start
+
+	applying sync.Mutex // held while decisions are carried out; it guards what follows
+	cuts     cutFollower
+	marks    markExchange
 }
 
 // Run is the origin, until ctx ends.
@@ -89,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDirections, o.makeRoot, o.listenForEncoders, o.addTelescopes} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.addTelescopes} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -114,7 +119,7 @@ func (o *origin) openDisk() (err error) {
 	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
 		return err
 	}
-	o.resumeOrStayEnded()
+	o.recordLost = !o.FreshKey && o.record.current() == recordState{}
 	return nil
 }
 
@@ -154,14 +159,14 @@ func (o *origin) makeRoot() (err error) {
 			Reserved:   o.record.reserved(),
 			ReservedAt: o.record.reservedAt(),
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
-			Ended:      o.record.ended(),
-			Decided:    o.record.current().Decided,
-			LearnEnd:   o.endLearner(),
-			Notes:      o.director.notes,
+			Notes:      o.notes,
 			Label:      hlsCounts(),
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
-		}, Addr: o.ownAddr(starting), Fingerprint: fingerprint, OnDecision: o.followDecision, OnDuty: o.changeDuty},
+		},
+			Addr: o.ownAddr(starting), Fingerprint: fingerprint, OnDuty: o.changeDuty,
+			Decisions: o.director.decisions(), Reopen: o.reopens(), OnDecisions: o.takeDecisions, Recall: o.recaller(),
+		},
 	})
 	o.source.peer = o.Peer
 	return err
@@ -185,7 +190,7 @@ func (chunkSink) Gap(_, _ uint64)       {}
 func (o *origin) route() {
 	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
-		s.Programme, s.Telescopes = o.director.notes(), o.ingest.Telescopes()
+		s.Programme, s.Telescopes = o.notes(), o.ingest.Telescopes()
 		s.Backup = o.pairReport(s.Origin.Pair)
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})

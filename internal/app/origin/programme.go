@@ -7,26 +7,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
-	"umbra/internal/app/datadir"
-	"umbra/internal/app/httpapi"
-	"umbra/internal/base/unit"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree/decision"
 )
 
 const (
-	programmeFile = "programme.json"
+	titleKey, startsKey, announcementKey decision.Key = "title", "starts", "announcement"
 
 	maxTitle, maxAnnouncement, maxMarkerName = 100, 200, 60 // characters
 	maxMarkers                               = 16
 	usualAnnouncement, longestAnnouncement   = 30 * time.Second, time.Hour
-	// roomForTelescope is kept free in the notes for the name of whichever telescope is on air.
-	roomForTelescope = 200
+	// programmeRoom leaves 200 bytes of the notes for the name of whichever telescope is on air.
+	programmeRoom = slicer.MaxNotes - 200
 	// The start of 1970 stands for no time, and the archive's nanoseconds run out in 2262.
 	firstYear, lastYear = 1971, 2261
 )
@@ -59,72 +56,62 @@ func (p programme) notes() []byte {
 	return bytes.TrimPrefix(bytes.TrimSpace(text.Bytes()), []byte("{}"))
 }
 
-func (p programme) checkSize() error {
-	const room = slicer.MaxNotes - roomForTelescope
-	if size := len(p.notes()); size > room {
-		return fmt.Errorf("the title, the announcement and the markers may take %d bytes together, and would take %d: shorten one, or remove a marker", room, size)
+// programmeOf returns what is decided, without an announcement that is over. The markers are in the order in which they were set.
+func programmeOf(set decision.Set, nowMS int64) programme {
+	p := programme{Title: set.Get(titleKey).Value}
+	p.StartsMS, _ = readTimed(set.Get(startsKey).Value)
+	if untilMS, text := readTimed(set.Get(announcementKey).Value); untilMS > nowMS {
+		p.Announcement = announcement{text, untilMS}
+	}
+	for _, value := range set.Values(markerKind) {
+		timeMS, name := readTimed(value)
+		p.Markers = append(p.Markers, marker{name, timeMS})
+	}
+	return p
+}
+
+// putProgramme decides all that a programme has, but for the telescope.
+func (d *draft) putProgramme(p programme) {
+	d.put(titleKey, p.Title)
+	d.put(startsKey, timedValue(p.StartsMS, ""))
+	d.put(announcementKey, timedValue(p.Announcement.UntilMS, p.Announcement.Text))
+	for _, m := range p.Markers {
+		d.put(markerKey(m.Name), timedValue(m.TimeMS, m.Name))
+	}
+}
+
+// timedValue returns a decision's value that has a time and a text. It is empty if the time is zero.
+func timedValue(timeMS int64, text string) string {
+	if timeMS == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d %s", timeMS, text)
+}
+
+func readTimed(value string) (timeMS int64, text string) {
+	digits, text, _ := strings.Cut(value, " ")
+	timeMS, _ = strconv.ParseInt(digits, 10, 64)
+	return timeMS, text
+}
+
+// checkGrowth refuses a change that makes the programme longer than its room.
+func (p programme) checkGrowth(before programme) error {
+	if size := len(p.notes()); size > max(programmeRoom, len(before.notes())) {
+		return fmt.Errorf("the title, the announcement and the markers may take %d bytes together, and would take %d: shorten one, or remove a marker", programmeRoom, size)
 	}
 	return nil
 }
 
-// directions are the operator's settings for the show, which outlast a restart.
-type directions struct {
-	Programme  programme `json:"programme"`
-	Telescopes []string  `json:"telescopes,omitempty"` // those added on the console
-	Rate       unit.Rate `json:"rate_bps,omitempty"`   // the stream's
-	// The flags as they were last given. One wins over the console only when it has changed.
-	TitleFlag  string    `json:"title_flag,omitempty"`
-	StartsFlag int64     `json:"starts_flag_ms,omitempty"`
-	RateFlag   unit.Rate `json:"rate_flag_bps,omitempty"`
-}
-
-// director holds the directions. It is safe for concurrent use.
-type director struct {
-	dir   *datadir.Dir
-	onAir func() string // the telescope's name
-
-	changing sync.Mutex // held across a write
-	now      atomic.Pointer[directions]
-	encoded  atomic.Pointer[encodedNotes]
-}
-
-type encodedNotes struct {
-	of        *directions
-	telescope string
-	text      []byte
-}
-
-func (d *director) rate() unit.Rate { return d.now.Load().Rate }
-
-// notes is tree.OriginConfig.Notes.
-func (d *director) notes() []byte {
-	now, telescope := d.now.Load(), d.onAir()
-	if e := d.encoded.Load(); e != nil && e.of == now && e.telescope == telescope {
-		return e.text
+// fitted returns the programme as viewers get it. If two origins have set too much between them, the markers that were set first are left out.
+func (p programme) fitted() programme {
+	for len(p.Markers) > maxMarkers || len(p.Markers) > 0 && len(p.notes()) > programmeRoom {
+		p.Markers = p.Markers[1:]
 	}
-	p := now.Programme
-	p.Telescope = telescope
-	text := p.notes()
-	d.encoded.Store(&encodedNotes{now, telescope, text})
-	return text
-}
-
-// change takes effect at once, even if it cannot be saved.
-func (d *director) change(edit func(*directions) error) error {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	next := *d.now.Load()
-	if err := edit(&next); err != nil {
-		return err
+	if len(p.notes()) > programmeRoom {
+		p.Announcement = announcement{}
 	}
-	if err := next.Programme.checkSize(); err != nil {
-		return err
-	}
-	d.now.Store(&next)
-	if err := d.dir.Save(programmeFile, next); err != nil {
-		return fmt.Errorf("the change is in effect, but %w, so a restart would undo it: %w", httpapi.ErrNotSaved, err)
-	}
-	return nil
+	p.Markers = slices.SortedStableFunc(slices.Values(p.Markers), func(a, b marker) int { return cmp.Compare(a.TimeMS, b.TimeMS) })
+	return p
 }
 
 // oneLine returns the text with each run of spaces and line breaks as one space.
@@ -155,36 +142,4 @@ func ParseTime(text string) (int64, error) {
 		return t.UnixMilli(), nil
 	}
 	return 0, errors.New("that is not a time such as 2027-08-02 10:05, in UTC, or 2027-08-02T12:05+02:00")
-}
-
-func (p *programme) announce(text string, now time.Time, lasts time.Duration) (err error) {
-	if lasts <= 0 || lasts > longestAnnouncement {
-		return fmt.Errorf("an announcement lasts up to %.0f seconds", longestAnnouncement.Seconds())
-	}
-	p.Announcement = announcement{}
-	if text, err = oneLine("an announcement", text, maxAnnouncement); text != "" {
-		p.Announcement = announcement{text, now.Add(lasts).UnixMilli()}
-	}
-	return err
-}
-
-// mark sets a marker, or moves the one that has this name. It returns the name as it is kept.
-func (p *programme) mark(name string, timeMS int64) (string, error) {
-	name, err := oneLine("a marker's name", name, maxMarkerName)
-	if err != nil {
-		return "", err
-	}
-	p.unmark(name)
-	if name == "" {
-		return "", errors.New("a marker needs a name")
-	} else if len(p.Markers) == maxMarkers {
-		return "", fmt.Errorf("a show has at most %d markers: remove one first", maxMarkers)
-	}
-	p.Markers = append(p.Markers, marker{name, timeMS})
-	slices.SortStableFunc(p.Markers, func(a, b marker) int { return cmp.Compare(a.TimeMS, b.TimeMS) })
-	return name, nil
-}
-
-func (p *programme) unmark(name string) {
-	p.Markers = slices.DeleteFunc(slices.Clone(p.Markers), func(m marker) bool { return strings.EqualFold(m.Name, name) })
 }

@@ -4,8 +4,6 @@ package origin
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -16,7 +14,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/tree"
+	"umbra/internal/tree/decision"
 )
 
 const (
@@ -25,8 +23,6 @@ const (
 	// Both are inside what the slicer lets through, so that the source has room to vary.
 	fitsMean, fitsPeak = 1.05, 2
 )
-
-var errStandingBy = errors.New("this origin stands by and follows the other's rate: change it on the console that says \"On air\"")
 
 // checkRate says whether an origin with this upload can declare the rate. what is the rate's name in an error.
 func checkRate(what string, rate, upload unit.Rate) error {
@@ -49,28 +45,20 @@ func (o *origin) setRate(body struct {
 	if err != nil {
 		return err
 	}
-	return o.director.change(func(d *directions) error {
+	return o.decide(func(d *draft) error {
 		s := o.Peer.Status()
 		err := checkRate("the stream's rate", rate, o.cfg.Upload)
-		switch pair := s.Origin.Pair; {
+		switch {
 		case err != nil:
-		case pair != nil && !pair.Acting:
+		case standsBy(s):
 			err = errStandingBy
-		case rate < d.Rate:
+		case rate < d.Rate():
 			err = o.checkSourcesFit(rate)
-		case rate > d.Rate:
-			err = checkRaise(s, d.Rate, rate, body.Confirm)
+		case rate > d.Rate():
+			err = checkRaise(s, d.Rate(), rate, body.Confirm)
 		}
-		if err != nil {
-			return err
-		}
-		err = errStandingBy
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) {
-			if node.SetRate(rate) {
-				d.Rate, err = rate, nil
-			}
-		})
 		if err == nil {
+			d.put(decision.Rate, decision.RateValue(rate))
 			o.Log.Info("the operator set the stream's rate", "mbps", rate.InMbps())
 		}
 		return err
@@ -123,16 +111,4 @@ func checkRaise(s peer.Status, from, to unit.Rate, confirmed bool) error {
 			to.InMbps(), viewers)
 	}
 	return nil
-}
-
-// followRate saves the rate that an origin which stands by has learnt from the other.
-func (o *origin) followRate(context.Context, peer.Status) {
-	declared := func() unit.Rate {
-		rate := o.director.rate()
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { rate = node.Rate() })
-		return rate
-	}
-	if declared() != o.director.rate() {
-		o.director.change(func(d *directions) error { d.Rate = declared(); return nil }) // it is in effect even if the disk fails
-	}
 }

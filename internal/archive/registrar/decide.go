@@ -16,11 +16,11 @@ const maxTold = 12
 // ErrFewTold says that a decision stands at the origin, and is not yet safe on three keepers.
 var ErrFewTold = errors.New("fewer than three keepers could be told; they learn it when they next hear from the origin")
 
-// Decide signs decisions of the operator, which outrank all earlier ones about the same things.
+// Decide signs decisions of the operator, which outrank all earlier ones about the same things. One that has a Seq keeps it.
 func (r *Registrar) Decide(ctx context.Context, decisions ...catalogue.File) (err error) {
 	seq := r.Catalogue.NextDecision(r.Env.Wall())
 	for i := range decisions {
-		decisions[i].Seq = seq
+		decisions[i].Seq = cmp.Or(decisions[i].Seq, seq)
 	}
 	for some := range slices.Chunk(decisions, catalogue.MaxFiles) {
 		if failure := r.record(ctx, catalogue.Record(some...)); failure == ErrFewTold {

@@ -34,7 +34,10 @@ const (
 )
 
 // BeaconDomain is what a Beacon is signed as.
-const BeaconDomain chunk.Domain = "umbra beacon 1"
+const BeaconDomain chunk.Domain = "umbra beacon 2"
+
+// MaxDecisions is the most bytes of decisions in one Beacon. The longest announcement fits.
+const MaxDecisions = 940
 
 // Beacon goes from each of two origins to the other, ten times a second.
 type Beacon struct {
@@ -47,17 +50,18 @@ type Beacon struct {
 	Time        unit.Instant // on that run's clock
 	Epoch       uint32       // the highest that it knows of
 	Upload      unit.Rate
-	Rate        unit.Rate     // the stream's
 	Children    uint16        // other than the receiver
 	Silence     time.Duration // of its source, up to a minute
 
 	// The last chunk that it signed, and that chunk's fingerprint.
-	Seq     uint64
-	Began   unit.Instant
-	Print   uint64
-	InStep  bool // it finds the other's chunks in its own source
-	Ended   bool
-	Decided unit.Instant // when the operator last ended or reopened the broadcast, or zero
+	Seq    uint64
+	Began  unit.Instant
+	Print  uint64
+	InStep bool // it finds the other's chunks in its own source
+
+	// Decided is the digest of the operator's decisions, as the sender has them. While the receiver's differs, Decisions is a page of them.
+	Decided   uint64
+	Decisions []byte
 
 	// Addr is the sender's address for the link, and Observed is where it sees the receiver.
 	Addr, Observed netip.AddrPort
@@ -83,15 +87,14 @@ func (m *Beacon) fields(c *coder) {
 	u64(c, &m.Time)
 	u32(c, &m.Epoch)
 	c.rate(&m.Upload)
-	c.rate(&m.Rate)
 	u16(c, &m.Children)
 	c.millis(&m.Silence)
 	u64(c, &m.Seq)
 	u64(c, &m.Began)
 	u64(c, &m.Print)
 	c.flag(&m.InStep)
-	c.flag(&m.Ended)
 	u64(c, &m.Decided)
+	c.blob(&m.Decisions, MaxDecisions)
 	c.addr(&m.Addr)
 	c.addr(&m.Observed)
 	c.flag(&m.InLink)

@@ -67,6 +67,16 @@ func (c *coder) bytes(b []byte) {
 	}
 }
 
+// blob codes up to limit bytes, with their number in front.
+func (c *coder) blob(b *[]byte, limit int) {
+	count := uint16(len(*b))
+	u16(c, &count)
+	if c.require(int(count) <= limit); c.mode == reading && count > 0 && !c.failed {
+		*b = make([]byte, count)
+	}
+	c.bytes(*b)
+}
+
 // padTo fills the datagram's body up to size bytes. It comes after the last field, and a reader refuses a shorter body.
 func (c *coder) padTo(size int) {
 	n := max(0, size-c.size)

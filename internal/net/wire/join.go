@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the protocol's. An origin answers another version with Outdated.
-const Version = 3
+const Version = 4
 
 // Purpose is why a peer asks.
 type Purpose uint8

@@ -41,10 +41,5 @@ func (m *Notes) code(c *coder) {
 	u64(c, &m.Digest)
 	u16(c, &m.Size)
 	u16(c, &m.From)
-	count := uint16(len(m.Part))
-	u16(c, &count)
-	if c.require(count <= MaxNotesPart); c.mode == reading && count > 0 && !c.failed {
-		m.Part = make([]byte, count)
-	}
-	c.bytes(m.Part)
+	c.blob(&m.Part, MaxNotesPart)
 }

@@ -11,6 +11,7 @@ import (
 const MaxNotes = 2000
 
 // repeatNotes is how often notes go out again, for those who have just joined. With a chunk each second, it is every other one.
+// Empty notes go out too, because a viewer may still hold those of an earlier run.
 const repeatNotes = 1500 * time.Millisecond
 
 // sentNotes are the last notes that were signed. Notes take the place of a tick, so they travel with no source
@@ -24,6 +25,5 @@ func (s *Slicer) notesDue(now unit.Instant) bool {
 	if s.cfg.Notes == nil {
 		return false
 	}
-	text := s.cfg.Notes()
-	return !bytes.Equal(text, s.notes.text) || len(text) > 0 && now.Sub(s.notes.at) >= repeatNotes
+	return !bytes.Equal(s.cfg.Notes(), s.notes.text) || now.Sub(s.notes.at) >= repeatNotes
 }

@@ -10,7 +10,6 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
-	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -39,10 +38,7 @@ type Reader struct {
 	until      unit.Instant // when it stops asking, unless the viewer is still waiting
 
 	digest digest
-	// The slice that is being fetched, and where its missing parts start.
-	pos     chunk.Pos
-	raw     []byte
-	missing []uint16
+	slice  assembly
 }
 
 // NewReader returns a Reader that gives the notes to a player.
@@ -127,7 +123,7 @@ func (r *Reader) chooseSource(now unit.Instant) {
 	case r.source.IsValid() || !next.IsValid():
 		return
 	}
-	r.source, r.nonce, r.since, r.answeredAt, r.pos = next, r.node.Rand.Uint64(), now, now, 0
+	r.source, r.nonce, r.since, r.answeredAt, r.slice.pos = next, r.node.Rand.Uint64(), now, now, 0
 }
 
 // Receive takes an answer.
@@ -140,36 +136,21 @@ func (r *Reader) Receive(now unit.Instant, m *wire.Notes) {
 	case m.Pos == 0 || held != nil && (m.Pos <= held.Pos || m.Digest == r.digest.of(held)):
 		r.answeredAt = now
 	case len(m.Part) > 0:
-		r.takePart(now, m)
-	case m.Size <= chunk.Overhead+slicer.MaxNotes:
+		// A source counts as answering only when its parts make a signed slice.
+		if s := r.slice.add(m, r.verifier); s != nil && r.player.KeepNotes(s) {
+			r.answeredAt = now
+		}
+	case m.Size <= maxSlice:
 		r.fetch(now, m)
 	}
 }
 
 // fetch asks for all the parts of a slice that the reader lacks.
 func (r *Reader) fetch(now unit.Instant, m *wire.Notes) {
-	if m.Pos != r.pos || len(r.missing) == 0 {
-		r.pos, r.raw, r.missing = m.Pos, make([]byte, m.Size), nil
-		for from := uint16(0); from < m.Size; from += wire.MaxNotesPart {
-			r.missing = append(r.missing, from)
-		}
+	if m.Pos != r.slice.pos || len(r.slice.missing) == 0 {
+		r.slice.begin(m)
 	}
-	for _, from := range r.missing {
-		r.node.Conns.SendPlain(now, r.source, &wire.AskNotes{Nonce: r.nonce, From: from, Count: min(uint16(len(r.raw))-from, wire.MaxNotesPart)})
-	}
-}
-
-// takePart counts a source as answering only when its parts make a signed slice.
-func (r *Reader) takePart(now unit.Instant, m *wire.Notes) {
-	i := slices.Index(r.missing, m.From)
-	if m.Pos != r.pos || i < 0 {
-		return
-	}
-	copy(r.raw[m.From:], m.Part)
-	if r.missing = slices.Delete(r.missing, i, i+1); len(r.missing) > 0 {
-		return
-	}
-	if s, err := r.verifier.Slice(r.raw); err == nil && r.player.KeepNotes(s) {
-		r.answeredAt = now
+	for _, from := range r.slice.missing {
+		r.node.Conns.SendPlain(now, r.source, &wire.AskNotes{Nonce: r.nonce, From: from, Count: min(uint16(len(r.slice.raw))-from, wire.MaxNotesPart)})
 	}
 }

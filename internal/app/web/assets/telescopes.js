@@ -15,10 +15,10 @@ async function act(name, telescope) {
   await control(name, { name: telescope }).catch((error) => say("cut-result", messageOf(error), "critical"));
 }
 
-/** @param {Telescope} telescope @returns {[string, Tone]} */
-function describe({ on_air, next, sending, connected }) {
+/** @param {Telescope} telescope @param {boolean} showing whether this origin's pictures go to viewers @returns {[string, Tone]} */
+function describe({ on_air, next, sending, connected }, showing) {
   if (!sending) return [connected ? "Stalled" : "Not connected", connected || on_air ? "critical" : "plain"];
-  if (on_air) return ["On air", "good"];
+  if (on_air) return showing ? ["On air", "good"] : ["Chosen", "plain"];
   return next ? ["Next", "notice"] : ["Ready", "plain"];
 }
 
@@ -46,9 +46,9 @@ class Tile {
     this.#button.addEventListener("click", () => act("cut", name));
   }
 
-  /** @param {Telescope} telescope @param {number} key the digit that cuts to it */
-  update(telescope, key) {
-    const [state, tone] = describe(telescope);
+  /** @param {Telescope} telescope @param {number} key the digit that cuts to it @param {boolean} showing */
+  update(telescope, key, showing) {
+    const [state, tone] = describe(telescope, showing);
     const { width, height, fps, audio, warnings: [worst] } = telescope;
     setText(this.#title, `${key} · ${this.name || "Main encoder"}`);
     setText(this.#state, state);
@@ -118,7 +118,8 @@ export function showTelescopes(status) {
   if (tiles.length !== wall.children.length || tiles.some((tile, i) => tile.element !== wall.children[i])) {
     wall.replaceChildren(...tiles.map((tile) => tile.element));
   }
-  listed.forEach((telescope, i) => tiles[i].update(telescope, names.indexOf(telescope.name)));
+  const showing = status?.state !== "ended" && status?.backup?.acting !== false;
+  listed.forEach((telescope, i) => tiles[i].update(telescope, names.indexOf(telescope.name), showing));
   show({ "telescopes-card": tiles.length > 0 });
   write({
     "cut-hint": addresses

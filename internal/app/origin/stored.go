@@ -1,0 +1,141 @@
+package origin
+
+// What the data folder remembers of the operator's decisions, and how a start's flags add to them.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+	"umbra/internal/tree/decision"
+)
+
+const programmeFile = "programme.json"
+
+// flags are those that stand for decisions. One is a new decision only at the start at which its value changes.
+type flags struct {
+	Title      string    `json:"title_flag,omitempty"`
+	StartsMS   int64     `json:"starts_flag_ms,omitempty"`
+	Rate       unit.Rate `json:"rate_flag_bps,omitempty"` // zero if no start is remembered
+	Upload     unit.Rate `json:"upload_flag_bps,omitempty"`
+	Telescopes []string  `json:"telescope_flags,omitempty"`
+	Backup     bool      `json:"backup_flag,omitempty"`
+}
+
+// stored is programmeFile.
+type stored struct {
+	flags                         // as they were last given
+	Decisions []decision.Decision `json:"decisions,omitempty"`
+
+	// Earlier releases wrote these in place of Decisions.
+	OldProgramme  programme `json:"programme,omitzero"`
+	OldTelescopes []string  `json:"telescopes,omitempty"`
+	OldRate       unit.Rate `json:"rate_bps,omitempty"`
+}
+
+// loadDecisions reads the last start's decisions, and adds the flags that have changed since.
+func (o *origin) loadDecisions() error {
+	var last stored
+	if err := o.Dir.Load(programmeFile, &last); errors.Is(err, datadir.ErrDamaged) {
+		o.Log.Warn("what was set on the console is lost, unless the other origin has it", "err", err)
+		last = stored{}
+	} else if err != nil {
+		return err
+	}
+	given := flags{o.cfg.Title, o.cfg.StartsMS, o.cfg.Rate, o.cfg.Upload, o.cfg.Telescopes, o.cfg.Backup != nil}
+	now := unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
+	set, err := last.start(given, now, o.FreshKey)
+	if err != nil {
+		return err
+	}
+	if set.Rate() != given.Rate {
+		o.Log.Info("the stream's rate is the one that was last decided", "mbps", set.Rate().InMbps())
+	}
+	// The end is in both files, so that it outlasts the loss of either.
+	record := o.record.current()
+	if _, asOf := set.Ended(); record.Decided > asOf || record.Ended && asOf == 0 {
+		set = set.Merge(set.NextEnd(record.Decided, record.Ended))
+	}
+	o.director = newDirector(set, func(set decision.Set) error {
+		return o.Dir.Save(programmeFile, stored{flags: given, Decisions: set.All()})
+	})
+	o.takeDecisions(set)
+	o.showEnded(o.record.ended())
+	if o.lostDisk() && last.Rate == 0 {
+		o.marks.restoreBefore = now
+	}
+	return nil
+}
+
+// start returns the decisions with which an origin starts. newBroadcast says that its key was made just now.
+func (s stored) start(given flags, now unit.Instant, newBroadcast bool) (decision.Set, error) {
+	backup, last := given.Backup, s.flags
+	if last.Backup != backup {
+		last = flags{} // the folder is a copy of the other origin's
+	}
+	d := draft{Set: s.decisions(backup), now: now}
+	before, first := d.programme(), last.Rate == 0
+	if first || given.Title != last.Title {
+		d.put(titleKey, given.Title)
+	}
+	if first || given.StartsMS != last.StartsMS {
+		d.put(startsKey, timedValue(given.StartsMS, ""))
+	}
+	// A backup on too small a line is not ready, but that is no reason to change the show.
+	outgrown := given.Upload != last.Upload && !backup && checkRate("the rate", d.Rate(), given.Upload) != nil
+	if given.Rate != last.Rate || d.Rate() == 0 || outgrown {
+		d.put(decision.Rate, decision.RateValue(given.Rate))
+	}
+	for _, name := range last.Telescopes {
+		if !hasName(given.Telescopes, name) {
+			d.put(telescopeKey(name), "")
+		}
+	}
+	for i, text := range given.Telescopes {
+		name, err := ingest.CheckName(text)
+		if err != nil {
+			return d.Set, err
+		}
+		if !hasName(last.Telescopes, name) {
+			d.putAfter(now+unit.Instant(i), telescopeKey(name), name) // in the order of the flags
+		}
+	}
+	if !first || newBroadcast {
+		if err := d.programme().checkGrowth(before); err != nil {
+			return d.Set, fmt.Errorf("--title or --starts does not fit: %w", err)
+		}
+		return d.Set, nil
+	}
+	// The flags may be the usual ones, and must not undo what has been decided since they were new.
+	assumed := slices.Clone(d.made)
+	for i := range assumed {
+		if assumed[i].Basis = decision.Assumed; backup {
+			assumed[i].Basis = decision.AssumedByBackup
+		}
+	}
+	return s.decisions(backup).Merge(assumed...), nil
+}
+
+// decisions returns what the file has. Those of an earlier release have no dates, so they come before all others, and the backup's first.
+func (s stored) decisions(backup bool) decision.Set {
+	d := draft{Set: decision.Set{}.Merge(s.Decisions...), now: 100}
+	if backup {
+		d.now = 1
+	}
+	if len(s.Decisions) > 0 || s.Rate == 0 && len(s.OldProgramme.notes())+len(s.OldTelescopes) == 0 {
+		return d.Set
+	}
+	d.putProgramme(s.OldProgramme)
+	if rate := cmp.Or(s.OldRate, s.Rate); rate != 0 {
+		d.put(decision.Rate, decision.RateValue(rate))
+	}
+	for i, name := range s.OldTelescopes {
+		d.putAfter(d.now+unit.Instant(i), telescopeKey(name), name)
+	}
+	return d.Set
+}

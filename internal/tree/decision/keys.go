@@ -1,0 +1,53 @@
+package decision
+
+import (
+	"strconv"
+
+	"umbra/internal/base/unit"
+)
+
+const endKind = "end"
+
+// The keys that the tree itself acts on.
+const (
+	// Rate is the stream's, in bits a second.
+	Rate Key = "rate"
+	// End is the operator's last end or reopening.
+	End Key = endKind
+	// EndShown is dated by a signed slice which shows that an end or a reopening was missed.
+	EndShown Key = endKind + "/shown"
+	// EndHeard is dated by when an origin followed an End that was made at the other. What it signed until then proves nothing.
+	EndHeard Key = endKind + "/heard"
+)
+
+// RateValue returns a value for Rate.
+func RateValue(rate unit.Rate) string { return strconv.FormatInt(int64(rate), 10) }
+
+// EndValue returns a value for End or EndShown.
+func EndValue(ended bool) string {
+	if ended {
+		return "ended"
+	}
+	return ""
+}
+
+// Rate returns the stream's rate, or zero if the set has none.
+func (s Set) Rate() unit.Rate {
+	rate, _ := strconv.ParseInt(s.Get(Rate).Value, 10, 64)
+	return unit.Rate(rate)
+}
+
+// Ended reports whether the broadcast has ended, and up to which time that is known to be so.
+func (s Set) Ended() (ended bool, asOf unit.Instant) {
+	end, shown := s.Get(End), s.Get(EndShown)
+	if asOf = max(end.At, s.Get(EndHeard).At); shown.At > asOf {
+		return shown.Value != "", shown.At
+	}
+	return end.Value != "", asOf
+}
+
+// NextEnd returns a new decision to end or reopen the broadcast, which is later than all that the set has on that.
+func (s Set) NextEnd(now unit.Instant, ended bool) Decision {
+	_, asOf := s.Ended()
+	return s.Next(max(now, asOf+1), End, EndValue(ended))
+}

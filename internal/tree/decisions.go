@@ -1,0 +1,55 @@
+package tree
+
+import (
+	"cmp"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tree/decision"
+)
+
+// This file has how a Broadcaster keeps the operator's decisions, and exchanges them with the other origin.
+
+// Decide merges decisions that were made here, and tells the other origin.
+func (b *Broadcaster) Decide(decisions ...decision.Decision) {
+	b.adopt(b.cfg.Decisions.Merge(decisions...))
+}
+
+// adopt carries out a new set of decisions.
+func (b *Broadcaster) adopt(set decision.Set) {
+	if set.Digest() == b.cfg.Decisions.Digest() {
+		return
+	}
+	b.cfg.Decisions, b.partner.nextPage = set, 0
+	b.followDecisions()
+	b.partner.hurry()
+	if b.cfg.OnDecisions != nil {
+		b.cfg.OnDecisions(set)
+	}
+}
+
+// followDecisions applies those that the tree acts on. Viewers learn of them from the next slice.
+func (b *Broadcaster) followDecisions() {
+	b.cfg.Rate = cmp.Or(b.cfg.Decisions.Rate(), b.cfg.Rate)
+	b.cfg.Ended, _ = b.cfg.Decisions.Ended()
+	if o := b.origin; o != nil {
+		o.node.Rate = b.cfg.Rate
+		o.Slicer.SetRate(b.cfg.Rate)
+		o.setEnded(b.cfg.Ended)
+	}
+}
+
+func (b *Broadcaster) ended() bool { return b.cfg.Ended }
+
+// mergeDecisions takes those in the other origin's beacon.
+func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
+	b.adopt(b.weighEnd(now, b.cfg.Decisions.Merge(decision.ReadPage(m.Decisions)...)))
+	if b.partner.agrees() {
+		b.ending.agreed(m, b.cfg.Ended)
+	}
+}
+
+// Untold reports whether the other origin answers, and has yet to confirm that it has this one's decisions.
+func (b *Broadcaster) Untold(local unit.Instant) bool {
+	return b.partner.present(b.wake(local)) && !b.partner.agrees()
+}

@@ -1,0 +1,206 @@
+package tree_test
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/internal/tree/decision"
+)
+
+// twins is a broadcast with two origins, whose lines can be cut.
+type twins struct {
+	*internet
+	first, backup *twin
+	// parted, if set, reports whether two machines cannot reach each other.
+	parted func(a, b *machine) bool
+}
+
+// twin is one of the origins, with its disk and its source.
+type twin struct {
+	*machine
+	node      *tree.Broadcaster
+	decisions decision.Set
+	reserved  uint64
+	noSource  bool
+	inChunk   bool
+	causes    []tree.Cause // of its takeovers
+}
+
+// cuttable is a node that hears nothing from machines that it is parted from.
+type cuttable struct {
+	tree.Node
+	w *twins
+	m *machine
+}
+
+func (c cuttable) Receive(now unit.Instant, p *wire.Packet) {
+	from := c.w.hosts[slices.IndexFunc(c.w.hosts, func(m *machine) bool { return slices.Contains(m.addrs, p.Addr) })]
+	if c.w.parted == nil || !c.w.parted(from, c.m) && !c.w.parted(c.m, from) {
+		c.Node.Receive(now, p)
+	}
+}
+
+func newTwins(t *testing.T) *twins {
+	w := &twins{internet: &internet{t: t, now: 1e18}}
+	w.first, w.backup = &twin{machine: w.add(hasIPv4, 20*streamRate)}, &twin{machine: w.add(hasIPv4, 6*streamRate)}
+	w.start(w.first)
+	w.start(w.backup)
+	return w
+}
+
+func (w *twins) link() []netip.AddrPort { return slices.Concat(w.first.addrs, w.backup.addrs) }
+
+func (w *twins) start(o *twin) {
+	o.config.Seed[1]++
+	o.config.Origins, o.inChunk = w.link(), false
+	o.node = tree.NewBroadcaster(w.now, tree.BroadcasterConfig{
+		OriginConfig: tree.OriginConfig{
+			Config: o.config, Key: broadcastKey, Rate: streamRate, Began: 1e18, Restarted: w.now > 1e18, Backup: o == w.backup,
+			Reserved: o.reserved, ReservedAt: w.now.Add(-time.Second), Reserve: func(seq uint64) { o.reserved = seq },
+		},
+		Addr: o.addrs[0], Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
+		Fingerprint: func(chunk []byte) uint64 { return binary.BigEndian.Uint64(chunk) },
+		OnDuty: func(acting bool, why tree.Cause) {
+			if acting {
+				o.causes = append(o.causes, why)
+			}
+		},
+	}, o.machine)
+	o.Node = cuttable{o.node, w, o.machine}
+}
+
+func (w *twins) watch(count int) (viewers []*machine) {
+	for range count {
+		m := w.add(hasIPv4, leafUpload)
+		m.config.Origins = w.link()
+		m.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: m.config}, m), w, m}
+		viewers = append(viewers, m)
+	}
+	w.run(4 * time.Second)
+	return viewers
+}
+
+// run passes the time, while one encoder sends a chunk each second to both origins.
+func (w *twins) run(d time.Duration) {
+	const step = 100 * time.Millisecond
+	for end := w.now.Add(d); w.now < end; w.pass(step) {
+		for _, o := range []*twin{w.first, w.backup} {
+			if o.Node == nil || o.noSource {
+				continue
+			}
+			if time.Duration(w.now)%time.Second == 0 {
+				if o.inChunk {
+					o.node.Feed.EndChunk(w.now)
+				}
+				o.node.Feed.BeginChunk(w.now, true)
+				o.inChunk = true
+			}
+			if o.inChunk {
+				o.node.Feed.Write(w.now, binary.BigEndian.AppendUint64(nil, uint64(w.now)))
+			}
+		}
+	}
+}
+
+// isolate parts some machines from all the others.
+func (w *twins) isolate(side ...*machine) {
+	w.parted = func(a, b *machine) bool { return slices.Contains(side, a) != slices.Contains(side, b) }
+}
+
+func (w *twins) expectEnded(when string, want bool) {
+	w.t.Helper()
+	for _, o := range []*twin{w.first, w.backup} {
+		if ended, _ := o.decisions.Ended(); o.Node != nil && ended != want {
+			w.t.Errorf("%s, the origin at %v has %v", when, o.addrs, o.decisions.All())
+		}
+	}
+}
+
+func TestAnOriginThatStandsByCannotUndoAReopening(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	for _, ends := range []*twin{w.first, w.backup} {
+		for _, reopens := range []*twin{w.first, w.backup} {
+			for _, pause := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+				ends.node.SetEnded(w.now, true)
+				w.run(pause)
+				w.expectEnded("after the end", true)
+				reopens.node.SetEnded(w.now, false)
+				w.run(3 * time.Second)
+				w.expectEnded("after the reopening", false)
+				w.expect("after the reopening", playout.Live, viewers)
+			}
+		}
+	}
+}
+
+func TestABackupThatMissedTheReopeningGoesOnWithTheShow(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	w.first.node.SetEnded(w.now, true)
+	w.run(time.Second)
+	w.backup.Node = nil
+	w.first.node.SetEnded(w.now, false)
+	w.run(3 * time.Second)
+	w.first.Node = nil
+	w.start(w.backup)
+	w.run(8 * time.Second)
+	w.expect("after the takeover", playout.Live, viewers)
+
+	w.start(w.first)
+	w.run(3 * time.Second)
+	w.expectEnded("after the two have met", false)
+}
+
+func TestAnEndOnOneSideOfASplitEndsBoth(t *testing.T) {
+	t.Parallel()
+	for _, atBackup := range []bool{false, true} {
+		w := newTwins(t)
+		viewers := w.watch(4)
+		w.isolate(w.backup.machine, viewers[0], viewers[1])
+		w.run(5 * time.Second)
+		ends := map[bool]*twin{false: w.first, true: w.backup}[atBackup]
+		ends.node.SetEnded(w.now, true)
+		w.run(5 * time.Second)
+		// The viewers meet first, and carry word of the side that went on.
+		w.parted = func(a, b *machine) bool { return a == w.first.machine && b == w.backup.machine }
+		w.run(3 * time.Second)
+		w.parted = nil
+		w.run(15 * time.Second)
+		w.expectEnded("after the two sides have met", true)
+		w.expect("after the two sides have met", playout.Ended, viewers)
+	}
+}
+
+func TestAnEndThatAnIsolatedOriginRepeatsDoesNotEndTheShow(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(4)
+	w.first.node.SetEnded(w.now, true)
+	w.run(time.Second)
+	w.first.Node = nil
+	w.isolate(w.first.machine, viewers[0])
+	w.run(3 * time.Second)
+	w.backup.node.SetEnded(w.now, false)
+	w.start(w.first)
+	w.run(5 * time.Second)
+	w.expect("beside the first origin", playout.Ended, viewers[:1])
+	w.parted = nil
+	for range 200 {
+		w.run(100 * time.Millisecond)
+		if ended, _ := w.backup.decisions.Ended(); ended {
+			t.Fatalf("the backup has %v", w.backup.decisions.All())
+		}
+	}
+	w.expectEnded("after the two have met", false)
+	w.expect("after the two have met", playout.Live, viewers)
+}
