@@ -144,6 +144,7 @@ interface BackupStatus {
   has_source: boolean;
   same_source: boolean;
   in_link: boolean;
+  carries_rate: boolean;
   link: string;
 }
 
