@@ -34,7 +34,7 @@ type busyState struct {
 // failed handles a call's error. A busy answer is not a failure: that holder is backed off and moved to
 // the end of the list, and the keepers that it recommended are put at the front.
 func (g *shelfFetch) failed(h *holder, err error) {
-	if !errors.Is(err, rpc.ErrBusy) {
+	if g.fetcher.outages.note(h.contact, g.Now(), false); !errors.Is(err, rpc.ErrBusy) {
 		h.fail(err)
 		return
 	}

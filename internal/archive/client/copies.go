@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -45,17 +46,27 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 		group.Try(func() error {
 			keeper := &placement.Keeper{Key: contact.Key, Addr: contact.Addr}
 			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
-				reply, err := rpc.Held.CallWhenFree(ctx, f.Endpoint, contact, batch, busyTimeout)
+				reply, err := askHolder(ctx, f.Endpoint, rpc.Held, contact, batch)
 				if err != nil || len(reply.Shelves) != len(batch) {
 					break
 				}
 				keeper.Machine = reply.Machine
 				for i, id := range batch {
-					if reply.Shelves[i] && (!deep || f.scrubbed(ctx, contact, id)) {
-						mu.Lock()
-						census[id] = append(census[id], keeper)
-						mu.Unlock()
+					if !reply.Shelves[i] {
+						continue
 					}
+					if deep {
+						if _, err := askHolder(ctx, f.Endpoint, rpc.Scrub, contact, id); isVerdict(err) {
+							continue
+						} else if err != nil {
+							return nil // it has gone, and would be waited for anew with each shelf
+						}
+					}
+					mu.Lock()
+					if !slices.ContainsFunc(census[id], func(k *placement.Keeper) bool { return k.Key == keeper.Key }) { // at another address
+						census[id] = append(census[id], keeper)
+					}
+					mu.Unlock()
 				}
 			}
 			return nil
@@ -68,10 +79,17 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 	return census, ctx.Err()
 }
 
-func (f *Fetcher) scrubbed(ctx context.Context, keeper rpc.Contact, id store.ID) bool {
-	_, err := rpc.Scrub.CallWhenFree(ctx, f.Endpoint, keeper, id, busyTimeout)
-	return err == nil
+// askHolder makes a call, and makes it once more if it broke off, since one lost connection does not show that a holder has gone.
+func askHolder[Request, Reply any](ctx context.Context, e *rpc.Endpoint, method rpc.Method[Request, Reply], holder rpc.Contact, request Request) (Reply, error) {
+	reply, err := method.CallWhenFree(ctx, e, holder, request, busyTimeout)
+	if err == nil || isVerdict(err) || errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, rpc.ErrBusy) {
+		return reply, err
+	}
+	return method.CallWhenFree(ctx, e, holder, request, busyTimeout)
 }
+
+// isVerdict reports whether an error is a holder's own word on one shelf.
+func isVerdict(err error) bool { return rpc.IsAnswer(err) && !errors.Is(err, rpc.ErrUnreachable) }
 
 // Copies returns the number of hosts that hold the item's least replicated shelf, and the keepers that
 // hold any of its shelves.

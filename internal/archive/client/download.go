@@ -43,15 +43,14 @@ type Download struct {
 	Root    *os.Root // nothing is written outside it, whatever names and symbolic links say
 	// Replace allows overwriting a file that has other bytes.
 	Replace bool
-	// Timeout is how long to keep retrying, from the first time that no known holder supplies a shelf. It
-	// applies to the whole run, not to each item.
+	// Timeout is how long to keep retrying a shelf whose holders give nothing. The time for which they have
+	// given nothing of other shelves counts too, so that a run waits only once for each outage.
 	Timeout time.Duration
 	// Done is called with each item's result, from one goroutine at a time.
 	Done func(item catalogue.Item, name string, err error)
 	// Bytes counts the verified bytes that are in the folder.
 	Bytes atomic.Int64
 
-	stuck     atomic.Pointer[time.Time]
 	locations Locations
 	pieces    *semaphore.Weighted
 	report    sync.Mutex
@@ -161,11 +160,7 @@ func (d *Download) moveAside(system string, t target) {
 
 func (d *Download) source(s catalogue.Shelf) *Source {
 	source := d.Fetcher.Source(s, d.locations)
-	source.retry = func(ctx context.Context) bool {
-		now := task.Now(ctx)
-		d.stuck.CompareAndSwap(nil, &now)
-		return now.Sub(*d.stuck.Load()) < d.Timeout && task.Sleep(ctx, retryPause)
-	}
+	source.patience = d.Timeout
 	return source
 }
 
@@ -261,19 +256,40 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target) {
 		return
 	}
 	defer d.pieces.Release(weight)
-	data := make([]byte, s.Size)
-	failure := d.source(s).Pieces(ctx, pieces, func(piece int, p []byte) error {
-		copy(data[piece*store.PieceBytes:], p)
-		return nil
-	})
-	for _, t := range targets {
+	data, have := make([]byte, s.Size), map[int]bool{}
+	finish := func(t target, failure error) {
 		content := data[t.Offset:][:t.Size]
 		if sha256.Sum256(content) != t.Hash {
 			d.done(t, cmp.Or(failure, errMisdescribed))
-			continue
+			return
 		}
 		d.Bytes.Add(t.Size)
 		d.done(t, d.write(t, func(f *os.File) error { _, err := f.Write(content); return err }))
+	}
+	// A file is written as soon as its pieces are here, so that an interruption costs none that has come.
+	var mu sync.Mutex
+	arrived := func(piece int) (whole []target) {
+		mu.Lock()
+		defer mu.Unlock()
+		have[piece] = true
+		targets = slices.DeleteFunc(targets, func(t target) bool {
+			if slices.ContainsFunc(piecesOf(nil, t.Offset, t.Offset+t.Size), func(needed int) bool { return !have[needed] }) {
+				return false
+			}
+			whole = append(whole, t)
+			return true
+		})
+		return whole
+	}
+	failure := d.source(s).Pieces(ctx, pieces, func(piece int, p []byte) error {
+		copy(data[piece*store.PieceBytes:], p)
+		for _, t := range arrived(piece) {
+			finish(t, nil)
+		}
+		return nil
+	})
+	for _, t := range targets {
+		finish(t, failure)
 	}
 }
 

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
 // A fetch finds items and downloads them from their holders. Every byte that it returns has been verified:
@@ -40,11 +42,12 @@ type Fetcher struct {
 	// Local, if set, is tried before any other holder.
 	Local *store.Store
 	// Background work gives up after a few minutes of busy answers, and is tried
-	// again later. Any other fetch waits for as long as a holder says that it is busy.
+	// again later. Any other fetch waits up to maxBusyWait for a holder that says that it is busy.
 	Background bool
 
-	pace  atomic.Int64 // how long a piece has been taking, in nanoseconds
-	ahead readAheadPool
+	pace    atomic.Int64 // how long a piece has been taking, in nanoseconds
+	ahead   readAheadPool
+	outages outages
 }
 
 // Locations maps each shelf to the keepers that claim to hold it.
@@ -76,7 +79,28 @@ func (f *Fetcher) locate(ctx context.Context, shelves []catalogue.Shelf, withHal
 	for i := range holders {
 		locations[ids[i]] = holders[i]
 	}
+	locations.follow(f.Endpoint.Met(), shelves)
 	return locations, err
+}
+
+// follow gives each holder that has been met at a new address that address.
+func (l Locations) follow(met []rpc.Contact, shelves []catalogue.Shelf) {
+	for _, claimants := range l {
+		for i, k := range claimants {
+			if addr, ok := rpc.MovedTo(met, rpc.To(k)); ok {
+				moved := *k
+				moved.Addr, moved.Silence, claimants[i] = addr, 0, &moved
+			}
+		}
+	}
+	for _, s := range shelves {
+		for _, h := range s.Holders {
+			addr, ok := rpc.MovedTo(met, rpc.Contact{Key: h.Key, Addr: h.Addr})
+			if id := s.ID.Short(); ok && !slices.ContainsFunc(l[id], func(k *placement.Keeper) bool { return k.Key == h.Key }) {
+				l[id] = append(l[id], &placement.Keeper{Key: h.Key, Addr: addr})
+			}
+		}
+	}
 }
 
 // contacts returns the keepers that claim a shelf, and then the first holders from its entry, whose
@@ -96,11 +120,14 @@ func (l Locations) contacts(s catalogue.Shelf) (contacts []rpc.Contact) {
 // ErrUnavailable says that no holder of a shelf gave it.
 var ErrUnavailable = errors.New("all its holders are down or have lost it")
 
+var errOnlyBusy = fmt.Errorf(`%w, or have said only "busy" for %.0f minutes: try again later`, ErrUnavailable, maxBusyWait.Minutes())
+
 // Source is one shelf and what is known of its holders. It is for one goroutine.
 type Source struct {
-	// retry, if set, is called before giving up on the shelf. It may wait, and reports whether to try
-	// again.
-	retry func(context.Context) bool
+	// patience is how long to go on trying after the holders have begun to fail.
+	patience time.Duration
+	stuck    time.Time // when a try first brought nothing; zero if one has brought something since
+	received int       // the pieces, and parts of pieces, that have come
 
 	fetcher  *Fetcher
 	shelf    catalogue.Shelf
@@ -129,7 +156,7 @@ func (s *Source) unknown(contacts []rpc.Contact) (added []*holder) {
 	for _, c := range contacts {
 		same := func(h *holder) bool { return h.contact == c }
 		if len(s.holders)+len(added) < maxHolders && !slices.ContainsFunc(s.holders, same) && !slices.ContainsFunc(added, same) {
-			added = append(added, &holder{contact: c, window: firstWindow, lacks: map[int]bool{}})
+			added = append(added, &holder{contact: c, window: firstWindow, lacks: map[int]bool{}, parts: map[int][]byte{}})
 		}
 	}
 	return added
@@ -151,7 +178,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 	const tries = 3
 	for try := 0; len(pieces) > 0 || s.manifest == nil; try++ {
 		if try == tries {
-			if s.retry == nil || !s.retry(ctx) {
+			if s.waited(task.Now(ctx)) >= s.patienceNow() || !task.Sleep(ctx, retryPause) {
 				return s.unavailable()
 			}
 			try = 1
@@ -159,15 +186,21 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 		if try > 0 || s.holders == nil {
 			s.ask(ctx, try)
 		}
-		lacking := len(pieces)
+		lacking, received := len(pieces), s.received
 		if pieces, err = s.rebuild(ctx, pieces, sink); err != nil {
 			return err
 		}
 		if pieces, err = s.gather(ctx, pieces, sink); err != nil {
 			return err
 		}
-		if len(pieces) < lacking || s.queued() && !s.fetcher.Background {
-			try = 0 // only tries that fail count
+		if len(pieces) < lacking || s.received > received || len(pieces) == 0 && s.manifest != nil {
+			try, s.stuck = 0, time.Time{} // only tries that fail count
+			continue
+		}
+		if s.noteFruitlessTry(task.Now(ctx)); s.queued() && !s.fetcher.Background {
+			if try = 0; s.waited(task.Now(ctx)) >= maxBusyWait {
+				return errOnlyBusy
+			}
 		}
 	}
 	return nil
@@ -182,6 +215,12 @@ func (s *Source) Getter(ctx context.Context) store.PieceGetter {
 func (s *Source) ask(ctx context.Context, try int) {
 	locations := s.locate(ctx)
 	s.addHolders(locations)
+	if try > 1 {
+		// A keeper that is alone cannot announce what it has, so those in the link are asked in any case.
+		for _, h := range s.unknown(s.fetcher.Endpoint.Met()) {
+			h.guessed, s.holders = true, append(s.holders, h)
+		}
+	}
 	for _, h := range s.holders {
 		h.resetFailures(try == 1)
 	}
@@ -215,12 +254,17 @@ func (s *Source) takeLocal(pieces []int, sink func(int, []byte) error) (missing 
 	return missing, nil
 }
 
+// knownHolders are those that a record or the entry names.
+func (s *Source) knownHolders() []*holder {
+	return slices.DeleteFunc(slices.Clone(s.holders), func(h *holder) bool { return h.guessed })
+}
+
 func (s *Source) unavailable() error {
-	silent := 0
-	for _, h := range s.holders {
+	silent, holders := 0, s.knownHolders()
+	for _, h := range holders {
 		if errors.Is(h.failure, rpc.ErrUnreachable) {
 			silent++
 		}
 	}
-	return fmt.Errorf("%w: of %d known, %d do not answer and %d gave no sound copy", ErrUnavailable, len(s.holders), silent, len(s.holders)-silent)
+	return fmt.Errorf("%w: of %d known, %d do not answer and %d gave no sound copy", ErrUnavailable, len(holders), silent, len(holders)-silent)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,10 +42,14 @@ type holder struct {
 	inFlight, window       int
 	alone                  time.Duration // the time of a piece that was the only one asked for, smoothed
 	lacks                  map[int]bool
-	failures               int
-	failure                error
-	refusals               int       // busy answers since it last gave a piece
-	retryAt                time.Time // it is not asked before then
+	// parts are the beginnings of pieces whose calls broke off. Only this holder is asked for the rest, so
+	// that it is clear whose fault wrong bytes are. It is nil once the holder has sent such bytes.
+	parts    map[int][]byte
+	guessed  bool // nothing says that it has the shelf
+	failures int
+	failure  error
+	refusals int       // busy answers since it last gave a piece
+	retryAt  time.Time // it is not asked before then
 }
 
 func (h *holder) active() bool { return (h.ready || h.manifestPending) && !h.givenUp() }
@@ -72,7 +77,8 @@ var errWrongBytes = errors.New("the holder sent other bytes")
 type pieceRequest struct {
 	piece   int
 	copies  int
-	started time.Time // of the newest copy
+	asked   time.Time                 // when the newest copy began to wait for its turn
+	started atomic.Pointer[time.Time] // when it got that; nil until then
 	ctx     context.Context
 	cancel  context.CancelFunc
 	taken   atomic.Bool // a copy has gone to the sink
@@ -91,7 +97,8 @@ type shelfFetch struct {
 	calls    *task.Group
 	running  int
 	progress time.Time
-	wanted   int // how many holders to use at once
+	rank     uint64 // of its pieces' turns
+	wanted   int    // how many holders to use at once
 	failure  error
 	busyState
 }
@@ -108,7 +115,7 @@ func (s *Source) usualHolders() int {
 func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte) error) (missing []int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	g := &shelfFetch{Source: s, Env: task.Of(ctx), ctx: ctx, sink: sink, results: make(chan func(), 1), calls: task.NewGroup(ctx), progress: task.Now(ctx)}
-	g.wanted, g.since = s.usualHolders(), g.Now()
+	g.wanted, g.since, g.rank = s.usualHolders(), g.Now(), s.fetcher.Endpoint.Down.NextRank()
 	defer func() {
 		cancel()
 		g.calls.Wait()
@@ -131,7 +138,7 @@ func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte
 		}
 		if !g.Now().Before(reviewAt) {
 			reviewAt = g.Now().Add(reviewEvery)
-			if g.Since(g.progress) > g.lateAfter(hedgeAfter) {
+			if g.Since(g.progress) > g.lateAfter(hedgeAfter) && !g.heldUpByOwnLine() {
 				g.wanted, g.progress = g.wanted+2, g.Now()
 			}
 			g.lookForMore()
@@ -142,6 +149,11 @@ func (s *Source) gather(ctx context.Context, pieces []int, sink func(int, []byte
 		missing = append(missing, e.piece)
 	}
 	return missing, g.failure
+}
+
+// heldUpByOwnLine reports whether pieces have been asked for, and the line has no room for more. Further holders would not help then.
+func (g *shelfFetch) heldUpByOwnLine() bool {
+	return slices.ContainsFunc(g.holders, func(h *holder) bool { return h.inFlight > 0 }) && g.fetcher.Endpoint.Down.Full(g.Now())
 }
 
 // start runs call for a holder, after a pause if its last one failed.
@@ -204,7 +216,7 @@ func (g *shelfFetch) assign() {
 			i := slices.IndexFunc(g.requests, func(e *pieceRequest) bool { return e.copies == 0 && !h.lacks[e.piece] })
 			if i < 0 && h.inFlight == 0 {
 				i = slices.IndexFunc(g.requests, func(e *pieceRequest) bool {
-					return e.copies < maxCopies && !e.taken.Load() && e.started.Before(late) && !h.lacks[e.piece]
+					return e.copies < maxCopies && !e.taken.Load() && g.isLate(e, late) && !h.lacks[e.piece]
 				})
 			}
 			if i >= 0 {
@@ -215,17 +227,36 @@ func (g *shelfFetch) assign() {
 	}
 }
 
+// isLate reports whether a piece was begun before a time. One that waits for its turn is late only if it waits for its holder.
+func (g *shelfFetch) isLate(e *pieceRequest, before time.Time) bool {
+	if started := e.started.Load(); started != nil {
+		return started.Before(before)
+	}
+	return e.asked.Before(before) && !g.fetcher.Endpoint.Down.Full(g.Now())
+}
+
 func (g *shelfFetch) get(h *holder, e *pieceRequest) {
-	started, manifest, alone := g.Now(), g.manifest, h.window == firstWindow
-	h.inFlight, e.copies, e.started = h.inFlight+1, e.copies+1, started
+	manifest, alone, before := g.manifest, h.window == firstWindow, h.parts[e.piece]
+	_, length := manifest.Span(e.piece)
+	transfer := rpc.Transfer{Peer: h.contact, Bytes: length - len(before), Rank: g.rank, Spare: e.copies > 0}
+	h.inFlight, e.copies, e.asked = h.inFlight+1, e.copies+1, g.Now()
+	e.started.Store(nil)
+	delete(h.parts, e.piece)
 	g.start(h, func() func() {
 		var p rpc.Piece
-		err := rpc.Get.Use(e.ctx, g.fetcher.Endpoint, h.contact, rpc.PieceRef{Shelf: g.shelf.ID, Index: e.piece}, func(f rpc.PieceStream) (err error) {
-			p, err = f.Whole()
+		var took time.Duration
+		err := g.fetcher.Endpoint.Down.Carry(e.ctx, transfer, func() (err error) {
+			began := g.Now()
+			e.started.Store(&began)
+			p, err = g.receive(e.ctx, h.contact, e.piece, length, before)
+			took = g.Since(began)
 			return err
 		})
 		defer p.Release()
-		took := g.Since(started)
+		var part []byte
+		if err != nil && e.ctx.Err() == nil {
+			part = slices.Clone(p.Data)
+		}
 		if err == nil && manifest.Check(e.piece, p.Data) != nil {
 			err = errWrongBytes
 		}
@@ -240,21 +271,54 @@ func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 			switch {
 			case won:
 				g.requests = slices.DeleteFunc(g.requests, func(other *pieceRequest) bool { return other == e })
-				g.failure, g.progress, g.since = sinkErr, g.Now(), g.Now()
+				g.failure = sinkErr
+				g.progressed(h)
 				g.delivered(h, took, alone)
 			case e.taken.Load():
 				h.window = firstWindow
 			case errors.Is(err, store.ErrDamaged):
 				h.lacks[e.piece], h.failure = true, err
+			case errors.Is(err, errWrongBytes):
+				h.parts = nil
+				g.failed(h, err)
 			default:
+				if h.parts != nil {
+					if h.parts[e.piece] = part; len(part) >= len(before)+rpc.LeastProgress {
+						g.progressed(h)
+					}
+				}
 				g.failed(h, err)
 			}
 		}
 	})
 }
 
-func (g *shelfFetch) delivered(h *holder, took time.Duration, alone bool) {
+// receive asks a holder for the rest of a piece. If the call fails, the piece has the bytes that have come so far.
+func (g *shelfFetch) receive(ctx context.Context, from rpc.Contact, piece, length int, before []byte) (rpc.Piece, error) {
+	ref := rpc.PieceRef{Shelf: g.shelf.ID, Index: piece, From: len(before)}
+	return rpc.ReadPiece(ref, func(buf []byte) ([]byte, error) {
+		have := copy(buf, before)
+		err := rpc.Get.Use(ctx, g.fetcher.Endpoint, from, ref, func(f rpc.PieceStream) error {
+			if f.Length != length-ref.From {
+				return errWrongBytes
+			}
+			n, err := io.ReadFull(f.Bytes, buf[ref.From:length])
+			have = max(have, ref.From+n)
+			return err
+		})
+		return buf[:have], err
+	})
+}
+
+// progressed notes that a holder has given a piece, or a part of one.
+func (g *shelfFetch) progressed(h *holder) {
 	h.failures, h.refusals, g.refusals = 0, 0, 0
+	g.progress, g.since, g.received = g.Now(), g.Now(), g.received+1
+	g.fetcher.outages.note(h.contact, g.Now(), true)
+}
+
+// delivered adjusts how much a holder is asked for at once.
+func (g *shelfFetch) delivered(h *holder, took time.Duration, alone bool) {
 	if alone {
 		h.alone = (cmp.Or(h.alone, took) + took) / 2
 	}
@@ -267,5 +331,7 @@ func (g *shelfFetch) delivered(h *holder, took time.Duration, alone bool) {
 		h.window = max(h.window-1, firstWindow)
 	}
 	pace := &g.fetcher.pace
-	pace.Add((int64(took) - pace.Load()) / 8)
+	if !pace.CompareAndSwap(0, int64(took)) {
+		pace.Add((int64(took) - pace.Load()) / 8)
+	}
 }

@@ -211,9 +211,9 @@ func race[Reply any](ctx context.Context, r *Remote, contacts []rpc.Contact, fir
 }
 
 // askKeepers puts a question to the keepers, and to the origin only if none of them answers. It tries
-// again for as long as any of them says that it is busy.
+// again while any of them says that it is busy, for up to maxBusyWait.
 func askKeepers[Reply any](ctx context.Context, r *Remote, enough int, ask func(context.Context, rpc.Contact) (Reply, error)) (replies []Reply, err error) {
-	err = rpc.WhileBusy(ctx, func() (err error) {
+	err = rpc.WhileBusyUpTo(ctx, maxBusyWait, func() (err error) {
 		replies, err = askKeepersOnce(ctx, r, enough, ask)
 		return err
 	})

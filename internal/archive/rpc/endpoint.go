@@ -46,7 +46,10 @@ type Config struct {
 // Endpoint calls other peers, and may serve them. It is safe for concurrent use.
 type Endpoint struct {
 	Config
-	Env  task.Env // the socket's
+	Env task.Env // the socket's
+	// Down gives the turns of the pieces that this end fetches, and Up of those that it sends unasked.
+	Down, Up Line
+
 	self Identity
 	tcp  TCP // the socket's, or nil
 	pace piecePace
@@ -62,6 +65,7 @@ type Endpoint struct {
 	pool    map[Contact][]*pooledConn
 	links   int
 	dialled uint64
+	met     []Contact
 }
 
 // NewEndpoint sends nothing yet.

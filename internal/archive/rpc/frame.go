@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,8 +24,10 @@ const (
 	crowdedFlag  = 0x80
 	headBytes    = 5
 	maxErrorText = 400 // also holds a Busy with MaxReferrals IPv6 addresses
-	// A transfer may take any time, but each stride must come within strideTimeout.
+	// A transfer may take any time, but LeastProgress bytes must move in every strideTimeout.
+	// That is under a hundredth of the narrowest line that a keeper may have.
 	strideTimeout = 20 * time.Second
+	LeastProgress = 2 << 10
 )
 
 var (
@@ -52,6 +55,12 @@ type remoteError struct {
 
 func (e *remoteError) Error() string { return e.text }
 func (e *remoteError) Unwrap() error { return e.kind }
+
+// IsAnswer reports whether a call's error came from the peer itself, and is not "busy".
+func IsAnswer(err error) bool {
+	_, ok := errors.AsType[*remoteError](err)
+	return ok
+}
 
 func encodeError(err error) (kind byte, text []byte) {
 	i := max(0, slices.IndexFunc(wireErrors, func(known error) bool { return errors.Is(err, known) }))
@@ -116,13 +125,19 @@ type strided struct {
 }
 
 func (w strided) Write(p []byte) (int, error) {
-	for stride := range slices.Chunk(p, store.StrideBytes) {
+	for rest := p; len(rest) > 0; {
 		w.s.SetWriteDeadline(w.env.Now().Add(strideTimeout))
-		if _, err := w.s.Write(stride); err != nil {
+		n, err := w.s.Write(rest[:min(len(rest), store.StrideBytes)])
+		if rest = rest[n:]; err != nil && !onlySlow(n, err) {
 			return 0, err
 		}
 	}
 	return len(p), nil
+}
+
+// onlySlow reports whether a read or a write that met its deadline had moved enough to go on.
+func onlySlow(moved int, err error) bool {
+	return moved >= LeastProgress && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // writeFrame writes all of a frame but its last so many bytes. The head goes
@@ -137,11 +152,18 @@ func writeMessage(env task.Env, s stream, kind byte, message any) error {
 	if !ok {
 		return writeFrame(env, s, kind, codec.Encode(message), 0)
 	}
-	if err := writeFrame(env, s, kind, binary.BigEndian.AppendUint32(f.Shelf[:], uint32(f.Index)), f.Length); err != nil {
+	if f.From < 0 || f.From > f.Length {
+		return ErrRefused
+	}
+	if _, err := io.CopyN(io.Discard, f.Bytes, int64(f.From)); err != nil {
+		return err
+	}
+	length := f.Length - f.From
+	if err := writeFrame(env, s, kind, binary.BigEndian.AppendUint32(f.Shelf[:], uint32(f.Index)), length); err != nil {
 		return err
 	}
 	n, err := store.Copy(strided{env, s}, f.Bytes)
-	if err == nil && n != int64(f.Length) {
+	if err == nil && n != int64(length) {
 		err = io.ErrUnexpectedEOF
 	}
 	return err
@@ -173,6 +195,8 @@ func (b *body) Read(p []byte) (int, error) {
 		b.s.Read(make([]byte, 1))
 	} else if err == io.EOF {
 		err = io.ErrUnexpectedEOF
+	} else if onlySlow(n, err) {
+		err = nil
 	}
 	return n, err
 }

@@ -120,6 +120,8 @@ type PieceRef struct {
 	_     struct{} `cbor:",toarray"`
 	Shelf store.ID
 	Index int
+	// From, in a request for the piece, is how many of its bytes the caller has from an earlier call.
+	From int
 }
 
 // HeldReply says which of the shelves asked about a keeper has.

@@ -11,6 +11,7 @@ import (
 // PieceStream is a piece of a shelf on the wire. Pieces are nearly all of the
 // archive's traffic, so they travel as they are, and neither end has to hold one
 // whole. A Flow that was received can be read only until its handler returns.
+// The first From bytes are not sent, and the receiver's Length leaves them out.
 type PieceStream struct {
 	PieceRef
 	Length int

@@ -53,6 +53,8 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 			endTurn = end
 		}
 	}
+	// Connections that share a narrow line starve each other.
+	narrow = narrow || bulk > 0 && (e.Down.isSlow(to, e.Env.Now()) || e.Up.isSlow(to, e.Env.Now()))
 	e.mu.Lock()
 	var l *pooledConn
 	if links := e.pool[to]; len(links) > 0 {
@@ -82,9 +84,26 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 	}
 	if l.err != nil {
 		e.release(to, l, bulk)
+		// On a full line the handshake of a further connection can time out, while the first one works.
+		if open := e.share(to, bulk); open != nil {
+			return open, nil
+		}
 		return nil, l.err
 	}
 	return l, nil
+}
+
+// share is acquire for a connection that is open already. It returns nil if there is none.
+func (e *Endpoint) share(to Contact, bulk int) *pooledConn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, l := range e.pool[to] {
+		if l.open.Load() {
+			l.users, l.bulk = l.users+1, l.bulk+bulk
+			return l
+		}
+	}
+	return nil
 }
 
 func (e *Endpoint) release(to Contact, l *pooledConn, bulk int) {
@@ -162,6 +181,9 @@ func (e *Endpoint) dial(to Contact, l *pooledConn) {
 	default:
 		l.err = fmt.Errorf("%w (%v): %s", ErrUnreachable, to.Addr, printable(err.Error()))
 		drop()
+	}
+	if !refused {
+		e.noteDial(to, l.conn)
 	}
 	if e.Dialled != nil && !refused && e.life.Err() == nil {
 		e.Dialled(to.Key, err == nil)

@@ -121,12 +121,21 @@ func (d *Depositor) keepers(ctx context.Context, id store.ID, renew bool) (sampl
 func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 	deadline := task.Now(ctx).Add(d.Timeout)
 	var refusal error // the latest, from any try
+	var placed int64
+	progress := func(bytes int64) {
+		if bytes > placed {
+			placed, deadline = bytes, task.Now(ctx).Add(d.Timeout)
+		}
+		if l.Progress != nil {
+			l.Progress(bytes)
+		}
+	}
 	for try := 0; ; try++ {
 		sample, claimants, lookup := d.keepers(ctx, l.Manifest.ID(), try > 0)
 		var last error
 		refused, busy := false, false
 		added, err := d.Uploader.Run(ctx, Upload{
-			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: l.Progress, Pacer: l.Pacer,
+			Manifest: l.Manifest, Read: l.Read, Begun: l.Begun, Progress: progress, Pacer: l.Pacer,
 			Want: placement.Quorum - len(l.holders), Seeds: l.holders, Displace: true,
 			Prefer: slices.Concat(claimants, l.Prefer), Candidates: sample, Avoid: l.refused,
 			Renew: func(ctx context.Context) []*placement.Keeper {

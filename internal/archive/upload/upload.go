@@ -168,6 +168,11 @@ func (r *uploadRun) push(to *placement.Keeper, piece int) error {
 		return r.ctx.Err()
 	}
 	defer func() { <-r.pushes }()
+	_, length := r.Manifest.Span(piece)
+	return r.endpoint.Up.Carry(r.ctx, rpc.Transfer{Peer: rpc.To(to), Bytes: length}, func() error { return r.send(to, piece) })
+}
+
+func (r *uploadRun) send(to *placement.Keeper, piece int) error {
 	if r.Pacer != nil {
 		if !r.Pacer.enter(r.ctx) {
 			return r.ctx.Err()

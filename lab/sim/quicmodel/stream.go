@@ -58,7 +58,9 @@ func (s *stream) Write(p []byte) (int, error) {
 		s.schedule()
 	}
 	if !c.socket.stack.tasks.Await(s.writeBy, func() bool { return s.drained() || s.writeErr != nil || c.err != nil }) {
-		return 0, os.ErrDeadlineExceeded
+		unsent := min(len(s.out)-fullBytes, len(p))
+		s.out = s.out[:len(s.out)-unsent]
+		return len(p) - unsent, os.ErrDeadlineExceeded
 	}
 	if err := errors.Join(s.writeErr, c.err); err != nil {
 		return 0, err
@@ -153,7 +155,7 @@ func (s *stream) Read(p []byte) (n int, _ error) {
 	s.wanted = len(p)
 	inTime := s.conn.socket.stack.tasks.Await(s.readBy, s.readable)
 	switch s.wanted = 0; {
-	case !inTime:
+	case !inTime && s.buffered == 0:
 		return 0, os.ErrDeadlineExceeded
 	case s.readErr != nil || s.conn.err != nil:
 		return 0, errors.Join(s.readErr, s.conn.err)

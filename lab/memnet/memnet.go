@@ -1,0 +1,129 @@
+// Package memnet is a UDP network in memory, on which each host has a line of its own. Under
+// testing/synctest, real QUIC runs over it for minutes of its own time within a second or two.
+package memnet
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+const (
+	oneWay = 10 * time.Millisecond
+	// A line drops a packet that would wait for longer than maxQueue.
+	maxQueue = 300 * time.Millisecond
+)
+
+// Network is ready as its zero value.
+type Network struct {
+	mu    sync.Mutex
+	hosts []*Host
+}
+
+// Host is a net.PacketConn. It has no deadlines, but a call to SetReadDeadline with a time ends its reading.
+type Host struct {
+	Addr netip.AddrPort
+	// Cut loses all that the host sends and is sent.
+	Cut atomic.Bool
+	// Received counts the bytes that its line has carried to it.
+	Received atomic.Int64
+
+	network  *Network
+	down, up line
+	inbox    chan packet
+	closed   chan struct{}
+	stop     func()
+}
+
+type packet struct {
+	from netip.AddrPort
+	data []byte
+}
+
+// line is one direction of a host's connection. Network.mu guards it.
+type line struct {
+	rate unit.Rate // zero has no limit
+	free time.Time
+}
+
+// carry returns when a packet that enters the line at a time leaves it, unless it is dropped.
+func (l *line) carry(bytes int, enters time.Time) (time.Time, bool) {
+	if l.rate == 0 {
+		return enters, true
+	} else if l.free.Sub(enters) > maxQueue {
+		return enters, false
+	} else if l.free.Before(enters) {
+		l.free = enters
+	}
+	l.free = l.free.Add(l.rate.Time(bytes))
+	return l.free, true
+}
+
+// Add returns a new host, in a network of its own, with those rates down and up. Zero has no limit.
+func (n *Network) Add(down, up unit.Rate) *Host {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(len(n.hosts)), 0, 1}), 7400)
+	h := &Host{Addr: addr, network: n, down: line{rate: down}, up: line{rate: up}, inbox: make(chan packet, 4096), closed: make(chan struct{})}
+	h.stop = sync.OnceFunc(func() { close(h.closed) })
+	n.hosts = append(n.hosts, h)
+	return h
+}
+
+func (h *Host) WriteTo(p []byte, addr net.Addr) (int, error) {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	place := int(addr.(*net.UDPAddr).IP.To4()[1])
+	if place >= len(h.network.hosts) || h.Cut.Load() {
+		return len(p), nil
+	}
+	to, sent := h.network.hosts[place], packet{h.Addr, bytes.Clone(p)}
+	if left, ok := h.up.carry(len(p), time.Now()); ok {
+		time.AfterFunc(time.Until(left)+oneWay, func() { to.arrive(sent) })
+	}
+	return len(p), nil
+}
+
+func (h *Host) arrive(p packet) {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	if at, ok := h.down.carry(len(p.data), time.Now()); ok && !h.Cut.Load() {
+		time.AfterFunc(time.Until(at), func() {
+			select {
+			case h.inbox <- p:
+				h.Received.Add(int64(len(p.data)))
+			default:
+			}
+		})
+	}
+}
+
+func (h *Host) ReadFrom(buf []byte) (int, net.Addr, error) {
+	select {
+	case p := <-h.inbox:
+		return copy(buf, p.data), net.UDPAddrFromAddrPort(p.from), nil
+	case <-h.closed:
+		return 0, nil, os.ErrDeadlineExceeded
+	}
+}
+
+func (h *Host) Close() error        { h.stop(); return nil }
+func (h *Host) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(h.Addr) }
+
+func (h *Host) SetReadDeadline(t time.Time) error {
+	if !t.IsZero() {
+		h.stop()
+	}
+	return nil
+}
+
+func (h *Host) SetDeadline(t time.Time) error    { return h.SetReadDeadline(t) }
+func (h *Host) SetWriteDeadline(time.Time) error { return nil }
+func (h *Host) SetReadBuffer(int) error          { return nil }
+func (h *Host) SetWriteBuffer(int) error         { return nil }
