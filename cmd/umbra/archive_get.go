@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -58,10 +59,7 @@ func saveEdition(root *os.Root, content []byte, replace bool) error {
 	} else if err == nil && !replace {
 		return fmt.Errorf("%s holds another edition: choose another folder, or use --replace", root.Name())
 	}
-	if err := root.WriteFile(partialEdition, content, 0o666); err != nil {
-		return err
-	}
-	return root.Rename(partialEdition, edition.FileName)
+	return client.WriteWhole(root, edition.FileName, partialEdition, content)
 }
 
 const partialEdition = ".umbra-edition.part"
@@ -110,15 +108,29 @@ func (p *picked) saveReceipt(path string) error {
 	if err != nil {
 		return err
 	}
-	listed := map[catalogue.Position]bool{}
-	for _, signed := range before.Signed {
-		listed[signed.Position()] = true
+	type file struct {
+		entry catalogue.Position
+		name  string
+		hash  [sha256.Size]byte
 	}
-	for _, it := range p.items {
-		if signed := p.signed[it.Entry]; !listed[signed.Position()] && err == nil {
-			listed[signed.Position()] = true
-			err = writer.Add(link, signed, it.Entry.Items())
+	listed := map[file]bool{}
+	before.Search(p.cmd.Context(), catalogue.Filter{}, func(signed catalogue.Signed, items []catalogue.Item) {
+		for _, it := range items {
+			listed[file{signed.Position(), it.Name, it.Hash}] = true
 		}
+	})
+	// An entry may have files that were not asked for, which the receipt must not claim.
+	var entries []*catalogue.Entry
+	chosen := map[*catalogue.Entry][]catalogue.Item{}
+	for _, it := range p.items {
+		if !listed[file{p.signed[it.Entry].Position(), it.Name, it.Hash}] {
+			if chosen[it.Entry] = append(chosen[it.Entry], it); len(chosen[it.Entry]) == 1 {
+				entries = append(entries, it.Entry)
+			}
+		}
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = writer.AddOnly(link, p.signed[entries[i]], chosen[entries[i]])
 	}
 	return errors.Join(err, writer.Close())
 }

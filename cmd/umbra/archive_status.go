@@ -1,11 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 
 	"github.com/spf13/cobra"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 )
 
 func newArchiveStatus() *cobra.Command {
@@ -25,7 +29,18 @@ func newArchiveStatus() *cobra.Command {
 // printCopies asks the holders. With deep they read their copies, and an item
 // on too few hosts is a failure.
 func (p *picked) printCopies(deep bool) error {
-	census, err := p.Fetcher.Count(p.cmd.Context(), p.items, deep)
+	var err error
+	census := client.CopyCount{}
+	best := p.Fetcher.BestOfRepeats(p.cmd.Context(), p.items, archive.Quorum, func(items []catalogue.Item) (hosts []int) {
+		counted, failure := p.Fetcher.Count(p.cmd.Context(), items, deep)
+		maps.Copy(census, counted)
+		for _, it := range items {
+			copies, _ := census.Copies(it)
+			hosts = append(hosts, copies)
+		}
+		err = cmp.Or(err, failure)
+		return hosts
+	})
 	if err != nil {
 		return err
 	}
@@ -38,7 +53,7 @@ func (p *picked) printCopies(deep bool) error {
 		Unavailable int    `json:"unavailable"` // on none that answers
 	}{Event: "summary", Items: len(p.items), Bytes: p.totalBytes()}
 	for i, it := range p.items {
-		copies, holders := census.Copies(it)
+		copies, holders := census.Copies(best[i])
 		if i == 0 || copies < summary.LeastCopies {
 			summary.LeastCopies = copies
 		}

@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +41,7 @@ func newArchiveVerify() *cobra.Command {
 			if dir == "" {
 				return flags.run(cmd, args, (*picked).verifyArchive)
 			}
-			verify := func(p *picked) error { return p.verifyFiles(dir) }
+			verify := func(p *picked) error { return p.verifyFiles(dir, args[1:]) }
 			s, err := readSource(args[0])
 			if err != nil {
 				return err
@@ -79,13 +82,18 @@ func (p *picked) verifyArchive() error {
 	return p.printCopies(true)
 }
 
-func (p *picked) verifyFiles(dir string) error {
+func (p *picked) verifyFiles(dir string, wanted []string) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
 	folder := client.NewFolder(root, p.items)
+	byHash := func(want string) bool {
+		sum, err := hex.DecodeString(want)
+		return err == nil && len(sum) == sha256.Size
+	}
+	folder.Current = p.edition != nil || !p.fromReceipt() && !slices.ContainsFunc(wanted, byHash)
 	return p.verifyEach(func(_ context.Context, it catalogue.Item) error { return folder.Verify(it) })
 }
 

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/edition"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/invite"
 )
@@ -27,7 +29,8 @@ type browser struct {
 	source       func(context.Context) (httpSource, error)
 	files        recent[*client.View]
 	marked       recent[[]catalogue.Moment]
-	edition      recent[*edition.Edition]
+	edition      recent[openedEdition]
+	linked       linked
 	previewing   chan struct{}
 	chunks       listing
 	availability availability
@@ -51,7 +54,9 @@ func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler
 		"moments": s.moments, "preview/{sum}/{name...}": s.preview, "selection.zip": s.selection,
 		"{$}": s.top, "files/{path...}": s.mirror, "edition/{id}/{path...}": s.mirrorEdition,
 	} {
-		mux.HandleFunc("GET /archive/"+pattern, func(w http.ResponseWriter, r *http.Request) {
+		handle := func(plain http.ResponseWriter, r *http.Request) {
+			w := steadyWriter{plain}
+			defer w.extend() // for what the server has yet to flush
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			archive, err := s.source(r.Context())
 			if err == nil {
@@ -59,15 +64,45 @@ func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler
 			}
 			if f, ok := errors.AsType[failure](err); ok {
 				http.Error(w, f.Error(), f.status)
+			} else if err != nil && s.linked.answer(w, r) {
+				return
 			} else if errors.Is(err, client.ErrUnavailable) {
 				// A page shows the first line only.
 				http.Error(w, "no computer that keeps a copy can give it now\n"+err.Error(), http.StatusServiceUnavailable)
 			} else if err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			}
-		})
+		}
+		mux.HandleFunc("GET /archive/"+pattern, handle)
+		if strings.HasSuffix(pattern, "{path...}") {
+			mux.HandleFunc(methodPropfind+" /archive/"+pattern, handle)
+		}
 	}
 	return mux
+}
+
+// readerTimeout is how long a client may take to read each store.StrideBytes of an answer. A download that is
+// paused for longer loses its connection, of which a peer has few, and is resumed with Range.
+const readerTimeout = 2 * time.Minute
+
+// steadyWriter fails once its client has stopped reading.
+type steadyWriter struct{ http.ResponseWriter }
+
+func (w steadyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w steadyWriter) extend() {
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(readerTimeout))
+}
+
+func (w steadyWriter) Write(p []byte) (written int, err error) {
+	for stride := range slices.Chunk(p, store.StrideBytes) {
+		w.extend()
+		n, err := w.ResponseWriter.Write(stride)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (s *browser) link(w http.ResponseWriter, r *http.Request, archive httpSource) error {

@@ -55,12 +55,34 @@ func (a *availability) check(ctx context.Context, archive httpSource, items []ca
 	return result
 }
 
+// of returns whether each item can be fetched, from any entry that has it, or nil where that is not known.
+func (a *availability) of(ctx context.Context, archive httpSource, items []catalogue.Item) []*bool {
+	checked := client.Availability{}
+	best := archive.Fetcher.BestOfRepeats(ctx, items, 1, func(items []catalogue.Item) (scores []int) {
+		maps.Copy(checked, a.check(ctx, archive, items))
+		for _, it := range items {
+			score := 0
+			if available, known := checked.Of(it); available || !known {
+				score = 1
+			}
+			scores = append(scores, score)
+		}
+		return scores
+	})
+	answers := make([]*bool, len(items))
+	for i, it := range best {
+		if available, known := checked.Of(it); known {
+			answers[i] = &available
+		}
+	}
+	return answers
+}
+
 // withoutUnavailable returns the items that can be fetched, and those of which that is not known.
 func (a *availability) withoutUnavailable(ctx context.Context, archive httpSource, items []catalogue.Item) (kept []catalogue.Item) {
-	checked := a.check(ctx, archive, items)
-	for _, it := range items {
-		if available, known := checked.Of(it); available || !known {
-			kept = append(kept, it)
+	for i, available := range a.of(ctx, archive, items) {
+		if available == nil || *available {
+			kept = append(kept, items[i])
 		}
 	}
 	return kept

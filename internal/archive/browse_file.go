@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"archive/zip"
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -13,6 +11,7 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,7 +43,9 @@ func findFile(r *http.Request, archive httpSource) (catalogue.Item, error) {
 	}
 	// A station could give a false SHA-256, which shows only once the whole file has been read. So if
 	// several telescopes claim this hash and the URL does not say which is meant, Range is ignored.
-	named := slices.IndexFunc(items, func(it catalogue.Item) bool { return it.Path() == r.PathValue("name") })
+	named := slices.IndexFunc(items, func(it catalogue.Item) bool {
+		return it.Path() == r.PathValue("name") || olderName(it) == r.PathValue("name")
+	})
 	item := items[max(0, named)]
 	if named < 0 && slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Entry.Telescope != item.Entry.Telescope }) {
 		r.Header.Del("Range")
@@ -57,10 +58,21 @@ func (s *browser) file(w http.ResponseWriter, r *http.Request, archive httpSourc
 	if err != nil {
 		return err
 	}
-	return s.serveItem(w, r, archive, item)
+	name := item.Name
+	if olderName(item) == r.PathValue("name") {
+		name = olderName(item)
+	}
+	return s.serveItem(w, r, archive, item, path.Base(name))
 }
 
-func (s *browser) serveItem(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item) error {
+// olderName is the path of an item that does not have its plain name.
+func olderName(it catalogue.Item) string {
+	it.Standing = catalogue.Older
+	return client.Names(mirrorSystem, []catalogue.Item{it})[0]
+}
+
+// serveItem sends a file, to be saved under a name.
+func (s *browser) serveItem(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item, name string) error {
 	reader := archive.Fetcher.Open(r.Context(), item, nil)
 	// A download of several shelves is refused at once if a later one is known to be missing.
 	if whole := []catalogue.Item{item}; r.Header.Get("Range") == "" && len(client.ShelvesOf(item)) > 1 &&
@@ -72,24 +84,28 @@ func (s *browser) serveItem(w http.ResponseWriter, r *http.Request, archive http
 	if _, err := reader.Read(make([]byte, 1)); err != nil && err != io.EOF {
 		return err
 	}
-	sendItem(w, r, item, reader)
+	sendItem(w, r, item, name, reader)
 	return nil
 }
 
-// serveInFolder is serveItem for mirrors. They ask for the head of every file, to learn its size and time, and that needs no holder.
-func (s *browser) serveInFolder(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item) error {
-	if r.Method != http.MethodHead {
-		return s.serveItem(w, r, archive, item)
-	}
-	sendItem(w, r, item, archive.Fetcher.Open(r.Context(), item, nil))
-	return nil
-}
-
-func sendItem(w http.ResponseWriter, r *http.Request, item catalogue.Item, reader io.ReadSeeker) {
-	asDownload(w, path.Base(item.Name))
+func sendItem(w http.ResponseWriter, r *http.Request, item catalogue.Item, name string, reader io.ReadSeeker) {
+	asDownload(w, name)
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, item.Hash))
 	r.Header.Del("If-Modified-Since") // a correction keeps the time of its frame
-	http.ServeContent(w, r, "", time.Unix(0, item.Time), reader)
+	serveContent(w, r, head{item.Size, item.Time}, reader)
+}
+
+// noLastBytes is a range of the last 0 bytes.
+var noLastBytes = regexp.MustCompile(`([=,])\s*-\s*0+\b`)
+
+// serveContent is http.ServeContent, which would answer a range that has no byte with a malformed 206.
+func serveContent(w http.ResponseWriter, r *http.Request, file head, content io.ReadSeeker) {
+	if ranges := r.Header.Get("Range"); file.size == 0 {
+		r.Header.Del("Range")
+	} else if ranges != "" {
+		r.Header.Set("Range", noLastBytes.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-", file.size)))
+	}
+	http.ServeContent(w, r, "", time.Unix(0, file.date), content)
 }
 
 // asDownload makes sure that a browser never runs the answer as one of this peer's pages.
@@ -112,6 +128,20 @@ func firstByte(header string, size int64) int64 {
 	return 0
 }
 
+// watchedReader tells a failure to fetch a file from a fault in its bytes.
+type watchedReader struct {
+	io.Reader
+	failure error
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		w.failure = err
+	}
+	return n, err
+}
+
 // preview shows a FITS frame as a PNG.
 func (s *browser) preview(w http.ResponseWriter, r *http.Request, archive httpSource) error {
 	item, err := findFile(r, archive)
@@ -124,52 +154,19 @@ func (s *browser) preview(w http.ResponseWriter, r *http.Request, archive httpSo
 		return r.Context().Err()
 	}
 	var encoded bytes.Buffer
-	picture, err := frame.Preview(archive.Fetcher.Open(r.Context(), item, nil))
+	source := &watchedReader{Reader: archive.Fetcher.Open(r.Context(), item, nil)}
+	picture, err := frame.Preview(source)
 	if err == nil {
 		err = (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&encoded, picture)
 	}
-	if <-s.previewing; errors.Is(err, frame.ErrNoPreview) {
-		return failure{http.StatusUnsupportedMediaType, err}
+	if <-s.previewing; err != nil && source.failure != nil {
+		return source.failure
 	} else if err != nil {
-		return err
+		return failure{http.StatusUnsupportedMediaType, err}
 	}
 	w.Header().Set("Content-Type", "image/png")
 	w.Header().Set("Cache-Control", "private, max-age=600")
 	w.Write(encoded.Bytes())
-	return nil
-}
-
-// selection sends the files that match a filter as one ZIP file, uncompressed.
-func (s *browser) selection(w http.ResponseWriter, r *http.Request, archive httpSource) error {
-	filter, _, err := s.filterOf(r, archive)
-	if err != nil {
-		return err
-	}
-	query := catalogue.Query{Filter: filter, Limit: defaultLimit}
-	view, first, _, err := s.wholePage(r.Context(), archive, query)
-	if err != nil || len(first) == 0 {
-		return cmp.Or[error](err, failure{http.StatusNotFound, errors.New("no file matches")})
-	}
-	if missing := len(first) - len(s.availability.withoutUnavailable(r.Context(), archive, first)); missing > 0 {
-		return fmt.Errorf("%d of the files cannot be fetched: %w", missing, client.ErrUnavailable)
-	}
-	if asDownload(w, "frames.zip"); r.Method == http.MethodHead {
-		return nil
-	}
-	http.NewResponseController(w).Flush()
-	out := zip.NewWriter(w)
-	for it, err := range view.All(r.Context(), query) {
-		var member io.Writer
-		if err == nil {
-			// Windows' rules for names are the strictest, and they leave no backslash to climb out of a folder with.
-			member, err = out.CreateHeader(&zip.FileHeader{Name: client.NameOn("windows", it), Modified: time.Unix(0, it.Time).UTC()})
-		}
-		if err == nil {
-			err = archive.Fetcher.Copy(r.Context(), member, it, nil)
-		}
-		abortIf(err)
-	}
-	abortIf(out.Close())
 	return nil
 }
 

@@ -29,19 +29,31 @@ type recent[Result any] struct {
 	result *Result
 	made   time.Time
 	expiry *time.Timer
+	// The last search that failed, and when it ended.
+	failedWith Result
+	failure    error
+	failed     time.Time
 }
 
 // get calls search unless it has a result younger than life. A slow search that is sure of its
 // result is kept for longer, so that searches take at most a fifth of the time.
+// Those who have waited for a search share its failure too, so that they do not each repeat it in turn.
 func (c *recent[Result]) get(life time.Duration, search func() (result Result, sure bool, err error)) (Result, error) {
+	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.failed.After(asked) {
+		return c.failedWith, c.failure
+	}
 	if c.result != nil && time.Since(c.made) < life {
 		return *c.result, nil
 	}
 	started := time.Now()
 	result, sure, err := search()
 	if err != nil {
+		if !errors.Is(err, context.Canceled) { // by its own client
+			c.failedWith, c.failure, c.failed = result, err, time.Now()
+		}
 		return result, err
 	}
 	if c.result, c.made = &result, time.Now(); sure {
@@ -168,6 +180,7 @@ type itemsReply struct {
 type itemRow struct {
 	catalogue.Listing
 	URL       string `json:"url"`
+	Tick      string `json:"tick"`
 	Available *bool  `json:"available,omitempty"`
 }
 
@@ -186,16 +199,17 @@ func (s *browser) items(w http.ResponseWriter, r *http.Request, archive httpSour
 	if err != nil {
 		return err
 	}
-	var checked client.Availability
+	available := make([]*bool, len(page))
 	if query.Get("check") == "1" {
-		checked = s.availability.check(r.Context(), archive, page)
+		available = s.availability.of(r.Context(), archive, page)
 	}
 	reply.Items, reply.Telescopes = []itemRow{}, append([]string{}, reply.Telescopes...)
-	for _, it := range page {
-		row := itemRow{Listing: it.Listing(), URL: fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: it.Path()}).EscapedPath())}
-		if available, known := checked.Of(it); known && checked != nil {
-			row.Available = &available
+	for i, it := range page {
+		name := it.Path()
+		if it.Standing == catalogue.Older || it.Standing == catalogue.Unordered {
+			name = olderName(it)
 		}
+		row := itemRow{Listing: it.Listing(), URL: fmt.Sprintf("/archive/file/%x/%s", it.Hash, (&url.URL{Path: name}).EscapedPath()), Tick: tickOf(it), Available: available[i]}
 		reply.Items = append(reply.Items, row)
 	}
 	writeJSON(w, reply)

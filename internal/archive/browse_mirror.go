@@ -1,49 +1,42 @@
 package archive
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"html"
 	"iter"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
-	"umbra/internal/archive/edition"
 )
 
-// This file shows the archive, and each edition, as folders of plain links, which rclone and wget can mirror.
+// This file shows the archive as folders, which rclone and wget can mirror.
 
-const sumsFile = "SHA256SUMS"
+// mirrorSystem's rules give the names in folders. Mirroring tools adapt a name to their own drive.
+const mirrorSystem = "linux"
 
-// writeFolder sends a page that links to each name. A folder's name ends in a slash.
-func writeFolder(w http.ResponseWriter, r *http.Request, names iter.Seq[string]) {
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
-	w.Header().Set("Cache-Control", "no-cache")
-	if r.Method == http.MethodHead {
-		return
+// namesFor is client.Names for a reader that cannot be told of a doubt, so a version that only may be the newest does not get the plain name.
+func namesFor(system string, items []catalogue.Item) []string {
+	items = slices.Clone(items)
+	for i := range items {
+		if items[i].Standing == catalogue.Unordered {
+			items[i].Standing = catalogue.Older
+		}
 	}
-	fmt.Fprintf(w, "<!doctype html>\n<meta charset=\"utf-8\">\n<title>%[1]s</title>\n<h1>%[1]s</h1>\n<ul>\n", html.EscapeString(r.URL.Path))
-	for name := range names {
-		base := strings.TrimSuffix(name, "/")
-		// QueryEscape also escapes a colon, which would make a name look like an address.
-		href := strings.ReplaceAll(url.QueryEscape(base), "+", "%20") + name[len(base):]
-		fmt.Fprintf(w, "<li><a href=\"%s\">%s</a>\n", href, html.EscapeString(name))
-	}
-	fmt.Fprintln(w, "</ul>")
+	return client.Names(system, items)
 }
 
 // childOf returns what a path is called in a folder above it: a file's name, or a folder's with its slash.
 func childOf(path string, depth int) string { return strings.SplitAfter(path, "/")[depth] }
 
+// headOf dates a correction by when it took the name, since it may have the size and the time of the frame that it replaces.
+func headOf(it catalogue.Item) head { return head{it.Size, cmp.Or(it.ReplacedAt, it.Time)} }
+
 func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) error {
-	writeFolder(w, r, slices.Values([]string{"files/"}))
+	s.writeFolder(w, r, slices.Values([]child{{name: "files/"}}))
 	return nil
 }
 
@@ -56,21 +49,87 @@ func (s *browser) wholePage(ctx context.Context, archive httpSource, q catalogue
 	return view, items, page, err
 }
 
+// namedItem is a file with its name in a folder, or one that stands for a folder below that.
+type namedItem struct {
+	catalogue.Item
+	as string
+}
+
+// childrenOf yields what lies directly in a folder, and ends after an error. It holds only those files in memory whose names could clash.
+func childrenOf(ctx context.Context, view *client.View, folder string) iter.Seq2[namedItem, error] {
+	return func(yield func(namedItem, error) bool) {
+		depth := strings.Count(folder, "/")
+		var rivals []catalogue.Item
+		flush := func() bool {
+			for i, name := range namesFor(mirrorSystem, rivals) {
+				if !yield(namedItem{rivals[i], childOf(name, depth)}, nil) {
+					return false
+				}
+			}
+			rivals = rivals[:0]
+			return true
+		}
+		for it, err := range view.All(ctx, catalogue.Query{Folder: "/" + folder}) {
+			if err != nil {
+				yield(namedItem{}, err)
+				return
+			}
+			if len(rivals) > 0 && !client.MayClash(childOf(rivals[0].Path(), depth), childOf(it.Path(), depth)) && !flush() {
+				return
+			}
+			rivals = append(rivals, it)
+		}
+		flush()
+	}
+}
+
+// findChild looks through a whole folder for a name. The item is zero if there is none.
+func (s *browser) findChild(ctx context.Context, archive httpSource, folder, name string) (catalogue.Item, error) {
+	view, _, _, err := s.wholePage(ctx, archive, catalogue.Query{Folder: "/" + folder, Limit: 1})
+	if err != nil {
+		return catalogue.Item{}, err
+	}
+	for c, err := range childrenOf(ctx, view, folder) {
+		if err != nil || c.as == name {
+			return c.Item, err
+		}
+	}
+	return catalogue.Item{}, nil
+}
+
+// realFolder returns the folder in the archive that a mirror's folder stands for. They differ where a name was shortened.
+func (s *browser) realFolder(ctx context.Context, archive httpSource, folder string) (real string, err error) {
+	for depth, part := range strings.SplitAfter(folder, "/") {
+		if _, ok := client.NameBehind(strings.TrimSuffix(part, "/")); !ok {
+			if it, err := s.findChild(ctx, archive, real, part); err != nil {
+				return "", err
+			} else if it.File != nil {
+				part = childOf(it.Path(), depth)
+			}
+		}
+		real += part
+	}
+	return real, nil
+}
+
 func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSource) error {
 	path := r.PathValue("path")
-	if path != "" && !strings.HasSuffix(path, "/") {
-		return s.mirrorFile(w, r, archive, path)
+	name := path[strings.LastIndexByte(path, '/')+1:]
+	folder, err := s.realFolder(r.Context(), archive, strings.TrimSuffix(path, name))
+	if err != nil {
+		return err
+	} else if name != "" {
+		return s.mirrorFile(w, r, archive, folder, name)
 	}
-	query := catalogue.Query{Folder: "/" + path, Limit: 1}
-	view, first, _, err := s.wholePage(r.Context(), archive, query)
+	view, first, _, err := s.wholePage(r.Context(), archive, catalogue.Query{Folder: "/" + folder, Limit: 1})
 	if err != nil {
 		return err
 	} else if len(first) == 0 && path != "" {
 		return failure{http.StatusNotFound, view.Coverage.NoSuch("folder")}
 	}
-	writeFolder(w, r, func(yield func(string) bool) {
-		for it, err := range view.All(r.Context(), query) {
-			if abortIf(err); !yield(childOf(client.NameOn("linux", it), strings.Count(path, "/"))) {
+	s.writeFolder(w, r, func(yield func(child) bool) {
+		for c, err := range childrenOf(r.Context(), view, folder) {
+			if abortIf(err); !yield(child{c.as, headOf(c.Item)}) {
 				return
 			}
 		}
@@ -78,107 +137,57 @@ func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSou
 	return nil
 }
 
-func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive httpSource, path string) error {
-	// A name in the archive may itself look like that of an older version.
-	for _, name := range slices.Compact([]string{path, client.Unmarked(path)}) {
-		view, items, _, err := s.wholePage(r.Context(), archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{name}}, Limit: catalogue.MaxPageRows})
-		if err != nil {
+func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive httpSource, folder, name string) error {
+	original, evident := client.NameBehind(name)
+	if !evident {
+		if it, err := s.findChild(r.Context(), archive, folder, name); err != nil {
 			return err
-		}
-		switch i := slices.IndexFunc(items, func(it catalogue.Item) bool {
-			return catalogue.NormalName(client.NameOn("linux", it)) == catalogue.NormalName(path)
-		}); {
-		case i >= 0:
-			if exact := slices.IndexFunc(items, func(it catalogue.Item) bool { return client.NameOn("linux", it) == path }); exact >= 0 {
-				i = exact
-			}
-			return s.serveInFolder(w, r, archive, datedForMirrors(items[i]))
-		case len(items) > 0 && items[0].Path() == path:
-			return failure{http.StatusConflict, errors.New("which version of this file was added last is unknown; its folder lists each under a name of its own")}
-		case len(items) > 0 && name == path:
-			http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusFound)
-			return nil
-		case name == client.Unmarked(path):
-			return failure{http.StatusNotFound, view.Coverage.NoSuch("file")}
+		} else if it.File != nil {
+			return s.serveInFolder(w, r, archive, it, name)
 		}
 	}
-	return nil
-}
-
-// datedForMirrors gives a correction the time at which it was added. It may have the size and
-// the time of the frame that it replaces, and mirrors fetch a file again only if one of those differs.
-func datedForMirrors(it catalogue.Item) catalogue.Item {
-	if file := *it.File; it.Standing == catalogue.Newest && it.Entry.Added != 0 {
-		file.Time, it.File = it.Entry.Added, &file
-	}
-	return it
-}
-
-// openEdition keeps the edition that was asked for last. One never changes.
-func (s *browser) openEdition(ctx context.Context, archive httpSource, text string) (*edition.Edition, error) {
-	id, err := edition.ParseID(text)
-	if err != nil {
-		return nil, failure{http.StatusNotFound, err}
-	}
-	for {
-		e, err := s.edition.get(replayLife, func() (*edition.Edition, bool, error) {
-			e, err := edition.Fetch(ctx, archive.Fetcher, id)
-			return e, false, err
-		})
-		if errors.Is(err, edition.ErrUnknown) || errors.Is(err, edition.ErrInvalid) {
-			return nil, failure{http.StatusNotFound, err}
-		} else if err != nil || e.ID == id {
-			return e, err
-		}
-		s.edition.forget()
-	}
-}
-
-func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive httpSource) error {
-	e, err := s.openEdition(r.Context(), archive, r.PathValue("id"))
+	// A name in the archive may itself look like that of an older version.
+	wanted := catalogue.Filter{Wanted: slices.Compact([]string{folder + name, folder + original})}
+	view, items, _, err := s.wholePage(r.Context(), archive, catalogue.Query{Filter: wanted, Limit: catalogue.MaxPageRows})
 	if err != nil {
 		return err
 	}
-	path := r.PathValue("path")
-	switch rest := e.From(path); {
-	case path == edition.FileName || path == sumsFile:
-		content := e.File
-		if asDownload(w, path); path == sumsFile {
-			content = e.Sums()
-		}
-		http.ServeContent(w, r, "", e.Published, bytes.NewReader(content))
-	case len(rest) > 0 && rest[0].Path() == path:
-		return s.serveOfEdition(w, r, archive, rest[0])
-	case len(rest) > 0 && strings.HasPrefix(rest[0].Path(), path) && (path == "" || strings.HasSuffix(path, "/")):
-		var names []string
-		for ; len(rest) > 0 && strings.HasPrefix(rest[0].Path(), path); rest = rest[1:] {
-			if name := childOf(rest[0].Path(), strings.Count(path, "/")); len(names) == 0 || name != names[len(names)-1] {
-				names = append(names, name)
-			}
-		}
-		if path == "" {
-			names = append(names, edition.FileName, sumsFile)
-		}
-		writeFolder(w, r, slices.Values(names))
-	default:
-		return failure{http.StatusNotFound, errors.New("the edition has no such file or folder")}
+	items = slices.DeleteFunc(items, func(it catalogue.Item) bool { // a name may also look like a SHA-256
+		return !strings.HasPrefix(catalogue.NormalName(it.Path()), catalogue.NormalName(folder+original))
+	})
+	names := namesFor(mirrorSystem, items)
+	for i := range names {
+		names[i] = childOf(names[i], strings.Count(folder, "/"))
 	}
-	return nil
+	find := func(name string) int {
+		if exact := slices.Index(names, name); exact >= 0 {
+			return exact
+		}
+		return slices.IndexFunc(names, func(other string) bool { return catalogue.NormalName(other) == catalogue.NormalName(name) })
+	}
+	switch i := find(name); {
+	case i >= 0:
+		return s.serveInFolder(w, r, archive, items[i], name)
+	case find(name+"/") >= 0:
+		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusTemporaryRedirect)
+		return nil
+	case slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Path() == folder+name }):
+		return failure{http.StatusConflict, errors.New("which version of this file was added last is unknown; its folder lists each under a name of its own")}
+	}
+	return failure{http.StatusNotFound, view.Coverage.NoSuch("file")}
 }
 
-func (s *browser) serveOfEdition(w http.ResponseWriter, r *http.Request, archive httpSource, it catalogue.Item) error {
-	if r.Method == http.MethodHead {
-		return s.serveInFolder(w, r, archive, it)
+// serveInFolder is serveItem for mirrors. They ask for the head of every file, to learn its size and time, and that needs no holder.
+func (s *browser) serveInFolder(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item, name string) error {
+	file := *item.File
+	file.Time, item.File = headOf(item).date, &file
+	switch r.Method {
+	case methodPropfind:
+		writeProperties(w, r, child{name, headOf(item)}, nil)
+	case http.MethodHead:
+		sendItem(w, r, item, name, archive.Fetcher.Open(r.Context(), item, nil))
+	default:
+		return s.serveItem(w, r, archive, item, name)
 	}
-	// The view is quick, but has no chunks, and no file that another origin withdrew without knowing of the edition.
-	_, versions, _, _ := s.page(r.Context(), archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{it.Path()}}, Limit: defaultLimit})
-	listed := slices.DeleteFunc(versions, func(other catalogue.Item) bool { return other.Hash != it.Hash })
-	if len(listed) == 0 {
-		var err error
-		if listed, _, err = edition.Resolve(r.Context(), archive.Fetcher.Index, []catalogue.Item{it}, nil); len(listed) == 0 {
-			return errors.Join(err, edition.ErrUnknown)
-		}
-	}
-	listed[0].File = it.File // for its time
-	return s.serveInFolder(w, r, archive, listed[0])
+	return nil
 }

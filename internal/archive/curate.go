@@ -209,22 +209,12 @@ func (c curator) checkPublishable(ctx context.Context, items []catalogue.Item) e
 	if len(items) == 0 {
 		return errors.New("no file matches")
 	}
-	var shelves []catalogue.Shelf
-	for i, it := range items {
+	for _, it := range items {
 		if it.Standing == catalogue.Unordered {
 			return fmt.Errorf("which version of %s was added last is unknown: add the right one again, or give its SHA-256", it.Path())
 		}
-		if i == 0 || it.Entry != items[i-1].Entry {
-			shelves = append(shelves, it.Entry.Shelves...)
-		}
 	}
-	checked := c.fetcher.CheckAvailability(ctx, shelves)
-	for _, it := range items {
-		if available, known := checked.Of(it); known && !available {
-			return fmt.Errorf("%s cannot be fetched now: %w", it.Path(), client.ErrUnavailable)
-		}
-	}
-	return nil
+	return c.fetcher.ConfirmFetchable(ctx, items)
 }
 
 // archiveEdition adds an edition's file as any other is added.

@@ -2,13 +2,16 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/net/invite"
+	"umbra/lab/knownbug"
 )
 
 // impaired delays all that a socket sends, or loses what it sends to some ports, once on is set.
@@ -29,9 +32,8 @@ func (c impaired) WriteTo(p []byte, to net.Addr) (int, error) {
 	return len(p), nil
 }
 
-// A search by name does not wait for a slow origin once all the keepers that it knows of have answered.
-// If those are cut off from the origin and from the new version's holders, it finds only the old version.
-func TestAnOlderVersionFromCutOffKeepersIsMarkedAsOfAnEarlierTime(t *testing.T) {
+// The keepers in reach are cut off from the origin and from the new version's holders, so only the origin knows of that version.
+func TestASearchByNameHearsASlowOriginAndOtherwiseSaysHowOldItsAnswerIs(t *testing.T) {
 	const oldSize, newSize, slowTick = 1000, 2 << 20, 3 * tick
 	s := veterans(t, 3)
 	holders := slices.Clone(s.keepers)
@@ -71,6 +73,11 @@ func TestAnOlderVersionFromCutOffKeepersIsMarkedAsOfAnEarlierTime(t *testing.T) 
 	link := s.freshLink()
 	link.Keepers = slices.DeleteFunc(link.Keepers, func(a invite.Address) bool { return !slices.Contains(cutOffPorts, int(a.Port)) })
 
+	if items, _, err := s.listCovered(link, frame); err == nil && items[0].Size != newSize {
+		t.Error("the origin answers slowly, and the search gave the old version")
+	}
+
+	s.origin.stop()
 	s.await("a search gives the old version", func() bool {
 		items, coverage, err := s.listCovered(link, frame)
 		if err != nil || items[0].Size == newSize {
@@ -81,4 +88,13 @@ func TestAnOlderVersionFromCutOffKeepersIsMarkedAsOfAnEarlierTime(t *testing.T) 
 		}
 		return true
 	})
+	var short error
+	s.await("a list has no error", func() bool {
+		items, err := s.list(link)
+		if err == nil && !slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Size == newSize }) {
+			short = errors.New("the list lacks the new version, and has no error")
+		}
+		return err == nil
+	})
+	knownbug.Open(t, "While the origin and every keeper that has heard of a file are out of reach, a list can lack it and exit with 0.", short)
 }

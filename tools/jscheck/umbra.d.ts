@@ -220,6 +220,8 @@ interface Item {
   time: string;
   sha256: string;
   url: string;
+  /** Names the item in a request for a ZIP file. */
+  tick: string;
   /** Absent unless the holders were asked, and answered. */
   available?: boolean;
   /** Absent for a name's only version. */

@@ -54,6 +54,7 @@ type PageRow struct {
 	_           struct{} `cbor:",toarray"`
 	Entry, File int
 	Standing    Standing
+	ReplacedAt  int64
 }
 
 // Page answers a query from the index.
@@ -113,6 +114,8 @@ type pager struct {
 	extra     map[Position]Signed
 	read      map[Position]readEntry
 	size      int
+	// withWithdrawn are all the rows of the name that eachName is giving.
+	withWithdrawn []row
 }
 
 type readEntry struct {
@@ -158,8 +161,9 @@ func (p *pager) eachName(q Query, m *Matcher, use func([]row) bool) {
 		}
 		ranges[0].from, from = max(ranges[0].from, from), afterAll
 		for name := range p.blocks.names(ranges, &m.filter) {
-			if len(p.records.withdrawals) > 0 {
-				name = slices.DeleteFunc(name, func(r row) bool { return p.records.withdrawals[r.hash] != nil && p.records.withdrew(r.path(), r.hash) })
+			withdrawn := func(r row) bool { return p.records.withdrawals[r.hash] != nil && p.records.withdrew(r.path(), r.hash) }
+			if p.withWithdrawn = name; len(p.records.withdrawals) > 0 && slices.ContainsFunc(name, withdrawn) {
+				name = slices.DeleteFunc(slices.Clone(name), withdrawn)
 			}
 			if len(name) == 0 {
 				continue
@@ -208,7 +212,11 @@ func (p *pager) addRow(r row, name []row) error {
 		e.place, p.Entries, p.size = len(p.Entries), append(p.Entries, e.signed), p.size+len(e.signed)
 		p.read[r.at] = e
 	}
-	p.Rows = append(p.Rows, PageRow{Entry: e.place, File: int(r.file), Standing: standing})
+	added := PageRow{Entry: e.place, File: int(r.file), Standing: standing}
+	if standing == "" || standing == Newest {
+		added.ReplacedAt = p.replacedAt(r, p.withWithdrawn)
+	}
+	p.Rows = append(p.Rows, added)
 	return nil
 }
 
@@ -258,7 +266,7 @@ func (p Page) Items(entries []*Entry) (items []Item, err error) {
 			return nil, errors.New("the keeper's page is malformed")
 		}
 		it := all[r.Entry][r.File]
-		it.Standing, it.OrderUnknown = r.Standing, r.Standing == Unordered
+		it.Standing, it.OrderUnknown, it.ReplacedAt = r.Standing, r.Standing == Unordered, r.ReplacedAt
 		items = append(items, it)
 	}
 	return items, nil

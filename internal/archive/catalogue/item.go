@@ -49,6 +49,8 @@ type Item struct {
 	// OrderUnknown, which Order sets, marks each of several versions of a name that may be the newest.
 	OrderUnknown bool
 	Standing     Standing // set by MarkVersions
+	// ReplacedAt, which only a Page sets, dates the newest version of a name that has had other bytes.
+	ReplacedAt int64
 }
 
 // Items lists an entry's files.

@@ -166,9 +166,12 @@ func (c *availabilityCheck) askKeeper(ctx context.Context, keeper rpc.Contact, i
 		}
 		for i, id := range batch {
 			err := silent
-			// A keeper also serves halves, and shelves that it is handing over, but does not confirm them.
+			// A keeper also serves halves, shelves that it is handing over, and what is sound of damaged ones, but does not confirm them.
 			if err == nil && (i >= len(reply.Shelves) || !reply.Shelves[i]) {
-				_, err = rpc.Manifest.Call(ctx, c.Endpoint, keeper, id)
+				var manifest []byte
+				if manifest, err = rpc.Manifest.Call(ctx, c.Endpoint, keeper, id); err == nil && store.Manifest(manifest).ID() == id {
+					continue // it is no half, so only a fetch can tell
+				}
 			}
 			if ctx.Err() != nil || errors.Is(err, rpc.ErrBusy) {
 				return

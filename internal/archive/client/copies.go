@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -105,4 +107,21 @@ func (c CopyCount) Copies(item catalogue.Item) (hosts int, holders []*placement.
 		}
 	}
 	return hosts, holders
+}
+
+// ConfirmFetchable fails unless each item can be fetched now. For each shelf a holder must have just read a
+// sound copy. Failing that the item is fetched, since halves or several damaged copies may still give it.
+func (f *Fetcher) ConfirmFetchable(ctx context.Context, items []catalogue.Item) error {
+	census, err := f.Count(ctx, items, true)
+	if err != nil {
+		return err
+	}
+	for _, it := range items {
+		if slices.ContainsFunc(ShelvesOf(it), func(s catalogue.Shelf) bool { return len(census[s.ID]) == 0 }) {
+			if err := f.Copy(ctx, io.Discard, it, nil); err != nil {
+				return fmt.Errorf("%s cannot be fetched now: %w", it.Path(), err)
+			}
+		}
+	}
+	return nil
 }

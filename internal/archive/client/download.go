@@ -54,6 +54,7 @@ type Download struct {
 	locations Locations
 	pieces    *semaphore.Weighted
 	report    sync.Mutex
+	folders   sync.Map // those that makeFolder has made durable
 	// One of naming is held between checking that a name is free and taking it. Names that a disk may confuse share one.
 	naming [64]sync.Mutex
 }
@@ -65,6 +66,9 @@ type target struct {
 	name string
 	// dir is its folder, if that is open. Each step from the root would otherwise open every folder on the way again.
 	dir *os.Root
+	// failure is why its entry did not give it, and repeats are the other entries to try.
+	failure error
+	repeats []catalogue.Item
 }
 
 // Run fetches ordered items. One that fails does not stop the others.
@@ -114,13 +118,54 @@ func (d *Download) fetchEntry(ctx context.Context, targets []target) {
 			needed = append(needed, t)
 		}
 	}
-	switch {
-	case len(needed) == 0:
-	case len(needed[0].Entry.Files) == 1:
-		d.done(needed[0], d.fetchLarge(ctx, needed[0]))
-	default:
-		d.fetchPacked(ctx, needed)
+	lost := d.fetchTargets(ctx, needed)
+	var items []catalogue.Item
+	for _, t := range lost {
+		items = append(items, t.Item)
 	}
+	for i, repeats := range d.Fetcher.Repeats(ctx, items) {
+		lost[i].repeats = repeats
+	}
+	for len(lost) > 0 {
+		if len(lost[0].repeats) == 0 {
+			d.done(lost[0], lost[0].failure)
+			lost = lost[1:]
+			continue
+		}
+		next := lost[0].repeats[0].Entry
+		var together []target
+		lost = slices.DeleteFunc(lost, func(t target) bool {
+			if len(t.repeats) == 0 || t.repeats[0].Entry != next {
+				return false
+			}
+			t.Item, t.repeats = t.repeats[0], t.repeats[1:]
+			together = append(together, t)
+			return true
+		})
+		lost = append(lost, d.fetchTargets(ctx, together)...)
+	}
+}
+
+// fetchTargets fetches targets of one entry. It returns those that no holder gave, and reports the others.
+func (d *Download) fetchTargets(ctx context.Context, targets []target) (lost []target) {
+	var mu sync.Mutex
+	done := func(t target, err error) {
+		if t.failure = err; !errors.Is(err, ErrUnavailable) {
+			d.done(t, err)
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		lost = append(lost, t)
+	}
+	switch {
+	case len(targets) == 0:
+	case len(targets[0].Entry.Files) == 1:
+		done(targets[0], d.fetchLarge(ctx, targets[0]))
+	default:
+		d.fetchPacked(ctx, targets, done)
+	}
+	return lost
 }
 
 // openDir makes a folder, and keeps it in dirs. Once an entry has maxOpenDirs, it gives nil for any other.
@@ -128,13 +173,29 @@ func (d *Download) openDir(name string, dirs map[string]*os.Root) (dir *os.Root,
 	if dir = dirs[name]; dir != nil {
 		return dir, nil
 	}
-	if err = d.Root.MkdirAll(name, 0o777); err != nil || len(dirs) == maxOpenDirs {
+	if err = d.makeFolder(name); err != nil || len(dirs) == maxOpenDirs {
 		return nil, err
 	}
 	if dir, err = d.Root.OpenRoot(name); err == nil {
 		dirs[name] = dir
 	}
 	return dir, err
+}
+
+// makeFolder makes a folder and those above it, so that they outlast a power cut.
+func (d *Download) makeFolder(name string) error {
+	err := d.Root.MkdirAll(name, 0o777)
+	if _, durable := d.folders.Load(name); durable || err != nil {
+		return err
+	}
+	for above := name; above != "." && err == nil; {
+		above = filepath.Dir(above)
+		err = syncFolder(d.Root, above)
+	}
+	if err == nil {
+		d.folders.Store(name, true)
+	}
+	return err
 }
 
 // place returns the nearest open folder of a target, and its name below that.
@@ -225,6 +286,9 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 	if statErr == nil && info.Size() > t.Size {
 		statErr = f.Truncate(t.Size)
 	}
+	if err == nil {
+		err = syncFile(f) // or a power cut could leave the name without the bytes
+	}
 	if err = errors.Join(err, statErr, f.Close()); err != nil {
 		if info != nil && info.Size() == 0 {
 			dir.Remove(partial)
@@ -232,6 +296,15 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 		return err
 	}
 	dir.Chtimes(partial, time.Time{}, time.Unix(0, t.Time)) // some drives cannot; the bytes are what matters
+	if err := d.giveName(t, partial); err != nil {
+		return err
+	}
+	return syncFolder(dir, filepath.Dir(name))
+}
+
+// giveName renames a target's temporary file.
+func (d *Download) giveName(t target, partial string) error {
+	dir, name := d.place(t)
 	naming := &d.naming[maphash.String(namingSeed, catalogue.FoldName(t.name))%uint64(len(d.naming))]
 	naming.Lock()
 	defer naming.Unlock()
@@ -244,7 +317,7 @@ func (d *Download) write(t target, fill func(*os.File) error) error {
 }
 
 // fetchPacked fetches small files that share one shelf.
-func (d *Download) fetchPacked(ctx context.Context, targets []target) {
+func (d *Download) fetchPacked(ctx context.Context, targets []target, done func(target, error)) {
 	slices.SortFunc(targets, func(a, b target) int { return cmp.Compare(a.Offset, b.Offset) })
 	var pieces []int
 	for _, t := range targets {
@@ -260,11 +333,11 @@ func (d *Download) fetchPacked(ctx context.Context, targets []target) {
 	finish := func(t target, failure error) {
 		content := data[t.Offset:][:t.Size]
 		if sha256.Sum256(content) != t.Hash {
-			d.done(t, cmp.Or(failure, errMisdescribed))
+			done(t, cmp.Or(failure, errMisdescribed))
 			return
 		}
 		d.Bytes.Add(t.Size)
-		d.done(t, d.write(t, func(f *os.File) error { _, err := f.Write(content); return err }))
+		done(t, d.write(t, func(f *os.File) error { _, err := f.Write(content); return err }))
 	}
 	// A file is written as soon as its pieces are here, so that an interruption costs none that has come.
 	var mu sync.Mutex

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/unit"
@@ -161,6 +163,26 @@ func TestACountWaitsOnceForAHolderThatLeaves(t *testing.T) {
 			if hosts, _ := census.Copies(it); hosts != 3 {
 				t.Fatalf("%s is on %d hosts", it.Path(), hosts)
 			}
+		}
+	})
+}
+
+func TestAFileIsFetchedFromAnEarlierEntryIfItsLatestHoldersAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHolders(t, 1, 0)
+		h.add(3, 1000)
+		first := h.items[0].Entry
+		data := h.shelves[first.Shelves[0].ID][1000:]
+		gone := catalogue.Holder{Key: [32]byte{1}, Addr: netip.MustParseAddrPort("10.99.0.1:7400")}
+		shelf := catalogue.Shelf{ID: store.Describe(data).ID(), Size: int64(len(data)), Holders: []catalogue.Holder{gone}}
+		h.hidden, h.items = h.items, (&catalogue.Entry{Telescope: "east", Files: first.Files[1:], Shelves: []catalogue.Shelf{shelf}}).Items()
+		f, _ := h.fetcher(0)
+		if fetched, failures := h.get(f, 2*time.Minute); fetched != 2 {
+			t.Errorf("a download has %d files: %v", fetched, failures)
+		}
+		var read bytes.Buffer
+		if err := f.Copy(t.Context(), &read, h.items[1], nil); err != nil || !bytes.Equal(read.Bytes(), data[1000:]) {
+			t.Errorf("a reader has %d bytes: %v", read.Len(), err)
 		}
 	})
 }

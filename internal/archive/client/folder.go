@@ -21,12 +21,15 @@ var ErrSuperseded = errors.New("a newer version has replaced it")
 // Folder checks items against files: those that a Download wrote, or those that
 // a station added. It is safe for concurrent use.
 type Folder struct {
+	// Current says that no version is newer than the items' newest. A receipt cannot know that.
+	Current bool
+
 	root   *os.Root
 	names  map[*catalogue.File]string // where a Download of all the items puts each
 	newest map[string]func() bool     // by path: whether the station's file is the newest version
 
 	mu       sync.Mutex
-	listings map[string]map[string][]string // by folder and normal name: the names on disk
+	listings map[string]map[string][]string // by folder and folded name: the names on disk
 }
 
 // NewFolder prepares to check ordered items.
@@ -55,7 +58,14 @@ func (f *Folder) Verify(it catalogue.Item) error {
 		plain := plainName(system, it)
 		for _, name := range []string{plain, markedName(plain, it)} {
 			if !slices.Contains(tried, name) && f.compare(name, it) == nil {
-				return nil
+				if name == plain || it.Standing == catalogue.Older || it.Standing == catalogue.Unordered || plain != plainName(runtime.GOOS, it) || f.hasRival(plain) {
+					return nil
+				}
+				// Only the marked name has its bytes, so the plain name is wrong unless a later version has it.
+				if err == ErrDiffers && !f.Current {
+					return ErrSuperseded
+				}
+				return err
 			}
 			tried = append(tried, name)
 		}
@@ -76,7 +86,7 @@ func (f *Folder) compare(name string, it catalogue.Item) error {
 	if err == nil {
 		return nil
 	}
-	for _, spelling := range slices.DeleteFunc(f.spellings(name), func(s string) bool { return s == name }) {
+	for _, spelling := range slices.DeleteFunc(f.spellings(name, catalogue.NormalName), func(s string) bool { return s == name }) {
 		if other := compare(f.root, filepath.FromSlash(spelling), it); other == nil {
 			return nil
 		} else if errors.Is(err, fs.ErrNotExist) {
@@ -86,14 +96,24 @@ func (f *Folder) compare(name string, it catalogue.Item) error {
 	return err
 }
 
-// spellings returns the paths on disk that have the same normal form as name.
-func (f *Folder) spellings(name string) []string {
+// hasRival reports whether the disk has a folder of that name, or something that some drives cannot tell from it.
+func (f *Folder) hasRival(name string) bool {
+	return slices.ContainsFunc(f.spellings(name, catalogue.FoldName), func(found string) bool {
+		info, err := f.root.Stat(filepath.FromSlash(found))
+		return found != name || err == nil && info.IsDir()
+	})
+}
+
+// spellings returns the paths on disk that have the same form as name.
+func (f *Folder) spellings(name string, form func(string) string) []string {
 	paths := []string{"."}
-	for part := range strings.SplitSeq(catalogue.NormalName(name), "/") {
+	for part := range strings.SplitSeq(name, "/") {
 		var below []string
 		for _, dir := range paths {
-			for _, found := range f.list(dir)[part] {
-				below = append(below, path.Join(dir, found))
+			for _, found := range f.list(dir)[catalogue.FoldName(part)] {
+				if form(found) == form(part) {
+					below = append(below, path.Join(dir, found))
+				}
 			}
 		}
 		paths = below
@@ -114,8 +134,8 @@ func (f *Folder) list(dir string) map[string][]string {
 		defer opened.Close()
 		entries, _ := fs.ReadDir(opened.FS(), ".")
 		for _, entry := range entries {
-			normal := catalogue.NormalName(entry.Name())
-			f.listings[dir][normal] = append(f.listings[dir][normal], entry.Name())
+			folded := catalogue.FoldName(entry.Name())
+			f.listings[dir][folded] = append(f.listings[dir][folded], entry.Name())
 		}
 	}
 	return f.listings[dir]

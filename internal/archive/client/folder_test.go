@@ -61,7 +61,11 @@ func TestClashingNamesAreWrittenApartAndVerified(t *testing.T) {
 		}
 		root := folderWith(t, files)
 		for _, it := range items {
-			if system == runtime.GOOS && NewFolder(root, items).Verify(it) != nil || it.Name != "v" && NewFolder(root, []catalogue.Item{it}).Verify(it) != nil {
+			var alone error // with no other item listed
+			if it.Name == long && it.Hash == sha256.Sum256([]byte{3}) {
+				alone = ErrSuperseded
+			}
+			if system == runtime.GOOS && NewFolder(root, items).Verify(it) != nil || it.Name != "v" && NewFolder(root, []catalogue.Item{it}).Verify(it) != alone {
 				t.Errorf("%q, written by the rules of %s, is not verified", it.Name, system)
 			}
 		}
@@ -91,6 +95,18 @@ func TestVerifyAtAStationAndAfterAFetch(t *testing.T) {
 			if err := folder.Verify(it); (err == nil || err == ErrSuperseded) != c.want[i] {
 				t.Errorf("%s, item %d: %v", c.name, i, err)
 			}
+		}
+	}
+}
+
+func TestACopyUnderAMarkedNameDoesNotExcuseTheNewestVersion(t *testing.T) {
+	it := itemsNamed("f")[0]
+	marked := markedName("east/f", it)
+	for name, files := range map[string]map[string][]byte{"damaged": {marked: {0}, "east/f": {9}}, "missing": {marked: {0}}} {
+		folder := NewFolder(folderWith(t, files), []catalogue.Item{it})
+		folder.Current = true
+		if err := folder.Verify(it); err == nil || err == ErrSuperseded {
+			t.Errorf("with the plain name %s: %v", name, err)
 		}
 	}
 }

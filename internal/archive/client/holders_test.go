@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,7 @@ type holders struct {
 	all     []*standIn
 	shelves map[store.ID][]byte
 	items   []catalogue.Item
+	hidden  []catalogue.Item // by later repeats
 }
 
 type standIn struct {
@@ -112,7 +114,17 @@ func (h *holders) add(files, size int) {
 	h.shelves[shelf.ID], h.items = data, append(h.items, entry.Items()...)
 }
 
-type noGossip struct{ Searcher }
+type noGossip struct{ *holders }
+
+func (n noGossip) Search(_ context.Context, filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	matcher, err := filter.Matcher()
+	for _, it := range slices.Concat(n.items, n.hidden) {
+		if matcher.Matches(it) {
+			use(nil, []catalogue.Item{it})
+		}
+	}
+	return catalogue.Coverage{}, err
+}
 
 func (noGossip) Locate(_ context.Context, ids []store.ShortID, _ int) ([]*placement.Keeper, [][]*placement.Keeper, error) {
 	return nil, make([][]*placement.Keeper, len(ids)), nil
@@ -121,7 +133,7 @@ func (noGossip) Locate(_ context.Context, ids []store.ShortID, _ int) ([]*placem
 // fetcher returns a client behind a line, and that line.
 func (h *holders) fetcher(download unit.Rate) (*Fetcher, *memnet.Host) {
 	host := h.network.Add(download, 0)
-	return &Fetcher{Endpoint: h.endpoint(host), Index: noGossip{}}, host
+	return &Fetcher{Endpoint: h.endpoint(host), Index: noGossip{h}}, host
 }
 
 // get downloads all the items for at most so long. It returns how many are on the disk, and the failures before the end.

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"umbra/internal/archive/catalogue"
 )
@@ -39,10 +40,20 @@ func systemOf(root *os.Root) string {
 	return runtime.GOOS
 }
 
-// namesOn gives each of the ordered items a path of its own below the folder.
-// Where the system would take several paths for the same one, a folder gets it,
-// or else the newest item. The others get their hash added.
+// namesOn is Names with this computer's separator.
 func namesOn(system string, items []catalogue.Item) []string {
+	names := Names(system, items)
+	for i, name := range names {
+		names[i] = filepath.FromSlash(name)
+	}
+	return names
+}
+
+// Names gives each of the ordered items a path of its own below a folder on a system.
+// Where the system would take several paths for the same one, a folder gets it,
+// or else the newest item. The others get their hash added, and so does a version
+// whose name may belong to a newer one that is not among the items.
+func Names(system string, items []catalogue.Item) []string {
 	key := func(name string) string { return name }
 	if system == "windows" || system == "darwin" {
 		key = catalogue.FoldName
@@ -60,39 +71,43 @@ func namesOn(system string, items []catalogue.Item) []string {
 		return free
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return catalogue.NewestFirst(items[a], items[b]) })
+	outranked := func(i int) bool {
+		withRival := i > 0 && items[i-1].Path() == items[i].Path() && items[i-1].Standing == catalogue.Unordered ||
+			i+1 < len(items) && items[i+1].Path() == items[i].Path() && items[i+1].Standing == catalogue.Unordered
+		return items[i].Standing == catalogue.Older || items[i].Standing == catalogue.Unordered && !withRival
+	}
 	// Plain names are given out first, since one of them may look like a marked name.
-	for _, i := range slices.DeleteFunc(order, func(i int) bool { return take(names[i]) }) {
+	for _, i := range slices.DeleteFunc(order, func(i int) bool { return !outranked(i) && take(names[i]) }) {
 		plain := names[i]
 		names[i] = markedName(plain, items[i])
 		for n := 2; !take(names[i]); n++ {
 			names[i] = withSuffix(plain, fmt.Sprintf(".~%x-%d~", items[i].Hash[:4], n))
 		}
 	}
-	for i, name := range names {
-		names[i] = filepath.FromSlash(name)
-	}
 	return names
-}
-
-// NameOn is an item's path on a system, where it is not known which other items go with it.
-// Only a version that is surely the newest has the plain name.
-func NameOn(system string, it catalogue.Item) string {
-	name := it.Path()
-	if system == "windows" {
-		name = plainName(system, it)
-	}
-	if it.Standing == catalogue.Older || it.Standing == catalogue.Unordered {
-		return name + markOf(it)
-	}
-	return name
 }
 
 func markOf(it catalogue.Item) string { return fmt.Sprintf(".~%x~", it.Hash[:4]) }
 
-var mark = regexp.MustCompile(`\.~[0-9a-f]{8}~$`)
+var (
+	mark = regexp.MustCompile(`\.~[0-9a-f]{8}~$`)
+	// numberedMark is given only where another item has the marked name.
+	numberedMark = regexp.MustCompile(`\.~[0-9a-f]{8}-[0-9]+~$`)
+)
 
-// Unmarked is the name of which NameOn gave an older version.
-func Unmarked(name string) string { return mark.ReplaceAllString(name, "") }
+// NameBehind returns the name in the archive from which Names made one part of a path, on a system that
+// forbids no character. It reports false if that does not show in the name, which may have been shortened.
+func NameBehind(part string) (name string, evident bool) {
+	return mark.ReplaceAllString(part, ""), len(part) <= maxPartBytes-utf8.UTFMax && !numberedMark.MatchString(part)
+}
+
+// MayClash reports whether a name in a folder could affect, or be affected by, what Names makes of an earlier one
+// there, on a system that tells all names apart. Those that could follow it directly in the order of a list.
+func MayClash(earlier, later string) bool {
+	const alwaysKept = maxPartBytes / 3 // of a name that is shortened
+	stem := catalogue.NormalName(earlier)
+	return strings.HasPrefix(catalogue.NormalName(later), stem[:min(len(stem), alwaysKept)])
+}
 
 // plainName is an item's path in a form that the system accepts.
 func plainName(system string, it catalogue.Item) string {

@@ -30,3 +30,14 @@ func TestEveryItemGetsANameOfItsOwnThatTheSystemTakes(t *testing.T) {
 		}
 	}
 }
+
+// A span of time can pick a version and leave out the one that replaced it.
+func TestAVersionThatMayHaveBeenReplacedNeverGetsThePlainName(t *testing.T) {
+	for _, standing := range []catalogue.Standing{catalogue.Older, catalogue.Unordered} {
+		items := itemsNamed("f")
+		items[0].Standing = standing
+		if name := namesOn("linux", items)[0]; name != filepath.FromSlash(markedName("east/f", items[0])) {
+			t.Errorf("a version that is %q is named %q", standing, name)
+		}
+	}
+}

@@ -37,7 +37,9 @@ type Reader struct {
 	item      catalogue.Item
 	at        int64 // in the item
 
-	source *Source
+	source   *Source
+	repeats  []catalogue.Item // that are still to be tried, once searched
+	searched bool
 
 	mu       sync.Mutex // guards what follows against the timer that ends holdAhead
 	buffer   []byte
@@ -76,11 +78,12 @@ func (r *Reader) Read(p []byte) (int, error) {
 	task.Lock(r.ctx, &r.mu)
 	defer r.mu.Unlock()
 	at := r.item.Offset + r.at
-	if at < r.bufferAt || at >= r.bufferAt+int64(len(r.buffer)) {
+	for ; at < r.bufferAt || at >= r.bufferAt+int64(len(r.buffer)); at = r.item.Offset + r.at {
 		if err := r.fill(at); err != nil {
 			r.buffer = nil
-			r.giveBack()
-			return 0, err
+			if r.giveBack(); !errors.Is(err, ErrUnavailable) || !r.turnToRepeat() {
+				return 0, err
+			}
 		}
 	}
 	n := copy(p[:min(int64(len(p)), r.item.Size-r.at)], r.buffer[at-r.bufferAt:])
@@ -98,6 +101,18 @@ func (r *Reader) Read(p []byte) (int, error) {
 	}
 	r.at += int64(n)
 	return n, nil
+}
+
+// turnToRepeat makes the Reader use the next other entry that has its item, and reports whether there is one.
+func (r *Reader) turnToRepeat() bool {
+	if !r.searched {
+		r.repeats, r.searched = r.fetcher.Repeats(r.ctx, []catalogue.Item{r.item})[0], true
+	}
+	if len(r.repeats) == 0 {
+		return false
+	}
+	r.item, r.repeats, r.locations = r.repeats[0], r.repeats[1:], nil
+	return true
 }
 
 func (r *Reader) fill(at int64) error {

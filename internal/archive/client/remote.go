@@ -40,12 +40,16 @@ type Remote struct {
 	// Timeout is how long a search tries to be sure that it missed nothing. Zero is a minute.
 	Timeout time.Duration
 
-	greeting    atomic.Int64 // how long the first peer took to connect and answer, in nanoseconds
-	discovering sync.Mutex
-	mu          sync.Mutex
+	greeting      atomic.Int64              // how long the first peer took to connect and answer, in nanoseconds
+	originAwaited atomic.Pointer[time.Time] // when awaitOrigin last gave up
+	discovering   sync.Mutex
+	mu            sync.Mutex
 	// contacts are the keepers to ask. Those that answered most recently come first.
-	contacts   []rpc.Contact
-	met        time.Time
+	contacts []rpc.Contact
+	met      time.Time
+	// missed is when discover last failed, and missedWith why. Like met, they are guarded by discovering.
+	missed     time.Time
+	missedWith error
 	originGone time.Time                 // when it last failed to answer, unless it has answered since
 	probe      *originProbe              // nil unless one is waiting
 	linkGone   map[rpc.Contact]time.Time // the same for the link's keepers
@@ -98,13 +102,26 @@ func connectedFirst(e *rpc.Endpoint, contacts []rpc.Contact) []rpc.Contact {
 	return append(connected, others...)
 }
 
-// discover finds keepers that are online, unless it did so within the last minute.
+// discover finds keepers that are online, unless it did so within the last minute. Calls that
+// have waited for another share its failure, so that they do not each wait in turn.
 func (r *Remote) discover(ctx context.Context) error {
+	asked := task.Now(ctx)
 	task.Lock(ctx, &r.discovering)
 	defer r.discovering.Unlock()
 	if task.Since(ctx, r.met) < time.Minute {
 		return nil
+	} else if r.missed.After(asked) {
+		return r.missedWith
 	}
+	err := r.greet(ctx)
+	if err != nil && ctx.Err() == nil {
+		r.missed, r.missedWith = task.Now(ctx), err
+	}
+	return err
+}
+
+// greet asks the link's addresses for keepers until one answers. The caller holds discovering.
+func (r *Remote) greet(ctx context.Context) error {
 	r.Suggest(r.Network.Keepers()...)
 	// Ask all at once. Most addresses in an old link may be dead, and each takes seconds to time out.
 	atOnce := maxAsking + invite.MaxOrigins

@@ -109,7 +109,9 @@ func (s *search) run(ctx context.Context) error {
 	s.began = task.Now(ctx)
 	probe := s.probeOrigin(ctx)
 	originIsUp := func() (rpc.Contact, bool) {
-		task.Take(ctx, probe.done)
+		if task.Take(ctx, probe.done); !probe.up && s.settled(true) {
+			return s.awaitOrigin(ctx)
+		}
 		return probe.origin, probe.up
 	}
 	if err := s.pages(ctx, s.reached); err != nil {

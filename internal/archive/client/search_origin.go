@@ -79,6 +79,19 @@ func (r *Remote) lookForOrigin(ctx context.Context) (rpc.Contact, bool) {
 	return origin, up
 }
 
+// awaitOrigin gives the origin as long as any call would. It may be the only peer in reach that knows a newer
+// version of a file that was asked for by name. Once it has been silent so long, it is not waited for again for originRetry.
+func (r *Remote) awaitOrigin(ctx context.Context) (rpc.Contact, bool) {
+	if since := r.originAwaited.Load(); since != nil && task.Since(ctx, *since) < originRetry {
+		return rpc.Contact{}, false
+	}
+	origin, up := r.FindOrigin(ctx)
+	if !up && ctx.Err() == nil {
+		r.originAwaited.Store(new(task.Now(ctx)))
+	}
+	return origin, up
+}
+
 func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {
 	_, ended := task.RecvBy(ctx, p.done, deadline)
 	return ended
@@ -87,14 +100,14 @@ func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {
 // keepersSuffice reports whether a search can end without waiting any longer for the origin. That is so if
 // the origin is much slower than the keepers were, and all keepers then answer. Any newer entry would be on
 // three of them, unless they have long been cut off from its holders. In that case their checkpoints are old too,
-// and so is the search's coverage. It is tried for named files, and for any list once the origin has long been silent.
+// and so is the search's coverage. It is tried once the origin has long been silent, and never for files asked for by name.
 func (s *search) keepersSuffice(ctx context.Context, probe *originProbe) bool {
 	few, calm := len(s.keepers()) < discoverSample, s.quiet && !s.unmatched()
 	wait := max(originTimeout/4, 3*time.Duration(s.greeting.Load())) // the probe is only a greeting, however long the keepers searched
 	if probe.outwaited.Load() {
 		wait = 0
 	}
-	if !(calm || few && s.settled(true)) || s.settled(false) || s.Endpoint.Narrow() || probe.endsBy(ctx, s.began.Add(wait)) {
+	if !calm || s.settled(true) || s.settled(false) || s.Endpoint.Narrow() || probe.endsBy(ctx, s.began.Add(wait)) {
 		return false
 	}
 	asking, cancel := task.WithTimeout(ctx, originTimeout-task.Since(ctx, probe.began))

@@ -12,12 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/base/sign"
 	"umbra/internal/net/invite"
 )
@@ -32,7 +32,6 @@ const (
 	MaxBytes = 512 << 20
 	// maxAboutBytes bounds the title, the authors and the licence together.
 	maxAboutBytes = 64 << 10
-	linkMarker    = "/edition/"
 )
 
 // ID is the SHA-256 of an edition's file.
@@ -141,6 +140,10 @@ func Open(file []byte) (*Edition, error) {
 	if decoder.Decode(&h) != nil || h.Version != version || json.Unmarshal(file[len(signed):], &last) != nil || len(last.Signature) != sign.Size {
 		return nil, ErrInvalid
 	}
+	// The signature cannot cover its own line, and the edition's ID does.
+	if written, _ := json.Marshal(last); !bytes.Equal(file[len(signed):], append(written, '\n')) {
+		return nil, ErrInvalid
+	}
 	link, err := invite.Parse(h.Link)
 	if err != nil || !sign.Valid(sign.Edition, link.Key, link.Key, signed, [sign.Size]byte(last.Signature)) {
 		return nil, ErrInvalid
@@ -199,18 +202,18 @@ func (e *Edition) Citation() string {
 }
 
 // LinkTo is the link of an edition in an archive.
-func LinkTo(archive invite.Link, id ID) string { return archive.String() + linkMarker + id.String() }
-
-var inLink = regexp.MustCompile(`(?i)` + linkMarker + `([0-9a-z]*)`)
+func LinkTo(archive invite.Link, id ID) string {
+	return archive.String() + invite.EditionMarker + id.String()
+}
 
 // CutLink takes the edition, if any, out of a link.
 func CutLink(text string) (archive string, id *ID, err error) {
-	match := inLink.FindStringSubmatch(text)
-	if match == nil {
+	archive, digits, found := invite.CutEdition(text)
+	if !found {
 		return text, nil, nil
 	}
-	parsed, err := ParseID(match[1])
-	return strings.Replace(text, match[0], "", 1), &parsed, err
+	parsed, err := ParseID(digits)
+	return archive, &parsed, err
 }
 
 // Name is an edition's name within Folder.
@@ -221,15 +224,18 @@ func MayBe(it catalogue.Item) bool {
 	return it.Entry.Telescope == Folder && it.Name == ID(it.Hash).Name() && it.Size <= MaxBytes
 }
 
+// Names gives each item's path in a mirror.
+func (e *Edition) Names() []string { return client.Names("linux", e.Items) }
+
 // Sums lists the files in the form that `sha256sum -c` checks.
 func (e *Edition) Sums() (sums []byte) {
 	escape := strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-	for _, it := range e.Items {
-		name := escape.Replace(it.Path())
-		if name != it.Path() {
+	for i, path := range e.Names() {
+		name := escape.Replace(path)
+		if name != path {
 			sums = append(sums, '\\')
 		}
-		sums = fmt.Appendf(sums, "%x  %s\n", it.Hash, name)
+		sums = fmt.Appendf(sums, "%x  %s\n", e.Items[i].Hash, name)
 	}
 	return sums
 }

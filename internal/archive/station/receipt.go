@@ -31,13 +31,15 @@ const (
 	maxLineBytes   = 4 * catalogue.MaxSignedBytes
 )
 
-// receiptLine is one line of a receipt. Items is there for people to read, and programs use only the
-// signed Entry.
+// receiptLine is one line of a receipt. Items is there for people to read, and programs use the
+// signed Entry, unless Only is set.
 type receiptLine struct {
 	Version int      `json:"umbra_receipt"`
 	Items   []string `json:"items"`
 	Link    string   `json:"link"`
 	Entry   []byte   `json:"entry"`
+	// Only, if it is not zero, says that the line stands for only so many of the entry's files: those in Items.
+	Only int `json:"only,omitempty"`
 }
 
 // Receipt is the verified content of a receipt file.
@@ -47,6 +49,8 @@ type Receipt struct {
 	Entries []*catalogue.Entry
 	// Damaged are the numbers of the lines that cannot be read or verified, and whose items no later line lists.
 	Damaged []int
+
+	leftOut map[*catalogue.File]bool // the files of Entries for which their lines do not stand
 }
 
 // errNotReceipt says that no line of a file is a receipt's.
@@ -134,10 +138,10 @@ func (r *Receipt) verify(lines []readLine) {
 		if e == nil { // OpenAll leaves out the neighbours of a bad entry too
 			e, err = signed[i].Open(origin)
 		}
-		if err == nil {
+		if err == nil && r.leaveOut(e, l.receiptLine) {
 			r.Signed, r.Entries = append(r.Signed, signed[i]), append(r.Entries, e)
 			for _, it := range e.Items() {
-				listedLater[it.Path()] = true
+				listedLater[it.Path()] = listedLater[it.Path()] || !r.leftOut[it.File]
 			}
 		} else if len(l.Items) == 0 || slices.ContainsFunc(l.Items, func(item string) bool { return !listedLater[item] }) {
 			r.Damaged = append(r.Damaged, l.number)
@@ -146,6 +150,25 @@ func (r *Receipt) verify(lines []readLine) {
 	slices.Reverse(r.Signed)
 	slices.Reverse(r.Entries)
 	slices.Reverse(r.Damaged)
+}
+
+// leaveOut notes the files for which a line does not stand. It reports false if the line's names do not fit its entry.
+func (r *Receipt) leaveOut(e *catalogue.Entry, l receiptLine) bool {
+	if l.Only == 0 {
+		return true
+	}
+	if r.leftOut == nil {
+		r.leftOut = map[*catalogue.File]bool{}
+	}
+	kept := map[string]bool{}
+	for _, it := range e.Items() {
+		if slices.Contains(l.Items, it.Path()) {
+			kept[it.Path()] = true
+		} else {
+			r.leftOut[it.File] = true
+		}
+	}
+	return len(kept) == l.Only && len(l.Items) == l.Only
 }
 
 // damage is nil for a receipt that is whole.
@@ -177,7 +200,7 @@ func (r *Receipt) Search(_ context.Context, filter catalogue.Filter, use func(ca
 		return catalogue.Coverage{}, err
 	}
 	for i, e := range r.Entries {
-		if items := matcher.Pick(e); len(items) > 0 {
+		if items := slices.DeleteFunc(matcher.Pick(e), func(it catalogue.Item) bool { return r.leftOut[it.File] }); len(items) > 0 {
 			use(r.Signed[i], items)
 		}
 	}
@@ -221,7 +244,20 @@ func OpenReceipt(path string, broadcast identity.Key) (*Receipt, *ReceiptWriter,
 // Add writes one entry. It is not synced until Close: a line that a power cut
 // loses costs only hashing those files again.
 func (w *ReceiptWriter) Add(link invite.Link, signed catalogue.Signed, items []catalogue.Item) error {
-	l := receiptLine{Version: receiptVersion, Link: link.String(), Entry: signed}
+	return w.write(receiptLine{Link: link.String(), Entry: signed}, items)
+}
+
+// AddOnly is Add for a line that stands for only those items of the entry.
+func (w *ReceiptWriter) AddOnly(link invite.Link, signed catalogue.Signed, items []catalogue.Item) error {
+	l := receiptLine{Link: link.String(), Entry: signed}
+	if len(items) < len(items[0].Entry.Files) {
+		l.Only = len(items)
+	}
+	return w.write(l, items)
+}
+
+func (w *ReceiptWriter) write(l receiptLine, items []catalogue.Item) error {
+	l.Version = receiptVersion
 	for _, it := range items {
 		l.Items = append(l.Items, it.Path())
 	}

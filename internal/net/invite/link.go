@@ -73,10 +73,12 @@ func (l Link) CheckKeepers() error {
 
 // Parse reads a link, whatever its case, and ignores the spaces, line breaks,
 // punctuation and words around it that it picks up on its way through mail and chat.
+// An edition's link gives that of its archive.
 func Parse(text string) (Link, error) {
 	if len(text) > maxText {
 		return Link{}, fmt.Errorf("the link is over %d bytes long", maxText)
 	}
+	text, _, _ = CutEdition(text)
 	return parsePasted(text)
 }
 

@@ -6,14 +6,14 @@ import { bytes, count, plural } from "./format.js";
 /** Their hashes must fit in one address. */
 const MAX_TICKED = 150;
 
-/** The sizes of the ticked files, by SHA-256. @type {Map<string, number>} */
+/** The ticked files, by their ticks, since several may have one SHA-256. @type {Map<string, {sha256: string, size: number}>} */
 const ticked = new Map();
 let list = { filters: new URLSearchParams(), total: 0, size: 0 };
 
 /** @param {Item} item */
-export function tickBox({ name, sha256, size }) {
-  const box = make("input", { "type": "checkbox", "value": sha256, "data-size": size });
-  box.toggleAttribute("checked", ticked.has(sha256));
+export function tickBox({ name, sha256, size, tick }) {
+  const box = make("input", { "type": "checkbox", "value": tick, "data-sha256": sha256, "data-size": size });
+  box.toggleAttribute("checked", ticked.has(tick));
   return make("label", { "class": "tick" }, box, make("span", {}, `Select ${name}`));
 }
 
@@ -21,9 +21,12 @@ export function tickBox({ name, sha256, size }) {
 export function showSelection(filters, total, size) {
   list = { filters, total, size };
   const query = new URLSearchParams(filters);
-  for (const sha256 of ticked.keys()) query.append("item", sha256);
+  for (const [tick, { sha256 }] of ticked) {
+    query.append("item", sha256);
+    query.append("tick", tick);
+  }
   const what = ticked.size
-    ? `${plural(ticked.size, "ticked file")} (${bytes([...ticked.values()].reduce((a, b) => a + b))})`
+    ? `${plural(ticked.size, "ticked file")} (${bytes([...ticked.values()].reduce((sum, file) => sum + file.size, 0))})`
     : `${total > 1 ? `all ${count(total)} files` : plural(total, "file")} (${bytes(size)})`;
   find("zip", HTMLAnchorElement).href = `/archive/selection.zip?${query}`;
   const offer = `Download ${what} as a ZIP file`;
@@ -48,6 +51,6 @@ find("untick", HTMLButtonElement).addEventListener("click", clearTicks);
 find("files", HTMLElement).addEventListener("change", ({ target: box }) => {
   if (!(box instanceof HTMLInputElement)) return;
   if (!box.checked) ticked.delete(box.value);
-  else if (ticked.size < MAX_TICKED) ticked.set(box.value, Number(box.dataset.size));
+  else if (ticked.size < MAX_TICKED) ticked.set(box.value, { sha256: String(box.dataset.sha256), size: Number(box.dataset.size) });
   showTicks();
 });

@@ -1,0 +1,253 @@
+package e2e
+
+import (
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"mime"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/frame/frametest"
+	"umbra/lab/knownbug"
+)
+
+// documented returns the command of docs/fetch.md that mirrors with a program, for a peer. It writes to the folder "mirror".
+func (o *observatory) documented(program, peer string, more ...string) []string {
+	page, err := os.ReadFile("../docs/fetch.md")
+	must(o.t, err)
+	line := regexp.MustCompile(`(?m)^` + program + ` .*`).Find(page)
+	return append(strings.Fields(strings.ReplaceAll(strings.ReplaceAll(string(line), "'", ""), "http://127.0.0.1:7480", peer))[1:], more...)
+}
+
+func contentsOf(t *testing.T, dir string) map[string][]byte {
+	files := map[string][]byte{}
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[name], err = os.ReadFile(filepath.Join(dir, name))
+		}
+		return err
+	}))
+	return files
+}
+
+type listedRow struct{ Item, URL, SHA256, Tick, Version string }
+
+// awaitListed waits until the first keeper lists so many files.
+func (o *observatory) awaitListed(count int) (rows []listedRow) {
+	o.t.Helper()
+	eventually(o.t, fmt.Sprint("a keeper to list ", count), func() bool {
+		var list struct{ Items []listedRow }
+		o.keepers[0].getJSON("/archive/items", &list)
+		rows = list.Items
+		return len(rows) == count
+	})
+	return rows
+}
+
+func (o *observatory) get(path string, header ...string) (*http.Response, []byte) {
+	request, err := http.NewRequestWithContext(o.t.Context(), http.MethodGet, o.keepers[0].HTTP+path, nil)
+	if must(o.t, err); len(header) > 0 {
+		request.Header.Set(header[0], header[1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	must(o.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	must(o.t, err)
+	return response, body
+}
+
+func TestTheDocumentedSyncDeletesNothingWhereverThePeerStops(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.awaitListed(len(o.files))
+	peer, err := url.Parse(o.keepers[0].HTTP)
+	must(t, err)
+	var answers atomic.Int64 // until the peer stops
+	forward := httputil.NewSingleHostReverseProxy(peer)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if answers.Add(-1) < 0 {
+			panic(http.ErrAbortHandler)
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	sync := o.documented("rclone", proxy.URL, "--retries", "1", "--low-level-retries", "1", "--checkers", "1")
+	answers.Store(1000)
+	o.tool(dir, "rclone", sync...)
+	for given, stopped := int64(0), true; stopped; given++ {
+		answers.Store(given)
+		cmd := exec.CommandContext(t.Context(), need(t, "rclone"), sync...)
+		cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir}
+		err := cmd.Run()
+		stopped = answers.Load() < 0
+		if left := len(contentsOf(t, filepath.Join(dir, "mirror"))); left != len(o.files) || stopped != (err != nil) {
+			t.Fatalf("after %d answers, rclone gave %v and left %d of %d files", given, err, left, len(o.files))
+		}
+	}
+}
+
+func TestMirrorsAndTheZIPNameFilesAsGetDoes(t *testing.T) {
+	o := newObservatory(t)
+	expectAsGet := func(program string) {
+		got, dir := t.TempDir(), t.TempDir()
+		archiveText(t, "get", o.origin.Link, "--out", got)
+		o.tool(dir, program, o.documented(program, o.keepers[0].HTTP)...)
+		if mirror, want := contentsOf(t, filepath.Join(dir, "mirror")), contentsOf(t, got); !maps.EqualFunc(mirror, want, bytes.Equal) {
+			t.Errorf("%s has %q, and get %q", program, slices.Sorted(maps.Keys(mirror)), slices.Sorted(maps.Keys(want)))
+		}
+	}
+	o.add("east", map[string][]byte{"run": {1}, "run.txt": {2}, "index.html": {4}, "M31": {6}, "m31": {7}, "v": {8}})
+	marked := fmt.Sprintf("v.~%.4x~", sha256.Sum256([]byte{8}))
+	o.add("east", map[string][]byte{"run/a": {9}, "v": {11}, marked: {12}})
+	o.awaitListed(14 + 9)
+	expectAsGet("wget")
+	long := strings.Repeat("n", 245) + ".fits"
+	o.add("east", map[string][]byte{long: {3}, "a%41 é": {5}})
+	o.add("east", map[string][]byte{long: {10}})
+	rows := o.awaitListed(14 + 12)
+	expectAsGet("rclone")
+
+	_, body := o.get("/archive/selection.zip")
+	archive, err := zip.NewReader(bytes.NewReader(body), int64(len(body)))
+	must(t, err)
+	names := map[string]bool{}
+	for _, member := range archive.File {
+		names[strings.ToLower(member.Name)] = true
+	}
+	if len(names) != len(rows) || names["east/lights/run"] {
+		t.Errorf("names in the ZIP clash: %v", names)
+	}
+	for _, row := range rows {
+		response, _ := o.get(row.URL)
+		_, saved, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition"))
+		if plain := saved["filename"] == filepath.Base(row.Item); plain == (row.Version == "older") {
+			t.Errorf("%s (%s) is saved as %s", row.Item, row.Version, saved["filename"])
+		}
+	}
+}
+
+func TestWgetKeepsOddNames(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.add("east", map[string][]byte{strings.Repeat("n", 240): {1}, "a%41": {2}})
+	o.awaitListed(len(o.files))
+	o.tool(dir, "wget", o.documented("wget", o.keepers[0].HTTP)...)
+	var renamed error
+	for item := range o.files {
+		if _, err := os.Stat(filepath.Join(dir, "mirror", item)); err != nil {
+			renamed = err
+		}
+	}
+	knownbug.Open(t, "A mirror made with wget changes a name that has over 236 bytes, or a percent sign before two hex digits.", renamed)
+}
+
+func TestMirrorsFollowCorrectionsAndWithdrawalsOfAFrameFromTheFuture(t *testing.T) {
+	o, dirs := newObservatory(t), map[string]string{"rclone": t.TempDir(), "wget": t.TempDir()}
+	const item = "west/lights/future.fits"
+	version := func(number byte) []byte {
+		frame := frametest.Corona(100, time.Date(2090, 1, 1, 0, 0, 0, 0, time.UTC))
+		frame[5000] = number
+		return frame
+	}
+	expect := func(others int, number byte) {
+		t.Helper()
+		o.awaitListed(14 + others + 1)
+		for program, dir := range dirs {
+			o.tool(dir, program, o.documented(program, o.keepers[0].HTTP, map[string]string{"rclone": "-q", "wget": "-N"}[program])...)
+			if got, _ := os.ReadFile(filepath.Join(dir, "mirror", item)); !bytes.Equal(got, version(number)) {
+				t.Errorf("%s does not have version %d", program, number)
+			}
+		}
+	}
+	add := func(number byte) { o.add("west", map[string][]byte{"future.fits": version(number)}) }
+	withdraw := func(number byte) { o.atOrigin("withdraw", fmt.Sprintf("%x", sha256.Sum256(version(number)))) }
+	add(1)
+	expect(0, 1)
+	add(2)
+	o.awaitListed(16)
+	withdraw(1)
+	expect(0, 2)
+	add(3)
+	expect(1, 3)
+	withdraw(3)
+	expect(0, 2)
+}
+
+func TestTheArchivesFilesAnswerOddRequestsRightly(t *testing.T) {
+	o := newObservatory(t)
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	packer.Write(o.files["east/lights/0.fits"])
+	packer.Close()
+	packed.Bytes()[10] |= 6 // a block of no known type
+	o.add("east", map[string][]byte{"damaged.fits.gz": packed.Bytes(), "dark": {0}, "twin": {0}, "private": {1}})
+	rows := map[string]listedRow{}
+	for _, row := range o.awaitListed(18) {
+		rows[filepath.Base(row.Item)] = row
+	}
+	if response, body := o.get(strings.Replace(rows["damaged.fits.gz"].URL, "/file/", "/preview/", 1)); response.StatusCode != http.StatusUnsupportedMediaType {
+		t.Errorf("a damaged frame's preview gave %d: %s", response.StatusCode, body)
+	}
+	if response, _ := o.get(rows["dark"].URL, "Range", "bytes=-0"); response.StatusCode != http.StatusRequestedRangeNotSatisfiable {
+		t.Errorf("the last 0 bytes gave %d", response.StatusCode)
+	}
+
+	ticked := "/archive/selection.zip?"
+	for _, name := range []string{"dark", "private"} {
+		ticked += "&item=" + rows[name].SHA256 + "&tick=" + rows[name].Tick
+	}
+	_, body := o.get(ticked)
+	archive, err := zip.NewReader(bytes.NewReader(body), int64(len(body)))
+	must(t, err)
+	o.expectFiles(archive, map[string][]byte{"east/lights/dark": {0}, "east/lights/private": {1}})
+	o.atOrigin("withdraw", "east/lights/private")
+	o.awaitListed(17)
+	if response, _ := o.get(ticked); response.StatusCode != http.StatusGone {
+		t.Errorf("a ZIP with a withdrawn file gave %d", response.StatusCode)
+	}
+}
+
+func TestAReceiptFromGetListsWhatWasFetched(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.add("east", map[string][]byte{"a": {1}, "b": {2}, "c": {3}})
+	out, receipt := filepath.Join(dir, "out"), filepath.Join(dir, "receipt")
+	for i, item := range []string{"east/lights/a", "east/lights/c"} {
+		archiveText(t, "get", o.origin.Link, item, "--out", out, "--receipt", receipt)
+		if checked := archiveCommand(t, 0, "verify", receipt, "--dir", out); len(checked) != i+1 {
+			t.Errorf("verify reports %v", checked)
+		}
+	}
+}
+
+func TestPublishRefusesAFileWhoseCopiesHaveAllRotted(t *testing.T) {
+	o := newObservatory(t)
+	frame := o.files["east/lights/3.fits"]
+	for _, keeper := range o.keepers {
+		shelves, err := filepath.Glob(filepath.Join(keeper.data, "archive", "shelves", "*"))
+		must(t, err)
+		for _, shelf := range shelves {
+			content, _ := os.ReadFile(shelf)
+			if at := bytes.Index(content, frame); at >= 0 {
+				content[at+100]++
+				must(t, os.WriteFile(shelf, content, 0o600))
+			}
+		}
+	}
+	o.refused("cannot be fetched", "publish", "--data", o.origin.data, "--title", "Corona", "--author", "East", "--licence", "CC0")
+}

@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/edition"
+)
+
+// This file shows each edition as folders, as browse_mirror.go does the whole archive.
+
+const sumsFile = "SHA256SUMS"
+
+// openedEdition is an edition with its files in the order of their names on disk.
+type openedEdition struct {
+	id edition.ID // is set even if it could not be opened
+	*edition.Edition
+	files []namedItem
+}
+
+// openEdition keeps the edition that was asked for last. One never changes.
+func (s *browser) openEdition(ctx context.Context, archive httpSource, text string) (openedEdition, error) {
+	id, err := edition.ParseID(text)
+	if err != nil {
+		return openedEdition{}, failure{http.StatusNotFound, err}
+	}
+	for {
+		e, err := s.edition.get(replayLife, func() (e openedEdition, _ bool, err error) {
+			e.id = id
+			if e.Edition, err = edition.Fetch(ctx, archive.Fetcher, id); err != nil {
+				return e, false, err
+			}
+			for i, name := range e.Names() {
+				e.files = append(e.files, namedItem{e.Items[i], name})
+			}
+			slices.SortFunc(e.files, func(a, b namedItem) int { return strings.Compare(a.as, b.as) })
+			return e, false, nil
+		})
+		switch {
+		case e.id != id:
+			s.edition.forget()
+		case errors.Is(err, edition.ErrUnknown) || errors.Is(err, edition.ErrInvalid):
+			return e, failure{http.StatusNotFound, err}
+		default:
+			return e, err
+		}
+	}
+}
+
+func (s *browser) mirrorEdition(w http.ResponseWriter, r *http.Request, archive httpSource) error {
+	e, err := s.openEdition(r.Context(), archive, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	wanted := r.PathValue("path")
+	own := func(name string) ([]byte, child) {
+		content := e.File
+		if name == sumsFile {
+			content = e.Sums()
+		}
+		return content, child{name, head{int64(len(content)), catalogue.Nanos(e.Published)}}
+	}
+	first, isFile := slices.BinarySearchFunc(e.files, wanted, func(f namedItem, name string) int { return strings.Compare(f.as, name) })
+	switch rest := e.files[first:]; {
+	case wanted == edition.FileName || wanted == sumsFile:
+		if content, file := own(wanted); r.Method == methodPropfind {
+			writeProperties(w, r, file, nil)
+		} else {
+			asDownload(w, wanted)
+			serveContent(w, r, file.head, bytes.NewReader(content))
+		}
+	case isFile:
+		return s.serveOfEdition(w, r, archive, rest[0].Item, path.Base(wanted))
+	case len(rest) > 0 && strings.HasPrefix(rest[0].as, wanted) && (wanted == "" || strings.HasSuffix(wanted, "/")):
+		var children []child
+		for ; len(rest) > 0 && strings.HasPrefix(rest[0].as, wanted); rest = rest[1:] {
+			if name := childOf(rest[0].as, strings.Count(wanted, "/")); len(children) == 0 || name != children[len(children)-1].name {
+				children = append(children, child{name, headOf(rest[0].Item)})
+			}
+		}
+		if wanted == "" {
+			_, list := own(edition.FileName)
+			_, sums := own(sumsFile)
+			children = append(children, list, sums)
+		}
+		s.writeFolder(w, r, slices.Values(children))
+	default:
+		return failure{http.StatusNotFound, errors.New("the edition has no such file or folder")}
+	}
+	return nil
+}
+
+func (s *browser) serveOfEdition(w http.ResponseWriter, r *http.Request, archive httpSource, it catalogue.Item, name string) error {
+	if r.Method != http.MethodGet {
+		return s.serveInFolder(w, r, archive, it, name)
+	}
+	// The view is quick, but has no chunks, and no file that another origin withdrew without knowing of the edition.
+	_, versions, _, _ := s.page(r.Context(), archive, catalogue.Query{Filter: catalogue.Filter{Wanted: []string{it.Path()}}, Limit: defaultLimit})
+	listed := slices.DeleteFunc(versions, func(other catalogue.Item) bool { return other.Hash != it.Hash })
+	if len(listed) == 0 {
+		var err error
+		if listed, _, err = edition.Resolve(r.Context(), archive.Fetcher.Index, []catalogue.Item{it}, nil); len(listed) == 0 {
+			return errors.Join(err, edition.ErrUnknown)
+		}
+	}
+	listed[0].File, listed[0].ReplacedAt = it.File, 0 // for its time
+	return s.serveInFolder(w, r, archive, listed[0], name)
+}

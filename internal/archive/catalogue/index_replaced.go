@@ -1,0 +1,34 @@
+package catalogue
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// replacedStep parts the dates of two versions by enough for any drive to tell them apart. FAT keeps every other second.
+const replacedStep = int64(2 * time.Second)
+
+// replacedAt dates the version that a name shows, if the name has ever had other bytes, and otherwise gives zero.
+// A mirror fetches a file again only if its date has changed, or even only if it is later. So each version, and each
+// withdrawal that brings an earlier one back, gets a date later than any that the name has had.
+// all has the name's rows, newest first, with the withdrawn ones.
+func (p *pager) replacedAt(shown row, all []row) (date int64) {
+	if !slices.ContainsFunc(all, func(other row) bool { return other.hash != shown.hash }) {
+		return 0
+	}
+	for _, version := range all { // any of them may have been alone, and so dated by its own time
+		date = max(date, version.time, version.added)
+	}
+	changes := int64(len(all) - 1)
+	for _, version := range all {
+		if decision, ok := p.records.withdrawals[version.hash][pathDigest(version.path())]; ok {
+			date, changes = max(date, int64(decision.Seq)), changes+1
+			if strings.HasPrefix(decision.Name, restoredPrefix) {
+				changes++
+			}
+		}
+	}
+	return min(date, math.MaxInt64-changes*replacedStep) + changes*replacedStep
+}
