@@ -79,6 +79,8 @@ type Config struct {
 	Link invite.Link
 	// KeepBytes is a peer's pledge. With none it only browses.
 	KeepBytes int64
+	// FilesBeside is how many small files the data folder has outside the archive. They count towards the pledge.
+	FilesBeside int
 	// Spare, if set, gives the Mbps that live traffic leaves over, or 0 if unknown.
 	Spare  func() float64
 	Health *health.Set
@@ -97,11 +99,12 @@ type Config struct {
 	// ClockOffset, if set, is added to the wall clock.
 	ClockOffset func() time.Duration
 
-	// Machine names the computer, AlwaysOn says that it stays on at night, and Tick is the unit of all
-	// waits. Only tests set them, to run many hosts and days in one process.
-	Machine  string
-	AlwaysOn bool
-	Tick     time.Duration
+	// Machine names the computer, AlwaysOn says that it stays on at night, Tick is the unit of all waits,
+	// and BlockBytes that of the drive's room. Only tests set them, to run many hosts and days in one process.
+	Machine    string
+	AlwaysOn   bool
+	Tick       time.Duration
+	BlockBytes int64
 }
 
 func (c Config) socket() rpc.QUIC { return rpc.QUIC{Transport: c.Transport, TCP: c.TCP} }

@@ -45,7 +45,7 @@ func readOwner(fsys disk.FS) (ed25519.PublicKey, error) {
 	return nil, disk.CheckVersion(raw, ownerMagic)
 }
 
-// checkOwner goes by signatures if ownerFile is damaged, or the folder is from before there was one.
+// checkOwner goes by signatures if ownerFile is damaged or cannot be read, or the folder is from before there was one.
 func checkOwner(fsys disk.FS, broadcast ed25519.PublicKey) error {
 	owner, err := readOwner(fsys)
 	unmarked := errors.Is(err, fs.ErrNotExist)
@@ -54,7 +54,7 @@ func checkOwner(fsys disk.FS, broadcast ed25519.PublicKey) error {
 		return nil
 	case owner != nil:
 		return ErrOtherBroadcast
-	case err != nil && !unmarked:
+	case errors.Is(err, disk.ErrVersion):
 		return err
 	}
 	own, other, err := catalogue.LogsByOwner(fsys, identity.Key(broadcast))
@@ -69,7 +69,7 @@ func checkOwner(fsys disk.FS, broadcast ed25519.PublicKey) error {
 
 // markOwner is for a folder that checkOwner has accepted. If the disk refuses, its signatures still say whose it is.
 func markOwner(node *membership.Node) {
-	if owner, _ := readOwner(node.FS); owner == nil {
+	if owner, err := readOwner(node.FS); owner == nil && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 		if err := disk.WriteFile(node.FS, ownerFile, ownerRecord(node.Link.Key)); err != nil {
 			node.Log.Debug("cannot mark the folder as this broadcast's", "err", err)
 		}

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
@@ -30,6 +31,7 @@ type Peer struct {
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
 	tabs    *tabReplay
+	drive   disk.Watch
 
 	pledged     chan struct{} // closed at the first pledge
 	notePledged func()
@@ -47,6 +49,7 @@ func NewPeer(cfg Config) *Peer {
 	}
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	p := &Peer{cfg: cfg, tabs: newTabReplay(), pledged: make(chan struct{}), retired: make(chan struct{})}
+	p.cfg.CheckDir = func() error { defer p.drive.Begin()(); return cfg.checkDir() }
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
 	p.handler = browseHandler(p.source)
 	p.pledge.Conduct = cmp.Or[Conduct](cfg.Conduct, keeper.Honest{})
@@ -89,6 +92,11 @@ func (p *Peer) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() { p.watchDrive(ctx) })
 	retire := sync.OnceFunc(func() { close(p.retired) })
 	for ctx.Err() == nil {
 		if p.pledge.Limits().Off {
@@ -104,7 +112,11 @@ func (p *Peer) Run(ctx context.Context) error {
 // drive goes away, or the month's traffic is used up.
 func (p *Peer) keep(ctx context.Context, retire func()) error {
 	k := open(ctx, p.cfg, func(node membership.Config) (*keeper.Keeper, error) {
-		return keeper.Open(ctx, keeper.Config{Config: node, Pledge: &p.pledge, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn()})
+		node.FS = p.drive.On(node.FS)
+		return keeper.Open(ctx, keeper.Config{
+			Config: node, Pledge: &p.pledge, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn(),
+			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside,
+		})
 	})
 	if k == nil {
 		return nil
@@ -128,6 +140,20 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 			}
 		}
 	})
+}
+
+// hangTicks is how long one operation may take before the drive is said to hang.
+const hangTicks = 3
+
+// watchDrive has a task of its own, since any that uses the drive may be hanging.
+func (p *Peer) watchDrive(ctx context.Context) {
+	for tick := cmp.Or(p.cfg.Tick, membership.DefaultTick); wait.For(ctx, tick/3); {
+		p.cfg.Health.RaiseIf(p.drive.Longest() > hangTicks*tick, health.Warning{
+			Code: "keeper-disk-hangs", Severity: health.Degraded,
+			Text:   "The archive's disk does not answer.",
+			Advice: "Check that the drive is connected and healthy. No restart is needed.",
+		})
+	}
 }
 
 // offCheck is how often the keeper looks whether its traffic is used up, or is allowed again.

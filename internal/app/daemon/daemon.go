@@ -32,6 +32,9 @@ import (
 // portMapDelay puts off the search for a router until the viewer has joined.
 const portMapDelay = 3 * time.Second
 
+// smallFiles are the data folder itself and the records of a keeper, with room for one that is being replaced.
+const smallFiles = 10
+
 // Options are the settings that every role takes. An empty address means the role's default.
 type Options struct {
 	Data      string
@@ -147,6 +150,7 @@ func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), TCP: d.Socket, Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:       d.FreshKey,
+		FilesBeside: smallFiles,
 		CheckDir:    d.Dir.Check,
 		Conduct:     d.Hooks.Conduct,
 		ClockOffset: d.Hooks.ClockOffset,

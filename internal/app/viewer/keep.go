@@ -12,6 +12,9 @@ import (
 // retrySave is the pause after a write to the data folder has failed.
 const retrySave = 5 * time.Second
 
+// lastWord is how long a keeper runs on after --retire is done, so that an open page, which asks every second, can say so.
+const lastWord = 2 * time.Second
+
 var errNotRetired = errors.New("stopped before everything was handed over: keep the data folder, and run the same command again to go on")
 
 // startKeeping sets up the viewer's part in the archive. exit ends the process.
@@ -41,7 +44,10 @@ func (v *viewer) startKeeping(exit func()) {
 				"advice", "To keep again, lend disk on its page, or give --keep another size.")
 			if v.cfg.Retire {
 				// Saved, so that a service on this folder does not start to keep again.
-				return v.change(retirement, exit)
+				err := v.change(retirement, func() {})
+				wait.For(ctx, lastWord)
+				exit()
+				return err
 			}
 		case <-ctx.Done():
 			if v.cfg.Retire && v.settings.read().Retiring {

@@ -65,6 +65,8 @@ type Checkpoint struct {
 	Heads    Heads
 	// LostDisk says that the run began with a key from earlier runs, and no record of them.
 	LostDisk bool
+	// Machine names the origin's computer, as a keeper's record does. Up to the third release it was not given.
+	Machine uint64
 }
 
 // SignedCheckpoint is a checkpoint as it is stored and sent.
@@ -82,10 +84,15 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 		return c, err
 	}
 	r := items(body)
-	if r.length() != 6 {
+	fields := r.length()
+	if fields != 6 && fields != 7 {
 		return c, errors.New("the checkpoint is of a later version")
 	}
-	return Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}, nil
+	c = Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}
+	if fields == 7 {
+		c.Machine = r.number()
+	}
+	return c, nil
 }
 
 // Serials says which checkpoint of each run a peer has.

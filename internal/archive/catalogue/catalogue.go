@@ -19,6 +19,7 @@ type Totals struct {
 	Items, Bytes int64
 	Chunks       int64 // the items that are seconds of the stream
 	DiskBytes    int64 // of the catalogue itself
+	Logs         int   // its files
 }
 
 // Catalogue is the logs on one disk. Entries stay on disk: memory holds only
@@ -27,6 +28,7 @@ type Catalogue struct {
 	fs     disk.FS
 	origin identity.Key
 	room   func() int64
+	partly bool // a log that cannot be read is passed over
 
 	write sync.Mutex // held across a whole change, syncs included
 	// found is each log's size when it was loaded, damage included. write guards it.
@@ -40,8 +42,9 @@ type Catalogue struct {
 	totals  Totals
 	records Records
 	names   index
-	revoked map[string]bool // telescopes, by FoldName
-	had     Heads           // the greatest length that each log has had
+	revoked map[string]bool  // telescopes, by FoldName
+	unread  map[uint64]error // the logs that were passed over
+	had     Heads            // the greatest length that each log has had
 }
 
 type listed struct {
@@ -60,39 +63,29 @@ func Open(fsys disk.FS, origin identity.Key, room func() int64) (*Catalogue, err
 	return c, c.load()
 }
 
+// OpenPartly is Open for a keeper, which must serve its shelves whatever else its disk has lost. It passes over a log that
+// gives a read error. That log is never changed, counts as lost entries, and is tried again by Check.
+func OpenPartly(fsys disk.FS, origin identity.Key, room func() int64) (*Catalogue, error) {
+	c := &Catalogue{fs: fsys, origin: origin, room: room, had: Heads{}, revoked: map[string]bool{}, partly: true}
+	return c, c.load()
+}
+
 func (c *Catalogue) load() error {
 	c.write.Lock()
 	defer c.write.Unlock()
-	names, err := disk.Folder(c.fs, logDir)
+	names, err := disk.OpenFolder(c.fs, logDir)
 	if err != nil {
 		return err
 	}
 	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, earlier: map[store.ShortID]Acknowledgers{}, revoked: map[string]bool{}}
-	found := map[uint64]int64{}
+	found, unread := map[uint64]int64{}, map[uint64]error{}
 	for _, run := range logsAmong(names) {
-		size, err := syncLog(c.fs, run)
-		if err != nil {
-			return fmt.Errorf("%s: %w", logName(run), err)
+		if found[run], err = c.loadLog(run, fresh); err == nil {
+			continue
 		}
-		found[run] = size
-		err = decodeAll(func(emit func(Signed) bool) error {
-			if err := readLog(c.fs, Position{Run: run}, int64(len(logMagic)), size, emit); err != errTorn {
-				return err
-			}
-			return nil
-		}, func(s Signed, e *Entry) bool {
-			// Checking the first signature of each log is enough to show that the folder belongs to this
-			// broadcast.
-			if s.Position().Index == 0 {
-				if _, err := s.Open(c.origin); err != nil {
-					return false
-				}
-			}
-			fresh.index(s, e)
-			return true
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", logName(run), err)
+		unread[run] = fmt.Errorf("%s: %w", logName(run), err)
+		if !c.partly || errors.Is(err, disk.ErrVersion) || disk.Exhausted(err) {
+			return unread[run]
 		}
 	}
 	c.found = found
@@ -104,13 +97,44 @@ func (c *Catalogue) load() error {
 	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
 	c.ends, c.shelves, c.earlier, c.totals = fresh.ends, fresh.shelves, fresh.earlier, fresh.totals
 	c.records, c.names = fresh.records, fresh.names
+	c.unread = unread
 	return nil
+}
+
+// loadLog indexes a log in fresh, up to its first damage, and returns its file's size.
+func (c *Catalogue) loadLog(run uint64, fresh *Catalogue) (size int64, err error) {
+	if size, err = syncLog(c.fs, run); err != nil {
+		return 0, err
+	}
+	return size, decodeAll(func(emit func(Signed) bool) error {
+		if err := readLog(c.fs, Position{Run: run}, int64(len(logMagic)), size, emit); err != errTorn {
+			return err
+		}
+		return nil
+	}, func(s Signed, e *Entry) bool {
+		// The first signature shows that the whole log is this broadcast's.
+		if s.Position().Index == 0 {
+			if _, err := s.Open(c.origin); err != nil {
+				return false
+			}
+		}
+		fresh.index(s, e)
+		return true
+	})
+}
+
+// Unreadable counts the logs that were passed over.
+func (c *Catalogue) Unreadable() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.unread)
 }
 
 func (c *Catalogue) index(s Signed, e *Entry) {
 	at := s.Position()
 	c.ends[at.Run] = append(c.offsets(at.Run), c.offsets(at.Run)[at.Index]+frameBytes+int64(len(s)))
 	c.totals.DiskBytes += frameBytes + int64(len(s))
+	c.totals.Logs = len(c.ends)
 	c.names.add(at, e)
 	if telescope, ok := e.revokes(); ok {
 		c.revoked[FoldName(telescope)] = true
@@ -158,7 +182,7 @@ func (c *Catalogue) LostEntries() bool {
 			return true
 		}
 	}
-	return false
+	return len(c.unread) > 0
 }
 
 // Totals sums the catalogue.
@@ -225,7 +249,7 @@ func (c *Catalogue) recoverRun(run uint64) []*Entry {
 
 func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err error) {
 	c.mu.Lock()
-	ends, runs := c.offsets(run), len(c.ends)
+	ends, runs, unread := c.offsets(run), len(c.ends), c.unread[run]
 	c.mu.Unlock()
 	var frames []byte
 	var taken []Signed
@@ -241,6 +265,9 @@ func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err
 	}
 	if len(taken) == 0 {
 		return nil, nil
+	}
+	if unread != nil {
+		return nil, store.WriteError(unread)
 	}
 	if int64(len(frames)+len(logMagic)) > c.room() || len(ends) == 1 && runs >= MaxRuns {
 		return nil, fmt.Errorf("%w for the catalogue", store.ErrFull)
@@ -289,7 +316,12 @@ func (c *Catalogue) Since(from Heads, use func(Signed) bool) error {
 }
 
 // Check reads the whole catalogue, and so finds whatever is damaged.
-func (c *Catalogue) Check() error { return c.Since(nil, func(Signed) bool { return true }) }
+func (c *Catalogue) Check() error {
+	if c.Unreadable() > 0 {
+		return c.load()
+	}
+	return c.Since(nil, func(Signed) bool { return true })
+}
 
 // Find returns the latest entry that lists a shelf, or nil.
 func (c *Catalogue) Find(id store.ID) (Signed, *Entry) {

@@ -114,6 +114,9 @@ func tornIfShort(err error) error {
 // of another version, and mends a damaged magic.
 func syncLog(fsys disk.FS, run uint64) (size int64, err error) {
 	f, err := fsys.OpenFile(logName(run), os.O_RDWR)
+	if disk.ReadOnly(err) {
+		f, err = fsys.OpenFile(logName(run), os.O_RDONLY)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -121,7 +124,10 @@ func syncLog(fsys disk.FS, run uint64) (size int64, err error) {
 		f.WriteAt([]byte(logMagic), 0) // the entries have checks of their own, so a failure costs nothing
 		err = nil
 	}
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if synced := f.Sync(); !disk.ReadOnly(synced) {
+		err = errors.Join(err, synced)
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
 		return 0, err
 	}
 	return fsys.Size(logName(run))

@@ -68,6 +68,7 @@ func (k *Keeper) announce(ctx context.Context) {
 			k.self.woke = now
 			k.self.mu.Unlock()
 		}
+		k.noteOriginMachine()
 		k.publish(false)
 		if k.viewing() && k.need.unannounced.Swap(false) {
 			k.Gossip.VisitOrigin(ctx) // which is waiting to ask it for chunks
@@ -86,7 +87,7 @@ func (k *Keeper) publish(urgent bool) {
 	}
 	now, changes := k.Now(), k.store.Changes()
 	me := placement.Keeper{
-		Addr: s.addr, Machine: k.Machine, Open: s.open, Viewing: k.viewing(),
+		Addr: s.addr, Machine: k.Machine, Open: s.open && !k.handedOver(), Viewing: k.viewing(),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	if k.accepting() == nil && k.Freshness.Synced() {

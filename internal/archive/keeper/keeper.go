@@ -31,6 +31,8 @@ const (
 	connectionsPerSec = 100
 	// backoffTicks is how long a keeper that failed a transfer is passed over.
 	backoffTicks = 7
+	// smallFiles are the folder, its six subfolders, and its three small files with a temporary one.
+	smallFiles = 11
 )
 
 // Config adds a pledge to what every gossiping peer needs.
@@ -41,6 +43,10 @@ type Config struct {
 	Spare func() float64
 	// AlwaysOn says that the computer has been staying on at night.
 	AlwaysOn bool
+	// BlockBytes, if set, is the unit in which the drive gives room to files.
+	BlockBytes int64
+	// FilesBeside are the small files outside FS that count towards the pledge.
+	FilesBeside int
 }
 
 // Pledge carries the owner's settings and the live stream's chunks to the keeper. It exists before the
@@ -60,24 +66,27 @@ func (p *Pledge) Chunk(c *chunk.Chunk) { p.chunks.add(p.Env.Now(), c) }
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	*membership.Node
-	fetcher    *client.Fetcher
-	pledge     *Pledge
-	spare      func() float64
-	store      *store.Store
-	halves     *store.HalfIndex
-	guard      *deletion.Guard
-	uploader   *upload.Uploader
-	demand     *demand
-	need       streamNeed
-	waiting    waitingChunks
-	self       self
-	retired    atomic.Bool
-	unlisted   atomic.Int64 // shelves that must go, and have no entry here
-	stuck      atomic.Bool  // the last hand-over failed
-	shrinking  atomic.Bool  // its pledge was lowered, and it still has too much
-	roomWanted chan roomRequest
-	cutting    atomic.Bool // a half is being made, in memory
+	fetcher      *client.Fetcher
+	pledge       *Pledge
+	spare        func() float64
+	store        *store.Store
+	halves       *store.HalfIndex
+	guard        *deletion.Guard
+	uploader     *upload.Uploader
+	demand       *demand
+	need         streamNeed
+	waiting      waitingChunks
+	self         self
+	besideOrigin atomic.Bool
+	retired      atomic.Bool
+	unlisted     atomic.Int64 // shelves that must go, and have no entry here
+	stuck        atomic.Bool  // the last hand-over failed
+	shrinking    atomic.Bool  // its pledge was lowered, and it still has too much
+	roomWanted   chan roomRequest
+	cutting      atomic.Bool // a half is being made, in memory
 
+	blockBytes  int64 // or 0
+	smallFiles  int
 	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
 
 	diskFailed                atomic.Int64 // node time of the last failure to write, plus one
@@ -96,14 +105,16 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.store.Env = task.Of(ctx)
+	k.store.CountBlocks(max(cfg.BlockBytes, 1))
+	k.blockBytes, k.smallFiles = cfg.BlockBytes, smallFiles+cfg.FilesBeside
 	k.halves = store.OpenHalfIndex(k.store)
-	if k.Node, err = membership.Open(ctx, cfg.Config, k.room); err != nil {
+	if k.Node, err = membership.Open(ctx, cfg.Config, k.roomForLists); err != nil {
 		return nil, err
 	}
 	k.guard, err = deletion.Open(deletion.Config{
 		Self: k.Self, FS: cfg.FS, Store: k.store, Halves: k.halves, Listed: k.listed, Retiring: k.pledge.Retiring.Load, Now: k.Now,
 		Named: func(id store.ID) bool { return k.Catalogue.Acknowledgers(id.Short()).Include(k.Self) }, Released: k.released,
-		Holds: func(id store.ID) bool { return k.pledge.Confirms(k.store, id) },
+		Holds: k.confirms,
 	})
 	if err != nil {
 		return nil, err
@@ -112,6 +123,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.Added = k.added
+	k.noteOriginMachine()
 	k.uploader = upload.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.restore(k.Node, cfg.AlwaysOn)
@@ -131,8 +143,14 @@ func (k *Keeper) room() int64 {
 	return k.pledge.Quota.Load() - used - k.listBytes()
 }
 
-// listBytes is what the keeper stores beside its shelves.
-func (k *Keeper) listBytes() int64 { return k.DiskBytes() + k.waiting.bytes.Load() }
+// roomForLists allows for the block that a new file takes.
+func (k *Keeper) roomForLists() int64 { return k.room() - k.blockBytes }
+
+// listBytes is what the keeper stores beside its shelves. Each of those files may leave most of a block unused.
+func (k *Keeper) listBytes() int64 {
+	files := k.smallFiles + k.Catalogue.Totals().Logs + int(k.waiting.files.Load())
+	return k.DiskBytes() + k.waiting.bytes.Load() + int64(files)*k.blockBytes
+}
 
 // Run runs the keeper and the caller's tasks until ctx ends.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
@@ -170,7 +188,7 @@ type Status struct {
 	Retired       bool  `json:"retired"`
 	Stuck         bool  `json:"stuck"`      // it wants to hand over, and finds too few takers
 	Unlisted      int64 `json:"unlisted"`   // shelves that it is to hand over, and has no entry for
-	Unreadable    int   `json:"unreadable"` // shelves whose last reading failed
+	Unreadable    int   `json:"unreadable"` // shelves and logs whose last reading failed
 }
 
 // Status is cheap enough to call every second.
@@ -183,7 +201,7 @@ func (k *Keeper) Status() Status {
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.listBytes(), Shelves: sound,
 		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
-		Outdated: k.MustUpgrade(), Outgrown: k.Gossip.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()),
+		Outdated: k.MustUpgrade(), Outgrown: k.Gossip.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()) + k.Catalogue.Unreadable(),
 	}
 }
 
@@ -201,7 +219,7 @@ func (k *Keeper) noteDisk(err error) error {
 
 // accepting returns an error if the keeper takes no new shelves now.
 func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.unwritable() || k.pledge.Limits().NoNewCopies {
+	if k.pledge.Retiring.Load() || k.unwritable() || k.besideOrigin.Load() || k.pledge.Limits().NoNewCopies {
 		return store.ErrFull
 	}
 	return nil

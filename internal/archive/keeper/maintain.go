@@ -77,13 +77,18 @@ func (k *repairer) maintain(ctx context.Context) {
 		if k.pledge.Retiring.Load() {
 			k.store.Sweep(0)
 		}
-		used, _ := k.store.Usage()
-		retired := k.pledge.Retiring.Load() && used == 0
+		retired := k.handedOver()
 		if retired && !k.retired.Load() {
-			k.announceNow(ctx) // so that nobody goes on counting its copies
+			k.announceNow(ctx) // so that nobody goes on counting it
 		}
 		k.retired.Store(retired)
 	}
+}
+
+// handedOver reports whether the keeper is retiring and holds nothing. Its record then says that it cannot be reached.
+func (k *Keeper) handedOver() bool {
+	used, _ := k.store.Usage()
+	return k.pledge.Retiring.Load() && used == 0
 }
 
 func (k *repairer) work(ctx context.Context, j placement.RepairJob) {

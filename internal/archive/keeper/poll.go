@@ -80,7 +80,7 @@ func (r pollResult) busy(self identity.Key) bool {
 }
 
 func (k *server) answerPoll(_ context.Context, _ rpc.Contact, id store.ID) (reply rpc.PollReply, err error) {
-	if reply.Held = k.pledge.Confirms(k.store, id); !reply.Held {
+	if reply.Held = k.confirms(id); !reply.Held {
 		k.publish(true)
 	}
 	// Read the stage first. A repair records its new copies before it ends, so the caller sees either the

@@ -24,6 +24,12 @@ func (k *Keeper) scrub(ctx context.Context) {
 	pace := unit.NewLimiter(scrubBytesPerTick/k.Tick.Seconds(), 4*store.PieceBytes)
 	paced := func(bytes int) bool { return task.Pace(ctx, pace, bytes) == nil }
 	due, retry, known := k.Now()+scrubRestTicks*k.Tick, k.Now(), int64(0)
+	// A file that was cut short shows without being read whole, so that need not wait for the first pass.
+	for _, id := range k.store.Held() {
+		if ctx.Err() == nil {
+			k.store.Has(id)
+		}
+	}
 	for task.Sleep(ctx, k.Tick/3) {
 		started := k.Now()
 		// A shelf that gave a read error counts again once all of it has been read.

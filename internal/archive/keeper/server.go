@@ -54,7 +54,7 @@ func serve(keeper *Keeper) {
 	rpc.Held.Handle(k.Mux, func(_ context.Context, _ rpc.Contact, ids []store.ID) (rpc.HeldReply, error) {
 		reply := rpc.HeldReply{Machine: k.Machine, Shelves: make([]bool, len(ids))}
 		for i, id := range ids {
-			reply.Shelves[i] = k.pledge.Confirms(k.store, id)
+			reply.Shelves[i] = k.confirms(id)
 		}
 		return reply, nil
 	})

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -30,7 +31,7 @@ const (
 
 // waitingChunks is safe for concurrent use.
 type waitingChunks struct {
-	bytes atomic.Int64 // on disk
+	bytes, files atomic.Int64 // on disk
 
 	mu     sync.Mutex
 	byName map[string]waitingChunk
@@ -47,7 +48,7 @@ type waitingChunk struct {
 // load passes over a record that it cannot read, and leaves it as it is. Another keeper may have that chunk.
 func (w *waitingChunks) load(fsys disk.FS) error {
 	w.byName = map[string]waitingChunk{}
-	names, err := disk.Folder(fsys, waitingDir)
+	names, err := disk.OpenFolder(fsys, waitingDir)
 	for _, name := range names {
 		var c waitingChunk
 		if strings.HasSuffix(name, disk.TempSuffix) {
@@ -55,10 +56,16 @@ func (w *waitingChunks) load(fsys disk.FS) error {
 		} else if data, err := disk.ReadFile(fsys, waitingDir+"/"+name, maxWaitingBytes); err == nil && codec.DecodeFile(data, waitingMagic, &c.RecentChunk) == nil {
 			c.onDisk = int64(len(data))
 			w.byName[name] = c
-			w.bytes.Add(c.onDisk)
+			w.count(c.onDisk)
 		}
 	}
 	return err
+}
+
+// count notes a record of so many bytes that was written, or with a negative number one that was removed.
+func (w *waitingChunks) count(bytes int64) {
+	w.bytes.Add(bytes)
+	w.files.Add(int64(cmp.Compare(bytes, 0)))
 }
 
 func (w *waitingChunks) add(name string, c rpc.RecentChunk, now time.Duration) {
@@ -98,7 +105,7 @@ func (w *waitingChunks) all() map[string]waitingChunk {
 func (w *waitingChunks) forget(name string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.bytes.Add(-w.byName[name].onDisk)
+	w.count(-w.byName[name].onDisk)
 	delete(w.byName, name)
 }
 
@@ -124,9 +131,9 @@ func (k *Keeper) updateWaitingChunks(upTo time.Duration) {
 			}
 			continue
 		case c.onDisk == 0 && c.since <= upTo:
-			if data := codec.EncodeFile(waitingMagic, c.RecentChunk); int64(len(data)) <= k.room() && disk.WriteFile(k.FS, path, data) == nil {
+			if data := codec.EncodeFile(waitingMagic, c.RecentChunk); int64(len(data)) <= k.roomForLists() && disk.WriteFile(k.FS, path, data) == nil {
 				c.onDisk = int64(len(data))
-				k.waiting.bytes.Add(c.onDisk)
+				k.waiting.count(c.onDisk)
 			}
 		case c.checked:
 			continue

@@ -87,6 +87,7 @@ type Node struct {
 	record atomic.Pointer[Record]
 	saved  atomic.Int64 // bytes of the roster's file
 
+	unread        map[string]bool // files that gave a read error at the start, and are left as they are
 	outdated      outdatedKeepers
 	toldToUpgrade atomic.Int64 // when a peer last said that this program is too old, in node time, or never
 
@@ -95,14 +96,18 @@ type Node struct {
 // Open reads what is on disk. room gives the bytes by which that may grow.
 func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	broadcast := identity.Key(cfg.Link.Key)
-	n := &Node{Config: cfg, Env: task.Of(ctx), Self: identity.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room}
+	n := &Node{Config: cfg, Env: task.Of(ctx), Self: identity.KeyOf(cfg.Key), Network: rpc.NewNetwork(cfg.Link), Mux: rpc.NewMux(), room: room, unread: map[string]bool{}}
 	n.Gossip.node, n.Freshness.node = n, n
 	n.Env.ClockOffset = cfg.ClockOffset
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = NewRoster(broadcast, n.Network.Counts)
+	open := catalogue.OpenPartly
+	if n.Self == broadcast {
+		open = catalogue.Open // the origin must know every revocation that its disk has
+	}
 	var err error
-	if n.Catalogue, err = catalogue.Open(cfg.FS, broadcast, room); err != nil {
+	if n.Catalogue, err = open(cfg.FS, broadcast, room); err != nil {
 		return nil, err
 	}
 	loadRoster := func(data []byte) error { return n.Roster.Load(n.Now(), n.Env.Wall(), data) }

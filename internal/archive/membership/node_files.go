@@ -12,11 +12,16 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// loadFile reads a file whose content peers can supply again, and notes its size. It
-// passes over damage. It fails if the file may be sound, since the next save would replace it.
+// loadFile reads a file whose content peers can supply again, and notes its size. It passes over damage.
+// A file that gives a read error may be sound, so this run does without it and never replaces it.
 func (n *Node) loadFile(name string, limit int64, size *atomic.Int64, load func([]byte) error) error {
 	data, err := disk.ReadFile(n.FS, name, limit)
 	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil && !disk.Exhausted(err) {
+		n.Log.Warn("a file cannot be read; it is left as it is, and learnt anew from peers", "file", name, "err", err)
+		n.unread[name] = true
 		return nil
 	}
 	if err == nil {
@@ -55,7 +60,7 @@ func (n *Node) DiskBytes() int64 {
 
 // saveFile writes a file that loadFile reads, if there is room, and notes its size.
 func (n *Node) saveFile(name string, data []byte, size *atomic.Int64) {
-	if int64(len(data)) > n.room() {
+	if n.unread[name] || int64(len(data)) > n.room() {
 		return
 	}
 	if err := disk.WriteFile(n.FS, name, data); err != nil {

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ type checkpointer struct {
 
 func newCheckpointer(node *membership.Node, lostDisk bool) *checkpointer {
 	c := &checkpointer{node: node, began: node.Env.Now()}
-	c.latest = catalogue.Checkpoint{Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk}
+	c.latest = catalogue.Checkpoint{Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk, Machine: binary.BigEndian.Uint64(node.Machine[:])}
 	c.sign()
 	node.Freshness.SaveCheckpoints()
 	return c

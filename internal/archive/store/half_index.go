@@ -11,7 +11,7 @@ type HeldHalf struct {
 	WholeSize int64
 }
 
-// HalfIndex knows which of a store's shelves are halves, from their labels. It has
+// HalfIndex knows which of a store's shelves are halves, from their labels or their notes. It has
 // at most one entry for each of those. It is safe for concurrent use.
 type HalfIndex struct {
 	store *Store
@@ -40,8 +40,12 @@ func ResemblesHalf(size int64) bool {
 // OpenHalfIndex reads the label of each shelf that has a half's size.
 func OpenHalfIndex(store *Store) *HalfIndex {
 	x := &HalfIndex{store: store, halves: map[ID]HeldHalf{}, aliased: map[ID]ID{}, unread: map[ID]int{}}
-	for _, id := range store.Held() {
-		if piece, ok := labelPieces()[store.Size(id)]; ok {
+	for id, h := range store.readNotes() {
+		x.halves[id], x.aliased[h.Alias()] = h, id
+	}
+	for _, id := range append(store.Held(), store.Unreadable()...) {
+		size, _ := store.fileBytes(id)
+		if piece, ok := labelPieces()[size]; ok {
 			x.readLabel(id, piece)
 		}
 	}
@@ -64,8 +68,12 @@ func (x *HalfIndex) readLabel(id ID, piece int) {
 func (x *HalfIndex) add(id ID, whole Manifest, kind HalfKind) {
 	h := HeldHalf{HalfRef{Whole: whole.ID(), Kind: kind}, whole.Size()}
 	x.mu.Lock()
-	defer x.mu.Unlock()
+	noted := x.halves[id] == h
 	x.halves[id], x.aliased[h.Alias()] = h, id
+	x.mu.Unlock()
+	if !noted {
+		x.store.writeNote(id, h)
+	}
 }
 
 // Keep cuts a half and stores it durably. It has the half in memory meanwhile.
@@ -109,9 +117,13 @@ func (x *HalfIndex) Resolve(name ID) ID {
 // Forget takes out a shelf that the store has dropped, if it was a half.
 func (x *HalfIndex) Forget(id ID) {
 	x.mu.Lock()
-	defer x.mu.Unlock()
-	if h, ok := x.halves[id]; ok {
+	h, ok := x.halves[id]
+	if ok {
 		delete(x.halves, id)
 		delete(x.aliased, h.Alias())
+	}
+	x.mu.Unlock()
+	if ok {
+		x.store.fs.Remove(noteName(id, h))
 	}
 }

@@ -49,34 +49,50 @@ func (s *Store) Begin(m Manifest) (have []bool, err error) { return s.begin(m, m
 
 func (s *Store) begin(m Manifest, most int) ([]bool, error) {
 	id := m.ID()
+	in := &incoming{manifest: m, have: make([]bool, m.Pieces()), touched: s.Env.Now()}
+	in.writing.Lock() // so that others who find it wait for its file
+	defer in.writing.Unlock()
+	if have, err := s.reserve(in, most); have != nil || err != nil {
+		return have, err
+	}
+	f, err := s.fs.OpenFile(incomingName(id), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	if err == nil {
+		if _, err = f.WriteAt(m, 0); err != nil {
+			f.Close()
+		}
+	}
+	if err != nil {
+		s.end(id, in, false)
+		return nil, WriteError(err)
+	}
+	in.use.Lock()
+	defer in.use.Unlock()
+	in.file = f
+	return make([]bool, m.Pieces()), nil
+}
+
+// reserve adds a shelf to those that are incoming. If it is here or on its way already, reserve says which pieces are.
+func (s *Store) reserve(in *incoming, most int) (have []bool, _ error) {
+	id, size := in.manifest.ID(), FileBytes(in.manifest.Size())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, held := s.files[id]
-	switch in := s.incoming[id]; {
-	case in != nil:
-		in.touched = s.Env.Now()
-		return slices.Clone(in.have), nil
-	case s.unreadable[id]:
+	switch earlier := s.incoming[id]; {
+	case earlier != nil:
+		earlier.touched = in.touched
+		return append([]bool{}, earlier.have...), nil
+	case s.unreadable[id], s.dropping[id]:
 		return nil, ErrBusy
 	case held && !s.damaged[id]:
-		return slices.Repeat([]bool{true}, m.Pieces()), nil
-	case FileBytes(m.Size()) > s.free():
+		return slices.Repeat([]bool{true}, len(in.have)), nil
+	case size > s.free():
 		return nil, ErrFull
 	case len(s.incoming) >= most:
 		return nil, ErrBusy
 	}
-	f, err := s.fs.OpenFile(incomingName(id), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-	if err != nil {
-		return nil, WriteError(err)
-	}
-	if _, err := f.WriteAt(m, 0); err != nil {
-		f.Close()
-		s.fs.Remove(incomingName(id))
-		return nil, WriteError(err)
-	}
-	s.incoming[id] = &incoming{manifest: m, replaces: held, have: make([]bool, m.Pieces()), touched: s.Env.Now(), file: f}
-	s.used += FileBytes(m.Size())
-	return make([]bool, m.Pieces()), nil
+	in.replaces, s.incoming[id] = held, in
+	s.used += s.room(size)
+	return nil, nil
 }
 
 // arriving returns the incoming shelf, if any, and whether it has the piece.
@@ -209,18 +225,24 @@ func (s *Store) syncAndRename(id ID, in *incoming) error {
 
 // end takes a shelf out of incoming. The caller holds in.writing and has closed the file.
 func (s *Store) end(id ID, in *incoming, committed bool) {
+	if !committed {
+		s.fs.Remove(incomingName(id))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.incoming, id)
-	if size := FileBytes(in.manifest.Size()); committed {
-		s.used -= s.files[id]
-		s.files[id] = size
-		delete(s.damaged, id)
-		s.changes.Add(1)
-	} else {
-		s.fs.Remove(incomingName(id))
-		s.used -= size
+	size := FileBytes(in.manifest.Size())
+	if s.used -= s.room(size); committed {
+		s.setSound(id, size)
 	}
+}
+
+// setSound records a shelf that has just been written, or read whole. The caller holds s.mu.
+func (s *Store) setSound(id ID, size int64) {
+	s.used += s.room(size) - s.room(s.files[id])
+	s.files[id] = size
+	delete(s.damaged, id)
+	s.changes.Add(1)
 }
 
 // abandon's caller holds in.writing.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 
 	"umbra/internal/base/disk"
@@ -28,13 +29,34 @@ func (s *Store) MendMagic(id ID) error {
 
 // Mend rewrites in place what is wrong with a damaged shelf, from pieces that
 // get supplies. Sound pieces are left alone, so a crash makes nothing worse.
+// A file that is missing gets its name back only once it is whole.
 func (s *Store) Mend(m Manifest, get func(piece int) ([]byte, error)) error {
 	id := m.ID()
-	f, err := s.fs.OpenFile(fileName(id), os.O_RDWR|os.O_CREATE)
+	name, flag := fileName(id), os.O_RDWR
+	if _, err := s.fs.Size(name); errors.Is(err, fs.ErrNotExist) {
+		name, flag = incomingName(id)+disk.TempSuffix, os.O_RDWR|os.O_CREATE
+		defer s.fs.Remove(name)
+	}
+	f, err := s.fs.OpenFile(name, flag)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
+	if err = errors.Join(rewrite(f, m, get), f.Close()); err == nil && name != fileName(id) {
+		err = s.fs.Rename(name, fileName(id))
+	}
+	if err == nil {
+		err = s.fs.SyncDir(shelvesDir)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, held := s.files[id]; held && err == nil {
+		s.setSound(id, FileBytes(m.Size()))
+	}
+	return err
+}
+
+// rewrite makes a file the shelf, durably.
+func rewrite(f disk.File, m Manifest, get func(piece int) ([]byte, error)) (err error) {
 	if _, err := f.WriteAt(m, 0); err != nil {
 		return err
 	}
@@ -53,19 +75,7 @@ func (s *Store) Mend(m Manifest, get func(piece int) ([]byte, error)) error {
 			return err
 		}
 	}
-	size := FileBytes(m.Size())
-	if err := errors.Join(f.Truncate(size), f.Sync(), s.fs.SyncDir(shelvesDir)); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if before, held := s.files[id]; held {
-		s.used += size - before
-		s.files[id] = size
-		delete(s.damaged, id)
-		s.changes.Add(1)
-	}
-	return nil
+	return errors.Join(f.Truncate(FileBytes(m.Size())), f.Sync())
 }
 
 func writePiece(f disk.File, m Manifest, piece int, data []byte) error {

@@ -39,38 +39,65 @@ type Store struct {
 	limit   func() int64
 	changes atomic.Uint64
 
-	mu         sync.Mutex
+	mu         sync.Mutex   // never held across I/O, so that a drive which hangs stops no report
+	block      int64        // the drive gives room in these units
 	files      map[ID]int64 // bytes on disk, of sound and damaged shelves
 	damaged    map[ID]bool  // not reported as held, but their sound pieces are served
 	unreadable map[ID]bool  // not reported as held until Scrub has read them, and never rewritten
+	unmeasured map[ID]bool  // found at the start, and not yet known to be as long as their manifests say
+	dropping   map[ID]bool  // not reported as held, since their files are being deleted
 	incoming   map[ID]*incoming
-	used       int64 // by files and incoming
+	used       int64 // the room of files and incoming
 }
 
 // Open lists the shelves in fsys. limit gives the bytes that they may take;
 // it is called with the store locked.
 func Open(fsys disk.FS, limit func() int64) (*Store, error) {
-	s := &Store{fs: fsys, limit: limit, files: map[ID]int64{}, damaged: map[ID]bool{}, unreadable: map[ID]bool{}, incoming: map[ID]*incoming{}}
-	unfinished, err := disk.Folder(fsys, incomingDir)
+	s := &Store{fs: fsys, limit: limit, block: 1, unmeasured: map[ID]bool{}, dropping: map[ID]bool{}, files: map[ID]int64{}, damaged: map[ID]bool{}, unreadable: map[ID]bool{}, incoming: map[ID]*incoming{}}
+	unfinished, err := disk.OpenFolder(fsys, incomingDir)
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range unfinished {
 		fsys.Remove(incomingDir + "/" + name)
 	}
-	if _, err := disk.Folder(fsys, shelvesDir); err != nil {
+	if _, err := disk.OpenFolder(fsys, shelvesDir); err != nil {
 		return nil, err
 	}
 	ids, err := List(fsys)
 	for _, id := range ids {
 		size, err := fsys.Size(fileName(id))
-		if err != nil {
+		if disk.Exhausted(err) {
 			return nil, err
+		} else if err != nil {
+			size, s.unreadable[id] = unknownSize, true // the others are still served
 		}
-		s.files[id] = size
+		s.files[id], s.unmeasured[id] = size, true
 		s.used += size
 	}
 	return s, err
+}
+
+// unknownSize stands for that of a file which could not be measured. It is not zero, since the file is here.
+const unknownSize = 1
+
+// nameBytes is the most that a shelf's name takes in its folder.
+const nameBytes = 256
+
+// CountBlocks has the store count room as a drive does that gives it in blocks. It must come before the first use.
+func (s *Store) CountBlocks(blockBytes int64) {
+	s.block, s.used = blockBytes, 0
+	for _, size := range s.files {
+		s.used += s.room(size)
+	}
+}
+
+// room is what a file of some size takes of the drive.
+func (s *Store) room(size int64) int64 {
+	if s.block == 1 || size == 0 {
+		return size
+	}
+	return (size+s.block-1)/s.block*s.block + nameBytes
 }
 
 // List names the shelf files in fsys, and changes nothing.
@@ -94,10 +121,17 @@ func (s *Store) Changes() uint64 { return s.changes.Load() }
 func (s *Store) Size(id ID) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.files[id]
+	return s.room(s.files[id])
 }
 
-// Usage gives the bytes taken or reserved, and the bytes still free.
+func (s *Store) fileBytes(id ID) (size int64, here bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size, here = s.files[id]
+	return size, here
+}
+
+// Usage gives the bytes taken or reserved, and the size of the largest file that still fits.
 func (s *Store) Usage() (used, free int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -108,7 +142,7 @@ func (s *Store) free() int64 {
 	if len(s.files)+len(s.incoming) >= MaxHeld {
 		return 0
 	}
-	return max(0, s.limit()-s.used)
+	return max(0, s.limit()-s.used-(s.room(1)-s.block)) / s.block * s.block
 }
 
 // Overfull reports whether the store uses more than its limit, which has been lowered.
@@ -135,7 +169,7 @@ func (s *Store) Held() []ID {
 }
 
 // doubtful reports whether a shelf that is here is not reported as held. The caller holds s.mu.
-func (s *Store) doubtful(id ID) bool { return s.damaged[id] || s.unreadable[id] }
+func (s *Store) doubtful(id ID) bool { return s.damaged[id] || s.unreadable[id] || s.dropping[id] }
 
 func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
 
@@ -173,7 +207,7 @@ func (s *Store) Unreadable() []ID {
 func (s *Store) Has(id ID) bool {
 	s.mu.Lock()
 	want, held := s.files[id]
-	held = held && !s.doubtful(id)
+	held, unmeasured := held && !s.doubtful(id), s.unmeasured[id]
 	s.mu.Unlock()
 	if !held {
 		return false
@@ -182,7 +216,23 @@ func (s *Store) Has(id ID) bool {
 	if err == nil && size != want {
 		err = ErrDamaged
 	}
+	if err == nil && unmeasured {
+		err = s.measure(id, size)
+	}
 	return s.note(id, err) == nil
+}
+
+// measure fails for a file that is too short to be the shelf.
+func (s *Store) measure(id ID, size int64) error {
+	return readShelf(s.fs, id, func(_ disk.File, m Manifest) error {
+		if size < FileBytes(m.Size()) {
+			return ErrDamaged
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.unmeasured, id)
+		return nil
+	})
 }
 
 // note records a failed read, so that the shelf is no longer reported as held. Only wrong or missing bytes
@@ -214,12 +264,21 @@ func (s *Store) note(id ID, err error) error {
 // Drop deletes a shelf.
 func (s *Store) Drop(id ID) error {
 	s.mu.Lock()
+	busy := s.dropping[id]
+	s.dropping[id] = true
+	s.mu.Unlock()
+	if busy {
+		return ErrBusy
+	}
+	err := s.fs.Remove(fileName(id))
+	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.fs.Remove(fileName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if delete(s.dropping, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.used -= s.files[id]
+	s.used -= s.room(s.files[id])
 	delete(s.files, id)
+	delete(s.unmeasured, id)
 	delete(s.damaged, id)
 	delete(s.unreadable, id)
 	s.changes.Add(1)
@@ -312,15 +371,16 @@ func (s *Store) withPiece(id ID, piece int, use func(disk.File, Manifest) error)
 // Scrub reads a whole shelf. pause is called after each piece, and may return
 // false to give up without a verdict.
 func (s *Store) Scrub(id ID, pause func(bytes int) bool) error {
-	finished := true
+	finished, size := true, int64(0)
 	err := s.read(id, func(f disk.File, m Manifest) error {
+		size = FileBytes(m.Size())
 		return checkAll(f, m, func(bytes int) bool { finished = pause == nil || pause(bytes); return finished })
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil && finished && s.unreadable[id] {
 		delete(s.unreadable, id)
-		s.changes.Add(1)
+		s.setSound(id, size)
 	}
 	return err
 }

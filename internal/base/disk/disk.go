@@ -36,6 +36,9 @@ type File interface {
 // Dir is a folder of the operating system.
 type Dir string
 
+// usualBlockBytes is the least room that a file takes on most drives.
+const usualBlockBytes = 4096
+
 // Make creates a folder and its parents, durably.
 func Make(dir string) (Dir, error) {
 	dir, err := filepath.Abs(dir)
@@ -46,9 +49,9 @@ func Make(dir string) (Dir, error) {
 		return "", err
 	}
 	// Any parent may have been made a moment ago, by this process or another.
-	// One that this user cannot open or sync is the system's, and long durable.
+	// One that this user cannot open or change is the system's, and long durable.
 	for parent := filepath.Dir(dir); ; parent = filepath.Dir(parent) {
-		if err := Dir(parent).SyncDir("."); err != nil && parent == filepath.Dir(dir) {
+		if err := Dir(parent).SyncDir("."); err != nil && parent == filepath.Dir(dir) && !ReadOnly(err) {
 			return "", err
 		}
 		if parent == filepath.Dir(parent) {
@@ -116,6 +119,18 @@ func Folder(fsys FS, name string) ([]string, error) {
 		return nil, err
 	}
 	return fsys.ReadDir(name)
+}
+
+// OpenFolder is Folder for a caller that is of use on a read-only disk too. There, a folder that does not exist is empty.
+func OpenFolder(fsys FS, name string) ([]string, error) {
+	names, err := Folder(fsys, name)
+	if !ReadOnly(err) {
+		return names, err
+	}
+	if names, err = fsys.ReadDir(name); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
 }
 
 // TempSuffix ends the name of a file that WriteFile did not finish.

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"math/bits"
 	"runtime"
 	"syscall"
@@ -46,4 +47,10 @@ func Full(err error) bool {
 	const windowsHandleDiskFull, windowsDiskFull = syscall.Errno(39), syscall.Errno(112)
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
 		runtime.GOOS == "windows" && (errors.Is(err, windowsHandleDiskFull) || errors.Is(err, windowsDiskFull))
+}
+
+// ReadOnly reports whether an operation failed because the drive, or the file's permissions, allow no change.
+func ReadOnly(err error) bool {
+	const windowsWriteProtect = syscall.Errno(19)
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) || runtime.GOOS == "windows" && errors.Is(err, windowsWriteProtect)
 }

@@ -68,7 +68,10 @@ let retired = false;
 followStatus((status) => {
   if (!status && retired) return;
   showWarnings(status);
-  if (!status) return say("state", "Not running", "critical");
+  if (!status) {
+    write({ "holding-detail": "", "retire-detail": "" }); // they say what umbra is doing
+    return say("state", "Not running", "critical");
+  }
   showSettings(status);
   if (status.archive) showArchive(status.archive, status);
   retired = !!status.archive?.keeper?.retired;

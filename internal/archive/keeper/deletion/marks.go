@@ -27,7 +27,7 @@ func markName(id store.ID) string { return marksDir + "/" + id.String() }
 
 func openMarks(fsys disk.FS, shelves *store.Store) (*marks, error) {
 	m := &marks{fs: fsys, store: shelves, marked: map[store.ID]error{}}
-	names, err := disk.Folder(fsys, marksDir)
+	names, err := disk.OpenFolder(fsys, marksDir)
 	for _, name := range names {
 		var id store.ID
 		if id.UnmarshalText([]byte(name)) == nil {

@@ -1,0 +1,26 @@
+package keeper
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/store"
+)
+
+// A copy on the origin's computer is lost with the origin, so it is none of the three. Others cannot tell such a keeper
+// by its address if the computer has several. So the keeper itself takes nothing and confirms nothing. It still serves.
+
+// noteOriginMachine looks at the latest checkpoint, to see whether the origin runs on this computer.
+func (k *Keeper) noteOriginMachine() {
+	if all := k.Checkpoints.All(); len(all) > 0 {
+		latest := slices.MaxFunc(all, func(a, b catalogue.Checkpoint) int { return cmp.Compare(a.To, b.To) })
+		k.besideOrigin.Store(latest.Machine != 0 && latest.Machine == binary.BigEndian.Uint64(k.Machine[:]))
+	}
+}
+
+// confirms reports whether others may count on this keeper's copy of a shelf.
+func (k *Keeper) confirms(id store.ID) bool {
+	return !k.besideOrigin.Load() && k.pledge.Confirms(k.store, id)
+}
