@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net"
 	"os"
@@ -14,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"umbra/lab/knownbug"
 )
 
 // filesIn reads all the files below a folder.
@@ -214,4 +217,18 @@ func TestAViewerDiscardsADamagedRecordOfWhatItPlayed(t *testing.T) {
 	if _, err := os.Stat(played); err == nil {
 		t.Error("it is still there for 'archive verify' to find")
 	}
+}
+
+func TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	origin, restored := startOrigin(t), t.TempDir()
+	origin.stop()
+	must(t, os.WriteFile(filepath.Join(restored, "origin.key"), []byte(filesIn(t, origin.data)["origin.key"]), 0o600))
+	must(t, os.WriteFile(filepath.Join(origin.data, "secrets.json"), []byte(`{"version":1,"record":{"token":"anothertoken","stream_key":"anotherstreamkey"}}`), 0o600))
+	origin.restart().stop()
+	var seen error
+	if startOrigin(t, "--data", restored).Token == origin.Token {
+		seen = errors.New("the origin takes the first token again")
+	}
+	knownbug.Open(t, "A copy of origin.key from before you replaced the token or the stream key brings the old ones back.", seen)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A copy on the origin's computer is lost with the origin, so it is none of the three. Others cannot tell such a keeper
-// by its address if the computer has several. So the keeper itself takes nothing and confirms nothing. It still serves.
+// by its address if the computer has several. So the keeper itself confirms nothing to anybody. It still stores and serves.
 
 // noteOriginMachine looks at the latest checkpoint, to see whether the origin runs on this computer.
 func (k *Keeper) noteOriginMachine() {

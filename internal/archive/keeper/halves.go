@@ -66,12 +66,49 @@ func (k *repairer) replaceHalf(ctx context.Context, id store.ID) bool {
 	return ok && k.orderHalves(ctx, s, s.policy.Plan(s.with(s.others), s.policy.Takers(s.present), k.uploader.Choose).Halves)
 }
 
-// restore makes this keeper a holder of a shelf that has only halves left.
+// restore has a whole copy made of a shelf that has only halves left: here, or on a keeper that has the room.
 // Repair then spreads it like any other.
 func (k *repairer) restore(ctx context.Context, id store.ID) bool {
 	s, ok := k.viewWhole(id)
-	if !ok || k.accepting() != nil {
+	if !ok {
 		return false
+	}
+	var err error
+	if taker := s.policy.RestoreTaker(s.with(s.others), s.policy.Takers(s.present), k.uploader.Choose); taker == nil {
+		err = k.noteDisk(k.joinHalves(ctx, s))
+	} else if err = k.orderRestore(ctx, s, taker); err != nil {
+		k.uploader.BackOff(taker)
+	}
+	if err != nil {
+		k.Log.Debug("cannot restore a shelf from its halves yet", "shelf", s.id, "err", err)
+	}
+	return err == nil
+}
+
+func (k *repairer) orderRestore(ctx context.Context, s shelfView, taker *placement.Keeper) error {
+	if err := k.entrySender(s.signed)(ctx, taker); err != nil {
+		return err
+	}
+	_, err := rpc.Restore.Call(ctx, k.Endpoint, rpc.To(taker), s.id)
+	if err == nil {
+		k.Hint(taker.Key, s.id)
+	}
+	return err
+}
+
+// answerRestore takes the word of another keeper only if no whole copy is in sight here either.
+func (k *server) answerRestore(ctx context.Context, from rpc.Contact, id store.ID) error {
+	s, listed := k.viewShelf(id)
+	if !listed || k.Roster.Record(from.Key) == nil || slices.ContainsFunc(s.others, s.policy.Present) {
+		return fmt.Errorf("%w: only a keeper can ask, for a listed shelf that has no whole copy", rpc.ErrRefused)
+	}
+	return k.joinHalves(ctx, s)
+}
+
+// joinHalves makes this keeper a holder of a shelf.
+func (k *Keeper) joinHalves(ctx context.Context, s shelfView) error {
+	if err := k.accepting(); err != nil {
+		return err
 	}
 	source := k.fetcher.Source(s.listed, nil)
 	whole, err := source.Manifest(ctx)
@@ -91,8 +128,5 @@ func (k *repairer) restore(ctx context.Context, id store.ID) bool {
 	if err == nil {
 		err = k.store.Commit(s.id)
 	}
-	if k.noteDisk(err) != nil {
-		k.Log.Debug("cannot restore a shelf from its halves yet", "shelf", s.id, "err", err)
-	}
-	return err == nil
+	return err
 }

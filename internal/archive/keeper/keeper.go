@@ -219,7 +219,7 @@ func (k *Keeper) noteDisk(err error) error {
 
 // accepting returns an error if the keeper takes no new shelves now.
 func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.unwritable() || k.besideOrigin.Load() || k.pledge.Limits().NoNewCopies {
+	if k.pledge.Retiring.Load() || k.unwritable() || k.pledge.Limits().NoNewCopies {
 		return store.ErrFull
 	}
 	return nil

@@ -84,6 +84,9 @@ func serve(keeper *Keeper) {
 	rpc.MakeHalf.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, ref store.HalfRef) (rpc.None, error) {
 		return none(k.keepHalf(ctx, from, ref))
 	})
+	rpc.Restore.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, id store.ID) (rpc.None, error) {
+		return none(k.answerRestore(ctx, from, id))
+	})
 	rpc.Acknowledge.Handle(k.Mux, k.acknowledge)
 	rpc.Vouch.Handle(k.Mux, k.vouch)
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)

@@ -159,7 +159,7 @@ func (s RepairInput) unlistedNeed(held HeldShelf) RepairKind {
 func (s *survey) halfNeed(policy Policy, whole Shelf) RepairKind {
 	switch {
 	case s.me == nil:
-	case policy.Restorer(whole) == s.me:
+	case policy.Restorer(whole) == s.me, policy.HalfRepairer(whole) == s.me && policy.RestoreTaker(whole, s.takers, chooseFirst) != nil:
 		return Restore
 	case policy.HalfRepairer(whole) == s.me && !policy.Plan(whole, s.takers, chooseFirst).Empty():
 		return ReplaceHalf

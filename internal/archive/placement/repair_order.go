@@ -39,6 +39,15 @@ func (p Policy) Restorer(s Shelf) *Keeper {
 	return chooseFirst(p.halfRepairers(s), nil, s.Size)
 }
 
+// RestoreTaker returns a keeper that is to make a whole copy again because none of those with a half has the room,
+// or nil. HalfRepairer asks it.
+func (p Policy) RestoreTaker(s Shelf, takers Takers, draw ChooseFunc) *Keeper {
+	if slices.ContainsFunc(s.Holders, p.Expected) || p.HalfRepairer(s) == nil || p.Restorer(s) != nil {
+		return nil
+	}
+	return draw(takers.all, nil, s.Size)
+}
+
 // halfRepairers is empty unless the halves, and only they, can give the shelf now.
 func (p Policy) halfRepairers(s Shelf) []*Keeper {
 	if slices.ContainsFunc(s.Holders, p.Present) || count(nil, s.Halves, p.Present).depth() == 0 {

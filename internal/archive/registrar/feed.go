@@ -10,6 +10,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
+	"umbra/internal/base/task"
 	"umbra/internal/stream/chunk"
 )
 
@@ -24,6 +25,7 @@ const (
 type Feed struct {
 	chunks chan queuedChunk
 	spool  atomic.Pointer[spool] // nil until the disk has been read
+	env    task.Env              // set before spool
 	saved  atomic.Pointer[chunk.Chunk]
 	epoch  atomic.Uint32 // of the chunks that it gets
 	lost   atomic.Int64
@@ -49,6 +51,7 @@ func (f *Feed) open(ctx context.Context, base disk.FS) (disk.FS, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.env = task.Of(ctx)
 	f.spool.Store(s)
 	return s.fs, nil
 }
@@ -61,7 +64,7 @@ func (f *Feed) Close() {
 }
 
 // Save puts a chunk in the spool before viewers can play it, so that it outlasts
-// a crash of the process. It waits for no sync, and not at all for a disk that is in trouble.
+// a crash or a power cut. It waits for saveWait at most, and not at all for a disk that is in trouble.
 func (f *Feed) Save(c *chunk.Chunk) {
 	s, wait := f.spool.Load(), saveWait
 	if s == nil {
@@ -70,7 +73,9 @@ func (f *Feed) Save(c *chunk.Chunk) {
 	if s.fs.Trouble() != nil {
 		wait = 0
 	}
-	if s.put(spooledOf(c), wait) == nil {
+	item, began := spooledOf(c), f.env.Now()
+	if s.put(item, wait) == nil {
+		s.fs.AwaitSync(spoolPath(item.File.Name), wait-f.env.Since(began))
 		f.saved.Store(c)
 	}
 }

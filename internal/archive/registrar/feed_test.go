@@ -2,12 +2,15 @@ package registrar
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/disk/fakedisk"
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 func TestAChunkThatFindsTheQueueAndTheDiskFullIsShelteredAndMarked(t *testing.T) {
@@ -32,5 +35,56 @@ func TestAChunkThatFindsTheQueueAndTheDiskFullIsShelteredAndMarked(t *testing.T)
 		if next, _ := spoolOn(t, fsys); !next.marked[last] {
 			t.Error("the next start would not count it as lost")
 		}
+	})
+}
+
+// save gives a chunk to a feed whose disk has a fault, and returns how long that took.
+func save(t *testing.T, fsys *fakedisk.FS, fault fakedisk.Fault) time.Duration {
+	feed := NewFeed()
+	if _, err := feed.open(t.Context(), fsys); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Wait()
+	fsys.SetFault(fault)
+	began := time.Now()
+	feed.Save(chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}.Chunk(chunk.Header{Run: 1, Seq: 2}, [][]byte{[]byte("chunk")}))
+	return time.Since(began)
+}
+
+// afterPowerCut returns how many chunks the next start finds or counts as lost.
+func afterPowerCut(t *testing.T, fsys *fakedisk.FS) int64 {
+	next, err := spoolOn(t, fsys.PowerLoss(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	waiting, lost := next.count()
+	return waiting + lost
+}
+
+func TestAChunkOutlastsAPowerCutBeforeViewersCanPlayIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		save(t, fsys, func(bool) error { time.Sleep(saveWait / 20); return nil })
+		fsys.SetFault(nil)
+		if afterPowerCut(t, fsys) != 1 {
+			t.Error("the chunk is gone")
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAChunkThatASlowDiskHasNotTakenOutlastsAPowerCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := fakedisk.New()
+		if took := save(t, fsys, func(bool) error { time.Sleep(saveWait); return nil }); took > saveWait {
+			t.Errorf("viewers waited %v", took)
+		}
+		fsys.SetFault(nil)
+		var seen error
+		if afterPowerCut(t, fsys) == 0 {
+			seen = errors.New("the next start neither finds the chunk nor counts it as lost")
+		}
+		knownbug.Open(t, "If the origin's disk is too slow for the show or takes no writes, a power cut loses the seconds that no keeper has yet, and they are not counted.", seen)
+		time.Sleep(time.Second)
 	})
 }

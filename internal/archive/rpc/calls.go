@@ -71,6 +71,9 @@ var (
 	// A keeper fetches a listed shelf and keeps a half of it, when another keeper asks.
 	MakeHalf = Method[store.HalfRef, None]{30, smallMessage, smallMessage, 4, 15 * time.Minute, 0}
 
+	// Restore has a keeper make a whole copy of a listed shelf from its halves, when a keeper of one asks.
+	Restore = Method[store.ID, None]{31, smallMessage, smallMessage, 1, 15 * time.Minute, 0}
+
 	// PollHolder asks a keeper about a shelf that the caller is about to repair.
 	PollHolder = Method[store.ID, PollReply]{20, smallMessage, MaxPolled*(34+36) + smallMessage, 16, shortTimeout, 0}
 

@@ -99,6 +99,13 @@ func (f *FS) Put(name string, data []byte, wait time.Duration) error {
 	return nil
 }
 
+// AwaitSync waits at most wait for what Put was given to be safe from a power cut.
+func (f *FS) AwaitSync(name string, wait time.Duration) {
+	if done := f.start(name); done != nil && wait > 0 {
+		f.await(done, wait)
+	}
+}
+
 // Stored reports whether the disk has taken what Put was given. It waits for that as a sync does.
 func (f *FS) Stored(name string) bool {
 	f.sync(name)
