@@ -232,3 +232,18 @@ func TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced(t *testing.T) {
 	}
 	knownbug.Open(t, "A copy of origin.key from before you replaced the token or the stream key brings the old ones back.", seen)
 }
+
+// An earlier release left the old logs in place when an origin got a new key.
+func TestAnOriginOpensAFolderThatItSharedWithAnEarlierBroadcast(t *testing.T) {
+	t.Parallel()
+	earlier, _ := oneFrame(t, "rehearsal")
+	origin := startOrigin(t)
+	eventually(t, "the archive to open", func() bool { _, err := os.Stat(filepath.Join(origin.data, "archive/desk.json")); return err == nil })
+	earlier.stop()
+	origin.stop()
+	must(t, os.Remove(filepath.Join(origin.data, "archive/broadcast")))
+	must(t, os.CopyFS(filepath.Join(origin.data, "archive/catalogue"), os.DirFS(filepath.Join(earlier.data, "archive/catalogue"))))
+	if origin.restart().Link != origin.Link {
+		t.Error("it has another link")
+	}
+}

@@ -19,4 +19,4 @@ time let the others' new acks grow as old as the first. Now only those that took
 
 ## What is left
 
-An ack can still be up to 2 s old when the origin announces the item. A holder that loses its disk in that time counts among the two that may be down.
+This left acks of up to 2 s, and never covered live chunks. [A last round](bug-stale-acks.md) has since replaced it.

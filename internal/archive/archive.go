@@ -119,7 +119,7 @@ func (c Config) node() (membership.Config, error) {
 		dir, err = disk.Make(filepath.Join(c.Dir, Folder))
 	}
 	if err == nil {
-		err = checkOwner(dir, c.Link.Key)
+		err = checkOwner(dir, c.Link.Key, c.Link.Key.Equal(c.Key.Public()))
 	}
 	sum := sha256.Sum256(append([]byte(cmp.Or(c.givenMachine(), machine.ID())), c.Link.Key...))
 	return membership.Config{

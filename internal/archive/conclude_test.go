@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 // watchedDisk calls before as each file is opened. An error from it fails that operation.
@@ -134,4 +136,16 @@ func TestRevokingGoesByTheFoldedNameAndFailsForAnUnknownOne(t *testing.T) {
 	if err := archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "Cotte"); err == nil || !strings.Contains(err.Error(), "C\u00f4te") {
 		t.Errorf("a mistyped name gave %v", err)
 	}
+}
+
+func TestAMistypedNameFailsWhereTheStationWasNotAuthorised(t *testing.T) {
+	s := newSwarm(t, 3)
+	_, err := archive.Authorise(t.TempDir(), s.origin.cfg.Key, s.link, "east")
+	must(t, err)
+	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
+	var seen error
+	if archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "eats") == nil {
+		seen = errors.New("a name that no station has was revoked with no word")
+	}
+	knownbug.Open(t, "Revoking a mistyped name exits with 0 if the stations were authorised on another computer or by an earlier umbra.", seen)
 }

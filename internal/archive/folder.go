@@ -46,7 +46,7 @@ func readOwner(fsys disk.FS) (ed25519.PublicKey, error) {
 }
 
 // checkOwner goes by signatures if ownerFile is damaged or cannot be read, or the folder is from before there was one.
-func checkOwner(fsys disk.FS, broadcast ed25519.PublicKey) error {
+func checkOwner(fsys disk.FS, broadcast ed25519.PublicKey, isOrigin bool) error {
 	owner, err := readOwner(fsys)
 	unmarked := errors.Is(err, fs.ErrNotExist)
 	switch {
@@ -58,10 +58,13 @@ func checkOwner(fsys disk.FS, broadcast ed25519.PublicKey) error {
 		return err
 	}
 	own, other, err := catalogue.LogsByOwner(fsys, identity.Key(broadcast))
-	switch {
-	case len(own) > 0:
+	if len(own) > 0 {
 		return nil
-	case err == nil && (len(other) > 0 || unmarked && membership.SignedForOthers(fsys, identity.Key(broadcast))):
+	}
+	switch good, signed := membership.SignedFor(fsys, identity.Key(broadcast)); {
+	case good && isOrigin: // an earlier release let it begin a broadcast beside another's logs, which it ignores
+		return nil
+	case err == nil && (len(other) > 0 || unmarked && signed && !good):
 		return ErrOtherBroadcast
 	}
 	return err
@@ -80,8 +83,8 @@ func folderIn(dataDir string) disk.Dir { return disk.Dir(filepath.Join(dataDir, 
 
 // BelongsElsewhere reports whether a data folder has another broadcast's archive. It changes nothing.
 // If the disk cannot say, the archive does not open until it can.
-func BelongsElsewhere(dataDir string, broadcast ed25519.PublicKey) bool {
-	return checkOwner(folderIn(dataDir), broadcast) == ErrOtherBroadcast
+func BelongsElsewhere(dataDir string, broadcast ed25519.PublicKey, isOrigin bool) bool {
+	return checkOwner(folderIn(dataDir), broadcast, isOrigin) == ErrOtherBroadcast
 }
 
 // HasShelves reports whether a data folder may hold any.

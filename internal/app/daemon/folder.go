@@ -20,7 +20,7 @@ const HistoryFile = "history.jsonl"
 // claimForOrigin makes sure that nothing in the folder comes from another key than the origin's.
 func (d *Daemon) claimForOrigin() error {
 	if !d.FreshKey {
-		if archive.BelongsElsewhere(d.Dir.Path, d.Key.Public()) {
+		if archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
 			return fmt.Errorf("%s is damaged, or is not the key of the broadcast in that folder. Put the right one back from a backup, or give this one an empty folder",
 				filepath.Join(d.Dir.Path, string(datadir.OriginKey)))
 		}
@@ -36,7 +36,7 @@ func (d *Daemon) claimForOrigin() error {
 
 // ClaimForPeer makes sure that the folder has no part of another broadcast's archive. Link must be set.
 func (d *Daemon) ClaimForPeer() error {
-	if !archive.BelongsElsewhere(d.Dir.Path, d.Link.Key) {
+	if !archive.BelongsElsewhere(d.Dir.Path, d.Link.Key, false) {
 		strays, err := archive.Strays(d.Dir.Path, d.Link.Key)
 		if err != nil {
 			return fmt.Errorf("data folder %s has parts of several broadcasts, and cannot be read: %w", d.Dir.Path, err)

@@ -75,8 +75,8 @@ func (n *Node) saveRoster() { n.saveFile(rosterFile, n.Roster.Save(n.Now(), n.En
 // Member returns the node itself, for code that is given a keeper or a registrar.
 func (n *Node) Member() *Node { return n }
 
-// SignedForOthers reports whether the roster or the checkpoints in fsys have signatures, and none is good for this broadcast.
-func SignedForOthers(fsys disk.FS, broadcast identity.Key) bool {
+// SignedFor reports whether the roster or the checkpoints in fsys have a signature that is good for a broadcast, and whether they have any.
+func SignedFor(fsys disk.FS, broadcast identity.Key) (good, some bool) {
 	var roster rosterOnDisk
 	var checkpoints []catalogue.SignedCheckpoint
 	// A file that cannot be read gives no signatures.
@@ -88,13 +88,13 @@ func SignedForOthers(fsys disk.FS, broadcast identity.Key) bool {
 	}
 	for _, news := range roster.News {
 		if _, err := ParseRecord(broadcast, news.Record); err == nil {
-			return false
+			return true, true
 		}
 	}
 	for _, signed := range checkpoints {
 		if _, err := new(catalogue.Checkpoints).Add(broadcast, signed); err == nil {
-			return false
+			return true, true
 		}
 	}
-	return len(roster.News)+len(checkpoints) > 0
+	return false, len(roster.News)+len(checkpoints) > 0
 }
