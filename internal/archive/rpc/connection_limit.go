@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"hash/crc32"
 	"net/netip"
 	"sync"
+	"time"
 
 	"umbra/internal/base/unit"
 
@@ -16,6 +18,10 @@ const maxInbound, maxInboundPerHost = 192, 64
 // TCP connections are counted apart, so that they keep no QUIC connection out.
 const maxInboundTCP, maxInboundTCPPerHost = 96, 4 * BulkConns * tcpPerConn
 
+// A handshake costs processor time that the stream may need. These many a second, over QUIC and TCP together,
+// are allowed however fast the upload is, with two seconds' worth at once.
+const maxHandshakes, maxHandshakesPerHost = 1000, 200
+
 // connectionLimit counts inbound connections in all and by host, from the moment that their address is
 // verified.
 type connectionLimit struct {
@@ -23,6 +29,21 @@ type connectionLimit struct {
 	mu             sync.Mutex
 	hosts          map[netip.Prefix]*hostUsage
 	total, tcp     int
+	handshakes     *unit.Limiter
+	// handshakesOf outlasts a host's connections. Hosts share its places by a hash, so that it cannot grow.
+	handshakesOf map[byte]*unit.Limiter
+}
+
+// mayShakeHands counts a handshake, unless there have been too many. The caller holds mu.
+func (d *connectionLimit) mayShakeHands(now time.Time, host netip.Prefix) bool {
+	if d.handshakes == nil {
+		d.handshakes, d.handshakesOf = unit.NewLimiter(maxHandshakes, 2*maxHandshakes), map[byte]*unit.Limiter{}
+	}
+	place := byte(crc32.ChecksumIEEE(host.Addr().AsSlice()))
+	if d.handshakesOf[place] == nil {
+		d.handshakesOf[place] = unit.NewLimiter(maxHandshakesPerHost, 2*maxHandshakesPerHost)
+	}
+	return d.handshakesOf[place].Allow(now) && d.handshakes.Allow(now)
 }
 
 // hostUsage is one host's connections. It is in their contexts, under hostUsageKey.
@@ -58,7 +79,7 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 	if v == nil {
 		v = &hostUsage{limit: d}
 	}
-	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.newConnections.Allow(task.Now(ctx)) {
+	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.mayShakeHands(task.Now(ctx), host) || !d.newConnections.Allow(task.Now(ctx)) {
 		return nil, ErrBusy
 	}
 	d.hosts[host], d.total, v.connections = v, d.total+1, v.connections+1
@@ -78,7 +99,7 @@ func (d *connectionLimit) admitTCP(from netip.AddrPort) (_ *hostUsage, leave fun
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]
-	if v == nil || d.tcp >= maxInboundTCP || v.tcp >= maxInboundTCPPerHost {
+	if v == nil || d.tcp >= maxInboundTCP || v.tcp >= maxInboundTCPPerHost || !d.mayShakeHands(time.Now(), host) {
 		return nil, nil
 	}
 	d.tcp, v.tcp = d.tcp+1, v.tcp+1

@@ -40,3 +40,37 @@ func TestInboundConnectionsAreLimitedUntilTheyClose(t *testing.T) {
 		}
 	})
 }
+
+func TestHandshakesAreLimitedThoughEachConnectionClosesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &connectionLimit{hosts: map[netip.Prefix]*hostUsage{}}
+		const tries = 1000
+		admitted := func(host byte) (count int) {
+			from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 1)
+			for range tries {
+				ctx, leave := context.WithCancel(t.Context())
+				if _, err := d.admit(ctx, from); err == nil {
+					count++
+				}
+				if usage, leaveTCP := d.admitTCP(from); usage != nil {
+					count++
+					leaveTCP()
+				}
+				leave()
+				synctest.Wait()
+			}
+			return count
+		}
+		first, second := admitted(1), admitted(2)
+		if first > 400 || second != first {
+			t.Errorf("in one instant a host made %d handshakes, and then another %d", first, second)
+		}
+		total := first + second
+		for host := range byte(10) {
+			total += admitted(3 + host)
+		}
+		if total > 2000 {
+			t.Errorf("twelve hosts made %d handshakes", total)
+		}
+	})
+}

@@ -160,7 +160,7 @@ func (e *Endpoint) acceptTCP(ctx context.Context, mux *Mux, limit *connectionLim
 func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimit, raw net.Conn) {
 	defer raw.Close()
 	if !e.tcp.Ample() {
-		return // before the handshake, which no limit on new connections covers
+		return // before the handshake, which the upload limit does not cover
 	}
 	addr := raw.RemoteAddr().(*net.TCPAddr).AddrPort()
 	from := Contact{Addr: netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port())}
