@@ -6,4 +6,4 @@
 
 **Fix.** `get` syncs the bytes, renames the file, and syncs its folder before it reports it. New folders and an edition's list are synced too.
 
-**Test.** TestAFileIsOnTheDiskBeforeItIsNamedAndNamedBeforeItIsReported. **Cost:** two syncs for each file, which slows many small files on a spinning disk.
+**Test.** TestAFileIsOnTheDiskBeforeItIsNamedAndNamedBeforeItIsReported. **Cost:** two syncs for each file, so 1,000 files of 2 kB took 2.8 s in place of 1.9 s. A spinning disk will lose more.

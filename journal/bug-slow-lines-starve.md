@@ -15,8 +15,11 @@ and if its handshake fails, the first is used.
 **Tests.** TestANarrowDownloadIsSpentOnWholeFiles, TestTheSlowestHolderGivesEveryFile, TestSmallFilesOfOneShelfAreWrittenAsTheyArrive,
 TestAPieceThatNeedsLongerThanTheLineStaysUpArrives, TestAKeeperOnANarrowUplinkMakesSeveralCopiesAtOnce and TestASlowDepositThatHasMadeProgressOutlastsAnOutage.
 They run real QUIC over `lab/memnet`, with no real clock. On real processes, `get` now keeps 18.5 of the 22.5 MB, with 14 whole files.
+A last holder with `--max-upload 100kbps` repaired none of six shelves of 300 kB in 600 s, and now repairs all in 390 s.
+`verify` reads 13 MB at 500 kbps in 252 s, and `add` sends 4.4 MB at 200 kbps in 208 s.
 
-**Cost.** A transfer starts with 8 pieces and doubles from there, so a fast line needs a few more round trips to fill. A request for a piece has one more field.
+**Cost.** A transfer starts with 8 pieces and doubles from there, so a fast line needs a few more round trips to fill. With round trips of 80 ms, getting 32 MB took 3.1 s in place of 2.9 s (the middle of three runs),
+and adding them 6.9 s in place of 6.2 s (one run). A request for a piece has one more field.
 
 **Not solved.** Five clients at once on one holder whose line itself is 100 kbps, and drops packets beyond a queue of 300 ms, starve each other's handshakes.
 In 6 of 10 runs in memory some client gave up on a file, with exit status 1. A keeper's own `--max-upload` queues fairly in place of dropping.
