@@ -8,4 +8,4 @@
 
 **Test.** TestAHalfIsMendedThoughItsLabelIsWhatWasDamaged.
 
-**Cost.** One empty file for each half. A label that was damaged before the upgrade has no note, and its file must be deleted by hand.
+**Cost.** One empty file for each half. A label that was damaged before the upgrade has no note, and its file must be deleted by hand: see TestAHalfIsKnownWhateverIsLeftOfItsFile.

@@ -6,6 +6,6 @@
 
 **Fix.** The process runs on for 2 s, and a page whose program has gone drops what it said of it. A keeper that has handed everything over signs a record that is not open.
 
-**Test.** TestARetiredKeeperIsNotPresentUntilItLendsAgain. The page's part has no test of its own.
+**Test.** TestARetiredKeeperIsNotPresentUntilItLendsAgain. TestTheKeepersPageAsksNobodyToLeaveAStoppedUmbraRunning has the page's part.
 
 **Cost.** `--retire` ends 2 s later.
