@@ -42,7 +42,7 @@ func newArchiveExport() *cobra.Command {
 				var rivals int
 				if p.items, rivals = archived.Show(p.items); rivals > 0 {
 					p.flags.print(cmd, map[string]any{"event": "rivals", "chunks": rivals},
-						"%s left out: two origins ran on one key, and only one is followed at a time", count(rivals, "chunk"))
+						"%s left out: two origins were on air at once with different pictures, and only one is followed at a time", count(rivals, "chunk"))
 				}
 				if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")

@@ -64,10 +64,18 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 		err := archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
 		return data.Bytes(), err
 	}}
-	for _, it := range chunks {
-		replay.Entries = append(replay.Entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time),
-			Keyframe: it.Start != catalogue.NoKeyframe, Break: it.Start == catalogue.Break})
-	}
+	replay.Entries = replayEntries(chunks)
 	replay.ServeHTTP(w, r)
 	return nil
+}
+
+// replayEntries leaves out chunks that hold no video, at which a player would stop. A show that has no video at all is listed whole.
+func replayEntries(chunks []catalogue.Item) (entries []play.Entry) {
+	hasVideo := slices.ContainsFunc(chunks, func(it catalogue.Item) bool { return it.Facts.Start != catalogue.Opaque })
+	for _, it := range chunks {
+		if start := it.Facts.Start; start != catalogue.Opaque || !hasVideo {
+			entries = append(entries, play.Entry{Seq: it.Seq, Time: time.Unix(0, it.Time), Keyframe: start != catalogue.NoKeyframe, Break: start == catalogue.Break})
+		}
+	}
+	return entries
 }

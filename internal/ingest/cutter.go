@@ -41,6 +41,7 @@ type cutter struct {
 	fragments uint32
 	stretch   uint32
 	lastSound media.Ticks
+	lineage   media.Lineage
 
 	video, audio []media.Frame // not yet written
 	heldBytes    int           // of video
@@ -68,15 +69,17 @@ func (c *cutter) picture(p shot) (overlap int) {
 	first, after := !c.open, (f.DTS - c.start).Duration()
 	c.add(f, first, isBreak)
 	if first {
+		var follows media.Lineage
 		if !f.IDR {
-			init = nil
+			init, follows = nil, c.lineage
 		}
 		c.open, c.facts = true, chunkFacts{}
 		early := !isBreak && p.made.Sub(c.made) < after/2
-		c.sink.BeginChunk(Start{Keyframe: f.IDR, Made: p.made, After: after, Early: early})
+		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, After: after, Early: early})
 		c.made = p.made
-		c.write(media.WithCounts(media.Head(init, isBreak), c.stretch, 0))
+		c.write(media.WithFollows(media.WithCounts(media.Head(init, isBreak), c.stretch, 0), follows))
 	}
+	c.lineage = c.lineage.After(f)
 	f.Length = c.frameRate.interval()
 	c.video = append(c.video, f)
 	c.heldBytes += len(f.Data)

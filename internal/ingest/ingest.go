@@ -38,6 +38,8 @@ type Sink interface {
 type Start struct {
 	// Keyframe says that its first frame is a keyframe.
 	Keyframe bool
+	// Break says that it does not continue the last chunk, as when the encoder has connected again.
+	Break bool
 	// Made is when that frame would have come, by its timestamp, had nothing held it up.
 	Made time.Time
 	// After is how much of the stream has passed since the last chunk began.

@@ -1,16 +1,21 @@
 package tree
 
 import (
+	"slices"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree/downstream"
 	"umbra/internal/tuning"
 )
 
 // backlogFor is how long after a freeze the source's bytes may be ones that waited.
 const backlogFor = 400 * time.Millisecond
+
+// watchedFor is how long after its last word a child still counts as watching.
+const watchedFor = 1500 * time.Millisecond
 
 // Feed is the source at a Broadcaster. Once there are two origins, it also goes into a buffer, from which a takeover goes on.
 type Feed struct {
@@ -23,9 +28,13 @@ type Feed struct {
 	// brokenOff says that the source stopped within its last chunk. That chunk is not released before heldUntil, unless that is zero.
 	brokenOff bool
 	heldUntil unit.Instant
+	// heldPrint is that chunk's fingerprint, and waiting has the chunks of a new connection, which wait behind it.
+	heldPrint uint64
+	waiting   []*slicer.Take
+	connected bool // the next chunk is the first of a new connection
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
-	signed               slicer.Signed // the last chunk that this node signed
+	signed               slicer.Signed // the last chunk that this node signed; while it stands by, with the print and date of the last that it got
 	dropped              int           // by earlier runs of this node
 }
 
@@ -60,6 +69,9 @@ func (f *Feed) wrote(now unit.Instant) {
 		f.buffer.Interrupted()
 	}
 	f.wroteAt = now
+	if p := &f.node.partner; p.present(now) && p.last.Run == f.node.clock.run {
+		f.buffer.OtherHas(p.last.Print, p.last.Began)
+	}
 }
 
 // slicer returns what signs the source's open chunk, or nil.
@@ -71,7 +83,10 @@ func (f *Feed) slicer() *slicer.Slicer {
 }
 
 // Connected says that the source's next chunk is the first of a new connection.
-func (f *Feed) Connected() { f.cadence.Connected() }
+func (f *Feed) Connected() {
+	f.connected = true
+	f.cadence.Connected()
+}
 
 // BeginChunk starts a chunk of a source that has no timestamps. Write, SignChunk, EndChunk and AbortChunk are those of slicer.Slicer, in either role.
 func (f *Feed) BeginChunk(local unit.Instant, keyframe bool) {
@@ -87,17 +102,31 @@ func (f *Feed) BeginTimed(local unit.Instant, st slicer.Start) {
 }
 
 func (f *Feed) begin(now unit.Instant, st slicer.Start) {
+	// A new connection goes on after a hole. The other origin's has none, so it is still given its time to take over.
+	waits := (f.connected || f.waiting != nil) && f.heldUntil != 0 && f.node.origin != nil && f.otherHasMore(now)
+	if f.connected = false; waits {
+		f.onAir, f.waiting = false, append(f.waiting, f.buffer.Begin(now, st))
+		f.forgetIfEnded()
+		return
+	}
 	f.releaseHeld(now)
 	f.wrote(now)
 	f.onAir, f.brokenOff = true, false
 	if f.node.partner.paired() {
 		take := f.buffer.Begin(now, st)
-		f.onAir = f.node.origin == nil || f.node.origin.Slicer.Wants(take)
+		st, f.onAir = take.Start, f.node.origin == nil || f.node.origin.Slicer.Wants(take)
 		f.forgetIfEnded()
 	}
 	if s := f.slicer(); s != nil {
+		st.Unseen = !f.watched(now)
 		s.Begin(now, st)
 	}
+}
+
+// watched reports whether anybody gets what this node signs. Just after a takeover, viewers are still on their way.
+func (f *Feed) watched(now unit.Instant) bool {
+	return f.node.takeovers > 0 && now.Sub(f.node.evidence.since) < watchedFor ||
+		slices.ContainsFunc(f.node.relay.down.Children.Progress(), func(ch downstream.Progress) bool { return now.Sub(ch.HeardAt) < watchedFor })
 }
 
 // forgetIfEnded keeps what is sent while the broadcast is ended from any later takeover.
@@ -130,26 +159,45 @@ func (f *Feed) SignChunk() *chunk.Chunk {
 
 // EndChunk ends the open chunk.
 func (f *Feed) EndChunk(local unit.Instant) {
-	now, p := f.node.wake(local), &f.node.partner
+	now := f.node.wake(local)
 	f.cadence.End(now)
-	f.buffer.End()
-	if f.brokenOff && p.present(now) && p.last.Silence < tuning.StalledAfter {
+	if f.buffer.End(); f.node.origin == nil {
+		f.signed.Print, f.signed.Time = f.buffer.Latest()
+	}
+	if f.brokenOff && f.waiting == nil {
+		f.heldPrint, _ = f.buffer.Latest()
+	}
+	if f.brokenOff && f.otherHasMore(now) {
 		f.heldUntil = f.wroteAt.Add(tuning.HoldShortChunk)
 	} else if s := f.slicer(); s != nil {
 		s.EndChunk(now)
 	}
 }
 
+// otherHasMore reports whether the other origin's source has gone on where this one's broke off.
+func (f *Feed) otherHasMore(now unit.Instant) bool {
+	p := &f.node.partner
+	return p.present(now) && p.last.Silence < tuning.StalledAfter && p.last.Print != f.heldPrint
+}
+
 // BreakOff says that the source has stopped within the open chunk, which is about to be ended short. If the other
 // origin's source goes on, that origin will take over and sign the chunk whole, so viewers should not get this part.
 func (f *Feed) BreakOff() { f.brokenOff = true }
 
-// releaseHeld ends a short chunk that the other origin has not replaced.
+// releaseHeld ends a short chunk that the other origin has not replaced, and signs those that waited behind it.
 func (f *Feed) releaseHeld(now unit.Instant) {
-	if s := f.slicer(); s != nil && f.heldUntil != 0 {
-		s.EndChunk(now)
+	if f.heldUntil == 0 && f.waiting == nil {
+		return
 	}
-	f.heldUntil = 0
+	if f.waiting != nil {
+		f.onAir, f.brokenOff = true, false
+		f.wrote(now)
+	}
+	if s := f.slicer(); s != nil {
+		s.EndChunk(now)
+		s.CatchUp(now, slices.DeleteFunc(f.buffer.Takes(), func(t *slicer.Take) bool { return !slices.Contains(f.waiting, t) }))
+	}
+	f.heldUntil, f.waiting = 0, nil
 }
 
 // AbortChunk gives up the open chunk.
@@ -157,6 +205,7 @@ func (f *Feed) AbortChunk() {
 	f.buffer.Abort()
 	if s := f.slicer(); s != nil {
 		s.AbortChunk()
+		f.brokenOff, f.heldPrint, f.heldUntil = true, 0, f.wroteAt.Add(tuning.HoldShortChunk)
 	}
 }
 

@@ -54,6 +54,9 @@ func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disc
 // BeginChunk starts a chunk of an encoder.
 func (f *feed) BeginChunk(st ingest.Start) {
 	f.begin(func(node *tree.Broadcaster, now unit.Instant) {
+		if st.Break {
+			node.Feed.Connected()
+		}
 		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), After: st.After, Unsure: st.Early})
 	})
 }

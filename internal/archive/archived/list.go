@@ -14,8 +14,11 @@ import (
 // maxRows bounds one keeper's list. It is three days of chunks.
 const maxRows = 1 << 18
 
-// The bits of a row's last byte.
-const keyframeBit, availableBit = 1, 2
+// A row's bits.
+const keyframeBit, availableBit, unseenBit = 1, 2, 4
+
+// rowTail is the size of a row's bits and print.
+const rowTail = 1 + 4
 
 var errMalformed = errors.New("the list is malformed")
 
@@ -33,14 +36,13 @@ type List struct {
 type Stretch struct {
 	_           struct{} `cbor:",toarray"`
 	First, Last []byte   // signed entries
-	// Rows has for each chunk its milliseconds after the one before, as a varint, and a byte of bits.
+	// Rows has for each chunk its milliseconds after the one before, as a varint, a byte of bits, and its print.
 	Rows []byte
 }
 
 // Row is a chunk in a list. Only its number and its run are sure.
 type Row struct {
 	At        Place
-	Keyframe  bool
 	Available bool // some keeper that has it answers
 }
 
@@ -70,13 +72,17 @@ func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch
 		s, before := Stretch{First: first, Last: last}, rows[indexes[0]]
 		for _, i := range indexes {
 			var bits byte
-			if rows[i].Keyframe {
+			if rows[i].At.Keyframe {
 				bits |= keyframeBit
+			}
+			if rows[i].At.Unseen {
+				bits |= unseenBit
 			}
 			if rows[i].Available {
 				bits |= availableBit
 			}
 			s.Rows, before = append(binary.AppendVarint(s.Rows, rows[i].milliseconds()-before.milliseconds()), bits), rows[i]
+			s.Rows = binary.BigEndian.AppendUint32(s.Rows, rows[i].At.Print)
 		}
 		stretches = append(stretches, s)
 	}
@@ -93,11 +99,13 @@ func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
 	at := first
 	for packed := s.Rows; len(packed) > 0; at.Seq++ {
 		step, n := binary.Varint(packed)
-		if n <= 0 || n == len(packed) || len(rows) == maxRows {
+		if n <= 0 || n+rowTail > len(packed) || len(rows) == maxRows {
 			return nil, errMalformed
 		}
 		at.Time += unit.Instant(step) * unit.Instant(time.Millisecond)
-		rows, packed = append(rows, Row{at, packed[n]&keyframeBit != 0, packed[n]&availableBit != 0}), packed[n+1:]
+		bits := packed[n]
+		at.Keyframe, at.Unseen, at.Print = bits&keyframeBit != 0, bits&unseenBit != 0, binary.BigEndian.Uint32(packed[n+1:])
+		rows, packed = append(rows, Row{at, bits&availableBit != 0}), packed[n+rowTail:]
 	}
 	if !at.Follows(last) {
 		return nil, errMalformed
@@ -153,7 +161,8 @@ func byName(a, b Row) int {
 	return cmp.Or(cmp.Compare(a.At.Seq, b.At.Seq), cmp.Compare(a.At.Run, b.At.Run))
 }
 
-// Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time, and is a keyframe or available if any says so.
+// Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time and print, is unseen if most say so,
+// and is a keyframe or available if any says so.
 func (s *Survey) Show() []Row {
 	var all, joined []Row
 	for _, rows := range s.rows {
@@ -165,10 +174,15 @@ func (s *Survey) Show() []Row {
 		for count < len(all) && byName(all[0], all[count]) == 0 {
 			count++
 		}
-		row := all[count/2]
+		row, unseen := all[count/2], 0
 		for _, other := range all[:count] {
-			row.Keyframe, row.Available = row.Keyframe || other.Keyframe, row.Available || other.Available
+			row.At.Keyframe, row.Available = row.At.Keyframe || other.At.Keyframe, row.Available || other.Available
+			if other.At.Unseen {
+				unseen++
+			}
 		}
+		slices.SortFunc(all[:count], func(a, b Row) int { return cmp.Compare(a.At.Print, b.At.Print) })
+		row.At.Print, row.At.Unseen = all[count/2].At.Print, 2*unseen > count
 		joined, all = append(joined, row), all[count:]
 	}
 	show, _ := Show(joined)

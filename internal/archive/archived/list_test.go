@@ -25,7 +25,9 @@ const log = archived.MaxRuns
 // rowsOf returns chunks of one run, of which each begins at the second with its number.
 func rowsOf(run uint64, seqs ...uint64) (rows []archived.Row) {
 	for _, seq := range seqs {
-		rows = append(rows, archived.Row{At: archived.PlaceOf(catalogue.ChunkName(run, seq), seq, int64(seq)*1e9), Keyframe: true, Available: true})
+		at := archived.PlaceOf(catalogue.ChunkName(run, seq), seq, int64(seq)*1e9)
+		at.Keyframe, at.Print, at.Unseen = true, uint32(seq), seq%2 == 0
+		rows = append(rows, archived.Row{At: at, Available: true})
 	}
 	return rows
 }
@@ -54,7 +56,8 @@ func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
 	whole := rowsOf(7, 1, 2, 3, 4, 5, 6, 9)
 	lies := rowsOf(7, 1, 2, 3, 4)
 	lies[1].At.Time += 500e6
-	lies[2].Keyframe, lies[2].Available = false, false
+	lies[2].At.Keyframe, lies[2].Available = false, false
+	lies[0].At.Unseen, lies[3].At.Unseen, lies[3].At.Print = true, false, 77
 	for liar := range archived.PeersCompared {
 		lists := slices.Repeat([]archived.List{listOf(originKey, 7, 7, whole)}, archived.PeersCompared)
 		lists[liar] = listOf(originKey, 7, 7, lies)

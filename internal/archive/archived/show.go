@@ -12,6 +12,10 @@ import (
 type Place struct {
 	chunk.Moment
 	Run string // tells apart two origins that share a key
+	// Keyframe says that a player can start here, and Unseen that no viewer was given the chunk.
+	Keyframe, Unseen bool
+	// Print is the same for two chunks with the same pictures. It is zero if it was not recorded.
+	Print uint32
 }
 
 // Placed is a chunk in a list.
@@ -22,7 +26,7 @@ const runDigits = 16
 
 // PlaceOf takes the fields of a chunk's entry.
 func PlaceOf(name string, seq uint64, time int64) Place {
-	return Place{chunk.Moment{Seq: seq, Time: unit.Instant(time)}, name[max(0, len(name)-runDigits):]}
+	return Place{Moment: chunk.Moment{Seq: seq, Time: unit.Instant(time)}, Run: name[max(0, len(name)-runDigits):]}
 }
 
 // Name is the chunk's name in the catalogue.
@@ -31,45 +35,32 @@ func (p Place) Name() string { return strconv.FormatUint(p.Seq, 10) + "-" + p.Ru
 // Follows reports whether the chunk is the next one of last's run.
 func (p Place) Follows(last Place) bool { return p.Seq == last.Seq+1 && p.Run == last.Run }
 
-// Show picks one continuous show out of chunks that are sorted by number and then by run. Two origins with one key can use the same
-// sequence numbers. Like a viewer, Show stays with one run until that has a gap, and switches runs only at
-// a gap. It reuses the slice, and also returns how many chunks it left out for that reason. A second
-// that both origins signed around a takeover is given once.
+// Show picks one continuous show out of chunks that are sorted by number and then by run. It reuses the slice.
+//
+// Two origins that share a key and do not know of each other can use the same numbers. Like a viewer, Show stays with one run
+// until that has a gap. Where an origin took over from another, it gives each second once, and prefers what viewers were given.
+// It also returns how many chunks it left out although they may have been on air, with pictures that the show lacks.
 func Show[C Placed](chunks []C) (show []C, leftOut int) {
-	show = chunks[:0]
+	var single []C
+	var places []Place
 	var last Place
 	for _, c := range chunks {
-		if p := c.Place(); len(show) == 0 || p.Seq > last.Seq+1 || p.Follows(last) {
-			show, last = append(show, c), p
+		if p := c.Place(); len(single) == 0 || p.Seq > last.Seq+1 || p.Follows(last) {
+			single, places, last = append(single, c), append(places, p), p
 		}
 	}
-	return withoutRepeats(show), len(chunks) - len(show)
-}
-
-// withoutRepeats joins each epoch to those before it. Where they overlap, it cuts whichever has fewer chunks there.
-func withoutRepeats[C Placed](chunks []C) []C {
-	show := chunks[:0]
-	for len(chunks) > 0 {
-		length := slices.IndexFunc(chunks, func(c C) bool { return chunk.EpochOf(c.Place().Seq) != chunk.EpochOf(chunks[0].Place().Seq) })
+	show, leftOut = chunks[:0], len(chunks)-len(single)
+	var shown []Place
+	for len(single) > 0 {
+		length := slices.IndexFunc(places, func(p Place) bool { return p.epoch() != places[0].epoch() })
 		if length < 0 {
-			length = len(chunks)
+			length = len(places)
 		}
-		next, tail, head := chunks[:length], 0, 0
-		for tail < len(show) && next[0].Place().repeats(show[len(show)-1-tail].Place()) {
-			tail++
-		}
-		for tail > 0 && head < length && next[head].Place().repeats(show[len(show)-1].Place()) {
-			head++
-		}
-		if tail <= head {
-			show = show[:len(show)-tail]
-		} else {
-			next = next[head:]
-		}
-		show, chunks = append(show, next...), chunks[length:]
+		cut := join(shown, places[:length])
+		show, shown = append(show[:cut.keep], single[cut.from:length]...), append(shown[:cut.keep], places[cut.from:length]...)
+		single, places, leftOut = single[length:], places[length:], leftOut+cut.rivals
 	}
-	return show
+	return show, leftOut
 }
 
-// repeats reports whether the chunk is of a run that took over from last's, and is no further into the source.
-func (p Place) repeats(last Place) bool { return p.Run == last.Run && p.Repeats(last.Moment) }
+func (p Place) epoch() uint32 { return chunk.EpochOf(p.Seq) }

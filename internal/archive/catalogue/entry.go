@@ -83,7 +83,7 @@ type File struct {
 	Time  int64 // Unix nanoseconds: when it was last written, or the chunk began
 	Hash  [sha256.Size]byte
 	Seq   uint64     // chunks only
-	Start ChunkStart // chunks only
+	Facts ChunkFacts // chunks only
 }
 
 // Validate checks all that readers of an entry rely on.

@@ -22,4 +22,8 @@ const (
 )
 
 // Place says where a chunk lies in the show.
-func (it Item) Place() archived.Place { return archived.PlaceOf(it.Name, it.Seq, it.Time) }
+func (it Item) Place() archived.Place {
+	p := archived.PlaceOf(it.Name, it.Seq, it.Time)
+	p.Keyframe, p.Unseen, p.Print = it.Facts.Start.Playable(), it.Facts.Unseen, it.Facts.Print
+	return p
+}

@@ -2,7 +2,7 @@ package catalogue
 
 import "github.com/fxamacker/cbor/v2"
 
-// ChunkStart says how a chunk begins, so that a replay can be listed without reading any chunk.
+// ChunkStart says how a chunk begins.
 type ChunkStart uint8
 
 const (
@@ -12,28 +12,54 @@ const (
 	Keyframe
 	// Break is a keyframe chunk that does not continue the one before: its encoder, settings or clock are new.
 	Break
+	// Opaque is a chunk of POST /source that holds no video.
+	Opaque
 )
+
+// Playable reports whether a player can start at the chunk.
+func (s ChunkStart) Playable() bool { return s == Keyframe || s == Break }
+
+// ChunkFacts lets a replay be listed without reading any chunk.
+type ChunkFacts struct {
+	Start ChunkStart
+	// Unseen and Print are those of archived.Place. The first three releases recorded neither.
+	Unseen bool
+	Print  uint32
+}
+
+type storedFacts struct {
+	_      struct{} `cbor:",toarray"`
+	Start  ChunkStart
+	Unseen bool
+	Print  uint32
+}
 
 // CBOR's one-byte forms of false and true.
 const cborFalse, cborTrue = 0xf4, 0xf5
 
-// MarshalCBOR writes NoKeyframe and Keyframe as false and true, which is all that version 1 of the archive has.
-func (s ChunkStart) MarshalCBOR() ([]byte, error) {
-	if s <= Keyframe {
-		return cbor.Marshal(s == Keyframe)
+// MarshalCBOR writes facts that earlier releases could have as they did: false, true or 2.
+func (f ChunkFacts) MarshalCBOR() ([]byte, error) {
+	switch {
+	case f.Unseen || f.Print != 0:
+		return cbor.Marshal(storedFacts{Start: f.Start, Unseen: f.Unseen, Print: f.Print})
+	case f.Start <= Keyframe:
+		return cbor.Marshal(f.Start == Keyframe)
 	}
-	return cbor.Marshal(uint8(s))
+	return cbor.Marshal(f.Start)
 }
 
 // UnmarshalCBOR reads what MarshalCBOR writes.
-func (s *ChunkStart) UnmarshalCBOR(data []byte) error {
-	switch data[0] {
-	case cborFalse:
-		*s = NoKeyframe
-	case cborTrue:
-		*s = Keyframe
+func (f *ChunkFacts) UnmarshalCBOR(data []byte) (err error) {
+	var s storedFacts
+	switch {
+	case data[0] == cborFalse:
+	case data[0] == cborTrue:
+		s.Start = Keyframe
+	case data[0] < cborArray:
+		err = cbor.Unmarshal(data, &s.Start)
 	default:
-		return cbor.Unmarshal(data, (*uint8)(s))
+		err = cbor.Unmarshal(data, &s)
 	}
-	return nil
+	*f = ChunkFacts{s.Start, s.Unseen, s.Print}
+	return err
 }

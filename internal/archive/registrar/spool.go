@@ -46,11 +46,16 @@ func spooledOf(c *chunk.Chunk) *spooled {
 	s := &spooled{Data: c.Bytes(), File: catalogue.File{
 		Name: catalogue.ChunkName(c.Run, c.Seq), Size: int64(c.Size), Time: int64(c.Time), Hash: c.Hash, Seq: c.Seq,
 	}}
-	if c.Flags&chunk.Keyframe != 0 {
-		s.File.Start = catalogue.Keyframe
-		if content, err := media.Parse(s.Data); err == nil && content.Break {
-			s.File.Start = catalogue.Break
-		}
+	facts := &s.File.Facts
+	facts.Unseen, facts.Print = c.Flags&chunk.Unseen != 0, max(1, uint32(media.Fingerprint(s.Data)))
+	// The bytes decide, since those of POST /source may be anything.
+	switch content, err := media.Parse(s.Data); {
+	case err != nil:
+		facts.Start = catalogue.Opaque
+	case content.Settings != nil && content.Break:
+		facts.Start = catalogue.Break
+	case content.Settings != nil:
+		facts.Start = catalogue.Keyframe
 	}
 	return s
 }

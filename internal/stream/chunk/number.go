@@ -49,9 +49,14 @@ func (m Moment) Repeats(last Moment) bool {
 	if EpochOf(m.Seq) <= EpochOf(last.Seq) {
 		return false
 	}
-	byPlace, byTime := (time.Duration(PlaceOf(m.Seq))-time.Duration(PlaceOf(last.Seq)))*usualLength, m.Time.Sub(last.Time)
-	if (byPlace - byTime).Abs() < inStep {
-		return byPlace <= 0
+	if m.CountsLike(last) {
+		return PlaceOf(m.Seq) <= PlaceOf(last.Seq)
 	}
-	return byTime < usualLength/2
+	return m.Time.Sub(last.Time) < usualLength/2
+}
+
+// CountsLike reports whether the runs of two chunks on one clock count the source alike, so that their places can be compared.
+func (m Moment) CountsLike(other Moment) bool {
+	byPlace := (time.Duration(PlaceOf(m.Seq)) - time.Duration(PlaceOf(other.Seq))) * usualLength
+	return (byPlace - m.Time.Sub(other.Time)).Abs() < inStep
 }

@@ -81,6 +81,11 @@ func (s *Slice) Payload() []byte {
 	return body
 }
 
+// ChunkTime returns the Time of the chunk that a Last slice ends.
+func (s *Slice) ChunkTime() unit.Instant {
+	return unit.Instant(binary.BigEndian.Uint64(bodyOf(s.Raw)[len(s.Payload()):]))
+}
+
 // Proof is enough of a slice to check that the origin signed its header, without the payload.
 type Proof [ProofSize]byte
 

@@ -2,10 +2,8 @@ package chunk
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 
 	"umbra/internal/base/sign"
-	"umbra/internal/base/unit"
 )
 
 // Verifier checks what claims to come from one broadcast's origin. Every failure
@@ -73,7 +71,7 @@ func (v Statements) Chunk(slices []*Slice) (*Chunk, error) {
 	c := unsigned(Header{
 		Run:   last.Run,
 		Seq:   last.Seq,
-		Time:  unit.Instant(binary.BigEndian.Uint64(trailer)),
+		Time:  last.ChunkTime(),
 		Flags: Flags(trailer[8]),
 	}, parts)
 	copy(c.Sig[:], trailer[9:])

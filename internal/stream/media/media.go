@@ -6,6 +6,7 @@
 //	free             "umbra", the format version, flags
 //	free             "stretch" and a count of breaks; chunks of earlier releases lack it
 //	free             "sequence" and a count of chunks; likewise
+//	free             "follows" and a Lineage; only if the chunk does not start on an IDR frame
 //	(moof mdat)...   a few frames each, written as the encoder makes them
 //
 // The tree treats these bytes as opaque and signs them, so settings and breaks are signed too.
@@ -60,6 +61,8 @@ type Content struct {
 	Stretch uint32
 	// Sequence is the same for chunks. Unlike their numbers, it stays under 2^31. Numbering sets both.
 	Sequence uint32
+	// Follows names the pictures that the chunk continues. It is zero if it starts on a keyframe, or does not say.
+	Follows Lineage
 
 	Video []Frame // never empty; DTS strictly rises
 	Audio []Frame

@@ -45,6 +45,8 @@ func Parse(data []byte) (Content, error) {
 	c := Content{Break: rest[1]&flagBreak != 0}
 	c.Stretch, rest = cutCount(rest[2:], stretchMark)
 	c.Sequence, rest = cutCount(rest, sequenceMark)
+	follows, rest := cutCount(rest, followsMark)
+	c.Follows = Lineage(follows)
 	if err := c.readFragments(rest); err != nil {
 		return Content{}, fmt.Errorf("reading a chunk's frames: %w", err)
 	}

@@ -68,6 +68,7 @@ func (s *Segment) soundDue(source Audio) Ticks {
 type Splicer struct {
 	started  bool
 	seq      uint64   // the last chunk that was accepted
+	lineage  Lineage  // after it
 	source   Settings // as the encoder gave them
 	shift    Ticks    // from the chunks' timeline to ours
 	lastDTS  Ticks    // this and the next two are on our timeline
@@ -82,7 +83,10 @@ const spliceStart = 10 * Second
 // Add returns the segment for chunk seq, or nil if it cannot be decoded without chunks that are
 // missing. Numbers must rise.
 func (sp *Splicer) Add(seq uint64, c Content) *Segment {
-	next := sp.started && chunk.Follows(sp.seq, seq)
+	next, lineage := sp.started && chunk.Follows(sp.seq, seq), sp.lineage.After(c.Video...)
+	if c.Follows != 0 && chunk.EpochOf(seq) != chunk.EpochOf(sp.seq) {
+		next = sp.started && c.Follows == sp.lineage // two origins may have different pictures at one place, and the same at two
+	}
 	if next && seq != sp.seq+1 {
 		sp.shift = sp.end - c.Video[0].DTS // another origin has taken over, with the same pictures on a timeline of its own
 	}
@@ -97,7 +101,7 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 		sp.resume(c)
 	}
 	seg := &Segment{Break: sp.started && !follows, Video: Shifted(c.Video, sp.shift)}
-	sp.started, sp.seq = true, seq
+	sp.started, sp.seq, sp.lineage = true, seq, lineage
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	for _, f := range seg.Video {
 		sp.shownEnd = max(sp.shownEnd, f.DTS+f.Delay+f.Length)

@@ -160,7 +160,9 @@ func (s *Store) Resume(head chunk.Pos, began unit.Instant) chunk.Pos {
 		return min(head, s.End())
 	}
 	for _, sl := range s.held {
-		if sl != nil && sl.Time.Sub(began) > midChunk && s.tip.Time.Sub(began) < MaxLag+2*midChunk {
+		// A chunk that the source gave all at once is whole long before its second is half over.
+		reached := sl != nil && (sl.Time.Sub(began) > midChunk || sl.Marks&chunk.Last != 0 && sl.ChunkTime().Sub(began) > -midChunk)
+		if reached && s.tip.Time.Sub(began) < MaxLag+2*midChunk {
 			return max(sl.ChunkStart(), s.base)
 		}
 	}

@@ -108,3 +108,22 @@ func TestLiveStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerResumesAtAChunkThatCameAllAtOnce(t *testing.T) {
+	var store Store
+	const began = unit.Instant(time.Hour)
+	for n := range 30 { // the chunk that the viewer lacks, in one slice, and then ticks
+		h := chunk.SliceHeader{Pos: chunk.FirstPos(2) + chunk.Pos(n), Time: began.Add(time.Duration(n) * time.Second / 10)}
+		if n == 0 {
+			store.Add(signer.Slice(h, nil, signer.Chunk(chunk.Header{Time: began}, nil)), false)
+		} else {
+			store.Add(signer.Slice(h, nil, nil), false)
+		}
+	}
+	if got := store.Resume(chunk.FirstPos(1)+7, began); got != chunk.FirstPos(2) {
+		t.Errorf("it resumes at %v", got)
+	}
+	if got := store.Resume(chunk.FirstPos(1)+7, began.Add(time.Second)); got == chunk.FirstPos(2) {
+		t.Error("a viewer that has that chunk gets it again")
+	}
+}

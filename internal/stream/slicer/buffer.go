@@ -26,6 +26,7 @@ type Take struct {
 	Place uint32
 
 	print uint64
+	dated unit.Instant // by this origin's feed alone
 }
 
 // Signed tells of a chunk that the other origin has signed.
@@ -46,12 +47,14 @@ type Buffer struct {
 	signed []Signed // oldest first
 	// matched is the newest of those that was found here.
 	matched Signed
+	skew    skew
 }
 
-// Begin starts a chunk, and gives up one that is still open. It returns the new one.
+// Begin starts a chunk, and gives up one that is still open. It returns the new one, which is dated back if the other origin gets the source sooner.
 func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	b.Abort()
-	t := &Take{Start: st}
+	t := &Take{Start: st, dated: st.Made}
+	t.Made = t.Made.Add(-max(0, b.skew.later()))
 	if n := len(b.takes); n > 0 {
 		last := b.takes[n-1]
 		if t.Bytes = make([]byte, 0, len(last.Bytes)*5/4); last.Whole && last.Place != 0 {
@@ -85,9 +88,21 @@ func (b *Buffer) End() {
 	if b.open {
 		t := b.takes[len(b.takes)-1]
 		t.Whole, t.print, b.open = true, b.Fingerprint(t.Bytes), false
+		b.skew.noteOwn(dated{t.print, t.dated})
 		b.match()
 	}
 }
+
+// Latest returns the fingerprint of the source's newest whole chunk, and when it was made by this origin's feed alone.
+func (b *Buffer) Latest() (print uint64, made unit.Instant) {
+	if own := b.skew.own; len(own) > 0 {
+		return own[len(own)-1].print, own[len(own)-1].made
+	}
+	return 0, 0
+}
+
+// OtherHas takes the fingerprint and the date of the other origin's newest chunk. Repeats do nothing.
+func (b *Buffer) OtherHas(print uint64, made unit.Instant) { b.skew.noteOther(dated{print, made}) }
 
 // Abort gives up the open chunk.
 func (b *Buffer) Abort() {
@@ -101,6 +116,7 @@ func (b *Buffer) Clear() { b.takes, b.open = nil, false }
 
 // Interrupted says that the source has been silent, so that its next chunk need not follow its last.
 func (b *Buffer) Interrupted() {
+	b.skew.samples = [2]time.Duration{}
 	if n := len(b.takes); n > 0 && !b.open && b.takes[n-1].Whole {
 		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start})
 	}
@@ -168,6 +184,12 @@ func (b *Buffer) InStep() bool {
 	return n > 0 && b.takes[n-1].Place != 0 && slices.Contains(b.signed, b.matched) && !slices.ContainsFunc(b.takes, differs)
 }
 
+// wasSigned reports whether the other origin has signed a take's very pictures at its place, as far as that can be known yet.
+func (b *Buffer) wasSigned(t *Take) bool {
+	return !t.Whole || t.Place > chunk.PlaceOf(b.Newest().Seq) ||
+		slices.ContainsFunc(b.signed, func(s Signed) bool { return chunk.PlaceOf(s.Seq) == t.Place && s.Print == t.print })
+}
+
 // Ahead reports whether this source may be further than the last signed chunk, and is not just the same one with a delay.
 func (b *Buffer) Ahead() bool {
 	return !b.InStep() || b.takes[len(b.takes)-1].Place > chunk.PlaceOf(b.Newest().Seq)
@@ -185,7 +207,8 @@ func (b *Buffer) Takes() (takes []*Take) {
 
 // Shift moves all times, after the clock has been set.
 func (b *Buffer) Shift(by time.Duration) {
+	b.skew = skew{}
 	for _, t := range b.takes {
-		t.Made = t.Made.Add(by)
+		t.Made, t.dated = t.Made.Add(by), t.dated.Add(by)
 	}
 }

@@ -152,7 +152,10 @@ func (s *Slicer) noteStart(now unit.Instant, st Start) {
 func (s *Slicer) header(st Start) chunk.Header {
 	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made}
 	if st.Keyframe {
-		h.Flags = chunk.Keyframe
+		h.Flags |= chunk.Keyframe
+	}
+	if st.Unseen {
+		h.Flags |= chunk.Unseen
 	}
 	return h
 }

@@ -15,6 +15,8 @@ type Start struct {
 	After time.Duration
 	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.
 	Unsure bool
+	// Unseen says that no viewer is there to get it.
+	Unseen bool
 }
 
 const (

@@ -42,10 +42,12 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		next = len(takes)
 	}
 	from := next
-	if lost && s.counted {
-		from = max(0, next-unarchivedChunks)
+	// The replay can change origins only at a keyframe, so the run's chunks in the archive begin with one if they can.
+	for s.counted && from > max(0, next-unarchivedChunks) && b.wasSigned(takes[from-1]) && (lost || !startsAtKeyframe(takes, from)) {
+		from--
 	}
-	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > maxResumed {
+	oldest := maxResumed + min(b.skew.later().Abs(), BudgetBurst) // viewers of the later feed were that much further from live already
+	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest {
 		next++
 	}
 	if lacked == 0 {
@@ -64,13 +66,27 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	return s
 }
 
+// startsAtKeyframe reports whether the take at i is a keyframe. One that has yet to come is taken to be one if the last two were.
+func startsAtKeyframe(takes []*Take, i int) bool {
+	return takes[min(i, len(takes)-1)].Keyframe && (i < len(takes) || i < 2 || takes[i-2].Keyframe)
+}
+
 // Resume signs what the succession found in the buffer. The source's open chunk, if it is among that, stays open.
 func (s *Slicer) Resume(now unit.Instant) {
 	plan := s.cfg.Succeeds
-	for i, t := range slices.Concat(plan.unshown, plan.shown) {
+	s.signTakes(now, plan.unshown, true)
+	s.signTakes(now, plan.shown, false)
+	plan.unshown, plan.shown = nil, nil
+}
+
+// CatchUp signs chunks that have waited in a Buffer. The source's open chunk, if it is among them, stays open.
+func (s *Slicer) CatchUp(now unit.Instant, takes []*Take) { s.signTakes(now, takes, false) }
+
+func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
+	for _, t := range takes {
 		s.noteStart(now, t.Start)
 		s.own, s.sent = sourceBudget{}, unit.Bucket{} // these bytes came over seconds
-		if s.open = (&openChunk{header: s.header(t.Start)}); i < len(plan.unshown) {
+		if s.open = (&openChunk{header: s.header(t.Start)}); hidden {
 			s.hide()
 		} else {
 			s.idle = false
@@ -79,7 +95,6 @@ func (s *Slicer) Resume(now unit.Instant) {
 			s.EndChunk(now)
 		}
 	}
-	plan.unshown, plan.shown = nil, nil
 }
 
 // Wants reports whether a chunk that begins now is one that the run has yet to sign. It is not if the last run was further into the source.

@@ -67,5 +67,5 @@ func Chunk(t testing.TB, c media.Content) []byte {
 			t.Fatal(err)
 		}
 	}
-	return append(media.WithCounts(media.Head(init, c.Break), c.Stretch, c.Sequence), media.Fragment(1, c.Video, c.Audio)...)
+	return append(media.WithFollows(media.WithCounts(media.Head(init, c.Break), c.Stretch, c.Sequence), c.Follows), media.Fragment(1, c.Video, c.Audio)...)
 }

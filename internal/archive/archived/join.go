@@ -1,0 +1,197 @@
+package archived
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// Two origins date one second of the source at most maxApart apart, on one clock.
+	maxApart = 8 * time.Second
+	// A chunk that begins within halfChunk of another holds the same part of the source.
+	halfChunk = 500 * time.Millisecond
+	// Runs on different clocks overlap if at least leastTwins chunks, and half of those in the overlap, have the same pictures.
+	leastTwins = 3
+)
+
+// A cut joins an epoch to the show before it: so many chunks of the show are kept, and the epoch goes on from its own chunk from.
+type cut struct {
+	keep, from int
+	rivals     int // chunks left out that were on air, and whose pictures are not kept
+}
+
+// overlap says where each chunk of an epoch lies in the show before it.
+type overlap struct {
+	show, next []Place
+	before     []int  // for each of next, how many of show come before it in the source
+	twin       []bool // and whether the one after those has the same pictures
+	twins      int
+}
+
+// join chooses where the show changes to the next epoch.
+func join(show, next []Place) cut {
+	whole := cut{keep: len(show)}
+	if len(show) == 0 {
+		return whole
+	}
+	last, first := show[len(show)-1], next[0]
+	switch {
+	case first.Run == last.Run && first.Print != 0 && chunk.Follows(last.Seq, first.Seq) && first.Time.Sub(last.Time).Abs() < maxApart:
+		return whole // the origin that took over found this place by content
+	case first.Run == last.Run:
+		return align(show, next, 0).best()
+	case first.epoch()%2 == last.epoch()%2:
+		return whole // one origin has restarted, so it cannot have run beside itself
+	}
+	// The two clocks may be far apart, so only equal pictures can show that what was on air comes twice.
+	if offset, found := clockOffset(show, next); found {
+		if o := align(show, next, offset); o.twins >= max(leastTwins, o.length()/2) {
+			return o.best()
+		}
+	}
+	c := align(show, next, 0).best()
+	if seen := func(p Place) bool { return !p.Unseen }; slices.ContainsFunc(show[c.keep:], seen) || slices.ContainsFunc(next[:c.from], seen) ||
+		!slices.ContainsFunc(show[:c.keep], seen) && !slices.ContainsFunc(next[c.from:], seen) {
+		return whole
+	}
+	return c
+}
+
+// clockOffset returns what to add to the epoch's times to get those of the show's last epoch, by the first pictures that both have.
+func clockOffset(show, next []Place) (offset time.Duration, found bool) {
+	times := map[uint32][]Place{}
+	for _, s := range slices.Backward(show) {
+		if s.epoch() != show[len(show)-1].epoch() {
+			break
+		}
+		times[s.Print] = append(times[s.Print], s)
+	}
+	for _, n := range next {
+		if same := times[n.Print]; n.Print != 0 && same != nil {
+			nearest := slices.MinFunc(same, func(a, b Place) int { return int((a.Time.Sub(n.Time).Abs() - b.Time.Sub(n.Time).Abs()).Milliseconds()) })
+			return nearest.Time.Sub(n.Time), true
+		}
+	}
+	return 0, false
+}
+
+// align places each chunk by its twin if it has one, and otherwise by the time since the last twin.
+func align(show, next []Place, offset time.Duration) *overlap {
+	o := &overlap{show: show, next: next, before: make([]int, len(next)), twin: make([]bool, len(next))}
+	byTime, afterTwin := len(show), 0
+	for byTime > 0 && show[byTime-1].Time >= next[0].Time.Add(offset-halfChunk) {
+		byTime--
+	}
+	for j, n := range next {
+		for byTime < len(show) && show[byTime].Time < n.Time.Add(offset-halfChunk) {
+			byTime++
+		}
+		i, same := o.counterpart(n, offset, afterTwin, byTime)
+		if o.before[j], o.twin[j] = i, same; same {
+			o.twins, byTime, afterTwin, offset = o.twins+1, i+1, i+1, show[i].Time.Sub(n.Time)
+		}
+	}
+	for j := len(next) - 2; j >= 0; j-- {
+		o.before[j] = min(o.before[j], o.before[j+1])
+	}
+	return o
+}
+
+// counterpart looks near show[near], and not before show[from], for the chunk that holds the same second as n. It returns near if there is none.
+func (o *overlap) counterpart(n Place, offset time.Duration, from, near int) (index int, same bool) {
+	const around = 2 * int(maxApart/time.Second)
+	index, least := near, maxApart
+	for i := max(from, near-around); i < min(len(o.show), near+around); i++ {
+		s := o.show[i]
+		counted, samePlace := s.Run == n.Run && n.CountsLike(s.Moment), s.Run == n.Run && chunk.PlaceOf(s.Seq) == chunk.PlaceOf(n.Seq)
+		equal, apart := n.Print != 0 && s.Print == n.Print, (s.Time.Sub(n.Time) - offset).Abs()
+		switch {
+		case samePlace && (equal || counted && s.Print == 0 && n.Print == 0):
+			return i, true
+		case samePlace && counted && !same:
+			index = i
+		case equal && !counted && apart < least: // counted places tell the seconds of a still picture apart
+			index, same, least = i, true, apart
+		}
+	}
+	return index, same
+}
+
+// length returns how many chunks the two have side by side.
+func (o *overlap) length() int {
+	beside := slices.Index(o.before, len(o.show))
+	if beside < 0 {
+		beside = len(o.next)
+	}
+	return max(beside, len(o.show)-o.before[0])
+}
+
+// worth ranks what a cut keeps: the seconds that were on air, then all seconds, and then whether a player can start after it.
+type worth int64
+
+const (
+	startable worth = 1 << (20 * iota)
+	unseenSecond
+	seenSecond
+)
+
+func worthOf(seen bool) worth {
+	if seen {
+		return seenSecond
+	}
+	return unseenSecond
+}
+
+// best returns the earliest of the cuts that keep most.
+func (o *overlap) best() (best cut) {
+	start := o.before[0]
+	tail := o.show[start:]
+	old, twinned, rest := make([]worth, len(tail)+1), make([]bool, len(tail)), make([]worth, len(o.next)+1)
+	for i, s := range tail {
+		old[i+1] = worthOf(!s.Unseen)
+	}
+	for j, n := range slices.Backward(o.next) {
+		own := worthOf(!n.Unseen)
+		if i := o.before[j] - start; o.twin[j] {
+			own = max(own, old[i+1])
+			old[i+1], twinned[i] = own, true
+		}
+		rest[j] = rest[j+1] + own
+	}
+	for i := range tail {
+		old[i+1] += old[i]
+	}
+	most := worth(-1 << 62)
+	for j := range len(o.next) + 1 {
+		keep, kept := len(o.show), rest[j]
+		if j < len(o.next) {
+			if keep = o.before[j]; o.next[j].Keyframe {
+				kept += startable
+			}
+		}
+		// A cut between chunks that differ may give a part of a second twice, so it must gain more than that.
+		if j > 0 && keep < len(o.show) && !o.twin[j] && !o.twin[j-1] {
+			kept -= seenSecond + unseenSecond
+		}
+		if kept += old[keep-start]; kept > most {
+			most, best = kept, cut{keep: keep, from: j}
+		}
+	}
+	for i := best.keep - start; i < len(tail); i++ {
+		best.rivals += rival(tail[i], twinned[i])
+	}
+	for j, n := range o.next[:best.from] {
+		best.rivals += rival(n, o.twin[j])
+	}
+	return best
+}
+
+// rival returns 1 for a chunk whose pictures are known to have been on air, and to be in no other.
+func rival(p Place, twinned bool) int {
+	if twinned || p.Unseen || p.Print == 0 {
+		return 0
+	}
+	return 1
+}

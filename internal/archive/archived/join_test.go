@@ -1,0 +1,80 @@
+package archived
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+	"unicode"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+func (p Place) Place() Place { return p }
+
+// A stretch is what one epoch signed, one a second. Each letter is a picture, which is a capital if nobody was given it. A dot is a missing chunk.
+type stretch struct {
+	run, epoch, place int
+	at                float64 // seconds
+	letters           string
+}
+
+func placesOf(stretches []stretch) (places []Place) {
+	for _, s := range stretches {
+		for i, letter := range s.letters {
+			at := chunk.Moment{Seq: chunk.Number(uint32(s.epoch), uint32(s.place+i)), Time: unit.Instant((s.at + float64(i)) * float64(time.Second))}
+			if letter != '.' {
+				places = append(places, Place{Moment: at, Run: fmt.Sprint(s.run), Keyframe: true, Unseen: unicode.IsUpper(letter), Print: uint32(unicode.ToLower(letter))})
+			}
+		}
+	}
+	return places
+}
+
+func TestTheShowIsWhatWasOnAir(t *testing.T) {
+	for name, c := range map[string]struct {
+		stretches []stretch
+		want      string
+		leftOut   int
+	}{
+		"a cut-off origin signs more than the backup":   {[]stretch{{7, 1, 1, 0, "abcDEFGHIJ"}, {7, 2, 3, 2, "Cdwxy"}}, "abcdwxy", 0},
+		"both sides of a split have viewers":            {[]stretch{{7, 1, 1, 0, "abcdefg"}, {7, 2, 3, 2, "cdwxyz"}}, "abcdwxyz", 3},
+		"the audience moves over late":                  {[]stretch{{7, 1, 1, 0, "abcdefgHIJKL"}, {7, 2, 3, 2, "CQRSTuvwxyz"}}, "abcdefguvwxyz", 0},
+		"the backup dies, and the other has more":       {[]stretch{{7, 1, 1, 0, "abCDEFG"}, {7, 2, 3, 2, "cd"}, {7, 3, 900, 7, "hi"}}, "abcdefghi", 0},
+		"the backup archives a picture nobody saw":      {[]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 2, 1, "BXDEFgh"}}, "abcdefgh", 0},
+		"the backup's feed cut a chunk in two":          {[]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 1, 0.4, "BXYDEFgh"}}, "abcdefgh", 0},
+		"the first origin's last chunks are lost":       {[]stretch{{7, 1, 1, 0, "abc.e"}, {7, 2, 2, 1, "BCDEFgh"}}, "abcdefgh", 0},
+		"the backup's feed is earlier":                  {[]stretch{{7, 1, 1, 5, "abcdef"}, {7, 2, 4, 5.6, "DEFgh"}}, "abcdefgh", 0},
+		"the backup's feed is later":                    {[]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 4, 5.4, "DEFgh"}}, "abcdefgh", 0},
+		"an earlier feed takes the show back":           {[]stretch{{7, 2, 1, 2, "abcdef"}, {7, 3, 7, 6, "ghi"}}, "abcdefghi", 0},
+		"a takeover that found no place":                {[]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 900, 6.5, "efgh"}}, "abcdefgh", 0},
+		"two encoders":                                  {[]stretch{{7, 1, 1, 0, "abcdEF"}, {7, 2, 900, 4.2, "wxyz"}}, "abcdwxyz", 0},
+		"a still picture":                               {[]stretch{{7, 1, 1, 0, "aaaaaa"}, {7, 2, 4, 3.3, "AAAaa"}}, "aaaaaaaa", 0},
+		"a restart beside the backup":                   {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "cdefghi"}}, "abcdefghi", 0},
+		"the same with a clock that is a day ahead":     {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 86400, "cdefghi"}}, "abcdefghi", 0},
+		"the same with another telescope and no viewer": {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "STUVWxy"}}, "abcdefgxy", 0},
+		"a restart with the clock set back":             {[]stretch{{7, 2, 1, 100, "abcd"}, {8, 3, 900, 0, "wxyz"}}, "abcdwxyz", 0},
+		"one origin plays a file again":                 {[]stretch{{7, 1, 1, 0, "abcd"}, {8, 3, 900, 6, "abcd"}}, "abcdabcd", 0},
+		"the other origin plays the opening again":      {[]stretch{{7, 1, 1, 0, "abcdefghij"}, {8, 2, 900, 12, "abcwxyz"}}, "abcdefghijabcwxyz", 0},
+	} {
+		show, leftOut := Show(placesOf(c.stretches))
+		var got strings.Builder
+		for _, p := range show {
+			got.WriteRune(rune(p.Print))
+		}
+		if got.String() != c.want || leftOut != c.leftOut {
+			t.Errorf("%s: got %s with %d left out, want %s with %d", name, &got, leftOut, c.want, c.leftOut)
+		}
+	}
+}
+
+func TestTheShowChangesOriginsAtAKeyframe(t *testing.T) {
+	places := placesOf([]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 2, 1, "BCDEFgh"}})
+	for i := range places {
+		places[i].Keyframe = chunk.PlaceOf(places[i].Seq)%3 == 1
+	}
+	if show, _ := Show(places); len(show) != 8 || show[2].epoch() != 1 || show[3].epoch() != 2 {
+		t.Errorf("got %+v", show)
+	}
+}

@@ -1,0 +1,63 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+const (
+	// Two feeds that are under leastSkew apart count as level, and over maxSkew apart as different.
+	leastSkew, maxSkew = 500 * time.Millisecond, maxSigned * chunkTime
+)
+
+// skew measures how much later this origin gets the source than the other one does, from the chunks that both have had.
+// A chunk is at least as old as its first arrival, so the later origin dates its chunks back, and the two then agree.
+type skew struct {
+	own, other []dated // oldest first
+	samples    [2]time.Duration
+}
+
+type dated struct {
+	print uint64
+	made  unit.Instant
+}
+
+// note adds d to its origin's list, and returns how much later it is than the nearest with the same content at the other one.
+func note(list *[]dated, d dated, others []dated) (later time.Duration, found bool) {
+	if slices.Contains(*list, d) {
+		return 0, false
+	}
+	*list, later = append(slices.Delete(*list, 0, max(0, len(*list)-maxSigned)), d), maxSkew
+	for _, o := range others {
+		if apart := d.made.Sub(o.made); o.print == d.print && apart.Abs() < later.Abs() {
+			later, found = apart, true
+		}
+	}
+	return later, found
+}
+
+func (k *skew) noteOwn(d dated) {
+	if later, found := note(&k.own, d, k.other); found {
+		k.samples = [2]time.Duration{k.samples[1], later}
+	}
+}
+
+func (k *skew) noteOther(d dated) {
+	if later, found := note(&k.other, d, k.own); found {
+		k.samples = [2]time.Duration{k.samples[1], -later}
+	}
+}
+
+// later is negative if this origin's feed is the earlier one. One odd date does not move it.
+func (k *skew) later() time.Duration {
+	least, most := min(k.samples[0], k.samples[1]), max(k.samples[0], k.samples[1])
+	switch {
+	case least >= leastSkew:
+		return least
+	case most <= -leastSkew:
+		return most
+	}
+	return 0
+}
