@@ -112,6 +112,7 @@ func (c *cutter) write(p []byte) {
 // breakOff ends the open chunk before its time, if there is one.
 func (c *cutter) breakOff() {
 	if c.open {
+		c.debt = 0
 		c.sink.BreakOff()
 		c.close()
 	}

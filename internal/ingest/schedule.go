@@ -16,7 +16,8 @@ const (
 
 	// The origin's numbering relies on at most one chunk a second. The debt is the time by which chunks
 	// that were cut short at an IDR frame have run ahead of that. Above repayDebt, chunks are made a
-	// little longer. Above maxDebt, none is cut short, except at a break.
+	// little longer. Above maxDebt, none is cut short, except at a break. Two origins
+	// must cut one stream alike, and each has breaks and stalls of its own, so those clear the debt.
 	repayDebt = media.Second
 	maxDebt   = 2 * media.Second
 )
@@ -77,13 +78,23 @@ func (s *schedule) add(f media.Frame, first, isBreak bool) {
 	if !first {
 		return
 	}
-	s.debt = max(0, s.debt+chunkLength-(f.DTS-s.start))
+	if s.debt = max(0, s.debt+chunkLength-(f.DTS-s.start)); isBreak {
+		s.debt = 0
+	}
 	s.keyframe, s.start, s.deadline = f.IDR, f.DTS, f.DTS+chunkLength
 	if over := s.lastIDR + s.gop - s.deadline; s.lastIDR+s.gop >= s.shortest() && over <= maxStretch {
 		s.deadline += over
-	} else if s.debt > repayDebt {
+	} else if s.debt > repayDebt && !s.inStep() {
 		s.deadline += min(s.debt/10, maxStretch)
 	}
+}
+
+// inStep reports whether keyframes come after whole seconds, and the open chunk began on one of those seconds.
+// A longer chunk would repay nothing then, since the next keyframe would cut another short.
+func (s *schedule) inStep() bool {
+	const rounding = media.Second / 1000
+	return s.gop > chunkLength/2 && (s.gop+rounding)%chunkLength <= 2*rounding+s.gop/500 &&
+		(s.start-s.lastIDR+s.frameRate.interval()/2)%chunkLength < s.frameRate.interval()
 }
 
 // frameRate expects the next picture after the median of the last few intervals, so that a dropped
