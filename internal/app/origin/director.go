@@ -184,6 +184,9 @@ func (o *origin) awaitOtherOrigin() {
 // takeDecisions is tree.BroadcasterConfig.OnDecisions.
 func (o *origin) takeDecisions(set decision.Set) {
 	o.director.take(set)
+	if ended, _ := set.Ended(); ended && !o.record.ended() && o.keep != nil && set.Get(decision.End).Value != "" {
+		o.keep.EndedAt(set.Get(decision.End).At)
+	}
 	if ended, asOf := set.Ended(); ended != o.record.ended() || asOf > o.record.current().Decided {
 		o.record.setEnded(ended, asOf)
 		o.showEnded(ended)

@@ -1,0 +1,41 @@
+package archive_test
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
+	s := newSwarm(t, 3)
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	origin, waiting := s.origin.origin, func(n int64) func() bool {
+		return func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == n }
+	}
+	second := func(n uint64) unit.Instant { return unit.Instant(1e18).Add(time.Duration(n) * time.Second) }
+	sign := func(seq uint64, flags chunk.Flags) {
+		origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: seq, Time: second(seq), Flags: flags}, [][]byte{noise(1000)}))
+	}
+	sign(1, chunk.Unseen)
+	sign(2, 0) // somebody was still watching here
+	sign(3, chunk.Unseen)
+	s.await("they wait", waiting(3))
+	origin.EndedAt(second(1))
+	sign(4, chunk.Unseen) // after a reopening
+	s.await("they wait", waiting(4))
+	for _, h := range s.keepers {
+		h.start()
+	}
+	s.await("none waits", waiting(0))
+	if got := origin.Status().Origin; got.ChunksArchived != 3 || got.ChunksLost != 0 {
+		t.Errorf("%d chunks are archived, and %d lost", got.ChunksArchived, got.ChunksLost)
+	}
+	for _, seq := range []uint64{1, 2, 4} {
+		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq))
+	}
+}
