@@ -12,7 +12,7 @@ const (
 	maxApart = 8 * time.Second
 	// A chunk that begins within halfChunk of another holds the same part of the source.
 	halfChunk = 500 * time.Millisecond
-	// Runs on different clocks overlap if at least leastTwins chunks, and half of those in the overlap, have the same pictures.
+	// Runs whose clocks are further apart overlap if at least leastTwins chunks, and half of those in the overlap, have the same pictures.
 	leastTwins = 3
 )
 
@@ -47,7 +47,7 @@ func join(show, next []Place) cut {
 	}
 	// The two clocks may be far apart, so only equal pictures can show that what was on air comes twice.
 	if offset, found := clockOffset(show, next); found {
-		if o := align(show, next, offset); o.twins >= max(leastTwins, o.length()/2) {
+		if o := align(show, next, offset); offset.Abs() < maxApart || o.twins >= max(leastTwins, o.length()/2) {
 			return o.best()
 		}
 	}

@@ -53,6 +53,8 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 		"a still picture":                               {[]stretch{{7, 1, 1, 0, "aaaaaa"}, {7, 2, 4, 3.3, "AAAaa"}}, "aaaaaaaa", 0},
 		"a restart beside the backup":                   {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "cdefghi"}}, "abcdefghi", 0},
 		"the same with a clock that is a day ahead":     {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 86400, "cdefghi"}}, "abcdefghi", 0},
+		"a short overlap on another clock":              {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 5, "fghi"}}, "abcdefghi", 0},
+		"a run of one chunk on another clock":           {[]stretch{{7, 1, 1, 0, "ABCDEFGHIJKL"}, {8, 2, 900, 3, "d"}}, "abcdefghijkl", 0},
 		"the same with another telescope and no viewer": {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "STUVWxy"}}, "abcdefgxy", 0},
 		"a restart with the clock set back":             {[]stretch{{7, 2, 1, 100, "abcd"}, {8, 3, 900, 0, "wxyz"}}, "abcdwxyz", 0},
 		"one origin plays a file again":                 {[]stretch{{7, 1, 1, 0, "abcd"}, {8, 3, 900, 6, "abcd"}}, "abcdabcd", 0},
