@@ -12,3 +12,6 @@
 
 **Cost.** An encoder whose clock stood still during a pause looks late until its lateness has been steady for 4 s, so after a pause of over 7 s its viewers say `behind` for that long.
 For `POST /source` it is one chunk. An encoder that stays slower than real time makes its viewers say `behind`.
+
+**A bug in the first fix.** It took every new connection to be on time, even one that had waited in the queue of a frozen origin. That origin then took over with old chunks, which TestBothOriginsFailInAnyOrder showed.
+Such a connection is now dated from the start of the freeze (TestAConnectionThatWaitedForAFrozenOriginIsNotOnTime).

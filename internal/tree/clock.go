@@ -41,7 +41,7 @@ func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
 	now := max(c.last, local.Add(c.offset))
 	if now.Sub(c.last) > frozenAfter {
 		b.evidence.wokeAt = now
-		b.Feed.cadence.Delayed()
+		b.Feed.cadence.Froze(c.last, now)
 	}
 	c.last = now
 	return now

@@ -61,6 +61,10 @@ func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 			t.Place = last.Place + 1
 		}
 	}
+	// A chunk that comes sooner than its source can have made it shows that those before it were older than they seemed.
+	for i, next := len(b.takes)-1, t; st.Unsure && i >= 0 && b.takes[i].Whole; i, next = i-1, b.takes[i] {
+		b.takes[i].Made = min(b.takes[i].Made, next.Made.Add(-min(next.After, longestChunk)))
+	}
 	size := 0
 	for i, old := range slices.Backward(b.takes) {
 		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i >= maxTakes || now.Sub(old.Made) > bufferFor {

@@ -74,7 +74,7 @@ func (r *rig) EndChunk(now unit.Instant) {
 
 func (r *rig) noticeFreeze(now unit.Instant) {
 	if now.Sub(r.seenAt) > delayedAfter {
-		r.cadence.Delayed()
+		r.cadence.Froze(r.seenAt, now)
 	}
 }
 

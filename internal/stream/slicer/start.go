@@ -39,12 +39,21 @@ type Cadence struct {
 	delayed                  bool // the origin has held the source up since
 	// A source that has just connected is taken to be on time. The pause before that only excuses a burst.
 	connected, trusted bool
+	frozeAt, wokeAt    unit.Instant // of the origin, since the last chunk
 }
 
 // Connected says that the next chunk is the first of a new connection.
 func (c *Cadence) Connected() { c.connected = true }
 
-// Delayed says that the origin has been frozen, or has made the source wait.
+// Froze says that the origin has been frozen until now.
+func (c *Cadence) Froze(from, now unit.Instant) {
+	if c.wokeAt == 0 || from.Sub(c.wokeAt) > settleFor {
+		c.frozeAt = from
+	}
+	c.wokeAt, c.delayed = now, true
+}
+
+// Delayed says that the origin has made the source wait.
 func (c *Cadence) Delayed() { c.delayed = true }
 
 // End notes the end of a chunk.
@@ -52,7 +61,10 @@ func (c *Cadence) End(now unit.Instant) { c.endedAt = now }
 
 // Begin dates a chunk.
 func (c *Cadence) Begin(now unit.Instant, keyframe bool) Start {
-	if c.arrivedAt == 0 {
+	if (c.connected || c.arrivedAt == 0) && now.Sub(c.wokeAt) < settleFor {
+		// The connection may have waited for all of the freeze.
+		*c = Cadence{made: max(c.made, c.frozeAt.Add(-chunkTime)), arrivedAt: c.frozeAt, delayed: true}
+	} else if c.arrivedAt == 0 {
 		c.made, c.arrivedAt = now.Add(-chunkTime), now.Add(-chunkTime)
 	}
 	interval, made := now.Sub(c.arrivedAt), c.made.Add(chunkTime)
@@ -79,6 +91,9 @@ func (c *Cadence) Begin(now unit.Instant, keyframe bool) Start {
 
 // Shift moves all times, after the clock has been set.
 func (c *Cadence) Shift(by time.Duration) {
+	if c.wokeAt != 0 {
+		c.frozeAt, c.wokeAt = c.frozeAt.Add(by), c.wokeAt.Add(by)
+	}
 	if c.arrivedAt != 0 {
 		c.made, c.arrivedAt, c.endedAt = c.made.Add(by), c.arrivedAt.Add(by), unit.Never
 	}
