@@ -76,6 +76,11 @@ func (p *picked) selectItems(filter catalogue.Filter, keep func(catalogue.Signed
 	if err != nil {
 		return client.Selection{}, err
 	}
+	if first, _, err := view.Page(p.cmd.Context(), catalogue.Query{Filter: filter, Limit: 1}); err != nil {
+		return client.Selection{}, err
+	} else if len(first) == 0 {
+		return client.Select(p.cmd.Context(), p.list, filter, nil) // only a search tells that they were all withdrawn
+	}
 	if p.pages = view.All(p.cmd.Context(), catalogue.Query{Filter: filter}); view.MayBeShort {
 		err = client.ErrMayBeShort
 	}
