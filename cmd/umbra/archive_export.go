@@ -6,11 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,10 +31,14 @@ func newArchiveExport() *cobra.Command {
 			if _, err := os.Lstat(out); err == nil {
 				return fmt.Errorf("%s exists already", out)
 			}
-			first, last := uint64(0), uint64(math.MaxUint64)
-			flags.telescope, flags.from, flags.to = catalogue.Stream, timeOrNumber(from, &first), timeOrNumber(to, &last)
+			want, err := parseSpan(from, to)
+			if err != nil {
+				return err
+			}
+			flags.telescope = catalogue.Stream // all of it, since the chunks beside the span show what is missing at its ends
 			return flags.run(cmd, args, func(p *picked) error {
-				p.items = slices.DeleteFunc(p.items, func(it catalogue.Item) bool { return it.Seq < first || it.Seq > last })
+				var first, last uint64
+				p.items, first, last = want.cut(p.items)
 				var rivals int
 				if p.items, rivals = archived.Show(p.items); rivals > 0 {
 					p.flags.print(cmd, map[string]any{"event": "rivals", "chunks": rivals},
@@ -47,7 +47,7 @@ func newArchiveExport() *cobra.Command {
 				if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")
 				}
-				return p.export(out)
+				return p.export(out, first, last)
 			})
 		},
 	}
@@ -59,18 +59,8 @@ func newArchiveExport() *cobra.Command {
 	return cmd
 }
 
-// timeOrNumber stores a number, and returns any other text.
-func timeOrNumber(text string, number *uint64) string {
-	n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
-	if err != nil {
-		return text
-	}
-	*number = n
-	return ""
-}
-
-// export leaves out a chunk that is listed but cannot be fetched, and then fails.
-func (p *picked) export(out string) (err error) {
+// export writes the picked chunks, and reports as gaps the other numbers from first to last. It leaves out a chunk that is listed but cannot be fetched, and then fails.
+func (p *picked) export(out string, first, last uint64) (err error) {
 	partial := out + ".part"
 	file, err := os.Create(partial)
 	if err != nil {
@@ -88,7 +78,7 @@ func (p *picked) export(out string) (err error) {
 	}
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
-	next, gaps := p.items[0].Seq, 0
+	next, gaps := first, 0
 	gapUpTo := func(seq uint64) {
 		if seq > next {
 			gaps++
@@ -112,7 +102,7 @@ func (p *picked) export(out string) (err error) {
 	if err != nil {
 		return err
 	}
-	gapUpTo(p.items[len(p.items)-1].Seq + 1)
+	gapUpTo(last + 1)
 	report, err := mp4.Finish()
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+)
+
+// chunkSpan is the part of the show that export is asked for. Both ends are included.
+type chunkSpan struct {
+	first, last uint64
+	from, to    int64 // Unix nanoseconds
+}
+
+// parseSpan takes two ends, each of which is a chunk's number, a time or empty.
+func parseSpan(from, to string) (chunkSpan, error) {
+	s := chunkSpan{last: math.MaxUint64, to: math.MaxInt64}
+	times, err := catalogue.ParseFilter("", "", timeOrNumber(from, &s.first), timeOrNumber(to, &s.last))
+	if s.from = times.From; times.To != 0 {
+		s.to = times.To
+	}
+	return s, err
+}
+
+// timeOrNumber stores a number, and returns any other text.
+func timeOrNumber(text string, number *uint64) string {
+	n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
+	if err != nil {
+		return text
+	}
+	*number = n
+	return ""
+}
+
+// cut returns those of the show's chunks that are in the span, and the span's first and last numbers. These reach
+// into a gap that an end of the span falls in, but not beyond the ends of the show.
+func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
+	const second = int64(time.Second)
+	outside := func(it catalogue.Item) bool {
+		return it.Seq < s.first || it.Seq > s.last || it.Time < s.from || it.Time > s.to
+	}
+	if inside = slices.DeleteFunc(slices.Clone(show), outside); len(inside) == 0 {
+		return nil, 0, 0
+	}
+	head, tail := inside[0], inside[len(inside)-1]
+	first, last = head.Seq, tail.Seq
+	for _, it := range show {
+		if it.Seq < head.Seq {
+			first = max(it.Seq+1, s.first, head.Seq-min(head.Seq, uint64((head.Time-s.from)/second)))
+		} else if it.Seq > tail.Seq {
+			return inside, first, min(it.Seq-1, s.last, tail.Seq+uint64((s.to-tail.Time)/second))
+		}
+	}
+	return inside, first, last
+}

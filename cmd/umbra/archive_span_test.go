@@ -1,0 +1,31 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"umbra/internal/archive/catalogue"
+)
+
+func TestAnExportsSpanReachesIntoTheGapsAtItsEnds(t *testing.T) {
+	var show []catalogue.Item
+	for _, seq := range []uint64{2, 3, 10, 11, 20} { // each begins at the second with its number
+		show = append(show, catalogue.Item{File: &catalogue.File{Seq: seq, Time: time.Date(2027, 8, 2, 10, 5, int(seq), 0, time.UTC).UnixNano()}})
+	}
+	for ends, want := range map[[2]string]string{
+		{"", ""}:     "5 chunks, 2 to 20",
+		{"0", "99"}:  "5 chunks, 2 to 20",
+		{"10", "11"}: "2 chunks, 10 to 11",
+		{"7", "14"}:  "2 chunks, 7 to 14",
+		{"2027-08-02T10:05:07", "2027-08-02T10:05:14"}: "2 chunks, 7 to 14",
+		{"2027-08-02T10:05:10", "2027-08-02T10:05:11"}: "2 chunks, 10 to 11",
+		{"2027-08-02T10:04", "2027-08-02T10:06"}:       "5 chunks, 2 to 20",
+	} {
+		span, err := parseSpan(ends[0], ends[1])
+		inside, first, last := span.cut(show)
+		if got := fmt.Sprintf("%d chunks, %d to %d", len(inside), first, last); got != want || err != nil {
+			t.Errorf("%q: got %s (%v), want %s", ends, got, err, want)
+		}
+	}
+}
