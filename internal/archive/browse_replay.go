@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,26 +18,43 @@ import (
 	"umbra/internal/play"
 )
 
-// chunksOf returns the chunks of the show in the span that a request asks for.
-func (s *browser) chunksOf(r *http.Request, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
-	chunks, report, err := s.matchingChunks(r, archive, life)
-	chunks, _ = archived.Show(chunks)
-	return chunks, report, err
+// shownSpan is the part of the show that a request asks for.
+type shownSpan struct {
+	chunks     []catalogue.Item
+	breaksFrom uint64 // the show's first chunk that is marked as a break, which the first release never did
+	report     catalogue.CoverageReport
+}
+
+// spanOf picks the show before the span, so that every span has the same chunk under a number.
+func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration) (shownSpan, error) {
+	_, matcher, err := s.filterOf(r, archive)
+	if err != nil {
+		return shownSpan{}, err
+	}
+	all, report, err := s.chunks.get(r.Context(), archive, life)
+	show, _ := archived.Show(slices.Clone(all))
+	span := shownSpan{breaksFrom: math.MaxUint64, report: report}
+	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
+		span.breaksFrom = show[i].Seq
+	}
+	span.chunks = slices.DeleteFunc(show, func(it catalogue.Item) bool { return !matcher.Matches(it) })
+	return span, err
 }
 
 // show says how many chunks the replay has, how many of them it must leave out now, and as of when that list is complete.
 func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSource) error {
-	chunks, report, err := s.chunksOf(r, archive, listingLife)
+	span, err := s.spanOf(r, archive, listingLife)
 	if err != nil {
 		return err
 	}
+	chunks := span.chunks
 	playable := s.availability.withoutUnavailable(r.Context(), archive, chunks)
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(struct {
 		Chunks      int `json:"chunks"`
 		Unavailable int `json:"unavailable"`
 		catalogue.CoverageReport
-	}{len(chunks), len(chunks) - len(playable), report})
+	}{len(chunks), len(chunks) - len(playable), span.report})
 	return nil
 }
 
@@ -45,17 +63,18 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 	if isPlaylist {
 		life = listingLife
 	}
-	chunks, _, err := s.chunksOf(r, archive, life)
+	span, err := s.spanOf(r, archive, life)
 	if err != nil {
 		return err
 	}
+	chunks := span.chunks
 	// Players stop at a segment that fails, so the playlist leaves out those that would.
 	if isPlaylist && len(chunks) > 0 {
 		if chunks = s.availability.withoutUnavailable(r.Context(), archive, chunks); len(chunks) == 0 {
 			return fmt.Errorf("no part of the show can be fetched: %w", client.ErrUnavailable)
 		}
 	}
-	replay := play.Replay{Load: func(ctx context.Context, seq uint64) ([]byte, error) {
+	replay := play.Replay{BreaksFrom: span.breaksFrom, Load: func(ctx context.Context, seq uint64) ([]byte, error) {
 		i := slices.IndexFunc(chunks, func(it catalogue.Item) bool { return it.Seq == seq })
 		if i < 0 {
 			return nil, errors.New("the archive has no such chunk")

@@ -86,6 +86,12 @@ func connectionFailed(src source, why error) health.Warning {
 		Advice: "If it is your encoder, give it the address that the origin printed, starting with rtmp:// or srt://, and start it again."}
 }
 
+func srtPortFailed(why error) health.Warning {
+	return health.Warning{Code: codeConnection, Severity: health.Degraded,
+		Text:   fmt.Sprintf("The SRT port failed, and is being opened again: %v.", why),
+		Advice: "Start any SRT encoder again that does not reconnect by itself."}
+}
+
 func tookOver(newer, older source) health.Warning {
 	return health.Warning{Code: codeTakeover, Severity: health.Degraded,
 		Text:   fmt.Sprintf("A new encoder (%s) took over from the one that was connected (%s).", newer, older),

@@ -1,43 +1,77 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/url"
 	"sync"
+	"syscall"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+
+	"umbra/internal/base/wait"
 )
 
 // srtLatency is how long a lost packet is waited for, unless the encoder asks for more. The library follows the encoder's
 // clock, but corrects for it only every 10 to 20 s. SRT's usual 120 ms leaves too little for what builds up in between.
 const srtLatency = 250 * time.Millisecond
 
+// srtBufferBytes is the room asked of the system for packets that come while the origin does not run.
+// An encoder keeps what it has sent for only about a second. Linux grants at most net.core.rmem_max.
+const srtBufferBytes = 4 << 20
+
+// rebindWait is the pause before a socket that has failed is opened again.
+const rebindWait = 100 * time.Millisecond
+
 // SRTListener takes MPEG-TS from SRT callers. The stream key is the passphrase, which also encrypts
 // the stream; for encoders that cannot encrypt, it may be in the stream id instead.
 type SRTListener struct {
 	in      *Ingest
-	ln      srt.Listener
+	addr    net.Addr
+	ln      srt.Listener // owned by Serve
 	drainer *drainer
 }
 
 // ListenSRT binds a UDP address. The caller must go on to call Serve, which releases it.
 func (in *Ingest) ListenSRT(addr string) (*SRTListener, error) {
-	config := srt.DefaultConfig()
-	config.ReceiverLatency = srtLatency
-	drainer := &drainer{Logger: srt.NewLogger(nil), limit: config.PeerIdleTimeout}
-	config.Logger = drainer
-	ln, err := srt.Listen("srt", addr, config)
+	l := &SRTListener{in: in, drainer: &drainer{Logger: srt.NewLogger(nil), limit: srt.DefaultConfig().PeerIdleTimeout}}
+	resolved, err := net.ResolveUDPAddr("udp", addr) // the library takes no names
+	if err == nil {
+		l.ln, err = l.bind(resolved)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("listening for SRT on %s: %w", addr, err)
 	}
-	return &SRTListener{in: in, ln: ln, drainer: drainer}, nil
+	l.addr = l.ln.Addr()
+	return l, nil
+}
+
+func (l *SRTListener) bind(addr net.Addr) (srt.Listener, error) {
+	config := srt.DefaultConfig()
+	config.ReceiverLatency, config.Logger, config.ListenerControl = srtLatency, l.drainer, prepareSocket
+	return srt.Listen("srt", addr.String(), config)
+}
+
+// prepareSocket undoes the library's SO_REUSEADDR, with which a second program could bind the port and take the encoder's packets.
+func prepareSocket(_, _ string, socket syscall.RawConn) error {
+	var err error
+	failed := socket.Control(func(fd uintptr) {
+		err = setOption(syscall.SetsockoptInt, fd, syscall.SO_REUSEADDR, 0)
+		_ = setOption(syscall.SetsockoptInt, fd, syscall.SO_RCVBUF, srtBufferBytes) // a system may refuse so much
+	})
+	return cmp.Or(failed, err)
+}
+
+// setOption is generic because Windows has its own type for a socket.
+func setOption[Socket ~int | ~uintptr](set func(Socket, int, int, int) error, fd uintptr, option, value int) error {
+	return set(Socket(fd), syscall.SOL_SOCKET, option, value)
 }
 
 // Addr is the bound address.
-func (l *SRTListener) Addr() net.Addr { return l.ln.Addr() }
+func (l *SRTListener) Addr() net.Addr { return l.addr }
 
 // SRTURL is the address, key included, for an encoder that reaches the listener at addr.
 func (in *input) SRTURL(addr string) string {
@@ -45,19 +79,33 @@ func (in *input) SRTURL(addr string) string {
 }
 
 // Serve takes encoders until ctx ends. It returns nil once the Sink is no longer in use.
+// The library gives its socket up at any error in reading, so Serve then opens it again.
 func (l *SRTListener) Serve(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+	for {
+		err := l.accept(ctx)
+		for err != nil && ctx.Err() == nil {
+			l.in.health.RaiseFor(srtPortFailed(err), eventShownFor)
+			if wait.For(ctx, rebindWait) {
+				l.ln, err = l.bind(l.addr)
+			}
+		}
+		if err != nil {
+			return nil // ctx has ended, and no socket is open
+		}
+	}
+}
+
+// accept takes encoders until ctx ends or the socket fails, and then closes it.
+func (l *SRTListener) accept(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	defer cancel()
-	context.AfterFunc(ctx, l.ln.Close)
+	defer l.ln.Close()
+	defer context.AfterFunc(ctx, l.ln.Close)()
 
 	for {
 		req, err := l.ln.Accept2()
-		if ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("accepting SRT: %w", err)
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return err
 		}
 		src := source{"SRT", req.RemoteAddr().String()}
 		input := l.in.find(func(i *input) bool { return i.admits(req) })

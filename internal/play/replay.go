@@ -17,6 +17,9 @@ import (
 // longestChunk is the most by which one chunk's time may follow another's in an unbroken stream.
 const longestChunk = 1500 * time.Millisecond
 
+// longestExposure is the same for a slow camera.
+const longestExposure = 26 * time.Second
+
 // shortestChunk is the least length that the playlist gives a chunk.
 const shortestChunk = 500 * time.Millisecond
 
@@ -29,10 +32,15 @@ type Entry struct {
 }
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
-// which names files beside itself and passes its query on to them. Listing reads no chunk, and a
-// segment reads one, and one more each if it is no keyframe or its sound has stopped. The query "skip=7,12" leaves out those chunks.
+// which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, and a
+// segment reads one, and one more each if it is no keyframe or its sound has stopped.
+//
+// A playlist may list only some of the entries that its segments are served from. So a segment's address
+// says whether a stretch begins or ends with it, and nothing of the playlist's own query.
 type Replay struct {
 	Entries []Entry // by rising Seq
+	// BreaksFrom is the first chunk whose Break was recorded. Before it, any pause is taken for a break.
+	BreaksFrom uint64
 	// Load returns a chunk's verified bytes.
 	Load func(ctx context.Context, seq uint64) ([]byte, error)
 }
@@ -57,14 +65,17 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
 		return
 	}
-	seg, err := rp.segment(r.Context(), i, key)
+	edge := r.URL.Query().Get("edge")
+	first := rp.resumes(i) || i == key && (edge == "first" || edge == "only")
+	last := rp.ends(i) || edge == "last" || edge == "only"
+	seg, err := rp.segment(r.Context(), i, key, first, last)
 	switch {
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusBadGateway)
 	case isInit:
 		serveMP4(w, r, seg.Settings.Init)
 	default:
-		seg.Break = seg.Break || rp.resumes(i)
+		seg.Break = seg.Break || first
 		serveSegment(w, r, *seg, seq)
 	}
 }
@@ -77,7 +88,11 @@ func (rp Replay) follows(i int) bool {
 // step returns the time from the entry before i to i, or zero if the stream broke or paused there.
 func (rp Replay) step(i int) time.Duration {
 	if rp.follows(i) {
-		if step := rp.Entries[i].Time.Sub(rp.Entries[i-1].Time); step > 0 && step <= longestChunk {
+		longest := longestChunk
+		if e := rp.Entries[i]; e.Seq >= rp.BreaksFrom && !e.Break {
+			longest = longestExposure
+		}
+		if step := rp.Entries[i].Time.Sub(rp.Entries[i-1].Time); step > 0 && step <= longest {
 			return step
 		}
 	}
@@ -111,11 +126,22 @@ func (rp Replay) resumes(i int) bool {
 	return rp.Entries[i].Keyframe && (rp.Entries[i].Break || rp.step(i) == 0 || rp.keyframeOf(i-1) < 0)
 }
 
-func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
-	query := ""
-	if q := r.URL.Query().Encode(); q != "" {
-		query = "?" + q
+// ends reports whether entry i is the last of an unbroken stretch.
+func (rp Replay) ends(i int) bool { return !rp.follows(i+1) || rp.resumes(i+1) }
+
+func edgeQuery(first, last bool) string {
+	switch {
+	case first && last:
+		return "?edge=only"
+	case first:
+		return "?edge=first"
+	case last:
+		return "?edge=last"
 	}
+	return ""
+}
+
+func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	list := playlist{ended: true}
 	initURI, decodable := "", false
 	for i, e := range rp.Entries {
@@ -124,10 +150,10 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		}
 		resumes := rp.resumes(i)
 		if resumes {
-			initURI = fmt.Sprintf("%d.mp4%s", e.Seq, query)
+			initURI = fmt.Sprintf("%d.mp4", e.Seq)
 		}
 		list.items = append(list.items, item{
-			uri:     fmt.Sprintf("%d.m4s%s", e.Seq, query),
+			uri:     fmt.Sprintf("%d.m4s%s", e.Seq, edgeQuery(resumes, rp.ends(i))),
 			initURI: initURI,
 			isBreak: resumes && len(list.items) > 0,
 			time:    e.Time,
@@ -141,8 +167,8 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	list.serve(w, r)
 }
 
-// segment makes the segment of entry i, whose settings are in entry key.
-func (rp Replay) segment(ctx context.Context, i, key int) (*media.Segment, error) {
+// segment makes the segment of entry i, whose settings are in entry key. first and last say where it lies in its stretch.
+func (rp Replay) segment(ctx context.Context, i, key int, first, last bool) (*media.Segment, error) {
 	content, err := rp.content(ctx, rp.Entries[key].Seq)
 	if err != nil {
 		return nil, err
@@ -156,9 +182,9 @@ func (rp Replay) segment(ctx context.Context, i, key int) (*media.Segment, error
 			return nil, err
 		}
 	}
-	seg := media.Standalone(content, *settings, !rp.follows(i+1) || rp.resumes(i+1))
+	seg := media.Standalone(content, *settings, last)
 	// Where the sound has stopped, the silence must go on from it with no hole. Without the chunk before, the hole stays.
-	if len(content.Audio) == 0 && settings.Audio != (media.Audio{}) && !rp.resumes(i) {
+	if len(content.Audio) == 0 && settings.Audio != (media.Audio{}) && !first {
 		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
 			seg.JoinSound(media.Standalone(before, *settings, false))
 		}
