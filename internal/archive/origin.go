@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -52,6 +53,9 @@ func Holders(keepers []*placement.Keeper) []Holder {
 
 // Origin is the archive as the origin's process uses it.
 type Origin struct {
+	// TurnedAway, if set before Run, is told of each keeper or station that calls while the origin stands by.
+	TurnedAway func(caller netip.AddrPort)
+
 	cfg       Config
 	handler   http.Handler
 	feed      *registrar.Feed
@@ -112,7 +116,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
-	r.RoomShort = o.cfg.RoomShort
+	r.RoomShort, r.Mux.TurnedAway = o.cfg.RoomShort, o.TurnedAway
 	o.dutyMu.Lock()
 	o.opened = r
 	r.SetActing(!o.standby)

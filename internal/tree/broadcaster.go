@@ -58,7 +58,10 @@ type Broadcaster struct {
 	ending   ending
 	recall   notes.Recall
 
-	takeovers int
+	service service
+
+	takeovers  int
+	releasedAt unit.Instant // when this node last released a chunk
 }
 
 // NewBroadcaster returns a node that acts at once, unless it is a backup.
@@ -71,12 +74,13 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcast
 		b.relay.node.Conns.SendPlain(now, to, m)
 	}}
 	b.Feed.node, b.Feed.buffer.Fingerprint = b, cfg.Fingerprint
-	b.evidence = evidence{cfg: &b.cfg, clock: &b.clock, other: &b.partner, feed: &b.Feed, since: now, aliveAt: now, led: !cfg.Backup}
+	b.evidence = evidence{cfg: &b.cfg, clock: &b.clock, other: &b.partner, feed: &b.Feed, callers: &b.service.callers, reached: b.reached, since: now, aliveAt: now, led: !cfg.Backup}
 	b.cfg.Reserve = func(seq uint64) {
 		b.evidence.noteEpoch(chunk.EpochOf(seq))
 		b.ending.own = append(b.ending.own, chunk.EpochOf(seq))
 		cfg.Reserve(seq)
 	}
+	b.service.cookie = b.random.Uint64() | 1
 	b.ending = ending{since: chunk.EpochOf(cfg.Reserved), until: now.Add(learnEndFor)}
 	if b.followDecisions(); cfg.Reopen {
 		b.SetEnded(now, false)
@@ -99,6 +103,7 @@ type signing struct {
 func (e signing) Play(c *chunk.Chunk) {
 	if e.b.partner.paired() {
 		e.b.Feed.signed = slicer.Signed{Moment: c.Moment(), Print: e.b.cfg.Fingerprint(c.Bytes())}
+		e.b.releasedAt = e.b.clock.last
 		e.b.partner.hurry()
 	}
 	e.Env.Play(c)
@@ -118,19 +123,12 @@ func (b *Broadcaster) watch(now unit.Instant) {
 		binary.BigEndian.PutUint64(cfg.Seed[i:], b.random.Uint64())
 	}
 	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env}, b.relay)
-	b.relay.node.Limits = &b.limits
+	b.relay.node.Limits, b.relay.node.Favoured = &b.limits, identity.ID{}
 	b.viewer.up.ExemptFromWitnessing()
-	b.keepChildren()
+	b.setSlots(now)
 	if b.partner.addr.IsValid() {
 		b.viewer.SetOrigins([]netip.AddrPort{b.partner.addr})
 	}
-}
-
-// keepChildren lets a node that stands by feed the children that it has, and take no others. They climb to
-// the acting origin's free slots in time, and this node's own are then free for a takeover.
-func (b *Broadcaster) keepChildren() {
-	b.limits = local.LeafLimits
-	b.limits.MinSlots = b.relay.down.Children.Staying()
 }
 
 // standBy gives the show up to a run that outranks this one's.
@@ -139,7 +137,7 @@ func (b *Broadcaster) standBy(now unit.Instant) {
 		b.ending.ended, b.ending.at = b.cfg.Ended, now // its own last statement
 	}
 	b.Feed.dropped += b.origin.Slicer.Dropped
-	b.evidence.since, b.evidence.aliveAt = now, now
+	b.evidence.since, b.evidence.aliveAt, b.evidence.suspectedAt, b.service.rival = now, now, 0, 0
 	b.partner.hurry()
 	if b.watch(now); b.relay.node.Store.Tip() != nil {
 		b.viewer.player.Clock.Keep(now, b.clock.run)
@@ -188,6 +186,7 @@ func (b *Broadcaster) pair() *wire.Pair {
 		return nil
 	}
 	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.partner.ownAddr(), Acts: true}, b.relay.node.Bulletins.Signed
+	m.CallDepth = b.callDepth(b.clock.last)
 	if last != nil && last.Epoch() == m.Epoch && last.Pair != nil && last.Pair.Acts {
 		m.Addr, m.Acts = b.partner.linkAddr(), false
 	}
@@ -200,6 +199,11 @@ func (b *Broadcaster) role() Node {
 		return b.origin
 	}
 	return b.viewer
+}
+
+// Places returns, for each class of viewer, the places that it can reach.
+func (b *Broadcaster) Places() wire.ByClass[wire.ClassTotals] {
+	return b.relay.down.Subtree.Totals().Classes
 }
 
 // Acting returns the node as an origin, or nil while it stands by.
@@ -216,6 +220,8 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 		b.onBeacon(now, p.Addr, m)
 	case *wire.Stalled:
 		b.onStalled(now, p.Addr, m)
+	case *wire.Call:
+		b.onCall(now, p.Addr, m)
 	case *wire.Notes:
 		if s := b.recall.Receive(m, b.cfg.Verifier); s != nil && !slices.Contains(b.ending.own, s.Pos.Epoch()) {
 			b.cfg.Recall(s)
@@ -237,15 +243,20 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 			b.Feed.releaseHeld(now)
 		}
 		if b.viewer != nil {
-			b.keepChildren()
+			b.setSlots(now)
 			if tip := b.relay.node.Store.Tip(); tip != nil {
 				b.learnOfEnd(now, tip.SliceHeader)
 			}
 			if why := b.evidence.causeToTakeOver(now, b.viewer); why != "" {
 				b.takeOver(now, why)
 			}
+		} else {
+			b.favourPartner()
+			b.settleRivalry(now)
 		}
 		next = min(b.partner.advance(now), now.Add(tuning.BeaconEvery/4))
+	} else if b.cfg.Restarted && len(b.cfg.Origins) > 1 && !b.relay.node.Quitting {
+		next = b.partner.advance(now) // the backup may be acting, and not know this origin's address
 	}
 	if next = min(next, b.role().Advance(now)); next == unit.Never {
 		return next

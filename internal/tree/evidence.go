@@ -20,8 +20,10 @@ const (
 	OriginSilent Cause = "the other origin fell silent, and viewers confirmed it"
 	OriginLeft   Cause = "the other origin is stopping"
 	SourceLost   Cause = "the other origin has no source"
+	Unreached    Cause = "viewers do not reach the other origin"
 	NobodyActs   Cause = "both origins were standing by"
 	HandBack     Cause = "this origin is healthy again, and is the stronger"
+	Relief       Cause = "the other origin cannot feed all its viewers, and this one is the stronger"
 	Outranked    Cause = "the other origin has a later run"
 )
 
@@ -30,10 +32,12 @@ const maxWitnesses = 64
 
 // evidence is what a Broadcaster knows of the other origin's run, from any peer. It decides when to take over, and where to go on.
 type evidence struct {
-	cfg   *BroadcasterConfig
-	clock *sharedClock
-	other *partner
-	feed  *Feed
+	cfg     *BroadcasterConfig
+	clock   *sharedClock
+	other   *partner
+	feed    *Feed
+	callers *contacts
+	reached func(unit.Instant) int // how many peers reach this node
 
 	since unit.Instant // when this node took its present role
 	led   bool         // it is the first origin, or has acted
@@ -45,6 +49,8 @@ type evidence struct {
 	witnesses       []witness
 	// accusedAt is when the first of an unbroken series of witnesses spoke.
 	accusedAt unit.Instant
+	// suspectedAt is since when witnesses have outnumbered the peers that reach the acting origin, or zero.
+	suspectedAt unit.Instant
 }
 
 // A witness is a peer that reaches this node and gets nothing from the acting origin.
@@ -53,11 +59,13 @@ type witness struct {
 	at    unit.Instant
 	nonce uint64 // of its Stalled, or zero if it has sent none
 	lacks uint64 // the first chunk that it does not have whole, or zero if it only asked for a place
+	// ofArchive says that it called the archive. It may not have tried the other origin, so it only shows that this one's line works.
+	ofArchive bool
 }
 
 // restart forgets all that was timed by the clock before it stepped.
 func (e *evidence) restart(now unit.Instant) {
-	e.since, e.aliveAt, e.wokeAt, e.witnesses, e.accusedAt = now, now, 0, nil, 0
+	e.since, e.aliveAt, e.wokeAt, e.witnesses, e.accusedAt, e.suspectedAt = now, now, 0, nil, 0, 0
 }
 
 func (e *evidence) noteEpoch(epoch uint32) { e.epoch = max(e.epoch, epoch) }
@@ -92,7 +100,7 @@ func (e *evidence) hearChildren(children []downstream.Progress, tip chunk.SliceH
 }
 
 func (e *evidence) hear(w witness) {
-	if _, all := e.confirming(w.at, e.silentSince()); all == 0 {
+	if _, all := e.confirming(w.at, e.silentSince(), true); all == 0 {
 		e.accusedAt = w.at
 	}
 	e.witnesses = slices.DeleteFunc(e.witnesses, func(old witness) bool {
@@ -104,9 +112,9 @@ func (e *evidence) hear(w witness) {
 }
 
 // confirming counts the witnesses that have spoken lately, and after a given time.
-func (e *evidence) confirming(now, after unit.Instant) (stalled, all int) {
+func (e *evidence) confirming(now, after unit.Instant, withArchive bool) (stalled, all int) {
 	for _, w := range e.witnesses {
-		if w.at > after && now.Sub(w.at) <= tuning.WitnessFor {
+		if w.at > after && now.Sub(w.at) <= tuning.WitnessFor && (withArchive || !w.ofArchive) {
 			if all++; w.lacks != 0 {
 				stalled++
 			}
@@ -123,10 +131,10 @@ func (e *evidence) silentSince() unit.Instant { return max(e.aliveAt, e.wokeAt) 
 func (e *evidence) confirmsSilence(now unit.Instant, values *tuning.Values) bool {
 	since, last := e.silentSince(), &e.other.last
 	if now.Sub(since) >= tuning.LoneWitnessAfter {
-		_, all := e.confirming(now, since)
+		_, all := e.confirming(now, since, true)
 		return values.Witnesses == 0 || all > 0 && now.Sub(e.accusedAt) >= tuning.SecondThought
 	}
-	stalled, _ := e.confirming(now, max(since.Add(values.TakeOverAfter), e.accusedAt.Add(tuning.BeaconOverdue)))
+	stalled, _ := e.confirming(now, max(since.Add(values.TakeOverAfter), e.accusedAt.Add(tuning.BeaconOverdue)), true)
 	enough := min(values.Witnesses, max(1, (int(last.Children)+1)/2))
 	return now.Sub(since) >= values.TakeOverAfter && stalled >= enough && last.Epoch >= e.epoch
 }
@@ -149,9 +157,14 @@ func (e *evidence) causeToTakeOver(now unit.Instant, v *Viewer) Cause {
 	case !talking:
 	case p.last.Duty == wire.StandingBy && now.Sub(max(p.dutyAt, e.since)) > tuning.LoneWitnessAfter && e.comesFirst(now):
 		return NobodyActs
-	case p.last.Duty != wire.Acting || e.cfg.Ended:
+	case p.last.Duty != wire.Acting:
+	case e.unreached(now):
+		return Unreached
+	case e.cfg.Ended:
 	case e.outlastsSource(now):
 		return SourceLost
+	case e.mustRelieve(now, v):
+		return Relief
 	case e.mayTakeBack(now, v):
 		return HandBack
 	}
@@ -183,7 +196,20 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
 	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
-	return e.led && e.cfg.Upload > p.last.Upload && steady >= tuning.HandBackAfter && p.agrees() && drained
+	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained
+}
+
+// mustRelieve reports whether a hand-over cannot wait, because the acting origin is too small for the viewers that have come to it.
+// The stream could not get through its crowded line in time, and this origin has it at first hand.
+func (e *evidence) mustRelieve(now unit.Instant, v *Viewer) bool {
+	overrun := e.other.last.Overrun || v.down.Children.Len() > 0 && !v.source.Flowing(now) && now.Sub(e.since) > tuning.BeaconOverdue
+	return overrun && e.fitToLead(now) && e.feed.steadyFor(now) > 0 && e.feed.buffer.InStep()
+}
+
+// fitToLead reports whether this origin is the stronger, has the other's decisions, and is reached by viewers.
+func (e *evidence) fitToLead(now unit.Instant) bool {
+	p := e.other
+	return e.led && e.cfg.Upload > p.last.Upload && p.agrees() && 2*e.reached(now) >= min(int(p.last.Children), maxWitnesses)
 }
 
 // resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.
@@ -198,7 +224,8 @@ func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began u
 		return 0, stopped.Add(-1400 * time.Millisecond)
 	}
 	furthest := last.Seq + 1
-	if e.newest.Pos.Epoch() == e.epoch {
+	// While its beacons come, they say what it signed whole. Its slices also count on past a chunk that its source broke off in.
+	if why == OriginSilent && e.newest.Pos.Epoch() == e.epoch {
 		furthest = max(furthest, e.newest.Seq)
 	}
 	lacked = furthest
@@ -207,6 +234,12 @@ func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began u
 		if why != HandBack && w.at > e.aliveAt && w.lacks+1 == furthest {
 			lacked = w.lacks
 		}
+	}
+	switch why {
+	case Unreached:
+		lacked = e.firstLacked(lacked)
+	case Relief:
+		lacked -= min(tuning.ReliefChunks, uint64(chunk.PlaceOf(lacked))-1)
 	}
 	// What was signed and reached no viewer must be signed again, unless viewers have got further since that was said.
 	other := &e.other.last

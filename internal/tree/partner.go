@@ -74,17 +74,19 @@ func (p *partner) ownAddr() netip.AddrPort {
 // hurry makes the next beacon due at once, because there is news.
 func (p *partner) hurry() { p.sendAt = 0 }
 
-// advance sends a beacon if one is due, and returns when the next is. A backup that has lost the other origin calls all of the link's addresses.
+// advance sends a beacon if one is due, and returns when the next is. An origin that has lost the other, or never met it, calls all of the link's addresses.
 func (p *partner) advance(now unit.Instant) unit.Instant {
 	if now < p.sendAt {
 		return p.sendAt
 	}
-	p.sendAt = now.Add(tuning.BeaconEvery)
 	own := p.describe(now)
+	if p.sendAt = now.Add(tuning.BeaconEvery); !p.paired() && own.Duty == wire.Acting {
+		p.sendAt = now.Add(tuning.SeekEvery)
+	}
 	if p.addr.IsValid() {
 		p.send(now, p.withDecisions(now, own), p.addr, p.last.Stamp)
 	}
-	if p.cfg.Backup && !p.present(now) {
+	if !p.present(now) {
 		for _, addr := range p.cfg.Origins {
 			if addr != p.addr {
 				p.send(now, own, addr, 0)
@@ -133,7 +135,7 @@ func (p *partner) verify(now unit.Instant, from netip.AddrPort, m *wire.Beacon) 
 	if from == p.addr {
 		budget = &p.beacons
 	}
-	if m.From == p.cfg.Self || !mayCheck(now, budget) || p.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
+	if m.From == p.cfg.Self || !m.Backup && !p.cfg.Backup || !mayCheck(now, budget) || p.cfg.Verifier.Statement(wire.BeaconDomain, m.Signed(), m.Sig) != nil {
 		return false
 	}
 	p.rumour = true

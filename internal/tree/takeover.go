@@ -14,14 +14,6 @@ import (
 
 // This file has the messages by which a Broadcaster learns of the other origin, and tells of itself.
 
-// noteEpoch takes signed word that a run has reached an epoch. A node that is outranked by it stands by.
-func (b *Broadcaster) noteEpoch(now unit.Instant, epoch uint32) {
-	outranked := b.origin != nil && epoch > b.origin.Slicer.Epoch() && !b.relay.node.Quitting
-	if b.evidence.noteEpoch(epoch); outranked {
-		b.standBy(now)
-	}
-}
-
 // noteSlice takes a verified slice's header.
 func (b *Broadcaster) noteSlice(now unit.Instant, h chunk.SliceHeader) {
 	b.evidence.noteSlice(now, h)
@@ -52,13 +44,17 @@ func (b *Broadcaster) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) 
 			b.noteSlice(now, h)
 		}
 	}
-	if b.viewer != nil && m.Purpose != wire.ToBeCounted {
-		b.evidence.hear(witness{addr: from, at: now})
+	if m.Purpose != wire.ToBeCounted && m.Self.ID != b.partner.last.From {
+		if b.hearAsker(now, from, m.Purpose == wire.ToReattach); b.viewer != nil {
+			b.evidence.hear(witness{addr: from, at: now})
+		}
 	}
-	return !hushed
+	// With the asker's proof of a rival, the Slicer would jump past that run, as it does past an earlier one of its own.
+	return !hushed && !(news && b.service.rival != 0)
 }
 
 func (b *Broadcaster) onStalled(now unit.Instant, from netip.AddrPort, m *wire.Stalled) {
+	b.hearAsker(now, from, false)
 	if b.origin != nil && m.Tip.Epoch() == b.origin.Slicer.Epoch() || !mayCheck(now, &b.partner.checks) {
 		return
 	}
@@ -106,7 +102,7 @@ func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.
 		b.evidence.noteEpoch(m.Epoch)
 		return
 	}
-	if b.noteEpoch(now, m.Epoch); b.origin != nil {
+	if b.meetRival(now, m); b.origin != nil {
 		return
 	}
 	b.evidence.aliveAt = b.setClock(now, m, trip)
@@ -137,6 +133,7 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 		From: b.cfg.Self, Duty: b.duty(), Backup: b.cfg.Backup, Run: b.clock.run, Time: now, Epoch: b.evidence.epoch,
 		Upload: b.cfg.Upload, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.InStep(),
 		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, Decided: b.cfg.Decisions.Digest(),
+		Reached: uint16(b.reached(now)), TookOver: b.takeovers > 0, Steady: b.hasSteadySource(now),
 	}
 	var furthest chunk.Pos
 	for _, ch := range b.relay.down.Children.Progress() {
@@ -147,6 +144,7 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 			furthest = max(furthest, ch.Head)
 		}
 	}
+	m.Overrun = int(m.Children) > b.relay.node.MostFed()
 	// If the children are all late, no viewer can have this chunk whole yet.
 	store := b.relay.node.Store
 	if next := store.At(furthest); next != nil && store.Tip().Time.Sub(next.Time) > tuning.LateAtTakeover {

@@ -204,3 +204,165 @@ func TestAnEndThatAnIsolatedOriginRepeatsDoesNotEndTheShow(t *testing.T) {
 	w.expectEnded("after the two have met", false)
 	w.expect("after the two have met", playout.Live, viewers)
 }
+
+// cleanSince fails if a viewer has had a gap since its counters were taken, or has not played a chunk for each second.
+func (w *twins) cleanSince(viewers []*machine) (check func()) {
+	began, before := w.now, map[*machine]tree.Status{}
+	for _, m := range viewers {
+		before[m] = m.Status(w.now)
+	}
+	return func() {
+		w.t.Helper()
+		for _, m := range viewers {
+			if played, want := m.Status(w.now).Counters.Chunks-before[m].Counters.Chunks, int(w.now.Sub(began)/time.Second); int(played) != want {
+				w.t.Errorf("the viewer at %v has played %d chunks in %d s", m.addrs, played, want)
+			}
+		}
+	}
+}
+
+func (w *twins) expectActing(when string, want *twin, causes ...tree.Cause) {
+	w.t.Helper()
+	for _, o := range []*twin{w.first, w.backup} {
+		if o.Node != nil && (o.node.Acting() != nil) != (o == want) {
+			w.t.Errorf("%s, the origin at %v acts: %v", when, o.addrs, o != want)
+		}
+	}
+	if got := slices.Concat(w.backup.causes, w.first.causes); !slices.Equal(got, causes) {
+		w.t.Errorf("%s, the takeovers were because %q", when, got)
+	}
+}
+
+func TestAnOriginThatStartedBeforeItsNetworkDoesNotDisplaceTheOneThatServes(t *testing.T) {
+	t.Parallel()
+	for _, noSource := range []bool{true, false} {
+		w := newTwins(t)
+		viewers := w.watch(3)
+		w.first.Node = nil
+		w.run(5 * time.Second)
+		check := w.cleanSince(viewers)
+		w.isolate(w.first.machine)
+		w.first.noSource = noSource
+		w.start(w.first)
+		w.run(4 * time.Second)
+		w.parted = nil
+		w.run(6 * time.Second)
+		w.expectActing("after the first origin's line has come up", w.backup, tree.OriginSilent)
+		w.first.noSource = false
+		w.run(14 * time.Second)
+		w.expectActing("once it has caught up", w.first, tree.OriginSilent, tree.HandBack)
+		check()
+	}
+}
+
+func TestABackupWithNoSourceDoesNotDisplaceTheFirstOrigin(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(4)
+	check := w.cleanSince(viewers[1:])
+	w.isolate(w.backup.machine, viewers[0])
+	w.backup.noSource = true
+	w.run(10 * time.Second)
+	w.parted, w.backup.noSource = nil, false // the encoder is back at once
+	w.run(8 * time.Second)
+	w.expectActing("after the backup's line has come back", w.first, tree.OriginSilent)
+	w.expect("after the backup's line has come back", playout.Live, viewers)
+	check()
+}
+
+func TestAnOriginThatReachesOnlyTheOtherStandsByUntilViewersReachIt(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(3)
+	check := w.cleanSince(viewers)
+	w.parted = func(a, b *machine) bool { return a == w.first.machine && b != w.backup.machine }
+	w.run(30 * time.Second)
+	w.expectActing("while the first origin is cut off from viewers", w.backup, tree.Unreached)
+	w.parted = nil
+	w.run(8 * time.Second)
+	w.expectActing("once they reach it", w.first, tree.Unreached, tree.HandBack)
+	check()
+}
+
+func TestTheTwoMeetWhenOnlyTheFirstKnowsTheOthersAddress(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(2)
+	w.first.Node = nil
+	w.run(5 * time.Second)
+	moved := w.add(hasIPv4, w.first.config.Upload)
+	w.first = &twin{machine: moved, reserved: w.first.reserved}
+	w.start(w.first)
+	w.run(3 * time.Second)
+	w.expectActing("after the first origin has moved", w.backup, tree.OriginSilent)
+}
+
+func TestAViewerKeepsTheBackupsAddressWhenItLooksTheLinkUpAgain(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	m := w.add(hasIPv4, leafUpload)
+	m.Node = cuttable{tree.NewViewer(w.now, tree.ViewerConfig{Config: m.config}, m), w, m} // its link names only the first
+	w.run(8 * time.Second)
+	w.first.Node = nil
+	w.run(5 * time.Second)
+	w.backup.Node = nil
+	w.run(10 * time.Second)
+	m.SetOrigins(w.first.addrs)
+	w.start(w.backup) // it takes over again only if a viewer turns to it
+	w.run(15 * time.Second)
+	w.expect("after the backup's restart", playout.Live, []*machine{m})
+}
+
+func TestAStationIsWitnessEnoughWhenNobodyWatches(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	call := func() {
+		for range 8 {
+			w.backup.node.Witness(w.now, netip.MustParseAddrPort("198.51.100.1:7000"))
+			w.run(500 * time.Millisecond)
+		}
+	}
+	call()
+	w.expectActing("while the first origin runs", w.first)
+	w.first.Node = nil
+	w.run(5 * time.Second)
+	w.expectActing("while nobody calls", nil)
+	call()
+	w.expectActing("after a station has called", w.backup, tree.OriginSilent)
+}
+
+func TestADeadBackupDoesNotCostAJoinerEachReferral(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	asks := map[*twin]int{}
+	for _, o := range []*twin{w.first, w.backup} {
+		o.Node = overheard{tree.NewViewer(w.now, tree.ViewerConfig{Config: tree.Config{Self: o.config.Self}}, o.machine), func(p *wire.Packet) {
+			m := p.Msg.(*wire.Ask)
+			if asks[o]++; o == w.first {
+				o.Send(&wire.Packet{Addr: p.Addr, Msg: &wire.Welcome{Nonce: m.Nonce, Verdict: wire.Referred, Entries: []netip.AddrPort{netip.MustParseAddrPort("203.0.113.99:7000")}}})
+			}
+			p.Msg = &wire.Rally{} // so that the node itself answers nothing
+		}}
+		o.noSource = true
+	}
+	w.watch(1)
+	w.run(2 * time.Minute)
+	if referrals := asks[w.first]; referrals < 8 || 4*asks[w.backup] > referrals {
+		t.Errorf("%d referrals cost %d questions to the backup", referrals, asks[w.backup])
+	}
+}
+
+func TestTheStrongerOriginRelaysWhileItHasNoSource(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(11)
+	w.isolate(w.first.machine)
+	w.first.noSource = true
+	w.run(2 * time.Second)
+	w.parted = nil
+	w.run(6 * time.Second)
+	w.expectActing("while the first origin has no source", w.backup, tree.OriginSilent)
+	if first, backup := w.first.Status(w.now), w.backup.Status(w.now); first.Parent.IsZero() || len(backup.Children) > 5 {
+		t.Errorf("the first origin has the parent %v and %d children, and the backup has %d on 5 slots", first.Parent, len(first.Children), len(backup.Children))
+	}
+}

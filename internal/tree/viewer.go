@@ -44,6 +44,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	if cfg.ShowsNotes {
 		v.up.Notes = notes.NewReader(&v.node, &v.player, cfg.Verifier)
 	}
+	v.SetOrigins(cfg.Origins)
 	v.AddEntries(cfg.Entries)
 	v.desk.Fetch, v.up.Restocked = v.up.Restock, v.desk.Restock
 	v.serve(&v.player.Store, v.up.Source())
@@ -73,6 +74,10 @@ func (v *Viewer) Receive(now unit.Instant, p *wire.Packet) {
 	}
 	if m, ok := p.Msg.(*wire.Rally); ok {
 		v.up.OnRally(now, p.Addr, m)
+		return
+	}
+	if m, ok := p.Msg.(*wire.Call); ok {
+		v.up.OnCall(now, p.Addr, m)
 		return
 	}
 	c := v.node.Conns.Receive(now, p)
@@ -125,6 +130,9 @@ func (v *Viewer) Woke(now unit.Instant) {
 
 // Mapped implements Node.
 func (v *Viewer) Mapped(now unit.Instant, addr netip.AddrPort) { v.node.Conns.NAT.Mapped(now, addr) }
+
+// SetOrigins implements Node.
+func (v *Viewer) SetOrigins(addrs []netip.AddrPort) { v.up.SetOrigins(addrs) }
 
 // AddEntries adds to Config.Entries, after a name has resolved.
 func (v *Viewer) AddEntries(addrs []netip.AddrPort) { v.up.AddEntries(addrs) }

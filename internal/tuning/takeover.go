@@ -7,6 +7,8 @@ const (
 	// Two origins send each other a beacon every BeaconEvery. One that has been silent for PartnerLostAfter counts as gone.
 	BeaconEvery      = 100 * time.Millisecond
 	PartnerLostAfter = 3 * time.Second
+	// A restarted first origin that has not met a backup calls the link's addresses every SeekEvery.
+	SeekEvery = time.Second
 
 	// A viewer next to the origin reports to both origins when it has had nothing new for StalledAfter, which is over two
 	// of the origin's ticks. One further down does so only if its parent is silent, and after DeepStalledAfter, by when
@@ -33,6 +35,12 @@ const (
 	HoldShortChunk = 2 * time.Second
 	// The stronger origin takes the show back once it has had the source, and stood by, for HandBackAfter.
 	HandBackAfter = 10 * time.Second
-	// It does so HandBackDrain after the end of a chunk.
+	// If the other cannot feed its viewers, it does so at once, and goes back by ReliefChunks, since some have been waiting for those.
+	ReliefChunks = 3
+	// Viewers call it about once a second meanwhile, and each call counts for CallLasts.
+	CallLasts = 4 * time.Second
+	// An origin that stands by offers its slots for LendFor after a viewer in need has asked it for one.
+	LendFor = 3 * time.Second
+	// A hand-back begins HandBackDrain after the end of a chunk.
 	HandBackDrain = 300 * time.Millisecond
 )

@@ -2,8 +2,6 @@ package origin
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +13,6 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
 	"umbra/internal/net/invite"
-	"umbra/internal/stream/media"
 	"umbra/internal/tree"
 )
 
@@ -61,19 +58,6 @@ func (o *origin) ownAddr(ctx context.Context) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// fingerprint hashes a chunk's pictures without their times, since each origin puts them on a timeline of its own. An opaque chunk is hashed whole.
-func fingerprint(chunk []byte) uint64 {
-	sum := sha256.New()
-	if content, err := media.Parse(chunk); err != nil {
-		sum.Write(chunk)
-	} else {
-		for _, f := range content.Video {
-			sum.Write(f.Data)
-		}
-	}
-	return binary.BigEndian.Uint64(sum.Sum(nil))
-}
-
 const (
 	// A new origin has settleBackup to find the other, and two sources have that long to fall into step, before a warning says that they have not.
 	settleBackup = 5 * time.Second
@@ -107,19 +91,21 @@ func (o *origin) pairReport(p *tree.PairStatus) *httpapi.Backup {
 		return nil
 	}
 	b := &httpapi.Backup{Acting: p.Acting, IsBackup: p.Backup, Takeovers: p.Takeovers, HasSource: p.HasSource && !p.Acting, Link: o.Link.String()}
+	upload := o.cfg.Upload // of the one that stands by
 	if other := p.Other; other != nil {
 		b.Other, b.Present, b.SilentS, b.OtherUploadMbps = other.Addr.String(), other.Present, other.Silence.Seconds(), other.Upload.InMbps()
-		b.InLink, b.SameSource = slices.Contains(o.linkAddrs, other.Addr) && other.LinksBoth, other.Present && p.InStep
+		b.InLink, b.SameSource = slices.Contains(o.linkAddrs(), other.Addr) && other.LinksBoth, other.Present && p.InStep
 		if p.Acting {
-			b.HasSource = other.Present && other.HasSource
+			b.HasSource, upload = other.Present && other.HasSource, other.Upload
 		}
-		if !slices.Contains(o.linkAddrs, other.Addr) {
+		if !slices.Contains(o.linkAddrs(), other.Addr) {
 			link := o.Link
 			link.Origins = withNew(link.Origins, []invite.Address{invite.AddressOf(other.Addr)})
 			b.Link = link.String()
 		}
 	}
-	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink
+	b.CarriesRate = checkRate("the rate", o.director.rate(), upload) == nil
+	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink && b.CarriesRate
 	return b
 }
 
@@ -150,6 +136,11 @@ func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 		Code: "backup-other-source", Severity: health.Notice,
 		Text:   "The two origins get different streams. A takeover works, but may repeat or skip a second.",
 		Advice: "Encode once, and send that one stream to both.",
+	})
+	w.Health.RaiseIf(b.Present && !b.CarriesRate, health.Warning{
+		Code: "backup-too-slow", Severity: health.Degraded,
+		Text:   "The upload of the origin that stands by cannot carry the stream, so viewers would lose seconds after a takeover.",
+		Advice: "Lower the stream's rate, or run that origin on a line with a quarter more upload than the rate.",
 	})
 	w.Health.RaiseIf(b.Present && !b.InLink, health.Warning{
 		Code: "backup-not-in-link", Severity: health.Degraded,

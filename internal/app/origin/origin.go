@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/app/daemon"
@@ -67,7 +68,7 @@ type origin struct {
 	director   *director
 	history    *history
 	keep       *archive.Origin
-	linkAddrs  []netip.AddrPort // the link's origins, as they resolved at the start
+	resolved   atomic.Pointer[[]netip.AddrPort] // the link's origins
 
 	applying sync.Mutex // held while decisions are carried out; it guards what follows
 	cuts     cutFollower
@@ -134,7 +135,12 @@ func (o *origin) makeRoot() (err error) {
 	archiving := o.ArchiveConfig()
 	archiving.Standby = o.cfg.Backup != nil
 	keep := archive.NewOrigin(archiving)
-	o.Archive, o.keep, o.linkAddrs = keep, keep, own
+	o.Archive, o.keep = keep, keep
+	o.resolved.Store(&own)
+	o.Go(o.followNames)
+	keep.TurnedAway = func(caller netip.AddrPort) {
+		o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) { node.Witness(now, caller) })
+	}
 	o.Go(keep.Run)
 	o.countLosses(keep)
 	o.EachSecond(func(context.Context, peer.Status) {
@@ -164,7 +170,7 @@ func (o *origin) makeRoot() (err error) {
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
 		},
-			Addr: o.ownAddr(starting), Fingerprint: fingerprint, OnDuty: o.changeDuty,
+			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty,
 			Decisions: o.director.decisions(), Reopen: o.reopens(), OnDecisions: o.takeDecisions, Recall: o.recaller(),
 		},
 	})

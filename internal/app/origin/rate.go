@@ -5,6 +5,7 @@ package origin
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"umbra/internal/app/capacity"
@@ -13,7 +14,9 @@ import (
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
+	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
 )
 
@@ -55,7 +58,9 @@ func (o *origin) setRate(body struct {
 		case rate < d.Rate():
 			err = o.checkSourcesFit(rate)
 		case rate > d.Rate():
-			err = checkRaise(s, d.Rate(), rate, body.Confirm)
+			var places wire.ByClass[wire.ClassTotals]
+			o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { places = node.Places() })
+			err = checkRaise(s, places, d.Rate(), rate, body.Confirm)
 		}
 		if err == nil {
 			d.put(decision.Rate, decision.RateValue(rate))
@@ -92,7 +97,7 @@ func checkFit(source string, meanMbps, peakMbps float64, rate unit.Rate) error {
 }
 
 // checkRaise refuses a rate that the backup could not take over with, and asks before one that may cost viewers their places.
-func checkRaise(s peer.Status, from, to unit.Rate, confirmed bool) error {
+func checkRaise(s peer.Status, places wire.ByClass[wire.ClassTotals], from, to unit.Rate, confirmed bool) error {
 	if pair := s.Origin.Pair; pair != nil && pair.Other != nil && pair.Other.Present {
 		if err := checkRate("the stream's rate", to, pair.Other.Upload); err != nil {
 			return fmt.Errorf("the other origin could not take over: its %w", err)
@@ -109,6 +114,14 @@ func checkRaise(s peer.Status, from, to unit.Rate, confirmed bool) error {
 	if viewers := int(people.Watching + people.Behind); !capacity.Keeps(max(int(s.Subtree.Size), viewers), s.Origin.Spare, from, to) {
 		return httpapi.NeedsConfirming("at %v Mbps the uploads may not carry the viewers who have a place now (%d) and the keepers, so some would lose the stream until there is room",
 			to.InMbps(), viewers)
+	}
+	// Room at relays that some viewers cannot reach is of no use to those.
+	widest := slices.MaxFunc(places[:], func(a, b wire.ClassTotals) int { return cmp.Compare(a.Fed+a.Room, b.Fed+b.Room) })
+	for _, c := range places {
+		if c.Viewers > 0 && c.Fed+c.Room < widest.Fed+widest.Room && !capacity.Keeps(int(c.Fed), int(c.Room), from, to) {
+			return httpapi.NeedsConfirming("at %v Mbps the viewers whose networks let them reach only some relays (%d) may lose the stream until there is room",
+				to.InMbps(), c.Viewers)
+		}
 	}
 	return nil
 }

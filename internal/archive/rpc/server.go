@@ -35,7 +35,9 @@ type route struct {
 type Mux struct {
 	// Standby makes every call fail with ErrStandingBy.
 	Standby atomic.Bool
-	routes  map[byte]route
+	// TurnedAway, if set before the Mux serves, is told of each such caller that is no origin.
+	TurnedAway func(netip.AddrPort)
+	routes     map[byte]route
 }
 
 // NewMux answers nothing yet.
@@ -118,6 +120,9 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, u
 		return ErrRefused
 	}
 	if mux.Standby.Load() {
+		if mux.TurnedAway != nil && !isOrigin {
+			mux.TurnedAway(from.Addr)
+		}
 		return ErrStandingBy
 	}
 	var request io.Reader = rest

@@ -14,12 +14,15 @@ type Pair struct {
 	Epoch uint32 // of the acting one's run
 	Addr  netip.AddrPort
 	Acts  bool // Addr is the acting one's
+	// The viewers down to CallDepth should send each origin a Call.
+	CallDepth uint8
 }
 
 func (m *Pair) code(c *coder) {
 	u32(c, &m.Epoch)
 	c.addr(&m.Addr)
 	c.flag(&m.Acts)
+	u8(c, &m.CallDepth)
 }
 
 // Duty is what one of two origins is doing.
@@ -68,6 +71,12 @@ type Beacon struct {
 	InLink         bool // the sender's link names the receiver
 	// Lacked is the first chunk that none of those children has whole, if they are all late. Otherwise it is zero.
 	Lacked uint64
+	// Reached counts the peers that it has heard lately, other than the receiver.
+	Reached uint16
+	// TookOver is false in a run that began at the start of its process, with no word from the other origin.
+	TookOver bool
+	Steady   bool // its source has been sending for a while
+	Overrun  bool // it has more children than its upload carries
 	Signature
 }
 
@@ -99,6 +108,10 @@ func (m *Beacon) fields(c *coder) {
 	c.addr(&m.Observed)
 	c.flag(&m.InLink)
 	u64(c, &m.Lacked)
+	u16(c, &m.Reached)
+	c.flag(&m.TookOver)
+	c.flag(&m.Steady)
+	c.flag(&m.Overrun)
 }
 
 // Stalled tells both origins that a viewer gets nothing new.
@@ -123,4 +136,13 @@ func (*Rally) kind() kind { return kindRally }
 func (m *Rally) code(c *coder) {
 	u64(c, &m.Nonce)
 	c.id(&m.Origin)
+}
+
+// Call shows an origin that a viewer can reach it. The viewer sends one with no Cookie, and then sends the answer back.
+type Call struct{ Nonce, Cookie uint64 }
+
+func (*Call) kind() kind { return kindCall }
+func (m *Call) code(c *coder) {
+	u64(c, &m.Nonce)
+	u64(c, &m.Cookie)
 }

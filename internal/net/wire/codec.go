@@ -37,6 +37,7 @@ const (
 	kindRally
 	kindAskNotes
 	kindNotes
+	kindCall
 )
 
 // The kinds of sealed messages. A plain kind is the datagram's first byte, so it must be lower than these.
@@ -76,7 +77,7 @@ func fresh[M any, P interface {
 }
 
 var makers = map[kind]func() Message{
-	kindBeacon: fresh[Beacon], kindStalled: fresh[Stalled], kindRally: fresh[Rally], kindSizeTest: fresh[SizeTest],
+	kindBeacon: fresh[Beacon], kindStalled: fresh[Stalled], kindRally: fresh[Rally], kindCall: fresh[Call], kindSizeTest: fresh[SizeTest],
 	kindAsk: fresh[Ask], kindWelcome: fresh[Welcome], kindDial: fresh[Dial], kindAccept: fresh[Accept],
 	kindIntroduce: fresh[Introduce], kindPunch: fresh[Punch], kindPulse: fresh[Pulse], kindReport: fresh[Report],
 	kindHeartbeat: fresh[Heartbeat], kindAttach: fresh[Attach], kindReply: fresh[Reply], kindLeave: fresh[Leave],

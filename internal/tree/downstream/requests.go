@@ -83,6 +83,8 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat:
 		return nil, false
+	case m.Intent >= wire.Rescue && asker.ID == r.node.Favoured && !asker.ID.IsZero():
+		return nil, true
 	case r.mayBorrow(now, m, asker) && cs.mayLend(m):
 		return nil, true
 	case staying > most && r.adoptee(m, asker) != nil:

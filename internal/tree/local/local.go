@@ -44,6 +44,8 @@ type Node struct {
 	Narrow bool
 	// Brimful says that the tree has long been full, and that the node keeps no upload for its children to catch up with.
 	Brimful bool
+	// Favoured, unless it is zero, gets a slot however full the node is, if it has lost its parent. It is the other origin, when that has the larger upload.
+	Favoured identity.ID
 	// Quitting says that the node is handing its children over, and takes on nothing new.
 	Quitting bool
 }

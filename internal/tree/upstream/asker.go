@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"cmp"
+	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -36,10 +37,11 @@ type asker struct {
 	rescueOf, rescueAt unit.Instant
 	urgent             bool
 
-	open       []question
-	firstOpen  unit.Instant   // when the oldest of a series of unanswered questions to the origin left
-	referredBy netip.AddrPort // the origin that last named entry peers and no place
-	target     int            // index of the origin's address in use
+	open          []question
+	firstOpen     unit.Instant   // when the oldest of a series of unanswered questions to the origin left
+	referredBy    netip.AddrPort // the origin that last named entry peers and no place
+	referredTimes uint           // in a row
+	target        int            // index of the origin's address in use
 
 	observer      netip.AddrPort // the peer that last told the node its address
 	checkedAt     unit.Instant   // when the node last doubted that address
@@ -321,7 +323,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	switch purpose, wanted := a.purpose(); {
 	case q.purpose != purpose || !wanted:
 	case m.Verdict == wire.Admitted && len(m.Offers) > 0:
-		a.queued, a.origin.due, a.entry = false, 0, turn{}
+		a.queued, a.origin.due, a.entry, a.referredBy = false, 0, turn{}, netip.AddrPort{}
 		a.pause(now, q, m)
 		// Each new peer costs a browser a handshake. So if these offers fail, it gives the peer that made them a second chance.
 		if a.setupTime() > 0 && !q.toOrigin && q.to != a.repeated {
@@ -352,10 +354,9 @@ func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named,
 		if m = (&wire.Welcome{Retry: a.patientRetry(now, tuning.EntriesFirst)}); !named && len(a.u.node.Conns.Origins) > 1 {
 			a.tryNextAddress(now) // this may be the origin that stands by
 			m.Retry = tuning.FirstRetry
-		} else if q.to == a.referredBy && len(a.u.node.Conns.Origins) > 1 {
+		} else if a.referredAgain(q.to) && len(a.u.node.Conns.Origins) > 1 {
 			a.tryNextAddress(now) // likewise, and the entry peers that it names may have gone
 		}
-		a.referredBy = q.to
 	}
 	if named && !q.toOrigin && len(a.entries) > 2 { // it has none, and each further question would take its time from others
 		a.entries = slices.DeleteFunc(a.entries, func(e netip.AddrPort) bool { return e == q.to })
@@ -377,6 +378,16 @@ func (a *asker) turnedAway(now unit.Instant, q question, m *wire.Welcome, named,
 		a.origin.ask(now)
 	}
 	a.entry.ask(now)
+}
+
+// referredAgain counts a referral, and reports whether it is the 2nd, 4th or 8th in a row from one origin, and so on.
+// The other origin is thus tried ever less often, since it may be dead.
+func (a *asker) referredAgain(by netip.AddrPort) bool {
+	if by != a.referredBy {
+		a.referredBy, a.referredTimes = by, 0
+	}
+	a.referredTimes++
+	return a.referredTimes > 1 && bits.OnesCount(a.referredTimes) == 1
 }
 
 // learnEntries takes the entry peers that an answer names, and reports whether there were any. The node refers its own joiners to those that it asked for.

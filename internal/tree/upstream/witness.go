@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
@@ -19,6 +20,11 @@ type witness struct {
 	// topAt is when the viewer was last next to the origin. If the stream stopped about then, it stays
 	// a witness under another parent. Otherwise orphans that adopt each other would leave too few to confirm.
 	topAt unit.Instant
+
+	callDue   bool             // a bulletin has asked for a Call
+	callNonce uint64           // of the last one
+	linked    []netip.AddrPort // the origins' addresses in the link
+	learnt    []netip.AddrPort // the origins' addresses that bulletins have named, the latest last
 }
 
 // testify reports a stall, and returns when to call it next.
@@ -29,6 +35,7 @@ func (u *Upstream) testify(now unit.Instant) unit.Instant {
 	if n.Position.Depth() == 1 {
 		w.topAt = now
 	}
+	u.call(now)
 	deep := n.Position.Depth() > 1 && since.Sub(w.topAt) > tuning.StalledAfter
 	if deep {
 		after, every = tuning.DeepStalledAfter, tuning.DeepStalledEvery
@@ -49,6 +56,25 @@ func (u *Upstream) testify(now unit.Instant) unit.Instant {
 		n.Conns.SendPlain(now, origin, m)
 	}
 	return now.Add(every)
+}
+
+// call shows each origin that this viewer can reach it, if a bulletin has asked for that.
+func (u *Upstream) call(now unit.Instant) {
+	w, n := &u.witness, u.node
+	if !w.callDue || w.exempt {
+		return
+	}
+	w.callDue, w.callNonce = false, n.Rand.Uint64()
+	for _, origin := range n.Conns.Origins {
+		n.Conns.SendPlain(now, origin, &wire.Call{Nonce: w.callNonce})
+	}
+}
+
+// OnCall sends back the answer to a call.
+func (u *Upstream) OnCall(now unit.Instant, from netip.AddrPort, m *wire.Call) {
+	if m.Cookie != 0 && m.Nonce == u.witness.callNonce && slices.Contains(u.node.Conns.Origins, from) {
+		u.node.Conns.SendPlain(now, from, new(*m))
+	}
 }
 
 // ExemptFromWitnessing is for an origin that stands by, which must not confirm its own suspicion.
@@ -81,6 +107,7 @@ func (u *Upstream) followPair(pair *wire.Pair) {
 	}
 	u.player.TwoOrigins = true
 	u.learnOrigin(pair.Addr)
+	u.witness.callDue = u.node.Position.Depth() <= int(pair.CallDepth) && pair.CallDepth > 0
 	conns, inUse := &u.node.Conns, u.asker.originAddr()
 	if pair.Acts && inUse.Addr().Is6() == pair.Addr.Addr().Is6() {
 		u.askAt(pair.Addr)
@@ -97,12 +124,29 @@ func (u *Upstream) askAt(addr netip.AddrPort) {
 	}
 }
 
-// maxOrigins bounds the addresses that bulletins can add to the link's.
-const maxOrigins = 12
+// maxLearnt bounds the addresses that bulletins can add to the link's: two origins, each of which may have moved.
+const maxLearnt = 4
 
-// learnOrigin adds an address that the link lacks, so that a link from before there was a backup works too.
+// learnOrigin keeps an address that a bulletin names, so that a link from before there was a backup works too.
 func (u *Upstream) learnOrigin(at netip.AddrPort) {
-	if conns := &u.node.Conns; conns.MayContact(at) && !slices.Contains(conns.Origins, at) && len(conns.Origins) < maxOrigins {
-		conns.Origins = append(slices.Clip(conns.Origins), at)
+	w, conns := &u.witness, &u.node.Conns
+	if !conns.MayContact(at) {
+		return
 	}
+	w.learnt = slices.DeleteFunc(w.learnt, func(a netip.AddrPort) bool { return a == at })
+	w.learnt = bounded.Push(w.learnt, at, maxLearnt)
+	if !slices.Contains(conns.Origins, at) {
+		u.SetOrigins(w.linked)
+	}
+}
+
+// SetOrigins takes the addresses that the link's names now lead to. Those that bulletins have named stay.
+func (u *Upstream) SetOrigins(linked []netip.AddrPort) {
+	w, origins := &u.witness, slices.Clip(linked)
+	for _, at := range w.learnt {
+		if !slices.Contains(origins, at) {
+			origins = append(origins, at)
+		}
+	}
+	w.linked, u.node.Conns.Origins = linked, origins
 }

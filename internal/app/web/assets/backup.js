@@ -7,7 +7,7 @@ import { mbps, seconds } from "./format.js";
 function summary(backup, onAir) {
   if (backup.ready) return [backup.acting ? "The backup is ready" : "Ready to take over", "good"];
   if (!backup.present) return [backup.acting ? "No backup" : "The first origin does not answer", "degraded"];
-  return onAir || !backup.in_link ? ["The backup is not ready", "degraded"] : ["Waiting for the encoder", "plain"];
+  return onAir || !backup.in_link || !backup.carries_rate ? ["The backup is not ready", "degraded"] : ["Waiting for the encoder", "plain"];
 }
 
 /** @param {BackupStatus} backup @returns {[boolean, string][]} */
@@ -18,6 +18,7 @@ function checks(backup) {
     [backup.present, backup.present ? `The other origin answers at ${backup.other}, with ${mbps(backup.other_upload_mbps)} of upload.` : `The other origin ${heard}.`],
     [backup.has_source, `${standing} ${backup.has_source ? "gets a stream" : "gets no stream"} from the encoder.`],
     [backup.same_source, backup.same_source ? "It is the stream that is on air." : "It is not known to be the stream that is on air."],
+    [backup.carries_rate, backup.carries_rate ? "Its upload can carry the stream." : "Its upload is too small for the stream's rate."],
     [backup.in_link, backup.in_link ? "The link names both origins." : `The first origin's link does not name the backup. This one does: ${backup.link}`],
   ];
 }

@@ -1,0 +1,34 @@
+package origin
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/base/wait"
+	"umbra/internal/net/invite"
+	"umbra/internal/tree"
+)
+
+// An origin looks the link's names up every lookUpEvery, since either origin may have moved. It does so every seekEvery while the other does not answer.
+const lookUpEvery, seekEvery = time.Minute, 5 * time.Second
+
+// linkAddrs returns the link's origins, as they last resolved.
+func (o *origin) linkAddrs() []netip.AddrPort { return *o.resolved.Load() }
+
+// followNames keeps linkAddrs up to date, if the link may name two origins.
+func (o *origin) followNames(ctx context.Context) error {
+	for last := time.Now(); len(o.Link.Origins) > 1 && wait.For(ctx, seekEvery); {
+		if pair := o.Peer.Status().Origin.Pair; pair != nil && pair.Other != nil && pair.Other.Present && slices.Contains(o.linkAddrs(), pair.Other.Addr) && time.Since(last) < lookUpEvery {
+			continue
+		}
+		last = time.Now()
+		if found, _ := invite.Resolve(ctx, o.Link.Origins); len(found) > 0 && !slices.Equal(found, o.linkAddrs()) {
+			o.resolved.Store(&found)
+			o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { node.SetOrigins(found) })
+		}
+	}
+	return nil
+}
