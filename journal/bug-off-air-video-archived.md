@@ -7,8 +7,8 @@
 **Cause.** The origin that stands by buffered its source whether or not the broadcast was ended, and a takeover signs all that viewers lack.
 
 **Fix.** The buffer is emptied while the broadcast is ended. The origin that acts also drops what was made before the reopening and arrives after it.
-An origin that was cut off when the broadcast was ended at the other one learns when that was, and does not archive what it has signed since and given to nobody.
+An origin that was cut off when the broadcast was ended at the other one learns when that was, even after a reopening, and does not archive what it has signed for that time and given to nobody.
 
-**Test.** TestATakeoverSignsNothingFromWhileTheBroadcastWasEnded, TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile, TestWhatACutOffOriginSignedAfterTheEndIsNotArchived.
+**Test.** TestATakeoverSignsNothingFromWhileTheBroadcastWasEnded, TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile, TestWhatACutOffOriginSignedAfterTheEndIsNotArchived, TestAnOriginThatMissedAnEndAndItsReopeningLearnsOfBoth.
 
-**Cost.** None. An origin that is cut off from before an end until after the reopening never learns of that end, and archives what it signed meanwhile. The replay prefers what was on air.
+**Cost.** None. A cut-off origin learns only of the last end, and keeps that in memory. If it restarts before its waiting chunks are dealt with, they are archived. So is what it gave to viewers of its own.

@@ -2,5 +2,5 @@ package archive
 
 import "umbra/internal/base/unit"
 
-// EndedAt is that of registrar.Feed. It never blocks.
-func (o *Origin) EndedAt(at unit.Instant) { o.feed.EndedAt(at) }
+// OffAir is that of registrar.Feed. It never blocks.
+func (o *Origin) OffAir(from, to unit.Instant) { o.feed.OffAir(from, to) }

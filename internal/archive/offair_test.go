@@ -24,18 +24,21 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
 	sign(1, chunk.Unseen)
 	sign(2, 0) // somebody was still watching here
 	sign(3, chunk.Unseen)
-	s.await("they wait", waiting(3))
-	origin.EndedAt(second(1))
-	sign(4, chunk.Unseen) // after a reopening
-	s.await("they wait", waiting(4))
+	sign(4, chunk.Unseen)
+	sign(5, chunk.Unseen)
+	s.await("they wait", waiting(5))
+	origin.OffAir(second(1), second(4))
+	origin.OffAir(second(4), unit.Never)
+	sign(6, chunk.Unseen) // after another reopening
+	s.await("they wait", waiting(6))
 	for _, h := range s.keepers {
 		h.start()
 	}
 	s.await("none waits", waiting(0))
-	if got := origin.Status().Origin; got.ChunksArchived != 3 || got.ChunksLost != 0 {
+	if got := origin.Status().Origin; got.ChunksArchived != 4 || got.ChunksLost != 0 {
 		t.Errorf("%d chunks are archived, and %d lost", got.ChunksArchived, got.ChunksLost)
 	}
-	for _, seq := range []uint64{1, 2, 4} {
+	for _, seq := range []uint64{1, 2, 4, 6} {
 		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq))
 	}
 }

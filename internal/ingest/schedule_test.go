@@ -1,10 +1,12 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"umbra/internal/stream/media"
+	"umbra/lab/knownbug"
 )
 
 // Two origins find each other's chunks only if they cut one encoder's pictures alike, whatever each has had before.
@@ -32,4 +34,24 @@ func TestTwoOriginsCutAlikeWhateverTheyHadBefore(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTwoOriginsCutAlikeWithKeyframesBetweenWholeSeconds(t *testing.T) {
+	const gop = 15
+	starts := func(from int) (starts []int) {
+		var s schedule
+		for n := from; n < 1800; n++ {
+			f := media.Frame{DTS: media.Ticks(n) * frame, IDR: n%gop == 0}
+			first := n == from || s.full() || s.endsBefore(f)
+			if s.add(f, first, n == from); first && n >= 1700 {
+				starts = append(starts, n)
+			}
+		}
+		return starts
+	}
+	var seen error
+	if early, late := starts(0), starts(gop); !slices.Equal(early, late) {
+		seen = fmt.Errorf("after a minute, chunks begin at %v at one origin and at %v at the other", early, late)
+	}
+	knownbug.Open(t, "A takeover may skip or repeat a second if the keyframes are not a whole number of seconds apart.", seen)
 }

@@ -77,7 +77,7 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	e := &b.ending
 	e.until, e.untold = 0, true
-	b.adopt(b.cfg.Decisions.Merge(b.cfg.Decisions.NextEnd(max(b.wake(local), e.at+1), ended)))
+	b.adopt(b.cfg.Decisions.WithEnd(max(b.wake(local), e.at+1), ended))
 }
 
 func (o *Origin) setEnded(ended bool) {

@@ -183,10 +183,11 @@ func (o *origin) awaitOtherOrigin() {
 
 // takeDecisions is tree.BroadcasterConfig.OnDecisions.
 func (o *origin) takeDecisions(set decision.Set) {
-	o.director.take(set)
-	if ended, _ := set.Ended(); ended && !o.record.ended() && o.keep != nil && set.Get(decision.End).Value != "" {
-		o.keep.EndedAt(set.Get(decision.End).At)
+	known, _ := o.director.decisions().OffAir()
+	if from, to := set.OffAir(); from > known && o.keep != nil {
+		o.keep.OffAir(from, to)
 	}
+	o.director.take(set)
 	if ended, asOf := set.Ended(); ended != o.record.ended() || asOf > o.record.current().Decided {
 		o.record.setEnded(ended, asOf)
 		o.showEnded(ended)

@@ -18,6 +18,8 @@ const (
 	EndShown Key = endKind + "/shown"
 	// EndHeard is dated by when an origin followed an End that was made at the other. What it signed until then proves nothing.
 	EndHeard Key = endKind + "/heard"
+	// OffAir is dated by the last reopening, and its value is the date of the End that this took back.
+	OffAir Key = endKind + "/last"
 )
 
 // RateValue returns a value for Rate.
@@ -44,6 +46,24 @@ func (s Set) Ended() (ended bool, asOf unit.Instant) {
 		return shown.Value != "", shown.At
 	}
 	return end.Value != "", asOf
+}
+
+// OffAir returns the last time for which the operator is known to have ended the broadcast. Both are zero if there is none, and to is unit.Never while it lasts.
+func (s Set) OffAir() (from, to unit.Instant) {
+	if ended, _ := s.Ended(); ended && s.Get(End).Value != "" {
+		return s.Get(End).At, unit.Never
+	}
+	at, _ := strconv.ParseInt(s.Get(OffAir).Value, 10, 64)
+	return unit.Instant(at), s.Get(OffAir).At
+}
+
+// WithEnd returns the set with the operator's new decision to end or reopen the broadcast.
+func (s Set) WithEnd(now unit.Instant, ended bool) Set {
+	next := s.NextEnd(now, ended)
+	if from, to := s.OffAir(); !ended && to == unit.Never {
+		return s.Merge(next, s.Next(next.At, OffAir, strconv.FormatInt(int64(from), 10)))
+	}
+	return s.Merge(next)
 }
 
 // NextEnd returns a new decision to end or reopen the broadcast, which is later than all that the set has on that.
