@@ -58,13 +58,7 @@ var plainSite = sync.OnceValues(func() (site.Files, error) { return writeSite(so
 // serveSite serves the page of a link to one browser. The result answers /status and /played for that browser.
 func serveSite(t *testing.T, link string) *node {
 	t.Helper()
-	files, err := plainSite()
-	must(t, err)
-	parsed, err := invite.Parse(link)
-	must(t, err)
-	files, err = site.WithLink(t.Context(), files, parsed)
-	must(t, err)
-	return &node{process: &process{t: t}, Ready: daemon.Ready{HTTP: serve(t, browser.NewObserver(files))}}
+	return &node{process: &process{t: t}, Ready: daemon.Ready{HTTP: serve(t, browser.NewObserver(siteFor(t, link)))}}
 }
 
 func serve(t *testing.T, handler http.Handler) string {

@@ -54,6 +54,8 @@ type FromNode =
   | ({ kind: "segment" } & Segment)
   /** The segments after this are for a new decoder. */
   | { kind: "restarted" }
+  /** A download of the node has failed, and is tried again until it has started. */
+  | { kind: "delayed" | "started" }
   | { kind: "failed"; why: string };
 
 type ToNode =

@@ -30,6 +30,7 @@ const (
 	scripts      = "tab" // the folder of the page's own scripts, among the assets
 	mainScript   = scripts + "/main.js"
 	workerScript = scripts + "/worker.js"
+	loadScript   = scripts + "/load.js"
 	hlsLibrary   = "vendor/hls.light.min.js"
 	// Signature is in every home page that Build makes.
 	Signature = `<meta name="generator" content="umbra site">`
@@ -95,6 +96,8 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 	folder := "umbra-" + used.hash()
 	page = bytes.Replace(page, []byte("<!--site-->"), head(b, cfg.Gateway, assets), 1)
 	page = bytes.ReplaceAll(page, []byte(`href="/"`), []byte(`href="./"`))
+	// The script must listen before the first file is asked for. That is also before the policy, which would forbid it.
+	page = bytes.Replace(page, []byte("<link"), fmt.Appendf(nil, "<script>\n%s</script>\n<link", assets[loadScript]), 1)
 	files := Files{Home: bytes.ReplaceAll(page, []byte(`="/assets/`), []byte(`="`+folder+"/"))}
 	files.add(folder, used)
 	return files, nil
@@ -122,18 +125,21 @@ func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
 	}
 	resolve := func(addresses []invite.Address) []netip.AddrPort {
 		found, failure := resolveEach(ctx, addresses)
-		if len(found) == 0 {
-			err = errors.Join(err, failure)
-		} else if failure != nil && cfg.LeftOut != nil {
-			cfg.LeftOut(failure)
-		}
+		err = errors.Join(err, failure)
 		return found
 	}
 	b.Origins, b.Entries, b.Keepers = resolve(cfg.Link.Origins), resolve(cfg.Link.Entries), resolve(cfg.Link.Keepers)
-	if err != nil {
-		err = fmt.Errorf("a browser cannot look up the names in the link, and neither can this computer: %w", err)
+	if err == nil {
+		return b, nil
 	}
-	return b, err
+	// Long after the show, the keepers alone are enough for the replay.
+	if len(b.Origins)+len(b.Keepers) == 0 {
+		return b, fmt.Errorf("a browser cannot look up the names in the link, and neither can this computer: %w", err)
+	}
+	if cfg.LeftOut != nil {
+		cfg.LeftOut(err)
+	}
+	return b, nil
 }
 
 // resolveEach waits for every name, because the page keeps the answers for good. It returns what it has found even with an error.

@@ -50,7 +50,7 @@ func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 				t.Errorf("%s is in the site: %v", name, !want)
 			}
 		}
-		if strings.Contains(page, `="/`) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 2 {
+		if strings.Contains(page, `="/`) || !strings.Contains(page, `"origins":["[2001:db8::1]:7400"]`) || strings.Count(page, "</script>") != 3 {
 			t.Errorf("the page has an absolute path, no origin or a stray tag:\n%s", page)
 		}
 	}
@@ -68,6 +68,10 @@ func TestANameThatThePageLacksIsReported(t *testing.T) {
 	cfg.Link.Origins = origins[1:]
 	if _, err := describe(t.Context(), cfg); err == nil {
 		t.Error("a page with no origin was made")
+	}
+	leftOut, cfg.Link.Keepers = nil, origins[:1]
+	if b, err := describe(t.Context(), cfg); err != nil || len(b.Keepers) != 1 || leftOut == nil {
+		t.Errorf("with the origin's name gone, the page for the replay has %v (%v), and the report is %v", b.Keepers, err, leftOut)
 	}
 }
 

@@ -3,6 +3,7 @@
 import { messageOf, request } from "./api.js";
 import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc, withUtcTimes } from "./format.js";
+import { stepOverHoles } from "./holes.js";
 import { Picture } from "./picture.js";
 import { askedTimeMs, chapterLinks } from "./programme.js";
 import { NO_H264 } from "./screen.js";
@@ -125,17 +126,6 @@ async function showChapters() {
   setTimeout(showChapters, CHAPTERS_MS);
 }
 
-// A playlist knows its segments' lengths only roughly, so a new encoder's may begin after a tiny hole. Chromium
-// plays the sound across it, but its picture stops there for good. A seek starts that again.
-let lastPositionS = 0;
-video.addEventListener("timeupdate", () => {
-  const { buffered, currentTime, seeking } = video;
-  for (let i = 1; i < buffered.length && !seeking; i++) {
-    if (lastPositionS < buffered.start(i) && buffered.start(i) <= currentTime) video.currentTime = currentTime;
-  }
-  lastPositionS = currentTime;
-});
-
 function recover() {
   const failed = picture.failedSegment;
   if (failed && failed === suspect) {
@@ -159,6 +149,7 @@ setInterval(() => {
   if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || video.error)) recover();
 }, REFRESH_MS);
 
+stepOverHoles(video);
 showChapters();
 if (picture.decodable) findShow();
 else cover(`${NO_H264} Open this page in another browser.`, false);

@@ -19,6 +19,10 @@ export class Screen {
     /** Set when playback has given up; only a new start clears it. */
     this.failed = false;
     video.addEventListener("error", () => (this.failed = true));
+    /** Whether the video has stopped because it came to its end. It stays stopped when it is given more. */
+    this.ranOut = false;
+    video.addEventListener("ended", () => (this.ranOut = true));
+    video.addEventListener("play", () => (this.ranOut = false));
     /** @type {VideoFrameRequestCallback} */
     const onFrame = (_, frame) => {
       this.#drawn = frame.mediaTime;
@@ -31,7 +35,7 @@ export class Screen {
   /** Plays a source that the video has just been given. */
   start() {
     this.loaded = true;
-    this.failed = false;
+    this.failed = this.ranOut = false;
     this.#drawn = NaN;
     // A browser that refuses to start by itself shows its play button.
     this.video.play().catch(() => {});
@@ -59,7 +63,7 @@ export class Screen {
 
   /** Whether the user, or the browser's autoplay rule, holds the picture still. */
   get paused() {
-    return this.loaded && this.video.paused && !this.video.ended && !this.failed;
+    return this.loaded && this.video.paused && !this.video.ended && !this.ranOut && !this.video.error;
   }
 
   /** When the frame on the screen left the source, in Unix ms by the origin's clock; NaN if unknown. */

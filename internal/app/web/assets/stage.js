@@ -4,6 +4,7 @@ import { captionsOf } from "./captions.js";
 import { fill, find, make, say, setAttribute, show, write } from "./dom.js";
 import { count, plural, seconds } from "./format.js";
 import { captionInFullScreen, keepAboveFullScreen } from "./fullscreen.js";
+import { stepOverHoles } from "./holes.js";
 import { translate } from "./language.js";
 import { followProgramme, showProgramme } from "./programme.js";
 import { withCountdown } from "./states.js";
@@ -24,6 +25,7 @@ const STAGE_REFRESH_MS = 250;
 const MAX_PEOPLE_DRAWN = 96;
 
 export const video = find("picture", HTMLVideoElement);
+stepOverHoles(video);
 const curtain = find("curtain", HTMLElement);
 keepAboveFullScreen(video, curtain);
 keepAboveFullScreen(video, find("banner", HTMLElement));

@@ -27,9 +27,10 @@ export class FedPicture extends Screen {
     if (message.kind === "restarted" && this.#mode === "restarting") this.#mode = "taking";
     if (message.kind !== "segment" || this.#mode !== "taking") return;
     const { video } = this;
-    const standing = video.currentTime === this.#position && !video.paused && !document.hidden;
+    const standing = video.currentTime === this.#position && !this.paused && !document.hidden;
     this.#stuck = standing || this.#source?.backlog ? this.#stuck + 1 : 0;
     this.#position = video.currentTime;
+    if (this.failed && this.paused) return; // a new decoder would start to play
     // A hidden page may not be allowed to load a video at all. It then starts when it is seen.
     if (this.#source && (this.failed || this.#stuck >= STUCK_SEGMENTS)) return this.resume();
     if (!this.#source) {
@@ -70,6 +71,7 @@ export class FedPicture extends Screen {
     if (Number.isNaN(end) || end === this.#end) return;
     const first = Number.isNaN(this.#end);
     this.#end = end;
+    if (this.ranOut && !video.ended) this.start(); // the broadcast is on air again
     // The timeline does not begin at zero, and the browser may have dropped a part of it.
     const start = video.buffered.start(video.buffered.length - 1);
     if (video.currentTime < start && (first || !video.paused)) video.currentTime = Math.max(start, end - AIM_S);

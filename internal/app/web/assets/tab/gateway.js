@@ -4,50 +4,98 @@ import { make } from "../dom.js";
 import { Picture } from "../picture.js";
 
 const LOOK_EVERY_MS = 1000;
-/** A picture that has failed or stood still for this many looks is loaded again. */
-const RELOAD_AFTER = 8;
-/** The picture counts as stopped after this many. */
+/** The picture counts as stopped after this many looks. */
 const STOPPED_AFTER = 3;
+/** While it is stopped, the playlist is read after every so many looks. */
+const ASK_EVERY = 4;
+const ASK_TIMEOUT_MS = 10000;
 
-/** @returns {Promise<unknown>} */
+/** @type {Promise<boolean> | undefined} */
+let library;
+
+/** Reports whether hls.js has loaded. If not, the next call tries again. */
 function loadHls() {
-  const script = make("script", { src: new URL("../vendor/hls.light.min.js", import.meta.url).href });
-  document.head.append(script);
-  return new Promise((loaded) => script.addEventListener("load", loaded));
+  return library ??= new Promise((done) => {
+    const script = make("script", { src: new URL("../vendor/hls.light.min.js", import.meta.url).href });
+    script.addEventListener("load", () => done(true));
+    script.addEventListener("error", () => {
+      script.remove();
+      library = undefined;
+      done(false);
+    });
+    document.head.append(script);
+  });
 }
 
-/** @type {Promise<unknown> | undefined} */
-let hls;
+export class GatewayPicture extends Picture {
+  #playlist;
+  #looking;
+  #position = NaN;
+  /** For how many looks the picture has stood still. */
+  #standing = 0;
+  /** The playlist as last read, since the picture stopped. */
+  #listed = "";
+  #asking = false;
+  #left = false;
 
-/**
- * Takes over the stage, and returns the function that stops.
- * @param {import("../stage.js").View} view
- * @param {string} playlist
- * @param {string} why the page cannot verify
- */
-export async function playGateway(view, playlist, why) {
-  await (hls ??= loadHls());
-  const picture = new Picture(view.picture.video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6 });
-  const { video } = picture;
-  let position = NaN;
-  let standing = 0;
-  const looking = setInterval(() => {
-    standing = (video.currentTime === position || !picture.showing) && !picture.paused && !video.ended ? standing + 1 : 0;
-    position = video.currentTime;
-    if (standing > 0 && standing % RELOAD_AFTER === 0) picture.load(playlist);
-  }, LOOK_EVERY_MS);
+  /** @param {HTMLVideoElement} video @param {string} playlist */
+  constructor(video, playlist) {
+    super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6 });
+    this.#playlist = playlist;
+    this.#looking = setInterval(() => this.#look(), LOOK_EVERY_MS);
+    this.#loadAfresh();
+  }
 
-  view.picture = picture;
-  // Without the origin's signed time, the page cannot know that this is live, and never says so.
-  view.describe = () => {
-    if (!picture.decodable) return { label: "Cannot play", tone: "critical", title: "No picture in this browser", detail: `${why} It cannot play the gateway's HLS either.` };
-    if (video.ended) return { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "So says the organisers' gateway." };
-    if (picture.showing && standing < STOPPED_AFTER) return { label: "Not verified", tone: "notice" };
+  /** Leaves the video to another picture, for good. */
+  leave() {
+    this.#left = true;
+    clearInterval(this.#looking);
+    this.stop();
+  }
+
+  /** Whether the gateway has a picture that moves, or that the user holds still. */
+  get working() {
+    return this.loaded && this.showing && this.#standing < STOPPED_AFTER && !this.ranOut;
+  }
+
+  /**
+   * Without the origin's signed time, the page cannot know that this is live, and never says so.
+   * @param {string} why the page cannot verify
+   * @returns {import("../states.js").Words}
+   */
+  words(why) {
+    if (this.loaded && !this.decodable) return { label: "Cannot play", tone: "critical", title: "No picture in this browser", detail: `${why} It cannot play the gateway's HLS either.` };
+    if (this.working) return { label: "Not verified", tone: "notice" };
+    if (this.#ended) return { label: "Ended", tone: "plain", title: "The broadcast has ended", detail: "So says the organisers' gateway." };
     return { label: "Not verified", tone: "degraded", title: "Waiting for the organisers' gateway", detail: why };
-  };
-  picture.load(playlist);
-  return () => {
-    clearInterval(looking);
-    picture.stop();
-  };
+  }
+
+  get #ended() {
+    return this.#listed ? this.#listed.includes("#EXT-X-ENDLIST") : this.ranOut;
+  }
+
+  #look() {
+    const { currentTime } = this.video;
+    this.#standing = (currentTime === this.#position || !this.showing) && !this.paused ? this.#standing + 1 : 0;
+    this.#position = currentTime;
+    if (this.#standing === 0) this.#listed = "";
+    else if (this.#standing % ASK_EVERY === 0 && !this.#asking) this.#ask();
+  }
+
+  /** Starts again if the playlist moves and the picture does not. A gateway keeps its last one while the origin is away, which would play in a loop. */
+  async #ask() {
+    this.#asking = true;
+    const listed = await fetch(this.#playlist, { signal: AbortSignal.timeout?.(ASK_TIMEOUT_MS) }).then((answer) => (answer.ok ? answer.text() : "")).catch(() => "");
+    this.#asking = false;
+    if (!listed || this.#standing === 0) return;
+    const moved = this.#listed ? listed !== this.#listed : this.ranOut || !this.loaded;
+    this.#listed = listed;
+    if (moved && !this.#ended) this.#loadAfresh();
+  }
+
+  async #loadAfresh() {
+    if (!await loadHls() || this.#left) return;
+    [this.#listed, this.#standing] = ["", 0];
+    this.load(this.#playlist);
+  }
 }

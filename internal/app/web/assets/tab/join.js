@@ -14,8 +14,9 @@ const GOODBYE_MS = 50;
  * @param {import("./fed.js").FedPicture} picture
  * @param {(status: Status) => void} follow
  * @param {(why: string) => void} fail
+ * @param {() => void} delay is called when a download has failed
  */
-export function join(broadcast, picture, follow, fail) {
+export function join(broadcast, picture, follow, fail, delay) {
   const relaying = new Relaying((on) => node.send({ kind: "relay", on }));
   const played = `umbra-played-${broadcast.key}`;
   // The connection to the first peer is made while the node downloads. A random one spreads the crowd.
@@ -26,6 +27,8 @@ export function join(broadcast, picture, follow, fail) {
     if (message.kind === "failed") {
       relaying.hide();
       fail(message.why);
+    } else if (message.kind === "delayed") {
+      delay();
     } else if (message.kind === "status") {
       relaying.show(message.status);
       follow(message.status);
@@ -36,17 +39,17 @@ export function join(broadcast, picture, follow, fail) {
     } else {
       picture.take(message);
     }
+  }, (worker) => {
+    const port = serveConnections(worker, { relay: !relaying.leaf });
+    worker.postMessage({ kind: "connect", port, first }, [port]);
+    addEventListener("pagehide", () => {
+      worker.postMessage({ kind: "quit" });
+      // The Worker and its connections end when this returns, and nothing else can delay that.
+      for (const until = performance.now() + GOODBYE_MS; performance.now() < until; );
+    });
   });
   picture.onRestart = () => node.send({ kind: "restart" });
 
-  const port = serveConnections(node.worker, { relay: !relaying.leaf });
-  node.worker.postMessage({ kind: "connect", port, first }, [port]);
-
-  addEventListener("pagehide", () => {
-    node.worker.postMessage({ kind: "quit" });
-    // The Worker and its connections end when this returns, and nothing else can delay that.
-    for (const until = performance.now() + GOODBYE_MS; performance.now() < until; );
-  });
   // A page that comes back from the browser's cache has quit, and starts anew.
   addEventListener("pageshow", (event) => event.persisted && location.reload());
 }

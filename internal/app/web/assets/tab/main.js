@@ -6,9 +6,11 @@ import { NO_H264 } from "../screen.js";
 import { openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
 import { FedPicture } from "./fed.js";
+import { GatewayPicture } from "./gateway.js";
 import { join } from "./join.js";
 import { recall, remember } from "./memory.js";
-import { missingFeature } from "./node.js";
+import { DELAYED, missingFeature } from "./node.js";
+import { Replay } from "./replay.js";
 import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
@@ -42,8 +44,8 @@ const picture = new FedPicture(video);
 const view = { picture, describe, keepers: broadcast.keepers.length, staying: "Leave this page open" };
 const showStage = openStage(view);
 
-/** Ends the gateway's picture, while that is shown. @type {Promise<() => void> | undefined} */
-let leaveGateway;
+/** The gateway's picture, while that is shown. @type {GatewayPicture | undefined} */
+let gateway;
 
 /** @param {boolean} verified */
 function showTrust(verified) {
@@ -53,24 +55,41 @@ function showTrust(verified) {
     : { "verified": "Not verified", "verified-detail": "It comes from the organisers' gateway, and this page cannot check that it is what the broadcaster signed." });
 }
 
-/** @param {string} why */
+/** @param {() => string} why the page cannot verify, as of now */
 function useGateway(why) {
   showTrust(false);
   picture.stop();
-  leaveGateway ??= import("./gateway.js").then(({ playGateway }) => playGateway(view, broadcast.gateway ?? "", why));
-  showStage(null, [{ code: "unverified", severity: "notice", text: "This picture is not verified.", advice: `${why} So it comes from the organisers' gateway.` }]);
+  const shown = view.picture = gateway ??= new GatewayPicture(video, broadcast.gateway ?? "");
+  view.describe = () => shown.words(why());
+  showStage(null, [{ code: "unverified", severity: "notice", text: "This picture is not verified.", advice: `${why()} So it comes from the organisers' gateway.` }]);
+}
+
+function leaveGateway() {
+  gateway?.leave();
+  gateway = undefined;
+  showTrust(true);
+  picture.resume();
 }
 
 /** Says why umbra cannot run here. @param {string} why */
 function giveUp(why) {
-  if (broadcast.gateway && picture.decodable && !replaying) return useGateway(why);
+  if (broadcast.gateway && picture.decodable && !replaying) return useGateway(() => why);
   view.describe = () => ({ label: "Cannot play", tone: "critical", title: "No picture in this browser", detail: `${why} ${USE_THE_PROGRAM}` });
   show({ part: false, trust: false });
   showStage(null, []);
 }
 
+function delay() {
+  if (broadcast.gateway) return useGateway(() => `${DELAYED.title}.`);
+  view.describe = () => DELAYED;
+  showStage(null, []);
+}
+
+/** Only a gateway that has a picture shows that the broadcast is on, and so that the network is to blame. */
+const whyCutOff = () => (gateway?.working ? "Nothing comes back from the broadcast on this network." : NO_ORIGIN.text);
+
 /** @param {Status} status */
-async function follow(status) {
+function follow(status) {
   const named = status.keepers?.filter((address) => !remembered.includes(address)) ?? [];
   if (named.length) {
     remembered = [...named, ...remembered].slice(0, MAX_REMEMBERED);
@@ -79,21 +98,14 @@ async function follow(status) {
   }
   const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
-  if (cutOff && !status.counters.chunks && broadcast.gateway && !leaveGateway) return useGateway("Nothing comes back from the broadcast on this network.");
-  if (leaveGateway && status.state !== "live" && status.state !== "ended") return;
-  if (leaveGateway) {
-    const leaving = leaveGateway;
-    leaveGateway = undefined;
-    (await leaving)();
-    Object.assign(view, { picture, describe });
-    showTrust(true);
-    picture.resume();
-  }
+  if (cutOff && !status.counters.chunks && broadcast.gateway) return useGateway(whyCutOff);
+  if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
+  if (gateway) leaveGateway();
+  Object.assign(view, { picture, describe });
   showStage({ ...status, programme: JSON.parse(status.notes || "{}"), warnings: cutOff ? [NO_ORIGIN] : [] });
 }
 
-async function replay() {
-  const { Replay } = await import("./replay.js");
+function replay() {
   const recording = view.picture = new Replay(video, broadcast, (warnings) => showStage(null, warnings), giveUp);
   view.describe = () => recording.words();
   showStage(null, []);
@@ -111,4 +123,4 @@ showTrust(true);
 const obstacle = picture.decodable ? missingFeature() : NO_H264;
 if (obstacle) giveUp(obstacle);
 else if (replaying) replay();
-else join(broadcast, picture, follow, giveUp);
+else join(broadcast, picture, follow, giveUp, delay);

@@ -5,7 +5,7 @@ import { plural, utc, withUtcTimes } from "../format.js";
 import { askedTimeMs } from "../programme.js";
 import { Screen } from "../screen.js";
 import { Keepers } from "./keepers.js";
-import { Node } from "./node.js";
+import { DELAYED, Node } from "./node.js";
 import { pause, survey } from "./show.js";
 import { VideoSource } from "./source.js";
 
@@ -44,6 +44,7 @@ export class Replay extends Screen {
   /** The chunks that were left out, by name. @type {Set<string>} */
   #skipped = new Set();
   #unanswered = false;
+  #delayed = false;
   /** Ends the pause between two looks. */
   #wake = () => {};
 
@@ -58,6 +59,7 @@ export class Replay extends Screen {
     this.#report = report;
     this.#node = new Node({ ...broadcast, replay: true }, (message) => {
       if (message.kind === "failed") fail(message.why);
+      if (message.kind === "delayed" || message.kind === "started") this.#delayed = message.kind === "delayed";
       if (message.kind === "segment") this.#add(message);
     });
     this.#keepers = new Keepers(broadcast.keepers, [...broadcast.entries, ...broadcast.origins], async (addresses) => (await this.#node.ask({ kind: "keepers", addresses })).allowed ?? []);
@@ -82,6 +84,7 @@ export class Replay extends Screen {
   /** @returns {import("../states.js").Words} */
   words() {
     const label = "Replay";
+    if (this.#delayed) return DELAYED;
     if (this.#unanswered && this.video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA) {
       return { label, tone: "degraded", title: "No keeper answers", detail: "The show is kept on volunteers' computers, and none of those known to this page can give it now. The page keeps trying." };
     }

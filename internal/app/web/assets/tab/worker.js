@@ -29,3 +29,5 @@ onmessage = async ({ data: message }) => {
     postMessage({ kind: "failed", why: error instanceof Error ? error.message : String(error) });
   }
 };
+
+postMessage("loaded");
