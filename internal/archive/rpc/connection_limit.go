@@ -94,12 +94,12 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 }
 
 // admitTCP counts a TCP connection until leave is called. It returns nil if there is no room, or the host has no QUIC connection.
-func (d *connectionLimit) admitTCP(from netip.AddrPort) (_ *hostUsage, leave func()) {
+func (d *connectionLimit) admitTCP(ctx context.Context, from netip.AddrPort) (_ *hostUsage, leave func()) {
 	host, _ := placement.Network(from.Addr())
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]
-	if v == nil || d.tcp >= maxInboundTCP || v.tcp >= maxInboundTCPPerHost || !d.mayShakeHands(time.Now(), host) {
+	if v == nil || d.tcp >= maxInboundTCP || v.tcp >= maxInboundTCPPerHost || !d.mayShakeHands(task.Now(ctx), host) {
 		return nil, nil
 	}
 	d.tcp, v.tcp = d.tcp+1, v.tcp+1

@@ -52,7 +52,7 @@ func TestHandshakesAreLimitedThoughEachConnectionClosesAtOnce(t *testing.T) {
 				if _, err := d.admit(ctx, from); err == nil {
 					count++
 				}
-				if usage, leaveTCP := d.admitTCP(from); usage != nil {
+				if usage, leaveTCP := d.admitTCP(ctx, from); usage != nil {
 					count++
 					leaveTCP()
 				}

@@ -164,7 +164,7 @@ func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimi
 	}
 	addr := raw.RemoteAddr().(*net.TCPAddr).AddrPort()
 	from := Contact{Addr: netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port())}
-	usage, leave := limit.admitTCP(from.Addr)
+	usage, leave := limit.admitTCP(ctx, from.Addr)
 	if usage == nil {
 		return
 	}
