@@ -87,3 +87,13 @@ func TestAChunkThatNobodyIsGivenSaysSo(t *testing.T) {
 		t.Errorf("the first has the flags %b, and the last %b", b.chunks[0].Flags, b.chunks[3].Flags)
 	}
 }
+
+func TestATakeoverSuppliesTheChunkThatTheOthersSourceBrokeOffIn(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abc", "abc", 0)
+	b.feed("de")
+	b.evidence.noteSlice(b.now, chunk.SliceHeader{Pos: chunk.FirstPos(1) + 50, Run: 7, Seq: chunk.Number(1, 105), Time: b.now})
+	if b.takeOver(b.now, SourceLost); b.signed != "de" {
+		t.Errorf("it signed %q", b.signed)
+	}
+}

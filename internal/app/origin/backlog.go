@@ -10,7 +10,7 @@ import (
 
 var backlogSkipped = health.Warning{
 	Code: "source-backlog", Severity: health.Critical,
-	Text:   "The source fell several seconds behind. They were too old to be live, so viewers saw a gap. The archive gets them.",
+	Text:   "The source paused or was held up, and several seconds came too late to be live, so viewers saw a gap. The archive gets them.",
 	Advice: "Check the encoder's computer, and the network between it and the origin.",
 }
 
