@@ -65,6 +65,7 @@ func (r *relay) changeRole(now unit.Instant, cfg Config, limits *local.Limits, r
 	n.Limits, n.MostChildren, n.Bulletins, r.desk.Gate = limits, nil, local.Bulletins{}, nil
 	n.Conns.Closed, n.Conns.NAT, n.Conns.Origins, n.Conns.OriginID = closed, nat.New(cfg.Self, reach), cfg.Origins, identity.ID{}
 	n.Conns.SetCarrier(cfg.Carrier, nil)
+	n.Conns.SparesStrangers, n.Position.OnTrial = false, false
 	n.Position.Outside.Clear()
 	n.Position.Queue = 0
 }

@@ -60,6 +60,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	o.serve(&o.store, originSource{n, &o.census})
 	if cfg.Restarted {
 		o.census.Restarted(now)
+		o.down.Children.Restarted(now, n.Position.Audience)
 	}
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
 	o.desk.Gate = o.gate
@@ -145,6 +146,7 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 				}
 			}
 		}
+		o.down.Children.Asked(now, m.Audience)
 		o.desk.Answer(now, from, m)
 	}
 }

@@ -88,3 +88,24 @@ const (
 	// The count of joins from each address halves every JoinCountHalfLife.
 	JoinCountHalfLife = 5 * time.Minute
 )
+
+// Trials: a joiner that brings room is fed beside the child whose place it takes, until that child has moved.
+const (
+	// A trial fails at the latest after TrialLimit, which is the time to get the stream and the time to move.
+	TrialLimit = 2 * MoveTime
+	// After a failed one, a relay begins no other until its children are within CloseEnough of it again, or for MostTrialRest.
+	MostTrialRest = 30 * time.Second
+	// The joiner says that it brings no room for FirstTrialRetry, and twice as long after each further failure, up to LastTrialRetry.
+	FirstTrialRetry = 10 * time.Second
+	LastTrialRetry  = 5 * time.Minute
+)
+
+// After a restart or an outage of the origin.
+const (
+	// It keeps its free slots for ReturnTime for the viewers that it had. One on TCP must first find that its connection is dead.
+	ReturnTime = 8 * time.Second
+	// After a restart it gives none to a joiner for FirstReturn, in which its children ask at least once and say how many there were.
+	FirstReturn = 2 * FirstRetry
+	// A viewer that comes later than that, but within LateReturn, takes the place of a leaf that has joined since.
+	LateReturn = time.Minute
+)

@@ -48,6 +48,7 @@ type Conn struct {
 	state         state
 	outgoing      bool
 	punched       bool // the dialled peer has shown where its NAT lets this one in
+	uninvited     bool // the other end dialled, and this node had not sent to its host
 	dialledAt     unit.Instant
 	setup         time.Duration
 }
@@ -86,8 +87,10 @@ type Table struct {
 	// Origins are the addresses in the link. Their scope decides which addresses the node will send to.
 	Origins []netip.AddrPort
 	// OriginID is zero until the origin has answered.
-	OriginID  identity.ID
-	SentBytes int
+	OriginID identity.ID
+	// SparesStrangers says that the node sends no Punch, because each would leave one host fewer that can test its own reach.
+	SparesStrangers bool
+	SentBytes       int
 	// LaneBytes are those of the messages that open and run lanes. The stream and answers to strangers' questions are not among them.
 	LaneBytes int
 
@@ -226,6 +229,7 @@ func (t *Table) onDial(now unit.Instant, p *wire.Packet) {
 			return
 		}
 		c.remote = p.Remote
+		c.uninvited = t.NAT.Uninvited(now, p.Addr.Addr()) && t.find(func(o *Conn) bool { return o != c && !o.uninvited && o.Peer.Addr.Addr() == p.Addr.Addr() }) == nil
 	}
 	if c.state == unproven {
 		t.sendUnsealed(now, wire.Packet{Addr: p.Addr, Local: c.local, Remote: c.remote, Msg: &wire.Accept{}})
@@ -277,7 +281,12 @@ func (t *Table) sendSealed(now unit.Instant, c *Conn) {
 
 func (t *Table) sendUnsealed(now unit.Instant, p wire.Packet) {
 	t.out = p
-	t.NAT.Contacted(now, p.Addr.Addr())
+	switch p.Msg.(type) {
+	case *wire.Welcome, *wire.PlainStamp, *wire.Notes, *wire.Accept:
+		t.NAT.Answered(now, p.Addr.Addr())
+	default:
+		t.NAT.Contacted(now, p.Addr.Addr(), true)
+	}
 	t.flush(now)
 }
 
@@ -313,7 +322,7 @@ func (t *Table) Drop(now unit.Instant, c *Conn) {
 	}
 	t.conns[c.local%maxConns] = nil
 	t.Network.Forget(c.local)
-	t.NAT.Contacted(now, c.Peer.Addr.Addr())
+	t.NAT.Contacted(now, c.Peer.Addr.Addr(), !c.uninvited)
 	t.Closed(now, c)
 }
 

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -82,23 +83,41 @@ func (t *Table) TestReach(now unit.Instant, first, second *Conn) {
 	t.Send(now, first, check)
 }
 
-// onCheck asks a random neighbour to send to the peer that is testing its reach. That costs a browser a connection, so a program is preferred.
+// Described takes what the peer that has dialled c says of itself.
+func (t *Table) Described(c *Conn, said wire.Contact) {
+	if nat.Describe(&c.Peer.Contact, said); c.uninvited {
+		t.NAT.DialledBy(&c.Peer.Contact)
+	}
+}
+
+// testerCost orders the neighbours that could send a test. It costs a browser a connection. One without UDP tests
+// only the TCP port, so it is asked only if all are like it, and that port is then the one that matters.
+func testerCost(peer *wire.Contact) (cost int) {
+	if peer.Features.Has(wire.Browser) {
+		cost++
+	}
+	if peer.Reach == wire.OverTCP {
+		cost += 2
+	}
+	return cost
+}
+
+// onCheck asks a random neighbour, of those that cost least, to send to the peer that is testing its reach.
 func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	target := cmp.Or(m.Addr, from.Peer.Addr)
-	pick := func(browser bool) (stranger *Conn) {
-		seen := 0
-		for c := range t.All() {
-			if c.state == open && c.Peer.ID != from.Peer.ID && c.Peer.ID != t.OriginID && c.Peer.Features.Has(wire.Browser) == browser && nat.CanPunch(&c.Peer.Contact, target.Addr()) {
-				if seen++; t.Rand.IntN(seen) == 0 {
-					stranger = c
-				}
-			}
+	var stranger *Conn
+	least, seen := math.MaxInt, 0
+	for c := range t.All() {
+		cost := testerCost(&c.Peer.Contact)
+		if c.state != open || c.Peer.ID == from.Peer.ID || c.Peer.ID == t.OriginID || !nat.CanPunch(&c.Peer.Contact, target.Addr()) || cost > least {
+			continue
 		}
-		return stranger
-	}
-	stranger := pick(false)
-	if stranger == nil {
-		stranger = pick(true)
+		if cost < least {
+			least, seen = cost, 0
+		}
+		if seen++; t.Rand.IntN(seen) == 0 {
+			stranger = c
+		}
 	}
 	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.CanPunch(&self, target.Addr()) {
 		t.onKnock(now, from, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
@@ -121,7 +140,7 @@ func (t *Table) knock(now unit.Instant, c *Conn, m *wire.Knock) {
 // onKnock sends the Punch that a neighbour asks for.
 func (t *Table) onKnock(now unit.Instant, from *Conn, m *wire.Knock) {
 	switch {
-	case !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks):
+	case t.SparesStrangers || !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks):
 	case t.connector != nil:
 		t.connector.Knocked(from.Peer.Addr, m)
 	default:

@@ -3,15 +3,11 @@ package nat
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 
-	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
-
-const maxContacted = 48
 
 // address is what is known of the peer's address in one family. It assumes a NAT or a firewall until a stranger's datagram gets through.
 type address struct {
@@ -27,27 +23,15 @@ type address struct {
 	mappingTest  wire.Check // zero until the present mapping is first tested
 	testsMapping bool       // the last test was of the mapping
 
-	// A NAT lets in the hosts that this peer has sent to, so their datagrams prove nothing.
-	contacted []contacted
-	forgotAt  unit.Instant // the time of the last contact that no longer fits in the list
-}
-
-type contacted struct {
-	host netip.Addr
-	at   unit.Instant
+	contacts contacts
 }
 
 func (a *address) open() bool { return a.way.Reach == wire.Open }
 
-func (a *address) sentTo(now unit.Instant, host netip.Addr) {
-	if a.open() {
-		return
+func (a *address) sentTo(now unit.Instant, host netip.Addr, invited bool) {
+	if !a.open() {
+		a.contacts.add(now, host, invited)
 	}
-	a.contacted = slices.DeleteFunc(a.contacted, func(c contacted) bool { return c.host == host })
-	if len(a.contacted) == maxContacted {
-		a.forgotAt = a.contacted[0].at
-	}
-	a.contacted = bounded.Push(a.contacted, contacted{host, now}, maxContacted)
 }
 
 func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) {
@@ -55,7 +39,7 @@ func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin net
 	if addr.Addr() != a.way.Addr.Addr() {
 		a.testingSince, a.mappingTest = 0, wire.Check{}
 		a.assumeNAT(now)
-		a.sentTo(now, origin)
+		a.sentTo(now, origin, true)
 	} else if a.open() {
 		return // its port may be a mapped one, which outgoing datagrams do not show
 	}
@@ -116,15 +100,16 @@ func (a *address) testArrived(now unit.Instant, from netip.Addr, nonce uint32, c
 	if throughMapping {
 		a.way.Addr = a.mappingTest.Addr
 	}
-	a.way.Reach, a.contacted = wire.Open, nil
+	a.provedOpen()
 }
+
+func (a *address) provedOpen() { a.way.Reach, a.contacts = wire.Open, contacts{} }
 
 // stranger reports whether no NAT could have let host in.
 func (a *address) stranger(now unit.Instant, host netip.Addr, connected bool) bool {
 	if host == a.way.Addr.Addr() {
 		return wire.ScopeOf(host) != wire.Public // peers on one machine have no NAT between them
 	}
-	recent := func(c contacted) bool { return c.host == host && now.Sub(c.at) <= tuning.NATMemory }
-	forgotten := a.forgotAt != 0 && now.Sub(a.forgotAt) <= tuning.NATMemory
-	return !connected && !forgotten && !slices.ContainsFunc(a.contacted, recent)
+	_, known := a.contacts.recent(now, host)
+	return !connected && !known
 }

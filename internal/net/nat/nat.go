@@ -44,6 +44,12 @@ func (r *Reachability) Self() wire.Contact {
 // Open reports whether anyone can reach the peer at its main address.
 func (r *Reachability) Open() bool { return r.main.open() }
 
+// TestDue reports whether the peer would now test whether strangers get through to its main address.
+func (r *Reachability) TestDue(now unit.Instant) bool {
+	traits := r.Traits()
+	return !traits.Browser && !traits.OverTCP && !r.main.open() && now >= r.main.testAt
+}
+
 // TestedFor returns how long the peer has been testing whether strangers get through to its main address.
 func (r *Reachability) TestedFor(now unit.Instant) time.Duration { return now.Sub(r.main.testingSince) }
 
@@ -55,8 +61,32 @@ func (r *Reachability) facing(host netip.Addr) *address {
 	return &r.main
 }
 
-// Contacted records that the peer has sent to a host.
-func (r *Reachability) Contacted(now unit.Instant, host netip.Addr) { r.facing(host).sentTo(now, host) }
+// Contacted records that the peer has sent to a host. invited is false if that was on a connection which the host had opened uninvited.
+func (r *Reachability) Contacted(now unit.Instant, host netip.Addr, invited bool) {
+	r.facing(host).sentTo(now, host, invited)
+}
+
+// Answered records that the peer has answered a host's question. That opens no NAT, but keeps one open.
+func (r *Reachability) Answered(now unit.Instant, host netip.Addr) {
+	r.facing(host).contacts.renew(now, host)
+}
+
+// Uninvited reports whether a datagram from a host has come without this peer's having sent there first, while that could still tell it something.
+func (r *Reachability) Uninvited(now unit.Instant, host netip.Addr) bool {
+	a := r.facing(host)
+	c, _ := a.contacts.recent(now, host)
+	return !a.open() && !c.invited && host != a.way.Addr.Addr() && wire.ScopeOf(host) == wire.Public
+}
+
+// DialledBy takes a peer that has connected uninvited. One that can reach only open peers shows that this one is open, or was until it restarted.
+// So a server finds that out even if every host in the broadcast was its child.
+func (r *Reachability) DialledBy(peer *wire.Contact) {
+	a := r.facing(peer.Addr.Addr())
+	throughMapping := r.mapped.IsValid() && peer.Addr.Addr().Is4() && r.mapped != a.way.Addr // then it is not known which address the peer dialled
+	if traits := r.Traits(); strict(peer.Reach) && a.way.Addr.IsValid() && a.way.SameFamily(peer.Addr.Addr()) && !throughMapping && !traits.Browser && !traits.OverTCP {
+		a.provedOpen()
+	}
+}
 
 // SeenByOrigin takes the peer's main address as the origin signed it, and reports whether
 // that is on a new host. The other address is then forgotten, as the peer may be on another network.

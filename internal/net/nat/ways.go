@@ -123,7 +123,5 @@ func IntroducerAt(peer wire.Offer) wire.Offer {
 	return wire.Offer{Contact: wire.Contact{Features: wire.Introduces, Way: wire.Way{Addr: peer.Via}}}
 }
 
-// CanPunch reports whether a peer can send a datagram to a host that it has no connection to.
-func CanPunch(peer *wire.Contact, host netip.Addr) bool {
-	return peer.Reach != wire.OverTCP && WayIn(peer, host) != nil
-}
+// CanPunch reports whether a peer can send a datagram to a host that it has no connection to. One without UDP sends it over TCP.
+func CanPunch(peer *wire.Contact, host netip.Addr) bool { return WayIn(peer, host) != nil }

@@ -56,6 +56,7 @@ type Ask struct {
 	Ticket    Ticket
 	Newest    *chunk.Proof   // the asker's newest slice, for an origin that has lost its disk
 	Failed    []identity.Tag // the tags of relays whose permits did not work
+	Audience  uint32         // as the asker last heard it, which tells an origin that has restarted how many to wait for
 }
 
 // MaxFailed is the most relays that an Ask reports.
@@ -81,6 +82,7 @@ func (m *Ask) code(c *coder) {
 	m.Ticket.code(c)
 	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })
 	list(c, &m.Failed, MaxFailed, func(tag *identity.Tag, c *coder) { u32(c, tag) })
+	c.count(&m.Audience)
 	c.padTo(AskSize)
 }
 

@@ -107,6 +107,8 @@ type Heartbeat struct {
 	Fallbacks []Offer         // outside the parent's subtree, for the child's standby
 	Outside   []Offer         // outside the child's subtree, for its children's
 	Bulletin  *SignedBulletin // the newest, unless the child has been sent it
+	// Trial says that the child is a joiner whose place is still another's. It may not play yet, and must leave if that one cannot move.
+	Trial bool
 }
 
 func (*Heartbeat) kind() kind { return kindHeartbeat }
@@ -120,6 +122,7 @@ func (m *Heartbeat) code(c *coder) {
 	c.offers(&m.Fallbacks)
 	c.offers(&m.Outside)
 	optional(c, &m.Bulletin, (*SignedBulletin).code)
+	c.flag(&m.Trial)
 }
 
 // Leave asks a child to find another parent. It is fed meanwhile.

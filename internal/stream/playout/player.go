@@ -14,6 +14,8 @@ const (
 	giveUpAfter = 6500 * time.Millisecond
 	// A viewer that has played nothing yet loses nothing by skipping to live, so it does so after firstChunkLate.
 	firstChunkLate = 2500 * time.Millisecond
+	// A first chunk that is held back is given up heldFor after its end, when the next one is whole.
+	heldFor = time.Second
 	// It skips only if that gains leastSkip. Otherwise a viewer with a late parent would give up each chunk for the next.
 	leastSkip = 1500 * time.Millisecond
 	// maxSkipAge is the age up to which a slice is worth skipping to.
@@ -33,6 +35,8 @@ type Player struct {
 	RepairTime time.Duration
 	// TwoOrigins says that the broadcast is known to have a backup origin.
 	TwoOrigins bool
+	// Held says that the viewer has no place that it can count on. It does not start to play then, though it goes on if it has.
+	Held bool
 	// Played is the newest chunk played, perhaps by an earlier process.
 	Played       uint64
 	Chunks, Gaps int
@@ -43,6 +47,7 @@ type Player struct {
 	announced announcement
 	notes     *chunk.Slice
 	next      chunk.Pos    // the first slice not yet looked at
+	wasHeld   bool         // when playWhole last ran
 	run       uint64       // of the newest chunk played
 	signed    unit.Instant // when that began, on its run's clock
 	began     unit.Instant // and on the local one, which outlasts the run
@@ -140,11 +145,24 @@ func (p *Player) playWhole(now unit.Instant) {
 	if !p.Clock.set && !p.Admitted() {
 		return // without the origin's time, old video could pass for live
 	}
-	for p.next = max(p.next, p.Store.base); p.next < p.Store.head; p.next++ {
+	if p.next = max(p.next, p.Store.base); p.holdsBack(now) {
+		return
+	}
+	for ; p.next < p.Store.head; p.next++ {
 		if s := p.Store.At(p.next); s.Marks&chunk.Last != 0 {
 			p.play(now, s)
 		}
 	}
+}
+
+// holdsBack reports whether the first chunk must wait. It passes over those that get old meanwhile, so that the viewer starts near live.
+func (p *Player) holdsBack(now unit.Instant) bool {
+	held := p.Held && !p.Admitted()
+	for (held || p.wasHeld) && p.next < p.Store.head && p.Clock.age(now, p.Store.At(p.next).Time) > heldFor {
+		p.next++
+	}
+	p.wasHeld = held
+	return held
 }
 
 // repeats reports whether a chunk holds a second of the source that an earlier run has given already. A run on another

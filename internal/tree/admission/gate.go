@@ -131,7 +131,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 			}
 		}
 		if people := int(totals.Viewers) + a.queue.length(); people > most {
-			most, g.spare = people, max(0, int(totals.Room)-a.held-below)
+			most, g.spare = people, max(0, int(totals.Room)-tree.Pool.Doubted(class)-a.held-below)
 		}
 		if totals.Viewers == 0 && now >= a.askedUntil {
 			a.short, a.tight, a.full = false, false, false

@@ -3,6 +3,7 @@ package downstream
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -41,12 +42,16 @@ type child struct {
 	// The mover's state.
 	leaveBy   unit.Instant // zero unless it has been asked to move, or is about to be
 	borrowed  bool         // it was taken on credit, which the relay still needs
+	returned  bool         // it was watching before the origin was away
 	urgent    bool         // the upload does not feed it, so it soon gets only what the others leave
 	intent    wire.Intent
 	oldParent wire.Offer
 	victim    *child // the sibling whose place it takes
 	adopts    bool   // it had no place, and will feed its victim
 	displaced bool   // the victim has been told
+	trial     bool   // it is a joiner that adopts, and its victim has not gone
+	// failedMoves counts the joiners that it could not move below.
+	failedMoves int
 
 	audit audit
 	told  lastHeartbeat
@@ -84,7 +89,7 @@ func (ch *child) counts() bool { return ch.summary != nil && !ch.suspect() }
 
 // movable reports whether the child can be asked to move to the given peer.
 func (ch *child) movable(to *wire.Contact) bool {
-	return ch.summary != nil && nat.Compatible(&ch.link.Peer.Contact, to)
+	return ch.summary != nil && !ch.trial && nat.Compatible(&ch.link.Peer.Contact, to)
 }
 
 // Children are the peers that a node feeds, and the slots that they leave.
@@ -100,6 +105,10 @@ type Children struct {
 	doubtedUntil unit.Instant
 	displacedAt  unit.Instant // when a child last had to give way
 	distrusted   local.Blocklist
+	triedInVain  local.Blocklist // joiners whose trial has failed
+	waryUntil    unit.Instant    // one has failed lately
+	resting      bool            // and the children have yet to make up for it
+	awaited      awaited
 
 	leafDelay   time.Duration // how far a leaf may fall behind this node
 	steadySince unit.Instant  // the tree has been full since then, and the children have kept up
@@ -156,7 +165,7 @@ func (cs *Children) free(now unit.Instant) int {
 	if now < max(cs.heldUntil, cs.neededUntil) {
 		free--
 	}
-	return max(0, free)
+	return max(0, free-cs.missing(now))
 }
 
 // room returns the slots that an orphan may have.
@@ -194,7 +203,7 @@ func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 		if ch.adopts && ch.victim != nil { // it brings the room that is lacking
 			return ch.rank.Size + ch.victim.rank.Size
 		}
-		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() {
+		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() && !ch.returned {
 			return 0
 		}
 		return ch.rank.Size
@@ -207,8 +216,15 @@ func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 	return first
 }
 
+// weakestMovable chooses among those that have failed to move least often, because the fault may have been theirs.
 func (cs *Children) weakestMovable(to *wire.Contact) *child {
-	return cs.weakest(func(ch *child) bool { return ch.movable(to) })
+	fewest := math.MaxInt
+	for _, ch := range cs.list {
+		if ch.staying() && ch.movable(to) {
+			fewest = min(fewest, ch.failedMoves)
+		}
+	}
+	return cs.weakest(func(ch *child) bool { return ch.failedMoves == fewest && ch.movable(to) })
 }
 
 // easiest returns the child that pick chooses among those that can move to any relay, or nil. If that would move a large subtree, a child
@@ -272,7 +288,7 @@ func (cs *Children) remove(gone *child) {
 	gone.releaseVictim()
 	for _, ch := range cs.list {
 		if ch.victim == gone {
-			ch.victim = nil
+			ch.victim, ch.trial = nil, false
 		}
 	}
 }

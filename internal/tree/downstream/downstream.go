@@ -146,6 +146,7 @@ func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	if wasChild && m.Swap {
 		d.Children.HoldSlot(now)
 	}
+	d.tellTrials(now)
 }
 
 // Closed says that a connection has closed.
@@ -184,6 +185,8 @@ func (d *Downstream) Round(now unit.Instant) {
 	n.Uplink.Heal(now)
 	if !n.Position.IsRoot() {
 		d.Children.noteUpload(now)
+	} else {
+		d.Children.noteOutage(now)
 	}
 	d.Children.updateCredit(now, d.source)
 	d.mover.shed(now)

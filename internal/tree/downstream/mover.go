@@ -75,6 +75,7 @@ func (mv *mover) shed(now unit.Instant) {
 		mv.followUp(now, ch)
 	}
 	cs.noteBacklog(now)
+	cs.noteRest(now)
 	if mv.node.Uplink.Unsure() {
 		for _, ch := range cs.list {
 			if !ch.leaving() {
@@ -115,25 +116,29 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 	if ch.borrowed = ch.borrowed && mv.children.Len() > mv.node.SafeSlots(); !ch.displaced && !ch.staying() {
 		ch.releaseVictim()
 	}
-	switch {
+	switch mv.settleTrial(now, ch); {
 	case ch.urgent && now >= ch.leaveBy && mv.node.Uplink.Limit != 0 && mv.node.Uplink.Limit < mv.node.Rate:
 		mv.node.Conns.Close(now, ch.link.Conn) // the owner has switched relaying off, so what is left can never feed it
 	case ch.summary == nil && now.Sub(ch.since) > tuning.SettleTime:
 		mv.node.Conns.Close(now, ch.link.Conn)
 	case ch.dormant(now):
 		ch.suspectAt = now
-	case ch.urgent && mv.children.Staying() < mv.node.MostFed() && !mv.node.Quitting:
-		ch.leaveBy, ch.urgent = 0, false // the upload is back, or another child has gone
+	case ch.urgent && mv.children.Staying() < mv.node.MostFed() && !mv.node.Quitting && (!ch.trial || ch.rank.Size > 1):
+		ch.leaveBy, ch.urgent, ch.trial = 0, false, false // the upload is back, or another child has gone
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})
 	case ch.leaving() && now >= ch.leaveBy:
 		// The child found no other place. The newcomer that came for its slot goes instead, unless its subtree is now over twice as large.
 		ch.leaveBy = 0
 		for _, other := range mv.children.list {
-			if other.victim == ch {
-				if other.victim = nil; other.rank.Size > 2*ch.rank.Size {
-					return
-				}
+			switch {
+			case other.victim != ch:
+			case other.rank.Size > 2*ch.rank.Size:
+				other.victim, other.trial = nil, false
+			case other.trial:
+				mv.failTrial(now, other)
+			default:
+				other.victim = nil
 				mv.children.distrusted.Add(other.id(), now.Add(tuning.DistrustFor))
 				mv.dismiss(now, other, mv.children.room() < 0, nil)
 			}

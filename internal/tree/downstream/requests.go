@@ -26,7 +26,7 @@ func (r *requests) onAttach(now unit.Instant, l *link, m *wire.Attach) {
 		return
 	}
 	l.try = m.Try
-	nat.Describe(&l.Peer.Contact, m.Self.Contact)
+	r.node.Conns.Described(l.Conn, m.Self.Contact)
 	reply := &wire.Reply{Try: m.Try, Observed: l.Peer.Addr, Depth: uint8(r.node.Position.Depth())}
 	if !m.Intent.Feeds() {
 		reply.Answer = r.grantClient(l, m)
@@ -55,7 +55,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 			// It has restarted, or has a new address. If the old one still runs, it goes on sending its subtree's counts, so the connection stays.
 			r.children.remove(ch)
 			ch.link.replaced = true
-		} else if ch.id() == m.Parent.ID && m.Silent && now.Sub(ch.link.HeardAt) > r.node.Tuning.Silence {
+		} else if ch.id() == m.Parent.ID && m.Silent && now.Sub(ch.link.HeardAt) > r.node.Tuning.Silence && !ch.trial { // or it was the parent before it restarted
 			ch.suspectAt = now
 		}
 	}
@@ -65,7 +65,8 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	}
 	ch := &child{link: l, rank: m.Rank, since: now, intent: m.Intent, oldParent: wire.Offer{Contact: m.Parent}, victim: victim}
 	ch.borrowed = victim == nil && r.children.room() <= 0
-	ch.adopts = victim != nil && r.addsRoom(m, victim)
+	ch.adopts = victim != nil && r.addsRoom(now, m, victim)
+	ch.trial, ch.returned = ch.adopts && m.Intent == wire.Join, r.children.returns(now, m)
 	r.sender.start(now, ch, m)
 	r.children.add(now, ch)
 	if victim != nil && m.Intent >= wire.Rescue && !ch.adopts {
@@ -85,10 +86,12 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 		return nil, false
 	case m.Intent >= wire.Rescue && asker.ID == r.node.Favoured && !asker.ID.IsZero():
 		return nil, true
+	case cs.room() <= 0 && cs.standIn(now, m) != nil:
+		return cs.standIn(now, m), true
 	case r.mayBorrow(now, m, asker) && cs.mayLend(m):
 		return nil, true
-	case staying > most && r.adoptee(m, asker) != nil:
-		return r.adoptee(m, asker), true
+	case staying > most && r.adoptee(now, m, asker) != nil:
+		return r.adoptee(now, m, asker), true
 	case staying+leaving > most+cs.movesAtOnce():
 		return nil, false
 	case r.hasSlot(now, m):
@@ -116,7 +119,7 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	switch {
 	case m.Intent == wire.Join:
 		needed := now < cs.neededUntil && r.node.Position.Short != 0 && m.Rank.Slots == 0
-		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
+		return free && !needed && !r.node.Position.OnTrial && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
 	case m.Intent == wire.Need && (m.Lead == 0 || !cs.backlogged(now)) || m.Lead == 0 && !cs.backlogged(now):
@@ -139,13 +142,13 @@ func (r *requests) mayBorrow(now unit.Instant, m *wire.Attach, asker *wire.Conta
 
 // adoptee returns the leaf that gives its place to a peer which brings room, on a relay that is living on credit. That is the
 // leaf which is least late, because the newcomer will have only new slices. Without this, a tree full of loans could not grow.
-func (r *requests) adoptee(m *wire.Attach, asker *wire.Contact) (leaf *child) {
+func (r *requests) adoptee(now unit.Instant, m *wire.Attach, asker *wire.Contact) (leaf *child) {
 	cs := r.children
 	if cs.count(func(ch *child) bool { return ch.victim != nil }) > cs.movesAtOnce() {
 		return nil
 	}
 	for _, ch := range cs.list {
-		if ch.staying() && ch.leaf() && ch.movable(asker) && r.addsRoom(m, ch) && (leaf == nil || ch.out.Head() > leaf.out.Head()) {
+		if ch.staying() && ch.leaf() && ch.movable(asker) && r.addsRoom(now, m, ch) && (leaf == nil || ch.out.Head() > leaf.out.Head()) {
 			leaf = ch
 		}
 	}
@@ -160,7 +163,7 @@ func (r *requests) deprived(m *wire.Attach) wire.ReachClasses {
 
 // mayReplace reports whether the asker is better for the tree than a child, which will have a place before it goes.
 func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, leaving int) bool {
-	if r.addsRoom(m, victim) {
+	if r.addsRoom(now, m, victim) {
 		return leaving < r.children.movesAtOnce() || m.Rank.Slots > 1
 	}
 	return (m.Intent == wire.Climb || m.Intent == wire.Displaced) && leaving < r.children.movesAtOnce() &&
@@ -179,8 +182,11 @@ func (r *requests) givesWay(ch *child, m *wire.Attach, asker *wire.Contact) bool
 }
 
 // addsRoom reports whether a peer that has no place adds slots to the tree by taking a child's place and adopting it.
-func (r *requests) addsRoom(m *wire.Attach, holder *child) bool {
+func (r *requests) addsRoom(now unit.Instant, m *wire.Attach, holder *child) bool {
 	if m.Intent != wire.Join && m.Intent != wire.Need || m.Self.Room == 0 {
+		return false
+	}
+	if m.Intent == wire.Join && !r.children.mayTry(now, m.Self.ID) {
 		return false
 	}
 	return holder.rank.Size == 1 && m.Rank.Slots > holder.rank.Slots || r.node.Position.Tight && m.Rank.Slots > holder.rank.Slots+1

@@ -64,6 +64,9 @@ func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 		if st.children.backlogged(now) {
 			o.Room = o.Free
 		}
+		if st.node.Position.OnTrial {
+			o.Free = 0
+		}
 	}
 	return o
 }
@@ -109,7 +112,7 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 		t.Widest = fed
 	}
 	for class := range nat.ServedBy(&self.Contact).All {
-		if c := &t.Classes[class]; self.Reachable() {
+		if c := &t.Classes[class]; self.Reachable() && !n.Position.OnTrial {
 			c.Usual, c.Fed, c.Room = t.Slots, fed, uint32(self.Room)
 		}
 	}

@@ -28,6 +28,8 @@ type Position struct {
 	Full wire.ReachClasses
 	// Scarce holds the classes that have so little room that others should leave the relays which they can reach.
 	Scarce wire.ReachClasses
+	// OnTrial says that the node's place is still another's. It then plays nothing, and takes no joiners.
+	OnTrial bool
 	// CalmUntil is when the branch may plan moves again after a repair.
 	CalmUntil unit.Instant
 	// Queue is the delay that this node's datagrams meet on the way to its parent.

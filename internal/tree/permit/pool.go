@@ -124,6 +124,16 @@ func (p *Pool) Stock() (stock wire.ByClass[int]) {
 	return stock
 }
 
+// Doubted counts the free slots of the relays whose permits have been reported not to work, of those that a class could use.
+func (p *Pool) Doubted(class wire.ReachClass) (slots int) {
+	for i := range p.batches {
+		if b := &p.batches[i]; b.doubted && b.serves.Has(class) {
+			slots += int(b.Room)
+		}
+	}
+	return slots
+}
+
 // Pass takes out permits for the parent, highest first: as many as are wanted for each class and
 // fit in room bytes, and one batch in any case. It also withdraws the batches that are used up.
 func (p *Pool) Pass(now unit.Instant, wanted wire.ByClass[int], room int) (offers []wire.Offer) {

@@ -89,7 +89,8 @@ func (c command) upload(otherwise unit.Rate) unit.Rate {
 	return c.rate("upload", otherwise)
 }
 
-// startOrigin is "origin slots=N" or "origin upload=RATE". A second one restarts the origin, and clock=DURATION sets its clock on or back.
+// startOrigin is "origin slots=N" or "origin upload=RATE". A second one restarts the origin, clock=DURATION sets its clock on or back,
+// and rate=RATE declares another rate for the stream.
 func (w *network) startOrigin(c command) {
 	restarted := len(w.hosts) > 0
 	if !restarted {
@@ -99,7 +100,7 @@ func (w *network) startOrigin(c command) {
 	h.config.Seed[2]++
 	h.config.Upload = c.upload(0).Times(1 / (1 - tuning.OriginReserve))
 	h.ahead = c.duration("clock", 0)
-	h.node = tree.NewOrigin(h.now(), tree.OriginConfig{Config: h.config, Key: broadcastKey, Rate: streamRate, Began: start, Restarted: restarted, Reserve: func(uint64) {}}, h)
+	h.node = tree.NewOrigin(h.now(), tree.OriginConfig{Config: h.config, Key: broadcastKey, Rate: c.rate("rate", streamRate), Began: start, Restarted: restarted, Reserve: func(uint64) {}}, h)
 	h.program = h.node
 	w.run(c.duration("wait", 1400*time.Millisecond))
 }

@@ -197,7 +197,7 @@ func (h *host) Send(p *wire.Packet) {
 }
 
 func (*host) Forget(wire.ConnID)      {}
-func (*host) Play(*chunk.Chunk)       {}
+func (h *host) Play(*chunk.Chunk)     { h.net.log.add("play", h, "%s plays", h.name) }
 func (h *host) Gap(_, _ uint64)       { h.net.log.add("gap", h, "%s reports a gap", h.name) }
 func (h *host) State(s playout.State) { h.net.log.add("state", h, "%s is %s", h.name, s) }
 

@@ -49,6 +49,8 @@ type asker struct {
 	witness       *chunk.Proof
 	failed        []identity.Tag // relays whose permits did not work
 	expectedSlots int            // the least that the measurement under way will give
+	brought       bool           // its last question for a place said that it brings room
+	wasOpen       bool           // and that anyone can reach it
 
 	// From the last answer.
 	answered, queued bool
@@ -234,7 +236,7 @@ func (a *asker) send(now unit.Instant, q question) {
 	q.nonce, q.at = n.Rand.Uint64(), now
 	m := &wire.Ask{
 		Version: wire.Version, Nonce: q.nonce, Purpose: q.purpose, Self: n.Conns.NAT.Self(), WantsTime: u.timekeeper.asking(now, q.nonce),
-		Slots: uint16(u.claim.reported(n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
+		Slots: uint16(u.claim.reported(now, n.Allowed(max(a.expectedSlots, n.SafeSlots())))),
 	}
 	// A peer that was admitted but has never connected to anyone may be behind a symmetric NAT, so it mostly asks for open relays.
 	if u.claim.roundTrips == 0 && q.to == a.observer && !a.queued && len(a.entries) < 2 && n.Rand.IntN(tuning.OwnReachOneIn) > 0 {
@@ -243,7 +245,11 @@ func (a *asker) send(now unit.Instant, q question) {
 	if q.purpose == wire.ToRestock {
 		m.Self.Reach, m.Self.Other = q.reach, nil
 	}
+	if q.purpose == wire.ToJoin {
+		a.brought, a.wasOpen = m.Slots > 0, n.Conns.NAT.Open()
+	}
 	if q.toOrigin {
+		m.Audience = n.Position.Audience
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
 		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 			m.Newest = new(newest.Proof())
@@ -307,7 +313,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	a.answered, a.rtt = true, min(max(now.Sub(q.at)-a.setupTime(), now.Sub(q.at)/4), time.Second)
 	compared := a.observe(now, q, m.Observed)
 	named := a.learnEntries(now, m.Entries, q.purpose == wire.ToLookAround)
-	if n.Rate == 0 {
+	if n.Rate == 0 || m.Rate != 0 && q.toOrigin && u.detached() { // it has no slices to learn of a change from
 		n.Rate = m.Rate
 	}
 	if q.toOrigin {
@@ -437,8 +443,12 @@ func (a *asker) checkAddress(now unit.Instant) {
 	}
 }
 
-// round marks a joiner that has waited long as queued.
+// round marks a joiner that has waited long as queued. One that has more to offer than it last said asks at once.
 func (a *asker) round(now unit.Instant) {
+	n := a.u.node
+	if purpose, _ := a.purpose(); a.queued && purpose == wire.ToJoin && a.u.claim.reported(now, n.SafeSlots()) > 0 && (!a.brought || !a.wasOpen && n.Conns.NAT.Open()) && a.firstOpen == 0 {
+		a.skipQueue(now)
+	}
 	if player := a.u.player; player.Waiting == playout.Joining && now.Sub(a.born) > tuning.QueuedAfter {
 		player.Waiting = playout.Queued
 	}

@@ -113,27 +113,35 @@ func (s *standby) parentChanged(now unit.Instant) {
 }
 
 // assistant is a peer that keeps a connection to this node (see wire.Guest). A node with no place needs one to time
-// its upload, and a relay behind a NAT needs an open one to introduce others to it.
+// its upload and to test its reach, and a relay behind a NAT needs an open one to introduce others to it.
 type assistant struct{ booking }
 
 func (a *assistant) keep(now unit.Instant) {
 	u, n := a.u, a.u.node
-	unmeasured := (u.asker.queued || u.finder.intent == wire.Need) && u.detached() && n.Limits.MaxSlots > 0 && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
+	placeless := (u.asker.queued || u.finder.intent == wire.Need) && u.detached() && n.Limits.MaxSlots > 0
+	unmeasured := placeless && (n.Uplink.Capacity() == 0 || u.Meter.Due(now))
+	// A joiner that has slots and gets no place may be refused only because nobody knows that it is open.
+	refused := u.finder.intent == wire.Join && u.detached() && u.asker.answered && (u.asker.queued || now.Sub(u.finder.began) > tuning.QueuedAfter)
+	untested := refused && n.SafeSlots() > 0 && n.Conns.NAT.TestDue(now.Add(tuning.RenewEvery))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.SafeSlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
 	if l := a.link; l != nil {
-		if unmeasured && !u.sharing.onLAN(l.Conn) || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
+		if unmeasured && !u.sharing.onLAN(l.Conn) || untested && l.id() == n.Conns.OriginID || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
 			a.renew(now, wire.Guest)
 			return
 		}
 		n.Conns.Close(now, l.Conn)
 	}
-	if a.active || now < a.retryAt || !unmeasured && !hidden {
+	if a.active || now < a.retryAt || !unmeasured && !untested && !hidden {
 		return
 	}
 	a.begin(now, wire.Guest)
 	a.backOff(now, tuning.FirstSearchPause, tuning.LastAssistantPause)
 	if unmeasured {
 		a.consider(u.asker.partners...)
+		return
+	}
+	if untested { // the origin is sure to have neighbours
+		a.consider(wire.Offer{Contact: wire.Contact{ID: n.Conns.OriginID}})
 		return
 	}
 	// Open neighbours come before the neighbours' own introducers, or a whole subtree would come to use the server at its top.

@@ -28,9 +28,9 @@ func (c *claim) noteRoundTrip(rtt time.Duration) {
 }
 
 // reported returns how many of its slots a joiner can say that it brings. A relay
-// behind a symmetric NAT reports only what it feeds, because few joiners can reach it.
-func (c *claim) reported(slots int) int {
-	if self := c.u.node.Conns.NAT.Self(); nat.NeedsOpen(&self) {
+// behind a symmetric NAT reports only what it feeds, because few joiners can reach it. So does one whose trial has just failed.
+func (c *claim) reported(now unit.Instant, slots int) int {
+	if self := c.u.node.Conns.NAT.Self(); nat.NeedsOpen(&self) || c.u.trial.failedLately(now) {
 		return min(slots, c.u.down.Children.Staying())
 	}
 	return slots
@@ -56,7 +56,7 @@ func (c *claim) rank(now unit.Instant) wire.Rank {
 	n := c.u.node
 	slots := n.Slots()
 	if c.u.parent.last.ID.IsZero() {
-		slots = c.reported(n.SafeSlots()) // a joiner's rank matters only when room is short
+		slots = c.reported(now, n.SafeSlots()) // a joiner's rank matters only when room is short
 	}
 	size := max(1, c.u.down.Subtree.Totals().Size)
 	hop := c.roundTrip

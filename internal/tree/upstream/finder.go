@@ -27,7 +27,9 @@ type finder struct {
 
 func (f *finder) rescuing() bool { return f.active && f.intent >= wire.Rescue }
 
-func (f *finder) mayClimb(now unit.Instant) bool { return !f.active && now >= f.restUntil }
+func (f *finder) mayClimb(now unit.Instant) bool {
+	return !f.active && now >= f.restUntil && !f.u.node.Position.OnTrial
+}
 
 // avoid never shuns the origin, which may have the only place. A viewer that was frozen blames whatever parent it had.
 func (f *finder) avoid(now unit.Instant, l *link) {
@@ -61,6 +63,10 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 		if m.Urgent && f.attemptOn(l) != nil && !f.cutOff() {
 			f.abandon(now, l)
 		}
+		return
+	}
+	if m.Urgent && l.feed.heartbeat.Trial && f.u.down.Children.Len() == 0 {
+		f.u.trial.fail(now)
 		return
 	}
 	if !f.active || m.Urgent && !f.urgent && f.intent < wire.Rescue {

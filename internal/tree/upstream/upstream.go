@@ -42,6 +42,7 @@ type Upstream struct {
 	asker      asker
 	timekeeper timekeeper
 	claim      claim
+	trial      trial
 	downlink   downlink
 	sharing    sharing
 	shortfall  shortfall
@@ -65,6 +66,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.timekeeper = timekeeper{u: u}
 	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
+	u.trial = trial{u: u}
 	u.sharing = sharing{u: u}
 	u.waiting = waiting{u: u}
 	u.counter = counter{u: u, person: person}
@@ -242,6 +244,7 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 // Advance does what is due, and returns when to call it next.
 func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	u.counter.advance(now, false)
+	u.trial.follow(now)
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),
@@ -265,8 +268,11 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.counter.advance(now, true)
 	u.standby.keep(now)
 	u.assistant.keep(now)
+	u.node.Conns.SparesStrangers = u.detached() && u.node.SafeSlots() > 0 && !u.node.Conns.NAT.Open() && !u.node.Conns.NAT.Traits().Browser
 	if u.parent.link != nil {
 		u.node.Conns.TestReach(now, u.parent.link.Conn, u.standby.link.conn())
+	} else if u.assistant.link != nil {
+		u.node.Conns.TestReach(now, u.assistant.link.Conn, nil)
 	}
 	u.asker.round(now)
 	u.finder.makeRoom(now)

@@ -1,0 +1,54 @@
+package downstream
+
+import (
+	"slices"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/tuning"
+)
+
+// A joiner that takes a child's place is on trial until that child has gone. That the two can reach each other is only a
+// prediction, and a first chunk cannot be taken back. So its heartbeats tell it not to play, and it goes if the child cannot.
+
+// settleTrial ends a child's trial once the place is free, or once it has lasted too long.
+func (mv *mover) settleTrial(now unit.Instant, ch *child) {
+	if ch.trial && !ch.urgent && (ch.victim == nil || now.Sub(ch.since) > tuning.TrialLimit+tuning.MoveTrips*tuning.Distance(ch.link.RTT)) {
+		mv.failTrial(now, ch)
+	}
+}
+
+// failTrial sends a joiner back to the queue. The children have paid for its feed with their time, and get that back before the next trial.
+func (mv *mover) failTrial(now unit.Instant, ch *child) {
+	cs := mv.children
+	if ch.victim != nil {
+		ch.victim.failedMoves++
+	}
+	ch.releaseVictim()
+	cs.waryUntil, cs.resting = now.Add(tuning.MostTrialRest), true
+	cs.triedInVain.Add(ch.id(), now.Add(tuning.FirstTrialRetry))
+	mv.sendTo(now, ch, true, nil)
+}
+
+// noteRest lets trials begin again once the children have made up for the last one that failed.
+func (cs *Children) noteRest(now unit.Instant) {
+	cs.triedInVain.Expire(now)
+	store := cs.node.Store
+	cs.resting = cs.resting && now < cs.waryUntil && slices.ContainsFunc(cs.list, func(ch *child) bool {
+		return ch.staying() && !ch.path.Limited(now) && store.Behind(ch.out.Next(store)) > tuning.CloseEnough
+	})
+}
+
+// mayTry reports whether a joiner may be taken on trial. After a failure, they are taken one at a time.
+func (cs *Children) mayTry(now unit.Instant, joiner identity.ID) bool {
+	return !cs.resting && !cs.triedInVain.Has(joiner) && (now >= cs.waryUntil || cs.count(func(ch *child) bool { return ch.trial }) == 0)
+}
+
+// tellTrials sends a heartbeat at once to each joiner whose trial has just ended well, so that it starts to play.
+func (d *Downstream) tellTrials(now unit.Instant) {
+	for _, ch := range d.Children.list {
+		if ch.told.trial && !ch.trial {
+			d.node.Conns.Send(now, ch.link.Conn, d.Subtree.heartbeat(now, ch))
+		}
+	}
+}
