@@ -7,6 +7,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
@@ -113,6 +114,7 @@ func (r *relay) Done() bool { return r.done }
 
 // Charge implements Node.
 func (r *relay) Charge(now unit.Instant, bytes int) {
+	r.node.Uplink.Spend(now, lane.Bulk, bytes)
 	if u := &r.node.Uplink; r.down.Children.Len() > 0 && (!u.Ample || u.Limit != 0) {
 		u.Charge(now, bytes)
 	}

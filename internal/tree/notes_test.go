@@ -167,3 +167,24 @@ func TestAViewerThatLeavesTheQueueMissesNoChangeAndThenStopsAsking(t *testing.T)
 		t.Errorf("it was answered %d more times", answers)
 	}
 }
+
+func TestALiarCannotMakeTheQueueFetchNotesWithoutEnd(t *testing.T) {
+	t.Parallel()
+	w := newShow(t, 4, 1)
+	m := w.queued[0]
+	inner := m.Node
+	m.Node = overheard{inner, func(p *wire.Packet) {
+		if answer, ok := p.Msg.(*wire.Notes); ok {
+			for i := range 20 {
+				inner.Receive(w.now, &wire.Packet{Addr: p.Addr, Msg: &wire.Notes{Nonce: answer.Nonce, Pos: 1 << 60, Digest: uint64(i), Size: slicer.MaxNotes}})
+			}
+			*answer = wire.Notes{Nonce: answer.Nonce}
+			m.Node = overheard{inner, func(*wire.Packet) {}}
+		}
+	}}
+	before := m.Status(w.now).Counters.SentBytes
+	w.pass(500 * time.Millisecond)
+	if sent := m.Status(w.now).Counters.SentBytes - before; sent < slicer.MaxNotes || sent > 10*slicer.MaxNotes {
+		t.Errorf("20 short answers made the viewer send %d bytes", sent)
+	}
+}

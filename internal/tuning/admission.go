@@ -76,11 +76,14 @@ const (
 	// A queued joiner comes back after LeastQueueRetry, or up to MostQueueRetry if the queue is long.
 	LeastQueueRetry = 400 * time.Millisecond
 	MostQueueRetry  = time.Minute
+	// While joiners come back within OrderedRetry, a slot waits for the one whose turn it is. It does not wait for the same one again within TurnLasts.
+	OrderedRetry = time.Second
+	TurnLasts    = 10 * time.Second
 	// After the end, a viewer with no place asks only every EndedRetry, to learn whether the broadcast has been reopened.
 	EndedRetry = 10 * time.Second
 	// The wait that a joiner is told comes from the pace of admissions over about PaceMemory.
 	PaceMemory = 10 * time.Second
-	// After ManyJoins joins from an address, its further joiners wait behind the others. One joiner's first question may arrive a few times.
+	// After ManyJoins joins from an address, its further joiners wait behind the others.
 	ManyJoins = 4
 	// They also leave a slot for each other address that has joined in about the last DemandMemory, up to MostKeptFromCrowded.
 	DemandMemory        = 2 * time.Minute
@@ -95,8 +98,8 @@ const (
 	TrialLimit = 2 * MoveTime
 	// After a failed one, a relay begins no other until its children are within CloseEnough of it again, or for MostTrialRest.
 	MostTrialRest = 30 * time.Second
-	// The joiner says that it brings no room for FirstTrialRetry, and twice as long after each further failure, up to LastTrialRetry.
-	FirstTrialRetry = 10 * time.Second
+	// The joiner says that it brings no room for FirstTrialRetry, and for longer after each further failure, up to LastTrialRetry.
+	FirstTrialRetry = 4 * time.Second
 	LastTrialRetry  = 5 * time.Minute
 )
 

@@ -92,6 +92,8 @@ const (
 	LastReachTest  = 5 * time.Minute
 	// A NAT may let datagrams in from an address for NATMemory after the last one was sent to it.
 	NATMemory = 5 * time.Minute
+	// A peer that is seen at another port than the origin saw within PortLasts is behind a symmetric NAT. After that, it asks the origin again.
+	PortLasts = 5 * time.Second
 	// A relay that no stranger has reached after IntroducerAfter finds an open peer to introduce it.
 	IntroducerAfter = 500 * time.Millisecond
 )

@@ -290,8 +290,24 @@ func (t *Table) sendUnsealed(now unit.Instant, p wire.Packet) {
 	t.flush(now)
 }
 
+// trafficOf tells the messages that a node sends for its own sake, or its children's, from those that others can draw from it.
+func trafficOf(m wire.Message) lane.Traffic {
+	switch m.(type) {
+	case nil:
+		return lane.Bulk
+	case *wire.Welcome, *wire.PlainStamp, *wire.Notes, *wire.Accept, *wire.Reply, *wire.Probed, *wire.Knock, *wire.Punch, *wire.Signal:
+		return lane.Service
+	}
+	return lane.Own
+}
+
+// flush sends the packet, or drops it if it would pass the user's limit.
 func (t *Table) flush(now unit.Instant) {
-	size := t.out.Size()
+	size, kind := t.out.Size(), trafficOf(t.out.Msg)
+	if kind != lane.Bulk && !t.Uplink.Allows(now, kind, size) { // the stream has waited for its turn
+		return
+	}
+	t.Uplink.Spend(now, kind, size)
 	t.Uplink.Charge(now, size)
 	t.SentBytes += size
 	if t.out.Msg != nil && t.out.Local != 0 {

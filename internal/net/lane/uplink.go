@@ -55,6 +55,7 @@ type Uplink struct {
 	yieldUntil         unit.Instant // zero unless it is giving way to another upload
 	unsure             bool         // the other transfer may be in a child's home
 	pacer              pacer
+	spent              *spent // nil until there has been a limit
 
 	// What the last look at the paths found, and when the next may be.
 	atFault   bool
@@ -180,6 +181,9 @@ func (u *Uplink) Charge(now unit.Instant, bytes int) {
 	r := u.Capacity()
 	if u.unsure || now < u.yieldUntil.Add(leaveWithin-yieldFor) {
 		r = u.Capped(u.capacity)
+	}
+	if r == 0 { // the capacity is not known
+		r = u.Limit
 	}
 	if r > 0 {
 		u.pacer.charge(now, max(r.Times(paceShare), u.probeRate), bytes)

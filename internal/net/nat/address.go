@@ -14,6 +14,11 @@ type address struct {
 	way  wire.Way       // without Via
 	seen netip.AddrPort // by the origin; it differs from way.Addr while a mapped port is in use
 
+	seenAt   unit.Instant
+	peerPort uint16 // as another peer last saw it, or zero
+	// doubted says that a peer has seen another port than the origin did some time before. The NAT may only have changed it since.
+	doubted bool
+
 	testingSince unit.Instant
 	nonce        uint32
 	testAt       unit.Instant
@@ -35,26 +40,34 @@ func (a *address) sentTo(now unit.Instant, host netip.Addr, invited bool) {
 }
 
 func (a *address) seenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) {
-	a.seen = addr
-	if addr.Addr() != a.way.Addr.Addr() {
-		a.testingSince, a.mappingTest = 0, wire.Check{}
+	before := a.seen
+	a.seen, a.seenAt, a.doubted = addr, now, false
+	switch {
+	case addr.Addr() != a.way.Addr.Addr():
+		a.testingSince, a.mappingTest, a.peerPort = 0, wire.Check{}, 0
 		a.assumeNAT(now)
 		a.sentTo(now, origin, true)
-	} else if a.open() {
+	case a.open():
 		return // its port may be a mapped one, which outgoing datagrams do not show
+	case addr != before && addr.Port() == a.peerPort:
+		a.way.Reach = wire.Cone
 	}
 	a.way.Addr = addr
 }
 
-func (a *address) seenByPeer(addr netip.AddrPort, isOrigin bool) (moved bool) {
+func (a *address) seenByPeer(now unit.Instant, addr netip.AddrPort, isOrigin bool) (moved bool) {
 	switch {
 	case addr.Addr() != a.way.Addr.Addr():
 		return true
 	case a.open():
-	case addr.Port() != a.way.Addr.Port():
-		a.way.Reach = wire.Symmetric
-	case !isOrigin: // even a symmetric NAT keeps the port that the origin saw for the origin
-		a.way.Reach = wire.Cone
+	case isOrigin && addr.Port() == a.way.Addr.Port(): // even a symmetric NAT keeps the port that the origin saw for the origin
+	case addr.Port() == a.way.Addr.Port():
+		a.way.Reach, a.peerPort, a.doubted = wire.Cone, addr.Port(), false
+	case isOrigin:
+		a.doubted = true
+	default:
+		a.doubted = a.doubted || a.way.Reach == wire.Cone && now.Sub(a.seenAt) > tuning.PortLasts
+		a.way.Reach, a.peerPort = wire.Symmetric, addr.Port()
 	}
 	return false
 }

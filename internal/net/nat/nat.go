@@ -88,14 +88,27 @@ func (r *Reachability) DialledBy(peer *wire.Contact) {
 	}
 }
 
-// SeenByOrigin takes the peer's main address as the origin signed it, and reports whether
-// that is on a new host. The other address is then forgotten, as the peer may be on another network.
-func (r *Reachability) SeenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) (moved bool) {
-	if moved = addr.Addr() != r.main.way.Addr.Addr(); moved {
-		r.ForgetOther()
+// SeenByOrigin takes the peer's main address as the origin saw it, and reports whether that is on a new host or in the other family.
+// The other address should then be asked for again. After a new host it is forgotten, as the peer may be on another network.
+func (r *Reachability) SeenByOrigin(now unit.Instant, addr netip.AddrPort, origin netip.Addr) (changed bool) {
+	if changed = r.main.way.Addr.IsValid() && !r.main.way.SameFamily(addr.Addr()); changed {
+		r.main, r.other = r.other, r.main
+	}
+	if addr.Addr() != r.main.way.Addr.Addr() {
+		if changed = true; r.main.way.Addr.IsValid() {
+			r.ForgetOther()
+		}
 	}
 	r.main.seenByOrigin(now, addr, origin)
-	return moved
+	return changed
+}
+
+// Doubted reports whether the origin should be asked again for the main address, and for the other.
+func (r *Reachability) Doubted() (main, other bool) {
+	if traits := r.Traits(); traits.Browser || traits.OverTCP { // each of their connections has a port of its own
+		return false, false
+	}
+	return r.main.doubted, r.other.doubted
 }
 
 // OtherSeenByOrigin takes the peer's address in the other family, as the origin signed it.
@@ -110,8 +123,8 @@ func (r *Reachability) ForgetOther() { r.other = address{} }
 
 // SeenByPeer takes the peer's address as another peer saw it, and reports whether that is on
 // another host. Only the origin is believed about a new host, so the caller should then ask it.
-func (r *Reachability) SeenByPeer(addr netip.AddrPort, isOrigin bool) (moved bool) {
-	return r.facing(addr.Addr()).seenByPeer(addr, isOrigin)
+func (r *Reachability) SeenByPeer(now unit.Instant, addr netip.AddrPort, isOrigin bool) (moved bool) {
+	return r.facing(addr.Addr()).seenByPeer(now, addr, isOrigin)
 }
 
 // Mapped says that the router now forwards this public IPv4 address to the peer's socket, or that it has stopped if addr is zero.

@@ -24,6 +24,9 @@ const (
 	// A connection closes if it is not made, or brings no first datagram, within firstTimeout, and after idleTimeout of silence.
 	firstTimeout = 5 * time.Second
 	idleTimeout  = 15 * time.Second
+	// One that has brought nothing for answerTimeout after a question is dialled afresh, if there is another question. Its address
+	// may have changed, and after an outage the kernel would wait about as long again before it sent anything.
+	answerTimeout = 3 * time.Second
 )
 
 // conn is one TCP connection.
@@ -34,6 +37,8 @@ type conn struct {
 	ctx     context.Context
 	close   context.CancelFunc
 	wake    chan struct{}
+
+	askedAt atomic.Pointer[time.Time] // of the first question since anything came, or nil
 
 	mu      sync.Mutex
 	waiting []byte
@@ -54,6 +59,15 @@ func (c *conn) put(data []byte) (first bool) {
 		c.waiting = append(binary.BigEndian.AppendUint16(c.waiting, uint16(len(data))), data...)
 	}
 	return first
+}
+
+// awaitAnswer notes a question, and closes the connection if an earlier one has gone unanswered too long.
+func (c *conn) awaitAnswer() {
+	if at := c.askedAt.Load(); at == nil {
+		c.askedAt.Store(new(time.Now()))
+	} else if time.Since(*at) > answerTimeout {
+		c.close()
+	}
 }
 
 func (c *conn) flush() {
@@ -160,6 +174,7 @@ func (c *conn) read(socket net.Conn, handle func([]datagram.Datagram)) {
 			}
 			_, _ = reader.Discard(reader.Buffered() - len(rest)) // the bytes stay where they are until the next Peek
 		}
+		c.askedAt.Store(nil)
 		handle(batch)
 		batch = batch[:0]
 	}

@@ -12,9 +12,12 @@ const (
 	doubtAfter = 1500 * time.Millisecond
 	// If UDP has worked before, the silence is more likely an outage, so it waits longer.
 	doubtAgainAfter = 10 * time.Second
-	// A viewer on TCP sends a question over UDP too, at most every retryUDPEvery. Any answer brings it back to UDP.
-	retryUDPEvery = 30 * time.Second
+	// A viewer on TCP sends a question over UDP every retryUDPEvery. Any answer brings it back to UDP.
+	retryUDPEvery = 10 * time.Second
 )
+
+// udpTest is that question. Every program answers it, and it asks for no place.
+var udpTest = (&wire.Packet{Msg: &wire.Ask{Version: wire.Version, Purpose: wire.ToLookAround}}).Append(nil)
 
 // fallback decides when a viewer dials over TCP. It is safe for concurrent use.
 type fallback struct {
@@ -51,22 +54,18 @@ func (f *fallback) heardTCP() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.doubted && !f.overTCP {
-		f.overTCP, f.triedUDP = true, time.Now()
+		f.overTCP, f.triedUDP = true, time.Time{} // after an outage, TCP may only have been the first to get through
 	}
 }
 
-// triesUDP reports whether a datagram should go over UDP as well.
-func (f *fallback) triesUDP(isQuestion bool) bool {
+// triesUDP reports whether a datagram should go over UDP as well, or else whether udpTest is due.
+func (f *fallback) triesUDP() (datagram, test bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.overTCP {
-		return true
-	}
-	due := isQuestion && time.Since(f.triedUDP) > retryUDPEvery
-	if due {
+	if test = f.overTCP && time.Since(f.triedUDP) > retryUDPEvery; test {
 		f.triedUDP = time.Now()
 	}
-	return due
+	return !f.overTCP, test
 }
 
 // Blocked reports whether answers come only over TCP.
@@ -81,8 +80,18 @@ func (p *Port) Blocked() bool {
 
 // fallBack handles a datagram while UDP is in doubt, and returns the connection that should carry it, if any. c is the one that there is.
 func (p *Port) fallBack(c *conn, data []byte) *conn {
-	if p.fallback == nil || p.fallback.triesUDP(wire.IsAsk(data[0])) {
+	overUDP, test := true, false
+	if p.fallback != nil {
+		overUDP, test = p.fallback.triesUDP()
+	}
+	if overUDP {
 		copy(p.udp.Queue(p.path, len(data)), data)
+	} else if test {
+		copy(p.udp.Queue(p.path, len(udpTest)), udpTest)
+	}
+	// Short questions only bring counts, and are not answered.
+	if c != nil && !wire.IsSealed(data[0]) && (!wire.IsAsk(data[0]) || len(data) >= len(udpTest)) {
+		c.awaitAnswer()
 	}
 	switch {
 	case p.fallback == nil || !p.fallback.doubtsUDP() || !p.serving.Load():

@@ -196,3 +196,48 @@ func TestATLSConnectionIsHandedOverUnread(t *testing.T) {
 		t.Error("nothing was handed over")
 	}
 }
+
+// onTCP returns a viewer whose UDP is blocked, and a relay that has answered it over TCP.
+func onTCP(t *testing.T) (viewer, relay *peer) {
+	viewer, relay = newPeer(t), newPeer(t)
+	viewer.wall.on.Store(true)
+	eventually(t, "an answer over TCP", func() bool {
+		for viewer.send(relay.addr, udpTest); len(relay.got) > 0; {
+			relay.send((<-relay.got).Remote, []byte("\x02welcome"))
+		}
+		return viewer.Blocked()
+	})
+	return viewer, relay
+}
+
+func TestViewerThatHasNothingToAskComesBackToUDP(t *testing.T) {
+	t.Parallel()
+	viewer, relay := onTCP(t)
+	viewer.wall.on.Store(false)
+	report := (&wire.Packet{Msg: &wire.Report{}}).Append(nil)
+	eventually(t, "UDP to be used again", func() bool {
+		for viewer.send(relay.addr, report); len(relay.got) > 0; {
+			relay.send((<-relay.got).Remote, []byte("\x02welcome"))
+		}
+		return !viewer.Blocked()
+	})
+}
+
+func TestAConnectionThatAnswersNoQuestionIsDialledAfresh(t *testing.T) {
+	t.Parallel()
+	viewer, relay := onTCP(t)
+	dead := viewer.at(relay.addr)
+	for range 3 { // the last answers may still be on their way
+		dead.askedAt.Store(new(time.Now().Add(-2 * answerTimeout)))
+		viewer.send(relay.addr, udpTest)
+		time.Sleep(10 * time.Millisecond)
+	}
+	if dead.ctx.Err() == nil {
+		t.Error("the connection is still in use")
+	}
+	eventually(t, "another", func() bool {
+		viewer.send(relay.addr, udpTest)
+		c := viewer.at(relay.addr)
+		return c != nil && c != dead
+	})
+}

@@ -107,9 +107,18 @@ type Heartbeat struct {
 	Fallbacks []Offer         // outside the parent's subtree, for the child's standby
 	Outside   []Offer         // outside the child's subtree, for its children's
 	Bulletin  *SignedBulletin // the newest, unless the child has been sent it
-	// Trial says that the child is a joiner whose place is still another's. It may not play yet, and must leave if that one cannot move.
-	Trial bool
+	Trial     Trial
 }
+
+// Trial says whether a child's place depends on another peer's moving out of it. A joiner does not start to play until it does not.
+type Trial uint8
+
+// The values of Trial.
+const (
+	NoTrial    Trial = iota
+	OnTrial          // the child takes that peer's place, and must leave if the peer cannot move below it
+	BelowTrial       // one of its ancestors does
+)
 
 func (*Heartbeat) kind() kind { return kindHeartbeat }
 func (m *Heartbeat) code(c *coder) {
@@ -122,7 +131,7 @@ func (m *Heartbeat) code(c *coder) {
 	c.offers(&m.Fallbacks)
 	c.offers(&m.Outside)
 	optional(c, &m.Bulletin, (*SignedBulletin).code)
-	c.flag(&m.Trial)
+	u8(c, &m.Trial)
 }
 
 // Leave asks a child to find another parent. It is fed meanwhile.

@@ -29,7 +29,7 @@ type Gate struct {
 	Counted uint32
 
 	values     *tuning.Values
-	classes    wire.ByClass[account]
+	classes    [wire.ReachClassCount]account
 	wanted     wire.ReachClasses // the classes that have viewers or joiners
 	needs      []need
 	spare      int
@@ -179,16 +179,17 @@ type joiner struct {
 // meet checks a joiner's ticket, and gives it a new one.
 func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.ReachClass) joiner {
 	j, host := joiner{class: class}, w.Observed.Addr()
-	ticketed := g.honours(now, host, m.Ticket)
+	inFirstLine := g.honours(now, host, m.Ticket, false) // it stays there, however many come after it from its address
+	ticketed := inFirstLine || g.honours(now, host, m.Ticket, true)
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
-	joins := g.joinCounts.count(now, w.Observed, !ticketed).joins
+	joins := g.joinCounts.count(now, w.Observed, m.Self.ID, !ticketed).joins
 	g.heard.note(now, host, uint16(min(joins, tuning.ManyJoins)))
-	if j.crowded = joins > tuning.ManyJoins; !ticketed && joins == 1 {
+	if j.crowded = joins > tuning.ManyJoins && !inFirstLine; !ticketed && joins == 1 {
 		g.classes[class].queue.newcomers++
 	}
-	w.Ticket = g.ticket(now, host, now.Add(-j.waited))
+	w.Ticket = g.ticket(now, host, now.Add(-j.waited), j.crowded)
 	g.want(class, now.Add(tuning.NeedLasts))
 	return j
 }

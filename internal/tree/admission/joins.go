@@ -2,8 +2,10 @@ package admission
 
 import (
 	"net/netip"
+	"slices"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/tuning"
 )
 
@@ -20,10 +22,12 @@ type joinCounts struct {
 type hostCount struct {
 	tag   uint16 // more of the host's hash
 	joins uint8  // exact up to the first over tuning.ManyJoins
+	// joiners has a byte of the ID of each of the last few, because a first question is repeated until it is answered.
+	joiners [tuning.ManyJoins]uint8
 }
 
 // count notes a question from a joiner, which may be its first, and returns what is known of its host.
-func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, first bool) hostCount {
+func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, joiner identity.ID, first bool) hostCount {
 	if c.cells == nil {
 		c.cells, c.halvedAt = new([joinCells]hostCount), now
 	}
@@ -38,12 +42,14 @@ func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, first bool) ho
 	if cell.tag == host.tag && cell.joins > 0 {
 		host = *cell
 	}
-	if first {
+	mark := uint8(joiner.Tag()%255) + 1
+	if first = first && !slices.Contains(host.joiners[:], mark); first {
+		host.joiners[host.joins%tuning.ManyJoins] = mark
 		host.joins++
 	}
 	switch {
 	case host.joins > tuning.ManyJoins:
-		*cell = hostCount{host.tag, 2 * (tuning.ManyJoins + 1)} // its count stays high for as long as it keeps asking
+		*cell = hostCount{tag: host.tag, joins: 2 * (tuning.ManyJoins + 1)} // its count stays high for as long as it keeps asking
 	case first && cell.joins <= tuning.ManyJoins:
 		*cell = host
 	}

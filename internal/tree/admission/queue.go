@@ -28,6 +28,7 @@ type line struct {
 	due    [steps]waiters // by the step in which they come back
 	passed int64          // the last step that has been emptied
 	all    waiters
+	front  front
 }
 
 type waiters struct {
@@ -46,7 +47,7 @@ func (l *line) round(now unit.Instant) {
 		l.passed++
 		l.due[l.passed%steps] = waiters{}
 	}
-	if l.all.count > 0 {
+	if l.front.expire(now); l.all.count > 0 {
 		l.all = waiters{}
 		for _, w := range l.due {
 			l.all.add(w)
@@ -83,7 +84,7 @@ func (q *queue) admits(now unit.Instant, j joiner, spare int) bool {
 	// The more room there is for the length of the line, the shorter the wait that is enough.
 	length := max(1, own.all.count)
 	bar := time.Duration(float64(own.longest(now))*(1-6*float64(spare)/float64(length))) - time.Second
-	return spare >= length || spare > 0 && j.waited >= bar
+	return (spare >= length || j.waited >= bar) && own.front.takesTurn(now, now.Add(-j.waited), spare)
 }
 
 // add records that a joiner must pause, and returns a guess at its wait, or zero.
@@ -96,5 +97,6 @@ func (q *queue) add(now unit.Instant, j joiner, pause time.Duration) (wait time.
 	one := waiters{1, now.Add(-j.waited)}
 	own.due[stepOf(now.Add(pause))%steps].add(one)
 	own.all.add(one)
+	own.front.note(now, one.oldest, pause)
 	return wait
 }

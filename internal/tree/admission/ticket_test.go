@@ -23,7 +23,7 @@ func TestATicketWorksForItsHostUntilItExpires(t *testing.T) {
 	} {
 		g, holder := testGate(), netip.MustParseAddrPort(c.holder)
 		g.meet(start, &wire.Welcome{Observed: holder}, &wire.Ask{}, wire.OverIPv4)
-		j := g.meet(start.Add(c.after), &wire.Welcome{Observed: netip.MustParseAddrPort(c.from)}, &wire.Ask{Ticket: g.ticket(start, holder.Addr(), start)}, wire.OverIPv4)
+		j := g.meet(start.Add(c.after), &wire.Welcome{Observed: netip.MustParseAddrPort(c.from)}, &wire.Ask{Ticket: g.ticket(start, holder.Addr(), start, false)}, wire.OverIPv4)
 		if (j.waited == c.after) != c.good || j.crowded {
 			t.Errorf("%s: %+v", name, j)
 		}
@@ -38,6 +38,6 @@ func TestAJoinerThatKeepsAskingKeepsItsPlace(t *testing.T) {
 		if j.waited != now.Sub(start) {
 			t.Fatalf("after %v it has waited %v", now.Sub(start), j.waited)
 		}
-		ask.Ticket = g.ticket(now, host(1).Addr(), now.Add(-j.waited))
+		ask.Ticket = g.ticket(now, host(1).Addr(), now.Add(-j.waited), false)
 	}
 }

@@ -146,7 +146,7 @@ func (d *Downstream) onBye(now unit.Instant, l *link, m *wire.Bye) {
 	if wasChild && m.Swap {
 		d.Children.HoldSlot(now)
 	}
-	d.tellTrials(now)
+	d.TellTrials(now)
 }
 
 // Closed says that a connection has closed.
@@ -232,5 +232,5 @@ func (d *Downstream) ArchiveShare(capacity unit.Rate) unit.Rate {
 	if !d.node.Uplink.Ample && d.sender.waiting() {
 		share = tuning.ArchiveFloor
 	}
-	return max(capacity.Times(share), tuning.ArchiveTrickle)
+	return d.node.Uplink.BesideMessages(max(capacity.Times(share), tuning.ArchiveTrickle))
 }

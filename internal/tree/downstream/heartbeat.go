@@ -18,7 +18,7 @@ type lastHeartbeat struct {
 	at       unit.Instant
 	demand   uint32 // the most for any class
 	queued   bool   // its datagrams were meeting delay
-	trial    bool
+	trial    wire.Trial
 	bulletin *wire.SignedBulletin
 }
 
@@ -27,13 +27,13 @@ func (st *Subtree) heartbeat(now unit.Instant, ch *child) *wire.Heartbeat {
 	p := &st.node.Position
 	m := &wire.Heartbeat{
 		Path: p.Path, Base: st.node.Store.Base(), Demand: st.demandFrom(ch), Calm: max(0, p.CalmUntil.Sub(now)),
-		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue, Trial: ch.trial,
+		Prove: ch.audit.askedAt != 0, Queue: ch.link.Feedback(now).Queue, Trial: st.children.trialOf(ch),
 	}
 	bulletin := st.node.Bulletins.Signed
 	if bulletin != ch.told.bulletin {
 		m.Bulletin = bulletin
 	}
-	ch.told = lastHeartbeat{now, slices.Max(m.Demand[:]), m.Queue > lane.StrainQueue, ch.trial, bulletin}
+	ch.told = lastHeartbeat{now, slices.Max(m.Demand[:]), m.Queue > lane.StrainQueue, m.Trial, bulletin}
 	if p.IsRoot() { // nobody is outside this subtree, so the child's siblings must do
 		m.Fallbacks = st.around(now, ch)[1:]
 	} else {

@@ -119,7 +119,7 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	switch {
 	case m.Intent == wire.Join:
 		needed := now < cs.neededUntil && r.node.Position.Short != 0 && m.Rank.Slots == 0
-		return free && !needed && !r.node.Position.OnTrial && r.node.Permits.Redeem(now, m.Permit)
+		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
 	case m.Intent == wire.Need && (m.Lead == 0 || !cs.backlogged(now)) || m.Lead == 0 && !cs.backlogged(now):
@@ -186,7 +186,7 @@ func (r *requests) addsRoom(now unit.Instant, m *wire.Attach, holder *child) boo
 	if m.Intent != wire.Join && m.Intent != wire.Need || m.Self.Room == 0 {
 		return false
 	}
-	if m.Intent == wire.Join && !r.children.mayTry(now, m.Self.ID) {
+	if m.Intent == wire.Join && !r.children.mayTry(now, &m.Self.Contact) {
 		return false
 	}
 	return holder.rank.Size == 1 && m.Rank.Slots > holder.rank.Slots || r.node.Position.Tight && m.Rank.Slots > holder.rank.Slots+1

@@ -145,7 +145,7 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 			n.Uplink.Rest()
 			return next
 		}
-		if ready := n.Uplink.ReadyAt(now); ready > now {
+		if ready := max(n.Uplink.ReadyAt(now), n.Uplink.AllowedAt(now, onWire(slice))); ready > now {
 			return ready
 		}
 		var data wire.Data
@@ -164,6 +164,9 @@ func (s *sender) sendData(now unit.Instant) unit.Instant {
 		s.lineUp(now, ch)
 	}
 }
+
+// onWire bounds the bytes that a slice takes with its headers.
+func onWire(slice *chunk.Slice) int { return len(slice.Raw)*9/8 + wire.MaxDatagram/8 }
 
 // nextInLine returns the child to send to and its slice. If there is none, it returns when there may be one.
 func (s *sender) nextInLine(now unit.Instant) (*child, *chunk.Slice, unit.Instant) {
@@ -218,6 +221,9 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	switch {
 	case ch.suspect(), ch.overdue(now):
 		return tip.Time.Add(time.Hour)
+	// However overbooked the uplink is, a joiner on trial keeps up, because nobody can move to it otherwise.
+	case ch.trial && !ch.urgent && s.children.overrun():
+		return tip.Time.Add(-time.Hour)
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
 	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
 		return next.Time

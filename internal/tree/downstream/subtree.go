@@ -64,9 +64,6 @@ func (st *Subtree) SelfOffer(now unit.Instant) wire.Offer {
 		if st.children.backlogged(now) {
 			o.Room = o.Free
 		}
-		if st.node.Position.OnTrial {
-			o.Free = 0
-		}
 	}
 	return o
 }
@@ -118,7 +115,7 @@ func (st *Subtree) Update(now unit.Instant, t wire.Totals) {
 	}
 	st.children.sort()
 	for _, ch := range st.children.list {
-		if ch.counts() {
+		if ch.counts() && !st.children.held(ch) {
 			t.Classes[nat.ClassOf(&ch.link.Peer.Contact)].Viewers++
 			below := ch.summary.Totals
 			// Servers belong at the top of the tree. Word of one counts towards the reserve only from a child that has shown nearly all that an audit can.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
 
@@ -13,6 +13,9 @@ import (
 
 // settleTrial ends a child's trial once the place is free, or once it has lasted too long.
 func (mv *mover) settleTrial(now unit.Instant, ch *child) {
+	if ch.trial && !ch.displaced && ch.victim != nil && !ch.victim.urgent {
+		ch.victim.leaveBy = now.Add(tuning.MoveTime) // its time begins when it is told
+	}
 	if ch.trial && !ch.urgent && (ch.victim == nil || now.Sub(ch.since) > tuning.TrialLimit+tuning.MoveTrips*tuning.Distance(ch.link.RTT)) {
 		mv.failTrial(now, ch)
 	}
@@ -39,15 +42,40 @@ func (cs *Children) noteRest(now unit.Instant) {
 	})
 }
 
-// mayTry reports whether a joiner may be taken on trial. After a failure, they are taken one at a time.
-func (cs *Children) mayTry(now unit.Instant, joiner identity.ID) bool {
-	return !cs.resting && !cs.triedInVain.Has(joiner) && (now >= cs.waryUntil || cs.count(func(ch *child) bool { return ch.trial }) == 0)
+// mayTry reports whether a joiner may be taken on trial. After a failure, they are taken one at a time,
+// unless there are too many children anyway and anyone can reach the joiner. Only more room helps those children.
+func (cs *Children) mayTry(now unit.Instant, joiner *wire.Contact) bool {
+	wary := now < cs.waryUntil && (cs.resting || cs.count(func(ch *child) bool { return ch.trial }) > 0)
+	return !cs.triedInVain.Has(joiner.ID) && (!wary || joiner.Reach == wire.Open && cs.overrun())
 }
 
-// tellTrials sends a heartbeat at once to each joiner whose trial has just ended well, so that it starts to play.
-func (d *Downstream) tellTrials(now unit.Instant) {
+// overrun reports whether the upload does not feed the children, even without those on trial.
+func (cs *Children) overrun() bool {
+	return cs.count(func(ch *child) bool { return !ch.trial && !ch.suspect() }) > cs.node.MostFed()
+}
+
+// held reports whether a child is a joiner that has come while this node is on trial. It has nothing to lose yet, so it adds no weight to the node's claim.
+func (cs *Children) held(ch *child) bool {
+	return cs.node.Position.OnTrial && ch.intent == wire.Join && ch.since >= cs.node.Position.TrialBegan
+}
+
+// OnlyHeld reports whether none of the children has started to play.
+func (cs *Children) OnlyHeld() bool { return cs.count(cs.held) == cs.Len() }
+
+func (cs *Children) trialOf(ch *child) wire.Trial {
+	switch {
+	case ch.trial:
+		return wire.OnTrial
+	case cs.node.Position.OnTrial:
+		return wire.BelowTrial
+	}
+	return wire.NoTrial
+}
+
+// TellTrials sends a heartbeat at once to each child for which a trial has just ended well, so that it starts to play.
+func (d *Downstream) TellTrials(now unit.Instant) {
 	for _, ch := range d.Children.list {
-		if ch.told.trial && !ch.trial {
+		if ch.told.trial != wire.NoTrial && d.Children.trialOf(ch) == wire.NoTrial {
 			d.node.Conns.Send(now, ch.link.Conn, d.Subtree.heartbeat(now, ch))
 		}
 	}

@@ -28,8 +28,9 @@ type Position struct {
 	Full wire.ReachClasses
 	// Scarce holds the classes that have so little room that others should leave the relays which they can reach.
 	Scarce wire.ReachClasses
-	// OnTrial says that the node's place is still another's. It then plays nothing, and takes no joiners.
-	OnTrial bool
+	// OnTrial says that the node's place, or an ancestor's, is still another's. No joiner here or below starts to play then.
+	OnTrial    bool
+	TrialBegan unit.Instant
 	// CalmUntil is when the branch may plan moves again after a repair.
 	CalmUntil unit.Instant
 	// Queue is the delay that this node's datagrams meet on the way to its parent.

@@ -30,6 +30,10 @@ func (h *headroom) expect(more bool) {
 
 // Round starts a test for more upload, if one is worth its cost.
 func (m *Meter) Round(now unit.Instant) {
+	if m.cappedAt != 0 && m.top() > m.cappedAt.Times(tuning.HeadroomGain) { // the stream's rate has been raised
+		m.cappedAt = 0
+		m.Doubt(now)
+	}
 	n, h, upload := m.node, &m.headroom, m.node.Uplink.Capacity()
 	top := n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * tuning.MaxSlots))
 	if h.tries == 0 || now < h.notBefore || m.Running() || !n.Position.Tight || n.Quitting ||

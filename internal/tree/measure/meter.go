@@ -44,6 +44,7 @@ type Meter struct {
 	failedAt unit.Instant // when the upload last fell short of its figure
 	provedAt unit.Instant
 	best     unit.Rate // the highest figure so far
+	cappedAt unit.Rate // the most that was measured for, if the figure is near that, and otherwise zero
 	doubted  bool      // there is a reason to think that the present figure is too low
 	second   bool      // the next figure is a browser's second, which can only raise its first
 
@@ -206,6 +207,9 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 		upload = max(upload, n.Uplink.Capacity()) // one bad round must not cost children their place
 	}
 	n.Uplink.Measured(upload, ample && n.Uplink.Limit == 0)
+	if m.cappedAt = 0; ample || upload >= m.top().Times(tuning.DoubtBelow) {
+		m.cappedAt = m.top()
+	}
 	first := m.best == 0
 	m.misses, m.best = 0, max(m.best, upload)
 	m.doubted = !ample && upload < m.best.Times(tuning.DoubtBelow)

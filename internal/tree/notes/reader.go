@@ -17,6 +17,9 @@ import (
 // maxSpare bounds the entry peers that a Reader remembers beside the one that it asks.
 const maxSpare = 6
 
+// maxFetches is how often a source is asked for a slice in vain. Each time costs the viewer far more bytes than it costs a liar.
+const maxFetches = int(tuning.NotesPatience/tuning.AskNotesEvery) + 1
+
 // Reader keeps asking one entry peer whether the notes have changed, and fetches them when they have.
 // It asks the origin only if it knows nobody else, and then no more often than the origin lets it ask for a place.
 type Reader struct {
@@ -37,8 +40,9 @@ type Reader struct {
 	due        unit.Instant
 	until      unit.Instant // when it stops asking, unless the viewer is still waiting
 
-	digest digest
-	slice  assembly
+	digest  digest
+	slice   assembly
+	fetches int // from this source, since it last gave a signed slice
 }
 
 // NewReader returns a Reader that gives the notes to a player.
@@ -123,7 +127,7 @@ func (r *Reader) chooseSource(now unit.Instant) {
 	case r.source.IsValid() || !next.IsValid():
 		return
 	}
-	r.source, r.nonce, r.since, r.answeredAt, r.slice.pos = next, r.node.Rand.Uint64(), now, now, 0
+	r.source, r.nonce, r.since, r.answeredAt, r.slice.pos, r.fetches = next, r.node.Rand.Uint64(), now, now, 0, 0
 }
 
 // Receive takes an answer.
@@ -138,9 +142,10 @@ func (r *Reader) Receive(now unit.Instant, m *wire.Notes) {
 	case len(m.Part) > 0:
 		// A source counts as answering only when its parts make a signed slice.
 		if s := r.slice.add(m, r.verifier); s != nil && r.player.KeepNotes(s) {
-			r.answeredAt = now
+			r.answeredAt, r.fetches = now, 0
 		}
-	case m.Size <= maxSlice:
+	case m.Size <= maxSlice && r.fetches < maxFetches:
+		r.fetches++
 		r.fetch(now, m)
 	}
 }

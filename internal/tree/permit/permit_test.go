@@ -140,3 +140,16 @@ func TestALentBatchIsHandedOutOnlyByTheBorrower(t *testing.T) {
 		t.Errorf("%d permits were handed out for %d slots", len(permits), handful+2)
 	}
 }
+
+func TestABorrowedBatchGainsNothingByTheDepthThatItClaims(t *testing.T) {
+	var pool Pool
+	asker := peer(9, wire.Cone)
+	for i := range byte(3) {
+		pool.Add(start, wire.Offer{Contact: peer(i+1, wire.Open), Depth: 2 + i, Free: 1}, 4)
+	}
+	pool.Borrow(start, wire.Offer{Contact: peer(7, wire.Open), Free: 1}, 4)
+	pool.Borrow(start, wire.Offer{Contact: peer(8, wire.Open), Free: 1}, 4)
+	if got := takeAll(&pool, Want{Asker: &asker}); got[0].ID != peer(1, wire.Open).ID || !Lists(got, peer(3, wire.Open).ID) {
+		t.Errorf("a stranger's batch went first, or pushed one out: %v", got)
+	}
+}

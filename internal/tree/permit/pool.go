@@ -59,7 +59,14 @@ func (b *batch) aged(now unit.Instant) wire.Offer {
 func (p *Pool) Add(now unit.Instant, o wire.Offer, limit int) { p.add(now, batch{Offer: o}, limit) }
 
 // Borrow takes a batch from another entry peer. That is only a stranger's word, so it replaces only another borrowed one, and few of its permits count.
+// Whatever depth it claims, it goes in the middle of the pool, and takes no other's place there.
 func (p *Pool) Borrow(now unit.Instant, o wire.Offer, limit int) {
+	if len(p.batches) >= limit {
+		return
+	}
+	if len(p.batches) > 0 {
+		o.Depth = p.batches[len(p.batches)/2].Depth
+	}
 	if o.Free = min(o.Free, handful); !slices.ContainsFunc(p.batches, func(b batch) bool { return b.ID == o.ID && !b.borrowed }) {
 		p.add(now, batch{Offer: o, borrowed: true}, limit)
 	}

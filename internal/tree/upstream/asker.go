@@ -420,9 +420,9 @@ func (a *asker) putFirst(entry netip.AddrPort) {
 // An entry peer is believed about the host only if it is the first to answer.
 func (a *asker) observe(now unit.Instant, q question, addr netip.AddrPort) (compared bool) {
 	own := &a.u.node.Conns.NAT
-	if a.observer.IsValid() && q.to != a.observer {
+	if a.observer.IsValid() && q.to != a.observer && nat.WayIn(new(own.Self()), addr.Addr()) != nil {
 		a.compared = true
-		if own.SeenByPeer(addr, false) && !q.toOrigin {
+		if own.SeenByPeer(now, addr, false) && !q.toOrigin {
 			a.checkAddress(now)
 		}
 	}
@@ -448,6 +448,9 @@ func (a *asker) round(now unit.Instant) {
 	n := a.u.node
 	if purpose, _ := a.purpose(); a.queued && purpose == wire.ToJoin && a.u.claim.reported(now, n.SafeSlots()) > 0 && (!a.brought || !a.wasOpen && n.Conns.NAT.Open()) && a.firstOpen == 0 {
 		a.skipQueue(now)
+	}
+	if main, other := n.Conns.NAT.Doubted(); main || other {
+		a.checkAddress(now)
 	}
 	if player := a.u.player; player.Waiting == playout.Joining && now.Sub(a.born) > tuning.QueuedAfter {
 		player.Waiting = playout.Queued

@@ -12,11 +12,13 @@ import (
 const maxDualStackTries = 3
 
 // dualStack learns a node's address in its other family, by asking the origin over that family.
-// Only a relay or a queued joiner gains from that, so others spare the origin the question.
+// Others spare the origin the question if they have IPv4, which most relays have, and are neither relays nor queued.
 type dualStack struct {
 	u     *Upstream
 	due   unit.Instant
 	tries int
+	// retry is the pause after questions that had no answer. They may only have been lost.
+	retry unit.Backoff
 
 	// The open question. Its address is zero if there is none.
 	nonce uint64
@@ -25,13 +27,18 @@ type dualStack struct {
 
 func (d *dualStack) round(now unit.Instant) {
 	a, n := &d.u.asker, d.u.node
-	if now < d.due || !a.answered || a.firstOpen != 0 || !a.queued && n.SafeSlots() == 0 {
+	self := n.Conns.NAT.Self()
+	if gains := a.queued || n.SafeSlots() > 0 || self.Addr.Addr().Is6() || self.Other != nil; !gains || now < d.due || !a.answered || a.firstOpen != 0 {
 		return
 	}
-	to, ok := n.Conns.OtherOrigin(a.originAddr(), d.tries)
+	to, ok := n.Conns.OtherOrigin(self.Addr, d.tries)
 	if !ok || d.tries == maxDualStackTries {
 		n.Conns.NAT.ForgetOther()
-		d.rest(now)
+		retry := d.retry
+		if d.rest(now); ok {
+			d.due = now.Add(retry.Next(n.Rand, tuning.LastRetry, tuning.ClockEvery))
+			d.retry = retry
+		}
 		return
 	}
 	d.tries++

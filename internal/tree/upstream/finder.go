@@ -65,7 +65,7 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 		}
 		return
 	}
-	if m.Urgent && l.feed.heartbeat.Trial && f.u.down.Children.Len() == 0 {
+	if m.Urgent && f.u.trial.mayFail() {
 		f.u.trial.fail(now)
 		return
 	}

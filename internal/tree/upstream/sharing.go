@@ -28,9 +28,23 @@ func (s *sharing) measured() bool {
 	return n.Uplink.Limit == 0 && !n.Uplink.Declared() && n.Limits.MaxSlots > 0
 }
 
+// lineAddress returns the address by which the node's line is known, and the origin's in that family. That is IPv4
+// if the node has it, so that the viewers on one line all name the same, whichever family each asks for a place in.
+func (s *sharing) lineAddress() (own netip.Addr, origin netip.AddrPort) {
+	conns := &s.u.node.Conns
+	self, origin := conns.NAT.Self(), s.u.asker.originAddr()
+	if own = self.Addr.Addr(); self.Other != nil && self.Other.Addr.Addr().Is4() {
+		own = self.Other.Addr.Addr()
+	}
+	if other, ok := conns.OtherOrigin(origin, s.claims); ok && origin.Addr().Is6() != own.Is6() {
+		origin = other
+	}
+	return own, origin
+}
+
 func (s *sharing) round(now unit.Instant) {
 	n := s.u.node
-	own := n.Conns.NAT.Self().Addr.Addr()
+	own, origin := s.lineAddress()
 	couldRelay := n.Uplink.Capacity() == 0 || n.SlotsIn(n.Uplink.Capacity(), n.Tuning.SafeCost) > 0
 	// In a large crowd claims are so far apart that each would cost a browser a new handshake, and the origin has few to spare.
 	affordable := !n.Conns.NAT.Traits().Browser || n.Bulletins.Newest.Run != 0 && local.ClaimEvery(n.Position.Audience) < tuning.ConnTimeout
@@ -40,7 +54,7 @@ func (s *sharing) round(now unit.Instant) {
 		if s.claims++; s.claims == 1 && n.Position.Audience < tuning.ReserveCrowd { // in case the first is lost
 			s.claimAt = now.Add(tuning.FirstRetry)
 		}
-		n.Conns.SendPlain(now, s.u.asker.originAddr(), &wire.LineClaim{Nonce: s.nonce, Line: n.Line, Tag: n.ID.Tag(), Holds: !s.yields})
+		n.Conns.SendPlain(now, origin, &wire.LineClaim{Nonce: s.nonce, Line: n.Line, Tag: n.ID.Tag(), Holds: !s.yields})
 	}
 	besideOrigin := wire.ScopeOf(own) == wire.Public && slices.ContainsFunc(n.Conns.Origins, func(o netip.AddrPort) bool { return wire.HostOf(own).Contains(o.Addr()) })
 	switch n.MostChildren, s.allowed = &s.allowed, 0; {

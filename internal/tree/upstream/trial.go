@@ -15,21 +15,28 @@ type trial struct {
 	backoff      unit.Backoff
 }
 
-// follow notes whether the parent has the node on trial, and tells the player whether it may start.
+// follow notes whether the parent has the node on trial, and tells the player whether it may start. A trial outlasts the loss of the parent.
 func (t *trial) follow(now unit.Instant) {
-	u, l := t.u, t.u.parent.link
-	was := u.node.Position.OnTrial
-	u.node.Position.OnTrial = l != nil && l.feed.heartbeat.Trial
-	u.player.Held = l == nil || u.node.Position.OnTrial || u.finder.urgent
-	if was && !u.player.Held {
-		u.node.Rounds.Hurry(now) // it can offer its slots now
+	u, l, p := t.u, t.u.parent.link, &t.u.node.Position
+	if l != nil && p.OnTrial != (l.feed.heartbeat.Trial != wire.NoTrial) {
+		p.OnTrial, p.TrialBegan = !p.OnTrial, now
+		u.down.TellTrials(now)
 	}
+	u.player.Held = l == nil || p.OnTrial || u.finder.urgent
 }
 
-// fail gives up a place whose holder could not move below this node, and joins again.
+// mayFail reports whether the node is on trial, and neither it nor any child has anything to lose.
+func (t *trial) mayFail() bool {
+	return t.u.node.Position.OnTrial && !t.u.player.Admitted() && t.u.down.Children.OnlyHeld()
+}
+
+// fail gives up the place, and joins again. So do the joiners below.
 func (t *trial) fail(now unit.Instant) {
 	u := t.u
-	t.doubtedUntil, t.doubted = now.Add(t.backoff.Next(u.node.Rand, tuning.FirstTrialRetry, tuning.LastTrialRetry)), u.node.Conns.NAT.Self().Reach
+	if u.parent.link.feed.heartbeat.Trial == wire.OnTrial {
+		t.doubtedUntil, t.doubted = now.Add(t.backoff.Next(u.node.Rand, tuning.FirstTrialRetry, tuning.LastTrialRetry)), u.node.Conns.NAT.Self().Reach
+	}
+	u.down.HandOver(now)
 	u.monitor.trouble = silent // so the parent is not reported as having failed
 	u.node.Conns.Close(now, u.parent.link.Conn)
 	u.parent.last = wire.Contact{}

@@ -206,7 +206,7 @@ func (u *Upstream) onReply(now unit.Instant, l *link, m *wire.Reply) {
 		u.claim.noteRoundTrip(l.RTT)
 	}
 	l.askedAt, l.Peer.Depth = 0, m.Depth
-	if u.node.Conns.NAT.SeenByPeer(m.Observed, l.Peer.Addr == u.asker.observer) {
+	if u.node.Conns.NAT.SeenByPeer(now, m.Observed, l.Peer.Addr == u.asker.observer) {
 		u.asker.checkAddress(now)
 	}
 	switch {

@@ -1,0 +1,100 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// asker is a joiner that keeps its identity and its ticket.
+type asker struct {
+	host   int
+	id     identity.ID
+	ticket wire.Ticket
+}
+
+// ask reports whether the joiner gets one of so many permits, and queues it if not.
+func (a *asker) ask(g *Gate, now unit.Instant, permits int) bool {
+	g.classes[wire.OverIPv4].queue.round(now, 0)
+	w := &wire.Welcome{Observed: host(a.host)}
+	j := g.meet(now, w, &wire.Ask{Self: wire.Contact{ID: a.id}, Ticket: a.ticket}, wire.OverIPv4)
+	if a.ticket = w.Ticket; g.admits(now, permits, j) {
+		w.Offers = make([]wire.Offer, 1)
+	}
+	g.answered(now, j, w)
+	return len(w.Offers) > 0
+}
+
+// queueUp has a joiner come from each host in turn, and returns them and the time.
+func queueUp(g *Gate, hosts ...int) (queue []*asker, now unit.Instant) {
+	now = start
+	for _, h := range hosts {
+		queue = append(queue, &asker{host: h, id: newID()})
+		now = now.Add(tuning.LeastQueueRetry)
+		for _, a := range queue {
+			a.ask(g, now, 0)
+		}
+	}
+	return queue, now
+}
+
+// nextIn has the joiners ask for one permit, the latest first, and returns the index of the one that gets it, or -1.
+func nextIn(g *Gate, now unit.Instant, queue []*asker) int {
+	for i := len(queue) - 1; i >= 0; i-- {
+		if queue[i].ask(g, now, 1) {
+			return i
+		}
+	}
+	return -1
+}
+
+func TestAShortQueueIsServedInOrder(t *testing.T) {
+	g := testGate()
+	for queue, now := queueUp(g, 1, 2, 3, 4, 5); len(queue) > 0; queue = queue[1:] {
+		now = now.Add(tuning.LeastQueueRetry)
+		if i := nextIn(g, now, queue); i != 0 {
+			t.Fatalf("of %d, the place went to number %d", len(queue), i)
+		}
+	}
+}
+
+func TestASlotDoesNotWaitForOneThatHasLeftOrCannotUseIt(t *testing.T) {
+	g := testGate()
+	queue, now := queueUp(g, 1, 2, 3)
+	queue[0].ask(g, now, 1)
+	queue[0].ask(g, now, 0) // its permit did not work
+	if i := nextIn(g, now, queue); i != 1 {
+		t.Errorf("after the first has had its turn, the place goes to number %d", i)
+	}
+	g = testGate()
+	queue, now = queueUp(g, 1, 2)
+	if !queue[1].ask(g, now.Add(2*time.Second), 1) {
+		t.Error("the place is kept for one that has stopped asking")
+	}
+}
+
+func TestARepeatedFirstQuestionIsOneJoin(t *testing.T) {
+	g, lone := testGate(), &asker{host: 1, id: newID()}
+	for range 20 {
+		lone.ticket = wire.Ticket{} // the answer was lost
+		lone.ask(g, start, 0)
+	}
+	if later := (&asker{host: 2, id: newID()}); nextIn(g, start.Add(time.Second), []*asker{lone, later}) != 0 {
+		t.Error("a later joiner went first")
+	}
+}
+
+func TestOnlyTheFurtherJoinersOfAnAddressWaitBehindOthers(t *testing.T) {
+	g := testGate()
+	queue, now := queueUp(g, 1, 1, 1, 1, 1, 1, 1, 2)
+	if i := nextIn(g, now, queue); i != 0 {
+		t.Errorf("the first place went to number %d", i)
+	}
+	if queue[6].ask(g, now, 4) || !queue[7].ask(g, now, 4) {
+		t.Error("the last joiner from the crowded address is not behind the one from another")
+	}
+}
