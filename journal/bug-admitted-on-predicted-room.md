@@ -7,13 +7,25 @@
 **Cause.** Such a joiner takes a leaf's place, and the leaf is to move below it. Whether it can is predicted from the two NATs, and a joiner that has met only the origin
 does not know that its NAT is symmetric. It played after 1 to 2 s, the move failed after 3 s, and it then stayed on as a child with nowhere to go.
 
-**Fix** (`trial.go` in `internal/tree/downstream` and `internal/tree/upstream`). Heartbeats tell the joiner that it is on trial until the leaf has gone. It relays, but plays nothing,
-takes no joiners and counts for no room. If the move fails, it closes the lane, queues again, and claims no slots for a growing time. The relay tries nobody else until
+**Fix** (`trial.go` in `internal/tree/downstream` and `internal/tree/upstream`). Heartbeats tell the joiner that it is on trial until the leaf has gone. It relays, but plays nothing
+and counts for no room, and joiners below it are held too. If the move fails, it closes the lane, queues again, and claims no slots for a growing time. The relay tries nobody else until
 its children have made up the delay, and next picks a leaf that has not failed. Slots whose permits are reported not to work no longer count as spare.
 
-**Tests.** The transcripts `trial-fails` and `trial-rests`.
+**Tests.** The transcripts `trial-fails`, `trial-holds-those-below` and `trial-rests`.
 
-**Cost.** A joiner that displaces a leaf offers its slots only when that one has moved.
+**Cost.** A joiner that displaces a leaf starts to play only when that one has moved.
+
+**Recovery was the risk.** These are 400 random schedules in which half of the strongest or highest peers stop for a while.
+
+| Version | Not back within 15 s | Slowest | Lost after admission |
+| --- | --- | --- | --- |
+| No trials | 0 | 14.8 s | 5,052 |
+| A joiner on trial takes no joiners | 5 | 26 s | 5,631 |
+| It takes them, and they are held | 4 | 27 s | 5,101 |
+| Also, the leaf's 3 s begin when it is told, and an overrun relay does not rest | 3 | 21 s | 5,098 |
+| Also, an overrun relay feeds the joiner first, and skips its rest only for an open one (600 schedules) | 0 | 12.8 s | 5,224 for each 400 |
+
+An overrun relay used to spend its upload on the late leaf, so the joiner that would have relieved it never got the stream.
 
 **What went wrong on the way.** A restarted server's trial always failed. Its former children, asking the origin for a place, said that their parent was silent, and the origin
 took the new process for dead. Such word is now ignored for a child on trial. With a rest alone, several trials began together after each one, so they now go one at a time after a failure.

@@ -212,6 +212,22 @@ func TestIPv6OnlyViewersAreFedByDualStackRelays(t *testing.T) {
 	}
 }
 
+func TestARelayFindsItsOtherFamilyAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	origin := w.hosts[0]
+	both := origin.addrs
+	relay := w.add(hasIPv4|hasIPv6, 20*streamRate)
+	relay.Node, origin.addrs = tree.NewViewer(w.now, tree.ViewerConfig{Config: relay.config}, relay), both[:1]
+	w.pass(12 * time.Second)
+	origin.addrs = both
+	w.join(3, hasIPv4|hasIPv6, leafUpload, false)
+	w.pass(15 * time.Second)
+	viewers := w.join(4, hasIPv6, leafUpload, true)
+	w.pass(5 * time.Second)
+	w.expect("after the outage", playout.SourceIdle, viewers)
+}
+
 func TestAnIPv6OnlyViewerIsIntroducedToARelayBehindAFirewall(t *testing.T) {
 	t.Parallel()
 	w := newInternet(t)

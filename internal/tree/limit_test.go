@@ -1,0 +1,55 @@
+package tree_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+)
+
+// expectWithin fails if the host sends more than the limit in any second of the next five. step runs every 10 ms.
+func (w *internet) expectWithin(m *machine, limit unit.Rate, step func(i int)) {
+	w.t.Helper()
+	var sent []int
+	for i := range 500 {
+		sent = append(sent, m.Status(w.now).Counters.SentBytes)
+		if bytes := sent[i] - sent[max(0, i-100)]; bytes > limit.Bytes(time.Second) {
+			w.t.Fatalf("it sent %d bytes in a second, and may send %d", bytes, limit.Bytes(time.Second))
+		}
+		step(i)
+		w.pass(10 * time.Millisecond)
+	}
+}
+
+func TestStrangersCannotPushAViewerOverItsLimit(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	m := w.join(1, hasIPv4, leafUpload, false)[0]
+	m.Node.(*tree.Viewer).SetMaxUpload(w.now, leafUpload)
+	w.expectWithin(m, leafUpload, func(i int) {
+		from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, 0, byte(i >> 8), byte(i)}), 7000)
+		for _, msg := range []wire.Message{&wire.Ask{Version: wire.Version}, &wire.AskNotes{}, &wire.Dial{}} {
+			m.Receive(w.now, &wire.Packet{Addr: from, Remote: 1, Peer: identity.ID{Name: 1}, Msg: msg})
+		}
+	})
+	w.expect("after the rush", playout.SourceIdle, []*machine{m})
+}
+
+func TestALoweredLimitHoldsAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	relay := w.add(hasIPv4, 0)
+	relay.Node = tree.NewViewer(w.now, tree.ViewerConfig{Config: relay.config}, relay)
+	w.pass(3 * time.Second)
+	w.join(12, hasIPv4, leafUpload, true)
+	if children := len(relay.Status(w.now).Children); children < 8 {
+		t.Fatalf("the relay has %d children", children)
+	}
+	relay.Node.(*tree.Viewer).SetMaxUpload(w.now, leafUpload)
+	w.expectWithin(relay, leafUpload, func(int) {})
+}
