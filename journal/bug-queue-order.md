@@ -8,8 +8,10 @@
 and the line was chosen by the address's present count.
 
 **Fix.** The origin knows the 64 longest waiting one by one, while they ask at least once a second. A slot does not wait again for one that has just had its turn, so a joiner that
-cannot use it blocks nobody. Joins are counted by identity, and a ticket says which line it is for.
+cannot use it blocks nobody. Each process puts a random number in its questions, by which joins are counted, and a ticket says which line it is for.
 
 **Tests.** TestAShortQueueIsServedInOrder, TestASlotDoesNotWaitForOneThatHasLeftOrCannotUseIt, TestARepeatedFirstQuestionIsOneJoin and TestOnlyTheFurtherJoinersOfAnAddressWaitBehindOthers.
 
 **Cost.** A slot waits up to 1.4 s for a joiner that has left. The table of joins takes 4 MB, not 2.
+
+**What failed.** Counting joins by the asker's identity let squatters that share one key stay in the first line. TestTheStrongestTenthWithOneViceCostsLittle caught it.

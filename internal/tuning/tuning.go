@@ -116,6 +116,12 @@ const (
 	AttachBurst = 500 * time.Millisecond
 )
 
+// Feed returns the upload that one child takes, at a cost such as SafeCost. Signatures, pulses and heartbeats take about 30 kbps
+// at any rate. From 500 kbps up that is within the margin of the costs, and below it they are added.
+func Feed(stream unit.Rate, cost float64) unit.Rate {
+	return stream.Times(cost) + max(0, 30*unit.Kbps-stream.Times(0.06))
+}
+
 // Judging the parent.
 const (
 	// A parent that has the next slice must deliver it within StuckAfter and two round

@@ -37,7 +37,7 @@ type Advice struct {
 
 // slots is how many children one upload feeds when room is short.
 func slots(upload, stream unit.Rate) int {
-	return min(int(upload/stream.Times(tuning.Default.SafeCost)), tuning.MaxSlots)
+	return min(int(upload/tuning.Feed(stream, tuning.Default.SafeCost)), tuning.MaxSlots)
 }
 
 // serverRoom is the viewers that one server adds. It takes a slot itself.

@@ -75,7 +75,9 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 		if needless {
 			return false
 		}
-		reply, err := rpc.Probe.Call(ctx, k.Endpoint, prober, rpc.None{})
+		reply, err := probeBothPorts(k.Endpoint.Socket.Port(), func(port uint16) (rpc.ProbeReply, error) {
+			return rpc.Probe.Call(ctx, k.Endpoint, prober, port)
+		})
 		if err != nil || !k.Network.Allowed(reply.Observed) || reply.Observed.Addr().Zone() != "" {
 			return false
 		}
@@ -87,6 +89,18 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 		return verdict.Reached && verdict.Observed.Addr().Is4()
 	})
 	return verdict, answered
+}
+
+// probeBothPorts tests the port that others see, and then the keeper's own. Its owner may have forwarded that at a router which gives others to what goes out.
+func probeBothPorts(own uint16, probe func(port uint16) (rpc.ProbeReply, error)) (rpc.ProbeReply, error) {
+	seen, err := probe(0)
+	if err != nil || seen.Reached || own == 0 || seen.Observed.Port() == own {
+		return seen, err
+	}
+	if forwarded, err := probe(own); err == nil && forwarded.Reached {
+		return forwarded, nil
+	}
+	return seen, nil
 }
 
 // hedgeDelay is how long to wait for a peer, which may be dead, before asking the next as well.

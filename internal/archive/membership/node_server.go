@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -49,9 +50,12 @@ func serve(node *Node) {
 	rpc.List.Handle(n.Mux, n.answerList)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
 	probes := unit.NewLimiter(probesPerSec, 4*probesPerSec)
-	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, _ rpc.None) (rpc.ProbeReply, error) {
+	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, port uint16) (rpc.ProbeReply, error) {
 		if !probes.Allow(n.Env.Now()) {
 			return rpc.ProbeReply{}, rpc.ErrBusy
+		}
+		if port != 0 {
+			from.Addr = netip.AddrPortFrom(from.Addr.Addr(), port)
 		}
 		return n.dialBack(ctx, from)
 	})

@@ -48,7 +48,8 @@ var (
 	Search = Method[SearchRequest, SearchReply]{2, 1<<20 + 2*headsBytes, pageLimit, 4, 2 * shortTimeout, 0}
 	List   = Method[catalogue.Query, ListReply]{70, 1<<20 + MaxExtraBytes, pageLimit + 64<<10, 4, 2 * shortTimeout, 0}
 	Locate = Method[LocateRequest, LocateReply]{3, MaxShelves*9 + smallMessage, 2 << 20, 8, shortTimeout, 0}
-	Probe  = Method[None, ProbeReply]{4, smallMessage, smallMessage, 4, 2 * shortTimeout, 0}
+	// Probe has a stranger call the asker: at the given port of its address, or at the one that it asks from if that is zero.
+	Probe = Method[uint16, ProbeReply]{4, smallMessage, smallMessage, 4, 2 * shortTimeout, 0}
 
 	// Keepers answer these, for anybody.
 	Replicate = Method[ReplicateRequest, uint32]{5, pageLimit + rosterLimit, smallMessage, 16, 2 * shortTimeout, 0}

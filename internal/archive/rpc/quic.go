@@ -51,6 +51,8 @@ func OpenQUIC(local *net.UDPAddr) (Socket, func(), error) {
 	}, nil
 }
 
+func (q QUIC) Port() uint16 { return uint16(q.Transport.Conn.LocalAddr().(*net.UDPAddr).Port) }
+
 func (q QUIC) OnNewPort() (Socket, func(), error) {
 	local := *q.Transport.Conn.LocalAddr().(*net.UDPAddr)
 	local.Port = 0

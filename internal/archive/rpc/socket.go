@@ -31,6 +31,8 @@ type Socket interface {
 	// Listen calls admit for each connection, once its address is verified. The connection's context
 	// derives from the one that admit returns.
 	Listen(self Identity, limit AdmitFunc) (Listener, error)
+	// Port is the local one, which a router may forward by hand, or zero if none can.
+	Port() uint16
 	// OnNewPort opens a new port of the same address, and gives the function that closes it.
 	OnNewPort() (Socket, func(), error)
 }

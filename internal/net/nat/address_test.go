@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
@@ -42,5 +43,21 @@ func TestANewPortIsNotASymmetricNAT(t *testing.T) {
 		if doubted, _ := r.Doubted(); doubted || r.Self().Reach != want {
 			t.Errorf("seen by the origin at port %d, its reach is %v, and doubted is %v", originSees, r.Self().Reach, doubted)
 		}
+	}
+}
+
+func TestAPortThatWasForwardedByHandIsTested(t *testing.T) {
+	r, now, random := New(identity.ID{}, wire.Cone), start, rand.New(rand.NewPCG(1, 2))
+	r.Traits = func() Traits { return Traits{Port: home4.Port()} }
+	r.SeenByOrigin(now, netip.AddrPortFrom(home4.Addr(), 51000), origin4)
+	for range 2 {
+		if now = now.Add(time.Minute); !r.Open() {
+			if check := r.DueTest(now, random); check.Addr == home4 {
+				r.TestArrived(now, netip.MustParseAddr("11.0.0.3"), check.Nonce, false)
+			}
+		}
+	}
+	if !r.Open() || r.Self().Addr != home4 {
+		t.Errorf("the peer is at %v, and open is %v", r.Self().Addr, r.Open())
 	}
 }

@@ -82,7 +82,7 @@ func (r *Reachability) Uninvited(now unit.Instant, host netip.Addr) bool {
 // So a server finds that out even if every host in the broadcast was its child.
 func (r *Reachability) DialledBy(peer *wire.Contact) {
 	a := r.facing(peer.Addr.Addr())
-	throughMapping := r.mapped.IsValid() && peer.Addr.Addr().Is4() && r.mapped != a.way.Addr // then it is not known which address the peer dialled
+	throughMapping := r.forwarded(a).IsValid() && r.forwarded(a) != a.way.Addr // then it is not known which address the peer dialled
 	if traits := r.Traits(); strict(peer.Reach) && a.way.Addr.IsValid() && a.way.SameFamily(peer.Addr.Addr()) && !throughMapping && !traits.Browser && !traits.OverTCP {
 		a.provedOpen()
 	}
@@ -134,19 +134,32 @@ func (r *Reachability) Mapped(now unit.Instant, addr netip.AddrPort) {
 	r.mapped = addr
 }
 
+// forwarded returns what a router may forward to an IPv4 address: what it says that it does, or else the peer's own port. It may be zero.
+func (r *Reachability) forwarded(a *address) netip.AddrPort {
+	host, port := a.way.Addr.Addr(), r.Traits().Port
+	switch {
+	case !host.Is4():
+	case r.mapped.IsValid():
+		return r.mapped
+	case port != 0:
+		return netip.AddrPortFrom(host, port)
+	}
+	return netip.AddrPort{}
+}
+
 // DueTest returns what to ask of a neighbour, if a test of one of the addresses is due, and otherwise nil.
 func (r *Reachability) DueTest(now unit.Instant, random *rand.Rand) *wire.Check {
 	if traits := r.Traits(); traits.Browser || traits.OverTCP {
 		return nil
 	}
 	tested := &r.main
-	check := tested.dueTest(now, random, r.mapped)
+	check := tested.dueTest(now, random, r.forwarded(tested))
 	if !r.other.way.Addr.IsValid() {
 		return check
 	}
 	if check == nil {
 		tested = &r.other
-		check = tested.dueTest(now, random, r.mapped)
+		check = tested.dueTest(now, random, r.forwarded(tested))
 	}
 	if check != nil { // the lane may be in either family, so the address must be named
 		check.Addr = cmp.Or(check.Addr, tested.way.Addr)

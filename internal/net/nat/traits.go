@@ -15,6 +15,8 @@ type Traits struct {
 	OverTCP bool
 	// ListensOnTCP says that a program also has the TCP port with its UDP port's number.
 	ListensOnTCP bool
+	// Port is a program's own, which its owner may have forwarded by hand, or zero.
+	Port uint16
 }
 
 // reach corrects what the reports of other peers suggest.

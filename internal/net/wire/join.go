@@ -57,6 +57,7 @@ type Ask struct {
 	Newest    *chunk.Proof   // the asker's newest slice, for an origin that has lost its disk
 	Failed    []identity.Tag // the tags of relays whose permits did not work
 	Audience  uint32         // as the asker last heard it, which tells an origin that has restarted how many to wait for
+	Process   uint8          // the same in all of one process's questions, so that a repeated one is not taken for another joiner
 }
 
 // MaxFailed is the most relays that an Ask reports.
@@ -83,6 +84,7 @@ func (m *Ask) code(c *coder) {
 	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })
 	list(c, &m.Failed, MaxFailed, func(tag *identity.Tag, c *coder) { u32(c, tag) })
 	c.count(&m.Audience)
+	u8(c, &m.Process)
 	c.padTo(AskSize)
 }
 

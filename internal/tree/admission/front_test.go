@@ -5,23 +5,22 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
 
-// asker is a joiner that keeps its identity and its ticket.
+// asker is a joiner that keeps its number and its ticket.
 type asker struct {
-	host   int
-	id     identity.ID
-	ticket wire.Ticket
+	host    int
+	process uint8
+	ticket  wire.Ticket
 }
 
 // ask reports whether the joiner gets one of so many permits, and queues it if not.
 func (a *asker) ask(g *Gate, now unit.Instant, permits int) bool {
 	g.classes[wire.OverIPv4].queue.round(now, 0)
 	w := &wire.Welcome{Observed: host(a.host)}
-	j := g.meet(now, w, &wire.Ask{Self: wire.Contact{ID: a.id}, Ticket: a.ticket}, wire.OverIPv4)
+	j := g.meet(now, w, &wire.Ask{Process: a.process, Ticket: a.ticket}, wire.OverIPv4)
 	if a.ticket = w.Ticket; g.admits(now, permits, j) {
 		w.Offers = make([]wire.Offer, 1)
 	}
@@ -33,7 +32,7 @@ func (a *asker) ask(g *Gate, now unit.Instant, permits int) bool {
 func queueUp(g *Gate, hosts ...int) (queue []*asker, now unit.Instant) {
 	now = start
 	for _, h := range hosts {
-		queue = append(queue, &asker{host: h, id: newID()})
+		queue = append(queue, &asker{host: h, process: newProcess()})
 		now = now.Add(tuning.LeastQueueRetry)
 		for _, a := range queue {
 			a.ask(g, now, 0)
@@ -78,12 +77,12 @@ func TestASlotDoesNotWaitForOneThatHasLeftOrCannotUseIt(t *testing.T) {
 }
 
 func TestARepeatedFirstQuestionIsOneJoin(t *testing.T) {
-	g, lone := testGate(), &asker{host: 1, id: newID()}
+	g, lone := testGate(), &asker{host: 1, process: newProcess()}
 	for range 20 {
 		lone.ticket = wire.Ticket{} // the answer was lost
 		lone.ask(g, start, 0)
 	}
-	if later := (&asker{host: 2, id: newID()}); nextIn(g, start.Add(time.Second), []*asker{lone, later}) != 0 {
+	if later := (&asker{host: 2, process: newProcess()}); nextIn(g, start.Add(time.Second), []*asker{lone, later}) != 0 {
 		t.Error("a later joiner went first")
 	}
 }

@@ -184,7 +184,7 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
-	joins := g.joinCounts.count(now, w.Observed, m.Self.ID, !ticketed).joins
+	joins := g.joinCounts.count(now, w.Observed, m.Process, !ticketed).joins
 	g.heard.note(now, host, uint16(min(joins, tuning.ManyJoins)))
 	if j.crowded = joins > tuning.ManyJoins && !inFirstLine; !ticketed && joins == 1 {
 		g.classes[class].queue.newcomers++

@@ -2,14 +2,12 @@ package admission
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
 )
@@ -20,19 +18,17 @@ func testGate() *Gate {
 	return NewGate(start, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 60*unit.Mbps, &tuning.Default)
 }
 
-var lastID atomic.Uint32
+var processes atomic.Uint32
 
-// newID returns the identity of a joiner that has not asked before.
-func newID() identity.ID {
-	return identity.OfExchangeKey(binary.BigEndian.AppendUint32(nil, lastID.Add(1)))
-}
+// newProcess returns the number of a joiner that is not one of the last few.
+func newProcess() uint8 { return uint8(processes.Add(1)%255) + 1 }
 
 func host(n int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{11, byte(n >> 16), byte(n >> 8), byte(n)}), 7000)
 }
 
 func (g *Gate) meetHost(now unit.Instant, n int, ticket wire.Ticket) joiner {
-	return g.meet(now, &wire.Welcome{Observed: host(n)}, &wire.Ask{Self: wire.Contact{ID: newID()}, Ticket: ticket}, wire.OverIPv4)
+	return g.meet(now, &wire.Welcome{Observed: host(n)}, &wire.Ask{Process: newProcess(), Ticket: ticket}, wire.OverIPv4)
 }
 
 // admits reports whether a joiner gets one of so many permits.
@@ -118,7 +114,7 @@ func TestTheCensusTellsAMillionHostsApart(t *testing.T) {
 	var c joinCounts
 	mistaken := 0
 	for i := range 1_000_000 {
-		if c.count(start, host(i), newID(), true).joins > 1 {
+		if c.count(start, host(i), newProcess(), true).joins > 1 {
 			mistaken++
 		}
 	}
@@ -128,14 +124,14 @@ func TestTheCensusTellsAMillionHostsApart(t *testing.T) {
 	subnet := netip.MustParseAddr("2001:db8::")
 	for range tuning.ManyJoins + 1 {
 		subnet = subnet.Next()
-		c.count(start, netip.AddrPortFrom(subnet, 1), newID(), true)
+		c.count(start, netip.AddrPortFrom(subnet, 1), newProcess(), true)
 	}
 	later := start.Add(tuning.JoinCountHalfLife + 1)
-	if c.count(later, netip.AddrPortFrom(subnet, 1), newID(), false).joins <= tuning.ManyJoins {
+	if c.count(later, netip.AddrPortFrom(subnet, 1), newProcess(), false).joins <= tuning.ManyJoins {
 		t.Error("a /64 does not count as one host, or is forgotten while it keeps asking")
 	}
-	c.count(later.Add(tuning.JoinCountHalfLife+1), host(1), newID(), false)
-	if c.count(later.Add(2*tuning.JoinCountHalfLife+2), netip.AddrPortFrom(subnet, 1), newID(), true).joins > tuning.ManyJoins {
+	c.count(later.Add(tuning.JoinCountHalfLife+1), host(1), newProcess(), false)
+	if c.count(later.Add(2*tuning.JoinCountHalfLife+2), netip.AddrPortFrom(subnet, 1), newProcess(), true).joins > tuning.ManyJoins {
 		t.Error("a host stays crowded long after it has stopped asking")
 	}
 }

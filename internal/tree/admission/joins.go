@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"umbra/internal/base/unit"
-	"umbra/internal/net/identity"
 	"umbra/internal/tuning"
 )
 
@@ -22,12 +21,12 @@ type joinCounts struct {
 type hostCount struct {
 	tag   uint16 // more of the host's hash
 	joins uint8  // exact up to the first over tuning.ManyJoins
-	// joiners has a byte of the ID of each of the last few, because a first question is repeated until it is answered.
+	// joiners has the number of each of the last few, because a first question is repeated until it is answered.
 	joiners [tuning.ManyJoins]uint8
 }
 
 // count notes a question from a joiner, which may be its first, and returns what is known of its host.
-func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, joiner identity.ID, first bool) hostCount {
+func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, process uint8, first bool) hostCount {
 	if c.cells == nil {
 		c.cells, c.halvedAt = new([joinCells]hostCount), now
 	}
@@ -42,7 +41,7 @@ func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, joiner identit
 	if cell.tag == host.tag && cell.joins > 0 {
 		host = *cell
 	}
-	mark := uint8(joiner.Tag()%255) + 1
+	mark := max(process, 1)
 	if first = first && !slices.Contains(host.joiners[:], mark); first {
 		host.joiners[host.joins%tuning.ManyJoins] = mark
 		host.joins++

@@ -28,7 +28,7 @@ func (n *Node) SlotsIn(upload unit.Rate, cost float64) int {
 	if n.Rate == 0 || n.Conns.NAT.Traits().OverTCP {
 		return 0
 	}
-	return min(int(upload.Times(1-n.Limits.Reserve)/n.Rate.Times(cost)), n.Limits.MaxSlots)
+	return min(int(upload.Times(1-n.Limits.Reserve)/tuning.Feed(n.Rate, cost)), n.Limits.MaxSlots)
 }
 
 // UsualSlots returns how many children the node takes while the broadcast has room enough.
@@ -50,7 +50,7 @@ func (n *Node) MostFed() int {
 
 // Carries returns how many children the upload carries when it is full to the brim, with the fraction.
 func (n *Node) Carries() float64 {
-	return float64(n.Uplink.Capacity().Times(1-n.Limits.Reserve)) / float64(max(1, n.Rate.Times(n.Tuning.FullCost)))
+	return float64(n.Uplink.Capacity().Times(1-n.Limits.Reserve)) / float64(max(1, tuning.Feed(n.Rate, n.Tuning.FullCost)))
 }
 
 // MostOnCredit bounds the children of a node whose leaves lend their time. One that cannot feed a child in full keeps none.

@@ -26,8 +26,9 @@ const (
 
 // asker asks for a place. It asks entry peers one after another, and the origin at a pace of its own, so no entry peer can hold it up for long.
 type asker struct {
-	u    *Upstream
-	born unit.Instant
+	u       *Upstream
+	born    unit.Instant
+	process uint8 // see wire.Ask
 
 	origin, entry turn
 	entries       []netip.AddrPort // the next to ask first
@@ -249,7 +250,7 @@ func (a *asker) send(now unit.Instant, q question) {
 		a.brought, a.wasOpen = m.Slots > 0, n.Conns.NAT.Open()
 	}
 	if q.toOrigin {
-		m.Audience = n.Position.Audience
+		m.Audience, m.Process = n.Position.Audience, a.process
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
 		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 			m.Newest = new(newest.Proof())

@@ -103,6 +103,9 @@ func (k *Socket) Resolve(_ context.Context, addresses []invite.Address) (found [
 	return found, nil
 }
 
+// Port is zero, because a simulated router forwards the port that others see, or none.
+func (*Socket) Port() uint16 { return 0 }
+
 func (k *Socket) OnNewPort() (rpc.Socket, func(), error) {
 	beside := k.stack.Open()
 	return beside, beside.Close, nil
