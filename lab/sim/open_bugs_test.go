@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"umbra/lab/knownbug"
+)
+
+// firstMiss plays a scenario with all its limits on ten seeds, from the given one, and describes the first run that fails.
+// One seed would not do: any change to the tree moves a miss to another.
+func firstMiss(t *testing.T, name string, seed uint64) error {
+	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
+		t.Skip("SKIPPED: it needs four cores, and neither -short nor -race")
+	}
+	t.Parallel()
+	for i := range uint64(10) {
+		s := load(t, name)
+		s.Seed = seed + i
+		if r := play(t, s, Options{Workers: 1}); r.ViolationCount > 0 || len(r.Missed) > 0 {
+			return fmt.Errorf("umbra-lab sim scenarios/%s.toml --seed %d misses %q, and has the violations %v", name, s.Seed, r.Missed, r.Violations)
+		}
+	}
+	return nil
+}
+
+func TestRelaysRestartMeetsAllItsLimits(t *testing.T) {
+	knownbug.Open(t, "When all relays restart together, the viewers below them lose four or five seconds.", firstMiss(t, "relays-restart", 7))
+}
+
+func TestNarrowRelaysMeetsAllItsLimits(t *testing.T) {
+	knownbug.Open(t, "When room is short and many relays have narrow downlinks, some viewers lose seconds while joiners are let in.", firstMiss(t, "narrow-relays", 1))
+}
+
+func TestFewLiarsMeetsAllItsLimits(t *testing.T) {
+	knownbug.Open(t, "When room is short, a few peers that lie about their slots can cost other viewers seconds.", firstMiss(t, "few-liars", 1))
+}
+
+func TestLongStallsMeetsAllItsLimits(t *testing.T) {
+	knownbug.Open(t, "When many viewers' Wi-Fi stalls for long, the console counts too few watching, and some lose seconds.", firstMiss(t, "long-stalls", 7))
+}
+
+func TestWeakFirstMeetsAllItsLimits(t *testing.T) {
+	knownbug.Open(t, "If weak relays join first and a rush follows, the tree is deeper and later than it should be.", firstMiss(t, "weak-first", 1))
+}
