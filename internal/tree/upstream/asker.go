@@ -28,7 +28,7 @@ const (
 type asker struct {
 	u       *Upstream
 	born    unit.Instant
-	process uint8 // see wire.Ask
+	process uint8 // see wire.Ask; it is taken from the first nonce
 
 	origin, entry turn
 	entries       []netip.AddrPort // the next to ask first
@@ -250,6 +250,7 @@ func (a *asker) send(now unit.Instant, q question) {
 		a.brought, a.wasOpen = m.Slots > 0, n.Conns.NAT.Open()
 	}
 	if q.toOrigin {
+		a.process = cmp.Or(a.process, uint8(q.nonce))
 		m.Audience, m.Process = n.Position.Audience, a.process
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
 		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {

@@ -62,7 +62,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.finder = finder{search: search{u: u}}
 	u.standby = standby{booking{search: search{u: u}}}
 	u.assistant = assistant{booking{search: search{u: u}}}
-	u.asker = asker{u: u, born: now, process: uint8(node.Rand.Uint32()), witness: witness}
+	u.asker = asker{u: u, born: now, witness: witness}
 	u.timekeeper = timekeeper{u: u}
 	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
