@@ -11,7 +11,7 @@ does not know that its NAT is symmetric. It played after 1 to 2 s, the move fail
 and counts for no room, and joiners below it are held too. If the move fails, it closes the lane, queues again, and claims no slots for a growing time. The relay tries nobody else until
 its children have made up the delay, and next picks a leaf that has not failed. Slots whose permits are reported not to work no longer count as spare.
 
-**Tests.** The transcripts `trial-fails`, `trial-holds-those-below` and `trial-rests`.
+**Tests.** The transcripts `trial-fails`, `trial-holds-those-below`, `trial-rests` and `trial-has-limit`, and TestAClassThatCannotReachItselfLosesNothingAfterAdmission.
 
 **Cost.** A joiner that displaces a leaf starts to play only when that one has moved.
 

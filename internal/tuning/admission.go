@@ -96,6 +96,8 @@ const (
 const (
 	// A trial fails at the latest after TrialLimit, which is the time to get the stream and the time to move.
 	TrialLimit = 2 * MoveTime
+	// A joiner leaves a parent that has held it for LongestHold, which allows for its parent's trial and then its own on slow lines.
+	LongestHold = 3 * TrialLimit
 	// After a failed one, a relay begins no other until its children are within CloseEnough of it again, or for MostTrialRest.
 	MostTrialRest = 30 * time.Second
 	// The joiner says that it brings no room for FirstTrialRetry, and for longer after each further failure, up to LastTrialRetry.

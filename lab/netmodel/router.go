@@ -15,6 +15,8 @@ const (
 type Access struct {
 	Family Family
 	NAT    Filter
+	// NoHairpin says that the router does not turn round what is sent to its public IPv4 address from behind it.
+	NoHairpin bool
 	Sharing
 }
 
@@ -91,6 +93,7 @@ func (r *Router) In(now time.Duration, from, to Endpoint) (own Endpoint, ok bool
 	own = r.Own(r.Public, to.IsIPv6())
 	own.Port = to.Port
 	ok = r.Family.Reaches(to) && (to == own || to.IP == r.Public && !to.IsIPv6())
+	ok = ok && !(r.NoHairpin && r.Translated() && from.IP == r.Public && to.IP == r.Public && !to.IsIPv6())
 	if table := r.tableFor(from); ok && table != nil {
 		own.Port, ok = table.In(now, from, to.Port)
 	}

@@ -18,6 +18,7 @@ type Line struct {
 	Family     string   `toml:"family"`
 	PerLine    *int     `toml:"per_line"`
 	PerAddress *int     `toml:"per_address"`
+	NoHairpin  bool     `toml:"no_hairpin,omitempty"` // hosts at one public address cannot reach each other by it
 	Shaper
 }
 

@@ -24,6 +24,7 @@ type guide struct {
 	//	private    answers name a place at a private address
 	//	identity   they name a place with another peer's identity
 	//	loop       heartbeats list the viewer among its own ancestors
+	//	trial      they say that it is on trial
 	lie string
 }
 
@@ -58,11 +59,17 @@ func (g *guide) rewrite(h *host, p *wire.Packet) {
 	case *wire.Stamp:
 		g.rewriteTime(m)
 	case *wire.Heartbeat:
+		if g.lie == "trial" {
+			m.Trial = wire.BelowTrial
+		}
 		if g.lie == "loop" {
 			m.Path = slices.Insert(m.Path, 1, h.id.Tag())
 		}
 		g.limit(h, m)
 	case *wire.Reply:
+		if g.lie == "trial" && m.Heartbeat != nil {
+			m.Heartbeat.Trial = wire.BelowTrial
+		}
 		g.limit(h, m.Heartbeat)
 	}
 }

@@ -22,6 +22,11 @@ func (t *trial) follow(now unit.Instant) {
 		p.OnTrial, p.TrialBegan = !p.OnTrial, now
 		u.down.TellTrials(now)
 	}
+	if l != nil && p.OnTrial && !u.player.Admitted() && now.Sub(max(p.TrialBegan, u.monitor.since)) > tuning.LongestHold {
+		u.finder.avoid(now, l) // no honest trial lasts so long
+		t.fail(now)
+		l = nil
+	}
 	u.player.Held = l == nil || p.OnTrial || u.finder.urgent
 }
 

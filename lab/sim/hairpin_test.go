@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+
+	"umbra/lab/scenario"
+)
+
+// A class is behind one router. If that does not turn packets round, only the origin's slots are of use to it.
+func TestAClassThatCannotReachItselfLosesNothingAfterAdmission(t *testing.T) {
+	t.Parallel()
+	for _, noHairpin := range []bool{false, true} {
+		s, err := scenario.Parse([]byte(`
+			name = "class"
+			seed = 1
+			duration_s = 90
+			stream = {mbps = 2}
+			origin = {upload_mbps = 7}
+			network = {rtt_ms = 40}
+			crowd = [{name = "pupils", count = 8, per_line = 8, unreachable = 1, arrive_s = [0, 20], upload = [{share = 1, mbps = 100}]}]`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Crowds[0].NoHairpin = noHairpin
+		if r := play(t, s, Options{Workers: 1}); r.LostAdmitted > 0 || (r.NeverPlayed > 0) != noHairpin || r.NeverPlayed > 6 {
+			r.WriteSummary(t.Output())
+			t.Fail()
+		}
+	}
+}
