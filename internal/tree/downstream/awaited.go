@@ -42,6 +42,9 @@ func (cs *Children) noteOutage(now unit.Instant) {
 	if silent && !cs.awaited.silent {
 		cs.awaited = awaited{viewers: cs.viewers() + cs.missing(now), away: true}
 	}
+	if a := &cs.awaited; a.silent && !silent && a.away && cs.viewers() >= a.viewers {
+		*a = awaited{} // it was over before any had gone
+	}
 	cs.awaited.silent = silent
 }
 
