@@ -10,7 +10,7 @@ A viewer that came later was taken on credit, and leaves on credit go first.
 
 **Fix** (`internal/tree/downstream/awaited.go`). The origin keeps one of its own slots for each viewer that is missing, for 8 s from the first question.
 After an outage it knows the number. After a restart each question gives the audience that its sender last heard of, and no joiner gets a slot in the first 0.8 s.
-A viewer that returns within a minute takes the place of a leaf that has joined since, and is not first to go if it was taken on credit.
+A viewer that returns within a minute takes the place of a leaf that has joined since, so it needs no credit beside such a leaf.
 
 **Tests.** The transcripts `return-after-outage`, `return-after-restart` and `return-late`.
 
@@ -18,3 +18,5 @@ A viewer that returns within a minute takes the place of a leaf that has joined 
 
 **Not chosen.** Holding permits at the gate for the whole missing audience would call a large tree short after every restart. Only the origin's own slots are at stake,
 because deeper viewers stay with their parents. Eviction alone would make the joiner lose in place of the viewer, so it is only the last resort.
+
+**What failed.** Sparing returned viewers that were on credit made the newest child go first, and after a takeover that was the stronger origin, which had the room for them all.

@@ -42,7 +42,6 @@ type child struct {
 	// The mover's state.
 	leaveBy   unit.Instant // zero unless it has been asked to move, or is about to be
 	borrowed  bool         // it was taken on credit, which the relay still needs
-	returned  bool         // it was watching before the origin was away
 	urgent    bool         // the upload does not feed it, so it soon gets only what the others leave
 	intent    wire.Intent
 	oldParent wire.Offer
@@ -203,7 +202,7 @@ func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 		if ch.adopts && ch.victim != nil { // it brings the room that is lacking
 			return ch.rank.Size + ch.victim.rank.Size
 		}
-		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() && !ch.returned {
+		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() {
 			return 0
 		}
 		return ch.rank.Size

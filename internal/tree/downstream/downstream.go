@@ -185,6 +185,7 @@ func (d *Downstream) Round(now unit.Instant) {
 	n.Uplink.Heal(now)
 	if !n.Position.IsRoot() {
 		d.Children.noteUpload(now)
+		d.Children.awaited = awaited{} // an origin that now stands by waits for nobody
 	} else {
 		d.Children.noteOutage(now)
 	}

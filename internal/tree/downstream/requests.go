@@ -66,7 +66,7 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 	ch := &child{link: l, rank: m.Rank, since: now, intent: m.Intent, oldParent: wire.Offer{Contact: m.Parent}, victim: victim}
 	ch.borrowed = victim == nil && r.children.room() <= 0
 	ch.adopts = victim != nil && r.addsRoom(now, m, victim)
-	ch.trial, ch.returned = ch.adopts && m.Intent == wire.Join, r.children.returns(now, m)
+	ch.trial = ch.adopts && m.Intent == wire.Join
 	r.sender.start(now, ch, m)
 	r.children.add(now, ch)
 	if victim != nil && m.Intent >= wire.Rescue && !ch.adopts {
