@@ -27,7 +27,9 @@ Chunks lost after admission in the simulator, summed over 12 seeds. The first or
 | Cut off for 3 s | 50 | 7 | 12 | 12 |
 
 Before either, the faults of 1.7 s cost 325 and 291 chunks in four seeds. With no backup, a cut of 3 s costs nothing, so that case is still worse with one.
-The viewers that lose are late ones under a relay that took them on credit, and they find no other place in time.
+The first origin is nearly full there, and must also feed the backup and send three chunks again, so the last viewers find no place in time.
+With 16 such viewers and 7 small relays, faults of 1.7 s still cost a viewer or two some chunks in 3 of 24 runs. Having the backup shed the children that it
+cannot carry gained nothing, and nor did having it relay for 10 s after it stood down.
 
 ## Wrong turns
 

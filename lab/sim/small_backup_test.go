@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -41,4 +42,15 @@ func TestANeedlessTakeoverByASmallBackupCostsNothing(t *testing.T) {
 			t.Errorf("a %s of 1.7 s cost %d chunks", fault, lost)
 		}
 	}
+}
+
+// With no backup, the same cuts cost nothing.
+func TestALongerCutWithASmallBackup(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	var seen error
+	if lost := lostWithSmallBackup(t, "partition", 3, 12); lost > 0 {
+		seen = fmt.Errorf("twelve cuts of 3 s cost %d chunks", lost)
+	}
+	knownbug.Open(t, "If the backup cannot feed the audience and the first origin is nearly full, a cut of a few seconds can cost some viewers seconds that one origin alone would have made up.", seen)
 }
