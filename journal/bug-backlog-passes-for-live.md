@@ -15,3 +15,5 @@ For `POST /source` it is one chunk. An encoder that stays slower than real time 
 
 **A bug in the first fix.** It took every new connection to be on time, even one that had waited in the queue of a frozen origin. That origin then took over with old chunks, which TestBothOriginsFailInAnyOrder showed.
 Such a connection is now dated from the start of the freeze (TestAConnectionThatWaitedForAFrozenOriginIsNotOnTime).
+It also made the newer part of a new connection's old backlog wait for the budget, which left viewers 5 s later than they said, with no warning. TestConsoleDoesNotBlameTheBitrateForAStall showed that.
+All of such a burst that does not fit now goes to the archive (TestANewConnectionWithAnOldBacklogIsNeverKeptWaiting).

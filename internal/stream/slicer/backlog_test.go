@@ -141,3 +141,21 @@ func TestTheChunkThatAJumpInterruptsIsArchived(t *testing.T) {
 		t.Errorf("%d were archived, and %v shown", len(r.unshown), r.seqs())
 	}
 }
+
+// Its first chunks are dated by their arrival, so one that waited would leave viewers further from live than they know.
+func TestANewConnectionWithAnOldBacklogIsNeverKeptWaiting(t *testing.T) {
+	r := start(began, 1, usedNumber{}).feedSeconds(2)
+	r.wait(8 * time.Second)
+	r.cadence.Connected()
+	for i := range 9 {
+		r.BeginChunk(r.now, true)
+		if wait := r.Wait(r.now, usual); wait > 0 {
+			t.Fatalf("chunk %d waits for %v", i, wait)
+		}
+		r.Write(r.now, make([]byte, usual))
+		r.EndChunk(r.now)
+	}
+	if len(r.chunks)+len(r.unshown) != 11 || r.Late == 0 || r.Dropped > 0 {
+		t.Errorf("%d shown, %d only archived, %d dropped", len(r.chunks), len(r.unshown), r.Dropped)
+	}
+}

@@ -39,6 +39,7 @@ type Cadence struct {
 	delayed                  bool // the origin has held the source up since
 	// A source that has just connected is taken to be on time. The pause before that only excuses a burst.
 	connected, trusted bool
+	unsure             bool         // that pause was so long that the burst may be too old to show
 	frozeAt, wokeAt    unit.Instant // of the origin, since the last chunk
 }
 
@@ -82,10 +83,10 @@ func (c *Cadence) Begin(now unit.Instant, keyframe bool) Start {
 	}
 	made = min(now, max(made, now.Add(-maxUntimed)))
 	st := Start{Keyframe: keyframe, Made: made, After: made.Sub(c.made)}
-	if c.trusted = c.trusted && made < now; c.trusted {
-		st.Made, st.Unsure = now, now.Sub(made) > oldestBacklog
+	if c.trusted {
+		st.Made, st.Unsure = now, c.unsure && !slow || now.Sub(made) > oldestBacklog
 	}
-	*c = Cadence{made: made, arrivedAt: now, endedAt: unit.Never, interval: interval, paced: paced, trusted: c.trusted}
+	*c = Cadence{made: made, arrivedAt: now, endedAt: unit.Never, interval: interval, paced: paced, trusted: c.trusted && made < now, unsure: st.Unsure}
 	return st
 }
 
