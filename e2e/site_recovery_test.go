@@ -213,3 +213,25 @@ func (p *page) waitLoaded() {
 		return audience != ""
 	})
 }
+
+// These encoders send an IDR frame only once, and the page is opened after it has left the playlist.
+func TestAPageOnTheGatewayStartsAtARecoveryPoint(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []string{"intra-refresh=1", "open-gop=1:bframes=3:b-adapt=0"} {
+		t.Run(settings, func(t *testing.T) {
+			t.Parallel()
+			origin := startOrigin(t)
+			publishClock(t, origin.RTMPURL, "-x264-params", settings)
+			address := serve(t, gatewaySite(t, origin.Link))
+			eventually(t, "the IDR frame to be long past", func() bool {
+				var s struct{ Encoder struct{ Chunks int } }
+				origin.getJSON("/status", &s)
+				return s.Encoder.Chunks > 12
+			})
+			p := openBrowser(t)
+			p.prepare("delete window.RTCPeerConnection")
+			p.visit(address)
+			p.waitGatewayPicture("joining at a recovery point")
+		})
+	}
+}

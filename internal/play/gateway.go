@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -61,6 +62,7 @@ type gatewayFile struct {
 	isBreak        bool
 	name, initName string
 	data, initData []byte
+	segment        *media.Segment // which data was made from
 }
 
 // NewGateway returns a gateway to the hub's stream. It serves nothing until Run is called.
@@ -68,7 +70,10 @@ func NewGateway(hub *Hub) *Gateway {
 	g := &Gateway{hub: hub}
 	g.current.Store(&gatewayView{state: playout.Joining, replaced: make(chan struct{})})
 	g.mux.HandleFunc("GET /live.m3u8", g.servePlaylist)
-	g.mux.HandleFunc("GET /live/{file}", g.serveFile)
+	// A page names a segment's place in its decoder by a folder, because many caches ignore a query.
+	for _, place := range []string{"", "first", "next"} {
+		g.mux.HandleFunc("GET "+path.Join("/live", place, "{file}"), func(w http.ResponseWriter, r *http.Request) { g.serveFile(w, r, place) })
+	}
 	g.mux.HandleFunc("OPTIONS /", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Headers", "*")
 		w.Header().Set("Access-Control-Max-Age", "86400")
@@ -132,7 +137,7 @@ func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Setting
 			number: uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq))), breaks: uint64(content.Stretch), keyframe: seg.Keyframe(),
 			time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration(),
 		},
-		seq: c.Seq, isBreak: content.Break,
+		seq: c.Seq, isBreak: content.Break, segment: seg,
 		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
 	}
 	if f.initData, err = seg.Settings.Init(); err != nil {
@@ -230,10 +235,13 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	serveBytes(w, r, playlistType, playlistCaching, list.text())
 }
 
-func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string) {
 	name, timeout := r.PathValue("file"), time.After(earlyWait)
 	for v := g.current.Load(); ; v = g.current.Load() {
-		if data := v.find(name); data != nil {
+		if data, err := v.find(name, place); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		} else if data != nil {
 			serveBytes(w, r, "video/mp4", fileCaching, data)
 			return
 		}
@@ -250,15 +258,18 @@ func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (v *gatewayView) find(name string) []byte {
+func (v *gatewayView) find(name, place string) ([]byte, error) {
 	for _, f := range slices.Backward(v.files) {
-		if f.name == name {
-			return f.data
-		} else if f.initName == name {
-			return f.initData
+		switch {
+		case f.name == name && place != "":
+			return browserMP4(*f.segment, f.seq, place)
+		case f.name == name:
+			return f.data, nil
+		case f.initName == name:
+			return f.initData, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // awaits reports whether the name is that of one of the next few segments.

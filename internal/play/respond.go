@@ -56,14 +56,19 @@ func parseFileName(name string) (number uint64, isInit, ok bool) {
 // serveSegment answers with a media segment. umbra's pages add "browser=first" to the address of the
 // first segment that they load and "browser=next" to the others, so that they can start at a recovery point.
 func serveSegment(w http.ResponseWriter, r *http.Request, seg media.Segment, number uint64) {
-	switch r.URL.Query().Get("browser") {
+	serveMP4(w, r, func() ([]byte, error) { return browserMP4(seg, number, r.URL.Query().Get("browser")) })
+}
+
+// browserMP4 fits a segment to its place in a browser's decoder, which is "first" or "next". With any other it stays as it is.
+func browserMP4(seg media.Segment, number uint64, place string) ([]byte, error) {
+	switch place {
 	case "first":
 		seg.Video = elementary.WithLeadIn(seg.Video)
 		fallthrough
 	case "next":
 		seg.Video = elementary.MarkComplete(seg.Video)
 	}
-	serveMP4(w, r, func() ([]byte, error) { return seg.MP4(uint32(number)) })
+	return seg.MP4(uint32(number))
 }
 
 func serveMP4(w http.ResponseWriter, r *http.Request, write func() ([]byte, error)) {

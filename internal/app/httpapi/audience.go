@@ -35,7 +35,8 @@ func audienceOf(origin tree.Status) *Audience {
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
 	if admitted := a.Watching + a.Behind; admitted+a.Queue > 0 && origin.Rate > 0 {
-		a.Capacity = capacity.Live(admitted+a.Queue, admitted+origin.Origin.Spare, origin.Rate)
+		// One who is behind may have lost its place, as after a raise of the rate, so it does not prove that there is one.
+		a.Capacity = capacity.Live(admitted+a.Queue, a.Watching+origin.Origin.Spare, origin.Rate)
 	}
 	return a
 }

@@ -30,3 +30,11 @@ func TestRelaysGiveTheirSeatsFromTheChildDown(t *testing.T) {
 		t.Errorf("the subtree is %+v, want %+v", child.Subtree, want)
 	}
 }
+
+func TestViewersWhoLostTheirPlacesAreNotCalledCarried(t *testing.T) {
+	origin := tree.Status{Rate: 2 * unit.Mbps}
+	origin.Origin.People = &wire.People{Watching: 1, Behind: 2}
+	if advice := audienceOf(origin).Capacity; advice.Viewers != 3 || advice.Carried != 1 || advice.StreamMbps == 0 {
+		t.Errorf("with one place for three viewers, the advice is %+v", advice)
+	}
+}

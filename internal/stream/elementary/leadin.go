@@ -61,9 +61,10 @@ func WithLeadIn(video []media.Frame) []media.Frame {
 	order := first.Order - 2*maxReordered
 	var out []media.Frame
 	for back := count; back > 0; back-- {
-		picture := [][]byte{greySlice(first, first.FrameNumber-uint32(back), order-2*uint32(back), back < count && !needed[back+1])}
+		// Each has its PPS, because Firefox may start at any of them.
+		picture := [][]byte{greyPPS(first.SPS), greySlice(first, first.FrameNumber-uint32(back), order-2*uint32(back), back < count && !needed[back+1])}
 		if back == count {
-			picture = slices.Concat(sets.All(), [][]byte{greyPPS(first.SPS), RecoveryPoint}, picture)
+			picture = slices.Concat(sets.All(), slices.Insert(picture, 1, RecoveryPoint))
 		}
 		out = append(out, media.Frame{DTS: video[0].DTS - media.Ticks(back), IDR: back == count, Data: media.JoinUnits(picture)})
 	}

@@ -74,3 +74,23 @@ func TestAnIDRFrameNeedsNoLeadIn(t *testing.T) {
 		t.Error("the pictures were changed")
 	}
 }
+
+// Firefox takes each of them for a keyframe, and starts at the last.
+func TestADecoderCanStartAtAnyGreyPicture(t *testing.T) {
+	video, _ := encode(t, "-g 32 -bf 3 -x264-params open-gop=1:b-adapt=0")
+	video = video[1+slices.IndexFunc(video[1:], func(f media.Frame) bool { return f.IDR }):]
+	led := elementary.WithLeadIn(video)
+	grey := led[:len(led)-len(video)]
+	if len(grey) < 2 {
+		t.Fatalf("there are %d grey pictures", len(grey))
+	}
+	encoders, _ := media.Units(video[0].Data, 4)
+	for i, f := range grey {
+		var sets elementary.ParameterSets
+		units, _ := media.Units(f.Data, 4)
+		sets.AddAll(slices.Concat(encoders, units))
+		if _, err := sets.Slice(units[slices.IndexFunc(units, elementary.IsSlice)]); err != nil {
+			t.Errorf("grey picture %d cannot be read without those before it: %v", i, err)
+		}
+	}
+}

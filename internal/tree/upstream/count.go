@@ -17,6 +17,7 @@ type counter struct {
 	relay    census.Relay
 	person   bool
 	losses   playout.LossMeter
+	untold   uint32       // seconds that were lost, and are not in a count yet
 	passedAt unit.Instant // when counts last went to a parent or to the origin
 
 	// From the origin's last answer.
@@ -54,7 +55,10 @@ func (c *counter) countSelf(now, origin unit.Instant) {
 		if player.State() == playout.Live {
 			lag = max(lag, min(player.Lateness(now), playout.MaxLag)) // it grows from the moment that the stream stops
 		}
-		picture = wire.Picture{Lost: min(uint32(lost), census.MostLostAtOnce), LagSum: lag, MaxLag: lag}
+		// A gap is known all at once. It is told a second at a time, so that nobody loses more of a span than it was owed.
+		c.untold += min(uint32(lost), census.MostLostAtOnce)
+		picture = wire.Picture{Lost: min(c.untold, 1), LagSum: lag, MaxLag: lag}
+		c.untold -= picture.Lost
 	}
 	c.relay.CountPlaying(origin, self, picture)
 }

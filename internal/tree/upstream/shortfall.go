@@ -16,6 +16,8 @@ import (
 type shortfall struct {
 	enoughAt  unit.Instant // when the stream last came fast enough
 	backlogAt unit.Instant // when a sender last had plenty to send
+	resumedAt unit.Instant // when the stream last came again after a silence
+	arrivedAt unit.Instant
 	senders   []identity.ID
 	ceiling   unit.Rate // the most that has got through lately
 	reached   int       // intervals in which several senders together got just that rate through
@@ -30,6 +32,10 @@ func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, 
 	if s.intervalAt == 0 {
 		s.intervalAt, s.enoughAt = now, now
 	}
+	if now.Sub(s.arrivedAt) > tuning.LevelFor {
+		s.resumedAt = now
+	}
+	s.arrivedAt = now
 	if p.Data.Head >= head+tuning.BacklogSlices {
 		if s.backlogAt = now; !slices.Contains(s.senders, from) {
 			s.senders = bounded.Push(s.senders, from, tuning.SlowLineSenders)
@@ -70,6 +76,7 @@ func (s *shortfall) proven() bool {
 func (s *shortfall) short(now unit.Instant) bool { return now.Sub(s.enoughAt) > tuning.DownlinkFullFor }
 
 // outpaced reports whether it is still coming too slowly, from a sender that has plenty to send.
+// A time in which nothing came, as while the origin restarted, says nothing about the line.
 func (s *shortfall) outpaced(now unit.Instant) bool {
-	return s.short(now) && now.Sub(s.backlogAt) < tuning.LevelFor
+	return s.short(now) && now.Sub(s.resumedAt) > tuning.DownlinkFullFor && now.Sub(s.backlogAt) < tuning.LevelFor
 }

@@ -111,6 +111,8 @@ function list(start, delayMs = 0, check = false) {
     try {
       const listing = await request(`/archive/items?limit=${PAGE_SIZE}&offset=${start}&check=${Number(check)}&${filters}`);
       if (mine !== asked) return;
+      // Withdrawals can leave the list too short for this page.
+      if (start > 0 && start >= listing.total) return list(Math.max(0, Math.ceil(listing.total / PAGE_SIZE) - 1) * PAGE_SIZE);
       showListing(listing, filters);
       list(start, check ? REFRESH_MS : 0, true);
     } catch (error) {

@@ -76,12 +76,12 @@ function describeSource(status) {
   if (encoder?.connected) {
     return [
       encoder.width ? `${encoder.width} × ${encoder.height} at ${Number(encoder.fps.toFixed(2))} fps` : "Connected",
-      `${encoder.protocol}${encoder.from ? ` from ${encoder.from}` : ""}. The tree is planned for ${mbps(stream_mbps)}.` +
+      `${encoder.protocol}${encoder.from ? ` from ${encoder.from}` : ""}. The tree is planned for ${stream_mbps} Mbps.` +
         (encoder.audio ? "" : " The stream has no sound, so viewers get only the picture."),
     ];
   }
   if (status.origin?.posting) return ["A program is the source", "It posts chunks to /source."];
-  return ["No encoder is connected", `Set it to H.264 and AAC, a keyframe every second, and a constant ${mbps(stream_mbps)} or a little less in all.`];
+  return ["No encoder is connected", `Set it to H.264 and AAC, a keyframe every second, and a constant ${stream_mbps} Mbps or a little less in all.`];
 }
 
 /** @param {Status | null} status */

@@ -15,8 +15,8 @@ export const seconds = (s) => `${s.toFixed(1)} s`;
 /** A share from 0 to 1. Only nothing is shown as 0. @param {number} share */
 export const percent = (share) => (share > 0 && share < 0.0001 ? "<0.01%" : `${Number((100 * share).toPrecision(2))}%`);
 
-/** @param {number} rate */
-export const mbps = (rate) => `${Number(rate.toFixed(rate < 100 ? 1 : 0))} Mbps`;
+/** A measured rate. @param {number} rate */
+export const mbps = (rate) => `${Number(rate.toFixed(rate < 1 ? 2 : rate < 100 ? 1 : 0))} Mbps`;
 
 /** @param {number} n */
 export function bytes(n) {

@@ -187,6 +187,7 @@ export const sentences = {
   "Reload the page, and tell the organisers if that does not help.": "Recarga la página, y avisa a la organización si no basta.",
   "Nothing comes back from the broadcast.": "La emisión no responde.",
   "It may be over or not yet started, or this network may block it.": "Puede que haya terminado, que no haya empezado, o que esta red la bloquee.",
+  "The keepers that answer list nothing of the show.": "Los equipos que responden no tienen nada de la emisión en sus listas.",
   "Loading": "Cargando",
   "This page has not finished loading": "Esta página no ha terminado de cargarse",
   "A part of it could not be downloaded.": "No se ha podido descargar una parte.",

@@ -7,16 +7,16 @@ import { H264, Screen } from "./screen.js";
 /**
  * Tells umbra which segment a new decoder starts with. If the encoder sends no
  * IDR frames, umbra adds to that one what a browser needs to start there.
+ * @param {Picture} picture
  * @returns {HlsConfig["xhrSetup"]}
  */
-function markSegments() {
+function markSegments(picture) {
   let first = "";
   return (xhr, address) => {
     const url = new URL(address, location.href);
     if (!url.pathname.endsWith(".m4s")) return;
     first ||= address;
-    url.searchParams.set("browser", address === first ? "first" : "next");
-    xhr.open("GET", url.href);
+    xhr.open("GET", picture.segmentAddress(url, address === first ? "first" : "next").href);
   };
 }
 
@@ -37,6 +37,12 @@ export class Picture extends Screen {
     this.failedSegment = "";
   }
 
+  /** The address of a segment that is fitted to its place in the decoder. @param {URL} url @param {"first" | "next"} place */
+  segmentAddress(url, place) {
+    url.searchParams.set("browser", place);
+    return url;
+  }
+
   /** Lets go of the video. */
   stop() {
     this.#hls?.destroy();
@@ -51,7 +57,7 @@ export class Picture extends Screen {
     this.stop();
     this.failedSegment = "";
     if (Hls.isSupported()) {
-      this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments() });
+      this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments(this) });
       this.#hls.on(Hls.Events.ERROR, (_, error) => {
         this.failed ||= error.fatal;
         this.failedSegment = /(\d+)\.\w+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";

@@ -15,9 +15,8 @@ export function showRate(status) {
   if (status?.stream_mbps) preset(field, String(status.stream_mbps));
 }
 
-onSubmit("rate", async () => {
-  const text = field.value.trim().replace(",", ".");
-  const rate = /\d$/.test(text) ? `${text} Mbps` : text;
+/** @param {string} rate */
+async function setRate(rate) {
   try {
     await control("rate", { rate });
   } catch (error) {
@@ -27,4 +26,14 @@ onSubmit("rate", async () => {
     await control("rate", { rate, confirm: true });
   }
   return `The stream's rate is now ${rate}.`;
+}
+
+onSubmit("rate", async () => {
+  const text = field.value.trim().replace(",", ".");
+  try {
+    return await setRate(/\d$/.test(text) ? `${text} Mbps` : text);
+  } finally {
+    // The field is where the console shows the rate, so it follows the origin's again.
+    field.form?.reset();
+  }
 });

@@ -16,6 +16,8 @@ const MAX_FAILURES = 3;
 /** A new playlist leaves out a segment that fails, so hls.js need not try one for long. */
 const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
 
+const NOTHING_YET = "Nothing of the show has been archived yet.";
+
 const video = find("picture", HTMLVideoElement);
 const picture = new Picture(video, {
   fragLoadPolicy: { default: { maxTimeToFirstByteMs: 20000, maxLoadTimeMs: 120000, timeoutRetry: ONE_RETRY, errorRetry: ONE_RETRY } },
@@ -31,6 +33,8 @@ let running = false;
 let suspect = "";
 /** The numbers of the segments that the replay leaves out. @type {string[]} */
 const skipped = [];
+/** How many seconds the playlist lacks, because none of their keepers answered. */
+let leftOut = 0;
 
 async function findShow() {
   try {
@@ -41,7 +45,7 @@ async function findShow() {
       write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim(), "show-as-of": withUtcTimes(coverage) });
       return reachedMs ? play() : show({ play: true });
     }
-    write({ "show-detail": "Nothing of the show has been archived yet." });
+    write({ "show-detail": NOTHING_YET });
   } catch (error) {
     write({ "show-detail": messageOf(error) });
   }
@@ -89,8 +93,11 @@ async function play() {
     /** @type {{chunks: number, unavailable: number, coverage: string}} */
     const { chunks, unavailable, coverage } = await request("/archive/show");
     write({ "show-as-of": withUtcTimes(coverage) });
+    if (!chunks && !unavailable) throw new Error(NOTHING_YET);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
+    leftOut = unavailable;
     if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
+    else if (!skipped.length) say("left-out", "", "plain");
     picture.load(url, resuming ? positionOf(await request(url), reachedMs) : undefined);
   } catch (error) {
     if (resuming && ++failures < MAX_FAILURES) return void setTimeout(play, RETRY_MS);
@@ -116,11 +123,27 @@ addEventListener("hashchange", () => {
   play();
 });
 
-/** Lists the markers as chapters. While the show is on, the stream has them before the archive does. */
+/** Takes a new playlist when keepers have returned. */
+async function regainLeftOut() {
+  const found = running && leftOut ? await request("/archive/show").catch(() => null) : null;
+  if (running && found?.chunks && found.unavailable < leftOut) await play();
+  setTimeout(regainLeftOut, CHAPTERS_MS);
+}
+
+/** The archive's way to tell that two names are one moment: see momentKey in its catalogue. @param {string} name */
+function momentKey(name) {
+  const key = name.normalize().toLowerCase().replace(/[\s_-]+/g, " ").trim();
+  return key.replace(/^c([1-4])$/, (_, n) => `${["first", "second", "third", "fourth"][n - 1]} contact`);
+}
+
+/** Lists the archive's moments as chapters, since it has their corrections. While the show is on, the stream has a new one sooner. */
 async function showChapters() {
   /** @type {[Status | null, {name: string, time: string}[]]} */
   const [status, moments] = await Promise.all([request("/status").catch(() => null), request("/archive/moments").catch(() => [])]);
-  const markers = status?.programme?.markers ?? moments.map(({ name, time }) => ({ name, time_ms: Date.parse(time) }));
+  const archived = new Set(moments.map(({ name }) => momentKey(name)));
+  const markers = moments.map(({ name, time }) => ({ name, time_ms: Date.parse(time) }))
+    .concat(status?.programme?.markers?.filter(({ name }) => !archived.has(momentKey(name))) ?? [])
+    .sort((a, b) => a.time_ms - b.time_ms);
   fill("chapters", chapterLinks(markers, (timeMs) => `#at=${timeMs}`));
   show({ "to-live": status?.state === "live" && !!status.player });
   setTimeout(showChapters, CHAPTERS_MS);
@@ -151,5 +174,6 @@ setInterval(() => {
 
 stepOverHoles(video);
 showChapters();
+regainLeftOut();
 if (picture.decodable) findShow();
 else cover(`${NO_H264} Open this page in another browser.`, false);

@@ -29,6 +29,10 @@ export class Screen {
       video.requestVideoFrameCallback(onFrame);
     };
     video.requestVideoFrameCallback?.(onFrame);
+    // A browser may pause the video of a tab that it freezes, which is not the user's pause.
+    let wasPlaying = false;
+    document.addEventListener("freeze", () => (wasPlaying = this.loaded && !video.paused));
+    document.addEventListener("resume", () => wasPlaying && video.play().catch(() => {}));
     document.addEventListener("visibilitychange", () => (this.#drawn = NaN));
   }
 
@@ -59,6 +63,11 @@ export class Screen {
   /** Whether a frame is on the screen. */
   get showing() {
     return this.video.videoWidth > 0 && this.video.readyState > HTMLMediaElement.HAVE_NOTHING && this.video.played.length > 0;
+  }
+
+  /** Whether a frame is or has been on the screen. */
+  get hasShown() {
+    return this.showing || !Number.isNaN(this.#shownTimeMs);
   }
 
   /** Whether the user, or the browser's autoplay rule, holds the picture still. */

@@ -97,7 +97,8 @@ export function openStage(view) {
     latest = status;
     showWarnings(warnings ? { warnings } : status);
     if (status) {
-      if (status.counters.gaps > gapsSeen) gapAt = performance.now();
+      // What passed before the first picture, such as during a visit to the replay, was not lost on the way.
+      if (status.counters.gaps > gapsSeen && view.picture.hasShown) gapAt = performance.now();
       gapsSeen = status.counters.gaps;
       view.picture.follow(status);
       followProgramme(status);
@@ -110,6 +111,10 @@ export function openStage(view) {
 find("sound", HTMLButtonElement).addEventListener("click", () => {
   video.muted = false;
   video.focus();
+});
+// A button keeps the focus after a click, and Space would then press it again instead of pausing.
+addEventListener("click", ({ target, detail: clicks }) => {
+  if (clicks && target instanceof HTMLButtonElement) target.blur();
 });
 // A video takes keys only while it has the focus, which it lacks on a fresh page, and browsers differ in which.
 /** @type {Record<string, (() => unknown) | undefined>} */

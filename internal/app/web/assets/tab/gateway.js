@@ -46,6 +46,12 @@ export class GatewayPicture extends Picture {
     this.#loadAfresh();
   }
 
+  /** A cache in front of a gateway may ignore a query. @param {URL} url @param {"first" | "next"} place */
+  segmentAddress(url, place) {
+    url.pathname = url.pathname.replace(/[^/]*$/, `${place}/$&`);
+    return url;
+  }
+
   /** Leaves the video to another picture, for good. */
   leave() {
     this.#left = true;

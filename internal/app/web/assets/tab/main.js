@@ -116,6 +116,9 @@ if (replaying) {
   find("other-view", HTMLAnchorElement).href = location.pathname;
   write({ "other-view": "Live" });
 }
+// In another site's frame, the browser may not let the page remember its language.
+const language = new URLSearchParams(location.search).get("lang");
+for (const link of language ? document.links : []) link.search += `${link.search ? "&" : ""}${new URLSearchParams({ lang: language ?? "" })}`;
 offer("link", broadcast.link);
 offer("address", location.href);
 keepAwake(video);

@@ -90,7 +90,8 @@ export class Replay extends Screen {
     }
     if (this.#show?.chunks.length === 0) {
       const { unavailable, mayBeShort, coverage } = this.#show;
-      if (coverage) return { label, tone: "notice", title: "Nothing to replay yet", detail: unavailable || mayBeShort ? "No computer that keeps the show answers. The page keeps trying." : "Nothing of the show has been archived." };
+      const none = mayBeShort ? "The keepers that answer list nothing of the show. The page keeps trying." : "Nothing of the show has been archived.";
+      if (coverage) return { label, tone: "notice", title: "Nothing to replay yet", detail: unavailable ? "No computer that keeps the show answers. The page keeps trying." : none };
     }
     return this.showing || this.paused ? { label, tone: "plain" } : { label, tone: "notice", title: "Watch the show again", detail: "Asking the keepers…" };
   }
@@ -153,6 +154,8 @@ export class Replay extends Screen {
       this.#warn();
     } else if (!(await this.#node.ask({ kind: "archived", name, bytes: answer.body })).genuine) {
       return this.#keepers.shun(answer.from);
+    } else if (this.#skipped.delete(name)) {
+      this.#warn();
     }
     this.#next++;
   }

@@ -6,7 +6,7 @@ const COMPARED = 3;
 const MAX_ASKED = 12;
 /** After the first list, the picture waits this long for the others. */
 const PATIENCE_MS = 700;
-/** The pause before another round, while there is nothing to play, and while the show may be short. */
+/** The pause before another round, while there is nothing to play, and while the show may be short or lacks seconds. */
 const RETRY_MS = 2000;
 const RECHECK_MS = 15000;
 /** The time from one chunk to the next is its length, unless it is more than this, as when the source paused. */
@@ -24,7 +24,7 @@ const LONGEST_CHUNK_MS = 30000;
 export const pause = (/** @type {number} */ ms) => new Promise((done) => setTimeout(done, ms));
 
 /**
- * Gives take each better show, until there is one that nothing suggests to be short. It gives nothing if no keeper answers.
+ * Gives take each better show, until there is one that lacks no second and that nothing suggests to be short. It gives nothing if no keeper answers.
  * @param {import("./keepers.js").Keepers} keepers
  * @param {import("./node.js").Node} node
  * @param {(show: Show | undefined) => void} take
@@ -50,7 +50,7 @@ export async function survey(keepers, node, take) {
     let show = lists ? await readShow(node) : undefined;
     take(show);
     while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await readShow(node)));
-    if (show?.chunks.length && !show.mayBeShort) return;
+    if (show?.chunks.length && !show.mayBeShort && !show.unavailable) return;
     await pause(show?.chunks.length ? RECHECK_MS : RETRY_MS);
   }
 }
