@@ -82,6 +82,11 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 		return nil, err
 	}
 	assets.add(scripts, carriers)
+	for name, text := range assets {
+		if path.Ext(name) == ".js" && path.Dir(name) != "vendor" { // a library's comments hold its licence
+			assets[name] = commentLines.ReplaceAll(text, nil)
+		}
+	}
 	assets.add(scripts, node)
 	page := web.TabPage()
 
@@ -102,6 +107,9 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 	files.add(folder, used)
 	return files, nil
 }
+
+// commentLines finds the comments that have their lines to themselves. They are a quarter of the scripts' download.
+var commentLines = regexp.MustCompile(`(?m)^ *(//.*|/\*\*([^*]|\*[^/])*\*/)\n`)
 
 // WithLink returns a site that Build has made, for another link and with no gateway.
 func WithLink(ctx context.Context, files Files, link invite.Link) (Files, error) {

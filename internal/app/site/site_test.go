@@ -56,6 +56,13 @@ func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 	}
 }
 
+func TestOnlyWholeLinesOfCommentsAreLeftOut(t *testing.T) {
+	const code = "/** @type {A} */ (a).b();\nconst c = \"http://d\"; // e\n"
+	if got := commentLines.ReplaceAllString("// a\n  /**\n   * b\n   */\n"+code+"/** c */\n", ""); got != code {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestANameThatThePageLacksIsReported(t *testing.T) {
 	net.DefaultResolver.PreferGo = true
 	net.DefaultResolver.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no name server") }
