@@ -86,6 +86,7 @@ type Keeper struct {
 	cutting      atomic.Bool // a half is being made, in memory
 
 	blockBytes  int64 // or 0
+	slackBytes  int64 // what the shelves took at the start beyond their bytes
 	smallFiles  int
 	listedBytes atomic.Int64 // of the shelves and halves that had an entry at the last survey
 
@@ -105,7 +106,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.store.Env = task.Of(ctx)
-	k.store.CountBlocks(max(cfg.BlockBytes, 1))
+	k.slackBytes = k.store.CountBlocks(max(cfg.BlockBytes, 1))
 	k.blockBytes, k.smallFiles = cfg.BlockBytes, smallFiles+cfg.FilesBeside
 	k.halves = store.OpenHalfIndex(k.store)
 	if k.Node, err = membership.Open(ctx, cfg.Config, k.roomForLists); err != nil {
@@ -143,8 +144,16 @@ func (k *Keeper) room() int64 {
 	return k.pledge.Quota.Load() - used - k.listBytes()
 }
 
-// roomForLists allows for the block that a new file takes.
-func (k *Keeper) roomForLists() int64 { return k.room() - k.blockBytes }
+// roomForLists allows for the block that a new file takes. A pledge that was filled by counting bytes, as earlier
+// releases did or on another drive, can be overdrawn, and there may be nobody to take the excess. The lists then keep
+// the room that they had, so that the keeper still learns of revocations and withdrawals.
+func (k *Keeper) roomForLists() int64 {
+	room := k.room()
+	if room < 0 {
+		return room + k.slackBytes + int64(k.smallFiles)*k.blockBytes
+	}
+	return room - k.blockBytes
+}
 
 // listBytes is what the keeper stores beside its shelves. Each of those files may leave most of a block unused.
 func (k *Keeper) listBytes() int64 {

@@ -85,11 +85,14 @@ const unknownSize = 1
 const nameBytes = 256
 
 // CountBlocks has the store count room as a drive does that gives it in blocks. It must come before the first use.
-func (s *Store) CountBlocks(blockBytes int64) {
+// It returns what the shelves take beyond their bytes.
+func (s *Store) CountBlocks(blockBytes int64) (slack int64) {
 	s.block, s.used = blockBytes, 0
 	for _, size := range s.files {
 		s.used += s.room(size)
+		slack += s.room(size) - size
 	}
+	return slack
 }
 
 // room is what a file of some size takes of the drive.
