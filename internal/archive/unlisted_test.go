@@ -9,7 +9,9 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/archive/upload"
 	"umbra/internal/net/identity"
+	"umbra/lab/knownbug"
 )
 
 // acknowledgeSecond has the origin collect the second shelf's acks. It signs
@@ -59,4 +61,20 @@ func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) 
 	if err := offer(pledge / 16); !errors.Is(err, store.ErrFull) {
 		t.Fatalf("a third sixteenth of the pledge was answered with %v", err)
 	}
+}
+
+func TestAKeeperCannotStoreBytesOfItsOwnOnAnother(t *testing.T) {
+	s := newSwarm(t, 2)
+	client, err := archive.Dial(t.Context(), s.link, s.keepers[0].cfg.Key, "")
+	must(t, err)
+	defer client.Close()
+	taker, own := s.keepers[1], noise(1000)
+	uploader := upload.NewUploader(client.Remote.Endpoint, nil, tick)
+	to := &placement.Keeper{Key: identity.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort(), Open: true, Free: pledge}
+	uploader.Run(t.Context(), upload.Upload{Manifest: store.Describe(own), Read: upload.BytesSource(own), Want: 1, Candidates: []*placement.Keeper{to}})
+	var seen error
+	if len(s.holding(store.Describe(own).ID(), own)) > 0 {
+		seen = errors.New("a keeper holds a shelf that neither the origin nor a station ever sent")
+	}
+	knownbug.Open(t, "A hostile keeper can fill an eighth of each other keeper's pledge with bytes of its own.", seen)
 }
