@@ -87,6 +87,15 @@ func BelongsElsewhere(dataDir string, broadcast ed25519.PublicKey, isOrigin bool
 	return checkOwner(folderIn(dataDir), broadcast, isOrigin) == ErrOtherBroadcast
 }
 
+// BelongsTo reports whether a data folder's archive is shown to be a broadcast's. An empty one is nobody's.
+func BelongsTo(dataDir string, broadcast ed25519.PublicKey) bool {
+	if owner, _ := readOwner(folderIn(dataDir)); owner != nil {
+		return owner.Equal(broadcast)
+	}
+	signed, _ := membership.SignedFor(folderIn(dataDir), identity.Key(broadcast))
+	return signed
+}
+
 // HasShelves reports whether a data folder may hold any.
 func HasShelves(dataDir string) bool {
 	ids, err := store.List(folderIn(dataDir))

@@ -19,19 +19,50 @@ const HistoryFile = "history.jsonl"
 
 // claimForOrigin makes sure that nothing in the folder comes from another key than the origin's.
 func (d *Daemon) claimForOrigin() error {
-	if !d.FreshKey {
-		if archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
-			return fmt.Errorf("%s is damaged, or is not the key of the broadcast in that folder. Put the right one back from a backup, or give this one an empty folder",
-				filepath.Join(d.Dir.Path, string(datadir.OriginKey)))
-		}
-		if d.Key.Unchecked && d.nothingWasLost() {
-			return archive.Begin(d.Dir.Path)
-		}
-		return nil
+	if d.FreshKey {
+		// The earlier key may have leaked, and the token and the stream key follow from it.
+		return d.setAside(d.originFiles()...)
 	}
-	// The earlier key may have leaked, and the token and the stream key follow from it.
-	names := slices.DeleteFunc(d.Dir.Records(), func(name string) bool { return name == portsFile })
-	return d.setAside(append(names, datadir.SecretsFile, HistoryFile, archive.Folder)...)
+	elsewhere := archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true)
+	if elsewhere || !archive.Begun(d.Dir.Path) {
+		for _, folder := range d.Dir.AsideFolders() {
+			if archive.BelongsTo(folder, d.Key.Public()) {
+				return d.takeBack(folder, elsewhere)
+			}
+		}
+	}
+	if elsewhere {
+		return fmt.Errorf("%s is damaged, or is not the key of the broadcast in that folder. Put the right one back from a backup, or give this one an empty folder",
+			filepath.Join(d.Dir.Path, string(datadir.OriginKey)))
+	}
+	if d.Key.Unchecked && d.nothingWasLost() {
+		return archive.Begin(d.Dir.Path)
+	}
+	return nil
+}
+
+// originFiles names what an origin has put in the folder, but for its key and ports. The archive comes last, so
+// that it shows whose the others are if moving them is cut short.
+func (d *Daemon) originFiles() []string {
+	names := slices.DeleteFunc(d.Dir.Records(), func(name string) bool { return name == portsFile || name == string(datadir.OriginKey) })
+	if len(names) == 0 && !archive.Begun(d.Dir.Path) && !archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
+		return []string{datadir.SecretsFile} // no origin has run here, so the rest is the user's, as a drive for the archive
+	}
+	return append(names, datadir.SecretsFile, HistoryFile, archive.Folder)
+}
+
+// takeBack goes on with a broadcast whose files were set aside while its key was missing. They include its
+// revocations, and chunks that no keeper has yet.
+func (d *Daemon) takeBack(folder string, inPlaceOfAnother bool) error {
+	if inPlaceOfAnother {
+		if err := d.setAside(d.originFiles()...); err != nil {
+			return err
+		}
+	}
+	if err := d.Dir.TakeBack(folder, archive.Folder); err != nil {
+		return fmt.Errorf("this key's broadcast is in %s, and cannot be moved back: %w", folder, err)
+	}
+	return nil
 }
 
 // ClaimForPeer makes sure that the folder has no part of another broadcast's archive. Link must be set.

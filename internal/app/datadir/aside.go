@@ -8,6 +8,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"umbra/internal/base/disk"
 )
@@ -52,6 +54,41 @@ func (d *Dir) SetAside(names ...string) (string, error) {
 			return filepath.Join(d.Path, name), errors.Join(root.Rename(staging, name), root.SyncDir("."))
 		}
 	}
+}
+
+// AsideFolders returns the paths of those that SetAside made, and that nobody has put a key in since.
+func (d *Dir) AsideFolders() (paths []string) {
+	entries, _ := os.ReadDir(d.Path)
+	for _, entry := range entries {
+		folder := filepath.Join(d.Path, entry.Name())
+		if _, err := os.Lstat(filepath.Join(folder, string(OriginKey))); strings.HasPrefix(entry.Name(), asideFolder) && errors.Is(err, fs.ErrNotExist) {
+			paths = append(paths, folder)
+		}
+	}
+	return paths
+}
+
+// TakeBack undoes SetAside. The file or folder named last is moved only when the others are durably here.
+func (d *Dir) TakeBack(aside, last string) error {
+	root, from := disk.Dir(d.Path), filepath.Base(aside)
+	names, err := root.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(names, func(name string) bool { return name == LockFile || name == last })
+	for _, step := range [][]string{others, {last}} {
+		for _, name := range step {
+			if err := root.Rename(path.Join(from, name), name); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(root.SyncDir("."), root.SyncDir(from)); err != nil {
+			return err
+		}
+	}
+	root.Remove(path.Join(from, LockFile))
+	root.Remove(from)
+	return nil
 }
 
 // Records names the files in the folder that begin as a record does.

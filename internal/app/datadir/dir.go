@@ -253,5 +253,11 @@ func (d *Dir) Save(name string, record any) error {
 	if err != nil {
 		return err
 	}
+	// An operator who keeps the key elsewhere, behind a link, wants no copy of it here.
+	if name == string(OriginKey) {
+		if target, err := filepath.EvalSymlinks(filepath.Join(d.Path, name)); err == nil {
+			folder, name = disk.Dir(filepath.Dir(target)), filepath.Base(target)
+		}
+	}
 	return disk.WriteFile(folder, name, text)
 }

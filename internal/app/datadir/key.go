@@ -31,6 +31,8 @@ type Key struct {
 	Made time.Time `json:"made"`
 	// Secrets are the origin's, once the operator has replaced those that follow from Seed.
 	Secrets OriginSecrets `json:"secrets,omitzero"`
+	// Replaced has a digest of each of the latest secrets that the operator has replaced.
+	Replaced []string `json:"replaced,omitempty"`
 	// Unchecked says that the file which it was read from has no checksum.
 	Unchecked bool `json:"-"`
 }
@@ -74,6 +76,9 @@ func NewKey(now time.Time) Key {
 func (d *Dir) Key(name KeyFile, now time.Time) (key Key, fresh bool, err error) {
 	if key, err = ReadKey(d.Path, name); !errors.Is(err, fs.ErrNotExist) {
 		return key, false, err
+	}
+	if target, err := os.Readlink(filepath.Join(d.Path, string(name))); err == nil && name == OriginKey {
+		return Key{}, false, fmt.Errorf("%s leads to %s: %w", filepath.Join(d.Path, string(name)), target, ErrGone)
 	}
 	for other, owner := range map[KeyFile]string{OriginKey: "an origin", PeerKey: "a viewer or keeper"} {
 		if _, err := os.Stat(filepath.Join(d.Path, string(other))); err == nil {

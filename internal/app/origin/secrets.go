@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"umbra/internal/app/datadir"
@@ -21,6 +22,8 @@ const (
 	leastSecret, longestSecret = 10, 79
 	// backupNotice is how long the console asks for a new backup of the key.
 	backupNotice = time.Hour
+	// The key's file remembers maxReplaced secrets.
+	maxReplaced = 256
 )
 
 // secrets are derived from the key, so an origin restored from its key alone still takes the same encoder.
@@ -47,7 +50,8 @@ func (o *origin) loadSecrets() error {
 	s, path := &o.secrets, filepath.Join(o.Dir.Path, secretsFile)
 	err = o.Dir.Load(secretsFile, s)
 	// The file has no checksum, since people edit it. They do not replace a secret with one that is a bit away.
-	if err == nil && (datadir.OneBitApart(s.Token, known.Token) || datadir.OneBitApart(s.StreamKey, known.StreamKey)) {
+	// Beside a key of an earlier release, though, such a secret may be in use already.
+	if err == nil && !o.Key.Unchecked && (datadir.OneBitApart(s.Token, known.Token) || datadir.OneBitApart(s.StreamKey, known.StreamKey)) {
 		err = fmt.Errorf("%s: %w, or only one letter of a secret was changed", path, datadir.ErrDamaged)
 	}
 	if errors.Is(err, datadir.ErrDamaged) {
@@ -56,25 +60,47 @@ func (o *origin) loadSecrets() error {
 	} else if err != nil {
 		return err
 	}
-	if *s == (secrets{}) {
+	found := *s
+	if found == (secrets{}) {
 		*s = known
-		// The file is only there to be read and edited: the next start gets the same from the key.
-		o.SaveLater(secretsFile, known, "the token and the stream key were not written")
 	}
-	for _, secret := range []string{s.Token, s.StreamKey} {
-		if len(secret) < leastSecret || len(secret) > longestSecret || url.QueryEscape(secret) != secret {
+	key := o.Key
+	for _, secret := range []struct {
+		now   *string
+		known string
+	}{{&s.Token, known.Token}, {&s.StreamKey, known.StreamKey}} {
+		switch now := *secret.now; {
+		case len(now) < leastSecret || len(now) > longestSecret || url.QueryEscape(now) != now:
 			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits", path, leastSecret, longestSecret)
+		case now == secret.known:
+		case slices.Contains(o.Key.Replaced, digest(now)): // the file is older than the key
+			*secret.now = secret.known
+			o.Health.RaiseFor(health.Warning{
+				Code: "secret-was-replaced", Severity: health.Notice,
+				Text:   "secrets.json had a token or stream key that was replaced earlier. The newer one, from origin.key, is in use.",
+				Advice: "A secret that was replaced never works again. To change one, choose a new one.",
+			}, backupNotice)
+		default:
+			key.Replaced = append(key.Replaced, digest(secret.known))
 		}
 	}
-	o.updateKeyFile(*s != known)
+	if *s != found {
+		// The file is only there to be read and edited: the next start gets the same from the key.
+		o.SaveLater(secretsFile, *s, "the token and the stream key were not written")
+	}
+	o.updateKeyFile(key, *s != known)
 	return nil
 }
 
+func digest(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:8])
+}
+
 // updateKeyFile writes the key's file again if it lacks new secrets, or a checksum.
-func (o *origin) updateKeyFile(newSecrets bool) {
-	key := o.Key
+func (o *origin) updateKeyFile(key datadir.Key, newSecrets bool) {
 	if newSecrets {
-		key.Secrets = o.secrets
+		key.Secrets, key.Replaced = o.secrets, key.Replaced[max(0, len(key.Replaced)-maxReplaced):]
 		o.Health.RaiseFor(health.Warning{
 			Code: "key-backup-outdated", Severity: health.Notice,
 			Text:   "The token or the stream key has changed. An older copy of origin.key would bring back the old ones.",
