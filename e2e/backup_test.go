@@ -47,7 +47,7 @@ func (n *node) waitActing(acting bool) {
 func publishToBoth(t *testing.T, one, two string) {
 	const slave = "[f=flv:onfail=ignore:rw_timeout=3000000]"
 	publishClockAs(t, "-g", "60", "-map", "0:v", "-map", "1:a", "-flags", "+global_header", "-f", "tee", "-use_fifo", "1",
-		"-fifo_options", "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1:restart_with_keyframe=1",
+		"-fifo_options", "queue_size=2000:attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1:restart_with_keyframe=1",
 		slave+one+"|"+slave+two)
 }
 

@@ -3,6 +3,8 @@ package ingest
 // A session's H.264 headers: where they go in the stream, and which of them players can take.
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -59,6 +61,27 @@ func (s *session) adoptSettings(slice elementary.Slice) (changed bool, err error
 	}
 	s.settings, s.init = next, init
 	return true, nil
+}
+
+// refusedHeaders are those of the last keyframe, if they could not be used.
+type refusedHeaders struct {
+	sps []byte
+	why error
+}
+
+// refuse returns the error that ends the session, or nil if the headers may only be damaged: damage
+// does not come twice alike. Pictures are then left out until the next keyframe.
+func (s *session) refuse(slice elementary.Slice, why error) error {
+	if !s.repeatsHeaders || bytes.Equal(slice.SPS.Unit, s.refused.sps) {
+		return why
+	}
+	s.refused = refusedHeaders{slice.SPS.Unit, why}
+	if r, ok := errors.AsType[*Refusal](why); ok && s.init == nil {
+		s.in.health.RaiseFor(r.warning(), eventShownFor) // the first good keyframe clears it
+	} else {
+		s.skip(errors.New("a keyframe's header cannot be used"))
+	}
+	return nil
 }
 
 // checkPicture refuses the kinds of H.264 that browsers and phones do not decode.

@@ -6,6 +6,7 @@
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
 //	pace.go, age.go                                    how early or late they come
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
+//	pulse.go                                           whether inputs stopped together
 //	schedule.go, cutter.go                             chunks, written to the Sink
 //	meter.go, advice.go                                what the operator is told about them
 package ingest

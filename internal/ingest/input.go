@@ -18,6 +18,10 @@ import (
 // that viewers get what there is, and another telescope takes over.
 const stallAfter = time.Second
 
+// The last secondLook of stallAfter is timed apart, so that an origin which has not run for a while
+// reads its sockets before it judges. It takes lateSecondLook if it is known to have been held up.
+const secondLook, lateSecondLook = 100 * time.Millisecond, 500 * time.Millisecond
+
 // ErrReplaced ends the session of an encoder when a newer one with the same key starts to send pictures.
 var ErrReplaced = errors.New("a newer encoder took over")
 
@@ -32,12 +36,15 @@ type input struct {
 	sending atomic.Bool // it has an encoder whose pictures come in time
 	removed atomic.Bool
 	recent  recentShots
+	pulse   pulse
 
 	mu      sync.Mutex  // taken before the switcher's
 	cutter  cutter      // makes chunks only to measure them, on air or not
 	clock   sourceClock // dates the pictures
 	current *session    // its encoder, if any
 	stall   *time.Timer // runs while current is set
+	stallAt time.Time   // when it is due
+	suspect bool        // it has run out once since the last picture
 }
 
 func (in *Ingest) newInput(name, key string, log *slog.Logger) *input {
@@ -117,28 +124,46 @@ func (in *input) detach() {
 	in.cutter.close()
 	in.switcher.pause(in, false)
 	in.current = nil
+	in.pulse.stop()
 	in.meter.end()
+}
+
+// awaitPicture starts the wait for the next picture. The caller holds mu.
+func (in *input) awaitPicture() { in.lookAgain(stallAfter-secondLook, false) }
+
+func (in *input) lookAgain(after time.Duration, suspect bool) {
+	in.stallAt, in.suspect = time.Now().Add(after), suspect
+	in.stall.Reset(after)
 }
 
 func (in *input) stalled(s *session) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.current == s && time.Since(s.lastAt) >= stallAfter {
-		in.cutter.close()
-		expected, overdue := s.awaitsPicture()
-		in.switcher.pause(in, expected)
-		if overdue {
-			in.fail()
-		}
-		if !expected {
-			in.meter.stalled()
-			return
-		}
-		if overdue {
-			in.health.Raise(pictureOverdue()) // the meter clears it with the next chunk
-		}
-		in.stall.Reset(stallAfter)
+	late := time.Since(in.stallAt)
+	switch {
+	case in.current != s || late < 0:
+		return
+	case !in.suspect && late > secondLook:
+		in.lookAgain(lateSecondLook, true)
+		return
+	case !in.suspect:
+		in.lookAgain(secondLook, true)
+		return
 	}
+	in.cutter.close()
+	expected, overdue := s.awaitsPicture()
+	in.switcher.pause(in, expected)
+	if overdue {
+		in.fail()
+	}
+	if !expected {
+		in.meter.stalled()
+		return
+	}
+	if overdue {
+		in.health.Raise(pictureOverdue()) // the meter clears it with the next chunk
+	}
+	in.awaitPicture()
 }
 
 // finish ends s, whose input ended with err, and returns the reason to give for that.
@@ -146,6 +171,9 @@ func (in *input) finish(s *session, err error) error {
 	defer s.cancel()
 	s.release()
 	s.takeFrames(s.fields.flush())
+	if s.pictures == 0 {
+		s.fail(s.refused.why)
+	}
 	err = cmp.Or(s.err, err)
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -45,7 +45,8 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) {
 		if p.running, p.ahead = true, maxAhead; p.reconnects && dts.Duration() > maxAhead {
 			p.ahead = maxQueued
 		}
-	} else if step > 0 && step <= maxSkew || exposed {
+	} else if step >= -maxStepBack && step <= maxSkew || exposed {
+		// A small step back counts too, or the next step would count that time again.
 		// The 0.2% lets an encoder's clock run fast for days without building up lag.
 		p.due = p.due.Add(step.Duration() * 998 / 1000)
 	}

@@ -52,6 +52,9 @@ type session struct {
 	hadIDR   bool
 	lastIDR  media.Ticks
 	pace     pace
+	// repeatsHeaders says that each keyframe brings its headers again, so that damaged ones are soon replaced.
+	repeatsHeaders bool
+	refused        refusedHeaders
 	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
 	picturesMayBeLost bool
 
@@ -67,6 +70,7 @@ type session struct {
 	lastDTS  media.Ticks    // its time on the encoder's clock
 	pictures int            // taken in so far
 	steps    [5]media.Ticks // between the last few, which says how slow the camera is
+	opening  media.Ticks    // from the first picture to the second
 	waiting  waitingSound
 }
 
@@ -145,8 +149,11 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 	changed := false
 	if keyframe {
 		if changed, err = s.adoptSettings(slice); err != nil {
-			return err
+			return s.refuse(slice, err)
 		}
+		s.refused = refusedHeaders{}
+	} else if s.refused.why != nil {
+		return nil
 	} else if s.init == nil {
 		s.awaitKeyframe()
 		return nil
@@ -164,7 +171,7 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 func (s *session) skip(why error) { s.in.health.RaiseFor(pictureSkipped(why), eventShownFor) }
 
 // isExposure reports whether the time from the last picture to dts, however long, is the camera's
-// and not a jump of its clock: the camera is new or has been this slow before, or its sound went on.
+// and not a jump of its clock: the camera has been this slow before, or its sound went on, or it is new and took that long.
 func (s *session) isExposure(dts media.Ticks, sps *elementary.SPS) bool {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
@@ -172,12 +179,14 @@ func (s *session) isExposure(dts media.Ticks, sps *elementary.SPS) bool {
 		s.steps[0] = statedInterval(sps)
 		return false
 	}
-	var sound media.Ticks
-	for _, f := range s.waiting.frames {
-		sound += f.Length
+	step, longest := dts-s.lastDTS, 2*max(s.waiting.length(), slices.Max(s.steps[:]))
+	switch s.pictures {
+	case 1:
+		s.opening, longest = step, max(longest, media.TicksOf(time.Since(s.pace.due))+maxSkew)
+	case 2: // a file takes no time, so only a second long step shows that it is a slow camera's
+		longest = max(longest, 2*s.opening)
 	}
-	step := dts - s.lastDTS
-	return step > 0 && step <= maxExposure && (s.pictures == 1 || step <= 2*max(sound, slices.Max(s.steps[:])))
+	return step > 0 && step <= maxExposure && step <= longest
 }
 
 // awaitsPicture reports whether the next picture can still be expected, and whether it is overdue:
@@ -209,6 +218,10 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 		jumped = true
 	} else if jumped {
 		in.health.RaiseFor(clockJumped(step.Duration()), eventShownFor)
+		if s.waiting.length() > media.TicksOf(stallAfter) {
+			s.waiting.dropBefore(f.DTS)
+			s.skipSound(errors.New("it came while the picture had stopped"))
+		}
 		s.steps[s.pictures%len(s.steps)] = max(0, min(step, waited, maxExposure))
 	} else {
 		s.steps[s.pictures%len(s.steps)] = step
@@ -226,7 +239,8 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	s.lastAt, s.lastDTS = now, f.DTS
 	s.pictures++
 	f.DTS = max(f.DTS+s.shift, in.cutter.lastDTS+1)
-	in.stall.Reset(stallAfter)
+	in.pulse.beat(now, slices.Max(s.steps[:]).Duration())
+	in.awaitPicture()
 	if f.IDR {
 		in.meter.keyframe(isIDR)
 	}

@@ -133,7 +133,21 @@ func (s *session) takeSound(dts, step media.Ticks) (out []media.Frame) {
 	return out
 }
 
-// dropBefore forgets the sound from before a picture that starts a stream.
+// dropBefore forgets the sound from before a picture at which the timeline starts again. If it were
+// moved to that picture, all later sound would queue behind it, and be late for good.
 func (w *waitingSound) dropBefore(dts media.Ticks) {
-	w.frames = slices.DeleteFunc(w.frames, func(f soundFrame) bool { return f.DTS+f.Length < dts })
+	w.frames = slices.DeleteFunc(w.frames, func(f soundFrame) bool { return f.DTS+w.offset+f.Length < dts })
+	// Where the sound has a clock of its own, only the newest is known to be the picture's.
+	if len(w.frames) > 0 && w.frames[0].DTS+w.offset > dts+maxSkew {
+		for excess := w.length() - clockJumpWait; excess > 0; w.frames = w.frames[1:] {
+			excess -= w.frames[0].Length
+		}
+	}
+}
+
+func (w *waitingSound) length() (sum media.Ticks) {
+	for _, f := range w.frames {
+		sum += f.Length
+	}
+	return sum
 }

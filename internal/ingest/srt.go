@@ -20,7 +20,7 @@ import (
 const srtLatency = 250 * time.Millisecond
 
 // srtBufferBytes is the room asked of the system for packets that come while the origin does not run.
-// An encoder keeps what it has sent for only about a second. Linux grants at most net.core.rmem_max.
+// Linux grants at most net.core.rmem_max.
 const srtBufferBytes = 4 << 20
 
 // rebindWait is the pause before a socket that has failed is opened again.
@@ -74,8 +74,10 @@ func setOption[Socket ~int | ~uintptr](set func(Socket, int, int, int) error, fd
 func (l *SRTListener) Addr() net.Addr { return l.addr }
 
 // SRTURL is the address, key included, for an encoder that reaches the listener at addr.
+// Without linger, ffmpeg hangs up before it has sent its last frames. Without snddropdelay, in microseconds,
+// it forgets after a second what a frozen origin has not acknowledged.
 func (in *input) SRTURL(addr string) string {
-	return "srt://" + addr + "?passphrase=" + url.QueryEscape(in.key)
+	return "srt://" + addr + "?passphrase=" + url.QueryEscape(in.key) + "&linger=1&snddropdelay=5000000"
 }
 
 // Serve takes encoders until ctx ends. It returns nil once the Sink is no longer in use.

@@ -7,16 +7,20 @@ package ingest
 
 import (
 	"bytes"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 )
 
 const (
 	hangUpTopic = "control:recv:shutdown:dump"
 	drainPoll   = 10 * time.Millisecond
+	// queuedPackets is some 20 MB. The library drops what waits beyond 1,024 packets, as after a pause of the origin.
+	queuedPackets = 16 << 10
 )
 
 // drainer is the Logger of a listener. It logs nothing.
@@ -39,31 +43,56 @@ func (d *drainer) Print(topic string, socket uint32, _ int, _ func() string) {
 
 // follow returns conn's stream, whose end is put off until all of it is read or done is called.
 func (d *drainer) follow(conn srt.Conn) (call *srtCall, done func()) {
-	call = &srtCall{conn: conn}
+	call = &srtCall{conn: conn, queue: make(chan packet.Packet, queuedPackets)}
 	d.calls.Store(conn.SocketId(), call)
-	return call, func() { d.calls.Delete(conn.SocketId()) }
+	stop := make(chan struct{})
+	go call.take(stop)
+	return call, func() {
+		close(stop)
+		d.calls.Delete(conn.SocketId())
+	}
 }
 
 // srtCall reads a caller's stream, and counts the packets that it has taken from the library.
 type srtCall struct {
 	conn  srt.Conn
+	queue chan packet.Packet
+	err   error // why queue was closed
 	rest  bytes.Buffer
 	taken atomic.Uint64
+	begun bool
 	next  uint32 // the sequence number that follows the last packet's
+}
+
+func (c *srtCall) take(stop <-chan struct{}) {
+	defer close(c.queue)
+	for {
+		var p packet.Packet
+		if p, c.err = c.conn.ReadPacket(); c.err != nil {
+			return
+		}
+		select {
+		case c.queue <- p:
+			c.taken.Add(1)
+		case <-stop:
+			c.err = net.ErrClosed
+			return
+		}
+	}
 }
 
 func (c *srtCall) Read(p []byte) (int, error) {
 	for c.rest.Len() == 0 {
-		packet, err := c.conn.ReadPacket()
-		if err != nil {
-			return 0, err
+		p, ok := <-c.queue
+		if !ok {
+			return 0, c.err
 		}
-		number := packet.Header().PacketSequenceNumber
-		skipped := number.Val() != c.next
-		c.next = number.Inc().Val()
-		c.rest.Write(packet.Data())
-		packet.Decommission()
-		if c.taken.Add(1) > 1 && skipped {
+		number := p.Header().PacketSequenceNumber
+		skipped := c.begun && number.Val() != c.next
+		c.begun, c.next = true, number.Inc().Val()
+		c.rest.Write(p.Data())
+		p.Decommission()
+		if skipped {
 			return 0, errPacketsLost
 		}
 	}

@@ -82,7 +82,9 @@ func TestSRTRepairsLossesAfterTheEncodersClockHasDrifted(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	call, began := &srtCall{conn: conn}, time.Now()
+	call, done := l.drainer.follow(conn)
+	defer done()
+	began := time.Now()
 	for inARow := 0; inARow < 400 || time.Since(began) < 4*time.Second; inARow++ {
 		if _, err := call.Read(make([]byte, 2000)); err == errPacketsLost {
 			inARow = 0

@@ -1,9 +1,12 @@
 package ingest
 
 import (
+	"bytes"
 	"errors"
 	"net"
+	"slices"
 	"testing"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 )
@@ -54,4 +57,31 @@ func TestAFailedSRTSocketIsOpenedAgain(t *testing.T) {
 		return err == nil
 	})
 	r.wantWarning(codeConnection, "message too long")
+}
+
+func TestSRTLosesNothingWhileTheSinkIsHeld(t *testing.T) {
+	t.Parallel()
+	r, source := newRig(t), encode(t, good+"-t 2")
+	config := srt.DefaultConfig()
+	config.Passphrase, config.Latency = testKey, time.Second
+	conn, err := srt.Dial("srt", r.listenSRT(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	// Each TS packet travels alone, and null packets make up more than the library keeps.
+	null := append([]byte{syncByte, 0x1f, 0xff, 0x10}, make([]byte, packetSize-4)...)
+	half := len(source) / packetSize / 2 * packetSize
+	stream := slices.Concat(source[:half], bytes.Repeat(null, 1200), source[half:])
+	r.switcher.mu.Lock()
+	for packet := range slices.Chunk(stream, packetSize) {
+		conn.Write(packet)
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(2 * config.Latency)
+	r.switcher.mu.Unlock()
+	conn.Close()
+	r.untilLeft(1)
+	r.wantPictures(source)
+	r.wantNoWarning(codeBadFrame)
 }

@@ -51,7 +51,8 @@ func (sw *switcher) picture(in *input, s shot) {
 
 // isNext reports whether an input in reserve should go on air at its keyframe.
 func (sw *switcher) isNext(in *input) bool {
-	return sw.wanted.Load() == in || !sw.onAir.Load().sending.Load()
+	onAir := sw.onAir.Load()
+	return sw.wanted.Load() == in || !onAir.sending.Load() && !in.pulse.stoppedWith(&onAir.pulse)
 }
 
 // cutTo puts an input on air, starting from its last keyframe. It reports false if that is too long ago. The caller holds mu.
@@ -110,7 +111,7 @@ func (sw *switcher) failOver(failed *input) {
 	inputs := *sw.inputs.Load()
 	after := slices.Index(inputs, failed) + 1
 	for _, in := range slices.Concat([]*input{sw.wanted.Load()}, inputs[after:], inputs[:after]) {
-		if in != nil && in.sending.Load() && sw.cutTo(in) {
+		if in != nil && in.sending.Load() && !in.pulse.stoppedWith(&failed.pulse) && sw.cutTo(in) {
 			return
 		}
 	}

@@ -34,6 +34,7 @@ func (in *Ingest) ReadTS(ctx context.Context, r io.Reader) error {
 }
 
 func (s *session) readTS(r io.Reader) error {
+	s.repeatsHeaders = true
 	err := contain(func() error { return s.demux(r) })
 	if name, ok := errors.AsType[tsdemux.CodecError](s.err); ok {
 		s.err = wrongCodec(string(name))

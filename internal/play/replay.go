@@ -101,12 +101,25 @@ func (rp Replay) step(i int) time.Duration {
 
 // length guesses how long entry i plays. Chunks that reached the origin in a burst have nearly the same
 // time. A player passes over a segment that is listed as that short, and then waits at the hole.
+// So such a chunk, and the last of a stretch, are taken to be as long as usual.
 func (rp Replay) length(i int) time.Duration {
 	step := rp.step(i + 1)
 	if step == 0 || step < shortestChunk && !rp.resumes(i+1) {
-		return time.Second
+		return rp.usualLength(i)
 	}
 	return max(step, shortestChunk)
+}
+
+// usualLength is a slow camera's exposure, if two steps in a row beside entry i show one, and otherwise a second.
+func (rp Replay) usualLength(i int) time.Duration {
+	exposure := min(rp.step(i), rp.step(i-1))
+	if rp.step(i+1) > 0 {
+		exposure = max(exposure, min(rp.step(i+2), rp.step(i+3)))
+	}
+	if exposure > longestChunk {
+		return exposure
+	}
+	return time.Second
 }
 
 // keyframeOf returns the entry from which entry i can be decoded, or -1.

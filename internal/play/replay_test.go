@@ -54,7 +54,7 @@ func TestTheSegmentsBesideAHoleAreMadeForIt(t *testing.T) {
 
 func TestAReplayOfLongExposuresIsUnbrokenAndAsLongAsTheShow(t *testing.T) {
 	replay := replayOf(t, 6, 20*time.Second)
-	if list := replay.fetch("replay.m3u8"); strings.Count(list, "#EXTINF:20.0") != 5 || strings.Contains(list, "DISCONTINUITY\n") {
+	if list := replay.fetch("replay.m3u8"); strings.Count(list, "#EXTINF:20.0") != 6 || strings.Contains(list, "DISCONTINUITY\n") {
 		t.Errorf("playlist:\n%s", list)
 	}
 	replay.BreaksFrom = 3 // as if the first release had archived the start

@@ -22,6 +22,7 @@ const (
 type segment struct {
 	*media.Segment
 	number uint64 // counts from the first chunk's, with no holes
+	came   time.Time
 }
 
 // segmentCache is the hub's recent chunks as segments. All players share it, and it moves only when one of
@@ -42,6 +43,7 @@ type view struct {
 	files    liveList   // for HLS
 	lapsed   liveList   // files from before a time in which nobody looked, which a player may have been told of
 	at       position   // how far the hub was read
+	halted   uint64     // the segments below this number came before the stream last stood still
 	problem  error      // why the last chunk could not be parsed
 }
 
@@ -62,6 +64,9 @@ func (r *segmentCache) view() view {
 		}
 		if e.chunk != nil {
 			r.add(e.chunk, e.at)
+		}
+		if state := r.current.at.state; r.last != nil && (state == playout.Behind || state == playout.SourceIdle) {
+			r.current.halted = r.last.number + 1
 		}
 	}
 }
@@ -85,7 +90,7 @@ func (r *segmentCache) add(c *chunk.Chunk, came time.Time) {
 		r.current.lapsed = nil
 	}
 
-	seg := &segment{Segment: spliced, number: c.Seq}
+	seg := &segment{Segment: spliced, number: c.Seq, came: came}
 	if r.last != nil {
 		seg.number = r.last.number + 1
 	}
@@ -104,11 +109,16 @@ func (v view) after(last *segment) *segment {
 		}
 	}
 	for i := len(v.segments) - 1; i >= max(0, len(v.segments)-joinBacklog); i-- {
-		if seg := v.segments[i]; seg.Keyframe() && (last == nil || seg.number > last.number) {
+		if seg := v.segments[i]; seg.Keyframe() && (last == nil && !v.isStale(seg) || last != nil && seg.number > last.number) {
 			return seg
 		}
 	}
 	return nil
+}
+
+// isStale reports whether seg is from before an outage, so that a new client would take an old picture for the present.
+func (v view) isStale(seg *segment) bool {
+	return seg.number < v.halted && !v.ended() && time.Since(seg.came) > joinBacklog*time.Second+seg.Length().Duration()
 }
 
 func (v view) find(number uint64) *segment {
