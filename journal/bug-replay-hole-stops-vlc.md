@@ -6,7 +6,7 @@
 
 **Cause.** Only the playlist knew of the hole. The segment after it was made as a continuation, without the box by which VLC notices a break, and the one before it had no padding in its sound.
 
-**Fix.** The address of a segment says whether a stretch begins or ends with it.
+**Fix.** The segments beside a hole have `.first` or `.last` in their names. A first attempt put that in a query on every stretch, and a client that goes by the suffix `.m4s` missed those segments.
 
 **Test.** TestTheSegmentsBesideAHoleAreMadeForIt
 

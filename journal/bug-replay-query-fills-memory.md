@@ -6,7 +6,7 @@
 
 **Cause.** The playlist copied its query into the address of every segment.
 
-**Fix.** No part of the query is passed on. A segment needs to know only whether a stretch begins or ends with it, and its address says just that. The show is now picked before the span, so that a number names the same chunk in every span.
+**Fix.** No part of the query is passed on. A segment needs to know only whether a stretch begins or ends with it, and its name says that where it must. The show is now picked before the span, so that a number names the same chunk in every span.
 
 **Test.** TestAReplaysPlaylistDoesNotGrowWithItsQuery
 

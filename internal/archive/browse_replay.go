@@ -21,6 +21,7 @@ import (
 // shownSpan is the part of the show that a request asks for.
 type shownSpan struct {
 	chunks     []catalogue.Item
+	whole      []play.Entry
 	breaksFrom uint64 // the show's first chunk that is marked as a break, which the first release never did
 	report     catalogue.CoverageReport
 }
@@ -33,7 +34,7 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 	}
 	all, report, err := s.chunks.get(r.Context(), archive, life)
 	show, _ := archived.Show(slices.Clone(all))
-	span := shownSpan{breaksFrom: math.MaxUint64, report: report}
+	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report}
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
 		span.breaksFrom = show[i].Seq
 	}
@@ -74,7 +75,7 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 			return fmt.Errorf("no part of the show can be fetched: %w", client.ErrUnavailable)
 		}
 	}
-	replay := play.Replay{BreaksFrom: span.breaksFrom, Load: func(ctx context.Context, seq uint64) ([]byte, error) {
+	replay := play.Replay{Entries: span.whole, BreaksFrom: span.breaksFrom, Load: func(ctx context.Context, seq uint64) ([]byte, error) {
 		i := slices.IndexFunc(chunks, func(it catalogue.Item) bool { return it.Seq == seq })
 		if i < 0 {
 			return nil, errors.New("the archive has no such chunk")
@@ -83,7 +84,7 @@ func (s *browser) replay(w http.ResponseWriter, r *http.Request, archive httpSou
 		err := archive.Fetcher.Copy(ctx, &data, chunks[i], nil)
 		return data.Bytes(), err
 	}}
-	replay.Entries = replayEntries(chunks)
+	replay.Listed = append([]play.Entry{}, replayEntries(chunks)...) // an empty span lists nothing
 	replay.ServeHTTP(w, r)
 	return nil
 }

@@ -23,6 +23,11 @@ const longestExposure = 26 * time.Second
 // shortestChunk is the least length that the playlist gives a chunk.
 const shortestChunk = 500 * time.Millisecond
 
+// These come before the extension in the name of a segment that follows, or precedes, chunks which its playlist leaves out.
+const firstMark, lastMark = ".first", ".last"
+
+var withoutMarks = strings.NewReplacer(firstMark, "", lastMark, "")
+
 // Entry is what a catalogue knows about a chunk without reading it.
 type Entry struct {
 	Seq      uint64
@@ -34,11 +39,10 @@ type Entry struct {
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, and a
 // segment reads one, and one more each if it is no keyframe or its sound has stopped.
-//
-// A playlist may list only some of the entries that its segments are served from. So a segment's address
-// says whether a stretch begins or ends with it, and nothing of the playlist's own query.
 type Replay struct {
 	Entries []Entry // by rising Seq
+	// Listed, unless it is nil, holds those of them that the playlist is to have.
+	Listed []Entry
 	// BreaksFrom is the first chunk whose Break was recorded. Before it, any pause is taken for a break.
 	BreaksFrom uint64
 	// Load returns a chunk's verified bytes.
@@ -46,28 +50,20 @@ type Replay struct {
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if skip := r.URL.Query().Get("skip"); skip != "" {
-		numbers := strings.Split(skip, ",")
-		slices.Sort(numbers)
-		rp.Entries = slices.DeleteFunc(slices.Clone(rp.Entries), func(e Entry) bool {
-			_, skipped := slices.BinarySearch(numbers, strconv.FormatUint(e.Seq, 10))
-			return skipped
-		})
-	}
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
 		return
 	}
-	seq, isInit, ok := parseFileName(path.Base(r.URL.Path))
-	i, found := slices.BinarySearchFunc(rp.Entries, seq, func(e Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	name := path.Base(r.URL.Path)
+	seq, isInit, ok := parseFileName(withoutMarks.Replace(name))
+	i, found := rp.find(seq)
 	key := rp.keyframeOf(i)
 	if !ok || !found || key < 0 {
 		http.Error(w, "The replay has no such segment.", http.StatusNotFound)
 		return
 	}
-	edge := r.URL.Query().Get("edge")
-	first := rp.resumes(i) || i == key && (edge == "first" || edge == "only")
-	last := rp.ends(i) || edge == "last" || edge == "only"
+	first := rp.resumes(i) || i == key && strings.Contains(name, firstMark)
+	last := rp.ends(i) || strings.Contains(name, lastMark)
 	seg, err := rp.segment(r.Context(), i, key, first, last)
 	switch {
 	case err != nil:
@@ -142,19 +138,40 @@ func (rp Replay) resumes(i int) bool {
 // ends reports whether entry i is the last of an unbroken stretch.
 func (rp Replay) ends(i int) bool { return !rp.follows(i+1) || rp.resumes(i+1) }
 
-func edgeQuery(first, last bool) string {
-	switch {
-	case first && last:
-		return "?edge=only"
-	case first:
-		return "?edge=first"
-	case last:
-		return "?edge=last"
+// listed returns the replay of the entries that the playlist has.
+func (rp Replay) listed(skip string) Replay {
+	if rp.Listed != nil {
+		rp.Entries = rp.Listed
 	}
-	return ""
+	numbers := strings.Split(skip, ",")
+	slices.Sort(numbers)
+	rp.Entries = slices.DeleteFunc(slices.Clone(rp.Entries), func(e Entry) bool {
+		_, skipped := slices.BinarySearch(numbers, strconv.FormatUint(e.Seq, 10))
+		return skipped
+	})
+	return rp
+}
+
+// segmentName names a chunk's segment. The name says so if a stretch begins or ends with it only in the playlist.
+func (rp Replay) segmentName(seq uint64, first, last bool) string {
+	name := strconv.FormatUint(seq, 10)
+	i, found := rp.find(seq)
+	if first && !(found && rp.resumes(i)) {
+		name += firstMark
+	}
+	if last && !(found && rp.ends(i)) {
+		name += lastMark
+	}
+	return name + ".m4s"
+}
+
+func (rp Replay) find(seq uint64) (int, bool) {
+	return slices.BinarySearchFunc(rp.Entries, seq, func(e Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
 }
 
 func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
+	whole := rp
+	rp = rp.listed(r.URL.Query().Get("skip"))
 	list := playlist{ended: true}
 	initURI, decodable := "", false
 	for i, e := range rp.Entries {
@@ -166,7 +183,7 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 			initURI = fmt.Sprintf("%d.mp4", e.Seq)
 		}
 		list.items = append(list.items, item{
-			uri:     fmt.Sprintf("%d.m4s%s", e.Seq, edgeQuery(resumes, rp.ends(i))),
+			uri:     whole.segmentName(e.Seq, resumes, rp.ends(i)),
 			initURI: initURI,
 			isBreak: resumes && len(list.items) > 0,
 			time:    e.Time,

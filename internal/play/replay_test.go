@@ -40,12 +40,13 @@ func TestTheSegmentsBesideAHoleAreMadeForIt(t *testing.T) {
 	whole := replayOf(t, 9, time.Second)
 	holed := whole
 	holed.Entries = slices.DeleteFunc(slices.Clone(whole.Entries), func(e Entry) bool { return e.Seq == 3 || e.Seq == 5 })
-	names := regexp.MustCompile(`(?m)^\d+\.m4s.*`).FindAllString(holed.fetch("replay.m3u8"), -1)
+	whole.Listed = holed.Entries
+	names := regexp.MustCompile(`(?m)^\d.*\.m4s$`).FindAllString(whole.fetch("replay.m3u8"), -1)
 	if len(names) != 7 {
 		t.Fatalf("the playlist has %v", names)
 	}
 	for _, name := range names {
-		got, plain := whole.fetch(name), strings.Split(name, "?")[0]
+		got, plain := whole.fetch(name), strings.Split(name, ".")[0]+".m4s"
 		if !strings.Contains(got, "moof") || got != holed.fetch(plain) {
 			t.Errorf("%s is made as if nothing were missing", name)
 		}

@@ -232,7 +232,7 @@ func TestReplay(t *testing.T) {
 	s := &server{t: t, url: site.URL}
 
 	list := string(s.get("/show/replay.m3u8?from=a%22b", http.StatusOK))
-	if strings.Count(list, "DISCONTINUITY\n") != 2 || !strings.Contains(list, "\n10.m4s?edge=last\n") || !strings.HasSuffix(list, "ENDLIST\n") {
+	if strings.Count(list, "DISCONTINUITY\n") != 2 || !strings.Contains(list, "\n10.m4s\n") || !strings.HasSuffix(list, "ENDLIST\n") {
 		t.Errorf("playlist:\n%s", list)
 	}
 	if got := s.get("/show/30.m4s", http.StatusBadGateway); !bytes.Contains(got, []byte("holders are down")) {

@@ -60,7 +60,7 @@ export class Picture extends Screen {
       this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments(this) });
       this.#hls.on(Hls.Events.ERROR, (_, error) => {
         this.failed ||= error.fatal;
-        this.failedSegment = /(\d+)\.\w+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
+        this.failedSegment = /(\d+)(\.\w+)+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
       this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset }) => captionsOf(this.video).read(data, offset ?? 0));
       this.#hls.loadSource(url);
