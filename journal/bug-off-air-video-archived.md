@@ -12,3 +12,5 @@ An origin that was cut off when the broadcast was ended at the other one learns 
 **Test.** TestATakeoverSignsNothingFromWhileTheBroadcastWasEnded, TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile, TestWhatACutOffOriginSignedAfterTheEndIsNotArchived, TestAnOriginThatMissedAnEndAndItsReopeningLearnsOfBoth.
 
 **Cost.** None. A cut-off origin learns only of the last end, and keeps that in memory. If it restarts before its waiting chunks are dealt with, they are archived. So is what it gave to viewers of its own.
+
+**Failed attempt.** Deleting those chunks as soon as word of the end came, so that a restart could not forget it, missed the ones whose upload was already waiting for keepers. It was taken out again.

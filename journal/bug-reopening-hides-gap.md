@@ -8,6 +8,6 @@
 
 **Fix.** Every chunk of the source uses up a number, and so does a reopening, in case the source sent nothing meanwhile.
 
-**Test.** TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile.
+**Test.** TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile, TestAReopeningLeavesAGapEvenIfNothingWasSent.
 
 **Cost.** None.

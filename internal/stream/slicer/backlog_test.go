@@ -159,3 +159,14 @@ func TestANewConnectionWithAnOldBacklogIsNeverKeptWaiting(t *testing.T) {
 		t.Errorf("%d shown, %d only archived, %d dropped", len(r.chunks), len(r.unshown), r.Dropped)
 	}
 }
+
+func TestAReopeningLeavesAGapEvenIfNothingWasSent(t *testing.T) {
+	r := start(began, 1, usedNumber{}).feedSeconds(2)
+	r.End()
+	r.wait(5 * time.Second)
+	r.Reopen()
+	r.cadence.Connected()
+	if got := r.feedSeconds(1).seqs(); !slices.Equal(got, []uint64{1, 2, 4}) {
+		t.Errorf("got %v", got)
+	}
+}
