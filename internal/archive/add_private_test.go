@@ -88,6 +88,29 @@ func TestExcludeLeavesOutWhatItsPathNames(t *testing.T) {
 	}
 }
 
+func TestExcludeNeverLeavesOutEverythingForTheNameOfAFolderAbove(t *testing.T) {
+	night := frames(t, map[string][]byte{"darksite/captures/light.fits": nil, "darksite/captures/dark.fits": nil, "town/captures/moon.fits": nil})
+	t.Chdir(night)
+	for _, c := range []struct {
+		paths   []string
+		pattern string
+		want    []string // nil if the job must be refused
+	}{
+		{[]string{"darksite/captures"}, "dark*", []string{"captures/light.fits"}},
+		{[]string{filepath.Join(night, "darksite/captures")}, "**/dark*", []string{"captures/light.fits"}},
+		{[]string{"darksite/captures", "town/captures"}, "dark*", []string{"captures/moon.fits"}},
+		{[]string{"."}, ".*", []string{"night/darksite/captures/dark.fits", "night/darksite/captures/light.fits", "night/town/captures/moon.fits"}},
+		{[]string{"darksite/captures/light.fits", "darksite/captures/dark.fits"}, "dark*", nil},
+		{[]string{"darksite/captures"}, "darksite", nil},
+		{[]string{"darksite/captures"}, "./dark*", nil},
+	} {
+		names, err := planned(t, station.AddJob{Paths: c.paths, Exclude: []string{c.pattern}})
+		if !slices.Equal(names, c.want) || (err != nil) != (c.want == nil) {
+			t.Errorf("add %q --exclude %q gave %q, %v", c.paths, c.pattern, names, err)
+		}
+	}
+}
+
 func TestAddAtTheOriginTakesPathsThatAreNotUTF8(t *testing.T) {
 	a := newAdder(t)
 	night := frames(t, map[string][]byte{"priv\xe9/letter.txt": []byte("private"), "caf\xe9.txt": []byte("public")})

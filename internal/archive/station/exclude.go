@@ -71,14 +71,35 @@ type exclusion struct {
 	floating parts
 	// places are the pattern as a path from the working folder: as it was typed, and with its links followed.
 	places []parts
+	// onlyWithin says that the pattern is not meant for the folders above the paths that are added.
+	onlyWithin bool
 }
+
+// wildName is a pattern such as dark*, which has a wildcard and names no folder.
+var wildName = regexp.MustCompile(`^(\*\*/)*[^/]*[*?][^/]*$`)
 
 func (j *AddJob) exclusions() (all []exclusion) {
 	for _, pattern := range j.Exclude {
 		typed := j.fromWorkDir(strings.TrimSpace(pattern))
-		all = append(all, exclusion{pattern, slices.Concat(parts{"**"}, partsOf(pattern)), []parts{partsOf(typed), partsOf(followLinks(typed))}})
+		e := exclusion{pattern: pattern, floating: slices.Concat(parts{"**"}, partsOf(pattern)), places: []parts{partsOf(typed), partsOf(followLinks(typed))}}
+		// Whoever adds darksite/captures without dark* does not mean darksite. Files may be what a shell found in a private folder.
+		e.onlyWithin = wildName.MatchString(filepath.ToSlash(pattern)) && j.coversAllFromAbove(e) && !slices.ContainsFunc(j.Paths, isFile)
+		all = append(all, e)
 	}
 	return all
+}
+
+func isFile(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && !info.IsDir()
+}
+
+// coversAllFromAbove reports whether a pattern leaves nothing to add, because it matches a folder above each of the paths.
+func (j *AddJob) coversAllFromAbove(e exclusion) bool {
+	covers := func(name string) bool {
+		return j.excludesByPlace(e, found{fileLocation{path: followLinks(name)}, name, true})
+	}
+	return len(j.Paths) > 0 && !slices.ContainsFunc(j.Paths, func(root string) bool { return !covers(root) || !covers(filepath.Dir(root)) })
 }
 
 func (j *AddJob) fromWorkDir(name string) string {
@@ -116,6 +137,8 @@ func (j *AddJob) checkExcludes() error {
 			return fmt.Errorf("--exclude %q can match nothing, because it lies outside the paths that are added", e.pattern)
 		case isPath && missing != nil && !j.Watch && !strings.ContainsAny(text, "*?["):
 			return fmt.Errorf("--exclude %q can match nothing: %w", e.pattern, missing)
+		case !e.onlyWithin && j.coversAllFromAbove(e):
+			return fmt.Errorf("--exclude %q leaves nothing to add, because it matches a folder above the paths. If that is not meant, run the command from inside that folder", e.pattern)
 		}
 	}
 	return nil
@@ -149,6 +172,11 @@ func (j *AddJob) whyLeftOut(f found, exclusions []exclusion) error {
 }
 
 func (j *AddJob) excludes(e exclusion, f found) bool {
+	return e.floating.matches(partsOf(j.Telescope+"/"+f.name)) || !e.onlyWithin && j.excludesByPlace(e, f)
+}
+
+// excludesByPlace compares a pattern with where something lies on the disk, and not with its name in the archive.
+func (j *AddJob) excludesByPlace(e exclusion, f found) bool {
 	for _, onDisk := range []parts{partsOf(f.typedPath), partsOf(f.path)} {
 		namesFolders := len(e.floating) > 2
 		if namesFolders && e.floating.matches(onDisk) || slices.ContainsFunc(e.places, func(place parts) bool { return place.matchesOrAbove(onDisk) }) {
@@ -156,8 +184,6 @@ func (j *AddJob) excludes(e exclusion, f found) bool {
 		}
 	}
 	// A shell's pattern names files one by one, so no scan passes through the folders that it has reached into.
-	if below, err := filepath.Rel(j.WorkDir, f.typedPath); f.askedFor && err == nil && filepath.IsLocal(below) && e.floating.matchesOrAbove(partsOf(below)) {
-		return true
-	}
-	return e.floating.matches(partsOf(j.Telescope + "/" + f.name))
+	below, err := filepath.Rel(j.WorkDir, f.typedPath)
+	return f.askedFor && err == nil && below != "." && filepath.IsLocal(below) && e.floating.matchesOrAbove(partsOf(below))
 }
