@@ -77,6 +77,7 @@ var errWrongBytes = errors.New("the holder sent other bytes")
 type pieceRequest struct {
 	piece   int
 	copies  int
+	from    rpc.Contact               // the holder of the newest copy
 	asked   time.Time                 // when the newest copy began to wait for its turn
 	started atomic.Pointer[time.Time] // when it got that; nil until then
 	ctx     context.Context
@@ -216,7 +217,7 @@ func (g *shelfFetch) assign() {
 			i := slices.IndexFunc(g.requests, func(e *pieceRequest) bool { return e.copies == 0 && !h.lacks[e.piece] })
 			if i < 0 && h.inFlight == 0 {
 				i = slices.IndexFunc(g.requests, func(e *pieceRequest) bool {
-					return e.copies < maxCopies && !e.taken.Load() && g.isLate(e, late) && !h.lacks[e.piece]
+					return e.copies < maxCopies && !e.taken.Load() && g.isLate(e, late, h) && !h.lacks[e.piece]
 				})
 			}
 			if i >= 0 {
@@ -227,19 +228,21 @@ func (g *shelfFetch) assign() {
 	}
 }
 
-// isLate reports whether a piece was begun before a time. One that waits for its turn is late only if it waits for its holder.
-func (g *shelfFetch) isLate(e *pieceRequest, before time.Time) bool {
+// isLate reports whether a piece was begun before a time. One that waits for its turn is late only if it waits for its holder,
+// or if the idle holder is fast and that one is not.
+func (g *shelfFetch) isLate(e *pieceRequest, before time.Time, idle *holder) bool {
 	if started := e.started.Load(); started != nil {
 		return started.Before(before)
 	}
-	return e.asked.Before(before) && !g.fetcher.Endpoint.Down.Full(g.Now())
+	line := &g.fetcher.Endpoint.Down
+	return e.asked.Before(before) && !line.Full(g.Now()) || line.Outruns(idle.contact, e.from)
 }
 
 func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 	manifest, alone, before := g.manifest, h.window == firstWindow, h.parts[e.piece]
 	_, length := manifest.Span(e.piece)
 	transfer := rpc.Transfer{Peer: h.contact, Bytes: length - len(before), Rank: g.rank, Spare: e.copies > 0}
-	h.inFlight, e.copies, e.asked = h.inFlight+1, e.copies+1, g.Now()
+	h.inFlight, e.copies, e.from, e.asked = h.inFlight+1, e.copies+1, h.contact, g.Now()
 	e.started.Store(nil)
 	delete(h.parts, e.piece)
 	g.start(h, func() func() {

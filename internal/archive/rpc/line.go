@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -17,10 +18,14 @@ import (
 // acknowledgements that keep connections alive. So a piece takes a turn before it is asked for or sent.
 // A few may always be under way, and beyond those as many bytes as have lately arrived within lineMemory.
 // That holds for the whole line, and for each peer, whose line may be the narrower one.
+// Slow peers can hold every turn while the line itself is nearly empty. So a peer whose last piece was fast waits
+// for no other, and one turn is kept for peers whose pace is unknown. On a narrow line no peer is fast.
 const (
 	lineMemory = 4 * time.Second
 	// The pieces that may always be under way: in all, with one peer, and as spare copies of late pieces.
-	leastOnLine, leastWithPeer, leastSpare = 8, 2, 2
+	leastOnLine, leastWithPeer, leastSpare = 7, 2, 2
+	// A peer is fast if its last piece came at the rate of a whole one in fastPiece. That is remembered for paceMemory.
+	fastPiece, paceMemory = 1500 * time.Millisecond, 2 * time.Minute
 	// Spare copies get this share of what has lately arrived.
 	spareShare = 0.25
 	// leastTurnBytes is what the smallest piece counts as once it has arrived, for its call and its connection.
@@ -34,6 +39,7 @@ type Line struct {
 	mu      sync.Mutex
 	whole   load
 	spare   int // the spare copies under way, which whole leaves out
+	trying  int // 1 while the turn for a peer of unknown pace is in use, which whole leaves out too
 	peers   map[Contact]*load
 	waiting []*turn // by rank
 }
@@ -43,7 +49,16 @@ type load struct {
 	underWay int     // pieces
 	arrived  float64 // in whole pieces; it fades over lineMemory
 	at       time.Time
+	pace     peerPace
 }
+
+type peerPace int
+
+const (
+	unknownPace peerPace = iota
+	slowPace
+	fastPace
+)
 
 func (l *load) recent(now time.Time) float64 {
 	if l.arrived == 0 {
@@ -70,6 +85,7 @@ type Transfer struct {
 type turn struct {
 	Transfer
 	given chan struct{}
+	trial bool // it is the turn for a peer of unknown pace
 }
 
 // NextRank returns the rank of a job that begins now.
@@ -82,6 +98,21 @@ func (l *Line) Full(now time.Time) bool {
 	return !l.whole.hasRoom(now, leastOnLine)
 }
 
+// Outruns reports whether one peer is known to be fast, and another is not.
+func (l *Line) Outruns(fast, other Contact) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.paceOf(fast) == fastPace && l.paceOf(other) != fastPace
+}
+
+// The caller of paceOf holds mu.
+func (l *Line) paceOf(peer Contact) peerPace {
+	if part := l.peers[peer]; part != nil {
+		return part.pace
+	}
+	return unknownPace
+}
+
 // isSlow reports whether pieces are under way with a peer that has not shown a rate of about 400 kbps.
 func (l *Line) isSlow(peer Contact, now time.Time) bool {
 	l.mu.Lock()
@@ -92,7 +123,7 @@ func (l *Line) isSlow(peer Contact, now time.Time) bool {
 
 // Carry waits for a turn, and then calls move, which must move the piece or fail.
 func (l *Line) Carry(ctx context.Context, piece Transfer, move func() error) error {
-	t := &turn{piece, make(chan struct{})}
+	t := &turn{Transfer: piece, given: make(chan struct{})}
 	l.join(t, task.Now(ctx))
 	task.Recv(ctx, t.given)
 	began, err := task.Now(ctx), ctx.Err()
@@ -100,11 +131,17 @@ func (l *Line) Carry(ctx context.Context, piece Transfer, move func() error) err
 		err = move()
 	}
 	var arrived float64
+	took, share, pace := task.Since(ctx, began), float64(max(t.Bytes, leastTurnBytes))/store.PieceBytes, unknownPace
+	if err == nil && float64(took) < share*float64(fastPiece) {
+		pace = fastPace
+	} else if took > fastPiece {
+		pace = slowPace
+	}
 	if err == nil {
 		// Of a slow piece, only a part came within lineMemory.
-		arrived = float64(max(t.Bytes, leastTurnBytes)) / store.PieceBytes * float64(lineMemory) / float64(max(task.Since(ctx, began), lineMemory))
+		arrived = share * float64(lineMemory) / float64(max(took, lineMemory))
 	}
-	l.leave(t, task.Now(ctx), arrived)
+	l.leave(t, task.Now(ctx), arrived, pace)
 	return err
 }
 
@@ -119,7 +156,7 @@ func (l *Line) join(t *turn, now time.Time) {
 	l.giveTurns(now)
 }
 
-func (l *Line) leave(t *turn, now time.Time, arrived float64) {
+func (l *Line) leave(t *turn, now time.Time, arrived float64, pace peerPace) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.Index(l.waiting, t); i >= 0 {
@@ -130,7 +167,8 @@ func (l *Line) leave(t *turn, now time.Time, arrived float64) {
 	for _, part := range []*load{&l.whole, l.peers[t.Peer]} {
 		part.arrived, part.at = part.recent(now)+arrived, now
 	}
-	maps.DeleteFunc(l.peers, func(_ Contact, part *load) bool { return part.underWay == 0 && now.Sub(part.at) > 4*lineMemory })
+	l.peers[t.Peer].pace = cmp.Or(pace, l.peers[t.Peer].pace)
+	maps.DeleteFunc(l.peers, func(_ Contact, part *load) bool { return part.underWay == 0 && now.Sub(part.at) > paceMemory })
 	l.giveTurns(now)
 }
 
@@ -142,7 +180,9 @@ func (l *Line) count(t *turn, pieces int) {
 	if l.peers[t.Peer] == nil {
 		l.peers[t.Peer] = new(load)
 	}
-	if l.peers[t.Peer].underWay += pieces; t.Spare {
+	if l.peers[t.Peer].underWay += pieces; t.trial {
+		l.trying += pieces
+	} else if t.Spare {
 		l.spare += pieces
 	} else {
 		l.whole.underWay += pieces
@@ -157,7 +197,9 @@ func (l *Line) giveTurns(now time.Time) {
 		if t.Spare {
 			room = float64(l.spare-leastSpare) < spareShare*recent
 		}
-		if peer := l.peers[t.Peer]; !room || peer != nil && !peer.hasRoom(now, leastWithPeer) {
+		pace := l.paceOf(t.Peer)
+		t.trial = !room && pace == unknownPace && l.trying == 0
+		if peer := l.peers[t.Peer]; !room && !t.trial && pace != fastPace || peer != nil && !peer.hasRoom(now, leastWithPeer) {
 			return false
 		}
 		l.count(t, 1)
