@@ -93,14 +93,23 @@ func (h *Host) WriteTo(p []byte, addr net.Addr) (int, error) {
 func (h *Host) arrive(p packet) {
 	h.network.mu.Lock()
 	defer h.network.mu.Unlock()
-	if at, ok := h.down.carry(len(p.data), time.Now()); ok && !h.Cut.Load() {
-		time.AfterFunc(time.Until(at), func() {
-			select {
-			case h.inbox <- p:
-				h.Received.Add(int64(len(p.data)))
-			default:
-			}
-		})
+	at, ok := h.down.carry(len(p.data), time.Now())
+	if !ok || h.Cut.Load() {
+		return
+	}
+	// Under synctest, timers that are due at once crash the race detector when several goroutines set them together.
+	if wait := time.Until(at); wait > 0 {
+		time.AfterFunc(wait, func() { h.deliver(p) })
+	} else {
+		h.deliver(p)
+	}
+}
+
+func (h *Host) deliver(p packet) {
+	select {
+	case h.inbox <- p:
+		h.Received.Add(int64(len(p.data)))
+	default:
 	}
 }
 
