@@ -2,12 +2,8 @@ package client
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"io"
 	"net/netip"
-	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,29 +57,17 @@ func TestTheSlowestHolderGivesEveryFile(t *testing.T) {
 
 func TestAFastHolderGivesAFileWhileSlowOnesTakeEveryTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const slowFiles = 18
-		h := newHolders(t, 9, 200*unit.Kbps)
-		for range slowFiles {
-			h.add(1, 12*store.PieceBytes)
-		}
-		h.start(1, 0)
+		h := newHolders(t, 2, 0)
+		h.add(1, 3*store.PieceBytes)
 		f, _ := h.fetcher(0)
-		var readers sync.WaitGroup
-		defer readers.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		for _, it := range h.items {
-			readers.Go(func() { f.Copy(ctx, io.Discard, it, nil) })
+		line := &f.Endpoint.Down
+		line.Carry(t.Context(), rpc.Transfer{Peer: h.all[1].contact, Bytes: store.PieceBytes}, func() error { return nil })
+		for slow := range byte(50) {
+			go line.Carry(t.Context(), rpc.Transfer{Peer: rpc.Contact{Key: [32]byte{slow}}}, func() error { <-t.Context().Done(); return nil })
 		}
-		data, fast := h.shelves[h.items[0].Entry.Shelves[0].ID], h.all[len(h.all)-1].contact
-		entry := *h.items[0].Entry
-		entry.Shelves = slices.Clone(entry.Shelves)
-		entry.Shelves[0].Holders = append(slices.Clone(entry.Shelves[0].Holders[:2]), catalogue.Holder{Key: fast.Key, Addr: fast.Addr})
-		time.Sleep(2 * time.Minute)
-		var read bytes.Buffer
-		began := time.Now()
-		if err := f.Copy(ctx, &read, entry.Items()[0], nil); err != nil || !bytes.Equal(read.Bytes(), data) || time.Since(began) > 30*time.Second {
-			t.Errorf("after %v: %v", time.Since(began), err)
+		synctest.Wait()
+		if fetched, failures := h.get(f, 10*time.Second); fetched != 1 {
+			t.Errorf("it was not fetched: %v", failures)
 		}
 	})
 }

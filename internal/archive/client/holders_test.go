@@ -46,12 +46,6 @@ type standIn struct {
 
 func newHolders(t *testing.T, count int, upload unit.Rate) *holders {
 	h := &holders{t: t, shelves: map[store.ID][]byte{}}
-	h.start(count, upload)
-	return h
-}
-
-func (h *holders) start(count int, upload unit.Rate) {
-	t := h.t
 	for range count {
 		s := &standIn{Host: h.network.Add(0, upload), scrubbed: func() {}}
 		endpoint := h.endpoint(s.Host)
@@ -64,6 +58,7 @@ func (h *holders) start(count int, upload unit.Rate) {
 		serving.Go(func() { serve(t.Context()) })
 		t.Cleanup(serving.Wait)
 	}
+	return h
 }
 
 func (h *holders) mux(s *standIn) *rpc.Mux {
