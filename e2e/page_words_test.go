@@ -14,6 +14,8 @@ import (
 
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
+
+	"umbra/lab/knownbug"
 )
 
 func TestAPauseIsTheUsersAlone(t *testing.T) {
@@ -132,4 +134,17 @@ func TestAWithdrawalLeavesNoEmptyPage(t *testing.T) {
 	p.waitText("found", "51 to 51 of 51")
 	archiveText(t, "withdraw", "--data", origin.data, "east/lights/7.bin")
 	eventually(t, "the rest to be listed", func() bool { return eval[int](p, `document.querySelectorAll("#files tr").length`) == 50 })
+
+	var s struct {
+		Archive struct {
+			Origin struct {
+				Files int `json:"files_archived"`
+			}
+		}
+	}
+	var seen error
+	if origin.getJSON("/status", &s); s.Archive.Origin.Files != 50 {
+		seen = fmt.Errorf("the origin counts %d files, and lists 50", s.Archive.Origin.Files)
+	}
+	knownbug.Open(t, "The console's count of files includes those that were withdrawn.", seen)
 }
