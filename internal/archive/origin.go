@@ -116,7 +116,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	if r == nil {
 		return nil
 	}
-	r.RoomShort, r.Mux.TurnedAway = o.cfg.RoomShort, o.TurnedAway
+	r.RoomShort, r.Losses, r.Mux.TurnedAway = o.cfg.RoomShort, o.uncounted, o.TurnedAway
 	o.dutyMu.Lock()
 	o.opened = r
 	r.SetActing(!o.standby)

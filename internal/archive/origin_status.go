@@ -24,8 +24,6 @@ type OriginStatus struct {
 	registrar.Status
 	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up and safe.
 	State string `json:"state"`
-	// ChunksDropped went over the stream's byte budget, in any run. They were never signed.
-	ChunksDropped int64 `json:"chunks_dropped"`
 }
 
 // CountLosses takes the losses of earlier runs and the chunks that this run has
@@ -36,6 +34,14 @@ func (o *Origin) CountLosses(earlier Losses, dropped int) Losses {
 	return Losses{known.Dropped, known.Unkept + o.feed.Lost()}
 }
 
+// uncounted is registrar.Registrar.Losses.
+func (o *Origin) uncounted() (lost, dropped int64) {
+	if losses := o.losses.Load(); losses != nil {
+		return losses.Unkept, losses.Dropped
+	}
+	return 0, 0
+}
+
 // Status is cheap enough to call every second.
 func (o *Origin) Status() Status {
 	s := Status{Role: "origin", Origin: new(OriginStatus)}
@@ -43,10 +49,8 @@ func (o *Origin) Status() Status {
 		s.Origin.Status = r.Status()
 		s.fill(r.Node)
 		s.Keepers = max(0, s.Keepers-s.Origin.Takers.Silent)
-	}
-	if losses := o.losses.Load(); losses != nil {
-		s.Origin.ChunksDropped = losses.Dropped
-		s.Origin.ChunksLost += losses.Unkept
+	} else {
+		s.Origin.ChunksLost, s.Origin.ChunksDropped = o.uncounted()
 	}
 	s.Origin.State = s.Origin.worst(s.CaughtUp)
 	return s
@@ -100,6 +104,9 @@ func (o *Origin) warn(status Status) {
 	whileWaiting := "Enough keepers are up to take them. If the number does not fall, check the origin's internet connection."
 	if short {
 		whileWaiting = "They are archived as soon as three hosts can take them. Leave the origin running."
+	}
+	if s.WaitingAtOther > fewWaiting {
+		where, whileWaiting = fmt.Sprintf("(%d of them at the other origin)", s.WaitingAtOther), whileWaiting+" The other origin must run too."
 	}
 	warnings.RaiseIf(waiting, health.Warning{
 		Code: "archive-waiting", Severity: health.Degraded, Advice: whileWaiting,

@@ -129,6 +129,9 @@ func (h *host) start() {
 		h.cfg.Link = invite.Link{Key: h.cfg.Key.Public().(ed25519.PublicKey), Origins: []invite.Address{invite.AddressOf(h.addr.AddrPort())}}
 		h.swarm.link, h.origin = h.cfg.Link, archive.NewOrigin(h.cfg)
 		run = h.origin.Run
+	} else if h.cfg.Standby {
+		h.origin = archive.NewOrigin(h.cfg)
+		run = h.origin.Run
 	} else {
 		h.peer = archive.NewPeer(h.cfg)
 		run = h.peer.Run

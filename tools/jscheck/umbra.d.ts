@@ -145,6 +145,7 @@ interface BackupStatus {
   same_source: boolean;
   in_link: boolean;
   carries_rate: boolean;
+  knows_archive: boolean;
   link: string;
 }
 

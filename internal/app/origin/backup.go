@@ -86,7 +86,7 @@ type pairWatch struct {
 }
 
 // pairReport returns the "backup" part of /status, or nil if there has been only one origin.
-func (o *origin) pairReport(p *tree.PairStatus) *httpapi.Backup {
+func (o *origin) pairReport(p *tree.PairStatus, knowsArchive bool) *httpapi.Backup {
 	if p == nil {
 		return nil
 	}
@@ -105,12 +105,13 @@ func (o *origin) pairReport(p *tree.PairStatus) *httpapi.Backup {
 		}
 	}
 	b.CarriesRate = checkRate("the rate", o.director.rate(), upload) == nil
-	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink && b.CarriesRate
+	b.KnowsArchive = b.Present && knowsArchive
+	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink && b.CarriesRate && b.KnowsArchive
 	return b
 }
 
 func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
-	b := w.pairReport(p)
+	b := w.pairReport(p, w.keep.Status().Origin.Paired)
 	if b == nil || time.Since(w.started) < settleBackup {
 		return
 	}

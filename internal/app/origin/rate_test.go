@@ -37,7 +37,7 @@ func TestABackupIsReadyOnlyIfItsUploadCarriesTheRate(t *testing.T) {
 			if o.cfg.Upload, other.Upload = upload, 60*unit.Mbps; acting {
 				o.cfg.Upload, other.Upload = other.Upload, o.cfg.Upload
 			}
-			if got := o.pairReport(&tree.PairStatus{Acting: acting, HasSource: true, InStep: true, Other: other}); got.Ready != ready {
+			if got := o.pairReport(&tree.PairStatus{Acting: acting, HasSource: true, InStep: true, Other: other}, true); got.Ready != ready {
 				t.Errorf("with %v Mbps of upload for 8, the card is %+v", upload.InMbps(), got)
 			}
 		}

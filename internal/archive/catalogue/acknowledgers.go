@@ -40,7 +40,7 @@ func pathsChecksum(e *Entry) uint32 {
 	return sum
 }
 
-// Repeats reports whether the latest entries of e's shelves have the same files, so that e would add nothing to the Totals.
+// Repeats reports whether e's shelves are all listed with the same files already, so that e would add nothing to the Totals.
 func (c *Catalogue) Repeats(e *Entry) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -48,10 +48,25 @@ func (c *Catalogue) Repeats(e *Entry) bool {
 }
 
 func (c *Catalogue) repeats(e *Entry, files uint32) bool {
-	return !slices.ContainsFunc(e.Shelves, func(sh Shelf) bool {
-		before, known := c.shelves[sh.ID.Short()]
-		return !known || before.files != files
-	})
+	return !slices.ContainsFunc(e.Shelves, func(sh Shelf) bool { return !c.hasListing(listing{sh.ID.Short(), files}) })
+}
+
+// listing is a shelf, and the checksum of the paths of an entry that lists it. One shelf can have several:
+// two origins that cut one stream sign the same bytes under two names.
+type listing struct {
+	shelf store.ShortID
+	files uint32
+}
+
+func (c *Catalogue) hasListing(l listing) bool {
+	latest, known := c.shelves[l.shelf]
+	return known && latest.files == l.files || c.relisted[l]
+}
+
+// ListsChunk reports whether some entry has a shelf as the chunk of that name.
+func (c *Catalogue) ListsChunk(id store.ID, name string) bool {
+	_, e := c.Find(id)
+	return e != nil && c.Repeats(&Entry{Telescope: Stream, Files: []File{{Name: name}}, Shelves: []Shelf{{ID: id}}})
 }
 
 // indexShelves makes e the latest entry of its shelves. It reports whether they all had the same files before.
@@ -67,6 +82,9 @@ func (c *Catalogue) indexShelves(at Position, e *Entry) (repeat bool) {
 			if tag != 0 && !slices.Contains(now.named[:], tag) && !slices.Contains(c.earlier[id], tag) {
 				c.earlier[id] = append(c.earlier[id], tag)
 			}
+		}
+		if before, known := c.shelves[id]; known && before.files != files {
+			c.relisted[listing{id, before.files}] = true
 		}
 		c.shelves[id] = now
 	}

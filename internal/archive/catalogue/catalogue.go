@@ -14,7 +14,7 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// Totals count what a catalogue lists. An entry that repeats the one before it for the same shelves adds nothing.
+// Totals count what a catalogue lists. An entry that repeats an earlier one for the same shelves adds nothing.
 type Totals struct {
 	Items, Bytes int64
 	Chunks       int64 // the items that are seconds of the stream
@@ -39,12 +39,14 @@ type Catalogue struct {
 	shelves map[store.ShortID]listed
 	// earlier has, for a shelf that several entries list, the holders that only the earlier ones name.
 	earlier map[store.ShortID]Acknowledgers
-	totals  Totals
-	records Records
-	names   index
-	revoked map[string]bool  // telescopes, by FoldName
-	unread  map[uint64]error // the logs that were passed over
-	had     Heads            // the greatest length that each log has had
+	// relisted has the listings of those earlier entries, where their paths differ from the latest one's.
+	relisted map[listing]bool
+	totals   Totals
+	records  Records
+	names    index
+	revoked  map[string]bool  // telescopes, by FoldName
+	unread   map[uint64]error // the logs that were passed over
+	had      Heads            // the greatest length that each log has had
 }
 
 type listed struct {
@@ -77,7 +79,7 @@ func (c *Catalogue) load() error {
 	if err != nil {
 		return err
 	}
-	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, earlier: map[store.ShortID]Acknowledgers{}, revoked: map[string]bool{}}
+	fresh := &Catalogue{ends: map[uint64][]int64{}, shelves: map[store.ShortID]listed{}, earlier: map[store.ShortID]Acknowledgers{}, relisted: map[listing]bool{}, revoked: map[string]bool{}}
 	found, unread := map[uint64]int64{}, map[uint64]error{}
 	for _, run := range logsAmong(names) {
 		if found[run], err = c.loadLog(run, fresh); err == nil {
@@ -96,7 +98,7 @@ func (c *Catalogue) load() error {
 	}
 	maps.Copy(c.revoked, fresh.revoked) // a revocation stays in force even if damage has cost its entry
 	c.ends, c.shelves, c.earlier, c.totals = fresh.ends, fresh.shelves, fresh.earlier, fresh.totals
-	c.records, c.names = fresh.records, fresh.names
+	c.records, c.names, c.relisted = fresh.records, fresh.names, fresh.relisted
 	c.unread = unread
 	return nil
 }
@@ -330,12 +332,6 @@ func (c *Catalogue) Find(id store.ID) (Signed, *Entry) {
 		return nil, nil
 	}
 	return signed, entry
-}
-
-// ListsChunk reports whether the latest entry for a shelf is the chunk of that name.
-func (c *Catalogue) ListsChunk(id store.ID, name string) bool {
-	_, e := c.Find(id)
-	return e != nil && e.Telescope == Stream && e.Files[0].Name == name
 }
 
 // FindShort is Find for a shelf that is known only by the start of its name.

@@ -184,3 +184,24 @@ func FuzzFilter(f *testing.F) {
 		}
 	})
 }
+
+// Two origins that cut one stream sign the same bytes under two names, and each may sign its entry again.
+func TestTheSameBytesUnderTwoNamesCountOnceForEach(t *testing.T) {
+	c, err := Open(fakedisk.New(), origin, unlimited)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shelf := entryOf("bytes").Shelves[0]
+	for i, seq := range []uint64{1, 2, 1, 2, 1} {
+		file := File{Name: ChunkName(7, seq), Seq: seq, Size: shelf.Size, Hash: shelf.ID}
+		if _, err := c.Append([]Signed{Sign(originKey, Position{1, uint32(i)}, &Entry{Telescope: Stream, Shelves: []Shelf{shelf}, Files: []File{file}})}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if chunks := c.Totals().Chunks; chunks != 2 {
+		t.Errorf("two chunks count as %d", chunks)
+	}
+	if !c.ListsChunk(shelf.ID, ChunkName(7, 2)) || c.ListsChunk(shelf.ID, ChunkName(7, 3)) {
+		t.Error("it does not know the shelf by exactly its two names")
+	}
+}

@@ -75,9 +75,12 @@ func (f *Freshness) informed() bool { return f.Synced() || f.node.IsOrigin() && 
 // quiet reports whether gossip has brought nothing new for as long as news takes to reach every keeper. It
 // is false for a keeper that has not synced recently, which cannot know.
 func (f *Freshness) quiet() bool {
-	now := f.node.Now()
-	inTouch := f.node.IsOrigin() || now-time.Duration(f.lastSync.Load()) < f.node.Ticks(inTouchTicks)
-	return inTouch && now-time.Duration(f.lastNews.Load()) > f.node.Ticks(SettleTicks)
+	return (f.node.IsOrigin() || f.InTouch()) && f.node.Now()-time.Duration(f.lastNews.Load()) > f.node.Ticks(SettleTicks)
+}
+
+// InTouch reports whether this peer has synced with another just now, so that an entry which reaches it is a new one.
+func (f *Freshness) InTouch() bool {
+	return f.node.Now()-time.Duration(f.lastSync.Load()) < f.node.Ticks(inTouchTicks)
 }
 
 // CaughtUp reports whether, at some time since this peer started, it had heard

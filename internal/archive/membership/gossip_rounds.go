@@ -73,17 +73,9 @@ func (g *Gossip) roundTicks() float64 {
 	return 1
 }
 
-// visitOrigin is how an origin with an empty disk learns of the keepers, and how one that stands by does.
+// visitOrigin is how an origin with an empty disk learns of the keepers.
 func (g *Gossip) visitOrigin(ctx context.Context) {
-	for g.node.IsOrigin() {
-		if g.node.Mux.Standby.Load() {
-			g.VisitOrigin(ctx)
-		}
-		if !task.Sleep(ctx, g.node.Tick) {
-			return
-		}
-	}
-	for {
+	for !g.node.IsOrigin() {
 		g.VisitOrigin(ctx)
 		ticks := max(2, originTicks*float64(g.node.Roster.Len()))
 		if g.Observed() == nil {
@@ -102,6 +94,15 @@ func (g *Gossip) VisitOrigin(ctx context.Context) {
 
 // Exchange syncs the roster and the catalogue with one peer.
 func (g *Gossip) Exchange(ctx context.Context, with rpc.Contact) error {
+	return g.exchange(ctx, with, false)
+}
+
+// ReadOrigin is Exchange between two origins. They have one key, so the caller must know that this is the other one.
+func (g *Gossip) ReadOrigin(ctx context.Context, other rpc.Contact) error {
+	return g.exchange(ctx, other, true)
+}
+
+func (g *Gossip) exchange(ctx context.Context, with rpc.Contact, otherOrigin bool) error {
 	asked := g.node.Now()
 	g.node.Roster.Reached(asked, g.node.Self)
 	request := rpc.GossipRequest{Digest: g.node.Roster.Digest(asked), Known: g.node.Checkpoints.Serials()}
@@ -115,7 +116,7 @@ func (g *Gossip) Exchange(ctx context.Context, with rpc.Contact) error {
 	if errors.Is(err, rpc.ErrUpgrade) {
 		g.node.toldToUpgrade.Store(int64(asked))
 	}
-	if err != nil || key == g.node.Self && !g.node.Mux.Standby.Load() { // two origins have one key
+	if err != nil || key == g.node.Self && !otherOrigin {
 		return err
 	}
 	now := g.node.Now()
@@ -140,6 +141,9 @@ func (g *Gossip) Exchange(ctx context.Context, with rpc.Contact) error {
 	// with no entries. They are taken even if the pull failed, so that it knows what it lacks.
 	if err = errors.Join(err, g.node.Freshness.learnCheckpoints(reply.Checkpoints)); err != nil || leftToKeepers {
 		return err
+	}
+	if otherOrigin && !g.node.Mux.Standby.Load() {
+		return nil // the one that stands by may know no more than this one, which must still find the keepers
 	}
 	g.node.Freshness.lastSync.Store(int64(asked))
 	g.node.Freshness.noteCaughtUp()

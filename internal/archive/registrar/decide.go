@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
+	"umbra/internal/base/task"
 )
 
 // maxTold keepers get a record at once. The rest have it by gossip.
@@ -23,7 +24,7 @@ func (r *Registrar) Decide(ctx context.Context, decisions ...catalogue.File) (er
 		decisions[i].Seq = cmp.Or(decisions[i].Seq, seq)
 	}
 	for some := range slices.Chunk(decisions, catalogue.MaxFiles) {
-		if failure := r.record(ctx, catalogue.Record(some...)); failure == ErrFewTold {
+		if _, failure := r.record(ctx, catalogue.Record(some...)); failure == ErrFewTold {
 			err = failure
 		} else if failure != nil {
 			return failure
@@ -32,19 +33,24 @@ func (r *Registrar) Decide(ctx context.Context, decisions ...catalogue.File) (er
 	return err
 }
 
-// record signs a record, and gives it to keepers.
-func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) error {
+// record signs a record, and gives it to keepers and to the other origin. It reports whether the origin that acts has it.
+func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) (inForce bool, err error) {
 	signed, err := r.sign(e, make([][]*placement.Keeper, 1))
 	if err != nil {
-		return err
+		return false, err
 	}
+	var untold error
+	telling := task.NewGroup(ctx)
+	telling.Go(func() { untold = r.tellPartner(ctx, signed) })
 	present, _ := r.View(nil)
 	// After a pause or a partition, the roster shows keepers as absent that answer again.
-	if !r.tell(ctx, present, signed) && !r.tell(ctx, r.lastHeard(), signed) {
-		return ErrFewTold
+	if r.tell(ctx, present, signed) || r.tell(ctx, r.lastHeard(), signed) {
+		r.checkpointer.sign(signed.Position())
+	} else {
+		err = ErrFewTold
 	}
-	r.checkpointer.sign(signed.Position())
-	return nil
+	telling.Wait()
+	return untold == nil || !r.Mux.Standby.Load(), err
 }
 
 // tell sends a record to the first hosts among the keepers, and reports whether three have it.

@@ -18,7 +18,7 @@ import (
 )
 
 // An origin that has lost its disk has also lost its revocations. So it honours
-// no earlier grant until it has read the keepers that could hold one.
+// no earlier grant until it has read the keepers that could hold one, or the other origin.
 const (
 	// LostDiskFile is an empty file that exists from a start on an empty disk until that recovery is done.
 	// Its name is the one that the first release used.
@@ -103,12 +103,15 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
 		if len(read) > 0 && !archived.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.unreadKeepers(read))) < placement.Quorum {
-			r.recovering.Store(false)
-			// The mark stays unless the history is on the disk. Then the next start only reads the keepers again.
-			if r.stream.spool.fs.Flush() {
-				r.FS.Remove(LostDiskFile)
-			}
+			r.endRecovery()
 		}
+	}
+}
+
+// endRecovery leaves the mark unless the history is on the disk. Then the next start only reads the keepers again.
+func (r *Registrar) endRecovery() {
+	if r.recovering.Swap(false) && r.stream.spool.fs.Flush() {
+		r.FS.Remove(LostDiskFile)
 	}
 }
 

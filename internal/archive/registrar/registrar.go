@@ -46,6 +46,8 @@ type Registrar struct {
 	*membership.Node
 	// RoomShort, if set before Run, reports whether the tree is short of room for viewers.
 	RoomShort func() bool
+	// Losses, if set before Run, counts the chunks that never reached the archive and that the registrar does not know of.
+	Losses func() (lost, dropped int64)
 
 	// ackEndpoint calls keepers from a port that none of them has ever sent to, so their routers have no
 	// mapping for it. An ack that arrives thus also shows that strangers, such as fetchers, can reach the
@@ -62,6 +64,7 @@ type Registrar struct {
 	checkpointer *checkpointer
 	recovering   atomic.Bool // from a lost disk
 	duty         duty
+	partner      partner
 
 	unannounced  unannounced
 	survey       atomic.Pointer[Status]
@@ -104,6 +107,8 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		}
 		return r.register(ctx, &request.Entry)
 	})
+	node.Added = r.hintHolders
+	r.servePartner()
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
 		if _, err := r.Catalogue.Admit(grant, from.Key); err != nil {
@@ -119,7 +124,7 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
-	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp)...)
+	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

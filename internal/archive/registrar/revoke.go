@@ -2,24 +2,29 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"umbra/internal/archive/catalogue"
 )
 
+var errActingUntold = errors.New("this origin stands by and cannot reach the other, which may still accept the station: revoke it there too")
+
 // Revoke ends a telescope's grants. The origin refuses them from then on, even
-// if this fails because too few keepers have it on their disks. It also fails if the name seems to be mistyped.
+// if this fails because too few keepers have it on their disks. It also fails if the name seems to be mistyped,
+// and at an origin that stands by, unless the other origin has taken the revocation.
 func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if err := catalogue.CheckTelescope(telescope); err != nil {
 		return err
 	}
-	err := r.record(ctx, catalogue.Revocation(telescope))
-	if err == ErrFewTold {
-		return fmt.Errorf("the origin now refuses the station, but %w", err)
-	}
-	if err != nil {
+	switch inForce, err := r.record(ctx, catalogue.Revocation(telescope)); {
+	case err != nil && err != ErrFewTold:
 		return err
+	case !inForce:
+		return errActingUntold
+	case err != nil:
+		return fmt.Errorf("the origin now refuses the station, but %w", err)
 	}
 	return r.checkKnown(telescope)
 }

@@ -187,6 +187,19 @@ func (s *spool) holds(name string) bool {
 	return s.waiting[name] || s.waiting[name+disk.TempSuffix]
 }
 
+// namesIfFew names the waiting chunks, or none if there are more than so many.
+func (s *spool) namesIfFew(most int) (names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.waiting) > most {
+		return nil
+	}
+	for _, file := range slices.Sorted(maps.Keys(s.waiting)) {
+		names = append(names, chunkName(file))
+	}
+	return names
+}
+
 // next takes the oldest file from the queue. The caller ends with postpone, remove or lose.
 func (s *spool) next() (file string, ok bool) {
 	s.mu.Lock()

@@ -21,7 +21,7 @@ const maxCatchUp = 48
 const exchangesAtOnce = 4
 
 // duty is which of two origins this is at present. Both have the broadcast's key, so only the one that acts answers
-// as the origin. The other refuses every call and signs no checkpoint of its own accord. It follows the catalogue
+// as the origin. The other answers only that one, and signs no checkpoint of its own accord. It follows the catalogue
 // as a keeper does, and goes on archiving what it signed while it acted.
 type duty struct {
 	// term counts the times that the origin has begun to act after others may have signed. It has caught up with readTerm.

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,11 +24,15 @@ const (
 	surveyCost = 100 * time.Microsecond
 )
 
-// Status is the origin's figures. The items archived are those of every run.
+// Status is the origin's figures. They are those of every run, and of both origins.
 type Status struct {
 	ChunksArchived int64 `json:"chunks_archived"`
-	// ChunksWaiting found too few keepers, and lie on the origin's disk, or in memory while that fails.
+	// ChunksWaiting found too few keepers, and lie on an origin's disk, or in memory while that fails.
 	ChunksWaiting int64 `json:"chunks_waiting"`
+	// WaitingAtOther of those were at the other origin, when it was last heard.
+	WaitingAtOther int64 `json:"chunks_waiting_at_other"`
+	// ChunksDropped went over the stream's byte budget. They were never signed.
+	ChunksDropped int64 `json:"chunks_dropped"`
 	// ChunksLost could be neither archived nor kept here, or their files were damaged.
 	ChunksLost    int64 `json:"chunks_lost"`
 	FilesArchived int64 `json:"files_archived"`
@@ -42,6 +47,8 @@ type Status struct {
 	RefusedBytes int64 `json:"refused_bytes"`
 	// Surveyed is false until the keepers and their shelves have been counted once.
 	Surveyed bool `json:"-"`
+	// Paired says that there is another origin in touch, and that a takeover would cost no station its grant.
+	Paired bool `json:"-"`
 	// WriteError says why the origin's files wait in memory, and ReadError why a waiting chunk cannot be read.
 	WriteError, ReadError error `json:"-"`
 }
@@ -50,11 +57,22 @@ type Status struct {
 func (r *Registrar) Status() Status {
 	s := *r.survey.Load()
 	spool := r.stream.spool
-	waiting, damaged := spool.count()
-	s.ChunksWaiting, s.ChunksLost = waiting, damaged+r.stream.feed.Lost()
+	waiting, lost, dropped := r.unarchived()
+	_, other, inTouch := r.other()
+	s.ChunksWaiting, s.WaitingAtOther, s.ChunksLost, s.ChunksDropped = waiting+other.Waiting, other.Waiting, lost+other.Lost, dropped+other.Dropped
+	s.Paired = inTouch && (other.Recovering == r.recovering.Load() || other.Recovering == r.Mux.Standby.Load())
 	s.ChunksArchived, s.FilesArchived = r.unannounced.subtractFrom(r.Catalogue)
 	s.WriteError, s.ReadError = spool.fs.Trouble(), spool.unreadable()
 	return s
+}
+
+// unarchived counts this origin's own chunks.
+func (r *Registrar) unarchived() (waiting, lost, dropped int64) {
+	if r.Losses != nil {
+		lost, dropped = r.Losses()
+	}
+	waiting, damaged := r.stream.spool.count()
+	return waiting, lost + damaged + r.stream.feed.Lost(), dropped
 }
 
 // unannounced holds the entries that are in the origin's catalogue, but not yet
@@ -92,6 +110,17 @@ func (u *unannounced) remove(e *catalogue.Entry) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	delete(u.entries, keyOf(e))
+}
+
+// positions returns the first so many.
+func (u *unannounced) positions(most int) (all []catalogue.Position) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, e := range u.entries {
+		all = append(all, e.at)
+	}
+	slices.SortFunc(all, func(a, b catalogue.Position) int { return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Index, b.Index)) })
+	return all[:min(len(all), most)]
 }
 
 // recallUnannounced finds the entries that an earlier run signed and did not live to announce. They are among the

@@ -33,9 +33,9 @@ type route struct {
 
 // Mux holds the methods that a peer answers. Fill it before Listen.
 type Mux struct {
-	// Standby makes every call fail with ErrStandingBy.
+	// Standby makes every call fail with ErrStandingBy, except the other origin's.
 	Standby atomic.Bool
-	// TurnedAway, if set before the Mux serves, is told of each such caller that is no origin.
+	// TurnedAway, if set before the Mux serves, is told of each such caller.
 	TurnedAway func(netip.AddrPort)
 	routes     map[byte]route
 }
@@ -119,8 +119,8 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, u
 	if err != nil || !known || length > int64(r.maxRequest) || r.originOnly && !isOrigin {
 		return ErrRefused
 	}
-	if mux.Standby.Load() {
-		if mux.TurnedAway != nil && !isOrigin {
+	if mux.Standby.Load() && !isOrigin {
+		if mux.TurnedAway != nil {
 			mux.TurnedAway(from.Addr)
 		}
 		return ErrStandingBy
