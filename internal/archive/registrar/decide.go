@@ -35,7 +35,7 @@ func (r *Registrar) Decide(ctx context.Context, decisions ...catalogue.File) (er
 
 // record signs a record, and gives it to keepers and to the other origin. It reports whether the origin that acts has it.
 func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) (inForce bool, err error) {
-	signed, err := r.sign(e, make([][]*placement.Keeper, 1))
+	signed, err := r.sign(e, 0, make([][]*placement.Keeper, 1))
 	if err != nil {
 		return false, err
 	}

@@ -101,12 +101,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 		return nil, err
 	}
 	r.checkpointer = newCheckpointer(node, lostDisk)
-	rpc.Register.Handle(node.Mux, func(ctx context.Context, from rpc.Contact, request rpc.RegisterRequest) (rpc.RegisterReply, error) {
-		if err := r.admit(ctx, request.Grant, from.Key, request.Entry.Telescope); err != nil {
-			return rpc.RegisterReply{}, err
-		}
-		return r.register(ctx, &request.Entry)
-	})
+	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Added = r.hintHolders
 	r.servePartner()
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
@@ -129,7 +124,10 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.
 func (r *Registrar) depositor(timeout time.Duration) *upload.Depositor {
-	return &upload.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Register: r.register, Pause: r.Tick / 3, Timeout: timeout,
+	return &upload.Depositor{Uploader: r.uploader, Index: remoteIndex{r.Node}, Pause: r.Tick / 3, Timeout: timeout,
+		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
+			return r.register(ctx, e, 0, func() error { return nil })
+		},
 		ReportFull: func(_ context.Context, size int64) { r.noteRefused(size) },
 		OriginRun:  func(context.Context) catalogue.RunID { return r.checkpointer.runID() },
 		Counts:     func(k *placement.Keeper) bool { return k.Machine != r.Machine && r.Network.Counts(k.Addr) }}
@@ -198,7 +196,8 @@ func (r *Registrar) collect(ctx context.Context, e *catalogue.Entry) [][]*placem
 	return holders
 }
 
-func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc.RegisterReply, err error) {
+// register archives an entry. place is as for versions.assign. Collecting the acks takes time, so allowed is asked just before the signing.
+func (r *Registrar) register(ctx context.Context, e *catalogue.Entry, place int64, allowed func() error) (reply rpc.RegisterReply, err error) {
 	if err := e.Validate(); err != nil {
 		return reply, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
@@ -209,7 +208,10 @@ func (r *Registrar) register(ctx context.Context, e *catalogue.Entry) (reply rpc
 		}
 	}
 	if hasQuorum(holders) {
-		signed, err := r.sign(e, holders)
+		if err := allowed(); err != nil {
+			return reply, err
+		}
+		signed, err := r.sign(e, place, holders)
 		if err != nil {
 			return reply, err
 		}

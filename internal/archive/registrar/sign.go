@@ -21,8 +21,8 @@ type signer struct {
 
 // sign returns the entry for these files. It is in the origin's own catalogue, but only
 // keepers make it durable: the origin's disk may take it later, or never.
-func (r *Registrar) sign(e *catalogue.Entry, holders [][]*placement.Keeper) (catalogue.Signed, error) {
-	if err := r.versions.assign(r.Catalogue, e, r.checkpointer.runID(), r.Env.Wall()); err != nil {
+func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement.Keeper) (catalogue.Signed, error) {
+	if err := r.versions.assign(r.Catalogue, e, place, r.checkpointer.runID(), r.Env.Wall()); err != nil {
 		return nil, err
 	}
 	r.signing.Lock()

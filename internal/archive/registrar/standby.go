@@ -45,13 +45,14 @@ var ErrStandingBy = errors.New("this origin stands by for another: use that one"
 func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
 	d := r.depositor(timeout)
 	d.Register = func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
-		if r.Mux.Standby.Load() {
-			return rpc.RegisterReply{}, ErrStandingBy
+		acting := func() error { return r.checkActing(ErrStandingBy) }
+		if err := acting(); err != nil {
+			return rpc.RegisterReply{}, err
 		}
 		if err := r.awaitCatchUp(ctx); err != nil {
 			return rpc.RegisterReply{}, err
 		}
-		return r.register(ctx, e)
+		return r.register(ctx, e, 0, acting)
 	}
 	return d
 }

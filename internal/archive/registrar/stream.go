@@ -194,7 +194,7 @@ func (t *chunkRound) answered(k *placement.Keeper) {
 			Shelves: []catalogue.Shelf{{ID: t.manifest.ID(), Size: t.manifest.Size()}},
 		}
 		var err error
-		if t.signed, err = t.sign(t.entry, [][]*placement.Keeper{hosts}); err != nil {
+		if t.signed, err = t.sign(t.entry, 0, [][]*placement.Keeper{hosts}); err != nil {
 			t.Log.Error("the catalogue cannot be written", "err", err)
 		}
 		close(t.decided)

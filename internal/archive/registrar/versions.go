@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -14,6 +15,9 @@ import (
 
 // maxAdded caps what a clock or a station says, so that counting on from it cannot overflow.
 const maxAdded = 1 << 62
+
+// errPlacePassed says that the origin has learnt of a later entry since it gave the place. The request may be an old one, which its station has given up.
+var errPlacePassed = errors.New("the entry's place has been passed")
 
 // versions gives entries of files their Added and Follows, which order the versions of a name.
 type versions struct {
@@ -31,7 +35,9 @@ type versions struct {
 // A repeat of an entry of this run keeps that entry's place, unless another version of one of its names has
 // become known since. A repeat of another run's entry gets a new place: that run may have gone on to a
 // version which this one has never heard of.
-func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, run catalogue.RunID, now time.Time) error {
+//
+// A place from reserve, unless it is zero, becomes the entry's Added.
+func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, place int64, run catalogue.RunID, now time.Time) error {
 	if e.Telescope == catalogue.Stream {
 		return nil
 	}
@@ -71,9 +77,44 @@ func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, run catalo
 			}
 		}
 	}
-	e.Added++
+	if e.Added++; place != 0 {
+		// A place above all that this run has given is forged.
+		if place > v.latest[e.Telescope][run] || slices.ContainsFunc(e.Follows, func(s catalogue.Stamp) bool { return s.Added >= place }) {
+			return errPlacePassed
+		}
+		e.Added = place
+	}
 	v.note(run, e.Items())
 	return nil
+}
+
+// reserve returns a place after all that the origin and the entry know of, and before any that is given later.
+func (v *versions) reserve(c *catalogue.Catalogue, e *catalogue.Entry, run catalogue.RunID, now time.Time) (catalogue.Stamp, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.readOtherRuns(c, run); err != nil {
+		return catalogue.Stamp{}, err
+	}
+	last := max(e.Added, catalogue.Nanos(now))
+	for _, s := range e.Follows {
+		last = max(last, s.Added)
+	}
+	last = min(last, maxAdded)
+	for _, added := range v.latest[e.Telescope] {
+		last = max(last, added)
+	}
+	v.raise(e.Telescope, run, last+1)
+	return catalogue.Stamp{Run: run, Added: last + 1}, nil
+}
+
+func (v *versions) raise(telescope string, run catalogue.RunID, added int64) {
+	if v.latest == nil {
+		v.latest, v.byPath = map[string]map[catalogue.RunID]int64{}, map[uint64][]catalogue.Stamp{}
+	}
+	if v.latest[telescope] == nil {
+		v.latest[telescope] = map[catalogue.RunID]int64{}
+	}
+	v.latest[telescope][run] = max(v.latest[telescope][run], added)
 }
 
 // readOtherRuns notes the entries that keepers have brought since the last call.
@@ -108,15 +149,9 @@ func follows(e *catalogue.Entry, s catalogue.Stamp) bool {
 }
 
 func (v *versions) note(run catalogue.RunID, items []catalogue.Item) {
-	if v.byPath == nil {
-		v.latest, v.byPath = map[string]map[catalogue.RunID]int64{}, map[uint64][]catalogue.Stamp{}
-	}
 	for _, it := range items {
 		e := it.Entry
-		if v.latest[e.Telescope] == nil {
-			v.latest[e.Telescope] = map[catalogue.RunID]int64{}
-		}
-		v.latest[e.Telescope][run] = max(v.latest[e.Telescope][run], e.Added)
+		v.raise(e.Telescope, run, e.Added)
 		own, path := catalogue.Stamp{Run: run, Added: e.Added}, pathHash(it)
 		rivals := slices.DeleteFunc(v.byPath[path], func(s catalogue.Stamp) bool {
 			if s.Run == run {

@@ -51,7 +51,7 @@ func (r *originRun) addAs(name string, content byte, follows ...catalogue.Stamp)
 	for _, s := range follows {
 		e.Follow(s)
 	}
-	if err := r.assign(r.Catalogue, e, archived.RunOf(r.log), r.now); err != nil {
+	if err := r.assign(r.Catalogue, e, 0, archived.RunOf(r.log), r.now); err != nil {
 		r.t.Fatal(err)
 	}
 	signed := catalogue.Sign(versionsKey, catalogue.Position{Run: r.log, Index: r.Heads()[r.log]}, e)
@@ -150,5 +150,30 @@ func TestAddingAgainSettlesMoreRivalsThanAnEntryCanName(t *testing.T) {
 	r := newOriginRun(t, 1000, time.Unix(2e9, 0), all...)
 	if newest := catalogue.Order(opened(t, append(all, r.add(2), r.add(2))...))[0]; newest.Hash[0] != 2 || newest.OrderUnknown {
 		t.Errorf("the newest is %d; order unknown: %v", newest.Hash[0], newest.OrderUnknown)
+	}
+}
+
+// An origin signs a station's entry and freezes before it answers. The station adds the file at the other, and then corrects it.
+func TestAnEntryThatItsStationNeverHeardOfIsOlderThanItsCorrection(t *testing.T) {
+	frozen, other := newOriginRun(t, 0, time.Unix(2e9, 0)), newOriginRun(t, 1, time.Unix(1e9, 0))
+	run := archived.RunOf(frozen.log)
+	first := func() *catalogue.Entry {
+		return &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{ID: store.ID{1}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{1}}}}
+	}
+	place, err := frozen.reserve(frozen.Catalogue, first(), run, frozen.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unheard := first()
+	if err := frozen.assign(frozen.Catalogue, unheard, place.Added, run, frozen.now.Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	all := []catalogue.Signed{other.add(1, place), other.add(2), catalogue.Sign(versionsKey, catalogue.Position{Run: frozen.log}, unheard)}
+	if newest := catalogue.Order(opened(t, all...))[0]; newest.Hash[0] != 2 || newest.OrderUnknown {
+		t.Errorf("the newest is %d; order unknown: %v", newest.Hash[0], newest.OrderUnknown)
+	}
+	frozen.learn(all[:2]...)
+	if err := frozen.assign(frozen.Catalogue, first(), place.Added, run, frozen.now); err != errPlacePassed {
+		t.Errorf("an old request, taken up after the correction was known, gave: %v", err)
 	}
 }

@@ -165,6 +165,8 @@ type RegisterRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Grant catalogue.Grant
 	Entry catalogue.Entry
+	// Place is from an earlier reply. A request without one needs only the entry's telescope, Added and Follows.
+	Place catalogue.Stamp
 }
 
 // FullReport gives the size of a shelf that a station cannot place.
@@ -182,6 +184,8 @@ type RegisterReply struct {
 	Holders [][]catalogue.Holder
 	// Withdrawn are the places of the files that are archived, but that the operator has taken off the lists.
 	Withdrawn []int
+	// Place, if set, says that nothing was signed, and that the request is to be sent again with it.
+	Place catalogue.Stamp
 }
 
 // Ack is a keeper's signed statement that a shelf is synced to its disk. It holds the shelf's ID, the

@@ -98,6 +98,7 @@ func ParseCredentials(data []byte) (a Credentials, err error) {
 // Depositor adds through a client that has the station's key.
 func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 	remote.Timeout = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
+	var given places
 	return &upload.Depositor{
 		Uploader: upload.NewUploader(remote.Endpoint, a.Grant, keeperBackoff), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Timeout: StationTimeout,
 		Counts: func(k *placement.Keeper) bool { return remote.Network.Counts(k.Addr) },
@@ -108,7 +109,11 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 			return run
 		},
 		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
-			return callOrigin(ctx, remote, rpc.Register, rpc.RegisterRequest{Grant: a.Grant, Entry: *e})
+			return atOrigin(ctx, remote, func(origin rpc.Contact) (rpc.RegisterReply, error) {
+				return given.register(ctx, a.Grant, *e, func(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterReply, error) {
+					return rpc.Register.Call(ctx, remote.Endpoint, origin, request)
+				})
+			})
 		},
 		ReportFull: func(ctx context.Context, size int64) {
 			ctx, cancel := task.WithTimeout(ctx, reportTimeout)
@@ -123,12 +128,16 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 }
 
 // callOrigin calls the origin at the first of its addresses that answers.
-func callOrigin[Request, Reply any](ctx context.Context, remote *client.Remote, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+func callOrigin[Request, Reply any](ctx context.Context, remote *client.Remote, method rpc.Method[Request, Reply], request Request) (Reply, error) {
+	return atOrigin(ctx, remote, func(origin rpc.Contact) (Reply, error) { return method.Call(ctx, remote.Endpoint, origin, request) })
+}
+
+func atOrigin[Reply any](ctx context.Context, remote *client.Remote, call func(origin rpc.Contact) (Reply, error)) (reply Reply, err error) {
 	if !remote.Network.KnowsOrigin() {
 		remote.FindOrigin(ctx) // it asks at all addresses at once, so a dead one costs no time
 	}
 	err = remote.Network.AtOrigin(fmt.Errorf("%w: the link names no origin", rpc.ErrRefused), func(origin rpc.Contact) (err error) {
-		reply, err = method.Call(ctx, remote.Endpoint, origin, request)
+		reply, err = call(origin)
 		return err
 	})
 	resolving{remote}.after(ctx, err)
