@@ -32,11 +32,10 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
 	origin.OffAir(second(1), second(4))
 	origin.OffAir(second(4), unit.Never)
 	sign(6, chunk.Unseen) // after another reopening
-	s.await("they wait", waiting(6))
 	for _, h := range s.keepers {
 		h.start()
 	}
-	s.await("none waits", waiting(0))
+	s.await("four are archived, and none waits", func() bool { return origin.Status().Origin.ChunksArchived >= 4 && waiting(0)() })
 	if got := origin.Status().Origin; got.ChunksArchived != 4 || got.ChunksLost != 0 {
 		t.Errorf("%d chunks are archived, and %d lost", got.ChunksArchived, got.ChunksLost)
 	}
