@@ -119,7 +119,9 @@ func (u *unannounced) positions(most int) (all []catalogue.Position) {
 	for _, e := range u.entries {
 		all = append(all, e.at)
 	}
-	slices.SortFunc(all, func(a, b catalogue.Position) int { return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Index, b.Index)) })
+	slices.SortFunc(all, func(a, b catalogue.Position) int {
+		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Index, b.Index))
+	})
 	return all[:min(len(all), most)]
 }
 
