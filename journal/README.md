@@ -105,7 +105,13 @@ describes the product as it is today.
 
 ## Decisions behind the fixes
 
+- [Pieces take turns on a line](line-turns.md)
+- [The operator's decisions are merged, never copied](merged-decisions.md)
+- [The two origins read each other's archive](origins-keep-in-touch.md)
 - [The source says how old a chunk is](source-time.md)
+- [Two things that keepers cannot yet tell about strangers](strangers-and-keepers.md)
+- [What was shown is recorded](what-was-shown.md)
+- [The origin that serves the audience acts](who-acts.md)
 
 ## Bugs
 
@@ -113,26 +119,138 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [`add` took a new frame for a deleted one](bug-add-inode-reuse.md)
 - [`add` published keys and tokens](bug-add-publishes-secrets.md)
+- [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
+- [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
+- [The count of archived chunks was too high with two origins](bug-archived-count-too-high.md)
 - [A stalled encoder's backlog passed for live](bug-backlog-passes-for-live.md)
+- [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
+- [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
+- [A keeper on the origin's computer counted as one of three hosts](bug-copy-beside-origin.md)
+- [A half with a damaged label was never mended or handed over](bug-damaged-half-label.md)
+- [One damaged header ended the input from a pipe](bug-damaged-header-ends-pipe.md)
+- [A damaged played-*.json was never mended](bug-damaged-played-record.md)
+- [A dead backup cost a joiner a retry for each referral](bug-dead-backup-costs-referrals.md)
+- [The rate, title and markers rolled back](bug-decisions-rolled-back.md)
+- [A keeper whose drive was away for 3 s was ignored for a day](bug-drive-blip-distrust.md)
+- [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
+- [An edition's link and its last line were read loosely](bug-edition-links.md)
+- [An entry relay that many had asked was taken for a NAT](bug-entry-relay-never-open.md)
+- [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
 - [`--exclude` silently missed private files](bug-exclude-misses.md)
+- [An export said nothing of gaps at the ends of its span](bug-export-hides-gaps-at-ends.md)
+- [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
+- [With feeds over 1.5 s apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
+- [Firefox showed no picture of a stream with open GOPs](bug-firefox-open-gop.md)
 - [A half-written FITS extension was archived for good](bug-fits-half-written.md)
+- [New flags never took effect while a backup ran](bug-flags-lost-with-backup.md)
+- [One flipped bit in origin.key started another broadcast](bug-flipped-key.md)
 - [Ordinary frames were listed under the wrong time](bug-frame-times.md)
+- [A chunk that found the queue full was neither sheltered nor counted](bug-full-queue-chunk.md)
 - [A gateway at its cap served a dead playlist](bug-gateway-at-its-cap.md)
 - [A hung or restarted gateway cost the players behind nginx](bug-gateway-behind-nginx.md)
+- [A page with a gateway blamed the network, and hid the countdown](bug-gateway-hides-countdown.md)
 - [An origin that was away ended every gateway player](bug-gateway-origin-away.md)
+- [The gateway fallback never played a stream that has only recovery points](bug-gateway-recovery-points.md)
+- [A power cut left files that `get` had reported empty](bug-get-power-cut.md)
+- [A file with only halves left never got a whole copy again](bug-halves-never-rebuilt.md)
+- [A hand-back wiped the programme, and a takeover forgot the cut](bug-hand-back-wipes-programme.md)
+- [A port that was forwarded by hand was never tested](bug-hand-forwarded-port.md)
+- [The last holder had a new address, and `get` did not try it](bug-holder-at-new-address.md)
+- [A drive that hung stopped a keeper, with no warning](bug-hung-drive.md)
+- [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
+- [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
+- [A later `add` hid a file's first copies](bug-later-add-hides-copies.md)
 - [A listed segment was gone after 12 s](bug-listed-segment-gone.md)
+- [`/live.ts` began with a picture of any age](bug-live-ts-starts-stale.md)
 - [HLS never listed the pictures of long exposures](bug-long-exposure-hls.md)
+- [`ls` of a large withdrawn folder exited with 0](bug-long-list-withdrawn.md)
+- [At low rates a full tree took more viewers than it could feed](bug-low-rate-overbooks.md)
+- [A keeper's traffic was not saved after its drive was replugged](bug-mark-dead-handle.md)
+- [A failed mend left a stub that counted as a copy](bug-mend-stub.md)
+- [Mirrors kept withdrawn bytes, and missed corrections](bug-mirror-misses-correction.md)
+- [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
+- [`get`, the mirror, the ZIP and the page named files in different ways](bug-names-on-disk.md)
+- [A new key kept the leaked key's token and stream key](bug-new-key-old-secrets.md)
+- [A new port at its NAT ended a home's relaying](bug-new-port-looks-symmetric.md)
+- [The backup never took over for stations](bug-no-takeover-for-stations.md)
 - [Video from while the broadcast was ended was archived](bug-off-air-video-archived.md)
+- [An old end ended the running show](bug-old-end-ends-show.md)
+- [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
+- [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)
+- [After 257 starts, a correction's order was unknown](bug-order-after-many-runs.md)
+- [An origin refused or took apart folders that the third release had taken](bug-origin-folder-taken-apart.md)
+- [The origin held a live encoder back for good](bug-origin-holds-live-encoder.md)
+- [Both origins acted for good after one had moved](bug-origin-moves.md)
+- [A fault at the origin cut away from a healthy telescope](bug-origin-pause-cuts-telescope.md)
+- [A first origin that reached only the backup kept the show](bug-origin-reaches-only-backup.md)
+- [After a few cuts, two origins cut one stream into different chunks](bug-origins-cut-apart.md)
+- [After the upgrade, full keepers learnt of no revocation or withdrawal](bug-overdrawn-keepers-deaf.md)
+- [The page stayed frozen after "Go on air again"](bug-page-frozen-after-reopening.md)
+- [One failed download was the end of the page](bug-page-load-is-final.md)
+- [The page stayed on "Starting" at a host that drops a folder's slash](bug-page-without-slash.md)
+- [Things that the pages said or did wrongly](bug-pages-false-statements.md)
 - [A panic under an HTTP handler left a peer half changed](bug-panic-half-changes-peer.md)
 - [A paused terminal froze a peer](bug-paused-terminal.md)
+- [The queue got the places of those who were watching](bug-places-lost-with-the-origin.md)
+- [A pledge of 70 MB took 86 MB](bug-pledge-clusters.md)
+- [Posted chunks broke the replay for good](bug-posted-chunks-break-replay.md)
+- [The console misjudged the programme's room](bug-programme-room.md)
+- [`publish` signed an edition with a file that could not be fetched](bug-publish-damaged-file.md)
+- [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
+- [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
+- [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
+- [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
+- [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)
+- [A ready backup refused every station](bug-ready-backup-refuses-stations.md)
 - [A damaged line of a receipt was passed over in silence](bug-receipt-damaged-line.md)
+- [`verify` misjudged downloads](bug-receipt-from-get.md)
 - [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
+- [A removed telescope went on air through the backup](bug-removed-telescope-on-air.md)
 - [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
+- [The replay's chapters ignored a correction](bug-replay-chapters.md)
+- [The browser's replay hung where the encoder was restarted](bug-replay-hangs-at-a-hole.md)
+- [VLC stopped at the first hole in a replay](bug-replay-hole-stops-vlc.md)
+- [The replay of long exposures was short and silent](bug-replay-of-long-exposures.md)
+- [One request for the replay could fill a viewer's memory](bug-replay-query-fills-memory.md)
+- [A restart during a split put a stretch in the replay twice](bug-replay-repeats-after-restart.md)
+- [The replay dropped what was on air, for video that nobody saw](bug-replay-shows-unseen-origin.md)
 - [Adding again revived a replaced version of another file](bug-rerun-revives-version.md)
+- [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
+- [An interrupted retirement exited with 0](bug-retire-interrupted.md)
+- [Retiring with another broadcast's link deleted the shelves](bug-retire-with-other-link.md)
+- [False statements about a retired keeper](bug-retired-keeper-statements.md)
+- [A revocation at the origin that stood by did not hold](bug-revoke-at-standby.md)
+- [Revoking a name in another Unicode form revoked nothing](bug-revoke-name.md)
+- [One second was lost at a takeover, in three ways](bug-second-lost-at-takeover.md)
+- [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
+- [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
 - [A service was installed with settings that cannot work](bug-service-settings.md)
 - [`site` wrote the public page into the origin's data folder](bug-site-in-data-folder.md)
+- [`umbra site` failed once the origin's name was gone](bug-site-without-origin-name.md)
+- [Slow holders kept a peer's other downloads waiting](bug-slow-holders-block-fast.md)
+- [Transfers starved on slow lines](bug-slow-lines-starve.md)
+- [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
+- [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
+- [After a long pause of the picture, the sound stayed late for good](bug-sound-late-after-camera-pause.md)
+- [After a split, players decoded one telescope's frames on another's picture](bug-splice-joins-other-pictures.md)
+- [SRT lost what was sent during a freeze of the origin, and its last frames](bug-srt-loses-frames.md)
+- [A second origin took an SRT port that was in use](bug-srt-port-shared.md)
+- [A chunk was called archived with one real copy](bug-stale-acks.md)
+- [The console that stood by confirmed decisions, and dropped them](bug-standby-drops-decisions.md)
+- [Chunks stayed on the origin that stood by, while the other said "safe"](bug-standby-keeps-its-spool.md)
+- [The console that stood by said "At risk" all through a healthy show](bug-standby-says-at-risk.md)
+- [A stranger's word on depth and on notes was trusted](bug-strangers-word-on-depth-and-notes.md)
+- [A viewer stayed on TCP, and on a dead connection](bug-stuck-on-tcp.md)
+- [A takeover replaced a shown second with one that was never shown](bug-takeover-replaces-shown-second.md)
+- [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
+- [One freeze left a confirmed correction with "order unknown"](bug-unheard-entry-rivals-correction.md)
+- [A fast peer had no limit on TLS handshakes](bug-unlimited-handshakes.md)
+- [A data folder below a folder of mode 711 could not be used](bug-unlistable-parent.md)
 - [Unread events stopped the archive](bug-unread-events.md)
+- [The upload limit did not hold for every byte](bug-upload-limit-passed.md)
 - [UPnP asked the proxy](bug-upnp-through-proxy.md)
+- [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
+- [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
