@@ -75,6 +75,15 @@ func TestTwoOriginsOnOneKey(t *testing.T) {
 	viewers := w.crowd(12, "watch", "--max-upload", "10Mbps")
 	w.waitUntilPlaying(viewers...)
 	w.storm(*faultFor, slices.Concat(viewers, slices.Repeat(origins, 3)), kill, pause, partition)
+	// The storm may never strike the origin that acts while the other could take over. So each is left alone in turn.
+	s := &show{world: w, viewers: viewers}
+	s.waitForResume(w.now(), recoveryLimit)
+	for _, origin := range origins {
+		t.Logf("%5.1f s: %s: %s", w.now().Seconds(), origin.name, kill.name)
+		restart := kill.do(w, origin)
+		s.waitForResume(w.now(), recoveryLimit)
+		restart()
+	}
 	w.judge(func(v *verdict) {
 		// The rules of time assume one origin.
 		*v = slices.DeleteFunc(*v, func(b breach) bool { return b.kind == "joiner not told" })
