@@ -183,7 +183,7 @@ type PairStatus struct {
 	Acting, Backup bool // this one acts; it was started as the backup
 	HasSource      bool
 	Takeovers      int
-	// InStep says that the origin which stands by finds the acting one's chunks in its own source.
+	// InStep says that the origin which stands by finds the acting one's chunks in its own source, and dates them alike.
 	InStep bool
 	// Other is nil until the other origin has been heard.
 	Other *OtherOrigin

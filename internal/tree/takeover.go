@@ -131,7 +131,7 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 	signed := b.Feed.signed
 	m := wire.Beacon{
 		From: b.cfg.Self, Duty: b.duty(), Backup: b.cfg.Backup, Run: b.clock.run, Time: now, Epoch: b.evidence.epoch,
-		Upload: b.cfg.Upload, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.InStep(),
+		Upload: b.cfg.Upload, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.Ready(),
 		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, Decided: b.cfg.Decisions.Digest(),
 		Reached: uint16(b.reached(now)), TookOver: b.takeovers > 0, Steady: b.hasSteadySource(now),
 	}
@@ -159,7 +159,7 @@ func (b *Broadcaster) pairStatus(now unit.Instant) *PairStatus {
 	}
 	s := &PairStatus{
 		Acting: b.origin != nil, Backup: b.cfg.Backup, HasSource: b.Feed.steadyFor(now) > 0, Takeovers: b.takeovers,
-		InStep: b.Feed.buffer.InStep(), Other: b.partner.status(now),
+		InStep: b.Feed.buffer.Ready(), Other: b.partner.status(now),
 	}
 	if s.Acting && s.Other != nil {
 		s.InStep = b.partner.last.InStep

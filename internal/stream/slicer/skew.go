@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
 )
 
 const (
@@ -60,4 +61,12 @@ func (k *skew) later() time.Duration {
 		return most
 	}
 	return 0
+}
+
+// Ready reports whether a takeover would now cost viewers nothing. That takes the same source, and the same dates for it:
+// viewers go by the dates where those contradict the places, as they do until the later origin has measured its skew.
+func (b *Buffer) Ready() bool {
+	return b.InStep() && slices.ContainsFunc(b.takes, func(t *Take) bool {
+		return t.Place == chunk.PlaceOf(b.matched.Seq) && t.Made.Sub(b.matched.Time).Abs() < chunkTime
+	})
 }
