@@ -19,8 +19,15 @@ type pair struct {
 	lines   map[*peer]*source
 }
 
-// newPair starts the two origins. The first has 14 Mbps.
+// newPair starts the two origins, and feeds them.
 func newPair(t *testing.T, backupUpload string) *pair {
+	s := newIdlePair(t, backupUpload)
+	s.lines = s.feedAlike(s.origins...)
+	return s
+}
+
+// newIdlePair starts the two origins, with no source. The first has 14 Mbps.
+func newIdlePair(t *testing.T, backupUpload string) *pair {
 	w := newWorld(t, "--upload", "14Mbps")
 	first := w.all[0]
 	backup := w.add("origin", "", "--rtmp", "off", "--upload", backupUpload)
@@ -31,7 +38,7 @@ func newPair(t *testing.T, backupUpload string) *pair {
 	must(t, os.WriteFile(filepath.Join(backup.data, "origin.key"), key, 0o600))
 	backup.args = append(backup.args, "--backup", w.link)
 	w.start(backup)
-	return &pair{&show{world: w, origin: first}, backup, []*peer{first, backup}, w.feedAlike(first, backup)}
+	return &pair{&show{world: w, origin: first}, backup, []*peer{first, backup}, nil}
 }
 
 // advertise restarts the first origin with more flags, and takes the link that it then prints.

@@ -65,7 +65,7 @@ func (w *world) openBrowser(site string) *peer {
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServer(http.Dir(site)))
 	routes.HandleFunc("POST /record", func(_ http.ResponseWriter, request *http.Request) {
-		readPlayed(bufio.NewReader(request.Body), func(e event) {
+		readPlayed(bufio.NewReader(request.Body), func(e event, _ []byte) {
 			w.write(func(now time.Duration) { e.at, l.from = now, min(l.from, now); l.events = append(l.events, e) })
 		})
 	})
@@ -119,9 +119,7 @@ func plugIn(pid int, gateway, host string) error {
 // Two browsers watch through a takeover. One is then frozen, and the other cut off, for longer than a viewer may lag,
 // while the origin that acts restarts on an old disk. They are held to the same rules as the programs beside them.
 func TestBrowsersKeepThePromises(t *testing.T) {
-	if _, err := exec.LookPath("chromium"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("SKIPPED: chromium is not installed")
-	}
+	needs(t, "chromium")
 	s := newPair(t, "14Mbps")
 	site := s.writeSite()
 	browsers := []*peer{s.openBrowser(site), s.openBrowser(site)}

@@ -133,7 +133,7 @@ func TestAFileAddedAgainAtARestoredOrigin(t *testing.T) {
 // Most keepers are parted from the origin and the rest while a file is corrected. The clients reach both sides.
 func TestACorrectionIsFoundBehindManyStaleKeepers(t *testing.T) {
 	if runtime.NumCPU() < 4 {
-		t.Skip("SKIPPED: 36 keepers need 4 cores")
+		skip(t, "36 keepers need 4 cores")
 	}
 	w := newWorld(t, "--upload", "30Mbps")
 	s := &show{world: w, origin: w.all[0]}

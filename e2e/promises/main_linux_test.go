@@ -94,6 +94,22 @@ func buildAndEnterNamespace() (int, error) {
 // patience bounds waits that hold no promise of time.
 const patience = 45 * time.Second
 
+// skip leaves out a test that this machine cannot run. In CI, that fails it.
+func skip(t *testing.T, why string) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatal(why)
+	}
+	t.Skip("SKIPPED: ", why)
+}
+
+func needs(t *testing.T, program string) {
+	t.Helper()
+	if _, err := exec.LookPath(program); err != nil {
+		skip(t, program+" is not installed")
+	}
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

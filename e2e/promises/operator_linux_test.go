@@ -1,11 +1,17 @@
 package promises
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -19,24 +25,37 @@ func (d decided) set(key, value string) {
 	}
 }
 
-// direct uses one of an origin's controls, and reports whether the origin confirmed it.
-func (w *world) direct(origin *peer, control, body string) bool {
-	request, err := http.NewRequestWithContext(w.ctx, "POST", "http://"+origin.http+"/control/"+control, strings.NewReader(body))
-	must(w.t, err)
+// order is a request to a console, and the value that it gives to one subject.
+type order struct{ control, body, subject, value string }
+
+// decide gives an order, and reports whether the origin confirmed it. It is recorded unless it surely had no effect.
+func (w *world) decide(origin *peer, o order) (confirmed bool) {
+	request, _ := http.NewRequestWithContext(w.ctx, "POST", "http://"+origin.http+"/control/"+o.control, strings.NewReader(o.body))
 	request.Header.Set("Authorization", "Bearer "+w.token)
 	request.Close = true
+	began, status := w.now(), 0
 	response, err := http.DefaultClient.Do(request)
-	must(w.t, err)
-	response.Body.Close()
-	w.t.Logf("%5.1f s: %s: %s %s: %d", w.now().Seconds(), origin.name, control, body, response.StatusCode)
-	return response.StatusCode == http.StatusNoContent
+	if err == nil {
+		response.Body.Close()
+		status = response.StatusCode
+	}
+	w.t.Logf("%5.1f s: %s: %s %s: %d", w.now().Seconds(), origin.name, o.control, o.body, status)
+	confirmed = status == http.StatusNoContent
+	w.write(func(now time.Duration) {
+		if err != nil && !origin.stopped.touch(began, now) {
+			w.t.Errorf("%s ran, and did not answer: %v", origin.name, err)
+		}
+		if status/100 != 4 && !errors.Is(err, syscall.ECONNREFUSED) {
+			w.decisions = append(w.decisions, decision{span{began, now}, origin.history, o.subject, o.value, confirmed})
+		}
+	})
+	return confirmed
 }
 
-// decideSomething makes a random decision on a console, and notes it if it is confirmed.
-func (w *world) decideSomething(origin *peer, confirmed decided) {
-	name, text, minute := fmt.Sprint("n", w.random.IntN(3)), []string{"", "one", "two", "three"}[w.random.IntN(4)], fmt.Sprint("10:1", w.random.IntN(10))
-	mbps := fmt.Sprint(2 + w.random.IntN(2))
-	choices := []struct{ control, body, key, value string }{
+func randomOrder(random *rand.Rand) order {
+	name, text, minute := fmt.Sprint("n", random.IntN(3)), []string{"", "one", "two", "three"}[random.IntN(4)], fmt.Sprint("10:1", random.IntN(10))
+	mbps := fmt.Sprint(2 + random.IntN(2))
+	choices := []order{
 		{"programme", `{"title":"` + text + `"}`, "title", text},
 		{"announce", `{"text":"` + text + `","seconds":3600}`, "announcement", text},
 		{"mark", `{"name":"` + name + `","time":"2027-08-02 ` + minute + `"}`, "marker " + name, minute},
@@ -45,9 +64,7 @@ func (w *world) decideSomething(origin *peer, confirmed decided) {
 		{"remove-telescope", `{"name":"` + name + `"}`, "telescope " + name, ""},
 		{"rate", `{"rate":"` + mbps + `Mbps","confirm":true}`, "rate", mbps},
 	}
-	if c := choices[w.random.IntN(len(choices))]; w.direct(origin, c.control, c.body) {
-		confirmed.set(c.key, c.value)
-	}
+	return choices[random.IntN(len(choices))]
 }
 
 // decidedAt returns what a peer's status shows. Only an origin's has the telescopes.
@@ -116,7 +133,9 @@ func TestEachConfirmedDecisionHoldsAfterFaults(t *testing.T) {
 			if f.name == split.name || f.name == partition.name {
 				console = s.origins[s.random.IntN(2)]
 			}
-			s.decideSomething(console, confirmed)
+			if o := randomOrder(s.random); s.decide(console, o) {
+				confirmed.set(o.subject, o.value)
+			}
 		}
 		undo()
 		s.wantDecided(confirmed)
@@ -124,10 +143,59 @@ func TestEachConfirmedDecisionHoldsAfterFaults(t *testing.T) {
 
 	acting, standing := s.settle()
 	heal := split.do(s.world, acting)
-	if confirmed.set("end", "ended"); !s.direct(standing, "end", "") {
+	if confirmed.set("end", "ended"); !s.decide(standing, order{"end", "", "end", "ended"}) {
 		t.Fatal("the end was refused")
 	}
 	time.Sleep(3 * time.Second)
 	heal()
 	s.wantDecided(confirmed)
+}
+
+// The operator decides something twice a second, on either console, while the faults of both origins overlap.
+func TestEachConfirmedDecisionHoldsThroughOverlappingFaults(t *testing.T) {
+	s := newPair(t, "14Mbps")
+	s.keepers, s.viewers = s.crowd(3, "keep", keeperArgs...), s.crowd(4, "watch", "--max-upload", "10Mbps")
+	s.waitUntilPlaying(s.viewers...)
+	s.settle()
+	s.backUp(s.all...)
+	s.decisions = []decision{{at: &history{}, subject: "rate", value: "2", confirmed: true}} // the default
+	ctx, stop := context.WithCancel(s.ctx)
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		random := rand.New(rand.NewPCG(*seed, 0))
+		for ctx.Err() == nil {
+			origin, order := s.origins[random.IntN(2)], randomOrder(random)
+			operator.Go(func() { s.decide(origin, order) }) // a frozen origin answers when it thaws
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
+	s.storm(*faultFor, slices.Concat(s.viewers, slices.Repeat(s.origins, 3)), kill, quit, rollBack, pause, partition)
+	stop()
+	operator.Wait()
+	s.waitForResume(s.now(), recoveryLimit)
+	s.settle()
+
+	var v verdict
+	within(patience, func() bool {
+		v = nil
+		first := s.decidedAt(s.origin)
+		for _, p := range slices.Concat(s.origins, s.viewers) {
+			holds := s.decidedAt(p)
+			for key, value := range first {
+				if !p.origin && strings.HasPrefix(key, "telescope") { // viewers are not told of those
+					holds[key] = value
+				}
+			}
+			s.write(func(time.Duration) { s.judgeDecisions(&v, p.name, holds, first) })
+		}
+		return v == nil
+	})
+	s.judge(func(all *verdict) {
+		*all = append(*all, v...)
+		for _, origin := range s.origins {
+			if !slices.ContainsFunc(s.decisions, func(d decision) bool { return d.confirmed && d.at == origin.history }) {
+				all.add("nothing tested", "%s confirmed no decision", origin.name)
+			}
+		}
+	})
 }

@@ -12,7 +12,7 @@ import (
 
 func (w *world) recordPlayed(l *life, body io.ReadCloser) {
 	defer body.Close()
-	err := readPlayed(bufio.NewReader(body), func(e event) {
+	err := readPlayed(bufio.NewReader(body), func(e event, _ []byte) {
 		w.write(func(now time.Duration) { e.at = now; l.events = append(l.events, e) })
 		if e.Event == "chunk" {
 			tell(w.played)
@@ -24,7 +24,7 @@ func (w *world) recordPlayed(l *life, body io.ReadCloser) {
 	}
 }
 
-func readPlayed(played *bufio.Reader, use func(event)) error {
+func readPlayed(played *bufio.Reader, use func(e event, chunk []byte)) error {
 	for {
 		var e event
 		line, err := played.ReadBytes('\n')
@@ -39,7 +39,7 @@ func readPlayed(played *bufio.Reader, use func(event)) error {
 			return err
 		}
 		e.sha256 = hash(bytes)
-		use(e)
+		use(e, bytes)
 	}
 }
 

@@ -39,6 +39,7 @@ type record struct {
 	fetches   []fetch
 	listings  []listing
 	counts    []count
+	decisions []decision
 	nights    map[string]span          // by item: when the keepers that stay on must give it, though all others are off
 	halves    map[string]string        // the name of each half that was seen on a disk, and of its whole shelf
 	ruined    map[string]bool          // items of which no sound copy is left

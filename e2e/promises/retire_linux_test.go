@@ -23,7 +23,7 @@ const largeFile = shelfBytes + 5_000_000
 // newRoomyShow is a small show whose keepers copy quickly, and whose copies are counted.
 func newRoomyShow(t *testing.T, keepers int) (s *show, clients context.Context) {
 	if runtime.NumCPU() < 4 {
-		t.Skip("SKIPPED: copying large files beside a show needs 4 cores")
+		skip(t, "copying large files beside a show needs 4 cores")
 	}
 	s, clients = smallShowIn(newWorld(t, "--upload", "30Mbps"), keepers, "--keep", "2GB", "--max-upload", "200Mbps")
 	s.runCounter(s.ctx)

@@ -41,6 +41,7 @@ type world struct {
 // peer is a data folder, its addresses, and its present process.
 type peer struct {
 	token string // unlocks its controls
+	rtmp  string // where an origin takes an encoder
 	*history
 	role, data, listen, http string
 	args                     []string
@@ -155,7 +156,10 @@ func (w *world) start(p *peer) *peer {
 	must(w.t, cmd.Start())
 
 	lines := json.NewDecoder(stdout)
-	var ready struct{ Link, Token, Peer string }
+	var ready struct {
+		Link, Token, Peer string
+		RTMP              string `json:"rtmp_url"`
+	}
 	if err := lines.Decode(&ready); err != nil {
 		cmd.Wait()
 		text, _ := os.ReadFile(log.Name())
@@ -164,7 +168,7 @@ func (w *world) start(p *peer) *peer {
 	if w.link == "" {
 		w.link, w.token = ready.Link, ready.Token
 	}
-	p.token = ready.Token
+	p.token, p.rtmp = ready.Token, ready.RTMP
 	exited := make(chan struct{})
 	l.id, p.life, p.cmd, p.exited = ready.Peer, l, cmd, exited
 	w.write(func(now time.Duration) { w.lives = append(w.lives, l); p.stopped.set(now, false) })
