@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"umbra/internal/base/lacking"
 	"umbra/internal/net/ownaddr"
 )
 
@@ -265,7 +266,7 @@ func TestListenersForOtherComputersAreNamedForThem(t *testing.T) {
 	t.Parallel()
 	own, err := ownaddr.Best()
 	if must(t, err); own[0].IsLoopback() {
-		t.Skip("this machine has no address but loopback")
+		lacking.Skip(t, "this machine has no address but loopback")
 	}
 	origin := startOrigin(t, "--http", ":0", "--rtmp", ":0", "--srt", ":0")
 	viewer := startViewer(t, origin.Link, "--http", ":0")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"umbra/internal/base/health"
+	"umbra/internal/base/lacking"
 )
 
 // listenAddress is the node's UDP address.
@@ -45,7 +46,7 @@ func TestRelayOverIPv6(t *testing.T) {
 	t.Parallel()
 	probe, err := net.ListenPacket("udp", "[::1]:0")
 	if err != nil {
-		t.Skip("SKIPPED: this machine has no IPv6:", err)
+		lacking.Skip(t, "this machine has no IPv6: %v", err)
 	}
 	probe.Close()
 	origin := startOrigin(t, "--listen", "[::1]:0", "--http", "[::1]:0", "--upload", oneSlot)

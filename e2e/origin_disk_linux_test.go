@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/base/lacking"
 	"umbra/internal/play/record"
 )
 
@@ -148,7 +149,7 @@ func smallDisk(t *testing.T) string {
 	holder := start(t, exec.Command(need(t, "unshare"), "-Urm", "sh", "-c", `mount -t tmpfs -o size=8m none "$0" && echo ready && exec sleep 600`, dir))
 	eventually(t, "the mount", func() bool { return strings.Contains(holder.stdout.String(), "ready") || holder.exited() })
 	if holder.exited() {
-		t.Skip("SKIPPED: this system gives no mount namespace")
+		lacking.Skip(t, "this system gives no mount namespace")
 	}
 	return fmt.Sprintf("/proc/%d/root%s", holder.cmd.Process.Pid, dir)
 }

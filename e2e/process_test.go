@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"umbra/internal/app/launch"
+	"umbra/internal/base/lacking"
 )
 
 // patience bounds every wait. It is far above any promise, so that a busy
@@ -45,15 +46,13 @@ func buildAndRun(m *testing.M) int {
 	return m.Run()
 }
 
-// need returns the path of a program that the test drives. scripts/test
-// installs them all, so in CI a missing one is a failure.
+// need returns the path of a program that the test drives.
 func need(t *testing.T, program string) string {
 	t.Helper()
 	path, err := exec.LookPath(program)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("SKIPPED: %s is not installed; scripts/test installs it", program)
+	if err != nil {
+		lacking.Skip(t, "%s is not installed; scripts/test installs it", program)
 	}
-	must(t, err)
 	return path
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"umbra/internal/app/launch"
+	"umbra/internal/base/lacking"
 	"umbra/lab/fabric"
 	"umbra/lab/report"
 )
@@ -26,7 +27,7 @@ const labCores = 8
 // TestRealProcesses drives the built umbra-lab, as its users do.
 func TestRealProcesses(t *testing.T) {
 	if err := fabric.Usable(); err != nil {
-		t.Skip("SKIPPED: ", err)
+		lacking.Skip(t, "%v", err)
 	}
 	lab := labBinary(filepath.Join(t.TempDir(), "umbra-lab"))
 	if out, err := exec.Command("go", "build", "-o", string(lab), ".").CombinedOutput(); err != nil {
@@ -83,7 +84,7 @@ func (lab labBinary) play(t *testing.T, scenario string, flags ...string) (r lab
 
 func needCores(t *testing.T) {
 	if runtime.NumCPU() < labCores {
-		t.Skipf("SKIPPED: it needs %d cores", labCores)
+		lacking.Skip(t, "it needs %d cores", labCores)
 	}
 }
 

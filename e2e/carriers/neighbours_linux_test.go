@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"umbra/internal/base/lacking"
 	"umbra/lab/netmodel"
 )
 
@@ -37,7 +38,7 @@ func (w *world) transfer(from, to *peer, congestion string) *atomic.Int64 {
 	}))
 	context.AfterFunc(w.ctx, func() { out.Close() })
 	if refused != nil {
-		w.t.Skipf("SKIPPED: this kernel has no %s: %v", congestion, refused)
+		lacking.Skip(w.t, "this kernel has no %s: %v", congestion, refused)
 	}
 	in, err := listener.Accept()
 	must(w.t, err)

@@ -16,6 +16,7 @@ import (
 	"umbra"
 	"umbra/internal/app/launch"
 	"umbra/internal/app/site"
+	"umbra/internal/base/lacking"
 	"umbra/internal/net/invite"
 	"umbra/lab/fabric"
 	"umbra/lab/netmodel"
@@ -83,7 +84,7 @@ type sentChunk struct {
 // newWorld starts an origin that has the given upload, and feeds it.
 func newWorld(t *testing.T, uploadMbps float64) *world {
 	if !fabric.Isolated() {
-		t.Skip("SKIPPED: ", fabric.Usable())
+		lacking.Skip(t, "%v", fabric.Usable())
 	}
 	t.Parallel()
 	began := time.Now()

@@ -31,6 +31,15 @@ func (w *world) judge(more func(*verdict)) {
 		}
 		w.t.Logf("seed %d: %d processes, %d items sent, %d chunks played, %d claims, %d fetches (%d promised), %d lists, breaches %v",
 			*seed, len(w.lives), len(w.sent), played, len(w.claims), len(w.fetches), promised, len(w.listings), count)
+		var excused time.Duration
+		for t := time.Duration(0); t < w.end; t += step {
+			if w.stalls.touch(t-liveLimit, t+liveLimit) {
+				excused += step
+			}
+		}
+		if excused > w.end*3/4 {
+			skip(w.t, fmt.Sprintf("the machine stalled so often that timings were not judged for %v of %v", excused, w.end))
+		}
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/station"
+	"umbra/internal/base/lacking"
 	"umbra/internal/net/invite"
 )
 
@@ -153,7 +154,7 @@ func TestAFailedFileIsNotHiddenByAnotherOfItsName(t *testing.T) {
 	a := newAdder(t)
 	tooLarge := a.write(t.TempDir(), "", longAgo)
 	if err := os.Truncate(filepath.Join(tooLarge, "frame.fits"), station.MaxFileBytes+1); err != nil {
-		t.Skip("this disk has no sparse files:", err)
+		lacking.Skip(t, "this disk has no sparse files: %v", err)
 	}
 	job := station.AddJob{Paths: []string{tooLarge, a.write(t.TempDir(), "sound", longAgo)}, Receipt: a.receipt}
 	if a.addAs(t.Context(), a.authority(), job, func(station.AddEvent) {}) == nil {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"umbra/internal/base/lacking"
 	"umbra/lab/netmodel"
 )
 
@@ -38,7 +39,7 @@ var testStart = time.Now()
 
 func testSwitch(t *testing.T, machine int, tunnel *Tunnel) *Switch {
 	if !Isolated() {
-		t.Skip("SKIPPED: ", Usable())
+		lacking.Skip(t, "%v", Usable())
 	}
 	sw, err := NewSwitch(Config{
 		Now: func() time.Duration { return time.Since(testStart) }, Shards: 2, Machine: machine, Tunnel: tunnel,

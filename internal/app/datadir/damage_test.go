@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"umbra/internal/base/lacking"
 )
 
 func TestNoFlippedBitGivesAnotherKey(t *testing.T) {
@@ -36,7 +38,7 @@ func TestAMarkIsSavedAgainAfterItsDriveWasAway(t *testing.T) {
 	}
 	defer mark.Close()
 	if err := os.Rename(d.Path, away); err != nil {
-		t.Skip("this system does not move a folder that is in use:", err)
+		lacking.Skip(t, "this system does not move a folder that is in use: %v", err)
 	}
 	if mark.Set(2) == nil {
 		t.Error("it was saved with the drive away")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/frame/frametest"
+	"umbra/internal/base/lacking"
 )
 
 // capture writes a part of a file every 8 s, and returns how often and when last a watch found it ready.
@@ -69,7 +70,7 @@ func TestASingleRunFailsAFileThatStaysOpen(t *testing.T) {
 		out, _ := os.Create(filepath.Join(t.TempDir(), "frame"))
 		defer out.Close()
 		if !openForWriting(out.Name()) {
-			t.Skip("this system does not show which files are open")
+			lacking.Skip(t, "this system does not show which files are open")
 		}
 		s := newAdder(t.Context(), AddJob{Paths: []string{out.Name()}}, new(Receipt), func(AddEvent) {})
 		for range 2 * openPatience / time.Second {

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"umbra/internal/base/lacking"
 )
 
 func TestAnEditThatKeepsSizeAndTimeIsNoticedAndWaitedFor(t *testing.T) {
@@ -20,7 +22,7 @@ func TestAnEditThatKeepsSizeAndTimeIsNoticedAndWaitedFor(t *testing.T) {
 		t.Fatal("an old file is not added at once")
 	}
 	if before[0].change.inode == 0 {
-		t.Skip("this disk keeps no change time")
+		lacking.Skip(t, "this disk keeps no change time")
 	}
 	time.Sleep(40 * time.Millisecond) // longer than one step of the clock for change times
 	if quiet, _ := s.sort(write("right")); len(quiet) != 0 {

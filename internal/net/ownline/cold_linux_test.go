@@ -11,6 +11,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+
+	"umbra/internal/base/lacking"
 )
 
 // The test runs itself again in a network of its own, because /proc/net shows that of the whole process.
@@ -20,7 +22,7 @@ func TestALineIsNamedBeforeAnythingHasGoneToItsRouter(t *testing.T) {
 		again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		again.Env, again.SysProcAttr = append(os.Environ(), inside+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 		if out, err := again.CombinedOutput(); again.ProcessState == nil {
-			t.Skip("SKIPPED: a network namespace needs root:", err)
+			lacking.Skip(t, "a network namespace needs root: %v", err)
 		} else if err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}

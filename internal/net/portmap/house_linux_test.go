@@ -11,6 +11,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+
+	"umbra/internal/base/lacking"
 )
 
 // The tests must never reach a real router. Each runs in a copy of the test
@@ -40,7 +42,7 @@ func inHouse(t *testing.T, test func(t *testing.T, r *fakeRouter)) {
 	}
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState == nil {
-		t.Skipf("SKIPPED: this system gives no network namespace: %v", err)
+		lacking.Skip(t, "this system gives no network namespace: %v", err)
 	}
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)

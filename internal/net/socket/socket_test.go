@@ -17,6 +17,8 @@ import (
 
 	"github.com/quic-go/quic-go"
 	"go.uber.org/goleak"
+
+	"umbra/internal/base/lacking"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -25,7 +27,7 @@ func serve(t testing.TB, addr string) (*Socket, <-chan Datagram) {
 	t.Helper()
 	s, err := Listen(addr)
 	if err != nil {
-		t.Skipf("this machine cannot listen on %s: %v", addr, err)
+		lacking.Skip(t, "this machine cannot listen on %s: %v", addr, err)
 	}
 	got, done := make(chan Datagram, 1024), make(chan error)
 	go func() {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"umbra/internal/base/lacking"
 )
 
 // isolate moves the test's goroutine to a network that has only loopback, so
@@ -17,7 +19,7 @@ import (
 func isolate(t *testing.T) {
 	runtime.LockOSThread()
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		t.Skip("SKIPPED: a network namespace needs root:", err)
+		lacking.Skip(t, "a network namespace needs root: %v", err)
 	}
 	if err := netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}); err != nil {
 		t.Fatal(err)
@@ -74,7 +76,7 @@ func TestAHostWithoutIPv4ReachesItThroughNAT64(t *testing.T) {
 	peer, translated := netip.MustParseAddr("192.0.2.33"), netip.MustParseAddr("64:ff9b::192.0.2.33")
 	lo, _ := netlink.LinkByName("lo")
 	if err := netlink.AddrAdd(lo, &netlink.Addr{IPNet: &net.IPNet{IP: translated.AsSlice(), Mask: net.CIDRMask(128, 128)}, Flags: unix.IFA_F_NODAD}); err != nil {
-		t.Skip("SKIPPED: this machine has no IPv6:", err)
+		lacking.Skip(t, "this machine has no IPv6: %v", err)
 	}
 	translator, asked := serve(t, netip.AddrPortFrom(translated, 0).String())
 	client, answered := serve(t, ":0")

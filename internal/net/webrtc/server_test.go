@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/base/lacking"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/socket"
@@ -46,7 +47,7 @@ func must(t testing.TB, err error) {
 func newProgram(t *testing.T, address string) *program {
 	s, err := socket.Listen(address)
 	if err != nil && address[0] == '[' {
-		t.Skip("SKIPPED: no IPv6: ", err)
+		lacking.Skip(t, "no IPv6: %v", err)
 	}
 	must(t, err)
 	p := &program{addr: s.Addr()}

@@ -3,11 +3,11 @@ package mediatest
 
 import (
 	"bytes"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"umbra/internal/base/lacking"
 	"umbra/internal/stream/media"
 )
 
@@ -15,10 +15,8 @@ import (
 func Command(t testing.TB, args string) *exec.Cmd {
 	t.Helper()
 	path, err := exec.LookPath("ffmpeg")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("SKIPPED: ffmpeg is not installed; scripts/test installs it")
-	} else if err != nil {
-		t.Fatal(err)
+	if err != nil {
+		lacking.Skip(t, "ffmpeg is not installed; scripts/test installs it")
 	}
 	return exec.CommandContext(t.Context(), path, strings.Fields("-hide_banner -nostdin -loglevel error "+args)...)
 }
