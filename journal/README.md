@@ -203,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)
 - [A ready backup refused every station](bug-ready-backup-refuses-stations.md)
+- [The backup was called ready while a takeover would have cost two seconds](bug-ready-before-dates-agree.md)
 - [A damaged line of a receipt was passed over in silence](bug-receipt-damaged-line.md)
 - [`verify` misjudged downloads](bug-receipt-from-get.md)
 - [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
@@ -244,6 +245,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A viewer stayed on TCP, and on a dead connection](bug-stuck-on-tcp.md)
 - [A takeover replaced a shown second with one that was never shown](bug-takeover-replaces-shown-second.md)
 - [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
+- [The test of two origins on one key passed only by chance](bug-two-origins-test-by-chance.md)
 - [One freeze left a confirmed correction with "order unknown"](bug-unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](bug-unlimited-handshakes.md)
 - [A data folder below a folder of mode 711 could not be used](bug-unlistable-parent.md)
