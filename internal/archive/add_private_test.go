@@ -98,7 +98,11 @@ func TestExcludeNeverLeavesOutEverythingForTheNameOfAFolderAbove(t *testing.T) {
 	}{
 		{[]string{"darksite/captures"}, "dark*", []string{"captures/light.fits"}},
 		{[]string{filepath.Join(night, "darksite/captures")}, "**/dark*", []string{"captures/light.fits"}},
-		{[]string{"darksite/captures", "town/captures"}, "dark*", []string{"captures/moon.fits"}},
+		{[]string{"darksite/captures", "town/captures"}, "dark*", nil},
+		{[]string{"darksite/captures", "town/captures/moon.fits"}, "dark*", nil},
+		{[]string{"darksite/captures", "town/captures"}, "./dark*", []string{"captures/moon.fits"}},
+		{[]string{"darksite/captures", "town/captures"}, "captures/**/dark*", []string{"captures/light.fits", "captures/moon.fits"}},
+		{[]string{"darksite", "town"}, "dark*", []string{"town/captures/moon.fits"}},
 		{[]string{"."}, ".*", []string{"night/darksite/captures/dark.fits", "night/darksite/captures/light.fits", "night/town/captures/moon.fits"}},
 		{[]string{"darksite/captures/light.fits", "darksite/captures/dark.fits"}, "dark*", nil},
 		{[]string{"darksite/captures"}, "darksite", nil},

@@ -94,12 +94,28 @@ func isFile(name string) bool {
 	return err == nil && !info.IsDir()
 }
 
+// covers reports whether a pattern leaves out one of the job's paths, or a folder above it, for where that lies.
+func (j *AddJob) covers(e exclusion, name string) bool {
+	return j.excludesByPlace(e, found{fileLocation{path: followLinks(name)}, name, true})
+}
+
+// folderInDoubt returns a folder among the paths which a name with a wildcard would leave out only because of
+// a folder above it. That is meant in add */captures --exclude 'dark*', and not in add darksite/captures flats.
+func (j *AddJob) folderInDoubt(e exclusion) string {
+	if e.onlyWithin || !wildName.MatchString(filepath.ToSlash(e.pattern)) {
+		return ""
+	}
+	for _, root := range j.Paths {
+		if !isFile(root) && j.covers(e, filepath.Dir(root)) && !e.floating.matches(partsOf(filepath.Base(root))) {
+			return root
+		}
+	}
+	return ""
+}
+
 // coversAllFromAbove reports whether a pattern leaves nothing to add, because it matches a folder above each of the paths.
 func (j *AddJob) coversAllFromAbove(e exclusion) bool {
-	covers := func(name string) bool {
-		return j.excludesByPlace(e, found{fileLocation{path: followLinks(name)}, name, true})
-	}
-	return len(j.Paths) > 0 && !slices.ContainsFunc(j.Paths, func(root string) bool { return !covers(root) || !covers(filepath.Dir(root)) })
+	return len(j.Paths) > 0 && !slices.ContainsFunc(j.Paths, func(root string) bool { return !j.covers(e, root) || !j.covers(e, filepath.Dir(root)) })
 }
 
 func (j *AddJob) fromWorkDir(name string) string {
@@ -139,6 +155,8 @@ func (j *AddJob) checkExcludes() error {
 			return fmt.Errorf("--exclude %q can match nothing: %w", e.pattern, missing)
 		case !e.onlyWithin && j.coversAllFromAbove(e):
 			return fmt.Errorf("--exclude %q leaves nothing to add, because it matches a folder above the paths. If that is not meant, run the command from inside that folder", e.pattern)
+		case j.folderInDoubt(e) != "":
+			return fmt.Errorf("--exclude %q matches a folder above %s. Add that in a command of its own, or leave it out of the paths", e.pattern, j.folderInDoubt(e))
 		}
 	}
 	return nil
