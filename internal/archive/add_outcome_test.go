@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,6 +57,38 @@ func TestAStoppedWatchAnswersForTheFilesThatCameLast(t *testing.T) {
 			})
 			if stop(); (err != nil) != oneMore {
 				t.Errorf("at %s, with a file left: %v, the watch ended with %v", place, oneMore, err)
+			}
+		}
+	}
+}
+
+func TestAStoppedWatchGoesByTheBytesOfAFileThatWasTouched(t *testing.T) {
+	a := newAdder(t)
+	for _, c := range []struct {
+		what  string
+		touch func(path string) error
+		fails bool
+	}{
+		{"chmod", func(path string) error { return os.Chmod(path, 0o400) }, false},
+		{"a hard link", func(path string) error { return os.Link(path, filepath.Join(t.TempDir(), "link")) }, false},
+		{"an edit", func(path string) error {
+			return errors.Join(os.WriteFile(path, []byte("FRAME"), 0o600), os.Chtimes(path, time.Time{}, longAgo))
+		}, true},
+	} {
+		for place, watch := range a.watchers() {
+			night := a.write(t.TempDir(), "frame", longAgo)
+			a.run(night)
+			paths, _ := filepath.Glob(filepath.Join(night, "*"))
+			ctx, stop := context.WithCancel(t.Context())
+			err := watch(ctx, station.AddJob{Telescope: "east", Paths: []string{night}, Receipt: a.receipt, Watch: true}, func(e station.AddEvent) {
+				if e.Event == "archived" && ctx.Err() == nil {
+					time.Sleep(30 * time.Millisecond) // longer than one step of the clock for files' times
+					must(t, c.touch(paths[0]))
+					stop()
+				}
+			})
+			if stop(); (err != nil) != c.fails {
+				t.Errorf("at %s, after %s, the watch ended with %v", place, c.what, err)
 			}
 		}
 	}

@@ -172,7 +172,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 	err = s.passes(ctx)
 	stop()
 	reporter.Wait()
-	return s.finish(err)
+	return s.finish(ctx, err)
 }
 
 func (s *adder) passes(ctx context.Context) error {
@@ -209,10 +209,10 @@ func (s *adder) passes(ctx context.Context) error {
 	}
 }
 
-func (s *adder) finish(err error) error {
+func (s *adder) finish(ctx context.Context, err error) error {
 	if s.Watch && errors.Is(err, context.Canceled) {
 		err = nil // that is how a watch ends
-		s.lookOnceMore()
+		s.lookOnceMore(ctx)
 	}
 	failed := s.unfinished()
 	s.progress()

@@ -30,7 +30,7 @@ func TestAWatcherForgetsFilesThatAreGoneButNotThatTheyFailed(t *testing.T) {
 	if len(s.failed) != 1 || len(s.rereads) != 1 || len(s.troubles) != 1 || events != 2 {
 		t.Errorf("after %d events it remembers %v, %v and %v", events, s.failed, s.rereads, s.troubles)
 	}
-	if err := s.finish(nil); err == nil || err.Error() != "not archived: 2 of the files" {
+	if err := s.finish(t.Context(), nil); err == nil || err.Error() != "not archived: 2 of the files" {
 		t.Errorf("it ends with %v", err)
 	}
 }

@@ -1,11 +1,14 @@
 package station
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"slices"
 	"time"
+
+	"umbra/internal/base/task"
 )
 
 var errGone = errors.New("it disappeared before it was archived")
@@ -90,11 +93,24 @@ func (s *adder) forgetAllBut(files []file) {
 
 const unknownSize = -1
 
+// lastReading is how long a watch that is stopped reads the files that were touched. The rest count as not archived.
+const lastReading = 5 * time.Second
+
 // lookOnceMore scans when a watch is stopped, so that its outcome covers the files that came since its last scan.
-func (s *adder) lookOnceMore() {
+func (s *adder) lookOnceMore(ctx context.Context) {
 	files := s.scan()
 	s.reportGone(files)
 	s.forgetAllBut(files)
+	// A new mode or hard link moves a file's change time as an edit does, so only its bytes can tell.
+	ctx, cancel := task.WithTimeout(context.WithoutCancel(ctx), lastReading)
+	defer cancel()
+	for _, f := range files {
+		if s.needsReading(f) && ctx.Err() == nil {
+			if v, err := readVersion(ctx, f, s.buf); err == nil && v == versionOf(s.newest(f.name).File) {
+				s.read[f] = v
+			}
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	left := map[file]time.Time{}

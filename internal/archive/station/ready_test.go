@@ -79,7 +79,7 @@ func TestASingleRunFailsAFileThatStaysOpen(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		if len(s.failed) != 1 || s.finish(nil) == nil {
+		if len(s.failed) != 1 || s.finish(t.Context(), nil) == nil {
 			t.Error("it has not failed")
 		}
 	})
