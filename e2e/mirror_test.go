@@ -143,6 +143,39 @@ func TestMirrorsAndTheZIPNameFilesAsGetDoes(t *testing.T) {
 	}
 }
 
+func TestASecondSyncKeepsOddNames(t *testing.T) {
+	o, got, dir := newObservatory(t), t.TempDir(), t.TempDir()
+	odd := map[string][]byte{}
+	for i, name := range []string{"a\tb", "a\nb", "a\rb", "a\x7fb", "a\u201bb", "a\u2409b", "a\uff0fb", "\uff0e", " a ", "in\tit/a"} {
+		odd[name] = []byte{byte(i)}
+	}
+	o.add("east", odd)
+	o.awaitListed(len(o.files))
+	archiveText(t, "get", o.origin.Link, "--out", got)
+	for run := range 2 {
+		o.tool(dir, "rclone", o.documented("rclone", o.keepers[0].HTTP)...)
+		if mirror, want := contentsOf(t, filepath.Join(dir, "mirror")), contentsOf(t, got); !maps.EqualFunc(mirror, want, bytes.Equal) {
+			t.Errorf("run %d left %q, and get %q", run, slices.Sorted(maps.Keys(mirror)), slices.Sorted(maps.Keys(want)))
+		}
+	}
+}
+
+func TestAnOlderVersionFetchedByItsHashLeavesTheNameToTheNewest(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.add("east", map[string][]byte{"v": {1}})
+	o.add("east", map[string][]byte{"v": {2}})
+	older, newest := fmt.Sprintf("%x", sha256.Sum256([]byte{1})), fmt.Sprintf("%x", sha256.Sum256([]byte{2}))
+	out, receipt := filepath.Join(dir, "out"), filepath.Join(dir, "receipt")
+	archiveText(t, "get", o.origin.Link, older, "--out", out, "--receipt", receipt)
+	archiveText(t, "verify", receipt, "--dir", out)
+	archiveText(t, "get", o.origin.Link, newest, "--out", out)
+	archiveText(t, "get", o.origin.Link, older, "--out", out, "--replace")
+	archiveText(t, "verify", o.origin.Link, older, "--dir", out)
+	if got := contentsOf(t, out); !maps.EqualFunc(got, map[string][]byte{"east/lights/v": {2}, "east/lights/v.~" + older[:8] + "~": {1}}, bytes.Equal) {
+		t.Errorf("the folder has %v", got)
+	}
+}
+
 func TestWgetKeepsOddNames(t *testing.T) {
 	o, dir := newObservatory(t), t.TempDir()
 	o.add("east", map[string][]byte{strings.Repeat("n", 240): {1}, "a%41": {2}})

@@ -11,4 +11,5 @@ The mirror listed a file and a folder under one name, and names of over 255 byte
 
 **Cost.** A request for a name of over 251 bytes reads its whole folder. A ZIP's list is held in memory, as its directory already was.
 
-**Not solved.** wget 1.21 decodes a file's name twice, so `a%41` becomes `aA`, and it cuts names to 236 bytes. Neither `--no-iri` nor `--restrict-file-names` changes that. TestWgetKeepsOddNames shows it.
+**Not solved.** wget 1.21 decodes a file's name twice, so `a%41` becomes `aA`, and it cuts names to 236 bytes. Neither `--no-iri` nor `--restrict-file-names` changes that.
+With `--content-disposition`, a header that is encoded twice gave the right name, but browsers and curl would then save a wrong one. The cut to 236 bytes stayed in all five settings that were tried. TestWgetKeepsOddNames shows it.

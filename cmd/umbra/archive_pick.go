@@ -120,6 +120,9 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 		filter.NoStream = filter.NoStream && s.edition == nil // an edition's chunks were chosen
 		found, err := p.selectItems(filter, keep, len(wanted) <= 1)
+		if f.needsNewest && s.Client != nil && s.list == client.Searcher(s.Remote) {
+			client.MarkReplaced(cmd.Context(), s.list, filter, found.Items)
+		}
 		p.items = append(p.items, found.Items...)
 		coverage := found.Coverage
 		if i > 0 {

@@ -64,6 +64,8 @@ func (f *Folder) Verify(it catalogue.Item) error {
 				// Only the marked name has its bytes, so the plain name is wrong unless a later version has it.
 				if err == ErrDiffers && !f.Current {
 					return ErrSuperseded
+				} else if errors.Is(err, fs.ErrNotExist) && !f.Current {
+					return nil
 				}
 				return err
 			}

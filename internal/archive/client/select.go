@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -66,6 +67,32 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 		}
 	}
 	return s, err
+}
+
+// MarkReplaced marks those items that were chosen by their SHA-256, and whose names have or may have a newer version.
+// A Download then leaves them their marked names. It goes by the versions that it can find, and does not fail.
+func MarkReplaced(ctx context.Context, index Searcher, filter catalogue.Filter, items []catalogue.Item) {
+	matcher, err := filter.Matcher()
+	if err != nil {
+		return
+	}
+	type version struct {
+		path string
+		hash [sha256.Size]byte
+	}
+	byHash := slices.DeleteFunc(slices.Clone(items), func(it catalogue.Item) bool { return !matcher.WantsByHash(it) })
+	standings := map[version]catalogue.Standing{}
+	for _, names := range otherVersions(catalogue.Filter{}, byHash) {
+		versions, _ := List(ctx, index, names)
+		for _, it := range versions {
+			standings[version{it.Path(), it.Hash}] = it.Standing
+		}
+	}
+	for i, it := range items {
+		if standing := standings[version{it.Path(), it.Hash}]; standing == catalogue.Older || standing == catalogue.Unordered {
+			items[i].Standing = standing
+		}
+	}
 }
 
 // maxAskedByName files are looked up again by their names. For more, all that match the rest of the filter are read.
