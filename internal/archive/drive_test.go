@@ -158,6 +158,16 @@ func TestAKeeperOnTheOriginsComputerIsNoneOfTheThree(t *testing.T) {
 	}
 }
 
+func TestAKeeperOnTheOriginsComputerIsNoneOfTheFive(t *testing.T) {
+	s := newSwarm(t, 4)
+	s.addKeeper(func(h *host) { h.cfg.Machine = s.origin.cfg.Machine })
+	s.awaitKeepers(5)
+	id, content := s.addFrame(1000)
+	s.awaitCopies(id, content, 5)
+	s.addKeeper(nil)
+	s.awaitCopies(id, content, 6)
+}
+
 func TestAHalfIsMendedThoughItsLabelIsWhatWasDamaged(t *testing.T) {
 	n := newNight(t)
 	damaged, id := n.awaitHalves()[store.Parity], n.halfID(store.Parity)

@@ -12,15 +12,16 @@ import (
 // A copy on the origin's computer is lost with the origin, so it is none of the three. Others cannot tell such a keeper
 // by its address if the computer has several. So the keeper itself confirms nothing to anybody. It still stores and serves.
 
-// noteOriginMachine looks at the latest checkpoint, to see whether the origin runs on this computer.
+// noteOriginMachine looks at the latest checkpoint, to see which computer the origin runs on.
 func (k *Keeper) noteOriginMachine() {
 	if all := k.Checkpoints.All(); len(all) > 0 {
 		latest := slices.MaxFunc(all, func(a, b catalogue.Checkpoint) int { return cmp.Compare(a.To, b.To) })
-		k.besideOrigin.Store(latest.Machine != 0 && latest.Machine == binary.BigEndian.Uint64(k.Machine[:]))
+		k.OriginMachine.Store(latest.Machine)
 	}
 }
 
 // confirms reports whether others may count on this keeper's copy of a shelf.
 func (k *Keeper) confirms(id store.ID) bool {
-	return !k.besideOrigin.Load() && k.pledge.Confirms(k.store, id)
+	origin := k.OriginMachine.Load()
+	return (origin == 0 || origin != binary.BigEndian.Uint64(k.Machine[:])) && k.pledge.Confirms(k.store, id)
 }

@@ -66,24 +66,24 @@ func (p *Pledge) Chunk(c *chunk.Chunk) { p.chunks.add(p.Env.Now(), c) }
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	*membership.Node
-	fetcher      *client.Fetcher
-	pledge       *Pledge
-	spare        func() float64
-	store        *store.Store
-	halves       *store.HalfIndex
-	guard        *deletion.Guard
-	uploader     *upload.Uploader
-	demand       *demand
-	need         streamNeed
-	waiting      waitingChunks
-	self         self
-	besideOrigin atomic.Bool
-	retired      atomic.Bool
-	unlisted     atomic.Int64 // shelves that must go, and have no entry here
-	stuck        atomic.Bool  // the last hand-over failed
-	shrinking    atomic.Bool  // its pledge was lowered, and it still has too much
-	roomWanted   chan roomRequest
-	cutting      atomic.Bool // a half is being made, in memory
+	fetcher    *client.Fetcher
+	pledge     *Pledge
+	spare      func() float64
+	store      *store.Store
+	halves     *store.HalfIndex
+	guard      *deletion.Guard
+	uploader   *upload.Uploader
+	demand     *demand
+	need       streamNeed
+	waiting    waitingChunks
+	self       self
+	handedOver atomic.Bool  // it is retiring, holds nothing, and has passed its catalogue on
+	retired    atomic.Bool  // and it has told the others so
+	unlisted   atomic.Int64 // shelves that must go, and have no entry here
+	stuck      atomic.Bool  // the last hand-over failed
+	shrinking  atomic.Bool  // its pledge was lowered, and it still has too much
+	roomWanted chan roomRequest
+	cutting    atomic.Bool // a half is being made, in memory
 
 	blockBytes  int64 // or 0
 	slackBytes  int64 // what the shelves took at the start beyond their bytes

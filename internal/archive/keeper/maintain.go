@@ -77,18 +77,8 @@ func (k *repairer) maintain(ctx context.Context) {
 		if k.pledge.Retiring.Load() {
 			k.store.Sweep(0)
 		}
-		retired := k.handedOver()
-		if retired && !k.retired.Load() {
-			k.announceNow(ctx) // so that nobody goes on counting it
-		}
-		k.retired.Store(retired)
+		k.finishRetiring(ctx)
 	}
-}
-
-// handedOver reports whether the keeper is retiring and holds nothing. Its record then says that it cannot be reached.
-func (k *Keeper) handedOver() bool {
-	used, _ := k.store.Usage()
-	return k.pledge.Retiring.Load() && used == 0
 }
 
 func (k *repairer) work(ctx context.Context, j placement.RepairJob) {

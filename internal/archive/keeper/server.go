@@ -73,6 +73,9 @@ func serve(keeper *Keeper) {
 	})
 	rpc.Replicate.Handle(k.Mux, func(ctx context.Context, from rpc.Contact, request rpc.ReplicateRequest) (uint32, error) {
 		count, err := k.AnswerReplicate(ctx, from, request)
+		if err == nil && k.emptied() {
+			err = store.ErrFull // it may have passed its catalogue on already, so nobody may count on it
+		}
 		return count, k.noteDisk(err)
 	})
 	rpc.Invite.Handle(k.Mux, k.answerInvite)

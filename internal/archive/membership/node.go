@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"math"
@@ -69,6 +70,9 @@ type Config struct {
 // Node is safe for concurrent use.
 type Node struct {
 	Config
+	// OriginMachine is the computer that the latest checkpoint names. Only a keeper sets it.
+	OriginMachine atomic.Uint64
+
 	Env         task.Env
 	Self        identity.Key
 	Network     *rpc.Network
@@ -155,7 +159,9 @@ func (n *Node) Ticks(count float64) time.Duration {
 
 // Policy returns the placement rules for a chunk's shelf if stream is true, and otherwise for a file's.
 func (n *Node) Policy(stream bool) placement.Policy {
-	return placement.Policy{Absent: n.Ticks(absentTicks), Copies: placement.Copies(stream)}
+	policy := placement.Policy{Absent: n.Ticks(absentTicks), Copies: placement.Copies(stream)}
+	binary.BigEndian.PutUint64(policy.Origin[:], n.OriginMachine.Load())
+	return policy
 }
 
 // View returns the keepers that are present, and all who claim each of the sorted shelves.

@@ -42,7 +42,12 @@ type Policy struct {
 	Absent time.Duration
 	// Copies is how many hosts should hold the shelf.
 	Copies int
+	// Origin is the origin's computer, if that is known. What a keeper has there is lost with the origin, and is none of the copies.
+	Origin Machine
 }
+
+// BesideOrigin reports whether a keeper runs on the origin's computer.
+func (p Policy) BesideOrigin(k *Keeper) bool { return p.Origin != Machine{} && k.Machine == p.Origin }
 
 // Present reports whether a fetcher could reach the keeper now.
 func (p Policy) Present(k *Keeper) bool { return k.Open && k.Silence < p.Absent }
@@ -115,6 +120,9 @@ func (v Verdict) Margin() int { return v.Present + v.Cover }
 
 // Judge assesses a shelf, given all keepers that claim it or a half of it.
 func (p Policy) Judge(holders []*Keeper, halves ...Half) Verdict {
+	if slices.ContainsFunc(holders, p.BesideOrigin) {
+		holders = slices.DeleteFunc(slices.Clone(holders), p.BesideOrigin)
+	}
 	expected := count(holders, halves, p.Expected)
 	return Verdict{
 		Present: count(holders, nil, p.Present).wholes,

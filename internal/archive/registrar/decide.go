@@ -55,6 +55,7 @@ func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) (inForce boo
 
 // tell sends a record to the first hosts among the keepers, and reports whether three have it.
 func (r *Registrar) tell(ctx context.Context, keepers []*placement.Keeper, record catalogue.Signed) bool {
+	keepers = placement.Only(keepers, func(k *placement.Keeper) bool { return k.Machine != r.Machine })
 	hosts := placement.Distinct(keepers[:min(len(keepers), 4*maxTold)])
 	return len(hosts) >= placement.Quorum && len(r.sendEntry(ctx, hosts[:min(len(hosts), maxTold)], record)) >= placement.Quorum
 }
