@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -166,6 +167,23 @@ func TestAKeeperOnTheOriginsComputerIsNoneOfTheFive(t *testing.T) {
 	s.awaitCopies(id, content, 5)
 	s.addKeeper(nil)
 	s.awaitCopies(id, content, 6)
+}
+
+// Releases up to the third kept no note of what a file is a half of.
+func TestAKeeperRetiresWithAHalfThatNothingNames(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int64{10, 100, store.PieceBytes * 2} {
+		t.Run(fmt.Sprint(left), func(t *testing.T) {
+			n := newNight(t)
+			damaged, id := n.awaitHalves()[store.Parity], n.halfID(store.Parity)
+			damaged.stop()
+			must(t, os.Truncate(damaged.shelfFile(id), left))
+			must(t, os.RemoveAll(filepath.Join(damaged.cfg.Dir, archive.Folder, "halves")))
+			damaged.start()
+			damaged.peer.Retire()
+			n.awaitRetired(damaged)
+		})
+	}
 }
 
 func TestAHalfIsMendedThoughItsLabelIsWhatWasDamaged(t *testing.T) {

@@ -2,6 +2,10 @@ package store
 
 import (
 	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
 	"sync"
 )
 
@@ -102,6 +106,26 @@ func (x *HalfIndex) Of(id ID) (HeldHalf, bool) {
 	defer x.mu.Unlock()
 	h, ok := x.halves[id]
 	return h, ok
+}
+
+// Nameless reports whether a damaged file is what is left of a half whose label and note are both lost, or is too
+// short to hold a byte of any shelf. Nobody can ask for such a file, or supply it again.
+func (x *HalfIndex) Nameless(id ID) bool {
+	if _, known := x.Of(id); known || !slices.Contains(x.store.Damaged(), id) {
+		return false
+	}
+	f, err := x.store.fs.OpenFile(fileName(id), os.O_RDONLY)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer f.Close()
+	head := make([]byte, FileBytes(1))
+	if _, err := f.ReadAt(head, 0); err != nil {
+		return err == io.EOF
+	}
+	length, _ := x.store.fileBytes(id)
+	_, halfsLength := labelPieces()[length]
+	return halfsLength || ResemblesHalf(Manifest(head).Size())
 }
 
 // Resolve gives a half's own name for its alias, and leaves any other name alone.

@@ -2,11 +2,8 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"testing"
-
-	"umbra/lab/knownbug"
 )
 
 func TestAHalfIsKnownWhateverIsLeftOfItsFile(t *testing.T) {
@@ -32,9 +29,13 @@ func TestAHalfIsKnownWhateverIsLeftOfItsFile(t *testing.T) {
 		t.Errorf("it was forgotten with its label: %v", err)
 	}
 
-	var seen error
-	if !known(openWithRoom(diskWithShelf(id, raw[:10]))) {
-		seen = errors.New("nothing says what the file was a half of")
+	s, err := openWithRoom(diskWithShelf(id, raw[:10]))
+	if known(s, err) || s.Has(id) || !OpenHalfIndex(s).Nameless(id) {
+		t.Error("a half with no label and no note is not taken for nameless")
 	}
-	knownbug.Open(t, "A half whose label was damaged before the upgrade cannot be mended, and keeps its keeper from retiring.", seen)
+	whole := Describe(data)
+	s, err = openWithRoom(diskWithShelf(whole.ID(), append(bytes.Clone(whole), data[:PieceBytes]...)))
+	if known(s, err) || s.Has(whole.ID()) || OpenHalfIndex(s).Nameless(whole.ID()) {
+		t.Error("a shelf that was cut short is taken for nameless")
+	}
 }

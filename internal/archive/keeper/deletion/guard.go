@@ -208,7 +208,7 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	c := Case{
 		Half: a.half != nil, Listed: g.cfg.Listed(a.challenge.Shelf), Unacknowledged: g.marks.has(a.id),
 		Named: a.half == nil && g.named(a.id), Released: g.cfg.Released(),
-		Hosts: hosts, Proofs: a.proofs, Age: g.cfg.Now() - a.asked,
+		Nameless: g.cfg.Halves.Nameless(a.id), Hosts: hosts, Proofs: a.proofs, Age: g.cfg.Now() - a.asked,
 	}
 	for _, h := range halves {
 		if c.Half && h.Kind != a.half.Kind {

@@ -32,6 +32,8 @@ type Case struct {
 	// Unacknowledged says that this keeper has a record of never having
 	// acknowledged the copy to the origin or proved it to another keeper.
 	Unacknowledged bool
+	// Nameless says that the copy is damaged, and that nobody could use or mend it: see store.HalfIndex.Nameless.
+	Nameless bool
 	// Named says that an entry names this keeper as a first holder of the whole copy, or is about to.
 	Named bool
 	// Released says that the keeper's owner has retired it, or lowered its pledge below what it holds.
@@ -55,7 +57,7 @@ type Proof struct {
 
 // Allows reports whether the copy may be deleted.
 func Allows(c Case) bool {
-	if c.Unacknowledged && !c.Listed {
+	if (c.Unacknowledged || c.Nameless && c.Released) && !c.Listed {
 		return true // nobody counts on it
 	}
 	if c.Age > MaxProofAge || c.Named && !c.Released {
