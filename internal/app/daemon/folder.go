@@ -19,6 +19,9 @@ const HistoryFile = "history.jsonl"
 
 // claimForOrigin makes sure that nothing in the folder comes from another key than the origin's.
 func (d *Daemon) claimForOrigin() error {
+	if err := d.Dir.FinishTakingBack(); err != nil {
+		return fmt.Errorf("data folder %s has files that were being moved back, and cannot be: %w", d.Dir.Path, err)
+	}
 	if d.FreshKey {
 		// The earlier key may have leaked, and the token and the stream key follow from it.
 		return d.setAside(d.originFiles()...)
@@ -48,7 +51,7 @@ func (d *Daemon) originFiles() []string {
 	if len(names) == 0 && !archive.Begun(d.Dir.Path) && !archive.BelongsElsewhere(d.Dir.Path, d.Key.Public(), true) {
 		return []string{datadir.SecretsFile} // no origin has run here, so the rest is the user's, as a drive for the archive
 	}
-	return append(names, datadir.SecretsFile, HistoryFile, archive.Folder)
+	return slices.Concat(names, []string{datadir.SecretsFile, HistoryFile}, archive.Contents(d.Dir.Path))
 }
 
 // takeBack goes on with a broadcast whose files were set aside while its key was missing. They include its
@@ -59,7 +62,7 @@ func (d *Daemon) takeBack(folder string, inPlaceOfAnother bool) error {
 			return err
 		}
 	}
-	if err := d.Dir.TakeBack(folder, archive.Folder); err != nil {
+	if err := d.Dir.TakeBack(folder); err != nil {
 		return fmt.Errorf("this key's broadcast is in %s, and cannot be moved back: %w", folder, err)
 	}
 	return nil
@@ -77,7 +80,7 @@ func (d *Daemon) ClaimForPeer() error {
 	if archive.HasShelves(d.Dir.Path) {
 		return fmt.Errorf("data folder %s: %w than the link's. Use the link that it was lent under, or give this broadcast a folder of its own with --data", d.Dir.Path, archive.ErrOtherBroadcast)
 	}
-	return d.setAside(archive.Folder)
+	return d.setAside(archive.Contents(d.Dir.Path)...)
 }
 
 func (d *Daemon) setAside(names ...string) error {

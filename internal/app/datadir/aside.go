@@ -17,6 +17,9 @@ import (
 // asideFolder begins the name of a folder, inside the data folder, that has what belongs to another broadcast.
 const asideFolder = "other-broadcast"
 
+// returningFile is in such a folder while its files are being moved back.
+const returningFile = "returning"
+
 // SetAside moves files and folders to a new data folder inside this one, in order, and returns its path.
 // That is empty if none of them exists. After a crash, the same call goes on where it stopped.
 func (d *Dir) SetAside(names ...string) (string, error) {
@@ -32,7 +35,7 @@ func (d *Dir) SetAside(names ...string) (string, error) {
 				return "", err
 			}
 		}
-		if err := root.Rename(name, to); err != nil {
+		if err := move(filepath.Join(d.Path, name), filepath.Join(d.Path, to)); err != nil {
 			return "", err
 		}
 		changed[path.Dir(name)], changed[path.Dir(to)] = true, true
@@ -68,26 +71,34 @@ func (d *Dir) AsideFolders() (paths []string) {
 	return paths
 }
 
-// TakeBack undoes SetAside. The file or folder named last is moved only when the others are durably here.
-func (d *Dir) TakeBack(aside, last string) error {
-	root, from := disk.Dir(d.Path), filepath.Base(aside)
-	names, err := root.ReadDir(from)
-	if err != nil {
+// TakeBack undoes SetAside. If it is cut short, FinishTakingBack goes on.
+func (d *Dir) TakeBack(aside string) error {
+	if err := disk.WriteFile(disk.Dir(aside), returningFile, nil); err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(names, func(name string) bool { return name == LockFile || name == last })
-	for _, step := range [][]string{others, {last}} {
-		for _, name := range step {
-			if err := root.Rename(path.Join(from, name), name); err != nil {
+	return d.FinishTakingBack()
+}
+
+// FinishTakingBack does nothing unless a TakeBack has begun.
+func (d *Dir) FinishTakingBack() error {
+	for _, folder := range d.AsideFolders() {
+		aside := disk.Dir(folder)
+		names, _ := aside.ReadDir(".")
+		if !slices.Contains(names, returningFile) {
+			continue
+		}
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == LockFile || name == returningFile }) {
+			if err := move(filepath.Join(folder, name), filepath.Join(d.Path, name)); err != nil {
 				return err
 			}
 		}
-		if err := errors.Join(root.SyncDir("."), root.SyncDir(from)); err != nil {
+		if err := errors.Join(disk.Dir(d.Path).SyncDir("."), aside.SyncDir(".")); err != nil {
 			return err
 		}
+		aside.Remove(LockFile)
+		aside.Remove(returningFile)
+		os.Remove(folder)
 	}
-	root.Remove(path.Join(from, LockFile))
-	root.Remove(from)
 	return nil
 }
 
