@@ -6,11 +6,11 @@ when it was made, and how much of the source's time has passed since the last on
 | Question | Answer |
 | --- | --- |
 | When was a picture made? | At its timestamp, counted from the picture that came soonest after its own. |
-| What if the source's clock paused, or runs slow? | A backlog shrinks or grows. Lateness that stays within 50 ms for 4 s is therefore none, and is forgotten. |
+| What if the source's clock paused, or runs slow? | A backlog shrinks or grows. Lateness that stays within 50 ms for 4 s is therefore none, and is forgotten, unless the pictures' sizes explain their arrivals. Lateness that grows by up to a tenth is forgotten if their timestamps do. |
 | What if there are no timestamps? | A chunk counts as a second. Two intervals at the source's own pace clear any lateness. A new connection is taken to be on time. |
 | Is a chunk too large? | The budget is kept on the source's clock. |
 | Can the tree take it now? | A second budget is kept on the origin's clock. A late source waits for it. |
-| Is it too old to show? | If it is over 6.5 s old, and the source gains at least a quarter of a second each second. Showing resumes at an age of 2.5 s. |
+| Is it too old to show? | If it is over 6.5 s old, and the source gains at least a quarter of a second each second, or waits for the budget. Showing resumes at an age of 2.5 s. |
 
 | Option | Why not |
 | --- | --- |
@@ -18,4 +18,10 @@ when it was made, and how much of the source's time has passed since the last on
 | Queue the backlog in the origin | The source's own flow control already does that, and a chunk must be saved before its last slice leaves. |
 | Archive chunks that are over the rate | Keepers' room is planned from the rate. They are counted. |
 
-A line that is within 2% of the stream's rate for 4 s, while a backlog waits, cannot be told from a paused clock. That backlog then counts as live.
+Three things cannot be known, because the bytes and their arrival times are the same either way.
+
+| Input | It may be | It is taken for |
+| --- | --- | --- |
+| Pictures all of one size, late by a steady amount | A paused clock, or a backlog on a line within 2% of the stream's rate | A paused clock |
+| Pictures that come in step with timestamps at 90% of real time or more | A slow clock, or an encoder that queues its input without limit | A slow clock |
+| The same, under 90% | Either | A backlog. The console warns, viewers say that they are behind, and a reopening waits until the backlog has passed. |

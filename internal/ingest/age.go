@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// A source whose least lateness in each of steadySeconds seconds is the same, within steadyWithin, has no backlog:
-	// one that waited for a line would gain or lose more. Its clock has paused or runs slow, so it counts as on time.
+	// Lateness is judged by its least value in each of steadySeconds seconds. It is steady if those are within steadyWithin.
 	steadySeconds = 4
 	steadyWithin  = 50 * time.Millisecond
+	// crystalDrift is more than a sound clock loses in that time.
+	crystalDrift = 4 * time.Millisecond
+	// mostDriftForgiven is over twice what a clock that runs at slowBelow loses in it, and bounds the harm of a wrong verdict.
+	mostDriftForgiven = time.Second
 )
 
 // sourceClock says when each picture was made, from its timestamp and the picture that came soonest after its own.
@@ -21,34 +24,52 @@ type sourceClock struct {
 
 	least    []time.Duration // the least lateness in each of the last seconds; the last is not over
 	secondAt time.Time
+	arrivals arrivals
 }
 
 // date takes the next picture. first says that it is of a new connection, which may be the same encoder's.
-func (c *sourceClock) date(now time.Time, dts media.Ticks, first bool) time.Time {
+func (c *sourceClock) date(now time.Time, dts media.Ticks, size int, first bool) time.Time {
 	step := dts - c.dts
 	made := c.made.Add(step.Duration())
 	if late := now.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
-		made, c.least = now, nil
+		made, c.least, c.arrivals = now, nil, nil
 	} else if late < 0 {
 		made = now
 	}
+	c.arrivals.add(now, step.Duration(), size)
 	c.dts, c.made = dts, made.Add(c.forgiven(now, now.Sub(made)))
 	return c.made
 }
 
-// forgiven returns how much of a picture's lateness has lasted so steadily that it is none.
+// forgiven returns how much of a picture's lateness is the fault of the source's clock, and so is none.
 func (c *sourceClock) forgiven(now time.Time, late time.Duration) (forgiven time.Duration) {
 	if n := len(c.least); n > 0 && now.Sub(c.secondAt) < time.Second {
 		c.least[n-1] = min(c.least[n-1], late)
 		return 0
 	}
 	if len(c.least) == steadySeconds {
-		if least := slices.Min(c.least); slices.Max(c.least)-least <= steadyWithin {
-			forgiven, c.least = min(least, late), nil
+		if fault, found := c.clockFault(); found {
+			forgiven, c.least = min(fault, late), nil
 		} else {
 			c.least = slices.Delete(c.least, 0, 1)
 		}
 	}
 	c.least, c.secondAt = append(c.least, late-forgiven), now
 	return forgiven
+}
+
+// clockFault tells a clock that has paused or runs slow from a backlog, whose pictures wait for the line or for the origin.
+func (c *sourceClock) clockFault() (fault time.Duration, found bool) {
+	least, newest, pacer := slices.Min(c.least), c.least[len(c.least)-1], c.arrivals.pacer()
+	spread := slices.Max(c.least) - least
+	steady, drifting := spread <= steadyWithin, slices.IsSorted(c.least) && spread < mostDriftForgiven/2 && c.arrivals.speed() >= slowBelow
+	switch {
+	case steady && pacer == pacedByBytes:
+		return min(least, crystalDrift), true
+	case steady:
+		return least, true
+	case drifting && pacer == pacedByTimestamps:
+		return min(newest, mostDriftForgiven), true
+	}
+	return 0, false
 }

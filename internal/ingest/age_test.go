@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,5 +66,63 @@ func TestAnEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
 				t.Errorf("six seconds from %v on took %v, and not %v", first.Duration(), time.Since(began), want)
 			}
 		})
+	}
+}
+
+// A trip is how a camera's pictures reach the origin. Speeds are multiples of real time, or of the stream's rate.
+type trip struct {
+	clock, line float64
+	stall       time.Duration // of the line, after 10 s
+	even        bool          // the pictures are all of one size
+	originHolds bool          // the line is the origin's own budget
+}
+
+// misdating returns how much later than they were made the pictures are dated, at the least and the most, in five minutes.
+func (tr trip) misdating() (least, most time.Duration) {
+	var c sourceClock
+	began := time.Unix(1e9, 0)
+	free, jitter := began, rand.New(rand.NewPCG(1, 2))
+	for n := range 30 * 300 {
+		size := 1000
+		if !tr.even && n%60 == 0 {
+			size = 12800
+		} else if !tr.even {
+			size = 800
+		}
+		dts := media.Ticks(n) * frame
+		made := began.Add(time.Duration(float64(dts.Duration()) / tr.clock))
+		if free.Before(made) {
+			free = made
+		}
+		if n == 300 {
+			free = free.Add(tr.stall)
+		}
+		arrived := free
+		if free = free.Add(time.Duration(float64(size) / 30000 / tr.line * 1e9)); !tr.originHolds {
+			arrived = free.Add(time.Duration(jitter.IntN(10)) * time.Millisecond)
+		}
+		wrong := c.date(arrived, dts, size, n == 0).Sub(made)
+		if least, most = min(least, wrong), max(most, wrong); tr.originHolds {
+			c.arrivals.passedOn(free)
+		}
+	}
+	return least, most
+}
+
+func TestASlowClockIsToldFromABacklog(t *testing.T) {
+	for name, tr := range map[string]trip{
+		"29 pictures stamped as 30":         {clock: 29. / 30, line: 10},
+		"27.5 stamped as 30":                {clock: 27.5 / 30, line: 3},
+		"a slow clock and a stall":          {clock: 29. / 30, line: 3, stall: 12 * time.Second},
+		"a line that is a little too slow":  {clock: 1, line: 0.96},
+		"the same with even pictures":       {clock: 1, line: 0.96, even: true},
+		"a backlog on a line that is full":  {clock: 1, line: 1.005, stall: 12 * time.Second},
+		"a backlog that the origin holds":   {clock: 1, line: 1.005, stall: 12 * time.Second, even: true, originHolds: true},
+		"an encoder that cannot keep up":    {clock: 1, line: 0.7},
+		"a sound clock on a line with room": {clock: 1, line: 1.2},
+	} {
+		if least, most := tr.misdating(); least < -time.Second || most > time.Second {
+			t.Errorf("%s: pictures are dated from %v to %v too late", name, least, most)
+		}
 	}
 }

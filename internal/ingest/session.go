@@ -211,7 +211,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	now := time.Now()
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
-	made := in.clock.date(now, f.DTS, in.current != s)
+	made := in.clock.date(now, f.DTS, len(f.Data), in.current != s)
 	if in.current != s {
 		in.attach(s)
 		s.waiting.dropBefore(f.DTS)
@@ -250,5 +250,6 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	if overlap := in.take(shot{f, sound, s.init, newSettings || jumped && f.IDR, made}); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
+	in.clock.arrivals.passedOn(time.Now())
 	return nil
 }

@@ -23,18 +23,22 @@ type backlog struct {
 	liveFrom unit.Instant // what was made before this, was made while the origin was frozen
 	woke     bool         // it has been frozen since the last chunk began
 	skipping bool         // the last chunk was passed over for its age
+	held     bool         // the source has waited for the budget since the last chunk began, so it could have gained
 }
 
 // skips takes the start of each chunk, and the time since the last one's.
 func (b *backlog) skips(now unit.Instant, st Start, interval time.Duration) bool {
-	gaining, limit := interval < st.After/4*3, oldestBacklog
+	gaining, limit := gains(interval, st) || b.held, oldestBacklog
 	if b.skipping {
 		limit = BudgetBurst // the budget lets the rest out at once
 	}
 	frozen := st.Made < b.liveFrom && (gaining || b.woke)
-	b.skipping, b.woke = !frozen && gaining && now.Sub(st.Made) > limit, false
+	b.skipping, b.woke, b.held = !frozen && gaining && now.Sub(st.Made) > limit, false, false
 	return frozen || b.skipping
 }
+
+// gains reports whether a chunk that began this long after the last one shows its source to be catching up fast.
+func gains(interval time.Duration, st Start) bool { return interval < st.After/4*3 }
 
 // noticeStall handles a freeze of the origin.
 func (s *Slicer) noticeStall(now unit.Instant) {

@@ -170,3 +170,25 @@ func TestAReopeningLeavesAGapEvenIfNothingWasSent(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// A source at nearly all of the budget cannot catch up, however fast its line is, unless chunks are passed over.
+func TestABacklogThatOnlyTheBudgetHoldsIsPassedOver(t *testing.T) {
+	const tenth = int(usual*BudgetFactor)/10 - 5
+	r := start(began, 1, usedNumber{})
+	line := trouble{5 * time.Second, 15 * time.Second, 0, 1.3}
+	var through unit.Instant
+	for i := range 900 {
+		made := began.Add(time.Duration(i) * time.Second / 10)
+		through = line.arrival(max(through, made))
+		if r.wait(max(0, through.Sub(r.now))); i%10 == 0 {
+			r.Begin(r.now, Start{Keyframe: true, Made: made, After: time.Second})
+		}
+		r.wait(r.Wait(r.now, tenth))
+		if r.Write(r.now, make([]byte, tenth)); i%10 == 9 {
+			r.EndChunk(r.now)
+		}
+	}
+	if age := r.now.Sub(r.chunks[len(r.chunks)-1].Time); age > oldestBacklog+time.Second || len(r.chunks)+len(r.unshown) != 90 {
+		t.Errorf("the stream is %v late, with %d chunks shown and %d only archived", age, len(r.chunks), len(r.unshown))
+	}
+}

@@ -51,7 +51,9 @@ func (s *Slicer) Wait(now unit.Instant, size int) time.Duration {
 	if s.shown() == nil || s.start.Unsure || s.tooLarge(now, size) {
 		return 0
 	}
-	return s.excess(now, size)
+	wait := s.excess(now, size)
+	s.backlog.held = s.backlog.held || wait > 0
+	return wait
 }
 
 // drop counts a chunk that is over the budget. Neither viewers nor the archive get it.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A Buffer holds the source's last bufferFor, within maxBuffered bytes and maxTakes chunks.
+	// A Buffer holds what came in the last bufferFor, within maxBuffered bytes and maxTakes chunks.
 	bufferFor   = 30 * time.Second
 	maxBuffered = 4 * chunk.MaxSize
 	maxTakes    = 64
@@ -27,6 +27,7 @@ type Take struct {
 
 	print uint64
 	dated unit.Instant // by this origin's feed alone
+	came  unit.Instant
 }
 
 // Signed tells of a chunk that the other origin has signed.
@@ -53,7 +54,7 @@ type Buffer struct {
 // Begin starts a chunk, and gives up one that is still open. It returns the new one, which is dated back if the other origin gets the source sooner.
 func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	b.Abort()
-	t := &Take{Start: st, dated: st.Made}
+	t := &Take{Start: st, dated: st.Made, came: now}
 	t.Made = t.Made.Add(-max(0, b.skew.later()))
 	if n := len(b.takes); n > 0 {
 		last := b.takes[n-1]
@@ -67,7 +68,7 @@ func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	}
 	size := 0
 	for i, old := range slices.Backward(b.takes) {
-		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i >= maxTakes || now.Sub(old.Made) > bufferFor {
+		if size += len(old.Bytes); size > maxBuffered || len(b.takes)-i >= maxTakes || now.Sub(old.came) > bufferFor {
 			b.takes = slices.Delete(b.takes, 0, i+1)
 			break
 		}
@@ -122,7 +123,7 @@ func (b *Buffer) Clear() { b.takes, b.open = nil, false }
 func (b *Buffer) Interrupted() {
 	b.skew.samples = [2]time.Duration{}
 	if n := len(b.takes); n > 0 && !b.open && b.takes[n-1].Whole {
-		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start})
+		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start, came: b.takes[n-1].came})
 	}
 }
 
@@ -213,6 +214,6 @@ func (b *Buffer) Takes() (takes []*Take) {
 func (b *Buffer) Shift(by time.Duration) {
 	b.skew = skew{}
 	for _, t := range b.takes {
-		t.Made, t.dated = t.Made.Add(by), t.dated.Add(by)
+		t.Made, t.dated, t.came = t.Made.Add(by), t.dated.Add(by), t.came.Add(by)
 	}
 }

@@ -47,6 +47,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		from--
 	}
 	oldest := maxResumed + min(b.skew.later().Abs(), BudgetBurst) // viewers of the later feed were that much further from live already
+	oldest += standingLateness(takes)
 	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest {
 		next++
 	}
@@ -58,12 +59,23 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	case !s.counted:
 	case from == len(takes):
 		s.Place = place
-	case next == len(takes) && takes[next-1].Place+1 != place:
+	case next == len(takes) && takes[next-1].Place+1 < place:
 		s.unshown, s.Place = nil, place // this origin's feed is the later one
 	default:
 		s.Place = takes[from].Place
 	}
 	return s
+}
+
+// standingLateness returns how late a source is that does not catch up. Passing over its chunks would bring viewers no nearer to live.
+func standingLateness(takes []*Take) time.Duration {
+	if n := len(takes); n > 1 {
+		last := takes[n-1]
+		if late := last.came.Sub(last.dated); late > chunkTime && !gains(last.came.Sub(takes[n-2].came), last.Start) {
+			return late
+		}
+	}
+	return 0
 }
 
 // startsAtKeyframe reports whether the take at i is a keyframe. One that has yet to come is taken to be one if the last two were.

@@ -1,0 +1,81 @@
+package ingest
+
+import (
+	"time"
+)
+
+const (
+	// maxArrivals is steadySeconds of the fastest camera.
+	maxArrivals = steadySeconds * maxStatedFPS
+	// arrivalJitter is how far, in seconds, a picture strays from its time for no reason.
+	arrivalJitter = 0.005
+)
+
+// A pacer is what decides when a source's pictures come.
+type pacer int
+
+const (
+	pacerUnknown      pacer = iota
+	pacedByTimestamps       // they come as they are made, large or small
+	pacedByBytes            // they queue for a line, or for the origin
+)
+
+// arrival is one picture. stamp and bytes are running totals.
+type arrival struct {
+	at           time.Time
+	stamp, bytes float64
+	held         time.Duration // how long the origin took over it
+}
+
+// arrivals is the pictures of the last steadySeconds, oldest first.
+type arrivals []arrival
+
+func (a *arrivals) add(now time.Time, step time.Duration, size int) {
+	var last arrival
+	if n := len(*a); n > 0 {
+		last = (*a)[n-1]
+	}
+	*a = append(*a, arrival{at: now, stamp: last.stamp + step.Seconds(), bytes: last.bytes + float64(size)})
+	for len(*a) > maxArrivals || now.Sub((*a)[0].at) > steadySeconds*time.Second {
+		*a = (*a)[1:]
+	}
+}
+
+// passedOn notes that the origin has finished with the newest picture.
+func (a arrivals) passedOn(now time.Time) { a[len(a)-1].held = now.Sub(a[len(a)-1].at) }
+
+func (a arrivals) span() time.Duration { return a[len(a)-1].at.Sub(a[0].at) }
+
+// speed is how fast the timestamps run.
+func (a arrivals) speed() float64 { return (a[len(a)-1].stamp - a[0].stamp) / a.span().Seconds() }
+
+// pacer asks which predicts the arrivals clearly better: the timestamps, or the bytes. They differ because pictures differ in size.
+func (a arrivals) pacer() pacer {
+	var held time.Duration
+	for _, p := range a {
+		held += p.held
+	}
+	byStamps, byBytes := a.misfit(func(p arrival) float64 { return p.stamp }), a.misfit(func(p arrival) float64 { return p.bytes })
+	switch {
+	case held > a.span()/2 || byBytes < byStamps/2:
+		return pacedByBytes
+	case byStamps < byBytes/2:
+		return pacedByTimestamps
+	}
+	return pacerUnknown
+}
+
+// misfit is the variance of the arrival times about the straight line that best predicts them from a measure.
+func (a arrivals) misfit(measure func(arrival) float64) float64 {
+	var x, y, xx, xy, yy float64
+	n := float64(len(a))
+	for _, p := range a {
+		m, t := measure(p)-measure(a[0]), p.at.Sub(a[0].at).Seconds()
+		x, y, xx, xy, yy = x+m/n, y+t/n, xx+m*m/n, xy+m*t/n, yy+t*t/n
+	}
+	variance := yy - y*y
+	if spread := xx - x*x; spread > 0 {
+		variance -= (xy - x*y) * (xy - x*y) / spread
+	}
+	return variance + arrivalJitter*arrivalJitter
+}
