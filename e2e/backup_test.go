@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,11 +45,11 @@ func (n *node) waitActing(acting bool) {
 
 // publishToBoth sends one clock stream to two origins, by the recipe in docs/backup.md. A keyframe
 // every 2 s means that half of all takeovers come at a chunk which needs the one before it.
-func publishToBoth(t *testing.T, one, two string) {
+func publishToBoth(t *testing.T, one, two string, extra ...string) {
 	const slave = "[f=flv:onfail=ignore:rw_timeout=3000000]"
-	publishClockAs(t, "-g", "60", "-map", "0:v", "-map", "1:a", "-flags", "+global_header", "-f", "tee", "-use_fifo", "1",
+	publishClockAs(t, slices.Concat([]string{"-g", "60"}, extra, []string{"-map", "0:v", "-map", "1:a", "-flags", "+global_header", "-f", "tee", "-use_fifo", "1",
 		"-fifo_options", "queue_size=2000:attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1:restart_with_keyframe=1",
-		slave+one+"|"+slave+two)
+		slave + one + "|" + slave + two})...)
 }
 
 // cuttable stands between an encoder and an origin's RTMP port, until cut is called. After a silent cut, the origin's end stays open.
@@ -146,23 +147,34 @@ func exportsEachFrameOnce(t *testing.T, link string, until time.Time) {
 			problem = string(out)
 			return false
 		}
-		bars := mediatest.FFmpeg(t, nil, fmt.Sprintf("-i %s -an -fps_mode passthrough -vf scale=%d:1:flags=area -f rawvideo -pix_fmt gray -", mp4, clockstream.Bits))
-		const wrap = 1 << clockstream.Bits
-		last := int64(-1)
-		for ; len(bars) > 0; bars = bars[clockstream.Bits:] {
-			var made int64
-			for bit, shade := range bars[:clockstream.Bits] {
-				made |= int64(shade>>7) << bit
-			}
-			if step := (made - last + wrap) % wrap; last >= 0 && (step < 32 || step > 35) {
-				problem = fmt.Sprintf("the frame of %d ms follows that of %d ms", made, last)
-				return false
-			}
-			last = made
-		}
-		problem = "the export ends too early"
-		return (last-until.UnixMilli()%wrap+wrap)%wrap < wrap/2
+		problem = eachFrameOnce(mediatest.FFmpeg(t, nil, fmt.Sprintf("-i %s %s -", mp4, clockBars)), until)
+		return problem == ""
 	})
+}
+
+// clockBars is ffmpeg's options for writing each frame of the clock stream as one byte for each bar.
+var clockBars = fmt.Sprintf("-an -fps_mode passthrough -vf scale=%d:1:flags=area -f rawvideo -pix_fmt gray", clockstream.Bits)
+
+const endsEarly = "the video ends too early"
+
+// eachFrameOnce says what is wrong with such frames, if they are not one unbroken series up to the given time.
+func eachFrameOnce(bars []byte, until time.Time) (problem string) {
+	const wrap = 1 << clockstream.Bits
+	last := int64(-1)
+	for ; len(bars) >= clockstream.Bits; bars = bars[clockstream.Bits:] {
+		var made int64
+		for bit, shade := range bars[:clockstream.Bits] {
+			made |= int64(shade>>7) << bit
+		}
+		if step := (made - last + wrap) % wrap; last >= 0 && (step < 32 || step > 35) {
+			return fmt.Sprintf("the frame of %d ms follows that of %d ms", made, last)
+		}
+		last = made
+	}
+	if last < 0 || (last-until.UnixMilli()%wrap+wrap)%wrap >= wrap/2 {
+		return endsEarly
+	}
+	return ""
 }
 
 // The first origin's link does not name the backup here, so the viewer learns of it from bulletins.

@@ -174,3 +174,30 @@ func TestAnotherSitesPlayerFollowsAGatewayThroughARestartOfTheOrigin(t *testing.
 	publish(t, origin.restart().RTMPURL, "-s", "320x180")
 	playsAt(180)
 }
+
+// The backup takes over between two keyframes that are 8 s apart.
+func TestAGatewaysPlayerLosesNoFrameAtATakeover(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	gateway := startNode(t, nodeCommand(t, "relay", first.Link, "--gateway", anyPort))
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL, "-g", "240")
+	eventually(t, "a playlist, and the backup to be ready", func() bool {
+		response, err := http.Get(gateway.Gateway)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK && first.pair().Ready && backup.pair().Ready
+	})
+	recording := filepath.Join(t.TempDir(), "show.gray")
+	start(t, exec.Command(need(t, "ffmpeg"), strings.Fields(fmt.Sprintf("-nostdin -loglevel error -i %s %s -flush_packets 1 %s", gateway.Gateway, clockBars, recording))...))
+	recorded := func(until time.Time) (problem string) {
+		eventually(t, "the recording to go on", func() bool {
+			bars, _ := os.ReadFile(recording)
+			problem = eachFrameOnce(bars, until)
+			return problem != endsEarly
+		})
+		return problem
+	}
+	recorded(time.Now())
+	first.kill()
+	if problem := recorded(time.Now().Add(10 * time.Second)); problem != "" {
+		t.Error(problem)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 	"umbra/internal/stream/playout"
@@ -52,47 +51,6 @@ func TestFFmpegFollowsAChangeOfSampleRateOverHLS(t *testing.T) {
 		seen = fmt.Errorf("it decoded %d frames, all as 48 kHz", strings.Count(string(log), "rate:48000"))
 	}
 	knownbug.Open(t, "After a change of the sound's sample rate, ffmpeg and mpv play HLS at the wrong pitch.", seen)
-}
-
-func TestAGatewayGoesOnBetweenKeyframesAtATakeover(t *testing.T) {
-	key := second(t, 0, true, func(c *media.Content) { c.Sequence = 500 })
-	content, _ := media.Parse(key)
-	rest := second(t, 1, false, func(c *media.Content) { c.Sequence, c.Follows = 502, media.Lineage(0).After(content.Video...) })
-	synctest.Test(t, func(t *testing.T) {
-		h := New()
-		g := NewGateway(h)
-		go g.Run(t.Context())
-		for i, data := range [][]byte{key, rest} {
-			c := chunkOf(uint64(i), data)
-			c.Seq = chunk.Number(uint32(1+i), uint32(9+i))
-			h.Chunk(c)
-		}
-		synctest.Wait()
-		if len(h.cache.view().segments) != 2 {
-			t.Fatal("a viewer's own players do not go on either")
-		}
-		var seen error
-		if files := len(g.current.Load().files); files != 2 {
-			seen = fmt.Errorf("the gateway has %d of the 2 seconds", files)
-		}
-		knownbug.Open(t, "At a takeover, a gateway's players skip to the next keyframe.", seen)
-	})
-}
-
-func TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack(t *testing.T) {
-	data, now := second(t, 0, true, func(c *media.Content) { c.Stretch = 1 }), time.Date(2027, 8, 2, 10, 0, 0, 0, time.UTC)
-	sequence := func(run uint32, at time.Time) uint32 {
-		content, err := media.Parse(new(media.Numbering).Label(data, run, 1, at))
-		if err != nil || content.Sequence == 0 {
-			t.Fatalf("the chunk got no count: %v", err)
-		}
-		return content.Sequence
-	}
-	var seen error
-	if before, after := sequence(1, now), sequence(2, now.Add(-time.Hour)); after <= before {
-		seen = fmt.Errorf("segment %d follows %d", after, before)
-	}
-	knownbug.Open(t, "If an origin restarts with its clock set back, a gateway's players may stop until they are reopened.", seen)
 }
 
 func TestTheLastExposureBeforeACutEndsWithIt(t *testing.T) {

@@ -1,10 +1,7 @@
 package play
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"net/http"
 	"path"
 	"slices"
@@ -13,7 +10,6 @@ import (
 	"time"
 
 	"umbra/internal/stream/chunk"
-	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
 )
 
@@ -30,6 +26,8 @@ const (
 	stoppedWait = 4 * time.Second
 	// stoppedFor is how long the show counts as stopped after the last sign of it. Viewers play again within that.
 	stoppedFor = 15 * time.Second
+	// currentFor is how long the gateway counts as current after the last sign of it, and its newest file as new.
+	currentFor = 3 * time.Second
 )
 
 // Gateway serves the live stream as HLS that a web server or CDN can cache. A segment's name, number and bytes
@@ -40,9 +38,12 @@ type Gateway struct {
 	current atomic.Pointer[gatewayView]
 	mux     http.ServeMux
 	stopped atomic.Pointer[time.Time] // when the show last seemed to have stopped
+	inTime  atomic.Pointer[period]    // the latest in which the origin's slices came in time
 
-	settings *media.Settings // of the last keyframe chunk; nil while chunks cannot be decoded. Only Run uses it.
+	maker fileMaker // only Run uses it
 }
+
+type period struct{ from, to time.Time }
 
 // gatewayView is the gateway at one moment. It is immutable.
 type gatewayView struct {
@@ -54,15 +55,6 @@ type gatewayView struct {
 	added      time.Time // when the newest file came
 	problem    error
 	replaced   chan struct{} // closed when there is a newer view
-}
-
-type gatewayFile struct {
-	liveFile
-	seq            uint64 // the chunk's
-	isBreak        bool
-	name, initName string
-	data, initData []byte
-	segment        *media.Segment // which data was made from
 }
 
 // NewGateway returns a gateway to the hub's stream. It serves nothing until Run is called.
@@ -95,7 +87,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		if e.chunk != nil {
 			g.add(&next, e.chunk)
 		}
-		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle
+		cameIn := next.state == playout.Live && old.state != playout.Live && old.state != playout.SourceIdle && !(old.state == playout.Behind && g.isCurrent())
 		next.catchingUp = (next.catchingUp || cameIn) && !next.listsAll()
 		g.current.Store(&next)
 		close(old.replaced)
@@ -104,49 +96,16 @@ func (g *Gateway) Run(ctx context.Context) error {
 }
 
 func (g *Gateway) add(v *gatewayView, c *chunk.Chunk) {
-	var last *gatewayFile
-	if len(v.files) > 0 {
-		last = v.files[len(v.files)-1]
-	}
-	follows := last != nil && c.Seq == last.seq+1
-	content, err := media.Parse(c.Bytes())
-	if v.problem = err; err != nil || content.Settings != nil || !follows {
-		g.settings = content.Settings
-	}
-	if g.settings == nil {
-		return
-	}
-	f, err := gatewayFileOf(c, content, *g.settings)
-	if v.problem = err; err != nil {
+	f, continues, err := g.maker.next(c)
+	if v.problem = err; f == nil {
 		return
 	}
 	// A playlist's numbers can have no hole. So after a gap it begins anew, as if the player had fallen behind it.
-	if follows && f.number == last.number+1 && (f.breaks == last.breaks && !content.Break || f.breaks == last.breaks+1) {
-		f.start, v.unbroken = last.start+last.length, min(v.unbroken+1, gatewayFiles)
-	} else {
+	if v.unbroken = min(v.unbroken+1, gatewayFiles); !continues {
 		v.unbroken = 1
 	}
 	v.added = time.Now()
 	v.files = append(slices.Clone(v.files[max(0, len(v.files)+1-gatewayFiles):]), f)
-}
-
-func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Settings) (f *gatewayFile, err error) {
-	seg := media.Standalone(content, settings, false)
-	f = &gatewayFile{
-		liveFile: liveFile{
-			number: uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq))), breaks: uint64(content.Stretch), keyframe: seg.Keyframe(),
-			time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration(),
-		},
-		seq: c.Seq, isBreak: content.Break, segment: seg,
-		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
-	}
-	if f.initData, err = seg.Settings.Init(); err != nil {
-		return nil, err
-	}
-	sum := sha256.Sum256(f.initData)
-	f.initName = fmt.Sprintf("%x.mp4", sum[:12])
-	f.data, err = seg.MP4(uint32(c.Seq))
-	return f, err
 }
 
 // ServeHTTP answers any web page, since the stream is public and nothing here can be changed.
@@ -176,6 +135,21 @@ func (g *Gateway) showHasStopped() bool {
 	return at != nil && time.Since(*at) < stoppedFor
 }
 
+// NoteCurrent tells the gateway that the origin's newest slices are here. If it is behind all the same, so is every other: the source is late.
+func (g *Gateway) NoteCurrent() {
+	p := period{time.Now(), time.Now()}
+	if last := g.inTime.Load(); last != nil && time.Since(last.to) < currentFor {
+		p.from = last.from
+	}
+	g.inTime.Store(&p)
+}
+
+// isCurrent reports whether that has been so for as long as a playlist reaches back.
+func (g *Gateway) isCurrent() bool {
+	p := g.inTime.Load()
+	return p != nil && time.Since(p.to) < currentFor && time.Since(p.from) >= holdBack
+}
+
 // run is the newest files that can stand in one playlist.
 func (v *gatewayView) run() (files []*gatewayFile, all liveList) {
 	files = v.files[len(v.files)-v.unbroken:]
@@ -192,12 +166,12 @@ func (v *gatewayView) listsAll() bool {
 }
 
 // whyRefused is empty unless another gateway may have a better playlist.
-func (v *gatewayView) whyRefused() string {
+func (v *gatewayView) whyRefused(current bool) string {
 	last := v.files[len(v.files)-1]
 	exposing := last.length > holdBack && time.Since(v.added) < last.length+liveTarget // a slow camera's next picture is not due yet
 	switch {
 	case v.state == playout.Ended:
-	case v.state == playout.Behind && !exposing:
+	case v.state == playout.Behind && !exposing && !(current && time.Since(v.added) < currentFor):
 		return "This gateway is cut off from the stream."
 	case v.catchingUp:
 		return "This gateway has only just joined the stream."
@@ -213,8 +187,8 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		unavailable(w, view{problem: v.problem, at: position{state: v.state}}.whyEmpty())
 		return
 	}
-	if reason := v.whyRefused(); reason != "" {
-		if !g.showHasStopped() {
+	if reason := v.whyRefused(g.isCurrent()); reason != "" {
+		if !g.showHasStopped() && !(v.state == playout.Behind && g.isCurrent()) {
 			unavailable(w, reason)
 			return
 		}
@@ -229,7 +203,7 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	listed := all.window()
 	list := listed.playlist(false, func(i int) (uri, initURI string) {
 		f := files[len(files)-len(listed)+i]
-		return "live/" + f.name, "live/" + f.initName
+		return "live/" + f.listedName(), "live/" + f.initName
 	})
 	list.ended, list.blocking = v.state == playout.Ended, false
 	serveBytes(w, r, playlistType, playlistCaching, list.text())
@@ -261,10 +235,12 @@ func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string
 func (v *gatewayView) find(name, place string) ([]byte, error) {
 	for _, f := range slices.Backward(v.files) {
 		switch {
-		case f.name == name && place != "":
-			return browserMP4(*f.segment, f.seq, place)
-		case f.name == name:
+		case f.name == name && place == "":
 			return f.data, nil
+		case f.name == withoutFirstMark.Replace(name):
+			seg := *f.segment
+			seg.Break = seg.Break || name != f.name
+			return browserMP4(seg, f.seq, place)
 		case f.initName == name:
 			return f.initData, nil
 		}
@@ -274,7 +250,7 @@ func (v *gatewayView) find(name, place string) ([]byte, error) {
 
 // awaits reports whether the name is that of one of the next few segments.
 func (v *gatewayView) awaits(name string) bool {
-	_, file, _ := strings.Cut(name, "-")
+	_, file, _ := strings.Cut(withoutFirstMark.Replace(name), "-")
 	number, isInit, ok := parseFileName(file)
 	return ok && !isInit && len(v.files) > 0 && number-v.files[len(v.files)-1].seq-1 < furthestAhead
 }

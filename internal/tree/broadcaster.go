@@ -33,6 +33,8 @@ type BroadcasterConfig struct {
 	OnDecisions func(decision.Set)
 	// Recall is set if the origin has lost its disk. It takes the newest slices of notes that returning viewers have. It must not block.
 	Recall func(*chunk.Slice)
+	// OnOthersChunk, if set, takes the other origin's chunks while the node stands by. It must not block.
+	OnOthersChunk func(*chunk.Chunk)
 	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
 	OnDuty func(acting bool, why Cause)
 }
@@ -110,9 +112,17 @@ func (e signing) Play(c *chunk.Chunk) {
 }
 
 // standingBy is the Env of one that stands by. Nobody watches there.
-type standingBy struct{ Env }
+type standingBy struct {
+	Env
+	onChunk func(*chunk.Chunk)
+}
 
-func (standingBy) Play(*chunk.Chunk)   {}
+func (e standingBy) Play(c *chunk.Chunk) {
+	if e.onChunk != nil {
+		e.onChunk(c)
+	}
+}
+
 func (standingBy) Gap(_, _ uint64)     {}
 func (standingBy) State(playout.State) {}
 
@@ -122,7 +132,7 @@ func (b *Broadcaster) watch(now unit.Instant) {
 	for i := 0; i < len(cfg.Seed); i += 8 {
 		binary.BigEndian.PutUint64(cfg.Seed[i:], b.random.Uint64())
 	}
-	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env}, b.relay)
+	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env, b.cfg.OnOthersChunk}, b.relay)
 	b.relay.node.Limits, b.relay.node.Favoured = &b.limits, identity.ID{}
 	b.viewer.up.ExemptFromWitnessing()
 	b.setSlots(now)

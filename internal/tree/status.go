@@ -21,6 +21,7 @@ type Status struct {
 	// Lag is how long after its first byte the newest chunk was played; while behind, how old that chunk is now.
 	Lag        time.Duration
 	OriginNow  unit.Instant // the origin's clock, or zero if not known
+	SignedAt   unit.Instant // when the origin signed the newest slice that is here, or zero
 	Played     uint64       // the newest chunk played or signed
 	Peer       identity.ID
 	Parent     identity.ID // zero if none
@@ -80,5 +81,8 @@ func (r *relay) status() Status {
 		Audience: int(n.Bulletins.Newest.Watching), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
 	s.Counters.SentBytes = n.Conns.SentBytes
+	if tip := n.Store.Tip(); tip != nil {
+		s.SignedAt = tip.Time
+	}
 	return s
 }

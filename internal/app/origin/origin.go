@@ -152,6 +152,7 @@ func (o *origin) makeRoot() (err error) {
 		})
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.rate, health: o.Health}}
+	counts := new(hlsCounts)
 	err = o.NewPeer(peer.Config{
 		Key:    o.machineKey(),
 		Sink:   chunkSink(keep.Chunk),
@@ -166,11 +167,11 @@ func (o *origin) makeRoot() (err error) {
 			ReservedAt: o.record.reservedAt(),
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Notes:      o.notes,
-			Label:      hlsCounts(),
+			Label:      counts.label,
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
 		},
-			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty,
+			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow,
 			Decisions: o.director.decisions(), Reopen: o.reopens(), OnDecisions: o.takeDecisions, Recall: o.recaller(),
 		},
 	})
@@ -178,13 +179,14 @@ func (o *origin) makeRoot() (err error) {
 	return err
 }
 
-// hlsCounts returns a tree.OriginConfig.Label that numbers chunks for gateways.
-func hlsCounts() func([]byte, *chunk.Header) []byte {
-	var numbering media.Numbering
-	return func(start []byte, h *chunk.Header) []byte {
-		return numbering.Label(start, chunk.EpochOf(h.Seq), chunk.PlaceOf(h.Seq), time.Unix(0, int64(h.Time)))
-	}
+// hlsCounts numbers chunks for gateways. It is guarded by the peer's lock.
+type hlsCounts struct{ media.Numbering }
+
+func (n *hlsCounts) label(start []byte, h *chunk.Header) []byte {
+	return n.Label(start, chunk.EpochOf(h.Seq), chunk.PlaceOf(h.Seq), time.Unix(0, int64(h.Time)))
 }
+
+func (n *hlsCounts) follow(c *chunk.Chunk) { n.Follow(c.Bytes(), chunk.PlaceOf(c.Seq)) }
 
 // chunkSink is a playout.Sink that passes on the signed chunks and ignores the rest.
 type chunkSink func(*chunk.Chunk)

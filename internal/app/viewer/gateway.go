@@ -33,11 +33,15 @@ func (v *viewer) openGateway() (string, error) {
 const originSilence = 2 * time.Second
 
 // watchForOutages tells a stopped show from a fault of the gateway's own line: the origin is silent, and other peers are not.
+// It tells a late source from a late gateway too: the origin's slices come in time.
 func (v *viewer) watchForOutages(ctx context.Context, gateway *play.Gateway) {
 	for heard := uint64(0); wait.For(ctx, time.Second); {
 		s := v.Peer.Status()
 		if s.Unanswered >= originSilence && s.Datagrams.Received > heard {
 			gateway.NoteStopped()
+		}
+		if s.OriginNow != 0 && s.OriginNow.Sub(s.SignedAt) < originSilence {
+			gateway.NoteCurrent()
 		}
 		heard = s.Datagrams.Received
 	}

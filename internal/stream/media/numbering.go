@@ -41,29 +41,55 @@ func cutCount(data []byte, mark string) (count uint32, rest []byte) {
 	return 0, data
 }
 
-// Numbering gives chunks the two counts that every gateway lists them under. Each run starts both from the time of
-// its first chunk. So they rise across restarts and takeovers, whichever origin's encoder connected first.
+// Numbering gives chunks the two counts that every gateway lists them under. A run that takes over at the next place goes on
+// with the other origin's. Any other starts both from the time of its first chunk, so they rise across restarts.
 type Numbering struct {
 	run               uint32
 	stretch, sequence uint32 // what to add to the source's counts in this run
+	other             counts // the other origin's newest, until a run begins
+	// bridging says that the run has gone on from the other origin's pictures, and has had no keyframe yet.
+	// That one counts as a break, since the two have timelines of their own.
+	bridging bool
+}
+
+type counts struct{ stretch, sequence, place uint32 }
+
+// placesApart is how far from the other origin's newest chunk a run may begin, and still be counting the same source.
+const placesApart = 16
+
+// cutCounts reads a chunk's counts, and returns what comes before and after them. head is nil if it has none.
+func cutCounts(start []byte) (head []byte, c counts, rest []byte) {
+	if _, rest = cutInit(start); !bytes.HasPrefix(rest, []byte(mark)) || len(rest) < len(mark)+2 {
+		return nil, c, nil
+	}
+	head = start[:len(start)-len(rest)+len(mark)+2]
+	c.stretch, rest = cutCount(start[len(head):], stretchMark)
+	if c.sequence, rest = cutCount(rest, sequenceMark); len(head)+countsSize+len(rest) != len(start) {
+		return nil, counts{}, nil
+	}
+	return head, c, rest
+}
+
+// Follow takes a chunk that the other origin has signed at the given place.
+func (n *Numbering) Follow(chunk []byte, place uint32) {
+	_, n.other, _ = cutCounts(chunk)
+	n.other.place = place
 }
 
 // Label returns a chunk's first bytes with the counts filled in. The chunk has the given place in its run, and began at the given time.
 // Anything but an encoder's chunk that has no Sequence yet is returned as it is.
 func (n *Numbering) Label(start []byte, run, place uint32, began time.Time) []byte {
-	_, rest := cutInit(start)
-	if !bytes.HasPrefix(rest, []byte(mark)) || len(rest) < len(mark)+2 {
+	head, source, rest := cutCounts(start)
+	if head == nil || source.sequence != 0 {
 		return start
 	}
-	counts := rest[len(mark)+2:]
-	stretch, rest := cutCount(counts, stretchMark)
-	sequence, rest := cutCount(rest, sequenceMark)
-	if sequence != 0 || len(counts)-len(rest) != countsSize {
-		return start
+	if o := n.other; run != n.run && o.sequence != 0 && place+placesApart-o.place <= 2*placesApart {
+		*n = Numbering{run: run, stretch: o.stretch - source.stretch, sequence: o.sequence - o.place, bridging: true}
+	} else if run != n.run {
+		*n = Numbering{run: run, stretch: FirstStretch(began) - source.stretch, sequence: FirstSequence(began) - place}
 	}
-	if run != n.run {
-		*n = Numbering{run, FirstStretch(began) - stretch, FirstSequence(began) - place}
+	if init, _ := cutInit(start); n.bridging && len(init) > 0 {
+		n.stretch, n.bridging = n.stretch+1, false
 	}
-	head := bytes.Clone(start[:len(start)-len(counts)])
-	return append(WithCounts(head, n.stretch+stretch, n.sequence+place), rest...)
+	return append(WithCounts(bytes.Clone(head), n.stretch+source.stretch, n.sequence+place), rest...)
 }

@@ -1,0 +1,103 @@
+package play
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"time"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+)
+
+const (
+	// Players wait while a playlist's numbers are below those that they have had. A run whose numbers begin over
+	// mostFall lower, as after a clock was set back, has them lifted. The step is so large that all gateways choose alike.
+	mostFall = 16
+	liftStep = 1 << 20
+)
+
+var withoutFirstMark = strings.NewReplacer(firstMark, "")
+
+// gatewayFile is a gateway's segment. It is immutable.
+type gatewayFile struct {
+	liveFile
+	seq     uint64 // the chunk's
+	isBreak bool
+	// changesOrigin says that it is listed after a discontinuity which the chunk itself does not have.
+	changesOrigin  bool
+	name, initName string
+	data, initData []byte
+	segment        *media.Segment // which data was made from
+}
+
+func (f *gatewayFile) listedName() string {
+	if f.changesOrigin {
+		return strings.Replace(f.name, ".", firstMark+".", 1)
+	}
+	return f.name
+}
+
+// fileMaker turns a gateway's chunks into its files.
+type fileMaker struct {
+	last     *gatewayFile
+	settings *media.Settings // of the last keyframe chunk; nil while chunks cannot be decoded
+	lineage  media.Lineage
+	shift    media.Ticks // keeps the last origin's timeline from a takeover to the next keyframe
+	lift     uint64
+}
+
+// next returns the chunk's file, or nil if it cannot be decoded, and whether it can follow the last in one playlist.
+func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err error) {
+	content, err := media.Parse(c.Bytes())
+	if err != nil {
+		m.settings = nil
+		return nil, false, err
+	}
+	last, number := m.last, uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq)))
+	newRun := last != nil && chunk.EpochOf(c.Seq) != chunk.EpochOf(last.seq)
+	lift := m.lift
+	if newRun {
+		lift = (last.number - min(last.number, number+mostFall) + liftStep - 1) / liftStep * liftStep
+	}
+	number, breaks := number+lift, uint64(content.Stretch)+lift
+	follows := last != nil && chunk.Follows(last.seq, c.Seq)
+	continues = follows && number == last.number+1 && (breaks == last.breaks && !content.Break || breaks == last.breaks+1)
+
+	switch {
+	case content.Settings != nil || !follows || newRun && (!continues || content.Follows != m.lineage):
+		m.settings, m.shift = content.Settings, 0
+	case newRun && breaks == last.breaks:
+		m.shift = last.segment.Video[0].DTS + last.segment.Length() - content.Video[0].DTS
+	}
+	if m.settings == nil {
+		return nil, false, nil
+	}
+	m.lineage = m.lineage.After(content.Video...)
+	content.Video, content.Audio = media.Shifted(content.Video, m.shift), media.Shifted(content.Audio, m.shift)
+	if f, err = gatewayFileOf(c, content, *m.settings); err != nil {
+		return nil, false, err
+	}
+	if f.number, f.breaks = number, breaks; continues {
+		f.start, f.changesOrigin = last.start+last.length, breaks != last.breaks && !content.Break
+	}
+	m.last, m.lift = f, lift
+	return f, continues, nil
+}
+
+func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Settings) (f *gatewayFile, err error) {
+	seg := media.Standalone(content, settings, false)
+	f = &gatewayFile{
+		liveFile: liveFile{keyframe: seg.Keyframe(), time: time.Unix(0, int64(c.Time)), length: seg.Length().Duration()},
+		seq:      c.Seq, isBreak: content.Break, segment: seg,
+		name: fmt.Sprintf("%016x-%d.m4s", c.Run, c.Seq), // another broadcast at this address has the same numbers
+	}
+	if f.initData, err = seg.Settings.Init(); err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256(f.initData)
+	f.initName = fmt.Sprintf("%x.mp4", sum[:12])
+	f.data, err = seg.MP4(uint32(c.Seq))
+	return f, err
+}

@@ -1,0 +1,143 @@
+package play
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
+)
+
+var noon = time.Date(2027, 8, 2, 12, 0, 0, 0, time.UTC)
+
+// signedBy numbers an encoder's chunk as an origin does.
+func signedBy(origin *media.Numbering, epoch, place uint32, at time.Time, data []byte) *chunk.Chunk {
+	c := chunkOf(0, origin.Label(data, epoch, place, at))
+	c.Seq = chunk.Number(epoch, place)
+	return c
+}
+
+func TestAGatewayGoesOnThroughATakeover(t *testing.T) {
+	const seconds, gop = 6, 3
+	for takeover := 1; takeover < seconds; takeover++ {
+		var first, backup media.Numbering
+		var chunks []*chunk.Chunk
+		var lineage media.Lineage
+		for i := range seconds {
+			data := second(t, uint64(i), i%gop == 0, func(c *media.Content) {
+				if c.Stretch = 1; i%gop != 0 {
+					c.Follows = lineage
+				}
+				if lineage = lineage.After(c.Video...); i >= takeover { // the backup has a timeline and a count of its own
+					c.Stretch, c.Video, c.Audio = 7, media.Shifted(c.Video, 99*media.Second), media.Shifted(c.Audio, 99*media.Second)
+				}
+			})
+			place, at := uint32(100+i), noon.Add(time.Duration(i)*time.Second)
+			if i < takeover {
+				chunks = append(chunks, signedBy(&first, 1, place, at, data))
+				backup.Follow(chunks[i].Bytes(), place)
+			} else {
+				chunks = append(chunks, signedBy(&backup, 2, place, at, data))
+			}
+		}
+		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+			for _, c := range chunks {
+				h.Chunk(c)
+			}
+			synctest.Wait()
+			listed, files := listedBy(g), g.current.Load().files
+			if len(listed) != seconds {
+				t.Fatalf("after a takeover at %d s, the gateway lists %d of %d seconds", takeover, len(listed), seconds)
+			}
+			for i, f := range files[1:] {
+				before := files[i]
+				jumps := (f.segment.Video[0].DTS - before.segment.Video[0].DTS - before.segment.Length()).Duration().Abs() > time.Millisecond
+				answer := askGateway(g, "GET", "/"+listed[int(f.number)].uri)
+				if marked := f.breaks != before.breaks; answer.Code != http.StatusOK || jumps != marked || marked && !f.keyframe ||
+					marked != bytes.HasPrefix(answer.Body.Bytes(), f.initData) {
+					t.Errorf("after a takeover at %d s, second %d gives %d; its time jumps: %v; it is marked: %v", takeover, i+1, answer.Code, jumps, marked)
+				}
+			}
+		})
+	}
+}
+
+func TestAGatewayDoesNotJoinTwoOriginsPicturesThatDiffer(t *testing.T) {
+	var first, backup media.Numbering
+	key := signedBy(&first, 1, 100, noon, second(t, 0, true, func(c *media.Content) { c.Stretch = 1 }))
+	backup.Follow(key.Bytes(), 100)
+	other := signedBy(&backup, 2, 101, noon, second(t, 1, false, func(c *media.Content) { c.Stretch, c.Follows = 1, 12345 }))
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		h.Chunk(key)
+		h.Chunk(other)
+		if synctest.Wait(); len(g.current.Load().files) != 1 {
+			t.Error("it serves pictures that continue another telescope's")
+		}
+	})
+}
+
+// sequencesAcrossRestarts gives a gateway runs whose clocks are each an hour further back, from the given one on. It returns each one's first number.
+func sequencesAcrossRestarts(t *testing.T, from int) (sequences []int) {
+	data := second(t, 0, true, func(c *media.Content) { c.Stretch, c.Break = 1, true })
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		for run := from; run < 3; run++ {
+			h.Chunk(signedBy(new(media.Numbering), uint32(1+run), uint32(1000*(1+run)), noon.Add(-time.Duration(run)*time.Hour), data))
+			synctest.Wait()
+			sequences = slices.AppendSeq(sequences, maps.Keys(listedBy(g)))
+		}
+	})
+	return sequences
+}
+
+func TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack(t *testing.T) {
+	if got := sequencesAcrossRestarts(t, 0); len(got) != 3 || !slices.IsSorted(got) {
+		t.Errorf("the runs begin at %v", got)
+	}
+}
+
+func TestGatewaysAgreeAfterARestartWithTheClockSetBack(t *testing.T) {
+	var seen error
+	if old, started := sequencesAcrossRestarts(t, 0)[2], sequencesAcrossRestarts(t, 2)[0]; old != started {
+		seen = fmt.Errorf("one gateway's segment %d is the other's %d", old, started)
+	}
+	knownbug.Open(t, "After an origin restarts with its clock set back, players may stop if they are moved to a gateway that has started since.", seen)
+}
+
+func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {
+	data := second(t, 1, true)
+	withGateway(t, func(h *Hub, g *Gateway, status func() int) {
+		var players sync.WaitGroup
+		defer players.Wait()
+		for n := uint64(1); n < 40; n++ {
+			switch g.NoteCurrent(); {
+			case n == 10:
+				h.State(playout.Behind)
+			case n == 30:
+				h.State(playout.Live)
+			}
+			if n < 20 || n > 26 { // between these, a backlog is passed over
+				h.Chunk(chunkOf(n, data))
+			}
+			synctest.Wait()
+			players.Go(func() {
+				if code := askGateway(g, "GET", "/live.m3u8").Code; n >= 10 && code != http.StatusOK {
+					t.Errorf("after %d s it answers %d", n, code)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		time.Sleep(8 * time.Second)
+		if h.State(playout.Behind); status() != http.StatusServiceUnavailable {
+			t.Error("it answers though it is cut off")
+		}
+	})
+}
