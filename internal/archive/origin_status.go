@@ -16,7 +16,7 @@ const fewWaiting = 5
 // Losses counts the seconds of the show that never reached the archive.
 type Losses struct {
 	Dropped int64 `json:"dropped,omitzero"` // over the stream's byte budget
-	Unkept  int64 `json:"unkept,omitzero"`  // no keeper took them, and the origin had no room
+	Unkept  int64 `json:"unkept,omitzero"`  // they were lost on the way from the encoder, or no keeper took them and the origin had no room
 }
 
 // OriginStatus is the "archive.origin" part of /status.
@@ -27,9 +27,9 @@ type OriginStatus struct {
 }
 
 // CountLosses takes the losses of earlier runs and the chunks that this run has
-// dropped. It returns the totals, for the caller to keep for the next run.
-func (o *Origin) CountLosses(earlier Losses, dropped int) Losses {
-	known := Losses{earlier.Dropped + int64(dropped), earlier.Unkept}
+// dropped or lost from its source. It returns the totals, for the caller to keep for the next run.
+func (o *Origin) CountLosses(earlier Losses, dropped, lost int) Losses {
+	known := Losses{earlier.Dropped + int64(dropped), earlier.Unkept + int64(lost)}
 	o.losses.Store(&known)
 	return Losses{known.Dropped, known.Unkept + o.feed.Lost()}
 }
@@ -118,8 +118,8 @@ func (o *Origin) warn(status Status) {
 		Advice: "Bring the absent keepers back, or start more on other hosts. Keepers with room make new copies by themselves.",
 	})
 	warnings.RaiseIf(s.ChunksLost > 0, health.Warning{
-		Code: "archive-lost", Severity: health.Critical, Advice: "Check the origin's disk, and start more keepers.",
-		Text: fmt.Sprintf("The archive lacks %d s of the show, which reached no keepers and which the origin could not keep.", s.ChunksLost),
+		Code: "archive-lost", Severity: health.Critical, Advice: "Check the encoder's line and the origin's disk, and start more keepers.",
+		Text: fmt.Sprintf("The archive lacks %d s of the show, which were lost on the way from the encoder, or reached no keepers and could not be kept by the origin.", s.ChunksLost),
 	})
 	warnings.RaiseIf(s.ChunksDropped > 0, health.Warning{
 		Code: "archive-dropped", Severity: health.Degraded,

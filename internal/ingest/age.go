@@ -73,3 +73,20 @@ func (c *sourceClock) clockFault() (fault time.Duration, found bool) {
 	}
 	return 0, false
 }
+
+// keyframeArrival is a session's last keyframe.
+type keyframeArrival struct {
+	dts        media.Ticks
+	came, made time.Time
+}
+
+// next takes the next keyframe, and reports whether it may be from a backlog that is shrinking. mayQueue says that the encoder
+// was running before it connected. If its clock is new to the origin, only the pace of its pictures can show that they are old.
+func (k *keyframeArrival) next(key keyframeArrival, mayQueue bool) (queued bool) {
+	last, late := *k, key.came.Sub(key.made) > stallAfter
+	if *k = key; last.came.IsZero() {
+		return late || mayQueue
+	}
+	step := (key.dts - last.dts).Duration()
+	return late && key.came.Sub(last.came) < step/20*19 || mayQueue && key.made.Sub(last.made) < step/4*3
+}

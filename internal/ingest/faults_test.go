@@ -4,6 +4,7 @@ package ingest
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -141,6 +142,45 @@ func TestAFlippedBitInAHeaderCostsOnlyItsSecond(t *testing.T) {
 			if err != nil || pictures < 90 {
 				t.Fatalf("with bit %d of the header at %d flipped, %d of 120 pictures came: %v", bit, header, pictures, err)
 			}
+		}
+	}
+}
+
+// holedReader gives a stream with a part left out, and says so, as SRT does.
+type holedReader struct{ before, after *bytes.Reader }
+
+func (h *holedReader) Read(p []byte) (int, error) {
+	if h.before == nil {
+		return h.after.Read(p)
+	} else if h.before.Len() == 0 {
+		h.before = nil
+		return 0, errPacketsLost
+	}
+	return h.before.Read(p)
+}
+
+func TestVideoThatWasLostOnTheWayIsCounted(t *testing.T) {
+	const packet = 188
+	stream := encode(t, good+"-t 10")
+	packets := len(stream) / packet
+	for _, hole := range []int{0, packets / 50, packets / 4, packets / 2} {
+		var r *rig
+		synctest.Test(t, func(t *testing.T) {
+			from := packets / 4 * packet
+			r = newRig(t)
+			var source io.Reader = &holedReader{bytes.NewReader(stream[:from]), bytes.NewReader(stream[from+hole*packet:])}
+			if hole == 0 {
+				source = bytes.NewReader(stream)
+			}
+			r.ReadTS(t.Context(), source)
+		})
+		r.t = t
+		missing := 300
+		for _, c := range r.contents() {
+			missing -= len(c.Video)
+		}
+		if want := (media.Ticks(missing) * frame).Duration(); (r.Lost()-want).Abs() > time.Millisecond || (hole > 0) != (missing > 0) {
+			t.Errorf("with %d packets lost, %v is counted, and %v is missing", hole, r.Lost(), want)
 		}
 	}
 }

@@ -7,7 +7,7 @@
 //	pace.go, age.go, arrivals.go                       how early or late they come
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	pulse.go                                           whether inputs stopped together
-//	schedule.go, cutter.go                             chunks, written to the Sink
+//	schedule.go, anchor.go, cutter.go                  chunks, written to the Sink
 //	meter.go, advice.go                                what the operator is told about them
 package ingest
 
@@ -21,6 +21,7 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/media"
 )
 
 // Sink receives each chunk as its bytes are made. Calls never overlap, every BeginChunk is followed
@@ -89,6 +90,12 @@ func (in *Ingest) Status() Status {
 	status.Chunks = in.switcher.chunks.Load()
 	return status
 }
+
+// Lost returns how much of the video on air has gone missing with packets that were lost on the way.
+func (in *Ingest) Lost() time.Duration { return media.Ticks(in.switcher.lost.Load()).Duration() }
+
+// SetPaired says whether there is another origin, which must cut the stream into the same chunks.
+func (in *Ingest) SetPaired(paired bool) { in.switcher.paired.Store(paired) }
 
 // isHangUp reports whether err says only that the peer closed its connection or went away.
 func isHangUp(err error) bool {

@@ -14,9 +14,9 @@ const (
 	// maxStretch is how much longer a chunk may be in order to end just before an IDR frame.
 	maxStretch = media.Second / 4
 
-	// The origin's numbering relies on at most one chunk a second. The debt is the time by which chunks
+	// The origin's numbering relies on about one chunk a second. The debt is the time by which chunks
 	// that were cut short at an IDR frame have run ahead of that. Above repayDebt, chunks are made a
-	// little longer. Above maxDebt, none is cut short, except at a break. Two origins
+	// little longer. Above maxDebt, none is cut short, except at a break or an anchor. Two origins
 	// must cut one stream alike, and each has breaks and stalls of its own, so those clear the debt.
 	repayDebt = media.Second
 	maxDebt   = 2 * media.Second
@@ -32,6 +32,7 @@ type schedule struct {
 	lastIDR   media.Ticks
 	gop       media.Ticks // between the last two IDR frames; zero if unknown
 	debt      media.Ticks
+	anchors   anchors
 
 	// The chunk that is open, or the last one.
 	keyframe        bool
@@ -51,7 +52,7 @@ func (s *schedule) full() bool { return s.left() < s.frameRate.interval()/2 }
 func (s *schedule) endsBefore(f media.Frame) bool {
 	at := f.DTS + s.frameRate.interval()/2
 	// Players start only where a chunk starts on an IDR frame, so chunks fall into step with them.
-	return at > s.deadline || f.IDR && (f.DTS >= s.shortest() || !s.keyframe && s.debt < maxDebt)
+	return at > s.deadline || f.IDR && (f.DTS >= s.shortest() || !s.keyframe && s.debt < maxDebt || s.anchors.is(f, f.DTS-s.lastIDR))
 }
 
 // shortest is the earliest end that counts as a whole second of the open chunk.
@@ -64,6 +65,8 @@ func (s *schedule) shortest() media.Ticks {
 
 // add notes the next picture. first says that it begins a chunk.
 func (s *schedule) add(f media.Frame, first, isBreak bool) {
+	isAnchor := s.anchors.is(f, f.DTS-s.lastIDR)
+	s.anchors.pass(f, f.DTS-s.lastIDR)
 	if isBreak {
 		s.frameRate, s.gop = frameRate{}, 0
 	} else {
@@ -80,6 +83,8 @@ func (s *schedule) add(f media.Frame, first, isBreak bool) {
 	}
 	if s.debt = max(0, s.debt+chunkLength-(f.DTS-s.start)); isBreak {
 		s.debt = 0
+	} else if isAnchor {
+		s.debt = anchorDebt(s.gop)
 	}
 	s.keyframe, s.start, s.deadline = f.IDR, f.DTS, f.DTS+chunkLength
 	if over := s.lastIDR + s.gop - s.deadline; s.lastIDR+s.gop >= s.shortest() && over <= maxStretch {
@@ -92,9 +97,12 @@ func (s *schedule) add(f media.Frame, first, isBreak bool) {
 // inStep reports whether keyframes come after whole seconds, and the open chunk began on one of those seconds.
 // A longer chunk would repay nothing then, since the next keyframe would cut another short.
 func (s *schedule) inStep() bool {
+	return wholeSeconds(s.gop) && (s.start-s.lastIDR+s.frameRate.interval()/2)%chunkLength < s.frameRate.interval()
+}
+
+func wholeSeconds(gop media.Ticks) bool {
 	const rounding = media.Second / 1000
-	return s.gop > chunkLength/2 && (s.gop+rounding)%chunkLength <= 2*rounding+s.gop/500 &&
-		(s.start-s.lastIDR+s.frameRate.interval()/2)%chunkLength < s.frameRate.interval()
+	return gop > chunkLength/2 && (gop+rounding)%chunkLength <= 2*rounding+gop/500
 }
 
 // frameRate expects the next picture after the median of the last few intervals, so that a dropped

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"umbra/internal/stream/media"
-	"umbra/lab/knownbug"
 )
 
 // Two origins find each other's chunks only if they cut one encoder's pictures alike, whatever each has had before.
@@ -37,21 +36,35 @@ func TestTwoOriginsCutAlikeWhateverTheyHadBefore(t *testing.T) {
 }
 
 func TestTwoOriginsCutAlikeWithKeyframesBetweenWholeSeconds(t *testing.T) {
-	const gop = 15
-	starts := func(from int) (starts []int) {
-		var s schedule
-		for n := from; n < 1800; n++ {
-			f := media.Frame{DTS: media.Ticks(n) * frame, IDR: n%gop == 0}
-			first := n == from || s.full() || s.endsBefore(f)
-			if s.add(f, first, n == from); first && n >= 1700 {
-				starts = append(starts, n)
+	const frames, settled = 30 * 300, 30 * 90
+	for _, gops := range [][]int{{1}, {7}, {10}, {15}, {20}, {25}, {36}, {45}, {50}, {75}, {100}, {125}, {250}, {250, 31, 97, 250, 12}} {
+		var keys []int
+		for n := 0; n < frames; n += gops[len(keys)%len(gops)] {
+			keys = append(keys, n)
+		}
+		starts := func(from int, timeline media.Ticks) (starts []int) {
+			s := schedule{anchors: anchors{wanted: true}}
+			for n := from; n < frames; n++ {
+				_, isKey := slices.BinarySearch(keys, n)
+				f := media.Frame{DTS: timeline + media.Ticks(n)*frame, IDR: isKey, Data: fmt.Append(nil, "picture ", n)}
+				first := n == from || s.full() || s.endsBefore(f)
+				if s.add(f, first, n == from); first && n >= settled {
+					starts = append(starts, n)
+				}
+				if f.DTS-s.start > chunkLength+maxStretch {
+					t.Fatalf("keyframes after %v pictures: a chunk has lasted %v", gops, (f.DTS - s.start).Duration())
+				}
+			}
+			return starts
+		}
+		early := starts(0, 0)
+		if len(early) > (frames-settled)/30*12/10 { // an anchor forgives at most 2 s, about every 11 s
+			t.Errorf("keyframes after %v pictures: %d chunks in %d s", gops, len(early), (frames-settled)/30)
+		}
+		for _, from := range keys[1:6] {
+			if late := starts(from, time24h); !slices.Equal(early, late) {
+				t.Errorf("keyframes after %v pictures: chunks begin at %v at one origin, and at %v at one that began at %d", gops, early[:6], late[:6], from)
 			}
 		}
-		return starts
 	}
-	var seen error
-	if early, late := starts(0), starts(gop); !slices.Equal(early, late) {
-		seen = fmt.Errorf("after a minute, chunks begin at %v at one origin and at %v at the other", early, late)
-	}
-	knownbug.Open(t, "A takeover may skip or repeat a second if the keyframes are not a whole number of seconds apart.", seen)
 }

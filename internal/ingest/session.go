@@ -57,6 +57,9 @@ type session struct {
 	refused        refusedHeaders
 	// picturesMayBeLost says that packets were lost between two pictures, or that a new stream began.
 	picturesMayBeLost bool
+	// lostPackets says that some have been lost since the last picture was taken in.
+	lostPackets bool
+	lastKey     keyframeArrival
 
 	soundClock soundClock
 	badSound   string // what the encoder's sound is, if it is unusable
@@ -198,6 +201,16 @@ func (s *session) awaitsPicture() (expected, overdue bool) {
 	return waited <= maxExposure+media.Second && (!overdue || time.Since(s.waiting.heardAt) < stallAfter*3/4), overdue
 }
 
+// lostBefore returns how much video went missing with lost packets before the picture at dts. The caller holds in.mu.
+func (s *session) lostBefore(dts, waited media.Ticks) media.Ticks {
+	lost, interval := s.lostPackets && s.pictures > 0, s.in.cutter.frameRate.interval()
+	missing := dts - s.lastDTS - interval
+	if s.lostPackets = false; !lost || missing < interval/2 || missing > waited+maxExposure {
+		return 0
+	}
+	return missing
+}
+
 // place moves f from the encoder's clock to the timeline, and hands it to the input.
 func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	in := s.in
@@ -211,7 +224,8 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	now := time.Now()
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
-	made := in.clock.date(now, f.DTS, len(f.Data), in.current != s)
+	made, lost := in.clock.date(now, f.DTS, len(f.Data), in.current != s), s.lostBefore(f.DTS, waited)
+	queued := f.IDR && s.lastKey.next(keyframeArrival{f.DTS, now, made}, s.pace.ahead == maxQueued)
 	if in.current != s {
 		in.attach(s)
 		s.waiting.dropBefore(f.DTS)
@@ -247,7 +261,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	if newSettings {
 		in.meter.settings(s.settings)
 	}
-	if overlap := in.take(shot{f, sound, s.init, newSettings || jumped && f.IDR, made}); overlap > 1 && !jumped {
+	if overlap := in.take(shot{f, sound, s.init, newSettings || jumped && f.IDR, made, queued, lost}); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
 	in.clock.arrivals.passedOn(time.Now())

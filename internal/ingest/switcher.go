@@ -18,6 +18,8 @@ type shot struct {
 	init    []byte
 	isBreak bool
 	made    time.Time
+	queued  bool        // it is a keyframe that may be from a backlog
+	lost    media.Ticks // how much video was lost on the way just before it
 }
 
 // switcher passes one input's pictures to the Sink, and changes input only at a keyframe.
@@ -25,6 +27,8 @@ type switcher struct {
 	health *health.Set
 	log    *slog.Logger
 	chunks atomic.Uint64
+	lost   atomic.Int64 // in media.Ticks
+	paired atomic.Bool
 	inputs atomic.Pointer[[]*input] // the list is never changed in place
 	// These are read without mu, so that an input in reserve never waits for the Sink.
 	onAir  atomic.Pointer[input] // never nil
@@ -36,7 +40,7 @@ type switcher struct {
 }
 
 func (sw *switcher) picture(in *input, s shot) {
-	if sw.onAir.Load() != in && !(s.frame.IDR && sw.isNext(in)) && in.recent.addInReserve(s, func() bool { return sw.onAir.Load() != in }) {
+	if sw.onAir.Load() != in && !sw.isNext(in, s) && in.recent.addInReserve(s, func() bool { return sw.onAir.Load() != in }) {
 		return
 	}
 	sw.mu.Lock()
@@ -44,14 +48,18 @@ func (sw *switcher) picture(in *input, s shot) {
 	in.recent.add(s)
 	if sw.onAir.Load() == in {
 		sw.write(s)
-	} else if s.frame.IDR && sw.isNext(in) {
+	} else if sw.isNext(in, s) {
 		sw.cutTo(in)
 	}
 }
 
-// isNext reports whether an input in reserve should go on air at its keyframe.
-func (sw *switcher) isNext(in *input) bool {
+// isNext reports whether an input in reserve should go on air at this picture. One that is catching up would take the show
+// back in time, so it waits while the one on air has pictures.
+func (sw *switcher) isNext(in *input, s shot) bool {
 	onAir := sw.onAir.Load()
+	if !s.frame.IDR || s.queued && onAir.sending.Load() {
+		return false
+	}
 	return sw.wanted.Load() == in || !onAir.sending.Load() && !in.pulse.stoppedWith(&onAir.pulse)
 }
 
@@ -69,7 +77,7 @@ func (sw *switcher) cutTo(in *input) bool {
 	sw.log.Info("on air", "input", in.label())
 
 	first := &shots[0]
-	first.isBreak = true
+	first.isBreak, first.lost = true, 0
 	first.sound = slices.DeleteFunc(slices.Clone(first.sound), func(f media.Frame) bool { return f.DTS+f.Length < first.frame.DTS })
 	sw.shift = max(0, sw.cutter.end()-first.frame.DTS)
 	for _, s := range shots {
@@ -81,6 +89,8 @@ func (sw *switcher) cutTo(in *input) bool {
 func (sw *switcher) write(s shot) {
 	s.frame.DTS += sw.shift
 	s.sound = media.Shifted(s.sound, sw.shift)
+	sw.lost.Add(int64(s.lost))
+	sw.cutter.anchors.wanted = sw.paired.Load()
 	sw.cutter.picture(s)
 }
 

@@ -129,6 +129,7 @@ func (v *tsVideo) Lost(between bool) {
 		v.session.skip(errPacketsLost)
 	}
 	v.Discard()
+	v.session.lostPackets = true
 }
 
 // tsSound is the tsdemux.Stream of a session's AAC.

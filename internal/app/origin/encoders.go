@@ -4,8 +4,10 @@ import (
 	"context"
 	"net"
 	"strings"
+	"time"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/peer"
 	"umbra/internal/ingest"
 	"umbra/internal/net/ownaddr"
 )
@@ -36,6 +38,14 @@ func (o *origin) ingestURLs() ingestURLs {
 func (o *origin) listenForEncoders() error {
 	o.ingest = ingest.New(ingest.Config{
 		Sink: o.source.newFeed(nil), Key: o.secrets.StreamKey, Rate: o.director.rate, Health: o.Health, Log: o.Log,
+	})
+	var lost time.Duration
+	o.EachSecond(func(_ context.Context, p peer.Status) {
+		pair, before := p.Origin.Pair, lost
+		o.ingest.SetPaired(pair != nil)
+		if lost = o.ingest.Lost(); (pair == nil || pair.Acting) && !o.source.ended() && !o.source.posted.Load() {
+			o.source.lost.Add(int64(lost - before))
+		}
 	})
 	if !strings.EqualFold(o.cfg.RTMP, Off) {
 		listener, err := o.BindTCP(rtmpPort, o.cfg.RTMP)

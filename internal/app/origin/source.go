@@ -33,13 +33,19 @@ type source struct {
 	ended  func() bool
 	save   func(*chunk.Chunk) // may wait a moment, so it is called without the peer's lock
 	drops  dropReporter
-	posted atomic.Bool // the newest chunk came from a POST
+	posted atomic.Bool  // the newest chunk came from a POST
+	lost   atomic.Int64 // the time.Duration of video that went missing on its way from the encoders, while it would have been on air
 
 	// Guarded by the peer's lock.
 	onAir   *feed
 	inChunk bool
 	late    int          // the slicer's count, when it was last looked at
 	heard   unit.Instant // when onAir last wrote
+}
+
+// lostSeconds rounds up, so that the first loss shows.
+func (s *source) lostSeconds() int {
+	return int((time.Duration(s.lost.Load()) + time.Second - 1) / time.Second)
 }
 
 // feed is an ingest.Sink. Its writes count only while it is on air.

@@ -77,9 +77,9 @@ func (o *origin) warnIfUnreached(unreached bool) {
 // countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.
 func (o *origin) countLosses(keep *archive.Origin) {
 	earlier := o.record.current().Losses
-	keep.CountLosses(earlier, 0)
+	keep.CountLosses(earlier, 0, 0)
 	o.EachSecond(func(_ context.Context, p peer.Status) {
-		if total := keep.CountLosses(earlier, p.Origin.DroppedChunks); total != o.record.current().Losses {
+		if total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds()); total != o.record.current().Losses {
 			o.record.update(func(s *recordState) { s.Losses = total })
 		}
 	})
