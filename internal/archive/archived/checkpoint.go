@@ -54,19 +54,21 @@ type RunID uint64
 // RunOf returns the run that a log belongs to.
 func RunOf(log uint64) RunID { return RunID(log - log%MaxRuns) }
 
-// Checkpoint is the origin's statement that everything which one run called
-// archived between two times is within Heads. It says nothing of other runs,
+// Checkpoint is one run's statement that everything which it or its backup called
+// archived between two times is within Heads. It says nothing of other times,
 // because an origin cannot know what its disk has forgotten.
 type Checkpoint struct {
 	_        struct{} `cbor:",toarray"`
 	Run      RunID
 	Serial   uint64 // from 1; a higher one replaces a lower one of the same run
-	From, To int64  // Unix nanoseconds, by the origin's clock
+	From, To int64  // Unix nanoseconds, by the origin's clock. If To is the earlier, it covers no time.
 	Heads    Heads
 	// LostDisk says that the run began with a key from earlier runs, and no record of them.
 	LostDisk bool
 	// Machine names the origin's computer, as a keeper's record does. Up to the third release it was not given.
 	Machine uint64
+	// Paired says that the broadcast has had two origins. Up to the third release it was not given.
+	Paired bool
 }
 
 // SignedCheckpoint is a checkpoint as it is stored and sent.
@@ -85,13 +87,11 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 	}
 	r := items(body)
 	fields := r.length()
-	if fields != 6 && fields != 7 {
+	if fields < 6 || fields > 8 {
 		return c, errors.New("the checkpoint is of a later version")
 	}
 	c = Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}
-	if fields == 7 {
-		c.Machine = r.number()
-	}
+	c.Machine, c.Paired = r.number(), r.flag()
 	return c, nil
 }
 

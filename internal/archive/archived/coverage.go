@@ -13,11 +13,18 @@ const maxSpansSpelt = 4
 // clockSlack is how far the origin's clock may be ahead of the reader's before its spans count as misdated.
 const clockSlack = 5 * time.Second
 
-// Span is a time for which a list has everything that one run archived.
+// Span is a time for which a list has everything that was archived. Run names the start of the origin that says so.
 type Span struct {
 	Run  string    `json:"run"`
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
+	// paired says that the run has taken the other origin into account.
+	paired bool
+}
+
+// rivals reports whether two spans overlap, and one of them knew nothing of the other's origin.
+func (s Span) rivals(other Span) bool {
+	return s.Run != other.Run && s.From.Before(other.To) && s.To.After(other.From) && !(s.paired && other.paired)
 }
 
 // Coverage says what a list is complete for. Nothing is known of other times.
@@ -30,8 +37,8 @@ type Coverage struct {
 // Cover returns the coverage of a list that was read up to heads.
 func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 	for _, point := range checkpoints {
-		if !point.Heads.Ahead(heads) {
-			c.Spans = append(c.Spans, Span{runName(point.Run), time.Unix(0, point.From).UTC(), time.Unix(0, point.To).UTC()})
+		if point.From <= point.To && !point.Heads.Ahead(heads) {
+			c.Spans = append(c.Spans, Span{runName(point.Run), time.Unix(0, point.From).UTC(), time.Unix(0, point.To).UTC(), point.Paired})
 		}
 	}
 	return c
@@ -79,7 +86,7 @@ func (c Coverage) NewestUntil(run RunID) *time.Time {
 		return nil
 	}
 	own := &c.Spans[i]
-	if slices.ContainsFunc(c.Spans, func(s Span) bool { return s.Run != name && s.From.Before(own.To) && s.To.After(own.From) }) {
+	if slices.ContainsFunc(c.Spans, own.rivals) {
 		return nil
 	}
 	return &own.To
@@ -92,7 +99,7 @@ func (c Coverage) String() string {
 	}
 	var overlap string
 	for i, s := range c.Spans[1:] {
-		if s.From.Before(c.Spans[i].To) {
+		if s.From.Before(c.Spans[i].To) && !(s.paired && c.Spans[i].paired) {
 			overlap = " Spans overlap, and each covers one origin only: two ran on one key, or a clock was set back."
 		}
 	}

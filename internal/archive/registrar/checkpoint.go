@@ -3,7 +3,10 @@ package registrar
 import (
 	"context"
 	"encoding/binary"
+	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"umbra/internal/archive/archived"
@@ -12,24 +15,88 @@ import (
 	"umbra/internal/base/task"
 )
 
-// checkpointer signs this run's checkpoints. They name only entries that have
+// checkpointer signs this run's checkpoints. Of its own entries they name only those that have
 // been called archived, which three hosts hold. An entry that was signed and
 // reached nobody would otherwise make every list short once the origin is gone.
+//
+// A single origin knows all that is archived. One of two does not, so its span ends when it last had all of the other's entries.
 type checkpointer struct {
-	node  *membership.Node
-	began time.Time
+	node       *membership.Node
+	recovering *atomic.Bool
 
 	mu     sync.Mutex
 	latest catalogue.Checkpoint
 	logs   uint64 // begun by this run
+	// The span is from began to covered, in node time. Up to met it needed no keeper's word.
+	began, covered, met time.Duration
 }
 
-func newCheckpointer(node *membership.Node, lostDisk bool) *checkpointer {
-	c := &checkpointer{node: node, began: node.Env.Now()}
-	c.latest = catalogue.Checkpoint{Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{}, LostDisk: lostDisk, Machine: binary.BigEndian.Uint64(node.Machine[:])}
+// never is a node time before every other.
+const never = time.Duration(math.MinInt64 / 2)
+
+func newCheckpointer(node *membership.Node, recovering *atomic.Bool, paired bool) *checkpointer {
+	c := &checkpointer{node: node, recovering: recovering, began: node.Now(), covered: never, met: never}
+	c.latest = catalogue.Checkpoint{
+		Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{},
+		LostDisk: recovering.Load(), Machine: binary.BigEndian.Uint64(node.Machine[:]), Paired: paired,
+	}
 	c.sign()
 	node.Freshness.SaveCheckpoints()
 	return c
+}
+
+// pair notes that there is another origin. Later runs learn that from the checkpoint.
+func (c *checkpointer) pair() {
+	c.mu.Lock()
+	known := c.latest.Paired
+	c.latest.Paired = true
+	c.mu.Unlock()
+	if !known {
+		c.publish()
+		c.node.Freshness.SaveCheckpoints()
+	}
+}
+
+// isPaired reports whether the broadcast is known to have had two origins.
+func (c *checkpointer) isPaired() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.latest.Paired || slices.ContainsFunc(c.node.Checkpoints.All(), func(point catalogue.Checkpoint) bool { return point.Paired })
+}
+
+// cover notes that the catalogue has all that was archived until a node time, by the word of the other origin or of keepers.
+func (c *checkpointer) cover(until time.Duration, byOrigin bool) {
+	heads := c.node.Catalogue.Heads()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for log, count := range heads {
+		if archived.RunOf(log) != c.latest.Run {
+			c.latest.Heads[log] = max(c.latest.Heads[log], count)
+		}
+	}
+	if c.covered = max(c.covered, until); byOrigin {
+		c.met = max(c.met, until)
+	}
+}
+
+// sinceCovered returns for how long the other origin may have archived things unseen.
+func (c *checkpointer) sinceCovered() time.Duration {
+	c.mu.Lock()
+	met, run := c.met, c.latest.Run
+	c.mu.Unlock()
+	if met != never {
+		return c.node.Now() - met
+	}
+	return c.sinceEarlierRuns(func(point catalogue.Checkpoint) bool { return point.Run == run })
+}
+
+// sinceEarlierRuns returns how long ago the last span ended whose entries are all in the catalogue, but no less than this run has lasted.
+func (c *checkpointer) sinceEarlierRuns(except func(catalogue.Checkpoint) bool) time.Duration {
+	asOf := archived.Cover(c.node.Catalogue.Heads(), slices.DeleteFunc(c.node.Checkpoints.All(), except)).AsOf()
+	if asOf == nil {
+		return -never
+	}
+	return max(c.node.Now(), c.node.Env.Wall().Sub(*asOf))
 }
 
 // runID names this start of the origin.
@@ -49,23 +116,36 @@ func (c *checkpointer) newLog() uint64 {
 	return uint64(c.latest.Run) + c.logs
 }
 
-// sign signs a checkpoint for this moment, which also covers the given entries.
+// sign signs a checkpoint for this moment, which also covers the given entries. An origin that stands by leaves that to
+// the other, unless it has archived something itself.
 func (c *checkpointer) sign(archived ...catalogue.Position) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	// What an origin that stands by is complete for says nothing of the archive, which the other one is adding to.
-	if len(archived) == 0 && c.node.Mux.Standby.Load() {
-		if c.latest.Serial == 0 {
-			c.began = c.node.Env.Now()
-		}
-		return
-	}
 	for _, at := range archived {
 		c.latest.Heads[at.Run] = max(c.latest.Heads[at.Run], at.Index+1)
 	}
-	// The start is counted back from now, so setting the clock moves the span and never stretches it.
-	c.latest.To = catalogue.Nanos(c.node.Env.Wall())
-	c.latest.From = c.latest.To - int64(c.node.Env.Now().Sub(c.began))
+	idle := len(archived) == 0 && c.node.Mux.Standby.Load()
+	if idle && c.latest.Serial == 0 {
+		c.began = c.node.Now()
+	}
+	c.mu.Unlock()
+	if !idle {
+		c.publish()
+	}
+}
+
+func (c *checkpointer) publish() {
+	paired := c.isPaired()
+	// One that has lost its disk has also forgotten whether the link's other addresses are its own.
+	unsure := c.recovering.Load() && len(c.node.Network.Origins()) > 1
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, wall := c.node.Now(), catalogue.Nanos(c.node.Env.Wall())
+	if c.latest.Paired = c.latest.Paired || paired; !c.latest.Paired && !unsure {
+		c.covered, c.met = now, now
+	}
+	// Both ends are counted back from now, so setting the clock moves the span and never stretches it.
+	c.latest.From = wall - int64(now-c.began)
+	c.latest.To = wall - int64(now-max(c.covered, c.began-1))
 	c.latest.Serial++
 	c.node.Freshness.PublishCheckpoint(c.latest)
 }

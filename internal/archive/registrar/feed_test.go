@@ -32,6 +32,9 @@ func TestAChunkThatFindsTheQueueAndTheDiskFullIsShelteredAndMarked(t *testing.T)
 		if feed.unsaved.byName[last] == nil {
 			t.Error("it is not to be sheltered")
 		}
+		// The mark waits for its turn if the disk's writers are all busy, and a retry tries only some of what waits.
+		time.Sleep(time.Minute)
+		synctest.Wait()
 		if next, _ := spoolOn(t, fsys); !next.marked[last] {
 			t.Error("the next start would not count it as lost")
 		}

@@ -22,8 +22,6 @@ const (
 	partnerTimeout = 4 * time.Second
 	// The other origin is in touch for inTouchFor after a report.
 	inTouchFor = 2 * partnerTimeout
-	// Up to fewWaiting chunks are reported by name.
-	fewWaiting = 16
 )
 
 var errNoPartner = errors.New("the other origin does not answer")
@@ -34,6 +32,9 @@ type partner struct {
 	at      rpc.Contact // zero until it has been heard
 	heardAt time.Duration
 	report  rpc.Report
+	read    catalogue.RunID // the run whose whole catalogue was last read
+	// earlier says that there has been another origin before the run that reports.
+	earlier bool
 }
 
 // other returns the other origin's last report, and whether that is recent.
@@ -50,19 +51,50 @@ func (r *Registrar) hear(from rpc.Contact, report rpc.Report) (other bool) {
 		return false
 	}
 	p := &r.partner
+	defer r.checkpointer.pair()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if report.Run != p.report.Run {
+		p.earlier = p.earlier || p.report.Run != 0 || r.checkpointer.isPaired()
+	}
 	p.at, p.heardAt, p.report = from, r.Now(), report
+	r.backlog.take(report)
+	r.unconfirmed.take(report)
 	return true
+}
+
+// partnerAnswers reports whether the other origin has missed no more than one report.
+func (r *Registrar) partnerAnswers() bool {
+	p := &r.partner
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.at.Addr.IsValid() && r.Now()-p.heardAt < r.Tick*2/confersPerTick
 }
 
 func (r *Registrar) report() rpc.Report {
 	report := rpc.Report{
-		Run: r.checkpointer.runID(), Recovering: r.recovering.Load(),
-		FewWaiting: r.stream.spool.namesIfFew(fewWaiting), Unannounced: r.unannounced.positions(rpc.MaxReported),
+		Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load(),
+		Unarchived: r.stream.spool.ranges(rpc.MaxReported), Unannounced: r.unannounced.positions(rpc.MaxReported),
 	}
-	report.Waiting, report.Lost, report.Dropped = r.unarchived()
+	_, report.Unarchived.Missing = r.unarchived()
+	_, _, report.Inherited = r.backlog.counts()
+	p := &r.partner
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	report.Sole, report.Read = !p.earlier, p.read
 	return report
+}
+
+// takeoverIsSafe reports whether the origin that stands by knows the other's revocations, and would admit its stations.
+func (r *Registrar) takeoverIsSafe() bool {
+	_, other, inTouch := r.other()
+	if !r.Mux.Standby.Load() {
+		return inTouch && !other.Recovering && other.Read == r.checkpointer.runID()
+	}
+	p := &r.partner
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return inTouch && !r.recovering.Load() && p.read == other.Run
 }
 
 // servePartner answers the calls that only the other origin makes.
@@ -111,25 +143,50 @@ func (r *Registrar) confer(ctx context.Context) (rpc.Contact, error) {
 // keepInTouch swaps reports for as long as the origin runs.
 func (r *Registrar) keepInTouch(ctx context.Context) {
 	for ok := true; ok; ok = task.Sleep(ctx, r.Tick/confersPerTick) {
-		if _, err := r.confer(ctx); err != nil {
-			r.forgetArchivedOfPartner()
-		}
+		r.confer(ctx) // the next tries again
 	}
 }
 
-// readPartner reads the other origin's roster and catalogue. An origin with an empty disk has recovered once it has all
-// the entries of one that has recovered, whichever keepers are off.
+// readPartner reads the other origin's roster and catalogue. An origin with an empty disk has recovered once it has all the
+// entries of one that has always been alone, whichever keepers are off. Any other may have missed what the lost disk had.
 func (r *Registrar) readPartner(ctx context.Context) {
 	for task.Sleep(ctx, r.Tick/confersPerTick) {
+		asked := r.Now()
 		at, report, inTouch := r.other()
 		if !inTouch || r.Gossip.ReadOrigin(ctx, at) != nil {
 			continue
 		}
 		// The report must be of the run that was read, and from before the reading.
-		if _, after, _ := r.other(); !report.Recovering && after.Run == report.Run {
-			r.endRecovery()
+		if _, err := r.confer(ctx); err != nil || !r.noteRead(report.Run) {
+			continue
 		}
-		task.Sleep(ctx, r.Ticks(1)-r.Tick/confersPerTick)
+		if !report.Recovering {
+			if r.checkpointer.cover(asked, true); report.Sole {
+				r.endRecovery()
+			}
+		}
+		task.Sleep(ctx, r.Tick-r.Tick/confersPerTick)
+	}
+}
+
+// noteRead notes that a run's catalogue has been read, if that is still the run which reports.
+func (r *Registrar) noteRead(run catalogue.RunID) bool {
+	p := &r.partner
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.report.Run == run {
+		p.read = run
+	}
+	return p.report.Run == run
+}
+
+// followPartner holds the other origin's reports against the catalogue. That reads the disk, so Status cannot do it.
+func (r *Registrar) followPartner(ctx context.Context) {
+	for ok := true; ok; {
+		ok = task.Sleep(ctx, r.Tick/(2*confersPerTick))
+		r.unconfirmed.review(r.Catalogue, r.Checkpoints.All(), &r.unannounced)
+		r.backlog.forgetArchived(r.Catalogue, r.partnerAnswers())
+		r.backlog.save(r.FS)
 	}
 }
 
@@ -146,33 +203,6 @@ func (r *Registrar) tellPartner(ctx context.Context, record catalogue.Signed) er
 	ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
 	defer cancel()
 	return r.Replicate(ctx, at, record, membership.ReplicationPath{Small: r.Endpoint})
-}
-
-// forgetArchivedOfPartner corrects the report of an origin that has fallen silent. It may have archived
-// its waiting chunks just after, and this origin may have got them from keepers.
-func (r *Registrar) forgetArchivedOfPartner() {
-	p := &r.partner
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.report.FewWaiting) == 0 {
-		return
-	}
-	var filter catalogue.Filter
-	for _, name := range p.report.FewWaiting {
-		filter.Wanted = append(filter.Wanted, catalogue.Stream+"/"+name)
-	}
-	matcher, err := filter.Matcher()
-	if err != nil {
-		return
-	}
-	// After an error the rest stay counted, until the next look.
-	_ = r.Catalogue.Search(nil, matcher, func(_ catalogue.Signed, items []catalogue.Item) bool {
-		for _, it := range items {
-			p.report.FewWaiting = slices.DeleteFunc(slices.Clone(p.report.FewWaiting), func(name string) bool { return name == it.Name })
-		}
-		return true
-	})
-	p.report.Waiting = int64(len(p.report.FewWaiting))
 }
 
 // hintHolders counts the holders that the other origin's new entry names, as that origin does, until their own records can say so.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
@@ -119,16 +118,6 @@ func (r *Registrar) endRecovery() {
 // a revocation is newer than the last checkpoint whose entries are all here, so keepers that had left
 // before that checkpoint cannot have it.
 func (r *Registrar) unreadKeepers(read map[identity.Key]bool) []*placement.Keeper {
-	keepers, _ := r.Roster.View(r.Now(), nil)
-	var earlier []catalogue.Checkpoint
-	for _, c := range r.Checkpoints.All() {
-		if !c.LostDisk {
-			earlier = append(earlier, c)
-		}
-	}
-	asOf := archived.Cover(r.Catalogue.Heads(), earlier).AsOf()
-	leftBefore := func(silence time.Duration) bool {
-		return asOf != nil && silence-r.Policy(false).Absent > max(r.Now(), r.Env.Wall().Sub(*asOf))
-	}
-	return placement.Only(keepers, func(k *placement.Keeper) bool { return k.Open && !read[k.Key] && !leftBefore(k.Silence) })
+	since := r.checkpointer.sinceEarlierRuns(func(c catalogue.Checkpoint) bool { return c.LostDisk })
+	return placement.Only(r.keepersSince(since), func(k *placement.Keeper) bool { return !read[k.Key] })
 }

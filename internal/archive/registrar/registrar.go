@@ -62,11 +62,14 @@ type Registrar struct {
 	relay relay
 
 	checkpointer *checkpointer
-	recovering   atomic.Bool // from a lost disk
+	lostDisk     bool        // at the start
+	recovering   atomic.Bool // from that
 	duty         duty
 	partner      partner
+	backlog      backlog
 
 	unannounced  unannounced
+	unconfirmed  unconfirmed
 	survey       atomic.Pointer[Status]
 	rollCall     rollCall
 	refusedBytes atomic.Int64 // the largest shelf that too few keepers would take, until three can
@@ -86,7 +89,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if err != nil {
 		return nil, err
 	}
-	r := &Registrar{Node: node, archived: archived, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
+	r := &Registrar{Node: node, archived: archived, lostDisk: lostDisk, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
@@ -100,9 +103,16 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if r.ackEndpoint, r.closeAckEndpoint, err = node.Endpoint.OnNewPort(ackLinger); err != nil {
 		return nil, err
 	}
-	r.checkpointer = newCheckpointer(node, lostDisk)
+	if err := r.backlog.load(r.FS); err != nil {
+		r.Log.Warn("the chunks that wait at the other origin are not counted until it is heard", "err", err)
+	}
+	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
+	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
 	rpc.Register.Handle(node.Mux, r.answerRegister)
-	node.Added = r.hintHolders
+	node.Added = func(e *catalogue.Entry) {
+		r.unconfirmed.arrived(e)
+		r.hintHolders(e)
+	}
 	r.servePartner()
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
@@ -119,7 +129,8 @@ func (r *Registrar) Run(ctx context.Context, tasks ...func(context.Context)) err
 	defer r.closeAckEndpoint()
 	// The limit is per tick, so that it scales with everything else in tests.
 	admit := unit.NewLimiter(connectionsPerSec*membership.DefaultTick.Seconds()/r.Tick.Seconds(), connectionBurst)
-	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner)...)
+	return r.Node.Run(ctx, admit, append(tasks, r.stream.run, r.stream.retry, r.watch, r.callRoll, r.checkpointer.run, r.recoverHistory, r.catchUp, r.keepInTouch, r.readPartner,
+		r.followPartner, r.askHolders, r.coverByKeepers)...)
 }
 
 // depositor adds from the origin itself, within the upload that live traffic leaves.

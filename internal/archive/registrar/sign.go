@@ -44,8 +44,8 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 		*next = catalogue.Position{Run: r.checkpointer.newLog()}
 	}
 	signed := catalogue.Sign(r.Key, *next, e)
-	if !e.IsRecord() && !r.Catalogue.Repeats(e) { // neither adds an item
-		r.unannounced.add(*next, e)
+	if !e.IsRecord() {
+		r.unannounced.add(*next, e, r.Catalogue.Repeats(e))
 	}
 	// If this fails the entry has reached nobody, so its position is still free.
 	added, err := r.Catalogue.Append([]catalogue.Signed{signed})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
@@ -187,17 +188,20 @@ func (s *spool) holds(name string) bool {
 	return s.waiting[name] || s.waiting[name+disk.TempSuffix]
 }
 
-// namesIfFew names the waiting chunks, or none if there are more than so many.
-func (s *spool) namesIfFew(most int) (names []string) {
+// ranges names the waiting chunks in up to so many ranges, and counts the rest.
+func (s *spool) ranges(most int) (u rpc.Unarchived) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.waiting) > most {
-		return nil
+	files := slices.Collect(maps.Keys(s.waiting))
+	s.mu.Unlock()
+	for _, file := range files {
+		if one, ok := rangeOf(chunkName(file)); ok {
+			u.Waiting = append(u.Waiting, one)
+		}
 	}
-	for _, file := range slices.Sorted(maps.Keys(s.waiting)) {
-		names = append(names, chunkName(file))
-	}
-	return names
+	u.Waiting = joinRanges(u.Waiting)
+	u.Waiting = u.Waiting[:min(len(u.Waiting), most)]
+	u.Unnamed = int64(len(files)) - countWaiting(u)
+	return u
 }
 
 // next takes the oldest file from the queue. The caller ends with postpone, remove or lose.

@@ -59,13 +59,15 @@ func (r *Registrar) Depositor(timeout time.Duration) *upload.Depositor {
 
 // awaitCatchUp returns once the origin has read the keepers in reach. Its own disk may be old, and lack a revocation.
 func (r *Registrar) awaitCatchUp(ctx context.Context) error {
-	for waited := 0; r.duty.readTerm.Load() != r.duty.term.Load(); waited++ {
+	for waited := 0; !r.caughtUpInTerm(); waited++ {
 		if waited == 30*recoveryTicks || !task.Sleep(ctx, r.Tick/30) {
 			return rpc.ErrBusy
 		}
 	}
 	return nil
 }
+
+func (r *Registrar) caughtUpInTerm() bool { return r.duty.readTerm.Load() == r.duty.term.Load() }
 
 // catchUp reads the keepers at the start of each term.
 func (r *Registrar) catchUp(ctx context.Context) {
@@ -103,11 +105,14 @@ func (r *Registrar) readKeepers(ctx context.Context) (answered bool) {
 func (r *Registrar) exchangeWith(ctx context.Context, keepers []*placement.Keeper) []error {
 	failures, calls := make([]error, len(keepers)), task.NewGroup(ctx)
 	for i, k := range keepers {
-		if i >= exchangesAtOnce {
-			task.Sleep(ctx, r.Tick/14)
-		}
+		r.paceKeepers(ctx, i)
 		calls.Go(func() { failures[i] = r.Gossip.Exchange(ctx, rpc.To(k)) })
 	}
 	calls.Wait()
 	return failures
+}
+
+// paceKeepers waits before the call to one of many keepers, by its place among them. It reports whether ctx goes on.
+func (r *Registrar) paceKeepers(ctx context.Context, place int) bool {
+	return place < exchangesAtOnce || task.Sleep(ctx, r.Tick/14)
 }

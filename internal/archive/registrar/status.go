@@ -1,14 +1,11 @@
 package registrar
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -57,108 +54,28 @@ type Status struct {
 func (r *Registrar) Status() Status {
 	s := *r.survey.Load()
 	spool := r.stream.spool
-	waiting, lost, dropped := r.unarchived()
-	_, other, inTouch := r.other()
-	s.ChunksWaiting, s.WaitingAtOther, s.ChunksLost, s.ChunksDropped = waiting+other.Waiting, other.Waiting, lost+other.Lost, dropped+other.Dropped
-	s.Paired = inTouch && (other.Recovering == r.recovering.Load() || other.Recovering == r.Mux.Standby.Load())
-	s.ChunksArchived, s.FilesArchived = r.unannounced.subtractFrom(r.Catalogue)
+	waiting, own := r.unarchived()
+	atOther, other, gone := r.backlog.counts()
+	_, report, _ := r.other()
+	s.ChunksWaiting, s.WaitingAtOther, s.Paired = waiting+atOther, atOther, r.takeoverIsSafe()
+	for _, missing := range []rpc.Missing{own, other, gone, report.Inherited} {
+		s.ChunksLost, s.ChunksDropped = s.ChunksLost+missing.Lost, s.ChunksDropped+missing.Dropped
+	}
+	chunks, files := r.unannounced.subtractFrom(r.Catalogue)
+	unconfirmed := r.unconfirmed.count()
+	s.ChunksArchived, s.FilesArchived = max(0, chunks-unconfirmed.chunks), max(0, files-unconfirmed.files)
 	s.WriteError, s.ReadError = spool.fs.Trouble(), spool.unreadable()
 	return s
 }
 
 // unarchived counts this origin's own chunks.
-func (r *Registrar) unarchived() (waiting, lost, dropped int64) {
+func (r *Registrar) unarchived() (waiting int64, missing rpc.Missing) {
 	if r.Losses != nil {
-		lost, dropped = r.Losses()
+		missing.Lost, missing.Dropped = r.Losses()
 	}
 	waiting, damaged := r.stream.spool.count()
-	return waiting, lost + damaged + r.stream.feed.Lost(), dropped
-}
-
-// unannounced holds the entries that are in the origin's catalogue, but not yet
-// on three hosts. Their items do not count as archived, until that entry or a repeat with other holders is announced.
-type unannounced struct {
-	mu      sync.Mutex
-	entries map[entryKey]signedAt
-}
-
-// entryKey is the same for an entry and its repeats.
-type entryKey struct {
-	shelf           store.ID
-	telescope, name string
-}
-
-func keyOf(e *catalogue.Entry) entryKey {
-	return entryKey{e.Shelves[0].ID, e.Telescope, e.Files[0].Name}
-}
-
-type signedAt struct {
-	*catalogue.Entry
-	at catalogue.Position
-}
-
-func (u *unannounced) add(at catalogue.Position, e *catalogue.Entry) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.entries == nil {
-		u.entries = map[entryKey]signedAt{}
-	}
-	u.entries[keyOf(e)] = signedAt{e, at}
-}
-
-func (u *unannounced) remove(e *catalogue.Entry) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	delete(u.entries, keyOf(e))
-}
-
-// positions returns the first so many.
-func (u *unannounced) positions(most int) (all []catalogue.Position) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, e := range u.entries {
-		all = append(all, e.at)
-	}
-	slices.SortFunc(all, func(a, b catalogue.Position) int {
-		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Index, b.Index))
-	})
-	return all[:min(len(all), most)]
-}
-
-// recallUnannounced finds the entries that an earlier run signed and did not live to announce. They are among the
-// last of their logs, and their chunks are still in the spool.
-func (r *Registrar) recallUnannounced() error {
-	if waiting, _ := r.stream.spool.count(); waiting == 0 {
-		return nil
-	}
-	from := r.Catalogue.Heads()
-	for log, count := range from {
-		from[log] = count - min(count, maxLive+retriers)
-	}
-	all, _ := catalogue.Filter{}.Matcher()
-	return r.Catalogue.Search(from, all, func(signed catalogue.Signed, items []catalogue.Item) bool {
-		if len(items) > 0 && items[0].Entry.Telescope == catalogue.Stream && r.stream.spool.holds(items[0].Name) {
-			r.unannounced.add(signed.Position(), items[0].Entry)
-		}
-		return true
-	})
-}
-
-func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	totals, heads := c.Totals(), c.Heads()
-	chunks, files = totals.Chunks, totals.Items-totals.Chunks
-	for _, e := range u.entries {
-		switch {
-		case e.at.Index >= heads[e.at.Run]: // not in the catalogue yet
-		case e.Telescope == catalogue.Stream:
-			chunks -= int64(len(e.Files))
-		default:
-			files -= int64(len(e.Files))
-		}
-	}
-	return max(0, chunks), max(0, files)
+	missing.Lost += damaged + r.stream.feed.Lost()
+	return waiting, missing
 }
 
 // watch surveys the archive again and again. The rest between surveys is cut short when a keeper falls

@@ -2,7 +2,7 @@ package rpc
 
 import "umbra/internal/archive/catalogue"
 
-// MaxReported is the most chunks, and the most entries, that a Report names.
+// MaxReported is the most ranges of chunks, and the most entries, that a Report names.
 const MaxReported = 64
 
 // Confer swaps the reports of a broadcast's two origins. Only they may call it, and both answer, whichever acts.
@@ -12,12 +12,38 @@ var Confer = Method[Report, Report]{66, 16 * smallMessage, 16 * smallMessage, 4,
 type Report struct {
 	_   struct{} `cbor:",toarray"`
 	Run catalogue.RunID
-	// Recovering says that it began on an empty disk, and may still lack a revocation.
-	Recovering bool
-	// These count the chunks that it signed and has not archived.
-	Waiting, Lost, Dropped int64
-	// FewWaiting names the waiting chunks, if they are few.
-	FewWaiting []string
+	// LostDisk says that it began on an empty disk or a restored one, and Recovering that it may still lack a revocation.
+	LostDisk, Recovering bool
+	// Sole says that it has never known of another origin than the one that it reports to.
+	Sole bool
+	// Read is the other origin's run, once it has read that one's whole catalogue.
+	Read catalogue.RunID
+	// Unarchived has the chunks that it signed itself, and Inherited those that are missing with the other's lost disks.
+	Unarchived Unarchived
+	Inherited  Missing
 	// Unannounced are entries that it has signed, and whose items it does not count as archived.
 	Unannounced []catalogue.Position
+}
+
+// Unarchived is the chunks that an origin has not archived.
+type Unarchived struct {
+	_       struct{} `cbor:",toarray"`
+	Waiting []ChunkRange
+	Unnamed int64 // wait too, beyond the ranges that fit
+	Missing
+}
+
+// Missing counts chunks that will not be archived.
+type Missing struct{ Lost, Dropped int64 }
+
+// ChunkRange is the chunks of one run of the stream from First to Last.
+type ChunkRange struct {
+	_           struct{} `cbor:",toarray"`
+	Run         uint64
+	First, Last uint64
+}
+
+// Overlaps reports whether two ranges share a chunk.
+func (r ChunkRange) Overlaps(other ChunkRange) bool {
+	return r.Run == other.Run && r.First <= other.Last && other.First <= r.Last
 }

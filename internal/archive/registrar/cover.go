@@ -1,0 +1,73 @@
+package registrar
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+// An origin cannot tell whether the other has died, or archives on the far side of a split. So while the other is silent,
+// it learns from the keepers what has been archived. Each item is on three hosts, so it may miss two.
+
+// coverByKeepers keeps the checkpoint's span growing while the origin acts and cannot read the other.
+func (r *Registrar) coverByKeepers(ctx context.Context) {
+	for task.Sleep(ctx, r.Tick/confersPerTick) {
+		_, report, inTouch := r.other()
+		if inTouch && !report.Recovering || r.Mux.Standby.Load() || r.recovering.Load() || !r.caughtUpInTerm() || !r.checkpointer.isPaired() {
+			continue
+		}
+		if asked := r.Now(); r.readAllButTwo(ctx, r.keepersSince(r.checkpointer.sinceCovered())) {
+			r.checkpointer.cover(asked, false)
+		}
+		task.Sleep(ctx, r.Tick-r.Tick/confersPerTick)
+	}
+}
+
+// keepersSince returns the keepers that may have been given something within the last so long.
+func (r *Registrar) keepersSince(within time.Duration) []*placement.Keeper {
+	keepers, _ := r.Roster.View(r.Now(), nil)
+	return placement.Only(keepers, func(k *placement.Keeper) bool { return k.Open && k.Silence-r.Policy(false).Absent <= within })
+}
+
+// readAllButTwo reports whether the catalogue now has all the entries of the keepers, but for fewer than three hosts.
+func (r *Registrar) readAllButTwo(ctx context.Context, keepers []*placement.Keeper) bool {
+	// The most silent go first, so that a failure costs few calls.
+	slices.SortStableFunc(keepers, func(a, b *placement.Keeper) int { return cmp.Compare(b.Silence, a.Silence) })
+	var mu sync.Mutex
+	var unread []*placement.Keeper
+	enough := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(placement.Distinct(unread)) < placement.Quorum
+	}
+	calls := task.NewGroup(ctx)
+	for i, k := range keepers {
+		if !r.paceKeepers(ctx, i) || !enough() {
+			break
+		}
+		calls.Go(func() {
+			if !r.readNews(ctx, k) {
+				mu.Lock()
+				defer mu.Unlock()
+				unread = append(unread, k)
+			}
+		})
+	}
+	calls.Wait()
+	return ctx.Err() == nil && enough()
+}
+
+// readNews takes the entries that only the keeper has, and reports whether those were all. Gossip brings a longer backlog.
+// It uses the roll call's connection.
+func (r *Registrar) readNews(ctx context.Context, k *placement.Keeper) bool {
+	ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
+	defer cancel()
+	page, err := rpc.Search.Call(ctx, r.ackEndpoint, rpc.To(k), rpc.SearchRequest{From: r.Catalogue.Heads(), Known: r.Checkpoints.Serials()})
+	return err == nil && r.Append(page.Entries) == nil && !page.More && page.SyncState.Informed
+}

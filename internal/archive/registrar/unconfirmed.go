@@ -1,0 +1,182 @@
+package registrar
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+// An entry of the other origin reaches this one's catalogue as soon as it is signed, and may never reach three hosts.
+// So its items count as archived only on that origin's word, or once that is silent, on the word of three holders.
+
+// maxRechecked entries have their holders asked at once.
+const maxRechecked = 8
+
+// tally counts items.
+type tally struct{ chunks, files int64 }
+
+func (t *tally) add(e *catalogue.Entry) {
+	switch {
+	case e.IsRecord():
+	case e.Telescope == catalogue.Stream:
+		t.chunks += int64(len(e.Files))
+	default:
+		t.files += int64(len(e.Files))
+	}
+}
+
+// unconfirmed holds the other origin's entries whose items do not count yet. The zero value is ready for concurrent use.
+type unconfirmed struct {
+	mu sync.Mutex
+	// reported has each run of the other origin that has been heard, with the entries that its last report called unannounced.
+	reported map[catalogue.RunID][]catalogue.Position
+	entries  map[catalogue.Position]*catalogue.Entry // as of the last review
+	// confirmed has those that are archived, whatever their own origin knew.
+	confirmed map[catalogue.Position]bool
+	// held counts the items of entries, and unreviewed those of all entries that have come since the last review began.
+	held, unreviewed tally
+}
+
+func (u *unconfirmed) take(report rpc.Report) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.reported == nil {
+		u.reported, u.confirmed = map[catalogue.RunID][]catalogue.Position{}, map[catalogue.Position]bool{}
+	}
+	u.reported[report.Run] = report.Unannounced
+}
+
+// arrived notes an entry that another peer has supplied.
+func (u *unconfirmed) arrived(e *catalogue.Entry) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.reported != nil {
+		u.unreviewed.add(e)
+	}
+}
+
+// confirm notes that three holders have vouched for an entry.
+func (u *unconfirmed) confirm(at catalogue.Position) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.confirmed[at] = true
+}
+
+func (u *unconfirmed) count() tally {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return tally{u.held.chunks + u.unreviewed.chunks, u.held.files + u.unreviewed.files}
+}
+
+// review finds the entries anew. own are those that this origin has not announced, whose items are left out already.
+func (u *unconfirmed) review(c *catalogue.Catalogue, checkpoints []catalogue.Checkpoint, own *unannounced) {
+	u.mu.Lock()
+	reported, confirmed, known, reviewed := maps.Clone(u.reported), maps.Clone(u.confirmed), u.entries, u.unreviewed
+	u.mu.Unlock()
+	if reported == nil {
+		return
+	}
+	announced := map[catalogue.RunID]catalogue.Heads{}
+	for _, point := range checkpoints {
+		announced[point.Run] = point.Heads
+	}
+	inDoubt := func(at catalogue.Position) bool {
+		run := archived.RunOf(at.Run)
+		unannounced, heard := reported[run]
+		return heard && !confirmed[at] && (at.Index >= announced[run][at.Run] || slices.Contains(unannounced, at))
+	}
+	var candidates []catalogue.Position
+	for log, count := range c.Heads() {
+		if unannounced, heard := reported[archived.RunOf(log)]; heard {
+			candidates = append(candidates, unannounced...)
+			for index := announced[archived.RunOf(log)][log]; index < count; index++ {
+				candidates = append(candidates, catalogue.Position{Run: log, Index: index})
+			}
+		}
+	}
+	slices.SortFunc(candidates, comparePositions)
+	entries, counted, held := map[catalogue.Position]*catalogue.Entry{}, map[entryKey]bool{}, tally{}
+	for _, at := range slices.Compact(candidates) {
+		e := known[at]
+		if e == nil && inDoubt(at) {
+			_, e = c.At(at)
+		}
+		if e == nil || e.IsRecord() || !inDoubt(at) {
+			continue
+		}
+		// A repeat with other holders may have been announced in its place.
+		if latest, repeat := c.Find(e.Shelves[0].ID); repeat != nil && keyOf(repeat) == keyOf(e) && !inDoubt(latest.Position()) && !own.has(repeat) {
+			continue
+		}
+		if entries[at] = e; !counted[keyOf(e)] && !own.counts(e) {
+			counted[keyOf(e)] = true
+			held.add(e)
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.entries, u.held, u.unreviewed = entries, held, tally{u.unreviewed.chunks - reviewed.chunks, u.unreviewed.files - reviewed.files}
+}
+
+// sample returns some of the entries that were not signed by the run given.
+func (u *unconfirmed) sample(env task.Env, except catalogue.RunID) (some []signedAt) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, at := range slices.SortedFunc(maps.Keys(u.entries), comparePositions) {
+		if archived.RunOf(at.Run) != except {
+			some = append(some, signedAt{Entry: u.entries[at], at: at})
+		}
+	}
+	if len(some) == 0 {
+		return nil
+	}
+	return task.Sample(env, some, maxRechecked)
+}
+
+// askHolders confirms entries about which their origin can no longer be asked.
+func (r *Registrar) askHolders(ctx context.Context) {
+	for task.Sleep(ctx, r.Tick/confersPerTick) {
+		var answering catalogue.RunID
+		if _, report, _ := r.other(); r.partnerAnswers() {
+			answering = report.Run
+		}
+		calls := task.NewGroup(ctx)
+		for _, e := range r.unconfirmed.sample(r.Env, answering) {
+			calls.Go(func() {
+				if r.holdersVouch(ctx, e) {
+					r.unconfirmed.confirm(e.at)
+				} else {
+					task.Sleep(ctx, r.Tick)
+				}
+			})
+		}
+		calls.Wait()
+	}
+}
+
+// holdersVouch reports whether three of the holders that an entry names for each shelf have both.
+func (r *Registrar) holdersVouch(ctx context.Context, e signedAt) bool {
+	holders := make([][]*placement.Keeper, len(e.Shelves))
+	for i, s := range e.Shelves {
+		for _, h := range s.Holders {
+			holders[i] = append(holders[i], &placement.Keeper{Key: h.Key, Addr: h.Addr})
+		}
+	}
+	ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
+	defer cancel()
+	answers := r.askToVouch(ctx, e.at, holders, nil)
+	for shelf := range holders {
+		holders[shelf] = placement.Only(holders[shelf], func(k *placement.Keeper) bool {
+			a := answers[rpc.To(k)]
+			return a.err == nil && !slices.Contains(a.lacks, shelf)
+		})
+	}
+	return hasQuorum(holders)
+}
