@@ -21,6 +21,8 @@ type ending struct {
 	// The latest statement.
 	ended bool
 	at    unit.Instant
+	// echo says that it is this origin's own, from its last run, and agreed with its decisions. It may then be as ignorant as they are.
+	echo bool
 
 	since uint32       // runs below this epoch have nothing to add
 	own   []uint32     // the epochs in which this node has signed
@@ -32,7 +34,7 @@ type ending struct {
 // agreed takes a beacon from an origin that has the same decisions. If that one acts, its word replaces all statements.
 func (e *ending) agreed(m *wire.Beacon, ended bool) {
 	if e.untold = false; m.Duty == wire.Acting {
-		e.ended, e.at, e.since = ended, m.Time, m.Epoch
+		e.ended, e.at, e.since, e.echo = ended, m.Time, m.Epoch, false
 	}
 }
 
@@ -46,14 +48,15 @@ func (b *Broadcaster) learnOfEnd(now unit.Instant, h chunk.SliceHeader) {
 	if b.origin != nil && (now >= e.until || b.duty() == wire.Acting && epoch > b.origin.Slicer.Epoch()) {
 		return
 	}
-	if e.ended, e.at = h.Marks&chunk.Ended != 0, h.Time; b.origin != nil {
+	e.ended, e.at = h.Marks&chunk.Ended != 0, h.Time
+	if e.echo = epoch == chunk.EpochOf(b.cfg.Reserved) && e.ended == b.cfg.Ended; b.origin != nil {
 		b.adopt(e.correct(b.cfg.Decisions))
 	}
 }
 
 // correct returns the decisions with the latest statement, if that is later and says otherwise.
 func (e *ending) correct(set decision.Set) decision.Set {
-	if ended, asOf := set.Ended(); ended == e.ended || e.at <= asOf {
+	if ended, asOf := set.Ended(); ended == e.ended || e.at <= asOf || e.echo {
 		return set
 	}
 	return set.Merge(decision.Decision{Key: decision.EndShown, Value: decision.EndValue(e.ended), Basis: decision.Decided, At: e.at})
@@ -67,7 +70,8 @@ func (b *Broadcaster) weighEnd(now unit.Instant, merged decision.Set) decision.S
 	if b.origin != nil {
 		merged = b.ending.correct(merged)
 	}
-	if ended, _ := merged.Ended(); ended != b.cfg.Ended && ended == (merged.Get(decision.End).Value != "") && len(b.ending.own) > 0 {
+	hasSigned := len(b.ending.own) > 0 || b.cfg.Reserved != 0
+	if ended, _ := merged.Ended(); ended != b.cfg.Ended && ended == (merged.Get(decision.End).Value != "") && hasSigned {
 		merged = merged.Merge(merged.Next(now, decision.EndHeard, ""))
 	}
 	return merged

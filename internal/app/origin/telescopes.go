@@ -129,6 +129,32 @@ type cutFollower struct {
 	acting  bool
 	awaited string
 	until   unit.Instant // it puts awaited on air if that sends by then
+	shown   shownTelescope
+}
+
+// shownTelescope is the last one that an origin had on air while it acted, and the time for which it did so without a break.
+type shownTelescope struct {
+	name     string
+	from, to unit.Instant
+}
+
+// maxUnwatched is the longest time between two looks at the telescopes that is no break.
+const maxUnwatched = 2 * time.Second
+
+func (s *shownTelescope) note(now unit.Instant, showing ingest.Telescope) {
+	if !showing.Sending {
+		s.from = unit.Never
+		return
+	}
+	if s.name != showing.Name || s.from == unit.Never || now.Sub(s.to) > maxUnwatched {
+		s.name, s.from = showing.Name, now
+	}
+	s.to = now
+}
+
+// outlasted reports whether the telescope was still on air here when the other origin, beyond a split, found that it had stopped.
+func (s shownTelescope) outlasted(onAir, cut decision.Decision) bool {
+	return onAir.Value != s.name && onAir.At > max(s.from, cut.At) && onAir.At <= s.to && (cut.At <= s.from || strings.EqualFold(cut.Value, s.name))
 }
 
 // follow returns what there is to note.
@@ -146,6 +172,12 @@ func (f *cutFollower) follow(board switchboard, set decision.Set, now unit.Insta
 	}
 	telescopes := board.Telescopes()
 	showing := telescopes[max(0, slices.IndexFunc(telescopes, func(t ingest.Telescope) bool { return t.OnAir }))]
+	if acting {
+		f.shown.note(now, showing)
+	} else if f.shown.outlasted(onAir, cut) {
+		// It is dated so that any cut which the operator has made since holds.
+		return []decision.Decision{set.Next(onAir.At+1, cutKey, f.shown.name)}
+	}
 	if f.until != 0 {
 		if !showing.Sending {
 			f.until = now.Add(awaitTelescope) // the wait begins with the first picture
