@@ -122,6 +122,7 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 		var err error
 		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
+			o.awaitSeal(request.Context(), r)
 		} else if r.Mux.Standby.Load() {
 			err = registrar.ErrStandingBy
 		} else if job.Curate != nil {

@@ -140,6 +140,19 @@ func TestRevokingGoesByTheFoldedNameAndFailsForAnUnknownOne(t *testing.T) {
 
 func TestAMistypedNameFailsWhereTheStationWasNotAuthorised(t *testing.T) {
 	s := newSwarm(t, 3)
+	file, err := archive.Authorise(t.TempDir(), s.origin.cfg.Key, s.link, "east")
+	must(t, err)
+	east, err := station.ParseCredentials(file)
+	must(t, err)
+	must(t, s.addOneAs(east))
+	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
+	if archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "eats") == nil {
+		t.Error("a name that no station has was revoked with no word")
+	}
+}
+
+func TestAMistypedNameFailsWhereThereIsNoSignOfAStation(t *testing.T) {
+	s := newSwarm(t, 3)
 	_, err := archive.Authorise(t.TempDir(), s.origin.cfg.Key, s.link, "east")
 	must(t, err)
 	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
@@ -147,5 +160,24 @@ func TestAMistypedNameFailsWhereTheStationWasNotAuthorised(t *testing.T) {
 	if archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "eats") == nil {
 		seen = errors.New("a name that no station has was revoked with no word")
 	}
-	knownbug.Open(t, "Revoking a mistyped name exits with 0 if the stations were authorised on another computer or by an earlier umbra.", seen)
+	knownbug.Open(t, "Revoking a mistyped name exits with 0 if the archive has no files, and every station was authorised on another computer.", seen)
+}
+
+func TestABackupKnowsTheNamesThatWereAuthorisedAtTheOther(t *testing.T) {
+	s := newSwarm(t, 3)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	s.authority()
+	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "east") == nil })
+	s.origin.stop()
+	backup.stop()
+	backup.start()
+	s.takeOver(backup)
+	s.await("a mistyped name gives the right one", func() bool {
+		err := archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "eats")
+		if err == nil {
+			t.Fatal("a name that no station has was revoked with no word")
+		}
+		return strings.Contains(err.Error(), `"east"`)
+	})
 }

@@ -1,14 +1,12 @@
 package archive_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
-	"umbra/lab/knownbug"
 )
 
 func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
@@ -42,29 +40,46 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
 	for _, seq := range []uint64{1, 2, 4, 6} {
 		s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, seq))
 	}
+	for _, seq := range []uint64{3, 5} {
+		if _, archived := s.event(catalogue.Stream + "/" + catalogue.ChunkName(7, seq)); archived {
+			t.Errorf("chunk %d was off air, and is archived", seq)
+		}
+	}
 }
 
 func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing.T) {
-	s := newSwarm(t, 3)
-	for _, h := range s.keepers {
-		h.stop()
+	for _, word := range []string{"before the restart", "as it starts", "after the restart"} {
+		t.Run(word, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			for _, h := range s.keepers {
+				h.stop()
+			}
+			for seq, at := range []unit.Instant{1e18 - 2, 1e18} {
+				s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1<<40 + uint64(seq), Time: at, Flags: chunk.Unseen}, [][]byte{noise(1000)}))
+			}
+			waiting := func(n int64) func() bool {
+				return func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == n }
+			}
+			s.await("they wait", waiting(2))
+			if word == "before the restart" {
+				s.origin.origin.OffAir(1e18-1, unit.Never)
+				s.await("one is dropped", waiting(1))
+			}
+			s.origin.stop()
+			s.origin.start()
+			if word == "after the restart" {
+				s.await("they wait again", waiting(2))
+			}
+			if word != "before the restart" {
+				s.origin.origin.OffAir(1e18-1, unit.Never)
+			}
+			for _, h := range s.keepers {
+				h.start()
+			}
+			s.await("one is archived, and none waits", func() bool { return s.origin.origin.Status().Origin.ChunksArchived > 0 && waiting(0)() })
+			if got := s.origin.origin.Status().Origin; s.origin.origin.Status().Items != 1 || got.ChunksLost != 0 {
+				t.Errorf("%d chunks are archived, and %d lost", got.ChunksArchived, got.ChunksLost)
+			}
+		})
 	}
-	s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18, Flags: chunk.Unseen}, [][]byte{noise(1000)}))
-	waiting := func(n int64) func() bool {
-		return func() bool { return s.origin.origin.Status().Origin.ChunksWaiting == n }
-	}
-	s.await("it waits", waiting(1))
-	s.origin.stop()
-	s.origin.start()
-	s.await("it waits again", waiting(1))
-	s.origin.origin.OffAir(1e18-1, unit.Never)
-	for _, h := range s.keepers {
-		h.start()
-	}
-	s.await("none waits", waiting(0))
-	var seen error
-	if s.origin.origin.Status().Origin.ChunksArchived > 0 {
-		seen = errors.New("the chunk was archived")
-	}
-	knownbug.Open(t, "An origin that is cut off when the broadcast is ended, and then restarted, archives what it received after the end.", seen)
 }

@@ -64,6 +64,7 @@ type Origin struct {
 	marks     chan catalogue.File // moments that wait for the registrar
 	curating  sync.Mutex
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
+	sealedFor atomic.Int64           // the revocations that the folder's seal allows for
 
 	dutyMu  sync.Mutex
 	standby bool
@@ -111,6 +112,11 @@ func (o *Origin) SetActing(acting bool) {
 func (o *Origin) Run(ctx context.Context) error {
 	defer o.feed.Close()
 	r := open(ctx, o.cfg, func(node membership.Config) (*registrar.Registrar, error) {
+		if Restored(o.cfg.Dir) {
+			if err := o.feed.MarkRestored(ctx, node.FS); err != nil {
+				return nil, err
+			}
+		}
 		return registrar.Open(ctx, node, o.feed, o.announce)
 	})
 	if r == nil {
@@ -121,7 +127,8 @@ func (o *Origin) Run(ctx context.Context) error {
 	o.opened = r
 	r.SetActing(!o.standby)
 	o.dutyMu.Unlock()
-	return r.Run(ctx, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.recordMarks(ctx, r) }, func(ctx context.Context) {
+	revocations := r.Catalogue.Revocations()
+	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.recordMarks(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
 			o.warn(o.Status())

@@ -73,9 +73,13 @@ func TestASearchByNameHearsASlowOriginAndOtherwiseSaysHowOldItsAnswerIs(t *testi
 	link := s.freshLink()
 	link.Keepers = slices.DeleteFunc(link.Keepers, func(a invite.Address) bool { return !slices.Contains(cutOffPorts, int(a.Port)) })
 
-	if items, _, err := s.listCovered(link, frame); err == nil && items[0].Size != newSize {
-		t.Error("the origin answers slowly, and the search gave the old version")
-	}
+	s.await("a search succeeds while the origin answers slowly", func() bool {
+		items, _, err := s.listCovered(link, frame)
+		if err == nil && items[0].Size != newSize {
+			t.Fatal("the origin answers slowly, and the search gave the old version")
+		}
+		return err == nil
+	})
 
 	s.origin.stop()
 	s.await("a search gives the old version", func() bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,10 @@ type director struct {
 	deciding sync.Mutex // held by a control from its checks to its decision
 	saving   sync.Mutex // held across a write
 	saved    uint64     // the digest of what was last written
+
+	endingHere bool // while the node takes the operator's end; the peer's lock guards it
+	// unsureReopen is when the origin started with a --reopen that may not be new, until that is settled.
+	unsureReopen atomic.Int64
 
 	programme atomic.Pointer[encodedNotes]
 	nowMS     atomic.Int64 // on the broadcast's clock, to within a second
@@ -183,9 +188,12 @@ func (o *origin) awaitOtherOrigin() {
 
 // takeDecisions is tree.BroadcasterConfig.OnDecisions.
 func (o *origin) takeDecisions(set decision.Set) {
-	known, _ := o.director.decisions().OffAir()
-	if from, to := set.OffAir(); from > known && o.keep != nil {
-		o.keep.OffAir(from, to)
+	known := o.director.decisions().OffAir()
+	for _, off := range set.OffAir() {
+		// Nothing is signed after an end that was made here, whatever an earlier run's clock has dated later.
+		if !o.director.endingHere && o.keep != nil && !slices.ContainsFunc(known, func(k decision.Stretch) bool { return k.From == off.From }) {
+			o.keep.OffAir(off.From, off.To)
+		}
 	}
 	o.director.take(set)
 	if ended, asOf := set.Ended(); ended != o.record.ended() || asOf > o.record.current().Decided {
@@ -215,6 +223,7 @@ func (o *origin) applyDecisions() {
 	s := o.Peer.Status()
 	o.director.nowMS.Store(int64(s.OriginNow) / int64(time.Second) * 1000)
 	o.applyTelescopes()
+	o.settleReopen(s)
 	o.merge(o.cuts.follow(o.ingest, o.director.decisions(), s.OriginNow, !standsBy(s))...)
 	if archived, open := o.keep.Marks(); open {
 		o.merge(o.marks.exchange(o.director.decisions(), archived, o.keep.Mark)...)

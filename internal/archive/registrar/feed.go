@@ -31,6 +31,7 @@ type Feed struct {
 	lost   atomic.Int64
 
 	unsaved unsavedChunks
+	offAir  offAir
 }
 
 type queuedChunk struct {

@@ -35,6 +35,8 @@ type partner struct {
 	read    catalogue.RunID // the run whose whole catalogue was last read
 	// earlier says that there has been another origin before the run that reports.
 	earlier bool
+	// telescopes are the names to tell it.
+	telescopes []string
 }
 
 // other returns the other origin's last report, and whether that is recent.
@@ -81,7 +83,7 @@ func (r *Registrar) report() rpc.Report {
 	p := &r.partner
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	report.Sole, report.Read = !p.earlier, p.read
+	report.Sole, report.Read, report.Telescopes = !p.earlier, p.read, p.telescopes
 	return report
 }
 
@@ -187,6 +189,7 @@ func (r *Registrar) followPartner(ctx context.Context) {
 		r.unconfirmed.review(r.Catalogue, r.Checkpoints.All(), &r.unannounced)
 		r.backlog.forgetArchived(r.Catalogue, r.partnerAnswers())
 		r.backlog.save(r.FS)
+		r.shareTelescopes()
 	}
 }
 

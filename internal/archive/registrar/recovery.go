@@ -16,10 +16,10 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// An origin that has lost its disk has also lost its revocations. So it honours
+// An origin that has lost its disk, or runs on an old copy of it, may lack revocations. So it honours
 // no earlier grant until it has read the keepers that could hold one, or the other origin.
 const (
-	// LostDiskFile is an empty file that exists from a start on an empty disk until that recovery is done.
+	// LostDiskFile is an empty file that exists from a start on such a disk until that recovery is done.
 	// Its name is the one that the first release used.
 	LostDiskFile = "adrift"
 	// maxRecovering keepers are read at once.
@@ -28,7 +28,7 @@ const (
 	recoveryTicks = 20
 )
 
-var errGrantUnconfirmed = errors.New("the origin lost its data folder, and cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
+var errGrantUnconfirmed = errors.New("the origin's data folder was lost or restored, so it cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
 
 // markLostDisk reports whether the origin is still recovering from a lost disk. If the disk is newly
 // empty, it records that. It must run before the catalogue's folder is made.
@@ -41,6 +41,26 @@ func markLostDisk(cfg membership.Config) (lost bool, err error) {
 	}
 	return true, err
 }
+
+// MarkRestored records on a disk that it may be an old copy.
+func MarkRestored(origin disk.FS) error {
+	if err := disk.WriteFile(origin, LostDiskFile, nil); err != nil {
+		return err
+	}
+	return forgetStations(origin)
+}
+
+// MarkRestored does so before Open, whether or not the disk takes writes.
+func (f *Feed) MarkRestored(ctx context.Context, base disk.FS) error {
+	fsys, err := f.open(ctx, base)
+	if err != nil {
+		return err
+	}
+	return MarkRestored(fsys)
+}
+
+// DiskHasAll reports whether the disk has taken all that the origin has written.
+func (r *Registrar) DiskHasAll() bool { return r.stream.spool.fs.Flush() }
 
 // Begin records on a disk that the broadcast has no earlier history.
 func Begin(origin disk.FS) error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/task"
 )
 
 var errActingUntold = errors.New("this origin stands by and cannot reach the other, which may still accept the station: revoke it there too")
@@ -26,17 +27,24 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	case err != nil:
 		return fmt.Errorf("the origin now refuses the station, but %w", err)
 	}
+	if _, _, inTouch := r.other(); inTouch && !r.isRecorded(telescope) {
+		task.Sleep(ctx, r.Tick) // the station may have been authorised at the other origin just now
+	}
 	return r.checkKnown(telescope)
 }
 
-// checkKnown fails for a name that none of the origin's stations has. It passes any name if the disk
-// does not have their names.
+func (r *Registrar) isRecorded(telescope string) bool {
+	return slices.ContainsFunc(recordedTelescopes(r.FS), func(name string) bool { return catalogue.FoldName(name) == catalogue.FoldName(telescope) })
+}
+
+// checkKnown fails for a name that has no files, and that neither origin has authorised. Nothing tells that from a mistyped one.
+// It passes any name while there is no sign of any station.
 func (r *Registrar) checkKnown(telescope string) error {
-	names, all := recordedTelescopes(r.FS)
-	if len(names) == 0 || !all {
+	totals := r.Catalogue.Totals()
+	if recorded, _ := r.FS.ReadDir(stationsFolder); len(recorded) == 0 && totals.Items == totals.Chunks {
 		return nil
 	}
-	known := slices.ContainsFunc(names, func(name string) bool { return catalogue.FoldName(name) == catalogue.FoldName(telescope) })
+	known := r.isRecorded(telescope)
 	files, err := catalogue.Filter{Telescope: telescope}.Matcher()
 	if err == nil && !known {
 		err = r.Catalogue.Search(nil, files, func(_ catalogue.Signed, items []catalogue.Item) bool { known = len(items) > 0; return !known })
@@ -44,5 +52,9 @@ func (r *Registrar) checkKnown(telescope string) error {
 	if err != nil || known {
 		return err
 	}
-	return fmt.Errorf("no station is known as %q, so check the name: those authorised here are %q. Nobody can add under %[1]q from now on", telescope, names)
+	others := "this origin has no record of any that was authorised"
+	if names := recordedTelescopes(r.FS); len(names) > 0 {
+		others = fmt.Sprintf("those authorised here are %q", names)
+	}
+	return fmt.Errorf("no station is known as %q, so check the name: %s. Nobody can add under %[1]q from now on", telescope, others)
 }

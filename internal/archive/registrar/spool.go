@@ -75,6 +75,8 @@ func parseSpooled(name string, raw []byte) (s spooled, err error) {
 // spool is safe for concurrent use.
 type spool struct {
 	fs *writeback.FS
+	// inherited are the chunks that earlier runs left. It never changes.
+	inherited []rpc.ChunkRange
 
 	mu      sync.Mutex
 	waiting map[string]bool  // files that are in the queue, or being deposited
@@ -83,7 +85,6 @@ type spool struct {
 	damaged map[string]bool  // chunks whose files were damaged or never written, and that no keeper has supplied
 	marked  map[string]bool  // chunks that have a file with markSuffix
 	newest  uint64           // the highest number that was put
-	offAir  []offAir
 }
 
 // openSpool queues the chunks that an earlier run left.
@@ -104,6 +105,7 @@ func openSpool(fsys *writeback.FS) (*spool, error) {
 			s.damaged[name] = true
 		}
 	}
+	s.inherited = s.ranges(maxSpooled).Waiting
 	return s, err
 }
 

@@ -2,18 +2,22 @@ package registrar
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 )
 
 // stationsFolder has two empty files for each station that was authorised on this disk, since a full disk still
 // takes those. One is named by the station's key, and the other by that, a dot and its telescope's name, all in hex.
-// Up to the third release there was only the first.
-const stationsFolder = "stations"
+// Up to the third release there was only the first. A name that the other origin has told has heardOf in place of a key.
+const stationsFolder, heardOf = "stations", "other"
 
 func stationFile(station identity.Key) string {
 	return fmt.Sprintf("%s/%x", stationsFolder, station[:])
@@ -31,16 +35,48 @@ func RecordStation(origin disk.FS, station identity.Key, telescope string) error
 	return disk.WriteFile(origin, stationFile(station), nil)
 }
 
-// recordedTelescopes returns the names of the stations on a disk, and whether every one of them has its name there.
-func recordedTelescopes(origin disk.FS) (names []string, all bool) {
+// forgetStations has the stations on a disk treated like those that were authorised elsewhere. It keeps their names.
+func forgetStations(origin disk.FS) error {
 	files, err := origin.ReadDir(stationsFolder)
-	named := map[string]bool{}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	for _, file := range files {
-		station, suffix, _ := strings.Cut(file, ".")
+		if !strings.Contains(file, ".") {
+			err = errors.Join(err, origin.Remove(stationsFolder+"/"+file))
+		}
+	}
+	return errors.Join(err, origin.SyncDir(stationsFolder))
+}
+
+// recordedTelescopes returns the names of the stations that a disk knows of.
+func recordedTelescopes(origin disk.FS) (names []string) {
+	files, _ := origin.ReadDir(stationsFolder) // without them, a right name is only taken for a mistyped one
+	for _, file := range files {
+		_, suffix, _ := strings.Cut(file, ".")
 		if name, err := hex.DecodeString(suffix); err == nil && len(name) > 0 {
-			names, named[station] = append(names, string(name)), true
+			names = append(names, string(name))
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names), err == nil && !slices.ContainsFunc(files, func(file string) bool { return !strings.Contains(file, ".") && !named[file] })
+	return slices.Compact(names)
+}
+
+// shareTelescopes records the names in the other origin's report, and lists this disk's for the next report to it.
+func (r *Registrar) shareTelescopes() {
+	_, report, inTouch := r.other()
+	if !inTouch {
+		return
+	}
+	names := recordedTelescopes(r.FS)
+	for _, name := range report.Telescopes {
+		if !slices.Contains(names, name) && catalogue.CheckTelescope(name) == nil {
+			// If this fails, the next report brings the name again.
+			disk.Folder(r.FS, stationsFolder)
+			disk.WriteFile(r.FS, fmt.Sprintf("%s/%s.%x", stationsFolder, heardOf, name), nil)
+		}
+	}
+	r.partner.mu.Lock()
+	defer r.partner.mu.Unlock()
+	r.partner.telescopes = names[:min(len(names), rpc.MaxReported)]
 }

@@ -126,12 +126,12 @@ func (u *unconfirmed) review(c *catalogue.Catalogue, checkpoints []catalogue.Che
 }
 
 // sample returns some of the entries that were not signed by the run given.
-func (u *unconfirmed) sample(env task.Env, except catalogue.RunID) (some []signedAt) {
+func (u *unconfirmed) sample(env task.Env, except catalogue.RunID) (some []catalogue.Position) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, at := range slices.SortedFunc(maps.Keys(u.entries), comparePositions) {
 		if archived.RunOf(at.Run) != except {
-			some = append(some, signedAt{Entry: u.entries[at], at: at})
+			some = append(some, at)
 		}
 	}
 	if len(some) == 0 {
@@ -140,7 +140,7 @@ func (u *unconfirmed) sample(env task.Env, except catalogue.RunID) (some []signe
 	return task.Sample(env, some, maxRechecked)
 }
 
-// askHolders confirms entries about which their origin can no longer be asked.
+// askHolders finishes the entries about which their origin can no longer be asked.
 func (r *Registrar) askHolders(ctx context.Context) {
 	for task.Sleep(ctx, r.Tick/confersPerTick) {
 		var answering catalogue.RunID
@@ -148,10 +148,10 @@ func (r *Registrar) askHolders(ctx context.Context) {
 			answering = report.Run
 		}
 		calls := task.NewGroup(ctx)
-		for _, e := range r.unconfirmed.sample(r.Env, answering) {
+		for _, at := range r.unconfirmed.sample(r.Env, answering) {
 			calls.Go(func() {
-				if r.holdersVouch(ctx, e) {
-					r.unconfirmed.confirm(e.at)
+				if r.concludeForOther(ctx, at) {
+					r.unconfirmed.confirm(at)
 				} else {
 					task.Sleep(ctx, r.Tick)
 				}
@@ -161,22 +161,20 @@ func (r *Registrar) askHolders(ctx context.Context) {
 	}
 }
 
-// holdersVouch reports whether three of the holders that an entry names for each shelf have both.
-func (r *Registrar) holdersVouch(ctx context.Context, e signedAt) bool {
+// concludeForOther calls the items of the other origin's entry archived, if the holders that it names vouch for them.
+func (r *Registrar) concludeForOther(ctx context.Context, at catalogue.Position) (archived bool) {
+	signed, e := r.Catalogue.At(at)
+	if e == nil {
+		return false
+	}
 	holders := make([][]*placement.Keeper, len(e.Shelves))
 	for i, s := range e.Shelves {
 		for _, h := range s.Holders {
-			holders[i] = append(holders[i], &placement.Keeper{Key: h.Key, Addr: h.Addr})
+			if known := r.Roster.Record(h.Key); known != nil && known.Machine != r.Machine {
+				holders[i] = append(holders[i], &placement.Keeper{Key: h.Key, Addr: h.Addr, Machine: known.Machine})
+			}
 		}
 	}
-	ctx, cancel := task.WithTimeout(ctx, partnerTimeout)
-	defer cancel()
-	answers := r.askToVouch(ctx, e.at, holders, nil)
-	for shelf := range holders {
-		holders[shelf] = placement.Only(holders[shelf], func(k *placement.Keeper) bool {
-			a := answers[rpc.To(k)]
-			return a.err == nil && !slices.Contains(a.lacks, shelf)
-		})
-	}
-	return hasQuorum(holders)
+	_, archived = r.conclude(ctx, signed, e, holders)
+	return archived
 }

@@ -2,7 +2,7 @@ package rpc
 
 import "umbra/internal/archive/catalogue"
 
-// MaxReported is the most ranges of chunks, and the most entries, that a Report names.
+// MaxReported is the most ranges of chunks, entries or telescopes that a Report names.
 const MaxReported = 64
 
 // Confer swaps the reports of a broadcast's two origins. Only they may call it, and both answer, whichever acts.
@@ -23,6 +23,8 @@ type Report struct {
 	Inherited  Missing
 	// Unannounced are entries that it has signed, and whose items it does not count as archived.
 	Unannounced []catalogue.Position
+	// Telescopes names those for which it knows of a station.
+	Telescopes []string
 }
 
 // Unarchived is the chunks that an origin has not archived.

@@ -53,7 +53,7 @@ func Compare(a, b Decision) int {
 	return cmp.Or(cmp.Compare(a.Basis, b.Basis), cmp.Compare(a.At, b.At), cmp.Compare(a.Value, b.Value), cmp.Compare(a.Key, b.Key))
 }
 
-// maxRemovals is how many empty values of one kind are kept. The oldest go first.
+// maxRemovals is how many empty values of one kind are kept, and how many stretches off air. The oldest go first.
 const maxRemovals = 200
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.
@@ -105,7 +105,7 @@ func (s Set) Merge(more ...Decision) Set {
 		if seen[d.Key] {
 			continue
 		}
-		if seen[d.Key] = true; d.Value == "" {
+		if seen[d.Key] = true; d.Value == "" || d.Key.Kind() == offAirKind {
 			if removals[d.Key.Kind()]++; removals[d.Key.Kind()] > maxRemovals {
 				continue
 			}

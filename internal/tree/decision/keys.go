@@ -6,7 +6,8 @@ import (
 	"umbra/internal/base/unit"
 )
 
-const endKind = "end"
+// A decision of offAirKind is dated by a reopening, and its value is the date of the End that this took back.
+const endKind, offAirKind = "end", "off-air"
 
 // The keys that the tree itself acts on.
 const (
@@ -18,8 +19,6 @@ const (
 	EndShown Key = endKind + "/shown"
 	// EndHeard is dated by when an origin followed an End that was made at the other. What it signed until then proves nothing.
 	EndHeard Key = endKind + "/heard"
-	// OffAir is dated by the last reopening, and its value is the date of the End that this took back.
-	OffAir Key = endKind + "/last"
 )
 
 // RateValue returns a value for Rate.
@@ -48,20 +47,29 @@ func (s Set) Ended() (ended bool, asOf unit.Instant) {
 	return end.Value != "", asOf
 }
 
-// OffAir returns the last time for which the operator is known to have ended the broadcast. Both are zero if there is none, and to is unit.Never while it lasts.
-func (s Set) OffAir() (from, to unit.Instant) {
+// Stretch is a time for which the operator ended the broadcast. To is unit.Never while it lasts.
+type Stretch struct{ From, To unit.Instant }
+
+// OffAir returns the stretches that are known, the latest first.
+func (s Set) OffAir() (stretches []Stretch) {
 	if ended, _ := s.Ended(); ended && s.Get(End).Value != "" {
-		return s.Get(End).At, unit.Never
+		stretches = append(stretches, Stretch{s.Get(End).At, unit.Never})
 	}
-	at, _ := strconv.ParseInt(s.Get(OffAir).Value, 10, 64)
-	return unit.Instant(at), s.Get(OffAir).At
+	for _, d := range s.all {
+		if d.Key.Kind() == offAirKind {
+			from, _ := strconv.ParseInt(d.Value, 10, 64)
+			stretches = append(stretches, Stretch{unit.Instant(from), d.At})
+		}
+	}
+	return stretches
 }
 
 // WithEnd returns the set with the operator's new decision to end or reopen the broadcast.
 func (s Set) WithEnd(now unit.Instant, ended bool) Set {
 	next := s.NextEnd(now, ended)
-	if from, to := s.OffAir(); !ended && to == unit.Never {
-		return s.Merge(next, s.Next(next.At, OffAir, strconv.FormatInt(int64(from), 10)))
+	if known := s.OffAir(); !ended && len(known) > 0 && known[0].To == unit.Never {
+		from := strconv.FormatInt(int64(known[0].From), 10)
+		return s.Merge(next, s.Next(next.At, KeyOf(offAirKind, from), from))
 	}
 	return s.Merge(next)
 }

@@ -1,0 +1,112 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"umbra/internal/archive/registrar"
+	"umbra/internal/archive/station"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/wait"
+)
+
+// An origin's folder is sealed while it has every revocation that its origin has known. The seal is two empty files, since a full
+// disk still takes those: sealMark, and one that is named by when sealMark was made. Copying the folder breaks that.
+const (
+	sealFolder = "seal"
+	sealMark   = "mark"
+	// sealWait is the most that a revocation, or the origin's exit, waits for the seal.
+	sealWait = time.Second
+)
+
+// seal is the path of a sealFolder.
+type seal string
+
+func sealOf(dataDir string) seal { return seal(filepath.Join(dataDir, Folder, sealFolder)) }
+
+// Restored reports whether an origin's data folder is a copy, or lacks a revocation that the disk did not take.
+// One that was never sealed, as by an earlier release, is taken for the original.
+func Restored(dataDir string) bool {
+	made, whole := sealOf(dataDir).check()
+	return made && !whole
+}
+
+func (s seal) check() (made, whole bool) {
+	names, err := disk.Dir(s).ReadDir(".")
+	slices.Sort(names)
+	return err == nil && len(names) > 0, slices.Equal(names, []string{s.stamp(), sealMark})
+}
+
+func (s seal) stamp() string {
+	return strconv.FormatInt(station.MadeAt(filepath.Join(string(s), sealMark)), 10)
+}
+
+// crack leaves only the mark.
+func (s seal) crack() error {
+	names, err := disk.Dir(s).ReadDir(".")
+	for _, name := range names {
+		if name != sealMark {
+			err = errors.Join(err, disk.Dir(s).Remove(name))
+		}
+	}
+	return errors.Join(err, disk.Dir(s).SyncDir("."))
+}
+
+// renew makes a new mark, so that no earlier copy has the same even if it is restored over this folder.
+func (s seal) renew() error {
+	if err := os.Mkdir(string(s), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := errors.Join(s.crack(), disk.WriteFile(disk.Dir(s), sealMark, nil)); err != nil {
+		return err
+	}
+	return disk.WriteFile(disk.Dir(s), s.stamp(), nil)
+}
+
+// keepSealed renews the seal once the disk has each new revocation. had is how many there were at the start.
+// A disk that hangs delays the exit by sealWait at most.
+func (o *Origin) keepSealed(ctx context.Context, r *registrar.Registrar, had int) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s := sealOf(o.cfg.Dir)
+		_, whole := s.check()
+		for more := true; ; more = wait.For(ctx, r.Tick/30) {
+			// If either step fails, the next round tries again.
+			if count := r.Catalogue.Revocations(); count != had {
+				if whole = false; s.crack() == nil {
+					had = count
+				}
+			}
+			o.sealedFor.Store(int64(had))
+			if !whole && r.DiskHasAll() {
+				whole = s.renew() == nil
+			}
+			if !more {
+				return
+			}
+			if !whole {
+				wait.For(ctx, r.Tick/3)
+			}
+		}
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(sealWait):
+	}
+}
+
+// awaitSeal waits until the seal allows for every revocation so far.
+func (o *Origin) awaitSeal(ctx context.Context, r *registrar.Registrar) {
+	ctx, cancel := context.WithTimeout(ctx, sealWait)
+	defer cancel()
+	for o.sealedFor.Load() < int64(r.Catalogue.Revocations()) && wait.For(ctx, sealWait/100) {
+	}
+}

@@ -1,0 +1,14 @@
+# Revoking a mistyped name exited with 0 where the stations had not been authorised
+
+**Found by** the developer who added the check of names, who left a test that showed it.
+
+**Cause.** A folder without all the stations' names passed any name. That includes every backup.
+
+**Fix.** The two origins tell each other the names, and keep them. A name that has no files and that neither knows now exits with 1 if there is any sign of another station, and is revoked all the same.
+
+**Tests.** TestAMistypedNameFailsWhereTheStationWasNotAuthorised and TestABackupKnowsTheNamesThatWereAuthorisedAtTheOther.
+
+**What stays open.** An origin with no sign of any station cannot tell a right name from a mistyped one, so it must fail both or neither. Failing both was tried, and
+made it an error to revoke a name before the first station is set up, which has always worked. TestAMistypedNameFailsWhereThereIsNoSignOfAStation shows it.
+
+**Cost.** A right name exits with 1 too, if its station has added nothing and was authorised by an earlier umbra, on a third computer or on a lost disk.

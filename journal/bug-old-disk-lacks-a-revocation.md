@@ -1,0 +1,20 @@
+# An origin on an old disk let a revoked station in
+
+**Found by** the developer of the backup's archive, who left a test that showed it.
+
+**How it showed.** A station was revoked, and the three keepers that knew left. The origin was restored from an earlier copy, or restarted on a disk that had been too full for the revocation. With three new keepers, the station added a file.
+
+**Cause.** Only an empty disk made the origin wait for the keepers that could hold a revocation. With any other it read those in reach.
+
+**Fix.** The folder has a seal: an empty file, and another that is named by the first one's time of birth. No copy can keep that. The origin breaks the seal
+at a revocation, and makes a new one once the disk has taken it. An origin that finds it broken recovers as from a lost disk.
+
+**Tests.** TestAnOriginOnAnOldDiskKeepsARevokedStationOut and TestAnOriginWhoseFullDiskMissedARevocationKeepsTheStationOut.
+
+**Cost.** After a folder is copied to another disk, earlier stations wait until all but two of its keepers' hosts have answered, or are authorised again.
+
+## What stays open
+
+A snapshot of the whole disk keeps the seal, and so does a disk that was read-only at the revocation. Such a start is the same, bit for bit, as a plain restart while
+three keepers are off. The only rule that covers it refuses every station after any restart or takeover at which three hosts are away. Among hundreds of keepers
+that is every one, so the backup would be useless for raw frames. TestAnOriginOnASnapshotKeepsARevokedStationOut shows it.
