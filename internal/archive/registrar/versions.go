@@ -27,6 +27,8 @@ type versions struct {
 	// byPath has the stamps of the versions that no later one is known to follow, by a hash of their path.
 	// A collision only costs a spare entry.
 	byPath map[uint64][]catalogue.Stamp
+	// repeatedAt has the places at which paths were added again with no new Added. An earlier place must not come between.
+	repeatedAt map[uint64]int64
 }
 
 // assign sets e.Added and e.Follows, which come in with what the station knows. A station can thus affect
@@ -49,6 +51,12 @@ func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, place int6
 	given := slices.DeleteFunc(slices.Clone(e.Follows), func(s catalogue.Stamp) bool { return s.Run == run })
 	if _, old := c.Find(e.Shelves[0].ID); old != nil && old.Stamp().Run == run && v.repeats(e, given, old) {
 		e.Added, e.Follows = old.Added, old.Follows
+		if place == 0 || place > v.latest[e.Telescope][run] {
+			place = v.latest[e.Telescope][run] + 1
+		}
+		for _, it := range e.Items() {
+			v.repeatedAt[pathHash(it)] = max(v.repeatedAt[pathHash(it)], place)
+		}
 		return nil
 	}
 	e.Added = min(max(e.Added, catalogue.Nanos(now)), maxAdded)
@@ -79,7 +87,9 @@ func (v *versions) assign(c *catalogue.Catalogue, e *catalogue.Entry, place int6
 	}
 	if e.Added++; place != 0 {
 		// A place above all that this run has given is forged.
-		if place > v.latest[e.Telescope][run] || slices.ContainsFunc(e.Follows, func(s catalogue.Stamp) bool { return s.Added >= place }) {
+		repeatedSince := func(it catalogue.Item) bool { return v.repeatedAt[pathHash(it)] > place }
+		if place > v.latest[e.Telescope][run] || slices.ContainsFunc(e.Items(), repeatedSince) ||
+			slices.ContainsFunc(e.Follows, func(s catalogue.Stamp) bool { return s.Added >= place }) {
 			return errPlacePassed
 		}
 		e.Added = place
@@ -109,7 +119,7 @@ func (v *versions) reserve(c *catalogue.Catalogue, e *catalogue.Entry, run catal
 
 func (v *versions) raise(telescope string, run catalogue.RunID, added int64) {
 	if v.latest == nil {
-		v.latest, v.byPath = map[string]map[catalogue.RunID]int64{}, map[uint64][]catalogue.Stamp{}
+		v.latest, v.byPath, v.repeatedAt = map[string]map[catalogue.RunID]int64{}, map[uint64][]catalogue.Stamp{}, map[uint64]int64{}
 	}
 	if v.latest[telescope] == nil {
 		v.latest[telescope] = map[catalogue.RunID]int64{}

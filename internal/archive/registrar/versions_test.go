@@ -177,3 +177,29 @@ func TestAnEntryThatItsStationNeverHeardOfIsOlderThanItsCorrection(t *testing.T)
 		t.Errorf("an old request, taken up after the correction was known, gave: %v", err)
 	}
 }
+
+func TestARequestThatWasGivenUpDoesNotReplaceAFileThatWasAddedAgainSince(t *testing.T) {
+	r := newOriginRun(t, 0, time.Unix(2e9, 0))
+	run := archived.RunOf(r.log)
+	version := func(content byte) *catalogue.Entry {
+		return &catalogue.Entry{Telescope: "east", Shelves: []catalogue.Shelf{{ID: store.ID{content}}}, Files: []catalogue.File{{Name: "frame", Hash: [32]byte{content}}}}
+	}
+	reserve := func(content byte) int64 {
+		place, err := r.reserve(r.Catalogue, version(content), run, r.now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return place.Added
+	}
+	r.add(1)
+	givenUp, again := reserve(2), version(1)
+	if err := r.assign(r.Catalogue, again, reserve(1), run, r.now); err != nil {
+		t.Fatal(err)
+	}
+	if late := version(2); r.assign(r.Catalogue, late, givenUp, run, r.now) == nil && late.Added > again.Added {
+		t.Error("the version that was given up is the newest")
+	}
+	if fresh := version(2); r.assign(r.Catalogue, fresh, reserve(2), run, r.now) != nil || fresh.Added <= again.Added {
+		t.Error("a version that is added afterwards is not the newest")
+	}
+}
