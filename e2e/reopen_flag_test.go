@@ -61,3 +61,17 @@ func TestANewReopenFlagTakesBackAnEndThatWasMadeAtTheOtherOrigin(t *testing.T) {
 	first = first.startAgain("--reopen")
 	eventually(t, "the reopening", func() bool { return !backup.warns("ended") && !first.warns("ended") })
 }
+
+func TestAReopenFlagBesideTheKeyAloneOutranksAViewerOfTheEnd(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	feed(t, origin, 'a')
+	viewer := startViewer(t, origin.Link)
+	viewer.waitState("live")
+	origin.control("end", "", http.StatusNoContent)
+	viewer.waitState("ended")
+	origin.kill()
+	origin = origin.startAgain("--data", folderWithKeyOf(t, origin), "--reopen")
+	feed(t, origin, 'b')
+	viewer.waitState("live")
+}

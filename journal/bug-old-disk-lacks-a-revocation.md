@@ -9,6 +9,9 @@
 **Fix.** The folder has a seal: an empty file, and another that is named by the first one's time of birth. No copy can keep that. The origin breaks the seal
 at a revocation, and makes a new one once the disk has taken it. An origin that finds it broken recovers as from a lost disk.
 
+The second test then failed now and then. The disk's roster can be a minute older than its checkpoints, so keepers that were still there seemed to have left before
+the last checkpoint, and were not waited for. Every keeper that was there when the roster was saved now counts.
+
 **Tests.** TestAnOriginOnAnOldDiskKeepsARevokedStationOut and TestAnOriginWhoseFullDiskMissedARevocationKeepsTheStationOut.
 
 **Cost.** After a folder is copied to another disk, earlier stations wait until all but two of its keepers' hosts have answered, or are authorised again.

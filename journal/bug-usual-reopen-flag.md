@@ -6,8 +6,11 @@
 
 **Cause.** The flag counted as new whenever the data folder did not say that it had been used.
 
-**Fix.** It acts at once only in a folder that knows of the end and is no copy. Otherwise the origin first merges its decisions with the other's, which now include whether the flag has been used.
+**Fix.** In a folder that is a copy or does not know of an end, the reopening is at first dated just after the folder's own last word, so any end that it has missed holds.
+The origins' decisions now include whether the flag has been used. If it has not, or the other origin is silent for a minute, the reopening gets its true date.
+
+The first fix ignored such a flag until the other origin confirmed it. That let one viewer of an ended rehearsal stop a show which was set up from the key with `--reopen`.
 
 **Tests.** TestAUsualReopenFlagUndoesNoEndThatItsFolderHasMissed, and TestANewReopenFlagTakesBackAnEndThatWasMadeAtTheOtherOrigin for what must go on working.
 
-**Cost.** A single origin that is restored and given a new `--reopen` in one step stays ended until the console reopens it.
+**Limit.** A single origin that is restored with its usual `--reopen` is just like one that is given it anew, and reopens.

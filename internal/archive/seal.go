@@ -49,7 +49,13 @@ func (s seal) stamp() string {
 
 // crack leaves only the mark.
 func (s seal) crack() error {
+	if err := os.Mkdir(string(s), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
 	names, err := disk.Dir(s).ReadDir(".")
+	if !slices.Contains(names, sealMark) {
+		err = errors.Join(err, disk.WriteFile(disk.Dir(s), sealMark, nil))
+	}
 	for _, name := range names {
 		if name != sealMark {
 			err = errors.Join(err, disk.Dir(s).Remove(name))
@@ -60,9 +66,6 @@ func (s seal) crack() error {
 
 // renew makes a new mark, so that no earlier copy has the same even if it is restored over this folder.
 func (s seal) renew() error {
-	if err := os.Mkdir(string(s), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
 	if err := errors.Join(s.crack(), disk.WriteFile(disk.Dir(s), sealMark, nil)); err != nil {
 		return err
 	}

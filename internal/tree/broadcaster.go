@@ -27,7 +27,7 @@ type BroadcasterConfig struct {
 	Fingerprint func(chunk []byte) uint64
 	// Decisions are the operator's, as the disk has them. They replace Ended, and Rate if they have one.
 	Decisions decision.Set
-	// Reopen says that the operator has just decided to reopen the broadcast.
+	// Reopen takes back the end that Decisions have, and any that peers show. A later one at the other origin holds.
 	Reopen bool
 	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
 	OnDecisions func(decision.Set)
@@ -85,7 +85,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcast
 	b.service.cookie = b.random.Uint64() | 1
 	b.ending = ending{since: chunk.EpochOf(cfg.Reserved), until: now.Add(learnEndFor)}
 	if b.followDecisions(); cfg.Reopen {
-		b.SetEnded(now, false)
+		b.reopenKnownEnd(now)
 	}
 	if cfg.Backup {
 		b.watch(now)

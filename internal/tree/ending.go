@@ -84,6 +84,12 @@ func (b *Broadcaster) SetEnded(local unit.Instant, ended bool) {
 	b.adopt(b.cfg.Decisions.WithEnd(max(b.wake(local), e.at+1), ended))
 }
 
+// reopenKnownEnd carries out BroadcasterConfig.Reopen.
+func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
+	b.ending.until, b.ending.untold = 0, true
+	b.adopt(b.cfg.Decisions.WithoutKnownEnd(now))
+}
+
 func (o *Origin) setEnded(ended bool) {
 	switch {
 	case ended == o.Slicer.Ended():

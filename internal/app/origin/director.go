@@ -31,9 +31,8 @@ type director struct {
 	saving   sync.Mutex // held across a write
 	saved    uint64     // the digest of what was last written
 
+	reopening  reopening
 	endingHere bool // while the node takes the operator's end; the peer's lock guards it
-	// unsureReopen is when the origin started with a --reopen that may not be new, until that is settled.
-	unsureReopen atomic.Int64
 
 	programme atomic.Pointer[encodedNotes]
 	nowMS     atomic.Int64 // on the broadcast's clock, to within a second

@@ -25,9 +25,18 @@ func (o *origin) reopenFlagKey() decision.Key {
 
 const flagUsed = "used"
 
+// otherAnswersIn is how long an origin waits for the other to say whether its --reopen is new.
+const otherAnswersIn = time.Minute
+
+// reopening is a --reopen that the data folder has not seen before. A folder that does not know of the end, or is a copy, may
+// have missed its use too. So at first it gives way to any end that the folder lacks. origin.applying guards it.
+type reopening struct {
+	at      unit.Instant // the start, or zero once it is settled
+	waitFor time.Time    // the other origin's word
+}
+
 // reopens reports whether --reopen applies, which is only at the start at which it is new. A service
 // manager repeats the same command for ever, and that must not undo an end that came after it.
-// A folder that does not know of the end, or is a copy, may not know of the flag's use either. Then only the other origin can tell.
 func (o *origin) reopens() bool {
 	last, reopen := o.record.current(), o.cfg.Reopen
 	if reopen == last.ReopenUsed {
@@ -37,34 +46,37 @@ func (o *origin) reopens() bool {
 		return false
 	}
 	o.record.update(func(s *recordState) { s.ReopenUsed = reopen })
-	if reopen && !o.FreshKey && (!last.Ended || archive.Restored(o.Dir.Path)) {
-		o.director.unsureReopen.Store(o.Hooks.Wall(time.Now()).UnixNano())
-		o.Log.Info("this data folder cannot show that --reopen is new, so an end holds unless the other origin can; the console can reopen")
-		return false
+	if r := &o.director.reopening; reopen {
+		r.at = unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
+		if !o.FreshKey && (!last.Ended || archive.Restored(o.Dir.Path)) {
+			r.waitFor = time.Now().Add(otherAnswersIn)
+		}
 	}
 	return reopen
 }
 
-// settleReopen lets a --reopen that proves to be new take back an end from before the start. It then shares that the flag is used.
+// settleReopen lets a --reopen that proves to be new take back any end from before the start. It then shares that the flag is used.
 func (o *origin) settleReopen(s peer.Status) {
-	if started := unit.Instant(o.director.unsureReopen.Load()); started != 0 {
-		if pair := s.Origin.Pair; pair == nil || pair.Other == nil || !pair.Other.Present {
-			return
+	r, pair := &o.director.reopening, s.Origin.Pair
+	switch set, want := o.director.decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; {
+	case r.at == 0:
+		if set.Get(o.reopenFlagKey()).Value != want {
+			o.merge(set.Next(s.OriginNow, o.reopenFlagKey(), want))
 		}
+	case time.Now().After(r.waitFor):
+		o.merge(decision.Decision{Key: decision.End, Basis: decision.Decided, At: r.at})
+		r.at = 0
+	case pair != nil && pair.Other != nil && pair.Other.Present:
 		o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
 			if node.Untold(now) {
 				return
 			}
-			o.director.unsureReopen.Store(0)
 			set := o.director.decisions()
-			if ended, _ := set.Ended(); ended && set.Get(decision.End).At < started && set.Get(o.reopenFlagKey()).Value == "" {
+			if ended, _ := set.Ended(); ended && set.Get(decision.End).At < r.at && set.Get(o.reopenFlagKey()).Value == "" {
 				node.SetEnded(now, false)
 			}
+			r.at = 0
 		})
-		return
-	}
-	if set, want := o.director.decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; set.Get(o.reopenFlagKey()).Value != want {
-		o.merge(set.Next(s.OriginNow, o.reopenFlagKey(), want))
 	}
 }
 

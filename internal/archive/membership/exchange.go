@@ -83,6 +83,7 @@ func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
 		return err
 	}
 	off := min(max(wall.Sub(time.Unix(f.Saved, 0)), 0), maxMemory)
+	r.savedAt = now - off
 	var failure error
 	for _, n := range f.News {
 		rec, err := ParseRecord(r.broadcast, n.Record)
@@ -95,3 +96,7 @@ func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
 	}
 	return failure
 }
+
+// SinceSaved returns how long ago the file that Load read was written, or how long the node has run if there was none.
+// A keeper that was there then has been silent as long, whenever it left.
+func (r *Roster) SinceSaved(now time.Duration) time.Duration { return now - r.savedAt }

@@ -35,6 +35,7 @@ const (
 
 // Roster is safe for concurrent use.
 type Roster struct {
+	savedAt   time.Duration // in node time; only Load sets it
 	broadcast identity.Key
 	counts    func(netip.AddrPort) bool
 

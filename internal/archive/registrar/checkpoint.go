@@ -90,13 +90,13 @@ func (c *checkpointer) sinceCovered() time.Duration {
 	return c.sinceEarlierRuns(func(point catalogue.Checkpoint) bool { return point.Run == run })
 }
 
-// sinceEarlierRuns returns how long ago the last span ended whose entries are all in the catalogue, but no less than this run has lasted.
+// sinceEarlierRuns returns how long ago the last span ended whose entries are all in the catalogue, but no less than the age of the disk's roster.
 func (c *checkpointer) sinceEarlierRuns(except func(catalogue.Checkpoint) bool) time.Duration {
 	asOf := archived.Cover(c.node.Catalogue.Heads(), slices.DeleteFunc(c.node.Checkpoints.All(), except)).AsOf()
 	if asOf == nil {
 		return -never
 	}
-	return max(c.node.Now(), c.node.Env.Wall().Sub(*asOf))
+	return max(c.node.Roster.SinceSaved(c.node.Now()), c.node.Env.Wall().Sub(*asOf))
 }
 
 // runID names this start of the origin.

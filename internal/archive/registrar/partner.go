@@ -73,13 +73,9 @@ func (r *Registrar) partnerAnswers() bool {
 	return p.at.Addr.IsValid() && r.Now()-p.heardAt < r.Tick*2/confersPerTick
 }
 
-func (r *Registrar) report() rpc.Report {
-	report := rpc.Report{
-		Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load(),
-		Unarchived: r.stream.spool.ranges(rpc.MaxReported), Unannounced: r.unannounced.positions(rpc.MaxReported),
-	}
-	_, report.Unarchived.Missing = r.unarchived()
-	_, _, report.Inherited = r.backlog.counts()
+// standing is the part of a report that says how much this origin knows.
+func (r *Registrar) standing() rpc.Report {
+	report := rpc.Report{Run: r.checkpointer.runID(), LostDisk: r.lostDisk, Recovering: r.recovering.Load()}
 	p := &r.partner
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -87,16 +83,22 @@ func (r *Registrar) report() rpc.Report {
 	return report
 }
 
-// takeoverIsSafe reports whether the origin that stands by knows the other's revocations, and would admit its stations.
+func (r *Registrar) report() rpc.Report {
+	report := r.standing()
+	report.Unarchived, report.Unannounced = r.stream.spool.ranges(rpc.MaxReported), r.unannounced.positions(rpc.MaxReported)
+	_, report.Unarchived.Missing = r.unarchived()
+	_, _, report.Inherited = r.backlog.counts()
+	return report
+}
+
+// takeoverIsSafe reports whether the origin that stands by knows the other's revocations, and is no further from admitting stations.
 func (r *Registrar) takeoverIsSafe() bool {
 	_, other, inTouch := r.other()
-	if !r.Mux.Standby.Load() {
-		return inTouch && !other.Recovering && other.Read == r.checkpointer.runID()
+	acting, standing := r.standing(), other
+	if r.Mux.Standby.Load() {
+		acting, standing = other, acting
 	}
-	p := &r.partner
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return inTouch && !r.recovering.Load() && p.read == other.Run
+	return inTouch && standing.Read == acting.Run && (!standing.Recovering || acting.Recovering)
 }
 
 // servePartner answers the calls that only the other origin makes.

@@ -68,10 +68,27 @@ func (s Set) OffAir() (stretches []Stretch) {
 func (s Set) WithEnd(now unit.Instant, ended bool) Set {
 	next := s.NextEnd(now, ended)
 	if known := s.OffAir(); !ended && len(known) > 0 && known[0].To == unit.Never {
-		from := strconv.FormatInt(int64(known[0].From), 10)
-		return s.Merge(next, s.Next(next.At, KeyOf(offAirKind, from), from))
+		return s.Merge(next, s.stretchFrom(known[0].From, next.At))
 	}
 	return s.Merge(next)
+}
+
+// WithoutKnownEnd returns the set with a reopening that is dated just after its own last word on the end. So it gives way to
+// any decision that the set has missed, but to nothing that was merely signed until now.
+func (s Set) WithoutKnownEnd(now unit.Instant) Set {
+	_, asOf := s.Ended()
+	more := []Decision{s.Next(0, End, ""), s.Next(max(now, asOf+1), EndHeard, "")}
+	if known := s.OffAir(); len(known) > 0 && known[0].To == unit.Never {
+		stretch := s.stretchFrom(known[0].From, now)
+		stretch.Basis = Assumed // the true reopening may have come earlier
+		more = append(more, stretch)
+	}
+	return s.Merge(more...)
+}
+
+func (s Set) stretchFrom(from, to unit.Instant) Decision {
+	value := strconv.FormatInt(int64(from), 10)
+	return s.Next(to, KeyOf(offAirKind, value), value)
 }
 
 // NextEnd returns a new decision to end or reopen the broadcast, which is later than all that the set has on that.
