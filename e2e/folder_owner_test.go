@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/archive/station"
 	"umbra/lab/knownbug"
 )
 
@@ -184,24 +185,31 @@ func TestAFailedFirstStartIsNoLostDisk(t *testing.T) {
 	}
 
 	// Earlier releases left such a folder just as a restored key leaves it, but for the time of its lock.
-	var key struct{ Record struct{ Made time.Time } }
 	text := []byte(filesIn(t, first)["origin.key"])
-	must(t, json.Unmarshal(text, &key))
 	for _, startedSince := range []bool{false, true} {
-		for lockAfter, lost := range map[time.Duration]bool{0: false, time.Minute: true} {
+		for history, lost := range map[string]bool{"made with the key": false, "made later": true, "copied with its time": true} {
 			folder := t.TempDir()
-			must(t, os.WriteFile(filepath.Join(folder, "origin.key"), text, 0o600))
-			must(t, os.WriteFile(filepath.Join(folder, "lock"), nil, 0o600))
+			keyFile, lock := filepath.Join(folder, "origin.key"), filepath.Join(folder, "lock")
+			must(t, os.WriteFile(keyFile, text, 0o600))
+			must(t, os.WriteFile(lock, nil, 0o600))
+			made := time.Unix(0, station.MadeAt(lock))
+			if lost {
+				made = made.Add(-time.Minute)
+			}
+			if history == "copied with its time" {
+				must(t, os.Chtimes(lock, time.Time{}, made))
+			}
 			if startedSince {
 				recovering(folder)
 				var machine struct{ Record struct{ Made time.Time } }
 				must(t, json.Unmarshal([]byte(filesIn(t, folder)["machine.key"]), &machine))
 				must(t, os.Chtimes(filepath.Join(folder, "archive/adrift"), time.Time{}, machine.Record.Made)) // however busy this computer was
 			}
-			withoutChecksum(t, filepath.Join(folder, "origin.key"))
-			must(t, os.Chtimes(filepath.Join(folder, "lock"), time.Time{}, key.Record.Made.Add(lockAfter)))
+			dated := regexp.MustCompile(`"made":"[^"]+"`).ReplaceAll(text, []byte(`"made":"`+made.UTC().Format(time.RFC3339Nano)+`"`))
+			must(t, os.WriteFile(keyFile, dated, 0o600))
+			withoutChecksum(t, keyFile)
 			if recovering(folder) != lost {
-				t.Errorf("started since: %v; with a lock from %v after the key, the disk is taken for lost: %v", startedSince, lockAfter, !lost)
+				t.Errorf("started since: %v; with a lock that was %s, the disk is taken for lost: %v", startedSince, history, !lost)
 			}
 		}
 	}

@@ -34,7 +34,7 @@ func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(s
 	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, fmt.Errorf("no origin runs on %s; start it first", dataDir), emit)
 }
 
-// maxMarks moments wait for the registrar.
+// maxMarks moments and settings wait for the registrar.
 const maxMarks = 256
 
 // Marks returns the latest word on each named moment that this origin's catalogue has. It reports false until that is open.
@@ -54,12 +54,7 @@ func (o *Origin) Mark(m catalogue.Mark) error {
 		return err
 	}
 	decision.Seq = m.Seq
-	select {
-	case o.marks <- decision:
-		return nil
-	default:
-		return errors.New("too many moments are waiting for the archive")
-	}
+	return o.recordLater(decision)
 }
 
 func (o *Origin) recordMarks(ctx context.Context, r *registrar.Registrar) {

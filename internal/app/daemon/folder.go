@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
+	"umbra/internal/archive/station"
 	"umbra/internal/base/health"
 )
 
@@ -103,12 +104,14 @@ func (d *Daemon) setAside(names ...string) error {
 // no origin ran here before the archive was found missing. The lock's file is made by the first start, and
 // machine.key by the first that succeeds.
 func (d *Daemon) nothingWasLost() bool {
+	const sameStart = 2 * time.Second // also the step of some file systems' times
 	madeAt := func(name string, t time.Time) bool {
-		const sameStart = 2 * time.Second // also the step of some file systems' times
 		info, err := os.Stat(filepath.Join(d.Dir.Path, name))
 		return err == nil && info.ModTime().Sub(t).Abs() <= sameStart
 	}
-	if !madeAt(datadir.LockFile, d.Key.Made) {
+	// A copy can keep a file's date, but not when it came to be on this disk.
+	born := time.Unix(0, station.MadeAt(filepath.Join(d.Dir.Path, datadir.LockFile)))
+	if !madeAt(datadir.LockFile, d.Key.Made) || born.Sub(d.Key.Made).Abs() > sameStart {
 		return false
 	}
 	if !archive.Begun(d.Dir.Path) {

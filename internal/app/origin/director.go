@@ -31,6 +31,7 @@ type director struct {
 	saving   sync.Mutex // held across a write
 	saved    uint64     // the digest of what was last written
 
+	settings   settingExchange // origin.applying guards it
 	reopening  reopening
 	endingHere bool // while the node takes the operator's end; the peer's lock guards it
 
@@ -224,6 +225,9 @@ func (o *origin) applyDecisions() {
 	o.applyTelescopes()
 	o.settleReopen(s)
 	o.merge(o.cuts.follow(o.ingest, o.director.decisions(), s.OriginNow, !standsBy(s))...)
+	if archived, whole := o.keep.Settings(); whole {
+		o.merge(o.director.settings.exchange(o.director.decisions(), archived, o.keep.KeepSetting)...)
+	}
 	if archived, open := o.keep.Marks(); open {
 		o.merge(o.marks.exchange(o.director.decisions(), archived, o.keep.Mark)...)
 	}

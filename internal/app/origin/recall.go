@@ -35,7 +35,8 @@ func (o *origin) recaller() func(*chunk.Slice) {
 	}
 }
 
-// recalled returns what an earlier run's notes show of its decisions. These replace only what the flags say.
+// recalled returns what an earlier run's notes show of its decisions. Most replace only what the flags say.
+// The rate, title and countdown are there whole, so they also replace what was decided before the notes were signed.
 func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 	var p programme
 	json.Unmarshal(s.Payload(), &p) // empty notes are no JSON
@@ -49,7 +50,9 @@ func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 		d.put(decision.Rate, decision.RateValue(s.Rate))
 	}
 	for i := range d.made {
-		d.made[i].Basis = decision.Recalled
+		if key := d.made[i].Key; key != decision.Rate && key != titleKey && key != startsKey {
+			d.made[i].Basis = decision.Recalled
+		}
 	}
 	return d.made
 }

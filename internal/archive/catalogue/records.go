@@ -93,13 +93,14 @@ func startOf(hash [sha256.Size]byte) hashStart { return hashStart(binary.BigEndi
 type Records struct {
 	withdrawals map[hashStart]map[string]File // by the version's hash, and then its path's digest
 	moments     map[string]File               // by momentKey
+	settings    map[string]File               // by key
 	last        uint64                        // the highest Seq
 }
 
 // Note takes in a record, in any order.
 func (r *Records) Note(e *Entry) {
 	if r.moments == nil {
-		r.withdrawals, r.moments = map[hashStart]map[string]File{}, map[string]File{}
+		r.withdrawals, r.moments, r.settings = map[hashStart]map[string]File{}, map[string]File{}, map[string]File{}
 	}
 	for _, f := range e.Files {
 		var standing map[string]File
@@ -112,6 +113,9 @@ func (r *Records) Note(e *Entry) {
 			standing = r.withdrawals[start]
 		case momentPrefix:
 			standing, key = r.moments, momentKey(unescapeMoment.Replace(key))
+		case settingPrefix:
+			standing = r.settings
+			key, _, _ = strings.Cut(key, "/")
 		default:
 			continue
 		}
@@ -123,7 +127,7 @@ func (r *Records) Note(e *Entry) {
 }
 
 func (r *Records) clone() Records {
-	clone := Records{maps.Clone(r.withdrawals), maps.Clone(r.moments), r.last}
+	clone := Records{maps.Clone(r.withdrawals), maps.Clone(r.moments), maps.Clone(r.settings), r.last}
 	for hash, byPath := range clone.withdrawals {
 		clone.withdrawals[hash] = maps.Clone(byPath)
 	}

@@ -59,6 +59,9 @@ func (f *Feed) MarkRestored(ctx context.Context, base disk.FS) error {
 	return MarkRestored(fsys)
 }
 
+// Recovering reports whether the origin has yet to get back what a lost or restored disk lacks.
+func (r *Registrar) Recovering() bool { return r.recovering.Load() }
+
 // DiskHasAll reports whether the disk has taken all that the origin has written.
 func (r *Registrar) DiskHasAll() bool { return r.stream.spool.fs.Flush() }
 

@@ -160,6 +160,7 @@ func Add(ctx context.Context, job AddJob, link invite.Link, depositor *upload.De
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	s := newAdder(ctx, job, before, emit)
 	s.link, s.depositor, s.receipt, s.placed = link, depositor, writer, readPlaced(job.Receipt+placedSuffix)
+	depositor.Placed = s.placed.addPlace
 	s.pacer = upload.NewPacer(depositor.Uploader.Endpoint(), job.MaxUpload, job.Yield)
 	s.suggestHolders(before.Entries)
 	reporter := task.NewGroup(ctx)

@@ -99,7 +99,8 @@ func ParseCredentials(data []byte) (a Credentials, err error) {
 func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 	remote.Timeout = time.Second // new files wait behind a search, so it must not wait for silent keepers to return
 	var given places
-	return &upload.Depositor{
+	var d *upload.Depositor
+	d = &upload.Depositor{
 		Uploader: upload.NewUploader(remote.Endpoint, a.Grant, keeperBackoff), Index: resolving{remote}, Suggest: remote.Suggest, Pause: time.Second, Timeout: StationTimeout,
 		Counts: func(k *placement.Keeper) bool { return remote.Network.Counts(k.Addr) },
 		OriginRun: func(ctx context.Context) catalogue.RunID {
@@ -110,7 +111,7 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 		},
 		Register: func(ctx context.Context, e *catalogue.Entry) (rpc.RegisterReply, error) {
 			return atOrigin(ctx, remote, func(origin rpc.Contact) (rpc.RegisterReply, error) {
-				return given.register(ctx, a.Grant, *e, func(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterReply, error) {
+				return given.register(ctx, a.Grant, *e, d.Placed, func(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterReply, error) {
 					return rpc.Register.Call(ctx, remote.Endpoint, origin, request)
 				})
 			})
@@ -125,6 +126,7 @@ func (a Credentials) Depositor(remote *client.Remote) *upload.Depositor {
 			return err
 		},
 	}
+	return d
 }
 
 // callOrigin calls the origin at the first of its addresses that answers.

@@ -82,6 +82,9 @@ func (s *adder) renew(ctx context.Context, sound []catalogue.Item, copies client
 func (s *adder) newEntry(files []catalogue.File) catalogue.Entry {
 	// The station's clock stands in for an origin's that is behind, where nothing else orders two versions.
 	entry := catalogue.Entry{Telescope: s.Telescope, Files: files, Added: catalogue.Nanos(s.env.Wall())}
+	for _, place := range s.placed.given.Follows {
+		entry.Follow(place)
+	}
 	for _, f := range files {
 		s.followVersions(&entry, f.Name)
 	}

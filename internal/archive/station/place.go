@@ -20,8 +20,8 @@ type places struct {
 	taken catalogue.Entry // only its Follows
 }
 
-// register has one origin archive an entry. call sends that origin a request.
-func (p *places) register(ctx context.Context, grant catalogue.Grant, e catalogue.Entry, call func(context.Context, rpc.RegisterRequest) (rpc.RegisterReply, error)) (rpc.RegisterReply, error) {
+// register has one origin archive an entry. call sends that origin a request, and placed, if set, takes each place.
+func (p *places) register(ctx context.Context, grant catalogue.Grant, e catalogue.Entry, placed func(catalogue.Stamp), call func(context.Context, rpc.RegisterRequest) (rpc.RegisterReply, error)) (rpc.RegisterReply, error) {
 	e.Follows = slices.Clone(e.Follows)
 	p.mu.Lock()
 	for _, place := range p.taken.Follows {
@@ -36,6 +36,9 @@ func (p *places) register(ctx context.Context, grant catalogue.Grant, e catalogu
 		p.mu.Lock()
 		p.taken.Follow(reply.Place)
 		p.mu.Unlock()
+		if placed != nil {
+			placed(reply.Place)
+		}
 		reply, err = call(ctx, rpc.RegisterRequest{Grant: grant, Entry: e, Place: reply.Place})
 	}
 	return reply, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 )
@@ -16,11 +17,13 @@ const (
 )
 
 // placed notes which keepers each shelf was begun on, so that a station that
-// was interrupted goes on with the same ones. It holds only hints: losing it
-// costs sending the unfinished shelves again.
+// was interrupted goes on with the same ones. It also notes the places that origins gave, where an entry may have been signed unheard.
+// Losing it costs sending the unfinished shelves again, and may leave the order of a correction unknown.
 type placed struct {
 	before map[store.ID][]*placement.Keeper
 	path   string
+	// given has the places of earlier processes, as its Follows.
+	given catalogue.Entry
 
 	mu   sync.Mutex
 	file *os.File
@@ -30,6 +33,7 @@ type placedLine struct {
 	Version int
 	Shelf   store.ID
 	Keeper  *placement.Keeper
+	Place   catalogue.Stamp `json:",omitzero"` // in a line with no keeper
 }
 
 func readPlaced(path string) *placed {
@@ -42,7 +46,11 @@ func readPlaced(path string) *placed {
 	scanner := bufio.NewScanner(f)
 	for lines := 0; lines < maxPlaced && scanner.Scan(); lines++ {
 		var line placedLine
-		if json.Unmarshal(scanner.Bytes(), &line) == nil && line.Version == 1 && line.Keeper != nil {
+		switch {
+		case json.Unmarshal(scanner.Bytes(), &line) != nil || line.Version != 1:
+		case line.Place != catalogue.Stamp{}:
+			p.given.Follow(line.Place)
+		case line.Keeper != nil:
 			// The latest first: an earlier one may have been replaced because it failed.
 			p.before[line.Shelf] = append([]*placement.Keeper{line.Keeper}, p.before[line.Shelf]...)
 		}
@@ -51,12 +59,18 @@ func readPlaced(path string) *placed {
 }
 
 func (p *placed) add(id store.ID, k *placement.Keeper) {
+	p.write(placedLine{Version: 1, Shelf: id, Keeper: k})
+}
+
+func (p *placed) addPlace(place catalogue.Stamp) { p.write(placedLine{Version: 1, Place: place}) }
+
+func (p *placed) write(line placedLine) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.file == nil {
 		p.file, _ = os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
 	}
-	json.NewEncoder(p.file).Encode(placedLine{1, id, k})
+	json.NewEncoder(p.file).Encode(line)
 }
 
 // close forgets everything if nothing is left to resume.

@@ -34,6 +34,8 @@ type Depositor struct {
 	Suggest func(...rpc.Contact)
 	// Register asks the origin to collect acks and sign.
 	Register func(context.Context, *catalogue.Entry) (rpc.RegisterReply, error)
+	// Placed, if set, is told by Register of each place that an origin gives, before an entry can be signed there.
+	Placed func(catalogue.Stamp)
 	// CheckGrant, if set, asks the origin whether this station may still add.
 	CheckGrant func(context.Context) error
 	// OriginRun, if set, names the origin's present run, or gives zero if it does not answer promptly.

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestTelescopesAndTheTitleComeBackFromTheKeepersWithTheKeyAlone(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	keepers := startKeepers(t, origin, 3)
+	eventually(t, "three keepers", func() bool {
+		var s struct {
+			Archive struct {
+				Origin struct{ Takers struct{ Hosts int } }
+			}
+		}
+		origin.getJSON("/status", &s)
+		return s.Archive.Origin.Takers.Hosts == 3
+	})
+	origin.control("add-telescope", `{"name":"ship"}`, http.StatusNoContent)
+	origin.control("add-telescope", `{"name":"leaked"}`, http.StatusNoContent)
+	origin.control("remove-telescope", `{"name":"leaked"}`, http.StatusNoContent)
+	origin.control("programme", `{"title":"Luxor / Aswan"}`, http.StatusNoContent)
+	// A moment is recorded after the decisions before it, in the same log.
+	origin.control("mark", `{"name":"C2","time":"2027-08-02 10:00"}`, http.StatusNoContent)
+	eventually(t, "a keeper to have the decisions", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(keepers[0].data, "archive/catalogue/*.log"))
+		return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Contains(text, []byte("moment/C2")) })
+	})
+	origin.kill()
+	// Keepers that have just started have no programme to show.
+	for _, keeper := range keepers {
+		keeper.stop()
+	}
+	origin = origin.startAgain("--data", folderWithKeyOf(t, origin))
+	for _, keeper := range keepers {
+		keeper.startAgain()
+	}
+	waitDecided("2 Mbps Luxor / Aswan C2 10:00 ship", origin)
+}
