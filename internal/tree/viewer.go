@@ -37,7 +37,7 @@ func newViewer(now unit.Instant, cfg ViewerConfig, env Env, r *relay) *Viewer {
 	}
 	v.init(now, cfg.Config, env, limits, wire.Cone, v.closed)
 	v.player = playout.NewPlayer(env, cfg.Verifier, cfg.Played)
-	v.node.Line = cfg.Line
+	v.node.Line, v.node.Conns.NAT.Server = cfg.Line, cfg.Keeper
 	v.node.Rounds = local.NewRounds(now, now.Add(unit.Jitter(v.node.Rand, tuning.SlowRound)), tuning.EarliestRound)
 	v.up.Init(now, &v.node, &v.down, &v.player, cfg.Verifier, cfg.Witness, !cfg.Keeper)
 	v.up.Backdate(cfg.Waited)

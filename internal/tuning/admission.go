@@ -85,6 +85,8 @@ const (
 	PaceMemory = 10 * time.Second
 	// After ManyJoins joins from an address, its further joiners wait behind the others.
 	ManyJoins = 4
+	// A repeated first question is no join. That it is one is only the joiner's word, so only FreeRepeats in a row are believed.
+	FreeRepeats = 7
 	// They also leave a slot for each other address that has joined in about the last DemandMemory, up to MostKeptFromCrowded.
 	DemandMemory        = 2 * time.Minute
 	MostKeptFromCrowded = 8

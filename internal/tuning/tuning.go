@@ -90,6 +90,8 @@ const (
 	// less and less often, up to LastReachTest. Most such peers are behind a NAT for good.
 	FirstReachTest = 500 * time.Millisecond
 	LastReachTest  = 5 * time.Minute
+	// One where nobody watches is meant to be open, and may wait for hours for its first stranger. It tests at least every LastServerTest.
+	LastServerTest = 10 * time.Second
 	// A NAT may let datagrams in from an address for NATMemory after the last one was sent to it.
 	NATMemory = 5 * time.Minute
 	// A peer that is seen at another port than the origin saw within PortLasts is behind a symmetric NAT. After that, it asks the origin again.

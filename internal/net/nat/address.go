@@ -3,6 +3,7 @@ package nat
 import (
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
@@ -86,14 +87,14 @@ func (a *address) assumeNAT(now unit.Instant) {
 }
 
 // dueTest returns what a stranger should be asked to send, if a test is due, and sets the time of the next.
-func (a *address) dueTest(now unit.Instant, random *rand.Rand, mapped netip.AddrPort) *wire.Check {
+func (a *address) dueTest(now unit.Instant, random *rand.Rand, mapped netip.AddrPort, longest time.Duration) *wire.Check {
 	if a.open() || now < a.testAt {
 		return nil
 	}
 	if a.testingSince == 0 {
 		a.testingSince, a.nonce = now, random.Uint32()
 	}
-	a.testAt = now.Add(a.backoff.Next(random, tuning.FirstReachTest, tuning.LastReachTest))
+	a.testAt = now.Add(a.backoff.Next(random, tuning.FirstReachTest, longest))
 	// A mapping on another host than the one that others see has a second NAT beyond it.
 	a.testsMapping = !a.testsMapping && mapped.IsValid() && mapped.Addr() == a.way.Addr.Addr() && mapped != a.way.Addr
 	if !a.testsMapping {

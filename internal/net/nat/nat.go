@@ -11,12 +11,15 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
 // Reachability is what a peer knows of its own addresses.
 type Reachability struct {
 	// Traits asks the carrier of the peer's datagrams.
 	Traits func() Traits
+	// Server says that the peer is meant to be open, so that its tests never become rare.
+	Server bool
 
 	id identity.ID
 	// main is in the family over which the peer asks the origin for a place. Only a dual-stack peer learns the other.
@@ -152,14 +155,17 @@ func (r *Reachability) DueTest(now unit.Instant, random *rand.Rand) *wire.Check 
 	if traits := r.Traits(); traits.Browser || traits.OverTCP {
 		return nil
 	}
-	tested := &r.main
-	check := tested.dueTest(now, random, r.forwarded(tested))
+	tested, longest := &r.main, tuning.LastReachTest
+	if r.Server {
+		longest = tuning.LastServerTest
+	}
+	check := tested.dueTest(now, random, r.forwarded(tested), longest)
 	if !r.other.way.Addr.IsValid() {
 		return check
 	}
 	if check == nil {
 		tested = &r.other
-		check = tested.dueTest(now, random, r.forwarded(tested))
+		check = tested.dueTest(now, random, r.forwarded(tested), longest)
 	}
 	if check != nil { // the lane may be in either family, so the address must be named
 		check.Addr = cmp.Or(check.Addr, tested.way.Addr)

@@ -87,6 +87,17 @@ func TestARepeatedFirstQuestionIsOneJoin(t *testing.T) {
 	}
 }
 
+func TestOneProcessNumberDoesNotHideAnyNumberOfJoins(t *testing.T) {
+	var c joinCounts
+	var seen hostCount
+	for range 40 {
+		seen = c.count(start, host(1), 9, true)
+	}
+	if seen.joins <= tuning.ManyJoins {
+		t.Errorf("40 first questions count as %d joins", seen.joins)
+	}
+}
+
 func TestOnlyTheFurtherJoinersOfAnAddressWaitBehindOthers(t *testing.T) {
 	g := testGate()
 	queue, now := queueUp(g, 1, 1, 1, 1, 1, 1, 1, 2)

@@ -184,9 +184,10 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
 	}
-	joins := g.joinCounts.count(now, w.Observed, m.Process, !ticketed).joins
+	seen := g.joinCounts.count(now, w.Observed, m.Process, !ticketed)
+	joins := seen.joins
 	g.heard.note(now, host, uint16(min(joins, tuning.ManyJoins)))
-	if j.crowded = joins > tuning.ManyJoins && !inFirstLine; !ticketed && joins == 1 {
+	if j.crowded = joins > tuning.ManyJoins && !inFirstLine; !ticketed && joins == 1 && seen.repeats == 0 {
 		g.classes[class].queue.newcomers++
 	}
 	w.Ticket = g.ticket(now, host, now.Add(-j.waited), j.crowded)

@@ -23,6 +23,7 @@ type hostCount struct {
 	joins uint8  // exact up to the first over tuning.ManyJoins
 	// joiners has the number of each of the last few, because a first question is repeated until it is answered.
 	joiners [tuning.ManyJoins]uint8
+	repeats uint8 // of those questions, since the last join
 }
 
 // count notes a question from a joiner, which may be its first, and returns what is known of its host.
@@ -42,9 +43,13 @@ func (c *joinCounts) count(now unit.Instant, from netip.AddrPort, process uint8,
 		host = *cell
 	}
 	mark := max(process, 1)
-	if first = first && !slices.Contains(host.joiners[:], mark); first {
+	switch {
+	case !first:
+	case slices.Contains(host.joiners[:], mark) && host.repeats < tuning.FreeRepeats:
+		host.repeats++
+	default:
 		host.joiners[host.joins%tuning.ManyJoins] = mark
-		host.joins++
+		host.joins, host.repeats = host.joins+1, 0
 	}
 	switch {
 	case host.joins > tuning.ManyJoins:

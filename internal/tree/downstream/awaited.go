@@ -10,7 +10,8 @@ import (
 // the queue may well find it first. So it keeps one for each viewer that is missing, until they have had the time to return.
 type awaited struct {
 	viewers   int
-	away      bool         // it has not been asked for anything since
+	returned  int          // the most of them that have been back
+	awayAt    unit.Instant // zero once it has been asked for anything since
 	backAt    unit.Instant // when it first was; zero if it has never been away
 	restarted bool         // it knows of that audience only from those who ask
 	// unknownUntil is when the viewers of the last run have had the time to ask. Until then it keeps all its slots.
@@ -20,7 +21,7 @@ type awaited struct {
 
 // Restarted says that the node is an origin which may have had an audience. It is told how large, or zero if that is not known.
 func (cs *Children) Restarted(now unit.Instant, audience uint32) {
-	if cs.awaited = (awaited{viewers: int(audience), away: true, restarted: true}); audience == 0 {
+	if cs.awaited = (awaited{viewers: int(audience), awayAt: now, restarted: true}); audience == 0 {
 		cs.awaited.unknownUntil = now.Add(tuning.FirstReturn)
 	}
 }
@@ -28,8 +29,12 @@ func (cs *Children) Restarted(now unit.Instant, audience uint32) {
 // Asked takes a question to the origin, with the audience that its sender last heard of.
 func (cs *Children) Asked(now unit.Instant, audience uint32) {
 	a := &cs.awaited
-	if a.away {
-		a.away, a.backAt = false, now
+	if a.awayAt != 0 && now.Sub(a.awayAt) > tuning.ReturnTime+tuning.ConnTimeout {
+		// Its line may have been sound all this while, and the audience gone. If that is still there, the questions will show it.
+		a.viewers, a.restarted, a.unknownUntil = 0, true, now.Add(tuning.FirstReturn)
+	}
+	if a.awayAt != 0 {
+		a.awayAt, a.backAt = 0, now
 	}
 	if a.restarted {
 		a.viewers = max(a.viewers, int(audience))
@@ -40,12 +45,35 @@ func (cs *Children) Asked(now unit.Instant, audience uint32) {
 func (cs *Children) noteOutage(now unit.Instant) {
 	silent := 2*cs.count(func(ch *child) bool { return ch.dormant(now) }) > cs.Len()
 	if silent && !cs.awaited.silent {
-		cs.awaited = awaited{viewers: cs.viewers() + cs.missing(now), away: true}
+		cs.awaited = awaited{viewers: cs.viewers() + cs.missing(now), awayAt: now}
 	}
-	if a := &cs.awaited; a.silent && !silent && a.away && cs.viewers() >= a.viewers {
+	if a := &cs.awaited; a.silent && !silent && a.awayAt != 0 && cs.viewers() >= a.viewers {
 		*a = awaited{} // it was over before any had gone
 	}
 	cs.awaited.silent = silent
+	if cs.holding(now) && cs.awaited.backAt != 0 {
+		cs.noteReturned()
+	}
+}
+
+// noteReturned counts the viewers that are back. After the slots have been released, a subtree's size says nothing of that.
+func (cs *Children) noteReturned() {
+	back := 0
+	for _, ch := range cs.list {
+		if !cs.joinedSince(ch) && !ch.suspect() {
+			back += int(ch.rank.Size)
+		}
+	}
+	cs.awaited.returned = max(cs.awaited.returned, back)
+}
+
+func (cs *Children) joinedSince(ch *child) bool {
+	return ch.intent == wire.Join && ch.since >= cs.awaited.backAt
+}
+
+func (cs *Children) holding(now unit.Instant) bool {
+	a := &cs.awaited
+	return a.awayAt != 0 || a.backAt != 0 && now.Sub(a.backAt) < tuning.ReturnTime
 }
 
 func (cs *Children) viewers() (count int) {
@@ -60,7 +88,7 @@ func (cs *Children) missing(now unit.Instant) int {
 	switch a := &cs.awaited; {
 	case now < a.unknownUntil:
 		return tuning.MaxSlots
-	case a.away || a.backAt != 0 && now.Sub(a.backAt) < tuning.ReturnTime:
+	case cs.holding(now):
 		return max(0, a.viewers-cs.viewers())
 	}
 	return 0
@@ -73,11 +101,10 @@ func (cs *Children) returns(now unit.Instant, m *wire.Attach) bool {
 }
 
 // standIn returns a child that has joined since the origin came back, and must give its place to a viewer in need that has returned late, or nil.
+// That it was watching is only its word, so children give way one at a time, and no more of them than there are viewers missing.
 func (cs *Children) standIn(now unit.Instant, m *wire.Attach) *child {
-	if m.Intent != wire.Need || !cs.returns(now, m) {
+	if a := &cs.awaited; m.Intent != wire.Need || !cs.returns(now, m) || a.returned >= a.viewers || now.Sub(cs.displacedAt) < tuning.EvictEvery {
 		return nil
 	}
-	return cs.firstToGo(func(ch *child) bool {
-		return ch.intent == wire.Join && ch.since >= cs.awaited.backAt && ch.rank.Size <= 1 && !ch.trial
-	})
+	return cs.firstToGo(func(ch *child) bool { return cs.joinedSince(ch) && ch.rank.Size <= 1 && !ch.trial })
 }

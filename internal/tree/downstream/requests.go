@@ -87,7 +87,9 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	case m.Intent >= wire.Rescue && asker.ID == r.node.Favoured && !asker.ID.IsZero():
 		return nil, true
 	case cs.room() <= 0 && cs.standIn(now, m) != nil:
-		return cs.standIn(now, m), true
+		victim = cs.standIn(now, m)
+		cs.awaited.returned++
+		return victim, true
 	case r.mayBorrow(now, m, asker) && cs.mayLend(m):
 		return nil, true
 	case staying > most && r.adoptee(now, m, asker) != nil:

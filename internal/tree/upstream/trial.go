@@ -13,17 +13,26 @@ type trial struct {
 	doubtedUntil unit.Instant
 	doubted      wire.Reach
 	backoff      unit.Backoff
+	toldAt       unit.Instant // since when the parent has said that the node is on trial; zero if it does not
 }
 
 // follow notes whether the parent has the node on trial, and tells the player whether it may start. A trial outlasts the loss of the parent.
 func (t *trial) follow(now unit.Instant) {
 	u, l, p := t.u, t.u.parent.link, &t.u.node.Position
-	if l != nil && p.OnTrial != (l.feed.heartbeat.Trial != wire.NoTrial) {
-		p.OnTrial, p.TrialBegan = !p.OnTrial, now
+	if l != nil && (t.toldAt != 0) != (l.feed.heartbeat.Trial != wire.NoTrial) {
+		t.toldAt = 0
+		if l.feed.heartbeat.Trial != wire.NoTrial {
+			t.toldAt = now
+		}
+	}
+	// No honest trial lasts so long. A joiner then leaves, and a viewer that plays stops holding back the joiners below it.
+	overdue := l != nil && t.toldAt != 0 && now.Sub(max(t.toldAt, u.monitor.since)) > tuning.LongestHold
+	if onTrial := t.toldAt != 0 && !(overdue && u.player.Admitted()); l != nil && p.OnTrial != onTrial {
+		p.OnTrial, p.TrialBegan = onTrial, now
 		u.down.TellTrials(now)
 	}
-	if l != nil && p.OnTrial && !u.player.Admitted() && now.Sub(max(p.TrialBegan, u.monitor.since)) > tuning.LongestHold {
-		u.finder.avoid(now, l) // no honest trial lasts so long
+	if overdue && p.OnTrial {
+		u.finder.avoid(now, l)
 		t.fail(now)
 		l = nil
 	}
