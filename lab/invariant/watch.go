@@ -51,7 +51,7 @@ const lookEvery = 2 * tuning.SlowRound
 // Watch follows one node. The driver shows it each packet, and calls Step after each call of the node.
 type Watch struct {
 	values *tuning.Values
-	self   identity.ID  // as its summaries give it
+	self   identity.ID  // as its summaries and requests give it
 	lookAt unit.Instant // when Step next has work
 
 	asked    *wire.Attach // the request that the node is answering
@@ -100,6 +100,8 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 			w.self = m.Summary.Self.ID
 			w.issued.addBatches(now, w.self, m.Summary.Free)
 		}
+	case *wire.Attach:
+		w.self = m.Self.ID
 	case *wire.Welcome:
 		w.issued.addSingles(now, w.self, m.Offers)
 		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer

@@ -45,7 +45,11 @@ func (cs *Children) Asked(now unit.Instant, audience uint32) {
 func (cs *Children) noteOutage(now unit.Instant) {
 	silent := 2*cs.count(func(ch *child) bool { return ch.dormant(now) }) > cs.Len()
 	if silent && !cs.awaited.silent {
-		cs.awaited = awaited{viewers: cs.viewers() + cs.missing(now), awayAt: now}
+		a, viewers := &cs.awaited, cs.viewers()
+		if cs.holding(now) {
+			viewers = max(viewers, a.viewers)
+		}
+		*a = awaited{viewers: viewers, awayAt: now, restarted: a.restarted && cs.holding(now), unknownUntil: a.unknownUntil}
 	}
 	if a := &cs.awaited; a.silent && !silent && a.awayAt != 0 && cs.viewers() >= a.viewers {
 		*a = awaited{} // it was over before any had gone

@@ -83,6 +83,15 @@ func (ch *child) releaseVictim() {
 	ch.victim = nil
 }
 
+// releaseVictims counts again each child that was to make way for a newcomer which has failed, and that has not been told.
+func (cs *Children) releaseVictims() {
+	for _, ch := range cs.list {
+		if !ch.displaced && !ch.staying() {
+			ch.releaseVictim()
+		}
+	}
+}
+
 // counts reports whether the child's subtree is part of this node's.
 func (ch *child) counts() bool { return ch.summary != nil && !ch.suspect() }
 
@@ -153,7 +162,10 @@ func (cs *Children) noteUpload(now unit.Instant) {
 }
 
 // free returns the slots that joiners and climbers may have.
-func (cs *Children) free(now unit.Instant) int {
+func (cs *Children) free(now unit.Instant) int { return max(0, cs.unused(now)-cs.missing(now)) }
+
+// unused also counts the slots that are kept for missing viewers. One that has lost its parent, or is losing the stream there, may have those.
+func (cs *Children) unused(now unit.Instant) int {
 	free := cs.node.Slots() - len(cs.list)
 	if cs.backlogged(now) {
 		free = min(free, max(1, cs.node.UsualSlots())-len(cs.list))
@@ -164,7 +176,7 @@ func (cs *Children) free(now unit.Instant) int {
 	if now < max(cs.heldUntil, cs.neededUntil) {
 		free--
 	}
-	return max(0, free-cs.missing(now))
+	return free
 }
 
 // room returns the slots that an orphan may have.

@@ -59,13 +59,14 @@ func (r *requests) grantStream(now unit.Instant, l *link, m *wire.Attach) wire.A
 			ch.suspectAt = now
 		}
 	}
+	r.children.releaseVictims()
 	victim, ok := r.makeRoom(now, m, &l.Peer.Contact)
 	if !ok {
 		return wire.Full
 	}
 	ch := &child{link: l, rank: m.Rank, since: now, intent: m.Intent, oldParent: wire.Offer{Contact: m.Parent}, victim: victim}
 	ch.borrowed = victim == nil && r.children.room() <= 0
-	ch.adopts = victim != nil && r.addsRoom(now, m, victim)
+	ch.adopts = victim != nil && (r.addsRoom(now, m, victim) || r.favours(m, &l.Peer.Contact))
 	ch.trial = ch.adopts && m.Intent == wire.Join
 	r.sender.start(now, ch, m)
 	r.children.add(now, ch)
@@ -84,8 +85,10 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	switch {
 	case r.node.Quitting || cs.Len() >= wire.MaxSeat:
 		return nil, false
-	case m.Intent >= wire.Rescue && asker.ID == r.node.Favoured && !asker.ID.IsZero():
+	case r.favours(m, asker) && cs.room() > 0:
 		return nil, true
+	case r.favours(m, asker):
+		return cs.firstToGo(func(ch *child) bool { return ch.victim == nil }), true
 	case cs.room() <= 0 && cs.standIn(now, m) != nil:
 		victim = cs.standIn(now, m)
 		cs.awaited.returned++
@@ -109,8 +112,22 @@ func (r *requests) makeRoom(now unit.Instant, m *wire.Attach, asker *wire.Contac
 	if m.Intent < wire.Rescue || now.Sub(cs.displacedAt) < tuning.EvictEvery {
 		return nil, false
 	}
-	victim = cs.firstToGo(func(ch *child) bool { return ch.summary != nil && r.givesWay(ch, m, asker) })
-	return victim, victim != nil
+	victim = cs.firstToGo(func(ch *child) bool { return ch.summary != nil && ch.victim == nil && r.givesWay(ch, m, asker) })
+	return victim, victim != nil && r.fitsInPlaceOf(victim)
+}
+
+// fitsInPlaceOf reports whether the upload feeds the children if a relay takes one's place. A leaf that goes takes its credit along.
+func (r *requests) fitsInPlaceOf(victim *child) bool {
+	c := r.children.credit()
+	if victim.leaf() {
+		c.leaves--
+	}
+	return r.children.Staying() <= r.node.MostFed() || c.lasts(0)
+}
+
+// favours reports whether the asker is the stronger origin, and has no feed. It always gets a slot, and adopts the child that had it.
+func (r *requests) favours(m *wire.Attach, asker *wire.Contact) bool {
+	return m.Intent >= wire.Rescue && asker.ID == r.node.Favoured && !asker.ID.IsZero()
 }
 
 // hasSlot reports whether there is a free slot that the asker may have. A viewer that must move may have any that the
@@ -120,12 +137,14 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	free := cs.free(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	switch {
 	case m.Intent == wire.Join:
-		needed := now < cs.neededUntil && r.node.Position.Short != 0 && m.Rank.Slots == 0
+		needed := now < cs.neededUntil && r.node.Position.Short|r.node.Bulletins.Passed().Short != 0 && m.Rank.Slots == 0
 		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
 	case m.Intent == wire.Need && (m.Lead == 0 || !cs.backlogged(now)) || m.Lead == 0 && !cs.backlogged(now):
 		return cs.room() > 1 || cs.room() == 1 && (now >= cs.heldUntil || m.Intent == wire.Displaced)
+	case m.Intent >= wire.Rescue:
+		return cs.unused(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	}
 	return free
 }
@@ -133,7 +152,7 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 // mayBorrow reports whether the asker may be fed on credit: the tree is full for it, it has no other feed,
 // and it is in need or has others below it. One that could adopt a child does better to add its room.
 func (r *requests) mayBorrow(now unit.Instant, m *wire.Attach, asker *wire.Contact) bool {
-	if !r.node.Position.Full.Has(nat.ClassOf(asker)) {
+	if !r.node.Position.Full.Has(nat.ClassOf(asker)) || r.node.Bulletins.Passed().Full == 0 {
 		return false
 	}
 	if m.Rank.Size > 1 { // that is only its word, and a leaf will have to go for it

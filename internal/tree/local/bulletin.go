@@ -16,6 +16,14 @@ type Bulletins struct {
 	leftRun uint64 // the run before Newest's
 }
 
+// Passed returns the bulletin that the node's children are given. It may be older than Newest, or empty.
+func (b *Bulletins) Passed() wire.Bulletin {
+	if b.Signed == nil {
+		return wire.Bulletin{}
+	}
+	return b.Signed.Bulletin
+}
+
 // later compares two bulletins on one clock.
 func later(a, b *wire.SignedBulletin) bool {
 	return a.Epoch() > b.Epoch() || a.Epoch() == b.Epoch() && a.Time > b.Time

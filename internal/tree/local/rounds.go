@@ -32,6 +32,11 @@ func (r *Rounds) Wake(now unit.Instant) (due bool) {
 	return now >= r.next && now >= r.drainUntil
 }
 
+// Stalled reports whether what the node reads now may have waited while it did not run.
+func (r *Rounds) Stalled(now unit.Instant) bool {
+	return now < r.drainUntil || now.Sub(r.wake) > tuning.StallAfter
+}
+
 // DrainUntil returns when a node that was stalled will have read its input. It blames no peer before that.
 func (r *Rounds) DrainUntil() unit.Instant { return r.drainUntil }
 

@@ -40,7 +40,8 @@ func (f *finder) avoid(now unit.Instant, l *link) {
 
 // acceptable reports whether a peer is worth asking. A silent parent is, because it may have restarted.
 func (f *finder) acceptable(id identity.ID) bool {
-	return !id.IsZero() && !f.avoided.Has(id) && (id != f.u.Parent() || f.u.monitor.trouble == silent)
+	shunned := f.avoided.Has(id) && id != f.u.node.Conns.OriginID // it may have taken over since
+	return !id.IsZero() && !shunned && (id != f.u.Parent() || f.u.monitor.trouble == silent)
 }
 
 func (f *finder) restart(now unit.Instant, intent wire.Intent) {
