@@ -239,7 +239,12 @@ func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began u
 	case Unreached:
 		lacked = e.firstLacked(lacked)
 	case Relief:
-		lacked -= min(tuning.ReliefChunks, uint64(chunk.PlaceOf(lacked))-1)
+		// Viewers that stayed with this origin while it was frozen lack all that it did not sign itself.
+		back := uint64(tuning.ReliefChunks)
+		if unsigned := int64(chunk.PlaceOf(lacked)) - int64(chunk.PlaceOf(e.feed.signed.Seq)) - 1; unsigned > tuning.ReliefChunks && unsigned <= tuning.MostReliefChunks {
+			back = uint64(unsigned)
+		}
+		lacked -= min(back, uint64(chunk.PlaceOf(lacked))-1)
 	}
 	// What was signed and reached no viewer must be signed again, unless viewers have got further since that was said.
 	other := &e.other.last

@@ -90,6 +90,8 @@ const (
 	// They also leave a slot for each other address that has joined in about the last DemandMemory, up to MostKeptFromCrowded.
 	DemandMemory        = 2 * time.Minute
 	MostKeptFromCrowded = 8
+	// Once one has waited for KeptFromCrowdedFor, nobody else has wanted those slots, and it may have one.
+	KeptFromCrowdedFor = 10 * time.Second
 	// The count of joins from each address halves every JoinCountHalfLife.
 	JoinCountHalfLife = 5 * time.Minute
 )

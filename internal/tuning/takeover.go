@@ -37,6 +37,8 @@ const (
 	HandBackAfter = 10 * time.Second
 	// If the other cannot feed its viewers, it does so at once, and goes back by ReliefChunks, since some have been waiting for those.
 	ReliefChunks = 3
+	// It goes back by up to MostReliefChunks if that reaches the last chunk that it signed itself.
+	MostReliefChunks = 5
 	// Viewers call it about once a second meanwhile, and each call counts for CallLasts.
 	CallLasts = 4 * time.Second
 	// An origin that stands by offers its slots for LendFor after a viewer in need has asked it for one.

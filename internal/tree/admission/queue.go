@@ -78,7 +78,7 @@ func (q *queue) lineOf(j joiner) (own *line, before int) {
 // admits lets joiners in as the spare permits allow, those that have waited longest first.
 func (q *queue) admits(now unit.Instant, j joiner, spare int) bool {
 	own, before := q.lineOf(j)
-	if spare -= before; j.crowded {
+	if spare -= before; j.crowded && j.waited < tuning.KeptFromCrowdedFor {
 		spare -= int(min(q.newcomers, tuning.MostKeptFromCrowded))
 	}
 	// The more room there is for the length of the line, the shorter the wait that is enough.

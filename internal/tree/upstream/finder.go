@@ -39,9 +39,9 @@ func (f *finder) avoid(now unit.Instant, l *link) {
 }
 
 // acceptable reports whether a peer is worth asking. A silent parent is, because it may have restarted.
-func (f *finder) acceptable(id identity.ID) bool {
-	shunned := f.avoided.Has(id) && id != f.u.node.Conns.OriginID // it may have taken over since
-	return !id.IsZero() && !shunned && (id != f.u.Parent() || f.u.monitor.trouble == silent)
+// So is one at the origin's address, which may have been avoided before the viewer knew that it had taken over.
+func (f *finder) acceptable(id identity.ID, atOrigin bool) bool {
+	return !id.IsZero() && (atOrigin || !f.avoided.Has(id)) && (id != f.u.Parent() || f.u.monitor.trouble == silent)
 }
 
 func (f *finder) restart(now unit.Instant, intent wire.Intent) {

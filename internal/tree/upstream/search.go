@@ -124,11 +124,12 @@ func (s *search) backOff(now unit.Instant, least, most time.Duration) {
 func (s *search) consider(offers ...wire.Offer) {
 	u, fresh := s.u, 0
 	for _, o := range offers {
-		if !o.Addr.IsValid() || o.ID == u.node.Conns.OriginID && !o.ID.IsZero() {
+		atOrigin := !o.Addr.IsValid() || o.ID == u.node.Conns.OriginID && !o.ID.IsZero()
+		if atOrigin {
 			o.Contact = u.node.Conns.OriginAt(o.Contact, u.asker.originAddr())
 		}
 		known := !o.ID.IsZero() && slices.Contains(s.tried, o.ID) || slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link.Peer.ID == o.ID })
-		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID)
+		unwanted := o.ID == u.node.ID || s.intent != wire.Guest && !u.finder.acceptable(o.ID, atOrigin)
 		if !known && !unwanted && fresh < maxCandidates && s.mayReach(&o) {
 			s.queue = slices.Insert(s.queue[:min(len(s.queue), maxCandidates-1)], fresh, o)
 			fresh++
