@@ -122,7 +122,7 @@ func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.CanPunch(&self, target.Addr()) {
 		t.onKnock(now, from, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
 	}
-	t.knock(now, stranger, &wire.Knock{Addr: target, Nonce: m.Nonce})
+	t.knock(now, stranger, &wire.Knock{Addr: target, Nonce: m.Nonce, Test: true})
 }
 
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {
@@ -141,6 +141,8 @@ func (t *Table) knock(now unit.Instant, c *Conn, m *wire.Knock) {
 func (t *Table) onKnock(now unit.Instant, from *Conn, m *wire.Knock) {
 	switch {
 	case t.SparesStrangers || !t.MayContact(m.Addr) || !t.mayAnswer(now, &t.knocks):
+	case m.Test && t.NAT.TestsFirst(now, m.Addr.Addr()):
+		t.TestReach(now, from, nil)
 	case t.connector != nil:
 		t.connector.Knocked(from.Peer.Addr, m)
 	default:

@@ -25,6 +25,8 @@ type Reachability struct {
 	// main is in the family over which the peer asks the origin for a place. Only a dual-stack peer learns the other.
 	main, other address
 	mapped      netip.AddrPort // what the router says that it forwards
+
+	testedFirstUntil unit.Instant
 }
 
 // New returns the reachability of a peer that starts with the given assumption.
@@ -51,6 +53,17 @@ func (r *Reachability) Open() bool { return r.main.open() }
 func (r *Reachability) TestDue(now unit.Instant) bool {
 	traits := r.Traits()
 	return !traits.Browser && !traits.OverTCP && !r.main.open() && now >= r.main.testAt
+}
+
+// TestsFirst reports whether a server should be tested itself before it tests a host, which would then be no stranger to it for minutes.
+// Its own test is then due. It does so only now and then, so that two servers cannot wait for each other.
+func (r *Reachability) TestsFirst(now unit.Instant, host netip.Addr) bool {
+	a := r.facing(host)
+	if _, known := a.contacts.recent(now, host); !r.Server || a.open() || known || now < r.testedFirstUntil {
+		return false
+	}
+	a.testAt, r.testedFirstUntil = now, now.Add(tuning.LastServerTest)
+	return true
 }
 
 // TestedFor returns how long the peer has been testing whether strangers get through to its main address.

@@ -143,6 +143,7 @@ type Knock struct {
 	Addr    netip.AddrPort
 	Nonce   uint32
 	Session *Session // from the Introduce
+	Test    bool     // it comes from a Check
 }
 
 func (*Knock) kind() kind { return kindKnock }
@@ -150,4 +151,5 @@ func (m *Knock) code(c *coder) {
 	c.addr(&m.Addr)
 	u32(c, &m.Nonce)
 	optional(c, &m.Session, (*Session).code)
+	c.flag(&m.Test)
 }

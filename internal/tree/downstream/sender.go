@@ -251,7 +251,9 @@ func (s *sender) leafTurn(now unit.Instant, ch *child) unit.Instant {
 
 // onReport takes a child's account of what it has received, and reports whether that cut the upload figure.
 func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congested bool) {
-	ch.link.Echoed(now, &m.Feedback)
+	if !s.node.Rounds.Stalled(now) { // or the stall would pass for distance, and a child that has left would be fed for seconds
+		ch.link.Echoed(now, &m.Feedback)
+	}
 	ch.out.Reported(now, m.Head, ch.link.RTT, s.node.Store)
 	for _, lost := range m.Nacks {
 		ch.out.Nacked(lost)

@@ -111,6 +111,7 @@ func (w *network) startOrigin(c command) {
 //	line=RATE             it declares nothing, and must measure this uplink
 //	under, knows, skew    see guide, as for tamper=LIE; knows=nobody is allowed
 //	entries               see guide
+//	server                nobody watches there
 //	via=NAME              its link names that entry peer
 //	nat=KIND              see host
 //	at=NAME               it shares that host's address
@@ -143,7 +144,7 @@ func (w *network) join(c command) {
 			h.guide.knows = append(h.guide.knows, c.lookUp(name))
 		}
 	}
-	h.node = tree.NewViewer(w.now, tree.ViewerConfig{Config: h.config}, h)
+	h.node = tree.NewViewer(w.now, tree.ViewerConfig{Config: h.config, Keeper: c.has("server")}, h)
 	h.program, h.wake = h.node, w.now
 	w.run(c.duration("wait", 3*time.Second))
 	if under := h.guide.under; under != nil && h.parent != under.id && !c.has("wait") {
