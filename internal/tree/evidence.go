@@ -235,7 +235,7 @@ func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began u
 			lacked = w.lacks
 		}
 	}
-	switch why {
+	switch e.feed.buffer.Relieving = why == Relief; why {
 	case Unreached:
 		lacked = e.firstLacked(lacked)
 	case Relief:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -44,13 +43,13 @@ func TestANeedlessTakeoverByASmallBackupCostsNothing(t *testing.T) {
 	}
 }
 
-// With no backup, the same cuts cost nothing.
-func TestALongerCutWithASmallBackup(t *testing.T) {
+// With no backup, the same faults cost nothing.
+func TestALongerFaultWithASmallBackupCostsNothing(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)
-	var seen error
-	if lost := lostWithSmallBackup(t, "partition", 3, 12); lost > 0 {
-		seen = fmt.Errorf("twelve cuts of 3 s cost %d chunks", lost)
+	for _, fault := range []string{"pause", "partition"} {
+		if lost := lostWithSmallBackup(t, fault, 3, 12); lost > 0 {
+			t.Errorf("twelve times a %s of 3 s cost %d chunks", fault, lost)
+		}
 	}
-	knownbug.Open(t, "If the backup cannot feed the audience and the first origin is nearly full, a cut of a few seconds can cost some viewers seconds that one origin alone would have made up.", seen)
 }

@@ -40,6 +40,8 @@ type Signed struct {
 // Buffer is the source's last seconds at an origin that stands by. It finds the chunks that
 // the other origin has signed among them, so that a takeover can go on at exactly the next one.
 type Buffer struct {
+	// Relieving says that the next run takes over from one that cannot feed its viewers, who are waiting at this origin.
+	Relieving bool
 	// Fingerprint is given each whole chunk.
 	Fingerprint func([]byte) uint64
 

@@ -11,7 +11,7 @@ import (
 const (
 	// A run that takes over shows no chunk that began more than maxResumed ago. Viewers could not catch up from there in time.
 	maxResumed = 4 * time.Second
-	// One that relieves a run which is still alive may go back by maxRelieved, since viewers need no time to find it.
+	// One that is Relieving may go back by maxRelieved, since those viewers need no time to find it.
 	maxRelieved = 5500 * time.Millisecond
 	// It also signs unarchivedChunks of those that the last run did show, which may have died before they were archived.
 	unarchivedChunks = 6
@@ -50,7 +50,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	}
 	oldest := maxResumed + min(b.skew.later().Abs(), BudgetBurst) // viewers of the later feed were that much further from live already
 	oldest += standingLateness(takes)
-	if s.counted && !lost {
+	if s.counted && b.Relieving {
 		oldest = max(oldest, maxRelieved)
 	}
 	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest {

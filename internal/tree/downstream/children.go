@@ -29,6 +29,7 @@ type child struct {
 	// The sender's state.
 	out      lane.Sender
 	path     lane.Path
+	outage   lane.Outage
 	order    int32         // its place in the list when the children were last lined up
 	ticket   uint32        // of its spot in a lineup
 	handicap time.Duration // how much later than its slices' own time it is served
@@ -209,7 +210,12 @@ func (cs *Children) weakest(match func(*child) bool) (weakest *child) {
 
 // firstToGo returns the staying child that gives way first, among those that match, or nil. This is the one order
 // for that: a child on trial or a leaf on credit goes first, then the newest leaf, and then the smallest subtree.
-func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
+func (cs *Children) firstToGo(match func(*child) bool) *child {
+	return cs.lightest(func(ch *child) bool { return ch.staying() && match(ch) })
+}
+
+// lightest is firstToGo among all the children, those that are leaving included.
+func (cs *Children) lightest(match func(*child) bool) (first *child) {
 	size := func(ch *child) uint32 {
 		if ch.adopts && ch.victim != nil { // it brings the room that is lacking
 			return ch.rank.Size + ch.victim.rank.Size
@@ -220,7 +226,7 @@ func (cs *Children) firstToGo(match func(*child) bool) (first *child) {
 		return ch.rank.Size
 	}
 	for _, ch := range cs.list {
-		if ch.staying() && match(ch) && (first == nil || cmp.Or(cmp.Compare(size(ch), size(first)), cmp.Compare(ch.rank.Age, first.rank.Age), cmp.Compare(first.since, ch.since)) < 0) {
+		if match(ch) && (first == nil || cmp.Or(cmp.Compare(size(ch), size(first)), cmp.Compare(ch.rank.Age, first.rank.Age), cmp.Compare(first.since, ch.since)) < 0) {
 			first = ch
 		}
 	}

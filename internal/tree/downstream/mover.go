@@ -76,7 +76,11 @@ func (mv *mover) shed(now unit.Instant) {
 	}
 	cs.noteBacklog(now)
 	cs.noteRest(now)
-	if mv.node.Uplink.Unsure() {
+	if n := mv.node; n.Uplink.Unsure() {
+		// Only the other upload is in doubt. The owner's limit, and a line that has failed, are not.
+		for most := n.Allowed(n.SlotsIn(n.Uplink.Unyielded(), n.Tuning.FullCost)); cs.count((*child).fedInFull) > most; {
+			mv.dismiss(now, cs.lightest((*child).fedInFull), true, nil)
+		}
 		for _, ch := range cs.list {
 			if !ch.leaving() {
 				mv.dismiss(now, ch, false, nil)

@@ -260,7 +260,7 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	}
 	s.lineUp(now, ch)
 	n := s.node
-	if !ch.path.Feedback(now, &m.Feedback, n.Rate) {
+	if ch.outage.Excuses(now, &ch.path, &m.Feedback, ch.link.RTT) || !ch.path.Feedback(now, &m.Feedback, n.Rate) {
 		return false
 	}
 	if ch.path.SizeTestDue(now) {
