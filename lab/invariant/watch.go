@@ -31,14 +31,14 @@ const (
 	WrongOrder    = "wrong-child-gives-way"
 )
 
-// Unmet lists the rules that the tree is known to break. They are counted in every report, and fail no run.
-var Unmet = []string{Overbooked, JoinerOnTrial, SentAway, WrongOrder}
+// KnownIssues lists the rules that have a line in the README, and an expected failure in lab/sim. They are counted in every report, and fail no run.
+var KnownIssues = []string{Overbooked, SentAway, WrongOrder}
 
 // Breach is one broken rule.
 type Breach struct{ Kind, Evidence string }
 
 // Fails reports whether the breach fails a run.
-func (b Breach) Fails() bool { return !slices.Contains(Unmet, b.Kind) }
+func (b Breach) Fails() bool { return !slices.Contains(KnownIssues, b.Kind) }
 
 // Node is what a Watch asks of a tree.Node.
 type Node interface {

@@ -74,8 +74,10 @@ func TestAnOriginThatQuitsJustAfterAChunkCostsNothing(t *testing.T) {
 func TestTwoOriginsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)
+	var known knownIssues
+	defer known.check(t)
 	err := RunRandom(t.Context(), scenario.RandomBackup, 2, 30, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
-		if o.Report.ViolationCount > 0 {
+		if known.add(o); o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay --backup %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
 	})

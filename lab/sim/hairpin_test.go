@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -22,7 +24,15 @@ func TestAClassThatCannotReachItselfLosesNothingAfterAdmission(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.Crowds[0].NoHairpin = noHairpin
-		if r := play(t, s, Options{Workers: 1}); r.LostAdmitted > 0 || (r.NeverPlayed > 0) != noHairpin || r.NeverPlayed > 6 {
+		r := play(t, s, Options{Workers: 1})
+		if noHairpin {
+			var seen error
+			if r.NeverPlayed > 0 {
+				seen = fmt.Errorf("%d of 8 never played", r.NeverPlayed)
+			}
+			knownbug.Open(t, "Viewers behind one router without hairpin cannot feed each other, so some may wait while the console counts their slots as spare.", seen)
+		}
+		if r.LostAdmitted > 0 || (r.NeverPlayed > 0) != noHairpin || r.NeverPlayed > 6 {
 			r.WriteSummary(t.Output())
 			t.Fail()
 		}

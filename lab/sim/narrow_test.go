@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"umbra/lab/knownbug"
+	"umbra/lab/scenario"
+)
 
 // Each joiner catches up faster than its downlink carries, so most of the origin's children report a queue at once.
 func TestJoinersWithNarrowDownlinksDoNotShrinkTheOrigin(t *testing.T) {
@@ -11,4 +17,29 @@ func TestJoinersWithNarrowDownlinksDoNotShrinkTheOrigin(t *testing.T) {
 		r.WriteSummary(t.Output())
 		t.Fail()
 	}
+}
+
+// The uploads could feed twice this crowd. But each is measured through another viewer's download, and so seems to feed one.
+func TestARushOnNarrowDownloadsFindsTheRoom(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	s, err := scenario.Parse([]byte(`
+		name = "narrow-rush"
+		seed = 1
+		duration_s = 40
+		stream = { mbps = 2.0, size_jitter = 0.15 }
+		origin = { upload_mbps = 60 }
+		network = { rtt_ms = [20, 160], loss = 0.002, queue_ms = 100 }
+		crowd = [
+			{ name = "club", count = 10, arrive_s = [0, 5], download_mbps = 3, upload = [{ share = 1.0, mbps = [8, 20] }] },
+			{ name = "rush", count = 250, arrive_s = [10, 20], download_mbps = 3, upload = [{ share = 0.6, mbps = [0.5, 5] }, { share = 0.4, mbps = [5, 20] }] },
+		]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var seen error
+	if r := play(t, s, Options{Workers: 1}); r.WronglyQueued > 0 {
+		seen = fmt.Errorf("%d viewers waited beside free room", r.WronglyQueued)
+	}
+	knownbug.Open(t, "If nearly all viewers can download little more than the stream, relays measure too little upload, and a rush waits beside free room.", seen)
 }

@@ -114,8 +114,10 @@ func TestRandomFaultSchedules(t *testing.T) {
 		schedules = append(schedules, scenario.Random(first+i))
 	}
 	slices.SortStableFunc(schedules, func(a, b *scenario.Scenario) int { return cmp.Compare(b.Duration, a.Duration) })
+	var known knownIssues
+	defer known.check(t)
 	err := RunRandom(t.Context(), func(i uint64) *scenario.Scenario { return schedules[i] }, 0, runs, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
-		if o.Report.ViolationCount > 0 {
+		if known.add(o); o.Report.ViolationCount > 0 {
 			t.Errorf("umbra-lab replay %d: %v", o.Report.Seed, o.Report.Violations[0])
 		}
 	})
