@@ -17,4 +17,4 @@ A relay also took a joiner just after it had refused a viewer in need (`joiner-b
 
 **Cost.** None seen. On 500 schedules with two origins, these changes and those for [a small backup](bug-small-backup-longer-faults.md) together took the chunks lost after admission from 2,588 to 2,286.
 
-**A fault of the judge.** It reported `joiner-without-permit` for an origin that had just stood down, because it learnt a node's identity only from its summaries. It now also reads the node's requests.
+**A fault of the judge.** It reported `joiner-without-permit` for an origin that had just stood down, because it learnt a node's identity only from its summaries. The simulator now tells it.

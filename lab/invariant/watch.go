@@ -51,7 +51,7 @@ const lookEvery = 2 * tuning.SlowRound
 // Watch follows one node. The driver shows it each packet, and calls Step after each call of the node.
 type Watch struct {
 	values *tuning.Values
-	self   identity.ID  // as its summaries and requests give it
+	self   identity.ID  // as Is or its summaries give it
 	lookAt unit.Instant // when Step next has work
 
 	asked    *wire.Attach // the request that the node is answering
@@ -77,6 +77,9 @@ type act struct {
 // New returns the Watch of a node that has the given tuning.
 func New(values *tuning.Values) Watch { return Watch{values: values, lookAt: unit.Never} }
 
+// Is says which node is watched. An origin that stands by may hand out its permits before it has sent a summary.
+func (w *Watch) Is(self identity.ID) { w.self = self }
+
 // Received takes a packet that the node is about to get.
 func (w *Watch) Received(now unit.Instant, p *wire.Packet) {
 	switch m := p.Msg.(type) {
@@ -100,8 +103,6 @@ func (w *Watch) Sent(now unit.Instant, p *wire.Packet) {
 			w.self = m.Summary.Self.ID
 			w.issued.addBatches(now, w.self, m.Summary.Free)
 		}
-	case *wire.Attach:
-		w.self = m.Self.ID
 	case *wire.Welcome:
 		w.issued.addSingles(now, w.self, m.Offers)
 		w.issued.addBatches(now, w.self, m.Offers) // those for another entry peer

@@ -34,6 +34,17 @@ func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// About one schedule in seventy has it, so these may have none by chance.
+	for first := uint64(1 + seeds); len(breaches) == 0 && first < 10*seeds; first += 50 {
+		err := RunRandom(t.Context(), scenario.RandomLines, first, 50, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
+			if found := breachOf(check.LostToJoiner)(o.Report); found != nil {
+				breaches = append(breaches, fmt.Errorf("umbra-lab replay --lines %d: %v", o.Report.Seed, found))
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	knownbug.Open(t, "In a small audience on poor lines with room short, a viewer can lose seconds while a joiner is let in.", errors.Join(breaches...))
 	if t.Log(totals); totals.LostToJoiner > mostLostToJoiner || totals.OtherViolations > mostOthers || totals.Played < leastPlayed {
 		t.Errorf("want at most %d and %d schedules with violations, and %d chunks played", mostLostToJoiner, mostOthers, leastPlayed)

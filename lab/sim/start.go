@@ -92,6 +92,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	}
 	p := &process{host: h, id: spec.ID, seat: int32(spec.Seat), identity: self, disk: d, isOrigin: spec.IsOrigin()}
 	p.watch = invariant.New(cmp.Or(s.Tuning, &tuning.Default))
+	p.watch.Is(self)
 	p.traced = s.Trace != nil && s.Trace.Process == p.id
 	h.seats[spec.Seat], h.active = p, p
 	if spec.IsOrigin() {
