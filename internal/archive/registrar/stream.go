@@ -140,6 +140,7 @@ func (t *chunkRound) member(ctx context.Context, to rpc.Contact, ref rpc.ChunkRe
 		return err
 	}
 	t.Hint(k.Key, id)
+	t.uploader.Answered(k)
 	t.answered(k)
 	// The audit runs while the entry is sent, so it adds no delay.
 	proved := make(chan error, 1)

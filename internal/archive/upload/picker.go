@@ -20,10 +20,11 @@ type picker struct {
 	mu        *sync.Mutex
 	uploading map[identity.Key]int      // shelves on their way to it
 	backedOff map[rpc.Contact]time.Time // until when; a keeper that has moved starts afresh
+	silent    map[rpc.Contact]bool      // those of them that failed only by not answering
 }
 
 func newPicker(env task.Env, rest time.Duration) picker {
-	return picker{env, rest, new(sync.Mutex), map[identity.Key]int{}, map[rpc.Contact]time.Time{}}
+	return picker{env, rest, new(sync.Mutex), map[identity.Key]int{}, map[rpc.Contact]time.Time{}, map[rpc.Contact]bool{}}
 }
 
 // Choose is placement.Choose without the keepers that failed recently. A keeper's upload rate is divided
@@ -33,6 +34,7 @@ func (p picker) Choose(candidates, taken []*placement.Keeper, size int64) *place
 	defer p.mu.Unlock()
 	now := p.env.Now()
 	maps.DeleteFunc(p.backedOff, func(_ rpc.Contact, until time.Time) bool { return !now.Before(until) })
+	maps.DeleteFunc(p.silent, func(c rpc.Contact, _ bool) bool { return p.backedOff[c].IsZero() })
 	return placement.Choose(candidates, taken, size, p.env.Rand(), func(k *placement.Keeper) float64 {
 		if _, failed := p.backedOff[rpc.To(k)]; failed {
 			return 0
@@ -48,6 +50,16 @@ func (p picker) backOffFor(k *placement.Keeper, d time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.backedOff[rpc.To(k)] = p.env.Now().Add(d)
+	delete(p.silent, rpc.To(k))
+}
+
+// Answered says that a keeper is back. It can be chosen again at once, if it was passed over only for its silence.
+func (p picker) Answered(k *placement.Keeper) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.silent[rpc.To(k)] {
+		delete(p.backedOff, rpc.To(k))
+	}
 }
 
 func (p picker) inBackoff(k *placement.Keeper) bool {
@@ -70,6 +82,9 @@ func (p picker) release(k *placement.Keeper, failure error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if errors.Is(failure, rpc.ErrUnreachable) {
+		p.silent[rpc.To(k)] = true
+	}
 	if p.uploading[k.Key]--; p.uploading[k.Key] == 0 {
 		delete(p.uploading, k.Key)
 	}
