@@ -80,10 +80,10 @@ func (s stored) start(given flags, now unit.Instant, newBroadcast bool) (decisio
 	}
 	d := draft{Set: s.decisions(backup), now: now}
 	before, first := d.programme(), last.Rate == 0
-	if first || given.Title != last.Title {
+	if first && given.Title != "" || given.Title != last.Title {
 		d.put(titleKey, given.Title)
 	}
-	if first || given.StartsMS != last.StartsMS {
+	if first && given.StartsMS != 0 || given.StartsMS != last.StartsMS {
 		d.put(startsKey, timedValue(given.StartsMS, ""))
 	}
 	// A backup on too small a line is not ready, but that is no reason to change the show.
