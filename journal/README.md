@@ -110,6 +110,7 @@ describes the product as it is today.
 - [The two origins read each other's archive](origins-keep-in-touch.md)
 - [The source says how old a chunk is](source-time.md)
 - [Two things that keepers cannot yet tell about strangers](strangers-and-keepers.md)
+- [Faults of the origin that have no complete fix](what-an-origin-cannot-know.md)
 - [What was shown is recorded](what-was-shown.md)
 - [The origin that serves the audience acts](who-acts.md)
 
@@ -122,10 +123,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
 - [The count of archived chunks was too high with two origins](bug-archived-count-too-high.md)
+- [Files could not be set aside from an archive on another drive](bug-aside-from-another-drive.md)
+- [A backlog that the origin itself held back passed for live](bug-backlog-held-by-budget.md)
 - [A stalled encoder's backlog passed for live](bug-backlog-passes-for-live.md)
+- [Waiting chunks stayed unarchived for 20 s after their keepers had returned](bug-backlog-waits-for-returned-keepers.md)
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
+- [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
 - [A keeper on the origin's computer counted as one of three hosts](bug-copy-beside-origin.md)
+- [A folder that was restored with its files' times could pass for one whose first start had failed](bug-copy-taken-for-first-start.md)
+- [The console miscounted what the other origin had and had not archived](bug-counts-of-the-other-origin.md)
+- [A cut to a telescope that had just reconnected aired its backlog](bug-cut-airs-a-backlog.md)
 - [A half with a damaged label was never mended or handed over](bug-damaged-half-label.md)
 - [One damaged header ended the input from a pipe](bug-damaged-header-ends-pipe.md)
 - [A damaged played-*.json was never mended](bug-damaged-played-record.md)
@@ -134,12 +142,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper whose drive was away for 3 s was ignored for a day](bug-drive-blip-distrust.md)
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](bug-edition-links.md)
+- [A parent could make a playing relay useless to joiners](bug-endless-trial.md)
 - [An entry relay that many had asked was taken for a NAT](bug-entry-relay-never-open.md)
 - [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
 - [`--exclude` silently missed private files](bug-exclude-misses.md)
+- [`--exclude` left out one of several named folders, and `add` exited with 0](bug-exclude-skips-a-named-folder.md)
 - [An export said nothing of gaps at the ends of its span](bug-export-hides-gaps-at-ends.md)
 - [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
+- [A false age took the places of admitted viewers](bug-false-returns.md)
 - [With feeds over 1.5 s apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
+- [The fifth joiner from one address waited beside free slots](bug-fifth-joiner-waits.md)
 - [Firefox showed no picture of a stream with open GOPs](bug-firefox-open-gop.md)
 - [A half-written FITS extension was archived for good](bug-fits-half-written.md)
 - [New flags never took effect while a backup ran](bug-flags-lost-with-backup.md)
@@ -151,6 +163,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A page with a gateway blamed the network, and hid the countdown](bug-gateway-hides-countdown.md)
 - [An origin that was away ended every gateway player](bug-gateway-origin-away.md)
 - [The gateway fallback never played a stream that has only recovery points](bug-gateway-recovery-points.md)
+- [Every gateway refused its playlist while the source was late](bug-gateway-refuses-late-source.md)
+- [A gateway's sequence went back after a restart with the clock set back](bug-gateway-sequence-falls.md)
+- [A gateway's players skipped to the next keyframe at a takeover](bug-gateway-skips-at-takeover.md)
+- [`get` by an older version's SHA-256 gave it the plain name](bug-get-by-hash-takes-the-name.md)
 - [A power cut left files that `get` had reported empty](bug-get-power-cut.md)
 - [A file with only halves left never got a whole copy again](bug-halves-never-rebuilt.md)
 - [A hand-back wiped the programme, and a takeover forgot the cut](bug-hand-back-wipes-programme.md)
@@ -159,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A drive that hung stopped a keeper, with no warning](bug-hung-drive.md)
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
+- [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
 - [A later `add` hid a file's first copies](bug-later-add-hides-copies.md)
 - [A listed segment was gone after 12 s](bug-listed-segment-gone.md)
@@ -170,21 +187,27 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failed mend left a stub that counted as a copy](bug-mend-stub.md)
 - [Mirrors kept withdrawn bytes, and missed corrections](bug-mirror-misses-correction.md)
 - [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
+- [Revoking a mistyped name exited with 0 where the stations had not been authorised](bug-mistyped-revocation-elsewhere.md)
+- [A half whose label was damaged before the upgrade kept its keeper from retiring](bug-nameless-half-blocks-retiring.md)
 - [`get`, the mirror, the ZIP and the page named files in different ways](bug-names-on-disk.md)
 - [A new key kept the leaked key's token and stream key](bug-new-key-old-secrets.md)
 - [A new port at its NAT ended a home's relaying](bug-new-port-looks-symmetric.md)
 - [The backup never took over for stations](bug-no-takeover-for-stations.md)
+- [An origin that was cut off archived video from after the end](bug-off-air-after-a-restart.md)
 - [Video from while the broadcast was ended was archived](bug-off-air-video-archived.md)
+- [An origin on an old disk let a revoked station in](bug-old-disk-lacks-a-revocation.md)
 - [An old end ended the running show](bug-old-end-ends-show.md)
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
 - [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)
 - [After 257 starts, a correction's order was unknown](bug-order-after-many-runs.md)
+- [A keeper on the origin's computer counted among the five copies](bug-origin-computer-among-five.md)
 - [An origin refused or took apart folders that the third release had taken](bug-origin-folder-taken-apart.md)
 - [The origin held a live encoder back for good](bug-origin-holds-live-encoder.md)
 - [Both origins acted for good after one had moved](bug-origin-moves.md)
 - [A fault at the origin cut away from a healthy telescope](bug-origin-pause-cuts-telescope.md)
 - [A first origin that reached only the backup kept the show](bug-origin-reaches-only-backup.md)
 - [After a few cuts, two origins cut one stream into different chunks](bug-origins-cut-apart.md)
+- [Two origins cut one stream differently if its keyframes were not whole seconds apart](bug-origins-cut-out-of-phase.md)
 - [After the upgrade, full keepers learnt of no revocation or withdrawal](bug-overdrawn-keepers-deaf.md)
 - [The page stayed frozen after "Go on air again"](bug-page-frozen-after-reopening.md)
 - [One failed download was the end of the page](bug-page-load-is-final.md)
@@ -201,14 +224,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
+- [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)
 - [A ready backup refused every station](bug-ready-backup-refuses-stations.md)
 - [The backup was called ready while a takeover would have cost two seconds](bug-ready-before-dates-agree.md)
 - [A damaged line of a receipt was passed over in silence](bug-receipt-damaged-line.md)
 - [`verify` misjudged downloads](bug-receipt-from-get.md)
 - [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
+- [An origin on an empty disk took the word of a backup that had been away](bug-recovery-from-a-stale-backup.md)
 - [A removed telescope went on air through the backup](bug-removed-telescope-on-air.md)
 - [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
+- [One process number hid any number of joins](bug-repeats-hide-joins.md)
 - [The replay's chapters ignored a correction](bug-replay-chapters.md)
 - [The browser's replay hung where the encoder was restarted](bug-replay-hangs-at-a-hole.md)
 - [VLC stopped at the first hole in a replay](bug-replay-hole-stops-vlc.md)
@@ -217,31 +243,45 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restart during a split put a stretch in the replay twice](bug-replay-repeats-after-restart.md)
 - [The replay dropped what was on air, for video that nobody saw](bug-replay-shows-unseen-origin.md)
 - [Adding again revived a replaced version of another file](bug-rerun-revives-version.md)
+- [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
 - [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
+- [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
 - [Retiring with another broadcast's link deleted the shelves](bug-retire-with-other-link.md)
 - [False statements about a retired keeper](bug-retired-keeper-statements.md)
+- [Retiring keepers took withdrawals and revocations with them](bug-retiring-loses-decisions.md)
 - [A revocation at the origin that stood by did not hold](bug-revoke-at-standby.md)
 - [Revoking a name in another Unicode form revoked nothing](bug-revoke-name.md)
 - [One second was lost at a takeover, in three ways](bug-second-lost-at-takeover.md)
 - [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
+- [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
 - [A service was installed with settings that cannot work](bug-service-settings.md)
 - [`site` wrote the public page into the origin's data folder](bug-site-in-data-folder.md)
 - [`umbra site` failed once the origin's name was gone](bug-site-without-origin-name.md)
+- [An origin kept its slots for viewers that had left long ago](bug-slots-kept-for-the-long-gone.md)
+- [A camera with a slow clock fell ever further behind](bug-slow-clock-stays-late.md)
+- [A keeper over 2 s of round trip away never counted](bug-slow-holder-never-counts.md)
 - [Slow holders kept a peer's other downloads waiting](bug-slow-holders-block-fast.md)
 - [Transfers starved on slow lines](bug-slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
+- [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
 - [After a long pause of the picture, the sound stayed late for good](bug-sound-late-after-camera-pause.md)
+- [A list claimed to be complete for a time in which the other origin had archived a file](bug-span-in-a-split.md)
 - [After a split, players decoded one telescope's frames on another's picture](bug-splice-joins-other-pictures.md)
 - [SRT lost what was sent during a freeze of the origin, and its last frames](bug-srt-loses-frames.md)
+- [Video that SRT lost was counted nowhere](bug-srt-loss-not-counted.md)
 - [A second origin took an SRT port that was in use](bug-srt-port-shared.md)
 - [A chunk was called archived with one real copy](bug-stale-acks.md)
+- [A relay that had been frozen fed a child that had left](bug-stall-passes-for-distance.md)
+- [An outage of the backup's line changed the telescope for everybody](bug-stand-in-overrules-the-cut.md)
 - [The console that stood by confirmed decisions, and dropped them](bug-standby-drops-decisions.md)
 - [Chunks stayed on the origin that stood by, while the other said "safe"](bug-standby-keeps-its-spool.md)
 - [The console that stood by said "At risk" all through a healthy show](bug-standby-says-at-risk.md)
+- [A station that was restarted between two tries left its correction with "order unknown"](bug-station-restart-forgets-places.md)
 - [A stranger's word on depth and on notes was trusted](bug-strangers-word-on-depth-and-notes.md)
+- [Relays took more children than their upload feeds](bug-stronger-origin-overbooks.md)
 - [A viewer stayed on TCP, and on a dead connection](bug-stuck-on-tcp.md)
 - [A takeover replaced a shown second with one that was never shown](bug-takeover-replaces-shown-second.md)
 - [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
@@ -252,7 +292,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Unread events stopped the archive](bug-unread-events.md)
 - [The upload limit did not hold for every byte](bug-upload-limit-passed.md)
 - [UPnP asked the proxy](bug-upnp-through-proxy.md)
+- [An unchanged --reopen undid a later end after a restore](bug-usual-reopen-flag.md)
 - [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
+- [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
