@@ -36,7 +36,7 @@ func (o *origin) recaller() func(*chunk.Slice) {
 }
 
 // recalled returns what an earlier run's notes show of its decisions. Most replace only what the flags say.
-// The rate, title and countdown are there whole, so they also replace what was decided before the notes were signed.
+// The run may not have heard of a later decision. But too low a rate drops seconds of the show, so a higher one counts as decided when the notes were signed.
 func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 	var p programme
 	json.Unmarshal(s.Payload(), &p) // empty notes are no JSON
@@ -50,7 +50,7 @@ func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 		d.put(decision.Rate, decision.RateValue(s.Rate))
 	}
 	for i := range d.made {
-		if key := d.made[i].Key; key != decision.Rate && key != titleKey && key != startsKey {
+		if d.made[i].Key != decision.Rate {
 			d.made[i].Basis = decision.Recalled
 		}
 	}
