@@ -80,6 +80,9 @@ func (r *relay) status() Status {
 		Addr: self.Addr, Reach: self.Reach, Upload: n.Uplink.Capacity(), Rate: n.Rate, Slots: n.Slots(), SafeSlots: n.SafeSlots(),
 		Audience: int(n.Bulletins.Newest.Watching), Room: int(n.Bulletins.Newest.Room), Tight: n.Position.Tight, Keepers: slices.Clone(n.Position.Keepers), Counters: n.Counters,
 	}
+	if n.Conns.NAT.OnlyByTCP(self.Addr.Addr()) { // its owner has yet to see that the UDP port is open
+		s.Reach = wire.Cone
+	}
 	s.Counters.SentBytes = n.Conns.SentBytes
 	if tip := n.Store.Tip(); tip != nil {
 		s.SignedAt = tip.Time

@@ -181,7 +181,7 @@ func (t *Table) Redial(now unit.Instant, c *Conn) {
 		t.connector.Connect(&c.Peer.Contact, uint32(c.local))
 	}
 	t.sendUnsealed(now, wire.Packet{Addr: c.Peer.Addr, Local: c.local, Msg: &wire.Dial{}})
-	if t.connector == nil && c.Peer.Reach != wire.Open && c.Peer.Via.IsValid() {
+	if t.connector == nil && c.Peer.Via.IsValid() {
 		t.SendPlain(now, c.Peer.Via, &wire.Introduce{Target: c.Peer.ID, Nonce: uint32(c.local)})
 	}
 	c.SentAt = now

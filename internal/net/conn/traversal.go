@@ -60,7 +60,7 @@ func (t *Table) Contact(introducers ...*Conn) wire.Contact {
 	self := t.NAT.Self()
 	for _, way := range [...]*wire.Way{&self.Way, self.Other} {
 		for _, c := range introducers {
-			if way == nil || way.Reachable() || c == nil || !c.Peer.Features.Has(wire.Introduces) {
+			if way == nil || way.Via.IsValid() || way.Reach == wire.Open && !t.NAT.OnlyByTCP(way.Addr.Addr()) || c == nil || !c.Peer.Features.Has(wire.Introduces) {
 				continue
 			}
 			if via := nat.WayIn(&c.Peer.Contact, way.Addr.Addr()); via != nil && via.Reach == wire.Open {
@@ -91,7 +91,7 @@ func (t *Table) Described(c *Conn, said wire.Contact) {
 }
 
 // testerCost orders the neighbours that could send a test. It costs a browser a connection. One without UDP tests
-// only the TCP port, so it is asked only if all are like it, and that port is then the one that matters.
+// only the TCP port, so it is asked only if all are like it.
 func testerCost(peer *wire.Contact) (cost int) {
 	if peer.Features.Has(wire.Browser) {
 		cost++
@@ -122,7 +122,11 @@ func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	if self := t.NAT.Self(); stranger == nil && !from.Peer.SameFamily(target.Addr()) && nat.CanPunch(&self, target.Addr()) {
 		t.onKnock(now, from, &wire.Knock{Addr: target, Nonce: m.Nonce}) // in that family, this node is a stranger itself
 	}
-	t.knock(now, stranger, &wire.Knock{Addr: target, Nonce: m.Nonce, Test: true})
+	nonce := m.Nonce
+	if stranger != nil && stranger.Peer.Reach == wire.OverTCP {
+		nonce = nat.OverTCP(nonce)
+	}
+	t.knock(now, stranger, &wire.Knock{Addr: target, Nonce: nonce, Test: true})
 }
 
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {

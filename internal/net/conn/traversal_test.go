@@ -72,6 +72,47 @@ func TestAnswersKeepANATOpen(t *testing.T) {
 	}
 }
 
+func TestAHousemateOverIPv6IsNoStranger(t *testing.T) {
+	for from, open := range map[string]bool{"[2a01:1:2:3::9]:7400": false, "[2a01:1:2:4::9]:7400": true} {
+		table := untested()
+		table.NAT.SeenByOrigin(start, netip.MustParseAddrPort("[2a01:1:2:3::1]:7400"), netip.MustParseAddr("2a02::1"))
+		check := table.NAT.DueTest(start, table.Rand)
+		table.Receive(start, &wire.Packet{Addr: netip.MustParseAddrPort(from), Msg: &wire.Punch{Nonce: check.Nonce}})
+		if table.NAT.Open() != open {
+			t.Errorf("after a test from %s, open is %v", from, !open)
+		}
+	}
+}
+
+type recorder struct {
+	nowhere
+	sent *[]wire.Message
+}
+
+func (r recorder) Send(p *wire.Packet) { *r.sent = append(*r.sent, p.Msg) }
+
+func TestAPeerThatWasReachedOnlyOverTCPIsStillIntroducedAndTested(t *testing.T) {
+	table, now := untested(), start.Add(time.Hour)
+	table.Receive(start, &wire.Packet{Addr: host(1), Remote: 1, Peer: identity.ID{Name: 2}, Msg: &wire.Dial{}})
+	for dialled := range table.All() {
+		table.Described(dialled, wire.Contact{Way: wire.Way{Addr: host(1), Reach: wire.OverTCP}})
+	}
+	parent := &Conn{Peer: wire.Offer{Contact: wire.Contact{Features: wire.Introduces, Way: wire.Way{Addr: host(2), Reach: wire.Open}}}}
+	self := table.Contact(parent)
+	if self.Via != host(2) || nat.CanIntroduce(&self) {
+		t.Fatalf("it names no introducer, or offers to be one: %+v", self)
+	}
+	var sent []wire.Message
+	home := untested()
+	home.Network = recorder{sent: &sent}
+	if home.Dial(now, wire.Offer{Contact: self}); len(sent) != 2 {
+		t.Errorf("a viewer on UDP sends %v, and should send a dial and an introduction", sent)
+	}
+	if passesTest(table, now, host(3)); table.Contact(parent).Via.IsValid() {
+		t.Error("a test over UDP did not settle it")
+	}
+}
+
 func TestOnlyAnUninvitedPeerThatNeedsAnOpenOneProvesReach(t *testing.T) {
 	for _, c := range []struct {
 		reach         wire.Reach

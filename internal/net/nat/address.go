@@ -30,12 +30,22 @@ type address struct {
 	testsMapping bool       // the last test was of the mapping
 
 	contacts contacts
+	// onlyByTCP says that the way is open, but that only strangers without UDP have shown that.
+	onlyByTCP bool
 }
 
 func (a *address) open() bool { return a.way.Reach == wire.Open }
 
+// proved reports whether there is nothing left to test.
+func (a *address) proved() bool { return a.open() && !a.onlyByTCP }
+
+// atHome reports whether a host is behind the peer's own router. In IPv6 each computer there has an address of its own.
+func (a *address) atHome(host netip.Addr) bool {
+	return wire.HostOf(host) == wire.HostOf(a.way.Addr.Addr())
+}
+
 func (a *address) sentTo(now unit.Instant, host netip.Addr, invited bool) {
-	if !a.open() {
+	if !a.proved() {
 		a.contacts.add(now, host, invited)
 	}
 }
@@ -83,12 +93,12 @@ func (a *address) mappingChanged(now unit.Instant, old netip.AddrPort) {
 }
 
 func (a *address) assumeNAT(now unit.Instant) {
-	a.way.Reach, a.testAt, a.backoff = wire.Cone, now, 0
+	a.way.Reach, a.onlyByTCP, a.testAt, a.backoff = wire.Cone, false, now, 0
 }
 
 // dueTest returns what a stranger should be asked to send, if a test is due, and sets the time of the next.
 func (a *address) dueTest(now unit.Instant, random *rand.Rand, mapped netip.AddrPort, longest time.Duration) *wire.Check {
-	if a.open() || now < a.testAt {
+	if a.proved() || now < a.testAt {
 		return nil
 	}
 	if a.testingSince == 0 {
@@ -107,6 +117,10 @@ func (a *address) dueTest(now unit.Instant, random *rand.Rand, mapped netip.Addr
 }
 
 func (a *address) testArrived(now unit.Instant, from netip.Addr, nonce uint32, connected bool) {
+	overTCP := nonce == OverTCP(a.nonce) || a.mappingTest.Addr.IsValid() && nonce == OverTCP(a.mappingTest.Nonce)
+	if overTCP {
+		nonce = OverTCP(nonce)
+	}
 	throughMapping := a.mappingTest.Addr.IsValid() && nonce == a.mappingTest.Nonce
 	if a.testingSince == 0 || nonce != a.nonce && !throughMapping || !a.stranger(now, from, connected) {
 		return
@@ -114,14 +128,21 @@ func (a *address) testArrived(now unit.Instant, from netip.Addr, nonce uint32, c
 	if throughMapping {
 		a.way.Addr = a.mappingTest.Addr
 	}
-	a.provedOpen()
+	a.provedOpen(overTCP)
 }
 
-func (a *address) provedOpen() { a.way.Reach, a.contacts = wire.Open, contacts{} }
+// OverTCP turns a test's nonce into the one that a tester without UDP sends, and back.
+func OverTCP(nonce uint32) uint32 { return ^nonce }
+
+func (a *address) provedOpen(overTCP bool) {
+	if a.onlyByTCP, a.way.Reach = overTCP && !a.proved(), wire.Open; !a.onlyByTCP {
+		a.contacts = contacts{}
+	}
+}
 
 // stranger reports whether no NAT could have let host in.
 func (a *address) stranger(now unit.Instant, host netip.Addr, connected bool) bool {
-	if host == a.way.Addr.Addr() {
+	if a.atHome(host) {
 		return wire.ScopeOf(host) != wire.Public // peers on one machine have no NAT between them
 	}
 	_, known := a.contacts.recent(now, host)

@@ -39,6 +39,9 @@ func (r *Reachability) Self() wire.Contact {
 	traits := r.Traits()
 	self := wire.Contact{ID: r.id, Features: traits.features(r.mapped.IsValid()), Way: r.main.way}
 	self.Reach = traits.reach(self.Way)
+	if r.main.onlyByTCP {
+		self.Features &^= wire.Introduces
+	}
 	if r.other.way.Addr.IsValid() {
 		self.Other = new(r.other.way)
 		self.Other.Reach = traits.reach(*self.Other)
@@ -48,6 +51,9 @@ func (r *Reachability) Self() wire.Contact {
 
 // Open reports whether anyone can reach the peer at its main address.
 func (r *Reachability) Open() bool { return r.main.open() }
+
+// OnlyByTCP reports whether the peer is open towards a host only as far as TCP shows. Peers on UDP may then still need an introducer.
+func (r *Reachability) OnlyByTCP(host netip.Addr) bool { return r.facing(host).onlyByTCP }
 
 // TestDue reports whether the peer would now test whether strangers get through to its main address.
 func (r *Reachability) TestDue(now unit.Instant) bool {
@@ -59,7 +65,7 @@ func (r *Reachability) TestDue(now unit.Instant) bool {
 // Its own test is then due. It does so only now and then, so that two servers cannot wait for each other.
 func (r *Reachability) TestsFirst(now unit.Instant, host netip.Addr) bool {
 	a := r.facing(host)
-	if _, known := a.contacts.recent(now, host); !r.Server || a.open() || known || now < r.testedFirstUntil {
+	if _, known := a.contacts.recent(now, host); !r.Server || a.proved() || known || now < r.testedFirstUntil {
 		return false
 	}
 	a.testAt, r.testedFirstUntil = now, now.Add(tuning.LastServerTest)
@@ -91,7 +97,7 @@ func (r *Reachability) Answered(now unit.Instant, host netip.Addr) {
 func (r *Reachability) Uninvited(now unit.Instant, host netip.Addr) bool {
 	a := r.facing(host)
 	c, _ := a.contacts.recent(now, host)
-	return !a.open() && !c.invited && host != a.way.Addr.Addr() && wire.ScopeOf(host) == wire.Public
+	return !a.proved() && !c.invited && !a.atHome(host) && wire.ScopeOf(host) == wire.Public
 }
 
 // DialledBy takes a peer that has connected uninvited. One that can reach only open peers shows that this one is open, or was until it restarted.
@@ -100,7 +106,7 @@ func (r *Reachability) DialledBy(peer *wire.Contact) {
 	a := r.facing(peer.Addr.Addr())
 	throughMapping := r.forwarded(a).IsValid() && r.forwarded(a) != a.way.Addr // then it is not known which address the peer dialled
 	if traits := r.Traits(); strict(peer.Reach) && a.way.Addr.IsValid() && a.way.SameFamily(peer.Addr.Addr()) && !throughMapping && !traits.Browser && !traits.OverTCP {
-		a.provedOpen()
+		a.provedOpen(peer.Reach == wire.OverTCP)
 	}
 }
 

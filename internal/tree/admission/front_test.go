@@ -1,12 +1,14 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/tuning"
+	"umbra/lab/knownbug"
 )
 
 // asker is a joiner that keeps its number and its ticket.
@@ -96,6 +98,33 @@ func TestOneProcessNumberDoesNotHideAnyNumberOfJoins(t *testing.T) {
 	if seen.joins <= tuning.ManyJoins {
 		t.Errorf("40 first questions count as %d joins", seen.joins)
 	}
+}
+
+func TestFurtherJoinersOfAnAddressWaitBehindOtherClassesToo(t *testing.T) {
+	g := testGate()
+	_, now := queueUp(g, 1, 2)
+	office := joiner{class: wire.StrictIPv4, crowded: true, waited: time.Minute}
+	g.want(office.class, now.Add(time.Minute))
+	for stock, want := range map[wire.ByClass[int]]bool{
+		{wire.OverIPv4: 2, wire.StrictIPv4: 2}: false,
+		{wire.OverIPv4: 4, wire.StrictIPv4: 4}: true,
+		{wire.StrictIPv4: 1}:                   true,
+	} {
+		if _, turn := g.judge(now, stock, office); turn != want {
+			t.Errorf("with the permits %v and two others waiting, its turn is %v", stock, turn)
+		}
+	}
+}
+
+func TestTheLongestWaitingOfAllClassesGoesFirst(t *testing.T) {
+	g := testGate()
+	_, now := queueUp(g, 1, 2)
+	g.want(wire.StrictIPv4, now.Add(time.Minute))
+	var seen error
+	if _, turn := g.judge(now, wire.ByClass[int]{wire.OverIPv4: 1, wire.StrictIPv4: 1}, joiner{class: wire.StrictIPv4}); turn {
+		seen = errors.New("a newcomer got the only permit while two others waited")
+	}
+	knownbug.Open(t, "A joiner can get a place before one that has waited longer behind another kind of network.", seen)
 }
 
 func TestOnlyTheFurtherJoinersOfAnAddressWaitBehindOthers(t *testing.T) {

@@ -198,7 +198,7 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 // judge returns the classes that have no permit to spare, and whether it is the turn of a joiner that brings no room.
 // The part of the reserve that rests on hearsay holds a joiner back only for a while, so a peer that inflates the audience can only delay it.
 func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (closed wire.ReachClasses, turn bool) {
-	spare := stock[j.class]
+	spare, others := stock[j.class], 0
 	for class := range g.wanted.All {
 		beyond := stock[class] - g.classes[class].held
 		if j.waited >= tuning.HearsayHolds {
@@ -210,7 +210,11 @@ func (g *Gate) judge(now unit.Instant, stock wire.ByClass[int], j joiner) (close
 		if stock[class] >= stock[j.class] {
 			spare = min(spare, beyond)
 		}
+		if j.crowded && class != j.class && beyond > 0 { // the classes share most permits
+			others += min(g.classes[class].queue.first.all.count, beyond)
+		}
 	}
+	spare -= others
 	return closed, g.classes[j.class].queue.admits(now, j, spare)
 }
 
