@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"umbra/lab/scenario"
+)
+
+// smallerClaims are large scenarios that need more than a scale to be played small. All their limits still hold.
+var smallerClaims = map[string]func(*scenario.Scenario) error{
+	"alert-small":  func(s *scenario.Scenario) error { return s.Scale(0.03) },
+	"restart-rush": func(s *scenario.Scenario) error { return s.Scale(0.001) },
+	"eclipse-failover": func(s *scenario.Scenario) error {
+		err := s.Scale(0.001)
+		s.Crowds[0].Count = 6 // the keepers
+		return err
+	},
+	// The limit on the origin's messages is a tenth of its upload, so both are scaled. Otherwise a small crowd could never reach it.
+	"stampede": func(s *scenario.Scenario) error {
+		s.Origin.UploadMbps = 6
+		s.Expect = append(s.Expect, "origin_mbps.control_peak <= 0.6", "join_s.p99 <= 8")
+		return s.Scale(0.02)
+	},
+}
+
+func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	for name, shrink := range smallerClaims {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := load(t, name)
+			if err := shrink(s); err != nil {
+				t.Fatal(err)
+			}
+			if r := play(t, s, Options{Workers: 1}); len(r.Missed) > 0 || r.ViolationCount > 0 {
+				r.WriteSummary(t.Output())
+				t.Fail()
+			}
+		})
+	}
+}
+
+// tooCostly have limits that mean something only at their full size, which takes too long.
+var tooCostly = []string{"alert", "hot-file", "keepers-leave", "million", "nat-rush"}
+
+func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
+	var tests []byte
+	sources, _ := filepath.Glob("*_test.go")
+	for _, path := range sources {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		tests = append(tests, text...)
+	}
+	paths, _ := filepath.Glob("../../scenarios/*.toml")
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".toml")
+		if len(load(t, name).Expect) > 0 && !slices.Contains(tooCostly, name) && !strings.Contains(string(tests), `"`+name+`"`) {
+			t.Errorf("no test plays %s", name)
+		}
+	}
+}
