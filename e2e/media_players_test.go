@@ -101,8 +101,8 @@ func waitPlaying(t *testing.T, screens []*screen, after string) {
 	}
 }
 
+// It runs beside no other test. VLC on HLS starts over 5 s from live, and adds for good each moment that it has to wait for a processor.
 func TestPlayersPlayThroughFaults(t *testing.T) {
-	t.Parallel()
 	for fault, cause := range map[string]func(t *testing.T, origin, viewer *node, encoder *process){
 		"a gap": func(t *testing.T, _, viewer *node, _ *process) {
 			viewer.signal(syscall.SIGSTOP)

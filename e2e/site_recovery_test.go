@@ -5,8 +5,10 @@ package e2e
 // The page that needs no install never needs a reload.
 
 import (
+	"maps"
 	"net/http"
 	"path"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -234,4 +236,31 @@ func TestAPageOnTheGatewayStartsAtARecoveryPoint(t *testing.T) {
 			p.waitGatewayPicture("joining at a recovery point")
 		})
 	}
+}
+
+func TestAPageThatHasPlayedTurnsToTheGatewayWhenItIsCutOff(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publishClock(t, origin.RTMPURL)
+	p := openBrowser(t)
+	p.prepare(`const connect = RTCPeerConnection.prototype.setRemoteDescription;
+		window.connections = [];
+		RTCPeerConnection.prototype.setRemoteDescription = async function (sdp) { connections.push(this); if (!window.blocked) return connect.call(this, sdp) }`)
+	p.visit(serve(t, gatewaySite(t, origin.Link)))
+	p.waitFresh("the start")
+	eval[bool](p, "(connections.forEach((c) => c.close()), window.blocked = true)")
+	p.waitGatewayPicture("the network's closing")
+	eval[bool](p, "window.blocked = false")
+	p.waitFresh("the network's opening")
+}
+
+func TestAPageThatWasWrittenWithNoOriginOpensTheReplay(t *testing.T) {
+	t.Parallel()
+	files := maps.Clone(siteFor(t, someLink))
+	files[site.Home] = regexp.MustCompile(`"origins":\[[^]]*]`).ReplaceAll(files[site.Home], []byte(`"origins":[]`))
+	p := openBrowser(t)
+	p.visit(serve(t, files))
+	eventually(t, "the replay, with no link to a live page", func() bool {
+		return eval[bool](p, `(link => link.textContent === "Live" && !link.checkVisibility())(document.getElementById("other-view"))`)
+	})
 }

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chunk"
 )
 
 // chunkSpan is the part of the show that export is asked for. Both ends are included.
@@ -40,8 +42,9 @@ func timeOrNumber(text string, number *uint64) string {
 // into a gap that an end of the span falls in, but not beyond the ends of the show.
 func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
 	const second = int64(time.Second)
+	start, end := placeOf(show, s.first), placeOf(show, s.last)
 	outside := func(it catalogue.Item) bool {
-		return it.Seq < s.first || it.Seq > s.last || it.Time < s.from || it.Time > s.to
+		return it.Seq < s.first || it.Seq > s.last || it.Time < s.from || it.Time > s.to || comesBefore(it.Place(), start) || comesBefore(end, it.Place())
 	}
 	if inside = slices.DeleteFunc(slices.Clone(show), outside); len(inside) == 0 {
 		return nil, 0, 0
@@ -56,4 +59,18 @@ func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, l
 		}
 	}
 	return inside, first, last
+}
+
+// placeOf returns the place of the chunk with a number, or zero.
+func placeOf(show []catalogue.Item, seq uint64) archived.Place {
+	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Seq == seq }); i >= 0 {
+		return show[i].Place()
+	}
+	return archived.Place{}
+}
+
+// comesBefore reports whether a is earlier in the source than b, and another origin's. Their numbers do not say: an origin
+// that was cut off goes on with low ones, and one that takes over signs some seconds again. Those of one run share a clock.
+func comesBefore(a, b archived.Place) bool {
+	return a.Seq != 0 && b.Seq != 0 && a.Run == b.Run && chunk.EpochOf(a.Seq) != chunk.EpochOf(b.Seq) && b.Time.Sub(a.Time) > time.Second/2
 }

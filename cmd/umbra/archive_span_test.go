@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/stream/chunk"
 )
 
 func TestAnExportsSpanReachesIntoTheGapsAtItsEnds(t *testing.T) {
@@ -26,6 +28,21 @@ func TestAnExportsSpanReachesIntoTheGapsAtItsEnds(t *testing.T) {
 		inside, first, last := span.cut(show)
 		if got := fmt.Sprintf("%d chunks, %d to %d", len(inside), first, last); got != want || err != nil {
 			t.Errorf("%q: got %s (%v), want %s", ends, got, err, want)
+		}
+	}
+}
+
+func TestASpanOfNumbersLeavesOutWhatTheOtherOriginSignedBeyondIt(t *testing.T) {
+	var show []catalogue.Item
+	for epoch, places := range [][2]uint32{{1, 30}, {5, 40}} { // the first origin is cut off, and the backup goes on from 5
+		for place := places[0]; place <= places[1]; place++ {
+			show = append(show, catalogue.Item{File: &catalogue.File{Seq: chunk.Number(uint32(1+epoch), place), Time: int64(place) * int64(time.Second)}})
+		}
+	}
+	inside, _, _ := chunkSpan{first: chunk.Number(1, 8), last: chunk.Number(2, 12), to: math.MaxInt64}.cut(show)
+	for _, it := range inside {
+		if place := chunk.PlaceOf(it.Seq); place < 8 || place > 12 || len(inside) != 10 {
+			t.Fatalf("the span from 8 to 12 has %d chunks of the two origins, and second %d among them", len(inside), place)
 		}
 	}
 }

@@ -32,7 +32,10 @@ func newSiteCommand() *cobra.Command {
 		if *out == "" {
 			return errors.New("--out needs a folder")
 		}
-		cfg := site.Config{LeftOut: func(err error) {
+		cfg := site.Config{LeftOut: func(err error, onlyReplay bool) {
+			if onlyReplay {
+				cmd.PrintErrln("umbra: no origin was found, so the page has only the replay, and cannot show the broadcast live.")
+			}
 			cmd.PrintErrf("umbra: the page lacks part of the link, so write it again once these names can be looked up:\n%v\n", err)
 		}}
 		if cfg.Link, err = invite.Parse(args[0]); err != nil {

@@ -25,20 +25,36 @@ type sourceClock struct {
 	least    []time.Duration // the least lateness in each of the last seconds; the last is not over
 	secondAt time.Time
 	arrivals arrivals
+	// pause is how long the clock has been found to have paused, at foundAt. It is forgiven at the next keyframe.
+	pause   time.Duration
+	foundAt time.Time
 }
 
-// date takes the next picture. first says that it is of a new connection, which may be the same encoder's.
-func (c *sourceClock) date(now time.Time, dts media.Ticks, size int, first bool) time.Time {
+// date takes the next picture. first says that it is of a new connection, which may be the same encoder's. resumes says that
+// the picture is a keyframe whose date leaps over a pause of the clock. It must be a break, or the replay would take the leap for an exposure.
+func (c *sourceClock) date(now time.Time, f media.Frame, first bool) (_ time.Time, resumes bool) {
+	dts := f.DTS
 	step := dts - c.dts
 	made := c.made.Add(step.Duration())
 	if late := now.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
-		made, c.least, c.arrivals = now, nil, nil
+		made, c.least, c.arrivals, c.pause = now, nil, nil, 0
 	} else if late < 0 {
 		made = now
 	}
-	c.arrivals.add(now, step.Duration(), size)
-	c.dts, c.made = dts, made.Add(c.forgiven(now, now.Sub(made)))
-	return c.made
+	c.arrivals.add(now, step.Duration(), len(f.Data))
+	if c.pause == 0 {
+		if forgiven := c.forgiven(now, now.Sub(made)); forgiven > mostDriftForgiven {
+			c.pause, c.foundAt = forgiven, now
+		} else {
+			made = made.Add(forgiven)
+		}
+	}
+	if c.pause > 0 && (f.IDR || now.Sub(c.foundAt) > maxStep.Duration()) {
+		made, resumes = made.Add(min(c.pause, now.Sub(made))), f.IDR
+		c.pause, c.least = 0, nil
+	}
+	c.dts, c.made = dts, made
+	return made, resumes
 }
 
 // forgiven returns how much of a picture's lateness is the fault of the source's clock, and so is none.
@@ -80,13 +96,13 @@ type keyframeArrival struct {
 	came, made time.Time
 }
 
-// next takes the next keyframe, and reports whether it may be from a backlog that is shrinking. mayQueue says that the encoder
+// next takes the next keyframe, and reports whether it may be from a backlog that is new, or shrinking. mayQueue says that the encoder
 // was running before it connected. If its clock is new to the origin, only the pace of its pictures can show that they are old.
 func (k *keyframeArrival) next(key keyframeArrival, mayQueue bool) (queued bool) {
 	last, late := *k, key.came.Sub(key.made) > stallAfter
 	if *k = key; last.came.IsZero() {
 		return late || mayQueue
 	}
-	step := (key.dts - last.dts).Duration()
-	return late && key.came.Sub(last.came) < step/20*19 || mayQueue && key.made.Sub(last.made) < step/4*3
+	step, took := (key.dts - last.dts).Duration(), key.came.Sub(last.came)
+	return late && (took < step/20*19 || took > step+max(step, stallAfter)) || mayQueue && key.made.Sub(last.made) < step/4*3
 }

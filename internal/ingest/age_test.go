@@ -57,6 +57,30 @@ func TestAnEncoderWhoseClockPausedIsSoonOnTimeAgain(t *testing.T) {
 	})
 }
 
+// The replay takes a leap in the dates for a long exposure, unless it is at a break.
+func TestTheDatesLeapOverAPauseOfTheClockAtABreak(t *testing.T) {
+	for _, gop := range []int{30, 60, 250} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			c := r.camera("a")
+			c.film(t, 100, gop)
+			time.Sleep(12 * time.Second)
+			c.film(t, 600, gop)
+			chunks, leaps := r.made(), 0
+			for i, m := range chunks[1:] {
+				if leap := m.start.Made.Sub(chunks[i].start.Made); leap > 1500*time.Millisecond {
+					if leaps++; !m.start.Break {
+						t.Errorf("a keyframe every %d: chunk %d is dated %v after the last, and is no break", gop, i+1, leap)
+					}
+				}
+			}
+			if leaps != 1 {
+				t.Errorf("a keyframe every %d: the dates leap %d times", gop, leaps)
+			}
+		})
+	}
+}
+
 func TestAnEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
 	for first, want := range map[media.Ticks]time.Duration{0: 4 * time.Second, 100 * media.Second: 0} {
 		synctest.Test(t, func(t *testing.T) {
@@ -101,7 +125,8 @@ func (tr trip) misdating() (least, most time.Duration) {
 		if free = free.Add(time.Duration(float64(size) / 30000 / tr.line * 1e9)); !tr.originHolds {
 			arrived = free.Add(time.Duration(jitter.IntN(10)) * time.Millisecond)
 		}
-		wrong := c.date(arrived, dts, size, n == 0).Sub(made)
+		dated, _ := c.date(arrived, media.Frame{DTS: dts, IDR: n%60 == 0, Data: make([]byte, size)}, n == 0)
+		wrong := dated.Sub(made)
 		if least, most = min(least, wrong), max(most, wrong); tr.originHolds {
 			c.arrivals.passedOn(free)
 		}

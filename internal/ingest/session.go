@@ -60,6 +60,8 @@ type session struct {
 	// lostPackets says that some have been lost since the last picture was taken in.
 	lostPackets bool
 	lastKey     keyframeArrival
+	// firstStamp returns what the container has taken off the timestamps. With it, they go on across an encoder's connections.
+	firstStamp func() media.Ticks
 
 	soundClock soundClock
 	badSound   string // what the encoder's sound is, if it is unusable
@@ -78,7 +80,7 @@ type session struct {
 }
 
 func (in *input) newSession(ctx context.Context, src source, hangUp func()) *session {
-	s := &session{in: in, source: src, hangUp: hangUp}
+	s := &session{in: in, source: src, hangUp: hangUp, firstStamp: func() media.Ticks { return 0 }}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
@@ -166,7 +168,7 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 		f.Delay = 0
 	}
 	exposed := s.isExposure(dts, slice.SPS)
-	s.pace.wait(s.ctx, dts, exposed)
+	s.pace.wait(s.ctx, s.firstStamp()+dts, exposed)
 	return s.place(f, slice.IDR, changed, exposed)
 }
 
@@ -224,7 +226,10 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	now := time.Now()
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
-	made, lost := in.clock.date(now, f.DTS, len(f.Data), in.current != s), s.lostBefore(f.DTS, waited)
+	own := f
+	own.DTS += s.firstStamp()
+	made, resumes := in.clock.date(now, own, in.current != s)
+	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{f.DTS, now, made}, s.pace.ahead == maxQueued)
 	if in.current != s {
 		in.attach(s)
@@ -261,7 +266,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	if newSettings {
 		in.meter.settings(s.settings)
 	}
-	if overlap := in.take(shot{f, sound, s.init, newSettings || jumped && f.IDR, made, queued, lost}); overlap > 1 && !jumped {
+	if overlap := in.take(shot{f, sound, s.init, newSettings || resumes || jumped && f.IDR, made, queued, lost}); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
 	in.clock.arrivals.passedOn(time.Now())

@@ -126,7 +126,9 @@ func (l *SRTListener) accept(ctx context.Context) error {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			stream, done := l.drainer.follow(conn)
 			defer done()
-			input.newSession(ctx, src, func() { conn.Close() }).readTS(stream)
+			session := input.newSession(ctx, src, func() { conn.Close() })
+			session.pace.reconnects = true
+			session.readTS(stream)
 		})
 	}
 }

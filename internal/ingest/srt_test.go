@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -84,4 +85,23 @@ func TestSRTLosesNothingWhileTheSinkIsHeld(t *testing.T) {
 	r.untilLeft(1)
 	r.wantPictures(source)
 	r.wantNoWarning(codeBadFrame)
+}
+
+func TestAnSRTEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
+	t.Parallel()
+	const queued = 50 // seconds, of which holding it to real time would take all but two
+	r, source := newRig(t), encode(t, "-f lavfi -i color=s=32x32:r=5 "+x264+"-g 5 -t "+strconv.Itoa(queued)+" -output_ts_offset 100")
+	config := srt.DefaultConfig()
+	config.Passphrase, config.Latency = testKey, time.Second
+	conn, err := srt.Dial("srt", r.listenSRT(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	began := time.Now()
+	conn.Write(source)
+	r.until("the queue", func() bool { return len(r.made()) >= queued-2 })
+	if took := time.Since(began); took > queued*time.Second*3/4 {
+		t.Errorf("it took %v", took)
+	}
 }

@@ -150,29 +150,31 @@ func TestATelescopesKeyIsItsOwnAndTheSameOnEveryOrigin(t *testing.T) {
 }
 
 func TestACutToATelescopeWithABacklogWaitsUntilItHasCaughtUp(t *testing.T) {
-	for _, known := range []bool{true, false} {
+	for _, past := range []string{"hung up", "stalled", "is new"} {
 		synctest.Test(t, func(t *testing.T) {
 			r, began := newRig(t), time.Now()
 			c := r.camera("main")
-			if known {
+			if past != "is new" {
 				c.film(t, 30, 30)
+			}
+			if past != "stalled" {
 				r.finish(c.session, nil)
+				c = r.camera("main")
 			}
 			b := r.telescope("b", 30)
 			time.Sleep(time.Until(began.Add(15 * time.Second)))
 			r.Prefer("")
-			c = r.camera("main")
 			c.dts, c.pace.reconnects = 3*media.Second, true
 			c.rush(t, 16, frame.Duration()/4)
 			c.film(t, 90, 30)
 			if r.OnAir() != "" || !r.sending.Load() {
-				t.Errorf("known %v: %q is on air", known, r.OnAir())
+				t.Errorf("an encoder that %s: %q is on air", past, r.OnAir())
 			}
 			r.finishTelescopes(b)
 			contents := r.contents()
 			cut := slices.IndexFunc(contents[3:], func(c media.Content) bool { return c.Break })
 			if at := r.made()[3+cut].began.Sub(began); cut < 0 || at < 18500*time.Millisecond {
-				t.Errorf("known %v: the cut came after %v, and the backlog lasted until 19 s", known, at)
+				t.Errorf("an encoder that %s: the cut came after %v, and the backlog lasted until 19 s", past, at)
 			}
 		})
 	}

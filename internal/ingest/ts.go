@@ -53,6 +53,7 @@ func (s *session) demux(r io.Reader) error {
 			s.soundUnusable(other)
 		}
 	})
+	s.firstStamp = demuxer.FirstStamp
 	reads := readInBackground(s.ctx, r)
 	quiet := time.NewTimer(lastPictureWait)
 	defer quiet.Stop()

@@ -17,6 +17,9 @@ const backlogFor = 400 * time.Millisecond
 // watchedFor is how long after its last word a child still counts as watching.
 const watchedFor = 1500 * time.Millisecond
 
+// A side of a split with under one in minorShare of the audience counts as having none.
+const minorShare = 10
+
 // Feed is the source at a Broadcaster. Once there are two origins, it also goes into a buffer, from which a takeover goes on.
 type Feed struct {
 	node *Broadcaster
@@ -35,6 +38,7 @@ type Feed struct {
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
 	signed               slicer.Signed // the last chunk that this node signed; while it stands by, with the print and date of the last that it got
+	audience             uint32        // how many people watched when the other origin was last there
 	dropped              int           // by earlier runs of this node
 }
 
@@ -69,7 +73,7 @@ func (f *Feed) wrote(now unit.Instant) {
 		f.buffer.Interrupted()
 	}
 	f.wroteAt = now
-	if p := &f.node.partner; p.present(now) && p.last.Run == f.node.clock.run {
+	if p := &f.node.partner; p.present(now) && p.last.Run == f.node.clock.run && p.last.Silence < tuning.SourceLostAfter {
 		f.buffer.OtherHas(p.last.Print, p.last.Began)
 	}
 }
@@ -112,13 +116,16 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	f.releaseHeld(now)
 	f.wrote(now)
 	f.onAir, f.brokenOff = true, false
+	if now.Sub(f.node.partner.heardAt) < tuning.StalledAfter {
+		f.audience = f.node.relay.node.Bulletins.Newest.Watching
+	}
 	if f.node.partner.paired() {
 		take := f.buffer.Begin(now, st)
 		st, f.onAir = take.Start, f.node.origin == nil || f.node.origin.Slicer.Wants(take)
 		f.forgetIfEnded()
 	}
 	if s := f.slicer(); s != nil {
-		st.Unseen = !f.watched(now)
+		st.Unseen = !f.watched(now) || f.partedFromAudience(now)
 		s.Begin(now, st)
 	}
 }
@@ -127,6 +134,13 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 func (f *Feed) watched(now unit.Instant) bool {
 	return f.node.takeovers > 0 && now.Sub(f.node.evidence.since) < watchedFor ||
 		slices.ContainsFunc(f.node.relay.down.Children.Progress(), func(ch downstream.Progress) bool { return now.Sub(ch.HeardAt) < watchedFor })
+}
+
+// partedFromAudience reports whether nearly all the people are on the other origin's side of a split, or have left.
+// Keepers and a monitor at this origin's site must not make the replay follow it.
+func (f *Feed) partedFromAudience(now unit.Instant) bool {
+	people := f.node.origin.census.People(now)
+	return !f.node.partner.present(now) && people != nil && (people.Watching+people.Behind)*minorShare < f.audience
 }
 
 // forgetIfEnded keeps what is sent while the broadcast is ended from any later takeover.

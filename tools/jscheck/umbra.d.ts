@@ -26,7 +26,7 @@ interface Status {
   children: Child[];
   audience: number;
   subtree: Subtree;
-  counters: { chunks: number; gaps: number };
+  counters: { chunks: number; skips: number };
   upload_mbps: number;
   slots: number;
   reach: string;

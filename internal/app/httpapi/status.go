@@ -132,6 +132,7 @@ type Counters struct {
 	Congestions int `json:"congestions"`
 	Chunks      int `json:"chunks"`
 	Gaps        int `json:"gaps"`
+	Skips       int `json:"skips"`
 	SentBytes   int `json:"sent_bytes"`
 }
 
@@ -164,7 +165,7 @@ func StatusOf(p peer.Status) Status {
 		Counters: Counters{
 			Refusals: c.Refusals, Moves: c.Moves, Rescues: c.Rescues, Climbs: c.Climbs, Displaced: c.Displaced,
 			Alarms: c.Alarms, FalseAlarms: c.FalseAlarms, Asks: c.Asks, Forged: c.Forged, Repairs: c.Repairs,
-			Congestions: c.Congestions, Chunks: c.Chunks, Gaps: c.Gaps, SentBytes: c.SentBytes,
+			Congestions: c.Congestions, Chunks: c.Chunks, Gaps: c.Gaps, Skips: c.Skips, SentBytes: c.SentBytes,
 		},
 	}
 	if json.Valid(p.Notes) {

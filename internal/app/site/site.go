@@ -42,7 +42,7 @@ type Config struct {
 	// Gateway, if not nil, is an HLS playlist for browsers that cannot run umbra.
 	Gateway *url.URL
 	// LeftOut, if not nil, is told of names in the link that have no address, which the page then lacks.
-	LeftOut func(error)
+	LeftOut func(err error, onlyReplay bool)
 }
 
 // broadcast is what the page is told. A browser cannot look up a name, so these are IP addresses.
@@ -145,7 +145,7 @@ func describe(ctx context.Context, cfg Config) (b broadcast, err error) {
 		return b, fmt.Errorf("a browser cannot look up the names in the link, and neither can this computer: %w", err)
 	}
 	if cfg.LeftOut != nil {
-		cfg.LeftOut(err)
+		cfg.LeftOut(err, len(b.Origins) == 0)
 	}
 	return b, nil
 }

@@ -67,9 +67,10 @@ func TestANameThatThePageLacksIsReported(t *testing.T) {
 	net.DefaultResolver.PreferGo = true
 	net.DefaultResolver.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no name server") }
 	var leftOut error
+	var onlyReplay bool
 	origins := []invite.Address{{Host: "192.0.2.1", Port: 7400}, {Host: "spare.invalid", Port: 7400}}
-	cfg := Config{Link: invite.Link{Key: make([]byte, 32), Origins: origins}, LeftOut: func(err error) { leftOut = err }}
-	if b, err := describe(t.Context(), cfg); err != nil || len(b.Origins) != 1 || leftOut == nil || !strings.Contains(leftOut.Error(), "spare.invalid") {
+	cfg := Config{Link: invite.Link{Key: make([]byte, 32), Origins: origins}, LeftOut: func(err error, only bool) { leftOut, onlyReplay = err, only }}
+	if b, err := describe(t.Context(), cfg); err != nil || len(b.Origins) != 1 || onlyReplay || leftOut == nil || !strings.Contains(leftOut.Error(), "spare.invalid") {
 		t.Errorf("the page has %v (%v), and the report is %v", b.Origins, err, leftOut)
 	}
 	cfg.Link.Origins = origins[1:]
@@ -77,7 +78,7 @@ func TestANameThatThePageLacksIsReported(t *testing.T) {
 		t.Error("a page with no origin was made")
 	}
 	leftOut, cfg.Link.Keepers = nil, origins[:1]
-	if b, err := describe(t.Context(), cfg); err != nil || len(b.Keepers) != 1 || leftOut == nil {
+	if b, err := describe(t.Context(), cfg); err != nil || len(b.Keepers) != 1 || !onlyReplay || leftOut == nil {
 		t.Errorf("with the origin's name gone, the page for the replay has %v (%v), and the report is %v", b.Keepers, err, leftOut)
 	}
 }

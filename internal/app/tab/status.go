@@ -30,7 +30,7 @@ func (n *node) postStatus(now unit.Instant) {
 		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience, "keepers": keepers,
 		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
 		"counters": object{
-			"chunks": c.Chunks, "gaps": c.Gaps, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
+			"chunks": c.Chunks, "gaps": c.Gaps, "skips": c.Skips, "forged": c.Forged, "refusals": c.Refusals, "moves": c.Moves,
 			"alarms": c.Alarms, "false_alarms": c.FalseAlarms, "congestions": c.Congestions, "sent_bytes": c.SentBytes,
 		},
 		"player": object{"chunk_interval_s": n.output.interval.Seconds()},

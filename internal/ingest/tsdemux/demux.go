@@ -7,6 +7,8 @@ import (
 	"errors"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+
+	"umbra/internal/stream/media"
 )
 
 const (
@@ -49,7 +51,7 @@ type Demuxer struct {
 // New returns a Demuxer. It tells onSound whether the chosen programme has an AAC track, or else
 // the name of its other sound, if any. It does so each time that the programme's table comes.
 func New(video, sound Stream, onSound func(hasAAC bool, other string)) *Demuxer {
-	clock := &mpegts.TimeDecoder{} // unwraps the 33-bit timestamps
+	clock := new(clock)
 	clock.Initialize()
 	return &Demuxer{video: track{out: video, clock: clock}, sound: track{out: sound, clock: clock}, onSound: onSound,
 		tables: tables{sections: map[uint16]*sections{patPID: {}}}}
@@ -166,3 +168,20 @@ func (d *Demuxer) Close() error {
 	}
 	return d.err
 }
+
+// clock unwraps the 33-bit timestamps, and counts them from the first.
+type clock struct {
+	mpegts.TimeDecoder
+	first int64
+	begun bool
+}
+
+func (c *clock) decode(raw int64) int64 {
+	if !c.begun {
+		c.first, c.begun = raw, true
+	}
+	return c.Decode(raw)
+}
+
+// FirstStamp returns the stream's first timestamp, from which all those that are passed on count.
+func (d *Demuxer) FirstStamp() media.Ticks { return media.Ticks(d.video.clock.first) }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-
 	"umbra/internal/stream/elementary"
 	"umbra/internal/stream/media"
 )
@@ -31,7 +29,7 @@ const (
 // track reads the PES packets of one PID.
 type track struct {
 	out   Stream
-	clock *mpegts.TimeDecoder
+	clock *clock
 	pid   uint16 // zero: none
 
 	counted bool // counter and last are set
@@ -157,5 +155,5 @@ func (t *track) readHeader(data []byte) []byte {
 
 func (t *track) time(b []byte) media.Ticks {
 	raw := int64(b[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(b[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(b[3:])>>1)
-	return media.Ticks(t.clock.Decode(raw))
+	return media.Ticks(t.clock.decode(raw))
 }

@@ -38,8 +38,8 @@ type Player struct {
 	// Held says that the viewer has no place that it can count on. It does not start to play then, though it goes on if it has.
 	Held bool
 	// Played is the newest chunk played, perhaps by an earlier process.
-	Played       uint64
-	Chunks, Gaps int
+	Played              uint64
+	Chunks, Gaps, Skips int
 
 	sink      Sink
 	verifier  chunk.Verifier
@@ -193,7 +193,9 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.report(Behind)
 	}
 	if p.Played != 0 && seq > p.Played+1 {
-		p.Gaps++
+		if p.Gaps++; c.Run != p.run || !chunk.Follows(p.Played, seq) {
+			p.Skips++
+		}
 		p.sink.Gap(p.Played+1, seq-1)
 	}
 	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)

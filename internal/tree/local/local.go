@@ -67,5 +67,6 @@ type Counters struct {
 	Yields      int // times that the uplink was left to another upload
 	Chunks      int // played or signed
 	Gaps        int // reported, however long
+	Skips       int // those of them in which some of the show is missing, and not only numbers at a takeover
 	SentBytes   int
 }

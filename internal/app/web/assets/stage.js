@@ -98,8 +98,8 @@ export function openStage(view) {
     showWarnings(warnings ? { warnings } : status);
     if (status) {
       // What passed before the first picture, such as during a visit to the replay, was not lost on the way.
-      if (status.counters.gaps > gapsSeen && view.picture.hasShown) gapAt = performance.now();
-      gapsSeen = status.counters.gaps;
+      if (status.counters.skips > gapsSeen && view.picture.hasShown) gapAt = performance.now();
+      gapsSeen = status.counters.skips;
       view.picture.follow(status);
       followProgramme(status);
       showCarrying(status, view.staying);

@@ -4,6 +4,7 @@ package mediatest
 import (
 	"bytes"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -28,11 +29,14 @@ func FFmpeg(t testing.TB, input []byte, args string) []byte {
 	var log bytes.Buffer
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &log
 	out, err := cmd.Output()
-	if err != nil || log.Len() > 0 {
+	if err != nil || len(earlySRTPacket.ReplaceAll(log.Bytes(), nil)) > 0 {
 		t.Fatalf("ffmpeg %s: %v\n%s", args, err, &log)
 	}
 	return out
 }
+
+// earlySRTPacket is what ffmpeg's SRT library logs if an acknowledgement overtakes the end of the handshake. It asks again, and loses nothing.
+var earlySRTPacket = regexp.MustCompile(`.*(CONFUSED: expected UMSG_HANDSHAKE|PACKET NOT HANDSHAKE).*\n`)
 
 // HashOutput is the output options that make ffmpeg print a hash of each decoded picture, neither
 // scaled, dropped nor repeated.

@@ -27,6 +27,18 @@ function loadHls() {
   });
 }
 
+/** Returns the playlist's text, which is empty if there is none. @param {string} playlist */
+function read(playlist) {
+  return fetch(playlist, { signal: AbortSignal.timeout?.(ASK_TIMEOUT_MS) }).then((answer) => (answer.ok ? answer.text() : "")).catch(() => "");
+}
+
+/** Reports whether a gateway gets new video. It keeps its last playlist while the origin is away. @param {string} playlist */
+export async function isMoving(playlist) {
+  const before = await read(playlist);
+  await new Promise((done) => setTimeout(done, ASK_EVERY * LOOK_EVERY_MS));
+  return before !== "" && ![before, ""].includes(await read(playlist));
+}
+
 export class GatewayPicture extends Picture {
   #playlist;
   #looking;
@@ -91,7 +103,7 @@ export class GatewayPicture extends Picture {
   /** Starts again if the playlist moves and the picture does not. A gateway keeps its last one while the origin is away, which would play in a loop. */
   async #ask() {
     this.#asking = true;
-    const listed = await fetch(this.#playlist, { signal: AbortSignal.timeout?.(ASK_TIMEOUT_MS) }).then((answer) => (answer.ok ? answer.text() : "")).catch(() => "");
+    const listed = await read(this.#playlist);
     this.#asking = false;
     if (!listed || this.#standing === 0) return;
     const moved = this.#listed ? listed !== this.#listed : this.ranOut || !this.loaded;

@@ -6,7 +6,7 @@ import { NO_H264 } from "../screen.js";
 import { openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
 import { FedPicture } from "./fed.js";
-import { GatewayPicture } from "./gateway.js";
+import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
 import { recall, remember } from "./memory.js";
 import { DELAYED, missingFeature } from "./node.js";
@@ -23,7 +23,9 @@ const broadcast = JSON.parse(find("broadcast", HTMLScriptElement).text);
 const KEEPERS = `umbra-keepers-${broadcast.key}`;
 let remembered = recall("localStorage", KEEPERS).split(" ").filter(Boolean);
 broadcast.keepers.push(...remembered);
-const replaying = new URLSearchParams(location.search).has("replay");
+// A page that was written after the origin's name had gone has only the replay.
+const onlyReplay = broadcast.origins.length === 0;
+const replaying = onlyReplay || new URLSearchParams(location.search).has("replay");
 const USE_THE_PROGRAM = "Try another browser, or give the link at the foot of this page to the program umbra.";
 
 /** @type {Warning} */
@@ -88,6 +90,19 @@ function delay() {
 /** Only a gateway that has a picture shows that the broadcast is on, and so that the network is to blame. */
 const whyCutOff = () => (gateway?.working ? "Nothing comes back from the broadcast on this network." : NO_ORIGIN.text);
 
+/** What the gateway has shown since this page was cut off. @type {{ moving?: boolean } | undefined} */
+let probe;
+
+/** A page that has played is usually cut off because the origin is away, and the gateway then has nothing more. */
+function gatewayHasMore() {
+  if (!probe || probe.moving === false) {
+    /** @type {{ moving?: boolean }} */
+    const asked = probe = {};
+    isMoving(broadcast.gateway ?? "").then((moving) => (asked.moving = moving));
+  }
+  return probe.moving;
+}
+
 /** @param {Status} status */
 function follow(status) {
   const named = status.keepers?.filter((address) => !remembered.includes(address)) ?? [];
@@ -98,7 +113,8 @@ function follow(status) {
   }
   const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
-  if (cutOff && !status.counters.chunks && broadcast.gateway) return useGateway(whyCutOff);
+  if (cutOff && broadcast.gateway && (!status.counters.chunks || gatewayHasMore())) return useGateway(whyCutOff);
+  if (!cutOff) probe = undefined;
   if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
   if (gateway) leaveGateway();
   Object.assign(view, { picture, describe });
@@ -115,6 +131,7 @@ document.documentElement.classList.toggle("embedded", self !== top);
 if (replaying) {
   find("other-view", HTMLAnchorElement).href = location.pathname;
   write({ "other-view": "Live" });
+  if (onlyReplay) find("other-view", HTMLAnchorElement).style.display = "none";
 }
 // In another site's frame, the browser may not let the page remember its language.
 const language = new URLSearchParams(location.search).get("lang");
