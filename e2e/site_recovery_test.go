@@ -62,9 +62,14 @@ func TestBothPagesPlayAgainWhenTheBroadcastIsReopened(t *testing.T) {
 		p.waitText("replay", "Watch it again")
 	}
 	eventually(t, "the video to run out", func() bool { return eval[bool](pages[0], `document.querySelector("video").ended`) })
+	eventually(t, "its last picture to be old", func() bool { return pages[0].pictureLag() > livePromise })
+	eval[bool](pages[0], `(window.falseLooks = 0, setInterval(() => (falseLooks += document.getElementById("state").textContent.startsWith("Live") && document.querySelector("video").ended), 100) > 0)`)
 	origin.control("reopen", "", http.StatusNoContent)
 	for _, p := range pages {
 		p.waitFresh("the reopening")
+	}
+	if looks := eval[int](pages[0], "falseLooks"); looks > 0 {
+		t.Errorf("the page said that it was live over the last picture, for %d tenths of a second", looks)
 	}
 }
 

@@ -1,14 +1,13 @@
-# With feeds over 1.5 s apart, a takeover lost seconds
+# With feeds 3 s or more apart, a takeover lost seconds
 
-**Found by** two outside tests, one of which gave the first origin an SRT latency of 2.4 s.
+**Found by** an outside test of takeovers.
 
-**How it showed.** A takeover or a hand-over dropped 2 to 3 s for viewers and from the replay, while the Backup card said ready.
+**How it showed.** Viewers lost all but 2 s of the difference when the origin with the later feed failed. If it failed just after a hand-back, the archive lost those seconds too.
 
-**Cause.** Each origin dated chunks by its own feed. Viewers and the replay took the earlier feed's next chunks for repeats.
+**Cause.** The later origin dates its chunks back, so the other measured no difference while it stood by, and the allowance stopped at 2.5 s. And a run that has signed no chunk gave no place to go on from.
 
-**Fix.** Beacons give the print and date of each origin's newest chunk. The origin with the later feed dates its chunks back by the difference, which is also their true age.
-A takeover goes back further by as much. The replay goes by content.
+**Fix.** The standby notes how much further its own source had got when each chunk was signed, and shows that much more, up to 8 s. If the other run has only waited at the place after this origin's last chunk, it goes on there.
 
-**Test.** TestTheOriginWithTheLaterFeedDatesItsChunksAsTheOtherDoes, TestTheOriginWithTheEarlierFeedShowsAllThatViewersLack, TestTheShowIsWhatWasOnAir.
+**Test.** TestViewersOfALaterFeedLoseNothingAtATakeover and TestAnOriginThatDiesBeforeItsFirstChunkCostsNoSecond.
 
-**Cost.** Viewers of the later feed report that much more lag.
+**Cost.** The new origin sends up to 12 s at once. Viewers on narrow lines may still skip some of it.

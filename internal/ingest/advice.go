@@ -28,6 +28,7 @@ const (
 	codeFrameRate    = "encoder-frame-rate"
 	codeBadFrame     = "encoder-bad-frame"
 	codeSlow         = "encoder-slow"
+	codeFast         = "encoder-fast"
 	codeClock        = "encoder-clock"
 	codeSoundDropped = "encoder-sound-dropped"
 	codeSoundStopped = "encoder-sound-stopped"
@@ -35,6 +36,7 @@ const (
 
 	eventShownFor = time.Minute
 	soundShownFor = 10 * time.Second // raised again by every frame of unusable sound
+	heldShownFor  = 10 * time.Second // and by every picture that is held back
 )
 
 // Refusal is the error of a stream that viewers' players could not show.
@@ -180,6 +182,12 @@ func encoderSlow(speed float64) health.Warning {
 	return health.Warning{Code: codeSlow, Severity: health.Critical,
 		Text:   fmt.Sprintf("The stream arrives at %.0f%% of real time: the encoder or its network cannot keep up.", speed*100),
 		Advice: "In OBS set Output > Encoder Preset to veryfast or lower Video > Output Resolution. With ffmpeg use -preset veryfast."}
+}
+
+func encoderFast() health.Warning {
+	return health.Warning{Code: codeFast, Severity: health.Critical,
+		Text:   "The encoder's timestamps run a little faster than real time, so it is held back. If it is live, the picture gets ever older, and viewers cannot tell.",
+		Advice: "Give the encoder the camera's true frame rate: with ffmpeg, -framerate or -use_wallclock_as_timestamps 1 before -i. For a file, use -re."}
 }
 
 func clockJumped(by time.Duration) health.Warning {

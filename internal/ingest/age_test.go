@@ -1,12 +1,14 @@
 package ingest
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"umbra/internal/stream/media"
+	"umbra/lab/knownbug"
 )
 
 // rush sends n seconds of pictures, each of which takes the given time on the line.
@@ -150,4 +152,27 @@ func TestASlowClockIsToldFromABacklog(t *testing.T) {
 			t.Errorf("%s: pictures are dated from %v to %v too late", name, least, most)
 		}
 	}
+}
+
+func TestALiveCameraWithAFastClockIsDatedTruly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t), time.Now()
+		c := r.camera("a")
+		for i := range 30 * 80 { // 30 pictures a second, stamped as 25
+			time.Sleep(time.Until(began.Add(time.Duration(i) * frame.Duration())))
+			c.dts = media.Ticks(i) * media.Second / 25
+			c.shoot(i%25 == 0, 0)
+		}
+		r.wantWarning(codeFast)
+		chunks := r.made()
+		var seen error
+		if late := chunks[len(chunks)-1].start.Made.Sub(began) - 80*time.Second; late > 8*time.Second {
+			seen = fmt.Errorf("after 80 s, pictures are dated %v too late", late)
+		}
+		knownbug.Open(t, "A live camera whose timestamps run fast is held back like a file, so its picture gets ever older while viewers say live.", seen)
+	})
+}
+
+func TestAFileIsNotTakenForAFastCamera(t *testing.T) {
+	mustPipeIn(t, encode(t, good+"-t 8")).wantNoWarning(codeFast)
 }

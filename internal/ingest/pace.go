@@ -23,7 +23,12 @@ type pace struct {
 	// its very first may have queued the others while it connected, and is no file. It is let catch up.
 	reconnects bool
 
+	// creeps says that the source has got ahead so slowly that it may be a live one with a fast clock. A file does so at once.
+	creeps bool
+
 	running bool
+	began   time.Time
+	held    bool
 	ahead   time.Duration
 	last    media.Ticks
 	due     time.Time // when the picture at last would come from a live source
@@ -32,12 +37,12 @@ type pace struct {
 // start notes that video has begun to come. Its first picture may be whole only when the second comes.
 func (p *pace) start() {
 	if p.due.IsZero() {
-		p.due = time.Now()
+		p.due, p.began = time.Now(), time.Now()
 	}
 }
 
 // wait holds the picture at dts. exposed says that a long step to it is no jump of the clock.
-func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) {
+func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) (held bool) {
 	now, step := time.Now(), dts-p.last
 	p.last = dts
 	if !p.running {
@@ -50,7 +55,12 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) {
 		// The 0.2% lets an encoder's clock run fast for days without building up lag.
 		p.due = p.due.Add(step.Duration() * 998 / 1000)
 	}
-	if early := p.due.Sub(now) - p.ahead; early > 0 {
+	early := p.due.Sub(now) - p.ahead
+	if early > 0 && !p.held {
+		p.held, p.creeps = true, now.Sub(p.began) > 2*p.ahead
+	}
+	if early > 0 {
 		wait.For(ctx, early)
 	}
+	return early > 0
 }

@@ -168,7 +168,9 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 		f.Delay = 0
 	}
 	exposed := s.isExposure(dts, slice.SPS)
-	s.pace.wait(s.ctx, s.firstStamp()+dts, exposed)
+	if s.pace.wait(s.ctx, s.firstStamp()+dts, exposed) && s.pace.creeps {
+		s.in.health.RaiseFor(encoderFast(), heldShownFor)
+	}
 	return s.place(f, slice.IDR, changed, exposed)
 }
 

@@ -196,7 +196,7 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
 	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
-	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained
+	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began)
 }
 
 // mustRelieve reports whether a hand-over cannot wait, because the acting origin is too small for the viewers that have come to it.
@@ -215,6 +215,12 @@ func (e *evidence) fitToLead(now unit.Instant) bool {
 // resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.
 func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began unit.Instant) {
 	last := e.feed.buffer.Newest()
+	if own := e.feed.lastSigned(); own.Seq > last.Seq && e.newest.Pos.Epoch() == e.epoch && e.epoch > chunk.EpochOf(own.Seq) && e.newest.Run == e.clock.run &&
+		chunk.Follows(own.Seq, e.newest.Seq) {
+		// The other origin took over from this one, and has only waited for its next chunk since.
+		e.feed.buffer.Compare(own)
+		return own.Seq + 1, own.Time
+	}
 	if last.Seq == 0 || chunk.EpochOf(last.Seq) != e.epoch {
 		// The chunk that was under way at the last slice began at most a second before that.
 		stopped := e.aliveAt

@@ -38,6 +38,7 @@ type Feed struct {
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
 	signed               slicer.Signed // the last chunk that this node signed; while it stands by, with the print and date of the last that it got
+	released             slicer.Signed // that chunk with its own print and date, once signed has lost them
 	audience             uint32        // how many people watched when the other origin was last there
 	dropped              int           // by earlier runs of this node
 }
@@ -74,7 +75,7 @@ func (f *Feed) wrote(now unit.Instant) {
 	}
 	f.wroteAt = now
 	if p := &f.node.partner; p.present(now) && p.last.Run == f.node.clock.run && p.last.Silence < tuning.SourceLostAfter {
-		f.buffer.OtherHas(p.last.Print, p.last.Began)
+		f.buffer.OtherHas(now, p.last.Print, p.last.Began)
 	}
 }
 
@@ -176,6 +177,7 @@ func (f *Feed) EndChunk(local unit.Instant) {
 	now := f.node.wake(local)
 	f.cadence.End(now)
 	if f.buffer.End(); f.node.origin == nil {
+		f.released = f.lastSigned()
 		f.signed.Print, f.signed.Time = f.buffer.Latest()
 	}
 	if f.brokenOff && f.waiting == nil {
@@ -186,6 +188,14 @@ func (f *Feed) EndChunk(local unit.Instant) {
 	} else if s := f.slicer(); s != nil {
 		s.EndChunk(now)
 	}
+}
+
+// lastSigned returns the last chunk that this node signed.
+func (f *Feed) lastSigned() slicer.Signed {
+	if f.released.Seq == f.signed.Seq {
+		return f.released
+	}
+	return f.signed
 }
 
 // otherHasMore reports whether the other origin's source has gone on where this one's broke off.

@@ -1,10 +1,12 @@
 package tree_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
 )
 
@@ -47,5 +49,29 @@ func TestATakeoverThatLosesNothingIsAGapButNoSkip(t *testing.T) {
 	w.isolate(w.first.machine)
 	if w.run(15 * time.Second); counters().Skips != 1 {
 		t.Errorf("an outage gave %d skips", counters().Skips)
+	}
+}
+
+func TestAnOriginWhoseFeedIsLateDoesNotTakeTheShowBack(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(3)
+	w.run(5 * time.Second)
+	w.first.noSource = true
+	w.run(8 * time.Second)
+	for _, late := range []time.Duration{8 * time.Second, 0} {
+		for range 25 {
+			feed := &w.first.node.Feed
+			feed.BeginTimed(w.now, slicer.Start{Keyframe: true, Made: w.now.Add(-late), After: time.Second})
+			for tenth := range 10 {
+				feed.Write(w.now, binary.BigEndian.AppendUint64(nil, uint64(w.now.Add(-late))))
+				if w.run(time.Second / 10); tenth == 9 {
+					feed.EndChunk(w.now)
+				}
+			}
+		}
+		if acts := w.first.node.Acting() != nil; acts != (late == 0) {
+			t.Errorf("with its feed %v late, the first origin acts: %v", late, acts)
+		}
 	}
 }

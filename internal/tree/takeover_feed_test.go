@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +95,54 @@ func TestATakeoverSuppliesTheChunkThatTheOthersSourceBrokeOffIn(t *testing.T) {
 	b.feed("de")
 	b.evidence.noteSlice(b.now, chunk.SliceHeader{Pos: chunk.FirstPos(1) + 50, Run: 7, Seq: chunk.Number(1, 105), Time: b.now})
 	if b.takeOver(b.now, SourceLost); b.signed != "de" {
+		t.Errorf("it signed %q", b.signed)
+	}
+}
+
+func TestTheOriginThatKnowsOfMoreLatenessSetsTheDates(t *testing.T) {
+	const late = 15 * time.Second
+	b := newLoneBackup()
+	for i, letter := range []byte("abcd") {
+		b.feed(string(letter))
+		b.hear(letter, uint32(101+i), time.Second+late)
+		b.partner.heardAt, b.partner.last = b.now, wire.Beacon{Run: 7, Duty: wire.Acting, Epoch: 1, Print: uint64(letter), Began: b.now.Add(-time.Second - late)}
+		b.Feed.Write(b.now, nil)
+	}
+	b.takeOver(b.now, HandBack)
+	began := b.now
+	if b.feed("e"); b.signed != "e" || (began.Sub(b.chunks[0].Time)-late).Abs() > 100*time.Millisecond {
+		t.Errorf("it signed %q, dated %v back", b.signed, began.Sub(b.chunks[0].Time))
+	}
+}
+
+// The origin that acts dates its chunks back, so their dates do not show that its feed is the later one.
+func TestViewersOfALaterFeedLoseNothingAtATakeover(t *testing.T) {
+	const letters = "abcdefghijklmnop"
+	for later := 1; later <= 7; later++ {
+		b := newLoneBackup()
+		for i := range letters {
+			if b.feed(letters[i : i+1]); i >= later && i < len(letters)-2 {
+				b.hear(letters[i-later], uint32(101+i-later), time.Duration(1+later)*time.Second)
+			}
+		}
+		if b.takeOver(b.now, HandBack); b.signed != letters[len(letters)-2-later:] {
+			t.Errorf("with the other feed %d s later, it signed %q", later, b.signed)
+		}
+	}
+}
+
+func TestAnOriginThatDiesBeforeItsFirstChunkCostsNoSecond(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abc", "abc", 0)
+	b.takeOver(b.now, SourceLost)
+	b.feed("de")
+	epoch := b.origin.Slicer.Epoch() + 1
+	b.evidence.noteEpoch(epoch)
+	b.standBy(b.now)
+	b.feed("fg") // the other has taken the show back, and waits for its own feed to get this far
+	b.evidence.noteSlice(b.now, chunk.SliceHeader{Pos: chunk.FirstPos(epoch) + 20, Run: 7, Seq: chunk.Number(epoch, 106), Time: b.now})
+	b.feed("h")
+	if b.takeOver(b.now, OriginSilent); !strings.HasSuffix(b.signed, "fgh") || chunk.PlaceOf(b.chunks[len(b.chunks)-1].Seq) != 108 {
 		t.Errorf("it signed %q", b.signed)
 	}
 }

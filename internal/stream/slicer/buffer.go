@@ -15,6 +15,8 @@ const (
 	maxTakes    = 64
 	// maxSigned is how many of the other origin's chunks a Buffer compares with its own. Two feeds may be that many seconds apart.
 	maxSigned = 8
+	// mostTrailed is how long viewers may be left waiting for an origin that has chosen to take over.
+	mostTrailed = 1500 * time.Millisecond
 )
 
 // Take is one chunk as the source gave it, before it has a number.
@@ -51,6 +53,8 @@ type Buffer struct {
 	// matched is the newest of those that was found here.
 	matched Signed
 	skew    skew
+	// lead is how much further this source had got when the other origin signed it.
+	lead time.Duration
 }
 
 // Begin starts a chunk, and gives up one that is still open. It returns the new one, which is dated back if the other origin gets the source sooner.
@@ -95,7 +99,7 @@ func (b *Buffer) End() {
 	if b.open {
 		t := b.takes[len(b.takes)-1]
 		t.Whole, t.print, b.open = true, b.Fingerprint(t.Bytes), false
-		b.skew.noteOwn(dated{t.print, t.dated})
+		b.skew.noteOwn(dated{t.print, t.dated, t.came})
 		b.match()
 	}
 }
@@ -109,7 +113,9 @@ func (b *Buffer) Latest() (print uint64, made unit.Instant) {
 }
 
 // OtherHas takes the fingerprint and the date of the other origin's newest chunk. Repeats do nothing.
-func (b *Buffer) OtherHas(print uint64, made unit.Instant) { b.skew.noteOther(dated{print, made}) }
+func (b *Buffer) OtherHas(now unit.Instant, print uint64, made unit.Instant) {
+	b.skew.noteOther(dated{print, made, now})
+}
 
 // Abort gives up the open chunk.
 func (b *Buffer) Abort() {
@@ -125,7 +131,7 @@ func (b *Buffer) Clear() { b.takes, b.open = nil, false }
 func (b *Buffer) Interrupted() {
 	b.skew.samples = [2]time.Duration{}
 	if n := len(b.takes); n > 0 && !b.open && b.takes[n-1].Whole {
-		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start, came: b.takes[n-1].came})
+		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start, dated: b.takes[n-1].dated, came: b.takes[n-1].came})
 	}
 }
 
@@ -162,6 +168,9 @@ func (b *Buffer) match() {
 			}
 		}
 		if found >= 0 {
+			if s != b.matched {
+				b.lead = max(0, b.takes[len(b.takes)-1].came.Sub(b.takes[found].came))
+			}
 			b.matched = s
 			b.count(found, chunk.PlaceOf(s.Seq))
 			return
@@ -200,6 +209,15 @@ func (b *Buffer) wasSigned(t *Take) bool {
 // Ahead reports whether this source may be further than the last signed chunk, and is not just the same one with a delay.
 func (b *Buffer) Ahead() bool {
 	return !b.InStep() || b.takes[len(b.takes)-1].Place > chunk.PlaceOf(b.Newest().Seq)
+}
+
+// Trails reports whether this origin's source is late, and that far behind a chunk that the other one dates at the given time.
+func (b *Buffer) Trails(other unit.Instant) bool {
+	if len(b.takes) == 0 {
+		return false
+	}
+	last := b.takes[len(b.takes)-1]
+	return last.came.Sub(last.dated) > mostTrailed && other.Sub(last.dated) > mostTrailed
 }
 
 // Takes returns the chunks that are whole, and the open one, oldest first.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Two feeds that are under leastSkew apart count as level, and over maxSkew apart as different.
+	// Two feeds that are under leastSkew apart count as level, and those whose chunks come over maxSkew apart as different.
 	leastSkew, maxSkew = 500 * time.Millisecond, maxSigned * chunkTime
 )
 
@@ -23,16 +23,18 @@ type skew struct {
 type dated struct {
 	print uint64
 	made  unit.Instant
+	heard unit.Instant // when this origin first knew of the chunk
 }
 
 // note adds d to its origin's list, and returns how much later it is than the nearest with the same content at the other one.
 func note(list *[]dated, d dated, others []dated) (later time.Duration, found bool) {
-	if slices.Contains(*list, d) {
+	if slices.ContainsFunc(*list, func(old dated) bool { return old.print == d.print && old.made == d.made }) {
 		return 0, false
 	}
-	*list, later = append(slices.Delete(*list, 0, max(0, len(*list)-maxSigned)), d), maxSkew
+	*list = append(slices.Delete(*list, 0, max(0, len(*list)-maxSigned)), d)
 	for _, o := range others {
-		if apart := d.made.Sub(o.made); o.print == d.print && apart.Abs() < later.Abs() {
+		// The dates may be further apart, if only one origin has seen the source fall behind.
+		if apart := d.made.Sub(o.made); o.print == d.print && d.heard.Sub(o.heard) < maxSkew+chunkTime && (!found || apart.Abs() < later.Abs()) {
 			later, found = apart, true
 		}
 	}

@@ -48,7 +48,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	for s.counted && from > max(0, next-unarchivedChunks) && b.wasSigned(takes[from-1]) && (lost || !startsAtKeyframe(takes, from)) {
 		from--
 	}
-	oldest := maxResumed + min(b.skew.later().Abs(), BudgetBurst) // viewers of the later feed were that much further from live already
+	oldest := maxResumed + b.apart() // viewers of the later feed were that much further from live already
 	oldest += standingLateness(takes)
 	if s.counted && b.Relieving {
 		oldest = max(oldest, maxRelieved)
@@ -70,6 +70,15 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		s.Place = takes[from].Place
 	}
 	return s
+}
+
+// apart returns how far apart the two origins' feeds are. Those that are level may be a chunk apart when one is signed.
+func (b *Buffer) apart() time.Duration {
+	apart := b.skew.later().Abs()
+	if b.lead > longestChunk {
+		apart = max(apart, b.lead)
+	}
+	return min(apart, maxSkew)
 }
 
 // standingLateness returns how late a source is that does not catch up. Passing over its chunks would bring viewers no nearer to live.

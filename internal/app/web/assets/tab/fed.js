@@ -71,7 +71,11 @@ export class FedPicture extends Screen {
     if (Number.isNaN(end) || end === this.#end) return;
     const first = Number.isNaN(this.#end);
     this.#end = end;
-    if (this.ranOut && !video.ended) this.start(); // the broadcast is on air again
+    if (this.ranOut) {
+      // The broadcast is on air again. A video stays ended until it seeks.
+      video.currentTime = Math.max(video.currentTime, end - AIM_S);
+      this.start();
+    }
     // The timeline does not begin at zero, and the browser may have dropped a part of it.
     const start = video.buffered.start(video.buffered.length - 1);
     if (video.currentTime < start && (first || !video.paused)) video.currentTime = Math.max(start, end - AIM_S);
