@@ -5,11 +5,12 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A single origin lost the telescopes that were added on the console, and its title if no viewer ran. | They were only on its disk. | They are records in the archive too, as markers are. The origin takes them once it has read all keepers but two hosts, so a removed telescope stays out. |
-| The origin had 4 Mbps back from its viewers. A backup that had been off returned, the rate fell to 2 Mbps, and half the seconds were dropped. | Whatever viewers showed ranked below any decision, however old. | The rate, title and countdown in signed notes count as decided when the notes were signed. |
+| The origin had 4 Mbps back from its viewers. A backup that had been off returned, the rate fell to 2 Mbps, and half the seconds were dropped. | Whatever viewers showed ranked below any decision, however old. | A higher rate in signed notes counts as decided when the notes were signed. |
 
-Markers and the announcement keep the lower rank, because the notes may have left some out for room.
+The first fix ranked the title and countdown so too. A reader showed that an origin which is cut off goes on signing its old title, which then undid one that was set at the other.
+They keep the lower rank, and have their true dates from the archive. With no keepers an old title can thus still come back, until notes carry the dates.
 
-**Tests.** TestTelescopesAndTheTitleComeBackFromTheKeepersWithTheKeyAlone and TestWhatViewersRecallHoldsOverEarlierDecisionsOnly.
+**Tests.** TestTelescopesAndTheTitleComeBackFromTheKeepersWithTheKeyAlone and TestARateThatViewersRecallHoldsOverEarlierDecisionsOnly. TestATitleThatViewersRecall has the open case.
 
 **Cost.** Titles and telescopes' names stay in the catalogue for good, though no list shows them. If an origin is cut off with a viewer and then loses its disk,
-that viewer's notes can outrank a title or a lower rate that was set at the other origin meanwhile.
+that viewer's notes can outrank a lower rate that was set at the other origin meanwhile.

@@ -13,7 +13,7 @@ import (
 
 const (
 	placedSuffix = ".partial"
-	maxPlaced    = 1 << 16 // lines read back
+	maxPlaced    = 1 << 16 // lines whose keepers are read back
 )
 
 // placed notes which keepers each shelf was begun on, so that a station that
@@ -44,13 +44,13 @@ func readPlaced(path string) *placed {
 	}
 	defer f.Close()
 	scanner := bufio.NewScanner(f)
-	for lines := 0; lines < maxPlaced && scanner.Scan(); lines++ {
+	for lines := 0; scanner.Scan(); lines++ {
 		var line placedLine
 		switch {
 		case json.Unmarshal(scanner.Bytes(), &line) != nil || line.Version != 1:
 		case line.Place != catalogue.Stamp{}:
 			p.given.Follow(line.Place)
-		case line.Keeper != nil:
+		case line.Keeper != nil && lines < maxPlaced:
 			// The latest first: an earlier one may have been replaced because it failed.
 			p.before[line.Shelf] = append([]*placement.Keeper{line.Keeper}, p.before[line.Shelf]...)
 		}
