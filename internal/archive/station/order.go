@@ -102,7 +102,7 @@ func (s *adder) record(reply rpc.RegisterReply, files []catalogue.File) error {
 		link.Keepers = append(link.Keepers, invite.AddressOf(h.Addr))
 	}
 	if err := s.receipt.Add(link, reply.Entry, signed.Items()); err != nil {
-		return err
+		s.waiting(err) // the files are archived all the same, and the receipt tries again
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -211,6 +211,8 @@ func (r *Receipt) Search(_ context.Context, filter catalogue.Filter, use func(ca
 type ReceiptWriter struct {
 	mu   sync.Mutex
 	file *os.File
+	// unwritten is what the disk has not taken yet. It goes out with the next line, or at Close.
+	unwritten bytes.Buffer
 }
 
 // OpenReceipt returns what a receipt file holds, and a writer for more. It creates the
@@ -263,10 +265,17 @@ func (w *ReceiptWriter) write(l receiptLine, items []catalogue.Item) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	encoder := json.NewEncoder(w.file)
+	encoder := json.NewEncoder(&w.unwritten)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(l)
+	return errors.Join(encoder.Encode(l), w.flush())
 }
 
-// Close syncs the file.
-func (w *ReceiptWriter) Close() error { return errors.Join(w.file.Sync(), w.file.Close()) }
+func (w *ReceiptWriter) flush() error {
+	if _, err := w.unwritten.WriteTo(w.file); err != nil {
+		return fmt.Errorf("the receipt cannot be written: %w", err)
+	}
+	return nil
+}
+
+// Close syncs the file. It fails if any line is still unwritten.
+func (w *ReceiptWriter) Close() error { return errors.Join(w.flush(), w.file.Sync(), w.file.Close()) }
