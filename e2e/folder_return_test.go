@@ -82,6 +82,19 @@ func TestABroadcastGoesOnWhenItsKeyIsPutBack(t *testing.T) {
 	}
 }
 
+func TestFilesThatWereHalfSetAsideComeBackWithTheKey(t *testing.T) {
+	t.Parallel()
+	origin, in := stoppedOrigin(t, t.TempDir())
+	must(t, os.MkdirAll(in("other-broadcast.new/archive"), 0o700))
+	must(t, os.WriteFile(in("other-broadcast.new/archive/only-here"), nil, 0o600))
+	machine := textOf(t, in("machine.key"))
+	must(t, os.Rename(in("machine.key"), in("other-broadcast.new/machine.key")))
+	origin.restart().stop()
+	if _, err := os.Stat(in("archive/only-here")); err != nil || textOf(t, in("machine.key")) != machine {
+		t.Errorf("it has another machine.key, or lacks part of its archive: %v", err)
+	}
+}
+
 func TestAFirstStartUsesTheArchiveFolderThatWasPreparedForIt(t *testing.T) {
 	t.Parallel()
 	data, drive := t.TempDir(), t.TempDir()

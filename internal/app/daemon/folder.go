@@ -39,6 +39,10 @@ func (d *Daemon) claimForOrigin() error {
 		return fmt.Errorf("%s is damaged, or is not the key of the broadcast in that folder. Put the right one back from a backup, or give this one an empty folder",
 			filepath.Join(d.Dir.Path, string(datadir.OriginKey)))
 	}
+	// A start without the key may have begun to move this broadcast's files.
+	if err := d.Dir.UndoSettingAside(); err != nil {
+		return fmt.Errorf("data folder %s has files that were being set aside, and cannot be moved back: %w", d.Dir.Path, err)
+	}
 	if d.Key.Unchecked && d.nothingWasLost() {
 		return archive.Begin(d.Dir.Path)
 	}

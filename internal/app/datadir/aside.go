@@ -17,13 +17,16 @@ import (
 // asideFolder begins the name of a folder, inside the data folder, that has what belongs to another broadcast.
 const asideFolder = "other-broadcast"
 
+// staging is the name of such a folder until all its files are there.
+const staging = asideFolder + disk.TempSuffix
+
 // returningFile is in such a folder while its files are being moved back.
 const returningFile = "returning"
 
 // SetAside moves files and folders to a new data folder inside this one, in order, and returns its path.
 // That is empty if none of them exists. After a crash, the same call goes on where it stopped.
 func (d *Dir) SetAside(names ...string) (string, error) {
-	root, staging := disk.Dir(d.Path), asideFolder+disk.TempSuffix
+	root := disk.Dir(d.Path)
 	changed := map[string]bool{}
 	for _, name := range names {
 		if _, err := os.Lstat(filepath.Join(d.Path, name)); errors.Is(err, fs.ErrNotExist) {
@@ -40,7 +43,7 @@ func (d *Dir) SetAside(names ...string) (string, error) {
 		}
 		changed[path.Dir(name)], changed[path.Dir(to)] = true, true
 	}
-	if len(changed) == 0 {
+	if len(changed) == 0 && !d.halfSetAside() {
 		return "", nil
 	}
 	// With a lock's file, Exists takes it for a data folder.
@@ -71,8 +74,26 @@ func (d *Dir) AsideFolders() (paths []string) {
 	return paths
 }
 
+func (d *Dir) halfSetAside() bool {
+	_, err := os.Stat(filepath.Join(d.Path, staging))
+	return err == nil
+}
+
+// UndoSettingAside takes back what a SetAside has moved, if that failed or was cut short.
+func (d *Dir) UndoSettingAside() error {
+	if !d.halfSetAside() {
+		return nil
+	}
+	return d.TakeBack(filepath.Join(d.Path, staging))
+}
+
 // TakeBack undoes SetAside. If it is cut short, FinishTakingBack goes on.
 func (d *Dir) TakeBack(aside string) error {
+	if filepath.Base(aside) != staging {
+		if _, err := d.SetAside(); err != nil { // it may lack only its last step
+			return err
+		}
+	}
 	if err := disk.WriteFile(disk.Dir(aside), returningFile, nil); err != nil {
 		return err
 	}
