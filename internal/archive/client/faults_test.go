@@ -203,3 +203,23 @@ func TestAFileIsFetchedFromAnEarlierEntryIfItsLatestHoldersAreGone(t *testing.T)
 		}
 	})
 }
+
+// Other clients' pieces can crowd out every handshake on such a line, which to this client is the same as a cut.
+func TestAHolderThatCrawlsIsWaitedForLongerThanOneThatWasFast(t *testing.T) {
+	for rate, waited := range map[unit.Rate]bool{40 * unit.Kbps: true, unit.Mbps: false} {
+		synctest.Test(t, func(t *testing.T) {
+			const files = 2
+			h := newHolders(t, 1, rate)
+			for range files {
+				h.add(1, store.PieceBytes)
+			}
+			f, line := h.fetcher(0)
+			cut := rate.Time(store.PieceBytes)
+			time.AfterFunc(cut, func() { line.Cut.Store(true) })
+			time.AfterFunc(cut+2*time.Minute, func() { line.Cut.Store(false) })
+			if fetched, failures := h.get(f, time.Hour); (fetched == files) != waited {
+				t.Errorf("at %v, %d of %d were fetched: %v", rate, fetched, files, failures)
+			}
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/unit"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	maxBusyWait = 10 * time.Minute
 	// A holder that has not failed for outageGap may have been back meanwhile, so its next failure begins a new outage.
 	outageGap = 15 * time.Second
+	// crawlRate is where QUIC can back off no further, so that a few connections overflow the line.
+	crawlRate = 100 * unit.Kbps
 )
 
 // outages remembers since when each holder has given nothing but failures and busy answers. So a fetch of
@@ -29,7 +32,11 @@ type outages struct {
 type outage struct {
 	began, lastFailure time.Time // zero if it has not failed since it delivered
 	delivered          time.Time
+	crawled, hurried   time.Time // see notePace
 }
+
+// crawls reports whether the holder has lately been slow with all that it gave, and not only with one of several pieces.
+func (o outage) crawls() bool { return o.crawled.Sub(o.hurried) > outageGap }
 
 // note records the end of a call, which brought bytes or not.
 func (o *outages) note(holder rpc.Contact, now time.Time, delivered bool) {
@@ -40,15 +47,34 @@ func (o *outages) note(holder rpc.Contact, now time.Time, delivered bool) {
 		o.holders = map[rpc.Contact]outage{}
 	} else if !known {
 		maps.DeleteFunc(o.holders, func(_ rpc.Contact, old outage) bool {
-			return now.Sub(old.lastFailure) > maxBusyWait && now.Sub(old.delivered) > maxBusyWait
+			return now.Sub(old.lastFailure) > maxBusyWait && now.Sub(old.delivered) > maxBusyWait && now.Sub(old.crawled) > maxBusyWait
 		})
 	}
 	if delivered {
-		current = outage{delivered: now}
+		current = outage{delivered: now, crawled: current.crawled, hurried: current.hurried}
 	} else if now.Sub(current.lastFailure) > outageGap {
 		current.began, current.lastFailure = now, now
 	} else {
 		current.lastFailure = now
+	}
+	o.holders[holder] = current
+}
+
+// notePace records how long a holder took over some bytes. On a line that slow, other clients' pieces can crowd out
+// every handshake for minutes, so its silence does not show that it has gone.
+func (o *outages) notePace(holder rpc.Contact, now time.Time, bytes int, took time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.holders == nil {
+		o.holders = map[rpc.Contact]outage{}
+	}
+	current := o.holders[holder]
+	if took > fastPiece+crawlRate.Time(bytes) {
+		current.crawled = now
+	} else if crawlRate.Time(bytes) > fastPiece {
+		current.hurried = now
+	} else {
+		return
 	}
 	o.holders[holder] = current
 }
@@ -80,11 +106,11 @@ func (s *Source) waited(now time.Time) time.Duration {
 }
 
 // patienceNow is how long the shelf may wait. A holder that takes connections, on which calls then time out,
-// is there behind an overloaded line. So a fetch that waits at all waits for it as for a busy one.
+// is there behind an overloaded line. So may one be that crawled and is now silent. A fetch that waits at all waits for it as for a busy one.
 func (s *Source) patienceNow() time.Duration {
 	if s.patience > 0 && slices.ContainsFunc(s.knownHolders(), func(h *holder) bool {
 		failure, ok := errors.AsType[net.Error](h.failure)
-		return ok && failure.Timeout()
+		return ok && failure.Timeout() || errors.Is(h.failure, rpc.ErrUnreachable) && s.fetcher.outages.of(h.contact).crawls()
 	}) {
 		return maxBusyWait
 	}

@@ -188,7 +188,11 @@ func (g *shelfFetch) requestManifests(count int) (started bool) {
 		}
 		h.manifestPending, started, count = true, true, count-1
 		g.start(h, func() func() {
+			began := g.Now()
 			raw, err := rpc.Manifest.Call(g.ctx, g.fetcher.Endpoint, h.contact, g.shelf.ID)
+			if err == nil {
+				g.fetcher.outages.notePace(h.contact, g.Now(), len(raw), g.Since(began))
+			}
 			m, malformed := store.ParseManifest(raw)
 			if err == nil && (malformed != nil || m.ID() != g.shelf.ID || m.Size() != g.shelf.Size) {
 				err = errWrongBytes
@@ -300,17 +304,36 @@ func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 func (g *shelfFetch) receive(ctx context.Context, from rpc.Contact, piece, length int, before []byte) (rpc.Piece, error) {
 	ref := rpc.PieceRef{Shelf: g.shelf.ID, Index: piece, From: len(before)}
 	return rpc.ReadPiece(ref, func(buf []byte) ([]byte, error) {
-		have := copy(buf, before)
+		have, began := copy(buf, before), g.Now()
 		err := rpc.Get.Use(ctx, g.fetcher.Endpoint, from, ref, func(f rpc.PieceStream) error {
 			if f.Length != length-ref.From {
 				return errWrongBytes
 			}
-			n, err := io.ReadFull(f.Bytes, buf[ref.From:length])
+			timed := &timedReader{Reader: f.Bytes, env: g.Env}
+			n, err := io.ReadFull(timed, buf[ref.From:length])
+			if !timed.last.IsZero() {
+				g.fetcher.outages.notePace(from, timed.last, n, timed.last.Sub(began))
+			}
 			have = max(have, ref.From+n)
 			return err
 		})
 		return buf[:have], err
 	})
+}
+
+// timedReader notes when bytes last came, so that the wait for a holder that has gone is not taken for its pace.
+type timedReader struct {
+	io.Reader
+	env  task.Env
+	last time.Time
+}
+
+func (r *timedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err == nil || err == io.EOF { // what comes with a failure may have arrived long before
+		r.last = r.env.Now()
+	}
+	return n, err
 }
 
 // progressed notes that a holder has given a piece, or a part of one.

@@ -53,6 +53,7 @@ type Remote struct {
 	originGone time.Time                 // when it last failed to answer, unless it has answered since
 	probe      *originProbe              // nil unless one is waiting
 	linkGone   map[rpc.Contact]time.Time // the same for the link's keepers
+	pageFailed map[rpc.Contact]time.Time // when each last failed to make a page of a view
 }
 
 // Suggest adds keepers to ask, such as a receipt's holders.

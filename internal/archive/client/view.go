@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
@@ -25,10 +27,20 @@ type View struct {
 	page   func(context.Context, catalogue.Query) (catalogue.Page, error)
 	extra  []catalogue.Signed
 	opened []*catalogue.Entry
+	// successor makes the pages once this view's catalogue has failed to.
+	successor atomic.Pointer[View]
 }
 
 // errFarBehind says that a catalogue lacks more than a query can carry.
 var errFarBehind = errors.New("the catalogue is still catching up")
+
+var errFailedLately = errors.New("the keeper has lately failed to make a page")
+
+const (
+	pageFailureLife = 5 * time.Minute
+	// maxSuccessors other keepers are tried for one page.
+	maxSuccessors = 3
+)
 
 // OwnView is the view of a peer that has a catalogue. While that is far behind, it is a keeper's.
 func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rpc.SyncState) (*View, error) {
@@ -42,14 +54,38 @@ func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rp
 }
 
 // View asks a few keepers, and takes its pages from the one that has the most entries.
+// It passes over those that have lately failed to make a page, unless no other answers.
 func (r *Remote) View(ctx context.Context) (*View, error) {
+	r.mu.Lock()
+	maps.DeleteFunc(r.pageFailed, func(_ rpc.Contact, at time.Time) bool { return task.Since(ctx, at) > pageFailureLife })
+	avoided := slices.Collect(maps.Keys(r.pageFailed))
+	r.mu.Unlock()
+	v, err := r.viewWithout(ctx, avoided)
+	if v == nil && len(avoided) > 0 {
+		return r.viewWithout(ctx, nil)
+	}
+	return v, err
+}
+
+func (r *Remote) notePageFailure(c rpc.Contact, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.pageFailed == nil {
+		r.pageFailed = map[rpc.Contact]time.Time{}
+	}
+	r.pageFailed[c] = now
+}
+
+func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View, error) {
 	type offer struct {
 		rpc.ListReply
 		from    rpc.Contact
 		entries int64
 	}
 	offers, err := askKeepers(ctx, r, archived.PeersCompared, func(ctx context.Context, c rpc.Contact) (o offer, err error) {
-		o.from = c
+		if o.from = c; slices.Contains(avoided, c) {
+			return o, errFailedLately
+		}
 		o.ListReply, err = rpc.List.Call(ctx, r.Endpoint, c, catalogue.Query{})
 		for count := range maps.Values(o.Heads) {
 			o.entries += int64(count)
@@ -64,6 +100,9 @@ func (r *Remote) View(ctx context.Context) (*View, error) {
 		reply, err := rpc.List.CallWhenFree(ctx, r.Endpoint, best.from, q, busyTimeout/4)
 		if err == nil && best.Heads.Ahead(reply.Heads) {
 			err = errors.New("the keeper has lost entries")
+		}
+		if err != nil && ctx.Err() == nil {
+			r.notePageFailure(best.from, task.Now(ctx))
 		}
 		return reply.Page, err
 	}}
@@ -166,7 +205,25 @@ func (v *View) All(ctx context.Context, q catalogue.Query) iter.Seq2[catalogue.I
 	}
 }
 
+// fetch turns to other keepers if the catalogue fails. A cursor is a place among the names, and so holds in any of them.
 func (v *View) fetch(ctx context.Context, q catalogue.Query) (catalogue.Page, error) {
+	if _, err := q.Filter.Matcher(); err != nil {
+		return catalogue.Page{}, err
+	}
+	page, err := cmp.Or(v.successor.Load(), v).fetchHere(ctx, q)
+	for try := 0; err != nil && try < maxSuccessors && ctx.Err() == nil; try++ {
+		next, failure := v.remote.View(ctx)
+		if failure != nil || next.MayBeShort && !v.MayBeShort {
+			break
+		}
+		if page, err = next.fetchHere(ctx, q); err == nil {
+			v.successor.Store(next)
+		}
+	}
+	return page, err
+}
+
+func (v *View) fetchHere(ctx context.Context, q catalogue.Query) (catalogue.Page, error) {
 	// An entry outside the span can still correct a file's time, or be a later version.
 	anyTime := q.Filter
 	anyTime.From, anyTime.To, anyTime.Records = 0, 0, true

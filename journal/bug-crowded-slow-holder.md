@@ -1,0 +1,15 @@
+# Several downloads from a last holder at 100 kbps failed
+
+**Found by** a test in memory of the fix for slow lines.
+
+**How it showed.** Five clients fetched six files of 100 kB from one holder. In 10 of 100 runs some client gave up on a file.
+
+**Cause.** Five QUIC connections at their least window overflow such a line. Handshakes then fail for longer than the 20 s after which a holder is taken for gone.
+
+**Fix.** A holder that has lately given all its bytes at under 100 kbps is waited for as a busy one is.
+
+**Other options and wrong turns.** The pace was first measured to the end of the call, so every holder that was killed within a piece seemed to crawl. A client that never gets a byte cannot tell a full line from a dead one, so 4 of 100 runs still fail. Serving fewer clients at once would mend that, but a holder cannot tell its own slow line from its clients'.
+
+**Test.** TestAHolderThatCrawlsIsWaitedForLongerThanOneThatWasFast
+
+**Cost.** If such a holder really has gone, `get` says so after 10 minutes.
