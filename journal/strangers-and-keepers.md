@@ -1,13 +1,40 @@
-# Two things that keepers cannot yet tell about strangers
+# Two things that keepers must tell about strangers
 
-Each has a test that is expected to fail. The options below were thought through, and none was built.
+## A router that filters only by address
 
-**A router that filters only by address** (TestAKeeperThatStrangersCannotReachIsNoneOfTheThree). The test of reach comes from a new port at an address that the keeper has written to.
+**Found by** a review of the design. The test of reach came from a new port at an address that the keeper had written to, so such a keeper counted as a host, and no fetcher got in.
 
-- A prober could pass the request on to a third peer. But keepers gossip with all the others, so a small archive has no address that is a stranger.
-- Another peer could introduce a fetcher to the keeper. That fails when the keeper is the last one up, which is when it matters.
+A keeper writes to all the others, so a small archive has no stranger. The keeper now makes one.
+It opens a spare port and writes from there to one host. If that host gets in and a second does not, the router is of this kind.
+The keeper's own port may be forwarded all the same. So it counts as unreachable, calls the second host no more for 115 ticks, and then asks that host, from a spare port, to call it.
 
-**A hostile keeper's own bytes** (TestAKeeperCannotStoreBytesOfItsOwnOnAnother). Keepers take shelves with no entry from each other, up to an eighth of a pledge. [Deletion](archive-deletion.md) says why.
+| Option | Verdict |
+| --- | --- |
+| A prober passes the request on to a third peer | The keeper has written to that one too. |
+| Another peer introduces each fetcher | It fails when the keeper is the last one up, which is when it matters. |
+| The spare port alone | A keeper with a forwarded port behind such a router would never count. |
+| **The spare port, and then silence** | Chosen. It needs no new call. |
 
-- Such shelves cannot give way to listed ones, since the entry may exist and be out of reach.
-- The origin could sign each request for an ack, and a keeper could show that signature when it hands over. It needs a new stored record, and keepers with older shelves that have no entry could not retire. This is the most promising.
+**Test.** TestAKeeperThatStrangersCannotReachIsNoneOfTheThree. No real router was tried.
+
+**Cost.** Two more probes at each start. Behind a strict firewall the first verdict comes 5 s later. A forwarded port behind a router of this kind counts only after six minutes.
+
+**Not solved.** A router with one list of addresses for all its ports passes, and so does one that the live stream keeps open to the second host. A port that has passed is not put to this test again until its address changes or a probe fails.
+
+## A hostile keeper's own bytes
+
+**Found by** the design of [deletion](archive-deletion.md), which lets keepers hand over shelves that have no entry, up to an eighth of a pledge.
+
+The origin and stations now sign a *warrant* for each shelf that they send. A keeper stores it if the entry is late, and shows it when it hands over.
+Chunks from the live stream and shelves of earlier releases have none. They are taken if three hosts answer that they hold them.
+
+| Option | Verdict |
+| --- | --- |
+| Such shelves give way to listed ones | The entry may exist and be out of reach, so that could lose data. |
+| Three hosts' word alone | Once one holder of an abandoned upload is gone, the others could not retire. |
+| Warrants alone | Keepers with such shelves from an earlier release could not retire. |
+| **Either** | Chosen. What is left needs three addresses, which defeat the archive's count of hosts anyway. |
+
+**Tests.** TestAKeeperCannotStoreBytesOfItsOwnOnAnother and TestAShelfWithNoEntryIsHandedOverOnItsWarrantOrOnThreeHostsWord.
+
+**Cost.** One signature for each shelf that is sent. A shelf with no entry and no warrant that is on under three hosts keeps its keeper from retiring until the origin lists it.

@@ -47,6 +47,18 @@ func TestAKeeperThatStartsOnAReadOnlyDriveServes(t *testing.T) {
 	s.expect(link, frame, content)
 }
 
+func TestAKeeperRetiresFromAReadOnlyDrive(t *testing.T) {
+	s := newSwarm(t, 4)
+	id, content := s.addFrame(1000)
+	s.awaitCopies(id, content, 4)
+	leaving := s.keepers[0]
+	leaving.stop()
+	leaving.cfg.Disk = readOnlyDisk{disk.Dir(filepath.Join(leaving.cfg.Dir, archive.Folder))}
+	leaving.start()
+	leaving.peer.Retire()
+	s.awaitRetired(leaving)
+}
+
 func TestAKeeperWhoseDriveHangsReportsAndSaysSo(t *testing.T) {
 	s := newSwarm(t, 2)
 	hang := make(chan struct{})

@@ -2,6 +2,9 @@ package archive_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"umbra/internal/archive"
@@ -11,7 +14,6 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/net/identity"
-	"umbra/lab/knownbug"
 )
 
 // acknowledgeSecond has the origin collect the second shelf's acks. It signs
@@ -42,15 +44,44 @@ func TestKeepersRetireWithAShelfThatNoEntryLists(t *testing.T) {
 	}
 }
 
+// With one holder gone, only the station's signature shows where the shelf is from. Earlier releases kept none.
+func TestAShelfWithNoEntryIsHandedOverOnItsWarrantOrOnThreeHostsWord(t *testing.T) {
+	t.Parallel()
+	for _, warranted := range []bool{true, false} {
+		t.Run(fmt.Sprint(warranted), func(t *testing.T) {
+			u := placeTwoShelves(newSwarm(t, 6))
+			u.acknowledgeSecond()
+			u.origin.stop()
+			leaving := u.second[0]
+			leaving.stop()
+			if warranted {
+				u.second[1].stop()
+				u.second[2].stop()
+			} else {
+				must(t, os.RemoveAll(filepath.Join(leaving.cfg.Dir, archive.Folder, "warrants")))
+			}
+			leaving.start()
+			leaving.peer.Retire()
+			u.awaitRetired(leaving)
+			if copies := len(u.holding(u.secondID, u.content[len(u.content)/2:])); copies < placement.Quorum {
+				t.Fatalf("it retired and left %d sound copies", copies)
+			}
+		})
+	}
+}
+
 func TestAKeeperCanFillOnlyAnEighthOfAnothersPledgeWithoutEntries(t *testing.T) {
 	s := newSwarm(t, 2)
 	giver, taker := s.keepers[0], s.keepers[1]
 	client, err := archive.Dial(t.Context(), s.link, giver.cfg.Key, "")
 	must(t, err)
 	defer client.Close()
+	east := s.authority()
 	offer := func(size int64) error {
+		m := store.Describe(noise(int(size)))
+		warrant := rpc.SignWarrant(east.Key, client.Endpoint.Broadcast, east.Grant, m.ID())
 		to := rpc.Contact{Key: identity.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
-		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.BeginRequest{Manifest: store.Describe(noise(int(size)))})
+		_, err := rpc.Begin.Call(t.Context(), client.Remote.Endpoint, to, rpc.BeginRequest{Manifest: m, Warrant: warrant})
 		return err
 	}
 	if err := offer(store.HalfSize(store.MinHalvedBytes)); !errors.Is(err, rpc.ErrRefused) {
@@ -72,9 +103,7 @@ func TestAKeeperCannotStoreBytesOfItsOwnOnAnother(t *testing.T) {
 	uploader := upload.NewUploader(client.Remote.Endpoint, nil, tick)
 	to := &placement.Keeper{Key: identity.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort(), Open: true, Free: pledge}
 	uploader.Run(t.Context(), upload.Upload{Manifest: store.Describe(own), Read: upload.BytesSource(own), Want: 1, Candidates: []*placement.Keeper{to}})
-	var seen error
 	if len(s.holding(store.Describe(own).ID(), own)) > 0 {
-		seen = errors.New("a keeper holds a shelf that neither the origin nor a station ever sent")
+		t.Error("a keeper holds a shelf that neither the origin nor a station ever sent")
 	}
-	knownbug.Open(t, "A hostile keeper can fill an eighth of each other keeper's pledge with bytes of its own.", seen)
 }

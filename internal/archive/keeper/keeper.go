@@ -31,8 +31,8 @@ const (
 	connectionsPerSec = 100
 	// backoffTicks is how long a keeper that failed a transfer is passed over.
 	backoffTicks = 7
-	// smallFiles are the folder, its six subfolders, and its three small files with a temporary one.
-	smallFiles = 11
+	// smallFiles are the folder, its seven subfolders, and its three small files with a temporary one.
+	smallFiles = 12
 )
 
 // Config adds a pledge to what every gossiping peer needs.
@@ -76,6 +76,7 @@ type Keeper struct {
 	demand     *demand
 	need       streamNeed
 	waiting    waitingChunks
+	warrants   warrants
 	self       self
 	handedOver atomic.Bool  // it is retiring, holds nothing, and has passed its catalogue on
 	retired    atomic.Bool  // and it has told the others so
@@ -123,6 +124,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	if err = k.waiting.load(cfg.FS); err != nil {
 		return nil, err
 	}
+	k.warrants.load(cfg.FS)
 	k.Added = k.added
 	k.noteOriginMachine()
 	k.uploader = upload.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
@@ -157,15 +159,15 @@ func (k *Keeper) roomForLists() int64 {
 
 // listBytes is what the keeper stores beside its shelves. Each of those files may leave most of a block unused.
 func (k *Keeper) listBytes() int64 {
-	files := k.smallFiles + k.Catalogue.Totals().Logs + int(k.waiting.files.Load())
-	return k.DiskBytes() + k.waiting.bytes.Load() + int64(files)*k.blockBytes
+	files := k.smallFiles + k.Catalogue.Totals().Logs + int(k.waiting.files.Load()+k.warrants.files.Load())
+	return k.DiskBytes() + k.waiting.bytes.Load() + k.warrants.files.Load()*maxWarrantBytes + int64(files)*k.blockBytes
 }
 
 // Run runs the keeper and the caller's tasks until ctx ends.
 func (k *Keeper) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	defer k.store.Sweep(0)
 	repairs := &repairer{Keeper: k}
-	tasks = append(tasks, k.announce, k.testReachability, repairs.maintain, repairs.answerRoomRequests, k.scrub, k.audit, k.meetDemand, k.recordWaitingChunks)
+	tasks = append(tasks, k.announce, k.testReachability, repairs.maintain, repairs.answerRoomRequests, k.scrub, k.audit, k.meetDemand, k.recordWaitingChunks, k.recordWarrants)
 	return k.Node.Run(ctx, unit.NewLimiter(connectionsPerSec, 2*connectionsPerSec), tasks...)
 }
 

@@ -183,6 +183,9 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 			return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, why)
 		}
 		if !k.listed(id) && k.store.Size(id) == 0 {
+			if !k.store.Arriving(id) && !k.warranted(id, offer.Warrant) && !k.heldByQuorum(ctx, id) {
+				return nil, fmt.Errorf("%w: nothing shows that the origin or a station sent this shelf", rpc.ErrRefused)
+			}
 			task.Lock(ctx, &k.admittingUnlisted)
 			defer k.admittingUnlisted.Unlock()
 		}
@@ -207,6 +210,9 @@ func (k *server) begin(ctx context.Context, from rpc.Contact, offer rpc.BeginReq
 		have, err = k.beginInPlaceOfExtras(ctx, m)
 	}
 	k.guard.NoteUpload(id)
+	if err == nil && !k.listed(id) && k.warranted(id, offer.Warrant) {
+		k.warrants.add(id, offer.Warrant)
+	}
 	if err == nil && k.store.Size(id) != 0 {
 		k.reuseSoundPieces(id, have)
 	}

@@ -144,6 +144,7 @@ type BeginRequest struct {
 	_        struct{} `cbor:",toarray"`
 	Manifest []byte
 	Grant    catalogue.Grant
+	Warrant  *Warrant // nil from a keeper that has none
 }
 
 // PullRequest has a keeper fetch a piece from another, so that it leaves its source once.

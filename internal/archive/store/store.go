@@ -265,7 +265,12 @@ func (s *Store) note(id ID, err error) error {
 }
 
 // Drop deletes a shelf.
-func (s *Store) Drop(id ID) error {
+func (s *Store) Drop(id ID) error { return s.drop(id, s.fs.Remove) }
+
+// Abandon is Drop for a drive on which nothing can be deleted. The file is found again at the next start.
+func (s *Store) Abandon(id ID) error { return s.drop(id, func(string) error { return nil }) }
+
+func (s *Store) drop(id ID, remove func(name string) error) error {
 	s.mu.Lock()
 	busy := s.dropping[id]
 	s.dropping[id] = true
@@ -273,7 +278,7 @@ func (s *Store) Drop(id ID) error {
 	if busy {
 		return ErrBusy
 	}
-	err := s.fs.Remove(fileName(id))
+	err := remove(fileName(id))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.dropping, id); err != nil && !errors.Is(err, fs.ErrNotExist) {

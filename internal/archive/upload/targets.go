@@ -127,7 +127,7 @@ func (r *uploadRun) offer(m *uploadTarget) {
 				return err
 			}
 		}
-		have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.BeginRequest{Manifest: r.Manifest, Grant: r.grant})
+		have, err = rpc.Begin.Call(r.ctx, r.endpoint, rpc.To(k), rpc.BeginRequest{Manifest: r.Manifest, Grant: r.grant, Warrant: r.Warrant})
 		if err == nil && len(have) != r.Manifest.Pieces() {
 			err = rpc.ErrRefused
 		}

@@ -47,6 +47,8 @@ func (s *Uploader) Endpoint() *rpc.Endpoint { return s.endpoint }
 type Upload struct {
 	Manifest store.Manifest
 	Read     PieceSource
+	// Warrant is what a keeper got with a shelf that has no entry. The origin and stations sign their own.
+	Warrant *rpc.Warrant
 	// Seeds hold the whole shelf already.
 	Seeds []*placement.Keeper
 	// Want is how many more holders to find.
@@ -73,6 +75,9 @@ type Upload struct {
 // Run returns the keepers on which the shelf is now durable, also on failure.
 func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, error) {
 	ctx, cancel := context.WithCancel(ctx)
+	if e := s.endpoint; len(s.grant) > 0 || identity.KeyOf(e.Key) == e.Broadcast {
+		job.Warrant = rpc.SignWarrant(e.Key, e.Broadcast, s.grant, job.Manifest.ID())
+	}
 	r := &uploadRun{Uploader: s, Upload: job, id: job.Manifest.ID(), ctx: ctx, results: make(chan func(), 1), calls: task.NewGroup(ctx), dropped: map[identity.Key]bool{}}
 	defer r.calls.Wait()
 	defer cancel()

@@ -41,6 +41,7 @@ const (
 	Ack        HashedDomain = "umbra archive ack 1"
 	Checkpoint HashedDomain = "umbra archive checkpoint 1"
 	Edition    HashedDomain = "umbra archive edition 1"
+	Warrant    HashedDomain = "umbra archive warrant 1"
 )
 
 type domain interface {

@@ -218,7 +218,11 @@ func (a *Attempt) Delete(hosts int, halves []placement.Half) error {
 	if !Allows(c) {
 		return errNotAllowed
 	}
-	if err := g.cfg.Store.Drop(a.id); err != nil {
+	err := g.cfg.Store.Drop(a.id)
+	if disk.ReadOnly(err) && g.cfg.Retiring() { // the owner is waiting to hear that the drive can go
+		err = g.cfg.Store.Abandon(a.id)
+	}
+	if err != nil {
 		return err
 	}
 	g.cfg.Halves.Forget(a.id)
