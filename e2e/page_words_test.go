@@ -14,8 +14,6 @@ import (
 
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
-
-	"umbra/lab/knownbug"
 )
 
 func TestAPauseIsTheUsersAlone(t *testing.T) {
@@ -142,9 +140,7 @@ func TestAWithdrawalLeavesNoEmptyPage(t *testing.T) {
 			}
 		}
 	}
-	var seen error
 	if origin.getJSON("/status", &s); s.Archive.Origin.Files != 50 {
-		seen = fmt.Errorf("the origin counts %d files, and lists 50", s.Archive.Origin.Files)
+		t.Errorf("the origin counts %d files, and lists 50", s.Archive.Origin.Files)
 	}
-	knownbug.Open(t, "The console's count of files includes those that were withdrawn.", seen)
 }

@@ -1,9 +1,12 @@
 package archive_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"umbra/lab/knownbug"
 )
 
 // The receipt still lists the file, and the origin still has its entry.
@@ -35,4 +38,21 @@ func TestAddingAgainUploadsAFileWhoseCopiesAreLost(t *testing.T) {
 			a.expect(a.link, frame, []byte("corona"))
 		})
 	}
+}
+
+func TestCorrectingOneFileOfAPackAfterARestartCountsAndSendsOneMore(t *testing.T) {
+	a := newAdder(t)
+	night := frames(t, map[string][]byte{"a": noise(1000), "b": noise(1000)})
+	a.run(a.write(filepath.Dir(night), "wrong", longAgo))
+	a.origin.stop()
+	a.origin.start()
+	sent := a.run(a.write(filepath.Dir(night), "right", longAgo))
+	if counted := a.origin.origin.Status().Origin.FilesArchived; counted != 4 {
+		t.Errorf("the origin counts %d files, and lists 4", counted)
+	}
+	var seen error
+	if sent > int64(len("right")) {
+		seen = fmt.Errorf("it sent %d bytes", sent)
+	}
+	knownbug.Open(t, "After the origin has restarted, correcting a small file uploads again those that were added with it.", seen)
 }

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
+	"umbra/lab/knownbug"
 )
 
 // amongNewKeepers stops every keeper, restarts the origin on the disk that restore leaves, and has
@@ -77,6 +79,11 @@ func TestVersionsFromRunsThatDidNotKnowEachOtherAreMarked(t *testing.T) {
 		a.run(a.write(dir, "A", longAgo))
 		heal()
 		a.expectUnknownOrder("A")
+		var seen error
+		if a.origin.ownList()[0].OrderUnknown {
+			seen = errors.New("the version that was added last is not known as the newest")
+		}
+		knownbug.Open(t, "If two runs of the origin each add a version of a name without hearing of the other, get exits with 1 for that name.", seen)
 	})
 }
 

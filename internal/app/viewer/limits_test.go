@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/lab/knownbug"
 )
 
 func TestOnlyALaterMonthStartsTheCountAnew(t *testing.T) {
@@ -26,6 +28,19 @@ func TestOnlyALaterMonthStartsTheCountAnew(t *testing.T) {
 			t.Errorf("on %s the count is %d, not %d", step.date, m.Bytes, step.want)
 		}
 	}
+}
+
+func TestAMonthThatTheClockShowedByMistakeStartsAtZero(t *testing.T) {
+	var m monthlyTraffic
+	for _, date := range []string{"2027-08-02", "2027-09-15", "2027-08-03", "2027-08-31", "2027-09-01"} {
+		now, _ := time.Parse(time.DateOnly, date)
+		m.add(now, 1)
+	}
+	var seen error
+	if m.Bytes != 1 {
+		seen = fmt.Errorf("September begins with %d bytes of August's", m.Bytes-1)
+	}
+	knownbug.Open(t, "If a keeper's clock shows a coming month by mistake, that month's traffic count starts too high.", seen)
 }
 
 func TestACapTakesTheStreamFirstAndServingLast(t *testing.T) {

@@ -66,11 +66,12 @@ func compareRows(a, b row) int {
 type block struct {
 	first       string
 	from, until int64 // the rows' times lie between them
+	versions    int64 // see countVersions
 	packed      []byte
 }
 
 func pack(rows []row) block {
-	b := block{first: strings.Clone(rows[0].key), from: math.MaxInt64, until: math.MinInt64}
+	b := block{first: strings.Clone(rows[0].key), from: math.MaxInt64, until: math.MinInt64, versions: countVersions(rows)}
 	var out []byte
 	var last row
 	for _, r := range rows {

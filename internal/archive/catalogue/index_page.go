@@ -161,7 +161,7 @@ func (p *pager) eachName(q Query, m *Matcher, use func([]row) bool) {
 		}
 		ranges[0].from, from = max(ranges[0].from, from), afterAll
 		for name := range p.blocks.names(ranges, &m.filter) {
-			withdrawn := func(r row) bool { return p.records.withdrawals[r.hash] != nil && p.records.withdrew(r.path(), r.hash) }
+			withdrawn := func(r row) bool { return p.records.hashes[r.hash] && p.records.withdrew(r.path(), r.hash) }
 			if p.withWithdrawn = name; len(p.records.withdrawals) > 0 && slices.ContainsFunc(name, withdrawn) {
 				name = slices.DeleteFunc(slices.Clone(name), withdrawn)
 			}

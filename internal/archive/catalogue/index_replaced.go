@@ -23,7 +23,7 @@ func (p *pager) replacedAt(shown row, all []row) (date int64) {
 	}
 	changes := int64(len(all) - 1)
 	for _, version := range all {
-		if decision, ok := p.records.withdrawals[version.hash][pathDigest(version.path())]; ok {
+		if decision, ok := p.records.withdrawals[versionKey{version.hash, pathDigest(version.path())}]; ok {
 			date, changes = max(date, int64(decision.Seq)), changes+1
 			if strings.HasPrefix(decision.Name, restoredPrefix) {
 				changes++

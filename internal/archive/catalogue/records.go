@@ -91,57 +91,78 @@ func startOf(hash [sha256.Size]byte) hashStart { return hashStart(binary.BigEndi
 
 // Records are the decisions that stand. The zero value has none.
 type Records struct {
-	withdrawals map[hashStart]map[string]File // by the version's hash, and then its path's digest
-	moments     map[string]File               // by momentKey
-	settings    map[string]File               // by key
-	last        uint64                        // the highest Seq
+	withdrawals map[versionKey]File
+	hashes      map[hashStart]bool // of those versions, which spares most files the digest of their path
+	moments     map[string]File    // by momentKey
+	settings    map[string]File    // by key
+	shared      bool               // a clone has the same maps, so they must not change
+	last        uint64             // the highest Seq
+	off         int64              // how many versions are off the lists
+}
+
+// versionKey is a version's hash, and its path's digest.
+type versionKey struct {
+	hash hashStart
+	path string
 }
 
 // Note takes in a record, in any order.
 func (r *Records) Note(e *Entry) {
 	if r.moments == nil {
-		r.withdrawals, r.moments, r.settings = map[hashStart]map[string]File{}, map[string]File{}, map[string]File{}
+		r.withdrawals, r.hashes, r.moments, r.settings = map[versionKey]File{}, map[hashStart]bool{}, map[string]File{}, map[string]File{}
+	} else if r.shared {
+		r.withdrawals, r.hashes, r.moments, r.settings = maps.Clone(r.withdrawals), maps.Clone(r.hashes), maps.Clone(r.moments), maps.Clone(r.settings)
 	}
+	r.shared = false
 	for _, f := range e.Files {
-		var standing map[string]File
 		kind, key, _ := strings.Cut(f.Name, "/")
 		switch start := startOf(f.Hash); kind + "/" {
 		case withdrawnPrefix, restoredPrefix:
-			if r.withdrawals[start] == nil {
-				r.withdrawals[start] = map[string]File{}
-			}
-			standing = r.withdrawals[start]
+			r.hashes[start] = true
+			r.off += decide(r.withdrawals, versionKey{start, key}, f)
 		case momentPrefix:
-			standing, key = r.moments, momentKey(unescapeMoment.Replace(key))
+			decide(r.moments, momentKey(unescapeMoment.Replace(key)), f)
 		case settingPrefix:
-			standing = r.settings
 			key, _, _ = strings.Cut(key, "/")
+			decide(r.settings, key, f)
 		default:
 			continue
-		}
-		if old, ok := standing[key]; !ok || cmp.Or(cmp.Compare(f.Seq, old.Seq), strings.Compare(f.Name, old.Name), cmp.Compare(f.Time, old.Time)) > 0 {
-			standing[key] = f
 		}
 		r.last = max(r.last, f.Seq)
 	}
 }
 
-func (r *Records) clone() Records {
-	clone := Records{maps.Clone(r.withdrawals), maps.Clone(r.moments), maps.Clone(r.settings), r.last}
-	for hash, byPath := range clone.withdrawals {
-		clone.withdrawals[hash] = maps.Clone(byPath)
+// decide lets a decision stand if it outranks the one before. It returns how many more versions are then off the lists.
+func decide[Key comparable](standing map[Key]File, key Key, f File) int64 {
+	old, ok := standing[key]
+	if ok && cmp.Or(cmp.Compare(f.Seq, old.Seq), strings.Compare(f.Name, old.Name), cmp.Compare(f.Time, old.Time)) <= 0 {
+		return 0
 	}
-	return clone
+	standing[key] = f
+	return takenOff(f) - takenOff(old)
+}
+
+// takenOff is how many versions a decision takes off the lists.
+func takenOff(decision File) int64 {
+	if strings.HasPrefix(decision.Name, withdrawnPrefix) {
+		return 1
+	}
+	return 0
+}
+
+// clone puts the copying off until either changes, since every page takes one.
+func (r *Records) clone() Records {
+	r.shared = true
+	return *r
 }
 
 // Withdrawn reports whether an item has been taken off the lists.
 func (r *Records) Withdrawn(it Item) bool {
-	return r.withdrawals[startOf(it.Hash)] != nil && r.withdrew(it.Path(), startOf(it.Hash))
+	return r.hashes[startOf(it.Hash)] && r.withdrew(it.Path(), startOf(it.Hash))
 }
 
 func (r *Records) withdrew(path string, hash hashStart) bool {
-	byPath := r.withdrawals[hash]
-	return byPath != nil && strings.HasPrefix(byPath[pathDigest(path)].Name, withdrawnPrefix)
+	return strings.HasPrefix(r.withdrawals[versionKey{hash, pathDigest(path)}].Name, withdrawnPrefix)
 }
 
 // Moments lists the named moments in the order of their times.

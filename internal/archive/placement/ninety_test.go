@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"fmt"
 	"testing"
+
+	"umbra/lab/knownbug"
 )
 
 // Nights begin ten hours in, as after an eclipse around noon.
@@ -19,6 +21,13 @@ func TestNinetyDaysLoseNothing(t *testing.T) {
 			r := modelWorld{files: 5000, zones: zones, copies: FileCopies}.play(1)
 			if t.Logf("%+v", r); r.lost > 0 || r.worstLate < 0.999 {
 				t.Fail()
+			}
+			if name == "near" {
+				var seen error
+				if r.worstHour < 0.999 {
+					seen = fmt.Errorf("%.2f%% could be fetched in the worst hour", 100*r.worstHour)
+				}
+				knownbug.Open(t, "While most keepers are off for the night, a few files may be out of reach, and up to 7% on the first night.", seen)
 			}
 		})
 	}

@@ -110,5 +110,5 @@ func (u *unannounced) subtractFrom(c *catalogue.Catalogue) (chunks, files int64)
 			held.add(e.Entry)
 		}
 	}
-	return max(0, totals.Chunks-held.chunks), max(0, totals.Items-totals.Chunks-held.files)
+	return max(0, totals.Chunks-held.chunks), max(0, c.ListedFiles()-held.files)
 }
