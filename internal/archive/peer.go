@@ -49,7 +49,7 @@ func NewPeer(cfg Config) *Peer {
 	}
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	p := &Peer{cfg: cfg, tabs: newTabReplay(), pledged: make(chan struct{}), retired: make(chan struct{})}
-	p.cfg.CheckDir = func() error { defer p.drive.Begin()(); return cfg.checkDir() }
+	p.cfg.CheckDir = func() error { defer p.drive.Begin(disk.Reading)(); return cfg.checkDir() }
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
 	p.handler = browseHandler(p.source)
 	p.pledge.Conduct = cmp.Or[Conduct](cfg.Conduct, keeper.Honest{})
@@ -114,7 +114,7 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	k := open(ctx, p.cfg, func(node membership.Config) (*keeper.Keeper, error) {
 		node.FS = p.drive.On(node.FS)
 		return keeper.Open(ctx, keeper.Config{
-			Config: node, Pledge: &p.pledge, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn(),
+			Config: node, Pledge: &p.pledge, Drive: &p.drive, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn(),
 			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside,
 		})
 	})
@@ -142,13 +142,14 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	})
 }
 
-// hangTicks is how long one operation may take before the drive is said to hang.
-const hangTicks = 3
+// hangAfter is how long one operation may take before the drive is said to hang. It does not shrink with
+// the tick, since drives do not get faster.
+const hangAfter = 9 * time.Second
 
 // watchDrive has a task of its own, since any that uses the drive may be hanging.
 func (p *Peer) watchDrive(ctx context.Context) {
 	for tick := cmp.Or(p.cfg.Tick, membership.DefaultTick); wait.For(ctx, tick/3); {
-		p.cfg.Health.RaiseIf(p.drive.Longest() > hangTicks*tick, health.Warning{
+		p.cfg.Health.RaiseIf(p.drive.Judge(hangAfter), health.Warning{
 			Code: "keeper-disk-hangs", Severity: health.Degraded,
 			Text:   "The archive's disk does not answer.",
 			Advice: "Check that the drive is connected and healthy. No restart is needed.",

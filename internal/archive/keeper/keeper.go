@@ -39,6 +39,8 @@ const (
 type Config struct {
 	membership.Config
 	Pledge *Pledge
+	// Drive, if set, tells when FS hangs.
+	Drive *disk.Watch
 	// Spare gives the Mbps that the stream leaves over, or 0 if that is unknown.
 	Spare func() float64
 	// AlwaysOn says that the computer has been staying on at night.
@@ -68,6 +70,7 @@ type Keeper struct {
 	*membership.Node
 	fetcher    *client.Fetcher
 	pledge     *Pledge
+	drive      *disk.Watch
 	spare      func() float64
 	store      *store.Store
 	halves     *store.HalfIndex
@@ -101,7 +104,7 @@ type Keeper struct {
 
 // Open reads what is on disk.
 func Open(ctx context.Context, cfg Config) (*Keeper, error) {
-	k := &Keeper{pledge: cfg.Pledge, spare: cfg.Spare, demand: newDemand(), roomWanted: make(chan roomRequest, maxRoomRequests)}
+	k := &Keeper{pledge: cfg.Pledge, drive: cfg.Drive, spare: cfg.Spare, demand: newDemand(), roomWanted: make(chan roomRequest, maxRoomRequests)}
 	var err error
 	if k.store, err = store.Open(cfg.FS, k.shelfLimit); err != nil {
 		return nil, err
@@ -131,6 +134,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.restore(k.Node, cfg.AlwaysOn)
 	serve(k)
+	k.failWhileHung()
 	return k, nil
 }
 
@@ -230,7 +234,7 @@ func (k *Keeper) noteDisk(err error) error {
 
 // accepting returns an error if the keeper takes no new shelves now.
 func (k *Keeper) accepting() error {
-	if k.pledge.Retiring.Load() || k.unwritable() || k.pledge.Limits().NoNewCopies {
+	if k.pledge.Retiring.Load() || k.unwritable() || k.hung() || k.pledge.Limits().NoNewCopies {
 		return store.ErrFull
 	}
 	return nil

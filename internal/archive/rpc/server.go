@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/base/unit"
 
+	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
 )
 
@@ -29,6 +30,8 @@ type route struct {
 	answer     func(ctx context.Context, from Contact, body io.Reader, length int64) (reply any, err error)
 	// refer, if set, is told of each call that gets no slot, and names other keepers to try.
 	refer func(from Contact, body io.Reader, length int64) []Contact
+	// disk, if set, gives a context that ends when the disk which the answer needs hangs.
+	disk func() context.Context
 }
 
 // Mux holds the methods that a peer answers. Fill it before Listen.
@@ -124,6 +127,13 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, u
 			mux.TurnedAway(from.Addr)
 		}
 		return ErrStandingBy
+	}
+	if r.disk != nil {
+		answering := r.disk()
+		if answering.Err() != nil {
+			return store.ErrDisk
+		}
+		defer context.AfterFunc(answering, s.StopWriting)()
 	}
 	var request io.Reader = rest
 	if length <= smallRequest {

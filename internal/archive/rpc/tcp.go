@@ -177,8 +177,15 @@ func (e *Endpoint) serveTCP(ctx context.Context, mux *Mux, limit *connectionLimi
 	if from.Key, err = keyIn(conn.ConnectionState()); err != nil {
 		return
 	}
-	for open := true; open; {
-		s := &tcpStream{tcpConn: conn, ctx: ctx, end: func(reusable bool) { open = open && reusable }}
+	open, hangUp := context.WithCancel(ctx) // a call may be broken off from another goroutine
+	defer hangUp()
+	context.AfterFunc(open, conn.drop)
+	for open.Err() == nil {
+		s := &tcpStream{tcpConn: conn, ctx: open, end: func(reusable bool) {
+			if !reusable {
+				hangUp()
+			}
+		}}
 		conn.SetReadDeadline(time.Now().Add(maxQuiet))
 		if _, err := s.Read(nil); err != nil || !movesPiece(s.head[0]) || !e.tcp.Ample() {
 			return
