@@ -18,6 +18,12 @@ const maxInbound, maxInboundPerHost = 192, 64
 // TCP connections are counted apart, so that they keep no QUIC connection out.
 const maxInboundTCP, maxInboundTCPPerHost = 96, 4 * BulkConns * tcpPerConn
 
+// The reserves leave a client all the QUIC connections that it uses, and the TCP connections beside one of them.
+var (
+	quicPlaces = unit.Places{Total: maxInbound, PerHost: maxInboundPerHost, Reserved: maxInbound / 3, Few: 1 + BulkConns}
+	tcpPlaces  = unit.Places{Total: maxInboundTCP, PerHost: maxInboundTCPPerHost, Reserved: maxInboundTCP / 3, Few: tcpPerConn}
+)
+
 // A handshake costs processor time that the stream may need. These many a second, over QUIC and TCP together,
 // are allowed however fast the upload is, with two seconds' worth at once.
 const maxHandshakes, maxHandshakesPerHost = 1000, 200
@@ -79,7 +85,7 @@ func (d *connectionLimit) admit(ctx context.Context, from netip.AddrPort) (conte
 	if v == nil {
 		v = &hostUsage{limit: d}
 	}
-	if d.total >= maxInbound || v.connections >= maxInboundPerHost || !d.mayShakeHands(task.Now(ctx), host) || !d.newConnections.Allow(task.Now(ctx)) {
+	if !quicPlaces.Admits(d.total, v.connections) || !d.mayShakeHands(task.Now(ctx), host) || !d.newConnections.Allow(task.Now(ctx)) {
 		return nil, ErrBusy
 	}
 	d.hosts[host], d.total, v.connections = v, d.total+1, v.connections+1
@@ -99,7 +105,7 @@ func (d *connectionLimit) admitTCP(ctx context.Context, from netip.AddrPort) (_ 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v := d.hosts[host]
-	if v == nil || d.tcp >= maxInboundTCP || v.tcp >= maxInboundTCPPerHost || !d.mayShakeHands(task.Now(ctx), host) {
+	if v == nil || !tcpPlaces.Admits(d.tcp, v.tcp) || !d.mayShakeHands(task.Now(ctx), host) {
 		return nil, nil
 	}
 	d.tcp, v.tcp = d.tcp+1, v.tcp+1

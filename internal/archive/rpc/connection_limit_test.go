@@ -74,3 +74,27 @@ func TestHandshakesAreLimitedThoughEachConnectionClosesAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestTenHostsCannotHoldEveryConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &connectionLimit{hosts: map[netip.Prefix]*hostUsage{}}
+		take := func(host byte) (quic, tcp int) {
+			from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, host}), 1)
+			for range maxInbound {
+				if _, err := d.admit(t.Context(), from); err == nil {
+					quic++
+				}
+				if usage, _ := d.admitTCP(t.Context(), from); usage != nil {
+					tcp++
+				}
+			}
+			return quic, tcp
+		}
+		for host := range byte(10) {
+			take(host)
+		}
+		if quic, tcp := take(10); quic < 1+BulkConns || tcp == 0 {
+			t.Errorf("another host gets %d connections over QUIC, and %d over TCP", quic, tcp)
+		}
+	})
+}

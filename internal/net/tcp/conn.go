@@ -91,7 +91,9 @@ func (c *conn) run(socket net.Conn, spareTLS bool, handle func([]datagram.Datagr
 	if spareTLS && !c.dialled && begun.isTLS() && keepOpen() {
 		return begun
 	}
-	_ = socket.(*net.TCPConn).SetWriteBuffer(maxWaiting)
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(maxWaiting)
+	}
 	var writing sync.WaitGroup
 	writing.Go(func() { c.write(socket) })
 	c.read(begun, handle)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
@@ -24,6 +25,9 @@ const (
 	// acceptPause is the wait after a failure to accept, which is usually a shortage of file descriptors.
 	acceptPause = 100 * time.Millisecond
 )
+
+// A viewer needs one connection, and a second while it replaces that.
+var places = unit.Places{Total: maxConns, PerHost: maxHostConns, Reserved: maxConns / 4, Few: 2}
 
 // Port is a datagram.Port that sends over a TCP connection where an address has one, and otherwise over UDP.
 type Port struct {
@@ -115,7 +119,7 @@ func (p *Port) start(remote netip.AddrPort, socket net.Conn) *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	host := wire.HostOf(remote.Addr())
-	if p.ctx.Err() != nil || p.conns[remote] != nil || len(p.conns) == maxConns || p.hosts[host] == maxHostConns {
+	if p.ctx.Err() != nil || p.conns[remote] != nil || !places.Admits(len(p.conns), p.hosts[host]) {
 		return nil
 	}
 	c := newConn(p.ctx, remote, socket == nil)
