@@ -213,6 +213,11 @@ func (p *Peer) warn(s keeper.Status) {
 		Text:   "The disk gives errors when part of the archive is read. That part is left as it is and tried again, and retiring cannot finish without it.",
 		Advice: "Check that the drive is connected and healthy. The log names the files.",
 	})
+	p.cfg.Health.RaiseIf(s.Unmended > 0, health.Warning{
+		Code: "keeper-damaged", Severity: health.Notice,
+		Text:   "Part of what this keeper holds is damaged, and has not been repaired from other copies yet.",
+		Advice: "Leave it running: it goes on trying. Check that the drive is connected and healthy.",
+	})
 	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted > 0, health.Warning{
 		Code: "keeper-lacks-entries", Severity: health.Notice,
 		Text:   "This keeper has data that is not in its list of the archive. Too few other keepers have room for such data, so it still keeps that.",

@@ -68,7 +68,7 @@ func (f *Fetcher) locate(ctx context.Context, shelves []catalogue.Shelf, withHal
 	for _, s := range shelves {
 		if ids = append(ids, s.ID.Short()); withHalves {
 			for _, alias := range store.HalfAliases(s.ID, s.Size) {
-				ids = append(ids, alias.Short())
+				ids = append(ids, alias.Short(), store.DamagedAlias(alias).Short())
 			}
 		}
 	}

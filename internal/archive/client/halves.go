@@ -36,39 +36,50 @@ func (s *Source) asleep(locations Locations) bool {
 	return s.aliases() != nil && len(claimants) > 0 && !slices.ContainsFunc(claimants, func(k *placement.Keeper) bool { return k.Silence < offAfter })
 }
 
-// findHalves takes the first keeper to answer for each kind of half. Once two
-// have, it waits only briefly for a third.
+// findHalves takes the first keeper to answer for each kind of half, and a damaged half only for want of a sound one.
+// Once two sound ones have answered, it waits only briefly for a third.
 func (s *Source) findHalves(ctx context.Context, locations Locations) {
 	type find struct {
 		kind   store.HalfKind
+		keeper rpc.Contact
+		sound  bool
 		source *Source
 		whole  store.Manifest
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	group, aliases, asked := task.NewGroup(ctx), s.aliases(), 0
-	defer group.Wait()
-	defer cancel()
-	for _, alias := range aliases {
-		asked += len(locations[alias.Short()])
-	}
-	finds := make(chan find, asked)
-	for kind, alias := range aliases {
-		for _, k := range locations[alias.Short()] {
-			group.Go(func() {
-				source, whole := s.openHalf(ctx, rpc.To(k), store.HalfKind(kind))
-				task.Send(ctx, finds, find{store.HalfKind(kind), source, whole})
-			})
+	var claims []find
+	for kind, alias := range s.aliases() {
+		for _, name := range []store.ID{alias, store.DamagedAlias(alias)} {
+			for _, k := range locations[name.Short()] {
+				claims = append(claims, find{kind: store.HalfKind(kind), keeper: rpc.To(k), sound: name == alias})
+			}
 		}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	group, finds := task.NewGroup(ctx), make(chan find, len(claims))
+	defer group.Wait()
+	defer cancel()
+	for _, f := range claims {
+		group.Go(func() {
+			f.source, f.whole = s.openHalf(ctx, f.keeper, f.kind)
+			task.Send(ctx, finds, f)
+		})
+	}
 	s.halves = [store.HalfKinds]*Source{}
+	var sound [store.HalfKinds]bool
 	var deadline time.Time
-	for found := 0; asked > 0 && found < len(s.halves); asked-- {
+	for found, asked := 0, len(claims); asked > 0 && found < len(s.halves); asked-- {
 		f, ok := task.RecvBy(ctx, finds, deadline)
 		if !ok {
 			return
 		}
-		if f.source != nil && s.halves[f.kind] == nil {
-			s.halves[f.kind], s.manifest = f.source, f.whole
+		if f.source == nil || sound[f.kind] {
+			continue
+		}
+		if s.halves[f.kind] = f.source; f.whole == nil {
+			continue
+		}
+		if s.manifest = f.whole; f.sound {
+			sound[f.kind] = true
 			if found++; found == 2 {
 				deadline = task.Now(ctx).Add(hedgeAfter)
 			}
@@ -76,7 +87,7 @@ func (s *Source) findHalves(ctx context.Context, locations Locations) {
 	}
 }
 
-// openHalf returns a keeper's half, and the whole's manifest from its label, or nil.
+// openHalf returns a keeper's half, or nil. With it comes the whole's manifest from its label, unless that is damaged.
 func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind store.HalfKind) (*Source, store.Manifest) {
 	raw, _ := rpc.Manifest.CallWhenFree(ctx, s.fetcher.Endpoint, keeper, store.HalfRef{Whole: s.shelf.ID, Kind: kind}.Alias(), busyTimeout)
 	m, err := store.ParseManifest(raw)
@@ -87,10 +98,14 @@ func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind store.Ha
 	source := s.fetcher.Source(own, Locations{})
 	source.isHalf = true
 	var whole store.Manifest
-	err = source.Pieces(ctx, []int{store.HalfPairs(s.shelf.Size)}, func(_ int, label []byte) (err error) {
+	label := store.HalfPairs(s.shelf.Size)
+	err = source.Pieces(ctx, []int{label}, func(_ int, label []byte) (err error) {
 		whole, _, err = store.ParseHalfLabel(label)
 		return err
 	})
+	if err != nil && slices.ContainsFunc(source.holders, func(h *holder) bool { return h.lacks[label] }) {
+		return source, nil
+	}
 	if err != nil || whole.ID() != s.shelf.ID || whole.Size() != s.shelf.Size {
 		return nil, nil
 	}
@@ -100,7 +115,7 @@ func (s *Source) openHalf(ctx context.Context, keeper rpc.Contact, kind store.Ha
 // rebuild returns the pieces that the halves did not give. A piece comes from
 // its own half or, failing that, from the two others.
 func (s *Source) rebuild(ctx context.Context, pieces []int, sink func(int, []byte) error) (missing []int, err error) {
-	if s.halves == [store.HalfKinds]*Source{} {
+	if s.halves == [store.HalfKinds]*Source{} || s.manifest == nil {
 		return pieces, nil
 	}
 	r := &rebuilding{Source: s, sink: sink, missing: slices.Clone(pieces)}

@@ -117,6 +117,11 @@ func (k *Keeper) publish(urgent bool) {
 		}
 		shorts = append(shorts, id.Short())
 	}
+	for _, id := range k.store.Damaged() {
+		if h, ok := k.guard.Half(id); ok {
+			shorts = append(shorts, store.DamagedAlias(h.Alias()).Short())
+		}
+	}
 	slices.Sort(shorts)
 	s.record, s.signed, s.changes = membership.SignRecord(k.Key, k.Endpoint.Broadcast, version, me, shorts), now, changes
 	k.Publish(s.record)

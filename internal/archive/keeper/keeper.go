@@ -193,6 +193,7 @@ type Status struct {
 	ServedBytes   int64 `json:"served_bytes"`   // since it started
 	RepairedBytes int64 `json:"repaired_bytes"` // copies that it arranged
 	Damaged       int64 `json:"damaged"`        // shelves found damaged since it started
+	Unmended      int   `json:"unmended"`       // those of them that are still damaged
 	Reachable     bool  `json:"reachable"`
 	Unreachable   bool  `json:"unreachable"` // tested, and found so
 	DiskFull      bool  `json:"disk_full"`
@@ -209,12 +210,12 @@ type Status struct {
 // Status is cheap enough to call every second.
 func (k *Keeper) Status() Status {
 	used, _ := k.store.Usage()
-	sound, _ := k.store.Count()
+	sound, unmended := k.store.Count()
 	open, tested := k.self.reach()
 	unwritable, full := k.unwritable(), k.diskWasFull.Load()
 	return Status{
 		QuotaBytes: k.pledge.Quota.Load(), UsedBytes: used + k.listBytes(), Shelves: sound,
-		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(),
+		ServedBytes: k.served.Load(), RepairedBytes: k.repaired.Load(), Damaged: k.damage(), Unmended: unmended,
 		Reachable: open, Unreachable: tested && !open, DiskFull: unwritable && full, DiskFailing: unwritable && !full, Retiring: k.pledge.Retiring.Load(),
 		Outdated: k.MustUpgrade(), Outgrown: k.Gossip.Outgrown() && !k.released(), Retired: k.retired.Load(), Stuck: k.stuck.Load(), Unlisted: k.unlisted.Load(), Unreadable: len(k.store.Unreadable()) + k.Catalogue.Unreadable(),
 	}

@@ -45,6 +45,10 @@ func (r HalfRef) Alias() ID {
 	return sha256.Sum256(append(append([]byte(halfMagic), byte(r.Kind)), r.Whole[:]...))
 }
 
+// DamagedAlias is the name under which a keeper claims a half that it has found damaged, given the half's alias.
+// Such a half counts for nothing, but its sound pieces may be needed to mend the other two.
+func DamagedAlias(alias ID) ID { return sha256.Sum256(append([]byte(halfMagic), alias[:]...)) }
+
 // HalfAliases returns that of each kind, or none for a shelf too small to cut.
 func HalfAliases(whole ID, size int64) (aliases []ID) {
 	if size < MinHalvedBytes {

@@ -431,6 +431,7 @@ export const sentences = {
   "The disk gives errors when part of the archive is read.": "El disco da errores al leer parte del archivo.",
   "That part is left as it is and tried again, and retiring cannot finish without it.": "Esa parte se deja como está y se reintenta, y sin ella no se puede completar la retirada.",
   "Check that the drive is connected and healthy.": "Comprueba que la unidad está conectada y en buen estado.",
+  "Part of what this keeper holds is damaged, and has not been repaired from other copies yet.": "Parte de lo que guarda este custodio está dañada y aún no se ha reparado con otras copias.",
   "The log names the files.": "El registro indica los ficheros.",
   "This keeper has data that is not in its list of the archive.": "Este custodio tiene datos que no están en su lista del archivo.",
   "Too few other keepers have room for such data, so it still keeps that.": "Muy pocos custodios tienen sitio para esos datos, así que los sigue guardando.",
