@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// hiccups is how many stalls any machine may have. In a short run, so few can excuse most timings.
+const hiccups = 4
+
 // judge fails the test with each broken promise. More may add rules of its own.
 func (w *world) judge(more func(*verdict)) {
 	w.write(func(now time.Duration) {
@@ -37,7 +40,7 @@ func (w *world) judge(more func(*verdict)) {
 				excused += step
 			}
 		}
-		if excused > w.end*3/4 {
+		if excused > w.end*3/4 && len(w.stalls) > hiccups {
 			skip(w.t, fmt.Sprintf("the machine stalled so often that timings were not judged for %v of %v", excused, w.end))
 		}
 	})
