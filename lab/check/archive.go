@@ -39,7 +39,7 @@ type Fetch struct {
 type Archive struct {
 	run     *Checker
 	items   map[string]Item
-	listed  map[string]bool // the items whose signed entry a keeper has
+	listed  map[[2]string]bool // by name and SHA-256, the items whose signed entry a keeper has
 	claims  []Claim
 	fetches []Fetch
 	harmed  map[PeerID][]time.Duration
@@ -49,7 +49,7 @@ type Archive struct {
 }
 
 func newArchive(run *Checker) *Archive {
-	return &Archive{run: run, items: map[string]Item{}, listed: map[string]bool{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
+	return &Archive{run: run, items: map[string]Item{}, listed: map[[2]string]bool{}, harmed: map[PeerID][]time.Duration{}, handingOver: map[PeerID]time.Duration{}}
 }
 
 // Added records an item.
@@ -60,10 +60,10 @@ func (a *Archive) Archived(claim Claim) { a.claims = append(a.claims, claim) }
 
 // Listed records that a keeper's disk has the origin's signed entry for an item, with these holders for
 // each shelf. An entry that names too few hosts counts for nothing.
-func (a *Archive) Listed(sha256 string, holders [][]PeerID) {
+func (a *Archive) Listed(name, sha256 string, holders [][]PeerID) {
 	tooFew := func(peers []PeerID) bool { return len(a.hostsOf(peers, anyPeer)) < neededCopies }
 	if len(holders) > 0 && !slices.ContainsFunc(holders, tooFew) {
-		a.listed[sha256] = true
+		a.listed[[2]string{name, sha256}] = true
 	}
 }
 

@@ -19,7 +19,8 @@ func (a *Archive) report(r *report.Report, totals Totals) {
 	byName, byHash := a.judgeClaims()
 	a.judgeCopies(r.Archive, byHash, totals.Copies)
 	a.countItems(r.Archive, byHash, totals.SourceBytes)
-	r.Archive.Unarchived = a.unarchived(byHash)
+	r.Archive.Unarchived, r.UnarchivedChunks = a.unarchived(byHash)
+	r.Archive.RoomAtEndMB, r.Archive.LastLateS = totals.RoomMB, a.lastLate().Seconds()
 	a.judgeFetches(r.Archive, byName)
 }
 
@@ -96,9 +97,19 @@ func (a *Archive) countItems(out *report.Archive, byHash map[string]Claim, sourc
 	out.SourceCopies = ratio(sourceBytes, added)
 }
 
+// lastLate returns when a chunk of a backlog was last archived, or zero.
+func (a *Archive) lastLate() (last time.Duration) {
+	for _, claim := range a.claims {
+		if item, known := a.items[claim.SHA256]; known && item.IsChunk && claim.At-Due(item.Index) > 2*unsettled {
+			last = max(last, claim.At)
+		}
+	}
+	return last
+}
+
 // unarchived counts the played chunks and the files that were never called
-// archived. An origin that stops or restarts with its disk intact is no excuse.
-func (a *Archive) unarchived(byHash map[string]Claim) (count int) {
+// archived, and lists those chunks. An origin that stops or restarts with its disk intact is no excuse.
+func (a *Archive) unarchived(byHash map[string]Claim) (count int, chunks []int) {
 	excused := spans{{a.run.end - unsettled, forever}}
 	for _, at := range a.harmed[OriginPeer] {
 		// A fault that takes the disk also stops the origin. Bytes that rot under a running one are no excuse.
@@ -125,10 +136,10 @@ func (a *Archive) unarchived(byHash map[string]Claim) (count int) {
 	}
 	for index, isMissing := range missing {
 		if isMissing && !excused.overlaps(span{Due(index), Due(index + 1)}) {
-			count++
+			chunks = append(chunks, index)
 		}
 	}
-	return count
+	return count + len(chunks), chunks
 }
 
 func (a *Archive) judgeFetches(out *report.Archive, byName map[string]Claim) {

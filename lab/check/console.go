@@ -77,16 +77,14 @@ func (cn Console) peopleIn(origin PeerID, viewers []viewer, states []string, per
 // catalogue from the keepers then finds that item archived. So an item that a keeper lists may count from when a catalogue was lost.
 func (cn Console) archivedItems(origin PeerID) truth {
 	c := cn.run
-	least, most, first := make([]int, c.ticks()), make([]int, c.ticks()), map[[2]string]bool{}
-	claimedAt := map[string]time.Duration{}
+	least, most := make([]int, c.ticks()), make([]int, c.ticks())
+	claimedAt := map[[2]string]time.Duration{} // by name too, since two origins give one second two names
 	for _, claim := range c.Archive.claims {
 		most[c.tickOf(claim.At)]++
-		if item := [2]string{claim.Name, claim.SHA256}; !first[item] {
-			first[item] = true
+		item := [2]string{claim.Name, claim.SHA256}
+		if _, again := claimedAt[item]; !again {
+			claimedAt[item] = claim.At
 			least[c.tickOf(claim.At)]++
-		}
-		if _, again := claimedAt[claim.SHA256]; !again {
-			claimedAt[claim.SHA256] = claim.At
 		}
 	}
 	losses := slices.Clone(c.Archive.harmed[origin])
@@ -94,12 +92,13 @@ func (cn Console) archivedItems(origin PeerID) truth {
 		losses = append(losses, s.to)
 	}
 	slices.Sort(losses)
-	for sum, item := range c.Archive.items {
-		until, claimed := claimedAt[sum]
+	for listed := range c.Archive.listed {
+		item, known := c.Archive.items[listed[1]]
+		until, claimed := claimedAt[listed]
 		if !claimed {
 			until = forever
 		}
-		if i, _ := slices.BinarySearch(losses, item.At); i < len(losses) && c.Archive.listed[sum] {
+		if i, _ := slices.BinarySearch(losses, item.At); i < len(losses) && known {
 			c.countSpans(most, spans{}.add(losses[i], until))
 		}
 	}
@@ -128,8 +127,12 @@ func (cn Console) judge(r *report.Report, viewers []viewer) {
 		cn.judgeOrigin(origin, r, viewers)
 	}
 	for _, name := range []Figure{Watching, Behind, Queue, Archived} {
-		if f := r.Figures[string(name)]; f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported {
+		switch f := r.Figures[string(name)]; {
+		case f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported:
 			cn.run.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
+		case name == Archived && f.FirstExcess != report.Reading{}: // an operator may delete the originals on its word
+			over := f.FirstExcess
+			cn.run.Violate(WrongFigure, 0, time.Duration(over.AtS*float64(time.Second)), "%s: the origin showed %d, when there had been at most %d", name, over.Shown, over.Most)
 		}
 	}
 }
@@ -174,8 +177,12 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 			if f.Readings++; off > 0 {
 				f.Wrong++
 			}
+			read := report.Reading{AtS: seen.at.Seconds(), Shown: seen.value, Least: least, Most: most}
 			if off > f.WorstBy {
-				f.WorstBy, f.Worst = off, report.Reading{AtS: seen.at.Seconds(), Shown: seen.value, Least: least, Most: most}
+				f.WorstBy, f.Worst = off, read
+			}
+			if off > 0 && seen.value > most && (f.FirstExcess == report.Reading{} || read.AtS < f.FirstExcess.AtS) {
+				f.FirstExcess = read
 			}
 			r.Figures[string(seen.figure)] = f
 		}

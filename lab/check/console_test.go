@@ -60,11 +60,11 @@ func threeFilesAnd(fault func(run)) func(run) {
 	return func(r run) {
 		for _, sum := range []string{"a", "b", "c"} {
 			r.Archive.Added(Item{SHA256: sum, At: at(25)})
-			r.Archive.Listed(sum, [][]PeerID{{1, 2, 3}})
+			r.Archive.Listed(sum, sum, [][]PeerID{{1, 2, 3}})
 		}
 		for _, sum := range []string{"d", "e", "f"} {
 			r.Archive.Added(Item{SHA256: sum, At: at(25)})
-			r.Archive.Listed(sum, [][]PeerID{{1, 2}})
+			r.Archive.Listed(sum, sum, [][]PeerID{{1, 2}})
 		}
 		for _, sum := range []string{"g", "h", "i"} {
 			r.Archive.Added(Item{SHA256: sum, At: at(25)})

@@ -18,6 +18,8 @@ type Totals struct {
 	// Copies counts, for each archived item's SHA-256, the hosts that hold it
 	// intact at the end.
 	Copies map[string]int
+	// RoomMB is what keepers on each of three hosts can still take at the end. Only the simulator gives it.
+	RoomMB float64
 }
 
 // Traffic is the bytes that uplinks carried in one second, headers included.

@@ -53,6 +53,8 @@ type Report struct {
 	// Figures says how true the origin's own counts were: watching, behind, queue and archived.
 	Figures map[string]Figure `json:"figures,omitempty"`
 
+	// UnarchivedChunks are the seconds of the source that Archive counts as unarchived.
+	UnarchivedChunks []int `json:"unarchived_chunks,omitempty"`
 	// Extra holds figures that only one mode has, by name.
 	Extra map[string]any `json:"extra,omitempty"`
 
@@ -89,6 +91,8 @@ type Figure struct {
 	Wrong    int     `json:"wrong"`
 	WorstBy  int     `json:"worst_by"` // beyond the limit
 	Worst    Reading `json:"worst,omitzero"`
+	// FirstExcess is the first wrong reading that was too high.
+	FirstExcess Reading `json:"first_excess,omitzero"`
 }
 
 func (f Figure) String() string {
@@ -153,6 +157,9 @@ type Archive struct {
 	ChunkArchivedS   Delay   `json:"chunk_archived_s"`
 	SourceCopies     float64 `json:"source_copies"`
 	LeastCopiesAtEnd int     `json:"least_copies_at_end"`
+	// LastLateS is when a chunk that had waited for over 10 s was last archived.
+	LastLateS   float64 `json:"last_late_s,omitempty"`
+	RoomAtEndMB float64 `json:"room_at_end_mb,omitempty"` // on each of three hosts
 }
 
 // Delay is from a chunk's last byte to its being called archived.

@@ -32,7 +32,7 @@ type Scenario struct {
 	Fetches     []Fetch  `toml:"fetch,omitempty"`
 	Faults      []Fault  `toml:"fault,omitempty"`
 
-	// FiguresOnlyReported keeps the origin's wrong figures out of the violations. They are still judged, and in the report.
+	// FiguresOnlyReported keeps the origin's wrong figures out of the violations, but for too many archived. They are still judged, and in the report.
 	FiguresOnlyReported bool `toml:"figures_only_reported,omitempty"`
 	// CheckJoiners makes it a violation that an admitted viewer loses a chunk to a joiner.
 	CheckJoiners bool `toml:"check_joiners,omitempty"`

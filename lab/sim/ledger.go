@@ -101,7 +101,7 @@ func (s *simulation) noteListed() {
 				}
 			}
 			for _, item := range entry.Items() {
-				s.checker.Archive.Listed(hex.EncodeToString(item.Hash[:]), holders)
+				s.checker.Archive.Listed(item.Path(), hex.EncodeToString(item.Hash[:]), holders)
 			}
 		}
 		return true

@@ -34,6 +34,7 @@ func DemandRecovery(s *scenario.Scenario, r *report.Report) (demanded bool) {
 	if calm+recoveryLimit >= r.DurationS {
 		return false
 	}
+	demandArchiving(s, r, calm)
 	if r.Recovery.RunsAtEnd > 1 {
 		r.ViolationCount++
 		r.Violations = append(r.Violations, report.Violation{Kind: TwoRuns, AtS: r.DurationS, Evidence: fmt.Sprintf("calm from %.1f s, and viewers ended on %d runs", calm, r.Recovery.RunsAtEnd)})

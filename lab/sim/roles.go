@@ -33,6 +33,7 @@ type role struct {
 	spare     live.RecentMean
 	conduct   misbehave.Keeper
 	pledge    *keeper.Pledge       // a keeper's
+	keeper    *keeper.Keeper       // once its disk is open
 	registrar *registrar.Registrar // the origin's, once its disk is open
 }
 
@@ -94,6 +95,7 @@ func (a *archivist) startKeeper(cfg membership.Config, spec director.Process) {
 	a.main(func() {
 		k, err := keeper.Open(a.ctx, keeper.Config{Config: cfg, Pledge: pledge, AlwaysOn: spec.Steady, Spare: func() float64 { return a.spare.Value.InMbps() }})
 		must(err)
+		a.keeper = k
 		must(k.Run(a.ctx))
 	})
 }
