@@ -133,6 +133,10 @@ func (o *Origin) Receive(now unit.Instant, p *wire.Packet) {
 
 func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	o.reached = o.reached || provesReach(from.Addr(), o.node.Conns.Origins)
+	if m.Late {
+		o.desk.Hold.Told(now)
+		o.judgeHold(now)
+	}
 	switch o.census.ReceiveAsk(now, m); {
 	case o.node.Quitting:
 	case m.Version != wire.Version:
@@ -148,6 +152,14 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		}
 		o.down.Children.Asked(now, m.Audience)
 		o.desk.Answer(now, from, m)
+	}
+}
+
+// judgeHold tells the tree at once when joiners are to wait or may go on, because some are about to play their first chunk.
+func (o *Origin) judgeHold(now unit.Instant) {
+	if o.desk.Hold.Judge(now, o.node.Position.Short != 0, cmp.Or(o.watching, o.node.Position.Audience)) {
+		o.signBulletin(now)
+		o.down.PositionChanged(now)
 	}
 }
 
@@ -178,14 +190,14 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
 		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
-		Watching: o.watching, Short: p.Short, Full: p.Full, Scarce: p.Scarce,
+		Watching: o.watching, Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.desk.Hold.On(),
 	}
 }
 
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.Slicer.Ended() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.Slicer.Ended() && last.Late == o.desk.Hold.On() {
 		return
 	}
 	keepers := slices.Clone(n.Position.Keepers)
@@ -212,6 +224,7 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		o.down.Subtree.Promote(now, nil)
 		o.countPeople(now)
 		o.desk.Round(now)
+		o.judgeHold(now)
 		o.signBulletin(now)
 		o.down.SendHeartbeats(now)
 		n.Rounds.Finished(now, tuning.QuickRound)

@@ -125,7 +125,7 @@ func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.losses.lost }
 func (l *Lane) Feedback(now unit.Instant) wire.Feedback {
 	f := l.seen
 	f.Lost, f.Queue, f.Echo = l.losses.lost, l.Queue(), l.echo+micros(now)-micros(l.HeardAt)
-	l.least = math.MaxInt32
+	f.At, l.least = micros(now), math.MaxInt32
 	return f
 }
 

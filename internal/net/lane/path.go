@@ -80,8 +80,9 @@ func Lossy(got, lost uint32) bool {
 }
 
 // Feedback takes the child's feedback, and reports whether it was used: feedback within minInterval of the last is not.
+// Nor is feedback that a later one has overtaken, whose counts would pass for having wrapped.
 func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bool {
-	if p.lastAt != 0 && now.Sub(p.lastAt) < minInterval {
+	if p.lastAt != 0 && (p.interval(now, f) < minInterval || int32(f.Got-p.last.Got) < 0) {
 		return false
 	}
 	if p.lastAt != 0 {
@@ -105,9 +106,17 @@ func (p *Path) Feedback(now unit.Instant, f *wire.Feedback, stream unit.Rate) bo
 	return true
 }
 
+// interval returns the time between the last feedback and f, on the child's clock if it gives that.
+func (p *Path) interval(now unit.Instant, f *wire.Feedback) time.Duration {
+	if f.At == 0 || p.last.At == 0 {
+		return now.Sub(p.lastAt)
+	}
+	return time.Duration(int32(f.At-p.last.At)) * time.Microsecond
+}
+
 // judge takes the interval that ends with f.
 func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
-	interval, bytes := now.Sub(p.lastAt), f.Bytes-p.last.Bytes
+	interval, bytes := p.interval(now, f), f.Bytes-p.last.Bytes
 	kept := math.Exp(-interval.Seconds() / rateMemory.Seconds())
 	p.delivered = unit.RateOf(int(bytes), interval)
 	p.bytes, p.span = p.bytes*kept+float64(bytes), p.span*kept+interval.Seconds()
@@ -175,6 +184,9 @@ func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
 	if p.narrow = rate != 0; p.narrow {
 		p.carried = max(rate, stream.Times(wholeSpeed))
 		p.limit, p.holdUntil = p.carried, now.Add(cutShowsIn)
+		if rate >= stream { // the first feedback covers a time in which little had arrived yet
+			p.bytes, p.span, p.wideEnough = float64(rate.Bytes(rateMemory)), rateMemory.Seconds(), true
+		}
 	}
 }
 

@@ -120,6 +120,14 @@ func (r *Receiver) Nacks(now unit.Instant) (nacks []wire.Range) {
 	return nacks
 }
 
+// Settled returns the number of the first datagram that may yet come on l, or be asked for.
+func (r *Receiver) Settled(l *Lane) uint32 {
+	if len(r.gaps) > 0 {
+		return r.gaps[0].From
+	}
+	return l.expect
+}
+
 // Assemble takes a run of fragments, and returns the slice's bytes once they are all there.
 func (r *Receiver) Assemble(d *wire.Data) []byte {
 	if d.Whole() {

@@ -16,20 +16,25 @@ const (
 	remembered = 160
 	// maxRepairs bounds the runs waiting to be sent again.
 	maxRepairs = 64
-	// A child's head is the first slice that it lacks.
-	// A child whose head has not moved for stuckFor and two round trips is sent everything again from there.
+	// A child's head is the first slice that it lacks. If more trains are under way than are remembered, the
+	// slices that it lacks count as lost once its head has not moved for stuckFor and two round trips.
 	stuckFor = 300 * time.Millisecond
-	// A child that asks to skip to live is not sent what is older than staleAfter.
+	// A child that asks to skip to live, and names no time, is not sent what is older than staleAfter.
 	staleAfter = 2500 * time.Millisecond
 )
 
 // Sender is the parent's end of a lane that carries the stream. It sends slices
 // in the order in which the parent gets them, so a hole upstream holds nothing up.
+//
+// It sends nothing that the child has or that is under way, because on a full line each copy costs the child time that it may never make up.
 type Sender struct {
 	first    chunk.Pos // where the stream began
 	cursor   chunk.Pos // every held slice before it has been sent or queued
 	head     chunk.Pos // the child's
+	held     wire.Held // what the child has beyond that
 	headAt   unit.Instant
+	settled  uint32    // the datagrams from this number on may be under way
+	recheck  chunk.Pos // if not zero, the slices from here up to the cursor are to be sent again if they were lost
 	deferred bool
 	long     bool // the round trip is over longPath
 	repairs  []run
@@ -53,9 +58,19 @@ type train struct {
 	repaired     uint32 // a bit for each datagram
 }
 
+func (t *train) end() uint32 { return t.num + uint32(t.count) }
+
 // Start makes from the next slice to send.
 func (s *Sender) Start(now unit.Instant, from chunk.Pos) {
 	s.first, s.cursor, s.head, s.headAt, s.deferred = from, from, from, now, false
+	s.held, s.recheck = nil, 0
+}
+
+// Holds takes the slices that a new child has from its head on.
+func (s *Sender) Holds(head chunk.Pos, held wire.Held) {
+	if head == s.head {
+		s.held = held
+	}
 }
 
 // Defer makes the Sender start with the next chunk that begins.
@@ -93,22 +108,51 @@ func (s *Sender) Next(store *playout.Store) *chunk.Slice {
 		return nil
 	}
 	for len(s.repairs) > 0 {
-		if pos := s.repairs[0].pos; pos >= s.head && store.At(pos) != nil {
+		if pos := s.repairs[0].pos; s.lacks(pos) && store.At(pos) != nil {
 			return store.At(pos)
 		}
 		s.repairs = slices.Delete(s.repairs, 0, 1)
 	}
-	return store.From(s.cursor)
+	for s.recheck != 0 {
+		switch slice := store.From(s.recheck); {
+		case slice == nil || slice.Pos >= s.cursor || !s.held.Tells(slice.Pos-s.head):
+			s.recheck = 0
+		case s.lacks(slice.Pos) && !s.underWay(slice.Pos):
+			return slice
+		default:
+			s.recheck = slice.Pos + 1
+		}
+	}
+	slice := store.From(s.cursor)
+	for ; slice != nil && s.held.Has(slice.Pos-s.head); slice = store.From(s.cursor) {
+		s.cursor = slice.Pos + 1
+	}
+	return slice
+}
+
+func (s *Sender) lacks(pos chunk.Pos) bool { return pos >= s.head && !s.held.Has(pos-s.head) }
+
+// underWay reports whether some of a slice has been sent too lately for the child's last report to cover it.
+func (s *Sender) underWay(pos chunk.Pos) bool {
+	for i := s.count - 1; i >= max(0, s.count-remembered) && s.sent[i%remembered].end() > s.settled; i-- {
+		if s.sent[i%remembered].n == uint32(pos) {
+			return true
+		}
+	}
+	return false
 }
 
 // Take fills in the next run of the slice that Next returned, and reports whether it is a repair.
 func (s *Sender) Take(slice *chunk.Slice, shape Shape, d *wire.Data) bool {
 	var r run
-	if len(s.repairs) == 0 {
-		s.cursor = slice.Pos + 1
-	} else {
+	switch {
+	case len(s.repairs) > 0:
 		r = s.repairs[0]
 		s.repairs = slices.Delete(s.repairs, 0, 1)
+	case s.recheck != 0:
+		s.recheck, r.again = slice.Pos+1, true
+	default:
+		s.cursor = slice.Pos + 1
 	}
 	if *d = wire.DataOf(slice.Pos, slice.Raw, r.wide || r.count == 0 && shape.Wide); r.count > 0 && r.first+r.count <= d.Total {
 		*d = d.Cut(int(r.first), int(r.count))
@@ -130,10 +174,10 @@ func (s *Sender) Sent(p *wire.Packet) {
 func (s *Sender) Nacked(lost wire.Range) {
 	for i := s.count - 1; i >= max(0, s.count-remembered); i-- {
 		t := &s.sent[i%remembered]
-		if t.num+uint32(t.count) <= lost.From {
+		if t.end() <= lost.From {
 			return
 		}
-		from, to := max(lost.From, t.num), min(lost.From+uint32(lost.Count), t.num+uint32(t.count))
+		from, to := max(lost.From, t.num), min(lost.From+uint32(lost.Count), t.end())
 		if from >= to {
 			continue
 		}
@@ -150,18 +194,33 @@ func (s *Sender) Nacked(lost wire.Range) {
 	}
 }
 
-// Reported takes the child's head. Zero means that it has given up what it lacks.
-func (s *Sender) Reported(now unit.Instant, head chunk.Pos, rtt time.Duration, store *playout.Store) {
-	s.long = rtt > longPath
-	switch {
-	case head == 0:
-		if next := store.From(s.cursor); next != nil && store.Tip().Time.Sub(next.Time) > staleAfter {
-			s.cursor = store.LiveStart(0)
+// Reported takes the child's account of what it has. A head of zero means that it has given up what it lacks.
+func (s *Sender) Reported(now unit.Instant, m *wire.Report, rtt time.Duration, store *playout.Store) {
+	s.long, s.settled, s.recheck = rtt > longPath, m.Settled, 0
+	if m.Head == 0 {
+		s.skip(m.From, store)
+	} else {
+		if m.Head != s.head || m.Head >= s.cursor || store.At(m.Head) == nil {
+			s.headAt = now
 		}
-	case head != s.head || head >= s.cursor || store.At(head) == nil:
-		s.head, s.headAt = head, now
-		s.cursor = max(s.cursor, min(head, store.End()))
-	case now.Sub(s.headAt) > stuckFor+2*rtt:
-		s.cursor, s.headAt = head, now
+		s.head, s.held, s.cursor = m.Head, m.Held, max(s.cursor, min(m.Head, store.End()))
+		forgets := s.count >= remembered && s.sent[s.count%remembered].end() > s.settled
+		if m.Head < s.cursor && store.At(m.Head) != nil && (!forgets || now.Sub(s.headAt) > stuckFor+2*rtt) {
+			s.recheck, s.headAt = m.Head, now
+		}
+	}
+	for _, lost := range m.Nacks {
+		s.Nacked(lost)
+	}
+}
+
+// skip passes over the slices that the child can no longer play.
+func (s *Sender) skip(from unit.Instant, store *playout.Store) {
+	switch next := store.From(s.cursor); {
+	case next == nil:
+	case from != 0:
+		s.cursor = max(s.cursor, store.Since(from))
+	case store.Tip().Time.Sub(next.Time) > staleAfter:
+		s.cursor = store.LiveStart(0)
 	}
 }

@@ -88,6 +88,7 @@ func (x *transfer) run(seed uint64, count int, linger time.Duration) {
 		}
 		if there := x.now.Add(childAhead); there >= x.receiver.NackDue() || step%250 == 0 {
 			m := &wire.Report{Feedback: x.child.Feedback(there), Head: max(first, x.got.Head()), Nacks: x.receiver.Nacks(there)}
+			m.Held, m.Settled = wire.HeldOf(m.Head, x.got.End(), x.got.Has), x.receiver.Settled(&x.child)
 			x.fly(wire.Packet{Msg: m}, len(m.Nacks) > 0)
 		}
 		x.send()
@@ -123,10 +124,7 @@ func (x *transfer) arrive(p wire.Packet) {
 		if m.Got > 0 {
 			x.parent.Echoed(x.now, &m.Feedback)
 		}
-		x.sender.Reported(x.now, m.Head, x.child.RTT, &x.store)
-		for _, r := range m.Nacks {
-			x.sender.Nacked(r)
-		}
+		x.sender.Reported(x.now, m, x.child.RTT, &x.store)
 		return
 	}
 	there := x.now.Add(childAhead)

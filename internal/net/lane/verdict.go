@@ -28,6 +28,9 @@ const (
 	fillsQueue = 0.8
 )
 
+// A child that gets keepsPace times the stream's rate is catching up.
+const keepsPace = 1.1
+
 // A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
 const judgePause = 10 * time.Microsecond
 
@@ -131,7 +134,7 @@ func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Du
 		if !p.Strained(now) {
 			continue
 		}
-		if strained++; p.overloaded && !p.narrow && p.arriving() < stream.Times(catchUpSpeed) {
+		if strained++; p.overloaded && !p.narrow && p.arriving() < stream.Times(keepsPace) {
 			witnesses++
 		}
 	}

@@ -23,6 +23,7 @@ type Bulletin struct {
 	Short    ReachClasses     // only the origin gives joiners the permits that these can use
 	Full     ReachClasses     // of those, the ones that have little more than their reserve
 	Scarce   ReachClasses     // other viewers leave the relays that these can reach
+	Late     bool             // a viewer is falling behind while room is short, so no joiner starts to play unless it brings room
 }
 
 func (m *Bulletin) fields(c *coder) {
@@ -37,6 +38,7 @@ func (m *Bulletin) fields(c *coder) {
 	u8(c, &m.Short)
 	u8(c, &m.Full)
 	u8(c, &m.Scarce)
+	c.flag(&m.Late)
 }
 
 // BulletinDomain is what a SignedBulletin is signed as.

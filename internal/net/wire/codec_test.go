@@ -31,6 +31,9 @@ func (f filler) fill(v reflect.Value) {
 	case unit.Rate:
 		v.SetInt(int64(1+f.IntN(600)) * int64(unit.Mbps))
 		return
+	case Held:
+		v.SetBytes(bytes.Repeat([]byte{byte(f.Uint32())}, MaxHeld/8))
+		return
 	case Way:
 		v.Set(reflect.ValueOf(f.way(f.largest || f.IntN(2) == 0)))
 		return
@@ -101,7 +104,7 @@ func (f filler) packet(k kind) *Packet {
 	f.fill(reflect.ValueOf(p.Msg).Elem())
 	switch m := p.Msg.(type) { // some fields decide which others are sent
 	case *Ask:
-		m.Version, m.Purpose = Version, m.Purpose%ToBeCounted
+		m.Version, m.Purpose, m.Late = Version, m.Purpose%ToBeCounted, false
 	case *Welcome:
 		m.Verdict |= 1
 	case *AskNotes:

@@ -49,6 +49,7 @@ type Ask struct {
 	Purpose Purpose
 	Waiter  *Waiter // the asker, if it is queued and has yet to learn the time
 	Batches []Batch // the people in the asker's subtree, while it has no parent
+	Late    bool    // only with ToBeCounted: the asker has been playing, and is falling behind
 
 	Self      Contact // as far as the asker knows; it has no address before the first answer
 	Slots     uint16  // that the asker would bring
@@ -75,6 +76,7 @@ func (m *Ask) code(c *coder) {
 	optional(c, &m.Waiter, (*Waiter).code)
 	list(c, &m.Batches, MaxTallies, (*Batch).code)
 	if m.Purpose == ToBeCounted {
+		c.flag(&m.Late)
 		return
 	}
 	m.Self.code(c)

@@ -47,6 +47,8 @@ type Feedback struct {
 	// Crowding rises with each loss that came while the delay was long, and falls with each other; it wraps.
 	Crowding uint8
 	Wide     bool // a SizeTest has come
+	// At is the sender's clock, in microseconds; it wraps. Rates are taken by it, because feedback may be held up on its way.
+	At uint32
 }
 
 func (m *Feedback) code(c *coder) {
@@ -58,6 +60,7 @@ func (m *Feedback) code(c *coder) {
 		u32(c, &m.Echo)
 		u8(c, &m.Crowding)
 		c.flag(&m.Wide)
+		u32(c, &m.At)
 	})
 }
 
@@ -67,6 +70,9 @@ type Report struct {
 	Head    chunk.Pos // the first slice that the child lacks; zero asks to skip to live
 	Nacks   []Range
 	Summary *Summary // sent once the child has settled on this parent
+	Want
+	// Settled is a datagram's number. Each one before it has come, or has been asked for again as often as it will be.
+	Settled uint32
 }
 
 func (*Report) kind() kind { return kindReport }
@@ -75,6 +81,8 @@ func (m *Report) code(c *coder) {
 	u64(c, &m.Head)
 	list(c, &m.Nacks, MaxNacks, (*Range).code)
 	optional(c, &m.Summary, (*Summary).code)
+	m.Want.code(c)
+	u32(c, &m.Settled)
 }
 
 // Bye closes a lane.

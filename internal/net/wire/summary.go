@@ -133,7 +133,7 @@ type Summary struct {
 }
 
 // reportReserve is the most that a sealed Report takes beside its Summary.
-var reportReserve = (&Packet{Msg: &Report{Nacks: make([]Range, MaxNacks)}}).Size() - IPOverhead
+var reportReserve = (&Packet{Msg: &Report{Nacks: make([]Range, MaxNacks), Want: Want{Held: make(Held, MaxHeld/8)}}}).Size() - IPOverhead
 
 // FreeRoom returns the bytes that are left for Free, as Offer.Size counts them. It leaves room for Entries that are added later.
 func (m *Summary) FreeRoom() int {

@@ -45,6 +45,9 @@ type Attach struct {
 	// Downlink is the most that the asker has found its own line to carry, or zero if that has not been full lately.
 	Downlink unit.Rate
 	Permit   Permit // for a Join
+	Want
+	// Played is the newest chunk that a joiner played before it restarted, or zero.
+	Played uint64
 }
 
 func (*Attach) kind() kind { return kindAttach }
@@ -61,6 +64,8 @@ func (m *Attach) code(c *coder) {
 	c.flag(&m.MaySkip)
 	c.rate(&m.Downlink)
 	m.Permit.code(c)
+	m.Want.code(c)
+	u64(c, &m.Played)
 }
 
 // Answer is the outcome of an Attach.

@@ -12,6 +12,9 @@ const (
 	MaxLag = 8 * time.Second
 	// giveUpAfter is the age at which missing slices can no longer make a chunk in time.
 	giveUpAfter = 6500 * time.Millisecond
+	// It then goes on with the first chunk of which it has a slice that is younger than keepAge. If there is none, it asks for one that is younger than resumeAge.
+	keepAge   = 5500 * time.Millisecond
+	resumeAge = 4500 * time.Millisecond
 	// A viewer that has played nothing yet loses nothing by skipping to live, so it does so after firstChunkLate.
 	firstChunkLate = 2500 * time.Millisecond
 	// A first chunk that is held back is given up heldFor after its end, when the next one is whole.
@@ -83,12 +86,34 @@ func (p *Player) Lateness(now unit.Instant) time.Duration {
 	return p.Clock.age(now, p.Store.tip.Time)
 }
 
-// Want returns the first slice that the viewer needs, or zero if it would rather skip to live.
+// Want returns the first slice that the viewer needs, or zero if it would rather skip ahead.
 func (p *Player) Want(now unit.Instant) chunk.Pos {
 	if late := p.Lateness(now); late > giveUpAfter || !p.Admitted() && late > firstChunkLate+p.RepairTime {
 		return 0
 	}
 	return p.Store.head
+}
+
+// WantFrom returns the signed time after which a chunk must begin for a viewer that has given up to play it. It is zero for any other, and for one that has played nothing yet.
+func (p *Player) WantFrom(now unit.Instant) unit.Instant {
+	if !p.Admitted() || p.Store.tip == nil || p.Want(now) != 0 {
+		return 0
+	}
+	return p.Store.tip.Time.Add(p.Lateness(now) - resumeAge)
+}
+
+// giveUp passes over the chunk that is too late, and keeps the later ones that have begun to come and can still be whole in time.
+func (p *Player) giveUp(now unit.Instant) {
+	if !p.Admitted() || p.Lateness(now) <= giveUpAfter {
+		return
+	}
+	for s := p.Store.From(p.Store.head); s != nil; s = p.Store.From(s.Pos + 1) {
+		if s.ChunkStart() > p.Store.head && p.Clock.age(now, s.Time) < keepAge {
+			p.playWhole(now)
+			p.Store.skipTo(s.ChunkStart(), s)
+			return
+		}
+	}
 }
 
 // NextBegan returns about when the first chunk that the viewer lacks began, on the origin's clock. The store must not be empty.
@@ -109,6 +134,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 	}
 	p.KeepNotes(s)
 	p.Clock.noteSlice(now, s.Time, s.Run)
+	p.giveUp(now)
 	return p.Store.Add(s, p.skipsTo(now, s))
 }
 
@@ -129,6 +155,7 @@ func (p *Player) SkipTo(pos chunk.Pos) {
 
 // Advance plays what has become whole, and returns when the state could next change by itself.
 func (p *Player) Advance(now unit.Instant) unit.Instant {
+	p.giveUp(now)
 	p.playWhole(now)
 	if p.Admitted() && (p.Clock.stream.run == p.run || !p.Clock.set) {
 		p.began = now.Add(-p.Clock.age(now, p.signed)) // the clock may have been set anew

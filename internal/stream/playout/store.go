@@ -60,6 +60,9 @@ func (s *Store) At(pos chunk.Pos) *chunk.Slice {
 	return nil
 }
 
+// Has reports whether the store holds the slice at pos.
+func (s *Store) Has(pos chunk.Pos) bool { return s.At(pos) != nil }
+
 // From returns the first held slice at or after pos, or nil.
 func (s *Store) From(pos chunk.Pos) *chunk.Slice {
 	if e := s.earlier; e != nil && pos >= e.base && pos < e.End() {
@@ -151,6 +154,16 @@ func (s *Store) LiveStart(young time.Duration) chunk.Pos {
 		return before.ChunkStart()
 	}
 	return start
+}
+
+// Since returns where the first chunk begins that is no older than the given time. If there is none, or the time is on another clock, it is LiveStart.
+func (s *Store) Since(t unit.Instant) chunk.Pos {
+	for pos := s.base; pos < s.head && s.tip.Time.Sub(t) < MaxLag; pos++ {
+		if sl := s.At(pos); sl.Index == 0 && sl.Time >= t {
+			return pos
+		}
+	}
+	return s.LiveStart(0)
 }
 
 // Resume returns where to go on for a peer that lacks the slice at head, and whose next chunk began at about the given time.

@@ -24,6 +24,8 @@ type Desk struct {
 	Subtree *downstream.Subtree
 	// Gate is nil except at the origin.
 	Gate *Gate
+	// Hold is never on except at the origin.
+	Hold Hold
 	// Fetch asks another entry peer for permits that suit joiners with the given reach. It is nil at the origin.
 	Fetch func(now unit.Instant, reach wire.Reach)
 
@@ -208,7 +210,7 @@ func (q *question) answerJoiner(w *wire.Welcome) {
 	}
 	if served := nat.ServedBy(&q.asker); q.ask.Slots > 0 && served.Has(q.class) {
 		w.Offers = q.forRelay(closed &^ served)
-	} else if admits {
+	} else if admits && !q.Hold.On() {
 		w.Offers = q.forLeaf(closed)
 	}
 	// Unless the class is short, there is room elsewhere. But that is only the summaries' word, so the origin queues a joiner that comes back.

@@ -50,6 +50,12 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	switch {
 	case m.Head != 0:
 		ch.out.Start(now, store.Resume(m.Head, m.Tip))
+		ch.out.Holds(m.Head, m.Held)
+	case m.From != 0 && store.Head() != 0:
+		ch.out.Start(now, store.Since(m.From))
+	case mayRelay && m.Played != 0 && store.Head() != 0 && store.Tip().Seq-m.Played <= tuning.ResumeWithin:
+		// It has just restarted. If other relays have too, their orphans can get the seconds that they missed only by way of them.
+		ch.out.Start(now, store.Since(store.Tip().Time.Add(-tuning.ResumeBack)))
 	case tightJoin && browser && s.alone(now, ch) && s.catchesUp(spare, tuning.YoungChunk, tuning.BrowserCatchUp):
 		ch.out.Start(now, store.LiveStart(tuning.YoungChunk))
 	case store.Head() == 0, tightJoin && mayRelay && !s.catchesUp(spare, 0, tuning.JoinerCatchUp):
@@ -254,10 +260,7 @@ func (s *sender) onReport(now unit.Instant, ch *child, m *wire.Report) (congeste
 	if !s.node.Rounds.Stalled(now) { // or the stall would pass for distance, and a child that has left would be fed for seconds
 		ch.link.Echoed(now, &m.Feedback)
 	}
-	ch.out.Reported(now, m.Head, ch.link.RTT, s.node.Store)
-	for _, lost := range m.Nacks {
-		ch.out.Nacked(lost)
-	}
+	ch.out.Reported(now, m, ch.link.RTT, s.node.Store)
 	s.lineUp(now, ch)
 	n := s.node
 	if ch.outage.Excuses(now, &ch.path, &m.Feedback, ch.link.RTT) || !ch.path.Feedback(now, &m.Feedback, n.Rate) {

@@ -117,6 +117,7 @@ func (w *network) startOrigin(c command) {
 //	at=NAME               it shares that host's address
 //	delay=DURATION        its line adds that much, each way
 //	dead-address          the first of the origin's addresses in its link does not work
+//	remembers             it knows which chunk it played last before it restarted
 //	wait=DURATION         the time to let pass
 func (w *network) join(c command) {
 	h := c.hostOrNew()
@@ -144,7 +145,10 @@ func (w *network) join(c command) {
 			h.guide.knows = append(h.guide.knows, c.lookUp(name))
 		}
 	}
-	h.node = tree.NewViewer(w.now, tree.ViewerConfig{Config: h.config, Keeper: c.has("server")}, h)
+	if !c.has("remembers") {
+		h.played = 0
+	}
+	h.node = tree.NewViewer(w.now, tree.ViewerConfig{Config: h.config, Keeper: c.has("server"), Played: h.played}, h)
 	h.program, h.wake = h.node, w.now
 	w.run(c.duration("wait", 3*time.Second))
 	if under := h.guide.under; under != nil && h.parent != under.id && !c.has("wait") {

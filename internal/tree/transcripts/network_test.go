@@ -109,6 +109,7 @@ type host struct {
 	guide    guide
 	permits  uint16    // that the transcript has made for it
 	newest   chunk.Pos // the highest slice that has arrived
+	played   uint64    // the newest chunk
 	parent   identity.ID
 	counters tree.Counters
 	question string                // its last to the origin
@@ -197,9 +198,13 @@ func (h *host) Send(p *wire.Packet) {
 }
 
 func (*host) Forget(wire.ConnID)      {}
-func (h *host) Play(*chunk.Chunk)     { h.net.log.add("play", h, "%s plays", h.name) }
 func (h *host) Gap(_, _ uint64)       { h.net.log.add("gap", h, "%s reports a gap", h.name) }
 func (h *host) State(s playout.State) { h.net.log.add("state", h, "%s is %s", h.name, s) }
+
+func (h *host) Play(c *chunk.Chunk) {
+	h.played = c.Seq
+	h.net.log.add("play", h, "%s plays", h.name)
+}
 
 func (w *network) schedule(d datagram) {
 	i, _ := slices.BinarySearchFunc(w.inFlight, d.due+1, func(o datagram, due unit.Instant) int { return cmp.Compare(o.due, due) })

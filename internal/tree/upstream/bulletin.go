@@ -14,7 +14,7 @@ func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
 	if b.Signed != before {
 		u.followPair(b.Signed.Pair)
 	}
-	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended)
+	return b.Signed != before && (before == nil || b.Signed.Epoch() != before.Epoch() || b.Signed.Tight != before.Tight || b.Signed.Short != before.Short || b.Signed.Full&^before.Full != 0 || b.Signed.Ended != before.Ended || b.Signed.Late != before.Late)
 }
 
 // followBulletin acts on the newest bulletin.

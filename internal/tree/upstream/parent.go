@@ -36,6 +36,11 @@ func (p *parent) onHead(now unit.Instant, l *link, head chunk.Pos) {
 		return
 	}
 	l.feed.head = head
+	p.reportStrain(now, l)
+}
+
+// reportStrain tells the sender at once of delay or loss. A slice that has just come must be stored first, or the report would show it as lost.
+func (p *parent) reportStrain(now unit.Instant, l *link) {
 	if got, lost := l.Counts(); now.Sub(l.feed.reportedAt) >= tuning.ReportGap &&
 		(l.Queue() > lane.StrainQueue || lane.Lossy(got-l.feed.got, lost-l.feed.lost)) {
 		p.report(now, l, nil)
@@ -47,10 +52,10 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 		return
 	}
 	u, store := p.u, p.u.node.Store
-	l.feed.fed = true
-	p.onHead(now, l, d.Head)
+	l.feed.fed, l.feed.head = true, d.Head
 	raw := l.feed.Assemble(d)
 	if raw == nil {
+		p.reportStrain(now, l)
 		return
 	}
 	slice := store.At(d.Pos)
@@ -73,6 +78,7 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 	if beat := l.feed.heartbeat; beat != nil && beat.Base > store.Head() && u.finder.maySkip(now) {
 		u.player.SkipTo(beat.Base)
 	}
+	p.reportStrain(now, l)
 	progress := store.Head() != head
 	if progress {
 		if u.monitor.progressAt == 0 && l.feed.swap {
@@ -134,7 +140,19 @@ func (p *parent) reportAll(now unit.Instant) {
 func (p *parent) report(now unit.Instant, l *link, summary *wire.Summary) {
 	l.feed.reportedAt = now
 	l.feed.got, l.feed.lost = l.Counts()
-	p.u.node.Conns.Send(now, l.Conn, &wire.Report{Feedback: l.Feedback(now), Head: p.u.player.Want(now), Nacks: l.feed.Nacks(now), Summary: summary})
+	m := &wire.Report{Feedback: l.Feedback(now), Nacks: l.feed.Nacks(now), Summary: summary}
+	m.Head, m.Want = p.want(now)
+	m.Settled = l.feed.Settled(&l.Lane)
+	p.u.node.Conns.Send(now, l.Conn, m)
+}
+
+// want returns the first slice that the node needs, and what else a parent must know to send it nothing in vain.
+func (p *parent) want(now unit.Instant) (chunk.Pos, wire.Want) {
+	head, store := p.u.player.Want(now), p.u.node.Store
+	if head == 0 {
+		return 0, wire.Want{From: p.u.player.WantFrom(now)}
+	}
+	return head, wire.Want{Held: wire.HeldOf(head, store.End(), store.Has)}
 }
 
 // sendNacks asks for lost datagrams again, and returns when that is next due.

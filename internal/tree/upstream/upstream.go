@@ -43,6 +43,7 @@ type Upstream struct {
 	timekeeper timekeeper
 	claim      claim
 	trial      trial
+	lateness   lateness
 	downlink   downlink
 	sharing    sharing
 	shortfall  shortfall
@@ -67,6 +68,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.dualStack = dualStack{u: u}
 	u.claim = claim{u: u, trustedSince: now}
 	u.trial = trial{u: u}
+	u.lateness = lateness{u: u}
 	u.sharing = sharing{u: u}
 	u.waiting = waiting{u: u}
 	u.counter = counter{u: u, person: person}
@@ -173,7 +175,11 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 	l.askedAt, l.asked = now, intent
 	m := &wire.Attach{Intent: intent, Try: l.try, Rank: u.claim.rank(now), Self: u.down.Subtree.SelfOffer(now), Parent: u.parent.last}
 	if intent.Feeds() {
-		m.Head, m.Lead, m.Silent = u.player.Want(now), u.monitor.lead, u.monitor.trouble == silent
+		m.Head, m.Want = u.parent.want(now)
+		m.Lead, m.Silent = u.monitor.lead, u.monitor.trouble == silent
+		if intent == wire.Join {
+			m.Played = u.player.Played
+		}
 		m.MaySkip, m.Permit = u.finder.maySkip(now), l.Peer.Permit
 		if m.Head != 0 && (intent < wire.Rescue && !u.finder.urgent || u.node.Narrow) {
 			m.Tip = u.node.Store.Tip().Time
@@ -245,6 +251,8 @@ func (u *Upstream) Closed(now unit.Instant, c *conn.Conn) {
 func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	u.counter.advance(now, false)
 	u.trial.follow(now)
+	u.lateness.advance(now)
+	u.player.Held = u.player.Held || u.lateness.holds()
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),

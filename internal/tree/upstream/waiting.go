@@ -50,7 +50,7 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ForDownload // there may be too few senders to prove it, but it has the best parent or could have had another
 	case u.player.State() != playout.Queued:
 		return ""
-	case u.parent.link == nil && u.asker.queued || u.parent.link != nil && u.node.Position.OnTrial:
+	case u.parent.link == nil && u.asker.queued || u.parent.link != nil && (u.node.Position.OnTrial || u.lateness.holds()):
 		return ForRoom
 	case w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
 		return ForSource

@@ -1,0 +1,49 @@
+package upstream
+
+import (
+	"cmp"
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// lateness puts viewers that are falling behind before joiners. Such a viewer tells the origin, long before it loses a chunk.
+// While the bulletin says so, a joiner that brings no room does not start to play, even if it has a slot already.
+type lateness struct {
+	u      *Upstream
+	usual  time.Duration // the least of late
+	seenAt unit.Instant
+	since  unit.Instant // zero unless the viewer is falling behind
+	toldAt unit.Instant
+}
+
+// advance needs no deadline of its own, because a viewer that is falling behind is either being fed or is searching.
+func (l *lateness) advance(now unit.Instant) {
+	u, n := l.u, l.u.node
+	if !u.player.Admitted() {
+		return
+	}
+	late := u.player.Lateness(now)
+	l.usual, l.seenAt = min(late, l.usual+now.Sub(l.seenAt)/(tuning.UsedToAfter/time.Second)), now
+	switch {
+	case late < min(max(tuning.FallingAfter, l.usual+tuning.FallingBy), tuning.FallingAnyway):
+		l.since = 0
+		return
+	case l.since == 0:
+		l.since = now
+	}
+	useless := cmp.Or(n.Bulletins.Newest.Watching, n.Position.Audience) >= tuning.SmallAudience || n.Quitting || n.Bulletins.Newest.Ended || u.shortfall.proven()
+	if to := u.asker.originAddr(); !useless && to.IsValid() && now.Sub(l.since) < tuning.TellLateFor && now.Sub(l.toldAt) >= tuning.TellLateEvery {
+		l.toldAt = now
+		m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted, Late: true}
+		u.counter.addTo(now, m) // its line may be losing much, so each datagram repeats the counts that have no parent to go to
+		n.Conns.SendPlain(now, to, m)
+	}
+}
+
+// holds reports whether a joiner must wait for those who are watching.
+func (l *lateness) holds() bool {
+	return l.u.node.Bulletins.Newest.Late && l.u.counter.person && l.u.node.SafeSlots() == 0
+}

@@ -1,0 +1,31 @@
+package tuning
+
+import "time"
+
+// Holding joiners back while a viewer is falling behind. journal/late-viewers-first.md has the measurements.
+const (
+	// A viewer is falling behind when it trails the origin by FallingAfter, and by FallingBy more than it lately did at best.
+	// From FallingAnyway on it is, whatever it is used to.
+	FallingAfter  = 1500 * time.Millisecond
+	FallingBy     = 700 * time.Millisecond
+	FallingAnyway = 6 * time.Second
+	// What it is used to rises by a second in every UsedToAfter.
+	UsedToAfter = 3 * time.Second
+	// It tells the origin every TellLateEvery, for at most TellLateFor in a row. Joiners wait until LateLasts after the last word.
+	TellLateEvery = 400 * time.Millisecond
+	TellLateFor   = 20 * time.Second
+	LateLasts     = 1500 * time.Millisecond
+	// Room counts as short for ShortRemembered after it was, because a false claim of slots both hides a shortage and makes viewers late.
+	ShortRemembered = 15 * time.Second
+	// Anyone can send that word, so joiners wait for at most MostHeld at a stretch, and in the long run for one part in HeldOneIn of the time.
+	MostHeld  = 30 * time.Second
+	HeldOneIn = 2
+	// In an audience of SmallAudience or more somebody is always late, and the reserve is large enough to serve them beside the joiners.
+	SmallAudience = 200
+)
+
+// A relay that restarts, and has missed at most ResumeWithin chunks, gets those of the last ResumeBack. More would hold up the joiners below it.
+const (
+	ResumeWithin = 10
+	ResumeBack   = 2 * time.Second
+)
