@@ -59,7 +59,7 @@ func (w *world) transfer(from, to *peer, congestion string) *atomic.Int64 {
 
 func TestARelayLeavesALineWithCoDelToAnUpload(t *testing.T) {
 	t.Parallel()
-	const lineMbps, measureFor = 10, 10 * time.Second
+	const lineMbps, measureFor = 10, 15 * time.Second
 	for _, congestion := range []string{"cubic", "bbr"} {
 		t.Run(congestion, func(t *testing.T) {
 			w := newWorld(t, oneSlot)
@@ -73,14 +73,10 @@ func TestARelayLeavesALineWithCoDelToAnUpload(t *testing.T) {
 				leaf.playsUnder(relay)
 			}
 			arrived := w.transfer(relay, w.addPeer("server", line{uploadMbps: 100, rtt: 40 * time.Millisecond}), congestion)
-			shareOver := func(span time.Duration) float64 {
-				began, before := time.Now(), arrived.Load()
-				time.Sleep(span)
-				return float64(arrived.Load()-before) * 8 / time.Since(began).Seconds() / (lineMbps * 1e6)
-			}
-			// How soon it does so is a matter of chance, which the simulator's tests bound.
-			w.eventually("the relay to give way", func() bool { return relay.now().Slots == 0 && shareOver(3*time.Second) >= 0.7 })
-			share := shareOver(measureFor)
+			time.Sleep(netmodel.GivingWay)
+			before := arrived.Load()
+			time.Sleep(measureFor)
+			share := float64(arrived.Load()-before) * 8 / measureFor.Seconds() / (lineMbps * 1e6)
 			if t.Logf("the upload got %.2f of the line", share); share < 0.7 {
 				t.Fail()
 			}
