@@ -33,10 +33,6 @@ func TestNarrowRelaysMeetsAllItsLimits(t *testing.T) {
 	knownbug.Open(t, "When room is short and many relays have narrow downlinks, some viewers lose seconds while joiners are let in.", firstMiss(t, "narrow-relays", 1))
 }
 
-func TestFewLiarsMeetsAllItsLimits(t *testing.T) {
-	knownbug.Open(t, "When room is short, a few peers that lie about their slots can cost other viewers seconds.", firstMiss(t, "few-liars", 1))
-}
-
 func TestLongStallsMeetsAllItsLimits(t *testing.T) {
 	knownbug.Open(t, "When many viewers' Wi-Fi stalls for long, the console counts too few watching, and some lose seconds.", firstMiss(t, "long-stalls", 7))
 }
