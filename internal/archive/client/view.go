@@ -25,6 +25,7 @@ type View struct {
 
 	remote *Remote
 	page   func(context.Context, catalogue.Query) (catalogue.Page, error)
+	heads  catalogue.Heads // up to which the catalogue and extra have every file and record
 	extra  []catalogue.Signed
 	opened []*catalogue.Entry
 	// successor makes the pages once this view's catalogue has failed to.
@@ -124,11 +125,13 @@ func (v *View) searchBeyond(ctx context.Context, state rpc.SyncState, heads cata
 	searching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	size := 0
+	v.heads = catalogue.Heads{}.Furthest(heads)
 	coverage, err := v.remote.SearchBeyond(searching, LocalCatalogue{nothing{}, state, heads}, catalogue.Filter{NoStream: true, Records: true},
 		func(signed catalogue.Signed, items []catalogue.Item) {
 			if size += len(signed) + 8; size > rpc.MaxExtraBytes {
 				cancel()
 			} else {
+				v.heads = v.heads.Furthest(catalogue.Heads{signed.Position().Run: signed.Position().Index + 1})
 				v.extra, v.opened = append(v.extra, signed), append(v.opened, items[0].Entry)
 			}
 		})
@@ -213,7 +216,7 @@ func (v *View) fetch(ctx context.Context, q catalogue.Query) (catalogue.Page, er
 	page, err := cmp.Or(v.successor.Load(), v).fetchHere(ctx, q)
 	for try := 0; err != nil && try < maxSuccessors && ctx.Err() == nil; try++ {
 		next, failure := v.remote.View(ctx)
-		if failure != nil || next.MayBeShort && !v.MayBeShort {
+		if failure != nil || !next.standsInFor(v) {
 			break
 		}
 		if page, err = next.fetchHere(ctx, q); err == nil {
@@ -221,6 +224,13 @@ func (v *View) fetch(ctx context.Context, q catalogue.Query) (catalogue.Page, er
 		}
 	}
 	return page, err
+}
+
+// standsInFor reports whether a view's pages are as complete as another has said that its own are.
+func (v *View) standsInFor(first *View) bool {
+	ends := func(a, b archived.Span) bool { return a.Run == b.Run && a.To.Equal(b.To) }
+	covers := len(first.Coverage.Spans) > 0 && slices.EqualFunc(first.Coverage.Within(v.Coverage).Spans, first.Coverage.Spans, ends)
+	return (!v.MayBeShort || first.MayBeShort) && (covers || !first.heads.Ahead(v.heads))
 }
 
 func (v *View) fetchHere(ctx context.Context, q catalogue.Query) (catalogue.Page, error) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"testing"
+	"time"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/net/identity"
@@ -25,5 +27,15 @@ func TestAPageWithAFileOfAnotherFolderIsRefused(t *testing.T) {
 		if _, _, err := view.Page(t.Context(), catalogue.Query{Folder: folder, Limit: 1}); (err == nil) != inside {
 			t.Errorf("in %q: %v", folder, err)
 		}
+	}
+}
+
+func TestAViewThatLagsDoesNotStandInForOneThatFailed(t *testing.T) {
+	view := func(entries uint32, until int64) *View {
+		return &View{heads: catalogue.Heads{1: entries}, Coverage: catalogue.Coverage{Spans: []archived.Span{{Run: "a", To: time.Unix(until, 0)}}}}
+	}
+	first := view(5, 100)
+	if view(4, 90).standsInFor(first) || !view(5, 90).standsInFor(first) || !view(4, 100).standsInFor(first) {
+		t.Error("a view must have the same entries, or be complete for the same time")
 	}
 }
