@@ -6,6 +6,7 @@
 
 A keeper writes to all the others, so a small archive has no stranger. The keeper now makes one.
 It opens a spare port and writes from there to one host. If that host gets in and a second does not, the router is of this kind.
+That must happen twice, and is tried again every 30 s. A review found that one lost probe had been enough to shut an open keeper out for six minutes (TestOneLostProbeDoesNotMakeAKeeperUnreachable).
 The keeper's own port may be forwarded all the same. So it counts as unreachable, calls the second host no more for 115 ticks, and then asks that host, from a spare port, to call it.
 
 | Option | Verdict |

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,35 @@ func (s behindFilter) OnNewPort() (rpc.Socket, func(), error) {
 	}
 	transport := &quic.Transport{Conn: &addressFilter{PacketConn: conn}}
 	return rpc.QUIC{Transport: transport}, func() { transport.Close(); conn.Close() }, nil
+}
+
+// filteredOnce has only its first new port behind a filter, as if one probe had been lost.
+type filteredOnce struct {
+	rpc.QUIC
+	opened *atomic.Int32
+}
+
+func (s filteredOnce) OnNewPort() (rpc.Socket, func(), error) {
+	if s.opened.Add(1) == 1 {
+		return behindFilter{s.QUIC}.OnNewPort()
+	}
+	return s.QUIC.OnNewPort()
+}
+
+func TestOneLostProbeDoesNotMakeAKeeperUnreachable(t *testing.T) {
+	s, opened := newSwarm(t, 0), new(atomic.Int32)
+	s.addKeeper(func(h *host) { h.addr.IP = net.IPv4(127, 0, 0, 2) })
+	s.awaitKeepers(1)
+	h := s.addKeeper(func(h *host) {
+		h.addr.IP, h.cfg.Router = net.IPv4(127, 0, 0, 3), func(q rpc.QUIC) rpc.Socket { return filteredOnce{q, opened} }
+	})
+	s.await("it has been tested again", func() bool {
+		k := h.peer.Status().Keeper
+		if k != nil && k.Unreachable {
+			t.Fatal("it is taken for unreachable")
+		}
+		return k != nil && k.Reachable && opened.Load() > 2
+	})
 }
 
 func TestAKeeperThatStrangersCannotReachIsNoneOfTheThree(t *testing.T) {

@@ -63,18 +63,26 @@ func (k *Keeper) admitsStrangers(ctx context.Context, t *filterTest, addr netip.
 		if !found {
 			return true, false
 		}
-		filters, err := k.filtersByAddress(ctx, known, stranger)
-		if err != nil || !filters {
-			t.passed = err == nil
-			return true, t.passed
+		// Any one probe can be lost, so the finding must repeat.
+		for range 2 {
+			knownGetsIn, strangerGetsIn, err := k.trySparePort(ctx, known, stranger)
+			if err != nil || !knownGetsIn || strangerGetsIn {
+				t.passed = err == nil
+				return true, t.passed
+			}
+			if again, other, found := k.witnesses(addr.Addr(), observer); found {
+				stranger, known = again, other
+			}
 		}
 		t.filters = true
+	} else if found {
+		_, t.passed, _ = k.trySparePort(ctx, known, stranger) // a longer fault may have caused the finding
 	}
 	if k.released() { // it needs every host for its hand-over
 		t.stranger = rpc.Contact{}
 	} else if present := k.others(rpc.MaxKeepers); !slices.Contains(present, t.stranger) {
 		t.stranger, t.since = stranger, k.Now()
-	} else if k.Now()-t.since >= forgetTicks*k.Tick {
+	} else if !t.passed && k.Now()-t.since >= forgetTicks*k.Tick {
 		k.onSparePort(ctx, func(spare *rpc.Endpoint) error {
 			reply, err := rpc.Probe.Call(ctx, spare, t.stranger, addr.Port())
 			t.passed = err == nil && reply.Reached && reply.Observed == addr
@@ -88,18 +96,20 @@ func (k *Keeper) admitsStrangers(ctx context.Context, t *filterTest, addr netip.
 	return t.passed, t.passed
 }
 
-// filtersByAddress is step 1. If not even the known host gets in, the router is stricter, and so the keeper's own port must be forwarded.
-func (k *Keeper) filtersByAddress(ctx context.Context, known, stranger rpc.Contact) (filters bool, err error) {
+// trySparePort is step 1. If not even the known host gets in, the router is stricter, and so the keeper's own port must be forwarded.
+func (k *Keeper) trySparePort(ctx context.Context, known, stranger rpc.Contact) (knownGetsIn, strangerGetsIn bool, err error) {
 	err = k.onSparePort(ctx, func(spare *rpc.Endpoint) error {
 		first, err := rpc.Probe.Call(ctx, spare, known, 0)
-		if err != nil || !first.Reached {
+		if knownGetsIn = err == nil && first.Reached; !knownGetsIn {
 			return err
 		}
-		second, err := rpc.Probe.Call(ctx, k.Endpoint, stranger, first.Observed.Port())
-		filters = !second.Reached
-		return err
+		return k.onSparePort(ctx, func(asking *rpc.Endpoint) error {
+			second, err := rpc.Probe.Call(ctx, asking, stranger, first.Observed.Port())
+			strangerGetsIn = err == nil && second.Reached
+			return err
+		})
 	})
-	return filters, err
+	return knownGetsIn, strangerGetsIn, err
 }
 
 // onSparePort gives use an endpoint that answers probes, and may call a host that is shunned.
