@@ -133,7 +133,7 @@ func (mux *Mux) serveCall(env task.Env, s Stream, from Contact, isOrigin bool, u
 		if answering.Err() != nil {
 			return store.ErrDisk
 		}
-		defer context.AfterFunc(answering, s.StopWriting)()
+		defer task.AfterFunc(answering, s.StopWriting)()
 	}
 	var request io.Reader = rest
 	if length <= smallRequest {
