@@ -10,5 +10,6 @@
 
 **What stays open.** An origin with no sign of any station cannot tell a right name from a mistyped one, so it must fail both or neither. Failing both was tried, and
 made it an error to revoke a name before the first station is set up, which has always worked. TestAMistypedNameFailsWhereThereIsNoSignOfAStation shows it.
+Failing while the other origin is silent was tried too, and broke TestDecisionsOutlastATakeover: the station may have been authorised in that one's folder.
 
 **Cost.** A right name exits with 1 too, if its station has added nothing and was authorised by an earlier umbra, on a third computer or on a lost disk.

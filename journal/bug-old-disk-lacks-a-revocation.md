@@ -15,6 +15,7 @@ the last checkpoint, and were not waited for. Every keeper that was there when t
 **Tests.** TestAnOriginOnAnOldDiskKeepsARevokedStationOut and TestAnOriginWhoseFullDiskMissedARevocationKeepsTheStationOut.
 
 **Cost.** After a folder is copied to another disk, earlier stations wait until all but two of its keepers' hosts have answered, or are authorised again.
+TestAFileAddedAgainAtARestoredOrigin relied on a restored origin admitting its old station among new keepers, which is this bug. It now authorises the station again, as the test for a lost disk does.
 
 ## What stays open
 

@@ -127,6 +127,8 @@ func TestAFileAddedAgainAtARestoredOrigin(t *testing.T) {
 	s.backUp(s.origin)
 	s.correct(nil, true)
 	_, heal := s.restartAmongNewKeepers(rollBack)
+	must(t, os.Remove(filepath.Join(s.dir, "west")))
+	s.authorise("west") // the origin cannot know whether the earlier station was revoked since the copy
 	s.settleOrder(heal, s.correct(first, false))
 }
 

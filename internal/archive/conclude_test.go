@@ -169,15 +169,14 @@ func TestABackupKnowsTheNamesThatWereAuthorisedAtTheOther(t *testing.T) {
 	s.awaitPair(backup)
 	s.authority()
 	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "east") == nil })
-	s.origin.stop()
-	backup.stop()
-	backup.start()
-	s.takeOver(backup)
 	s.await("a mistyped name gives the right one", func() bool {
 		err := archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "eats")
-		if err == nil {
-			t.Fatal("a name that no station has was revoked with no word")
-		}
-		return strings.Contains(err.Error(), `"east"`)
+		return err != nil && strings.Contains(err.Error(), `"east"`)
 	})
+
+	s.origin.stop()
+	s.takeOver(backup)
+	_, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "west")
+	must(t, err)
+	s.await("revoke works for a name that it cannot have heard", func() bool { return archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "west") == nil })
 }

@@ -92,13 +92,14 @@ func (r *Registrar) report() rpc.Report {
 }
 
 // takeoverIsSafe reports whether the origin that stands by knows the other's revocations, and is no further from admitting stations.
+// With no keepers, neither can admit any.
 func (r *Registrar) takeoverIsSafe() bool {
 	_, other, inTouch := r.other()
 	acting, standing := r.standing(), other
 	if r.Mux.Standby.Load() {
 		acting, standing = other, acting
 	}
-	return inTouch && standing.Read == acting.Run && (!standing.Recovering || acting.Recovering)
+	return inTouch && standing.Read == acting.Run && (!standing.Recovering || acting.Recovering || r.Roster.Len() == 0)
 }
 
 // servePartner answers the calls that only the other origin makes.

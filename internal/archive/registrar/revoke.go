@@ -30,6 +30,9 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if _, _, inTouch := r.other(); inTouch && !r.isRecorded(telescope) {
 		task.Sleep(ctx, r.Tick) // the station may have been authorised at the other origin just now
 	}
+	if _, _, inTouch := r.other(); r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers()) {
+		return nil // it may be in the other origin's folder
+	}
 	return r.checkKnown(telescope)
 }
 
