@@ -109,7 +109,7 @@ func (f *Feed) BeginTimed(local unit.Instant, st slicer.Start) {
 func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	// A new connection goes on after a hole. The other origin's has none, so it is still given its time to take over.
 	waits := (f.connected || f.waiting != nil) && f.heldUntil != 0 && f.node.origin != nil && f.otherHasMore(now)
-	if f.connected = false; waits {
+	if st.Break, f.connected = f.connected, false; waits {
 		f.onAir, f.waiting = false, append(f.waiting, f.buffer.Begin(now, st))
 		f.forgetIfEnded()
 		return

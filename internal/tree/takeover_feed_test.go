@@ -146,3 +146,23 @@ func TestAnOriginThatDiesBeforeItsFirstChunkCostsNoSecond(t *testing.T) {
 		t.Errorf("it signed %q", b.signed)
 	}
 }
+
+// A cut ends a chunk short, and the two origins end it some frames apart. One of them may have no such chunk at all.
+func TestATakeoverJustAfterACutShowsTheNewTelescopesFirstChunk(t *testing.T) {
+	for short, want := range map[string]string{"s": "ABCSde", "": "de"} {
+		b := newLoneBackup()
+		b.follow("abc", "abc", 0)
+		for _, letter := range []byte(short) {
+			b.Feed.BeginChunk(b.now, true)
+			b.Feed.Write(b.now, []byte{letter})
+			b.Feed.EndChunk(b.now)
+		}
+		b.now = b.now.Add(200 * time.Millisecond)
+		b.hear('x', 104, 200*time.Millisecond)
+		b.Feed.Connected()
+		b.feed("de")
+		if b.takeOver(b.now, OriginSilent); b.signed != want || chunk.PlaceOf(b.chunks[0].Seq) != 105 {
+			t.Errorf("with the short chunk %q, it signed %q", short, b.signed)
+		}
+	}
+}

@@ -195,14 +195,36 @@ func (b *Buffer) count(i int, place uint32) {
 func (b *Buffer) InStep() bool {
 	n := len(b.takes)
 	differs := func(t *Take) bool {
-		return t.Whole && t.Place == chunk.PlaceOf(b.Newest().Seq) && t.print != b.Newest().Print
+		return t.Whole && t.Place == chunk.PlaceOf(b.Newest().Seq) && t.print != b.Newest().Print && !b.endedByBreak(t)
 	}
 	return n > 0 && b.takes[n-1].Place != 0 && slices.Contains(b.signed, b.matched) && !slices.ContainsFunc(b.takes, differs)
 }
 
+// endedByBreak reports whether a take was ended by a cut, at which two origins' chunks differ by some frames.
+func (b *Buffer) endedByBreak(t *Take) bool {
+	next := slices.Index(b.takes, t) + 1
+	return next < len(b.takes) && b.takes[next].Break && t.Made.Sub(b.Newest().Time).Abs() < chunkTime/2
+}
+
+// countPastCut makes room for a short chunk that only the other origin made, just before a cut. It reports whether there was one.
+func (b *Buffer) countPastCut() bool {
+	last := b.Newest()
+	i := slices.IndexFunc(b.takes, func(t *Take) bool {
+		return t.Break && t.Whole && t.Place == chunk.PlaceOf(last.Seq) && t.print != last.Print && t.Made.Sub(last.Time).Abs() < chunkTime/2
+	})
+	if i < 0 || !slices.Contains(b.signed, b.matched) {
+		return false
+	}
+	b.count(i, b.takes[i].Place+1)
+	for _, t := range b.takes[:i] {
+		t.Place = 0
+	}
+	return true
+}
+
 // wasSigned reports whether the other origin has signed a take's very pictures at its place, as far as that can be known yet.
 func (b *Buffer) wasSigned(t *Take) bool {
-	return !t.Whole || t.Place > chunk.PlaceOf(b.Newest().Seq) ||
+	return !t.Whole || t.Place > chunk.PlaceOf(b.Newest().Seq) || t.Place == chunk.PlaceOf(b.Newest().Seq) && b.endedByBreak(t) ||
 		slices.ContainsFunc(b.signed, func(s Signed) bool { return chunk.PlaceOf(s.Seq) == t.Place && s.Print == t.print })
 }
 

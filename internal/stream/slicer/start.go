@@ -9,6 +9,8 @@ import (
 // Start is what the source says of a chunk that begins.
 type Start struct {
 	Keyframe bool
+	// Break says that the chunk does not continue the last, which may have been ended short for it.
+	Break bool
 	// Made is when the chunk would have begun to arrive, had nothing held it up.
 	Made unit.Instant
 	// After is the time on the source's own clock since its last chunk began.

@@ -32,7 +32,7 @@ type Succession struct {
 // Succeed plans a run that goes on from the buffer. lacked is the first chunk that viewers do not have
 // whole, and began is when the last one that they do have began. lost says that the last run may not archive its chunks.
 func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began unit.Instant, lost bool) *Succession {
-	s := &Succession{Epoch: epoch, counted: lacked != 0 && b.InStep()}
+	s := &Succession{Epoch: epoch, counted: lacked != 0 && (b.InStep() || b.countPastCut())}
 	takes, place := b.Takes(), chunk.PlaceOf(lacked)
 	if s.counted {
 		takes = slices.DeleteFunc(takes, func(t *Take) bool { return t.Place == 0 })
