@@ -1,8 +1,13 @@
 package play
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
-	"os/exec"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -36,21 +41,97 @@ func TestANewTSClientIsNotGivenAPictureFromBeforeAnOutage(t *testing.T) {
 	})
 }
 
+// ratesHeard returns the sample rates at which ffmpeg decodes a playlist, in order.
+func ratesHeard(t *testing.T, playlist string) string {
+	log, _ := mediatest.Command(t, "-loglevel info -i "+playlist+" -vn -af ashowinfo -f null -").CombinedOutput()
+	return strings.Join(slices.Compact(regexp.MustCompile(`rate:\d+`).FindAllString(string(log), -1)), " ")
+}
+
 func TestFFmpegFollowsAChangeOfSampleRateOverHLS(t *testing.T) {
-	s := serve(t)
-	for seq, data := range mediatest.Changes(t)[:2] { // 48 kHz, then 44.1 kHz
+	s, changes := serve(t), mediatest.Changes(t)
+	for seq, data := range [][]byte{changes[0], changes[1], changes[0]} {
 		s.Chunk(chunkOf(uint64(seq+1), data))
 	}
 	s.State(playout.Ended)
-	log, _ := exec.Command("ffmpeg", "-nostdin", "-i", s.url+"/live.m3u8", "-vn", "-af", "ashowinfo", "-f", "null", "-").CombinedOutput()
-	if !strings.Contains(string(log), "rate:48000") {
-		t.Fatalf("ffmpeg did not play:\n%s", log)
+	if got := ratesHeard(t, s.url+"/live.m3u8"); got != "rate:48000 rate:44100 rate:48000" {
+		t.Errorf("it decoded at %q", got)
+	}
+	last := s.cache.view().files.last()
+	if part := last.partFor("VLC/3.0.21 LibVLC/3.0.21"); !bytes.Equal(part.Audio[0].Data, last.part.Audio[0].Data) {
+		t.Error("other players get frames that only ffmpeg takes")
+	}
+}
+
+func TestFFmpegFollowsAChangeOfSampleRateAtAGateway(t *testing.T) {
+	h := New()
+	g := NewGateway(h)
+	go g.Run(t.Context())
+	server := httptest.NewServer(g)
+	defer server.Close()
+	for i, data := range mediatest.Changes(t)[:2] {
+		content, _ := media.Parse(data)
+		content.Break, content.Stretch = true, uint32(1+i)
+		h.Chunk(chunkOf(uint64(1+i), mediatest.Chunk(t, content)))
+	}
+	h.State(playout.Ended)
+	for v := g.current.Load(); v.state != playout.Ended; v = g.current.Load() {
+		<-v.replaced
 	}
 	var seen error
-	if !strings.Contains(string(log), "rate:44100") {
-		seen = fmt.Errorf("it decoded %d frames, all as 48 kHz", strings.Count(string(log), "rate:48000"))
+	if got := ratesHeard(t, server.URL+"/live.m3u8"); got == "rate:48000" && len(listedBy(g)) == 2 {
+		seen = errors.New("it decoded all as 48 kHz")
 	}
-	knownbug.Open(t, "After a change of the sound's sample rate, ffmpeg and mpv play HLS at the wrong pitch.", seen)
+	knownbug.Open(t, "After a change of the sound's sample rate, ffmpeg and mpv play a gateway or the replay at the wrong pitch.", seen)
+}
+
+// A player that plays all that it is given, in real time, stands in for mpv and VLC.
+func TestAPlayerIsBackAtLiveAfterAStall(t *testing.T) {
+	h := New()
+	h.State(playout.Live)
+	var shownUntil time.Duration
+	var last *segment
+	const seconds, stallFrom, stallUntil = 25, 5, 15
+	for n := range uint64(seconds) {
+		came := time.Duration(n+1) * time.Second
+		if n >= stallFrom {
+			came = max(came, stallUntil*time.Second)
+		}
+		h.Chunk(chunkOf(1+n, second(t, n, true)))
+		if seg := h.cache.view().after(last); seg != nil {
+			last, shownUntil = seg, max(shownUntil, came)+seg.Length().Duration()
+		}
+	}
+	var seen error
+	if lag := shownUntil - seconds*time.Second; lag > playout.MaxLag {
+		seen = fmt.Errorf("10 s after the stall it is %v from live", lag)
+	}
+	knownbug.Open(t, "VLC and mpv keep a stall as delay, and nothing tells their user.", seen)
+}
+
+func TestAnHLSPlayerCanWaitForTheShow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := New()
+		h.State(playout.SourceIdle)
+		var seen error
+		if code := ask(h, "/live.m3u8").Code; code != http.StatusOK {
+			seen = fmt.Errorf("before the first picture the playlist answers %d, at which players quit", code)
+		}
+		knownbug.Open(t, "Over HLS, players give up if there is no picture within 15 s of opening, and ffmpeg and mpv after an outage of five minutes.", seen)
+	})
+}
+
+func TestAGatewaysTargetDurationNeverChanges(t *testing.T) {
+	short, long := second(t, 0, true), second(t, 0, true, lasting(media.Second, 12*media.Second))
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		h.Chunk(chunkOf(1, short))
+		h.Chunk(chunkOf(2, long))
+		synctest.Wait()
+		var seen error
+		if strings.Contains(askGateway(g, "GET", "/live.m3u8").Body.String(), "TARGETDURATION:12") {
+			seen = errors.New("it has grown to 12 s")
+		}
+		knownbug.Open(t, "With long exposures a gateway's target duration grows, which strict HLS players may refuse.", seen)
+	})
 }
 
 func TestTheLastExposureBeforeACutEndsWithIt(t *testing.T) {

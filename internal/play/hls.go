@@ -8,8 +8,10 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
 )
 
@@ -119,10 +121,20 @@ func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
 				serveMP4(w, r, f.settings.Init)
 				return
 			} else if !isInit && f.number == number {
-				serveSegment(w, r, *f.part, f.number)
+				serveSegment(w, r, f.partFor(r.UserAgent()), f.number)
 				return
 			}
 		}
 	}
 	http.Error(w, "No such segment: only the last half minute is kept.", http.StatusNotFound)
+}
+
+// partFor returns the file as a player needs it. ffmpeg's demuxer, which mpv uses too, ignores every initialisation segment but the
+// first. Its decoder does follow a format that each frame states, which other players would refuse.
+func (f *liveFile) partFor(userAgent string) media.Segment {
+	part := *f.part
+	if f.soundChanged && (strings.HasPrefix(userAgent, "Lavf") || strings.Contains(userAgent, "mpv")) {
+		part.Audio = part.Settings.Audio.WithHeaders(part.Audio)
+	}
+	return part
 }

@@ -29,6 +29,7 @@ type liveFile struct {
 	breaks        uint64 // its discontinuity sequence number
 	init          uint64 // the number of the first file with these settings
 	settings      media.Settings
+	soundChanged  bool // the format of the sound has changed, here or before
 	keyframe      bool
 	continues     bool          // it is a later part of a long chunk
 	time          time.Time     // on the origin's clock
@@ -55,6 +56,7 @@ func filesOf(signed time.Time, seg *media.Segment, last *liveFile) (files liveLi
 			time: signed.Add(time.Duration(i) * length), length: length, part: part}
 		if last != nil {
 			f.number, f.breaks, f.init, f.start = last.number+1, last.breaks, last.init, last.start+last.length
+			f.soundChanged = last.soundChanged || f.settings.Audio != last.settings.Audio
 			if part.Break {
 				f.breaks++
 			}

@@ -96,3 +96,15 @@ func (t *soundtrack) lay(out []Frame, data []byte) []Frame {
 	t.count++
 	return append(out, Frame{DTS: dts, Length: t.next() - dts, Data: data})
 }
+
+// WithHeaders returns the frames, each after an ADTS header that states this format.
+func (a Audio) WithHeaders(frames []Frame) []Frame {
+	frames = slices.Clone(frames)
+	for i, f := range frames {
+		packet := mpeg4audio.ADTSPackets{{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: a.Rate, ChannelConfig: a.Channels, AU: f.Data}}
+		if data, err := packet.Marshal(); err == nil {
+			frames[i].Data = data
+		}
+	}
+	return frames
+}
