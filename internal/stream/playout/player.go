@@ -118,7 +118,12 @@ func (p *Player) giveUp(now unit.Instant) {
 
 // NextBegan returns about when the first chunk that the viewer lacks began, on the origin's clock. The store must not be empty.
 func (p *Player) NextBegan() unit.Instant {
-	return max(p.signed.Add(2*midChunk), p.Store.tip.Time.Add(-firstChunkLate))
+	began, tip := p.signed.Add(2*midChunk), p.Store.tip
+	// The last chunk may have been short, as before a cut.
+	if first := p.Store.At(tip.ChunkStart()); first != nil && tip.Seq == p.Played+1 && tip.Index > 0 && began.Sub(first.Time) > midChunk/2 {
+		began = first.Time
+	}
+	return max(began, tip.Time.Add(-firstChunkLate))
 }
 
 // Add takes a verified slice, and reports whether it was new.
