@@ -12,7 +12,7 @@ import (
 type Place struct {
 	chunk.Moment
 	Run string // tells apart two origins that share a key
-	// Keyframe says that a player can start here, and Unseen that no viewer was given the chunk.
+	// Keyframe says that a player can start here, and Unseen that the chunk has chunk.Unseen.
 	Keyframe, Unseen bool
 	// Print is the same for two chunks with the same pictures. It is zero if it was not recorded.
 	Print uint32

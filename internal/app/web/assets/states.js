@@ -64,7 +64,7 @@ export function withCountdown(words, status, countdown) {
  * Chooses what the player says. "Live" takes both umbra's word and the picture's:
  * a chunk that arrived on time counts for nothing while the screen shows an old frame.
  * @param {Status | null} status
- * @param {{decodable: boolean, showing: boolean, paused: boolean, lagS: number}} picture
+ * @param {{decodable: boolean, showing: boolean, paused: boolean, ranOut: boolean, lagS: number}} picture
  * @param {{recentGap: boolean, blankS: number}} history blankS is how long the stream has been live with no picture
  * @returns {Words}
  */
@@ -77,6 +77,7 @@ export function describe(status, picture, { recentGap, blankS }) {
   if (picture.paused) return WORDS.paused;
   if (picture.lagS > BEHIND_S) return describeBehind(status);
   if (!picture.showing || Number.isNaN(picture.lagS)) return blankS > FIRST_PICTURE_S ? WORDS.blank : WORDS.starting;
+  if (picture.ranOut) return WORDS.starting; // it is on air again, and the last picture still stands
   return recentGap ? WORDS.gap : WORDS.live;
 }
 
