@@ -1,13 +1,15 @@
-# A keeper over 2 s of round trip away never counted
+# A keeper over 2 s of round trip away never counts
 
 **Found by** a test of the vouching on a delayed line.
 
-**How it showed.** With 2.2 s between all peers nothing was archived, where the third release had archived slowly.
+**How it showed.** With 2.2 s between all peers nothing is archived, where the third release archived slowly.
 
-**Cause.** An answer's age was counted from the question, and none of over 2 s counted.
+**Cause.** An answer's age is counted from the question, and none of over 2 s counts. The third release counted older ones, which was a bug.
 
-**Fix.** In the third round a holder is allowed the least time that it needed in the first two. The quick holders are asked that much later, so every answer is under 2 s old by its arrival. The instant at which all copies existed together does not depend on any age.
+**Tried, and undone.** In the third round a holder was allowed the least time that it had needed in the first two, and the quick holders were asked that much later.
+Items were archived again, and all copies still existed together at one instant. But a second reader pointed out that such a holder may have vouched 12 s before `archived`,
+where the manual promises 2 s. Nothing can tell how long an answer was on its way. The promise comes before availability, so this stays as a limit, which the README states.
 
-**Test.** TestAHolderThatIsAlwaysSlowStillCounts
+**Test.** TestAHolderCountsOnlyOnceItAnswersWithinTwoSeconds, which fails with the change that was undone.
 
-**Cost.** Such an item takes three slow round trips. A slow holder's answer may have been on its way for all of its round trip, which no protocol can tell.
+**Cost.** A broadcast needs three keepers that can answer within 2 s.
