@@ -105,11 +105,14 @@ describes the product as it is today.
 
 ## Decisions behind the fixes
 
+- [What stays open in the archive, and why](archive-left-open.md)
+- [Viewers that are falling behind go before joiners](late-viewers-first.md)
 - [Pieces take turns on a line](line-turns.md)
 - [The operator's decisions are merged, never copied](merged-decisions.md)
 - [The two origins read each other's archive](origins-keep-in-touch.md)
+- [Delays that umbra cannot take back from a player](players-that-keep-delay.md)
 - [The source says how old a chunk is](source-time.md)
-- [Two things that keepers cannot yet tell about strangers](strangers-and-keepers.md)
+- [Two things that keepers must tell about strangers](strangers-and-keepers.md)
 - [Faults of the origin that have no complete fix](what-an-origin-cannot-know.md)
 - [What was shown is recorded](what-was-shown.md)
 - [The origin that serves the audience acts](who-acts.md)
@@ -130,11 +133,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
 - [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
+- [The console counted withdrawn and repeated files](bug-console-counts-too-many-files.md)
+- [A late viewer was sent what it already had](bug-copies-fill-the-line.md)
 - [A keeper on the origin's computer counted as one of three hosts](bug-copy-beside-origin.md)
 - [A folder that was restored with its files' times could pass for one whose first start had failed](bug-copy-taken-for-first-start.md)
 - [The console miscounted what the other origin had and had not archived](bug-counts-of-the-other-origin.md)
+- [The later joiners of one address went before viewers of another class](bug-crowded-address-jumps-classes.md)
+- [Several downloads from a last holder at 100 kbps failed](bug-crowded-slow-holder.md)
 - [A cut to a telescope that had just reconnected aired its backlog](bug-cut-airs-a-backlog.md)
 - [A half with a damaged label was never mended or handed over](bug-damaged-half-label.md)
+- [Three damaged halves did not mend each other](bug-damaged-halves-stay-damaged.md)
 - [One damaged header ended the input from a pipe](bug-damaged-header-ends-pipe.md)
 - [A damaged played-*.json was never mended](bug-damaged-played-record.md)
 - [A dead backup cost a joiner a retry for each referral](bug-dead-backup-costs-referrals.md)
@@ -147,10 +155,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
 - [`--exclude` silently missed private files](bug-exclude-misses.md)
 - [`--exclude` left out one of several named folders, and `add` exited with 0](bug-exclude-skips-a-named-folder.md)
+- [The export followed the side of a split that had only a keeper](bug-export-follows-side-without-people.md)
 - [An export said nothing of gaps at the ends of its span](bug-export-hides-gaps-at-ends.md)
+- [An export up to a chunk number went on past that chunk](bug-export-span-overshoots.md)
 - [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
+- [One keeper's failing drive broke long lists, pages and mirrors](bug-failing-drive-breaks-lists.md)
 - [A false age took the places of admitted viewers](bug-false-returns.md)
-- [With feeds over 1.5 s apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
+- [A camera with a fast clock is held back, and passes for live](bug-fast-clock-held-back.md)
+- [With feeds 3 s or more apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
+- [A few hosts could hold every connection](bug-few-hosts-hold-every-connection.md)
 - [The fifth joiner from one address waited beside free slots](bug-fifth-joiner-waits.md)
 - [Firefox showed no picture of a stream with open GOPs](bug-firefox-open-gop.md)
 - [A half-written FITS extension was archived for good](bug-fits-half-written.md)
@@ -158,6 +171,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One flipped bit in origin.key started another broadcast](bug-flipped-key.md)
 - [Ordinary frames were listed under the wrong time](bug-frame-times.md)
 - [A chunk that found the queue full was neither sheltered nor counted](bug-full-queue-chunk.md)
+- [A station whose disk was full made every catalogue grow without end](bug-full-receipt-floods-catalogue.md)
 - [A gateway at its cap served a dead playlist](bug-gateway-at-its-cap.md)
 - [A hung or restarted gateway cost the players behind nginx](bug-gateway-behind-nginx.md)
 - [A page with a gateway blamed the network, and hid the countdown](bug-gateway-hides-countdown.md)
@@ -168,12 +182,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's players skipped to the next keyframe at a takeover](bug-gateway-skips-at-takeover.md)
 - [`get` by an older version's SHA-256 gave it the plain name](bug-get-by-hash-takes-the-name.md)
 - [A power cut left files that `get` had reported empty](bug-get-power-cut.md)
+- [A start without the key could leave the broadcast's records in another folder](bug-half-set-aside.md)
 - [A file with only halves left never got a whole copy again](bug-halves-never-rebuilt.md)
+- [The first origin took the show back while its feed was far behind](bug-hand-back-to-late-feed.md)
 - [A hand-back wiped the programme, and a takeover forgot the cut](bug-hand-back-wipes-programme.md)
 - [A port that was forwarded by hand was never tested](bug-hand-forwarded-port.md)
+- [After a change of sample rate, ffmpeg and mpv played HLS at the wrong pitch](bug-hls-pitch.md)
 - [The last holder had a new address, and `get` did not try it](bug-holder-at-new-address.md)
 - [A drive that hung stopped a keeper, with no warning](bug-hung-drive.md)
+- [A keeper whose drive hung went on offering room, and held its callers up](bug-hung-keeper-offers-room.md)
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
+- [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
 - [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
@@ -188,6 +207,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Mirrors kept withdrawn bytes, and missed corrections](bug-mirror-misses-correction.md)
 - [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
 - [Revoking a mistyped name exited with 0 where the stations had not been authorised](bug-mistyped-revocation-elsewhere.md)
+- [The pages said that a moment was lost at a takeover that lost nothing](bug-moment-lost-at-takeover.md)
 - [A half whose label was damaged before the upgrade kept its keeper from retiring](bug-nameless-half-blocks-retiring.md)
 - [`get`, the mirror, the ZIP and the page named files in different ways](bug-names-on-disk.md)
 - [A new key kept the leaked key's token and stream key](bug-new-key-old-secrets.md)
@@ -198,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin on an old disk let a revoked station in](bug-old-disk-lacks-a-revocation.md)
 - [An old end ended the running show](bug-old-end-ends-show.md)
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
+- [One late slice cost a viewer six chunks](bug-one-slice-costs-six-chunks.md)
 - [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)
 - [After 257 starts, a correction's order was unknown](bug-order-after-many-runs.md)
 - [A keeper on the origin's computer counted among the five copies](bug-origin-computer-among-five.md)
@@ -208,14 +229,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A first origin that reached only the backup kept the show](bug-origin-reaches-only-backup.md)
 - [After a few cuts, two origins cut one stream into different chunks](bug-origins-cut-apart.md)
 - [Two origins cut one stream differently if its keyframes were not whole seconds apart](bug-origins-cut-out-of-phase.md)
+- [Two origins that dated one source over 8 s apart lost the difference at a takeover](bug-origins-date-far-apart.md)
 - [After the upgrade, full keepers learnt of no revocation or withdrawal](bug-overdrawn-keepers-deaf.md)
 - [The page stayed frozen after "Go on air again"](bug-page-frozen-after-reopening.md)
+- [After a reopening, the page said "Live" over the last picture from before the end](bug-page-live-over-last-picture.md)
 - [One failed download was the end of the page](bug-page-load-is-final.md)
+- [A page that was written with no origin waited for the show for ever](bug-page-without-origin-waits.md)
 - [The page stayed on "Starting" at a host that drops a folder's slash](bug-page-without-slash.md)
 - [Things that the pages said or did wrongly](bug-pages-false-statements.md)
 - [A panic under an HTTP handler left a peer half changed](bug-panic-half-changes-peer.md)
+- [The replay listed a pause of the encoder's clock as a long exposure](bug-pause-listed-as-exposure.md)
 - [A paused terminal froze a peer](bug-paused-terminal.md)
 - [The queue got the places of those who were watching](bug-places-lost-with-the-origin.md)
+- [A page that had played never turned to the gateway](bug-played-page-ignores-gateway.md)
 - [A pledge of 70 MB took 86 MB](bug-pledge-clusters.md)
 - [Posted chunks broke the replay for good](bug-posted-chunks-break-replay.md)
 - [The console misjudged the programme's room](bug-programme-room.md)
@@ -242,11 +268,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One request for the replay could fill a viewer's memory](bug-replay-query-fills-memory.md)
 - [A restart during a split put a stretch in the replay twice](bug-replay-repeats-after-restart.md)
 - [The replay dropped what was on air, for video that nobody saw](bug-replay-shows-unseen-origin.md)
+- [A parent flooded a narrow line whose reports came out of order](bug-reports-inflate-the-rate.md)
 - [Adding again revived a replaced version of another file](bug-rerun-revives-version.md)
 - [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
 - [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
+- [A keeper on a read-only drive never finished retiring](bug-retire-on-read-only-drive.md)
 - [Retiring with another broadcast's link deleted the shelves](bug-retire-with-other-link.md)
 - [False statements about a retired keeper](bug-retired-keeper-statements.md)
 - [Retiring keepers took withdrawals and revocations with them](bug-retiring-loses-decisions.md)
@@ -254,14 +282,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Revoking a name in another Unicode form revoked nothing](bug-revoke-name.md)
 - [One second was lost at a takeover, in three ways](bug-second-lost-at-takeover.md)
 - [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
+- [After a reopening during a split, the export had one second twice](bug-second-twice-after-reopening.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
 - [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
 - [A service was installed with settings that cannot work](bug-service-settings.md)
+- [After each Ctrl-C, the export said that two origins had shown different pictures](bug-short-last-chunk-is-a-rival.md)
 - [`site` wrote the public page into the origin's data folder](bug-site-in-data-folder.md)
 - [`umbra site` failed once the origin's name was gone](bug-site-without-origin-name.md)
 - [An origin kept its slots for viewers that had left long ago](bug-slots-kept-for-the-long-gone.md)
 - [A camera with a slow clock fell ever further behind](bug-slow-clock-stays-late.md)
-- [A keeper over 2 s of round trip away never counted](bug-slow-holder-never-counts.md)
+- [A keeper over 2 s of round trip away never counts](bug-slow-holder-never-counts.md)
 - [Slow holders kept a peer's other downloads waiting](bug-slow-holders-block-fast.md)
 - [Transfers starved on slow lines](bug-slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
@@ -273,6 +303,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [SRT lost what was sent during a freeze of the origin, and its last frames](bug-srt-loses-frames.md)
 - [Video that SRT lost was counted nowhere](bug-srt-loss-not-counted.md)
 - [A second origin took an SRT port that was in use](bug-srt-port-shared.md)
+- [An SRT encoder that reconnected with a queue stayed late, and passed for live](bug-srt-queue-stays-late.md)
 - [A chunk was called archived with one real copy](bug-stale-acks.md)
 - [A relay that had been frozen fed a child that had left](bug-stall-passes-for-distance.md)
 - [An outage of the backup's line changed the telescope for everybody](bug-stand-in-overrules-the-cut.md)
@@ -283,7 +314,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's word on depth and on notes was trusted](bug-strangers-word-on-depth-and-notes.md)
 - [Relays took more children than their upload feeds](bug-stronger-origin-overbooks.md)
 - [A viewer stayed on TCP, and on a dead connection](bug-stuck-on-tcp.md)
+- [A takeover just after a cut lost the new telescope's first seconds](bug-takeover-after-cut.md)
 - [A takeover replaced a shown second with one that was never shown](bug-takeover-replaces-shown-second.md)
+- [A test that came over TCP made a relay "open" for UDP](bug-tcp-test-proves-udp.md)
 - [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
 - [The test of two origins on one key passed only by chance](bug-two-origins-test-by-chance.md)
 - [One freeze left a confirmed correction with "order unknown"](bug-unheard-entry-rivals-correction.md)
@@ -298,3 +331,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
+- [After a large withdrawal every page cost half a second](bug-withdrawals-slow-pages.md)
