@@ -23,8 +23,15 @@ A *breach* is a schedule with `lost-to-joiner`. A difference of under 8 is chanc
 | --- | --- | --- | --- | --- |
 | None | 820001 to 821500 | 31 | 10,899 | 2,473,480 |
 | No copies, and short skips | The same | 11 | 9,616 | 2,471,890 |
+| All the rules | The same | 5 | 7,907 | 2,456,238 |
 | None | 810001 to 811000 | 16 | 7,594 | 1,709,216 |
 | An early form of all the rules | The same | 8 | 5,687 | 1,688,947 |
+| **All the rules** | **830001 to 831500** | **13** | **8,929** | **2,483,828** |
+
+Trust the last row: the others' seeds were used in tuning. It is 0.9% of schedules, against 1.8% of 10,000 before.
+The rows with all the rules also include the mending of overbooked relays and of outages, which was done at the same time.
+
+**Cost.** On seeds 820001 to 821500, 0.7% fewer chunks are played, the mean room used falls from 0.827 to 0.820, and the viewers that wait beside free room rise from 6,302 to 8,597.
 
 The other ideas were compared on about 110 schedules that had once lost chunks, each with one to three seeds for its delays.
 
@@ -48,10 +55,11 @@ In `relays-restart` the limit is 2.5% of the chunks lost after admission. On its
 | 3 s | 3.3% | 12.3 s |
 | 4 s | 3.6% | 15.2 s |
 
-A relay offers no slots until it has caught up, so more only holds up the levels below it. Fetching the older seconds behind the live ones would avoid that, and was not built.
+With all the rules, 2 s loses 3.1%. A relay offers no slots until it has caught up, so more only holds up the levels below it. Fetching the older seconds behind the live ones would avoid that, and was not built.
 
 ## What is left
 
 - **Lines at their limit.** A viewer with 2.6 Mbps on a satellite link or Wi-Fi gains about a tenth of a second each second, and a move costs it over a second. It loses a chunk or two, and the checker blames any joiner that its parent took in the last 15 s.
 - **Loans that are not repaid.** After relays have left, a leaf on credit finds no place, and the joiner that came shortly before keeps its own.
+- **A second feed on a narrow line.** If a candidate's answer is lost, it feeds the viewer beside the parent for seconds. The checker calls that `tree-misreported`, in 4 of those 3,000 schedules. One was traced.
 - **The count in `long-stalls`.** The oldest second on show is 3.9 to 4.9 s old, so counts that wait in a line which stalls for up to 4 s can miss it. That is by reasoning, not by a trace. Sending them by another way as well would count some twice.

@@ -26,7 +26,7 @@ func firstMiss(t *testing.T, name string, seed uint64) error {
 }
 
 func TestRelaysRestartMeetsAllItsLimits(t *testing.T) {
-	knownbug.Open(t, "When all relays restart together, the viewers below them lose four or five seconds.", firstMiss(t, "relays-restart", 7))
+	knownbug.Open(t, "When all relays restart together, the viewers below them lose three or four seconds.", firstMiss(t, "relays-restart", 7))
 }
 
 func TestNarrowRelaysMeetsAllItsLimits(t *testing.T) {
