@@ -12,4 +12,4 @@
 made it an error to revoke a name before the first station is set up, which has always worked. TestAMistypedNameFailsWhereThereIsNoSignOfAStation shows it.
 Failing while the other origin is silent was tried too, and broke TestDecisionsOutlastATakeover: the station may have been authorised in that one's folder.
 
-**Cost.** A right name exits with 1 too, if its station has added nothing and was authorised by an earlier umbra, on a third computer or on a lost disk.
+**Cost.** A right name exits with 1 too, if its station has added nothing and was authorised on a third computer or on a lost disk. A folder with a station of an earlier umbra, which has no name, passes any name.

@@ -6,10 +6,13 @@
 
 **Cause.** The flag counted as new whenever the data folder did not say that it had been used.
 
-**Fix.** In a folder that is a copy or does not know of an end, the reopening is at first dated just after the folder's own last word, so any end that it has missed holds.
+**Fix.** In a folder that is a copy or has only the key, the reopening is at first dated just after the folder's own last word, so any end that it has missed holds.
 The origins' decisions now include whether the flag has been used. If it has not, or the other origin is silent for a minute, the reopening gets its true date.
 
 The first fix ignored such a flag until the other origin confirmed it. That let one viewer of an ended rehearsal stop a show which was set up from the key with `--reopen`.
+
+The second also doubted the flag in a sound folder that had missed an end. An outside test showed that a backup's old end then stopped the show, if it came within the minute or after a restart in it.
+That can still happen to a restored folder.
 
 **Tests.** TestAUsualReopenFlagUndoesNoEndThatItsFolderHasMissed, and TestANewReopenFlagTakesBackAnEndThatWasMadeAtTheOtherOrigin for what must go on working.
 

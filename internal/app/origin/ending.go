@@ -28,7 +28,7 @@ const flagUsed = "used"
 // otherAnswersIn is how long an origin waits for the other to say whether its --reopen is new.
 const otherAnswersIn = time.Minute
 
-// reopening is a --reopen that the data folder has not seen before. A folder that does not know of the end, or is a copy, may
+// reopening is a --reopen that the data folder has not seen before. A folder that has only the key, or is a copy, may
 // have missed its use too. So at first it gives way to any end that the folder lacks. origin.applying guards it.
 type reopening struct {
 	at      unit.Instant // the start, or zero once it is settled
@@ -48,7 +48,7 @@ func (o *origin) reopens() bool {
 	o.record.update(func(s *recordState) { s.ReopenUsed = reopen })
 	if r := &o.director.reopening; reopen {
 		r.at = unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
-		if !o.FreshKey && (!last.Ended || archive.Restored(o.Dir.Path)) {
+		if o.recordLost || archive.Restored(o.Dir.Path) {
 			r.waitFor = time.Now().Add(otherAnswersIn)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/task"
@@ -41,10 +42,14 @@ func (r *Registrar) isRecorded(telescope string) bool {
 }
 
 // checkKnown fails for a name that has no files, and that neither origin has authorised. Nothing tells that from a mistyped one.
-// It passes any name while there is no sign of any station.
+// It passes any name while there is no sign of any station, or if an earlier release recorded one without its name.
 func (r *Registrar) checkKnown(telescope string) error {
 	totals := r.Catalogue.Totals()
-	if recorded, _ := r.FS.ReadDir(stationsFolder); len(recorded) == 0 && totals.Items == totals.Chunks {
+	recorded, _ := r.FS.ReadDir(stationsFolder)
+	nameless := func(file string) bool {
+		return !strings.Contains(file, ".") && !slices.ContainsFunc(recorded, func(other string) bool { return strings.HasPrefix(other, file+".") })
+	}
+	if len(recorded) == 0 && totals.Items == totals.Chunks || slices.ContainsFunc(recorded, nameless) {
 		return nil
 	}
 	known := r.isRecorded(telescope)

@@ -1,0 +1,17 @@
+package archive_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"umbra/internal/archive"
+)
+
+func TestAStationThatAnEarlierReleaseRecordedWithoutItsNameCanBeRevoked(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.authority()
+	named, _ := filepath.Glob(filepath.Join(s.origin.cfg.Dir, archive.Folder, "stations", "*.*"))
+	must(t, os.Remove(named[0]))
+	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
+}
