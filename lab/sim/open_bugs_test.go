@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"umbra/lab/knownbug"
+	"umbra/lab/report"
+	"umbra/lab/scenario"
 )
 
 // firstMiss plays a scenario with all its limits on ten seeds, from the given one, and describes the first run that fails.
@@ -31,6 +33,18 @@ func TestRelaysRestartMeetsAllItsLimits(t *testing.T) {
 
 func TestNarrowRelaysMeetsAllItsLimits(t *testing.T) {
 	knownbug.Open(t, "When room is short and many relays have narrow downlinks, some viewers lose seconds while joiners are let in.", firstMiss(t, "narrow-relays", 1))
+}
+
+// few-liars meets its limits, as TestClaims shows, but those allow some loss.
+func TestFewLiarsCostViewersNothing(t *testing.T) {
+	few := func(uint64) *scenario.Scenario { return load(t, "few-liars") }
+	seen := firstShowing(t, few, 0, 24, func(r *report.Report) any {
+		if r.LostAdmitted == 0 {
+			return nil
+		}
+		return fmt.Sprint(r.LostAdmitted, " chunks are lost after admission")
+	})
+	knownbug.Open(t, "When room is short, a few peers that lie about their slots can cost other viewers seconds.", seen)
 }
 
 func TestLongStallsMeetsAllItsLimits(t *testing.T) {
