@@ -21,6 +21,8 @@ const (
 	backlogLimit = 35
 	// A backlog is not stuck if one of its chunks was archived in the last drainingWithin seconds. Poor lines drain it slowly.
 	drainingWithin = 5
+	// A chunk of the last inFlight seconds may be on its way: the origin waits 6 s for acks, and only then uploads it.
+	inFlight = 10
 )
 
 // demandArchiving adds a violation to r if items are unarchived at the end, though an origin runs and three hosts have room.
@@ -52,7 +54,7 @@ func demandArchiving(s *scenario.Scenario, r *report.Report, calm float64) {
 	if tight || calm+backlogLimit > r.DurationS || r.DurationS-a.LastLateS < drainingWithin {
 		owedFrom = max(owedFrom, calm+recoveryLimit)
 	}
-	chunks := slices.DeleteFunc(slices.Clone(r.UnarchivedChunks), func(second int) bool { return float64(second) < owedFrom })
+	chunks := slices.DeleteFunc(slices.Clone(r.UnarchivedChunks), func(second int) bool { return float64(second) < owedFrom || float64(second) >= r.DurationS-inFlight })
 	files := 0
 	if owesFiles {
 		files = a.Unarchived - len(r.UnarchivedChunks)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 )
 
@@ -31,10 +32,16 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if _, _, inTouch := r.other(); inTouch && !r.isRecorded(telescope) {
 		task.Sleep(ctx, r.Tick) // the station may have been authorised at the other origin just now
 	}
-	if _, _, inTouch := r.other(); r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers()) {
-		return nil // it may be in the other origin's folder
+	if _, _, inTouch := r.other(); r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers()) && !authorisesHere(r.FS) {
+		return nil // stations are authorised in the other origin's folder, which cannot be asked
 	}
 	return r.checkKnown(telescope)
+}
+
+// authorisesHere reports whether any station was authorised on a disk.
+func authorisesHere(origin disk.FS) bool {
+	files, _ := origin.ReadDir(stationsFolder)
+	return slices.ContainsFunc(files, func(file string) bool { return !strings.HasPrefix(file, heardOf+".") })
 }
 
 func (r *Registrar) isRecorded(telescope string) bool {
