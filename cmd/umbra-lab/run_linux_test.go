@@ -93,7 +93,7 @@ func (lab labBinary) smoke(t *testing.T) {
 	if r.Lost != 0 || r.Owed < 900 || r.Depth.Max < 3 {
 		t.Errorf("%d of %d chunks were lost, in a tree %d deep", r.Lost, r.Owed, r.Depth.Max)
 	}
-	if check := r.Extra.TreeCheck; check.Agreed < 500 || check.Disagreed > check.Agreed/20 {
+	if check := r.Extra.TreeCheck; check.Agreed < 500 || check.Disagreed > check.Agreed/100 {
 		t.Errorf("the reported tree against the switch's counts: %+v", check)
 	}
 }
@@ -105,7 +105,7 @@ func (lab labBinary) everyAct(t *testing.T) {
 	if len(played) != 22 || r.Recovery.BehindAtEnd != 0 {
 		t.Errorf("%d faults were played, and left %+v", len(played), r.Recovery)
 	}
-	if a := r.Archive; a == nil || a.Archived < a.Items*9/10 || a.Fetched != 12 || a.LeastCopiesAtEnd < 2 {
+	if a := r.Archive; a == nil || a.Items < 40 || a.Unarchived > 0 || a.Fetched != 12 || a.LeastCopiesAtEnd < 3 {
 		t.Errorf("the archive: %+v", a)
 	}
 }
