@@ -93,6 +93,9 @@ func (cs *Children) releaseVictims() {
 	}
 }
 
+// bringsRoom reports whether the child came in need with slots for several others. The leaves can move to it, but not it to them.
+func (ch *child) bringsRoom() bool { return ch.intent == wire.Need && ch.rank.Slots > 2 }
+
 // counts reports whether the child's subtree is part of this node's.
 func (ch *child) counts() bool { return ch.summary != nil && !ch.suspect() }
 
@@ -219,6 +222,9 @@ func (cs *Children) lightest(match func(*child) bool) (first *child) {
 	size := func(ch *child) uint32 {
 		if ch.adopts && ch.victim != nil { // it brings the room that is lacking
 			return ch.rank.Size + ch.victim.rank.Size
+		}
+		if ch.bringsRoom() {
+			return max(2, ch.rank.Size)
 		}
 		if ch.summary == nil && ch.intent < wire.Displaced || ch.borrowed && ch.leaf() {
 			return 0

@@ -115,6 +115,18 @@ func (mv *mover) moveOne(now unit.Instant) {
 	}
 }
 
+// lighterThan returns a child that should go in place of one that has found no other place and now feeds many more, or could feed that child, or nil.
+// Sizes are only the children's word, so the limits are those for a heavy orphan.
+func (mv *mover) lighterThan(now unit.Instant, stuck *child) *child {
+	if stuck.trial || now.Sub(mv.children.displacedAt) < tuning.EvictEvery {
+		return nil
+	}
+	return mv.children.firstToGo(func(ch *child) bool {
+		lighter := stuck.rank.Size > 2*ch.rank.Size || stuck.bringsRoom() && ch.leaf() && ch.movable(&stuck.link.Peer.Contact)
+		return lighter && ch.summary != nil && ch.victim == nil && ch.rank.Size < tuning.LargeSubtree
+	})
+}
+
 // followUp deals with a child that has not settled, is silent, or has not moved when it was asked to.
 func (mv *mover) followUp(now unit.Instant, ch *child) {
 	if ch.borrowed = ch.borrowed && mv.children.Len() > mv.node.SafeSlots(); !ch.displaced && !ch.staying() {
@@ -129,6 +141,9 @@ func (mv *mover) followUp(now unit.Instant, ch *child) {
 		ch.suspectAt = now
 	case ch.urgent && mv.children.Staying() < mv.node.MostFed() && !mv.node.Quitting && (!ch.trial || ch.rank.Size > 1):
 		ch.leaveBy, ch.urgent, ch.trial = 0, false, false // the upload is back, or another child has gone
+	case ch.urgent && now >= ch.leaveBy && mv.lighterThan(now, ch) != nil:
+		mv.dismiss(now, mv.lighterThan(now, ch), true, nil)
+		ch.leaveBy, ch.urgent, ch.borrowed, mv.children.displacedAt = 0, false, false, now
 	case ch.urgent:
 		mv.node.Conns.Send(now, ch.link.Conn, &wire.Leave{Urgent: true, Offers: mv.subtree.suggest(&ch.rank, &ch.link.Peer.Contact, ch)})
 	case ch.leaving() && now >= ch.leaveBy:
