@@ -44,3 +44,13 @@ func TestKeepersRetireOnlyOnceOthersHaveTheOperatorsDecisions(t *testing.T) {
 		t.Error("one of the three that stay lacks the revocation")
 	}
 }
+
+// Neither takes entries once it is empty, so neither may count on the other.
+func TestEmptyKeepersRetireTogether(t *testing.T) {
+	s := newSwarm(t, 3)
+	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+	for _, h := range s.keepers[:2] {
+		h.peer.Retire()
+	}
+	s.awaitRetired(s.keepers[:2]...)
+}

@@ -87,7 +87,7 @@ func (k *Keeper) publish(urgent bool) {
 	}
 	now, changes := k.Now(), k.store.Changes()
 	me := placement.Keeper{
-		Addr: s.addr, Machine: k.Machine, Open: s.open && !k.handedOver.Load(), Viewing: k.viewing(),
+		Addr: s.addr, Machine: k.Machine, Open: s.open && !k.emptied(), Viewing: k.viewing(),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	if k.accepting() == nil && k.Freshness.Synced() {

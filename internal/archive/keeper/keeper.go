@@ -81,8 +81,7 @@ type Keeper struct {
 	waiting    waitingChunks
 	warrants   warrants
 	self       self
-	handedOver atomic.Bool  // it is retiring, holds nothing, and has passed its catalogue on
-	retired    atomic.Bool  // and it has told the others so
+	retired    atomic.Bool  // it holds nothing, has passed its catalogue on, and has told the others so
 	unlisted   atomic.Int64 // shelves that must go, and have no entry here
 	stuck      atomic.Bool  // the last hand-over failed
 	shrinking  atomic.Bool  // its pledge was lowered, and it still has too much

@@ -18,18 +18,15 @@ func (k *Keeper) emptied() bool {
 	return k.pledge.Retiring.Load() && used == 0
 }
 
-// finishRetiring notes whether the keeper has retired. Its record then says that it cannot be reached.
+// finishRetiring notes whether the keeper has retired. Once it is empty, its record says that it cannot be reached.
 func (k *repairer) finishRetiring(ctx context.Context) {
 	if !k.emptied() {
-		k.handedOver.Store(false)
 		k.retired.Store(false)
 	} else if !k.retired.Load() {
+		k.announceNow(ctx) // so that nobody goes on counting it, or waits for it to take entries
 		done := k.handOverCatalogue(ctx)
-		if k.stuck.Store(!done); done {
-			k.handedOver.Store(true)
-			k.announceNow(ctx) // so that nobody goes on counting it
-			k.retired.Store(true)
-		}
+		k.stuck.Store(!done)
+		k.retired.Store(done)
 	}
 }
 
