@@ -4,9 +4,9 @@
 
 **Found by** a review of the design. The test of reach came from a new port at an address that the keeper had written to, so such a keeper counted as a host, and no fetcher got in.
 
-A keeper writes to all the others, so a small archive has no stranger. The keeper now makes one.
-It opens a spare port and writes from there to one host. If that host gets in and a second does not, the router is of this kind.
-That must happen twice, and is tried again every 30 s. A review found that one lost probe had been enough to shut an open keeper out for six minutes (TestOneLostProbeDoesNotMakeAKeeperUnreachable).
+A keeper writes to all the others, so a small archive has no stranger. **This is still open.** One attempt had the keeper make a stranger, and was undone.
+In it, the keeper opens a spare port and writes from there to one host. If that host gets in and a second does not, the router is of this kind.
+That must happen twice, and is tried again every 30 s. A review found that one lost probe had been enough to shut an open keeper out for six minutes.
 The keeper's own port may be forwarded all the same. So it counts as unreachable, calls the second host no more for 115 ticks, and then asks that host, from a spare port, to call it.
 
 | Option | Verdict |
@@ -14,13 +14,19 @@ The keeper's own port may be forwarded all the same. So it counts as unreachable
 | A prober passes the request on to a third peer | The keeper has written to that one too. |
 | Another peer introduces each fetcher | It fails when the keeper is the last one up, which is when it matters. |
 | The spare port alone | A keeper with a forwarded port behind such a router would never count. |
-| **The spare port, and then silence** | Chosen. It needs no new call. |
+| **The spare port, and then silence** | Built, since it needs no new call, and undone. |
 
-**Test.** TestAKeeperThatStrangersCannotReachIsNoneOfTheThree. No real router was tried.
+**Why it was undone.** A test of it on real processes, behind kernel firewalls, found four faults within a quarter of an hour, three of them new:
 
-**Cost.** Two more probes at each start. Behind a strict firewall the first verdict comes 5 s later. A forwarded port behind a router of this kind counts only after six minutes.
+- One witness behind a stateless firewall, whose call back fails, made wide-open keepers "unreachable". Nothing was archived, and it never healed.
+- A holder with a forwarded port behind such a router was hidden from fetchers for six minutes after each start, so an archived file could not be fetched.
+- A keeper behind such a router could never fetch from the host that it had chosen to keep silent towards.
+- The first keeper still counted while its router was being tested.
 
-**Not solved.** A router with one list of addresses for all its ports passes, and so does one that the live stream keeps open to the second host. A port that has passed is not put to this test again until its address changes or a probe fails.
+Those are worse than the bug, since they strike keepers that are set up as the manual says. A next attempt should confirm that a witness can call back at all,
+keep silent only in the background, and let fetchers try holders that do not count.
+
+**Test.** TestAKeeperThatStrangersCannotReachIsNoneOfTheThree, which is expected to fail.
 
 ## A hostile keeper's own bytes
 

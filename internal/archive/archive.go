@@ -73,8 +73,6 @@ type Config struct {
 	CheckDir func() error
 	// Transport must not have been used. Its owner closes it after Run returns.
 	Transport *quic.Transport
-	// Router, if set, stands between the peer and its ports, as Disk does between it and its files.
-	Router func(rpc.QUIC) rpc.Socket
 	// TCP, if set, carries pieces between peers that have fast lines.
 	TCP  rpc.TCP
 	Key  ed25519.PrivateKey
@@ -109,13 +107,7 @@ type Config struct {
 	BlockBytes int64
 }
 
-func (c Config) socket() rpc.Socket {
-	socket := rpc.QUIC{Transport: c.Transport, TCP: c.TCP}
-	if c.Router != nil {
-		return c.Router(socket)
-	}
-	return socket
-}
+func (c Config) socket() rpc.QUIC { return rpc.QUIC{Transport: c.Transport, TCP: c.TCP} }
 
 func (c Config) node() (membership.Config, error) {
 	if err := c.checkDir(); err != nil {

@@ -19,19 +19,12 @@ import (
 // the start, whenever a peer sees another address, and now and then.
 func (k *Keeper) testReachability(ctx context.Context) {
 	var due time.Duration
-	var filter filterTest
-	doubted := false                  // it counts as reachable only for want of witnesses
 	seen := map[bool]netip.AddrPort{} // by whether it is IPv4
 	if last := k.Roster.Record(k.Self); last != nil {
 		seen[last.Addr.Addr().Is4()] = last.Addr // it may have moved while it was off
 	}
 	for pause := k.Tick / 60; task.Sleep(ctx, pause); pause = min(2*pause, k.Tick/3) {
 		observed := k.Gossip.Observed()
-		if doubted && observed != nil {
-			if _, _, found := k.witnesses(filter.addr.Addr(), observed.By); found {
-				due = 0
-			}
-		}
 		// A keeper with both kinds of address is seen at either, which is no move.
 		if observed == nil || k.Now() < due && observed.Addr == seen[observed.Addr.Addr().Is4()] {
 			continue
@@ -41,13 +34,6 @@ func (k *Keeper) testReachability(ctx context.Context) {
 		if !ok {
 			k.Sleep(ctx, 0.5)
 			continue
-		}
-		if doubted = false; verdict.Reached {
-			admits, sure := k.admitsStrangers(ctx, &filter, verdict.Observed, observed.By)
-			verdict.Reached, doubted = admits, admits && !sure
-		} else {
-			filter = filterTest{}
-			k.Shun(netip.Addr{})
 		}
 		k.self.mu.Lock()
 		changed := k.self.addr != verdict.Observed || k.self.open != verdict.Reached

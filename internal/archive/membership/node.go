@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,11 +86,10 @@ type Node struct {
 	// Added, if set before Run, is called for each entry that is added to the catalogue.
 	Added func(*catalogue.Entry)
 
-	shunned atomic.Pointer[netip.Addr]
-	clock   clock
-	room    func() int64
-	record  atomic.Pointer[Record]
-	saved   atomic.Int64 // bytes of the roster's file
+	clock  clock
+	room   func() int64
+	record atomic.Pointer[Record]
+	saved  atomic.Int64 // bytes of the roster's file
 
 	unread        map[string]bool // files that gave a read error at the start, and are left as they are
 	outdated      outdatedKeepers
@@ -124,7 +122,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 		return nil, err
 	}
 	n.Endpoint, err = rpc.NewEndpoint(rpc.Config{
-		Socket: cfg.Socket, Key: cfg.Key, Broadcast: broadcast, Allowed: n.mayCall, Linger: linger,
+		Socket: cfg.Socket, Key: cfg.Key, Broadcast: broadcast, Allowed: n.Network.Allowed, Linger: linger,
 		Outdated: n.noteOutdated,
 		Dialled: func(key identity.Key, answered bool) {
 			if answered {
@@ -146,14 +144,6 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.Gossip.roomNeeded.Store(math.MinInt64)
 	serve(n)
 	return n, nil
-}
-
-// Shun stops all calls to one address, in place of the last. The zero address is none.
-func (n *Node) Shun(addr netip.Addr) { n.shunned.Store(&addr) }
-
-func (n *Node) mayCall(to netip.AddrPort) bool {
-	shunned := n.shunned.Load()
-	return n.Network.Allowed(to) && (shunned == nil || *shunned != to.Addr())
 }
 
 // IsOrigin reports whether this node has the broadcast's own key.
