@@ -150,6 +150,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper whose drive was away for 3 s was ignored for a day](bug-drive-blip-distrust.md)
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](bug-edition-links.md)
+- [Two empty keepers that retired together waited for each other](bug-empty-keepers-retire-together.md)
 - [A parent could make a playing relay useless to joiners](bug-endless-trial.md)
 - [An entry relay that many had asked was taken for a NAT](bug-entry-relay-never-open.md)
 - [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
@@ -220,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
 - [One late slice cost a viewer six chunks](bug-one-slice-costs-six-chunks.md)
 - [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)
+- [After an outage of its upload alone, a full origin lets joiners in](bug-one-way-outage.md)
 - [After 257 starts, a correction's order was unknown](bug-order-after-many-runs.md)
 - [A keeper on the origin's computer counted among the five copies](bug-origin-computer-among-five.md)
 - [An origin refused or took apart folders that the third release had taken](bug-origin-folder-taken-apart.md)
@@ -284,6 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
 - [After a reopening during a split, the export had one second twice](bug-second-twice-after-reopening.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
+- [A server that was back from an outage was starved for good](bug-server-starves-after-outage.md)
 - [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
 - [A service was installed with settings that cannot work](bug-service-settings.md)
 - [After each Ctrl-C, the export said that two origins had shown different pictures](bug-short-last-chunk-is-a-rival.md)
