@@ -195,6 +195,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
+- [A backup with a later feed does not fill a short hole in the other's](bug-late-backup-leaves-a-hole.md)
 - [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
 - [A later `add` hid a file's first copies](bug-later-add-hides-copies.md)
