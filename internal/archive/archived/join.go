@@ -28,6 +28,7 @@ type overlap struct {
 	before     []int  // for each of next, how many of show come before it in the source
 	twin       []bool // and whether the one after those has the same pictures
 	twins      int
+	short      bool // the show's last chunk has only a part of its twin's pictures
 }
 
 // join chooses where the show changes to the next epoch.
@@ -90,6 +91,7 @@ func align(show, next []Place, offset time.Duration) *overlap {
 		}
 		i, same := o.counterpart(n, offset, afterTwin, byTime)
 		if o.before[j], o.twin[j] = i, same; same {
+			o.short = show[i].Print != n.Print
 			o.twins, byTime, afterTwin, offset = o.twins+1, i+1, i+1, show[i].Time.Sub(n.Time)
 		}
 	}
@@ -161,6 +163,9 @@ func (o *overlap) best() (best cut) {
 			old[i+1], twinned[i] = own, true
 		}
 		rest[j] = rest[j+1] + own
+	}
+	if o.short {
+		old[len(tail)] -= 2 * startable // its twin is better, even with no keyframe
 	}
 	for i := range tail {
 		old[i+1] += old[i]

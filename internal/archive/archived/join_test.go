@@ -84,3 +84,15 @@ func TestTheShowChangesOriginsAtAKeyframe(t *testing.T) {
 		t.Errorf("got %+v", show)
 	}
 }
+
+func TestTheShowTakesTheWholeChunkForAShortOneEvenWithNoKeyframe(t *testing.T) {
+	for _, first := range []string{"abcdx", "abcdX"} {
+		places := placesOf([]stretch{{7, 1, 1, 0, first}, {7, 2, 5, 4, "efg"}})
+		for i := range places {
+			places[i].Keyframe = chunk.PlaceOf(places[i].Seq)%2 == 0
+		}
+		if show, leftOut := Show(places); len(show) != 7 || show[4].Print != 'e' || leftOut != 0 {
+			t.Errorf("after %s: got %+v with %d left out", first, show, leftOut)
+		}
+	}
+}
