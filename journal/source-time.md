@@ -6,7 +6,7 @@ when it was made, and how much of the source's time has passed since the last on
 | Question | Answer |
 | --- | --- |
 | When was a picture made? | At its timestamp, counted from the picture that came soonest after its own. |
-| What if the source's clock paused, or runs slow? | A backlog shrinks or grows. Lateness that stays within 50 ms for 4 s is therefore none, and is forgotten, unless the pictures' sizes explain their arrivals. Lateness that grows by up to a tenth is forgotten if their timestamps do. |
+| What if the source's clock paused, or runs slow? | A backlog shrinks or grows. Lateness that stays within 50 ms for 4 s is therefore none, and is forgotten, unless the pictures' sizes explain their arrivals and the line is never idle. Lateness that grows by up to a tenth is forgotten if their timestamps explain them, or the line is idle at times. |
 | What if there are no timestamps? | A chunk counts as a second. Two intervals at the source's own pace clear any lateness. A new connection is taken to be on time. |
 | Is a chunk too large? | The budget is kept on the source's clock. |
 | Can the tree take it now? | A second budget is kept on the origin's clock. A late source waits for it. |

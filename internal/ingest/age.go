@@ -78,7 +78,9 @@ func (c *sourceClock) forgiven(now time.Time, late time.Duration) (forgiven time
 func (c *sourceClock) clockFault() (fault time.Duration, found bool) {
 	least, newest, pacer := slices.Min(c.least), c.least[len(c.least)-1], c.arrivals.pacer()
 	spread := slices.Max(c.least) - least
-	steady, drifting := spread <= steadyWithin, slices.IsSorted(c.least) && spread < mostDriftForgiven/2 && c.arrivals.speed() >= slowBelow
+	// A keyframe that is long on the line lowers the arrivals' speed, but not the spread, whose ends are all but two of the seconds apart.
+	keepsUp := c.arrivals.speed() >= slowBelow || spread.Seconds() <= (1-slowBelow)*(steadySeconds-2)
+	steady, drifting := spread <= steadyWithin, slices.IsSorted(c.least) && spread < mostDriftForgiven/2 && keepsUp
 	switch {
 	case steady && pacer == pacedByBytes:
 		return min(least, crystalDrift), true
@@ -94,6 +96,7 @@ func (c *sourceClock) clockFault() (fault time.Duration, found bool) {
 type keyframeArrival struct {
 	dts        media.Ticks
 	came, made time.Time
+	overdue    bool // it came far later than its timestamp says
 }
 
 // next takes the next keyframe, and reports whether it may be from a backlog that is new, or shrinking. mayQueue says that the encoder
@@ -104,5 +107,7 @@ func (k *keyframeArrival) next(key keyframeArrival, mayQueue bool) (queued bool)
 		return late || mayQueue
 	}
 	step, took := (key.dts - last.dts).Duration(), key.came.Sub(last.came)
-	return late && (took < step/20*19 || took > step+max(step, stallAfter)) || mayQueue && key.made.Sub(last.made) < step/4*3
+	k.overdue = took > step+max(step, stallAfter)
+	stalled := k.overdue && !last.overdue // a source whose keyframes are all overdue is slow, and will not catch up
+	return late && (took < step/20*19 || stalled) || mayQueue && key.made.Sub(last.made) < step/4*3
 }

@@ -99,24 +99,39 @@ func TestAnEncoderThatConnectsWithAQueueDoesNotStayLate(t *testing.T) {
 type trip struct {
 	clock, line float64
 	stall       time.Duration // of the line, after 10 s
+	pause       time.Duration // of the camera and its clock, after 10 s
+	still       bool          // a keyframe each second has nearly all of the bytes
 	even        bool          // the pictures are all of one size
 	originHolds bool          // the line is the origin's own budget
 }
 
 // misdating returns how much later than they were made the pictures are dated, at the least and the most, in five minutes.
+// It leaves out the 7 s after a pause, in which that is found.
 func (tr trip) misdating() (least, most time.Duration) {
 	var c sourceClock
 	began := time.Unix(1e9, 0)
 	free, jitter := began, rand.New(rand.NewPCG(1, 2))
+	gop := 60
+	if tr.still {
+		gop = 30
+	}
 	for n := range 30 * 300 {
 		size := 1000
-		if !tr.even && n%60 == 0 {
+		if tr.still {
+			size = 20
+			if n%gop == 0 {
+				size = 30000 - (gop-1)*size
+			}
+		} else if !tr.even && n%gop == 0 {
 			size = 12800
 		} else if !tr.even {
 			size = 800
 		}
 		dts := media.Ticks(n) * frame
 		made := began.Add(time.Duration(float64(dts.Duration()) / tr.clock))
+		if n >= 300 {
+			made = made.Add(tr.pause)
+		}
 		if free.Before(made) {
 			free = made
 		}
@@ -127,8 +142,11 @@ func (tr trip) misdating() (least, most time.Duration) {
 		if free = free.Add(time.Duration(float64(size) / 30000 / tr.line * 1e9)); !tr.originHolds {
 			arrived = free.Add(time.Duration(jitter.IntN(10)) * time.Millisecond)
 		}
-		dated, _ := c.date(arrived, media.Frame{DTS: dts, IDR: n%60 == 0, Data: make([]byte, size)}, n == 0)
+		dated, _ := c.date(arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0)
 		wrong := dated.Sub(made)
+		if tr.pause > 0 && n >= 300 && n < 300+7*30 {
+			wrong = 0
+		}
 		if least, most = min(least, wrong), max(most, wrong); tr.originHolds {
 			c.arrivals.passedOn(free)
 		}
@@ -138,6 +156,7 @@ func (tr trip) misdating() (least, most time.Duration) {
 
 func TestASlowClockIsToldFromABacklog(t *testing.T) {
 	for name, tr := range map[string]trip{
+		"a pause, with 15% to spare":        {clock: 1, line: 1.15, pause: 12 * time.Second},
 		"29 pictures stamped as 30":         {clock: 29. / 30, line: 10},
 		"27.5 stamped as 30":                {clock: 27.5 / 30, line: 3},
 		"a slow clock and a stall":          {clock: 29. / 30, line: 3, stall: 12 * time.Second},
@@ -175,4 +194,65 @@ func TestALiveCameraWithAFastClockIsDatedTruly(t *testing.T) {
 
 func TestAFileIsNotTakenForAFastCamera(t *testing.T) {
 	mustPipeIn(t, encode(t, good+"-t 8")).wantNoWarning(codeFast)
+}
+
+// A still, detailed picture has nearly all of its bytes in its keyframes, which keep a modest line busy for most of each second.
+func TestAClockIsToldFromABacklogWhenKeyframesFillMostOfTheLine(t *testing.T) {
+	for name, tr := range map[string]trip{
+		"a pause, with 40% to spare":       {clock: 1, line: 1.4, pause: 12 * time.Second},
+		"a pause, with 20% to spare":       {clock: 1, line: 1.2, pause: 12 * time.Second},
+		"a slow clock":                     {clock: 29. / 30, line: 1.4},
+		"a backlog on a line that is full": {clock: 1, line: 1.005, stall: 12 * time.Second},
+		"a line that is a little too slow": {clock: 1, line: 0.96},
+	} {
+		tr.still = true
+		// The first keyframe is dated by its arrival, and is up to 1.03 s on the line.
+		if least, most := tr.misdating(); least < -time.Second || most > 1100*time.Millisecond {
+			t.Errorf("%s: pictures are dated from %v to %v too late", name, least, most)
+		}
+	}
+}
+
+func TestACutToATelescopeThatHasSlowedDownIsMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.camera("main")
+		c.film(t, 30, 30)
+		b := r.telescope("b", 30)
+		r.Prefer("b")
+		c.film(t, 60, 30)
+		c.rush(t, 2, 3*frame.Duration())
+		before := r.OnAir()
+		r.Prefer("")
+		c.rush(t, 1, 3*frame.Duration())
+		if before != "b" || r.OnAir() != "" {
+			t.Errorf("%q was on air before the cut, and %q is after it", before, r.OnAir())
+		}
+		r.finishTelescopes(b)
+	})
+}
+
+func TestAPauseOnALineThatIsNearlyFullIsForgiven(t *testing.T) {
+	var seen error
+	if least, _ := (trip{clock: 1, line: 1.05, pause: 12 * time.Second}).misdating(); least < -time.Second {
+		seen = fmt.Errorf("pictures are dated %v too early", -least)
+	}
+	knownbug.Open(t, "If a camera's timestamps pause while its line has a tenth or less to spare, viewers can go on saying that they are behind.", seen)
+}
+
+func TestAnEncoderThatQueuesItsInputIsDatedTruly(t *testing.T) {
+	var c sourceClock
+	var seen error
+	began := time.Unix(1e9, 0)
+	for n := range 30 * 120 {
+		dts, size := media.Ticks(n)*frame, 800
+		if n%60 == 0 {
+			size = 12800
+		}
+		dated, _ := c.date(began.Add(dts.Duration()/92*100), media.Frame{DTS: dts, IDR: n%60 == 0, Data: make([]byte, size)}, n == 0)
+		if late := dated.Sub(began) - dts.Duration(); late > 8*time.Second {
+			seen = fmt.Errorf("pictures are dated %v too late", late)
+		}
+	}
+	knownbug.Open(t, "An encoder that queues its input and works at 90 to 99% of real time passes for live, while its picture gets ever older.", seen)
 }

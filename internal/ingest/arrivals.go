@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"time"
 )
 
@@ -9,6 +10,8 @@ const (
 	maxArrivals = steadySeconds * maxStatedFPS
 	// arrivalJitter is how far, in seconds, a picture strays from its time for no reason.
 	arrivalJitter = 0.005
+	// A line has to stand idle for leastIdle seconds, among leastIdleRun pictures or more, to show that it has no queue.
+	leastIdle, leastIdleRun = 0.08, 3
 )
 
 // A pacer is what decides when a source's pictures come.
@@ -57,12 +60,34 @@ func (a arrivals) pacer() pacer {
 	}
 	byStamps, byBytes := a.misfit(func(p arrival) float64 { return p.stamp }), a.misfit(func(p arrival) float64 { return p.bytes })
 	switch {
-	case held > a.span()/2 || byBytes < byStamps/2:
+	case held > a.span()/2:
 		return pacedByBytes
-	case byStamps < byBytes/2:
+	case byStamps < byBytes/2 || a.lineIdles():
 		return pacedByTimestamps
+	case byBytes < byStamps/2:
+		return pacedByBytes
 	}
 	return pacerUnknown
+}
+
+// lineIdles reports whether some pictures came one by one at their timestamps' pace, though the line could have brought them
+// leastIdle sooner. Nothing was queued then, however long the keyframes take: in a backlog, small pictures come faster than large ones.
+func (a arrivals) lineIdles() bool {
+	rate := (a[len(a)-1].bytes - a[0].bytes) / a.span().Seconds()
+	for i, from := range a {
+		for j := i + 1; j < len(a) && a[j].offPace(a[j-1]) < (a[j].stamp-a[j-1].stamp)/2; j++ {
+			idle := a[j].at.Sub(from.at).Seconds() - (a[j].bytes-from.bytes)/rate
+			if j-i >= leastIdleRun && idle >= leastIdle && a[j].offPace(from) < idle/4 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// offPace is by how many seconds the time since an earlier picture differs from what their timestamps say.
+func (p arrival) offPace(earlier arrival) float64 {
+	return math.Abs(p.at.Sub(earlier.at).Seconds() - (p.stamp - earlier.stamp))
 }
 
 // misfit is the variance of the arrival times about the straight line that best predicts them from a measure.

@@ -232,7 +232,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	own.DTS += s.firstStamp()
 	made, resumes := in.clock.date(now, own, in.current != s)
 	lost := s.lostBefore(f.DTS, waited)
-	queued := f.IDR && s.lastKey.next(keyframeArrival{f.DTS, now, made}, s.pace.ahead == maxQueued)
+	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
 	if in.current != s {
 		in.attach(s)
 		s.waiting.dropBefore(f.DTS)

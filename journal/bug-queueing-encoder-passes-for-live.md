@@ -1,0 +1,11 @@
+# An encoder that is a little too slow passes for live (open)
+
+**Found by** an outside test of the fixes to the origins.
+
+**How it showed.** An encoder gets through a queued input at 92% of real time. Its picture gets ever older, and is dated as new.
+
+**Cause.** The origin forgives a clock that runs up to 10% slow. Such an encoder sends the same bytes at the same times as a live camera with a slow clock ([the source's time](source-time.md)).
+
+**Why it is not fixed.** No rule at the origin can date both truly. The other verdict leaves a live camera behind for good, and loses video at a reopening.
+
+**Test.** TestAnEncoderThatQueuesItsInputIsDatedTruly, an expected failure.
