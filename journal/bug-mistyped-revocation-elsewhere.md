@@ -10,6 +10,9 @@
 
 **What stays open.** An origin with no sign of any station cannot tell a right name from a mistyped one, so it must fail both or neither. Failing both was tried, and
 made it an error to revoke a name before the first station is set up, which has always worked. TestAMistypedNameFailsWhereThereIsNoSignOfAStation shows it.
-Failing while the other origin is silent was tried too, and broke TestDecisionsOutlastATakeover: the station may have been authorised in that one's folder.
 
-**Cost.** A right name exits with 1 too, if its station has added nothing and was authorised on a third computer or on a lost disk. A folder with a station of an earlier umbra, which has no name, passes any name.
+**A wrong turn.** For a while any name passed if the other origin was silent, because TestDecisionsOutlastATakeover authorises a station in the folder of an origin that is down, and wanted exit 0 from the backup.
+A review showed that the operator would then take a stolen station for revoked. The backup cannot tell that name from a mistyped one, so it now fails both, and says that the other origin could not be asked.
+That test demands this message there, and that the revocation holds as before. TestAMistypedNameFailsAtABackupThatHasHeardOfNoStation covers a backup with no names at all.
+
+**Cost.** A right name exits with 1 too, if its station has added nothing and was authorised on a third computer, on a lost disk, or at a silent origin that had not told of it. A folder with a station of an earlier umbra, which has no name, passes any name.

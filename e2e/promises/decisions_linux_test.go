@@ -6,12 +6,23 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 )
 
 var editionLink = regexp.MustCompile(`umbra://\S+/edition/[0-9a-f]{64}`)
+
+// revokeUnheardOf revokes a name that an origin cannot tell from a mistyped one. The command must say so, and the revocation must hold like any other.
+func (w *world) revokeUnheardOf(origin *peer, telescope string) {
+	w.t.Helper()
+	out, err := w.operate(origin, "revoke", "--telescope", telescope)
+	if want := fmt.Sprintf("the other origin could not be asked for its own. Nobody can add under %q from now on", telescope); err == nil || !strings.Contains(string(out), want) {
+		w.t.Fatalf("revoke at %s: %v: %s", origin.name, err, out)
+	}
+	w.write(func(now time.Duration) { w.revoked[telescope] = now })
+}
 
 // The operator revokes a station, withdraws a file and publishes another, and a station corrects one. Meanwhile the
 // other origin is away, so it learns nothing. It returns as the first one dies, and must hold to all four at once.
@@ -39,7 +50,11 @@ func TestDecisionsOutlastATakeover(t *testing.T) {
 		s.write(func(now time.Duration) { s.sent[id] = sent{item: "editions/" + id + ".jsonl", due: now} })
 		s.correct(nil, false)
 		s.withdraw(acting, withdrawn)
-		s.revoke(acting, telescope)
+		if acting == s.origin {
+			s.revoke(acting, telescope)
+		} else { // the station was authorised in the folder of the origin that is away
+			s.revokeUnheardOf(acting, telescope)
+		}
 
 		s.stop(acting, syscall.SIGKILL)
 		comeBack()

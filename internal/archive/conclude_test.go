@@ -175,8 +175,32 @@ func TestABackupKnowsTheNamesThatWereAuthorisedAtTheOther(t *testing.T) {
 	})
 
 	s.origin.stop()
+	backup.stop()
+	backup.start()
 	s.takeOver(backup)
-	_, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "west")
-	must(t, err)
-	s.await("revoke works for a name that it cannot have heard", func() bool { return archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "west") == nil })
+	s.await("a mistyped name gives the right one after a takeover", func() bool {
+		err := archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "eats")
+		if err == nil {
+			t.Fatal("a name that no station has was revoked with no word")
+		}
+		return strings.Contains(err.Error(), `"east"`) && strings.Contains(err.Error(), "the other origin could not be asked")
+	})
+	s.await("the right name still works", func() bool { return archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "east") == nil })
+}
+
+func TestAMistypedNameFailsAtABackupThatHasHeardOfNoStation(t *testing.T) {
+	s := newSwarm(t, 3)
+	backup := s.addBackup()
+	s.awaitPair(backup)
+	s.origin.stop()
+	backup.stop()
+	backup.start()
+	s.takeOver(backup)
+	s.await("revoke says why it cannot tell", func() bool {
+		err := archive.RevokeAtOrigin(t.Context(), backup.cfg.Dir, "eats")
+		if err == nil {
+			t.Fatal("a name that no station has was revoked with no word")
+		}
+		return strings.Contains(err.Error(), "the other origin could not be asked")
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/net/invite"
 )
 
@@ -27,6 +28,9 @@ func (s *swarm) takeOver(backup *host) {
 
 func (s *swarm) awaitAdmin(h *host) {
 	s.await("it has started", func() bool { return h.origin.Status().Origin.Surveyed })
+	s.await("it takes commands", func() bool { // an empty name changes nothing
+		return strings.Contains(fmt.Sprint(archive.RevokeAtOrigin(s.t.Context(), h.cfg.Dir, "")), catalogue.CheckTelescope("").Error())
+	})
 }
 
 func TestARevocationAtTheOriginThatStandsByHoldsAtTheOther(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 )
 
@@ -32,16 +31,8 @@ func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if _, _, inTouch := r.other(); inTouch && !r.isRecorded(telescope) {
 		task.Sleep(ctx, r.Tick) // the station may have been authorised at the other origin just now
 	}
-	if _, _, inTouch := r.other(); r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers()) && !authorisesHere(r.FS) {
-		return nil // stations are authorised in the other origin's folder, which cannot be asked
-	}
-	return r.checkKnown(telescope)
-}
-
-// authorisesHere reports whether any station was authorised on a disk.
-func authorisesHere(origin disk.FS) bool {
-	files, _ := origin.ReadDir(stationsFolder)
-	return slices.ContainsFunc(files, func(file string) bool { return !strings.HasPrefix(file, heardOf+".") })
+	_, _, inTouch := r.other()
+	return r.checkKnown(telescope, r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers()))
 }
 
 func (r *Registrar) isRecorded(telescope string) bool {
@@ -49,14 +40,14 @@ func (r *Registrar) isRecorded(telescope string) bool {
 }
 
 // checkKnown fails for a name that has no files, and that neither origin has authorised. Nothing tells that from a mistyped one.
-// It passes any name while there is no sign of any station, or if an earlier release recorded one without its name.
-func (r *Registrar) checkKnown(telescope string) error {
+// It passes any name if an earlier release recorded a station without its name, or while neither origin has a sign of any station.
+func (r *Registrar) checkKnown(telescope string, otherIsSilent bool) error {
 	totals := r.Catalogue.Totals()
 	recorded, _ := r.FS.ReadDir(stationsFolder)
 	nameless := func(file string) bool {
 		return !strings.Contains(file, ".") && !slices.ContainsFunc(recorded, func(other string) bool { return strings.HasPrefix(other, file+".") })
 	}
-	if len(recorded) == 0 && totals.Items == totals.Chunks || slices.ContainsFunc(recorded, nameless) {
+	if !otherIsSilent && len(recorded) == 0 && totals.Items == totals.Chunks || slices.ContainsFunc(recorded, nameless) {
 		return nil
 	}
 	known := r.isRecorded(telescope)
@@ -70,6 +61,9 @@ func (r *Registrar) checkKnown(telescope string) error {
 	others := "this origin has no record of any that was authorised"
 	if names := recordedTelescopes(r.FS); len(names) > 0 {
 		others = fmt.Sprintf("those authorised here are %q", names)
+	}
+	if otherIsSilent {
+		others += ", and the other origin could not be asked for its own"
 	}
 	return fmt.Errorf("no station is known as %q, so check the name: %s. Nobody can add under %[1]q from now on", telescope, others)
 }
