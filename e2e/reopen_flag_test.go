@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"umbra/lab/knownbug"
 )
 
 // hasDecided reports whether an origin's folder has a decision of a kind.
@@ -74,4 +77,66 @@ func TestAReopenFlagBesideTheKeyAloneOutranksAViewerOfTheEnd(t *testing.T) {
 	origin = origin.startAgain("--data", folderWithKeyOf(t, origin), "--reopen")
 	feed(t, origin, 'b')
 	viewer.waitState("live")
+}
+
+// reopenAfterAMissedEnd ends a show at the backup alone, and stops that. It then starts the first origin with a new --reopen.
+func reopenAfterAMissedEnd(t *testing.T, disk string) (first, stoppedBackup *node) {
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	eventually(t, "the seal", func() bool { names, _ := os.ReadDir(filepath.Join(first.data, "archive/seal")); return len(names) == 2 })
+	first.stop()
+	backup.control("end", "", http.StatusNoContent)
+	backup.stop()
+	folder := first.data
+	switch disk {
+	case "a copy":
+		folder = copyOfFolder(t, first)
+	case "the key alone":
+		folder = folderWithKeyOf(t, first)
+	}
+	first = first.startAgain("--reopen", "--data", folder)
+	first.control("programme", `{"title":"Second night"}`, http.StatusNoContent)
+	return first, backup
+}
+
+// waitBothOpen waits until a backup that had an old end has taken the reopening, and the first origin's folder has all that came before.
+func waitBothOpen(first, backup *node) {
+	first.t.Helper()
+	waitDecided("2 Mbps Second night", backup)
+	eventually(first.t, "both origins to be open", func() bool { return !backup.warns("ended") && !first.warns("ended") && first.hasDecided("reopen-flag") })
+}
+
+// endedByTheBackup starts the backup during a reopened show. It fails if the first origin carried out the old end, however briefly.
+// Viewers can miss so short an end, but taking it back always leaves a time off air among the decisions.
+func endedByTheBackup(t *testing.T, disk string) error {
+	first, backup := reopenAfterAMissedEnd(t, disk)
+	if waitBothOpen(first, backup.startAgain()); first.hasDecided("off-air") {
+		return errors.New("the first origin went off air on the backup's old end")
+	}
+	return nil
+}
+
+func TestABackupsOldEndDoesNotInterruptAReopenedShow(t *testing.T) {
+	t.Parallel()
+	must(t, endedByTheBackup(t, "its own"))
+}
+
+func TestABackupsOldEndDoesNotInterruptAShowReopenedInARestoredFolder(t *testing.T) {
+	for _, disk := range []string{"a copy", "the key alone"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Open(t, "After a new --reopen in a restored folder, a backup that starts within a minute with an old end stops the show for a moment.", endedByTheBackup(t, disk))
+		})
+	}
+}
+
+func TestAReopeningOutlastsAnEarlyRestart(t *testing.T) {
+	for _, disk := range []string{"its own", "a copy", "the key alone"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			first, backup := reopenAfterAMissedEnd(t, disk)
+			first.stop()
+			waitBothOpen(first.startAgain(), backup.startAgain())
+		})
+	}
 }

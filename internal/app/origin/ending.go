@@ -39,19 +39,23 @@ type reopening struct {
 // manager repeats the same command for ever, and that must not undo an end that came after it.
 func (o *origin) reopens() bool {
 	last, reopen := o.record.current(), o.cfg.Reopen
+	r := &o.director.reopening
+	if last.Reopening != 0 {
+		*r = reopening{at: last.Reopening, waitFor: time.Now().Add(otherAnswersIn)}
+	}
 	if reopen == last.ReopenUsed {
 		if reopen && last.Ended {
 			o.Log.Warn("the broadcast stays ended, because it was ended after --reopen was first given")
 		}
 		return false
 	}
-	o.record.update(func(s *recordState) { s.ReopenUsed = reopen })
-	if r := &o.director.reopening; reopen {
-		r.at = unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
+	if reopen {
+		*r = reopening{at: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())}
 		if o.recordLost || archive.Restored(o.Dir.Path) {
 			r.waitFor = time.Now().Add(otherAnswersIn)
 		}
 	}
+	o.record.update(func(s *recordState) { s.ReopenUsed, s.Reopening = reopen, r.at })
 	return reopen
 }
 
@@ -77,6 +81,9 @@ func (o *origin) settleReopen(s peer.Status) {
 			}
 			r.at = 0
 		})
+	}
+	if r.at == 0 && o.record.current().Reopening != 0 {
+		o.record.update(func(s *recordState) { s.Reopening = 0 })
 	}
 }
 

@@ -40,8 +40,10 @@ type recordState struct {
 	// Decided is when the operator last ended or reopened the broadcast, in Unix nanoseconds. Between two origins, the later decision holds.
 	Decided unit.Instant `json:"decided,omitzero"`
 	// ReopenUsed says that the last start had --reopen too, so the flag is no new decision.
-	ReopenUsed bool           `json:"reopen_used,omitzero"`
-	Losses     archive.Losses `json:"losses,omitzero"`
+	ReopenUsed bool `json:"reopen_used,omitzero"`
+	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.
+	Reopening unit.Instant   `json:"reopening,omitzero"`
+	Losses    archive.Losses `json:"losses,omitzero"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {
