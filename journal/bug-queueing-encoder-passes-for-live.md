@@ -9,3 +9,5 @@
 **Why it is not fixed.** No rule at the origin can date both truly. The other verdict leaves a live camera behind for good, and loses video at a reopening.
 
 **Test.** TestAnEncoderThatQueuesItsInputIsDatedTruly, an expected failure.
+
+**What the operator is told.** The notice `encoder-drift` comes once 3 s have been forgiven (TestAnEncoderThatKeepsLosingTimeIsWarnedOf). A live camera with a slow clock raises it too.

@@ -29,6 +29,7 @@ const (
 	codeBadFrame     = "encoder-bad-frame"
 	codeSlow         = "encoder-slow"
 	codeFast         = "encoder-fast"
+	codeDrift        = "encoder-drift"
 	codeClock        = "encoder-clock"
 	codeSoundDropped = "encoder-sound-dropped"
 	codeSoundStopped = "encoder-sound-stopped"
@@ -188,6 +189,12 @@ func encoderFast() health.Warning {
 	return health.Warning{Code: codeFast, Severity: health.Critical,
 		Text:   "The encoder's timestamps run a little faster than real time, so it is held back. If it is live, the picture gets ever older, and viewers cannot tell.",
 		Advice: "Give the encoder the camera's true frame rate: with ffmpeg, -framerate or -use_wallclock_as_timestamps 1 before -i. For a file, use -re."}
+}
+
+func encoderDrifts() health.Warning {
+	return health.Warning{Code: codeDrift, Severity: health.Notice,
+		Text:   "The encoder's timestamps have fallen seconds behind real time. That is harmless if the camera's clock is slow. If the encoder cannot keep up, the picture gets ever older, and viewers cannot tell.",
+		Advice: "Check that the picture is fresh. If it is not, restart the encoder with a faster preset or a lower resolution."}
 }
 
 func clockJumped(by time.Duration) health.Warning {

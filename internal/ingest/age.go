@@ -15,6 +15,8 @@ const (
 	crystalDrift = 4 * time.Millisecond
 	// mostDriftForgiven is over twice what a clock that runs at slowBelow loses in it, and bounds the harm of a wrong verdict.
 	mostDriftForgiven = time.Second
+	// driftWarnedOf is how much may be forgiven before the operator hears of it, since it may be an encoder's queue.
+	driftWarnedOf = 3 * time.Second
 )
 
 // sourceClock says when each picture was made, from its timestamp and the picture that came soonest after its own.
@@ -28,6 +30,8 @@ type sourceClock struct {
 	// pause is how long the clock has been found to have paused, at foundAt. It is forgiven at the next keyframe.
 	pause   time.Duration
 	foundAt time.Time
+	// drift is what has been forgiven little by little, less what the source has made up and what a sound clock loses.
+	drift time.Duration
 }
 
 // date takes the next picture. first says that it is of a new connection, which may be the same encoder's. resumes says that
@@ -37,16 +41,17 @@ func (c *sourceClock) date(now time.Time, f media.Frame, first bool) (_ time.Tim
 	step := dts - c.dts
 	made := c.made.Add(step.Duration())
 	if late := now.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
-		made, c.least, c.arrivals, c.pause = now, nil, nil, 0
+		made, c.least, c.arrivals, c.pause, c.drift = now, nil, nil, 0, 0
 	} else if late < 0 {
-		made = now
+		made, c.drift = now, c.drift+late
 	}
+	c.drift = max(0, c.drift-step.Duration()/(steadySeconds*time.Second/crystalDrift))
 	c.arrivals.add(now, step.Duration(), len(f.Data))
 	if c.pause == 0 {
 		if forgiven := c.forgiven(now, now.Sub(made)); forgiven > mostDriftForgiven {
 			c.pause, c.foundAt = forgiven, now
 		} else {
-			made = made.Add(forgiven)
+			made, c.drift = made.Add(forgiven), c.drift+forgiven
 		}
 	}
 	if c.pause > 0 && (f.IDR || now.Sub(c.foundAt) > maxStep.Duration()) {

@@ -256,3 +256,26 @@ func TestAnEncoderThatQueuesItsInputIsDatedTruly(t *testing.T) {
 	}
 	knownbug.Open(t, "An encoder that queues its input and works at 90 to 99% of real time passes for live, while its picture gets ever older.", seen)
 }
+
+func TestAnEncoderThatKeepsLosingTimeIsWarnedOf(t *testing.T) {
+	for _, percent := range []time.Duration{92, 98, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			c := r.camera("a")
+			c.film(t, 90, 30)
+			time.Sleep(12 * time.Second) // a pause is no drift
+			for i := range 30 * 240 {
+				if err := c.shoot(i%30 == 0, 0); err != nil {
+					t.Fatal(err)
+				}
+				c.dts += frame
+				time.Sleep(frame.Duration() * 100 / percent)
+			}
+			if percent < 100 {
+				r.wantWarning(codeDrift)
+			} else {
+				r.wantNoWarning(codeDrift)
+			}
+		})
+	}
+}

@@ -231,6 +231,9 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	own := f
 	own.DTS += s.firstStamp()
 	made, resumes := in.clock.date(now, own, in.current != s)
+	if f.IDR && in.clock.drift > driftWarnedOf {
+		in.health.RaiseFor(encoderDrifts(), eventShownFor)
+	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
 	if in.current != s {
