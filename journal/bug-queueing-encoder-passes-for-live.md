@@ -11,3 +11,6 @@
 **Test.** TestAnEncoderThatQueuesItsInputIsDatedTruly, an expected failure.
 
 **What the operator is told.** The notice `encoder-drift` comes once 3 s have been forgiven (TestAnEncoderThatKeepsLosingTimeIsWarnedOf). A live camera with a slow clock raises it too.
+
+**Why the fix that caused it stays.** This came with [the fix for a slow clock](bug-slow-clock-stays-late.md), before which such viewers rightly said that they were behind.
+That bug was the worse one: at a reopening it discarded as many seconds of new video as the clock had lost, uncounted. This one gives a false "live", but loses no video.
