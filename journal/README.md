@@ -141,6 +141,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The later joiners of one address went before viewers of another class](bug-crowded-address-jumps-classes.md)
 - [Several downloads from a last holder at 100 kbps failed](bug-crowded-slow-holder.md)
 - [A cut to a telescope that had just reconnected aired its backlog](bug-cut-airs-a-backlog.md)
+- [A cut to a telescope that had slowed to under half speed was never made](bug-cut-to-a-slow-camera.md)
 - [A half with a damaged label was never mended or handed over](bug-damaged-half-label.md)
 - [Three damaged halves did not mend each other](bug-damaged-halves-stay-damaged.md)
 - [One damaged header ended the input from a pipe](bug-damaged-header-ends-pipe.md)
@@ -158,6 +159,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`--exclude` left out one of several named folders, and `add` exited with 0](bug-exclude-skips-a-named-folder.md)
 - [The export followed the side of a split that had only a keeper](bug-export-follows-side-without-people.md)
 - [An export said nothing of gaps at the ends of its span](bug-export-hides-gaps-at-ends.md)
+- [After Ctrl-C, the export had a short chunk where viewers had the whole second](bug-export-keeps-short-chunk.md)
 - [An export up to a chunk number went on past that chunk](bug-export-span-overshoots.md)
 - [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
 - [One keeper's failing drive broke long lists, pages and mirrors](bug-failing-drive-breaks-lists.md)
@@ -241,7 +243,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The page stayed on "Starting" at a host that drops a folder's slash](bug-page-without-slash.md)
 - [Things that the pages said or did wrongly](bug-pages-false-statements.md)
 - [A panic under an HTTP handler left a peer half changed](bug-panic-half-changes-peer.md)
+- [After a long pause of the viewer, players stayed 4 s later for good](bug-pause-leaves-players-late.md)
 - [The replay listed a pause of the encoder's clock as a long exposure](bug-pause-listed-as-exposure.md)
+- [After a camera's pause, a stream on a modest line stayed misdated](bug-pause-on-a-modest-line.md)
 - [A paused terminal froze a peer](bug-paused-terminal.md)
 - [The queue got the places of those who were watching](bug-places-lost-with-the-origin.md)
 - [A page that had played never turned to the gateway](bug-played-page-ignores-gateway.md)
@@ -251,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` signed an edition with a file that could not be fetched](bug-publish-damaged-file.md)
 - [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
 - [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
+- [An encoder that is a little too slow passes for live (open)](bug-queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
