@@ -6,8 +6,12 @@
 
 **Cause.** [Another fix](bug-one-slice-costs-six-chunks.md) had a viewer that gives up ask for the last 4.5 s, and no longer for live. Players show all that they get, so they kept those seconds as delay.
 
-**Fix.** A viewer that has had nothing for over 8 s goes on at live. One that has been receiving still loses only what it cannot play in time.
+**Fix.** For 2 s after a gap, `/live.ts` and HLS leave out chunks that come over 0.75 s later than usual. `/played`, the archive and the children still get them.
 
-**Test.** TestAViewerThatWasAwayForLongGoesOnAtLive, and the test that found it, in which VLC is 5.0 to 5.3 s from live again.
+**Other options and wrong turns.** The first attempts had the viewer itself go on at live after 8 s, or 6.5 s, with nothing. Either cured the players, but cost relays the chunks that the other fix had saved, and changed the course of the simulated schedules.
+With 8 s, `random-3756` recovered in 15.7 s: an origin with two slots had four children, and starved a leaf. With 6.5 s, `few-liars` had a `lost-to-joiner`, `random` 178 recovered in 15.6 s, and 205 left a file unarchived.
+Those faults are rare ones that any change of the tree can bring up, and they are not mended. The last has not been traced.
 
-**Cost.** After an outage of over 8 s the gap is three or four chunks longer, as in the third release. After a shorter one, players still keep the delay, which is a known issue.
+**Test.** TestPlayersGoOnAtLiveAfterAGap, and the test that found it.
+
+**Cost.** A player loses as many seconds as before that other fix, or 2 more if the stream stays late. On a line that needs over 2 s to catch up, it still keeps part of the delay.

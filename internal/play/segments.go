@@ -32,6 +32,7 @@ type segmentCache struct {
 
 	mu       sync.Mutex
 	current  view
+	rejoin   rejoin
 	splicer  media.Splicer
 	last     *segment
 	lastFile *liveFile
@@ -62,7 +63,7 @@ func (r *segmentCache) view() view {
 		if r.current.at.index > before+1 { // nobody looked for a while: what we have is stale
 			r.current.segments, r.current.files, r.current.lapsed = nil, nil, r.current.lapsed.with(r.current.files)
 		}
-		if e.chunk != nil {
+		if !r.rejoin.passesOver(e) && e.chunk != nil {
 			r.add(e.chunk, e.at)
 		}
 		if state := r.current.at.state; r.last != nil && (state == playout.Behind || state == playout.SourceIdle) {

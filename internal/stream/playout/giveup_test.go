@@ -35,11 +35,3 @@ func TestAViewerThatGivesUpAsksForWhatItCanStillPlay(t *testing.T) {
 		}
 	}
 }
-
-func TestAViewerThatWasAwayForLongGoesOnAtLive(t *testing.T) {
-	a := origin{1, 10, 0}
-	v := newViewer(0).ask(a).until(1.2).get(a.chunk(0)...).until(11)
-	if want, from := v.Want(v.now()), v.WantFrom(v.now()); want != 0 || from != 0 {
-		t.Errorf("it asks for slice %v, or what began after %v", want, from)
-	}
-}

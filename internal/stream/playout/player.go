@@ -95,9 +95,8 @@ func (p *Player) Want(now unit.Instant) chunk.Pos {
 }
 
 // WantFrom returns the signed time after which a chunk must begin for a viewer that has given up to play it. It is zero for any other, and for one that has played nothing yet.
-// One that has had nothing for over MaxLag starts afresh at live, since its player would keep as delay whatever older video it was given.
 func (p *Player) WantFrom(now unit.Instant) unit.Instant {
-	if !p.Admitted() || p.Store.tip == nil || p.Want(now) != 0 || p.Clock.age(now, p.Store.tip.Time) > MaxLag {
+	if !p.Admitted() || p.Store.tip == nil || p.Want(now) != 0 {
 		return 0
 	}
 	return p.Store.tip.Time.Add(p.Lateness(now) - resumeAge)

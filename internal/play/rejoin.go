@@ -1,0 +1,43 @@
+package play
+
+import (
+	"slices"
+	"time"
+
+	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
+)
+
+const (
+	// For rejoinFor after a gap, chunks are passed over that come rejoinLate later than the best of the last usualOf did.
+	rejoinFor  = 2 * time.Second
+	rejoinLate = 750 * time.Millisecond
+	usualOf    = 8
+)
+
+// rejoin takes players back to live after a gap. The tree then fetches all that it can still play in time,
+// but a player shows whatever it is given, and would keep those seconds as delay for good.
+type rejoin struct {
+	epoch  uint32
+	delays []time.Duration // of the epoch's last chunks, by two clocks that need not agree
+	gapAt  time.Time
+}
+
+// passesOver takes each event, and reports whether it is a chunk that players should not get.
+func (r *rejoin) passesOver(e event) bool {
+	if e.kind == record.Gap {
+		r.gapAt = e.at
+	}
+	if e.chunk == nil {
+		return false
+	}
+	if epoch := chunk.EpochOf(e.chunk.Seq); epoch != r.epoch {
+		*r = rejoin{epoch: epoch} // a takeover's gap lacks nothing
+	}
+	delay := e.at.Sub(time.Unix(0, int64(e.chunk.Time)))
+	if len(r.delays) > 0 && e.at.Sub(r.gapAt) < rejoinFor && delay-slices.Min(r.delays) > rejoinLate {
+		return true
+	}
+	r.delays, r.gapAt = append(r.delays[max(0, len(r.delays)+1-usualOf):], delay), time.Time{}
+	return false
+}
