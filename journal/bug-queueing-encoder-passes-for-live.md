@@ -14,3 +14,5 @@
 
 **Why the fix that caused it stays.** This came with [the fix for a slow clock](bug-slow-clock-stays-late.md), before which such viewers rightly said that they were behind.
 That bug was the worse one: at a reopening it discarded as many seconds of new video as the clock had lost, uncounted. This one gives a false "live", but loses no video.
+
+A second reader found that the notice also came when an encoder started again from zero after 50 minutes, because the step back counted as drift. It no longer does (TestAnEncoderThatStartsAgainFromZeroHasNoDrift).

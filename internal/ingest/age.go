@@ -45,7 +45,7 @@ func (c *sourceClock) date(now time.Time, f media.Frame, first bool) (_ time.Tim
 	} else if late < 0 {
 		made, c.drift = now, c.drift+late
 	}
-	c.drift = max(0, c.drift-step.Duration()/(steadySeconds*time.Second/crystalDrift))
+	c.drift = max(0, c.drift-max(0, step).Duration()/(steadySeconds*time.Second/crystalDrift))
 	c.arrivals.add(now, step.Duration(), len(f.Data))
 	if c.pause == 0 {
 		if forgiven := c.forgiven(now, now.Sub(made)); forgiven > mostDriftForgiven {

@@ -279,3 +279,12 @@ func TestAnEncoderThatKeepsLosingTimeIsWarnedOf(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEncoderThatStartsAgainFromZeroHasNoDrift(t *testing.T) {
+	var clock sourceClock
+	now := time.Unix(1e9, 0)
+	clock.date(now, media.Frame{DTS: 3 * 3600 * 30 * frame, IDR: true}, true)
+	if clock.date(now.Add(time.Second), media.Frame{IDR: true}, true); clock.drift != 0 {
+		t.Errorf("its drift is %v", clock.drift)
+	}
+}
