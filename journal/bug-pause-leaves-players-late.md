@@ -12,6 +12,8 @@
 With 8 s, `random-3756` recovered in 15.7 s: an origin with two slots had four children, and starved a leaf. With 6.5 s, `few-liars` had a `lost-to-joiner`, `random` 178 recovered in 15.6 s, and 205 left a file unarchived.
 Those faults are rare ones that any change of the tree can bring up, and they are not mended. The last has not been traced.
 
-**Test.** TestPlayersGoOnAtLiveAfterAGap, and the test that found it.
+A second reader then found that each gap began the 2 s anew, so that gap after gap would have starved a player. Only the first counts now.
 
-**Cost.** A player loses as many seconds as before that other fix, or 2 more if the stream stays late. On a line that needs over 2 s to catch up, it still keeps part of the delay.
+**Test.** TestPlayersGoOnAtLiveAfterAGap, TestPlayersAreNotStarvedByGapAfterGap, and the test that found it.
+
+**Cost.** A player loses as many seconds as before that other fix, or the chunks that come in those 2 s if the stream stays late or turns to long exposures. On a line that needs over 2 s to catch up, it still keeps part of the delay.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// For rejoinFor after a gap, chunks are passed over that come rejoinLate later than the best of the last usualOf did.
+	// For rejoinFor after a gap, chunks are passed over that come rejoinLate later than the median of the last usualOf did.
 	rejoinFor  = 2 * time.Second
 	rejoinLate = 750 * time.Millisecond
 	usualOf    = 8
@@ -20,12 +20,12 @@ const (
 type rejoin struct {
 	epoch  uint32
 	delays []time.Duration // of the epoch's last chunks, by two clocks that need not agree
-	gapAt  time.Time
+	gapAt  time.Time       // of the first gap since players were given a chunk
 }
 
 // passesOver takes each event, and reports whether it is a chunk that players should not get.
 func (r *rejoin) passesOver(e event) bool {
-	if e.kind == record.Gap {
+	if e.kind == record.Gap && r.gapAt.IsZero() {
 		r.gapAt = e.at
 	}
 	if e.chunk == nil {
@@ -35,7 +35,7 @@ func (r *rejoin) passesOver(e event) bool {
 		*r = rejoin{epoch: epoch} // a takeover's gap lacks nothing
 	}
 	delay := e.at.Sub(time.Unix(0, int64(e.chunk.Time)))
-	if len(r.delays) > 0 && e.at.Sub(r.gapAt) < rejoinFor && delay-slices.Min(r.delays) > rejoinLate {
+	if len(r.delays) > 0 && e.at.Sub(r.gapAt) < rejoinFor && delay-slices.Sorted(slices.Values(r.delays))[len(r.delays)/2] > rejoinLate {
 		return true
 	}
 	r.delays, r.gapAt = append(r.delays[max(0, len(r.delays)+1-usualOf):], delay), time.Time{}

@@ -45,3 +45,23 @@ func TestPlayersGoOnAtLiveAfterAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestPlayersAreNotStarvedByGapAfterGap(t *testing.T) {
+	var r rejoin
+	start, given := time.Unix(1e9, 0), 0
+	comes := func(place uint32, delay time.Duration) {
+		made := start.Add(time.Duration(place) * time.Second)
+		header := chunk.Header{Seq: chunk.Number(1, place), Time: unit.Instant(made.UnixNano())}
+		if !r.passesOver(event{kind: record.Chunk, at: made.Add(delay), chunk: &chunk.Chunk{Header: header}}) {
+			given++
+		}
+	}
+	comes(0, time.Second)
+	for place := uint32(3); place <= 30; place += 3 {
+		r.passesOver(event{kind: record.Gap, at: start.Add(time.Duration(place+5) * time.Second)})
+		comes(place, 5*time.Second)
+	}
+	if given < 9 {
+		t.Errorf("players get %d of 11 chunks", given)
+	}
+}
