@@ -29,10 +29,13 @@ func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, tele
 		return nil, err
 	}
 	dir, err := disk.Make(filepath.Join(dataDir, Folder))
-	if err == nil && Restored(dataDir) { // the origin's start would forget this station with the earlier ones
-		if err = registrar.MarkRestored(dir); err == nil {
-			err = sealOf(dataDir).renew()
-		}
+	if err == nil {
+		err = ifRestored(dataDir, func() error { // the origin's start would forget this station with the earlier ones
+			if err := registrar.MarkRestored(dir); err != nil {
+				return err
+			}
+			return sealOf(dataDir).renew()
+		})
 	}
 	if err == nil {
 		err = registrar.RecordStation(dir, identity.KeyOf(authority.Key), telescope)

@@ -112,10 +112,8 @@ func (o *Origin) SetActing(acting bool) {
 func (o *Origin) Run(ctx context.Context) error {
 	defer o.feed.Close()
 	r := open(ctx, o.cfg, func(node membership.Config) (*registrar.Registrar, error) {
-		if Restored(o.cfg.Dir) {
-			if err := o.feed.MarkRestored(ctx, node.FS); err != nil {
-				return nil, err
-			}
+		if err := ifRestored(o.cfg.Dir, func() error { return o.feed.MarkRestored(ctx, node.FS) }); err != nil {
+			return nil, err
 		}
 		return registrar.Open(ctx, node, o.feed, o.announce)
 	})

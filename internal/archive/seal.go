@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
@@ -35,6 +37,27 @@ func sealOf(dataDir string) seal { return seal(filepath.Join(dataDir, Folder, se
 func Restored(dataDir string) bool {
 	made, whole := sealOf(dataDir).check()
 	return made && !whole
+}
+
+// ifRestored calls mark if the folder is Restored, and lets nobody change the seal meanwhile.
+func ifRestored(dataDir string, mark func() error) error {
+	if !Restored(dataDir) {
+		return nil
+	}
+	return sealOf(dataDir).locked(func() error {
+		if !Restored(dataDir) { // another process was renewing the seal
+			return nil
+		}
+		return mark()
+	})
+}
+
+// locked has the origin and the operator's commands take turns at the seal.
+func (s seal) locked(change func() error) error {
+	lock := flock.New(string(s) + ".lock")
+	lock.Lock() // a disk that refuses this takes no seal either, and the origin must still start on it
+	defer lock.Close()
+	return change()
 }
 
 func (s seal) check() (made, whole bool) {
@@ -83,13 +106,13 @@ func (o *Origin) keepSealed(ctx context.Context, r *registrar.Registrar, had int
 		for more := true; ; more = wait.For(ctx, r.Tick/30) {
 			// If either step fails, the next round tries again.
 			if count := r.Catalogue.Revocations(); count != had {
-				if whole = false; s.crack() == nil {
+				if whole = false; s.locked(s.crack) == nil {
 					had = count
 				}
 			}
 			o.sealedFor.Store(int64(had))
 			if !whole && r.DiskHasAll() {
-				whole = s.renew() == nil
+				whole = s.locked(s.renew) == nil
 			}
 			if !more {
 				return

@@ -1,0 +1,37 @@
+package archive_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"umbra/internal/archive"
+)
+
+// The commands and the origin, which starts meanwhile, all find that the folder is a copy.
+func TestStationsThatAreAuthorisedAtOnceInACopiedFolderAreAllRecorded(t *testing.T) {
+	s := newSwarm(t, 0)
+	cfg, link := s.origin.cfg, s.link
+	s.origin.stop()
+	seal := filepath.Join(cfg.Dir, archive.Folder, "seal")
+	must(t, os.RemoveAll(seal))
+	must(t, os.MkdirAll(seal, 0o700))
+	must(t, os.WriteFile(filepath.Join(seal, "mark"), nil, 0o600))
+	const stations = 16
+	var commands sync.WaitGroup
+	for i := range stations {
+		commands.Go(func() {
+			if _, err := archive.Authorise(cfg.Dir, cfg.Key, link, fmt.Sprint("scope", i)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	s.origin.start()
+	commands.Wait()
+	s.origin.stop()
+	if named, _ := filepath.Glob(filepath.Join(cfg.Dir, archive.Folder, "stations", "*.*")); len(named) != stations {
+		t.Errorf("%d of %d stations are recorded", len(named), stations)
+	}
+}
