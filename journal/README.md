@@ -307,6 +307,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
 - [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
+- [After a short hole, the sound ran ahead of the picture for up to 2 s](bug-sound-early-after-a-hole.md)
 - [After a long pause of the picture, the sound stayed late for good](bug-sound-late-after-camera-pause.md)
 - [A list claimed to be complete for a time in which the other origin had archived a file](bug-span-in-a-split.md)
 - [After a split, players decoded one telescope's frames on another's picture](bug-splice-joins-other-pictures.md)

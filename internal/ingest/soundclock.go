@@ -8,6 +8,9 @@ const (
 	maxSoundJitter = media.Second / 2
 	// driftWindow is how long all stamps must be off to one side before the sound is moved to them.
 	driftWindow = media.Second
+	// After a hole, stamps are all late by the same time, to within stampRounding. Those of a burst get less late with
+	// each frame. So holeStamps in a row that agree with the one before show a hole without the wait for driftWindow.
+	holeStamps, stampRounding = 2, media.Second * 3 / 2000
 )
 
 // soundClock times AAC frames by counting them, since each lasts exactly as long as the next.
@@ -19,6 +22,9 @@ type soundClock struct {
 
 	windowFrames int64
 	least, most  media.Ticks // of the stamps' errors in this window
+
+	lastOff  media.Ticks // the last stamp's error
+	agreeing int         // how many stamps in a row had the error of the one before
 }
 
 // next returns the time of the next frame. A frame with no stamp follows the last.
@@ -31,7 +37,7 @@ func (c *soundClock) next(format media.Audio, stamp media.Ticks, stamped bool) m
 		stamp = at
 	}
 	off := stamp - at
-	if format != c.format || abs(off) > maxSoundJitter {
+	if format != c.format || abs(off) > maxSoundJitter || stamped && c.showsHole(off) {
 		*c, at, off = soundClock{format: format, start: stamp}, stamp, 0
 	}
 	c.count++
@@ -49,6 +55,15 @@ func (c *soundClock) next(format media.Audio, stamp media.Ticks, stamped bool) m
 		c.windowFrames = 0
 	}
 	return at
+}
+
+// showsHole takes a stamp's error.
+func (c *soundClock) showsHole(off media.Ticks) bool {
+	if c.agreeing++; abs(off-c.lastOff) > stampRounding {
+		c.agreeing = 0
+	}
+	c.lastOff = off
+	return c.agreeing >= holeStamps && off > c.format.Span(1)
 }
 
 // skipTo moves the clock on to a stamp that follows a loss, and reports whether frames are missing.
