@@ -10,4 +10,4 @@
 
 **Test.** TestASlowClockIsToldFromABacklog and TestABacklogThatOnlyTheBudgetHoldsIsPassedOver.
 
-**Cost.** An encoder whose clock pauses on a nearly full line stays late until it connects again.
+**Cost.** An encoder whose clock pauses on a nearly full line stayed late until it connected again, which [was mended later](bug-pause-on-a-modest-line.md).

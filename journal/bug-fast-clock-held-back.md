@@ -1,15 +1,15 @@
-# A camera with a fast clock is held back, and passes for live
+# A camera with a fast clock was held back, and passed for live
 
 **Found by** an outside test of the encoders.
 
 **How it showed.** 30 pictures a second were stamped as 25. After 80 s viewers played pictures that were 12.5 s old, and said `live`.
 
-**Cause.** What runs ahead of real time is taken for a file and held, and a picture is dated when it has been let through.
+**Cause.** What runs ahead of real time is taken for a file and held. Its bytes waited in the system's buffers, and a picture was dated when it had been let through.
 
-**Fix.** None is known. The console now warns of a source that crept ahead, where a file gets ahead at once.
+**Fix.** A source that crept ahead, where a file gets ahead at once, is read as fast as it sends. Its bytes wait at the origin, which so knows their age, and dates the pictures by it. If it then proves faster than 1.5 times real time, it is a file after all. What is waiting when another encoder takes over counts as lost.
 
-**Other options and wrong turns.** Such a file and such a camera send the same bytes at the same times, and once held, neither shows how much waits behind. Dating both by their earlier pace would make the file's viewers say `behind` for good. Letting both through only moves the delay into each player, which plays 25 of the 30 pictures each second.
+**Other options and wrong turns.** Estimating the queue from the earlier pace would call an encoder behind for ever that had only brought a few seconds with it. Letting the source through moves the delay into each player. Bounding the queue by age stops the reading for minutes, after which old bytes look new.
 
-**Test.** TestALiveCameraWithAFastClockIsDatedTruly, an expected failure.
+**Test.** TestALiveCameraWithAFastClockIsDatedTruly.
 
-**Cost.** The warning is also given for a file that is encoded at under 1.5 times real time without `-re`.
+**Cost.** Up to 32 MB of memory for such an encoder. A file that is encoded at under 1.5 times real time without `-re` looks the same, so its viewers come to say that they are behind. A camera that is faster than that still passes for a file (TestALiveCameraAtTwiceItsStatedRateIsDatedTruly, an expected failure): files are commonly encoded at such speeds.

@@ -15,4 +15,4 @@ A slow clock on such a line had the same fault, and another: its speed was measu
 
 **Cost.** A backlog is forgiven wrongly if its line slows so that small pictures come at just their own pace, while the lateness stays steady.
 
-**Still open.** With a tenth or less to spare, the line may never be idle for long enough to show it (TestAPauseOnALineThatIsNearlyFullIsForgiven).
+**With a tenth or less to spare,** the line may never be idle for long enough to show it. There the origin looks at 16 s: lateness that falls back to the same level, within 25 ms, in each quarter of that time is a pause (TestAPauseOnALineThatIsNearlyFullIsForgiven). A backlog does so only on a line within 0.2% of the stream's rate. A reopening meanwhile [waits for the verdict](bug-end-discards-backlog.md), and loses nothing.

@@ -1,18 +1,15 @@
-# An encoder that is a little too slow passes for live (open)
+# An encoder that is a little too slow passed for live
 
 **Found by** an outside test of the fixes to the origins.
 
-**How it showed.** An encoder gets through a queued input at 92% of real time. Its picture gets ever older, and is dated as new.
+**How it showed.** An encoder got through a queued input at 92% of real time. Its picture got ever older, and viewers said `live`.
 
-**Cause.** The origin forgives a clock that runs up to 10% slow. Such an encoder sends the same bytes at the same times as a live camera with a slow clock ([the source's time](source-time.md)).
+**Cause.** The origin forgives a clock that runs up to 10% slow. Such an encoder sends the same bytes at the same times as a live camera with a slow clock. One date served both what is kept and what viewers are told, so either one case lost video at a reopening, or the other passed for live.
 
-**Why it is not fixed.** No rule at the origin can date both truly. The other verdict leaves a live camera behind for good, and loses video at a reopening.
+**Fix.** The two are kept apart. The date stays that of a slow clock, so takeovers, exports and reopenings lose nothing. What was forgiven little by little is the chunk's doubt, which four spare bits of each slice carry, and which viewers add to their lag. It falls as the encoder catches up. A short pause adds at most 0.1 s to it.
 
-**Test.** TestAnEncoderThatQueuesItsInputIsDatedTruly, an expected failure.
+**Other options and wrong turns.** The first answer was only that notice. It also came when an encoder started again from zero, because the step back counted as drift (TestAnEncoderThatStartsAgainFromZeroHasNoDrift). Clearing the doubt once the lateness is level would pass an encoder whose queue is full, and which drops frames.
 
-**What the operator is told.** The notice `encoder-drift` comes once 3 s have been forgiven (TestAnEncoderThatKeepsLosingTimeIsWarnedOf). A live camera with a slow clock raises it too.
+**Test.** TestAnEncoderThatQueuesItsInputDoesNotPassForLive, TestShortPausesOfACameraLeaveNoDoubt, TestAChunksSlicesCarryItsDoubt and TestAChunkThatMayBeOlderThanItsDateIsNotCalledLive.
 
-**Why the fix that caused it stays.** This came with [the fix for a slow clock](bug-slow-clock-stays-late.md), before which such viewers rightly said that they were behind.
-That bug was the worse one: at a reopening it discarded as many seconds of new video as the clock had lost, uncounted. This one gives a false "live", but loses no video.
-
-A second reader found that the notice also came when an encoder started again from zero after 50 minutes, because the step back counted as drift. It no longer does (TestAnEncoderThatStartsAgainFromZeroHasNoDrift).
+**Cost.** Viewers of a camera with a slow clock say that they are behind once it has lost 7 s, though their picture is fresh. The notice `encoder-drift` comes first, and gives the cure. A backup that started later knows of less doubt. A gateway's playlist has only the date.

@@ -12,4 +12,4 @@
 
 **Test.** TestASlowClockIsToldFromABacklog and TestATakeoverFromASourceThatStaysLateLosesNothing.
 
-**Cost.** An encoder that queues its input and makes 90 to 99% of real time looks the same, and passes for live.
+**Cost.** An encoder that queues its input and makes 90 to 99% of real time looks the same. So the lost time [counts towards a viewer's lag](bug-queueing-encoder-passes-for-live.md), though not towards the date.

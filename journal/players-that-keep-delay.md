@@ -25,7 +25,3 @@ A picture is sent at once with its expected length, and the silence for that tim
 ## A reserve telescope with rare keyframes
 
 It can stand in only from a keyframe. One that is 8 s old would send 8 s of old video at once, which every player would keep as delay. So it waits for the next, for 4 s on average, and the console warns of such keyframes.
-
-## An end while the source is late
-
-What arrives after the end is not kept, even if its timestamps are from before. A source under 90% of real time may have a slow clock and fresh pictures, so keeping it could publish what was off air.

@@ -7,6 +7,7 @@ when it was made, and how much of the source's time has passed since the last on
 | --- | --- |
 | When was a picture made? | At its timestamp, counted from the picture that came soonest after its own. |
 | What if the source's clock paused, or runs slow? | A backlog shrinks or grows. Lateness that stays within 50 ms for 4 s is therefore none, and is forgotten, unless the pictures' sizes explain their arrivals and the line is never idle. Lateness that grows by up to a tenth is forgotten if their timestamps explain them, or the line is idle at times. |
+| Was a late chunk on air? | By its date if the lateness falls, or grows at the pace of the bytes, or the origin holds the source. By its arrival if the clock paused, or the lateness grows at the pace of the timestamps. |
 | What if there are no timestamps? | A chunk counts as a second. Two intervals at the source's own pace clear any lateness. A new connection is taken to be on time. |
 | Is a chunk too large? | The budget is kept on the source's clock. |
 | Can the tree take it now? | A second budget is kept on the origin's clock. A late source waits for it. |
@@ -23,5 +24,5 @@ Three things cannot be known, because the bytes and their arrival times are the 
 | Input | It may be | It is taken for |
 | --- | --- | --- |
 | Pictures all of one size, late by a steady amount | A paused clock, or a backlog on a line within 2% of the stream's rate | A paused clock |
-| Pictures that come in step with timestamps at 90% of real time or more | A slow clock, or an encoder that queues its input without limit | A slow clock |
-| The same, under 90% | Either | A backlog. The console warns, viewers say that they are behind, and a reopening waits until the backlog has passed. |
+| Pictures that come in step with timestamps at 90% of real time or more | A slow clock, or an encoder that queues its input without limit | A slow clock for its dates, and a queue for what viewers are told |
+| The same, under 90% | Either | A backlog. The console warns, viewers say that they are behind, and an end or a reopening goes by the arrivals. |

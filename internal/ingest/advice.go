@@ -187,14 +187,14 @@ func encoderSlow(speed float64) health.Warning {
 
 func encoderFast() health.Warning {
 	return health.Warning{Code: codeFast, Severity: health.Critical,
-		Text:   "The encoder's timestamps run a little faster than real time, so it is held back. If it is live, the picture gets ever older, and viewers cannot tell.",
+		Text:   "The encoder's timestamps run a little faster than real time, so it is held back. The picture gets ever older, and viewers will say that they are behind.",
 		Advice: "Give the encoder the camera's true frame rate: with ffmpeg, -framerate or -use_wallclock_as_timestamps 1 before -i. For a file, use -re."}
 }
 
 func encoderDrifts() health.Warning {
 	return health.Warning{Code: codeDrift, Severity: health.Notice,
-		Text:   "The encoder's timestamps have fallen seconds behind real time. That is harmless if the camera's clock is slow. If the encoder cannot keep up, the picture gets ever older, and viewers cannot tell.",
-		Advice: "Check that the picture is fresh. If it is not, restart the encoder with a faster preset or a lower resolution."}
+		Text:   "The encoder's timestamps have fallen seconds behind real time. Either the camera is slower than its stated frame rate, or the encoder cannot keep up and the picture gets ever older. The two look the same, so viewers will say that they are behind.",
+		Advice: "If the picture is fresh, restart the encoder with the camera's true frame rate: with ffmpeg, -framerate or -use_wallclock_as_timestamps 1 before -i. If not, use a faster preset or a lower resolution."}
 }
 
 func clockJumped(by time.Duration) health.Warning {

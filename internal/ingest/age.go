@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/slicer"
 )
 
 const (
@@ -27,10 +28,12 @@ type sourceClock struct {
 	least    []time.Duration // the least lateness in each of the last seconds; the last is not over
 	secondAt time.Time
 	arrivals arrivals
+	trend    trend
 	// pause is how long the clock has been found to have paused, at foundAt. It is forgiven at the next keyframe.
 	pause   time.Duration
 	foundAt time.Time
 	// drift is what has been forgiven little by little, less what the source has made up and what a sound clock loses.
+	// An encoder that queues its input looks like a slow clock, so the pictures may be that much older than their dates.
 	drift time.Duration
 }
 
@@ -41,60 +44,83 @@ func (c *sourceClock) date(now time.Time, f media.Frame, first bool) (_ time.Tim
 	step := dts - c.dts
 	made := c.made.Add(step.Duration())
 	if late := now.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
-		made, c.least, c.arrivals, c.pause, c.drift = now, nil, nil, 0, 0
+		made, *c = now, sourceClock{}
 	} else if late < 0 {
-		made, c.drift = now, c.drift+late
+		made, c.drift, c.trend.forgiven = now, c.drift+late, c.trend.forgiven+late
 	}
 	c.drift = max(0, c.drift-max(0, step).Duration()/(steadySeconds*time.Second/crystalDrift))
 	c.arrivals.add(now, step.Duration(), len(f.Data))
+	c.trend.add(now, now.Sub(made))
 	if c.pause == 0 {
-		if forgiven := c.forgiven(now, now.Sub(made)); forgiven > mostDriftForgiven {
+		if forgiven, gradual := c.forgiven(now, now.Sub(made)); forgiven > mostDriftForgiven {
 			c.pause, c.foundAt = forgiven, now
 		} else {
-			made, c.drift = made.Add(forgiven), c.drift+forgiven
+			made, c.drift, c.trend.forgiven = made.Add(forgiven), c.drift+gradual, c.trend.forgiven+forgiven
 		}
 	}
 	if c.pause > 0 && (f.IDR || now.Sub(c.foundAt) > maxStep.Duration()) {
 		made, resumes = made.Add(min(c.pause, now.Sub(made))), f.IDR
-		c.pause, c.least = 0, nil
+		c.pause, c.least, c.trend = 0, nil, trend{}
 	}
 	c.dts, c.made = dts, made
 	return made, resumes
 }
 
-// forgiven returns how much of a picture's lateness is the fault of the source's clock, and so is none.
-func (c *sourceClock) forgiven(now time.Time, late time.Duration) (forgiven time.Duration) {
+// delay explains the lateness of the picture that has just been dated.
+func (c *sourceClock) delay(now time.Time, resumes bool) slicer.Delay {
+	if resumes || c.pause > 0 {
+		return slicer.AtSource
+	}
+	if now.Sub(c.made) <= slicer.UsualDelay || c.trend.catchesUp() || c.arrivals.span() > time.Second && c.arrivals.heldByOrigin() {
+		return slicer.InTransit
+	}
+	if c.trend.moves(+1) {
+		switch c.arrivals.pacer() {
+		case pacedByBytes:
+			return slicer.InTransit
+		case pacedByTimestamps:
+			return slicer.AtSource
+		}
+	}
+	return slicer.Unexplained
+}
+
+// forgiven returns how much of a picture's lateness is the fault of the source's clock, and so is none, and how much of that came gradually.
+func (c *sourceClock) forgiven(now time.Time, late time.Duration) (forgiven, gradual time.Duration) {
 	if n := len(c.least); n > 0 && now.Sub(c.secondAt) < time.Second {
 		c.least[n-1] = min(c.least[n-1], late)
-		return 0
+		return 0, 0
 	}
 	if len(c.least) == steadySeconds {
-		if fault, found := c.clockFault(); found {
-			forgiven, c.least = min(fault, late), nil
+		if fault, ofIt, found := c.clockFault(); found {
+			forgiven, gradual, c.least = min(fault, late), min(ofIt, late), nil
 		} else {
 			c.least = slices.Delete(c.least, 0, 1)
 		}
 	}
 	c.least, c.secondAt = append(c.least, late-forgiven), now
-	return forgiven
+	return forgiven, gradual
 }
 
 // clockFault tells a clock that has paused or runs slow from a backlog, whose pictures wait for the line or for the origin.
-func (c *sourceClock) clockFault() (fault time.Duration, found bool) {
+func (c *sourceClock) clockFault() (fault, gradual time.Duration, found bool) {
 	least, newest, pacer := slices.Min(c.least), c.least[len(c.least)-1], c.arrivals.pacer()
 	spread := slices.Max(c.least) - least
 	// A keyframe that is long on the line lowers the arrivals' speed, but not the spread, whose ends are all but two of the seconds apart.
 	keepsUp := c.arrivals.speed() >= slowBelow || spread.Seconds() <= (1-slowBelow)*(steadySeconds-2)
 	steady, drifting := spread <= steadyWithin, slices.IsSorted(c.least) && spread < mostDriftForgiven/2 && keepsUp
-	switch {
+	switch level, isLevel := c.trend.level(); {
+	case isLevel && level > steadyWithin && !c.arrivals.heldByOrigin():
+		return level, 0, true
 	case steady && pacer == pacedByBytes:
-		return min(least, crystalDrift), true
-	case steady:
-		return least, true
+		return min(least, crystalDrift), 0, true
+	case steady: // more than this cannot have crept in since the last verdict, so it was a short pause
+		return least, min(least, 2*steadyWithin), true
 	case drifting && pacer == pacedByTimestamps:
-		return min(newest, mostDriftForgiven), true
+		fault = min(newest, mostDriftForgiven)
+		return fault, fault, true
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // keyframeArrival is a session's last keyframe.

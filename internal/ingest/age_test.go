@@ -1,13 +1,17 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/slicer"
 	"umbra/lab/knownbug"
 )
 
@@ -100,14 +104,25 @@ type trip struct {
 	clock, line float64
 	stall       time.Duration // of the line, after 10 s
 	pause       time.Duration // of the camera and its clock, after 10 s
+	foundInS    int           // how long that may take to be found, if not 7 s
 	still       bool          // a keyframe each second has nearly all of the bytes
 	even        bool          // the pictures are all of one size
 	originHolds bool          // the line is the origin's own budget
 }
 
 // misdating returns how much later than they were made the pictures are dated, at the least and the most, in five minutes.
-// It leaves out the 7 s after a pause, in which that is found.
+// It leaves out the time after a pause in which that is found.
 func (tr trip) misdating() (least, most time.Duration) {
+	tr.run(func(n int, wrong time.Duration, _ *sourceClock, _ slicer.Delay) {
+		if tr.pause == 0 || n < 300 || n >= 300+30*cmp.Or(tr.foundInS, 7) {
+			least, most = min(least, wrong), max(most, wrong)
+		}
+	})
+	return least, most
+}
+
+// run dates five minutes of pictures, and tells of each how much later than it was made that is.
+func (tr trip) run(each func(n int, wrong time.Duration, c *sourceClock, why slicer.Delay)) {
 	var c sourceClock
 	began := time.Unix(1e9, 0)
 	free, jitter := began, rand.New(rand.NewPCG(1, 2))
@@ -142,16 +157,11 @@ func (tr trip) misdating() (least, most time.Duration) {
 		if free = free.Add(time.Duration(float64(size) / 30000 / tr.line * 1e9)); !tr.originHolds {
 			arrived = free.Add(time.Duration(jitter.IntN(10)) * time.Millisecond)
 		}
-		dated, _ := c.date(arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0)
-		wrong := dated.Sub(made)
-		if tr.pause > 0 && n >= 300 && n < 300+7*30 {
-			wrong = 0
-		}
-		if least, most = min(least, wrong), max(most, wrong); tr.originHolds {
+		dated, resumes := c.date(arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0)
+		if each(n, dated.Sub(made), &c, c.delay(arrived, resumes)); tr.originHolds {
 			c.arrivals.passedOn(free)
 		}
 	}
-	return least, most
 }
 
 func TestASlowClockIsToldFromABacklog(t *testing.T) {
@@ -173,22 +183,70 @@ func TestASlowClockIsToldFromABacklog(t *testing.T) {
 	}
 }
 
+// pipeAt pipes in a stream of 25 pictures a second at that many times real time. It drops none, as an encoder's queue does not.
+// From the given second on, the rest is ready at once.
+func pipeAt(r *rig, stream []byte, seconds int, speed float64, restFrom int) error {
+	from, to := io.Pipe()
+	defer from.Close()
+	go func() {
+		defer to.Close()
+		began, parts := time.Now(), seconds*25
+		for i := range parts {
+			time.Sleep(time.Until(began.Add(time.Duration(float64(min(i, restFrom*25)) / 25 / speed * 1e9))))
+			to.Write(stream[len(stream)*i/parts : len(stream)*(i+1)/parts])
+		}
+	}()
+	return r.ReadTS(r.t.Context(), from)
+}
+
 func TestALiveCameraWithAFastClockIsDatedTruly(t *testing.T) {
+	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 100")
+	for _, speed := range []float64{30. / 25, 1.05, 1.4} {
+		synctest.Test(t, func(t *testing.T) {
+			r, began := newRig(t), time.Now()
+			if err := pipeAt(r, stream, 100, speed, 100); err != nil {
+				t.Fatal(err)
+			}
+			r.wantWarning(codeFast)
+			for i, m := range r.made() {
+				if late := m.start.Made.Sub(began).Seconds() - float64(i)/speed; math.Abs(late) > 1.5 || m.start.Delay != slicer.InTransit || m.start.Early {
+					t.Fatalf("at %.2f times real time, chunk %d is dated %.1f s too late: %+v", speed, i, late, m.start)
+				}
+			}
+			if len(r.made()) != 100 || r.Lost() != 0 {
+				t.Errorf("%d chunks were made, and %v is lost", len(r.made()), r.Lost())
+			}
+		})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		pipeAt(r, stream, 100, 1.2, 20)
+		if last := r.made()[99]; last.began.Sub(last.start.Made) > time.Second {
+			t.Errorf("a file that began slowly ends %v old", last.began.Sub(last.start.Made))
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		go pipeAt(r, stream, 100, 1.2, 100)
+		time.Sleep(72 * time.Second)
+		r.camera("b").film(t, 30, 30)
+		if lost := r.Lost(); lost < 9*time.Second || lost > 13*time.Second {
+			t.Errorf("12 s were waiting when another encoder took over, and %v is lost", lost)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestALiveCameraAtTwiceItsStatedRateIsDatedTruly(t *testing.T) {
+	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 30")
 	synctest.Test(t, func(t *testing.T) {
 		r, began := newRig(t), time.Now()
-		c := r.camera("a")
-		for i := range 30 * 80 { // 30 pictures a second, stamped as 25
-			time.Sleep(time.Until(began.Add(time.Duration(i) * frame.Duration())))
-			c.dts = media.Ticks(i) * media.Second / 25
-			c.shoot(i%25 == 0, 0)
-		}
-		r.wantWarning(codeFast)
-		chunks := r.made()
+		pipeAt(r, stream, 30, 2, 30)
 		var seen error
-		if late := chunks[len(chunks)-1].start.Made.Sub(began) - 80*time.Second; late > 8*time.Second {
-			seen = fmt.Errorf("after 80 s, pictures are dated %v too late", late)
+		if late := r.made()[29].start.Made.Sub(began) - 15*time.Second; late > 8*time.Second {
+			seen = fmt.Errorf("after 15 s, pictures are dated %v too late", late)
 		}
-		knownbug.Open(t, "A live camera whose timestamps run fast is held back like a file, so its picture gets ever older while viewers say live.", seen)
+		knownbug.Open(t, "A live camera that gives 1.5 times its stated frame rate or more is held back like a file, so its picture gets ever older while viewers say live.", seen)
 	})
 }
 
@@ -233,28 +291,66 @@ func TestACutToATelescopeThatHasSlowedDownIsMade(t *testing.T) {
 }
 
 func TestAPauseOnALineThatIsNearlyFullIsForgiven(t *testing.T) {
-	var seen error
-	if least, _ := (trip{clock: 1, line: 1.05, pause: 12 * time.Second}).misdating(); least < -time.Second {
-		seen = fmt.Errorf("pictures are dated %v too early", -least)
+	for _, line := range []float64{1.1, 1.05, 1.02} {
+		for _, still := range []bool{false, true} {
+			tr := trip{clock: 1, line: line, still: still, pause: 12 * time.Second, foundInS: 20}
+			if least, most := tr.misdating(); least < -time.Second || most > 1100*time.Millisecond {
+				t.Errorf("%+v: pictures are dated from %v to %v too late", tr, least, most)
+			}
+		}
 	}
-	knownbug.Open(t, "If a camera's timestamps pause while its line has a tenth or less to spare, viewers can go on saying that they are behind.", seen)
 }
 
-func TestAnEncoderThatQueuesItsInputIsDatedTruly(t *testing.T) {
-	var c sourceClock
-	var seen error
-	began := time.Unix(1e9, 0)
-	for n := range 30 * 120 {
-		dts, size := media.Ticks(n)*frame, 800
-		if n%60 == 0 {
-			size = 12800
-		}
-		dated, _ := c.date(began.Add(dts.Duration()/92*100), media.Frame{DTS: dts, IDR: n%60 == 0, Data: make([]byte, size)}, n == 0)
-		if late := dated.Sub(began) - dts.Duration(); late > 8*time.Second {
-			seen = fmt.Errorf("pictures are dated %v too late", late)
-		}
+// An end or a reopening goes by a chunk's date only if it was held up in transit, and by its arrival only if the clock lost the time.
+func TestLatenessIsExplainedTrulyOrNotAtAll(t *testing.T) {
+	const late = 12 * time.Second
+	for tr, want := range map[trip]slicer.Delay{
+		{clock: 1, line: 3, stall: late}:                                slicer.InTransit,
+		{clock: 1, line: 1.1, stall: late}:                              slicer.InTransit,
+		{clock: 1, line: 1.005, stall: late}:                            slicer.InTransit,
+		{clock: 1, line: 1, stall: late, even: true, originHolds: true}: slicer.InTransit,
+		{clock: 1, line: 0.9}:                                           slicer.InTransit,
+		{clock: 1, line: 3, pause: late}:                                slicer.AtSource,
+		{clock: 1, line: 1.05, pause: late}:                             slicer.AtSource,
+		{clock: 1, line: 1.05, pause: late, still: true}:                slicer.AtSource,
+		{clock: 0.8, line: 3}:                                           slicer.AtSource,
+	} {
+		unexplained := 0
+		tr.run(func(n int, wrong time.Duration, _ *sourceClock, why slicer.Delay) {
+			if unexplained++; why != slicer.Unexplained {
+				unexplained = 0
+			}
+			if unexplained == 30*24 || why == slicer.InTransit && wrong < -slicer.UsualDelay || why == slicer.AtSource && want != why {
+				t.Fatalf("%+v: picture %d is dated %v too late, and its delay is %v", tr, n, wrong, why)
+			}
+		})
 	}
-	knownbug.Open(t, "An encoder that queues its input and works at 90 to 99% of real time passes for live, while its picture gets ever older.", seen)
+}
+
+func TestAnEncoderThatQueuesItsInputDoesNotPassForLive(t *testing.T) {
+	for _, speed := range []float64{0.9, 0.92, 0.96, 0.98, 0.99} {
+		trip{clock: speed, line: 5}.run(func(n int, wrong time.Duration, c *sourceClock, _ slicer.Delay) {
+			// The trip's pictures were made as they came. If they queued instead, they were made at their timestamps.
+			queued := time.Duration(float64(n) / 30 * (1/speed - 1) * 1e9)
+			if unseen := queued + wrong - c.drift; unseen.Abs() > 500*time.Millisecond {
+				t.Fatalf("at %g times real time, picture %d may be %v older than its date and its doubt say", speed, n, unseen)
+			}
+		})
+	}
+}
+
+func TestShortPausesOfACameraLeaveNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.camera("a")
+		for range 20 {
+			c.film(t, 1800, 30)
+			time.Sleep(700 * time.Millisecond)
+		}
+		if chunks := r.made(); chunks[len(chunks)-1].start.Doubt > time.Second {
+			t.Errorf("the doubt is %v", chunks[len(chunks)-1].start.Doubt)
+		}
+	})
 }
 
 func TestAnEncoderThatKeepsLosingTimeIsWarnedOf(t *testing.T) {
@@ -270,6 +366,9 @@ func TestAnEncoderThatKeepsLosingTimeIsWarnedOf(t *testing.T) {
 				}
 				c.dts += frame
 				time.Sleep(frame.Duration() * 100 / percent)
+			}
+			if chunks := r.made(); (chunks[len(chunks)-1].start.Doubt > driftWarnedOf) != (percent < 100) {
+				t.Errorf("at %d%%, the doubt is %v", percent, chunks[len(chunks)-1].start.Doubt)
 			}
 			if percent < 100 {
 				r.wantWarning(codeDrift)

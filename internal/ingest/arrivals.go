@@ -52,15 +52,20 @@ func (a arrivals) span() time.Duration { return a[len(a)-1].at.Sub(a[0].at) }
 // speed is how fast the timestamps run.
 func (a arrivals) speed() float64 { return (a[len(a)-1].stamp - a[0].stamp) / a.span().Seconds() }
 
-// pacer asks which predicts the arrivals clearly better: the timestamps, or the bytes. They differ because pictures differ in size.
-func (a arrivals) pacer() pacer {
+// heldByOrigin reports whether the source has waited for the origin for most of the time.
+func (a arrivals) heldByOrigin() bool {
 	var held time.Duration
 	for _, p := range a {
 		held += p.held
 	}
+	return held > a.span()/2
+}
+
+// pacer asks which predicts the arrivals clearly better: the timestamps, or the bytes. They differ because pictures differ in size.
+func (a arrivals) pacer() pacer {
 	byStamps, byBytes := a.misfit(func(p arrival) float64 { return p.stamp }), a.misfit(func(p arrival) float64 { return p.bytes })
 	switch {
-	case held > a.span()/2:
+	case a.heldByOrigin():
 		return pacedByBytes
 	case byStamps < byBytes/2 || a.lineIdles():
 		return pacedByTimestamps

@@ -4,7 +4,8 @@
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
-//	pace.go, age.go, arrivals.go                       how early or late they come
+//	pace.go, readahead.go                              how early they come
+//	age.go, arrivals.go, trend.go                      how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	pulse.go                                           whether inputs stopped together
 //	schedule.go, anchor.go, cutter.go                  chunks, written to the Sink
@@ -22,6 +23,7 @@ import (
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/slicer"
 )
 
 // Sink receives each chunk as its bytes are made. Calls never overlap, every BeginChunk is followed
@@ -44,6 +46,9 @@ type Start struct {
 	Break bool
 	// Made is when that frame would have come, by its timestamp, had nothing held it up.
 	Made time.Time
+	// Delay and Doubt say how far Made can be trusted, as in slicer.Start.
+	Delay slicer.Delay
+	Doubt time.Duration
 	// After is how much of the stream has passed since the last chunk began.
 	After time.Duration
 	// Early says that the last chunk was older than its Made said, and so this one may be too.
@@ -91,7 +96,7 @@ func (in *Ingest) Status() Status {
 	return status
 }
 
-// Lost returns how much of the video on air has gone missing with packets that were lost on the way.
+// Lost returns how much of the video on air has gone missing: with packets that were lost on the way, or with the queue of an encoder that was held back.
 func (in *Ingest) Lost() time.Duration { return media.Ticks(in.switcher.lost.Load()).Duration() }
 
 // SetPaired says whether there is another origin, which must cut the stream into the same chunks.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unicode"
+
+	"umbra/internal/stream/media"
 )
 
 // stallAfter is how long an encoder may send no picture before its open chunk is closed short, so
@@ -121,6 +123,9 @@ func (in *input) dismiss() {
 // detach ends the current session's last chunk. The caller holds mu.
 func (in *input) detach() {
 	in.stall.Stop()
+	if in.switcher.onAir.Load() == in {
+		in.switcher.lost.Add(int64(media.TicksOf(in.current.bytes.unread())))
+	}
 	in.cutter.close()
 	in.switcher.pause(in, false)
 	in.current = nil

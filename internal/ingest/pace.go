@@ -28,7 +28,8 @@ type pace struct {
 
 	running bool
 	began   time.Time
-	held    bool
+	heldAt  time.Time // when it was first held
+	waited  time.Duration
 	ahead   time.Duration
 	last    media.Ticks
 	due     time.Time // when the picture at last would come from a live source
@@ -56,11 +57,21 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) (held bo
 		p.due = p.due.Add(step.Duration() * 998 / 1000)
 	}
 	early := p.due.Sub(now) - p.ahead
-	if early > 0 && !p.held {
-		p.held, p.creeps = true, now.Sub(p.began) > 2*p.ahead
+	if early > 0 && p.heldAt.IsZero() {
+		p.heldAt, p.creeps = now, now.Sub(p.began) > 2*p.ahead
 	}
 	if early > 0 {
 		wait.For(ctx, early)
 	}
 	return early > 0
+}
+
+// age returns how long a picture of a source that creeps has been held, given how long its bytes have waited and the step from the last picture.
+// Such a source gains under half a second each second. One that gains more has proved to be a file, whose pictures have no age.
+func (p *pace) age(waited, step time.Duration) time.Duration {
+	p.creeps = p.creeps && waited < maxAhead+time.Since(p.heldAt)/2
+	if p.waited = min(waited, p.waited+max(0, step)*2/5); !p.creeps { // the dates must go on rising
+		p.waited = 0
+	}
+	return p.waited
 }

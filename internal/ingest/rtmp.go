@@ -61,7 +61,10 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	src := source{"RTMP", conn.RemoteAddr().String()}
 
-	limited := &io.LimitedReader{R: conn, N: greetingBytes}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	bytes := &readAhead{ctx: ctx, from: conn}
+	limited := &io.LimitedReader{R: bytes, N: greetingBytes}
 	conn.SetDeadline(time.Now().Add(greetingTime))
 	var peer *rtmp.Conn
 	var publish bool
@@ -94,7 +97,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	peer.Accept()
 
 	session := input.newSession(ctx, src, func() { conn.Close() })
-	session.pace.reconnects = true
+	session.pace.reconnects, session.bytes = true, bytes
 	err = session.readRTMP(func() (rtmp.Message, error) {
 		conn.SetDeadline(time.Now().Add(idleLimit))
 		return peer.Read()

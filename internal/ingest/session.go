@@ -52,6 +52,7 @@ type session struct {
 	hadIDR   bool
 	lastIDR  media.Ticks
 	pace     pace
+	bytes    *readAhead
 	// repeatsHeaders says that each keyframe brings its headers again, so that damaged ones are soon replaced.
 	repeatsHeaders bool
 	refused        refusedHeaders
@@ -80,7 +81,7 @@ type session struct {
 }
 
 func (in *input) newSession(ctx context.Context, src source, hangUp func()) *session {
-	s := &session{in: in, source: src, hangUp: hangUp, firstStamp: func() media.Ticks { return 0 }}
+	s := &session{in: in, source: src, hangUp: hangUp, bytes: new(readAhead), firstStamp: func() media.Ticks { return 0 }}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
@@ -169,6 +170,7 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 	}
 	exposed := s.isExposure(dts, slice.SPS)
 	if s.pace.wait(s.ctx, s.firstStamp()+dts, exposed) && s.pace.creeps {
+		s.bytes.started.Store(true)
 		s.in.health.RaiseFor(encoderFast(), heldShownFor)
 	}
 	return s.place(f, slice.IDR, changed, exposed)
@@ -271,7 +273,11 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	if newSettings {
 		in.meter.settings(s.settings)
 	}
-	if overlap := in.take(shot{f, sound, s.init, newSettings || resumes || jumped && f.IDR, made, queued, lost}); overlap > 1 && !jumped {
+	taken := shot{
+		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost,
+		made: made.Add(-s.pace.age(s.bytes.waited(), step.Duration())), delay: in.clock.delay(now, resumes), doubt: in.clock.drift,
+	}
+	if overlap := in.take(taken); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
 	in.clock.arrivals.passedOn(time.Now())

@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/stream/media"
+	"umbra/internal/stream/slicer"
 )
 
 // shot is a picture on its input's timeline, with all that a cutter needs to take it.
@@ -18,6 +19,8 @@ type shot struct {
 	init    []byte
 	isBreak bool
 	made    time.Time
+	delay   slicer.Delay
+	doubt   time.Duration
 	queued  bool        // it is a keyframe that may be from a backlog
 	lost    media.Ticks // how much video was lost on the way just before it
 }

@@ -54,7 +54,8 @@ func (s *session) demux(r io.Reader) error {
 		}
 	})
 	s.firstStamp = demuxer.FirstStamp
-	reads := readInBackground(s.ctx, r)
+	s.bytes.ctx, s.bytes.from = s.ctx, r
+	reads := readInBackground(s.ctx, s.bytes)
 	quiet := time.NewTimer(lastPictureWait)
 	defer quiet.Stop()
 	for s.err == nil {

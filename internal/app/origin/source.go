@@ -48,6 +48,15 @@ func (s *source) lostSeconds() int {
 	return int((time.Duration(s.lost.Load()) + time.Second - 1) / time.Second)
 }
 
+// countLostAtEnd adds the seconds of a late source that an end may have cut off.
+func (s *source) countLostAtEnd() {
+	s.peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) {
+		if acting := node.Acting(); acting != nil {
+			s.lost.Add(int64(time.Duration(acting.Slicer.TakeLost()) * time.Second))
+		}
+	})
+}
+
 // feed is an ingest.Sink. Its writes count only while it is on air.
 type feed struct {
 	*source
@@ -63,7 +72,7 @@ func (f *feed) BeginChunk(st ingest.Start) {
 		if st.Break {
 			node.Feed.Connected()
 		}
-		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), After: st.After, Unsure: st.Early})
+		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), Delay: st.Delay, Doubt: st.Doubt, After: st.After, Unsure: st.Early})
 	})
 }
 

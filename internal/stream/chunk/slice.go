@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"umbra/internal/base/unit"
 )
@@ -33,6 +34,18 @@ const (
 	Ended                   // the operator ended the broadcast
 	Notes                   // it lies between two chunks, and its payload is what the operator tells the audience
 )
+
+// The other four marks count, in doubtSteps, how much older than its date the slice's chunk may be. The most is over what passes for live.
+const (
+	doubtShift, mostDoubt = 4, 15
+	doubtStep             = 600 * time.Millisecond
+)
+
+// MarkDoubt returns the marks of a chunk that may be that much older than its date.
+func MarkDoubt(d time.Duration) Marks { return Marks(min(d/doubtStep, mostDoubt)) << doubtShift }
+
+// Doubt returns how much older than its date the slice's chunk may be.
+func (m Marks) Doubt() time.Duration { return time.Duration(m>>doubtShift) * doubtStep }
 
 // Sizes of a slice's parts, in bytes.
 const (

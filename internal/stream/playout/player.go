@@ -49,11 +49,12 @@ type Player struct {
 	state     State
 	announced announcement
 	notes     *chunk.Slice
-	next      chunk.Pos    // the first slice not yet looked at
-	wasHeld   bool         // when playWhole last ran
-	run       uint64       // of the newest chunk played
-	signed    unit.Instant // when that began, on its run's clock
-	began     unit.Instant // and on the local one, which outlasts the run
+	next      chunk.Pos     // the first slice not yet looked at
+	wasHeld   bool          // when playWhole last ran
+	run       uint64        // of the newest chunk played
+	signed    unit.Instant  // when that began, on its run's clock
+	began     unit.Instant  // and on the local one, which outlasts the run
+	doubt     time.Duration // how much older it may be, which began and lag include
 	lag       time.Duration
 	playedAt  unit.Instant
 }
@@ -163,7 +164,7 @@ func (p *Player) Advance(now unit.Instant) unit.Instant {
 	p.giveUp(now)
 	p.playWhole(now)
 	if p.Admitted() && (p.Clock.stream.run == p.run || !p.Clock.set) {
-		p.began = now.Add(-p.Clock.age(now, p.signed)) // the clock may have been set anew
+		p.began = now.Add(-p.Clock.age(now, p.signed) - p.doubt) // the clock may have been set anew
 	}
 	state, holds := p.currentState(now)
 	p.report(state)
@@ -220,7 +221,8 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 	if err != nil || p.repeats(now, c) {
 		return
 	}
-	p.lag = p.Clock.age(now, c.Time)
+	p.doubt = last.Marks.Doubt()
+	p.lag = p.Clock.age(now, c.Time) + p.doubt
 	if p.lag > MaxLag {
 		p.report(Behind)
 	}

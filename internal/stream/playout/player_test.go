@@ -251,3 +251,21 @@ func TestANewRunsBacklogDoesNotSetTheTimeBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAChunkThatMayBeOlderThanItsDateIsNotCalledLive(t *testing.T) {
+	o := origin{1, 10, 0}
+	v := newViewer(0).ask(o)
+	for second, doubt := range []time.Duration{0, 3 * time.Second, time.Minute, time.Minute, 0} {
+		parts := o.chunk(second)
+		h := parts[1].SliceHeader
+		h.Marks = chunk.MarkDoubt(doubt)
+		whole, _ := v.verifier.Chunk(parts)
+		v.until(float64(second)+1.2).get(parts[0], signer.Slice(h, parts[1].Payload(), whole))
+		if lag := v.Lag(v.now()); lag < min(doubt, MaxLag)+time.Second {
+			t.Errorf("with a doubt of %v, the lag is %v", doubt, lag)
+		}
+	}
+	if got, want := strings.Join(v.output, " "), "10 live@1.2 11 behind@3.2 12 13 14 live@5.2"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

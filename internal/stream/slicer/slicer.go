@@ -58,6 +58,7 @@ type Slicer struct {
 	own     sourceBudget
 	sent    unit.Bucket
 	backlog backlog
+	airtime airtime
 	idle    bool
 
 	start    Start // of the source's newest chunk
@@ -66,7 +67,6 @@ type Slicer struct {
 
 	signedAt, wroteAt, seenAt unit.Instant
 	beganAt                   unit.Instant // when the newest chunk began to arrive
-	reopenedAt                unit.Instant
 
 	open       *openChunk   // nil between chunks, and while one is being dropped
 	unnumbered []*openChunk // whole, but the run has yet to start
@@ -76,6 +76,7 @@ type Slicer struct {
 type openChunk struct {
 	header       chunk.Header // Seq is zero until the run has started
 	hidden       bool
+	waits        *standing // set while it is not known whether the chunk was on air
 	slices       int
 	parts        [][]byte
 	pending      []byte
@@ -92,7 +93,11 @@ func (c *openChunk) sign(signer chunk.Signer) *chunk.Chunk {
 
 // New returns a Slicer whose numbers are past all that cfg knows to be used.
 func New(now unit.Instant, cfg Config) *Slicer {
-	return &Slicer{cfg: cfg, numbers: newNumbers(now, &cfg), idle: true, seenAt: now}
+	s := &Slicer{cfg: cfg, numbers: newNumbers(now, &cfg), idle: true, seenAt: now}
+	if cfg.Ended {
+		s.airtime.end(0)
+	}
+	return s
 }
 
 // Shown takes a verified header that a peer holds. If another run has reached this
@@ -120,11 +125,14 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 	s.AbortChunk()
 	skipped, started := s.backlog.skips(now, st, now.Sub(s.beganAt)), s.started(now)
 	s.noteStart(now, st)
-	switch {
-	case s.cfg.Ended || st.Made < s.reopenedAt:
+	switch keep, waits := s.admit(now, st); {
+	case !keep || !started && s.cfg.Ended:
 		if started {
 			s.numbers.next()
 		}
+	case started && (s.cfg.Ended || waits != nil && !s.airtime.overdue(now)):
+		s.open = &openChunk{header: s.header(st), waits: waits}
+		s.hide()
 	case !started:
 		s.idle = false // otherwise slices would say "idle" until the first live chunk ends
 		s.open = &openChunk{header: s.header(st), hidden: true}
@@ -202,9 +210,9 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 }
 
 // SignChunk returns the open chunk as EndChunk will release it, or nil if there is none, or it has no
-// number yet. No viewer can play it yet, so the caller has time to save it first.
+// number yet, or may not be kept. No viewer can play it yet, so the caller has time to save it first.
 func (s *Slicer) SignChunk() *chunk.Chunk {
-	if s.open == nil || s.open.header.Seq == 0 {
+	if s.open == nil || s.open.header.Seq == 0 || s.open.waits != nil {
 		return nil
 	}
 	return s.open.sign(s.cfg.Signer)
@@ -236,22 +244,6 @@ func (s *Slicer) AbortChunk() {
 	s.open = nil
 }
 
-// End ends the broadcast: from now on every slice is a tick that says so.
-func (s *Slicer) End() {
-	s.AbortChunk()
-	s.cfg.Ended = true
-}
-
-// Reopen takes End back. What the source made before this is not kept, however late it comes.
-func (s *Slicer) Reopen() {
-	if !s.cfg.Ended {
-		return
-	}
-	if s.cfg.Ended, s.reopenedAt = false, s.seenAt; s.Epoch() != 0 {
-		s.numbers.next() // there is a gap, even if the source sent nothing meanwhile
-	}
-}
-
 // SetRate declares another rate, from the next slice on.
 func (s *Slicer) SetRate(rate unit.Rate) { s.cfg.Rate = rate }
 
@@ -265,6 +257,9 @@ func (s *Slicer) Advance(now unit.Instant) unit.Instant {
 		return s.numbers.startAt
 	}
 	s.idle = s.idle || now.Sub(s.wroteAt) > idleAfter
+	if now.Sub(s.wroteAt) > idleAfter || s.airtime.overdue(now) {
+		s.settle(Unexplained)
+	}
 	if c := s.shown(); c != nil && (now.Sub(s.beganAt) > maxOpen || c.slices >= math.MaxUint16/2) {
 		s.hide()
 		s.Late++
@@ -297,7 +292,7 @@ func (s *Slicer) sign(now unit.Instant, ends *chunk.Chunk) {
 	}
 	var slice *chunk.Slice
 	if c := s.shown(); c != nil {
-		h.Index = uint16(c.slices)
+		h.Index, h.Marks = uint16(c.slices), h.Marks|chunk.MarkDoubt(s.start.Doubt)
 		slice = s.cfg.Signer.Slice(h, c.pending, ends)
 		c.parts, c.pending = append(c.parts, slice.Payload()), c.pending[:0]
 		c.slices++

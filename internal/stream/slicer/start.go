@@ -13,6 +13,10 @@ type Start struct {
 	Break bool
 	// Made is when the chunk would have begun to arrive, had nothing held it up.
 	Made unit.Instant
+	// Delay says whether that can be trusted, if it is long ago.
+	Delay Delay
+	// Doubt is how much older the chunk is if its encoder is falling behind, and its clock is not just slow.
+	Doubt time.Duration
 	// After is the time on the source's own clock since its last chunk began.
 	After time.Duration
 	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.

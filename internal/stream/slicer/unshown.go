@@ -30,6 +30,8 @@ func (s *Slicer) hide() {
 func (s *Slicer) endHidden() {
 	if c := s.open; c.header.Seq == 0 {
 		s.unnumbered = append(s.unnumbered, c)
+	} else if c.waits != nil {
+		s.airtime.waiting = append(s.airtime.waiting, c)
 	} else {
 		s.cfg.OnUnshown(s.SignChunk())
 	}

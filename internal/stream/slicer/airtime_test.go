@@ -1,0 +1,111 @@
+package slicer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"umbra/internal/stream/chunk"
+)
+
+// sendLate sends the source's seconds from first up to end, 12 s after their dates. Each holds its own number.
+func (r *rig) sendLate(first, end int, why Delay) {
+	for n := first; n < end; n++ {
+		r.Begin(r.now, Start{Keyframe: true, Made: r.now.Add(-12 * time.Second), After: time.Second, Delay: why})
+		r.Write(r.now, []byte{byte(n)})
+		r.wait(time.Second / 2)
+		r.EndChunk(r.now)
+		r.wait(time.Second / 2)
+	}
+}
+
+func (r *rig) kept() (seconds []int) {
+	for _, c := range slices.Concat(r.chunks, r.unshown) {
+		seconds = append(seconds, int(c.Bytes()[0]))
+	}
+	return slices.Sorted(slices.Values(seconds))
+}
+
+func span(first, end int) (all []int) {
+	for n := first; n < end; n++ {
+		all = append(all, n)
+	}
+	return all
+}
+
+// The end comes with second 5, when the source has made up to 17. The one that it has only just finished may run over the end.
+func TestWhatALateSourceMadeBeforeTheEndIsArchivedOrCounted(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, then Delay
+		kept, lost  int
+	}{
+		"a backlog":                    {InTransit, InTransit, 16, 0},
+		"one that shows itself later":  {Unexplained, InTransit, 16, 0},
+		"a clock that paused":          {Unexplained, AtSource, 5, 0},
+		"a clock that runs slow":       {AtSource, AtSource, 5, 0},
+		"lateness that is not cleared": {Unexplained, Unexplained, 5, 11},
+	} {
+		r := start(began, 1, usedNumber{})
+		r.sendLate(0, 5, c.first)
+		r.End()
+		r.sendLate(5, 10, c.first)
+		r.sendLate(10, 40, c.then)
+		if lost := r.TakeLost(); !slices.Equal(r.kept(), span(0, c.kept)) || lost != c.lost || len(r.chunks) != 5 {
+			t.Errorf("%s: %v are kept, %d shown and %d counted as lost", name, r.kept(), len(r.chunks), lost)
+		}
+	}
+}
+
+func TestALateChunkThatTheEndInterruptsIsArchived(t *testing.T) {
+	for why, want := range map[Delay][2]int{InTransit: {1, 0}, Unexplained: {0, 1}, AtSource: {0, 0}} {
+		r := start(began, 1, usedNumber{}).feedSeconds(1)
+		r.Begin(r.now, Start{Made: r.now.Add(-12 * time.Second), After: time.Second, Delay: why})
+		r.Write(r.now, []byte("wh"))
+		r.End()
+		r.Write(r.now, []byte("ole"))
+		r.EndChunk(r.now)
+		r.wait(2 * idleAfter)
+		if got := [2]int{len(r.unshown), r.TakeLost()}; got != want || len(r.chunks) != 1 || got[0] == 1 && string(r.unshown[0].Bytes()) != "whole" {
+			t.Errorf("with delay %v, %v are archived and lost", why, got)
+		}
+	}
+}
+
+// The broadcast is off air while seconds 5 to 7 come, and while 17 to 19 are made.
+func TestAReopeningLosesNothingOfALateSource(t *testing.T) {
+	byDate, byArrival := slices.Concat(span(0, 16), span(20, 60)), slices.Concat(span(0, 5), span(8, 60))
+	for name, c := range map[string]struct {
+		first, then Delay
+		kept        []int
+		lost        int
+	}{
+		"a backlog":                    {InTransit, InTransit, byDate, 0},
+		"one that shows itself later":  {Unexplained, InTransit, byDate, 0},
+		"a clock that paused":          {Unexplained, AtSource, byArrival, 0},
+		"a clock that runs slow":       {AtSource, AtSource, byArrival, 0},
+		"lateness that is not cleared": {Unexplained, Unexplained, byArrival, 3},
+	} {
+		r := start(began, 1, usedNumber{})
+		r.sendLate(0, 5, c.first)
+		r.End()
+		r.sendLate(5, 8, c.first)
+		r.Reopen()
+		r.sendLate(8, 19, c.first)
+		r.sendLate(19, 60, c.then)
+		if lost := r.TakeLost(); !slices.Equal(r.kept(), c.kept) || lost != c.lost {
+			t.Errorf("%s: %v are kept, and %d counted as lost", name, r.kept(), lost)
+		}
+	}
+}
+
+func TestAChunksSlicesCarryItsDoubt(t *testing.T) {
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
+	for doubt, want := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: 3 * time.Second, time.Hour: 9 * time.Second} {
+		r.Begin(r.now, Start{Made: r.now, After: time.Second, Doubt: doubt})
+		r.EndChunk(r.now)
+		last := r.slices[len(r.slices)-1]
+		if last.Marks&(chunk.Last|chunk.Idle|chunk.Ended|chunk.Notes) != chunk.Last || last.Marks.Doubt() != want {
+			t.Errorf("a doubt of %v gives the marks %b", doubt, last.Marks)
+		}
+	}
+}
