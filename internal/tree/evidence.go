@@ -184,11 +184,12 @@ func (e *evidence) comesFirst(now unit.Instant) bool {
 }
 
 // outlastsSource reports whether this origin's source has gone on for a second after the acting one's stopped.
+// A later feed may be about to stop too, but by the time that shows, the other origin could have gone on past a hole.
 func (e *evidence) outlastsSource(now unit.Instant) bool {
 	p, f := e.other, e.feed
 	stopped := p.heardAt.Add(-p.last.Silence)
 	return p.last.Silence >= tuning.SourceLostAfter && now.Sub(p.dutyAt) >= tuning.SourceLostAfter && f.steadyFor(now) > tuning.LoneWitnessAfter &&
-		f.wroteAt.Sub(stopped) >= time.Second && f.buffer.Ahead()
+		f.wroteAt.Sub(stopped) >= time.Second
 }
 
 // mayTakeBack reports whether it is time for a planned hand-over. That begins shortly after the acting origin has

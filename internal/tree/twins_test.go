@@ -29,6 +29,7 @@ type twin struct {
 	decisions decision.Set
 	reserved  uint64
 	noSource  bool
+	later     time.Duration // its feed is so many whole seconds behind the encoder
 	inChunk   bool
 	causes    []tree.Cause // of its takeovers
 }
@@ -103,7 +104,7 @@ func (w *twins) run(d time.Duration) {
 				o.inChunk = true
 			}
 			if o.inChunk {
-				o.node.Feed.Write(w.now, binary.BigEndian.AppendUint64(nil, uint64(w.now)))
+				o.node.Feed.Write(w.now, binary.BigEndian.AppendUint64(nil, uint64(w.now.Add(-o.later))))
 			}
 		}
 	}

@@ -228,11 +228,6 @@ func (b *Buffer) wasSigned(t *Take) bool {
 		slices.ContainsFunc(b.signed, func(s Signed) bool { return chunk.PlaceOf(s.Seq) == t.Place && s.Print == t.print })
 }
 
-// Ahead reports whether this source may be further than the last signed chunk, and is not just the same one with a delay.
-func (b *Buffer) Ahead() bool {
-	return !b.InStep() || b.takes[len(b.takes)-1].Place > chunk.PlaceOf(b.Newest().Seq)
-}
-
 // Trails reports whether this origin's source is late, and that far behind a chunk that the other one dates at the given time.
 func (b *Buffer) Trails(other unit.Instant) bool {
 	if len(b.takes) == 0 {
