@@ -1,18 +1,22 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
+	"time"
 
-	"umbra/lab/knownbug"
+	"umbra/internal/tree/decision"
 )
 
 // hasDecided reports whether an origin's folder has a decision of a kind.
-func (n *node) hasDecided(kind string) bool {
+func (n *node) hasDecided(kind string) bool { return !n.lastDecided(kind).IsZero() }
+
+// lastDecided returns the date of the latest decision of a kind in an origin's folder, or zero.
+func (n *node) lastDecided(kind string) time.Time {
 	folder := n.data
 	for i, arg := range n.cmd.Args {
 		if arg == "--data" { // the last one counts
@@ -20,7 +24,16 @@ func (n *node) hasDecided(kind string) bool {
 		}
 	}
 	text, _ := os.ReadFile(filepath.Join(folder, "programme.json"))
-	return strings.Contains(string(text), `"`+kind)
+	var file struct {
+		Record struct{ Decisions []decision.Decision }
+	}
+	json.Unmarshal(text, &file) // there may be no file yet
+	for _, d := range file.Record.Decisions {
+		if d.Key.Kind() == kind {
+			return time.Unix(0, int64(d.At))
+		}
+	}
+	return time.Time{}
 }
 
 func TestAUsualReopenFlagUndoesNoEndThatItsFolderHasMissed(t *testing.T) {
@@ -107,10 +120,11 @@ func waitBothOpen(first, backup *node) {
 }
 
 // endedByTheBackup starts the backup during a reopened show. It fails if the first origin carried out the old end, however briefly.
-// Viewers can miss so short an end, but taking it back always leaves a time off air among the decisions.
+// Viewers can miss so short an end, but taking it back always leaves a time off air that lasts until then.
 func endedByTheBackup(t *testing.T, disk string) error {
 	first, backup := reopenAfterAMissedEnd(t, disk)
-	if waitBothOpen(first, backup.startAgain()); first.hasDecided("off-air") {
+	onAir := time.Now()
+	if waitBothOpen(first, backup.startAgain()); first.lastDecided("off-air").After(onAir) {
 		return errors.New("the first origin went off air on the backup's old end")
 	}
 	return nil
@@ -125,7 +139,7 @@ func TestABackupsOldEndDoesNotInterruptAShowReopenedInARestoredFolder(t *testing
 	for _, disk := range []string{"a copy", "the key alone"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Open(t, "After a new --reopen in a restored folder, a backup that starts within a minute with an old end stops the show for a moment.", endedByTheBackup(t, disk))
+			must(t, endedByTheBackup(t, disk))
 		})
 	}
 }

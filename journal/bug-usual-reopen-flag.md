@@ -17,7 +17,8 @@ A restored folder then still forgot the reopening at such a restart, so `broadca
 **Tests.** TestAUsualReopenFlagUndoesNoEndThatItsFolderHasMissed, and TestANewReopenFlagTakesBackAnEndThatWasMadeAtTheOtherOrigin for what must go on working.
 TestABackupsOldEndDoesNotInterruptAReopenedShow and TestAReopeningOutlastsAnEarlyRestart cover the outside test's two finds.
 
-**What stays open.** A restored folder still carries out a backup's old end that comes within the minute, and takes it back a moment later.
-The cure is to hold the end back inside the merge until both origins agree. It has not been tried. TestABackupsOldEndDoesNotInterruptAShowReopenedInARestoredFolder shows the fault.
+**The last gap.** A restored folder still carried out a backup's old end that came within the minute, and took it back a moment later, which cost a second.
+The node now keeps such an end aside until it has all of the other origin's decisions, and then either carries it out or takes it back in one step. Sending the flag's use with every page of decisions would have been simpler, but the longest announcement would then not fit.
+An end that does hold comes up to a few beacons later. TestABackupsOldEndDoesNotInterruptAShowReopenedInARestoredFolder and TestAnOldEndIsCarriedOutOnlyIfTheWishToReopenIsOlder show it.
 
 **Limit.** A single origin that is restored with its usual `--reopen` is just like one that is given it anew, and reopens.

@@ -29,6 +29,8 @@ type BroadcasterConfig struct {
 	Decisions decision.Set
 	// Reopen takes back the end that Decisions have, and any that peers show. A later one at the other origin holds.
 	Reopen bool
+	// Reopening may take back that later one too.
+	Reopening Reopening
 	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
 	OnDecisions func(decision.Set)
 	// Recall is set if the origin has lost its disk. It takes the newest slices of notes that returning viewers have. It must not block.

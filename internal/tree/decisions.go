@@ -43,7 +43,8 @@ func (b *Broadcaster) ended() bool { return b.cfg.Ended }
 
 // mergeDecisions takes those in the other origin's beacon.
 func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
-	b.adopt(b.weighEnd(now, b.cfg.Decisions.Merge(decision.ReadPage(m.Decisions)...)))
+	merged := b.cfg.Decisions.Merge(decision.ReadPage(m.Decisions)...)
+	b.adopt(b.weighEnd(now, b.weighReopening(merged, m)))
 	if b.partner.agrees() {
 		b.ending.agreed(m, b.cfg.Ended)
 	}

@@ -28,6 +28,7 @@ type twin struct {
 	node      *tree.Broadcaster
 	decisions decision.Set
 	reserved  uint64
+	reopening tree.Reopening
 	noSource  bool
 	later     time.Duration // its feed is so many whole seconds behind the encoder
 	inChunk   bool
@@ -67,6 +68,7 @@ func (w *twins) start(o *twin) {
 			Reserved: o.reserved, ReservedAt: w.now.Add(-time.Second), Reserve: func(seq uint64) { o.reserved = seq },
 		},
 		Addr: o.addrs[0], Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
+		Reopen: o.reopening.At != 0, Reopening: o.reopening,
 		Fingerprint: func(chunk []byte) uint64 { return binary.BigEndian.Uint64(chunk) },
 		OnDuty: func(acting bool, why tree.Cause) {
 			if acting {

@@ -72,14 +72,9 @@ func (o *origin) settleReopen(s peer.Status) {
 		r.at = 0
 	case pair != nil && pair.Other != nil && pair.Other.Present:
 		o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
-			if node.Untold(now) {
-				return
+			if !node.Untold(now) { // so the node has weighed the other's end
+				r.at = 0
 			}
-			set := o.director.decisions()
-			if ended, _ := set.Ended(); ended && set.Get(decision.End).At < r.at && set.Get(o.reopenFlagKey()).Value == "" {
-				node.SetEnded(now, false)
-			}
-			r.at = 0
 		})
 	}
 	if r.at == 0 && o.record.current().Reopening != 0 {

@@ -152,7 +152,7 @@ func (o *origin) makeRoot() (err error) {
 		})
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.rate, health: o.Health}}
-	counts := new(hlsCounts)
+	counts, reopen := new(hlsCounts), o.reopens()
 	err = o.NewPeer(peer.Config{
 		Key:    o.machineKey(),
 		Sink:   chunkSink(keep.Chunk),
@@ -172,7 +172,8 @@ func (o *origin) makeRoot() (err error) {
 			Backup:     o.cfg.Backup != nil,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow,
-			Decisions: o.director.decisions(), Reopen: o.reopens(), OnDecisions: o.takeDecisions, Recall: o.recaller(),
+			Decisions: o.director.decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(),
+			Reopen: reopen, Reopening: tree.Reopening{At: o.director.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})
 	o.source.peer = o.Peer

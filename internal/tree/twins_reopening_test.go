@@ -1,0 +1,47 @@
+package tree_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
+	"umbra/internal/tree/decision"
+)
+
+// The backup has an end that the first origin's restored disk lacks, and so many decisions that they take several pages.
+func TestAnOldEndIsCarriedOutOnlyIfTheWishToReopenIsOlder(t *testing.T) {
+	t.Parallel()
+	const flag decision.Key = "reopen-flag"
+	for _, used := range []bool{false, true} {
+		w := newTwins(t)
+		viewers := w.watch(3)
+		w.first.Node = nil
+		if used {
+			w.backup.node.Decide(w.backup.decisions.Next(w.now, flag, "used"))
+		}
+		for i := range 20 {
+			w.backup.node.Decide(w.backup.decisions.Next(w.now+1, decision.KeyOf("marker", fmt.Sprint(i)), strings.Repeat("x", 200)))
+		}
+		w.backup.node.SetEnded(w.now, true)
+		w.backup.Node = nil
+		w.run(2 * time.Second)
+		w.first.reopening = tree.Reopening{At: w.now, Used: flag}
+		w.start(w.first)
+		w.run(8 * time.Second)
+		w.expect("after the restart", playout.Live, viewers)
+
+		check := w.cleanSince(viewers)
+		w.start(w.backup)
+		w.run(5 * time.Second)
+		w.expectEnded("after the two have met", used)
+		if !used {
+			check()
+		}
+		if w.first.decisions.Digest() != w.backup.decisions.Digest() {
+			t.Errorf("the first origin has %v, and the backup %v", w.first.decisions.All(), w.backup.decisions.All())
+		}
+	}
+}
