@@ -19,11 +19,6 @@ The copy is, bit for bit, what a key that never had its secrets replaced would b
 its console and its encoder until they answer. Most broadcasts start with no keeper, and a restore in the middle of a show cannot wait for them.
 Shutting the old secrets out only when word arrives leaves them working until then, and cuts off the running encoder at a moment that nobody chose.
 
-## Over 200 removals while the other origin is away
-
-A removal must be remembered for as long as the other origin may return with the old value, and the set of decisions must be bounded, since it travels in beacons.
-Forgetting all values older than the last forgotten removal would instead lose a telescope that was added on the other side of a split.
-
 ## Decisions on both sides of a split, with wrong clocks
 
 A decision is dated after every one that its origin knew. Two that were made in ignorance of each other have only the clocks to order them.

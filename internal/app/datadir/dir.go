@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	version        = 1
-	maxRecordBytes = 64 << 10
+	version = 1
+	// maxRecordBytes has room for the largest: an origin's decisions, with every name that it has ever removed.
+	maxRecordBytes = 4 << 20
 	// LockFile is empty, and keeps a second process out.
 	LockFile = "lock"
 )
@@ -152,7 +153,10 @@ func readRecord(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, maxRecordBytes)) // a longer file is cut short, and so counts as damaged
+	if info, err := file.Stat(); err == nil && info.Size() > maxRecordBytes {
+		return nil, fmt.Errorf("%s: %w", path, ErrDamaged)
+	}
+	return io.ReadAll(io.LimitReader(file, maxRecordBytes))
 }
 
 // head begins every record of this version.

@@ -159,9 +159,14 @@ func (o *origin) settle(control func(*draft) error) error {
 	o.director.deciding.Lock()
 	defer o.director.deciding.Unlock()
 	d := draft{Set: o.director.decisions(), now: o.Peer.Status().OriginNow}
-	before := d.programme()
+	known, before := d.Set, d.programme()
 	if err := control(&d); err != nil {
 		return err
+	}
+	for _, made := range d.made {
+		if err := known.CheckRoom(made.Key); err != nil {
+			return err
+		}
 	}
 	if err := d.programme().checkGrowth(before); err != nil {
 		return err

@@ -2,11 +2,13 @@ package origin
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"umbra/internal/app/datadir"
 	"umbra/internal/base/unit"
 	"umbra/internal/tree/decision"
 )
@@ -89,5 +91,22 @@ func TestTheProgrammeKeepsToItsRoom(t *testing.T) {
 	full := d.programme()
 	if p := full.fitted(); len(p.notes()) > programmeRoom || !strings.HasPrefix(p.Markers[len(p.Markers)-1].Name, "19") || full.checkGrowth(full) != nil {
 		t.Errorf("viewers get %d bytes, and a control that adds nothing gives %v", len(p.notes()), full.checkGrowth(full))
+	}
+}
+
+func TestAllTheRemovalsOutlastARestart(t *testing.T) {
+	dir, err := datadir.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	var saved, loaded stored
+	for i := range 2 * decision.MaxNames { // each side of a split may use up its names
+		for _, key := range []decision.Key{markerKey(fmt.Sprint(i)), telescopeKey(fmt.Sprint(i))} {
+			saved.Decisions = append(saved.Decisions, decision.Set{}.Next(someTime, key, ""))
+		}
+	}
+	if err := errors.Join(dir.Save(programmeFile, saved), dir.Load(programmeFile, &loaded)); err != nil || !slices.Equal(saved.Decisions, loaded.Decisions) {
+		t.Errorf("%d of %d were read: %v", len(loaded.Decisions), len(saved.Decisions), err)
 	}
 }

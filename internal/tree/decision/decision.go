@@ -53,12 +53,17 @@ func Compare(a, b Decision) int {
 	return cmp.Or(cmp.Compare(a.Basis, b.Basis), cmp.Compare(a.At, b.At), cmp.Compare(a.Value, b.Value), cmp.Compare(a.Key, b.Key))
 }
 
-// maxRemovals is how many empty values of one kind are kept, and how many stretches off air. The oldest go first.
-const maxRemovals = 200
+const (
+	// MaxNames is how many things of one kind the operator can name. A removal is never forgotten, since an origin that missed it may return at any time.
+	MaxNames = 2000
+	// maxStretches is how many stretches off air are kept. The oldest go first.
+	maxStretches = 200
+)
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.
 type Set struct {
 	all    []Decision // the latest first
+	byKey  map[Key]Decision
 	digest uint64
 }
 
@@ -69,11 +74,20 @@ func (s Set) All() []Decision { return s.all }
 func (s Set) Digest() uint64 { return s.digest }
 
 // Get returns a key's decision, or the zero Decision.
-func (s Set) Get(key Key) Decision {
-	if i := slices.IndexFunc(s.all, func(d Decision) bool { return d.Key == key }); i >= 0 {
-		return s.all[i]
+func (s Set) Get(key Key) Decision { return s.byKey[key] }
+
+// CheckRoom returns an error if a key is new, and the set has MaxNames of its kind.
+func (s Set) CheckRoom(key Key) error {
+	names := 0
+	for _, d := range s.all {
+		if d.Key.Kind() == key.Kind() {
+			names++
+		}
 	}
-	return Decision{}
+	if _, known := s.byKey[key]; !known && names >= MaxNames {
+		return fmt.Errorf("a broadcast can have %d different %s names, counting those that were removed: use an earlier one again", MaxNames, key.Kind())
+	}
+	return nil
 }
 
 // Values returns the values of a kind that are not empty, the earliest first.
@@ -98,18 +112,18 @@ func (s Set) Merge(more ...Decision) Set {
 	}
 	all := slices.Concat(s.all, more)
 	slices.SortFunc(all, func(a, b Decision) int { return Compare(b, a) })
-	var merged Set
+	merged, stretches := Set{byKey: make(map[Key]Decision, len(all))}, 0
 	var text []byte
-	seen, removals := map[Key]bool{}, map[string]int{}
 	for _, d := range all {
-		if seen[d.Key] {
+		if _, seen := merged.byKey[d.Key]; seen {
 			continue
 		}
-		if seen[d.Key] = true; d.Value == "" || d.Key.Kind() == offAirKind {
-			if removals[d.Key.Kind()]++; removals[d.Key.Kind()] > maxRemovals {
+		if d.Key.Kind() == offAirKind {
+			if stretches++; stretches > maxStretches {
 				continue
 			}
 		}
+		merged.byKey[d.Key] = d
 		merged.all, text = append(merged.all, d), d.append(text)
 	}
 	sum := sha256.Sum256(text)

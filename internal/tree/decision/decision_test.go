@@ -39,11 +39,11 @@ func TestADecisionBeatsAllThatItsAuthorKnewWhateverTheClock(t *testing.T) {
 
 func TestPagesCarryASetWhole(t *testing.T) {
 	set := Set{}.Merge(Decision{End, "ended", Decided, 1}, Decision{EndShown, "", Decided, 2}, Decision{"announcement", strings.Repeat("x", 814), Decided, 50})
-	for i := range 3 * maxRemovals {
+	for i := range 600 {
 		set = set.Merge(Decision{KeyOf("marker", fmt.Sprint(i)), "", Decided, unit.Instant(i)})
 	}
 	set = set.Merge(Decision{KeyOf("telescope", "ship"), "", Decided, 1})
-	if len(set.All()) != maxRemovals+4 {
+	if len(set.All()) != 604 {
 		t.Fatalf("%d decisions are kept", len(set.All()))
 	}
 	var got Set
