@@ -10,6 +10,8 @@
 
 **Other options and wrong turns.** Anchors by timestamp fail where each connection counts from zero. A grid of whole seconds cannot hold both keyframes of a 1.5 s interval without a chunk of 1.5 s. Nudging the standby's phase cannot find the other's debt.
 
+[Keyframes that are over 2 s apart](bug-out-of-step-after-ready.md) are now all anchors.
+
 **Test.** TestTwoOriginsCutAlikeWithKeyframesBetweenWholeSeconds, with 14 patterns of keyframes.
 
 **Cost.** With two origins and such keyframes there are up to 12% more chunks than seconds. The origins are in step only from the first anchor, which the Backup card shows. A still picture whose keyframes are all the same may have no anchor.

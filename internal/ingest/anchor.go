@@ -10,6 +10,10 @@ import (
 // as frequent as they can be for that least time: one in about 11 s.
 const anchorSpacing = 4 * media.Second
 
+// A keyframe that comes rareKeyframe or more after the last is always an anchor. That adds at most one chunk to four.
+// Marks would be so frequent among such keyframes that hardly any were an anchor.
+const rareKeyframe = 2 * media.Second
+
 // anchors picks keyframes by their content, so two origins pick the same ones, whenever each began to get the stream.
 // Both begin a chunk there with the same debt, and so cut alike from then on. Keyframes that are whole seconds apart need none.
 type anchors struct {
@@ -23,7 +27,7 @@ func marked(f media.Frame, gop media.Ticks) bool {
 }
 
 func (a *anchors) is(f media.Frame, gop media.Ticks) bool {
-	return a.wanted && f.DTS-a.lastMark >= anchorSpacing && !wholeSeconds(gop) && marked(f, gop)
+	return a.wanted && f.IDR && !wholeSeconds(gop) && (gop >= rareKeyframe || f.DTS-a.lastMark >= anchorSpacing && marked(f, gop))
 }
 
 // pass notes the next picture.

@@ -68,3 +68,28 @@ func TestTwoOriginsCutAlikeWithKeyframesBetweenWholeSeconds(t *testing.T) {
 		}
 	}
 }
+
+// Chunks that agree only by chance would make the Backup card say "ready" too soon.
+func TestTwoOriginsCutAlikeFromTheSecondOfRareKeyframes(t *testing.T) {
+	for _, fps := range []int{10, 25, 30} {
+		for gop := 2*fps + 1; gop < 4*fps; gop++ {
+			starts := func(from, judged int) (starts []int) {
+				s := schedule{anchors: anchors{wanted: true}}
+				for n := from; n < 30*gop; n++ {
+					f := media.Frame{DTS: time24h + media.Ticks(n)*media.Second/media.Ticks(fps), IDR: n%gop == 0, Data: fmt.Append(nil, "picture ", n)}
+					first := n == from || s.full() || s.endsBefore(f)
+					if s.add(f, first, n == from); first && n >= judged {
+						starts = append(starts, n)
+					}
+				}
+				return starts
+			}
+			for from := gop; from < 8*gop && gop != 3*fps; from += gop {
+				if early, late := starts(0, from+gop), starts(from, from+gop); !slices.Equal(early, late) {
+					t.Errorf("%d pictures a second, a keyframe every %d: an origin that began at %d cuts at %v, and the other at %v", fps, gop, from, late[:9], early[:9])
+					break
+				}
+			}
+		}
+	}
+}
