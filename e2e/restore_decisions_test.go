@@ -43,3 +43,23 @@ func TestTelescopesAndTheTitleComeBackFromTheKeepersWithTheKeyAlone(t *testing.T
 	}
 	waitDecided("2 Mbps Luxor / Aswan C2 10:00 ship", origin)
 }
+
+func TestABackupThatWasOffBringsNoOldTitleBackAfterARestore(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	viewer := startViewer(t, first.Link)
+	first.control("programme", `{"title":"Partial"}`, http.StatusNoContent)
+	waitDecided("2 Mbps Partial", backup)
+	backup.stop()
+	first.control("programme", `{"title":"Totality"}`, http.StatusNoContent)
+	eventually(t, "the viewer to have the title", func() bool {
+		var s struct{ Programme struct{ Title string } }
+		viewer.getJSON("/status", &s)
+		return s.Programme.Title == "Totality"
+	})
+	first.kill()
+	first = first.startAgain("--data", folderWithKeyOf(t, first))
+	waitDecided("2 Mbps Totality", first)
+	waitDecided("2 Mbps Totality", backup.startAgain(), first)
+}

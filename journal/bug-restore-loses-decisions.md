@@ -8,7 +8,7 @@
 | The origin had 4 Mbps back from its viewers. A backup that had been off returned, the rate fell to 2 Mbps, and half the seconds were dropped. | Whatever viewers showed ranked below any decision, however old. | A higher rate in signed notes counts as decided when the notes were signed. |
 
 The first fix ranked the title and countdown so too. A reader showed that an origin which is cut off goes on signing its old title, which then undid one that was set at the other.
-They keep the lower rank, and have their true dates from the archive. With no keepers an old title can thus still come back, until notes carry the dates.
+They have their true dates from the archive, and [from the notes](bug-backup-brings-back-old-title.md).
 
 **Tests.** TestTelescopesAndTheTitleComeBackFromTheKeepersWithTheKeyAlone and TestARateThatViewersRecallHoldsOverEarlierDecisionsOnly. TestATitleThatViewersRecall has the open case.
 

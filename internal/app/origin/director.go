@@ -70,7 +70,7 @@ func signal(c chan struct{}) {
 	}
 }
 
-// notes returns what the audience is told while a telescope is on air.
+// notes returns the stream's notes while a telescope is on air.
 func (d *director) notes(telescope string) []byte {
 	set, nowMS := d.set.Load(), d.nowMS.Load()
 	if e := d.programme.Load(); e != nil && e.of == set && e.telescope == telescope && e.nowMS == nowMS {
@@ -78,7 +78,7 @@ func (d *director) notes(telescope string) []byte {
 	}
 	p := programmeOf(*set, nowMS).fitted()
 	p.Telescope = telescope
-	text := p.notes()
+	text := withVersions(p.notes(), *set)
 	d.programme.Store(&encodedNotes{set, telescope, nowMS, text})
 	return text
 }

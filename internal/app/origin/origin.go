@@ -199,7 +199,8 @@ func (chunkSink) Gap(_, _ uint64)       {}
 func (o *origin) route() {
 	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
-		s.Programme, s.Telescopes = o.notes(), o.ingest.Telescopes()
+		s.Programme, _ = chunk.SplitNotes(o.notes())
+		s.Telescopes = o.ingest.Telescopes()
 		s.Backup = o.pairReport(s.Origin.Pair, o.keep.Status().Origin.Paired)
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})

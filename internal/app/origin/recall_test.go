@@ -3,24 +3,32 @@ package origin
 import (
 	"crypto/ed25519"
 	"fmt"
+	"strings"
 	"testing"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
-	"umbra/lab/knownbug"
 )
 
-const notesSigned = unit.Instant(1e18)
+const firstDecided, notesSigned unit.Instant = 1e18 - 100, 1e18
+
+// recalledFrom returns what viewers show a restored origin of a run at 4 Mbps with these decisions.
+func recalledFrom(set decision.Set) []decision.Decision {
+	signer := chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	notes := signer.Slice(chunk.SliceHeader{Time: notesSigned, Rate: 4 * unit.Mbps, Marks: chunk.Notes}, newDirector(set, nil).notes(""), nil)
+	return recalled(notes, Config{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps})
+}
 
 // mergeWithBackup returns what an origin has that recalls 4 Mbps and the title "Recalled", and then meets a backup with decisions from another time.
 func mergeWithBackup(decidedAt unit.Instant) decision.Set {
-	signer := chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	notes := signer.Slice(chunk.SliceHeader{Time: notesSigned, Rate: 4 * unit.Mbps, Marks: chunk.Notes}, programme{Title: "Recalled"}.notes(), nil)
+	first := draft{now: firstDecided}
+	first.put(titleKey, "Recalled")
 	backup := draft{now: decidedAt}
 	backup.put(titleKey, "Backup's")
 	backup.put(decision.Rate, decision.RateValue(2*unit.Mbps))
-	return backup.Merge(recalled(notes, Config{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps})...)
+	return backup.Merge(recalledFrom(first.Set)...)
 }
 
 func TestARateThatViewersRecallHoldsOverEarlierDecisionsOnly(t *testing.T) {
@@ -29,19 +37,39 @@ func TestARateThatViewersRecallHoldsOverEarlierDecisionsOnly(t *testing.T) {
 	}
 }
 
-// Notes do not say when their title was set. It may be older than the backup's, if the two were parted, or newer, if the backup was off.
+// The title that viewers have may be older than the backup's, if the two were parted, or newer, if the backup was off.
 func TestATitleThatViewersRecall(t *testing.T) {
-	title := mergeWithBackup(notesSigned - 1).Get(titleKey).Value
 	t.Run("undoes no decision that its origin had missed", func(t *testing.T) {
-		if title != "Backup's" {
+		if title := mergeWithBackup(notesSigned - 1).Get(titleKey).Value; title != "Backup's" {
 			t.Errorf("it is %q", title)
 		}
 	})
 	t.Run("holds over one that it replaced", func(t *testing.T) {
-		var seen error
-		if title != "Recalled" {
-			seen = fmt.Errorf("it is %q", title)
+		if title := mergeWithBackup(firstDecided - 1).Get(titleKey).Value; title != "Recalled" {
+			t.Errorf("it is %q", title)
 		}
-		knownbug.Open(t, "With no keepers, a backup that was off brings back an old title if the first origin has been restored from its key.", seen)
 	})
+}
+
+func TestViewersRecallWhatWasMovedClearedAndRemoved(t *testing.T) {
+	d := draft{now: firstDecided}
+	d.putProgramme(programme{Title: "Old", StartsMS: 5, Markers: []marker{{"C1", 7}, {"C2", 9}}})
+	d.put(telescopeKey("ship"), "ship")
+	backup := d.Set
+	d.putProgramme(programme{Markers: []marker{{"C1", 8}}})
+	d.put(markerKey("C2"), "")
+	d.put(telescopeKey("ship"), "")
+	if got := backup.Merge(recalledFrom(d.Set)...); string(programmeOf(got, 0).notes()) != string(d.programme().notes()) || got.Values(telescopeKind) != nil {
+		t.Errorf("the two origins have %v", got.All())
+	}
+}
+
+func TestNotesFitWhateverIsDecided(t *testing.T) {
+	d := draft{now: firstDecided}
+	for i := range 100 {
+		d.put(markerKey(fmt.Sprint(i)), timedValue(7, strings.Repeat("é", i%maxMarkerName)))
+		if size := len(newDirector(d.Set, nil).notes(strings.Repeat("🔭", 40))); size > slicer.MaxNotes {
+			t.Fatalf("with %d markers they have %d bytes", i+1, size)
+		}
+	}
 }

@@ -33,5 +33,6 @@ func (p *Player) Notes() []byte {
 	case tip.Time.Sub(p.notes.Time).Abs() > notesLast:
 		return nil
 	}
-	return p.notes.Payload()
+	shown, _ := chunk.SplitNotes(p.notes.Payload())
+	return shown
 }

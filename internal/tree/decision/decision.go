@@ -124,7 +124,7 @@ func (s Set) Merge(more ...Decision) Set {
 			}
 		}
 		merged.byKey[d.Key] = d
-		merged.all, text = append(merged.all, d), d.append(text)
+		merged.all, text = append(merged.all, d), d.Append(text)
 	}
 	sum := sha256.Sum256(text)
 	merged.digest = binary.BigEndian.Uint64(sum[:])

@@ -10,7 +10,8 @@ import (
 // headerSize is that of an encoded decision before its key and value: the basis, the date and the two lengths.
 const headerSize = 1 + 8 + 1 + 2
 
-func (d Decision) append(b []byte) []byte {
+// Append adds the decision to a page.
+func (d Decision) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, byte(d.Basis)), uint64(d.At))
 	b = binary.BigEndian.AppendUint16(append(b, byte(len(d.Key))), uint16(len(d.Value)))
 	return append(append(b, d.Key...), d.Value...)
@@ -21,14 +22,14 @@ func (d Decision) append(b []byte) []byte {
 func (s Set) Page(from, size int) (page []byte, next int) {
 	for _, d := range s.all {
 		if d.Key.Kind() == endKind {
-			page = d.append(page)
+			page = d.Append(page)
 		}
 	}
 	for i := from; i < len(s.all); i++ {
 		if s.all[i].Key.Kind() == endKind {
 			continue
 		}
-		longer := s.all[i].append(slices.Clip(page))
+		longer := s.all[i].Append(slices.Clip(page))
 		if len(longer) <= size {
 			page = longer
 		} else if i > from {
