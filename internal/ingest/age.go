@@ -29,6 +29,9 @@ type sourceClock struct {
 	secondAt time.Time
 	arrivals arrivals
 	trend    trend
+	rhythm   rhythm
+	// lastLate is the lateness of the last picture, and restLate that of the one before the last rest.
+	lastLate, restLate time.Duration
 	// pause is how long the clock has been found to have paused, at foundAt. It is forgiven at the next keyframe.
 	pause   time.Duration
 	foundAt time.Time
@@ -37,12 +40,13 @@ type sourceClock struct {
 	drift time.Duration
 }
 
-// date takes the next picture. first says that it is of a new connection, which may be the same encoder's. resumes says that
-// the picture is a keyframe whose date leaps over a pause of the clock. It must be a break, or the replay would take the leap for an exposure.
-func (c *sourceClock) date(now time.Time, f media.Frame, first bool) (_ time.Time, resumes bool) {
+// date takes the next picture. first says that it is of a new connection, which may be the same encoder's, and rest is how long
+// the encoder was silent before it. resumes says that the picture is a keyframe whose date leaps over a pause of the clock.
+// It must be a break, or the replay would take the leap for an exposure.
+func (c *sourceClock) date(now time.Time, f media.Frame, first bool, rest time.Duration) (_ time.Time, resumes bool) {
 	dts := f.DTS
 	step := dts - c.dts
-	made := c.made.Add(step.Duration())
+	made := c.made.Add(step.Duration() + c.lostInExposure(now, rest))
 	if late := now.Sub(made); c.made.IsZero() || step < -maxStepBack || first && (step <= 0 || late > maxQueued) {
 		made, *c = now, sourceClock{}
 	} else if late < 0 {
@@ -62,8 +66,32 @@ func (c *sourceClock) date(now time.Time, f media.Frame, first bool) (_ time.Tim
 		made, resumes = made.Add(min(c.pause, now.Sub(made))), f.IDR
 		c.pause, c.least, c.trend = 0, nil, trend{}
 	}
-	c.dts, c.made = dts, made
+	c.dts, c.made, c.lastLate = dts, made, now.Sub(made)
 	return made, resumes
+}
+
+// lostInExposure forgives what a slow camera's clock has lost in its last exposure. Nothing was on its way when the encoder began to rest.
+func (c *sourceClock) lostInExposure(now time.Time, rest time.Duration) (lost time.Duration) {
+	if len(c.arrivals) == 0 {
+		return 0
+	}
+	last, cycle := c.arrivals[len(c.arrivals)-1], c.rhythm.period()
+	if c.rhythm.note(now, now.Sub(last.at)-last.held, rest); rest == 0 {
+		return 0
+	}
+	if grown := c.lastLate - c.restLate; grown > 0 && grown.Seconds() <= (1-slowBelow)*cycle.Seconds() {
+		lost = grown
+	}
+	c.restLate, c.drift, c.trend.forgiven = c.lastLate-lost, c.drift+lost, c.trend.forgiven+lost
+	return lost
+}
+
+// pacer says what decides when pictures come, for lateness that is steady and for one that grows.
+func (c *sourceClock) pacer() (steady, growing pacer) {
+	if c.rhythm.period() > 0 && !c.arrivals.heldByOrigin() {
+		return pacedByTimestamps, pacedByTimestamps
+	}
+	return c.arrivals.pacer(), c.arrivals.driftPacer()
 }
 
 // delay explains the lateness of the picture that has just been dated.
@@ -71,16 +99,18 @@ func (c *sourceClock) delay(now time.Time, resumes bool) slicer.Delay {
 	if resumes || c.pause > 0 {
 		return slicer.AtSource
 	}
-	if now.Sub(c.made) <= slicer.UsualDelay || c.trend.catchesUp() || c.arrivals.span() > time.Second && c.arrivals.heldByOrigin() {
+	if now.Sub(c.made) <= slicer.UsualDelay {
 		return slicer.InTransit
 	}
+	growing := pacerUnknown
 	if c.trend.moves(+1) {
-		switch c.arrivals.pacer() {
-		case pacedByBytes:
-			return slicer.InTransit
-		case pacedByTimestamps:
-			return slicer.AtSource
-		}
+		_, growing = c.pacer()
+	}
+	switch catchesUp := c.trend.catchesUp(); {
+	case growing == pacedByTimestamps && (!catchesUp || c.rhythm.period() > 0):
+		return slicer.AtSource
+	case growing == pacedByBytes || catchesUp || c.arrivals.span() > time.Second && c.arrivals.heldByOrigin():
+		return slicer.InTransit
 	}
 	return slicer.Unexplained
 }
@@ -104,7 +134,8 @@ func (c *sourceClock) forgiven(now time.Time, late time.Duration) (forgiven, gra
 
 // clockFault tells a clock that has paused or runs slow from a backlog, whose pictures wait for the line or for the origin.
 func (c *sourceClock) clockFault() (fault, gradual time.Duration, found bool) {
-	least, newest, pacer := slices.Min(c.least), c.least[len(c.least)-1], c.arrivals.pacer()
+	least, newest := slices.Min(c.least), c.least[len(c.least)-1]
+	pacer, growing := c.pacer()
 	spread := slices.Max(c.least) - least
 	// A keyframe that is long on the line lowers the arrivals' speed, but not the spread, whose ends are all but two of the seconds apart.
 	keepsUp := c.arrivals.speed() >= slowBelow || spread.Seconds() <= (1-slowBelow)*(steadySeconds-2)
@@ -116,7 +147,7 @@ func (c *sourceClock) clockFault() (fault, gradual time.Duration, found bool) {
 		return min(least, crystalDrift), 0, true
 	case steady: // more than this cannot have crept in since the last verdict, so it was a short pause
 		return least, min(least, 2*steadyWithin), true
-	case drifting && pacer == pacedByTimestamps:
+	case drifting && growing == pacedByTimestamps:
 		fault = min(newest, mostDriftForgiven)
 		return fault, fault, true
 	}

@@ -157,7 +157,7 @@ func (tr trip) run(each func(n int, wrong time.Duration, c *sourceClock, why sli
 		if free = free.Add(time.Duration(float64(size) / 30000 / tr.line * 1e9)); !tr.originHolds {
 			arrived = free.Add(time.Duration(jitter.IntN(10)) * time.Millisecond)
 		}
-		dated, resumes := c.date(arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0)
+		dated, resumes := c.date(arrived, media.Frame{DTS: dts, IDR: n%gop == 0, Data: make([]byte, size)}, n == 0, 0)
 		if each(n, dated.Sub(made), &c, c.delay(arrived, resumes)); tr.originHolds {
 			c.arrivals.passedOn(free)
 		}
@@ -382,8 +382,8 @@ func TestAnEncoderThatKeepsLosingTimeIsWarnedOf(t *testing.T) {
 func TestAnEncoderThatStartsAgainFromZeroHasNoDrift(t *testing.T) {
 	var clock sourceClock
 	now := time.Unix(1e9, 0)
-	clock.date(now, media.Frame{DTS: 3 * 3600 * 30 * frame, IDR: true}, true)
-	if clock.date(now.Add(time.Second), media.Frame{IDR: true}, true); clock.drift != 0 {
+	clock.date(now, media.Frame{DTS: 3 * 3600 * 30 * frame, IDR: true}, true, 0)
+	if clock.date(now.Add(time.Second), media.Frame{IDR: true}, true, 0); clock.drift != 0 {
 		t.Errorf("its drift is %v", clock.drift)
 	}
 }

@@ -75,6 +75,29 @@ func (a arrivals) pacer() pacer {
 	return pacerUnknown
 }
 
+// clumps returns the last of each run of pictures that came together, as a picture and its repeats do.
+func (a arrivals) clumps() (last arrivals) {
+	for i, p := range a {
+		if i+1 == len(a) || a[i+1].at.Sub(p.at).Seconds() > (a[i+1].stamp-p.stamp)/3 {
+			last = append(last, p)
+		}
+	}
+	return last
+}
+
+// driftPacer is the pacer of lateness that grows. The first picture of a clump is large and waits longest, as it would for a
+// full line. So the bytes count only if they explain when the clumps came as well.
+func (a arrivals) driftPacer() pacer {
+	pacer, clumps := a.pacer(), a.clumps()
+	if pacer == pacedByTimestamps || a.heldByOrigin() || len(clumps) > len(a)*2/3 {
+		return pacer
+	}
+	if len(clumps) <= 2*leastIdleRun {
+		return pacerUnknown
+	}
+	return clumps[:len(clumps)-1].pacer() // the last may not be over
+}
+
 // lineIdles reports whether some pictures came one by one at their timestamps' pace, though the line could have brought them
 // leastIdle sooner. Nothing was queued then, however long the keyframes take: in a backlog, small pictures come faster than large ones.
 func (a arrivals) lineIdles() bool {

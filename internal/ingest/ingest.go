@@ -5,7 +5,7 @@
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
 //	pace.go, readahead.go                              how early they come
-//	age.go, arrivals.go, trend.go                      how late they come, and why
+//	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	pulse.go                                           whether inputs stopped together
 //	schedule.go, anchor.go, cutter.go                  chunks, written to the Sink
@@ -46,9 +46,9 @@ type Start struct {
 	Break bool
 	// Made is when that frame would have come, by its timestamp, had nothing held it up.
 	Made time.Time
-	// Delay and Doubt say how far Made can be trusted, as in slicer.Start.
-	Delay slicer.Delay
-	Doubt time.Duration
+	// These are as in slicer.Start.
+	Delay        slicer.Delay
+	Doubt, Burst time.Duration
 	// After is how much of the stream has passed since the last chunk began.
 	After time.Duration
 	// Early says that the last chunk was older than its Made said, and so this one may be too.

@@ -158,7 +158,7 @@ func (in *input) stalled(s *session) {
 	in.cutter.close()
 	expected, overdue := s.awaitsPicture()
 	in.switcher.pause(in, expected)
-	if overdue {
+	if overdue || !expected {
 		in.fail()
 	}
 	if !expected {

@@ -14,11 +14,12 @@ import (
 const aheadBytes, aheadPieces = 32 << 20, 32 << 10
 
 // readAhead is an encoder's bytes. While the origin holds an encoder back, they wait in buffers that do not say for how long.
-// So once it is started, it reads them as they come and has them wait here.
+// So once it is started, it reads them as they come and has them wait here. It also times the silences between them.
 type readAhead struct {
 	ctx     context.Context // ends the reading
 	from    io.Reader
 	started atomic.Bool
+	rested  atomic.Int64 // a time.Duration
 	// When the bytes came that were read last, and the newest. Both are nil until some have waited here.
 	readCame, newestCame atomic.Pointer[time.Time]
 
@@ -35,7 +36,7 @@ type piece struct {
 
 func (r *readAhead) Read(p []byte) (int, error) {
 	if r.pieces == nil && !r.started.Load() {
-		return r.from.Read(p)
+		return r.readNext(p)
 	} else if r.pieces == nil {
 		r.pieces, r.room = make(chan piece, aheadPieces), semaphore.NewWeighted(aheadBytes)
 		go r.fill()
@@ -58,9 +59,21 @@ func (r *readAhead) Read(p []byte) (int, error) {
 	return 0, err
 }
 
+func (r *readAhead) readNext(p []byte) (int, error) {
+	began := time.Now()
+	n, err := r.from.Read(p)
+	if silence := time.Since(began); silence >= leastRest {
+		r.rested.Add(int64(silence))
+	}
+	return n, err
+}
+
+// takeRest returns how long the encoder has rested since the last call.
+func (r *readAhead) takeRest() time.Duration { return time.Duration(r.rested.Swap(0)) }
+
 func (r *readAhead) fill() {
 	for buffer := make([]byte, readBytes); ; {
-		n, err := r.from.Read(buffer)
+		n, err := r.readNext(buffer)
 		if r.room.Acquire(r.ctx, int64(n)) != nil {
 			return
 		}

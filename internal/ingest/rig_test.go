@@ -79,6 +79,8 @@ func (r *rig) KeepAlive() {
 	if r.open != nil {
 		r.t.Error("KeepAlive came inside a chunk")
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.keptAlive = append(r.keptAlive, time.Now())
 }
 

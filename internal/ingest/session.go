@@ -198,12 +198,17 @@ func (s *session) isExposure(dts media.Ticks, sps *elementary.SPS) bool {
 	return step > 0 && step <= maxExposure && step <= longest
 }
 
+// exposure returns the longest that the camera has lately taken over a picture. The caller holds in.mu.
+func (s *session) exposure() media.Ticks {
+	return max(slices.Max(s.steps[:]), media.TicksOf(s.in.clock.rhythm.period()))
+}
+
 // awaitsPicture reports whether the next picture can still be expected, and whether it is overdue:
 // the camera has not been this slow lately, and only the sound shows that the encoder still works.
 // The caller holds in.mu.
 func (s *session) awaitsPicture() (expected, overdue bool) {
 	waited := media.TicksOf(time.Since(s.lastAt))
-	overdue = waited >= 2*slices.Max(s.steps[:])
+	overdue = waited >= 2*s.exposure()
 	return waited <= maxExposure+media.Second && (!overdue || time.Since(s.waiting.heardAt) < stallAfter*3/4), overdue
 }
 
@@ -232,12 +237,14 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	jumped := step < -maxStepBack || !exposed && step > min(maxStep, waited+maxSkew)
 	own := f
 	own.DTS += s.firstStamp()
-	made, resumes := in.clock.date(now, own, in.current != s)
+	made, resumes := in.clock.date(now, own, in.current != s, s.bytes.takeRest())
+	burst := in.clock.rhythm.period()
 	if f.IDR && in.clock.drift > driftWarnedOf {
 		in.health.RaiseFor(encoderDrifts(), eventShownFor)
 	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
+	queued = queued && (burst == 0 || now.Sub(made) > longestGOP.Duration()) // the end of an exposure is as new as that camera gets
 	if in.current != s {
 		in.attach(s)
 		s.waiting.dropBefore(f.DTS)
@@ -265,7 +272,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	s.lastAt, s.lastDTS = now, f.DTS
 	s.pictures++
 	f.DTS = max(f.DTS+s.shift, in.cutter.lastDTS+1)
-	in.pulse.beat(now, slices.Max(s.steps[:]).Duration())
+	in.pulse.beat(now, s.exposure().Duration())
 	in.awaitPicture()
 	if f.IDR {
 		in.meter.keyframe(isIDR)
@@ -275,7 +282,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	}
 	taken := shot{
 		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost,
-		made: made.Add(-s.pace.age(s.bytes.waited(), step.Duration())), delay: in.clock.delay(now, resumes), doubt: in.clock.drift,
+		made: made.Add(-s.pace.age(s.bytes.waited(), step.Duration())), delay: in.clock.delay(now, resumes), doubt: in.clock.drift, burst: burst,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))

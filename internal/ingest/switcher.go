@@ -21,6 +21,7 @@ type shot struct {
 	made    time.Time
 	delay   slicer.Delay
 	doubt   time.Duration
+	burst   time.Duration
 	queued  bool        // it is a keyframe that may be from a backlog
 	lost    media.Ticks // how much video was lost on the way just before it
 }

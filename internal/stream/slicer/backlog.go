@@ -33,7 +33,7 @@ func (b *backlog) skips(now unit.Instant, st Start, interval time.Duration) bool
 		limit = BudgetBurst // the budget lets the rest out at once
 	}
 	frozen := st.Made < b.liveFrom && (gaining || b.woke)
-	b.skipping, b.woke, b.held = !frozen && gaining && now.Sub(st.Made) > limit, false, false
+	b.skipping, b.woke, b.held = !frozen && gaining && now.Sub(st.Made) > limit+st.Burst, false, false
 	return frozen || b.skipping
 }
 

@@ -192,3 +192,20 @@ func TestABacklogThatOnlyTheBudgetHoldsIsPassedOver(t *testing.T) {
 		t.Errorf("the stream is %v late, with %d chunks shown and %d only archived", age, len(r.chunks), len(r.unshown))
 	}
 }
+
+func TestAnExposureThatComesAllAtOnceIsNoBacklog(t *testing.T) {
+	const seconds = 10
+	r := start(began, 1, usedNumber{}).feedSeconds(1)
+	for range 3 {
+		made := r.now
+		r.wait(seconds * time.Second)
+		for i := range seconds {
+			r.Begin(r.now, Start{Keyframe: true, Made: made.Add(time.Duration(i) * time.Second), After: time.Second, Burst: seconds * time.Second})
+			r.Write(r.now, make([]byte, usual/10))
+			r.EndChunk(r.now)
+		}
+	}
+	if len(r.chunks) != 1+3*seconds {
+		t.Errorf("%d chunks were shown, and %d only archived", len(r.chunks), len(r.unshown))
+	}
+}

@@ -17,6 +17,8 @@ type Start struct {
 	Delay Delay
 	// Doubt is how much older the chunk is if its encoder is falling behind, and its clock is not just slow.
 	Doubt time.Duration
+	// Burst is how much the source sends at a time, if it waits for a camera's exposures. That much lateness is no backlog.
+	Burst time.Duration
 	// After is the time on the source's own clock since its last chunk began.
 	After time.Duration
 	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.
