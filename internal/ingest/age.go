@@ -30,6 +30,7 @@ type sourceClock struct {
 	arrivals arrivals
 	trend    trend
 	rhythm   rhythm
+	growing  pacer // at the last verdict
 	// lastLate is the lateness of the last picture, and restLate that of the one before the last rest.
 	lastLate, restLate time.Duration
 	// pause is how long the clock has been found to have paused, at foundAt. It is forgiven at the next keyframe.
@@ -104,7 +105,7 @@ func (c *sourceClock) delay(now time.Time, resumes bool) slicer.Delay {
 	}
 	growing := pacerUnknown
 	if c.trend.moves(+1) {
-		_, growing = c.pacer()
+		growing = c.growing
 	}
 	switch catchesUp := c.trend.catchesUp(); {
 	case growing == pacedByTimestamps && (!catchesUp || c.rhythm.period() > 0):
@@ -136,6 +137,7 @@ func (c *sourceClock) forgiven(now time.Time, late time.Duration) (forgiven, gra
 func (c *sourceClock) clockFault() (fault, gradual time.Duration, found bool) {
 	least, newest := slices.Min(c.least), c.least[len(c.least)-1]
 	pacer, growing := c.pacer()
+	c.growing = growing
 	spread := slices.Max(c.least) - least
 	// A keyframe that is long on the line lowers the arrivals' speed, but not the spread, whose ends are all but two of the seconds apart.
 	keepsUp := c.arrivals.speed() >= slowBelow || spread.Seconds() <= (1-slowBelow)*(steadySeconds-2)
