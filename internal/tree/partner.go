@@ -65,10 +65,16 @@ func (p *partner) linkAddr() netip.AddrPort {
 
 // ownAddr returns where viewers can reach this origin.
 func (p *partner) ownAddr() netip.AddrPort {
-	if seen := p.last.Observed; slices.Contains(p.cfg.Origins, seen) || p.cfg.Addr == p.addr {
+	own, seen := p.cfg.Addr, p.last.Observed
+	if slices.Contains(p.cfg.Origins, seen) || own == p.addr || !own.IsValid() {
 		return seen
 	}
-	return cmp.Or(p.cfg.Addr, p.last.Observed)
+	// A private address that the other origin sees as a public one is behind a router. That forwards the socket's
+	// port, whichever it sends from, unless both origins are behind it and the port is the other's.
+	if router := netip.AddrPortFrom(seen.Addr(), own.Port()); wire.ScopeOf(own.Addr()) != wire.Public && wire.Public.Allows(router) && router != p.addr {
+		return router
+	}
+	return own
 }
 
 // hurry makes the next beacon due at once, because there is news.
@@ -192,6 +198,7 @@ type PairStatus struct {
 // OtherOrigin is what the other origin last said.
 type OtherOrigin struct {
 	Addr      netip.AddrPort
+	OwnAddr   netip.AddrPort // this origin's, given where that one sees it
 	Present   bool
 	Silence   time.Duration // since its last beacon
 	Acting    bool
@@ -206,7 +213,7 @@ func (p *partner) status(now unit.Instant) *OtherOrigin {
 		return nil
 	}
 	return &OtherOrigin{
-		Addr: p.linkAddr(), Present: p.present(now), Silence: now.Sub(p.heardAt),
+		Addr: p.linkAddr(), OwnAddr: p.ownAddr(), Present: p.present(now), Silence: now.Sub(p.heardAt),
 		Acting: p.last.Duty == wire.Acting, HasSource: p.last.Silence < tuning.SourceLostAfter, Upload: p.last.Upload, LinksBoth: p.last.InLink,
 	}
 }

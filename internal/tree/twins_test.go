@@ -1,6 +1,7 @@
 package tree_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -28,6 +29,7 @@ type twin struct {
 	node      *tree.Broadcaster
 	decisions decision.Set
 	reserved  uint64
+	private   netip.AddrPort // what it takes for its own address, if it is behind a router
 	reopening tree.Reopening
 	noSource  bool
 	later     time.Duration // its feed is so many whole seconds behind the encoder
@@ -57,7 +59,12 @@ func newTwins(t *testing.T) *twins {
 	return w
 }
 
-func (w *twins) link() []netip.AddrPort { return slices.Concat(w.first.addrs, w.backup.addrs) }
+func (w *twins) link() []netip.AddrPort {
+	if w.backup.private.IsValid() {
+		return w.first.addrs
+	}
+	return slices.Concat(w.first.addrs, w.backup.addrs)
+}
 
 func (w *twins) start(o *twin) {
 	o.config.Seed[1]++
@@ -67,7 +74,7 @@ func (w *twins) start(o *twin) {
 			Config: o.config, Key: broadcastKey, Rate: streamRate, Began: 1e18, Restarted: w.now > 1e18, Backup: o == w.backup,
 			Reserved: o.reserved, ReservedAt: w.now.Add(-time.Second), Reserve: func(seq uint64) { o.reserved = seq },
 		},
-		Addr: o.addrs[0], Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
+		Addr: cmp.Or(o.private, o.addrs[0]), Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
 		Reopen: o.reopening.At != 0, Reopening: o.reopening,
 		Fingerprint: func(chunk []byte) uint64 { return binary.BigEndian.Uint64(chunk) },
 		OnDuty: func(acting bool, why tree.Cause) {
@@ -314,6 +321,20 @@ func TestAViewerKeepsTheBackupsAddressWhenItLooksTheLinkUpAgain(t *testing.T) {
 	w.start(w.backup) // it takes over again only if a viewer turns to it
 	w.run(15 * time.Second)
 	w.expect("after the backup's restart", playout.Live, []*machine{m})
+}
+
+func TestViewersFollowABackupThatKnowsOnlyItsPrivateAddress(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.backup.private = netip.AddrPortFrom(netip.MustParseAddr("192.168.1.2"), w.backup.addrs[0].Port())
+	w.start(w.first)
+	w.start(w.backup)
+	w.run(3 * time.Second)
+	viewers := w.watch(3)
+	w.run(3 * time.Second)
+	w.first.Node = nil
+	w.run(12 * time.Second)
+	w.expect("after the takeover", playout.Live, viewers)
 }
 
 func TestAStationIsWitnessEnoughWhenNobodyWatches(t *testing.T) {

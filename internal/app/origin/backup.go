@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
 	"umbra/internal/net/invite"
+	"umbra/internal/net/wire"
 	"umbra/internal/tree"
 )
 
@@ -29,6 +31,26 @@ func checkBackupKey(folder string, link *invite.Link) error {
 		return fmt.Errorf("the %s in %s belongs to another broadcast than the link given to --backup", datadir.OriginKey, folder)
 	}
 	return err
+}
+
+// leaveOutPrivate takes a backup's private addresses out of its link if the broadcast is public. Nobody could use them, and they would make
+// the broadcast a private one for all who have that link. The first origin sees the router's address, and tells viewers of that.
+func (o *origin) leaveOutPrivate() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	isPrivate := func(a netip.AddrPort) bool { return wire.ScopeOf(a.Addr()) != wire.Public }
+	if first, _ := invite.Resolve(ctx, o.cfg.Backup.Origins); slices.ContainsFunc(first, isPrivate) {
+		return
+	}
+	o.Health.Clear(localLink.Code)
+	o.Link.Origins = slices.DeleteFunc(o.Link.Origins, func(a invite.Address) bool {
+		ip, _ := netip.ParseAddr(a.Host) // it is the socket's
+		addr := netip.AddrPortFrom(ip, a.Port)
+		if isPrivate(addr) {
+			o.privateAddr = cmp.Or(o.privateAddr, addr)
+		}
+		return isPrivate(addr)
+	})
 }
 
 // joinLinks makes a backup's link: the first origin's, with the backup's own addresses after those that it names.
@@ -49,7 +71,9 @@ func withNew(list, more []invite.Address) []invite.Address {
 // ownAddr returns this origin's first address, or zero. A backup's is the first that it adds to the link, if it adds any.
 func (o *origin) ownAddr(ctx context.Context) netip.AddrPort {
 	own := o.Link.Origins
-	if o.cfg.Backup != nil {
+	if o.privateAddr.IsValid() {
+		return o.privateAddr
+	} else if o.cfg.Backup != nil {
 		own = own[len(o.cfg.Backup.Origins):]
 	}
 	if addrs, _ := invite.Resolve(ctx, own[:min(1, len(own))]); len(addrs) > 0 {
@@ -98,16 +122,31 @@ func (o *origin) pairReport(p *tree.PairStatus, knowsArchive bool) *httpapi.Back
 		if p.Acting {
 			b.HasSource, upload = other.Present && other.HasSource, other.Upload
 		}
-		if !slices.Contains(o.linkAddrs(), other.Addr) {
-			link := o.Link
-			link.Origins = withNew(link.Origins, []invite.Address{invite.AddressOf(other.Addr)})
-			b.Link = link.String()
-		}
+		b.Link = o.linkWithBoth(other).String()
 	}
 	b.CarriesRate = checkRate("the rate", o.director.rate(), upload) == nil
 	b.KnowsArchive = b.Present && knowsArchive
 	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink && b.CarriesRate && b.KnowsArchive
 	return b
+}
+
+// linkWithBoth adds the other origin's address to the link if that lacks it, and a backup's own from outside its router.
+func (o *origin) linkWithBoth(other *tree.OtherOrigin) invite.Link {
+	link, addrs := o.Link, []netip.AddrPort{other.Addr}
+	if o.privateAddr.IsValid() && !other.LinksBoth {
+		addrs = append(addrs, other.OwnAddr)
+	}
+	for _, addr := range addrs {
+		if !slices.Contains(o.linkAddrs(), addr) && o.viewersMayUse(addr) {
+			link.Origins = withNew(link.Origins, []invite.Address{invite.AddressOf(addr)})
+		}
+	}
+	return link
+}
+
+// viewersMayUse reports whether those who have the link would send to an origin at this address.
+func (o *origin) viewersMayUse(addr netip.AddrPort) bool {
+	return wire.Public.Allows(addr) || slices.ContainsFunc(o.linkAddrs(), func(a netip.AddrPort) bool { return wire.ScopeOf(a.Addr()).Allows(addr) })
 }
 
 func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
@@ -143,9 +182,14 @@ func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 		Text:   "The upload of the origin that stands by cannot carry the stream, so viewers would lose seconds after a takeover.",
 		Advice: "Lower the stream's rate, or run that origin on a line with a quarter more upload than the rate.",
 	})
-	w.Health.RaiseIf(b.Present && !b.InLink, health.Warning{
+	unlinked := health.Warning{
 		Code: "backup-not-in-link", Severity: health.Degraded,
 		Text:   "The first origin's link does not name the backup. Those who are watching would follow a takeover, but newcomers and stations would not.",
 		Advice: fmt.Sprintf("Give the first origin an --advertise for each of the two, and share %s.", b.Link),
-	})
+	}
+	if b.Present && !(w.viewersMayUse(p.Other.Addr) && w.viewersMayUse(p.Other.OwnAddr)) {
+		unlinked.Text = "The first origin's link does not name the backup, and the two know each other only by private addresses. No viewer would follow a takeover."
+		unlinked.Advice = "Give both origins an --advertise for each of the two public addresses, with their own first."
+	}
+	w.Health.RaiseIf(b.Present && !b.InLink, unlinked)
 }

@@ -39,6 +39,9 @@ func (o *origin) makeLink() error {
 		for _, ip := range ips {
 			o.Link.Origins = append(o.Link.Origins, invite.AddressOf(netip.AddrPortFrom(ip, bound.Port())))
 		}
+		if o.cfg.Backup != nil {
+			o.leaveOutPrivate()
+		}
 	}
 	if len(o.cfg.Entries) > invite.MaxEntries {
 		return fmt.Errorf("--entry takes at most %d addresses", invite.MaxEntries)

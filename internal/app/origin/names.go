@@ -20,7 +20,7 @@ func (o *origin) linkAddrs() []netip.AddrPort { return *o.resolved.Load() }
 
 // followNames keeps linkAddrs up to date, if the link may name two origins.
 func (o *origin) followNames(ctx context.Context) error {
-	for last := time.Now(); len(o.Link.Origins) > 1 && wait.For(ctx, seekEvery); {
+	for last := time.Now(); (len(o.Link.Origins) > 1 || o.cfg.Backup != nil) && wait.For(ctx, seekEvery); {
 		if pair := o.Peer.Status().Origin.Pair; pair != nil && pair.Other != nil && pair.Other.Present && slices.Contains(o.linkAddrs(), pair.Other.Addr) && time.Since(last) < lookUpEvery {
 			continue
 		}

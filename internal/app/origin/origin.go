@@ -69,6 +69,8 @@ type origin struct {
 	history    *history
 	keep       *archive.Origin
 	resolved   atomic.Pointer[[]netip.AddrPort] // the link's origins
+	// privateAddr is a backup's own, if its link leaves that out.
+	privateAddr netip.AddrPort
 
 	applying sync.Mutex // held while decisions are carried out; it guards what follows
 	cuts     cutFollower
