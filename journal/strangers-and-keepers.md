@@ -44,4 +44,4 @@ Chunks from the live stream and shelves of earlier releases have none. They are 
 
 **Tests.** TestAKeeperCannotStoreBytesOfItsOwnOnAnother and TestAShelfWithNoEntryIsHandedOverOnItsWarrantOrOnThreeHostsWord.
 
-**Cost.** One signature for each shelf that is sent. A shelf with no entry and no warrant that is on under three hosts keeps its keeper from retiring until the origin lists it.
+**Cost.** One signature for each shelf that is sent. A shelf with no entry and no warrant that is on under three hosts keeps its keeper from retiring until the origin lists it. That struck chunks in plain use, so they now [carry their own proof](bug-retire-stuck-on-unlisted-chunks.md).

@@ -220,8 +220,8 @@ func (p *Peer) warn(s keeper.Status) {
 	})
 	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted > 0, health.Warning{
 		Code: "keeper-lacks-entries", Severity: health.Notice,
-		Text:   "This keeper has data that is not in its list of the archive. Too few other keepers have room for such data, so it still keeps that.",
-		Advice: "Leave it running: it goes on trying. If a station's last `umbra archive add` failed, have it run again.",
+		Text:   "This keeper has data that is not in its list of the archive. Too few other keepers take that data, so it still keeps it.",
+		Advice: "Leave it running: it goes on trying. If a station's last `umbra archive add` failed, have it run again. Otherwise stop the keeper, and keep its folder.",
 	})
 	p.cfg.Health.RaiseIf(s.Stuck && s.Unlisted == 0, health.Warning{
 		Code: "keeper-cannot-hand-over", Severity: health.Notice,

@@ -14,6 +14,8 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 // acknowledgeSecond has the origin collect the second shelf's acks. It signs
@@ -106,4 +108,71 @@ func TestAKeeperCannotStoreBytesOfItsOwnOnAnother(t *testing.T) {
 	if len(s.holding(store.Describe(own).ID(), own)) > 0 {
 		t.Error("a keeper holds a shelf that neither the origin nor a station ever sent")
 	}
+}
+
+// unlistedChunk has the only keeper store a chunk, which is too few to list it. Then the origin goes, and three more keepers come.
+func unlistedChunk(s *swarm, content []byte) (holder *host) {
+	holder = s.keepers[0]
+	s.show(1, content, s.keepers)
+	s.awaitCopies(store.Describe(content).ID(), content, 1)
+	s.await("it has recorded the chunk", func() bool {
+		records, _ := os.ReadDir(filepath.Join(holder.cfg.Dir, archive.Folder, "waiting"))
+		return len(records) > 0
+	})
+	s.link = s.freshLink()
+	s.origin.stop()
+	for range placement.Quorum {
+		s.addKeeper(nil)
+	}
+	return holder
+}
+
+func TestAKeeperRetiresWithAChunkThatTooFewTookAndTheChunkIsArchivedLater(t *testing.T) {
+	s, content := newSwarm(t, 1), noise(300_000)
+	holder := unlistedChunk(s, content)
+	holder.peer.Retire()
+	s.awaitRetired(holder)
+	must(t, os.RemoveAll(filepath.Join(s.origin.cfg.Dir, archive.Folder, "spool")))
+	s.origin.start()
+	s.await("the origin gets the chunk from the successors", func() bool { return s.origin.origin.Status().Origin.ChunksArchived == 1 })
+}
+
+func TestAKeeperTakesFromAnotherOnlyChunksThatTheOriginSigned(t *testing.T) {
+	s, content := newSwarm(t, 2), noise(1000)
+	giver, taker := s.keepers[0], s.keepers[1]
+	client, err := archive.Dial(t.Context(), s.link, giver.cfg.Key, "")
+	must(t, err)
+	defer client.Close()
+	pass := func(signer *host, data []byte) error {
+		c := chunk.Signer{Key: signer.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1, Time: 1e18}, [][]byte{content})
+		to := rpc.Contact{Key: identity.KeyOf(taker.cfg.Key), Addr: taker.addr.AddrPort()}
+		_, err := rpc.PassChunk.Call(t.Context(), client.Remote.Endpoint, to, rpc.WholeChunk{Chunk: rpc.RecentChunk{Header: c.Header, Sig: c.Sig}, Data: data})
+		return err
+	}
+	if own, swapped := pass(giver, content), pass(s.origin, content[1:]); !errors.Is(own, rpc.ErrRefused) || !errors.Is(swapped, rpc.ErrRefused) {
+		t.Errorf("a chunk of the keeper's own gave %v, and other bytes under the origin's signature gave %v", own, swapped)
+	}
+	s.await("the origin's own is taken", func() bool { return pass(s.origin, content) == nil })
+}
+
+func TestAKeeperRetiresWithAnUploadThatHasNoEntryNoWarrantAndTooFewHolders(t *testing.T) {
+	u := placeTwoShelves(newSwarm(t, 6))
+	u.acknowledgeSecond()
+	u.origin.stop()
+	for _, h := range u.second {
+		h.stop()
+	}
+	leaving := u.second[0]
+	must(t, os.RemoveAll(filepath.Join(leaving.cfg.Dir, archive.Folder, "warrants")))
+	leaving.start()
+	leaving.peer.Retire()
+	u.await("it has tried to hand the shelf over", func() bool {
+		status := leaving.peer.Status().Keeper
+		return status.Retired || status.Stuck && status.Unlisted > 0
+	})
+	var stuck error
+	if !leaving.peer.Status().Keeper.Retired {
+		stuck = errors.New("nobody takes the shelf")
+	}
+	knownbug.Open(t, "A keeper cannot finish retiring if it has an unlisted upload from a revoked station or an earlier umbra, and one of that upload's holders is gone.", stuck)
 }

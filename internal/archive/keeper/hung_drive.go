@@ -21,5 +21,5 @@ func (k *Keeper) failWhileHung() {
 	}
 	k.Mux.NeedDisk(answering(disk.Reading), rpc.Held, rpc.Scrub, rpc.Prove, rpc.ProveAll, rpc.PollHolder)
 	k.Mux.NeedDisk(answering(disk.Writing), rpc.Begin, rpc.Put, rpc.Pull, rpc.Commit, rpc.Replicate,
-		rpc.Acknowledge, rpc.Vouch, rpc.KeepChunk, rpc.HoldChunk, rpc.MakeHalf, rpc.Restore, rpc.Invite)
+		rpc.Acknowledge, rpc.Vouch, rpc.KeepChunk, rpc.HoldChunk, rpc.PassChunk, rpc.MakeHalf, rpc.Restore, rpc.Invite)
 }

@@ -20,7 +20,9 @@ func (k *Keeper) copyTo(ctx context.Context, s shelfView, job upload.Upload) []*
 		return nil
 	}
 	job.Candidates = placement.Only(s.present, func(other *placement.Keeper) bool { return placement.FitsExtra(other, manifest.Size()) })
-	if job.Manifest = manifest; job.Prepare == nil {
+	if job.Manifest = manifest; job.Prepare == nil && s.signed == nil {
+		job.Prepare = k.chunkSender(s.id)
+	} else if job.Prepare == nil {
 		job.Prepare = k.entrySender(s.signed)
 	}
 	job.Warrant = k.warrants.of(s.id)

@@ -95,6 +95,7 @@ func serve(keeper *Keeper) {
 	rpc.KeepChunk.Handle(k.Mux, k.keepChunk)
 	rpc.Summon.Handle(k.Mux, k.answerSummon)
 	rpc.HoldChunk.Handle(k.Mux, k.holdChunk)
+	rpc.PassChunk.Handle(k.Mux, k.takeChunk)
 	rpc.ListRecent.Handle(k.Mux, k.listRecent)
 	rpc.GetRecent.Handle(k.Mux, k.getRecent)
 }

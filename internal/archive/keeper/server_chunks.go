@@ -2,15 +2,18 @@ package keeper
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
+	"umbra/internal/base/task"
 )
 
-// This file answers the origin's calls about chunks.
+// This file answers calls about chunks, which come from the origin or from a keeper that hands one over.
 
 func (k *server) keepChunk(ctx context.Context, _ rpc.Contact, ref rpc.ChunkRef) (rpc.Ack, error) {
 	if err := k.accepting(); err != nil {
@@ -35,6 +38,19 @@ func (k *server) holdChunk(_ context.Context, _ rpc.Contact, whole rpc.WholeChun
 		_, err = k.storeChunk(whole.Chunk, whole.Data)
 	}
 	return none, err
+}
+
+// takeChunk is holdChunk for another keeper, which is not trusted and has a limit on its room.
+func (k *server) takeChunk(ctx context.Context, from rpc.Contact, whole rpc.WholeChunk) (none rpc.None, err error) {
+	if c := whole.Chunk; k.Roster.Record(from.Key) == nil || sha256.Sum256(whole.Data) != c.Hash || c.Verify(k.Link.Key, c.Sig) != nil {
+		return none, fmt.Errorf("%w: it is not a keeper's copy of a chunk that the origin signed", rpc.ErrRefused)
+	}
+	task.Lock(ctx, &k.admittingUnlisted)
+	defer k.admittingUnlisted.Unlock()
+	if err := k.takesFromKeeper(store.Describe(whole.Data)); err != nil {
+		return none, err
+	}
+	return k.holdChunk(ctx, from, whole)
 }
 
 // storeChunk returns once the keeper may acknowledge the chunk's shelf.
@@ -80,13 +96,5 @@ func (k *server) getRecent(_ context.Context, _ rpc.Contact, ref rpc.ChunkRef) (
 	if !known {
 		return nil, store.ErrNotHeld
 	}
-	var data []byte
-	for piece := range store.Pieces(int64(c.Size)) {
-		more, err := k.store.Piece(c.Shelf, piece, nil)
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, more...)
-	}
-	return data, nil
+	return k.readChunk(c.RecentChunk)
 }

@@ -12,7 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/archive/store"
 	"umbra/internal/base/codec"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
@@ -107,6 +109,35 @@ func (w *waitingChunks) forget(name string) {
 	defer w.mu.Unlock()
 	w.count(-w.byName[name].onDisk)
 	delete(w.byName, name)
+}
+
+func (k *Keeper) readChunk(c rpc.RecentChunk) (data []byte, _ error) {
+	for piece := range store.Pieces(int64(c.Size)) {
+		more, err := k.store.Piece(c.Shelf, piece, nil)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, more...)
+	}
+	return data, nil
+}
+
+// chunkSender is entrySender for a shelf that has no entry. It passes on each waiting chunk that the shelf holds, with its header.
+func (k *Keeper) chunkSender(id store.ID) func(context.Context, *placement.Keeper) error {
+	waiting := k.waiting.all()
+	maps.DeleteFunc(waiting, func(_ string, c waitingChunk) bool { return c.Shelf != id })
+	return func(ctx context.Context, to *placement.Keeper) error {
+		for _, name := range slices.Sorted(maps.Keys(waiting)) {
+			data, err := k.readChunk(waiting[name].RecentChunk)
+			if err == nil {
+				_, err = rpc.PassChunk.Call(ctx, k.Endpoint, rpc.To(to), rpc.WholeChunk{Chunk: waiting[name].RecentChunk, Data: data})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 // recordWaitingChunks writes a record only for a chunk whose entry is late, so a healthy show costs no extra write.

@@ -19,8 +19,8 @@ import (
 )
 
 // A keeper that retires must hand over even the shelves that have no entry. But anybody can be a keeper, so
-// another takes such a shelf only with its sender's warrant, or if three hosts have it already. That is for chunks
-// from the live stream, and for shelves from before there were warrants.
+// another takes such a shelf only with its sender's warrant, or if three hosts have it already, which is for shelves
+// from before there were warrants. A chunk of the live stream needs neither, since the origin has signed it.
 
 // Each warrant is a file with the shelf's name: warrantMagic, then an rpc.Warrant in CBOR.
 const (

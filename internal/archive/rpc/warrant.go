@@ -7,7 +7,12 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
 )
+
+// PassChunk is HoldChunk between keepers, for a chunk that has no entry. The origin's signature on the chunk is its warrant.
+// It has a slot of its own, so that no keeper can hold up the origin.
+var PassChunk = Method[WholeChunk, None]{59, chunk.MaxSize + smallMessage, smallMessage, 1, longTimeout, 1}
 
 // Warrant shows that the origin or a station sent a shelf. It stands in for the shelf's entry when one keeper hands it to another.
 type Warrant struct {
