@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -30,4 +31,45 @@ func TestAnArchiveOnAnotherDriveIsSetAsideAndTakenBack(t *testing.T) {
 	if textOf(t, filepath.Join(drive, "broadcast")) != owner || textOf(t, filepath.Join(drive, "only/here/file")) != "first" {
 		t.Error("the first broadcast is not back on the drive")
 	}
+}
+
+func TestAKeeperWaitsForItsArchivesDriveAndDoesNotRetireWithoutIt(t *testing.T) {
+	t.Parallel()
+	drive, err := os.MkdirTemp("/dev/shm", "umbra-test")
+	must(t, err)
+	t.Cleanup(func() { os.RemoveAll(drive) })
+	origin, data, bare := startOrigin(t), t.TempDir(), t.TempDir()
+	leadTo := func(folder string) {
+		link := filepath.Join(t.TempDir(), "link")
+		must(t, os.Symlink(folder, link))
+		must(t, os.Rename(link, filepath.Join(data, "archive")))
+	}
+	isUsed := func(folder string) func() bool {
+		return func() bool { _, err := os.Stat(filepath.Join(folder, "broadcast")); return err == nil }
+	}
+	leadTo(drive)
+	keeper := startKeeper(t, origin.Link, "--data", data)
+	eventually(t, "the keeper to use its drive", isUsed(drive))
+	keeper.stop()
+
+	leadTo(bare)
+	retiring := start(t, umbra(t, "keep", origin.Link, "--retire", "--data", data, "--listen", anyPort, "--http", anyPort))
+	eventually(t, "the command to end", retiring.exited)
+	if said := retiring.stderr.String(); retiring.wait() != 1 || !strings.Contains(said, "its drive is mounted") {
+		t.Fatalf("without its drive, --retire gave %d: %s", retiring.wait(), said)
+	}
+
+	keeper = keeper.startAgain()
+	eventually(t, "a warning, or a new archive", func() bool { return keeper.warns("archive-disk") || isUsed(bare)() })
+	if made, _ := os.ReadDir(bare); len(made) > 0 {
+		t.Fatalf("the keeper began again below its drive, with %v", made)
+	}
+	leadTo(drive)
+	eventually(t, "the keeper to go on", func() bool { return !keeper.warns("archive-disk") })
+	keeper.stop()
+
+	must(t, os.RemoveAll(drive))
+	must(t, os.Mkdir(drive, 0o700))
+	keeper.startAgain()
+	eventually(t, "the keeper to use a new drive in the same place", isUsed(drive))
 }

@@ -153,6 +153,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](bug-edition-links.md)
 - [Two empty keepers that retired together waited for each other](bug-empty-keepers-retire-together.md)
+- [An end discarded what a late source had made on air](bug-end-discards-backlog.md)
 - [A parent could make a playing relay useless to joiners](bug-endless-trial.md)
 - [An entry relay that many had asked was taken for a NAT](bug-entry-relay-never-open.md)
 - [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
@@ -165,7 +166,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
 - [One keeper's failing drive broke long lists, pages and mirrors](bug-failing-drive-breaks-lists.md)
 - [A false age took the places of admitted viewers](bug-false-returns.md)
-- [A camera with a fast clock is held back, and passes for live](bug-fast-clock-held-back.md)
+- [A camera with a fast clock was held back, and passed for live](bug-fast-clock-held-back.md)
 - [With feeds 3 s or more apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
 - [A few hosts could hold every connection](bug-few-hosts-hold-every-connection.md)
 - [The fifth joiner from one address waited beside free slots](bug-fifth-joiner-waits.md)
@@ -256,7 +257,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` signed an edition with a file that could not be fetched](bug-publish-damaged-file.md)
 - [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
 - [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
-- [An encoder that is a little too slow passes for live (open)](bug-queueing-encoder-passes-for-live.md)
+- [An encoder that is a little too slow passed for live](bug-queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
@@ -284,7 +285,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
 - [A keeper on a read-only drive never finished retiring](bug-retire-on-read-only-drive.md)
+- [A keeper could never retire with chunks that too few keepers took](bug-retire-stuck-on-unlisted-chunks.md)
 - [Retiring with another broadcast's link deleted the shelves](bug-retire-with-other-link.md)
+- [`--retire` reported success while the archive's drive was not mounted](bug-retire-without-archive-drive.md)
 - [False statements about a retired keeper](bug-retired-keeper-statements.md)
 - [Retiring keepers took withdrawals and revocations with them](bug-retiring-loses-decisions.md)
 - [A revocation at the origin that stood by did not hold](bug-revoke-at-standby.md)

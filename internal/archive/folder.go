@@ -28,6 +28,9 @@ const (
 // ErrOtherBroadcast refuses a data folder.
 var ErrOtherBroadcast = errors.New("it holds the archive of another broadcast")
 
+// NeverKept reports whether no keeper has used the archive's folder that is now in a data folder. That is also so while the drive for it is not mounted.
+func NeverKept(dataDir string) bool { return store.Absent(folderIn(dataDir)) }
+
 func ownerRecord(broadcast []byte) []byte {
 	record := append([]byte(ownerMagic), broadcast...)
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record))

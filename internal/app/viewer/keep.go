@@ -20,7 +20,7 @@ var errNotRetired = errors.New("stopped before everything was handed over: keep 
 // startKeeping sets up the viewer's part in the archive. exit ends the process.
 func (v *viewer) startKeeping(exit func()) {
 	cfg, chosen := v.ArchiveConfig(), v.settings.read()
-	cfg.KeepBytes = chosen.Keep
+	cfg.KeepBytes, cfg.CheckDir = chosen.Keep, (&archiveDrive{dir: v.Dir}).check
 	v.keeper = archive.NewPeer(cfg)
 	v.Archive = v.keeper
 	if chosen.Retiring {

@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.WaitForData && !waitForFolder(ctx, cfg.Data, cfg.Log) {
 		return nil
 	}
-	if cfg.Retire && !datadir.Exists(cfg.Data) {
+	if cfg.Retire && archive.NeverKept(cfg.Data) {
 		return fmt.Errorf("there is no keeper to retire in %s: check the name, and that its drive is mounted", cfg.Data)
 	}
 	// A name that takes longer is waited for once the page is up, and can say so.

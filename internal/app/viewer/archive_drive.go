@@ -1,0 +1,71 @@
+package viewer
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/moby/sys/mountinfo"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/archive"
+)
+
+// driveFile is there only if the archive's folder is on another drive than the data folder.
+const driveFile = "drive.json"
+
+type driveRecord struct {
+	MountPoint string `json:"mount_point"`
+}
+
+// archiveDrive tells a drive that is not mounted from one that is new: both leave an empty folder, but on different mounts.
+// Only the keeper's own task uses it.
+type archiveDrive struct {
+	dir   *datadir.Dir
+	noted bool
+}
+
+// check fails while the data folder's drive or the archive's is away.
+func (a *archiveDrive) check() error {
+	if err := a.dir.Check(); err != nil {
+		return err
+	}
+	folder := filepath.Join(a.dir.Path, archive.Folder)
+	now, err := mountPointOf(folder)
+	if err != nil {
+		return nil // the archive makes the folder, or says why it cannot
+	}
+	var last driveRecord
+	a.dir.Load(driveFile, &last) // a damaged one is written again
+	if last.MountPoint != "" && last.MountPoint != now && archive.NeverKept(a.dir.Path) {
+		return fmt.Errorf("%s is empty, and its drive is not mounted at %s. If that drive is lost for good, delete %s",
+			folder, last.MountPoint, filepath.Join(a.dir.Path, driveFile))
+	}
+	if !a.noted {
+		a.noted = a.note(now) == nil
+	}
+	return nil
+}
+
+func (a *archiveDrive) note(mountPoint string) error {
+	home, err := mountPointOf(a.dir.Path)
+	if err != nil {
+		return err
+	} else if home == mountPoint {
+		return os.RemoveAll(filepath.Join(a.dir.Path, driveFile))
+	}
+	return a.dir.Save(driveFile, driveRecord{mountPoint})
+}
+
+func mountPointOf(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if mounted, err := mountinfo.Mounted(path); mounted || err != nil {
+			return path, err
+		}
+	}
+	return path, err
+}
