@@ -10,6 +10,9 @@ import "net/netip"
 type Path struct {
 	Remote netip.AddrPort
 	Local  netip.Addr
+	// OverUDP says that the other end was heard over UDP. A TCP connection from the same address is then
+	// somebody else's, since a router numbers its UDP and TCP ports apart.
+	OverUDP bool
 }
 
 // Datagram is one received datagram. Data is valid until the handler returns.

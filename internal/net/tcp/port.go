@@ -29,7 +29,7 @@ const (
 // A viewer needs one connection, and a second while it replaces that.
 var places = unit.Places{Total: maxConns, PerHost: maxHostConns, Reserved: maxConns / 4, Few: 2}
 
-// Port is a datagram.Port that sends over a TCP connection where an address has one, and otherwise over UDP.
+// Port is a datagram.Port that sends over a TCP connection where a path has one, and otherwise over UDP.
 type Port struct {
 	// TLS, if it is set before Serve, takes over each accepted connection that begins with a TLS handshake.
 	TLS func(net.Conn)
@@ -88,6 +88,9 @@ func (p *Port) Serve(handle func([]datagram.Datagram)) error {
 	err := p.udp.Serve(func(batch []datagram.Datagram) {
 		if p.fallback != nil && p.fallback.heardUDP() {
 			p.closeDialled()
+		}
+		for i := range batch {
+			batch[i].OverUDP = true
 		}
 		handle(batch)
 	})
@@ -152,13 +155,17 @@ func (p *Port) forget(remote netip.AddrPort) {
 	p.count.Add(-1)
 }
 
-func (p *Port) at(remote netip.AddrPort) *conn {
+// at returns the connection that a path leads into, or nil.
+func (p *Port) at(path datagram.Path) *conn {
 	if p.count.Load() == 0 {
 		return nil
 	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	return p.conns[remote]
+	if c := p.conns[path.Remote]; c != nil && (c.dialled || !path.OverUDP) {
+		return c
+	}
+	return nil
 }
 
 // Queue implements datagram.Port.
@@ -167,7 +174,7 @@ func (p *Port) Queue(path datagram.Path, size int) []byte {
 	if !p.inTurn { // reading the clock for each datagram would cost a busy relay 2% of its time
 		p.inTurn, p.doubted = true, p.fallback != nil && p.fallback.doubtsUDP()
 	}
-	if !p.doubted && p.at(path.Remote) == nil {
+	if !p.doubted && p.at(path) == nil {
 		return p.udp.Queue(path, size)
 	}
 	p.filling, p.path = p.buffer[:size], path
@@ -181,7 +188,7 @@ func (p *Port) finish() {
 		return
 	}
 	p.filling = nil
-	if c = p.at(p.path.Remote); c == nil || c.dialled {
+	if c = p.at(p.path); c == nil || c.dialled {
 		c = p.fallBack(c, data)
 	}
 	if c != nil && c.put(data) {
@@ -202,7 +209,7 @@ func (p *Port) Flush() {
 
 // Write implements datagram.Port.
 func (p *Port) Write(path datagram.Path, data []byte) {
-	if c := p.at(path.Remote); c != nil {
+	if c := p.at(path); c != nil {
 		c.put(data)
 		c.flush()
 	} else {

@@ -159,7 +159,7 @@ func TestViewerThatDoesNotReadLosesDatagramsAndHoldsNobodyUp(t *testing.T) {
 	for range 50_000 {
 		p.send(remote, make([]byte, wire.MaxDatagram))
 	}
-	c := p.at(remote)
+	c := p.at(datagram.Path{Remote: remote})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.waiting) > maxWaiting+lengthBytes {
@@ -226,7 +226,7 @@ func TestViewerThatHasNothingToAskComesBackToUDP(t *testing.T) {
 func TestAConnectionThatAnswersNoQuestionIsDialledAfresh(t *testing.T) {
 	t.Parallel()
 	viewer, relay := onTCP(t)
-	dead := viewer.at(relay.addr)
+	dead := viewer.at(datagram.Path{Remote: relay.addr})
 	for range 3 { // the last answers may still be on their way
 		dead.askedAt.Store(new(time.Now().Add(-2 * answerTimeout)))
 		viewer.send(relay.addr, udpTest)
@@ -237,7 +237,7 @@ func TestAConnectionThatAnswersNoQuestionIsDialledAfresh(t *testing.T) {
 	}
 	eventually(t, "another", func() bool {
 		viewer.send(relay.addr, udpTest)
-		c := viewer.at(relay.addr)
+		c := viewer.at(datagram.Path{Remote: relay.addr})
 		return c != nil && c != dead
 	})
 }

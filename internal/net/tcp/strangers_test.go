@@ -1,14 +1,12 @@
 package tcp
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"testing"
 	"testing/synctest"
 
 	"umbra/internal/net/datagram"
-	"umbra/lab/knownbug"
 )
 
 // callSilently connects from an address, sends nothing until the test ends, and reports whether the port took the connection.
@@ -43,10 +41,18 @@ func TestAConnectionDoesNotTakeTheDatagramsOfAViewerOnUDP(t *testing.T) {
 		viewer.wall.Flush()
 		return len(relay.got) > 0
 	})
+	heard := (<-relay.got).Path
 	// A router gives a neighbour's connection the address that the viewer has for UDP.
-	var seen error
-	if relay.callSilently(t, viewer.addr) {
-		seen = errors.New("what is sent to the viewer now goes into the neighbour's connection")
+	if !relay.callSilently(t, viewer.addr) {
+		t.Fatal("the neighbour is refused, though it may be an honest viewer")
 	}
-	knownbug.Open(t, "Someone behind your router can make a relay send your stream to them instead.", seen)
+	for way, send := range []func(data []byte){
+		func(data []byte) { copy(relay.Queue(heard, len(data)), data); relay.Flush() },
+		func(data []byte) { relay.Write(heard, data) },
+	} {
+		eventually(t, "the viewer gets its datagram", func() bool {
+			send([]byte{2, byte(way)})
+			return len(viewer.got) > 0 && (<-viewer.got).Data[1] == byte(way)
+		})
+	}
 }

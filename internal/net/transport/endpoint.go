@@ -86,8 +86,8 @@ func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire
 	}
 	e.Counters.Received++
 	p.Addr = d.Remote
-	if begins(p.Msg) && d.Local.IsValid() {
-		e.askers.note(d.Remote, d.Local)
+	if begins(p.Msg) {
+		e.askers.note(d.Path)
 	}
 	e.dial, _ = p.Msg.(*wire.Dial)
 	handle(p)
@@ -116,7 +116,7 @@ func (e *Endpoint) openSealed(d datagram.Datagram, p *wire.Packet) bool {
 	if !ok || p.Decode(d.Data[:len(d.Data)-wire.TagSize]) != nil || !s.history.Complete(p) {
 		return false
 	}
-	s.localAddr, p.Num = d.Local, number
+	s.path, p.Num = d.Path, number
 	if p.Msg == nil && p.Data.Whole() {
 		p.Data.Bytes = bytes.Clone(p.Data.Bytes) // the node keeps it
 	}
@@ -141,6 +141,7 @@ func (e *Endpoint) openPlain(now time.Time, d datagram.Datagram, p *wire.Packet)
 				return false
 			}
 			e.Counters.Handshakes++
+			s.path.OverUDP = d.OverUDP
 		}
 		p.Peer = s.peer
 		return *m == s.accept
@@ -171,7 +172,7 @@ func (e *Endpoint) Send(p *wire.Packet) {
 	}
 	path := datagram.Path{Remote: p.Addr}
 	if !begins(p.Msg) {
-		path.Local = e.askers.local(p.Addr)
+		path = e.askers.pathTo(p.Addr)
 	}
 	e.encoded = e.sending.Append(e.encoded[:0])
 	copy(e.out.Queue(path, len(e.encoded)), e.encoded)
@@ -183,7 +184,8 @@ func (e *Endpoint) sendSealed(p *wire.Packet) {
 	if s == nil || !s.keyed() {
 		return
 	}
-	path := datagram.Path{Remote: p.Addr, Local: s.localAddr}
+	path := s.path
+	path.Remote = p.Addr
 	for i := range p.Datagrams() {
 		e.sending = p.Cut(i, 1)
 		if !s.claim(e.sending.Num) {

@@ -4,21 +4,21 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"net/netip"
 
 	"github.com/flynn/noise"
 
+	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 )
 
 // session is the cryptographic half of one lane.
 type session struct {
-	name      wire.ConnID
-	dialler   bool
-	proven    bool // a sealed datagram has come, so the other end holds the key that it named
-	peer      identity.ID
-	localAddr netip.Addr // at which the other end last reached us
+	name    wire.ConnID
+	dialler bool
+	proven  bool // a sealed datagram has come, so the other end holds the key that it named
+	peer    identity.ID
+	path    datagram.Path // by which the other end last reached us
 
 	// The two handshake messages, kept for repeats.
 	dial   wire.Dial

@@ -112,7 +112,7 @@ func (s *Server) onCheck(now time.Time, path datagram.Path, m *stun.Message, r r
 			return
 		}
 	}
-	if l.path.Remote != path.Remote {
+	if l.path.Remote != path.Remote || l.path.OverUDP != path.OverUDP {
 		return
 	}
 	l.unheard.Store(0)

@@ -81,7 +81,7 @@ func (s *Server) receive(batch []datagram.Datagram) {
 				kept = append(kept, d)
 			}
 		case first >= 20 && first <= 23 || first >= 0x80:
-			if l := s.links.at(d.Remote); l != nil {
+			if l := s.links.at(d.Remote); l != nil && l.path.OverUDP == d.OverUDP {
 				// One record can hold several datagrams, and those must not overwrite the rest of the batch.
 				kept = l.receive(d, kept[:len(kept):min(cap(kept), max(len(kept), i+1))])
 			}
@@ -97,7 +97,7 @@ func (s *Server) receive(batch []datagram.Datagram) {
 // Queue implements datagram.Port. A packet is sealed where it lies in the outbox, so that trains stay whole.
 func (s *Server) Queue(path datagram.Path, size int) []byte {
 	s.finish()
-	l := s.links.opened(path.Remote)
+	l := s.links.opened(path)
 	if l == nil {
 		return s.Port.Queue(path, size)
 	}
@@ -140,7 +140,7 @@ func (s *Server) Flush() {
 
 // Write implements datagram.Port.
 func (s *Server) Write(path datagram.Path, data []byte) {
-	if l := s.links.opened(path.Remote); l != nil {
+	if l := s.links.opened(path); l != nil {
 		l.send(data)
 	} else {
 		s.Port.Write(path, data)

@@ -78,7 +78,7 @@ func TestUnprovenAddressGetsNoMoreThanItSent(t *testing.T) {
 			if count, answered := out.total(); answered > size || (count == 0) != (name == "plain requests") {
 				t.Errorf("%d bytes brought %d, in %d datagrams", size, answered, count)
 			}
-			if s.links.opened(from(1, 1000, nil).Remote) != nil {
+			if s.links.opened(from(1, 1000, nil).Path) != nil {
 				t.Error("the lanes' datagrams to that address would go into the link")
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
 
@@ -46,10 +47,10 @@ func (t *table) at(addr netip.AddrPort) *link {
 	return t.links[addr]
 }
 
-// opened returns the link of an address if it carries datagrams, and otherwise nil. Until the
+// opened returns the link of a path if it carries datagrams, and otherwise nil. Until the
 // handshake has proved the address, datagrams go there as they would to a program.
-func (t *table) opened(addr netip.AddrPort) *link {
-	if l := t.at(addr); l != nil && l.carries.Load() {
+func (t *table) opened(path datagram.Path) *link {
+	if l := t.at(path.Remote); l != nil && l.carries.Load() && (l.path.OverUDP || !path.OverUDP) {
 		return l
 	}
 	return nil
