@@ -150,7 +150,7 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 				}
 			}
 		}
-		o.down.Children.Asked(now, m.Audience)
+		o.down.Children.Asked(now, m)
 		o.desk.Answer(now, from, m)
 	}
 }

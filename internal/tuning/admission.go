@@ -31,6 +31,14 @@ const (
 	NeedShare     = 0.25
 	AnswerBurst   = 50 * time.Millisecond
 	AnswersAtOnce = 16
+	// A host that has had a whole burst more than one of FairHosts would get may use only one part in GreedyBurstPart of the burst.
+	// Its referrals take as much again, which leaves a third for whole answers to the others.
+	FairHosts       = 16
+	GreedyBurstPart = 3
+	// A viewer whose stream flows asks the origin for the bulletin once it has gone for BulletinPatience with none newer than that.
+	// It waits BulletinStagger longer for each level of the tree, so that it is usually only the highest that asks.
+	BulletinPatience = 10 * time.Second
+	BulletinStagger  = 2 * time.Second
 	// An entry peer counts as having room for at most MostEntryRoom joiners, so that a liar draws few.
 	MostEntryRoom = 48
 	// A node passes on requests for the origin's time at most every StampEvery.

@@ -21,6 +21,7 @@ const (
 	ToReattach           // an admitted viewer is in need of a parent; it never queues
 	ToLookAround         // the asker wants only its own address, entry peers, and perhaps the time
 	ToRestock            // a busy entry peer wants batches of permits, for joiners that have the reach which it gives as its own
+	ToHearNews           // the asker wants only the bulletin, which its parent does not pass on
 	ToBeCounted          // it only brings counts, and is neither padded nor answered
 )
 
@@ -59,6 +60,8 @@ type Ask struct {
 	Failed    []identity.Tag // the tags of relays whose permits did not work
 	Audience  uint32         // as the asker last heard it, which tells an origin that has restarted how many to wait for
 	Process   uint8          // the same in all of one process's questions, so that a repeated one is not taken for another joiner
+	// Answered is how long ago this origin last answered the asker, or zero if it has not for a minute. That shows whether its answers get out.
+	Answered time.Duration
 }
 
 // MaxFailed is the most relays that an Ask reports.
@@ -87,6 +90,7 @@ func (m *Ask) code(c *coder) {
 	list(c, &m.Failed, MaxFailed, func(tag *identity.Tag, c *coder) { u32(c, tag) })
 	c.count(&m.Audience)
 	u8(c, &m.Process)
+	c.millis(&m.Answered)
 	c.padTo(AskSize)
 }
 

@@ -29,11 +29,12 @@ type Desk struct {
 	// Fetch asks another entry peer for permits that suit joiners with the given reach. It is nil at the origin.
 	Fetch func(now unit.Instant, reach wire.Reach)
 
-	joiners, needs, claims unit.Bucket
-	laneBytes              int                 // as of the last charge
-	asked                  wire.ByClass[meter] // joiners that got a whole answer
-	referred               meter               // those that were sent on
-	drawn                  wire.ByClass[int]   // joiners since the desk last restocked
+	joiners, needs budget
+	claims         unit.Bucket
+	laneBytes      int                 // as of the last charge
+	asked          wire.ByClass[meter] // joiners that got a whole answer
+	referred       meter               // those that were sent on
+	drawn          wire.ByClass[int]   // joiners since the desk last restocked
 }
 
 // meter counts events, and forgets them with a time constant of one second. Its value is thus their rate.
@@ -82,6 +83,8 @@ func (d *Desk) chargeLanes(now unit.Instant) {
 // Round tells the subtree how many permits this desk wants, and how many joiners it can take.
 func (d *Desk) Round(now unit.Instant) {
 	d.chargeLanes(now)
+	d.joiners.forget(now)
+	d.needs.forget(now)
 	since := d.Node.Rounds.Since(now)
 	var wanted wire.ByClass[float64]
 	open := d.Node.Conns.NAT.Open()
@@ -108,8 +111,9 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		budget, rate = &d.needs, max(rate.Times(tuning.NeedShare), tuning.StrangerFloor)
 	}
 	d.chargeLanes(now)
-	backlog, burst := budget.Backlog(now), max(tuning.AnswerBurst, rate.Time(tuning.AnswersAtOnce*2*stampBytes))
-	if backlog > 2*burst || m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose > wire.ToRestock {
+	fullBurst := max(tuning.AnswerBurst, rate.Time(tuning.AnswersAtOnce*2*stampBytes))
+	backlog, burst := budget.Backlog(now), budget.burstFor(now, from.Addr(), fullBurst)
+	if backlog > 2*burst || m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose >= wire.ToBeCounted {
 		return
 	}
 	q := question{Desk: d, now: now, ask: m, asker: wire.Contact{ID: m.Self.ID, Way: wire.Way{Addr: from}}}
@@ -128,7 +132,7 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		n.Stamps.Add(stamp.Request{Leaf: stamp.LeafOf(m.Nonce), Stranger: from, Room: wire.AskSize + wire.IPOverhead - size})
 		size += stampBytes
 	}
-	if budget.Charge(now, rate, size); d.Gate != nil && budget != &d.joiners {
+	if budget.answered(now, from.Addr(), rate, fullBurst, size); d.Gate != nil && budget != &d.joiners {
 		d.joiners.Charge(now, d.share(), size)
 	}
 	n.Counters.Answers++
@@ -150,7 +154,7 @@ type question struct {
 func (q *question) refer(w *wire.Welcome) {
 	count := 1
 	switch {
-	case q.ask.Purpose == wire.ToRestock:
+	case q.ask.Purpose == wire.ToRestock || q.ask.Purpose == wire.ToHearNews:
 		return
 	case q.ask.Purpose == wire.ToLookAround:
 		count = wire.MaxEntries
@@ -176,6 +180,8 @@ func (q *question) answer(w *wire.Welcome) {
 	switch q.ask.Purpose {
 	case wire.ToReattach:
 		w.Offers, w.Bulletin = q.forNeed(), q.Node.Bulletins.Signed
+	case wire.ToHearNews:
+		w.Bulletin = q.Node.Bulletins.Signed
 	case wire.ToRestock:
 		q.asked[q.class] += wire.MaxOffers
 		w.Offers = q.forDesk()

@@ -12,7 +12,8 @@ type awaited struct {
 	viewers   int
 	returned  int          // the most of them that have been back
 	awayAt    unit.Instant // zero once it has been asked for anything since
-	backAt    unit.Instant // when it first was; zero if it has never been away
+	backAt    unit.Instant // when it first was, and could answer; zero if it has never been away
+	mutedAt   unit.Instant // like awayAt, but zero only once something that it has sent since is known to have arrived
 	restarted bool         // it knows of that audience only from those who ask
 	// unknownUntil is when the viewers of the last run have had the time to ask. Until then it keeps all its slots.
 	unknownUntil unit.Instant
@@ -21,35 +22,50 @@ type awaited struct {
 
 // Restarted says that the node is an origin which may have had an audience. It is told how large, or zero if that is not known.
 func (cs *Children) Restarted(now unit.Instant, audience uint32) {
-	if cs.awaited = (awaited{viewers: int(audience), awayAt: now, restarted: true}); audience == 0 {
+	if cs.awaited = (awaited{viewers: int(audience), awayAt: now, mutedAt: now, restarted: true}); audience == 0 {
 		cs.awaited.unknownUntil = now.Add(tuning.FirstReturn)
 	}
 }
 
-// Asked takes a question to the origin, with the audience that its sender last heard of.
-func (cs *Children) Asked(now unit.Instant, audience uint32) {
+// Asked takes a question to the origin. No viewer can return while the answers do not get out, so the wait for them starts afresh until one has.
+func (cs *Children) Asked(now unit.Instant, m *wire.Ask) {
 	a := &cs.awaited
 	if a.awayAt != 0 && now.Sub(a.awayAt) > tuning.ReturnTime+tuning.ConnTimeout {
 		// Its line may have been sound all this while, and the audience gone. If that is still there, the questions will show it.
 		a.viewers, a.restarted, a.unknownUntil = 0, true, now.Add(tuning.FirstReturn)
 	}
-	if a.awayAt != 0 {
+	if a.awayAt != 0 || a.mutedAt != 0 && cs.holding(now) {
 		a.awayAt, a.backAt = 0, now
 	}
+	if m.Answered != 0 {
+		a.reached(now.Add(-m.Answered))
+	}
 	if a.restarted {
-		a.viewers = max(a.viewers, int(audience))
+		a.viewers = max(a.viewers, int(m.Audience))
 	}
 }
 
-// noteOutage takes most of the children's falling silent together for an outage of the origin's own line.
+// reached says that something which the node sent at about the given time has arrived.
+func (a *awaited) reached(at unit.Instant) {
+	if at >= a.mutedAt {
+		a.mutedAt = 0
+	}
+}
+
+// deaf reports whether the child's reports show that nothing reaches it.
+func (ch *child) deaf(now unit.Instant) bool {
+	return now.Sub(max(ch.link.gotAt, ch.since)) > tuning.SuspectAfter+tuning.Distance(ch.link.RTT)
+}
+
+// noteOutage takes most of the children's falling silent or deaf together for an outage of the origin's own line.
 func (cs *Children) noteOutage(now unit.Instant) {
-	silent := 2*cs.count(func(ch *child) bool { return ch.dormant(now) }) > cs.Len()
+	silent := 2*cs.count(func(ch *child) bool { return ch.dormant(now) || ch.deaf(now) }) > cs.Len()
 	if silent && !cs.awaited.silent {
 		a, viewers := &cs.awaited, cs.viewers()
 		if cs.holding(now) {
 			viewers = max(viewers, a.viewers)
 		}
-		*a = awaited{viewers: viewers, awayAt: now, restarted: a.restarted && cs.holding(now), unknownUntil: a.unknownUntil}
+		*a = awaited{viewers: viewers, awayAt: now, mutedAt: now, restarted: a.restarted && cs.holding(now), unknownUntil: a.unknownUntil}
 	}
 	if a := &cs.awaited; a.silent && !silent && a.awayAt != 0 && cs.viewers() >= a.viewers {
 		*a = awaited{} // it was over before any had gone

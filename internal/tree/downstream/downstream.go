@@ -75,10 +75,12 @@ type link struct {
 	client   wire.Intent // Standby or Guest, if that was granted
 	clientOf identity.ID // the parent of a peer that uses this node as its standby
 
-	try      uint8       // of the newest request
-	requests unit.Bucket // one byte for each that came
-	stamps   unit.Bucket // the same, for the time
-	shown    unit.Rate   // the best upload that the peer has shown this node
+	try      uint8        // of the newest request
+	requests unit.Bucket  // one byte for each that came
+	stamps   unit.Bucket  // the same, for the time
+	shown    unit.Rate    // the best upload that the peer has shown this node
+	got      uint32       // the datagrams that the peer says it has had
+	gotAt    unit.Instant // when that last rose
 	counted  census.Link
 	replaced bool // another connection with the same key has taken the child's place
 }
@@ -96,6 +98,7 @@ func (d *Downstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	if !known {
 		l = &link{Conn: c}
 		c.Role = l
+		d.Children.awaited.reached(now) // this is the first packet on a new connection, so the dialler has had its answer
 	}
 	switch m := p.Msg.(type) {
 	case *wire.Attach:
@@ -123,6 +126,9 @@ func (d *Downstream) onReport(now unit.Instant, l *link, m *wire.Report) {
 	ch := l.child
 	if ch == nil {
 		return
+	}
+	if m.Got != l.got {
+		l.got, l.gotAt = m.Got, now
 	}
 	if d.sender.onReport(now, ch, m) {
 		d.node.Counters.Congestions++

@@ -42,7 +42,9 @@ type asker struct {
 	firstOpen     unit.Instant   // when the oldest of a series of unanswered questions to the origin left
 	referredBy    netip.AddrPort // the origin that last named entry peers and no place
 	referredTimes uint           // in a row
-	target        int            // index of the origin's address in use
+	answeredFrom  netip.AddrPort // the origin that last answered, at answeredAt
+	answeredAt    unit.Instant
+	target        int // index of the origin's address in use
 
 	observer      netip.AddrPort // the peer that last told the node its address
 	checkedAt     unit.Instant   // when the node last doubted that address
@@ -252,6 +254,9 @@ func (a *asker) send(now unit.Instant, q question) {
 	if q.toOrigin {
 		a.process = cmp.Or(a.process, uint8(q.nonce))
 		m.Audience, m.Process = n.Position.Audience, a.process
+		if ago := now.Sub(a.answeredAt); q.to == a.answeredFrom && ago < time.Minute {
+			m.Answered = max(ago, time.Millisecond)
+		}
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
 		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 			m.Newest = new(newest.Proof())
@@ -319,6 +324,7 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 		n.Rate = m.Rate
 	}
 	if q.toOrigin {
+		a.answeredFrom, a.answeredAt = q.to, now
 		u.counter.onWelcome(m)
 	}
 	if u.Notes != nil {

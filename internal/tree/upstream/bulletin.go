@@ -1,12 +1,40 @@
 package upstream
 
 import (
+	"time"
+
+	"umbra/internal/base/unit"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
 )
 
+// news gets the bulletin from the origin when an ancestor passes the stream on without it. The node's children then have it from the node.
+type news struct {
+	u        *Upstream
+	missed   time.Duration // for how long the stream has flowed without a fresh bulletin
+	patience time.Duration // zero until the bulletin has been missed for tuning.BulletinPatience
+}
+
+func (w *news) round(now unit.Instant) {
+	u, n := w.u, w.u.node
+	clock, newest := &u.player.Clock, n.Bulletins.Signed
+	switch {
+	case newest != nil && newest.Run == clock.Run && clock.Now(now).Sub(newest.Time) < tuning.BulletinPatience:
+		w.missed, w.patience = 0, 0
+	case u.parent.link == nil || !u.monitor.flowing(now):
+	case w.patience == 0 && w.missed >= tuning.BulletinPatience:
+		w.patience = w.missed + time.Duration(n.Position.Depth())*tuning.BulletinStagger + u.asker.crowdDelay()
+	case w.patience != 0 && w.missed >= w.patience:
+		w.missed, w.patience = 0, 0
+		u.asker.askOrigin(now, wire.ToHearNews)
+	default:
+		w.missed += n.Rounds.Since(now)
+	}
+}
+
 // onBulletin takes the bulletin in a parent's heartbeat, if there is one, and reports whether the children should hear of it at once.
-func (u *Upstream) onBulletin(m *wire.SignedBulletin) (news bool) {
+func (u *Upstream) onBulletin(m *wire.SignedBulletin) (urgent bool) {
 	b, before := &u.node.Bulletins, u.node.Bulletins.Signed
 	if m != nil && b.Relayed(m, u.node.Store.Tip(), u.verifier) {
 		u.followBulletin()

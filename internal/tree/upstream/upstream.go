@@ -51,6 +51,7 @@ type Upstream struct {
 	waiting    waiting
 	dualStack  dualStack
 	witness    witness
+	news       news
 }
 
 // Init prepares u, and starts to join. The witness is shown to the origin, as tree.ViewerConfig describes.
@@ -66,6 +67,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.asker = asker{u: u, born: now, witness: witness}
 	u.timekeeper = timekeeper{u: u}
 	u.dualStack = dualStack{u: u}
+	u.news = news{u: u}
 	u.claim = claim{u: u, trustedSince: now}
 	u.trial = trial{u: u}
 	u.lateness = lateness{u: u}
@@ -287,6 +289,7 @@ func (u *Upstream) Round(now unit.Instant) {
 	u.Meter.Round(now)
 	u.waiting.round(now)
 	u.dualStack.round(now)
+	u.news.round(now)
 }
 
 // Woke says that the machine slept, so that the origin's time must be asked for again.

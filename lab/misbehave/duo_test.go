@@ -1,8 +1,8 @@
 package misbehave_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -14,7 +14,6 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
-	"umbra/lab/knownbug"
 )
 
 // duo is an origin and one viewer, in memory, with a step of delay between them.
@@ -86,56 +85,55 @@ func (d *duo) run(seconds int) {
 	}
 }
 
-func TestOneHostCannotUseUpTheOriginsAnswers(t *testing.T) {
-	played := func(questionsPerStep int) int {
-		d := newDuo()
-		d.eachStep = func() {
-			for range questionsPerStep {
-				d.origin.Receive(d.now, &wire.Packet{Addr: netip.MustParseAddrPort("203.0.113.3:7000"), Msg: &wire.Ask{Version: wire.Version}})
+func TestAFewHostsCannotUseUpTheOriginsAnswers(t *testing.T) {
+	for _, purpose := range []wire.Purpose{wire.ToJoin, wire.ToReattach, wire.ToLookAround, wire.ToHearNews} {
+		for _, hosts := range []int{1, 4} {
+			d, asked := newDuo(), 0
+			d.eachStep = func() {
+				for range 10 {
+					asked++
+					from := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(1 + asked%hosts)}), uint16(1024+asked))
+					d.origin.Receive(d.now, &wire.Packet{Addr: from, Msg: &wire.Ask{Version: wire.Version, Purpose: purpose, WantsTime: true}})
+				}
+			}
+			for range 100 { // they began before the viewer came
+				d.eachStep()
+			}
+			if d.run(10); d.viewer.played == 0 {
+				t.Errorf("beside %d hosts that ask 1,000 times a second for purpose %d, a joiner does not play within 10 s", hosts, purpose)
 			}
 		}
-		for range 100 { // it began before the viewer came
-			d.eachStep()
-		}
-		d.run(10)
-		return d.viewer.played
 	}
-	if played(0) == 0 {
-		t.Fatal("the viewer does not play even when it is alone")
-	}
-	var seen error
-	if played(10) == 0 {
-		seen = errors.New("beside a host that asks 1,000 times a second, a joiner does not play within 10 s")
-	}
-	knownbug.Open(t, "One computer that keeps asking to join can use up the origin's answers to newcomers.", seen)
 }
 
 func TestAParentCannotWithholdTheKeepersAddresses(t *testing.T) {
 	keeper := netip.MustParseAddrPort("203.0.113.4:7000")
-	learns := func(withheld bool) bool {
+	var first *wire.SignedBulletin
+	for way, pass := range map[string]func(*wire.SignedBulletin) *wire.SignedBulletin{
+		"each":           func(m *wire.SignedBulletin) *wire.SignedBulletin { return m },
+		"none":           func(*wire.SignedBulletin) *wire.SignedBulletin { return nil },
+		"only the first": func(m *wire.SignedBulletin) *wire.SignedBulletin { first = cmp.Or(first, m); return first },
+	} {
 		d := newDuo()
 		d.alter = func(p *wire.Packet) {
 			beat, _ := p.Msg.(*wire.Heartbeat)
 			if reply, ok := p.Msg.(*wire.Reply); ok {
 				beat = reply.Heartbeat
 			}
-			if withheld && beat != nil {
-				beat.Bulletin = nil
+			if beat != nil {
+				beat.Bulletin = pass(beat.Bulletin)
 			}
 		}
 		d.run(5)
+		before := d.viewer.Status(d.now).Counters.Asks
 		d.origin.Node.(*tree.Origin).SetKeepers([]netip.AddrPort{keeper})
-		if d.run(120); d.viewer.played == 0 {
-			t.Fatal("the viewer does not play")
+		d.run(40)
+		status := d.viewer.Status(d.now)
+		if d.viewer.played < 40 || !slices.Contains(status.Keepers, keeper) {
+			t.Errorf("below a parent that passes on %s, the viewer has played %d chunks and knows the keepers %v", way, d.viewer.played, status.Keepers)
 		}
-		return slices.Contains(d.viewer.Status(d.now).Keepers, keeper)
+		if asks := status.Counters.Asks - before; asks > 2 || asks > 0 && way == "each" {
+			t.Errorf("below a parent that passes on %s, the viewer has asked the origin %d times", way, asks)
+		}
 	}
-	if !learns(false) {
-		t.Fatal("even an honest parent names no keeper")
-	}
-	var seen error
-	if !learns(true) {
-		seen = errors.New("after two minutes the viewer plays, and knows no keeper")
-	}
-	knownbug.Open(t, "A hostile relay can keep the viewers below it from learning where the keepers are.", seen)
 }
