@@ -4,7 +4,7 @@
 
 **Found by** a review of the design. The test of reach came from a new port at an address that the keeper had written to, so such a keeper counted as a host, and no fetcher got in.
 
-A keeper writes to all the others, so a small archive has no stranger. **This is still open.** One attempt had the keeper make a stranger, and was undone.
+A keeper writes to all the others, so a small archive has no stranger. One attempt had the keeper make a stranger, and was undone.
 In it, the keeper opens a spare port and writes from there to one host. If that host gets in and a second does not, the router is of this kind.
 That must happen twice, and is tried again every 30 s. A review found that one lost probe had been enough to shut an open keeper out for six minutes.
 The keeper's own port may be forwarded all the same. So it counts as unreachable, calls the second host no more for 115 ticks, and then asks that host, from a spare port, to call it.
@@ -12,7 +12,7 @@ The keeper's own port may be forwarded all the same. So it counts as unreachable
 | Option | Verdict |
 | --- | --- |
 | A prober passes the request on to a third peer | The keeper has written to that one too. |
-| Another peer introduces each fetcher | It fails when the keeper is the last one up, which is when it matters. |
+| Another peer introduces each fetcher | [Built later](bug-filtered-holder-cannot-be-fetched.md). It fails when the keeper is the last program up. |
 | The spare port alone | A keeper with a forwarded port behind such a router would never count. |
 | **The spare port, and then silence** | Built, since it needs no new call, and undone. |
 
@@ -26,7 +26,7 @@ The keeper's own port may be forwarded all the same. So it counts as unreachable
 Those are worse than the bug, since they strike keepers that are set up as the manual says. A next attempt should confirm that a witness can call back at all,
 keep silent only in the background, and let fetchers try holders that do not count.
 
-**Test.** TestAKeeperThatStrangersCannotReachIsNoneOfTheThree, which is expected to fail.
+**Test.** TestAStrangerReachesTheLastHolderWithNobodyToIntroduceIt, which is expected to fail.
 
 ## A hostile keeper's own bytes
 

@@ -36,7 +36,7 @@ func resolve(ctx context.Context, socket rpc.Socket, network *rpc.Network) error
 }
 
 func newClient(socket rpc.Socket, network *rpc.Network, link invite.Link, key ed25519.PrivateKey) (*Client, error) {
-	endpoint, err := rpc.NewEndpoint(rpc.Config{Socket: socket, Key: key, Broadcast: identity.Key(link.Key), Allowed: network.Allowed, Linger: clientLinger})
+	endpoint, err := rpc.NewEndpoint(rpc.Config{Socket: socket, Key: key, Broadcast: identity.Key(link.Key), Allowed: network.Allowed, Linger: clientLinger, Introduced: true})
 	if err != nil {
 		return nil, err
 	}

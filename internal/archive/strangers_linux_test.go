@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 	"umbra/lab/knownbug"
 )
@@ -35,27 +38,40 @@ func (f *addressFilter) ReadFrom(p []byte) (int, net.Addr, error) {
 	}
 }
 
-func TestAKeeperThatStrangersCannotReachIsNoneOfTheThree(t *testing.T) {
-	s := newSwarm(t, 2)
-	hidden := s.addKeeper(func(h *host) {
+// withFilteredHolder archives a file on three keepers, and stops the two that have no filter.
+func withFilteredHolder(t *testing.T) (s *swarm, data []byte) {
+	s = newSwarm(t, 2)
+	s.addKeeper(func(h *host) {
 		h.wrap = func(c net.PacketConn) net.PacketConn { return &addressFilter{PacketConn: c} }
 	})
-	s.await("it has been tested", func() bool { k := hidden.peer.Status().Keeper; return k != nil && (k.Reachable || k.Unreachable) })
+	s.awaitKeepers(3)
+	_, data = s.addFrame(1000)
+	s.keepers[0].stop()
+	s.keepers[1].stop()
+	return s, data
+}
+
+func TestAStrangerIsIntroducedToAHolderWhoseRouterFiltersByAddress(t *testing.T) {
+	s, data := withFilteredHolder(t)
+	stranger, err := archive.Dial(t.Context(), s.link, nil, "127.0.0.2:0")
+	must(t, err)
+	defer stranger.Close()
+	s.await("the stranger has the file", func() bool {
+		var got bytes.Buffer
+		items, _ := client.List(t.Context(), stranger, catalogue.Filter{Wanted: []string{frame}})
+		return len(items) == 1 && stranger.Fetcher.Copy(t.Context(), &got, items[0], nil) == nil && bytes.Equal(got.Bytes(), data)
+	})
+}
+
+func TestAStrangerReachesTheLastHolderWithNobodyToIntroduceIt(t *testing.T) {
+	s, _ := withFilteredHolder(t)
+	s.origin.stop()
+	stranger, err := archive.Dial(t.Context(), s.link, nil, "127.0.0.2:0")
+	must(t, err)
+	defer stranger.Close()
 	var seen error
-	if hidden.peer.Status().Keeper.Reachable {
-		s.awaitKeepers(3)
-		id, _ := s.addFrame(1000)
-		stranger, err := archive.Dial(t.Context(), s.link, nil, "127.0.0.2:0")
-		must(t, err)
-		defer stranger.Close()
-		fetchFrom := func(h *host) error {
-			_, err := rpc.Manifest.Call(t.Context(), stranger.Endpoint, rpc.Contact{Addr: h.addr.AddrPort()}, id)
-			return err
-		}
-		must(t, fetchFrom(s.keepers[0]))
-		if err := fetchFrom(hidden); errors.Is(err, rpc.ErrUnreachable) {
-			seen = fmt.Errorf("the file is called archived, and one of its three holders gives a stranger this: %w", err)
-		}
+	if _, err := rpc.Held.Call(t.Context(), stranger.Endpoint, rpc.Contact{Addr: s.keepers[2].addr.AddrPort()}, nil); errors.Is(err, rpc.ErrUnreachable) {
+		seen = fmt.Errorf("the file is called archived, and the last of its three holders gives a stranger this: %w", err)
 	}
-	knownbug.Open(t, "A keeper behind a router that filters only by address counts as one of the three hosts, though strangers cannot fetch from it.", seen)
+	knownbug.Open(t, "While the origin and all other keepers are off, strangers cannot fetch from a keeper whose router filters only by address, though it counts as a host.", seen)
 }

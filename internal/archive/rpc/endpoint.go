@@ -37,6 +37,8 @@ type Config struct {
 	Linger time.Duration
 	// Upload, if set, gives the rate at which this endpoint may send, or 0 if that is unknown.
 	Upload func() unit.Rate
+	// Introduced says that a dial which gets no answer asks other peers for an introduction. A test of reach must not.
+	Introduced bool
 	// Dialled, if set, is told after each dial whether the peer answered.
 	Dialled func(key identity.Key, answered bool)
 	// Outdated, if set, is told of each keeper that speaks only an earlier version.
@@ -94,7 +96,7 @@ func (e *Endpoint) OnNewPort(linger time.Duration) (*Endpoint, func(), error) {
 		return nil, nil, err
 	}
 	cfg := e.Config
-	cfg.Socket, cfg.Linger = socket, linger
+	cfg.Socket, cfg.Linger, cfg.Introduced = socket, linger, false
 	beside, err := NewEndpoint(cfg)
 	if err != nil {
 		closeSocket()

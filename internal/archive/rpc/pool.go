@@ -72,6 +72,9 @@ func (e *Endpoint) acquire(ctx context.Context, to Contact, bulk int) (*pooledCo
 		l = &pooledConn{number: e.dialled, ready: make(chan struct{})}
 		e.pool[to], e.links = append(e.pool[to], l), e.links+1
 		task.Go(e.life, func() { e.dial(to, l); endTurn() })
+		if e.Introduced {
+			task.Go(e.life, func() { e.seekIntroduction(to, l) })
+		}
 	} else {
 		endTurn()
 	}

@@ -1,0 +1,40 @@
+package membership
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/unit"
+)
+
+// introductionsPerSec bounds both those that a peer passes on and those that it acts on.
+const introductionsPerSec = 20
+
+// serveIntroductions lets clients reach a keeper whose router admits only the addresses that it has written to.
+func (n *server) serveIntroductions() {
+	passed := unit.NewLimiter(introductionsPerSec, 4*introductionsPerSec)
+	rpc.Introduce.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, keeper netip.AddrPort) (rpc.None, error) {
+		if !passed.Allow(n.Env.Now()) {
+			return rpc.None{}, rpc.ErrBusy
+		}
+		present, _ := n.View(nil)
+		i := slices.IndexFunc(present, func(k *placement.Keeper) bool { return k.Addr == keeper && k.Key != n.Self })
+		if i < 0 {
+			return rpc.None{}, rpc.ErrRefused
+		}
+		return rpc.Greet.Call(ctx, n.Endpoint, rpc.To(present[i]), from.Addr)
+	})
+	greeted := unit.NewLimiter(introductionsPerSec, 4*introductionsPerSec)
+	rpc.Greet.Handle(n.Mux, func(_ context.Context, from rpc.Contact, client netip.AddrPort) (rpc.None, error) {
+		switch {
+		case from.Key != n.Endpoint.Broadcast && n.Roster.Record(from.Key) == nil:
+			return rpc.None{}, rpc.ErrRefused
+		case !greeted.Allow(n.Env.Now()):
+			return rpc.None{}, rpc.ErrBusy
+		}
+		return rpc.None{}, n.Endpoint.Punch(client)
+	})
+}
