@@ -31,7 +31,7 @@ func newArchiveLs() *cobra.Command {
 	return cmd
 }
 
-// heldItems is the longest list that ls holds in memory. It takes a longer one in pages from one keeper.
+// heldItems is the longest list that ls holds in memory. It takes a longer one in pages.
 const heldItems = 20_000
 
 func (p *picked) printList() error {

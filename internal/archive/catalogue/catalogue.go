@@ -168,6 +168,10 @@ func (c *Catalogue) offsets(run uint64) []int64 {
 func (c *Catalogue) Heads() Heads {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.heads()
+}
+
+func (c *Catalogue) heads() Heads {
 	heads := Heads{}
 	for run, ends := range c.ends {
 		heads[run] = uint32(len(ends) - 1)

@@ -199,19 +199,25 @@ func (bs blocks) names(ranges []keyRange, filter *Filter) iter.Seq[[]row] {
 	}
 }
 
+// telescopeLog is a telescope's part of one log.
+type telescopeLog struct {
+	telescope string
+	run       uint64
+}
+
 // index is guarded by its Catalogue's mu.
 type index struct {
 	blocks     blocks
 	pending    []row
 	rows       int
-	telescopes map[string]bool
+	telescopes map[telescopeLog]uint32 // the index of the first entry
 	records    []Position
 	chunkLogs  map[uint64]bool // the logs that have chunks, which have no rows
 }
 
 func (x *index) add(at Position, e *Entry) {
 	if x.telescopes == nil {
-		x.telescopes, x.chunkLogs = map[string]bool{}, map[uint64]bool{}
+		x.telescopes, x.chunkLogs = map[telescopeLog]uint32{}, map[uint64]bool{}
 	}
 	switch {
 	case e.IsRecord():
@@ -219,7 +225,10 @@ func (x *index) add(at Position, e *Entry) {
 	case e.Telescope == Stream:
 		x.chunkLogs[at.Run] = true
 	default:
-		x.pending, x.rows, x.telescopes[e.Telescope] = append(x.pending, rowsOf(at, e)...), x.rows+len(e.Files), true
+		if _, known := x.telescopes[telescopeLog{e.Telescope, at.Run}]; !known {
+			x.telescopes[telescopeLog{e.Telescope, at.Run}] = at.Index
+		}
+		x.pending, x.rows = append(x.pending, rowsOf(at, e)...), x.rows+len(e.Files)
 		if len(x.pending) > max(leastPending, x.rows/16) {
 			x.merged()
 		}

@@ -31,6 +31,10 @@ type Query struct {
 	Count bool `cbor:",omitempty"`
 	// Extra are entries that the catalogue may lack. The page is as if it had them.
 	Extra []Signed `cbor:",omitempty"`
+	// AsOf, if set, makes the page as if the catalogue had just these entries, and Extra.
+	AsOf *Heads `cbor:",omitempty"`
+	// Digest asks a keeper to send only the page's digest.
+	Digest bool `cbor:",omitempty"`
 }
 
 // Cursor is a place in a query's results: so many files on from a key of the index.
@@ -63,7 +67,7 @@ func (c *Catalogue) Page(q Query) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	p, err := c.newPager(q.Extra)
+	p, err := c.newPager(q.Extra, q.AsOf)
 	if err != nil {
 		return Page{}, err
 	}
@@ -112,6 +116,7 @@ type pager struct {
 	blocks    blocks
 	records   Records
 	extra     map[Position]Signed
+	asOf      *Heads // nil unless the catalogue has entries that the page is not about
 	read      map[Position]readEntry
 	size      int
 	// withWithdrawn are all the rows of the name that eachName is giving.
@@ -124,7 +129,7 @@ type readEntry struct {
 	place  int // in Page.Entries, or -1
 }
 
-func (c *Catalogue) newPager(extra []Signed) (*pager, error) {
+func (c *Catalogue) newPager(extra []Signed, asOf *Heads) (*pager, error) {
 	entries, err := OpenAll(extra, c.origin)
 	if err != nil {
 		return nil, err
@@ -132,8 +137,18 @@ func (c *Catalogue) newPager(extra []Signed) (*pager, error) {
 	p, telescopes := &pager{catalogue: c, extra: map[Position]Signed{}, read: map[Position]readEntry{}}, map[string]bool{}
 	c.mu.Lock()
 	p.blocks, p.records = c.names.merged(), c.records.clone()
-	maps.Copy(telescopes, c.names.telescopes)
+	heads, records, firsts := c.heads(), c.names.records, maps.Clone(c.names.telescopes)
 	c.mu.Unlock()
+	if asOf != nil {
+		if err := p.rewind(*asOf, heads, records); err != nil {
+			return nil, err
+		}
+	}
+	for in, index := range firsts {
+		if !p.later(Position{in.run, index}) {
+			telescopes[in.telescope] = true
+		}
+	}
 	var rows []row
 	for i, e := range entries {
 		if at := extra[i].Position(); e.IsRecord() {
@@ -161,6 +176,7 @@ func (p *pager) eachName(q Query, m *Matcher, use func([]row) bool) {
 		}
 		ranges[0].from, from = max(ranges[0].from, from), afterAll
 		for name := range p.blocks.names(ranges, &m.filter) {
+			name = p.known(name)
 			withdrawn := func(r row) bool { return p.records.hashes[r.hash] && p.records.withdrew(r.path(), r.hash) }
 			if p.withWithdrawn = name; len(p.records.withdrawals) > 0 && slices.ContainsFunc(name, withdrawn) {
 				name = slices.DeleteFunc(slices.Clone(name), withdrawn)

@@ -52,7 +52,7 @@ func (bs blocks) matching(from Heads, m *Matcher) (_ []Position, few bool) {
 func (p *pager) count(q Query, m *Matcher) (offset int) {
 	type tally struct{ files, bytes int64 }
 	shares, tallies := inShares(p.blocks, func(share blocks) (sum tally) {
-		for r := range (&pager{blocks: share, records: p.records}).matches(q, m) {
+		for r := range (&pager{blocks: share, records: p.records, extra: p.extra, asOf: p.asOf}).matches(q, m) {
 			sum = tally{sum.files + 1, sum.bytes + r.size}
 		}
 		return sum

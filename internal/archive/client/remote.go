@@ -84,7 +84,20 @@ func (r *Remote) keepers() []rpc.Contact {
 	r.mu.Lock()
 	contacts := slices.Clone(r.contacts[:min(len(r.contacts), maxAsked)])
 	r.mu.Unlock()
-	return connectedFirst(r.Endpoint, contacts)
+	return connectedFirst(r.Endpoint, hostsFirst(contacts))
+}
+
+// hostsFirst moves the first contact of each host to the front, so that a host with many ports is not compared with itself.
+func hostsFirst(contacts []rpc.Contact) []rpc.Contact {
+	var firsts, others []rpc.Contact
+	for _, c := range contacts {
+		if slices.ContainsFunc(firsts, func(first rpc.Contact) bool { return sameHost(first.Addr, c.Addr) }) {
+			others = append(others, c)
+		} else {
+			firsts = append(firsts, c)
+		}
+	}
+	return append(firsts, others...)
 }
 
 // connectedFirst moves the peers that need no new connection to the front, if the endpoint is narrow.

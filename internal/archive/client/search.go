@@ -45,10 +45,11 @@ type search struct {
 	checkpoints catalogue.Checkpoints
 	targets     catalogue.Serials // nil during the first round
 
-	mu      sync.Mutex // guards what follows, and use
-	seen    map[catalogue.Position]bool
-	named   []catalogue.Item // kept only if the filter names items
-	reached catalogue.Heads  // the furthest that anybody has searched
+	mu       sync.Mutex // guards what follows, and use
+	seen     map[catalogue.Position]bool
+	named    []catalogue.Item // kept only if the filter names items
+	reached  catalogue.Heads  // the furthest that anybody has searched
+	progress progress
 	// informed and quiet are true if any peer's SyncState said so. If the origin has answered, only its
 	// Quiet counts.
 	informed, quiet, originHeard bool
@@ -83,6 +84,7 @@ func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter ca
 	// If its own catalogue cannot be read, others are asked for all of it.
 	if _, err := own.Search(ctx, filter, s.give); err == nil {
 		s.reached, s.informed, s.quiet = own.Heads, own.SyncState.Informed, own.SyncState.Quiet
+		s.progress.trust(own.Heads)
 	}
 	if err := errors.Join(s.learn(own.SyncState), ctx.Err()); err != nil {
 		return catalogue.Coverage{}, err
@@ -100,7 +102,7 @@ func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, [
 	matcher, err := filter.Matcher()
 	return &search{
 		Remote: r, filter: filter, matcher: matcher, use: use,
-		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, heard: map[rpc.Contact]*placement.Keeper{},
+		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, progress: newProgress(), heard: map[rpc.Contact]*placement.Keeper{},
 	}, err
 }
 
@@ -114,7 +116,7 @@ func (s *search) run(ctx context.Context) error {
 		}
 		return probe.origin, probe.up
 	}
-	if err := s.pages(ctx, s.reached); err != nil {
+	if err := s.pages(ctx); err != nil {
 		return err
 	}
 	s.firstTook = task.Since(ctx, s.began)
@@ -145,7 +147,7 @@ func (s *search) run(ctx context.Context) error {
 		// The origin may only have been slow, and by now others may know more.
 		s.targets = s.checkpoints.Serials()
 		originIsUp = func() (rpc.Contact, bool) { return s.FindOrigin(ctx) }
-		s.pages(ctx, s.reached)
+		s.pages(ctx)
 	}
 	return ctx.Err()
 }
@@ -229,66 +231,76 @@ func (s *search) preferSynced() {
 	}
 }
 
-// pages reads the catalogue from one keeper, and its first and last page from several.
-func (s *search) pages(ctx context.Context, from catalogue.Heads) error {
-	for asked := archived.PeersCompared; ; {
-		replies, err := askKeepers(ctx, s.Remote, asked, s.ask(from))
+// pages reads the catalogue from two keepers, and its first and last page from several.
+func (s *search) pages(ctx context.Context) error {
+	for {
+		replies, err := askKeepers(ctx, s.Remote, archived.PeersCompared, func(ctx context.Context, c rpc.Contact) (page, error) {
+			return s.ask(ctx, c, true)
+		})
 		if err != nil {
 			return err
 		}
+		var long []rpc.Contact
 		for _, p := range replies {
-			s.take(p)
+			if s.take(p); p.More {
+				long = append(long, p.from)
+			}
 		}
-		more := slices.IndexFunc(replies, func(p page) bool { return p.More })
-		switch {
-		case more >= 0:
-			from, asked = from.Furthest(replies[more].Reached), 1
-		case asked == 1:
-			from, asked = from.Furthest(replies[0].Reached), archived.PeersCompared
-		default:
+		if len(long) == 0 {
 			return nil
 		}
+		reading := task.NewGroup(ctx)
+		for _, c := range hostsFirst(long)[:min(len(long), 2)] {
+			reading.Go(func() { s.readAll(ctx, c) }) // if it fails, the next round finds another
+		}
+		reading.Wait()
 	}
 }
 
-// readAll reads from one peer every matching entry that this search has not seen yet.
+// readAll reads from one peer every matching entry that this search may not have seen yet.
 func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
-	s.mu.Lock()
-	reached := s.reached
-	s.mu.Unlock()
 	for {
-		p, err := s.ask(reached)(ctx, from)
+		p, err := s.ask(ctx, from, false)
 		if err != nil {
 			return err
 		}
 		if s.take(p); !p.More {
 			return nil
 		}
-		reached = reached.Furthest(p.Reached)
 	}
 }
 
-func (s *search) ask(from catalogue.Heads) func(context.Context, rpc.Contact) (page, error) {
-	return func(ctx context.Context, c rpc.Contact) (p page, err error) {
-		p.from = c
-		if p.SearchReply, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known()}); err != nil {
-			return p, err
-		}
-		if p.entries, err = catalogue.OpenAll(p.Entries, s.Endpoint.Broadcast); err != nil {
-			return p, err
-		}
-		if err := s.learn(p.SyncState); err != nil {
-			return p, err
-		}
-		// Each page must advance past a signed entry, or a dishonest keeper could send pages for ever.
-		if p.More && !slices.ContainsFunc(p.Entries, func(e catalogue.Signed) bool {
-			at := e.Position()
-			return at.Index >= from[at.Run] && at.Index < p.Reached[at.Run]
-		}) {
-			return p, errors.New("the keeper's pages do not advance")
-		}
-		return p, nil
+// start returns where a peer's next page begins. If only one keeper has answered, the origin cannot
+// afford to send each client the whole list again, nor a narrow line to take it.
+func (s *search) start(peer rpc.Contact) catalogue.Heads {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.progress.compared && (peer.Key == s.Endpoint.Broadcast || s.Endpoint.Narrow()) {
+		return s.reached
 	}
+	return s.progress.next(peer.Addr)
+}
+
+func (s *search) ask(ctx context.Context, c rpc.Contact, brief bool) (p page, err error) {
+	from := s.start(c)
+	p.from = c
+	if p.SearchReply, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known(), Brief: brief}); err != nil {
+		return p, err
+	}
+	if p.entries, err = catalogue.OpenAll(p.Entries, s.Endpoint.Broadcast); err != nil {
+		return p, err
+	}
+	if err := s.learn(p.SyncState); err != nil {
+		return p, err
+	}
+	// Each page must advance past a signed entry, or a dishonest keeper could send pages for ever.
+	if p.More && !slices.ContainsFunc(p.Entries, func(e catalogue.Signed) bool {
+		at := e.Position()
+		return at.Index >= from[at.Run] && at.Index < p.Reached[at.Run]
+	}) {
+		return p, errors.New("the keeper's pages do not advance")
+	}
+	return p, nil
 }
 
 // give passes an entry on, once.
@@ -306,6 +318,11 @@ func (s *search) take(p page) {
 	defer s.mu.Unlock()
 	for i, signed := range p.Entries {
 		s.give(signed, s.matcher.Pick(p.entries[i]))
+	}
+	if p.from.Key == s.Endpoint.Broadcast {
+		s.progress.trust(p.Reached)
+	} else {
+		s.progress.note(p.from.Addr, p.Reached)
 	}
 	if s.reached = s.reached.Furthest(p.Reached); p.More {
 		return

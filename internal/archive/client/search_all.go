@@ -31,7 +31,7 @@ func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 			defer cancel()
 			var p page
 			err := rpc.WhileBusy(first, func() (err error) {
-				p, err = s.ask(before)(first, c)
+				p, err = s.ask(first, c, true)
 				return err
 			})
 			if s.noteSilence(ctx, c, err != nil && ctx.Err() == nil); err == nil {

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
@@ -35,13 +33,8 @@ type View struct {
 // errFarBehind says that a catalogue lacks more than a query can carry.
 var errFarBehind = errors.New("the catalogue is still catching up")
 
-var errFailedLately = errors.New("the keeper has lately failed to make a page")
-
-const (
-	pageFailureLife = 5 * time.Minute
-	// maxSuccessors other keepers are tried for one page.
-	maxSuccessors = 3
-)
+// maxSuccessors other views are tried for one page.
+const maxSuccessors = 3
 
 // OwnView is the view of a peer that has a catalogue. While that is far behind, it is a keeper's.
 func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rpc.SyncState) (*View, error) {
@@ -52,66 +45,6 @@ func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rp
 		}
 	}
 	return r.View(ctx)
-}
-
-// View asks a few keepers, and takes its pages from the one that has the most entries.
-// It passes over those that have lately failed to make a page, unless no other answers.
-func (r *Remote) View(ctx context.Context) (*View, error) {
-	r.mu.Lock()
-	maps.DeleteFunc(r.pageFailed, func(_ rpc.Contact, at time.Time) bool { return task.Since(ctx, at) > pageFailureLife })
-	avoided := slices.Collect(maps.Keys(r.pageFailed))
-	r.mu.Unlock()
-	v, err := r.viewWithout(ctx, avoided)
-	if v == nil && len(avoided) > 0 {
-		return r.viewWithout(ctx, nil)
-	}
-	return v, err
-}
-
-func (r *Remote) notePageFailure(c rpc.Contact, now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.pageFailed == nil {
-		r.pageFailed = map[rpc.Contact]time.Time{}
-	}
-	r.pageFailed[c] = now
-}
-
-func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View, error) {
-	type offer struct {
-		rpc.ListReply
-		from    rpc.Contact
-		entries int64
-	}
-	offers, err := askKeepers(ctx, r, archived.PeersCompared, func(ctx context.Context, c rpc.Contact) (o offer, err error) {
-		if o.from = c; slices.Contains(avoided, c) {
-			return o, errFailedLately
-		}
-		o.ListReply, err = rpc.List.Call(ctx, r.Endpoint, c, catalogue.Query{})
-		for count := range maps.Values(o.Heads) {
-			o.entries += int64(count)
-		}
-		return o, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	best := slices.MaxFunc(offers, func(a, b offer) int { return int(a.entries - b.entries) })
-	v := &View{remote: r, page: func(ctx context.Context, q catalogue.Query) (catalogue.Page, error) {
-		reply, err := rpc.List.CallWhenFree(ctx, r.Endpoint, best.from, q, busyTimeout/4)
-		if err == nil && best.Heads.Ahead(reply.Heads) {
-			err = errors.New("the keeper has lost entries")
-		}
-		if err != nil && ctx.Err() == nil {
-			r.notePageFailure(best.from, task.Now(ctx))
-		}
-		return reply.Page, err
-	}}
-	best.SyncState.Quiet = false // the keeper may be cut off from peers that this one can reach
-	if err = v.searchBeyond(ctx, best.SyncState, best.Heads); err == errFarBehind {
-		v.MayBeShort, err = true, nil
-	}
-	return v, err
 }
 
 // nothing is the searcher of a catalogue whose entries the view does not need.

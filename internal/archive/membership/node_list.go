@@ -16,9 +16,11 @@ func (n *server) answerList(ctx context.Context, _ rpc.Contact, q catalogue.Quer
 	if q.Limit == 0 && !q.Count {
 		return rpc.ListReply{SyncState: n.Freshness.SyncState(nil), Heads: n.Catalogue.Heads()}, nil
 	}
-	reply.Heads = n.Catalogue.Heads()
 	if reply.Page, err = n.Catalogue.Page(q); err != nil {
 		return reply, err
+	}
+	if q.Digest {
+		return rpc.ListReply{Digest: reply.Page.Digest()}, nil
 	}
 	size := 0
 	for _, signed := range reply.Page.Entries {

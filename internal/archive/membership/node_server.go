@@ -49,6 +49,7 @@ func serve(node *Node) {
 	rpc.Search.Handle(n.Mux, n.answerSearch)
 	rpc.List.Handle(n.Mux, n.answerList)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
+	n.serveIntroductions()
 	probes := unit.NewLimiter(probesPerSec, 4*probesPerSec)
 	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, port uint16) (rpc.ProbeReply, error) {
 		if !probes.Allow(n.Env.Now()) {
@@ -99,7 +100,7 @@ func (n *server) answerSearch(ctx context.Context, _ rpc.Contact, request rpc.Se
 	size := 0
 	err = n.Catalogue.Search(request.From, matcher, func(s catalogue.Signed, _ []catalogue.Item) bool {
 		page.Entries, size = append(page.Entries, s), size+len(s)
-		page.More = size >= rpc.PageBytes
+		page.More = size >= rpc.PageBytes || request.Brief && size >= rpc.BriefBytes
 		return !page.More
 	})
 	if err != nil {

@@ -53,7 +53,11 @@ type SearchRequest struct {
 	From   catalogue.Heads
 	Filter catalogue.Filter
 	Known  catalogue.Serials
+	Brief  bool // the page should have about BriefBytes
 }
+
+// BriefBytes arrive in little more time than an empty page, so a keeper that leaves entries out cannot outrun the others by it.
+const BriefBytes = 16 << 10
 
 // SearchReply is one page of entries.
 type SearchReply struct {
@@ -68,6 +72,7 @@ type SearchReply struct {
 type ListReply struct {
 	_         struct{} `cbor:",toarray"`
 	Page      catalogue.Page
+	Digest    catalogue.PageDigest // in place of the page, if the query asks for that
 	Heads     catalogue.Heads
 	SyncState SyncState
 }
