@@ -53,6 +53,13 @@ func sourceFiles(source fs.FS) Files {
 	return files
 }
 
+// Without inlining, the download is a tenth smaller. The packages that every byte of the stream passes through keep it.
+var inlined = []string{
+	"math/bits", "internal/byteorder", "crypto/internal/constanttime", "crypto/internal/fips140deps/...",
+	"crypto/internal/fips140/aes/...", "crypto/internal/fips140/alias", "crypto/internal/fips140/edwards25519/...",
+	"crypto/internal/fips140/sha256", "crypto/internal/fips140/sha512", "crypto/internal/fips140/subtle",
+}
+
 // Compile makes the files of the browser node with Go.
 func Compile(ctx context.Context, source fs.FS) (Files, error) {
 	dir, err := os.MkdirTemp("", "umbra-wasm-")
@@ -63,9 +70,11 @@ func Compile(ctx context.Context, source fs.FS) (Files, error) {
 	if err := sourceFiles(source).Write(dir); err != nil {
 		return nil, err
 	}
-	// Without inlining, the download is a tenth smaller. The packages that every byte of the stream passes through keep it.
-	_, err = runGo(ctx, dir, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-gcflags=all=-l",
-		"-gcflags=crypto/...=", "-gcflags=math/bits=", "-gcflags=internal/byteorder=", "-o", "node.wasm", "./internal/app/tab")
+	args := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-gcflags=all=-l"}
+	for _, pattern := range inlined {
+		args = append(args, "-gcflags="+pattern+"=")
+	}
+	_, err = runGo(ctx, dir, append(args, "-o", "node.wasm", "./internal/app/tab")...)
 	if err != nil {
 		return nil, err
 	}
