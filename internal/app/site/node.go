@@ -53,11 +53,10 @@ func sourceFiles(source fs.FS) Files {
 	return files
 }
 
-// Without inlining, the download is a tenth smaller. The packages that every byte of the stream passes through keep it.
+// Without inlining, the download is a tenth smaller. The inner loops that every byte of the stream passes through keep it.
 var inlined = []string{
 	"math/bits", "internal/byteorder", "crypto/internal/constanttime", "crypto/internal/fips140deps/...",
-	"crypto/internal/fips140/aes/...", "crypto/internal/fips140/alias", "crypto/internal/fips140/edwards25519/...",
-	"crypto/internal/fips140/sha256", "crypto/internal/fips140/sha512", "crypto/internal/fips140/subtle",
+	"crypto/internal/fips140/aes/...", "crypto/internal/fips140/edwards25519/field", "crypto/internal/fips140/sha256",
 }
 
 // Compile makes the files of the browser node with Go.
