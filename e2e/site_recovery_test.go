@@ -269,3 +269,20 @@ func TestAPageThatWasWrittenWithNoOriginOpensTheReplay(t *testing.T) {
 		return eval[bool](p, `(link => link.textContent === "Live" && !link.checkVisibility())(document.getElementById("other-view"))`)
 	})
 }
+
+func TestTheBrowsersReplayGoesOnWhereTheEncoderDroppedPictures(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	for range 3 {
+		startKeeper(t, origin.Link)
+	}
+	publish(t, origin.RTMPURL, "-vf", "select='lt(t,3)+gte(t,8)'", "-fps_mode", "passthrough")
+	waitArchived(t, origin, 8)
+	p := openPage(t, serveSite(t, origin.Link).HTTP+"/?replay")
+	eventually(t, "video on both sides of a wide hole", func() bool {
+		return eval[bool](p, `(({buffered: b}) => Array.from({length: b.length}).some((_, i) => i > 0 && b.start(i) - b.end(i - 1) > 4))(document.querySelector("video"))`)
+	})
+	eventually(t, "the picture to move on beyond it", func() bool {
+		return eval[bool](p, `document.querySelector("video").currentTime > 9`)
+	})
+}

@@ -131,6 +131,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backlog that the origin itself held back passed for live](bug-backlog-held-by-budget.md)
 - [A stalled encoder's backlog passed for live](bug-backlog-passes-for-live.md)
 - [Waiting chunks stayed unarchived for 20 s after their keepers had returned](bug-backlog-waits-for-returned-keepers.md)
+- [Viewers were told a backup's private address, and followed no takeover](bug-backup-behind-a-router.md)
+- [With no keepers, a returning backup brought back an old title after a restore](bug-backup-brings-back-old-title.md)
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
 - [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
@@ -174,6 +176,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A half-written FITS extension was archived for good](bug-fits-half-written.md)
 - [New flags never took effect while a backup ran](bug-flags-lost-with-backup.md)
 - [One flipped bit in origin.key started another broadcast](bug-flipped-key.md)
+- [An origin that missed over 200 removals brought the earliest back](bug-forgotten-removal-comes-back.md)
 - [Ordinary frames were listed under the wrong time](bug-frame-times.md)
 - [A chunk that found the queue full was neither sheltered nor counted](bug-full-queue-chunk.md)
 - [A station whose disk was full made every catalogue grow without end](bug-full-receipt-floods-catalogue.md)
@@ -199,7 +202,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
-- [A backup with a later feed does not fill a short hole in the other's](bug-late-backup-leaves-a-hole.md)
+- [A backup with a later feed did not fill a short hole in the other's](bug-late-backup-leaves-a-hole.md)
 - [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
 - [A later `add` hid a file's first copies](bug-later-add-hides-copies.md)
@@ -237,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a few cuts, two origins cut one stream into different chunks](bug-origins-cut-apart.md)
 - [Two origins cut one stream differently if its keyframes were not whole seconds apart](bug-origins-cut-out-of-phase.md)
 - [Two origins that dated one source over 8 s apart lost the difference at a takeover](bug-origins-date-far-apart.md)
+- [Two origins fell out of step again after the Backup card said "ready"](bug-out-of-step-after-ready.md)
 - [After the upgrade, full keepers learnt of no revocation or withdrawal](bug-overdrawn-keepers-deaf.md)
 - [The page stayed frozen after "Go on air again"](bug-page-frozen-after-reopening.md)
 - [After a reopening, the page said "Live" over the last picture from before the end](bug-page-live-over-last-picture.md)
@@ -270,9 +274,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin on an empty disk took the word of a backup that had been away](bug-recovery-from-a-stale-backup.md)
 - [A removed telescope went on air through the backup](bug-removed-telescope-on-air.md)
 - [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
+- [A slow camera whose pictures ffmpeg repeats looked like a line that keeps stalling](bug-repeated-exposures-look-like-stalls.md)
 - [One process number hid any number of joins](bug-repeats-hide-joins.md)
 - [The replay's chapters ignored a correction](bug-replay-chapters.md)
 - [The browser's replay hung where the encoder was restarted](bug-replay-hangs-at-a-hole.md)
+- [The browser's replay stood still for good where pictures had been dropped](bug-replay-hangs-at-dropped-pictures.md)
 - [VLC stopped at the first hole in a replay](bug-replay-hole-stops-vlc.md)
 - [The replay of long exposures was short and silent](bug-replay-of-long-exposures.md)
 - [One request for the replay could fill a viewer's memory](bug-replay-query-fills-memory.md)

@@ -10,6 +10,8 @@ import { NO_H264 } from "./screen.js";
 
 const RETRY_MS = 2000;
 const REFRESH_MS = 500;
+/** hls.js loads what a seek asks for, so a wider hole is video that has yet to be loaded. */
+const WIDEST_HOLE_S = 0.5;
 const CHAPTERS_MS = 15000;
 /** The replay stops trying by itself after this many failures in a row. */
 const MAX_FAILURES = 3;
@@ -172,7 +174,7 @@ setInterval(() => {
   if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || video.error)) recover();
 }, REFRESH_MS);
 
-stepOverHoles(video);
+stepOverHoles(video, WIDEST_HOLE_S);
 showChapters();
 regainLeftOut();
 if (picture.decodable) findShow();
