@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"umbra/internal/base/health"
-	"umbra/internal/base/lacking"
 )
 
 // listenAddress is the node's UDP address.
@@ -44,11 +43,7 @@ func TestLinkAloneIsEnoughForSeveralViewersOfOneUser(t *testing.T) {
 
 func TestRelayOverIPv6(t *testing.T) {
 	t.Parallel()
-	probe, err := net.ListenPacket("udp", "[::1]:0")
-	if err != nil {
-		lacking.Skip(t, "this machine has no IPv6: %v", err)
-	}
-	probe.Close()
+	needIPv6(t)
 	origin := startOrigin(t, "--listen", "[::1]:0", "--http", "[::1]:0", "--upload", oneSlot)
 	feed(t, origin, 'a')
 	var viewers []*node

@@ -125,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` published keys and tokens](bug-add-publishes-secrets.md)
 - [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
+- [A file can be out of reach of everybody in one address family](bug-archive-in-one-address-family.md)
 - [The count of archived chunks was too high with two origins](bug-archived-count-too-high.md)
 - [Files could not be set aside from an archive on another drive](bug-aside-from-another-drive.md)
 - [Authorising a station could fail while an origin started on a copied folder](bug-authorise-races-the-seal.md)
@@ -172,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With feeds 3 s or more apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
 - [A few hosts could hold every connection](bug-few-hosts-hold-every-connection.md)
 - [The fifth joiner from one address waited beside free slots](bug-fifth-joiner-waits.md)
+- [Strangers could not fetch from a holder whose router filters only by address](bug-filtered-holder-cannot-be-fetched.md)
 - [Firefox showed no picture of a stream with open GOPs](bug-firefox-open-gop.md)
 - [A half-written FITS extension was archived for good](bug-fits-half-written.md)
 - [New flags never took effect while a backup ran](bug-flags-lost-with-backup.md)
@@ -201,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper whose drive hung went on offering room, and held its callers up](bug-hung-keeper-offers-room.md)
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
+- [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
 - [A backup with a later feed did not fill a short hole in the other's](bug-late-backup-leaves-a-hole.md)
 - [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
@@ -219,6 +222,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The pages said that a moment was lost at a takeover that lost nothing](bug-moment-lost-at-takeover.md)
 - [A half whose label was damaged before the upgrade kept its keeper from retiring](bug-nameless-half-blocks-retiring.md)
 - [`get`, the mirror, the ZIP and the page named files in different ways](bug-names-on-disk.md)
+- [A neighbour's TCP connection could take a viewer's stream](bug-neighbour-takes-stream-over-tcp.md)
 - [A new key kept the leaked key's token and stream key](bug-new-key-old-secrets.md)
 - [A new port at its NAT ended a home's relaying](bug-new-port-looks-symmetric.md)
 - [The backup never took over for stations](bug-no-takeover-for-stations.md)
@@ -227,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin on an old disk let a revoked station in](bug-old-disk-lacks-a-revocation.md)
 - [An old end ended the running show](bug-old-end-ends-show.md)
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
+- [One host could use up the origin's answers to newcomers](bug-one-host-uses-up-answers.md)
 - [One late slice cost a viewer six chunks](bug-one-slice-costs-six-chunks.md)
 - [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)
 - [After an outage of its upload alone, a full origin lets joiners in](bug-one-way-outage.md)
@@ -249,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The page stayed on "Starting" at a host that drops a folder's slash](bug-page-without-slash.md)
 - [Things that the pages said or did wrongly](bug-pages-false-statements.md)
 - [A panic under an HTTP handler left a peer half changed](bug-panic-half-changes-peer.md)
+- [A relay could keep the bulletin from the viewers below it](bug-parent-withholds-bulletin.md)
 - [After a long pause of the viewer, players stayed 4 s later for good](bug-pause-leaves-players-late.md)
 - [The replay listed a pause of the encoder's clock as a long exposure](bug-pause-listed-as-exposure.md)
 - [After a camera's pause, a stream on a modest line stayed misdated](bug-pause-on-a-modest-line.md)

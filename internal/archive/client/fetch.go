@@ -118,7 +118,7 @@ func (l Locations) contacts(s catalogue.Shelf) (contacts []rpc.Contact) {
 }
 
 // ErrUnavailable says that no holder of a shelf gave it.
-var ErrUnavailable = errors.New("all its holders are down or have lost it")
+var ErrUnavailable = errors.New("its holders are out of reach or have lost it")
 
 var errOnlyBusy = fmt.Errorf(`%w, or have said only "busy" for %.0f minutes: try again later`, ErrUnavailable, maxBusyWait.Minutes())
 
