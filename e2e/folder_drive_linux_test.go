@@ -59,9 +59,10 @@ func TestAKeeperWaitsForItsArchivesDriveAndDoesNotRetireWithoutIt(t *testing.T) 
 		t.Fatalf("without its drive, --retire gave %d: %s", retiring.wait(), said)
 	}
 
+	must(t, os.Mkdir(filepath.Join(bare, "shelves"), 0o700)) // as an earlier release left it, if it once started without the drive
 	keeper = keeper.startAgain()
 	eventually(t, "a warning, or a new archive", func() bool { return keeper.warns("archive-disk") || isUsed(bare)() })
-	if made, _ := os.ReadDir(bare); len(made) > 0 {
+	if made, _ := os.ReadDir(bare); len(made) > 1 {
 		t.Fatalf("the keeper began again below its drive, with %v", made)
 	}
 	leadTo(drive)

@@ -6,9 +6,9 @@
 
 **Cause.** Only the data folder was checked for its drive. An empty `archive/` looked like a keeper that holds nothing.
 
-**Fix.** `--retire` refuses a folder in which no store has been opened. If `archive/` is on another mount than the data folder, `drive.json` records that mount. An empty `archive/` on any other mount then means that the drive is away, and the keeper warns and waits. An empty drive on the same mount is a replacement, and is used at once.
+**Fix.** `--retire` refuses a folder in which no store has been opened. If `archive/` is on another mount than the data folder, `drive.json` records that mount. An `archive/` with no shelves on any other mount then means that the drive is away, and the keeper warns and waits. An empty drive on the same mount is a replacement, and is used at once.
 
-**Other options and wrong turns.** Device numbers do not tell a bind mount from the folder below it. Waiting at any empty `archive/` would have stopped keepers whose owners had emptied it on purpose.
+**Other options and wrong turns.** Device numbers do not tell a bind mount from the folder below it. Waiting at any empty `archive/` would have stopped keepers whose owners had emptied it on purpose. The first version waited only where no store had ever been opened. A review found that one start of an earlier release without the drive leaves such a store behind.
 
 **Test.** TestAKeeperWaitsForItsArchivesDriveAndDoesNotRetireWithoutIt. Each half was seen to fail alone.
 

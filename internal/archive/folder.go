@@ -29,7 +29,16 @@ const (
 var ErrOtherBroadcast = errors.New("it holds the archive of another broadcast")
 
 // NeverKept reports whether no keeper has used the archive's folder that is now in a data folder. That is also so while the drive for it is not mounted.
-func NeverKept(dataDir string) bool { return store.Absent(folderIn(dataDir)) }
+func NeverKept(dataDir string) bool {
+	_, err := store.List(folderIn(dataDir))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// HoldsNothing is false for a folder that has a shelf, and for one that cannot be read.
+func HoldsNothing(dataDir string) bool {
+	shelves, err := store.List(folderIn(dataDir))
+	return len(shelves) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))
+}
 
 func ownerRecord(broadcast []byte) []byte {
 	record := append([]byte(ownerMagic), broadcast...)

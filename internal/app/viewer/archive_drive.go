@@ -37,8 +37,8 @@ func (a *archiveDrive) check() error {
 	}
 	var last driveRecord
 	a.dir.Load(driveFile, &last) // a damaged one is written again
-	if last.MountPoint != "" && last.MountPoint != now && archive.NeverKept(a.dir.Path) {
-		return fmt.Errorf("%s is empty, and its drive is not mounted at %s. If that drive is lost for good, delete %s",
+	if last.MountPoint != "" && last.MountPoint != now && archive.HoldsNothing(a.dir.Path) {
+		return fmt.Errorf("%s has no shelves, and its drive is not mounted at %s. If that drive is lost for good, delete %s",
 			folder, last.MountPoint, filepath.Join(a.dir.Path, driveFile))
 	}
 	if !a.noted {

@@ -103,12 +103,6 @@ func (s *Store) room(size int64) int64 {
 	return (size+s.block-1)/s.block*s.block + nameBytes
 }
 
-// Absent reports whether no store has been opened in a folder. One that cannot be read is not absent.
-func Absent(fsys disk.FS) bool {
-	_, err := fsys.ReadDir(shelvesDir)
-	return errors.Is(err, fs.ErrNotExist)
-}
-
 // List names the shelf files in fsys, and changes nothing.
 func List(fsys disk.FS) (ids []ID, err error) {
 	names, err := fsys.ReadDir(shelvesDir)
