@@ -56,7 +56,10 @@ func TestEachOriginKeepsWhatWasDecidedWhileItWasAway(t *testing.T) {
 	first.stop()
 	backup.waitActing(true)
 	backup.control("rate", `{"rate":"4Mbps","confirm":true}`, http.StatusNoContent)
-	backup.control("remove-telescope", `{"name":"SHIP"}`, http.StatusNoContent)
+	for range 2 { // as when the operator removes it on both consoles
+		backup.control("remove-telescope", `{"name":"SHIP"}`, http.StatusNoContent)
+	}
+	backup.control("remove-telescope", `{"name":"shop"}`, http.StatusBadRequest)
 	backup.control("announce", `{"text":""}`, http.StatusNoContent)
 	backup.control("mark", `{"name":"C1","time":"2027-08-02 08:40"}`, http.StatusNoContent)
 	backup.kill()

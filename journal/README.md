@@ -306,6 +306,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Revoking a name in another Unicode form revoked nothing](bug-revoke-name.md)
 - [One second was lost at a takeover, in three ways](bug-second-lost-at-takeover.md)
 - [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
+- [Removing a telescope on both consoles gave an error](bug-second-removal-refused.md)
 - [After a reopening during a split, the export had one second twice](bug-second-twice-after-reopening.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
 - [A server that was back from an outage was starved for good](bug-server-starves-after-outage.md)

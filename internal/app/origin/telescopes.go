@@ -87,7 +87,8 @@ func (o *origin) removeTelescope(body named) error {
 		return errors.New("that telescope is named by --telescope: take it out of the command")
 	}
 	return o.decide(func(d *draft) error {
-		if d.Get(telescopeKey(body.Name)).Value == "" {
+		// One that has been removed already, perhaps on the other console, is removed again.
+		if d.Get(telescopeKey(body.Name)) == (decision.Decision{}) {
 			return fmt.Errorf("there is no telescope called %q", body.Name)
 		}
 		d.put(telescopeKey(body.Name), "")
