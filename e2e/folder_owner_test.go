@@ -238,7 +238,7 @@ func TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced(t *testing.T) {
 	if startOrigin(t, "--data", restored).Token == origin.Token {
 		seen = errors.New("the origin takes the first token again")
 	}
-	knownbug.Open(t, "A copy of origin.key from before you replaced the token or the stream key brings the old ones back.", seen)
+	knownbug.Open(t, "A copy of origin.key from before you replaced the token or the stream key brings the old ones back, until the origin hears from a keeper or the other origin.", seen)
 }
 
 // An earlier release left the old logs in place when an origin got a new key.

@@ -12,18 +12,23 @@ import (
 	"umbra/internal/tree/decision"
 )
 
-// hasDecided reports whether an origin's folder has a decision of a kind.
-func (n *node) hasDecided(kind string) bool { return !n.lastDecided(kind).IsZero() }
-
-// lastDecided returns the date of the latest decision of a kind in an origin's folder, or zero.
-func (n *node) lastDecided(kind string) time.Time {
+// folder returns the data folder that a node was last started with.
+func (n *node) folder() string {
 	folder := n.data
 	for i, arg := range n.cmd.Args {
 		if arg == "--data" { // the last one counts
 			folder = n.cmd.Args[i+1]
 		}
 	}
-	text, _ := os.ReadFile(filepath.Join(folder, "programme.json"))
+	return folder
+}
+
+// hasDecided reports whether an origin's folder has a decision of a kind.
+func (n *node) hasDecided(kind string) bool { return !n.lastDecided(kind).IsZero() }
+
+// lastDecided returns the date of the latest decision of a kind in an origin's folder, or zero.
+func (n *node) lastDecided(kind string) time.Time {
+	text, _ := os.ReadFile(filepath.Join(n.folder(), "programme.json"))
 	var file struct {
 		Record struct{ Decisions []decision.Decision }
 	}

@@ -15,9 +15,8 @@ The first is the ordinary state of an old archive, where a link must work while 
 
 ## An old copy of origin.key brings back old secrets
 
-The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers could hold word of the replacement, but the origin would then have to refuse
+The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers and the other origin [now tell it](bug-old-key-brings-back-secrets.md). To close the time before that, it would have to refuse
 its console and its encoder until they answer. Most broadcasts start with no keeper, and a restore in the middle of a show cannot wait for them.
-Shutting the old secrets out only when word arrives leaves them working until then, and cuts off the running encoder at a moment that nobody chose.
 
 ## Decisions on both sides of a split, with wrong clocks
 

@@ -29,11 +29,12 @@ var ErrReplaced = errors.New("a newer encoder took over")
 
 // input is what one key lets in: one encoder at a time, on one rising timeline.
 type input struct {
-	name, key string // the name is a telescope's, or empty
-	health    *inputHealth
-	log       *slog.Logger
-	meter     *meter
-	switcher  *switcher
+	name     string                 // a telescope's, or empty
+	secret   atomic.Pointer[string] // its key
+	health   *inputHealth
+	log      *slog.Logger
+	meter    *meter
+	switcher *switcher
 
 	sending atomic.Bool // it has an encoder whose pictures come in time
 	removed atomic.Bool
@@ -50,7 +51,8 @@ type input struct {
 }
 
 func (in *Ingest) newInput(name, key string, log *slog.Logger) *input {
-	i := &input{name: name, key: key, log: log, switcher: &in.switcher}
+	i := &input{name: name, log: log, switcher: &in.switcher}
+	i.secret.Store(&key)
 	i.health = newInputHealth(in.health, func() bool { return in.switcher.onAir.Load() == i })
 	i.meter = &meter{declared: in.rate, health: i.health}
 	i.cutter = cutter{sink: noSink{}, closed: i.meter.chunk}
@@ -80,7 +82,7 @@ func (in *input) fail() {
 }
 
 func (in *input) isKey(s string) bool {
-	return in.key != "" && subtle.ConstantTimeCompare([]byte(strings.TrimSpace(s)), []byte(in.key)) == 1
+	return in.key() != "" && subtle.ConstantTimeCompare([]byte(strings.TrimSpace(s)), []byte(in.key())) == 1
 }
 
 // hasKey reports whether the key is a part of an address or of an SRT stream id, such as

@@ -27,7 +27,7 @@ const (
 )
 
 // RTMPURL is the address, key included, for an encoder that reaches the listener at addr.
-func (in *input) RTMPURL(addr string) string { return "rtmp://" + addr + "/live/" + in.key }
+func (in *input) RTMPURL(addr string) string { return "rtmp://" + addr + "/live/" + in.key() }
 
 // ServeRTMP takes encoders from ln until ctx ends. It then closes ln and their connections, and
 // returns nil once the Sink is no longer in use.
@@ -97,6 +97,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	peer.Accept()
 
 	session := input.newSession(ctx, src, func() { conn.Close() })
+	session.key = input.key()
 	session.pace.reconnects, session.bytes = true, bytes
 	err = session.readRTMP(func() (rtmp.Message, error) {
 		conn.SetDeadline(time.Now().Add(idleLimit))

@@ -38,6 +38,7 @@ type session struct {
 	source source
 	ctx    context.Context
 	cancel func()
+	key    string // the one that let it in, if it needed one
 	hangUp func() // makes the session's reader fail
 
 	// Owned by the reader's goroutine.
@@ -227,7 +228,7 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	in := s.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if s.replaced || in.removed.Load() {
+	if s.replaced || in.removed.Load() || s.keyReplaced() {
 		return ErrReplaced
 	} else if err := s.ctx.Err(); err != nil {
 		return err

@@ -77,7 +77,7 @@ func (l *SRTListener) Addr() net.Addr { return l.addr }
 // Without linger, ffmpeg hangs up before it has sent its last frames. Without snddropdelay, in microseconds,
 // it forgets after a second what a frozen origin has not acknowledged.
 func (in *input) SRTURL(addr string) string {
-	return "srt://" + addr + "?passphrase=" + url.QueryEscape(in.key) + "&linger=1&snddropdelay=5000000"
+	return "srt://" + addr + "?passphrase=" + url.QueryEscape(in.key()) + "&linger=1&snddropdelay=5000000"
 }
 
 // Serve takes encoders until ctx ends. It returns nil once the Sink is no longer in use.
@@ -127,6 +127,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 			stream, done := l.drainer.follow(conn)
 			defer done()
 			session := input.newSession(ctx, src, func() { conn.Close() })
+			session.key = input.key()
 			session.pace.reconnects = true
 			session.readTS(stream)
 		})
@@ -135,7 +136,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 
 func (in *input) admits(req srt.ConnRequest) bool {
 	if req.IsEncrypted() {
-		return req.SetPassphrase(in.key) == nil
+		return req.SetPassphrase(in.key()) == nil
 	}
 	return in.hasKey(req.StreamId())
 }

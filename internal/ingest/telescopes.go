@@ -1,9 +1,6 @@
 package ingest
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,7 +46,6 @@ func CheckName(name string) (string, error) {
 }
 
 // AddTelescope lets in one more encoder, under a key of its own. A name that is there already, in any case, changes nothing.
-// The key follows from the stream key and the name, so a backup origin takes the same one, and it tells nothing about the others.
 func (in *Ingest) AddTelescope(name string) error {
 	name, err := CheckName(name)
 	if err != nil {
@@ -63,9 +59,7 @@ func (in *Ingest) AddTelescope(name string) error {
 	} else if len(inputs) > MaxTelescopes {
 		return fmt.Errorf("an origin takes at most %d telescopes", MaxTelescopes)
 	}
-	mac := hmac.New(sha256.New, []byte(in.key))
-	mac.Write([]byte(strings.ToLower(name)))
-	added := in.newInput(name, hex.EncodeToString(mac.Sum(nil)[:keyBytes]), in.log.With("telescope", name))
+	added := in.newInput(name, telescopeKey(in.key(), name), in.log.With("telescope", name))
 	in.switcher.inputs.Store(new(append(slices.Clip(inputs), added)))
 	return nil
 }

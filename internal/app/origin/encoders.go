@@ -37,7 +37,7 @@ func (o *origin) ingestURLs() ingestURLs {
 // listenForEncoders starts listening for encoders.
 func (o *origin) listenForEncoders() error {
 	o.ingest = ingest.New(ingest.Config{
-		Sink: o.source.newFeed(nil), Key: o.secrets.StreamKey, Rate: o.director.rate, Health: o.Health, Log: o.Log,
+		Sink: o.source.newFeed(nil), Key: o.secrets.current().StreamKey, Rate: o.director.rate, Health: o.Health, Log: o.Log,
 	})
 	var lost time.Duration
 	o.EachSecond(func(_ context.Context, p peer.Status) {

@@ -59,7 +59,7 @@ type Config struct {
 type origin struct {
 	*daemon.Daemon
 	cfg        Config
-	secrets    secrets
+	secrets    secretExchange
 	record     *record
 	recordLost bool // the key is old, and nothing else is left of earlier runs
 	source     *source
@@ -107,7 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.Go(o.history.run)
 	o.EachSecond(o.watcher())
 	urls := o.ingestURLs()
-	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.Token})
+	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.current().Token})
 }
 
 // openDisk puts a new key on disk before any link that names it is shown. The
@@ -199,7 +199,8 @@ func (chunkSink) State(playout.State)   {}
 func (chunkSink) Gap(_, _ uint64)       {}
 
 func (o *origin) route() {
-	o.Serve(httpapi.TokenGuard(o.secrets.Token), func(s *httpapi.Status) {
+	guard := func(r *http.Request) *httpapi.Refusal { return httpapi.TokenGuard(o.secrets.current().Token)(r) }
+	o.Serve(guard, func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
 		s.Programme, _ = chunk.SplitNotes(o.notes())
 		s.Telescopes = o.ingest.Telescopes()

@@ -47,7 +47,7 @@ func (o *origin) loadSecrets() error {
 	if err != nil {
 		return err
 	}
-	s, path := &o.secrets, filepath.Join(o.Dir.Path, secretsFile)
+	s, path := new(secrets), filepath.Join(o.Dir.Path, secretsFile)
 	err = o.Dir.Load(secretsFile, s)
 	// The file has no checksum, since people edit it. They do not replace a secret with one that is a bit away.
 	// Beside a key of an earlier release, though, such a secret may be in use already.
@@ -81,15 +81,25 @@ func (o *origin) loadSecrets() error {
 				Advice: "A secret that was replaced never works again. To change one, choose a new one.",
 			}, backupNotice)
 		default:
-			key.Replaced = append(key.Replaced, digest(secret.known))
+			key.Replaced = withReplaced(key.Replaced, secret.known)
 		}
 	}
 	if *s != found {
 		// The file is only there to be read and edited: the next start gets the same from the key.
 		o.SaveLater(secretsFile, *s, "the token and the stream key were not written")
 	}
+	if *s != known {
+		key.Secrets = *s
+	}
 	o.updateKeyFile(key, *s != known)
-	return nil
+	o.Go(o.saveSecrets)
+	key.Secrets = *s
+	return o.secrets.open(key, known)
+}
+
+// withReplaced returns a key's list of replaced secrets with one more.
+func withReplaced(list []string, secret string) []string {
+	return append(slices.Clip(list[max(0, len(list)+1-maxReplaced):]), digest(secret))
 }
 
 func digest(secret string) string {
@@ -100,11 +110,10 @@ func digest(secret string) string {
 // updateKeyFile writes the key's file again if it lacks new secrets, or a checksum.
 func (o *origin) updateKeyFile(key datadir.Key, newSecrets bool) {
 	if newSecrets {
-		key.Secrets, key.Replaced = o.secrets, key.Replaced[max(0, len(key.Replaced)-maxReplaced):]
 		o.Health.RaiseFor(health.Warning{
 			Code: "key-backup-outdated", Severity: health.Notice,
-			Text:   "The token or the stream key has changed. An older copy of origin.key would bring back the old ones.",
-			Advice: "Back up origin.key again, and copy it to the backup origin if there is one.",
+			Text:   "The token or the stream key has changed. An older copy of origin.key would bring back the old ones, until it hears from the backup origin or the keepers.",
+			Advice: "Back up origin.key again.",
 		}, backupNotice)
 	}
 	if newSecrets || key.Unchecked {

@@ -6,12 +6,12 @@ import (
 	"umbra/internal/tree/decision"
 )
 
-// settingExchange keeps the title, the countdown and the telescopes in the archive, and merges them from there as it would from the
+// settingExchange keeps the title, the countdown, the telescopes and the sealed secrets in the archive, and merges them from there as it would from the
 // other origin. So they come back to an origin that has only its key. A record's Seq is its version.
 type settingExchange struct{ sent map[decision.Key]unit.Instant }
 
 func isSetting(key decision.Key) bool {
-	return key == titleKey || key == startsKey || key.Kind() == telescopeKind
+	return key == titleKey || key == startsKey || key.Kind() == telescopeKind || key.Kind() == secretKind
 }
 
 // exchange records the decisions that the archive lacks, and returns the archive's that are later.

@@ -173,6 +173,16 @@ func (f *feed) leave() (replaced bool) {
 	return replaced
 }
 
+// hangUp ends the POST that is on air, if one is.
+func (s *source) hangUp() {
+	s.peer.DoOrigin(func(*tree.Broadcaster, unit.Instant) {
+		if f := s.onAir; f != nil && f.disconnect != nil {
+			f.replaced = true
+			f.disconnect()
+		}
+	})
+}
+
 // abort drops a chunk that will never be whole. Viewers see a gap.
 func (s *source) abort(node *tree.Broadcaster) {
 	if s.inChunk {

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"umbra/internal/archive/catalogue"
+)
+
+const newToken, newStreamKey = "anothertoken", "anotherstreamkey"
+
+// replaceSecrets restarts an origin with newToken and newStreamKey.
+func replaceSecrets(t *testing.T, origin *node) *node {
+	origin.stop()
+	text := `{"version":1,"record":{"token":"` + newToken + `","stream_key":"` + newStreamKey + `"}}`
+	must(t, os.WriteFile(filepath.Join(origin.data, "secrets.json"), []byte(text), 0o600))
+	return origin.startAgain()
+}
+
+// expectNewSecrets waits until an origin that started with the old ones has gone over to them, and has them in its folder.
+func expectNewSecrets(t *testing.T, origin *node, folder, oldToken string) {
+	answer := func(token string) int {
+		code, _ := post(t, origin.HTTP+"/control/announce", token, strings.NewReader(`{"text":""}`))
+		return code
+	}
+	eventually(t, "the new token to work", func() bool { return answer(newToken) == http.StatusNoContent })
+	if code := answer(oldToken); code != http.StatusUnauthorized {
+		t.Errorf("the old token gets %d", code)
+	}
+	eventually(t, "both files to have the new secrets", func() bool {
+		return !slices.ContainsFunc([]string{"origin.key", "secrets.json"}, func(name string) bool {
+			text := textOf(t, filepath.Join(folder, name))
+			return !strings.Contains(text, newToken) || !strings.Contains(text, newStreamKey)
+		})
+	})
+}
+
+func TestABackupFollowsSecretsThatWereReplacedAtTheOther(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.waitActing(false)
+	publish(t, backup.RTMPURL)
+	hasStream := func() bool {
+		var s struct{ Encoder struct{ Connected bool } }
+		backup.getJSON("/status", &s)
+		return s.Encoder.Connected
+	}
+	eventually(t, "the encoder to connect", hasStream)
+	replaceSecrets(t, first)
+	expectNewSecrets(t, backup, backup.folder(), backup.Token)
+	eventually(t, "the encoder with the old key to be cut off", func() bool { return !hasStream() })
+	publish(t, backup.RTMPURL[:strings.LastIndex(backup.RTMPURL, "/")+1]+newStreamKey)
+	eventually(t, "one with the new key to connect", hasStream)
+}
+
+func TestARestoredOriginLearnsTheNewSecretsFromTheKeepers(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	restored, oldToken := folderWithKeyOf(t, origin), origin.Token
+	origin = replaceSecrets(t, origin)
+	keepers := startKeepers(t, origin, 3)
+	for _, key := range []string{"secret/token", "secret/stream"} {
+		record, err := catalogue.Setting{Key: key}.Decision()
+		must(t, err)
+		eventually(t, "a keeper to have the sealed secret", func() bool {
+			logs, _ := filepath.Glob(filepath.Join(keepers[0].data, "archive/catalogue/*.log"))
+			return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Contains(text, []byte(record.Name)) })
+		})
+	}
+	origin.kill()
+	expectNewSecrets(t, origin.startAgain("--data", restored), restored, oldToken)
+}

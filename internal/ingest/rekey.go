@@ -1,0 +1,38 @@
+package ingest
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+)
+
+func (in *input) key() string { return *in.secret.Load() }
+
+// telescopeKey follows from the stream key and the name, so a backup origin takes the same one, and it tells nothing about the others.
+func telescopeKey(streamKey, name string) string {
+	mac := hmac.New(sha256.New, []byte(streamKey))
+	mac.Write([]byte(strings.ToLower(name)))
+	return hex.EncodeToString(mac.Sum(nil)[:keyBytes])
+}
+
+// SetKey replaces the stream key, and with it each telescope's. It hangs up on the encoders that showed the old ones.
+func (in *Ingest) SetKey(streamKey string) {
+	in.adding.Lock()
+	defer in.adding.Unlock()
+	for _, i := range *in.switcher.inputs.Load() {
+		key := streamKey
+		if i != in.input {
+			key = telescopeKey(streamKey, i.name)
+		}
+		i.mu.Lock()
+		if i.secret.Store(&key); i.current != nil && i.current.keyReplaced() {
+			i.dismiss()
+			i.fail()
+		}
+		i.mu.Unlock()
+	}
+}
+
+// keyReplaced reports whether the session was let in by a key that no longer holds. Standard input needs none.
+func (s *session) keyReplaced() bool { return s.key != "" && s.key != s.in.key() }
