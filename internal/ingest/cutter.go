@@ -75,7 +75,8 @@ func (c *cutter) picture(p shot) (overlap int) {
 		}
 		c.open, c.facts = true, chunkFacts{}
 		early := !isBreak && p.made.Sub(c.made) < after/2
-		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, After: after, Early: early})
+		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, After: after, Early: early,
+			OwnRhythm: !c.anchored && !wholeSeconds(c.gop)})
 		c.made = p.made
 		c.write(media.WithFollows(media.WithCounts(media.Head(init, isBreak), c.stretch, 0), follows))
 	}
@@ -112,7 +113,7 @@ func (c *cutter) write(p []byte) {
 // breakOff ends the open chunk before its time, if there is one.
 func (c *cutter) breakOff() {
 	if c.open {
-		c.debt = 0
+		c.debt, c.anchored = 0, false
 		c.sink.BreakOff()
 		c.close()
 	}

@@ -49,6 +49,7 @@ type Start struct {
 	// These are as in slicer.Start.
 	Delay        slicer.Delay
 	Doubt, Burst time.Duration
+	OwnRhythm    bool
 	// After is how much of the stream has passed since the last chunk began.
 	After time.Duration
 	// Early says that the last chunk was older than its Made said, and so this one may be too.

@@ -33,6 +33,7 @@ type schedule struct {
 	gop       media.Ticks // between the last two IDR frames; zero if unknown
 	debt      media.Ticks
 	anchors   anchors
+	anchored  bool // an anchor has set the debt since it was last cleared
 
 	// The chunk that is open, or the last one.
 	keyframe        bool
@@ -82,9 +83,9 @@ func (s *schedule) add(f media.Frame, first, isBreak bool) {
 		return
 	}
 	if s.debt = max(0, s.debt+chunkLength-(f.DTS-s.start)); isBreak {
-		s.debt = 0
+		s.debt, s.anchored = 0, false
 	} else if isAnchor {
-		s.debt = anchorDebt(s.gop)
+		s.debt, s.anchored = anchorDebt(s.gop), true
 	}
 	s.keyframe, s.start, s.deadline = f.IDR, f.DTS, f.DTS+chunkLength
 	if over := s.lastIDR + s.gop - s.deadline; s.lastIDR+s.gop >= s.shortest() && over <= maxStretch {

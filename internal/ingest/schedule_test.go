@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"umbra/internal/stream/media"
 )
@@ -91,5 +92,23 @@ func TestTwoOriginsCutAlikeFromTheSecondOfRareKeyframes(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestChunksSayWhenTheirRhythmIsShared(t *testing.T) {
+	// The chunks before the second keyframe cannot know. A camera's keyframes here are all the same, so frequent ones give no anchor.
+	for gop, own := range map[int]int{60: 2, 75: 3, 45: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.SetPaired(true)
+			c := r.camera("one")
+			c.film(t, 360, gop)
+			r.finish(c.session, nil)
+			for i, chunk := range r.made()[:10] {
+				if chunk.start.OwnRhythm != (i < own) {
+					t.Errorf("with a keyframe every %d pictures, chunk %d has a rhythm of its own: %v", gop, i, chunk.start.OwnRhythm)
+				}
+			}
+		})
 	}
 }

@@ -197,7 +197,12 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
 	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
-	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began)
+	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began) && !e.awaitsStep(now, steady)
+}
+
+// awaitsStep reports whether the two origins cut the source differently, and may yet fall into step. A hand-over would lose pictures until the next keyframe.
+func (e *evidence) awaitsStep(now unit.Instant, steady time.Duration) bool {
+	return !e.feed.buffer.InStep() && now.Sub(e.feed.ownRhythmAt) < tuning.HandBackAfter && steady < tuning.AwaitStepFor
 }
 
 // mustRelieve reports whether a hand-over cannot wait, because the acting origin is too small for the viewers that have come to it.

@@ -37,6 +37,7 @@ type Feed struct {
 	connected bool // the next chunk is the first of a new connection
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
+	ownRhythmAt          unit.Instant  // when the last chunk with slicer.Start.OwnRhythm began
 	signed               slicer.Signed // the last chunk that this node signed; while it stands by, with the print and date of the last that it got
 	released             slicer.Signed // that chunk with its own print and date, once signed has lost them
 	audience             uint32        // how many people watched when the other origin was last there
@@ -48,7 +49,7 @@ func (f *Feed) shift(step time.Duration) {
 	f.buffer.Shift(step)
 	f.cadence.Shift(step)
 	if f.wroteAt != 0 {
-		f.steadySince, f.wroteAt = f.steadySince.Add(step), f.wroteAt.Add(step)
+		f.steadySince, f.wroteAt, f.ownRhythmAt = f.steadySince.Add(step), f.wroteAt.Add(step), f.ownRhythmAt.Add(step)
 	}
 }
 
@@ -107,6 +108,9 @@ func (f *Feed) BeginTimed(local unit.Instant, st slicer.Start) {
 }
 
 func (f *Feed) begin(now unit.Instant, st slicer.Start) {
+	if st.OwnRhythm {
+		f.ownRhythmAt = now
+	}
 	// A new connection goes on after a hole. The other origin's has none, so it is still given its time to take over.
 	waits := (f.connected || f.waiting != nil) && f.heldUntil != 0 && f.node.origin != nil && f.otherHasMore(now)
 	if st.Break, f.connected = f.connected, false; waits {

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
 )
@@ -32,6 +33,8 @@ type twin struct {
 	private   netip.AddrPort // what it takes for its own address, if it is behind a router
 	reopening tree.Reopening
 	noSource  bool
+	cutsApart bool          // its chunks differ from the other's
+	ownRhythm bool          // and it knows why
 	later     time.Duration // its feed is so many whole seconds behind the encoder
 	inChunk   bool
 	causes    []tree.Cause // of its takeovers
@@ -109,7 +112,14 @@ func (w *twins) run(d time.Duration) {
 				if o.inChunk {
 					o.node.Feed.EndChunk(w.now)
 				}
-				o.node.Feed.BeginChunk(w.now, true)
+				if o.ownRhythm {
+					o.node.Feed.BeginTimed(w.now, slicer.Start{Keyframe: true, Made: w.now, After: time.Second, OwnRhythm: true})
+				} else {
+					o.node.Feed.BeginChunk(w.now, true)
+				}
+				if o.cutsApart {
+					o.node.Feed.Write(w.now, []byte{0})
+				}
 				o.inChunk = true
 			}
 			if o.inChunk {
@@ -335,6 +345,30 @@ func TestViewersFollowABackupThatKnowsOnlyItsPrivateAddress(t *testing.T) {
 	w.first.Node = nil
 	w.run(12 * time.Second)
 	w.expect("after the takeover", playout.Live, viewers)
+}
+
+func TestAHandBackWaitsUntilTheOriginsCutAlike(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		ownRhythm, getsInStep bool
+		waits                 time.Duration
+	}{
+		"one encoder": {true, true, 30 * time.Second}, "two encoders": {false, false, 8 * time.Second}, "a still picture": {true, false, 118 * time.Second},
+	} {
+		w := newTwins(t)
+		w.watch(2)
+		w.first.Node = nil
+		w.run(5 * time.Second)
+		w.first.cutsApart, w.first.ownRhythm = true, c.ownRhythm
+		w.start(w.first)
+		w.run(c.waits)
+		w.expectActing("while it waits with "+name, w.backup, tree.OriginSilent)
+		if c.getsInStep {
+			w.first.cutsApart, w.first.ownRhythm = false, false
+		}
+		w.run(6 * time.Second)
+		w.expectActing("with "+name, w.first, tree.OriginSilent, tree.HandBack)
+	}
 }
 
 func TestAStationIsWitnessEnoughWhenNobodyWatches(t *testing.T) {

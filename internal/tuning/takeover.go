@@ -35,6 +35,8 @@ const (
 	HoldShortChunk = 2 * time.Second
 	// The stronger origin takes the show back once it has had the source, and stood by, for HandBackAfter.
 	HandBackAfter = 10 * time.Second
+	// It waits for up to AwaitStepFor until both cut the source alike. That takes 11 s on average with some keyframes, and for ever with a still picture.
+	AwaitStepFor = 2 * time.Minute
 	// If the other cannot feed its viewers, it does so at once, and goes back by ReliefChunks, since some have been waiting for those.
 	ReliefChunks = 3
 	// It goes back by up to MostReliefChunks if that reaches the last chunk that it signed itself.

@@ -23,6 +23,8 @@ type Start struct {
 	After time.Duration
 	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.
 	Unsure bool
+	// OwnRhythm says that the other origin may still cut the same stream at other pictures.
+	OwnRhythm bool
 	// Unseen says that no viewer is there to get it.
 	Unseen bool
 }
