@@ -63,3 +63,24 @@ func TestABackupThatWasOffBringsNoOldTitleBackAfterARestore(t *testing.T) {
 	waitDecided("2 Mbps Totality", first)
 	waitDecided("2 Mbps Totality", backup.startAgain(), first)
 }
+
+func TestAnOriginThatMissedTheRateLearnsItFromViewers(t *testing.T) {
+	for _, away := range []string{"the backup", "the first origin"} {
+		t.Run(away, func(t *testing.T) {
+			t.Parallel()
+			acts, off := startPair(t)
+			off.waitActing(false)
+			viewer := startViewer(t, acts.Link)
+			if away == "the first origin" {
+				acts, off = off, acts
+			}
+			off.stop()
+			acts.waitActing(true)
+			acts.control("rate", `{"rate":"3Mbps","confirm":true}`, http.StatusNoContent)
+			acts.control("programme", `{"title":"Raised"}`, http.StatusNoContent)
+			waitDecided("3 Mbps Raised", viewer)
+			acts.kill()
+			waitDecided("3 Mbps Raised", off.startAgain())
+		})
+	}
+}

@@ -33,7 +33,7 @@ type BroadcasterConfig struct {
 	Reopening Reopening
 	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
 	OnDecisions func(decision.Set)
-	// Recall is set if the origin has lost its disk. It takes the newest slices of notes that returning viewers have. It must not block.
+	// Recall, if set, takes the newest slices of other runs' notes that viewers have, while the other origin is not heard. It must not block.
 	Recall func(*chunk.Slice)
 	// OnOthersChunk, if set, takes the other origin's chunks while the node stands by. It must not block.
 	OnOthersChunk func(*chunk.Chunk)
@@ -56,11 +56,12 @@ type Broadcaster struct {
 	viewer *Viewer // nil while it acts
 	limits local.Limits
 
-	clock    sharedClock
-	partner  partner
-	evidence evidence
-	ending   ending
-	recall   notes.Recall
+	clock     sharedClock
+	partner   partner
+	evidence  evidence
+	ending    ending
+	recall    notes.Recall
+	notesRead *chunk.Slice // the last that the stream has brought to Recall
 
 	service service
 
@@ -256,6 +257,7 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 		}
 		if b.viewer != nil {
 			b.setSlots(now)
+			b.readNotes(now)
 			if tip := b.relay.node.Store.Tip(); tip != nil {
 				b.learnOfEnd(now, tip.SliceHeader)
 			}

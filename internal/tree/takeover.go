@@ -29,8 +29,22 @@ func (b *Broadcaster) noteSlice(now unit.Instant, h chunk.SliceHeader) {
 // shown takes the verified header of the newest slice of a peer that asks this node while it acts.
 func (b *Broadcaster) shown(now unit.Instant, from netip.AddrPort, h chunk.SliceHeader) {
 	b.learnOfEnd(now, h)
-	if b.cfg.Recall != nil && now < b.ending.until && !slices.Contains(b.ending.own, h.Pos.Epoch()) {
-		b.recall.Ask(now, &b.relay.node, from, h)
+	b.askForNotes(now, from, h)
+}
+
+// askForNotes asks a peer for another run's notes, which may have decisions that this node has missed.
+func (b *Broadcaster) askForNotes(now unit.Instant, peer netip.AddrPort, newest chunk.SliceHeader) {
+	listens := b.origin == nil || now.Sub(b.evidence.since) < learnEndFor
+	if b.cfg.Recall != nil && listens && !b.partner.present(now) && !slices.Contains(b.ending.own, newest.Pos.Epoch()) {
+		b.recall.Ask(now, &b.relay.node, peer, newest)
+	}
+}
+
+// readNotes takes those that the stream brings while the node stands by, if it does not hear the other origin itself.
+func (b *Broadcaster) readNotes(now unit.Instant) {
+	if s := b.viewer.player.NotesSlice(); b.cfg.Recall != nil && s != nil && s != b.notesRead && !b.partner.present(now) {
+		b.notesRead = s
+		b.cfg.Recall(s)
 	}
 }
 
@@ -42,6 +56,7 @@ func (b *Broadcaster) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) 
 	if news && (b.partner.paired() || hushed) && mayCheck(now, &b.partner.checks) {
 		if h, err := m.Newest.Open(b.cfg.Verifier); err == nil {
 			b.noteSlice(now, h)
+			b.askForNotes(now, from, h)
 		}
 	}
 	if m.Purpose != wire.ToBeCounted && m.Self.ID != b.partner.last.From {
@@ -62,6 +77,7 @@ func (b *Broadcaster) onStalled(now unit.Instant, from netip.AddrPort, m *wire.S
 	if err != nil {
 		return
 	}
+	b.askForNotes(now, from, h)
 	w := witness{addr: from, at: now, nonce: m.Nonce, lacks: lackedAfter(h)}
 	if b.noteSlice(now, h); b.duty() == wire.Acting {
 		b.rally(now, w)

@@ -3,7 +3,9 @@ package origin
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/decision"
@@ -14,15 +16,14 @@ func (o *origin) lostDisk() bool { return o.recordLost && o.cfg.Backup == nil }
 
 // recaller returns tree.BroadcasterConfig.Recall.
 func (o *origin) recaller() func(*chunk.Slice) {
-	if !o.lostDisk() {
-		return nil
-	}
-	slices := make(chan *chunk.Slice, 8)
+	notes := make(chan *chunk.Slice, 8)
 	o.Go(func(ctx context.Context) error {
 		for {
 			select {
-			case s := <-slices:
-				o.merge(recalled(s, o.cfg)...)
+			case s := <-notes:
+				if o.merge(missed(s, o.director.decisions(), o.cfg.Upload)...); o.lostDisk() {
+					o.merge(recalled(s, o.cfg)...)
+				}
 			case <-ctx.Done():
 				return nil
 			}
@@ -30,7 +31,7 @@ func (o *origin) recaller() func(*chunk.Slice) {
 	})
 	return func(s *chunk.Slice) {
 		select {
-		case slices <- s:
+		case notes <- s:
 		default:
 		}
 	}
@@ -39,16 +40,17 @@ func (o *origin) recaller() func(*chunk.Slice) {
 // versionBytes bounds what withVersions adds, since notes are sent every other second.
 const versionBytes = 600
 
-// withVersions adds the decisions themselves to what the audience is told of them, as far as they fit. The title and the countdown
-// come first, and then the latest. An origin that is restored from its key can then tell them from older ones that the other origin has.
+// withVersions adds the decisions themselves to what the audience is told of them, as far as they fit. The rate, the title and the countdown
+// come first, and then the latest. An origin that has missed them can then learn them from viewers, and tell them from older ones.
 func withVersions(shown []byte, set decision.Set) []byte {
 	var page []byte
 	room := min(versionBytes, slicer.MaxNotes-len(shown)-1)
 	add := func(d decision.Decision) {
-		if longer := d.Append(page); d.Basis == decision.Decided && len(longer) <= room {
+		if longer := d.Append(page); d.Basis != 0 && len(longer) <= room {
 			page = longer
 		}
 	}
+	add(set.Get(decision.Rate))
 	add(set.Get(titleKey))
 	add(set.Get(startsKey))
 	for _, d := range set.All() {
@@ -59,8 +61,18 @@ func withVersions(shown []byte, set decision.Set) []byte {
 	return chunk.JoinNotes(shown, page)
 }
 
-// recalled returns what an earlier run's notes show of its decisions. Those that came without their versions replace only what the flags say.
-// The run may not have heard of a later decision. But too low a rate drops seconds of the show, so a higher one counts as decided when the notes were signed.
+// missed returns the decisions that came with another run's notes. A flag that is only assumed may be new,
+// and too low a rate drops seconds of the show, so they do not lower such a rate. Nor do they raise it beyond the upload.
+func missed(s *chunk.Slice, own decision.Set, upload unit.Rate) []decision.Decision {
+	_, page := chunk.SplitNotes(s.Payload())
+	return slices.DeleteFunc(decision.ReadPage(page), func(d decision.Decision) bool {
+		rate := decision.Set{}.Merge(d).Rate()
+		return d.Key == decision.Rate && (checkRate("the rate", rate, upload) != nil || own.Get(d.Key).Basis == decision.Assumed && rate < own.Rate())
+	})
+}
+
+// recalled returns what else the notes show an origin that has lost its disk. It replaces only what the flags say, since the run may not have
+// heard of a later decision. But a higher rate that came with no decision counts as decided when the notes were signed.
 func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 	var p programme
 	shown, page := chunk.SplitNotes(s.Payload())
@@ -71,7 +83,8 @@ func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 		d.put(onAirKey, p.Telescope)
 	}
 	// A higher --stream may be new, and a lower rate would then drop seconds of the show.
-	if s.Rate > cfg.Rate && checkRate("the rate", s.Rate, cfg.Upload) == nil {
+	dated := decision.Set{}.Merge(decision.ReadPage(page)...).Get(decision.Rate).Basis == decision.Decided
+	if !dated && s.Rate > cfg.Rate && checkRate("the rate", s.Rate, cfg.Upload) == nil {
 		d.put(decision.Rate, decision.RateValue(s.Rate))
 	}
 	for i := range d.made {
@@ -79,5 +92,5 @@ func recalled(s *chunk.Slice, cfg Config) []decision.Decision {
 			d.made[i].Basis = decision.Recalled
 		}
 	}
-	return append(d.made, decision.ReadPage(page)...)
+	return d.made
 }

@@ -14,11 +14,16 @@ import (
 
 const firstDecided, notesSigned unit.Instant = 1e18 - 100, 1e18
 
-// recalledFrom returns what viewers show a restored origin of a run at 4 Mbps with these decisions.
-func recalledFrom(set decision.Set) []decision.Decision {
+// notesOf returns those of a run at 4 Mbps with these decisions.
+func notesOf(set decision.Set) *chunk.Slice {
 	signer := chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	notes := signer.Slice(chunk.SliceHeader{Time: notesSigned, Rate: 4 * unit.Mbps, Marks: chunk.Notes}, newDirector(set, nil).notes(""), nil)
-	return recalled(notes, Config{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps})
+	return signer.Slice(chunk.SliceHeader{Time: notesSigned, Rate: 4 * unit.Mbps, Marks: chunk.Notes}, newDirector(set, nil).notes(""), nil)
+}
+
+// recalledFrom returns what viewers show a restored origin of that run.
+func recalledFrom(set decision.Set) []decision.Decision {
+	notes := notesOf(set)
+	return append(missed(notes, decision.Set{}, 60*unit.Mbps), recalled(notes, Config{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps})...)
 }
 
 // mergeWithBackup returns what an origin has that recalls 4 Mbps and the title "Recalled", and then meets a backup with decisions from another time.
@@ -61,6 +66,26 @@ func TestViewersRecallWhatWasMovedClearedAndRemoved(t *testing.T) {
 	d.put(telescopeKey("ship"), "")
 	if got := backup.Merge(recalledFrom(d.Set)...); string(programmeOf(got, 0).notes()) != string(d.programme().notes()) || got.Values(telescopeKind) != nil {
 		t.Errorf("the two origins have %v", got.All())
+	}
+}
+
+func TestARateInAnotherRunsNotes(t *testing.T) {
+	rate := func(mbps unit.Rate, basis decision.Basis, at unit.Instant) decision.Set {
+		return decision.Set{}.Merge(decision.Decision{Key: decision.Rate, Value: decision.RateValue(mbps * unit.Mbps), Basis: basis, At: at})
+	}
+	for name, c := range map[string]struct {
+		own, theirs decision.Set
+		want        unit.Rate
+	}{
+		"raises one that it replaced":            {rate(1, decision.Decided, 1), rate(3, decision.Decided, 2), 3},
+		"replaces a new backup's":                {rate(2, decision.AssumedByBackup, 9), rate(3, decision.Assumed, 2), 3},
+		"undoes no lowering that its run missed": {rate(1, decision.Decided, 3), rate(3, decision.Decided, 2), 1},
+		"lowers no flag that may be new":         {rate(3, decision.Assumed, 9), rate(1, decision.Decided, 2), 3},
+		"is not taken beyond the upload":         {rate(1, decision.Decided, 1), rate(9, decision.Decided, 2), 1},
+	} {
+		if got := c.own.Merge(missed(notesOf(c.theirs), c.own, 10*unit.Mbps)...).Rate(); got != c.want*unit.Mbps {
+			t.Errorf("it %s, but the rate is %v", name, got)
+		}
 	}
 }
 

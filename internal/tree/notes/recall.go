@@ -20,7 +20,7 @@ const (
 	maxSlice = chunk.Overhead + slicer.MaxNotes
 )
 
-// Recall fetches an earlier run's notes from returning viewers, for an origin that has lost its disk.
+// Recall fetches another run's notes from returning viewers, for an origin that may have missed decisions.
 type Recall struct {
 	nonce    uint64
 	askedAt  unit.Instant
