@@ -57,6 +57,7 @@ type Broadcaster struct {
 	limits local.Limits
 
 	clock     sharedClock
+	wall      wallClock
 	partner   partner
 	evidence  evidence
 	ending    ending
@@ -129,12 +130,18 @@ func (e standingBy) Play(c *chunk.Chunk) {
 func (standingBy) Gap(_, _ uint64)     {}
 func (standingBy) State(playout.State) {}
 
+// freshSeed returns one for a relay that starts afresh, and must not draw what an earlier one drew.
+func (b *Broadcaster) freshSeed() (seed [32]byte) {
+	for i := 0; i < len(seed); i += 8 {
+		binary.BigEndian.PutUint64(seed[i:], b.random.Uint64())
+	}
+	return seed
+}
+
 // watch makes the node a viewer.
 func (b *Broadcaster) watch(now unit.Instant) {
 	cfg := ViewerConfig{Config: b.cfg.Config, Keeper: true}
-	for i := 0; i < len(cfg.Seed); i += 8 {
-		binary.BigEndian.PutUint64(cfg.Seed[i:], b.random.Uint64())
-	}
+	cfg.Seed = b.freshSeed()
 	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env, b.cfg.OnOthersChunk}, b.relay)
 	b.relay.node.Limits, b.relay.node.Favoured = &b.limits, identity.ID{}
 	b.viewer.up.ExemptFromWitnessing()

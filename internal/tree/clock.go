@@ -53,7 +53,13 @@ func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Durat
 	if step == 0 {
 		return now
 	}
-	// The relay has too many timers in the old time, so it starts afresh.
+	now = b.stepTimers(now, step)
+	b.watch(now)
+	return now
+}
+
+// stepTimers follows a step of the clock, and returns the new time. The relay has too many timers in the old time, so it starts afresh.
+func (b *Broadcaster) stepTimers(now unit.Instant, step time.Duration) unit.Instant {
 	for conn := range b.relay.node.Conns.All() {
 		b.relay.node.Conns.Close(now, conn)
 	}
@@ -61,7 +67,6 @@ func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Durat
 	b.Feed.shift(step)
 	b.partner.shift(step)
 	b.evidence.restart(now)
-	b.relay = new(relay)
-	b.watch(now)
+	b.relay, b.service, b.releasedAt = new(relay), service{cookie: b.service.cookie}, 0
 	return now
 }

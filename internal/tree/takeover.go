@@ -146,7 +146,7 @@ func (b *Broadcaster) duty() wire.Duty {
 func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 	signed := b.Feed.signed
 	m := wire.Beacon{
-		From: b.cfg.Self, Duty: b.duty(), Backup: b.cfg.Backup, Run: b.clock.run, Time: now, Epoch: b.evidence.epoch,
+		From: b.cfg.Self, Duty: b.duty(), Backup: b.cfg.Backup, Run: b.clock.run, Time: now, Wall: b.wallTime(now), Epoch: b.evidence.epoch,
 		Upload: b.cfg.Upload, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.Ready(),
 		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, Decided: b.cfg.Decisions.Digest(),
 		Reached: uint16(b.reached(now)), TookOver: b.takeovers > 0, Steady: b.hasSteadySource(now),

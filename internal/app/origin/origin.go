@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.Go(o.record.run)
 	o.Go(o.history.run)
 	o.EachSecond(o.watcher())
+	o.EachSecond(o.followWallClock)
 	urls := o.ingestURLs()
 	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.current().Token})
 }

@@ -77,6 +77,8 @@ type Beacon struct {
 	TookOver bool
 	Steady   bool // its source has been sending for a while
 	Overrun  bool // it has more children than its upload carries
+	// Wall is Time by its computer's own clock.
+	Wall unit.Instant
 	Signature
 }
 
@@ -112,6 +114,7 @@ func (m *Beacon) fields(c *coder) {
 	c.flag(&m.TookOver)
 	c.flag(&m.Steady)
 	c.flag(&m.Overrun)
+	u64(c, &m.Wall)
 }
 
 // Stalled tells both origins that a viewer gets nothing new.

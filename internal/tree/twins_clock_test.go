@@ -1,0 +1,86 @@
+package tree_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"umbra/internal/stream/playout"
+	"umbra/lab/knownbug"
+)
+
+// runWithWalls passes the time, while each origin's wall clock is so far ahead of the broadcast's first.
+func (w *twins) runWithWalls(seconds int, first, backup time.Duration) {
+	for range seconds {
+		w.first.node.FollowWallClock(w.now, w.now.Add(first))
+		w.backup.node.FollowWallClock(w.now, w.now.Add(backup))
+		w.run(time.Second)
+	}
+}
+
+// clockOff returns how far a machine's time of the broadcast is from a wall clock.
+func (w *twins) clockOff(m *machine, wall time.Duration) time.Duration {
+	return m.Status(w.now).OriginNow.Sub(w.now.Add(wall)).Abs().Truncate(time.Second)
+}
+
+func TestTheBroadcastFollowsACorrectedClock(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{time.Hour, -time.Hour, -5 * time.Second} {
+		w := newTwins(t)
+		viewers := w.watch(3)
+		w.setSource(w.first, false)
+		w.setSource(w.backup, false)
+		w.runWithWalls(15, step, 0)
+		check := w.cleanSince(viewers)
+		for _, o := range []*twin{w.first, w.backup} {
+			o.noSource = false
+			o.node.Feed.Connected()
+		}
+		w.runWithWalls(6, step, 0)
+		w.setSource(w.first, false) // which ends the sixth chunk
+		w.run(500 * time.Millisecond)
+		check()
+		w.expectActing("after the correction", w.first)
+		w.expect("after the correction", playout.Live, viewers)
+		for _, m := range append(viewers, w.first.machine, w.backup.machine) {
+			if off := w.clockOff(m, step); off != 0 {
+				t.Errorf("after a step of %v, the clock at %v is %v off", step, m.addrs, off)
+			}
+		}
+	}
+}
+
+// A backup starts on a right clock, and takes a wrong one from the first origin. That is then restarted on a right one too.
+func TestTwoOriginsThatAgreeCorrectTheClockThatTheyHavePassedOn(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	viewers := w.watch(2)
+	w.setSource(w.first, false)
+	w.setSource(w.backup, false)
+	w.runWithWalls(12, time.Hour, 0)
+	w.first.Node = nil
+	w.run(15 * time.Second)
+	if w.backup.node.FollowWallClock(w.now, w.now); w.clockOff(w.backup.machine, time.Hour) != 0 {
+		t.Error("the backup has gone by its own clock alone, which was never set")
+	}
+	w.start(w.first)
+	w.runWithWalls(8, 0, 0)
+	for _, m := range append(viewers, w.first.machine, w.backup.machine) {
+		if off := w.clockOff(m, 0); off != 0 {
+			t.Errorf("the clock at %v is %v off", m.addrs, off)
+		}
+	}
+}
+
+func TestAClockThatIsSetDuringTheShow(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	check := w.cleanSince(w.watch(2))
+	w.runWithWalls(20, time.Hour, time.Hour)
+	check()
+	var seen error
+	if waiting := w.first.node.FollowWallClock(w.now, w.now.Add(time.Hour)); waiting != 0 {
+		seen = fmt.Errorf("chunks are still dated %v off", waiting)
+	}
+	knownbug.Open(t, "If the origin's clock is corrected while the encoder sends, the show keeps the wrong time until the encoder stops.", seen)
+}
