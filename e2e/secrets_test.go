@@ -62,8 +62,17 @@ func TestARestoredOriginLearnsTheNewSecretsFromTheKeepers(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--listen", ownPort(t))
 	restored, oldToken := folderWithKeyOf(t, origin), origin.Token
-	origin = replaceSecrets(t, origin)
 	keepers := startKeepers(t, origin, 3)
+	eventually(t, "three keepers", func() bool {
+		var s struct {
+			Archive struct {
+				Origin struct{ Takers struct{ Hosts int } }
+			}
+		}
+		origin.getJSON("/status", &s)
+		return s.Archive.Origin.Takers.Hosts == 3
+	})
+	origin = replaceSecrets(t, origin)
 	for _, key := range []string{"secret/token", "secret/stream"} {
 		record, err := catalogue.Setting{Key: key}.Decision()
 		must(t, err)
