@@ -247,6 +247,13 @@ func TestTheEndOutlastsAnOldDisk(t *testing.T) {
 	origin = origin.restart()
 	postBody(t, origin, "/control/end", "{}")
 	viewer.waitState("ended")
+	// The viewer may have heard of the end only in an answer to its question. It can show the next run nothing but a slice, such as that with the title.
+	postBody(t, origin, "/control/programme", `{"title":"Over"}`)
+	eventually(t, "a slice from after the end", func() bool {
+		var s struct{ Programme struct{ Title string } }
+		viewer.getJSON("/status", &s)
+		return s.Programme.Title == "Over"
+	})
 	origin.kill()
 
 	origin = origin.startAgain("--data", old)
