@@ -15,6 +15,9 @@ It also waited just half a second after the first answer, and an empty page arri
   If they differ, the origin or a third host decides, and the view goes on without the loser. With nobody to decide, it fails.
 - Contacts on different hosts are asked first, so that one host's ports are not compared with each other.
 
+The first version waited for both keepers of a search, and a review showed that one which sent an entry every 4 s made it take 22 minutes. Now a round ends when either has finished, so that a third can take over.
+A keeper whose page takes over 5 s, or is not full, is asked only for what the others lack (TestOneSlowKeeperDoesNotHoldASearchUp).
+
 A browser's replay already joined three keepers' lists.
 
 | Option | Verdict |

@@ -22,6 +22,7 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk/fakedisk"
+	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
@@ -174,6 +175,40 @@ func TestOneKeeperCannotLeaveFilesOutOfASearch(t *testing.T) {
 				}
 				if got := l.searched(); got != archiveFiles {
 					t.Errorf("when keeper %d skips to the end after %d entries, a search finds %d files", liar, given, got)
+				}
+			})
+		}
+	}
+}
+
+// drips sends one entry at a time, and takes so long for each but the first of a round.
+func (l *librarians) drips(pause time.Duration) func(*membership.Node) {
+	return func(n *membership.Node) {
+		rpc.Search.Handle(n.Mux, func(ctx context.Context, _ rpc.Contact, request rpc.SearchRequest) (rpc.SearchReply, error) {
+			if !request.Brief {
+				task.Sleep(ctx, pause)
+			}
+			rest := l.signed[request.From[1]:]
+			rest = rest[:min(len(rest), 1)]
+			return rpc.SearchReply{Entries: rest, More: len(rest) > 0, Reached: catalogue.Heads{1: request.From[1] + uint32(len(rest))}}, nil
+		})
+	}
+}
+
+func TestOneSlowKeeperDoesNotHoldASearchUp(t *testing.T) {
+	for _, pause := range []time.Duration{4 * time.Second, 15 * time.Second} {
+		for _, others := range []int{1, 2} {
+			synctest.Test(t, func(t *testing.T) {
+				l := newLibrarians(t)
+				l.addKeeper(archiveFiles, l.drips(pause))
+				for range others {
+					l.addKeeper(archiveFiles, nil)
+				}
+				began := time.Now()
+				if got, took := l.searched(), time.Since(began); got != archiveFiles || took > 20*time.Second+4*pause {
+					t.Errorf("beside %d others, one that takes %v for an entry makes a search find %d files in %v", others, pause, got, took)
+				} else {
+					t.Log(took)
 				}
 			})
 		}

@@ -21,6 +21,8 @@ const (
 	searchTimeout = time.Minute
 	// namedTimeout bounds the look for a newer version of a file that has been found.
 	namedTimeout = 2 * originTimeout
+	// rereadTimeout is how long a page may take that only checks another keeper's. A full one then needs 420 kbps.
+	rereadTimeout = 5 * time.Second
 )
 
 // ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
@@ -249,18 +251,25 @@ func (s *search) pages(ctx context.Context) error {
 		if len(long) == 0 {
 			return nil
 		}
+		// Once one has got to the end, the next round may find a faster second than the other.
+		round, end := context.WithCancel(ctx)
 		reading := task.NewGroup(ctx)
 		for _, c := range hostsFirst(long)[:min(len(long), 2)] {
-			reading.Go(func() { s.readAll(ctx, c) }) // if it fails, the next round finds another
+			reading.Go(func() {
+				if s.readAll(round, c) == nil {
+					end()
+				}
+			})
 		}
 		reading.Wait()
+		end()
 	}
 }
 
 // readAll reads from one peer every matching entry that this search may not have seen yet.
 func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
 	for {
-		p, err := s.ask(ctx, from, false)
+		p, err := s.nextPage(ctx, from)
 		if err != nil {
 			return err
 		}
@@ -270,19 +279,44 @@ func (s *search) readAll(ctx context.Context, from rpc.Contact) error {
 	}
 }
 
-// start returns where a peer's next page begins. If only one keeper has answered, the origin cannot
-// afford to send each client the whole list again, nor a narrow line to take it.
-func (s *search) start(peer rpc.Contact) catalogue.Heads {
+// nextPage gives up checking other keepers by one whose pages are slow or far from full. That one is then asked only for what they lack.
+func (s *search) nextPage(ctx context.Context, from rpc.Contact) (page, error) {
+	if _, rereads := s.start(from); !rereads || from.Key == s.Endpoint.Broadcast {
+		return s.ask(ctx, from, false)
+	}
+	brisk, cancel := task.WithTimeout(ctx, rereadTimeout)
+	defer cancel()
+	p, err := s.ask(brisk, from, false)
+	size := 0
+	for _, signed := range p.Entries {
+		size += len(signed)
+	}
+	late := err != nil && brisk.Err() != nil && ctx.Err() == nil && s.Endpoint.Connected(from)
+	if late || err == nil && p.More && size < rpc.PageBytes {
+		s.mu.Lock()
+		s.progress.excused[from.Addr] = true
+		s.mu.Unlock()
+	}
+	if late {
+		return s.ask(ctx, from, false)
+	}
+	return p, err
+}
+
+// start returns where a peer's next page begins, and whether another peer has been read further. If only one
+// keeper has answered, the origin cannot afford to send each client the whole list again, nor a narrow line to take it.
+func (s *search) start(peer rpc.Contact) (from catalogue.Heads, rereads bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.progress.compared && (peer.Key == s.Endpoint.Broadcast || s.Endpoint.Narrow()) {
-		return s.reached
+	if s.progress.excused[peer.Addr] || !s.progress.compared && (peer.Key == s.Endpoint.Broadcast || s.Endpoint.Narrow()) {
+		return s.reached, false
 	}
-	return s.progress.next(peer.Addr)
+	from = s.progress.next(peer.Addr)
+	return from, s.reached.Ahead(from)
 }
 
 func (s *search) ask(ctx context.Context, c rpc.Contact, brief bool) (p page, err error) {
-	from := s.start(c)
+	from, _ := s.start(c)
 	p.from = c
 	if p.SearchReply, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known(), Brief: brief}); err != nil {
 		return p, err

@@ -15,12 +15,13 @@ const maxWitnesses = 8
 type progress struct {
 	of        map[netip.AddrPort]catalogue.Heads
 	witnesses []netip.AddrPort
+	excused   map[netip.AddrPort]bool // too slow to read what others have given, so their word confirms nothing
 	agreed    catalogue.Heads
 	compared  bool // two hosts have answered
 }
 
 func newProgress() progress {
-	return progress{of: map[netip.AddrPort]catalogue.Heads{}, agreed: catalogue.Heads{}}
+	return progress{of: map[netip.AddrPort]catalogue.Heads{}, excused: map[netip.AddrPort]bool{}, agreed: catalogue.Heads{}}
 }
 
 // trust takes the word of the origin, or of the peer's own catalogue.
@@ -28,6 +29,9 @@ func (p *progress) trust(reached catalogue.Heads) { p.agreed = p.agreed.Furthest
 
 // note takes the word of a keeper.
 func (p *progress) note(keeper netip.AddrPort, reached catalogue.Heads) {
+	if p.excused[keeper] {
+		return
+	}
 	if p.of[keeper] == nil && len(p.witnesses) < maxWitnesses {
 		p.witnesses = append(p.witnesses, keeper)
 	}
