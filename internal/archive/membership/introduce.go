@@ -4,14 +4,19 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"time"
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
 )
 
 // introductionsPerSec bounds both those that a peer passes on and those that it acts on.
 const introductionsPerSec = 20
+
+// greetTimeout keeps requests about dead keepers from holding every slot. A later greeting would come too late for the client's dial.
+const greetTimeout = 2500 * time.Millisecond
 
 // serveIntroductions lets clients reach a keeper whose router admits only the addresses that it has written to.
 func (n *server) serveIntroductions() {
@@ -25,6 +30,8 @@ func (n *server) serveIntroductions() {
 		if i < 0 {
 			return rpc.None{}, rpc.ErrRefused
 		}
+		ctx, cancel := task.WithTimeout(ctx, greetTimeout)
+		defer cancel()
 		return rpc.Greet.Call(ctx, n.Endpoint, rpc.To(present[i]), from.Addr)
 	})
 	greeted := unit.NewLimiter(introductionsPerSec, 4*introductionsPerSec)
