@@ -157,6 +157,7 @@ func (d *Depositor) Place(ctx context.Context, l *PendingShelf) error {
 		if !errors.Is(err, ErrTooFew) {
 			return err
 		}
+		d.Uploader.fallsShort()
 		if !busy && !refused && lookup == nil && d.ReportFull != nil {
 			d.ReportFull(ctx, l.Manifest.Size())
 		}

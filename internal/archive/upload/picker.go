@@ -53,6 +53,18 @@ func (p picker) backOffFor(k *placement.Keeper, d time.Duration) {
 	delete(p.silent, rpc.To(k))
 }
 
+// fallsShort says that a shelf cannot do without the keepers that have failed. Most have only restarted, so their wait is cut short.
+func (p picker) fallsShort() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	latest := p.env.Now().Add(p.backoff / 10)
+	for c, until := range p.backedOff {
+		if until.After(latest) {
+			p.backedOff[c] = latest
+		}
+	}
+}
+
 // Answered says that a keeper is back. It can be chosen again at once, if it was passed over only for its silence.
 func (p picker) Answered(k *placement.Keeper) {
 	p.mu.Lock()
