@@ -10,6 +10,8 @@
 
 **Other options and wrong turns.** Counting from the epoch's own time fails after a leap, because a takeover begins just above the other run's *first* epoch, however long that has run. A count on the origin's disk is missing in the very cases that matter: a restore, and the other origin.
 
-**Test.** TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack.
+**A gateway that starts later** has not seen the old run, and listed lower numbers than the others. So each origin also stores the newest counts that it has signed or seen, every 15 segments, and begins above them if its clock gives less.
 
-**Cost.** A gateway that starts later has not seen the old run, and lists lower numbers than the others. TestGatewaysAgreeAfterARestartWithTheClockSetBack shows that as an expected failure.
+**Test.** TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack, TestGatewaysAgreeAfterARestartWithTheClockSetBack and TestSegmentNumbersRiseAcrossARestartWithTheClockSetBack.
+
+**Cost.** One small write every 15 s. An origin that has lost that record and its time still leaves the gateways to disagree (TestGatewaysAgreeAfterARestoreWithTheClockSetBack, an expected failure).

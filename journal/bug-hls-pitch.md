@@ -10,6 +10,8 @@
 
 **Other options and wrong turns.** An earlier guess was that a cure needs transcoding.
 
-**Test.** TestFFmpegFollowsAChangeOfSampleRateOverHLS.
+A gateway does so for the two segments after a change, and ffmpeg's decoder keeps the format from there. Those have `Vary: User-Agent`, and ffmpeg's bytes may not be stored, so a cache that ignores `Vary` can harm no other player. The replay makes each segment alone. So its playlist for ffmpeg names the first format in each address, and a segment states its own if that differs, or differs from the stretch before.
 
-**Cost.** A gateway and the replay are not mended, as TestFFmpegFollowsAChangeOfSampleRateAtAGateway shows. A cache must give every player the same bytes, and such frames are not valid MP4. The replay makes each segment alone, so it does not know that the format has changed.
+**Test.** TestFFmpegFollowsAChangeOfSampleRateOverHLS, TestFFmpegFollowsAChangeOfSampleRateAtAGateway and TestFFmpegFollowsAChangeOfSampleRateInTheReplay.
+
+**Cost.** A cache fetches those two segments once for each kind of player. A jump in the replay, from another format into the middle of the first, is not followed. Stating the format everywhere would mend that, but make every copy of a replay an invalid MP4.

@@ -205,6 +205,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		f := files[len(files)-len(listed)+i]
 		return "live/" + f.listedName(), "live/" + f.initName
 	})
+	// VLC would wait out a leap of the timeline that is not marked. The item keeps its count of breaks.
+	if len(listed) == len(files) && files[0].leaps && list.breaks > 0 {
+		list.items[0].isBreak, list.breaks = true, list.breaks-1
+	}
 	list.ended, list.blocking = v.state == playout.Ended, false
 	serveBytes(w, r, playlistType, playlistCaching, list.text())
 }
@@ -212,6 +216,10 @@ func (g *Gateway) servePlaylist(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string) {
 	name, timeout := r.PathValue("file"), time.After(earlyWait)
 	for v := g.current.Load(); ; v = g.current.Load() {
+		if f := v.varying(name); f != nil && place == "" {
+			serveFitted(w, r, f, name)
+			return
+		}
 		if data, err := v.find(name, place); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
@@ -230,6 +238,33 @@ func (g *Gateway) serveFile(w http.ResponseWriter, r *http.Request, place string
 		http.Error(w, "No such segment: only the last minute is kept.", http.StatusNotFound)
 		return
 	}
+}
+
+// varying returns the file with that name, if some players need it otherwise than the rest.
+func (v *gatewayView) varying(name string) *gatewayFile {
+	i := slices.IndexFunc(v.files, func(f *gatewayFile) bool {
+		return (f.newSound > 0 || f.segment.Hole >= leastHole) && f.name == withoutFirstMark.Replace(name)
+	})
+	if i < 0 {
+		return nil
+	}
+	return v.files[i]
+}
+
+// serveFitted may give a player bytes of its own. No cache may keep those, so one that ignores Vary cannot pass them to another player.
+func serveFitted(w http.ResponseWriter, r *http.Request, f *gatewayFile, name string) {
+	seg, differs := fitted(*f.segment, r.UserAgent(), f.newSound > 0)
+	caching := fileCaching
+	if seg.Break = seg.Break || name != f.name; differs {
+		caching = noCaching
+	}
+	data, err := seg.MP4(uint32(f.seq))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Vary", "User-Agent")
+	serveBytes(w, r, "video/mp4", caching, data)
 }
 
 func (v *gatewayView) find(name, place string) ([]byte, error) {

@@ -16,6 +16,8 @@ const (
 	// mostFall lower, as after a clock was set back, has them lifted. The step is so large that all gateways choose alike.
 	mostFall = 16
 	liftStep = 1 << 20
+	// newSoundFor is how many files tell ffmpeg of a new format of the sound. Its decoder then keeps that.
+	newSoundFor = 2
 )
 
 var withoutFirstMark = strings.NewReplacer(firstMark, "")
@@ -25,15 +27,17 @@ type gatewayFile struct {
 	liveFile
 	seq     uint64 // the chunk's
 	isBreak bool
-	// changesOrigin says that it is listed after a discontinuity which the chunk itself does not have.
-	changesOrigin  bool
+	// leaps says that it is listed after a discontinuity, which the chunk itself lacks after a takeover or a gap.
+	leaps bool
+	// newSound is above zero in the first files after a change of the sound's format.
+	newSound       int
 	name, initName string
 	data, initData []byte
 	segment        *media.Segment // which data was made from
 }
 
 func (f *gatewayFile) listedName() string {
-	if f.changesOrigin {
+	if f.leaps && !f.isBreak {
 		return strings.Replace(f.name, ".", firstMark+".", 1)
 	}
 	return f.name
@@ -80,7 +84,15 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 		return nil, false, err
 	}
 	if f.number, f.breaks = number, breaks; continues {
-		f.start, f.changesOrigin = last.start+last.length, breaks != last.breaks && !content.Break
+		f.start = last.start + last.length
+	}
+	if f.leaps = last != nil && breaks != last.breaks; continues && !f.leaps {
+		f.segment.Follow(last.segment)
+	}
+	if last != nil && f.segment.Settings.Audio != last.segment.Settings.Audio {
+		f.newSound = newSoundFor
+	} else if last != nil {
+		f.newSound = max(0, last.newSound-1)
 	}
 	m.last, m.lift = f, lift
 	return f, continues, nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -86,11 +87,21 @@ func TestAGatewayDoesNotJoinTwoOriginsPicturesThatDiffer(t *testing.T) {
 }
 
 // sequencesAcrossRestarts gives a gateway runs whose clocks are each an hour further back, from the given one on. It returns each one's first number.
-func sequencesAcrossRestarts(t *testing.T, from int) (sequences []int) {
+// With remembers, each run knows the counts of the last.
+func sequencesAcrossRestarts(t *testing.T, from int, remembers bool) (sequences []int) {
 	data := second(t, 0, true, func(c *media.Content) { c.Stretch, c.Break = 1, true })
 	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-		for run := from; run < 3; run++ {
-			h.Chunk(signedBy(new(media.Numbering), uint32(1+run), uint32(1000*(1+run)), noon.Add(-time.Duration(run)*time.Hour), data))
+		var stored media.Counts
+		for run := range 3 {
+			origin := media.Numbering{Newest: stored}
+			c := signedBy(&origin, uint32(1+run), uint32(1000*(1+run)), noon.Add(-time.Duration(run)*time.Hour), data)
+			if remembers {
+				stored = origin.Newest
+			}
+			if run < from {
+				continue
+			}
+			h.Chunk(c)
 			synctest.Wait()
 			sequences = slices.AppendSeq(sequences, maps.Keys(listedBy(g)))
 		}
@@ -99,17 +110,23 @@ func sequencesAcrossRestarts(t *testing.T, from int) (sequences []int) {
 }
 
 func TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack(t *testing.T) {
-	if got := sequencesAcrossRestarts(t, 0); len(got) != 3 || !slices.IsSorted(got) {
+	if got := sequencesAcrossRestarts(t, 0, false); len(got) != 3 || !slices.IsSorted(got) {
 		t.Errorf("the runs begin at %v", got)
 	}
 }
 
 func TestGatewaysAgreeAfterARestartWithTheClockSetBack(t *testing.T) {
+	if old, started := sequencesAcrossRestarts(t, 0, true), sequencesAcrossRestarts(t, 2, true); old[2] != started[0] || old[0] >= old[1] || old[1] >= old[2] {
+		t.Errorf("the runs begin at %v on one gateway, and the last at %v on the other", old, started)
+	}
+}
+
+func TestGatewaysAgreeAfterARestoreWithTheClockSetBack(t *testing.T) {
 	var seen error
-	if old, started := sequencesAcrossRestarts(t, 0)[2], sequencesAcrossRestarts(t, 2)[0]; old != started {
+	if old, started := sequencesAcrossRestarts(t, 0, false)[2], sequencesAcrossRestarts(t, 2, false)[0]; old != started {
 		seen = fmt.Errorf("one gateway's segment %d is the other's %d", old, started)
 	}
-	knownbug.Open(t, "After an origin restarts with its clock set back, players may stop if they are moved to a gateway that has started since.", seen)
+	knownbug.Open(t, "After an origin is restored from its key or an old copy with its clock set back, players may stop if they are moved to a gateway that has started since.", seen)
 }
 
 func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {
@@ -138,6 +155,25 @@ func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		if h.State(playout.Behind); status() != http.StatusServiceUnavailable {
 			t.Error("it answers though it is cut off")
+		}
+	})
+}
+
+// VLC waits out a leap of the timeline that is not marked.
+func TestAGatewayMarksTheFirstSegmentAfterAGap(t *testing.T) {
+	var origin media.Numbering
+	data := second(t, 1, true, func(c *media.Content) { c.Stretch = 1 })
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		for _, place := range []uint32{1, 2, 3, 4, 5, 6, 31} {
+			h.Chunk(signedBy(&origin, 1, place, noon, data))
+		}
+		synctest.Wait()
+		files, list := g.current.Load().files, askGateway(g, "GET", "/live.m3u8").Body.String()
+		last := files[len(files)-1]
+		listed := listedBy(g)[int(last.number)]
+		if !strings.Contains(list, "#EXT-X-DISCONTINUITY\n") || listed.discontinuity != int(files[0].breaks)+1 ||
+			!bytes.HasPrefix(askGateway(g, "GET", "/"+listed.uri).Body.Bytes(), last.initData) {
+			t.Errorf("the playlist is\n%s", list)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	blockingWait = 3 * liveTarget
 	// outageWait is how long other requests wait for a new segment, before they get the playlist as it is.
 	outageWait = 3 * time.Second
+	// After an outage of longOutage, players that would soon give up are kept waiting instead. They get a byte every keepWaiting.
+	longOutage, keepWaiting = time.Minute, 5 * time.Second
 	// furthestAhead is how far beyond the last segment a blocking reload may ask.
 	furthestAhead = 2
 )
@@ -77,12 +80,56 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 		view = h.cache.view()
 	}
 	switch {
+	case !req.blocking && view.wouldEndPlayer(r.UserAgent()):
+		h.holdPlayer(w, r, view)
 	case len(view.files) == 0:
 		unavailable(w, view.whyEmpty())
 	case strict && !view.files.reaches(req.wanted) && !view.ended():
 		unavailable(w, fmt.Sprintf("Segment %d has not come. The viewer's state is %s.", req.wanted, view.at.state))
 	default:
 		view.playlist(req.forPage).serve(w, r)
+	}
+}
+
+// wouldEndPlayer reports whether a player would give up for want of pictures that may yet come.
+func (v view) wouldEndPlayer(userAgent string) bool {
+	if v.ended() || v.problem != nil {
+		return false
+	} else if len(v.files) == 0 {
+		return usesFFmpeg(userAgent) || isVLC(userAgent)
+	}
+	return usesFFmpeg(userAgent) && time.Since(v.files.last().came) > longOutage
+}
+
+// holdPlayer begins the playlist, and sends the rest when there is a new picture. Blank lines meanwhile keep the player's own timeout from passing.
+func (h *Hub) holdPlayer(w http.ResponseWriter, r *http.Request, v view) {
+	var wanted uint64
+	if len(v.files) > 0 {
+		wanted = v.files.last().number + 1
+	}
+	setHeaders(w, playlistType, noCaching)
+	control := http.NewResponseController(w)
+	send := func(text string) bool {
+		control.SetWriteDeadline(time.Now().Add(writeLimit))
+		_, err := io.WriteString(w, text)
+		return err == nil && control.Flush() == nil && r.Context().Err() == nil
+	}
+	waiting := func() bool { return !v.files.reaches(wanted) && !v.ended() && v.problem == nil }
+	for text := playlistStart; waiting(); text = "\n" {
+		if !send(text) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), keepWaiting)
+		var err error
+		for ; err == nil && waiting(); v = h.cache.view() {
+			err = h.wait(ctx, v.at)
+		}
+		if cancel(); err == errClosed {
+			break
+		}
+	}
+	if len(v.files) > 0 {
+		send(strings.TrimPrefix(string(v.playlist(false).text()), playlistStart))
 	}
 }
 
@@ -129,12 +176,8 @@ func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
 	http.Error(w, "No such segment: only the last half minute is kept.", http.StatusNotFound)
 }
 
-// partFor returns the file as a player needs it. ffmpeg's demuxer, which mpv uses too, ignores every initialisation segment but the
-// first. Its decoder does follow a format that each frame states, which other players would refuse.
+// partFor returns the file as a player needs it.
 func (f *liveFile) partFor(userAgent string) media.Segment {
-	part := *f.part
-	if f.soundChanged && (strings.HasPrefix(userAgent, "Lavf") || strings.Contains(userAgent, "mpv")) {
-		part.Audio = part.Settings.Audio.WithHeaders(part.Audio)
-	}
+	part, _ := fitted(*f.part, userAgent, f.soundChanged)
 	return part
 }

@@ -17,7 +17,7 @@ const startInside = 50 * time.Millisecond
 // hls.js, VLC and mpv all play through: VLC sticks on EXT-X-GAP and on a 404.
 type playlist struct {
 	number   uint64 // of the first item
-	breaks   uint64 // discontinuities up to the first item
+	breaks   uint64 // discontinuities before the first item's own
 	live     bool
 	blocking bool // a reload may name the segment that it waits for
 	ended    bool
@@ -32,7 +32,7 @@ type item struct {
 	length       time.Duration
 }
 
-const playlistType = "application/vnd.apple.mpegurl"
+const playlistType, playlistStart = "application/vnd.apple.mpegurl", "#EXTM3U\n"
 
 func (p playlist) serve(w http.ResponseWriter, r *http.Request) {
 	serveBytes(w, r, playlistType, noCaching, p.text())
@@ -50,7 +50,7 @@ func (p playlist) text() []byte {
 		target = max(target, it.length.Round(time.Second))
 	}
 	var b bytes.Buffer
-	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%d\n", target/time.Second)
+	fmt.Fprintf(&b, playlistStart+"#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%d\n", target/time.Second)
 	if p.blocking {
 		b.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
 	}

@@ -37,7 +37,7 @@ type Entry struct {
 }
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
-// which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, and a
+// which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, or one for ffmpeg, and a
 // segment reads one, and one more each if it is no keyframe or its sound has stopped.
 type Replay struct {
 	Entries []Entry // by rising Seq
@@ -71,9 +71,49 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case isInit:
 		serveMP4(w, r, seg.Settings.Init)
 	default:
-		seg.Break = seg.Break || first
+		if seg.Break = seg.Break || first; !first && isVLC(r.UserAgent()) {
+			rp.findHole(r.Context(), seg, i)
+		}
+		*seg, _ = fitted(*seg, r.UserAgent(), rp.statesSound(r, seg, i, first))
 		serveSegment(w, r, *seg, seq)
 	}
+}
+
+// findHole reads the chunk before entry i if there may be a hole. The sound of that time comes with the pictures after it.
+func (rp Replay) findHole(ctx context.Context, seg *media.Segment, i int) {
+	if len(seg.Audio) > 0 && seg.Video[0].DTS-seg.Audio[0].DTS >= leastHole {
+		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
+			seg.Follow(&media.Segment{Video: before.Video})
+		}
+	}
+}
+
+// soundQuery names the format that ffmpeg has taken from the playlist's first initialisation segment.
+const soundQuery = "sound"
+
+func soundName(a media.Audio) string { return fmt.Sprintf("%dx%d", a.Rate, a.Channels) }
+
+// soundOf returns the name of entry i's format of sound, or nothing if that cannot be fetched.
+func (rp Replay) soundOf(ctx context.Context, i int) string {
+	if key := rp.keyframeOf(i); key >= 0 {
+		if content, err := rp.content(ctx, rp.Entries[key].Seq); err == nil && content.Settings != nil {
+			return soundName(content.Settings.Audio)
+		}
+	}
+	return ""
+}
+
+// statesSound reports whether ffmpeg may be decoding another format when it gets to entry i: its first, or that of the stretch before.
+func (rp Replay) statesSound(r *http.Request, seg *media.Segment, i int, first bool) bool {
+	opening, own := r.URL.Query().Get(soundQuery), soundName(seg.Settings.Audio)
+	if opening == "" || opening != own {
+		return opening != ""
+	}
+	before := ""
+	if first && i > 0 {
+		before = rp.soundOf(r.Context(), i-1)
+	}
+	return before != "" && before != own
 }
 
 // follows reports whether no chunk is missing just before entry i.
@@ -173,12 +213,15 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	whole := rp
 	rp = rp.listed(r.URL.Query().Get("skip"))
 	list := playlist{ended: true}
-	initURI, decodable := "", false
+	initURI, decodable, opening := "", false, 0
 	for i, e := range rp.Entries {
 		if decodable = e.Keyframe || decodable && rp.follows(i); !decodable {
 			continue
 		}
 		resumes := rp.resumes(i)
+		if len(list.items) == 0 {
+			opening = i
+		}
 		if resumes {
 			initURI = fmt.Sprintf("%d.mp4", e.Seq)
 		}
@@ -193,6 +236,13 @@ func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	if len(list.items) == 0 {
 		http.Error(w, "Nothing of the show is archived in that span.", http.StatusNotFound)
 		return
+	}
+	if usesFFmpeg(r.UserAgent()) && slices.ContainsFunc(list.items, func(it item) bool { return it.isBreak }) {
+		if sound := rp.soundOf(r.Context(), opening); sound != "" {
+			for i := 1; i < len(list.items); i++ {
+				list.items[i].uri += "?" + soundQuery + "=" + sound
+			}
+		}
 	}
 	list.serve(w, r)
 }

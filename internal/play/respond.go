@@ -71,6 +71,31 @@ func browserMP4(seg media.Segment, number uint64, place string) ([]byte, error) 
 	return seg.MP4(uint32(number))
 }
 
+// usesFFmpeg reports whether a player reads HLS with ffmpeg's demuxer, as mpv does too.
+func usesFFmpeg(userAgent string) bool {
+	return strings.HasPrefix(userAgent, "Lavf") || strings.Contains(userAgent, "mpv")
+}
+
+func isVLC(userAgent string) bool { return strings.HasPrefix(userAgent, "VLC") }
+
+// leastHole is the shortest hole between two segments' pictures that is worth closing.
+const leastHole = media.Second / 4
+
+// fitted returns a segment as one player needs it, and whether that differs from what others get.
+//
+// ffmpeg ignores every initialisation segment but the first. With newSound it gets frames that state their format, which others would refuse.
+// VLC adds up the pictures' lengths, and ignores where a segment says that it begins. After a hole it would find every picture late.
+func fitted(seg media.Segment, userAgent string, newSound bool) (_ media.Segment, differs bool) {
+	switch {
+	case newSound && usesFFmpeg(userAgent):
+		seg.Audio = seg.Settings.Audio.WithHeaders(seg.Audio)
+		return seg, true
+	case seg.Hole >= leastHole && isVLC(userAgent):
+		return seg.WithoutHole(), true
+	}
+	return seg, false
+}
+
 func serveMP4(w http.ResponseWriter, r *http.Request, write func() ([]byte, error)) {
 	data, err := write()
 	if err != nil {

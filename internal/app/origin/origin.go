@@ -155,7 +155,7 @@ func (o *origin) makeRoot() (err error) {
 		})
 	})
 	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.rate, health: o.Health}}
-	counts, reopen := new(hlsCounts), o.reopens()
+	counts, reopen := newHLSCounts(o.record), o.reopens()
 	err = o.NewPeer(peer.Config{
 		Key:    o.machineKey(),
 		Sink:   chunkSink(keep.Chunk),
@@ -182,15 +182,6 @@ func (o *origin) makeRoot() (err error) {
 	o.source.peer = o.Peer
 	return err
 }
-
-// hlsCounts numbers chunks for gateways. It is guarded by the peer's lock.
-type hlsCounts struct{ media.Numbering }
-
-func (n *hlsCounts) label(start []byte, h *chunk.Header) []byte {
-	return n.Label(start, chunk.EpochOf(h.Seq), chunk.PlaceOf(h.Seq), time.Unix(0, int64(h.Time)))
-}
-
-func (n *hlsCounts) follow(c *chunk.Chunk) { n.Follow(c.Bytes(), chunk.PlaceOf(c.Seq)) }
 
 // chunkSink is a playout.Sink that passes on the signed chunks and ignores the rest.
 type chunkSink func(*chunk.Chunk)

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
+	"umbra/internal/stream/media"
 )
 
 const (
@@ -44,6 +45,8 @@ type recordState struct {
 	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.
 	Reopening unit.Instant   `json:"reopening,omitzero"`
 	Losses    archive.Losses `json:"losses,omitzero"`
+	// Segments is about how far the numbering for gateways has got.
+	Segments media.Counts `json:"segments,omitzero"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {

@@ -42,14 +42,38 @@ func cutCount(data []byte, mark string) (count uint32, rest []byte) {
 }
 
 // Numbering gives chunks the two counts that every gateway lists them under. A run that takes over at the next place goes on
-// with the other origin's. Any other starts both from the time of its first chunk, so they rise across restarts.
+// with the other origin's. Any other starts both from the time of its first chunk, so they rise across restarts,
+// or above Newest if the clock is behind that.
 type Numbering struct {
+	// Newest is what the last chunk had, at either origin. After a restart it may be up to CountsKeptEvery segments old.
+	Newest Counts
+
+	place             uint32 // of the last chunk
 	run               uint32
 	stretch, sequence uint32 // what to add to the source's counts in this run
 	other             counts // the other origin's newest, until a run begins
-	// bridging says that the run has gone on from the other origin's pictures, and has had no keyframe yet.
-	// That one counts as a break, since the two have timelines of their own.
+	// bridging says that the run has gone on from the other origin's pictures or after a gap, and has had no keyframe since.
+	// That one counts as a break, since the timeline leaps there.
 	bridging bool
+}
+
+// Counts are a chunk's Content.Stretch and Content.Sequence.
+type Counts struct {
+	Stretch  uint32 `json:"stretch"`
+	Sequence uint32 `json:"sequence"`
+}
+
+// CountsKeptEvery is how often, in segments, an origin should store Numbering.Newest.
+const CountsKeptEvery = 15
+
+// first returns the counts of a run that begins at the given time, and continues no other.
+func (n *Numbering) first(began time.Time) Counts {
+	const noRoom = 1<<31 - 1<<22
+	first := Counts{FirstStretch(began), FirstSequence(began)}
+	if last := n.Newest; first.Sequence < last.Sequence && last.Sequence < noRoom {
+		first = Counts{max(first.Stretch, last.Stretch+2*CountsKeptEvery), last.Sequence + 2*CountsKeptEvery}
+	}
+	return first
 }
 
 type counts struct{ stretch, sequence, place uint32 }
@@ -73,7 +97,9 @@ func cutCounts(start []byte) (head []byte, c counts, rest []byte) {
 // Follow takes a chunk that the other origin has signed at the given place.
 func (n *Numbering) Follow(chunk []byte, place uint32) {
 	_, n.other, _ = cutCounts(chunk)
-	n.other.place = place
+	if n.other.place = place; n.other.sequence != 0 {
+		n.Newest = Counts{n.other.stretch, n.other.sequence}
+	}
 }
 
 // Label returns a chunk's first bytes with the counts filled in. The chunk has the given place in its run, and began at the given time.
@@ -86,10 +112,14 @@ func (n *Numbering) Label(start []byte, run, place uint32, began time.Time) []by
 	if o := n.other; run != n.run && o.sequence != 0 && place+placesApart-o.place <= 2*placesApart {
 		*n = Numbering{run: run, stretch: o.stretch - source.stretch, sequence: o.sequence - o.place, bridging: true}
 	} else if run != n.run {
-		*n = Numbering{run: run, stretch: FirstStretch(began) - source.stretch, sequence: FirstSequence(began) - place}
+		first := n.first(began)
+		*n = Numbering{run: run, stretch: first.Stretch - source.stretch, sequence: first.Sequence - place}
+	} else if place > n.place+1 {
+		n.bridging = true
 	}
 	if init, _ := cutInit(start); n.bridging && len(init) > 0 {
 		n.stretch, n.bridging = n.stretch+1, false
 	}
-	return append(WithCounts(bytes.Clone(head), n.stretch+source.stretch, n.sequence+place), rest...)
+	n.place, n.Newest = place, Counts{n.stretch + source.stretch, n.sequence + place}
+	return append(WithCounts(bytes.Clone(head), n.Newest.Stretch, n.Newest.Sequence), rest...)
 }

@@ -12,6 +12,8 @@ type Segment struct {
 	// Break says that something was cut out before this segment, or that its settings are new.
 	Break        bool
 	Video, Audio []Frame
+	// Hole is the time from the end of the last segment's pictures to this one's first, where that is known.
+	Hole Ticks
 }
 
 // Keyframe reports whether a player can start here.
@@ -38,6 +40,7 @@ func (s *Segment) Split(n int) []*Segment {
 	for i := range parts {
 		parts[i] = &Segment{Settings: s.Settings, Break: s.Break && i == 0, Audio: s.Audio[i*len(s.Audio)/n : (i+1)*len(s.Audio)/n]}
 	}
+	parts[0].Hole = s.Hole
 	for _, f := range s.Video {
 		part := parts[(f.DTS-s.Video[0].DTS)*Ticks(n)/s.Length()]
 		part.Video = append(part.Video, f)
@@ -101,6 +104,9 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 		sp.resume(c)
 	}
 	seg := &Segment{Break: sp.started && !follows, Video: Shifted(c.Video, sp.shift)}
+	if follows {
+		seg.Hole = first - sp.end
+	}
 	sp.started, sp.seq, sp.lineage = true, seq, lineage
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
 	for _, f := range seg.Video {
@@ -158,6 +164,17 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 		seg.Audio = sound.pad(seg.Audio, due)
 	}
 	return seg
+}
+
+// Follow notes the hole between the pictures of the segment before and this one's.
+func (s *Segment) Follow(before *Segment) { s.Hole = s.Video[0].DTS - before.end() }
+
+// WithoutHole has the first picture decoded that much sooner, and shown at the same time.
+func (s Segment) WithoutHole() Segment {
+	s.Video = slices.Clone(s.Video)
+	first := &s.Video[0]
+	first.DTS, first.Delay, first.Length, s.Hole = first.DTS-s.Hole, first.Delay+s.Hole, first.Length+s.Hole, 0
+	return s
 }
 
 // JoinSound puts silence before the segment's sound, back to where that of the segment before it ended.
