@@ -140,7 +140,7 @@ func (k *repairer) survey() (jobs []placement.RepairJob) {
 	if input.Excess <= 0 {
 		k.stuck.Store(false)
 	}
-	k.shrinking.Store(input.Released && input.Excess > 0)
+	k.shrinking.Store(input.Released && k.excess() > 0)
 	needs, pace := input.Needs(), k.pace()
 	k.unlisted.Store(int64(input.Unlisted()))
 	k.withQueue(func(a *placement.RepairQueue) { jobs = a.Due(now, pace, needs) })
@@ -170,6 +170,7 @@ func (k *repairer) repairInput() placement.RepairInput {
 	for i := range known {
 		input.Sound[i].Whole = known[i]
 	}
-	input.Excess, input.Released = k.excess(), k.released()
+	leaving := k.store.Leaving() // first, so that a deletion which ends meanwhile costs no other shelf its place
+	input.Excess, input.Released = k.excess()-leaving, k.released()
 	return input
 }

@@ -148,6 +148,16 @@ func (s *Store) free() int64 {
 	return max(0, s.limit()-s.used-(s.room(1)-s.block)) / s.block * s.block
 }
 
+// Leaving gives the bytes of the shelves that are being deleted. Usage still counts them, and Held does not list them.
+func (s *Store) Leaving() (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range s.dropping {
+		bytes += s.room(s.files[id])
+	}
+	return bytes
+}
+
 // Overfull reports whether the store uses more than its limit, which has been lowered.
 func (s *Store) Overfull() bool {
 	s.mu.Lock()
