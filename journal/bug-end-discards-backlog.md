@@ -12,4 +12,4 @@
 
 **Test.** TestWhatALateSourceMadeBeforeTheEndIsArchivedOrCounted, TestALateChunkThatTheEndInterruptsIsArchived, TestAReopeningLosesNothingOfALateSource and TestLatenessIsExplainedTrulyOrNotAtAll.
 
-**Cost.** The chunk that the end falls into is still not kept. An encoder that queues its own input looks like a slow clock, so a reopening airs what it had queued. Chunks that are waiting when the origin is stopped are not counted. A slow clock on a nearly full line looks like a line that is too slow, and is judged by its dates.
+**Cost.** The chunk that the end falls into is still not kept. An encoder that queues its own input looks like a slow clock, so a reopening airs what it had queued. Chunks that are waiting when the origin is stopped are lost, and counted at its next start. A slow clock on a nearly full line looks like a line that is too slow, and is judged by its dates.

@@ -10,6 +10,6 @@
 
 **Other options and wrong turns.** The first answer was only that notice. It also came when an encoder started again from zero, because the step back counted as drift (TestAnEncoderThatStartsAgainFromZeroHasNoDrift). Clearing the doubt once the lateness is level would pass an encoder whose queue is full, and which drops frames.
 
-**Test.** TestAnEncoderThatQueuesItsInputDoesNotPassForLive, TestShortPausesOfACameraLeaveNoDoubt, TestAChunksSlicesCarryItsDoubt and TestAChunkThatMayBeOlderThanItsDateIsNotCalledLive.
+**Test.** TestAnEncoderThatQueuesItsInputDoesNotPassForLive, TestShortPausesOfACameraLeaveNoDoubt, TestAChunksSlicesCarryItsDoubt and TestAChunkThatMayBeOlderThanItsDateIsNotCalledLive. A reader found that the doubt also swelled a stalled viewer's count of lost seconds (TestDoubtAddsNothingToTheSecondsLost).
 
-**Cost.** Viewers of a camera with a slow clock say that they are behind once it has lost 7 s, though their picture is fresh. The notice `encoder-drift` comes first, and gives the cure. A backup that started later knows of less doubt. A gateway's playlist has only the date.
+**Cost.** Viewers of a camera with a slow clock say that they are behind once it has lost 7 s, though their picture is fresh (TestViewersOfACameraWithASlowClockStayLive, an expected failure). No rule can be right for both, and a false `behind` is the lesser harm. The notice `encoder-drift` comes first, and gives the cure. A backup that started later knows of less doubt. A gateway's playlist has only the date.

@@ -339,6 +339,16 @@ func TestAnEncoderThatQueuesItsInputDoesNotPassForLive(t *testing.T) {
 	}
 }
 
+func TestViewersOfACameraWithASlowClockStayLive(t *testing.T) {
+	var seen error
+	trip{clock: 29. / 30, line: 10}.run(func(_ int, _ time.Duration, c *sourceClock, _ slicer.Delay) {
+		if c.drift > 8*time.Second {
+			seen = fmt.Errorf("fresh pictures have a doubt of %v", c.drift)
+		}
+	})
+	knownbug.Open(t, "If a camera's clock runs slow, viewers come to say that they are behind, though the picture is fresh.", seen)
+}
+
 func TestShortPausesOfACameraLeaveNoDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)

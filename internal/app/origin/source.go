@@ -39,8 +39,9 @@ type source struct {
 	// Guarded by the peer's lock.
 	onAir   *feed
 	inChunk bool
-	late    int          // the slicer's count, when it was last looked at
-	heard   unit.Instant // when onAir last wrote
+	counted *slicer.Slicer // the one that acted when losses were last counted
+	late    int            // the slicer's count, when it was last looked at
+	heard   unit.Instant   // when onAir last wrote
 }
 
 // lostSeconds rounds up, so that the first loss shows.
@@ -48,13 +49,23 @@ func (s *source) lostSeconds() int {
 	return int((time.Duration(s.lost.Load()) + time.Second - 1) / time.Second)
 }
 
-// countLostAtEnd adds the seconds of a late source that an end may have cut off.
-func (s *source) countLostAtEnd() {
+// countLostAtEnd adds the seconds of a late source that an end may have cut off. It returns how many more a stop of the origin would lose.
+func (s *source) countLostAtEnd() (waiting int) {
 	s.peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) {
-		if acting := node.Acting(); acting != nil {
-			s.lost.Add(int64(time.Duration(acting.Slicer.TakeLost()) * time.Second))
+		var lost, unsettled int
+		if s.counted != nil {
+			lost, unsettled = s.counted.TakeLost()
 		}
+		last := s.counted
+		if s.counted = nil; node.Acting() != nil {
+			s.counted = node.Acting().Slicer
+		}
+		if waiting = unsettled; s.counted != last {
+			lost, waiting = lost+unsettled, 0
+		}
+		s.lost.Add(int64(time.Duration(lost) * time.Second))
 	})
+	return waiting
 }
 
 // feed is an ingest.Sink. Its writes count only while it is on air.

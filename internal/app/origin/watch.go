@@ -79,8 +79,9 @@ func (o *origin) countLosses(keep *archive.Origin) {
 	earlier := o.record.current().Losses
 	keep.CountLosses(earlier, 0, 0)
 	o.EachSecond(func(_ context.Context, p peer.Status) {
-		o.source.countLostAtEnd()
-		if total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds()); total != o.record.current().Losses {
+		waiting := o.source.countLostAtEnd()
+		total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds())
+		if total.Unkept += int64(waiting); total != o.record.current().Losses {
 			o.record.update(func(s *recordState) { s.Losses = total })
 		}
 	})

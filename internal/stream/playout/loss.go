@@ -22,7 +22,7 @@ func (m *LossMeter) Read(now unit.Instant, p *Player) (lost int) {
 	m.played, m.chunks = p.Played, p.Chunks
 	switch {
 	case fresh > 0:
-		end := p.began.Add(time.Second)
+		end := p.began.Add(p.doubt + time.Second) // the next chunk is due by its date
 		if wasAdmitted {
 			// Numbers jump when another run begins, so the time that has passed bounds the loss too.
 			unplayed := int(end.Sub(m.settled).Round(time.Second)/time.Second) - fresh

@@ -99,9 +99,10 @@ func (s *Slicer) settle(why Delay) {
 }
 
 // TakeLost returns how many chunks, since the last call, came after the end and were not kept, though they may have been made before it.
-func (s *Slicer) TakeLost() (chunks int) {
+// It also returns how many are waiting, and so are lost if the Slicer stops now.
+func (s *Slicer) TakeLost() (chunks, waiting int) {
 	chunks, s.airtime.lost = s.airtime.lost, 0
-	return chunks
+	return chunks, len(s.airtime.waiting)
 }
 
 // End ends the broadcast: from now on every slice is a tick that says so. What a late source made before this still goes to the archive.

@@ -50,7 +50,7 @@ func TestWhatALateSourceMadeBeforeTheEndIsArchivedOrCounted(t *testing.T) {
 		r.End()
 		r.sendLate(5, 10, c.first)
 		r.sendLate(10, 40, c.then)
-		if lost := r.TakeLost(); !slices.Equal(r.kept(), span(0, c.kept)) || lost != c.lost || len(r.chunks) != 5 {
+		if lost, _ := r.TakeLost(); !slices.Equal(r.kept(), span(0, c.kept)) || lost != c.lost || len(r.chunks) != 5 {
 			t.Errorf("%s: %v are kept, %d shown and %d counted as lost", name, r.kept(), len(r.chunks), lost)
 		}
 	}
@@ -64,8 +64,12 @@ func TestALateChunkThatTheEndInterruptsIsArchived(t *testing.T) {
 		r.End()
 		r.Write(r.now, []byte("ole"))
 		r.EndChunk(r.now)
+		if _, waiting := r.TakeLost(); waiting != want[1] {
+			t.Errorf("with delay %v, a stop would lose %d", why, waiting)
+		}
 		r.wait(2 * idleAfter)
-		if got := [2]int{len(r.unshown), r.TakeLost()}; got != want || len(r.chunks) != 1 || got[0] == 1 && string(r.unshown[0].Bytes()) != "whole" {
+		lost, _ := r.TakeLost()
+		if got := [2]int{len(r.unshown), lost}; got != want || len(r.chunks) != 1 || got[0] == 1 && string(r.unshown[0].Bytes()) != "whole" {
 			t.Errorf("with delay %v, %v are archived and lost", why, got)
 		}
 	}
@@ -92,7 +96,7 @@ func TestAReopeningLosesNothingOfALateSource(t *testing.T) {
 		r.Reopen()
 		r.sendLate(8, 19, c.first)
 		r.sendLate(19, 60, c.then)
-		if lost := r.TakeLost(); !slices.Equal(r.kept(), c.kept) || lost != c.lost {
+		if lost, _ := r.TakeLost(); !slices.Equal(r.kept(), c.kept) || lost != c.lost {
 			t.Errorf("%s: %v are kept, and %d counted as lost", name, r.kept(), lost)
 		}
 	}
