@@ -168,6 +168,8 @@ const (
 	LevelFor = time.Second
 	// A peer that failed as a parent is avoided for AvoidFor.
 	AvoidFor = 20 * time.Second
+	// A viewer that must leave its parent, and has nobody else left to ask, avoids it only for AvoidInNeedFor.
+	AvoidInNeedFor = 3 * time.Second
 )
 
 // Finding a parent or a standby.

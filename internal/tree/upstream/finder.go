@@ -76,6 +76,10 @@ func (f *finder) onLeave(now unit.Instant, l *link, m *wire.Leave) {
 	if m.Urgent {
 		f.urgent, f.urgedAt, f.u.monitor.lead = true, now, 0
 	}
+	// The only place may be at a peer that failed this node while it was coming back from an outage itself.
+	if m.Urgent && f.intent == wire.Need && len(f.attempts)+len(f.queue) == 0 {
+		f.avoided.Expire(now.Add(tuning.AvoidFor - tuning.AvoidInNeedFor))
+	}
 	f.consider(m.Offers...)
 }
 
