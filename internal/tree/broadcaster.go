@@ -273,6 +273,7 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 			}
 		} else {
 			b.favourPartner()
+			b.keepRoom(now)
 			b.settleRivalry(now)
 		}
 		next = min(b.partner.advance(now), now.Add(tuning.BeaconEvery/4))

@@ -206,10 +206,10 @@ func (e *evidence) awaitsStep(now unit.Instant, steady time.Duration) bool {
 }
 
 // mustRelieve reports whether a hand-over cannot wait, because the acting origin is too small for the viewers that have come to it.
-// The stream could not get through its crowded line in time, and this origin has it at first hand.
+// The stream could not get through its crowded line in time, and this origin has it at first hand. Until it has the chunks that it would go back by, it only relays.
 func (e *evidence) mustRelieve(now unit.Instant, v *Viewer) bool {
 	overrun := e.other.last.Overrun || v.down.Children.Len() > 0 && !v.source.Flowing(now) && now.Sub(e.since) > tuning.BeaconOverdue
-	return overrun && e.fitToLead(now) && e.feed.steadyFor(now) > 0 && e.feed.buffer.InStep()
+	return overrun && e.fitToLead(now) && e.feed.steadyFor(now) > (tuning.ReliefChunks+1)*time.Second && e.feed.buffer.InStep()
 }
 
 // fitToLead reports whether this origin is the stronger, has the other's decisions, and is reached by viewers.

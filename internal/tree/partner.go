@@ -18,6 +18,8 @@ const (
 	checkBurst = 250 * time.Millisecond
 	// Beacons that may be replays are answered at most answerRate times a second.
 	answerRate = 50
+	// A beacon that echoes a stamp from over unheardAfter ago shows that this origin's do not arrive.
+	unheardAfter = time.Second
 )
 
 // partner is the other origin, as its beacons show it. It carries out the exchange of beacons.
@@ -162,7 +164,7 @@ func (p *partner) challenge(now unit.Instant, from netip.AddrPort, m *wire.Beaco
 }
 
 // accept records a fresh beacon, unless a later one has overtaken it. It also reports whether the other origin has a new address.
-func (p *partner) accept(now unit.Instant, from netip.AddrPort, m *wire.Beacon) (newest, moved bool) {
+func (p *partner) accept(now unit.Instant, from netip.AddrPort, m *wire.Beacon, trip time.Duration) (newest, moved bool) {
 	// Stamps rise with the sender's clock. A restart draws a new mask, so its stamps are far from the old ones.
 	if late := p.last.Stamp - m.Stamp; late < uint64(tuning.PartnerLostAfter) && m.Duty != wire.Leaving {
 		return false, false
@@ -174,8 +176,8 @@ func (p *partner) accept(now unit.Instant, from netip.AddrPort, m *wire.Beacon) 
 	if m.Seq != p.last.Seq {
 		p.chunkAt = now
 	}
-	if moved && !met && m.From == p.last.From {
-		from, moved = p.addr, false // it answers at several addresses
+	if moved && !met && m.From == p.last.From && trip < unheardAfter {
+		from, moved = p.addr, false // it has several addresses, and still hears this origin at the old one
 	}
 	p.addr, p.last, p.heardAt = from, *m, now
 	if met {

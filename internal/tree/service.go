@@ -109,6 +109,14 @@ func (b *Broadcaster) favourPartner() {
 	}
 }
 
+// keepRoom holds a permit back from joiners for each viewer that the other origin feeds, but for no more than this one could feed itself.
+// Otherwise the audience would grow to need both origins' uploads, and the loss of either would leave viewers without a place.
+func (b *Broadcaster) keepRoom(now unit.Instant) {
+	if b.origin.gate.Withheld = 0; b.partner.present(now) {
+		b.origin.gate.Withheld = min(int(b.partner.last.Children), b.relay.node.MostFed())
+	}
+}
+
 // callDepth returns how far down the tree viewers should call both origins. The ones at the top do before a
 // hand-back. If the other origin is the only one there, those below it show whether they can reach this one.
 func (b *Broadcaster) callDepth(now unit.Instant) uint8 {

@@ -103,7 +103,7 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 			b.noteEpoch(now, m.Epoch)
 		}
 		p.challenge(now, from, m)
-	} else if newest, moved := p.accept(now, from, m); newest {
+	} else if newest, moved := p.accept(now, from, m, trip); newest {
 		b.followPartner(now, m, trip, moved)
 	}
 }

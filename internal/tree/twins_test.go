@@ -48,8 +48,12 @@ type cuttable struct {
 }
 
 func (c cuttable) Receive(now unit.Instant, p *wire.Packet) {
+	if c.w.parted == nil {
+		c.Node.Receive(now, p)
+		return
+	}
 	from := c.w.hosts[slices.IndexFunc(c.w.hosts, func(m *machine) bool { return slices.Contains(m.addrs, p.Addr) })]
-	if c.w.parted == nil || !c.w.parted(from, c.m) && !c.w.parted(c.m, from) {
+	if !c.w.parted(from, c.m) && !c.w.parted(c.m, from) {
 		c.Node.Receive(now, p)
 	}
 }
@@ -368,6 +372,20 @@ func TestAHandBackWaitsUntilTheOriginsCutAlike(t *testing.T) {
 		}
 		w.run(6 * time.Second)
 		w.expectActing("with "+name, w.first, tree.OriginSilent, tree.HandBack)
+	}
+}
+
+func TestDecisionsReachAnOriginWhoseAddressHasChangedWithNoBreak(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.watch(2)
+	moved := netip.MustParseAddrPort("198.51.100.7:7000")
+	w.backup.addrs = []netip.AddrPort{moved}
+	w.run(3 * time.Second)
+	w.first.node.Decide(w.first.decisions.Next(w.now, "title", "Moved"))
+	w.run(time.Second)
+	if title := w.backup.decisions.Get("title").Value; title != "Moved" {
+		t.Errorf("the backup has the title %q", title)
 	}
 }
 

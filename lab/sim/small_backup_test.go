@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"umbra/lab/knownbug"
 	"umbra/lab/scenario"
 )
 
@@ -52,4 +53,14 @@ func TestALongerFaultWithASmallBackupCostsNothing(t *testing.T) {
 			t.Errorf("twelve times a %s of 3 s cost %d chunks", fault, lost)
 		}
 	}
+}
+
+func TestARestartWithASmallBackupCostsNothing(t *testing.T) {
+	t.Parallel()
+	skipUnderRace(t)
+	var seen error
+	if lost := lostWithSmallBackup(t, "quit", 1.2, 6); lost > 0 {
+		seen = fmt.Errorf("six restarts cost %d chunks", lost)
+	}
+	knownbug.Open(t, "If the first origin restarts beside a backup that is too small for the audience, some viewers lose a second or two.", seen)
 }

@@ -27,6 +27,8 @@ type Gate struct {
 	Tight wire.ReachClasses
 	// Counted is how many admitted people the census last found, or wire.MaxCount while it does not know.
 	Counted uint32
+	// Withheld is how many more permits to hold, for viewers whose places may not last.
+	Withheld int
 
 	values     *tuning.Values
 	classes    [wire.ReachClassCount]account
@@ -125,6 +127,7 @@ func (g *Gate) round(now unit.Instant, since time.Duration, tree *downstream.Sub
 		a.hearsay = max(0, a.held-int(proved*share))
 		starved := max(stock[class], int(totals.Room)/tuning.RoomPerPermit) <= a.held
 		few := 2*a.held + tuning.ShortMargin // needs do not count, because most are only late
+		a.held += g.Withheld
 		for _, n := range g.needs {
 			if n.class == class {
 				a.held += n.held
