@@ -187,9 +187,10 @@ func (r *Registrar) noteRead(run catalogue.RunID) bool {
 
 // followPartner holds the other origin's reports against the catalogue. That reads the disk, so Status cannot do it.
 func (r *Registrar) followPartner(ctx context.Context) {
+	r.reviewUnconfirmed()
 	for ok := true; ok; {
 		ok = task.Sleep(ctx, r.Tick/(2*confersPerTick))
-		r.unconfirmed.review(r.Catalogue, r.Checkpoints.All(), &r.unannounced)
+		r.reviewUnconfirmed()
 		r.backlog.forgetArchived(r.Catalogue, r.partnerAnswers())
 		r.backlog.save(r.FS)
 		r.shareTelescopes()

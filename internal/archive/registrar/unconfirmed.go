@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -35,7 +36,7 @@ func (t *tally) add(e *catalogue.Entry) {
 // unconfirmed holds the other origin's entries whose items do not count yet. The zero value is ready for concurrent use.
 type unconfirmed struct {
 	mu sync.Mutex
-	// reported has each run of the other origin that has been heard, with the entries that its last report called unannounced.
+	// reported has each run of the other origin that has been heard or was its latest, with the entries that its last report called unannounced.
 	reported map[catalogue.RunID][]catalogue.Position
 	entries  map[catalogue.Position]*catalogue.Entry // as of the last review
 	// confirmed has those that are archived, whatever their own origin knew.
@@ -47,10 +48,40 @@ type unconfirmed struct {
 func (u *unconfirmed) take(report rpc.Report) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	u.begin()
+	u.reported[report.Run] = report.Unannounced
+}
+
+// begin notes that there are two origins. It needs the lock.
+func (u *unconfirmed) begin() {
 	if u.reported == nil {
 		u.reported, u.confirmed = map[catalogue.RunID][]catalogue.Position{}, map[catalogue.Position]bool{}
 	}
-	u.reported[report.Run] = report.Unannounced
+}
+
+// expect follows the other origin's latest run before that has been heard. Keepers may bring its entries first, as after a restart of this one.
+func (u *unconfirmed) expect(checkpoints []catalogue.Checkpoint, machine uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var latest catalogue.Checkpoint
+	for _, point := range checkpoints {
+		if !point.Paired {
+			continue
+		}
+		if u.begin(); point.Machine != machine && (latest.Run == 0 || point.From > latest.From) {
+			latest = point
+		}
+	}
+	if _, heard := u.reported[latest.Run]; latest.Run != 0 && !heard {
+		u.reported[latest.Run] = nil
+	}
+}
+
+// reviewUnconfirmed may read the disk.
+func (r *Registrar) reviewUnconfirmed() {
+	checkpoints := r.Checkpoints.All()
+	r.unconfirmed.expect(checkpoints, binary.BigEndian.Uint64(r.Machine[:]))
+	r.unconfirmed.review(r.Catalogue, checkpoints, &r.unannounced)
 }
 
 // arrived notes an entry that another peer has supplied.

@@ -1,0 +1,40 @@
+package registrar
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+)
+
+func TestTheOtherOriginsEntriesWaitForItsWordBeforeItHasBeenHeard(t *testing.T) {
+	const own, other = 1, 2
+	run := newOriginRun(t, 0, time.Now())
+	for content := range byte(5) {
+		run.addAs(string('a'+rune(content)), content+1)
+	}
+	for name, c := range map[string]struct {
+		point catalogue.Checkpoint
+		want  int64
+	}{
+		"the other origin": {catalogue.Checkpoint{Machine: other, Paired: true}, 2},
+		"this origin":      {catalogue.Checkpoint{Machine: own, Paired: true}, 0},
+		"a single origin":  {catalogue.Checkpoint{Machine: other}, 0},
+	} {
+		c.point.Run, c.point.Heads = archived.RunOf(run.log), catalogue.Heads{run.log: 3}
+		var u unconfirmed
+		u.expect([]catalogue.Checkpoint{c.point}, own)
+		if u.review(run.Catalogue, []catalogue.Checkpoint{c.point}, new(unannounced)); u.count().files != c.want {
+			t.Errorf("of five entries of %s, which has announced three, %d are left out", name, u.count().files)
+		}
+	}
+}
+
+func TestAnEntryThatComesAheadOfItsCheckpointWaitsForTheNextReview(t *testing.T) {
+	var u unconfirmed
+	u.expect([]catalogue.Checkpoint{{Run: 1, Machine: 1, Paired: true}}, 1)
+	if u.arrived(&catalogue.Entry{Telescope: "east", Files: make([]catalogue.File, 2)}); u.count().files != 2 {
+		t.Errorf("%d of its two files are left out", u.count().files)
+	}
+}
