@@ -108,6 +108,14 @@ func (c *Clock) noteSlice(now, signed unit.Instant, run uint64) {
 	s.offset = max(s.offset, signed.Sub(now))
 }
 
+// signedAfter takes the time of a new run's slice, and a local time before which it cannot have been signed. That
+// bounds a clock which has been set back, until the run answers. With one origin, a run begins after the last one's slices.
+func (c *Clock) signedAfter(local, signed unit.Instant) {
+	if s := &c.stream; s.run != c.Run {
+		s.offset = min(s.offset, signed.Sub(local))
+	}
+}
+
 // age returns how long ago the stream's clock read t.
 func (c *Clock) age(now, t unit.Instant) time.Duration {
 	s := &c.stream

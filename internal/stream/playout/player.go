@@ -139,7 +139,10 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 		p.playWhole(now) // before the new epoch replaces them
 	}
 	p.KeepNotes(s)
-	p.Clock.noteSlice(now, s.Time, s.Run)
+	restarted, lastSigned := !p.TwoOrigins && p.Store.tip != nil && s.Run != p.Clock.stream.run, now.Add(-p.Lateness(now))
+	if p.Clock.noteSlice(now, s.Time, s.Run); restarted {
+		p.Clock.signedAfter(lastSigned, s.Time)
+	}
 	p.giveUp(now)
 	return p.Store.Add(s, p.skipsTo(now, s))
 }

@@ -11,6 +11,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 var signer = chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
@@ -129,6 +130,10 @@ func TestWhatThePlayerIsTold(t *testing.T) {
 		"a restart with the clock set back, seen first": {func(v *viewer) {
 			v.until(12.2).get(back.chunk(11)...).until(13).ask(back)
 		}, "behind@8.0 gap:11-110 111 live@13.0"},
+		"a quick restart with the clock set back, seen first": {func(v *viewer) {
+			v.until(4.2).get(back.chunk(3)...).until(5.2).get(back.chunk(4)...).until(5.5).ask(back).until(11)
+		}, "gap:11-102 103 104"},
+		"a late chunk of such a run": {func(v *viewer) { v.until(12.2).get(back.chunk(3)...) }, "behind@8.0 gap:11-102 103"},
 		"a restart with the clock set on": {func(v *viewer) {
 			v.until(2).ask(ahead).until(6.2).get(ahead.chunk(5)...).ask(ahead).until(20)
 		}, "gap:11-104 105 behind@13.0"},
@@ -144,6 +149,16 @@ func TestWhatThePlayerIsTold(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The new run's clock is not known, so its chunk could be as old as the outage is long.
+func TestAViewerIsLiveWithTheFirstFreshChunkAfterALongOutage(t *testing.T) {
+	a, back := origin{1, 10, 0}, origin{2, 100, -time.Hour}
+	var seen error
+	if v := newViewer(0).ask(a).until(1.2).get(a.chunk(0)...).until(12.2).get(back.chunk(11)...); v.State() != Live {
+		seen = fmt.Errorf("it says %v", v.State())
+	}
+	knownbug.Open(t, "After an origin restarts with its clock set back, viewers that were behind, or know of a backup, say so until it has told them the time.", seen)
 }
 
 func TestARestartedViewerNeverGoesBack(t *testing.T) {
