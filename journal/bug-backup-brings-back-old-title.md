@@ -1,6 +1,6 @@
 # With no keepers, a returning backup brought back an old title after a restore
 
-**Found by** an outside test of the two origins.
+**Found by** a reader of the fix for [lost decisions](bug-restore-loses-decisions.md).
 
 **How it showed.** The title was changed while the backup was off. The first origin was then restored from its key, and learnt the title from its viewers. When the backup returned, its older title won.
 

@@ -1,6 +1,6 @@
 # Viewers said "Behind" after a quick restart with the clock set back
 
-**Found by** the simulator's random schedules.
+**Found by** a fault test of restarts.
 
 **Cause.** Until a new run has answered a viewer, its clock is taken to be the last one's. If it was set back by an hour, every fresh chunk seems an hour old.
 

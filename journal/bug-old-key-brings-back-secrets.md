@@ -1,6 +1,6 @@
 # An old copy of origin.key brought back a token and a stream key that had been replaced
 
-**Found by** an outside test of the operator's tools.
+**Found by** an outside reading of the documents, and then a test.
 
 **How it showed.** A leaked token was replaced. The origin was later restored from the key's first copy, and took the leaked token for good. A backup with that copy never stopped taking it.
 
