@@ -1,7 +1,6 @@
 package archive_test
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,7 +18,6 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
-	"umbra/lab/knownbug"
 )
 
 // watchedDisk calls before as each file is opened. An error from it fails that operation.
@@ -153,14 +151,29 @@ func TestAMistypedNameFailsWhereTheStationWasNotAuthorised(t *testing.T) {
 
 func TestAMistypedNameFailsWhereThereIsNoSignOfAStation(t *testing.T) {
 	s := newSwarm(t, 3)
-	_, err := archive.Authorise(t.TempDir(), s.origin.cfg.Key, s.link, "east")
+	file, err := archive.Authorise(t.TempDir(), s.origin.cfg.Key, s.link, "east")
 	must(t, err)
-	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
-	var seen error
-	if archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "eats") == nil {
-		seen = errors.New("a name that no station has was revoked with no word")
+	east, err := station.ParseCredentials(file)
+	must(t, err)
+	s.revokeUnknown("eats")
+	s.revokeUnknown("east")
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file")
 	}
-	knownbug.Open(t, "Revoking a mistyped name exits with 0 if the archive has no files, and every station was authorised on another computer.", seen)
+}
+
+// revokeUnknown revokes a name that the origin cannot tell from a mistyped one, and returns what it says once three keepers have that.
+func (s *swarm) revokeUnknown(telescope string) (said string) {
+	s.t.Helper()
+	s.await("three keepers have the revocation", func() bool {
+		err := archive.RevokeAtOrigin(s.t.Context(), s.origin.cfg.Dir, telescope)
+		if err == nil {
+			s.t.Fatalf("%s, which the origin does not know, was revoked with no word", telescope)
+		}
+		said = err.Error()
+		return strings.Contains(said, "no station is known as")
+	})
+	return said
 }
 
 func TestABackupKnowsTheNamesThatWereAuthorisedAtTheOther(t *testing.T) {

@@ -93,7 +93,7 @@ func TestTheOperatorAddsAndRevokesAtAnOriginThatStartedOnAFullDisk(t *testing.T)
 	s := newSwarm(t, 3)
 	s.origin.restartRefusing(syscall.ENOSPC)
 	s.awaitKeepers(3)
-	s.await("revoke works", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "west") == nil })
+	s.revokeUnknown("west")
 	content := noise(1000)
 	job := station.AddJob{Telescope: "east", Paths: []string{frames(t, map[string][]byte{"frame": content})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
 	must(t, archive.AddAtOrigin(t.Context(), s.origin.cfg.Dir, job, func(station.AddEvent) {}))

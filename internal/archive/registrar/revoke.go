@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/task"
@@ -40,16 +39,7 @@ func (r *Registrar) isRecorded(telescope string) bool {
 }
 
 // checkKnown fails for a name that has no files, and that neither origin has authorised. Nothing tells that from a mistyped one.
-// It passes any name if an earlier release recorded a station without its name, or while neither origin has a sign of any station.
 func (r *Registrar) checkKnown(telescope string, otherIsSilent bool) error {
-	totals := r.Catalogue.Totals()
-	recorded, _ := r.FS.ReadDir(stationsFolder)
-	nameless := func(file string) bool {
-		return !strings.Contains(file, ".") && !slices.ContainsFunc(recorded, func(other string) bool { return strings.HasPrefix(other, file+".") })
-	}
-	if !otherIsSilent && len(recorded) == 0 && totals.Items == totals.Chunks || slices.ContainsFunc(recorded, nameless) {
-		return nil
-	}
 	known := r.isRecorded(telescope)
 	files, err := catalogue.Filter{Telescope: telescope}.Matcher()
 	if err == nil && !known {
@@ -58,9 +48,12 @@ func (r *Registrar) checkKnown(telescope string, otherIsSilent bool) error {
 	if err != nil || known {
 		return err
 	}
-	others := "this origin has no record of any that was authorised"
+	others := "this origin has no name on record"
 	if names := recordedTelescopes(r.FS); len(names) > 0 {
 		others = fmt.Sprintf("those authorised here are %q", names)
+	}
+	if hasNamelessStation(r.FS) {
+		others += ", but an earlier umbra authorised stations here without noting their names"
 	}
 	if otherIsSilent {
 		others += ", and the other origin could not be asked for its own"

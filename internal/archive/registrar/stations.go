@@ -62,6 +62,14 @@ func recordedTelescopes(origin disk.FS) (names []string) {
 	return slices.Compact(names)
 }
 
+// hasNamelessStation reports whether a disk has a station that was recorded without its telescope.
+func hasNamelessStation(origin disk.FS) bool {
+	files, _ := origin.ReadDir(stationsFolder) // it only adds to a message
+	return slices.ContainsFunc(files, func(file string) bool {
+		return !strings.Contains(file, ".") && !slices.ContainsFunc(files, func(other string) bool { return strings.HasPrefix(other, file+".") })
+	})
+}
+
 // shareTelescopes records the names in the other origin's report, and lists this disk's for the next report to it.
 func (r *Registrar) shareTelescopes() {
 	_, report, inTouch := r.other()
