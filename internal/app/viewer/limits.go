@@ -50,6 +50,8 @@ func ParseMonthlyCap(text string) (int64, error) {
 type monthCount struct {
 	Month string `json:"month"` // such as 2027-08
 	Bytes int64  `json:"bytes"`
+	// From is when the clock first showed the month, in Unix seconds. It is zero if an earlier umbra began the count.
+	From int64 `json:"from,omitzero"`
 }
 
 // monthlyTraffic is the count of the month that the clock shows. Those of the last
@@ -65,10 +67,11 @@ const (
 	maxMonthsLeft = 4
 )
 
-// add counts bytes. Only a later month that the clock has not shown before starts anew.
+// add counts bytes. Only a later month starts anew, and only if the clock has not shown it yet, or has shown only a later part.
+// The clock was then ahead, and nothing of that count belongs to this month.
 func (m *monthlyTraffic) add(now time.Time, bytes int64) {
 	if month := now.UTC().Format("2006-01"); month >= earliestMonth && month != m.Month {
-		m.turnTo(month)
+		m.turnTo(month, now.Unix())
 	}
 	m.Bytes = max(m.Bytes, 0) + bytes
 	for i := range m.Left {
@@ -76,13 +79,15 @@ func (m *monthlyTraffic) add(now time.Time, bytes int64) {
 	}
 }
 
-func (m *monthlyTraffic) turnTo(month string) {
+func (m *monthlyTraffic) turnTo(month string, now int64) {
 	last := m.monthCount
-	if m.Month = month; last.Month == "" {
+	if m.Month, m.From = month, now; last.Month == "" {
 		return
 	}
 	if i := slices.IndexFunc(m.Left, func(left monthCount) bool { return left.Month == month }); i >= 0 {
-		m.Bytes = m.Left[i].Bytes
+		if m.monthCount = m.Left[i]; month > last.Month && now < m.From {
+			m.Bytes, m.From = 0, now
+		}
 		m.Left = slices.Delete(m.Left, i, i+1)
 	} else if month > last.Month {
 		m.Bytes = 0

@@ -36,11 +36,22 @@ func TestAMonthThatTheClockShowedByMistakeStartsAtZero(t *testing.T) {
 		now, _ := time.Parse(time.DateOnly, date)
 		m.add(now, 1)
 	}
+	if m.Bytes != 1 {
+		t.Errorf("September begins with %d bytes of August's", m.Bytes-1)
+	}
+}
+
+func TestAKeeperThatIsOffPastADateWhichItsClockShowedByMistakeStartsAtZero(t *testing.T) {
+	var m monthlyTraffic
+	for _, date := range []string{"2027-08-02", "2027-09-15", "2027-08-03", "2027-09-16"} {
+		now, _ := time.Parse(time.DateOnly, date)
+		m.add(now, 1)
+	}
 	var seen error
 	if m.Bytes != 1 {
 		seen = fmt.Errorf("September begins with %d bytes of August's", m.Bytes-1)
 	}
-	knownbug.Open(t, "If a keeper's clock shows a coming month by mistake, that month's traffic count starts too high.", seen)
+	knownbug.Open(t, "If a keeper's clock shows a day of a coming month by mistake, and the keeper is off from that month's start to that day, the month's traffic count starts too high.", seen)
 }
 
 func TestACapTakesTheStreamFirstAndServingLast(t *testing.T) {
