@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,11 @@ func endpointOn(t *testing.T, host *memnet.Host) *rpc.Endpoint {
 
 // standIn starts a keeper that takes one shelf, and pulls each piece at once.
 func standIn(t *testing.T, host *memnet.Host, data []byte) *placement.Keeper {
+	return slowStandIn(t, host, data, 0)
+}
+
+// slowStandIn starts one whose sources take so long to give each piece.
+func slowStandIn(t *testing.T, host *memnet.Host, data []byte, pull time.Duration) *placement.Keeper {
 	e, mux := endpointOn(t, host), rpc.NewMux()
 	k := &placement.Keeper{Key: identity.KeyOf(e.Key), Addr: host.Addr}
 	copy(k.Machine[:], k.Key[:])
@@ -58,6 +64,7 @@ func standIn(t *testing.T, host *memnet.Host, data []byte) *placement.Keeper {
 		return note(f.Index, err)
 	})
 	rpc.Pull.Handle(mux, func(_ context.Context, _ rpc.Contact, order rpc.PullRequest) (rpc.None, error) {
+		time.Sleep(pull)
 		return note(order.Piece.Index, nil)
 	})
 	rpc.Commit.Handle(mux, func(context.Context, rpc.Contact, store.ID) (rpc.None, error) { return rpc.None{}, nil })
@@ -122,4 +129,29 @@ func TestASlowDepositThatHasMadeProgressOutlastsAnOutage(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestADepositSendsPiecesItselfWhileTheOtherHoldersAreSlowToGiveThem(t *testing.T) {
+	for pull, wantSent := range map[time.Duration]bool{usualPace / 2: false, slowFailure - time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			const pieces = 96
+			network, data := new(memnet.Network), make([]byte, pieces*store.PieceBytes)
+			var read atomic.Int64
+			shelf := &PendingShelf{Manifest: store.Describe(data), Read: func(piece int, buf []byte) ([]byte, error) {
+				read.Add(1)
+				return BytesSource(data)(piece, buf)
+			}}
+			shelf.holders = []*placement.Keeper{standIn(t, network.Add(0, 0), data), standIn(t, network.Add(0, 0), data)}
+			shelf.Prefer = []*placement.Keeper{slowStandIn(t, network.Add(0, 0), data, pull)}
+			depositor := &Depositor{Uploader: NewUploader(endpointOn(t, network.Add(0, 20*unit.Mbps)), catalogue.Grant{}, time.Second), Index: noGossip{}, Pause: time.Second, Timeout: time.Minute}
+			began := time.Now()
+			if err := depositor.Place(t.Context(), shelf); err != nil {
+				t.Fatal(err)
+			}
+			// The audit reads one piece.
+			if took, sent := time.Since(began), read.Load()-1; took > 3*slowFailure || sent > 0 != wantSent {
+				t.Errorf("with pulls of %v, it took %v and sent %d pieces", pull, took, sent)
+			}
+		})
+	}
 }

@@ -38,6 +38,7 @@ type uploadTarget struct {
 
 	have, coming []bool // by piece
 	arriving     int    // calls that bring it a piece
+	pushed       int    // those of them from this peer
 	giving       int    // pulls from it
 	given        int
 	took         time.Duration         // by its pulls, smoothed
@@ -74,6 +75,10 @@ func (r *uploadRun) advance(m *uploadTarget) bool {
 			continue
 		}
 		source, soon := r.sourceOf(m, piece)
+		if source != nil && r.helps(source) && m.pushed < maxPushWindow {
+			r.bring(m, piece, nil)
+			return true
+		}
 		if source != nil && source.giving < source.window() {
 			r.bring(m, piece, source)
 			return true
@@ -121,6 +126,12 @@ func (r *uploadRun) passesOver(from *uploadTarget) bool {
 	return from.pace() >= slowFailure && r.hasSpareUpload()
 }
 
+// helps reports whether this peer sends pieces that a seed could give. A deposit that replaces a holder would otherwise
+// stand idle for minutes, while the other two pass the shelf on over narrow lines.
+func (r *uploadRun) helps(source *uploadTarget) bool {
+	return r.Displace && source.seed && source.took > usualPace && r.hasSpareUpload()
+}
+
 // forwardingLimit is how many pieces may wait on m to be passed on. A keeper that is far slower than
 // another gets no more. If this peer has upload to spare, keepers that have proved fast get more.
 func (r *uploadRun) forwardingLimit(m *uploadTarget) int {
@@ -156,12 +167,16 @@ func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
 	if source != nil {
 		source.giving++
 		call = func() error { return r.pull(m.keeper, source.keeper, piece) }
+	} else {
+		m.pushed++
 	}
 	started := r.env.Now()
 	r.start(call, func(err error) {
 		m.coming[piece] = false
 		m.arriving--
-		if source != nil {
+		if source == nil {
+			m.pushed--
+		} else {
 			source.giving--
 			if errors.Is(err, rpc.ErrSource) {
 				if m.pullFailures[source]++; r.env.Since(started) >= slowFailure {
