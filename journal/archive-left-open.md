@@ -7,5 +7,3 @@ Each has a test that is expected to fail.
 | Two runs add versions without hearing of each other | Only their clocks could order them, and nothing shows that those were right. Saying so is the right answer. |
 | Files are out of reach at night | Before the first night nothing shows which computers stay on. Disks that hold five copies cannot hold one on every computer that might. |
 | An acknowledged upload with no entry stays | The entry may exist on peers that are off, or may have been lost with an origin's disk. Deleting on a guess [once lost data](archive-deletion.md). |
-| No withdrawal while an edition is out of reach | The file may be in that edition, which must stay whole. The origin could keep editions on its own disk, but not those from before a loss of that disk. That was not built. |
-| A month that the clock showed too early | A clock that was set back and then reaches the month again gives the same readings. Starting at zero would then exceed the owner's cap, so the count errs upwards. |

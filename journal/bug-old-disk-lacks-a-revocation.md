@@ -17,8 +17,4 @@ the last checkpoint, and were not waited for. Every keeper that was there when t
 **Cost.** After a folder is copied to another disk, earlier stations wait until all but two of its keepers' hosts have answered, or are authorised again.
 TestAFileAddedAgainAtARestoredOrigin relied on a restored origin admitting its old station among new keepers, which is this bug. It now authorises the station again, as the test for a lost disk does.
 
-## What stays open
-
-A snapshot of the whole disk keeps the seal, and so does a disk that was read-only at the revocation. Such a start is the same, bit for bit, as a plain restart while
-three keepers are off. The only rule that covers it refuses every station after any restart or takeover at which three hosts are away. Among hundreds of keepers
-that is every one, so the backup would be useless for raw frames. TestAnOriginOnASnapshotKeepsARevokedStationOut shows it.
+A snapshot of the whole disk keeps the seal. [Another check](bug-snapshot-lacks-a-revocation.md) deals with that.

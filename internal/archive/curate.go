@@ -162,7 +162,7 @@ func (c curator) checkWithdrawable(ctx context.Context, items []catalogue.Item) 
 		return fmt.Errorf("it is unknown which files are in editions: %w", err)
 	}
 	for _, candidate := range slices.DeleteFunc(candidates, func(it catalogue.Item) bool { return !edition.MayBe(it) }) {
-		e, err := edition.Read(ctx, c.fetcher, candidate)
+		e, err := readEdition(ctx, c.FS, c.fetcher, candidate)
 		if errors.Is(err, edition.ErrInvalid) {
 			continue // a station's file with such a name
 		} else if err != nil {
@@ -189,6 +189,7 @@ func (c curator) publish(ctx context.Context, cfg Config) error {
 		return err
 	}
 	id := edition.ID(sha256.Sum256(file))
+	keepEdition(c.FS, id, file)
 	if err := c.archiveEdition(ctx, cfg, id, file); err != nil {
 		return err
 	}

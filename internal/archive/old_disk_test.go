@@ -81,23 +81,133 @@ func (d refusing) OpenFile(name string, flag int) (disk.File, error) {
 	return d.FS.OpenFile(name, flag)
 }
 
-// The origin goes on in a copy, and returns to the original. That has its files as they were, as a snapshot of the whole disk does.
-func TestAnOriginOnASnapshotKeepsARevokedStationOut(t *testing.T) {
-	s := newSwarm(t, 3)
-	east := s.authority()
-	must(t, s.addOneAs(east))
+// revokeAndRollBack has the origin go on in a copy, and return to the original once the keepers that know of the revocation are off.
+// The original has its files as they were, as a snapshot of the whole disk does.
+func (s *swarm) revokeAndRollBack(meanwhile func()) {
 	s.origin.stop()
 	snapshot := s.origin.cfg.Dir
-	s.origin.cfg.Dir = t.TempDir()
-	must(t, os.CopyFS(s.origin.cfg.Dir, os.DirFS(snapshot)))
+	s.origin.cfg.Dir = s.t.TempDir()
+	must(s.t, os.CopyFS(s.origin.cfg.Dir, os.DirFS(snapshot)))
 	s.origin.start()
-	s.await("three keepers have the revocation", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
+	meanwhile()
+	s.await("three keepers have the revocation", func() bool { return archive.RevokeAtOrigin(s.t.Context(), s.origin.cfg.Dir, "east") == nil })
 	for _, h := range s.keepers {
 		h.stop()
 	}
 	s.origin.stop()
 	s.origin.cfg.Dir = snapshot
 	s.origin.start()
+}
+
+func TestAnOriginOnASnapshotKeepsARevokedStationOut(t *testing.T) {
+	s := newSwarm(t, 3)
+	east, west := s.authority(), s.authorityFor("west")
+	must(t, s.addOneAs(east))
+	s.revokeAndRollBack(func() {})
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file")
+	}
+	s.await("the warning", func() bool { return s.origin.hasWarning("archive-stations-held") })
+	north := s.authorityFor("north")
+	must(t, s.addOneAs(north))
+	s.origin.stop()
+	s.origin.start()
+	must(t, s.addOneAs(north))
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file after a second start")
+	}
+	s.keepers[0].start()
+	s.await("the warning ends, and the other station adds", func() bool { return s.addOneAs(west) == nil && !s.origin.hasWarning("archive-stations-held") })
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file once a keeper was back")
+	}
+}
+
+func (s *swarm) authorityFor(telescope string) station.Credentials {
+	file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, telescope)
+	must(s.t, err)
+	a, err := station.ParseCredentials(file)
+	must(s.t, err)
+	return a
+}
+
+func TestARestartKeepsStationsWhileThreeHostsHaveStayedOn(t *testing.T) {
+	s := newSwarm(t, 6)
+	east := s.authority()
+	must(t, s.addOneAs(east))
+	s.origin.stop()
+	for _, h := range s.keepers[3:] {
+		h.stop()
+	}
+	s.origin.start()
+	must(t, s.addOneAs(east))
+}
+
+func TestTheConsoleSaysThatAMovedFolderRefusesItsStations(t *testing.T) {
+	s := newSwarm(t, 3)
+	must(t, s.addOneAs(s.authority()))
+	s.origin.stop()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	moved := t.TempDir()
+	must(t, os.CopyFS(moved, os.DirFS(s.origin.cfg.Dir)))
+	s.origin.cfg.Dir = moved
+	s.origin.start()
+	s.await("the warning", func() bool { return s.origin.hasWarning("archive-stations-held") })
+	s.authority()
+	s.await("the warning ends", func() bool { return !s.origin.hasWarning("archive-stations-held") })
+}
+
+func TestACopyFromBeforeAllKeepersKeepsARevokedStationOut(t *testing.T) {
+	s := newSwarm(t, 0)
+	east, west := s.authority(), s.authorityFor("west")
+	s.await("the folder is sealed", func() bool {
+		seal, _ := os.ReadDir(filepath.Join(s.origin.cfg.Dir, archive.Folder, "seal"))
+		return len(seal) == 2
+	})
+	s.origin.stop()
+	early := t.TempDir()
+	must(t, os.CopyFS(early, os.DirFS(s.origin.cfg.Dir)))
+	s.origin.start()
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	s.await("three keepers have the revocation", func() bool { return archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east") == nil })
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.stop()
+	s.origin.cfg.Dir = early
+	s.origin.start()
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	for range 2 {
+		if s.addOneAs(east) == nil {
+			t.Error("the revoked station added a file")
+		}
+		s.origin.stop()
+		s.origin.start()
+	}
+	s.keepers[0].start()
+	s.await("the other station adds", func() bool { return s.addOneAs(west) == nil })
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file once a keeper was back")
+	}
+}
+
+func TestASnapshotFromBeforeAllKeepersKeepsARevokedStationOut(t *testing.T) {
+	s := newSwarm(t, 0)
+	east := s.authority()
+	s.revokeAndRollBack(func() {
+		for range 3 {
+			s.addKeeper(nil)
+		}
+	})
 	for range 3 {
 		s.addKeeper(nil)
 	}
@@ -105,5 +215,5 @@ func TestAnOriginOnASnapshotKeepsARevokedStationOut(t *testing.T) {
 	if s.addOneAs(east) == nil {
 		wrong = errors.New("the revoked station added a file")
 	}
-	knownbug.Open(t, "An origin that is rolled back to a disk snapshot lets a station that was revoked since add files, until a keeper that knows of it returns.", wrong)
+	knownbug.Open(t, "An origin that is rolled back to a disk snapshot lets a station that was revoked since add files, if the snapshot's keepers have not heard of it and the others are off.", wrong)
 }

@@ -99,6 +99,9 @@ func (o *Origin) Chunk(c *chunk.Chunk) { o.feed.Chunk(c) }
 // Unshown takes a chunk that no keeper gets from the tree. It never blocks.
 func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 
+// Played takes the verified header of the newest slice of an earlier run that a viewer has. It never blocks.
+func (o *Origin) Played(h chunk.SliceHeader) { o.feed.Played(h) }
+
 // SetActing says whether the origin acts, or stands by for another. It never blocks.
 func (o *Origin) SetActing(acting bool) {
 	o.dutyMu.Lock()
@@ -126,7 +129,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	r.SetActing(!o.standby)
 	o.dutyMu.Unlock()
 	revocations := r.Catalogue.Revocations()
-	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.recordMarks(ctx, r) }, func(ctx context.Context) {
+	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.recordMarks(ctx, r) }, func(ctx context.Context) { collectEditions(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
 			o.warn(o.Status())

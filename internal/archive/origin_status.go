@@ -93,6 +93,11 @@ func (o *Origin) warn(status Status) {
 		Text:   fmt.Sprintf("A second of the stream waits on this disk, and cannot be read (%v).", s.ReadError),
 		Advice: "Check the data folder's disk. The file is left as it is, and tried again.",
 	})
+	warnings.RaiseIf(s.StationsHeld, health.Warning{
+		Code: "archive-stations-held", Severity: health.Degraded,
+		Text:   "Station files from before this start are refused. The data folder may be an old copy, and too few of its keepers have answered to show whether a station was revoked since.",
+		Advice: "Start the earlier keepers, or run umbra archive authorise again for each station that you trust.",
+	})
 	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
 	warnings.RaiseIf(short && (status.Keepers+s.Takers.Silent > 0 || waiting), fewHosts(s.Takers))
 	warnings.RaiseIf(!short && s.RefusedBytes > 0, health.Warning{

@@ -18,6 +18,7 @@ func TestKeepersRetireOnlyOnceOthersHaveTheOperatorsDecisions(t *testing.T) {
 	for _, h := range staying {
 		h.stop()
 	}
+	s.authority()
 	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
 	s.origin.stop()
 	for _, h := range leaving {
@@ -48,6 +49,7 @@ func TestKeepersRetireOnlyOnceOthersHaveTheOperatorsDecisions(t *testing.T) {
 // Neither takes entries once it is empty, so neither may count on the other.
 func TestEmptyKeepersRetireTogether(t *testing.T) {
 	s := newSwarm(t, 3)
+	s.authority()
 	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
 	for _, h := range s.keepers[:2] {
 		h.peer.Retire()

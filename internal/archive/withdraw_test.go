@@ -1,29 +1,43 @@
 package archive_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/edition"
-	"umbra/lab/knownbug"
 )
 
 func TestAFileInNoEditionIsWithdrawnWhileTheEditionsKeepersAreOff(t *testing.T) {
-	s := newSwarm(t, 3)
-	curate := func(c archive.Curation, item string) error {
-		c.Filters = []catalogue.Filter{{Wanted: []string{item}}}
-		return archive.CurateAtOrigin(t.Context(), s.origin.cfg.Dir, c, ignore)
+	for _, published := range []string{"here", "on a disk that is gone"} {
+		t.Run(published, func(t *testing.T) {
+			s := newSwarm(t, 3)
+			curate := func(c archive.Curation, item string) error {
+				c.Filters = []catalogue.Filter{{Wanted: []string{item}}}
+				return archive.CurateAtOrigin(t.Context(), s.origin.cfg.Dir, c, ignore)
+			}
+			s.add(map[string][]byte{"public": noise(10), "private": noise(10)})
+			must(t, curate(archive.Curation{Publish: &edition.About{Title: "Corona", Authors: []string{"East"}, Licence: "CC0"}}, "east/night/public"))
+			if folder := filepath.Join(s.origin.cfg.Dir, archive.Folder, "editions"); published != "here" {
+				s.origin.stop()
+				must(t, os.RemoveAll(folder))
+				s.origin.start()
+				s.await("the origin has fetched the edition", func() bool { copies, _ := os.ReadDir(folder); return len(copies) > 0 })
+			}
+			for _, h := range s.keepers {
+				h.stop()
+			}
+			for range 3 {
+				s.addKeeper(nil)
+			}
+			s.await("the file is withdrawn", func() bool { return curate(archive.Curation{Withdraw: true}, "east/night/private") == nil })
+			if err := curate(archive.Curation{Withdraw: true}, "east/night/public"); !strings.Contains(fmt.Sprint(err), "must stay whole") {
+				t.Errorf("withdrawing the edition's file gave %v", err)
+			}
+		})
 	}
-	s.add(map[string][]byte{"public": noise(10), "private": noise(10)})
-	must(t, curate(archive.Curation{Publish: &edition.About{Title: "Corona", Authors: []string{"East"}, Licence: "CC0"}}, "east/night/public"))
-	for _, h := range s.keepers {
-		h.stop()
-	}
-	var seen error
-	if err := curate(archive.Curation{Withdraw: true}, "east/night/private"); err != nil && strings.Contains(err.Error(), "nothing was withdrawn") {
-		seen = err
-	}
-	knownbug.Open(t, "No file can be withdrawn while some edition cannot be fetched.", seen)
 }

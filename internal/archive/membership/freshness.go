@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ type Freshness struct {
 	node *Node
 
 	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
+	firstSync       atomic.Int64 // of those since it was last alone
 	lastNews        atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
 	caughtUp        atomic.Bool
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
@@ -111,6 +113,21 @@ func (f *Freshness) noteCaughtUp() {
 
 // Synced reports whether the catalogue has been synced with another peer's since the start.
 func (f *Freshness) Synced() bool { return f.lastSync.Load() != never }
+
+func (f *Freshness) noteSync(at time.Duration) {
+	if f.alone() {
+		f.firstSync.Store(int64(at))
+	}
+	f.lastSync.Store(int64(at))
+}
+
+// answerGossiping says for how long this peer has not been alone.
+func (f *Freshness) answerGossiping(context.Context, rpc.Contact, rpc.None) (time.Duration, error) {
+	if f.alone() {
+		return 0, nil
+	}
+	return f.node.Now() - time.Duration(f.firstSync.Load()), nil
+}
 
 // alone reports whether no peer has answered lately.
 func (f *Freshness) alone() bool {

@@ -145,7 +145,7 @@ func (g *Gossip) exchange(ctx context.Context, with rpc.Contact, otherOrigin boo
 	if otherOrigin && !g.node.Mux.Standby.Load() {
 		return nil // the one that stands by may know no more than this one, which must still find the keepers
 	}
-	g.node.Freshness.lastSync.Store(int64(asked))
+	g.node.Freshness.noteSync(asked)
 	g.node.Freshness.noteCaughtUp()
 	if key != g.node.Endpoint.Broadcast {
 		g.node.Roster.Expire(now) // only after a sync, so that a peer that is cut off keeps every address

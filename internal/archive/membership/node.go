@@ -143,6 +143,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.toldToUpgrade.Store(never)
 	n.Gossip.roomNeeded.Store(math.MinInt64)
 	serve(n)
+	rpc.Gossiping.Handle(n.Mux, n.Freshness.answerGossiping)
 	return n, nil
 }
 

@@ -29,6 +29,7 @@ type Feed struct {
 	saved  atomic.Pointer[chunk.Chunk]
 	epoch  atomic.Uint32 // of the chunks that it gets
 	lost   atomic.Int64
+	played atomic.Pointer[chunk.SliceHeader]
 
 	unsaved unsavedChunks
 	offAir  offAir

@@ -166,6 +166,9 @@ func (r *Registrar) readPartner(ctx context.Context) {
 			continue
 		}
 		if !report.Recovering {
+			if !report.LostDisk || !r.diskCheck.Copy { // else it may have all its history from this copy
+				r.endDiskCheck()
+			}
 			if r.checkpointer.cover(asked, true); report.Sole {
 				r.endRecovery()
 			}

@@ -2,9 +2,14 @@ package registrar
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
@@ -26,9 +31,11 @@ const (
 	maxRecovering = 16
 	// A station is kept waiting for recoveryTicks before it is refused.
 	recoveryTicks = 20
+	// The operator is told of that once the origin has run for holdingTicks. Keepers that are up have answered by then.
+	holdingTicks = 4
 )
 
-var errGrantUnconfirmed = errors.New("the origin's data folder was lost or restored, so it cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
+var errGrantUnconfirmed = errors.New("the origin's data folder was lost or restored, or its earlier keepers have not answered since it restarted, so it cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
 
 // markLostDisk reports whether the origin is still recovering from a lost disk. If the disk is newly
 // empty, it records that. It must run before the catalogue's folder is made.
@@ -82,7 +89,8 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 	}
 	for waited := 0; ; waited++ {
 		// Read first, so that Admit sees every revocation that recovery brought.
-		confirmed := !r.recovering.Load()
+		confirmed := !r.recovering.Load() && !r.diskCheck.isPending()
+		recent := !confirmed && r.authorisedSince(stationFile(station))
 		granted, err := r.Catalogue.Admit(grant, station)
 		if errors.Is(err, catalogue.ErrRevoked) {
 			return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -90,10 +98,7 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 		if err != nil || granted != telescope {
 			return fmt.Errorf("%w: the origin has not authorised this station", rpc.ErrRefused)
 		}
-		if confirmed {
-			return nil
-		}
-		if _, err := r.FS.Size(stationFile(station)); err == nil {
+		if confirmed || recent {
 			return nil
 		}
 		if waited == 3*recoveryTicks {
@@ -103,6 +108,32 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 			return ctx.Err()
 		}
 	}
+}
+
+// authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
+func (r *Registrar) authorisedSince(file string) bool {
+	_, err := r.FS.Size(file)
+	return err == nil && !r.diskCheck.mayPredate(path.Base(file))
+}
+
+// holdsStations reports whether admit refuses some telescope, for want of keepers that would know of a revocation.
+func (r *Registrar) holdsStations() bool {
+	_, few := r.unheardSinceDisk()
+	if few && !r.lacksEarlierKeeper() && !r.Recovering() || r.Mux.Standby.Load() || r.Now() < holdingTicks*r.Tick {
+		return false
+	}
+	files, _ := r.FS.ReadDir(stationsFolder) // without them, the catalogue decides
+	held := map[string]bool{}
+	for _, name := range recordedTelescopes(r.FS) {
+		held[hex.EncodeToString([]byte(name))] = !r.Catalogue.Revoked(name)
+	}
+	for _, file := range files {
+		if key, name, _ := strings.Cut(file, "."); held[name] && r.authorisedSince(stationsFolder+"/"+key) {
+			held[name] = false
+		}
+	}
+	totals := r.Catalogue.Totals()
+	return slices.Contains(slices.Collect(maps.Values(held)), true) || len(held) == 0 && (len(files) > 0 || totals.Items > totals.Chunks)
 }
 
 // recoverHistory reads keepers' catalogues until earlier runs are known again,

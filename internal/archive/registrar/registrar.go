@@ -64,6 +64,7 @@ type Registrar struct {
 	checkpointer *checkpointer
 	lostDisk     bool        // at the start
 	recovering   atomic.Bool // from that
+	diskCheck    diskCheck
 	duty         duty
 	partner      partner
 	backlog      backlog
@@ -95,6 +96,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
 		r.duty.term.Add(1)
 	}
+	r.beginDiskCheck()
 	r.relay.turn = make(chan struct{}, 1)
 	r.stream = newStream(r, feed)
 	if err := r.recallUnannounced(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
@@ -21,7 +22,8 @@ const (
 	// An origin asks every keeper once after a restart or a takeover: salvageAtOnce in a tick at first,
 	// and one in a tick after promptKeepers, since each costs it a connection.
 	promptKeepers, salvageAtOnce = 48, 4
-	// Chunks whose files were damaged are looked for in the catalogue every lookupTicks, for the first lookupSpanTicks.
+	// Chunks whose files were damaged are looked for in the catalogue every lookupTicks: for the first lookupSpanTicks,
+	// and after that if other runs' entries have come.
 	lookupTicks, lookupSpanTicks = 10, 200
 )
 
@@ -29,6 +31,7 @@ const (
 // or lost, or was the other origin's. Keepers have those that they stored, and the last few that they watched.
 func (s *stream) salvage(ctx context.Context) {
 	answered, term := map[identity.Key]bool{}, int64(0)
+	var looked catalogue.Heads
 	for tick := 1; task.Sleep(ctx, s.Tick); tick++ {
 		maps.DeleteFunc(answered, func(key identity.Key, _ bool) bool { return s.Roster.Record(key) == nil })
 		if now := s.duty.term.Load(); now != term {
@@ -52,9 +55,15 @@ func (s *stream) salvage(ctx context.Context) {
 				answered[k.Key] = true
 			}
 		}
-		if tick%lookupTicks == 1 && tick <= lookupSpanTicks {
-			s.forgetArchived()
+		if tick%lookupTicks == 1 {
+			heads, own := s.Catalogue.Heads(), s.checkpointer.runID()
+			maps.DeleteFunc(heads, func(log uint64, _ uint32) bool { return archived.RunOf(log) == own })
+			if tick <= lookupSpanTicks || heads.Ahead(looked) {
+				s.forgetArchived()
+			}
+			looked = heads
 		}
+		s.countPlayed(tick)
 	}
 }
 

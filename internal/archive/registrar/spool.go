@@ -139,6 +139,16 @@ func (s *spool) mark(name string) {
 	s.fs.Put(spoolPath(name+markSuffix), nil, 0) // it takes no memory, so it is never refused
 }
 
+// markLost counts a chunk as lost, unless it waits here.
+func (s *spool) markLost(name string) {
+	s.mark(name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.waiting[name] {
+		s.damaged[name] = true
+	}
+}
+
 // onlyInMemory reports whether a chunk waits for keepers, and the disk does not have it.
 func (s *spool) onlyInMemory(name string) bool {
 	s.mu.Lock()

@@ -75,6 +75,9 @@ func (r *Registrar) catchUp(ctx context.Context) {
 		if term := r.duty.term.Load(); term != r.duty.readTerm.Load() && r.readKeepers(ctx) {
 			r.duty.readTerm.Store(term)
 		}
+		if r.diskCheck.isPending() && r.caughtUpInTerm() && !r.Mux.Standby.Load() {
+			r.checkDisk(ctx)
+		}
 	}
 }
 
@@ -106,7 +109,11 @@ func (r *Registrar) exchangeWith(ctx context.Context, keepers []*placement.Keepe
 	failures, calls := make([]error, len(keepers)), task.NewGroup(ctx)
 	for i, k := range keepers {
 		r.paceKeepers(ctx, i)
-		calls.Go(func() { failures[i] = r.Gossip.Exchange(ctx, rpc.To(k)) })
+		calls.Go(func() {
+			if failures[i] = r.Gossip.Exchange(ctx, rpc.To(k)); failures[i] == nil {
+				r.diskCheck.noteRead(k.Key)
+			}
+		})
 	}
 	calls.Wait()
 	return failures

@@ -46,6 +46,8 @@ type Status struct {
 	Surveyed bool `json:"-"`
 	// Paired says that there is another origin in touch, and that a takeover would cost no station its grant.
 	Paired bool `json:"-"`
+	// StationsHeld says that earlier station files are refused, until it is known which were revoked.
+	StationsHeld bool `json:"-"`
 	// WriteError says why the origin's files wait in memory, and ReadError why a waiting chunk cannot be read.
 	WriteError, ReadError error `json:"-"`
 }
@@ -104,7 +106,7 @@ func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed
 	slices.Sort(ids)
 	present, holders := r.View(ids)
 	counts := map[*placement.Keeper]bool{}
-	s = Status{Surveyed: true, Takers: r.countTakers(present, answers)}
+	s = Status{Surveyed: true, Takers: r.countTakers(present, answers), StationsHeld: r.holdsStations()}
 	for _, k := range present {
 		if answering, called := answers[rpc.To(k)]; (answering || !called) && k.Machine != r.Machine {
 			counts[k] = true

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive/store"
 	"umbra/internal/archive/upload"
 	"umbra/internal/base/task"
+	"umbra/internal/stream/chunk"
 )
 
 const (
@@ -33,7 +34,8 @@ type stream struct {
 	*Registrar
 	feed       *Feed
 	spool      *spool
-	onAirUntil atomic.Int64 // in node time
+	onAirUntil atomic.Int64      // in node time
+	counted    chunk.SliceHeader // what countPlayed last dealt with
 
 	mu        sync.Mutex
 	committee placement.Committee

@@ -48,6 +48,8 @@ var (
 	Search = Method[SearchRequest, SearchReply]{2, 1<<20 + 2*headsBytes, pageLimit, 4, 2 * shortTimeout, 0}
 	List   = Method[catalogue.Query, ListReply]{70, 1<<20 + MaxExtraBytes, pageLimit + 64<<10, 4, 2 * shortTimeout, 0}
 	Locate = Method[LocateRequest, LocateReply]{3, MaxShelves*9 + smallMessage, 2 << 20, 8, shortTimeout, 0}
+	// Gossiping asks for how long a peer has been exchanging news with others, without a break.
+	Gossiping = Method[None, time.Duration]{68, smallMessage, smallMessage, 4, shortTimeout, 0}
 	// Probe has a stranger call the asker: at the given port of its address, or at the one that it asks from if that is zero.
 	Probe = Method[uint16, ProbeReply]{4, smallMessage, smallMessage, 4, 2 * shortTimeout, 0}
 

@@ -1,0 +1,183 @@
+package registrar
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/codec"
+	"umbra/internal/base/disk"
+	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
+)
+
+// A snapshot of a whole disk looks like the disk itself, so any start may be on one that lacks a revocation. Before the origin
+// accepts a station from before the start, it hears from those who would know of one. That is the other origin, or all but two of
+// the hosts that have been keepers since the disk was written, or three that have gossiped all that time and so would have had it.
+// A disk that is known to be a copy must also hear from some keeper of the time before the start.
+//
+// Until then there is a file: uncheckedMagic, and an uncheckedDisk in CBOR. Without it a second start would take the disk for a recent one.
+const (
+	uncheckedFile     = "unchecked"
+	uncheckedMagic    = "UMBU\x00\x00\x00\x01" // and the format's version
+	maxUncheckedBytes = 16 << 20
+)
+
+// uncheckedDisk is what the disk showed at the first start that has not been checked.
+type uncheckedDisk struct {
+	_ struct{} `cbor:",toarray"`
+	// Roster and Checkpoint say when those were last written, and Started when that start was, in Unix nanoseconds.
+	Roster, Checkpoint, Started int64
+	Keepers                     []identity.Key
+	Stations                    []string // the files in stationsFolder
+	Copy                        bool
+}
+
+// diskCheck is safe for concurrent use. The zero value needs no check.
+type diskCheck struct {
+	// Only beginDiskCheck sets these.
+	uncheckedDisk
+	earliest, latest time.Duration // of its two times, in node time
+
+	mu      sync.Mutex
+	pending bool
+	read    map[identity.Key]bool
+}
+
+// beginDiskCheck must run before the roster or a checkpoint of this run is saved. A disk with no history is left to recoverHistory.
+func (r *Registrar) beginDiskCheck() {
+	if r.Fresh || r.lostDisk && archived.HistoryLost(r.Catalogue.Heads(), r.Checkpoints.All()) {
+		return
+	}
+	c, now, wall := &r.diskCheck, r.Now(), r.Env.Wall()
+	data, err := disk.ReadFile(r.FS, uncheckedFile, maxUncheckedBytes)
+	if err != nil || codec.DecodeFile(data, uncheckedMagic, &c.uncheckedDisk) != nil {
+		c.uncheckedDisk = r.describeDisk()
+	}
+	c.Copy = c.Copy || r.lostDisk
+	disk.WriteFile(r.FS, uncheckedFile, codec.EncodeFile(uncheckedMagic, c.uncheckedDisk)) // a disk that refuses this takes no later roster either
+	inNodeTime := func(at int64) time.Duration { return now - max(0, wall.Sub(time.Unix(0, at))) }
+	c.earliest, c.latest = inNodeTime(min(c.Roster, c.Checkpoint)), inNodeTime(max(c.Roster, c.Checkpoint))
+	c.pending, c.read = true, map[identity.Key]bool{}
+}
+
+func (r *Registrar) describeDisk() (d uncheckedDisk) {
+	d.Started = r.Env.Wall().UnixNano()
+	d.Roster = r.Env.Wall().Add(-r.Roster.SinceSaved(r.Now())).UnixNano()
+	keepers, _ := r.Roster.View(r.Now(), nil)
+	if d.Checkpoint = r.lastCheckpoint(); d.Checkpoint == 0 {
+		d.Checkpoint = d.Roster
+	} else if len(keepers) == 0 {
+		d.Roster = d.Checkpoint // there may be no such file
+	}
+	for _, k := range keepers {
+		d.Keepers = append(d.Keepers, k.Key)
+	}
+	if !r.lostDisk { // otherwise the earlier stations have been forgotten already
+		d.Stations, _ = r.FS.ReadDir(stationsFolder) // if this fails, so does the look for each station
+	}
+	return d
+}
+
+// lastCheckpoint returns when the last span ends of the runs that began on a sound disk, or zero.
+func (r *Registrar) lastCheckpoint() (to int64) {
+	for _, c := range r.Checkpoints.All() {
+		if !c.LostDisk {
+			to = max(to, c.To)
+		}
+	}
+	return to
+}
+
+func (c *diskCheck) isPending() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pending
+}
+
+// noteRead notes that the catalogue has all of a keeper's entries.
+func (c *diskCheck) noteRead(keeper identity.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pending {
+		c.read[keeper] = true
+	}
+}
+
+func (c *diskCheck) hasRead(keeper identity.Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.read[keeper]
+}
+
+// mayPredate reports whether the station with this file in stationsFolder may have been revoked since the disk was written.
+func (c *diskCheck) mayPredate(file string) bool {
+	return c.isPending() && slices.Contains(c.Stations, file)
+}
+
+// endDiskCheck leaves the file unless what was heard is on the disk.
+func (r *Registrar) endDiskCheck() {
+	c := &r.diskCheck
+	c.mu.Lock()
+	was := c.pending
+	c.pending, c.read = false, nil
+	c.mu.Unlock()
+	if was && r.DiskHasAll() {
+		r.FS.Remove(uncheckedFile)
+	}
+}
+
+// unheardSinceDisk returns the keepers, not yet read, that may have something which the disk lacks.
+// It reports whether they are too few to hide anything.
+func (r *Registrar) unheardSinceDisk() (unread []*placement.Keeper, few bool) {
+	c := &r.diskCheck
+	if !c.isPending() {
+		return nil, true
+	}
+	unread = placement.Only(r.keepersSince(r.Now()-c.earliest), func(k *placement.Keeper) bool { return !c.hasRead(k.Key) })
+	return unread, len(placement.Distinct(unread)) < placement.Quorum
+}
+
+// lacksEarlierKeeper reports whether the disk is a copy, and only keepers that came after its start have been heard.
+// Others are in its roster, or bring a later checkpoint than its own from a run that began before that.
+func (r *Registrar) lacksEarlierKeeper() bool {
+	c := &r.diskCheck
+	later := func(point catalogue.Checkpoint) bool {
+		return !point.LostDisk && point.To > c.Checkpoint && point.From < c.Started
+	}
+	return c.isPending() && c.Copy && !slices.ContainsFunc(c.Keepers, c.hasRead) && !slices.ContainsFunc(r.Checkpoints.All(), later)
+}
+
+// checkDisk ends the check if enough keepers have been heard, and otherwise tries some of the others.
+func (r *Registrar) checkDisk(ctx context.Context) {
+	unread, few := r.unheardSinceDisk()
+	if few && !r.lacksEarlierKeeper() || !few && r.threeHaveStayed(ctx) {
+		r.endDiskCheck()
+		return
+	}
+	r.exchangeWith(ctx, task.Sample(r.Env, unread, maxRecovering))
+	task.Sleep(ctx, r.Tick/3)
+}
+
+// threeHaveStayed asks some of the keepers that were read, and reports whether three hosts have gossiped ever since the disk was written.
+func (r *Registrar) threeHaveStayed(ctx context.Context) bool {
+	c := &r.diskCheck
+	present, _ := r.View(nil)
+	asked := task.Sample(r.Env, placement.Only(present, func(k *placement.Keeper) bool { return c.hasRead(k.Key) }), maxRecovering)
+	stayed, calls := make([]*placement.Keeper, len(asked)), task.NewGroup(ctx)
+	for i, k := range asked {
+		calls.Go(func() {
+			// A tick allows for the roster's time being in whole seconds, and for the call.
+			if span, err := rpc.Gossiping.Call(ctx, r.Endpoint, rpc.To(k), rpc.None{}); err == nil && span+r.Tick >= r.Now()-c.latest {
+				stayed[i] = k
+			}
+		})
+	}
+	calls.Wait()
+	return len(placement.Distinct(slices.DeleteFunc(stayed, func(k *placement.Keeper) bool { return k == nil }))) >= placement.Quorum
+}
