@@ -174,6 +174,7 @@ func TestOnlyThreeReachableHostsMakeAChunkArchived(t *testing.T) {
 	s.awaitKeepers(5)
 	hidden := s.addKeeper(func(h *host) { h.wrap = func(c net.PacketConn) net.PacketConn { return &firewalled{PacketConn: c} } })
 	s.await("the hidden keeper finds out", func() bool { k := hidden.peer.Status().Keeper; return k.Unreachable })
+	s.await("the console counts it", func() bool { return s.origin.origin.Status().Origin.Takers.Unreachable == 1 })
 
 	data := noise(250_000)
 	item := s.show(1, data, s.keepers)

@@ -104,6 +104,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	n.Gossip.node, n.Freshness.node = n, n
 	n.Env.ClockOffset = cfg.ClockOffset
 	n.Fresh = n.Fresh && n.Self == broadcast // a keeper with a new key is the opposite: it knows nothing
+	n.Network.OfOrigin = n.Self == broadcast
 	n.Network.Resolve(ctx, n.Socket)
 	n.Roster = NewRoster(broadcast, n.Network.Counts)
 	open := catalogue.OpenPartly

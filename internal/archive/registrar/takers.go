@@ -37,12 +37,21 @@ func (r *Registrar) countTakers(present []*placement.Keeper, answers map[rpc.Con
 			t.Silent++
 		case k.Machine == r.Machine:
 			t.SameHost++
-		case !k.Open || !r.Network.Counts(k.Addr):
-			t.Unreachable++
 		case !placement.HasRoomForChunks(k):
 			t.Full++
 		default:
 			able = append(able, k)
+		}
+	}
+	// Those that cannot count are not among the present. One with no room may be retiring.
+	all, _ := r.Roster.View(r.Now(), nil)
+	absent := r.Policy(false).Absent
+	for _, k := range placement.Only(all, func(k *placement.Keeper) bool { return !k.Open && k.Silence < absent && k.Free > 0 }) {
+		switch own := r.Roster.Record(k.Key); {
+		case slices.ContainsFunc(r.Network.Origins(), func(origin rpc.Contact) bool { return placement.SameNetwork(origin.Addr.Addr(), k.Addr.Addr()) }):
+			t.SameHost++
+		case own != nil && !own.Open || !r.Network.Counts(k.Addr):
+			t.Unreachable++
 		}
 	}
 	compared := able[:min(len(able), maxCompared)]

@@ -23,10 +23,13 @@ type Network struct {
 	// Learnt, if set before the first use, gives addresses of keepers that this
 	// peer has heard of in other ways. They are used like those in the link.
 	Learnt func() []netip.AddrPort
+	// OfOrigin, if set before the first use, says that this is an origin's, which decides what is archived.
+	OfOrigin bool
 
 	link     invite.Link
 	resolved atomic.Pointer[resolved]
 	acting   atomic.Pointer[netip.AddrPort] // where an origin last answered
+	outside  atomic.Bool                    // a peer at a public address has found the origin by a name in the link
 }
 
 type resolved struct{ origins, keepers []netip.AddrPort }
@@ -137,10 +140,30 @@ func (n *Network) Allowed(addr netip.AddrPort) bool {
 // Counts reports whether a copy at this address counts: fetchers may go there,
 // and it would not go down with the origin.
 func (n *Network) Counts(addr netip.AddrPort) bool {
+	if n.OfOrigin && wire.ScopeOf(addr.Addr()) == wire.Private && n.isPublic() {
+		return false
+	}
 	return n.Allowed(addr) && !slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool {
 		return placement.SameNetwork(origin.Addr(), addr.Addr())
 	})
 }
+
+// isPublic reports whether the link is known to be used from the internet, although it may lead to a private address too.
+// A public IPv6 address shows nothing, since every computer of a home network has one.
+func (n *Network) isPublic() bool {
+	return n.outside.Load() || slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return isPublic4(origin.Addr()) })
+}
+
+// NotePeer takes the proven address of a viewer or keeper. A name can lead to a private address inside the origin's
+// building and to a public one outside it, and only such a peer shows that.
+func (n *Network) NotePeer(addr netip.Addr) {
+	isName := func(a invite.Address) bool { _, err := netip.ParseAddr(a.Host); return err != nil }
+	if isPublic4(addr) && slices.ContainsFunc(n.link.Origins, isName) {
+		n.outside.Store(true)
+	}
+}
+
+func isPublic4(addr netip.Addr) bool { return addr.Unmap().Is4() && wire.ScopeOf(addr) == wire.Public }
 
 // linkKeepers is the most keepers in a link: enough that some will last, and few enough for a QR code.
 const linkKeepers = 16
