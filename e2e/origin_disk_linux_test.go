@@ -143,6 +143,40 @@ func TestWhatWasPlayedIsArchivedAfterTheOriginIsKilled(t *testing.T) {
 	}
 }
 
+// The spool's last files are deleted, as a power cut deletes those that a slow disk had not written.
+func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	played := recordPlayed(t, startViewer(t, origin.Link))
+	feed(t, origin, 'a')
+	played.waitFor(6)
+	origin.kill()
+	kept, deleted := played.all()[2].seq, 0
+	files, err := filepath.Glob(filepath.Join(origin.data, "archive", "spool", "*"))
+	must(t, err)
+	for _, file := range files {
+		var seq uint64
+		if fmt.Sscanf(filepath.Base(file), "%d", &seq); seq > kept {
+			must(t, os.Remove(file))
+			deleted++
+		}
+	}
+	origin = origin.restart()
+	eventually(t, "the origin to stop waiting for keepers", func() bool {
+		var s struct {
+			Archive struct {
+				CaughtUp bool `json:"caught_up"`
+			}
+		}
+		origin.getJSON("/status", &s)
+		return s.Archive.CaughtUp
+	})
+	eventually(t, "the count", func() bool { return origin.originArchive().Origin.Lost >= 3 })
+	if lost := origin.originArchive().Origin.Lost; lost > deleted {
+		t.Errorf("%d chunks count as lost, and %d were", lost, deleted)
+	}
+}
+
 // smallDisk returns a folder on a file system of its own, of 8 MB.
 func smallDisk(t *testing.T) string {
 	dir := t.TempDir()

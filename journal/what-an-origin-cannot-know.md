@@ -1,17 +1,21 @@
 # Faults of the origin that have no complete fix
 
-All but the last are known issues with a test. This says what was considered, and why it stays. None of the options was built.
+All but the last are known issues with a test. This says what was considered, and why it stays.
 
 ## A power cut under a disk that takes no writes
 
-A second that is on no keeper and not on the disk exists only in memory. To keep it, the show would have to wait for the disk or for a keeper, and a failing disk
-would then stop the broadcast. To count it, something must outlast the cut. A note written beforehand cannot say how many seconds followed, and none can be
-written afterwards. A viewer that is still running knows the last number, but numbers are also used up by seconds that were never shown, and no viewer need be running.
+A second that is on no keeper and not on the disk exists only in memory, so no design can keep it through a power cut. The only way out is not to show it, and the show is promised to go on
+when the disk fails. [Viewers that return](bug-power-cut-loss-not-counted.md) now let the origin count such seconds. Without one it cannot: the disk is, bit for bit, that of an origin
+whose power failed at the moment when its writes stopped.
 
 ## A list that lacks a file and exits with 0
 
 The keepers in reach look just the same whether the origin was switched off with the other keepers, or goes on with them beyond a cut.
 The first is the ordinary state of an old archive, where a link must work while any one keeper runs. So the list says which times it is complete for, and the file is outside them.
+
+A rule was built that fails only the suspicious case: keepers call themselves uninformed while three hosts that fell silent together with the origin have not returned. The list that lacked the file then exited with 1.
+But so did every list after an event whose origin and three keepers were switched off together, which is the same to those that remain. TestAListWorksOnceTheOriginAndSomeKeepersAreGoneForGood
+and TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint failed, so the rule was dropped. A last checkpoint at a clean stop would not save it: an origin may crash, or start again among other keepers.
 
 ## An old copy of origin.key brings back old secrets
 

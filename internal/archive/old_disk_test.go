@@ -143,7 +143,7 @@ func TestARestartKeepsStationsWhileThreeHostsHaveStayedOn(t *testing.T) {
 		h.stop()
 	}
 	s.origin.start()
-	must(t, s.addOneAs(east))
+	s.await("the station adds", func() bool { return s.addOneAs(east) == nil })
 }
 
 func TestTheConsoleSaysThatAMovedFolderRefusesItsStations(t *testing.T) {

@@ -31,6 +31,7 @@ type Origin struct {
 	outdated outdatedPeers
 	proofs   unit.Bucket
 	reached  bool
+	played   chunk.SliceHeader // the newest of an earlier run that an asker has shown
 	census   census.Total
 	signer   chunk.Signer
 	verifier chunk.Verifier
@@ -144,7 +145,9 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	default:
 		if m.Newest != nil && o.proofs.Take(now, 8*tuning.CrowdRate, 1, time.Second) {
 			if h, err := m.Newest.Open(o.verifier); err == nil {
-				o.Slicer.Shown(now, h)
+				if o.Slicer.Shown(now, h); h.Run != o.run && h.Pos > o.played.Pos {
+					o.played = h
+				}
 				if o.shown != nil {
 					o.shown(now, from, h)
 				}
@@ -262,5 +265,9 @@ func (o *Origin) Status(now unit.Instant) Status {
 	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
 	s.Origin.People, s.Audience = o.census.People(now), int(o.watching)
 	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
+	s.Origin.Played = o.played
+	for _, child := range o.down.Children.Progress() {
+		s.Origin.ChildAddrs = append(s.Origin.ChildAddrs, child.Addr.Addr())
+	}
 	return s
 }

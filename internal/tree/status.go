@@ -8,6 +8,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/census"
 	"umbra/internal/tree/downstream"
@@ -65,6 +66,8 @@ type OriginStatus struct {
 	Pair          *PairStatus  // nil unless there are two origins
 	People        *wire.People // nil for a few seconds after a restart or a stall, until the audience has been heard from
 	Reached       bool         // a question has come from as far away as the link is meant to work
+	ChildAddrs    []netip.Addr
+	Played        chunk.SliceHeader // the newest slice of an earlier run that a peer has shown
 	Quality       census.Quality
 	Spare         int              // viewers that it would still admit
 	Outdated      []netip.AddrPort // a few programs that have lately asked in another version of the protocol

@@ -75,10 +75,13 @@ func (o *origin) warnIfUnreached(unreached bool) {
 }
 
 // countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.
+// It also passes on what viewers show: how far an earlier run got, and whether the link is used from the internet.
 func (o *origin) countLosses(keep *archive.Origin) {
 	earlier := o.record.current().Losses
 	keep.CountLosses(earlier, 0, 0)
 	o.EachSecond(func(_ context.Context, p peer.Status) {
+		keep.Played(p.Origin.Played)
+		keep.NoteViewers(p.Origin.ChildAddrs)
 		waiting := o.source.countLostAtEnd()
 		total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds())
 		if total.Unkept += int64(waiting); total != o.record.current().Losses {

@@ -25,7 +25,7 @@ type Freshness struct {
 	node *Node
 
 	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
-	firstSync       atomic.Int64 // of those since it was last alone
+	firstSync       atomic.Int64 // of those since the last break
 	lastNews        atomic.Int64 // when gossip last brought an entry or a checkpoint, in node time
 	caughtUp        atomic.Bool
 	checkpoint      atomic.Pointer[catalogue.SignedCheckpoint] // the origin's own
@@ -115,18 +115,23 @@ func (f *Freshness) noteCaughtUp() {
 func (f *Freshness) Synced() bool { return f.lastSync.Load() != never }
 
 func (f *Freshness) noteSync(at time.Duration) {
-	if f.alone() {
+	if f.inBreak() {
 		f.firstSync.Store(int64(at))
 	}
 	f.lastSync.Store(int64(at))
 }
 
-// answerGossiping says for how long this peer has not been alone.
+// answerGossiping says for how long this peer has synced without a break.
 func (f *Freshness) answerGossiping(context.Context, rpc.Contact, rpc.None) (time.Duration, error) {
-	if f.alone() {
+	if f.inBreak() {
 		return 0, nil
 	}
 	return f.node.Now() - time.Duration(f.firstSync.Load()), nil
+}
+
+// inBreak reports whether this peer has been alone for longer than a few calls to dead keepers explain.
+func (f *Freshness) inBreak() bool {
+	return f.alone() && f.node.Now()-time.Duration(f.lastSync.Load()) > 6*rpc.HandshakeTimeout
 }
 
 // alone reports whether no peer has answered lately.

@@ -87,7 +87,7 @@ func TestAChunkThatASlowDiskHasNotTakenOutlastsAPowerCut(t *testing.T) {
 		if afterPowerCut(t, fsys) == 0 {
 			seen = errors.New("the next start neither finds the chunk nor counts it as lost")
 		}
-		knownbug.Open(t, "If the origin's disk is too slow for the show or takes no writes, a power cut loses the seconds that no keeper has yet, and they are not counted.", seen)
+		knownbug.Open(t, "If the origin's disk is too slow for the show or takes no writes, a power cut loses the seconds that no keeper has yet, and they are counted only as far as returning viewers show them.", seen)
 		time.Sleep(time.Second)
 	})
 }
