@@ -217,3 +217,25 @@ func TestASnapshotFromBeforeAllKeepersKeepsARevokedStationOut(t *testing.T) {
 	}
 	knownbug.Open(t, "An origin that is rolled back to a disk snapshot lets a station that was revoked since add files, if the snapshot's keepers have not heard of it and the others are off.", wrong)
 }
+
+func TestARestoredOriginCallsNoListWholeUntilAKeeperIsBack(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.add(map[string][]byte{"first": noise(10)})
+	s.origin.stop()
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(s.origin.cfg.Dir)))
+	s.origin.start()
+	s.add(map[string][]byte{"second": noise(10)})
+	s.origin.stop()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.await("it has stopped waiting for keepers to call", func() bool { return s.origin.origin.Status().CaughtUp })
+	if items, err := s.list(s.link); err == nil {
+		t.Errorf("a list of %d files has no error", len(items))
+	}
+	s.keepers[0].start()
+	s.await("a whole list", func() bool { items, err := s.list(s.link); return err == nil && len(items) == 2 })
+}

@@ -23,6 +23,8 @@ const (
 // Freshness knows how up to date a node's catalogue is, from the origin's checkpoints and from when gossip last worked.
 type Freshness struct {
 	node *Node
+	// Recovering, if set before the node runs, reports whether its disk is known to be lost or old, and keepers have yet to make up for that.
+	Recovering func() bool
 
 	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
 	firstSync       atomic.Int64 // of those since the last break
@@ -72,7 +74,9 @@ func (f *Freshness) SyncState(known catalogue.Serials) rpc.SyncState {
 
 // informed reports whether this peer has synced with another since it started. An origin may have no
 // keepers at all, so it counts as informed once any keeper would have had time to call.
-func (f *Freshness) informed() bool { return f.Synced() || f.node.IsOrigin() && f.quiet() }
+func (f *Freshness) informed() bool {
+	return (f.Recovering == nil || !f.Recovering()) && (f.Synced() || f.node.IsOrigin() && f.quiet())
+}
 
 // quiet reports whether gossip has brought nothing new for as long as news takes to reach every keeper. It
 // is false for a keeper that has not synced recently, which cannot know.

@@ -134,7 +134,7 @@ func (n *Network) trustedAddrs() []netip.AddrPort {
 
 // Allowed reports whether an address is public, or in the origin's own scope.
 func (n *Network) Allowed(addr netip.AddrPort) bool {
-	return slices.ContainsFunc(n.trustedAddrs(), func(anchor netip.AddrPort) bool { return wire.ScopeOf(anchor.Addr()).Allows(addr) })
+	return wire.Public.Allows(addr) || slices.ContainsFunc(n.trustedAddrs(), func(anchor netip.AddrPort) bool { return wire.ScopeOf(anchor.Addr()).Allows(addr) })
 }
 
 // Counts reports whether a copy at this address counts: fetchers may go there,

@@ -50,3 +50,10 @@ func TestAPrivateAddressIsNoHostOnceTheLinkIsUsedFromTheInternet(t *testing.T) {
 		}
 	}
 }
+
+func TestPublicKeepersCountWhileTheLinksNameDoesNotResolve(t *testing.T) {
+	n := NewNetwork(invite.Link{Origins: []invite.Address{{Host: "eclipse.example.org", Port: 7400}}})
+	if !n.Counts(netip.MustParseAddrPort("11.0.0.9:7400")) || n.Allowed(netip.MustParseAddrPort("192.168.1.9:7400")) {
+		t.Error("the broadcast is not taken for a public one")
+	}
+}
