@@ -19,6 +19,7 @@ func TestAnOriginThatDoesNotKnowWhatItForgot(t *testing.T) {
 	old := s.files("east/")[0]
 	must(t, s.addBatch(clients, "west", "corrected", 1000))
 	fresh, heal := s.restartAmongNewKeepers(rollBack)
+	s.authorise("west") // the origin cannot know whether the earlier station was revoked since the copy
 	must(t, s.addBatch(clients, "west", "corrected", 1000))
 
 	asking, stopAsking := context.WithTimeout(s.ctx, 70*time.Second)

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,11 +32,13 @@ const (
 // uncheckedDisk is what the disk showed at the first start that has not been checked.
 type uncheckedDisk struct {
 	_ struct{} `cbor:",toarray"`
-	// Roster and Checkpoint say when those were last written, and Started when that start was, in Unix nanoseconds.
-	Roster, Checkpoint, Started int64
-	Keepers                     []identity.Key
-	Stations                    []string // the files in stationsFolder
-	Copy                        bool
+	// Roster and Checkpoint say when those were last written, in Unix nanoseconds.
+	Roster, Checkpoint int64
+	// Serials has those of its checkpoints, and the highest possible for each run since.
+	Serials  catalogue.Serials
+	Keepers  []identity.Key
+	Stations []string // the files in stationsFolder
+	Copy     bool
 }
 
 // diskCheck is safe for concurrent use. The zero value needs no check.
@@ -49,17 +52,17 @@ type diskCheck struct {
 	read    map[identity.Key]bool
 }
 
-// beginDiskCheck must run before the roster or a checkpoint of this run is saved. A disk with no history is left to recoverHistory.
+// beginDiskCheck must come before the registrar runs. A disk with no history is left to recoverHistory.
 func (r *Registrar) beginDiskCheck() {
 	if r.Fresh || r.lostDisk && archived.HistoryLost(r.Catalogue.Heads(), r.Checkpoints.All()) {
 		return
 	}
 	c, now, wall := &r.diskCheck, r.Now(), r.Env.Wall()
 	data, err := disk.ReadFile(r.FS, uncheckedFile, maxUncheckedBytes)
-	if err != nil || codec.DecodeFile(data, uncheckedMagic, &c.uncheckedDisk) != nil {
+	if err != nil || codec.DecodeFile(data, uncheckedMagic, &c.uncheckedDisk) != nil || c.Serials == nil {
 		c.uncheckedDisk = r.describeDisk()
 	}
-	c.Copy = c.Copy || r.lostDisk
+	c.Copy, c.Serials[r.checkpointer.runID()] = c.Copy || r.lostDisk, math.MaxUint64
 	disk.WriteFile(r.FS, uncheckedFile, codec.EncodeFile(uncheckedMagic, c.uncheckedDisk)) // a disk that refuses this takes no later roster either
 	inNodeTime := func(at int64) time.Duration { return now - max(0, wall.Sub(time.Unix(0, at))) }
 	c.earliest, c.latest = inNodeTime(min(c.Roster, c.Checkpoint)), inNodeTime(max(c.Roster, c.Checkpoint))
@@ -67,7 +70,7 @@ func (r *Registrar) beginDiskCheck() {
 }
 
 func (r *Registrar) describeDisk() (d uncheckedDisk) {
-	d.Started = r.Env.Wall().UnixNano()
+	d.Serials = r.Checkpoints.Serials()
 	d.Roster = r.Env.Wall().Add(-r.Roster.SinceSaved(r.Now())).UnixNano()
 	keepers, _ := r.Roster.View(r.Now(), nil)
 	if d.Checkpoint = r.lastCheckpoint(); d.Checkpoint == 0 {
@@ -84,10 +87,10 @@ func (r *Registrar) describeDisk() (d uncheckedDisk) {
 	return d
 }
 
-// lastCheckpoint returns when the last span ends of the runs that began on a sound disk, or zero.
+// lastCheckpoint returns when the last span ends of the earlier runs that began on a sound disk, or zero.
 func (r *Registrar) lastCheckpoint() (to int64) {
 	for _, c := range r.Checkpoints.All() {
-		if !c.LostDisk {
+		if !c.LostDisk && c.Run != r.checkpointer.runID() {
 			to = max(to, c.To)
 		}
 	}
@@ -144,11 +147,11 @@ func (r *Registrar) unheardSinceDisk() (unread []*placement.Keeper, few bool) {
 }
 
 // lacksEarlierKeeper reports whether the disk is a copy, and only keepers that came after its start have been heard.
-// Others are in its roster, or bring a later checkpoint than its own from a run that began before that.
+// Others are in its roster, or bring a checkpoint that it lacks from a run on a sound disk.
 func (r *Registrar) lacksEarlierKeeper() bool {
 	c := &r.diskCheck
 	later := func(point catalogue.Checkpoint) bool {
-		return !point.LostDisk && point.To > c.Checkpoint && point.From < c.Started
+		return point.Serial > c.Serials[point.Run] && !point.LostDisk
 	}
 	return c.isPending() && c.Copy && !slices.ContainsFunc(c.Keepers, c.hasRead) && !slices.ContainsFunc(r.Checkpoints.All(), later)
 }

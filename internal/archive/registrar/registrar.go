@@ -97,7 +97,6 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
 		r.duty.term.Add(1)
 	}
-	r.beginDiskCheck()
 	r.relay.turn = make(chan struct{}, 1)
 	r.stream = newStream(r, feed)
 	if err := r.recallUnannounced(); err != nil {
@@ -111,6 +110,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	}
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
+	r.beginDiskCheck()
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Added = func(e *catalogue.Entry) {
 		r.unconfirmed.arrived(e)
