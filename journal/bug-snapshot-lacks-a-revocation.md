@@ -18,6 +18,9 @@ TestTheConsoleSaysThatAMovedFolderRefusesItsStations.
 That includes a rehearsal's keepers that were on within the last day. Stations that were authorised before a folder with no keepers was moved must be authorised again.
 
 **A wrong turn.** Whether a keeper had stayed on was first read from the uptime in its record. That is signed seldom, and a computer that is always on claims 20 hours at once. Keepers are now asked.
+An earlier keeper was at first known only by the roster or a later checkpoint. TestTheOriginRestartsOutOfReach has a copy from a run of two seconds, which left neither, so one that has gossiped ever since counts too.
+
+TestAnOriginThatDoesNotKnowWhatItForgot relied on an early copy admitting its old station among new keepers, which is this bug. It now authorises the station again.
 
 ## What cannot be fixed
 

@@ -2,6 +2,8 @@ package promises
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -19,6 +21,7 @@ func TestAnOriginThatDoesNotKnowWhatItForgot(t *testing.T) {
 	old := s.files("east/")[0]
 	must(t, s.addBatch(clients, "west", "corrected", 1000))
 	fresh, heal := s.restartAmongNewKeepers(rollBack)
+	must(t, os.Remove(filepath.Join(s.dir, "west")))
 	s.authorise("west") // the origin cannot know whether the earlier station was revoked since the copy
 	must(t, s.addBatch(clients, "west", "corrected", 1000))
 

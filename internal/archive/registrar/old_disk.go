@@ -146,8 +146,8 @@ func (r *Registrar) unheardSinceDisk() (unread []*placement.Keeper, few bool) {
 	return unread, len(placement.Distinct(unread)) < placement.Quorum
 }
 
-// lacksEarlierKeeper reports whether the disk is a copy, and only keepers that came after its start have been heard.
-// Others are in its roster, or bring a checkpoint that it lacks from a run on a sound disk.
+// lacksEarlierKeeper reports whether the disk is a copy, and nothing shows that a keeper from before its start has been heard.
+// Such a keeper is in its roster, or brings a checkpoint that it lacks from a run on a sound disk.
 func (r *Registrar) lacksEarlierKeeper() bool {
 	c := &r.diskCheck
 	later := func(point catalogue.Checkpoint) bool {
@@ -159,7 +159,11 @@ func (r *Registrar) lacksEarlierKeeper() bool {
 // checkDisk ends the check if enough keepers have been heard, and otherwise tries some of the others.
 func (r *Registrar) checkDisk(ctx context.Context) {
 	unread, few := r.unheardSinceDisk()
-	if few && !r.lacksEarlierKeeper() || !few && r.threeHaveStayed(ctx) {
+	enough := placement.Quorum
+	if few {
+		enough = 1 // it is an earlier keeper
+	}
+	if few && !r.lacksEarlierKeeper() || r.countStayed(ctx) >= enough {
 		r.endDiskCheck()
 		return
 	}
@@ -167,8 +171,8 @@ func (r *Registrar) checkDisk(ctx context.Context) {
 	task.Sleep(ctx, r.Tick/3)
 }
 
-// threeHaveStayed asks some of the keepers that were read, and reports whether three hosts have gossiped ever since the disk was written.
-func (r *Registrar) threeHaveStayed(ctx context.Context) bool {
+// countStayed asks some of the keepers that were read, and counts the hosts that have gossiped ever since the disk was written.
+func (r *Registrar) countStayed(ctx context.Context) int {
 	c := &r.diskCheck
 	present, _ := r.View(nil)
 	asked := task.Sample(r.Env, placement.Only(present, func(k *placement.Keeper) bool { return c.hasRead(k.Key) }), maxRecovering)
@@ -182,5 +186,5 @@ func (r *Registrar) threeHaveStayed(ctx context.Context) bool {
 		})
 	}
 	calls.Wait()
-	return len(placement.Distinct(slices.DeleteFunc(stayed, func(k *placement.Keeper) bool { return k == nil }))) >= placement.Quorum
+	return len(placement.Distinct(slices.DeleteFunc(stayed, func(k *placement.Keeper) bool { return k == nil })))
 }
