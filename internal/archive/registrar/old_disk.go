@@ -43,9 +43,9 @@ type uncheckedDisk struct {
 
 // diskCheck is safe for concurrent use. The zero value needs no check.
 type diskCheck struct {
-	// Only beginDiskCheck sets these.
-	uncheckedDisk
+	uncheckedDisk                  // as beginDiskCheck found it
 	earliest, latest time.Duration // of its two times, in node time
+	due              time.Duration // for the next try; only catchUp uses it
 
 	mu      sync.Mutex
 	pending bool
@@ -168,7 +168,9 @@ func (r *Registrar) checkDisk(ctx context.Context) {
 		return
 	}
 	r.exchangeWith(ctx, task.Sample(r.Env, unread, maxRecovering))
-	task.Sleep(ctx, r.Tick/3)
+	if r.diskCheck.due = r.Now() + r.Tick/3; r.Now() > recoveryTicks*r.Tick {
+		r.diskCheck.due = r.Now() + recoveryTicks/2*r.Tick // they may never return, and the origin needs its upload
+	}
 }
 
 // countStayed asks some of the keepers that were read, and counts the hosts that have gossiped ever since the disk was written.
