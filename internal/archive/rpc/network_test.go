@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"testing"
 
 	"umbra/internal/net/invite"
+	"umbra/lab/knownbug"
 )
 
 // insideDNS is a socket in a building where every name leads to a private address.
@@ -56,4 +58,15 @@ func TestPublicKeepersCountWhileTheLinksNameDoesNotResolve(t *testing.T) {
 	if !n.Counts(netip.MustParseAddrPort("11.0.0.9:7400")) || n.Allowed(netip.MustParseAddrPort("192.168.1.9:7400")) {
 		t.Error("the broadcast is not taken for a public one")
 	}
+}
+
+func TestAKeeperInTheBuildingIsNoHostBeforeAnybodyComesFromOutside(t *testing.T) {
+	n := NewNetwork(invite.Link{Origins: []invite.Address{{Host: "eclipse.example.org", Port: 7400}}})
+	n.OfOrigin = true
+	n.Resolve(t.Context(), insideDNS{})
+	var seen error
+	if n.Counts(netip.MustParseAddrPort("192.168.1.9:7400")) {
+		seen = errors.New("it counts")
+	}
+	knownbug.Open(t, "If the link's name leads to a private address in the origin's building, keepers there count as separate hosts until a viewer or keeper comes from outside.", seen)
 }
