@@ -148,9 +148,9 @@ func (f *Feed) partedFromAudience(now unit.Instant) bool {
 	return !f.node.partner.present(now) && people != nil && (people.Watching+people.Behind)*minorShare < f.audience
 }
 
-// forgetIfEnded keeps what is sent while the broadcast is ended from any later takeover.
+// forgetIfEnded keeps what is sent while the broadcast is ended from any later takeover. A run that waits gets only chunks that are signed already.
 func (f *Feed) forgetIfEnded() {
-	if f.node.ended() {
+	if o := f.node.origin; f.node.ended() && (o == nil || !o.Slicer.Waits()) {
 		f.buffer.Clear()
 	}
 }

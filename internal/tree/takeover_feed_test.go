@@ -7,6 +7,7 @@ import (
 
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/slicer"
 )
 
 // follow gives the backup the letters of its own source, and has the first origin sign the others, from place 101 on. The backup's feed is later by so many seconds.
@@ -164,5 +165,49 @@ func TestATakeoverJustAfterACutShowsTheNewTelescopesFirstChunk(t *testing.T) {
 		if b.takeOver(b.now, OriginSilent); b.signed != want || chunk.PlaceOf(b.chunks[0].Seq) != 105 {
 			t.Errorf("with the short chunk %q, it signed %q", short, b.signed)
 		}
+	}
+}
+
+// The source paused just after it had begun a chunk, and its timestamps with it.
+func TestATakeoverGoesOnAfterAShortChunkThatAPauseHasEnded(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abc", "abc", 0)
+	paused := b.now
+	for _, letter := range []byte("sd") {
+		b.Feed.BeginTimed(b.now, slicer.Start{Keyframe: letter == 's', Made: paused})
+		b.Feed.Write(b.now, []byte{letter})
+		b.Feed.EndChunk(b.now)
+		for end := paused.Add(2 * time.Second); b.now < end; b.now = b.now.Add(time.Second / 10) {
+			b.Advance(b.now)
+		}
+		b.hear('s', 104, 2*time.Second)
+		paused = paused.Add(300 * time.Millisecond)
+	}
+	if b.takeOver(b.now, SourceLost); b.signed != "d" || chunk.PlaceOf(b.chunks[0].Seq) != 105 {
+		t.Errorf("it signed %q", b.signed)
+	}
+}
+
+func TestAnEndDoesNotMakeAnOriginWithALaterFeedSignChunksAgain(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abcdef", "abcdefghijk", 5)
+	b.takeOver(b.now, SourceLost)
+	b.feed("g")
+	b.SetEnded(b.now, true)
+	if b.feed("hijk"); b.signed != "" {
+		t.Errorf("it signed %q", b.signed)
+	}
+}
+
+func TestALaterFeedBringsNothingFromOffAirIntoATakeover(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abcdef", "abcdefghij", 4)
+	b.SetEnded(b.now, true)
+	b.feed("ghijklmn")
+	b.SetEnded(b.now, false)
+	b.feed("op") // these and the next two were made off air
+	b.takeOver(b.now, OriginSilent)
+	if b.feed("qrstu"); strings.ContainsAny(strings.ToLower(b.signed), "opq") || !strings.HasSuffix(b.signed, "tu") {
+		t.Errorf("it signed %q", b.signed)
 	}
 }

@@ -124,6 +124,11 @@ func (s *Slicer) End() {
 	}
 }
 
+// WasOffAir tells a run that takes over of a time off air before it began, from which a late source may still bring chunks. The latest must be told first.
+func (s *Slicer) WasOffAir(from, to unit.Instant) {
+	s.airtime.off = slices.Insert(s.airtime.off, 0, offAir{from, to})
+}
+
 // Reopen takes End back. What the source is known to have made meanwhile is not kept, however late it comes.
 func (s *Slicer) Reopen() {
 	if !s.cfg.Ended {

@@ -43,6 +43,12 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	if next < 0 {
 		next = len(takes)
 	}
+	// A pause breaks the count, but the last chunk before it can still be found. Dates cannot tell a short one from its successor.
+	last := slices.IndexFunc(takes, func(t *Take) bool { return t.Whole && t.Place == place-1 && t.print == b.Newest().Print })
+	found := !s.counted && last >= 0 && lacked == b.Newest().Seq+1
+	if found {
+		next = last + 1
+	}
 	from := next
 	// The replay can change origins only at a keyframe, so the run's chunks in the archive begin with one if they can.
 	for s.counted && from > max(0, next-unarchivedChunks) && b.wasSigned(takes[from-1]) && (lost || !startsAtKeyframe(takes, from)) {
@@ -61,6 +67,8 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	}
 	s.unshown, s.shown = takes[from:next], takes[next:]
 	switch {
+	case found:
+		s.Place = place
 	case !s.counted:
 	case from == len(takes):
 		s.Place = place
@@ -111,6 +119,10 @@ func (s *Slicer) CatchUp(now unit.Instant, takes []*Take) { s.signTakes(now, tak
 func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 	for _, t := range takes {
 		s.noteStart(now, t.Start)
+		if !(standing{dated: s.airtime.covers(t.Made), came: true}).onAir(t.Delay) && t.Delay != Unexplained {
+			s.numbers.next()
+			continue
+		}
 		s.own, s.sent = sourceBudget{}, unit.Bucket{} // these bytes came over seconds
 		if s.open = (&openChunk{header: s.header(t.Start)}); hidden {
 			s.hide()
@@ -123,12 +135,15 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 	}
 }
 
+// Waits reports whether the run has yet to get the chunk at which it goes on. Only the places in its Buffer tell it which that is.
+func (s *Slicer) Waits() bool { return s.cfg.Succeeds != nil && s.cfg.Succeeds.counted }
+
 // Wants reports whether a chunk that begins now is one that the run has yet to sign. It is not if the last run was further into the source.
 func (s *Slicer) Wants(t *Take) bool {
-	plan := s.cfg.Succeeds
-	if plan == nil || !plan.counted {
+	if !s.Waits() {
 		return true
 	}
+	plan := s.cfg.Succeeds
 	plan.counted = t.Place != 0 && t.Place < chunk.PlaceOf(s.numbers.seq)
 	return !plan.counted
 }
