@@ -53,7 +53,9 @@ func (p *partner) paired() bool { return p.cfg.Backup || p.heardAt != 0 }
 // shift follows a step of the clock. Stamps go on as they were, so that those under way still count.
 func (p *partner) shift(step time.Duration) {
 	p.mask -= uint64(step)
-	p.heardAt, p.dutyAt, p.chunkAt = p.heardAt.Add(step), min(p.dutyAt, p.heardAt.Add(step)), min(p.chunkAt, p.heardAt.Add(step))
+	if p.heardAt != 0 {
+		p.heardAt, p.dutyAt, p.chunkAt = p.heardAt.Add(step), min(p.dutyAt, p.heardAt.Add(step)), min(p.chunkAt, p.heardAt.Add(step))
+	}
 	p.sendAt, p.checks, p.beacons, p.answers = 0, unit.Bucket{}, unit.Bucket{}, unit.Bucket{}
 }
 

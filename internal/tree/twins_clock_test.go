@@ -25,7 +25,7 @@ func (w *twins) clockOff(m *machine, wall time.Duration) time.Duration {
 
 func TestTheBroadcastFollowsACorrectedClock(t *testing.T) {
 	t.Parallel()
-	for _, step := range []time.Duration{time.Hour, -time.Hour, -5 * time.Second} {
+	for _, step := range []time.Duration{time.Hour, -time.Hour, -5 * time.Second, -20 * time.Second} {
 		w := newTwins(t)
 		viewers := w.watch(3)
 		w.setSource(w.first, false)
@@ -69,6 +69,18 @@ func TestTwoOriginsThatAgreeCorrectTheClockThatTheyHavePassedOn(t *testing.T) {
 		if off := w.clockOff(m, 0); off != 0 {
 			t.Errorf("the clock at %v is %v off", m.addrs, off)
 		}
+	}
+}
+
+func TestACorrectedClockGivesASingleOriginNoBackup(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.backup.Node, w.first.noSource = nil, true
+	w.start(w.first)
+	w.run(time.Second)
+	w.first.node.FollowWallClock(w.now, w.now.Add(time.Hour))
+	if w.run(time.Second); w.clockOff(w.first.machine, time.Hour) != 0 || w.first.Status(w.now).Origin.Pair != nil {
+		t.Errorf("its clock is %v off, and it knows of %+v", w.clockOff(w.first.machine, time.Hour), w.first.Status(w.now).Origin.Pair)
 	}
 }
 

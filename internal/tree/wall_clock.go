@@ -32,7 +32,7 @@ func (b *Broadcaster) FollowWallClock(local, wall unit.Instant) (waiting time.Du
 	case off.Abs() < leastCorrection:
 	case (w.lead-w.settled).Abs() < leastCorrection && !seconded:
 		return 0
-	case b.duty() != wire.Acting || b.service.rival != 0 || !b.cfg.Ended && b.Feed.silence(now) < correctAfter:
+	case b.duty() != wire.Acting || b.service.rival != 0 || b.Feed.silence(now) < correctAfter:
 		return off
 	default:
 		b.correctClock(now, off)

@@ -202,11 +202,11 @@ func (p *Player) holdsBack(now unit.Instant) bool {
 }
 
 // repeats reports whether a chunk holds a second of the source that an earlier run has given already. A run on another
-// clock can overlap the last one only if there are two origins. If the clocks are far apart, a chunk that comes so soon
+// clock can overlap the last one only if there are two origins, and it comes soon. If the clocks are far apart, a chunk that comes so soon
 // that it may be a repeat is given up: a gap is better than going back.
 func (p *Player) repeats(now unit.Instant, c *chunk.Chunk) bool {
 	switch {
-	case !p.Admitted() || c.Run != p.run && !p.TwoOrigins:
+	case !p.Admitted() || c.Run != p.run && (!p.TwoOrigins || now.Sub(p.playedAt) > MaxLag):
 		return false
 	case c.Run != p.run && p.signed.Sub(c.Time).Abs() > MaxLag:
 		return now.Sub(p.playedAt) < leastSkip
