@@ -10,6 +10,6 @@
 
 **Not chosen.** The origin that stands by could have signed the skipped seconds for the archive alone. Viewers would still have lost them, and the replay changes origins only once for each run, so it could not have used them.
 
-**Cost.** With feeds over a second apart, an encoder that stops or pauses for over 1.2 s now causes a takeover, and the first origin takes the show back when the stream returns. That loses no second. Until then viewers are as late as the backup's feed.
+**Cost.** With feeds over a second apart, an encoder that stops or pauses for over 1.2 s now causes a takeover, and the first origin takes the show back when the stream returns. At first that [lost seconds](bug-later-feed-at-a-pause-or-an-end.md). Until then viewers are as late as the backup's feed.
 
 **Tests.** TestTheBackupFillsAHoleInTheOtherOriginsFeed plays feeds 0 to 7 s apart with breaks of 2, 4 and 9 s. Eight of those 24 failed before. TestAnEncodersRestartCostsNoMoreWithALateBackup guards the cost.

@@ -220,6 +220,7 @@ func (e *evidence) fitToLead(now unit.Instant) bool {
 
 // resumeAt returns the first chunk that viewers lack, or zero if that is not known, and when the one before it began.
 func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began unit.Instant) {
+	e.feed.buffer.Awaited = why == SourceLost
 	last := e.feed.buffer.Newest()
 	if own := e.feed.lastSigned(); own.Seq > last.Seq && e.newest.Pos.Epoch() == e.epoch && e.epoch > chunk.EpochOf(own.Seq) && e.newest.Run == e.clock.run &&
 		chunk.Follows(own.Seq, e.newest.Seq) {

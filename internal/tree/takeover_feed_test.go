@@ -188,6 +188,19 @@ func TestATakeoverGoesOnAfterAShortChunkThatAPauseHasEnded(t *testing.T) {
 	}
 }
 
+func TestViewersWhoWaitedAtAPauseGetAllThatFollowedIt(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abc", "abc", 0)
+	for range 20 {
+		b.now = b.now.Add(time.Second / 10)
+		b.Advance(b.now)
+	}
+	b.feed("defghi")
+	if b.takeOver(b.now, SourceLost); b.signed != "defghi" {
+		t.Errorf("it signed %q", b.signed)
+	}
+}
+
 func TestAnEndDoesNotMakeAnOriginWithALaterFeedSignChunksAgain(t *testing.T) {
 	b := newLoneBackup()
 	b.follow("abcdef", "abcdefghijk", 5)

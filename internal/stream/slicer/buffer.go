@@ -44,6 +44,8 @@ type Signed struct {
 type Buffer struct {
 	// Relieving says that the next run takes over from one that cannot feed its viewers, who are waiting at this origin.
 	Relieving bool
+	// Awaited says that it takes over from one whose source has stopped, and whose viewers are well and waiting.
+	Awaited bool
 	// Fingerprint is given each whole chunk.
 	Fingerprint func([]byte) uint64
 

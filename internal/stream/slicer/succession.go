@@ -59,7 +59,9 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	if s.counted && b.Relieving {
 		oldest = max(oldest, maxRelieved)
 	}
-	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest {
+	// Viewers who have waited at a pause in the other origin's later feed get all that has come here meanwhile.
+	awaited := func(t *Take) bool { return b.Awaited && now.Sub(t.came) < maxSkew+2*chunkTime }
+	for next < len(takes) && takes[next].Whole && now.Sub(takes[next].Made) > oldest && !awaited(takes[next]) {
 		next++
 	}
 	if lacked == 0 {
@@ -132,6 +134,7 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 		if s.Write(now, t.Bytes); t.Whole {
 			s.EndChunk(now)
 		}
+		s.beganAt = t.came // or the next chunk would seem to catch up, and be passed over
 	}
 }
 
