@@ -64,6 +64,23 @@ func TestViewersWhoAreCutOffCountAsBehind(t *testing.T) {
 	}
 }
 
+// A line that stalls lets go of all its datagrams at once, and its modem drops most of them.
+func TestCountsThatWereLostInAStallStillReachTheOrigin(t *testing.T) {
+	t.Parallel()
+	w := newInternet(t)
+	viewers := w.join(2, hasIPv4, leafUpload, false)
+	w.broadcast(8, streamRate, nil)
+	w.pass(500 * time.Millisecond)
+	// They take turns, so that in no second do both get through.
+	for turn := range 6 {
+		stalled := viewers[turn%2]
+		addrs := stalled.addrs
+		stalled.addrs = nil
+		w.broadcast(2, streamRate, func() { w.expectPeople("while lines stall", wire.People{Watching: 2}) })
+		stalled.addrs = addrs
+	}
+}
+
 func TestKeepersAreNotPeopleAndAQueueOfOneIsSeen(t *testing.T) {
 	t.Parallel()
 	w := newInternet(t)

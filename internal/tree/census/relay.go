@@ -87,10 +87,16 @@ func (r *Relay) Holds() bool {
 
 // Batches returns what a viewer with no parent tells the origin. Earlier batches are repeated, in case a question was lost.
 func (r *Relay) Batches(random *rand.Rand) []wire.Batch {
-	r.batches = slices.DeleteFunc(r.batches, func(b wire.Batch) bool { return !current(b.Second, r.second) })
+	r.batches = r.Told()
 	for _, t := range r.take() {
 		r.batches = bounded.Push(r.batches, wire.Batch{ID: random.Uint32(), Tally: t}, wire.MaxTallies)
 	}
+	return slices.Clone(r.batches)
+}
+
+// Told returns the batches that have been sent, and are still of use.
+func (r *Relay) Told() []wire.Batch {
+	r.batches = slices.DeleteFunc(r.batches, func(b wire.Batch) bool { return !current(b.Second, r.second) })
 	return slices.Clone(r.batches)
 }
 

@@ -19,6 +19,7 @@ type counter struct {
 	losses   playout.LossMeter
 	untold   uint32       // seconds that were lost, and are not in a count yet
 	passedAt unit.Instant // when counts last went to a parent or to the origin
+	repeatAt unit.Instant
 
 	// From the origin's last answer.
 	answeredAt netip.AddrPort
@@ -77,7 +78,9 @@ func (c *counter) advance(now unit.Instant, round bool) {
 		c.report(now)
 		return
 	}
-	c.passedAt = now
+	if c.passedAt = now; round {
+		c.repeat(now)
+	}
 	if m := c.relay.Send(&u.parent.link.counted, u.down.Children.Counted, round); m != nil {
 		u.node.Conns.Send(now, u.parent.link.Conn, m)
 	}
@@ -85,13 +88,26 @@ func (c *counter) advance(now unit.Instant, round bool) {
 
 // report sends the origin the counts that no question has taken along.
 func (c *counter) report(now unit.Instant) {
-	n := c.u.node
 	if now.Sub(c.passedAt) < c.pause() || c.waitingSince == 0 && !c.relay.Holds() {
 		return
 	}
 	m := &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted}
 	c.addTo(now, m)
 	c.passedAt = now
+	c.send(now, m)
+}
+
+// repeat sends the origin again what the viewer told it while it was cut off. If its own line had stalled,
+// those datagrams all left at once when the stall ended, and most were lost. The origin counts each batch only once.
+func (c *counter) repeat(now unit.Instant) {
+	if batches := c.relay.Told(); len(batches) > 0 && now >= c.repeatAt {
+		c.repeatAt = now.Add(census.CrowdPause(c.u.node.Position.Audience) - tuning.SlowRound)
+		c.send(now, &wire.Ask{Version: wire.Version, Purpose: wire.ToBeCounted, Batches: batches})
+	}
+}
+
+func (c *counter) send(now unit.Instant, m *wire.Ask) {
+	n := c.u.node
 	for _, to := range n.Conns.Origins {
 		if to == c.u.asker.originAddr() || !c.addressWorks() {
 			n.Conns.SendPlain(now, to, m)
