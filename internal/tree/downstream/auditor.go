@@ -16,6 +16,7 @@ type auditor struct {
 	node     *local.Node
 	children *Children
 	timer    lane.Timer
+	downlink unit.Rate // the most that a burst has shown it to carry
 }
 
 // audit is the check of one child's claim.
@@ -40,6 +41,7 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 	n := au.node
 	for now >= au.timer.Due() {
 		from, answer := au.timer.Answer(now, n.Rate)
+		au.noteDownlink(answer)
 		c := n.Conns.Named(from)
 		if c == nil {
 			continue
@@ -56,6 +58,14 @@ func (au *auditor) answerProbes(now unit.Instant) unit.Instant {
 		n.Conns.Send(now, c, answer)
 	}
 	return au.timer.Due()
+}
+
+// noteDownlink believes half of a burst's rate, or less if a stall of the node's own line may have bunched the burst up.
+func (au *auditor) noteDownlink(m *wire.Probed) {
+	if m.Span > 0 {
+		share := m.Span.Seconds() / (m.Span + max(m.Span, au.node.Stall)).Seconds()
+		au.downlink = max(au.downlink, lane.Shown(m, au.node.Rate).Times(share))
+	}
 }
 
 // queuedElsewhere reports whether the given delay of a round's last probe arose before this node's downlink.

@@ -173,8 +173,8 @@ func (d *Downstream) TimeProbe(now unit.Instant, c *conn.Conn, m *wire.Probe) {
 	d.auditor.timer.Arrived(now, c.Name(), m, c.NewestQueue())
 }
 
-// FastestTimed returns the highest upload that the node has timed.
-func (d *Downstream) FastestTimed() unit.Rate { return d.auditor.timer.Fastest() }
+// FastestTimed returns a rate that the node's downlink surely carries, by the bursts that it has timed.
+func (d *Downstream) FastestTimed() unit.Rate { return d.auditor.downlink }
 
 // AnswerProbes tells peers that are measuring their upload what arrived, and returns when to call it next.
 func (d *Downstream) AnswerProbes(now unit.Instant) unit.Instant { return d.auditor.answerProbes(now) }

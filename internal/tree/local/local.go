@@ -4,6 +4,7 @@ package local
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -42,6 +43,8 @@ type Node struct {
 	MostChildren *int
 	// Narrow says that the node's downlink has little room beside the stream. Others' bursts would delay it.
 	Narrow bool
+	// Stall is how long the node's line has lately held datagrams back. They then arrive faster than the line carries them.
+	Stall time.Duration
 	// Brimful says that the tree has long been full, and that the node keeps no upload for its children to catch up with.
 	Brimful bool
 	// Favoured, unless it is zero, gets a slot however full the node is, if it has lost its parent. It is the other origin, when that has the larger upload.

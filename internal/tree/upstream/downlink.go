@@ -15,6 +15,7 @@ type downlink struct {
 	bytes int
 	queue time.Duration // the least that a datagram met in it
 
+	stall time.Duration // what arrives in an interval may have been coming for that much longer
 	// Over TCP, a queue shows that the window is too small for the round trip to this parent, and says nothing of the line.
 	cappedAt unit.Instant
 
@@ -31,7 +32,7 @@ func (d *downlink) arrived(now unit.Instant, bytes int, queue time.Duration, str
 		} else if d.queue > lane.StrainQueue && rate >= stream.Times(tuning.WireCost) {
 			d.fullAt, d.rate, d.peak = now, rate, 0
 		}
-		d.peak = max(d.peak, unit.RateOf(d.bytes, span))
+		d.peak = max(d.peak, unit.RateOf(d.bytes, span+d.stall))
 		d.since, d.bytes, d.queue = now, 0, time.Hour
 	}
 }
@@ -42,9 +43,9 @@ func (d *downlink) full(now unit.Instant) bool {
 }
 
 // narrow reports whether the line has been found full, and has not carried the stream twice over since.
-// timed is the fastest burst of another peer's that has come through it.
+// timed is the most that other peers' bursts have shown it to carry.
 func (d *downlink) narrow(stream, timed unit.Rate) bool {
-	return d.fullAt != 0 && max(d.peak, timed/2) < stream.Times(2*tuning.WireCost)
+	return d.fullAt != 0 && max(d.peak, timed) < stream.Times(2*tuning.WireCost)
 }
 
 // most returns the highest rate that the line has carried since it was last found full.

@@ -21,6 +21,11 @@ func (l *line) heard(now unit.Instant, pause time.Duration) {
 	if pause < l.u.node.Tuning.Silence+tuning.MaxPatience {
 		l.pauses.Note(now, pause)
 	}
+	n := l.u.node
+	if n.Stall = l.pauses.Value(); n.Stall <= 2*n.Tuning.Pulse { // one lost pulse makes that much
+		n.Stall = 0
+	}
+	l.u.downlink.stall = n.Stall
 }
 
 // patience returns what to add to a timeout, so that the line's stalls and jitter do not end it.

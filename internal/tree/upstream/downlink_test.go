@@ -1,0 +1,27 @@
+package upstream
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+// What a stall has held back arrives all at once, faster than the line carries it.
+func TestAStallDoesNotMakeANarrowLineWide(t *testing.T) {
+	const stream, line, step, stall = 2 * unit.Mbps, 2800 * unit.Kbps, 10 * time.Millisecond, 300 * time.Millisecond
+	d, now := downlink{since: 1e18, stall: stall}, unit.Instant(1e18)
+	receive := func(span, queue time.Duration) {
+		for range span / step {
+			now = now.Add(step)
+			d.arrived(now, line.Bytes(step), queue, stream, false)
+		}
+	}
+	if receive(800*time.Millisecond, time.Second); !d.narrow(stream, 0) {
+		t.Fatal("a full line is not narrow")
+	}
+	d.arrived(now, line.Bytes(stall), 0, stream, false)
+	if receive(400*time.Millisecond, 0); !d.narrow(stream, 0) {
+		t.Errorf("the line is taken to carry %v", d.peak)
+	}
+}
