@@ -41,7 +41,9 @@ type Player struct {
 	// Held says that the viewer has no place that it can count on. It does not start to play then, though it goes on if it has.
 	Held bool
 	// Played is the newest chunk played, perhaps by an earlier process.
-	Played              uint64
+	Played uint64
+	// PlayedBefore is what Played was when this process started.
+	PlayedBefore        uint64
 	Chunks, Gaps, Skips int
 
 	sink      Sink
@@ -62,7 +64,7 @@ type Player struct {
 // NewPlayer returns a Player that will play only chunks after played. It reports Joining at once.
 func NewPlayer(sink Sink, v chunk.Verifier, played uint64) Player {
 	sink.State(Joining)
-	return Player{sink: sink, verifier: v, Played: played, Waiting: Joining, state: Joining}
+	return Player{sink: sink, verifier: v, Played: played, PlayedBefore: played, Waiting: Joining, state: Joining}
 }
 
 // State returns what the viewer last reported.

@@ -42,11 +42,18 @@ func (s source) Advertise(now unit.Instant) (wire.Contact, bool) {
 func (u *Upstream) detached() bool { return u.parent.link == nil && u.down.Children.Len() == 0 }
 
 // takesJoiners is true for a node that is waiting for its own first chunk, because joiners can start
-// on the same one. It is false for one that is still clearing its first backlog, which they would inherit.
+// on the same one. It is false for one that is still clearing its first backlog, which they would inherit,
+// unless it has just restarted. If other relays have too, they need that backlog, and the tree would otherwise regrow one level at a time.
 func (s source) takesJoiners(now unit.Instant) bool {
 	l, m := s.parent.link, &s.monitor
 	aboutToStart := l != nil && s.node.Store.Head() == 0 && l.feed.head == 0 && m.trouble == healthy && now.Sub(m.since) < time.Second
-	return aboutToStart || m.caughtUp && m.flowing(now) && s.player.Lateness(now) < tuning.TooLateToRelay
+	return aboutToStart || (m.caughtUp || s.resuming()) && m.flowing(now) && s.player.Lateness(now) < tuning.TooLateToRelay
+}
+
+// resuming reports whether the node has just restarted. Its first backlog is then the seconds that orphans have missed.
+func (s source) resuming() bool {
+	tip, played := s.node.Store.Tip(), s.player.PlayedBefore
+	return played != 0 && tip != nil && tip.Seq-played <= tuning.ResumeWithin
 }
 
 func (s source) CanServe(now unit.Instant, m *wire.Attach) bool {
