@@ -24,7 +24,15 @@ const (
 	SmallAudience = 200
 )
 
-// A relay that restarts, and has missed at most ResumeWithin chunks, gets those of the last ResumeBack. More would hold up the joiners below it.
+// While room is short, a relay takes no joiner without upload until LateChildLingers after one of its children was LateChild behind the origin.
+// That holds in an audience of any size. A child's first LateChildAfter does not count, because it starts with a backlog.
+const (
+	LateChild        = 2200 * time.Millisecond
+	LateChildLingers = 5 * time.Second
+	LateChildAfter   = time.Second
+)
+
+// A relay that restarts, and has missed at most ResumeWithin chunks, gets those of the last ResumeBack. More would leave the regrown tree too late.
 const (
 	ResumeWithin = 10
 	ResumeBack   = 2 * time.Second

@@ -216,6 +216,8 @@ const (
 const (
 	// A leaf may be let fall LeafLateness behind the origin. That leaves it the time to move before it loses a chunk.
 	LeafLateness = 4800 * time.Millisecond
+	// On a long path it keeps KeptTrips times the Distance more.
+	KeptTrips = 4
 	// A leaf waits at most LeafWait for its next slice, so it gives up at most MostLent of the stream's rate.
 	LeafWait = 150 * time.Millisecond
 	MostLent = 0.65
@@ -292,6 +294,9 @@ const (
 	TightDisplaceEvery = 5 * time.Second
 	// A joiner that brings room takes a weaker peer's place if that is LeastLevelsGained above the best free slot.
 	LeastLevelsGained = 2
+	// It takes the place of a branch of over SmallBranch peers only under a relay that is at most ShallowDepth deep.
+	SmallBranch  = 2
+	ShallowDepth = 1
 	// A child that could not adopt the peer whose place it took counts as a leaf for DistrustFor.
 	DistrustFor = time.Minute
 )
@@ -310,6 +315,11 @@ const (
 	DoubtUploadFor = 10 * time.Second
 	// A figure under DoubtBelow of the best one so far may have been taken during a passing fault.
 	DoubtBelow = 0.7
+	// A figure under HemmedBelow times the stream's rate may be only what the partner's downlink had left. Unless the partner rules that out,
+	// the peer tries for HemmedFor to be timed by the origin, once. In an audience of HemmedAudience or more, the origin has no time for that.
+	HemmedBelow    = 2
+	HemmedFor      = 15 * time.Second
+	HemmedAudience = 2000
 	// A figure is the uplink's own if its last probe queued for TellingQueue, and for
 	// TellingRatio times as long as what the partner got from others at that moment.
 	TellingQueue = 30 * time.Millisecond

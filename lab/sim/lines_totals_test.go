@@ -12,7 +12,9 @@ import (
 // failingLines names each of the schedules below that shows a known issue, with its violation. Any other violation fails
 // the test, and so does an entry that no longer shows. A change to the tree moves these faults to other seeds: trace a
 // new one before you name it here, and compare the totals of some thousands of seeds with those in docs/figures.md.
-var failingLines = map[uint64]string{}
+var failingLines = map[uint64]string{
+	191: check.LostToJoiner, // journal/bug-joiner-beside-a-late-child.md has the trace
+}
 
 // On these seeds the second release, b90d308, had lost-to-joiner in 13 schedules, and played 307,349 chunks.
 func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {

@@ -19,7 +19,7 @@ func TestJoinersWithNarrowDownlinksDoNotShrinkTheOrigin(t *testing.T) {
 	}
 }
 
-// The uploads could feed twice this crowd. But each is measured through another viewer's download, and so seems to feed one.
+// The uploads could feed twice this crowd. Measured through another viewer's download, each seems to feed one, and the origin times only a few at once.
 func TestARushOnNarrowDownloadsFindsTheRoom(t *testing.T) {
 	t.Parallel()
 	skipUnderRace(t)
@@ -38,8 +38,12 @@ func TestARushOnNarrowDownloadsFindsTheRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 	var seen error
-	if r := play(t, s, Options{Workers: 1}); r.WronglyQueued > 0 {
+	r := play(t, s, Options{Workers: 1})
+	if r.Lost > r.Owed/5 {
+		t.Errorf("%d of %d chunks were not played", r.Lost, r.Owed)
+	}
+	if r.WronglyQueued > 0 {
 		seen = fmt.Errorf("%d viewers waited beside free room", r.WronglyQueued)
 	}
-	knownbug.Open(t, "If nearly all viewers can download little more than the stream, relays measure too little upload, and a rush waits beside free room.", seen)
+	knownbug.Open(t, "If nearly all viewers can download little more than the stream, some in a rush wait for up to 15 s beside free room.", seen)
 }

@@ -4,6 +4,7 @@ import (
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree/permit"
+	"umbra/internal/tree/promotion"
 	"umbra/internal/tuning"
 )
 
@@ -83,7 +84,7 @@ func (q *question) forMeasuring() []wire.Offer {
 // addsRoom reports whether a joiner with the given slots adds to the tree by taking a place and adopting its holder.
 func addsRoom(slots uint16, p *wire.Place) bool {
 	h := &p.Holder
-	return h.Size > 0 && slots > h.Slots && (h.Size == 1 || slots > h.Slots+1 && h.Size < wire.MaxCount)
+	return h.Size > 0 && promotion.MaySink(h, int(p.Depth)) && slots > h.Slots && (h.Size == 1 || slots > h.Slots+1 && h.Size < wire.MaxCount)
 }
 
 // fill adds random places that match, up to count offers in all.

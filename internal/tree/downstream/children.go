@@ -112,6 +112,7 @@ type Children struct {
 	backloggedUntil unit.Instant // the headroom is needed by a child that is catching up
 	heldUntil       unit.Instant // one slot is kept for a displaced peer
 	neededUntil     unit.Instant // one slot is kept for a viewer in need that was refused
+	lateUntil       unit.Instant // a child is late, and the free slots are what it catches up with
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
 	delivered    int
 	doubtedUntil unit.Instant
@@ -331,6 +332,16 @@ func (cs *Children) noteBacklog(now unit.Instant) {
 			ch.handicap -= time.Duration(tuning.CatchUpRate * float64(min(now.Sub(ch.easedAt), tuning.SlowRound)))
 			ch.easedAt = now
 		}
+	}
+}
+
+// noteLateChild looks for a child that trails the origin by much, whatever the cause. The node itself trails it by own.
+func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
+	store := cs.node.Store
+	if cs.node.Position.Tight && slices.ContainsFunc(cs.list, func(ch *child) bool {
+		return ch.counts() && now.Sub(ch.since) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
+	}) {
+		cs.lateUntil = now.Add(tuning.LateChildLingers)
 	}
 }
 

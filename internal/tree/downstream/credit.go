@@ -24,6 +24,11 @@ func (ch *child) leaf() bool { return isLeaf(&ch.rank) }
 
 func (ch *child) fedInFull() bool { return !ch.suspect() && !ch.urgent }
 
+// mayTrail returns how far a leaf may fall behind this node. One that is far away needs more of its time for repairs and for a move.
+func (cs *Children) mayTrail(ch *child) time.Duration {
+	return cs.leafDelay - tuning.KeptTrips*tuning.Distance(ch.link.RTT)
+}
+
 // credit sums up the children that are being fed in full.
 func (cs *Children) credit() credit {
 	c := credit{shortfall: -cs.node.Carries()}
@@ -31,7 +36,7 @@ func (cs *Children) credit() credit {
 		if !ch.fedInFull() {
 			continue
 		}
-		c.add(ch.leaf(), cs.leafDelay-cs.node.Store.Behind(ch.out.Next(cs.node.Store)))
+		c.add(ch.leaf(), cs.mayTrail(ch)-cs.node.Store.Behind(ch.out.Next(cs.node.Store)))
 		if ch.victim != nil && ch.victim.leaving() && ch.victim.fedInFull() {
 			c.shortfall-- // the two share a slot only for a moment
 		}
@@ -74,6 +79,7 @@ func (cs *Children) fit() bool {
 func (cs *Children) updateCredit(now unit.Instant, source Source) {
 	n := cs.node
 	cs.leafDelay = tuning.LeafLateness - source.Lateness(now)
+	cs.noteLateChild(now, source.Lateness(now))
 	if !n.Wanted() || n.Position.IsRoot() || cs.backlogged(now) || source.Late(now) {
 		cs.steadySince = now
 	}

@@ -137,8 +137,8 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	free := cs.free(now) > 0 && cs.Len() <= r.node.SafeSlots()
 	switch {
 	case m.Intent == wire.Join:
-		needed := now < cs.neededUntil && r.node.Position.Short|r.node.Bulletins.Passed().Short != 0 && m.Rank.Slots == 0
-		return free && !needed && r.node.Permits.Redeem(now, m.Permit)
+		needed := now < cs.neededUntil && r.node.Position.Short|r.node.Bulletins.Passed().Short != 0
+		return free && (m.Rank.Slots > 0 || !needed && now >= cs.lateUntil) && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
 	case m.Intent == wire.Need && (m.Lead == 0 || !cs.backlogged(now)) || m.Lead == 0 && !cs.backlogged(now):
@@ -207,7 +207,7 @@ func (r *requests) addsRoom(now unit.Instant, m *wire.Attach, holder *child) boo
 	if m.Intent != wire.Join && m.Intent != wire.Need || m.Self.Room == 0 {
 		return false
 	}
-	if m.Intent == wire.Join && !r.children.mayTry(now, &m.Self.Contact) {
+	if m.Intent == wire.Join && (!r.children.mayTry(now, &m.Self.Contact) || !promotion.MaySink(&holder.rank, r.node.Position.Depth())) {
 		return false
 	}
 	return holder.rank.Size == 1 && m.Rank.Slots > holder.rank.Slots || r.node.Position.Tight && m.Rank.Slots > holder.rank.Slots+1

@@ -233,7 +233,7 @@ func (s *sender) turn(now unit.Instant, ch *child, next *chunk.Slice) unit.Insta
 	// A child cannot move to its successor while it lacks slices that the successor will never have.
 	case ch.leaving() && slices.ContainsFunc(children, func(o *child) bool { return o.victim == ch && o.adopts && o.out.StartsAfter(next.Pos) }):
 		return next.Time
-	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || backlog <= s.children.leafDelay && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
+	case ch.leaf() && !ch.urgent && (backlog < tuning.PriorityBacklog || backlog <= s.children.mayTrail(ch) && s.node.Position.Full.Has(nat.ClassOf(&ch.link.Peer.Contact))):
 		return s.leafTurn(now, ch)
 	// The uplink may be overbooked until a child that must leave has gone. That child takes the backlog away with it.
 	case ch.leaving() && ch.rank.Size*tuning.Outweighs <= children[0].rank.Size && s.children.overbooked():

@@ -17,6 +17,8 @@ import (
 type Viewer interface {
 	// Partners returns the neighbours that can time a burst, best first. Any may be nil.
 	Partners() [3]*conn.Conn
+	// Origin returns a connection to the origin that can time a burst, or nil.
+	Origin() *conn.Conn
 	HasChildren() bool
 	// FullLoad returns the connections to the node's children, and whether they take all its slots and keep up.
 	FullLoad(now unit.Instant) (children []*conn.Conn, full bool)
@@ -49,6 +51,8 @@ type Meter struct {
 	second   bool      // the next figure is a browser's second, which can only raise its first
 
 	headroom headroom
+
+	hemmedUntil unit.Instant // zero until the node has needed the origin to time it
 }
 
 // New returns a Meter that measures as soon as it has a partner, unless the upload was declared.
@@ -73,6 +77,20 @@ func (m *Meter) allowed() bool { return !m.viewer.HasChildren() || m.doubted }
 
 // Doubt says that the figure may be too low, so that even a relay measures again.
 func (m *Meter) Doubt(now unit.Instant) { m.due, m.doubted = now, true }
+
+// Hemmed reports whether the node wants the origin to time it, because its figure may be only that of a partner's narrow downlink.
+func (m *Meter) Hemmed(now unit.Instant) bool { return now < m.hemmedUntil }
+
+// noteHemmed takes the partner of a new figure, and whether its downlink may have kept the figure low.
+func (m *Meter) noteHemmed(now unit.Instant, partner *conn.Conn, low bool) {
+	switch n := m.node; {
+	case m.hemmedUntil != 0:
+		m.hemmedUntil = now
+	case low && partner.Peer.ID != n.Conns.OriginID && n.Position.Audience < tuning.HemmedAudience && !n.Conns.NAT.Traits().Browser:
+		m.hemmedUntil = now.Add(tuning.HemmedFor)
+		m.Doubt(now)
+	}
+}
 
 // UploadFailed says that the upload has fallen short of its figure.
 func (m *Meter) UploadFailed(now unit.Instant) {
@@ -151,6 +169,9 @@ func (m *Meter) top() unit.Rate {
 
 func (m *Meter) start(now unit.Instant) {
 	n, partners := m.node, m.viewer.Partners()
+	if m.Hemmed(now) {
+		partners = [3]*conn.Conn{m.viewer.Origin()}
+	}
 	// While the uplink is already queueing, someone else in the home needs it.
 	if n.Position.Queue > lane.StrainQueue {
 		return
@@ -194,6 +215,7 @@ func (m *Meter) OnProbed(now unit.Instant, c *conn.Conn, answer *wire.Probed) {
 		case upload != 0:
 			m.headroom.expect(!answer.Outpaced || ample)
 			m.finish(now, upload, ample)
+			m.noteHemmed(now, c, !answer.Outpaced && !ample && upload < m.node.Rate.Times(tuning.HemmedBelow))
 		case !m.proving:
 			m.viewer.MeasuredAtLeast(now, m.prober.Rate()/2)
 		}

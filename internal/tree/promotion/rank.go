@@ -34,6 +34,12 @@ func Outranks(a, b *wire.Rank, probation time.Duration) bool {
 	return stronger(a, b) || a.Slots > 0 && !stronger(b, a) && Weight(a) > 2*Weight(b)
 }
 
+// MaySink reports whether a joiner may take a holder's place under a relay at the given depth. That puts the holder's whole branch
+// one level lower, so in a rush on a thin tree, a joiner would otherwise come between each relay and the next.
+func MaySink(holder *wire.Rank, depth int) bool {
+	return holder.Size <= tuning.SmallBranch || depth <= tuning.ShallowDepth
+}
+
 // Deserves reports whether a peer of the given rank may have a place, which is free or held by a lesser peer.
 func Deserves(r *wire.Rank, p *wire.Place, probation time.Duration) bool {
 	return Weight(r) > Weight(&p.Holder) && (p.Holder.Size == 0 || Outranks(r, &p.Holder, probation))

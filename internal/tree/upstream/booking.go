@@ -15,6 +15,7 @@ type booking struct {
 	search
 	link        *link // nil while there is none
 	confirmedAt unit.Instant
+	onlyToTime  bool // the origin is booked to time the node. It takes too few guests to stay on as its introducer.
 }
 
 func (b *booking) advance(now unit.Instant) unit.Instant {
@@ -101,6 +102,13 @@ func (s *standby) keep(now unit.Instant) {
 	}
 }
 
+// fedInVain asks the standby again to be only that, if it still sends the stream a round trip after it was told.
+func (s *standby) fedInVain(now unit.Instant, l *link) {
+	if l == s.link && now.Sub(l.SentAt) > l.RTT+tuning.RequestSlack {
+		s.u.request(now, l, wire.Standby)
+	}
+}
+
 // parentChanged has the standby check that it is outside the new parent's subtree.
 // A standby that has become the parent over another connection is let go, because a request on it would replace the feed.
 func (s *standby) parentChanged(now unit.Instant) {
@@ -124,23 +132,28 @@ func (a *assistant) keep(now unit.Instant) {
 	refused := u.finder.intent == wire.Join && u.detached() && u.asker.answered && (u.asker.queued || now.Sub(u.finder.began) > tuning.QueuedAfter)
 	untested := refused && n.SafeSlots() > 0 && n.Conns.NAT.TestDue(now.Add(tuning.RenewEvery))
 	hidden := u.parent.link != nil && !n.Conns.NAT.Open() && n.SafeSlots() > 0 && n.Conns.NAT.TestedFor(now) > tuning.IntroducerAfter
+	needsOrigin := untested && !unmeasured
+	if u.Meter.Hemmed(now) && u.Parent() != n.Conns.OriginID {
+		needsOrigin, unmeasured, hidden = true, false, false
+	}
 	if l := a.link; l != nil {
-		if unmeasured && !u.sharing.onLAN(l.Conn) || untested && l.id() == n.Conns.OriginID || u.Meter.TimedBy(l.Conn) || hidden && nat.CanIntroduce(&l.Peer.Contact) {
+		if unmeasured && !u.sharing.onLAN(l.Conn) || (untested || needsOrigin) && l.id() == n.Conns.OriginID || u.Meter.TimedBy(l.Conn) || hidden && !a.onlyToTime && nat.CanIntroduce(&l.Peer.Contact) {
 			a.renew(now, wire.Guest)
 			return
 		}
 		n.Conns.Close(now, l.Conn)
 	}
-	if a.active || now < a.retryAt || !unmeasured && !untested && !hidden {
+	if a.active || now < a.retryAt || !unmeasured && !needsOrigin && !hidden {
 		return
 	}
 	a.begin(now, wire.Guest)
+	a.onlyToTime = u.Meter.Hemmed(now)
 	a.backOff(now, tuning.FirstSearchPause, tuning.LastAssistantPause)
 	if unmeasured {
 		a.consider(u.asker.partners...)
 		return
 	}
-	if untested { // the origin is sure to have neighbours
+	if needsOrigin { // it is sure to have neighbours, and a wide downlink
 		a.consider(wire.Offer{Contact: wire.Contact{ID: n.Conns.OriginID}})
 		return
 	}
@@ -166,6 +179,15 @@ func (m measured) Partners() [3]*conn.Conn {
 	return [3]*conn.Conn{usable(m.parent.link.conn()), usable(m.standby.link.conn()), usable(m.assistant.link.conn())}
 }
 
+func (m measured) Origin() *conn.Conn {
+	for _, l := range [...]*link{m.parent.link, m.assistant.link} {
+		if l != nil && l.id() == m.node.Conns.OriginID {
+			return m.sharing.beyondLine(l.Conn)
+		}
+	}
+	return nil
+}
+
 func (m measured) FullLoad(now unit.Instant) ([]*conn.Conn, bool) {
 	children, full := m.down.Children.FullLoad(now)
 	children = slices.DeleteFunc(children, func(c *conn.Conn) bool { return m.sharing.beyondLine(c) == nil })
@@ -177,7 +199,7 @@ func (m measured) HasChildren() bool { return m.down.Children.Staying() > 0 }
 // MeasureMissed replaces a queued joiner's assistant when measuring against it keeps failing.
 func (m measured) MeasureMissed(now unit.Instant, partner *conn.Conn, misses int) {
 	m.asker.expectedSlots = 0
-	if partner != nil && partner == m.assistant.link.conn() && m.parent.link == nil && misses%tuning.MissesPerAssistant == 0 {
+	if partner != nil && partner == m.assistant.link.conn() && m.parent.link == nil && !m.Meter.Hemmed(now) && misses%tuning.MissesPerAssistant == 0 {
 		m.node.Conns.Close(now, partner)
 		m.assistant.retryAt = now
 	}

@@ -49,6 +49,7 @@ func (p *parent) reportStrain(now unit.Instant, l *link) {
 
 func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 	if l.feed == nil {
+		p.u.standby.fedInVain(now, l)
 		return
 	}
 	u, store := p.u, p.u.node.Store

@@ -1,0 +1,21 @@
+# A rush doubled the depth of a thin tree
+
+**Found by** the scenario `weak-first`, which missed its limit on depth on two of six seeds.
+
+**How it showed.** A chain of five weak relays was 12 deep 4 s after a rush began, with a strong joiner between each relay and the next.
+
+**Cause.** A joiner that brings room takes a weaker peer's place and adopts it. A relay with one slot has only a branch to give, so every such exchange put a whole branch one level lower.
+
+**Fix.** Below the origin's children, a joiner takes only the place of a branch of one or two peers.
+
+**Test.** The transcript `joiner-sinks-no-deep-branch`.
+
+| A joiner may take the place of a larger branch | Greatest depth on seeds 1 to 6, where 9 is the limit | Worst join p99, where 4 s is the limit |
+| --- | --- | --- |
+| Anywhere | 9, 9, 12, 12, 9, 8 | 4.31 s |
+| Only under the origin, and otherwise only of a leaf | 10, 9, 9, 9, 8, 8 | 3.88 s |
+| **Under the origin and its children** | **10, 8, 9, 10, 9, 9** | **3.93 s** |
+
+The last two rows are from the first 100 s of the scenario. The second let weak relays form a chain of nine before the rush.
+
+**What is left.** The tree is still a level too deep on some seeds. Deep relays offer their slots as soon as shallow ones do, and a strong newcomer may not replace a weak relay at the top for 10 s.
