@@ -164,6 +164,8 @@ const (
 	SlowLineIntervals = 4
 	SameRate          = 1.12
 	SlowLinePause     = 10 * time.Second
+	// SlowLineAfter begins again, once, if the rate falls to one part in FarSlower of what has just got through.
+	FarSlower = 3
 	// One that has kept up with its senders for LevelFor has a line that is fast enough.
 	LevelFor = time.Second
 	// A peer that failed as a parent is avoided for AvoidFor.

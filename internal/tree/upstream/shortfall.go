@@ -19,8 +19,9 @@ type shortfall struct {
 	resumedAt unit.Instant // when the stream last came again after a silence
 	arrivedAt unit.Instant
 	senders   []identity.ID
-	ceiling   unit.Rate // the most that has got through lately
-	reached   int       // intervals in which several senders together got just that rate through
+	ceiling   unit.Rate    // the most that has got through lately
+	fellAt    unit.Instant // when far less than that first got through, if it has. The sender may be to blame for it.
+	reached   int          // intervals in which several senders together got just that rate through
 
 	intervalAt unit.Instant
 	bytes      int
@@ -51,10 +52,13 @@ func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, 
 }
 
 func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
+	if s.fellAt == 0 && !s.proven() && rate < s.ceiling/tuning.FarSlower {
+		s.fellAt = now
+	}
 	switch {
 	// A viewer that has just skipped ahead has no backlog for a moment, whatever its line.
 	case rate >= stream.Times(tuning.WireCost) || now.Sub(s.backlogAt) >= tuning.LevelFor:
-		s.enoughAt, s.senders, s.ceiling, s.reached = now, s.senders[:0], 0, 0
+		s.enoughAt, s.senders, s.ceiling, s.reached, s.fellAt = now, s.senders[:0], 0, 0, 0
 	case s.proven():
 	case rate > s.ceiling.Times(tuning.SameRate):
 		s.ceiling, s.reached = rate, 0
@@ -69,7 +73,7 @@ func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
 // proven reports whether the line is to blame.
 func (s *shortfall) proven() bool {
 	return len(s.senders) == tuning.SlowLineSenders &&
-		(s.reached >= tuning.SlowLineIntervals || s.intervalAt.Sub(s.enoughAt) >= tuning.SlowLineAfter)
+		(s.reached >= tuning.SlowLineIntervals || s.intervalAt.Sub(max(s.enoughAt, s.fellAt)) >= tuning.SlowLineAfter)
 }
 
 // short reports whether the stream has come too slowly for a while, whoever is to blame.
