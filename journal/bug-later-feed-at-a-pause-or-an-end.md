@@ -1,14 +1,15 @@
 # A backup with a later feed lost or repeated seconds at a pause, an end or a reopening
 
-**Found by** an outside test of [the earlier takeover](bug-late-backup-leaves-a-hole.md). That fix caused the first three, by making the show go to the backup and back whenever the encoder pauses.
+**Found by** an outside test of [the earlier takeover](bug-late-backup-leaves-a-hole.md). That fix caused the first four, by making the show go to the backup and back whenever the encoder pauses.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A pause of 3 s lost the pictures up to the next keyframe, for viewers and the archive. | The pause broke the count of places, so the way back went by dates. The chunk after a short one was taken for that one. | The last signed chunk is found by its pictures, and the run goes on with the next, at the next place. |
 | Viewers lost the first seconds after a pause, which were archived. | They had waited for the later feed, so those seconds counted as too old. The next chunk then seemed to catch up, and was passed over. | After a takeover for want of a source, viewers get all that came in the last 10 s. |
+| When exposures got longer, viewers lost 3 to 5 s. | The pause made the backup forget how late its feed was. It dated its next chunks 3 s too late, so viewers took the first origin's for repeats. | Only a new connection makes it forget that. |
 | The encoder was stopped, and the broadcast ended 2 s later. The export had 3 s twice. | The end emptied the buffer, by whose places the backup knew which chunks were signed already. | A run keeps its buffer until it has reached its first chunk. |
 | A takeover just after a reopening archived 3 s that were shot off air. | Only the run that had ended the broadcast knew when that was. | A run that takes over is told the times off air of the last minute. |
 
 **Not tried.** The origin that acts could hold its chunks back when its source returns after a hole, until the later feed has got there. A pause would then cause no takeover at all.
 
-**Tests.** TestATakeoverGoesOnAfterAShortChunkThatAPauseHasEnded, TestViewersWhoWaitedAtAPauseGetAllThatFollowedIt, TestAnEndDoesNotMakeAnOriginWithALaterFeedSignChunksAgain and TestALaterFeedBringsNothingFromOffAirIntoATakeover.
+**Tests.** TestATakeoverGoesOnAfterAShortChunkThatAPauseHasEnded, TestViewersWhoWaitedAtAPauseGetAllThatFollowedIt, TestALaterFeedIsStillDatedBackAfterAPause, TestAnEndDoesNotMakeAnOriginWithALaterFeedSignChunksAgain and TestALaterFeedBringsNothingFromOffAirIntoATakeover.

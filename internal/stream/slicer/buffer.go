@@ -49,9 +49,10 @@ type Buffer struct {
 	// Fingerprint is given each whole chunk.
 	Fingerprint func([]byte) uint64
 
-	takes  []*Take // oldest first; only the last may be open
-	open   bool
-	signed []Signed // oldest first
+	takes       []*Take // oldest first; only the last may be open
+	open        bool
+	interrupted bool     // the source has been silent since the last chunk began
+	signed      []Signed // oldest first
 	// matched is the newest of those that was found here.
 	matched Signed
 	skew    skew
@@ -62,6 +63,10 @@ type Buffer struct {
 // Begin starts a chunk, and gives up one that is still open. It returns the new one, which is dated back if the other origin gets the source sooner.
 func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	b.Abort()
+	if b.interrupted && st.Break { // a new connection may be as late as the last or not, but a pause changes nothing
+		b.skew.samples = [2]time.Duration{}
+	}
+	b.interrupted = false
 	t := &Take{Start: st, dated: st.Made, came: now}
 	t.Made = t.Made.Add(-max(0, b.skew.later()))
 	if n := len(b.takes); n > 0 {
@@ -131,7 +136,7 @@ func (b *Buffer) Clear() { b.takes, b.open = nil, false }
 
 // Interrupted says that the source has been silent, so that its next chunk need not follow its last.
 func (b *Buffer) Interrupted() {
-	b.skew.samples = [2]time.Duration{}
+	b.interrupted = true
 	if n := len(b.takes); n > 0 && !b.open && b.takes[n-1].Whole {
 		b.takes = append(b.takes, &Take{Start: b.takes[n-1].Start, dated: b.takes[n-1].dated, came: b.takes[n-1].came})
 	}
