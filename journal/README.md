@@ -121,8 +121,10 @@ describes the product as it is today.
 
 Each entry says who found the bug, how it showed, its cause, its fix and its test.
 
+- [An origin that had missed a raise of the rate dropped two seconds in three](bug-absent-origin-rolls-back-rate.md)
 - [`add` took a new frame for a deleted one](bug-add-inode-reuse.md)
 - [`add` published keys and tokens](bug-add-publishes-secrets.md)
+- [A station waited 20 s for a keeper that had only restarted](bug-add-waits-for-restarted-keeper.md)
 - [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
 - [A file can be out of reach of everybody in one address family](bug-archive-in-one-address-family.md)
@@ -141,6 +143,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late viewer was sent what it already had](bug-copies-fill-the-line.md)
 - [A keeper on the origin's computer counted as one of three hosts](bug-copy-beside-origin.md)
 - [A folder that was restored with its files' times could pass for one whose first start had failed](bug-copy-taken-for-first-start.md)
+- [An origin never followed a correction of its clock](bug-corrected-clock-never-followed.md)
 - [The console miscounted what the other origin had and had not archived](bug-counts-of-the-other-origin.md)
 - [The later joiners of one address went before viewers of another class](bug-crowded-address-jumps-classes.md)
 - [Several downloads from a last holder at 100 kbps failed](bug-crowded-slow-holder.md)
@@ -165,6 +168,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The export followed the side of a split that had only a keeper](bug-export-follows-side-without-people.md)
 - [An export said nothing of gaps at the ends of its span](bug-export-hides-gaps-at-ends.md)
 - [After Ctrl-C, the export had a short chunk where viewers had the whole second](bug-export-keeps-short-chunk.md)
+- [A backup that started alone numbered the show below its earlier part](bug-export-out-of-order-after-restore.md)
 - [An export up to a chunk number went on past that chunk](bug-export-span-overshoots.md)
 - [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
 - [One keeper's failing drive broke long lists, pages and mirrors](bug-failing-drive-breaks-lists.md)
@@ -184,6 +188,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A station whose disk was full made every catalogue grow without end](bug-full-receipt-floods-catalogue.md)
 - [A gateway at its cap served a dead playlist](bug-gateway-at-its-cap.md)
 - [A hung or restarted gateway cost the players behind nginx](bug-gateway-behind-nginx.md)
+- [After a gap, VLC on a gateway waited for as long again](bug-gateway-gap-freezes-vlc.md)
 - [A page with a gateway blamed the network, and hid the countdown](bug-gateway-hides-countdown.md)
 - [An origin that was away ended every gateway player](bug-gateway-origin-away.md)
 - [The gateway fallback never played a stream that has only recovery points](bug-gateway-recovery-points.md)
@@ -194,10 +199,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A power cut left files that `get` had reported empty](bug-get-power-cut.md)
 - [A start without the key could leave the broadcast's records in another folder](bug-half-set-aside.md)
 - [A file with only halves left never got a whole copy again](bug-halves-never-rebuilt.md)
+- [A restarted origin took the show back before it was in step](bug-hand-back-out-of-step.md)
 - [The first origin took the show back while its feed was far behind](bug-hand-back-to-late-feed.md)
 - [A hand-back wiped the programme, and a takeover forgot the cut](bug-hand-back-wipes-programme.md)
 - [A port that was forwarded by hand was never tested](bug-hand-forwarded-port.md)
 - [After a change of sample rate, ffmpeg and mpv played HLS at the wrong pitch](bug-hls-pitch.md)
+- [ffmpeg, mpv and VLC gave up before the show began](bug-hls-players-give-up.md)
 - [The last holder had a new address, and `get` did not try it](bug-holder-at-new-address.md)
 - [A drive that hung stopped a keeper, with no warning](bug-hung-drive.md)
 - [A keeper whose drive hung went on offering room, and held its callers up](bug-hung-keeper-offers-room.md)
@@ -230,6 +237,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Video from while the broadcast was ended was archived](bug-off-air-video-archived.md)
 - [An origin on an old disk let a revoked station in](bug-old-disk-lacks-a-revocation.md)
 - [An old end ended the running show](bug-old-end-ends-show.md)
+- [An old copy of origin.key brought back a token and a stream key that had been replaced](bug-old-key-brings-back-secrets.md)
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
 - [One host could use up the origin's answers to newcomers](bug-one-host-uses-up-answers.md)
 - [One late slice cost a viewer six chunks](bug-one-slice-costs-six-chunks.md)
@@ -355,6 +363,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An unchanged --reopen undid a later end after a restore](bug-usual-reopen-flag.md)
 - [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
+- [After a pause in the pictures, VLC froze for good on HLS](bug-vlc-stops-at-dropped-pictures.md)
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)

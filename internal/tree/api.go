@@ -124,6 +124,9 @@ type OriginConfig struct {
 	// Reserve notes that chunk numbers up to seq may be in use, for a later start to
 	// check its clock against. It is called when a run begins, and must not block.
 	Reserve func(seq uint64)
+	// Seen is a number from the highest run that this machine has stood by for, or zero, and SeenAt is when it first did.
+	Seen   uint64
+	SeenAt unit.Instant
 	// Backup says that this is the second of two origins. A Broadcaster then begins by standing by.
 	Backup bool
 	// Ended says that an earlier run ended the broadcast.

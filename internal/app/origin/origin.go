@@ -107,6 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.Go(o.history.run)
 	o.EachSecond(o.watcher())
 	o.EachSecond(o.followWallClock)
+	o.EachSecond(func(_ context.Context, p peer.Status) { o.record.see(p.Origin.Epoch, o.Hooks.Wall(time.Now())) })
 	urls := o.ingestURLs()
 	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.current().Token})
 }
@@ -167,7 +168,9 @@ func (o *origin) makeRoot() (err error) {
 			Began:      unit.Instant(o.Key.Made.UnixNano()),
 			Restarted:  !o.FreshKey,
 			Reserved:   o.record.reserved(),
-			ReservedAt: o.record.reservedAt(),
+			ReservedAt: instantOf(o.record.current().At),
+			Seen:       o.record.current().Seen,
+			SeenAt:     instantOf(o.record.current().SeenAt),
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Notes:      o.notes,
 			Label:      counts.label,

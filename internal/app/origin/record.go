@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
 
@@ -37,7 +38,10 @@ type record struct {
 type recordState struct {
 	Reserved uint64    `json:"reserved"` // chunk numbers up to this may be in use
 	At       time.Time `json:"reserved_at,omitzero"`
-	Ended    bool      `json:"ended"`
+	// Seen is a number from the highest of the other origin's runs, which may be far ahead of the clock.
+	Seen   uint64    `json:"seen,omitzero"`
+	SeenAt time.Time `json:"seen_at,omitzero"`
+	Ended  bool      `json:"ended"`
 	// Decided is when the operator last ended or reopened the broadcast, in Unix nanoseconds. Between two origins, the later decision holds.
 	Decided unit.Instant `json:"decided,omitzero"`
 	// ReopenUsed says that the last start had --reopen too, so the flag is no new decision.
@@ -69,16 +73,21 @@ func (r *record) current() recordState {
 
 func (r *record) reserved() uint64 { return r.current().Reserved }
 
-// reservedAt is zero if the record does not say.
-func (r *record) reservedAt() unit.Instant {
-	return unit.Instant(max(0, r.current().At.Sub(time.Unix(0, 0))))
-}
+// instantOf is zero for a time that the record does not give.
+func instantOf(t time.Time) unit.Instant { return unit.Instant(max(0, t.Sub(time.Unix(0, 0)))) }
 
 func (r *record) ended() bool { return r.current().Ended }
 
 // reserve is called under the peer's lock.
 func (r *record) reserve(seq uint64, now time.Time) {
 	r.update(func(s *recordState) { s.Reserved, s.At = max(s.Reserved, seq), now.UTC() })
+}
+
+// see takes the highest epoch that the node knows of.
+func (r *record) see(epoch uint32, now time.Time) {
+	if s := r.current(); epoch > chunk.EpochOf(max(s.Reserved, s.Seen)) {
+		r.update(func(s *recordState) { s.Seen, s.SeenAt = chunk.Number(epoch, 1), now.UTC() })
+	}
 }
 
 // setEnded notes a decision, and when it was made if that is known.

@@ -77,8 +77,10 @@ func newNumbers(now unit.Instant, cfg *Config) numbers {
 		n.startAt = now.Add(listenFor)
 	}
 	n.floor = usedNumber{1, n.began}.floorAt(n.startAt)
-	if cfg.Reserved > 0 {
-		n.avoid(usedNumber{cfg.Reserved, cfg.ReservedAt})
+	for _, recorded := range []usedNumber{{cfg.Reserved, cfg.ReservedAt}, {cfg.Seen, cfg.SeenAt}} {
+		if recorded.seq > 0 {
+			n.avoid(recorded)
+		}
 	}
 	if s := cfg.Succeeds; s != nil {
 		place := s.Place

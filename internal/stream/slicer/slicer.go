@@ -37,6 +37,8 @@ type Config struct {
 	Reserved   uint64
 	ReservedAt unit.Instant
 	Reserve    func(seq uint64)
+	Seen       uint64
+	SeenAt     unit.Instant
 	Ended      bool
 	Notes      func() []byte
 	Label      func(start []byte, h *chunk.Header) []byte
