@@ -127,6 +127,17 @@ func TestTheLongestWaitingOfAllClassesGoesFirst(t *testing.T) {
 	knownbug.Open(t, "A joiner can get a place before one that has waited longer behind another kind of network.", seen)
 }
 
+func TestTheFurtherJoinersOfAnAddressStayBehindOthersAtANewRun(t *testing.T) {
+	queue, now := queueUp(testGate(), 1, 1, 1, 1, 1, 1, 1, 2)
+	g := testGate()
+	for _, a := range queue {
+		a.ask(g, now, 0)
+	}
+	if queue[4].ask(g, now, 5) || !queue[7].ask(g, now, 5) {
+		t.Error("a further joiner from the crowded address is ahead of the one from another")
+	}
+}
+
 func TestOnlyTheFurtherJoinersOfAnAddressWaitBehindOthers(t *testing.T) {
 	g := testGate()
 	queue, now := queueUp(g, 1, 1, 1, 1, 1, 1, 1, 2)

@@ -182,7 +182,7 @@ type joiner struct {
 // meet checks a joiner's ticket, and gives it a new one.
 func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.ReachClass) joiner {
 	j, host := joiner{class: class}, w.Observed.Addr()
-	inFirstLine := g.honours(now, host, m.Ticket, false) // it stays there, however many come after it from its address
+	inFirstLine := g.honours(now, host, m.Ticket, false) // a joiner stays in its line, whatever this run has counted of its address
 	ticketed := inFirstLine || g.honours(now, host, m.Ticket, true)
 	if ticketed {
 		j.waited = max(0, now.Sub(m.Ticket.Issued))
@@ -190,7 +190,7 @@ func (g *Gate) meet(now unit.Instant, w *wire.Welcome, m *wire.Ask, class wire.R
 	seen := g.joinCounts.count(now, w.Observed, m.Process, !ticketed)
 	joins := seen.joins
 	g.heard.note(now, host, uint16(min(joins, tuning.ManyJoins)))
-	if j.crowded = joins > tuning.ManyJoins && !inFirstLine; !ticketed && joins == 1 && seen.repeats == 0 {
+	if j.crowded = !inFirstLine && (ticketed || joins > tuning.ManyJoins); !ticketed && joins == 1 && seen.repeats == 0 {
 		g.classes[class].queue.newcomers++
 	}
 	w.Ticket = g.ticket(now, host, now.Add(-j.waited), j.crowded)
