@@ -122,6 +122,7 @@ describes the product as it is today.
 Each entry says who found the bug, how it showed, its cause, its fix and its test.
 
 - [An origin that had missed a raise of the rate dropped two seconds in three](bug-absent-origin-rolls-back-rate.md)
+- [`add` stood idle for minutes while it replaced a holder](bug-add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](bug-add-inode-reuse.md)
 - [`add` published keys and tokens](bug-add-publishes-secrets.md)
 - [A station waited 20 s for a keeper that had only restarted](bug-add-waits-for-restarted-keeper.md)
@@ -138,6 +139,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With no keepers, a returning backup brought back an old title after a restore](bug-backup-brings-back-old-title.md)
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
 - [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
+- [Viewers said "Behind" after a quick restart with the clock set back](bug-behind-after-a-clock-set-back.md)
+- [Keepers in the origin's building counted as three hosts](bug-building-counts-as-three-hosts.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
 - [The console counted withdrawn and repeated files](bug-console-counts-too-many-files.md)
 - [A late viewer was sent what it already had](bug-copies-fill-the-line.md)
@@ -162,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An end discarded what a late source had made on air](bug-end-discards-backlog.md)
 - [A parent could make a playing relay useless to joiners](bug-endless-trial.md)
 - [An entry relay that many had asked was taken for a NAT](bug-entry-relay-never-open.md)
+- [A restarted origin counted the other's unfinished entries as archived](bug-excess-after-a-restart.md)
 - [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
 - [`--exclude` silently missed private files](bug-exclude-misses.md)
 - [`--exclude` left out one of several named folders, and `add` exited with 0](bug-exclude-skips-a-named-folder.md)
@@ -227,11 +231,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
 - [Revoking a mistyped name exited with 0 where the stations had not been authorised](bug-mistyped-revocation-elsewhere.md)
 - [The pages said that a moment was lost at a takeover that lost nothing](bug-moment-lost-at-takeover.md)
+- [A month that the clock had shown too early began with the last month's traffic](bug-month-shown-too-early.md)
+- [An origin whose address changed with no break got no more decisions](bug-moved-origin-misses-decisions.md)
 - [A half whose label was damaged before the upgrade kept its keeper from retiring](bug-nameless-half-blocks-retiring.md)
 - [`get`, the mirror, the ZIP and the page named files in different ways](bug-names-on-disk.md)
 - [A neighbour's TCP connection could take a viewer's stream](bug-neighbour-takes-stream-over-tcp.md)
 - [A new key kept the leaked key's token and stream key](bug-new-key-old-secrets.md)
 - [A new port at its NAT ended a home's relaying](bug-new-port-looks-symmetric.md)
+- [After a restart or a takeover, a crowded address's joiners went first](bug-new-run-forgets-crowded-address.md)
+- [Commands said "no origin runs" just after the origin had started](bug-no-origin-runs-while-it-starts.md)
 - [The backup never took over for stations](bug-no-takeover-for-stations.md)
 - [An origin that was cut off archived video from after the end](bug-off-air-after-a-restart.md)
 - [Video from while the broadcast was ended was archived](bug-off-air-video-archived.md)
@@ -243,6 +251,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One late slice cost a viewer six chunks](bug-one-slice-costs-six-chunks.md)
 - [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)
 - [After an outage of its upload alone, a full origin lets joiners in](bug-one-way-outage.md)
+- [A viewer shunned the only free place for 20 s](bug-only-place-is-avoided.md)
 - [After 257 starts, a correction's order was unknown](bug-order-after-many-runs.md)
 - [A keeper on the origin's computer counted among the five copies](bug-origin-computer-among-five.md)
 - [An origin refused or took apart folders that the third release had taken](bug-origin-folder-taken-apart.md)
@@ -250,6 +259,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Both origins acted for good after one had moved](bug-origin-moves.md)
 - [A fault at the origin cut away from a healthy telescope](bug-origin-pause-cuts-telescope.md)
 - [A first origin that reached only the backup kept the show](bug-origin-reaches-only-backup.md)
+- [An origin that could not look up its own name archived nothing](bug-origin-without-own-name.md)
 - [After a few cuts, two origins cut one stream into different chunks](bug-origins-cut-apart.md)
 - [Two origins cut one stream differently if its keyframes were not whole seconds apart](bug-origins-cut-out-of-phase.md)
 - [Two origins that dated one source over 8 s apart lost the difference at a takeover](bug-origins-date-far-apart.md)
@@ -271,6 +281,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A page that had played never turned to the gateway](bug-played-page-ignores-gateway.md)
 - [A pledge of 70 MB took 86 MB](bug-pledge-clusters.md)
 - [Posted chunks broke the replay for good](bug-posted-chunks-break-replay.md)
+- [Seconds that a power cut took were not counted](bug-power-cut-loss-not-counted.md)
 - [The console misjudged the programme's room](bug-programme-room.md)
 - [`publish` signed an edition with a file that could not be fetched](bug-publish-damaged-file.md)
 - [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
@@ -286,6 +297,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` misjudged downloads](bug-receipt-from-get.md)
 - [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
 - [An origin on an empty disk took the word of a backup that had been away](bug-recovery-from-a-stale-backup.md)
+- [A quick restart beside a small backup made the show change hands four times](bug-relief-is-overruled.md)
 - [A removed telescope went on air through the backup](bug-removed-telescope-on-air.md)
 - [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
 - [A slow camera whose pictures ffmpeg repeats looked like a line that keeps stalling](bug-repeated-exposures-look-like-stalls.md)
@@ -303,6 +315,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
 - [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
+- [An origin on a restored folder served its old list as whole](bug-restored-origin-empties-mirror.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
 - [A keeper on a read-only drive never finished retiring](bug-retire-on-read-only-drive.md)
 - [A keeper could never retire with chunks that too few keepers took](bug-retire-stuck-on-unlisted-chunks.md)
@@ -325,12 +338,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`umbra site` failed once the origin's name was gone](bug-site-without-origin-name.md)
 - [An origin kept its slots for viewers that had left long ago](bug-slots-kept-for-the-long-gone.md)
 - [A camera with a slow clock fell ever further behind](bug-slow-clock-stays-late.md)
+- [A lower pledge could cost an acknowledged copy while extra ones would have done](bug-slow-deletion-costs-acknowledged-copy.md)
 - [A keeper over 2 s of round trip away never counts](bug-slow-holder-never-counts.md)
 - [Slow holders kept a peer's other downloads waiting](bug-slow-holders-block-fast.md)
 - [Transfers starved on slow lines](bug-slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
 - [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
+- [An origin on a snapshot, or on an early copy, let a revoked station in](bug-snapshot-lacks-a-revocation.md)
 - [After a short hole, the sound ran ahead of the picture for up to 2 s](bug-sound-early-after-a-hole.md)
 - [After a long pause of the picture, the sound stayed late for good](bug-sound-late-after-camera-pause.md)
 - [A list claimed to be complete for a time in which the other origin had archived a file](bug-span-in-a-split.md)
@@ -350,6 +365,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Relays took more children than their upload feeds](bug-stronger-origin-overbooks.md)
 - [A viewer stayed on TCP, and on a dead connection](bug-stuck-on-tcp.md)
 - [A takeover just after a cut lost the new telescope's first seconds](bug-takeover-after-cut.md)
+- [After a takeover the queue was let in on both origins' uploads](bug-takeover-lets-queue-overbook.md)
 - [A takeover replaced a shown second with one that was never shown](bug-takeover-replaces-shown-second.md)
 - [A test that came over TCP made a relay "open" for UDP](bug-tcp-test-proves-udp.md)
 - [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
@@ -367,4 +383,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
+- [No file could be withdrawn while an edition was out of reach](bug-withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](bug-withdrawals-slow-pages.md)

@@ -44,7 +44,7 @@ func newArchiveAdd() *cobra.Command {
 		}
 		if data != "" {
 			job.Private = nil // the origin knows its own folder
-			return archive.AddAtOrigin(cmd.Context(), data, job, emit)
+			return onceOriginIsOpen(cmd.Context(), data, func() error { return archive.AddAtOrigin(cmd.Context(), data, job, emit) })
 		}
 		caller, err := flags.dial(cmd, credentials.Link, credentials.Key)
 		if err != nil {

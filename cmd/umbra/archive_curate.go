@@ -31,7 +31,7 @@ func (f *curateFlags) curate(cmd *cobra.Command, c archive.Curation, items []str
 		return err
 	}
 	c.At, c.Within = f.at, f.within
-	return archive.CurateAtOrigin(cmd.Context(), f.data, c, func(e station.AddEvent) {
+	emit := func(e station.AddEvent) {
 		switch e.Event {
 		case "published":
 			f.print(cmd, e, "%s", e.Link)
@@ -44,7 +44,8 @@ func (f *curateFlags) curate(cmd *cobra.Command, c archive.Curation, items []str
 		default:
 			f.print(cmd, e, "%s %s  (%s)", e.Event, e.Item, e.SHA256[:8])
 		}
-	})
+	}
+	return onceOriginIsOpen(cmd.Context(), f.data, func() error { return archive.CurateAtOrigin(cmd.Context(), f.data, c, emit) })
 }
 
 const withdrawnNotice = "Nothing is deleted. The keepers still store the bytes, a receipt that lists a file still fetches it, " +

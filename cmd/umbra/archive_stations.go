@@ -63,7 +63,7 @@ func newArchiveRevoke() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			telescope = strings.TrimSpace(telescope)
-			if err := archive.RevokeAtOrigin(cmd.Context(), data, telescope); err != nil {
+			if err := onceOriginIsOpen(cmd.Context(), data, func() error { return archive.RevokeAtOrigin(cmd.Context(), data, telescope) }); err != nil {
 				return err
 			}
 			cmd.Printf("No station can add under %q any more. Its files stay in the archive.\n", telescope)

@@ -145,17 +145,20 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 	server.Serve(netutil.LimitListener(listener, maxJobs))
 }
 
+// ErrNoOrigin is also the answer while an origin has yet to open its archive.
+var ErrNoOrigin = errors.New("no origin runs")
+
 // AddAtOrigin has the origin that runs on a data folder do a job.
 func AddAtOrigin(ctx context.Context, dataDir string, job station.AddJob, emit func(station.AddEvent)) error {
 	if err := job.Check(); err != nil {
 		return err
 	}
-	return runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, fmt.Errorf("no origin runs on %s; on another computer use --station", dataDir), emit)
+	return runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, fmt.Errorf("%w on %s; on another computer use --station", ErrNoOrigin, dataDir), emit)
 }
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
 func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
-	return runAtOrigin(ctx, dataDir, adminJob{AddJob: station.AddJob{Telescope: telescope}, Revoke: true}, fmt.Errorf("no origin runs on %s; start it first", dataDir), func(station.AddEvent) {})
+	return runAtOrigin(ctx, dataDir, adminJob{AddJob: station.AddJob{Telescope: telescope}, Revoke: true}, fmt.Errorf("%w on %s; start it first", ErrNoOrigin, dataDir), func(station.AddEvent) {})
 }
 
 func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown error, emit func(station.AddEvent)) error {

@@ -31,7 +31,7 @@ type Curation struct {
 
 // CurateAtOrigin has the origin that runs on a data folder sign a decision.
 func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(station.AddEvent)) error {
-	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, fmt.Errorf("no origin runs on %s; start it first", dataDir), emit)
+	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, fmt.Errorf("%w on %s; start it first", ErrNoOrigin, dataDir), emit)
 }
 
 // maxMarks moments and settings wait for the registrar.

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -29,6 +30,8 @@ const (
 	maxRecordBytes = 4 << 20
 	// LockFile is empty, and keeps a second process out.
 	LockFile = "lock"
+	// HasRunningOrigin takes the lock for an instant, which must not keep a process from starting.
+	lockTries, lockPause = 25, 20 * time.Millisecond
 )
 
 // Errors that callers act on.
@@ -67,6 +70,10 @@ func Open(path string) (*Dir, error) {
 
 func (d *Dir) takeLock() error {
 	locked, err := d.lock.TryLock()
+	for try := 0; err == nil && !locked && try < lockTries; try++ {
+		time.Sleep(lockPause)
+		locked, err = d.lock.TryLock()
+	}
 	if err == nil && !locked {
 		err = ErrInUse
 	}
@@ -86,6 +93,17 @@ func Exists(path string) bool {
 		_, err := os.Stat(filepath.Join(path, name))
 		return err == nil
 	})
+}
+
+// HasRunningOrigin reports whether a process has locked a folder that has an origin's key.
+func HasRunningOrigin(path string) bool {
+	if _, err := os.Stat(filepath.Join(path, string(OriginKey))); err != nil {
+		return false
+	}
+	lock := flock.New(filepath.Join(path, LockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return err == nil && !free
 }
 
 // Check fails with ErrGone while the folder is missing, and locks it again once it is back.
