@@ -147,6 +147,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper on the origin's computer counted as one of three hosts](bug-copy-beside-origin.md)
 - [A folder that was restored with its files' times could pass for one whose first start had failed](bug-copy-taken-for-first-start.md)
 - [An origin never followed a correction of its clock](bug-corrected-clock-never-followed.md)
+- [The console lost the counts of viewers whose line had stalled](bug-counts-lost-in-a-stall.md)
 - [The console miscounted what the other origin had and had not archived](bug-counts-of-the-other-origin.md)
 - [The later joiners of one address went before viewers of another class](bug-crowded-address-jumps-classes.md)
 - [Several downloads from a last holder at 100 kbps failed](bug-crowded-slow-holder.md)
@@ -214,18 +215,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A keeper whose drive hung went on offering room, and held its callers up](bug-hung-keeper-offers-room.md)
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
+- [A relay took a joiner while one of its children was late](bug-joiner-beside-a-late-child.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
 - [A backup with a later feed did not fill a short hole in the other's](bug-late-backup-leaves-a-hole.md)
 - [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
 - [A later `add` hid a file's first copies](bug-later-add-hides-copies.md)
+- [A backup with a later feed lost or repeated seconds at a pause, an end or a reopening](bug-later-feed-at-a-pause-or-an-end.md)
+- [A viewer blamed its own line for a lying parent's trickle](bug-liar-passes-for-a-slow-line.md)
 - [A listed segment was gone after 12 s](bug-listed-segment-gone.md)
 - [`/live.ts` began with a picture of any age](bug-live-ts-starts-stale.md)
 - [HLS never listed the pictures of long exposures](bug-long-exposure-hls.md)
 - [`ls` of a large withdrawn folder exited with 0](bug-long-list-withdrawn.md)
 - [At low rates a full tree took more viewers than it could feed](bug-low-rate-overbooks.md)
 - [A keeper's traffic was not saved after its drive was replugged](bug-mark-dead-handle.md)
+- [Relays were measured through other viewers' narrow downlinks](bug-measured-through-narrow-downlinks.md)
 - [A failed mend left a stub that counted as a copy](bug-mend-stub.md)
 - [Mirrors kept withdrawn bytes, and missed corrections](bug-mirror-misses-correction.md)
 - [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
@@ -314,6 +319,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Adding again revived a replaced version of another file](bug-rerun-revives-version.md)
 - [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
 - [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
+- [After all relays restarted, the tree regrew one level at a time](bug-restarted-relays-regrow-slowly.md)
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An origin on a restored folder served its old list as whole](bug-restored-origin-empties-mirror.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
@@ -325,6 +331,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Retiring keepers took withdrawals and revocations with them](bug-retiring-loses-decisions.md)
 - [A revocation at the origin that stood by did not hold](bug-revoke-at-standby.md)
 - [Revoking a name in another Unicode form revoked nothing](bug-revoke-name.md)
+- [A rush doubled the depth of a thin tree](bug-rush-doubles-a-thin-tree.md)
 - [One second was lost at a takeover, in three ways](bug-second-lost-at-takeover.md)
 - [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
 - [Removing a telescope on both consoles gave an error](bug-second-removal-refused.md)
@@ -355,10 +362,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A second origin took an SRT port that was in use](bug-srt-port-shared.md)
 - [An SRT encoder that reconnected with a queue stayed late, and passed for live](bug-srt-queue-stays-late.md)
 - [A chunk was called archived with one real copy](bug-stale-acks.md)
+- [A stall made a narrow line pass for a wide one](bug-stall-makes-a-line-wide.md)
 - [A relay that had been frozen fed a child that had left](bug-stall-passes-for-distance.md)
 - [An outage of the backup's line changed the telescope for everybody](bug-stand-in-overrules-the-cut.md)
 - [The console that stood by confirmed decisions, and dropped them](bug-standby-drops-decisions.md)
 - [Chunks stayed on the origin that stood by, while the other said "safe"](bug-standby-keeps-its-spool.md)
+- [A standby went on sending a stream that nobody wanted](bug-standby-keeps-sending.md)
 - [The console that stood by said "At risk" all through a healthy show](bug-standby-says-at-risk.md)
 - [A station that was restarted between two tries left its correction with "order unknown"](bug-station-restart-forgets-places.md)
 - [A stranger's word on depth and on notes was trusted](bug-strangers-word-on-depth-and-notes.md)
