@@ -17,4 +17,4 @@ It still gets all of the rate that nobody else wants, but the queue that it leav
 
 **Test.** TestAFewHostsCannotUseUpTheOriginsAnswers, with one host and with four, and each kind of question.
 
-**Cost.** A crowd behind one address is referred to entry peers after five joiners at once, not sixteen. Many hosts or forged addresses still use up the answers, as SECURITY.md says.
+**Cost.** Once a crowd behind one address has had a burst, its further bursts are a third as large, and more of its joiners must ask again. Many hosts or forged addresses still use up the answers, as SECURITY.md says.
