@@ -12,3 +12,5 @@ What a stall has held back arrives all at once, at any rate.
 **Tests.** TestAStallDoesNotMakeANarrowLineWide and TestABurstThatAStallHasBunchedUpProvesNoWideDownlink.
 
 **Cost.** A wide line that stalls needs a faster burst to show that it is wide. With 12 seeds of that schedule, the chunks lost after admission fell from 319 to 219.
+
+With this and [the rule for late children](bug-joiner-beside-a-late-child.md), `narrow-relays` loses nothing after admission on seeds 1 to 7, where it had lost up to 57 chunks. It is now in TestClaims. On seed 5 a viewer still names the wrong parent, which was not traced.

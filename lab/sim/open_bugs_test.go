@@ -27,10 +27,6 @@ func firstMiss(t *testing.T, name string, seed uint64) error {
 	return nil
 }
 
-func TestNarrowRelaysMeetsAllItsLimits(t *testing.T) {
-	knownbug.Open(t, "When room is short and many relays have narrow downlinks, some viewers lose seconds while joiners are let in.", firstMiss(t, "narrow-relays", 1))
-}
-
 // few-liars meets its limits, as TestClaims shows, but those allow some loss.
 func TestFewLiarsCostViewersNothing(t *testing.T) {
 	few := func(uint64) *scenario.Scenario { return load(t, "few-liars") }
