@@ -162,15 +162,10 @@ func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
 		}
 	}
 	origin = origin.restart()
-	eventually(t, "the origin to stop waiting for keepers", func() bool {
-		var s struct {
-			Archive struct {
-				CaughtUp bool `json:"caught_up"`
-			}
-		}
-		origin.getJSON("/status", &s)
-		return s.Archive.CaughtUp
-	})
+	// The origin first gives keepers 45 s to supply the chunks, so the usual patience begins after that.
+	for settled := time.Now().Add(45 * time.Second); time.Now().Before(settled) && origin.originArchive().Origin.Lost == 0; {
+		time.Sleep(time.Second)
+	}
 	eventually(t, "the count", func() bool { return origin.originArchive().Origin.Lost >= 3 })
 	if lost := origin.originArchive().Origin.Lost; lost > deleted {
 		t.Errorf("%d chunks count as lost, and %d were", lost, deleted)
