@@ -6,8 +6,10 @@
 
 **Cause.** Any origin called itself up to date once it had heard no news for 45 s, even one that knew its folder to be a copy.
 
-**Fix.** It does not while it is recovering, so its lists say that they may be short and its mirror answers 503.
+**Fix.** It does not while it is recovering and no earlier keeper has answered, so lists say that they may be short and its mirror answers 503.
+At first one new keeper undid that, as a review showed, since any peer's word was enough. The origin's word now overrules the keepers'.
 
 **Test.** TestARestoredOriginCallsNoListWholeUntilAKeeperIsBack.
 
-**Cost.** A moved folder gives no whole list until a keeper answers. New keepers still vouch for what they have, as they do when every keeper that knows more is out of reach.
+**Cost.** A moved folder gives no whole list until an earlier keeper answers, the roster forgets them, or `archive/adrift` is deleted. A reader that does not hear from the origin still takes the new keepers' word.
+So do all readers if the copy's roster has under three hosts.

@@ -233,8 +233,11 @@ func TestARestoredOriginCallsNoListWholeUntilAKeeperIsBack(t *testing.T) {
 	s.origin.cfg.Dir = old
 	s.origin.start()
 	s.await("it has stopped waiting for keepers to call", func() bool { return s.origin.origin.Status().CaughtUp })
-	if items, err := s.list(s.link); err == nil {
-		t.Errorf("a list of %d files has no error", len(items))
+	for newKeepers := range 3 {
+		if items, err := s.list(s.link); err == nil {
+			t.Errorf("with %d new keepers, a list of %d files has no error", newKeepers, len(items))
+		}
+		s.addKeeper(nil)
 	}
 	s.keepers[0].start()
 	s.await("a whole list", func() bool { items, err := s.list(s.link); return err == nil && len(items) == 2 })

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -55,6 +56,7 @@ type search struct {
 	// informed and quiet are true if any peer's SyncState said so. If the origin has answered, only its
 	// Quiet counts.
 	informed, quiet, originHeard bool
+	overruled                    bool          // by the origin's latest SyncState
 	syncedKeepers                []rpc.Contact // the first keepers that were informed
 }
 
@@ -88,6 +90,7 @@ func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter ca
 		s.reached, s.informed, s.quiet = own.Heads, own.SyncState.Informed, own.SyncState.Quiet
 		s.progress.trust(own.Heads)
 	}
+	s.overruled = identity.KeyOf(s.Endpoint.Key) == s.Endpoint.Broadcast && own.SyncState.Overrules()
 	if err := errors.Join(s.learn(own.SyncState), ctx.Err()); err != nil {
 		return catalogue.Coverage{}, err
 	}
@@ -177,7 +180,7 @@ func (s *search) askKeepers(ctx context.Context) bool {
 
 // incompleteness returns the reason, if any, to think that entries are missing.
 func (s *search) incompleteness() error {
-	return archived.Incompleteness(s.reached, s.checkpoints.All(), s.informed)
+	return archived.Incompleteness(s.reached, s.checkpoints.All(), s.informed && !s.overruled)
 }
 
 // result decides whether a reason to think that entries are missing makes the search fail. If every file
@@ -363,7 +366,7 @@ func (s *search) take(p page) {
 	}
 	s.informed = s.informed || p.SyncState.Informed
 	if p.from.Key == s.Endpoint.Broadcast {
-		s.originHeard, s.quiet = true, p.SyncState.Quiet
+		s.originHeard, s.quiet, s.overruled = true, p.SyncState.Quiet, p.SyncState.Overrules()
 		return
 	}
 	s.quiet = s.quiet || p.SyncState.Quiet && !s.originHeard

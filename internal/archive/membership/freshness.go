@@ -23,8 +23,8 @@ const (
 // Freshness knows how up to date a node's catalogue is, from the origin's checkpoints and from when gossip last worked.
 type Freshness struct {
 	node *Node
-	// Recovering, if set before the node runs, reports whether its disk is known to be lost or old, and keepers have yet to make up for that.
-	Recovering func() bool
+	// OldDisk, if set before the node runs, reports whether its disk is known to be a copy, and no keeper of that time has answered.
+	OldDisk func() bool
 
 	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
 	firstSync       atomic.Int64 // of those since the last break
@@ -69,14 +69,15 @@ func (f *Freshness) learnCheckpoints(signed []catalogue.SignedCheckpoint) error 
 // SyncState tells a client how up to date this peer's catalogue is. Call it before reading the catalogue,
 // so that the checkpoints are no newer than the entries.
 func (f *Freshness) SyncState(known catalogue.Serials) rpc.SyncState {
+	if f.OldDisk != nil && f.OldDisk() {
+		return rpc.SyncState{Checkpoints: f.node.Checkpoints.Newer(known), Quiet: true} // which overrules new keepers
+	}
 	return rpc.SyncState{Checkpoints: f.node.Checkpoints.Newer(known), Informed: f.informed() && !f.node.Catalogue.LostEntries(), Quiet: f.quiet()}
 }
 
 // informed reports whether this peer has synced with another since it started. An origin may have no
 // keepers at all, so it counts as informed once any keeper would have had time to call.
-func (f *Freshness) informed() bool {
-	return (f.Recovering == nil || !f.Recovering()) && (f.Synced() || f.node.IsOrigin() && f.quiet())
-}
+func (f *Freshness) informed() bool { return f.Synced() || f.node.IsOrigin() && f.quiet() }
 
 // quiet reports whether gossip has brought nothing new for as long as news takes to reach every keeper. It
 // is false for a keeper that has not synced recently, which cannot know.

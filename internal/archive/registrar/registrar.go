@@ -93,7 +93,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r := &Registrar{Node: node, archived: archived, lostDisk: lostDisk, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
-	node.Freshness.Recovering = r.Recovering
+	node.Freshness.OldDisk = func() bool { return r.Recovering() && r.lacksEarlierKeeper() }
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
 		r.duty.term.Add(1)
 	}

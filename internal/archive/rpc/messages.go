@@ -86,6 +86,10 @@ type SyncState struct {
 	Quiet       bool                         // gossip has brought it nothing new for a while
 }
 
+// Overrules reports, of an origin's state, whether it waits for no news and yet knows that it may lack entries.
+// Keepers that call themselves informed may then have all that they know from this origin.
+func (s SyncState) Overrules() bool { return s.Quiet && !s.Informed }
+
 // LocateRequest asks who holds some shelves, given in rising order.
 type LocateRequest struct {
 	_       struct{} `cbor:",toarray"`
