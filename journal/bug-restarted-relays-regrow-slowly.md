@@ -8,7 +8,7 @@
 
 **Fix.** A relay that has just restarted offers its slots at once. The joiners below it want that same backlog.
 
-**Tests.** The transcript `late-restarted-relay-takes-joiners`, and `relays-restart` in TestClaims.
+**Tests.** The transcript `late-restarted-relay-takes-joiners`, and TestRelaysRestartMeetsAllItsLimits.
 
 **Cost.** A joiner that is sent to such a relay in its first seconds starts up to 2 s late, and catches up with it.
 
@@ -24,4 +24,4 @@ These are chunks lost after admission by 640 viewers, on one seed of a shortened
 | 4 s | At once | 2,057 |
 | 3 s, and an orphan gives up missing slices after 4.2 s in place of 5.5 s | At once | 1,462 |
 
-With this rule alone, seeds 7 to 10 of the whole scenario lose 1.8 to 2.1%, and join p99 falls from 10.3 s to under 6 s.
+With this rule alone, seeds 7 to 10 of the whole scenario lose 1.8 to 2.1%, and join p99 falls from 10.3 s to under 6 s. Each viewer still loses about two seconds.

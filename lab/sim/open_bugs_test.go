@@ -27,6 +27,22 @@ func firstMiss(t *testing.T, name string, seed uint64) error {
 	return nil
 }
 
+// The limits of relays-restart allow some loss.
+func TestRelaysRestartMeetsAllItsLimits(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	r := play(t, load(t, "relays-restart"), Options{Workers: 1})
+	if r.ViolationCount > 0 || len(r.Missed) > 0 {
+		r.WriteSummary(t.Output())
+		t.Fail()
+	}
+	var seen error
+	if lost := lossAfterAdmission(r); lost != nil {
+		seen = fmt.Errorf("%v", lost)
+	}
+	knownbug.Open(t, "When all relays restart together, the viewers below them lose about two seconds.", seen)
+}
+
 // few-liars meets its limits, as TestClaims shows, but those allow some loss.
 func TestFewLiarsCostViewersNothing(t *testing.T) {
 	few := func(uint64) *scenario.Scenario { return load(t, "few-liars") }
