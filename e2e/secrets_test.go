@@ -2,14 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/base64"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"umbra/internal/archive/catalogue"
 )
 
 const newToken, newStreamKey = "anothertoken", "anotherstreamkey"
@@ -73,14 +72,29 @@ func TestARestoredOriginLearnsTheNewSecretsFromTheKeepers(t *testing.T) {
 		return s.Archive.Origin.Takers.Hosts == 3
 	})
 	origin = replaceSecrets(t, origin)
-	for _, key := range []string{"secret/token", "secret/stream"} {
-		record, err := catalogue.Setting{Key: key}.Decision()
-		must(t, err)
-		eventually(t, "a keeper to have the sealed secret", func() bool {
-			logs, _ := filepath.Glob(filepath.Join(keepers[0].data, "archive/catalogue/*.log"))
-			return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Contains(text, []byte(record.Name)) })
-		})
-	}
+	record := []byte("setting/" + base64.RawURLEncoding.EncodeToString([]byte("secret")))
+	eventually(t, "a keeper to have both sealed secrets", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(keepers[0].data, "archive/catalogue/*.log"))
+		return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Count(text, record) >= 2 })
+	})
 	origin.kill()
 	expectNewSecrets(t, origin.startAgain("--data", restored), restored, oldToken)
+}
+
+// To the restored origin, a stale secrets.json beside the key's first copy looks like a fresh edit.
+func TestAStaleSecretsFileBringsNoTokenBackToABackupThatMissedIt(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	restored, stale := folderWithKeyOf(t, first), []byte(`{"version":1,"record":{"token":"theleakedtoken","stream_key":"theleakedstreamkey"}}`)
+	backup.stop()
+	first.stop()
+	must(t, os.WriteFile(filepath.Join(first.data, "secrets.json"), stale, 0o600))
+	first = replaceSecrets(t, first.startAgain())
+	backup = backup.startAgain()
+	expectNewSecrets(t, backup, backup.folder(), "theleakedtoken")
+	first.control("programme", `{"title":"Met"}`, http.StatusNoContent)
+	first.stop()
+	must(t, os.WriteFile(filepath.Join(restored, "secrets.json"), stale, 0o600))
+	expectNewSecrets(t, first.startAgain("--data", restored), restored, "theleakedtoken")
+	expectNewSecrets(t, backup, backup.folder(), "theleakedtoken")
 }

@@ -6,8 +6,11 @@
 
 **Cause.** Only the key's own file knew of the replacement.
 
-**Fix.** Each replaced secret is a decision, sealed with a key that follows from the broadcast's. It goes to the other origin and into the archive, like a title.
-An origin that finds a newer one goes over to it, hangs up on those who showed the old one, and writes both files again. One that knows the decided secret as replaced insists on its own.
+**Fix.** Each secret that the operator chooses is a decision, sealed with a key that follows from the broadcast's, and so is the fact that one was replaced. Both go to the other origin and into the archive, like a title.
+An origin goes over to the latest that was never replaced, hangs up on those who showed the old one, and writes both files again. The key's file keeps each secret's date.
+
+**The first version** had one decision for the token, and kept the list of replaced ones in the key alone. An outside test saw that a stale `secrets.json` beside the first key, which looks like a fresh edit, then brought its token back at both origins.
+And a key that was restored had no date for its token, so an older one could win.
 
 **Not chosen.** Word of the replacement alone would shut the old secret out, and leave the operator with none that works.
 
@@ -15,4 +18,4 @@ An origin that finds a newer one goes over to it, hangs up on those who showed t
 
 **What stays open.** Until it hears from a keeper or the other origin, a restored origin [cannot know](what-an-origin-cannot-know.md). TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced shows that.
 
-**Tests.** TestARestoredOriginLearnsTheNewSecretsFromTheKeepers, TestABackupFollowsSecretsThatWereReplacedAtTheOther, TestTwoKeysEndWithTheNewerSecret and TestANewStreamKeyShutsOutThoseWhoShowedTheOld.
+**Tests.** TestARestoredOriginLearnsTheNewSecretsFromTheKeepers, TestABackupFollowsSecretsThatWereReplacedAtTheOther, TestAStaleSecretsFileBringsNoTokenBackToABackupThatMissedIt, TestTwoKeysEndWithTheNewerSecret and TestANewStreamKeyShutsOutThoseWhoShowedTheOld.

@@ -33,8 +33,16 @@ type Key struct {
 	Secrets OriginSecrets `json:"secrets,omitzero"`
 	// Replaced has a digest of each of the latest secrets that the operator has replaced.
 	Replaced []string `json:"replaced,omitempty"`
+	// Chosen says when the operator chose each of Secrets, in Unix nanoseconds, if that is known.
+	Chosen SecretDates `json:"chosen,omitzero"`
 	// Unchecked says that the file which it was read from has no checksum.
 	Unchecked bool `json:"-"`
+}
+
+// SecretDates has a date for each of OriginSecrets.
+type SecretDates struct {
+	Token     int64 `json:"token,omitempty"`
+	StreamKey int64 `json:"stream_key,omitempty"`
 }
 
 // OriginSecrets let their holders publish and control.

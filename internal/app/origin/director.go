@@ -227,7 +227,7 @@ func (o *origin) applyDecisions() {
 	defer o.applying.Unlock()
 	s := o.Peer.Status()
 	o.director.nowMS.Store(int64(s.OriginNow) / int64(time.Second) * 1000)
-	o.applySecrets(s.OriginNow)
+	o.applySecrets()
 	o.applyTelescopes()
 	o.settleReopen(s)
 	o.merge(o.cuts.follow(o.ingest, o.director.decisions(), s.OriginNow, !standsBy(s))...)

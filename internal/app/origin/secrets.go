@@ -66,9 +66,10 @@ func (o *origin) loadSecrets() error {
 	}
 	key := o.Key
 	for _, secret := range []struct {
-		now   *string
-		known string
-	}{{&s.Token, known.Token}, {&s.StreamKey, known.StreamKey}} {
+		now    *string
+		known  string
+		chosen *int64
+	}{{&s.Token, known.Token, &key.Chosen.Token}, {&s.StreamKey, known.StreamKey, &key.Chosen.StreamKey}} {
 		switch now := *secret.now; {
 		case len(now) < leastSecret || len(now) > longestSecret || url.QueryEscape(now) != now:
 			return fmt.Errorf("%s: the token and the stream key each need %d to %d letters or digits", path, leastSecret, longestSecret)
@@ -81,7 +82,7 @@ func (o *origin) loadSecrets() error {
 				Advice: "A secret that was replaced never works again. To change one, choose a new one.",
 			}, backupNotice)
 		default:
-			key.Replaced = withReplaced(key.Replaced, secret.known)
+			key.Replaced, *secret.chosen = withReplaced(key.Replaced, secret.known), o.Hooks.Wall(time.Now()).UnixNano()
 		}
 	}
 	if *s != found {
@@ -94,7 +95,7 @@ func (o *origin) loadSecrets() error {
 	o.updateKeyFile(key, *s != known)
 	o.Go(o.saveSecrets)
 	key.Secrets = *s
-	return o.secrets.open(key, known)
+	return o.secrets.open(key)
 }
 
 // withReplaced returns a key's list of replaced secrets with one more.

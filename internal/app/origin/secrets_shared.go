@@ -1,13 +1,14 @@
 package origin
 
-// A token or stream key that has been replaced is a decision, which the other origin and the keepers hold in a sealed form.
-// So an origin that starts from an older copy of the key goes over to the newer secrets when it hears from either.
+// Each token or stream key that the operator has chosen is a decision, which the other origin and the keepers hold in a sealed form.
+// So is the fact that one was replaced. The latest that was never replaced is in use, so an origin with an old key goes over to it when it hears from either.
 
 import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -21,14 +22,17 @@ import (
 	"umbra/internal/tree/decision"
 )
 
-const (
-	secretKind                          = "secret"
-	tokenKey, streamKeyKey decision.Key = secretKind + "/token", secretKind + "/stream"
-)
+const secretKind, replacedKind = "secret", "replaced"
 
-// fieldsOf gives each secret's place, by the key of its decision.
-func fieldsOf(s *secrets) map[decision.Key]*string {
-	return map[decision.Key]*string{tokenKey: &s.Token, streamKeyKey: &s.StreamKey}
+// A secretField is the place of one secret in a key.
+type secretField struct {
+	name   string
+	value  *string
+	chosen *int64
+}
+
+func fieldsOf(key *datadir.Key) [2]secretField {
+	return [2]secretField{{"token", &key.Secrets.Token, &key.Chosen.Token}, {"stream key", &key.Secrets.StreamKey, &key.Chosen.StreamKey}}
 }
 
 // secretExchange has the secrets that are in use. Anybody may call current, and origin.applying guards the rest.
@@ -36,16 +40,13 @@ type secretExchange struct {
 	key     atomic.Pointer[datadir.Key] // its Secrets are always set
 	derived secrets                     // those that follow from the seed, and need no decision
 	sealer  cipher.AEAD
-	// edited marks those that the operator replaced at this start, and insisted those for which this run has overruled an older one.
-	edited, insisted map[decision.Key]bool
-	unsaved          chan struct{}
+	unsaved chan struct{}
 }
 
-// open takes the key with this start's secrets, and the secrets that its file had.
-func (x *secretExchange) open(key datadir.Key, before secrets) error {
+// open takes the key with this start's secrets.
+func (x *secretExchange) open(key datadir.Key) error {
 	x.key.Store(&key)
-	x.edited = map[decision.Key]bool{tokenKey: key.Secrets.Token != before.Token, streamKeyKey: key.Secrets.StreamKey != before.StreamKey}
-	x.insisted, x.unsaved = map[decision.Key]bool{}, make(chan struct{}, 1)
+	x.unsaved = make(chan struct{}, 1)
 	raw, err := hkdf.Key(sha256.New, key.Seed, nil, "umbra sealed secrets 1", 32)
 	if err != nil {
 		return err
@@ -63,42 +64,64 @@ func (x *secretExchange) open(key datadir.Key, before secrets) error {
 
 func (x *secretExchange) current() secrets { return x.key.Load().Secrets }
 
-func (x *secretExchange) seal(name decision.Key, secret string) string {
-	return base64.RawURLEncoding.EncodeToString(x.sealer.Seal(nil, nil, []byte(secret), []byte(name)))
+// keyOf names a decision about a secret, in a way that tells nothing to anybody who lacks the seed.
+func (x *secretExchange) keyOf(kind, about string) decision.Key {
+	mac := hmac.New(sha256.New, x.key.Load().Seed)
+	mac.Write([]byte("umbra " + kind + " " + about))
+	return decision.KeyOf(kind, string(mac.Sum(nil)))
 }
 
-// unseal returns nothing for a decision that has no secret.
-func (x *secretExchange) unseal(d decision.Decision) string {
+// unseal returns nothing for a decision that does not hold the secret of that name.
+func (x *secretExchange) unseal(name string, d decision.Decision) string {
 	sealed, _ := base64.RawURLEncoding.DecodeString(d.Value)
-	secret, _ := x.sealer.Open(nil, nil, sealed, []byte(d.Key))
+	secret, _ := x.sealer.Open(nil, nil, sealed, []byte(name))
 	return string(secret)
 }
 
-// exchange goes over to the secrets that are decided, unless its own are known to be newer. It returns those as decisions.
-func (x *secretExchange) exchange(set decision.Set, now unit.Instant) (newer []decision.Decision) {
+// untold returns what the key knows and the decisions lack. A secret with no date comes before all that have one.
+func (x *secretExchange) untold(set decision.Set) (news []decision.Decision) {
 	key := *x.key.Load()
-	for name, own := range fieldsOf(&key.Secrets) {
-		switch decided := x.unseal(set.Get(name)); {
-		case x.edited[name]:
-			x.edited[name], newer = false, append(newer, set.Next(now, name, x.seal(name, *own)))
-		case decided == *own || decided == "" && *own == *fieldsOf(&x.derived)[name]:
-		case decided == "":
-			// The key does not say when it got the secret, only how many came before.
-			newer = append(newer, set.Next(unit.Instant(len(key.Replaced)), name, x.seal(name, *own)))
-		case !slices.Contains(key.Replaced, digest(decided)):
-			key.Replaced, *own = withReplaced(key.Replaced, *own), decided
-		case !x.insisted[name]: // only once, in case each origin knows the other's as replaced
-			x.insisted[name], newer = true, append(newer, set.Next(now, name, x.seal(name, *own)))
+	for _, digest := range key.Replaced {
+		if name := x.keyOf(replacedKind, digest); set.Get(name).Value == "" {
+			news = append(news, set.Next(0, name, replacedKind))
+		}
+	}
+	for _, f := range fieldsOf(&key) {
+		if name := x.keyOf(secretKind, f.name+*f.value); set.Get(name).Value == "" && *f.value != x.derived.Token && *f.value != x.derived.StreamKey {
+			sealed := x.sealer.Seal(nil, nil, []byte(*f.value), []byte(f.name))
+			news = append(news, set.Next(unit.Instant(*f.chosen), name, base64.RawURLEncoding.EncodeToString(sealed)))
+		}
+	}
+	return news
+}
+
+// exchange goes over to the latest secrets that were never replaced. It returns the decisions that the set lacks.
+func (x *secretExchange) exchange(set decision.Set) (news []decision.Decision) {
+	news = x.untold(set)
+	key, set := *x.key.Load(), set.Merge(news...)
+	replaced := func(secret string) bool { return set.Get(x.keyOf(replacedKind, digest(secret))).Value != "" }
+	for _, f := range fieldsOf(&key) {
+		for _, d := range set.All() {
+			if d.Key.Kind() != secretKind {
+				continue
+			}
+			if secret := x.unseal(f.name, d); secret != "" && !replaced(secret) {
+				if secret != *f.value && replaced(*f.value) && !slices.Contains(key.Replaced, digest(*f.value)) {
+					key.Replaced = withReplaced(key.Replaced, *f.value)
+				}
+				*f.value, *f.chosen = secret, int64(d.At)
+				break
+			}
 		}
 	}
 	x.key.Store(&key)
-	return newer
+	return news
 }
 
 // applySecrets shuts out whoever has used a secret that was replaced elsewhere.
-func (o *origin) applySecrets(now unit.Instant) {
+func (o *origin) applySecrets() {
 	before := o.secrets.current()
-	o.merge(o.secrets.exchange(o.director.decisions(), now)...)
+	o.merge(o.secrets.exchange(o.director.decisions())...)
 	after := o.secrets.current()
 	if after == before {
 		return

@@ -11,7 +11,7 @@ import (
 type settingExchange struct{ sent map[decision.Key]unit.Instant }
 
 func isSetting(key decision.Key) bool {
-	return key == titleKey || key == startsKey || key.Kind() == telescopeKind || key.Kind() == secretKind
+	return key == titleKey || key == startsKey || key.Kind() == telescopeKind || key.Kind() == secretKind || key.Kind() == replacedKind
 }
 
 // exchange records the decisions that the archive lacks, and returns the archive's that are later.
