@@ -195,7 +195,7 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 // mayTakeBack reports whether it is time for a planned hand-over. That begins shortly after the acting origin has
 // ended a chunk: late enough for viewers to have had its last slices repaired, and early enough that little is sent twice.
 func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
-	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt)))
+	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt, e.feed.forgotAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
 	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began) && !e.awaitsStep(now, steady)
 }

@@ -37,6 +37,7 @@ type Feed struct {
 	connected bool // the next chunk is the first of a new connection
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
+	forgotAt             unit.Instant  // when the buffer was last emptied, because the broadcast was ended
 	ownRhythmAt          unit.Instant  // when the last chunk with slicer.Start.OwnRhythm began
 	signed               slicer.Signed // the last chunk that this node signed; while it stands by, with the print and date of the last that it got
 	released             slicer.Signed // that chunk with its own print and date, once signed has lost them
@@ -50,6 +51,7 @@ func (f *Feed) shift(step time.Duration) {
 	f.cadence.Shift(step)
 	if f.wroteAt != 0 {
 		f.steadySince, f.wroteAt, f.ownRhythmAt = f.steadySince.Add(step), f.wroteAt.Add(step), f.ownRhythmAt.Add(step)
+		f.forgotAt = f.forgotAt.Add(step)
 	}
 }
 
@@ -152,6 +154,7 @@ func (f *Feed) partedFromAudience(now unit.Instant) bool {
 func (f *Feed) forgetIfEnded() {
 	if o := f.node.origin; f.node.ended() && (o == nil || !o.Slicer.Waits()) {
 		f.buffer.Clear()
+		f.forgotAt = f.node.clock.last
 	}
 }
 

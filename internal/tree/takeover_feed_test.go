@@ -224,3 +224,24 @@ func TestALaterFeedBringsNothingFromOffAirIntoATakeover(t *testing.T) {
 		t.Errorf("it signed %q", b.signed)
 	}
 }
+
+// The source's clock has lost time, so its chunks belong to the broadcast by when they came, which is to the other origin.
+func TestALaterFeedsChunksComeOnAirWhenTheOthersDo(t *testing.T) {
+	b := newLoneBackup()
+	b.follow("abcdef", "abcdefghij", 4)
+	b.takeOver(b.now, SourceLost)
+	b.feed("ghijk")
+	b.SetEnded(b.now, true)
+	for _, letter := range []byte("lmnopq") {
+		b.Feed.BeginTimed(b.now, slicer.Start{Keyframe: true, Made: b.now, Delay: slicer.AtSource, After: time.Second})
+		b.Feed.Write(b.now, []byte{letter})
+		b.Feed.EndChunk(b.now)
+		for range 10 {
+			b.now = b.now.Add(time.Second / 10)
+			b.Advance(b.now)
+		}
+	}
+	if b.signed != "kLMN" {
+		t.Errorf("it signed %q", b.signed)
+	}
+}

@@ -92,3 +92,25 @@ func TestAnEncodersRestartCostsNoMoreWithALateBackup(t *testing.T) {
 		}
 	})
 }
+
+// Until the later feed has brought a chunk from after the reopening, the first origin could not know where to go on.
+func TestAHandBackAfterAReopeningLosesNothing(t *testing.T) {
+	t.Parallel()
+	w, viewer := withLateBackup(t, 6*time.Second)
+	w.setSource(w.first, false)
+	w.run(2 * time.Second)
+	w.setSource(w.first, true)
+	w.run(2 * time.Second)
+	w.first.node.SetEnded(w.now, true)
+	w.run(12 * time.Second)
+	w.first.node.SetEnded(w.now, false)
+	reopened := int(w.now.Sub(1e18) / time.Second)
+	viewer.seconds = nil
+	w.run(7 * time.Second)
+	w.expectActing("until the later feed is past the reopening", w.backup, tree.SourceLost)
+	w.run(13 * time.Second)
+	w.expectActing("after the reopening", w.first, tree.SourceLost, tree.HandBack)
+	if viewer.skipped() > 0 || viewer.seconds[0] < reopened || viewer.seconds[0] > reopened+1 {
+		t.Errorf("after a reopening at %d s, the viewer played %v", reopened, viewer.seconds)
+	}
+}

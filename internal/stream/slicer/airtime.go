@@ -72,6 +72,9 @@ func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) 
 		a.unexplained = 0
 	}
 	stands := standing{dated: a.covers(st.Made), came: !s.cfg.Ended}
+	if st.Later > 0 { // it would have come then, but for this origin's later feed
+		stands.came = a.covers(now.Add(-st.Later))
+	}
 	if !stands.inDoubt(st.Delay) {
 		return stands.onAir(st.Delay), nil
 	}

@@ -68,7 +68,8 @@ func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	}
 	b.interrupted = false
 	t := &Take{Start: st, dated: st.Made, came: now}
-	t.Made = t.Made.Add(-max(0, b.skew.later()))
+	t.Later = max(0, b.skew.later())
+	t.Made = t.Made.Add(-t.Later)
 	if n := len(b.takes); n > 0 {
 		last := b.takes[n-1]
 		if t.Bytes = make([]byte, 0, len(last.Bytes)*5/4); last.Whole && last.Place != 0 {

@@ -23,6 +23,8 @@ type Start struct {
 	After time.Duration
 	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.
 	Unsure bool
+	// Later is how long ago the chunk came to the other origin, if that gets the source sooner.
+	Later time.Duration
 	// OwnRhythm says that the other origin may still cut the same stream at other pictures.
 	OwnRhythm bool
 	// Unseen says that no viewer is there to get it.
