@@ -13,3 +13,7 @@ At first one new keeper undid that, as a review showed, since any peer's word wa
 
 **Cost.** A moved folder gives no whole list until an earlier keeper answers, the roster forgets them, or `archive/adrift` is deleted. A reader that does not hear from the origin still takes the new keepers' word.
 So do all readers if the copy's roster has under three hosts.
+
+**Still open.** An outside test of this fix restored a copy from before the third keeper, and let one new keeper join. The origin then ended its recovery, called its empty list whole, and a mirror deleted all seven files.
+That copy looks exactly like a folder that was prepared on one computer and moved to another before the show. Doubting both would fail every list and edition of such a broadcast for good.
+TestACopyFromBeforeTheKeepersCallsNoListWhole is expected to fail.

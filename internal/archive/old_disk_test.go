@@ -1,12 +1,16 @@
 package archive_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/station"
@@ -241,4 +245,70 @@ func TestARestoredOriginCallsNoListWholeUntilAKeeperIsBack(t *testing.T) {
 	}
 	s.keepers[0].start()
 	s.await("a whole list", func() bool { items, err := s.list(s.link); return err == nil && len(items) == 2 })
+}
+
+func TestAWatchOutlastsTheWaitForEarlierKeepers(t *testing.T) {
+	a := newAdder(t)
+	east := a.authority()
+	must(t, a.addOneAs(east))
+	a.origin.stop()
+	for _, h := range a.keepers {
+		h.stop()
+	}
+	a.origin.start()
+	for range 3 {
+		a.addKeeper(nil)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 2*patience)
+	defer stop()
+	refused, archived, ended := make(chan struct{}), false, make(chan error, 1)
+	noteRefusal := sync.OnceFunc(func() { close(refused) })
+	go func() {
+		job := station.AddJob{Paths: []string{a.write(t.TempDir(), "frame", longAgo)}, Receipt: a.receipt, Watch: true}
+		ended <- a.addAs(ctx, east, job, func(e station.AddEvent) {
+			if strings.Contains(e.Error, "cannot tell whether this station was revoked") {
+				noteRefusal()
+			} else if e.Event == "archived" {
+				archived = true
+				stop()
+			}
+		})
+	}()
+	select {
+	case err := <-ended:
+		t.Fatalf("the watch ended with %v", err)
+	case <-refused:
+	}
+	a.keepers[0].start()
+	if err := <-ended; err != nil || !archived {
+		t.Errorf("once an earlier keeper was back, the frame was not archived: %v", err)
+	}
+}
+
+// Such a copy looks like a folder that was prepared on one computer and then moved to another, whose lists are whole.
+func TestACopyFromBeforeTheKeepersCallsNoListWhole(t *testing.T) {
+	s := newSwarm(t, 0)
+	s.authority()
+	s.origin.stop()
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(s.origin.cfg.Dir)))
+	s.origin.start()
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	s.add(map[string][]byte{"first": noise(10)})
+	s.origin.stop()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.addKeeper(nil)
+	var short error
+	for giveUp := time.Now().Add(patience); short == nil && time.Now().Before(giveUp); time.Sleep(tick) {
+		if items, err := s.list(s.link); err == nil && len(items) == 0 {
+			short = errors.New("the list is empty, and has no error")
+		}
+	}
+	knownbug.Open(t, "If an origin is restored from a copy of its folder that knows under three keepers, and only new keepers are up, lists lack files and a mirror deletes them.", short)
 }

@@ -45,7 +45,7 @@ type uncheckedDisk struct {
 type diskCheck struct {
 	uncheckedDisk                  // as beginDiskCheck found it
 	earliest, latest time.Duration // of its two times, in node time
-	due              time.Duration // for the next try; only catchUp uses it
+	due, overdue     time.Duration // for the next try, with and without a keeper that is back; only catchUp uses them
 
 	mu      sync.Mutex
 	pending bool
@@ -168,9 +168,19 @@ func (r *Registrar) checkDisk(ctx context.Context) {
 		return
 	}
 	r.exchangeWith(ctx, task.Sample(r.Env, unread, maxRecovering))
-	if r.diskCheck.due = r.Now() + r.Tick/3; r.Now() > recoveryTicks*r.Tick {
-		r.diskCheck.due = r.Now() + recoveryTicks/2*r.Tick // they may never return, and the origin needs its upload
+	c := &r.diskCheck
+	if c.due, c.overdue = r.Now()+r.Tick/3, r.Now()+r.Tick/3; r.Now() > recoveryTicks*r.Tick {
+		c.due, c.overdue = r.Now()+r.Tick, r.Now()+recoveryTicks/2*r.Tick // they may never return, and the origin needs its upload
 	}
+}
+
+func (r *Registrar) diskCheckIsDue() bool {
+	c := &r.diskCheck
+	if r.Now() < c.due || r.Now() >= c.overdue {
+		return r.Now() >= c.due
+	}
+	unread, few := r.unheardSinceDisk()
+	return few && !r.lacksEarlierKeeper() || slices.ContainsFunc(unread, r.Policy(false).Present)
 }
 
 // countStayed asks some of the keepers that were read, and counts the hosts that have gossiped ever since the disk was written.

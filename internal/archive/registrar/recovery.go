@@ -102,7 +102,7 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 			return nil
 		}
 		if waited == 3*recoveryTicks {
-			return fmt.Errorf("%w: %w", rpc.ErrRefused, errGrantUnconfirmed)
+			return fmt.Errorf("%w: %w", rpc.ErrRefusedForNow, errGrantUnconfirmed)
 		}
 		if !task.Sleep(ctx, r.Tick/3) {
 			return ctx.Err()

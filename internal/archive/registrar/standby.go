@@ -75,7 +75,7 @@ func (r *Registrar) catchUp(ctx context.Context) {
 		if term := r.duty.term.Load(); term != r.duty.readTerm.Load() && r.readKeepers(ctx) {
 			r.duty.readTerm.Store(term)
 		}
-		if r.diskCheck.isPending() && r.Now() >= r.diskCheck.due && r.caughtUpInTerm() && !r.Mux.Standby.Load() {
+		if r.diskCheck.isPending() && r.diskCheckIsDue() && r.caughtUpInTerm() && !r.Mux.Standby.Load() {
 			r.checkDisk(ctx)
 		}
 	}

@@ -33,6 +33,8 @@ const (
 var (
 	ErrUnreachable = errors.New("no answer")
 	ErrRefused     = errors.New("refused")
+	// ErrRefusedForNow is a refusal that may end by itself, though perhaps not for hours.
+	ErrRefusedForNow = fmt.Errorf("%w for now", ErrRefused)
 	// ErrSource is a keeper's report that another did not give it a piece.
 	ErrSource = errors.New("the other holder did not deliver")
 	ErrBusy   = store.ErrBusy
@@ -45,7 +47,7 @@ var (
 
 // wireErrors are the errors that errors.Is still recognises after they have crossed the network. They are
 // numbered from 1.
-var wireErrors = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged, ErrStandingBy}
+var wireErrors = []error{errOther, ErrRefused, ErrSource, ErrBusy, store.ErrNotHeld, store.ErrFull, store.ErrDisk, store.ErrDamaged, ErrStandingBy, ErrRefusedForNow}
 
 // remoteError is a peer's own answer, as against a failure to get one.
 type remoteError struct {
@@ -69,6 +71,8 @@ func encodeError(err error) (kind byte, text []byte) {
 	}
 	if wireErrors[i] != ErrRefused {
 		err = wireErrors[i] // the rest can name paths on this peer's disk
+	} else if errors.Is(err, ErrRefusedForNow) {
+		i = slices.Index(wireErrors, ErrRefusedForNow)
 	}
 	return byte(i + 1), []byte(printable(err.Error()))
 }

@@ -190,7 +190,7 @@ func (s *adder) passes(ctx context.Context) error {
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
 			complete, err := s.pass(ctx, quiet)
-			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err)) {
+			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err) && !errors.Is(err, rpc.ErrRefusedForNow)) {
 				return err
 			}
 			if complete && len(quiet) == len(left) && !s.Watch {
