@@ -26,10 +26,12 @@ func startWatchingKeepers(t *testing.T, origin *node) (played []*recording) {
 }
 
 type originArchive struct {
-	Keepers int
-	Origin  struct {
+	Keepers  int
+	CaughtUp bool `json:"caught_up"`
+	Origin   struct {
 		Waiting int `json:"chunks_waiting"`
 		Lost    int `json:"chunks_lost"`
+		Dropped int `json:"chunks_dropped"`
 	}
 }
 
@@ -223,5 +225,23 @@ func TestTheShowAndItsArchiveGoOnWithTheOriginsDiskFull(t *testing.T) {
 	logs, _ := filepath.Glob(filepath.Join(data, "archive", "catalogue", "*.log"))
 	if !slices.ContainsFunc(logs, func(name string) bool { log, _ := os.ReadFile(name); return bytes.Contains(log, []byte("frame.fits")) }) {
 		t.Errorf("none of %v has caught up with the station's file", logs)
+	}
+}
+
+func TestSecondsThatWereDroppedForTheRateAreNotCountedAgainAsLost(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t), "--stream", "500kbps")
+	modest := publish(t, origin.RTMPURL, "-s", "160x90", "-b:v", "50k", "-maxrate", "50k", "-b:a", "16k")
+	startViewer(t, origin.Link).waitState("live")
+	modest.kill()
+	publish(t, origin.RTMPURL)
+	eventually(t, "some seconds to be dropped", func() bool { return origin.originArchive().Origin.Dropped >= 4 })
+	origin.stop()
+	origin = origin.restart()
+	time.Sleep(45 * time.Second) // for which the origin lets keepers supply what it lacks
+	eventually(t, "the origin to stop waiting for keepers", func() bool { return origin.originArchive().CaughtUp })
+	time.Sleep(7 * time.Second) // it counts every 3 s
+	if lost := origin.originArchive().Origin.Lost; lost > 0 {
+		t.Errorf("%d chunks count as lost", lost)
 	}
 }

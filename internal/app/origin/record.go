@@ -49,6 +49,8 @@ type recordState struct {
 	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.
 	Reopening unit.Instant   `json:"reopening,omitzero"`
 	Losses    archive.Losses `json:"losses,omitzero"`
+	// DroppedAt is when a chunk was last dropped for the rate, on the broadcast's clock.
+	DroppedAt unit.Instant `json:"dropped_at,omitzero"`
 	// Segments is about how far the numbering for gateways has got.
 	Segments media.Counts `json:"segments,omitzero"`
 }

@@ -74,18 +74,29 @@ func (o *origin) warnIfUnreached(unreached bool) {
 	o.Health.RaiseIf(unreached && (advertised || !o.Socket.Addr().Addr().IsLoopback()), w)
 }
 
+// longestChunk after a drop, a whole chunk has been spooled or dropped too, even with the longest exposures.
+const longestChunk = 30 * time.Second
+
 // countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.
 // It also passes on what viewers show: how far an earlier run got, and whether the link is used from the internet.
 func (o *origin) countLosses(keep *archive.Origin) {
-	earlier := o.record.current().Losses
+	earlier, droppedAt := o.record.current().Losses, o.record.current().DroppedAt
 	keep.CountLosses(earlier, 0, 0)
 	o.EachSecond(func(_ context.Context, p peer.Status) {
-		keep.Played(p.Origin.Played)
+		// Dropped chunks use up numbers too, and have been counted already.
+		if p.Origin.Played.Time > droppedAt.Add(longestChunk) {
+			keep.Played(p.Origin.Played)
+		}
 		keep.NoteViewers(p.Origin.ChildAddrs)
 		waiting := o.source.countLostAtEnd()
 		total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds())
 		if total.Unkept += int64(waiting); total != o.record.current().Losses {
-			o.record.update(func(s *recordState) { s.Losses = total })
+			o.record.update(func(s *recordState) {
+				if total.Dropped > s.Losses.Dropped {
+					s.DroppedAt = p.OriginNow
+				}
+				s.Losses = total
+			})
 		}
 	})
 }
