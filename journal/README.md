@@ -160,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead backup cost a joiner a retry for each referral](bug-dead-backup-costs-referrals.md)
 - [The rate, title and markers rolled back](bug-decisions-rolled-back.md)
 - [A keeper whose drive was away for 3 s was ignored for a day](bug-drive-blip-distrust.md)
+- [Seconds that were dropped for the rate were counted again as lost](bug-dropped-seconds-counted-as-lost.md)
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](bug-edition-links.md)
 - [Two empty keepers that retired together waited for each other](bug-empty-keepers-retire-together.md)
@@ -350,6 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Slow holders kept a peer's other downloads waiting](bug-slow-holders-block-fast.md)
 - [Transfers starved on slow lines](bug-slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
+- [A slow path to one keeper holds an add up](bug-slow-path-holds-add.md)
 - [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
 - [An origin on a snapshot, or on an early copy, let a revoked station in](bug-snapshot-lacks-a-revocation.md)
@@ -389,6 +391,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
 - [After a pause in the pictures, VLC froze for good on HLS](bug-vlc-stops-at-dropped-pictures.md)
+- [`add --watch` ended when the origin restarted and keepers were late](bug-watch-dies-at-origin-restart.md)
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
