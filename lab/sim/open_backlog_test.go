@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"umbra/lab/knownbug"
+	"umbra/lab/report"
+	"umbra/lab/scenario"
+)
+
+// In this schedule all the keepers restart, and some hosts then change address. Nobody lies, so every keeper's ack counts.
+func TestWaitingSecondsAreArchivedSoonAfterKeepersReturn(t *testing.T) {
+	honest := func(schedule uint64) *scenario.Scenario {
+		s := scenario.Random(schedule)
+		s.Faults = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Discard })
+		return s
+	}
+	const faultsEnd = 33
+	seen := firstShowing(t, honest, 390, 200, func(r *report.Report) any {
+		if r.Archive.RoomAtEndMB < roomForChunksMB || !slices.ContainsFunc(r.UnarchivedChunks, func(second int) bool { return second < faultsEnd }) {
+			return nil
+		}
+		return fmt.Sprintf("the seconds %v are not archived at %.0f s", r.UnarchivedChunks, r.DurationS)
+	})
+	knownbug.Open(t, "After keepers restart and change address on lossy lines, seconds that wait on the origin's disk can stay unarchived for over half a minute.", seen)
+}
