@@ -135,6 +135,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backlog that the origin itself held back passed for live](bug-backlog-held-by-budget.md)
 - [A stalled encoder's backlog passed for live](bug-backlog-passes-for-live.md)
 - [Waiting chunks stayed unarchived for 20 s after their keepers had returned](bug-backlog-waits-for-returned-keepers.md)
+- [Waiting seconds are held up by keepers that have changed address](bug-backlog-waits-on-moved-keepers.md)
 - [Viewers were told a backup's private address, and followed no takeover](bug-backup-behind-a-router.md)
 - [With no keepers, a returning backup brought back an old title after a restore](bug-backup-brings-back-old-title.md)
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
@@ -352,6 +353,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Transfers starved on slow lines](bug-slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
 - [A slow path to one keeper holds an add up](bug-slow-path-holds-add.md)
+- [Keepers that pass pieces on slowly hold an add up](bug-slow-pulls-hold-add.md)
 - [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
 - [An origin on a snapshot, or on an early copy, let a revoked station in](bug-snapshot-lacks-a-revocation.md)
