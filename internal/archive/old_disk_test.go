@@ -176,6 +176,7 @@ func TestACopyFromBeforeAllKeepersKeepsARevokedStationOut(t *testing.T) {
 	s.origin.stop()
 	early := t.TempDir()
 	must(t, os.CopyFS(early, os.DirFS(s.origin.cfg.Dir)))
+	time.Sleep(2 * tick) // a keeper that comes within a tick of a disk's last write counts as one of its time
 	s.origin.start()
 	for range 3 {
 		s.addKeeper(nil)
