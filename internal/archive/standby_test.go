@@ -8,6 +8,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
 )
 
@@ -103,7 +104,8 @@ func TestTheOriginThatStandsBySeesNoRiskInAHealthyShow(t *testing.T) {
 	atRisk := 0
 	const chunks = 40
 	for seq := range uint64(chunks) {
-		s.archived(s.show(seq, noise(1000), s.keepers))
+		// The show is live. The holders of an old chunk count only if gossip has worked in the last three ticks.
+		s.archived(s.showAt(unit.Instant(time.Now().UnixNano()), seq, noise(1000), s.keepers))
 		time.Sleep(tick / 3)
 		atRisk += min(1, backup.origin.Status().Origin.AtRisk)
 	}

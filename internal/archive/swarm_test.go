@@ -23,6 +23,7 @@ import (
 	"umbra/internal/archive/station"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
 	"umbra/internal/stream/chunk"
 	"umbra/lab/testport"
@@ -307,7 +308,12 @@ func sameFile(t testing.TB, path string, content []byte) {
 
 // show signs a chunk and gives it to the origin and, as the tree would, to viewers.
 func (s *swarm) show(seq uint64, data []byte, viewers []*host) string {
-	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: seq, Time: 1e18, Flags: chunk.Keyframe}, [][]byte{data})
+	return s.showAt(1e18, seq, data, viewers)
+}
+
+// showAt is show for a chunk with the given time.
+func (s *swarm) showAt(at unit.Instant, seq uint64, data []byte, viewers []*host) string {
+	c := chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: seq, Time: at, Flags: chunk.Keyframe}, [][]byte{data})
 	s.origin.origin.Chunk(c)
 	for _, h := range viewers {
 		h.peer.Chunk(c)

@@ -216,6 +216,12 @@ func (c *Catalogue) Shelves() []store.ShortID {
 // Append verifies and durably stores those entries that continue a log, and
 // returns them. It passes over any that it has, or that would leave a hole.
 func (c *Catalogue) Append(entries []Signed) (added []*Entry, err error) {
+	return c.AppendNoting(entries, nil)
+}
+
+// AppendNoting is Append, but first calls note, if set, for each new entry: once it is durable, and before any reader
+// can see it. note must not write to the catalogue.
+func (c *Catalogue) AppendNoting(entries []Signed, note func(*Entry)) (added []*Entry, err error) {
 	c.write.Lock()
 	defer c.write.Unlock()
 	for len(entries) > 0 && err == nil {
@@ -225,10 +231,10 @@ func (c *Catalogue) Append(entries []Signed) (added []*Entry, err error) {
 			n = len(entries)
 		}
 		var more []*Entry
-		more, err = c.appendRun(run, entries[:n])
+		more, err = c.appendRun(run, entries[:n], note)
 		added, entries = append(added, more...), entries[n:]
 		for err == nil && len(more) > 0 {
-			more = c.recoverRun(run)
+			more = c.recoverRun(run, note)
 			added = append(added, more...)
 		}
 	}
@@ -237,7 +243,7 @@ func (c *Catalogue) Append(entries []Signed) (added []*Entry, err error) {
 
 // recoverRun reloads a batch of the intact entries that follow a damaged one, now that it has been
 // rewritten. They may be the only copies.
-func (c *Catalogue) recoverRun(run uint64) []*Entry {
+func (c *Catalogue) recoverRun(run uint64, note func(*Entry)) []*Entry {
 	c.mu.Lock()
 	ends := c.offsets(run)
 	c.mu.Unlock()
@@ -249,11 +255,11 @@ func (c *Catalogue) recoverRun(run uint64) []*Entry {
 			return end-ends[len(ends)-1] < batchBytes
 		})
 	}
-	added, _ := c.appendRun(run, behind)
+	added, _ := c.appendRun(run, behind, note)
 	return added
 }
 
-func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err error) {
+func (c *Catalogue) appendRun(run uint64, entries []Signed, note func(*Entry)) (added []*Entry, err error) {
 	c.mu.Lock()
 	ends, runs, unread := c.offsets(run), len(c.ends), c.unread[run]
 	c.mu.Unlock()
@@ -280,6 +286,11 @@ func (c *Catalogue) appendRun(run uint64, entries []Signed) (added []*Entry, err
 	}
 	if err := writeLog(c.fs, run, ends[len(ends)-1], c.found[run], frames); err != nil {
 		return nil, store.WriteError(err)
+	}
+	if note != nil {
+		for _, e := range added {
+			note(e)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -212,7 +212,7 @@ func (g *Gossip) readFrom(ctx context.Context, from rpc.Contact) error {
 
 // Append adds entries to the catalogue durably.
 func (n *Node) Append(entries []catalogue.Signed) error {
-	added, err := n.Catalogue.Append(entries)
+	added, err := n.Catalogue.AppendNoting(entries, n.Arriving)
 	for _, e := range added {
 		n.Freshness.lastNews.Store(int64(n.Now()))
 		if n.Added != nil {

@@ -85,6 +85,8 @@ type Node struct {
 	Freshness   Freshness
 	// Added, if set before Run, is called for each entry that is added to the catalogue.
 	Added func(*catalogue.Entry)
+	// Arriving is like Added, but is called before the catalogue shows the entry.
+	Arriving func(*catalogue.Entry)
 
 	clock  clock
 	room   func() int64

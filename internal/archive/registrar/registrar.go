@@ -112,10 +112,8 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
 	r.beginDiskCheck()
 	rpc.Register.Handle(node.Mux, r.answerRegister)
-	node.Added = func(e *catalogue.Entry) {
-		r.unconfirmed.arrived(e)
-		r.hintHolders(e)
-	}
+	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
+	node.Added = r.unconfirmed.arrived
 	r.servePartner()
 	rpc.ReportFull.Handle(node.Mux, r.answerReportFull)
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
