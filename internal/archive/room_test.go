@@ -17,28 +17,47 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// Four pledges of 10 MiB have room for nine files of 1 MiB four times each. A tenth fits only in place of fourth copies.
-func TestFourthCopiesGiveWayToNewFiles(t *testing.T) {
-	s := newSwarm(t, 0)
+// fourCopiesOfNine has four keepers hold nine files of 1 MiB each. It reports whether three of the keepers
+// have a fourth copy. That is down to chance, and fails once in 85 times. The other copies are acknowledged ones, which stay.
+func fourCopiesOfNine(t *testing.T) (s *swarm, files map[string][]byte, spread bool) {
+	s, files = newSwarmAlone(t, 0), map[string][]byte{}
 	for range 4 {
 		s.addKeeper(func(h *host) { h.cfg.KeepBytes = 20 << 20 })
 	}
 	s.awaitKeepers(4)
-	files := map[string][]byte{}
-	add := func() []byte {
-		name, content := fmt.Sprint(len(files)), noise(1<<20)
+	withFourth := map[*host]bool{}
+	for i := range 9 {
+		name, content := fmt.Sprint(i), noise(1<<20)
 		files[name] = content
 		s.add(map[string][]byte{name: content})
-		return content
+		named := s.archived("east/night/" + name).Holders
+		for _, h := range s.awaitCopies(store.Describe(content).ID(), content, 4) {
+			if !slices.ContainsFunc(named, func(n archive.Holder) bool { return n.Peer == identity.KeyOf(h.cfg.Key).String() }) {
+				withFourth[h] = true
+			}
+		}
 	}
-	for range 9 {
-		content := add()
-		s.awaitCopies(store.Describe(content).ID(), content, 4)
+	return s, files, len(withFourth) >= placement.Quorum
+}
+
+// Four pledges of 10 MiB have room for nine files of 1 MiB four times each. A tenth fits only in place of fourth copies.
+func TestFourthCopiesGiveWayToNewFiles(t *testing.T) {
+	t.Parallel()
+	s, files, spread := fourCopiesOfNine(t)
+	for tries := 1; !spread; tries++ {
+		if tries == 5 {
+			t.Fatal("the fourth copies always gather on fewer than three keepers")
+		}
+		for _, h := range append(s.keepers, s.origin) {
+			h.stop()
+		}
+		s, files, spread = fourCopiesOfNine(t)
 	}
 	for _, h := range s.keepers {
 		h.peer.SetKeep(10 << 20)
 	}
-	add()
+	files["9"] = noise(1 << 20)
+	s.add(map[string][]byte{"9": files["9"]})
 	for name, content := range files {
 		if copies := len(s.holding(store.Describe(content).ID(), content)); copies < placement.Quorum {
 			t.Errorf("file %s is left on %d hosts", name, copies)
