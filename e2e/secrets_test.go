@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const newToken, newStreamKey = "anothertoken", "anotherstreamkey"
@@ -97,4 +98,35 @@ func TestAStaleSecretsFileBringsNoTokenBackToABackupThatMissedIt(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(restored, "secrets.json"), stale, 0o600))
 	expectNewSecrets(t, first.startAgain("--data", restored), restored, "theleakedtoken")
 	expectNewSecrets(t, backup, backup.folder(), "theleakedtoken")
+}
+
+// The third release kept secrets only in secrets.json, so to this one they all look like edits.
+func TestAnUpgradeKeepsTheSecretsThatWereWrittenLast(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	asReleased := func(origin *node, token, streamKey string, age time.Duration) {
+		origin.stop()
+		path := filepath.Join(origin.folder(), "secrets.json")
+		must(t, os.WriteFile(path, []byte(`{"version":1,"record":{"token":"`+token+`","stream_key":"`+streamKey+`"}}`), 0o600))
+		must(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+		withoutChecksum(t, filepath.Join(origin.folder(), "origin.key"))
+	}
+	asReleased(backup, "theleakedtoken", "theleakedstreamkey", 48*time.Hour)
+	asReleased(first, newToken, newStreamKey, 24*time.Hour)
+	first = first.startAgain()
+	backup = backup.startAgain()
+	expectNewSecrets(t, backup, backup.folder(), "theleakedtoken")
+	expectNewSecrets(t, first, first.folder(), "theleakedtoken")
+}
+
+func TestABackupFollowsAStreamKeyThatWasOnceTheTokenToo(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	backup.stop()
+	first.stop()
+	same := `{"version":1,"record":{"token":"` + newStreamKey + `","stream_key":"` + newStreamKey + `"}}`
+	must(t, os.WriteFile(filepath.Join(first.data, "secrets.json"), []byte(same), 0o600))
+	replaceSecrets(t, first.startAgain())
+	backup = backup.startAgain()
+	expectNewSecrets(t, backup, backup.folder(), newStreamKey)
 }

@@ -12,6 +12,11 @@ An origin goes over to the latest that was never replaced, hangs up on those who
 **The first version** had one decision for the token, and kept the list of replaced ones in the key alone. An outside test saw that a stale `secrets.json` beside the first key, which looks like a fresh edit, then brought its token back at both origins.
 And a key that was restored had no date for its token, so an older one could win.
 
+**The second version** had two faults, which another outside test found. It dated a secret from an earlier release by the first start after the upgrade, so the origin that was upgraded last won, even with a leaked token.
+Such a secret is now dated by when `secrets.json` was written (TestAnUpgradeKeepsTheSecretsThatWereWrittenLast). A copy that does not keep the file's date defeats that, so the changelog tells operators to give both the same.
+And a value that had been both token and stream key counted as replaced when only one was changed (TestABackupFollowsAStreamKeyThatWasOnceTheTokenToo).
+The first of those tests then failed once in five runs: the start's write of `origin.key` could land after that of the newer secrets. One task now makes both.
+
 **Not chosen.** Word of the replacement alone would shut the old secret out, and leave the operator with none that works.
 
 **Cost.** Replacing the stream key at one origin now cuts the encoder off at both. The two can no longer have different secrets.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -82,12 +83,15 @@ func (o *origin) loadSecrets() error {
 				Advice: "A secret that was replaced never works again. To change one, choose a new one.",
 			}, backupNotice)
 		default:
-			key.Replaced, *secret.chosen = withReplaced(key.Replaced, secret.known), o.Hooks.Wall(time.Now()).UnixNano()
+			// One that is still in use for the other purpose has not been replaced.
+			if *secret.chosen = o.editedAt(path).UnixNano(); secret.known != s.Token && secret.known != s.StreamKey {
+				key.Replaced = withReplaced(key.Replaced, secret.known)
+			}
 		}
 	}
 	if *s != found {
 		// The file is only there to be read and edited: the next start gets the same from the key.
-		o.SaveLater(secretsFile, *s, "the token and the stream key were not written")
+		o.saveFirst(secretsFile, *s, "the token and the stream key were not written")
 	}
 	if *s != known {
 		key.Secrets = *s
@@ -96,6 +100,15 @@ func (o *origin) loadSecrets() error {
 	o.Go(o.saveSecrets)
 	key.Secrets = *s
 	return o.secrets.open(key)
+}
+
+// editedAt dates a secret that the key does not know. An earlier release's key knows none, however long ago they were chosen.
+func (o *origin) editedAt(path string) time.Time {
+	at := time.Now()
+	if info, err := os.Stat(path); err == nil && o.Key.Unchecked && info.ModTime().Before(at) {
+		at = info.ModTime()
+	}
+	return o.Hooks.Wall(at)
 }
 
 // withReplaced returns a key's list of replaced secrets with one more.
@@ -118,6 +131,6 @@ func (o *origin) updateKeyFile(key datadir.Key, newSecrets bool) {
 		}, backupNotice)
 	}
 	if newSecrets || key.Unchecked {
-		o.SaveLater(string(datadir.OriginKey), key, "origin.key was not brought up to date; the next start tries again")
+		o.saveFirst(string(datadir.OriginKey), key, "origin.key was not brought up to date; the next start tries again")
 	}
 }

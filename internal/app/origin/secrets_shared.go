@@ -41,6 +41,7 @@ type secretExchange struct {
 	derived secrets                     // those that follow from the seed, and need no decision
 	sealer  cipher.AEAD
 	unsaved chan struct{}
+	first   []func() // the writes of this start
 }
 
 // open takes the key with this start's secrets.
@@ -140,8 +141,20 @@ func (o *origin) applySecrets() {
 	}, backupNotice)
 }
 
-// saveSecrets writes those that were replaced elsewhere, and tries again until the disk takes them.
+// saveFirst is SaveLater for the files that saveSecrets writes too, so that it cannot undo a later write.
+func (o *origin) saveFirst(name string, record any, warning string) {
+	o.secrets.first = append(o.secrets.first, func() {
+		if err := o.Dir.Save(name, record); err != nil {
+			o.Log.Warn(warning, "err", err)
+		}
+	})
+}
+
+// saveSecrets writes those of this start, and then those that were replaced elsewhere. It tries the latter again until the disk takes them.
 func (o *origin) saveSecrets(ctx context.Context) error {
+	for _, write := range o.secrets.first {
+		write()
+	}
 	save := func() error {
 		key := *o.secrets.key.Load()
 		return errors.Join(o.Dir.Save(string(datadir.OriginKey), key), o.Dir.Save(secretsFile, key.Secrets))
