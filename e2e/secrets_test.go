@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -60,17 +61,26 @@ func TestABackupFollowsSecretsThatWereReplacedAtTheOther(t *testing.T) {
 
 func TestARestoredOriginLearnsTheNewSecretsFromTheKeepers(t *testing.T) {
 	t.Parallel()
+	for _, count := range []int{2, 3} {
+		t.Run(fmt.Sprint(count, " keepers"), func(t *testing.T) {
+			t.Parallel()
+			restoreBesideKeepers(t, count)
+		})
+	}
+}
+
+func restoreBesideKeepers(t *testing.T, count int) {
 	origin := startOrigin(t, "--listen", ownPort(t))
 	restored, oldToken := folderWithKeyOf(t, origin), origin.Token
-	keepers := startKeepers(t, origin, 3)
-	eventually(t, "three keepers", func() bool {
+	keepers := startKeepers(t, origin, count)
+	eventually(t, "the keepers", func() bool {
 		var s struct {
 			Archive struct {
 				Origin struct{ Takers struct{ Hosts int } }
 			}
 		}
 		origin.getJSON("/status", &s)
-		return s.Archive.Origin.Takers.Hosts == 3
+		return s.Archive.Origin.Takers.Hosts == count
 	})
 	origin = replaceSecrets(t, origin)
 	record := []byte("setting/" + base64.RawURLEncoding.EncodeToString([]byte("secret")))

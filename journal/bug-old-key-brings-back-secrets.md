@@ -24,3 +24,5 @@ The first of those tests then failed once in five runs: the start's write of `or
 **What stays open.** Until it hears from a keeper or the other origin, a restored origin [cannot know](what-an-origin-cannot-know.md). TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced shows that.
 
 **Tests.** TestARestoredOriginLearnsTheNewSecretsFromTheKeepers, TestABackupFollowsSecretsThatWereReplacedAtTheOther, TestAStaleSecretsFileBringsNoTokenBackToABackupThatMissedIt, TestTwoKeysEndWithTheNewerSecret and TestANewStreamKeyShutsOutThoseWhoShowedTheOld.
+
+**With two keepers,** the same outside test found that neither got the record: the origin sent a decision to nobody unless it could have three hosts. It now sends it to those that there are, and still reports that they are too few.

@@ -57,7 +57,7 @@ func (r *Registrar) record(ctx context.Context, e *catalogue.Entry) (inForce boo
 func (r *Registrar) tell(ctx context.Context, keepers []*placement.Keeper, record catalogue.Signed) bool {
 	keepers = placement.Only(keepers, func(k *placement.Keeper) bool { return k.Machine != r.Machine })
 	hosts := placement.Distinct(keepers[:min(len(keepers), 4*maxTold)])
-	return len(hosts) >= placement.Quorum && len(r.sendEntry(ctx, hosts[:min(len(hosts), maxTold)], record)) >= placement.Quorum
+	return len(hosts) > 0 && len(r.sendEntry(ctx, hosts[:min(len(hosts), maxTold)], record)) >= placement.Quorum
 }
 
 // lastHeard returns the keepers that count, however long they have been silent. The latest to be heard of comes first.
