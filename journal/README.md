@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [New flags never took effect while a backup ran](bug-flags-lost-with-backup.md)
 - [One flipped bit in origin.key started another broadcast](bug-flipped-key.md)
 - [An origin that missed over 200 removals brought the earliest back](bug-forgotten-removal-comes-back.md)
+- [A test of making room relied on where the fourth copies fell](bug-fourth-copies-test-relied-on-chance.md)
 - [Ordinary frames were listed under the wrong time](bug-frame-times.md)
 - [A chunk that found the queue full was neither sheltered nor counted](bug-full-queue-chunk.md)
 - [A station whose disk was full made every catalogue grow without end](bug-full-receipt-floods-catalogue.md)
@@ -373,6 +374,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Chunks stayed on the origin that stood by, while the other said "safe"](bug-standby-keeps-its-spool.md)
 - [A standby went on sending a stream that nobody wanted](bug-standby-keeps-sending.md)
 - [The console that stood by said "At risk" all through a healthy show](bug-standby-says-at-risk.md)
+- [The origin that stands by could see a risk in a healthy show](bug-standby-sees-a-false-risk.md)
 - [A station that was restarted between two tries left its correction with "order unknown"](bug-station-restart-forgets-places.md)
 - [A stranger's word on depth and on notes was trusted](bug-strangers-word-on-depth-and-notes.md)
 - [Relays took more children than their upload feeds](bug-stronger-origin-overbooks.md)
