@@ -112,7 +112,7 @@ type Children struct {
 	backloggedUntil unit.Instant // the headroom is needed by a child that is catching up
 	heldUntil       unit.Instant // one slot is kept for a displaced peer
 	neededUntil     unit.Instant // one slot is kept for a viewer in need that was refused
-	lateUntil       unit.Instant // a child is late, and the free slots are what it catches up with
+	lateUntil       unit.Instant // a child is late, and the last free slots are what it catches up with
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
 	delivered    int
 	doubtedUntil unit.Instant
