@@ -273,6 +273,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two origins cut one stream differently if its keyframes were not whole seconds apart](bug-origins-cut-out-of-phase.md)
 - [Two origins that dated one source over 8 s apart lost the difference at a takeover](bug-origins-date-far-apart.md)
 - [Two origins fell out of step again after the Backup card said "ready"](bug-out-of-step-after-ready.md)
+- [A viewer whose outgoing UDP is blocked needs 17 s to turn to TCP](bug-outgoing-udp-blocked.md)
 - [After the upgrade, full keepers learnt of no revocation or withdrawal](bug-overdrawn-keepers-deaf.md)
 - [The page stayed frozen after "Go on air again"](bug-page-frozen-after-reopening.md)
 - [After a reopening, the page said "Live" over the last picture from before the end](bug-page-live-over-last-picture.md)
