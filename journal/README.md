@@ -325,6 +325,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
 - [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
 - [After all relays restarted, the tree regrew one level at a time](bug-restarted-relays-regrow-slowly.md)
+- [A restarted server is not let back into a full show](bug-restarted-server-is-not-answered.md)
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An origin on a restored folder served its old list as whole](bug-restored-origin-empties-mirror.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)

@@ -24,13 +24,15 @@ const (
 	SmallAudience = 200
 )
 
-// While room is short, a relay keeps its last LateChildSlots from joiners without upload until LateChildLingers after one of its children was LateChild behind the origin.
+// While room is short, a relay keeps its free slots from joiners without upload until LateChildLingers after one of its children was LateChild behind the origin.
 // That holds in an audience of any size. A child's first LateChildAfter does not count, because it starts with a backlog.
 const (
 	LateChild        = 2200 * time.Millisecond
 	LateChildLingers = 5 * time.Second
 	LateChildAfter   = time.Second
-	LateChildSlots   = 2 // more would not help, and a child on a narrow line is late for ever
+	// A child on a narrow line is late for ever. So after LateChildKeepsAll, only the last LateChildSlots are kept.
+	LateChildKeepsAll = 20 * time.Second
+	LateChildSlots    = 2
 )
 
 // A relay that restarts, and has missed at most ResumeWithin chunks, gets those of the last ResumeBack. More would leave the regrown tree too late.

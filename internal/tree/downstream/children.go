@@ -109,10 +109,10 @@ type Children struct {
 	node *local.Node
 	list []*child // largest subtree first
 
-	backloggedUntil unit.Instant // the headroom is needed by a child that is catching up
-	heldUntil       unit.Instant // one slot is kept for a displaced peer
-	neededUntil     unit.Instant // one slot is kept for a viewer in need that was refused
-	lateUntil       unit.Instant // a child is late, and the last free slots are what it catches up with
+	backloggedUntil      unit.Instant // the headroom is needed by a child that is catching up
+	heldUntil            unit.Instant // one slot is kept for a displaced peer
+	neededUntil          unit.Instant // one slot is kept for a viewer in need that was refused
+	lateSince, lateUntil unit.Instant // a child is late, and the free slots are what it catches up with
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
 	delivered    int
 	doubtedUntil unit.Instant
@@ -341,6 +341,9 @@ func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
 	if cs.node.Position.Tight && slices.ContainsFunc(cs.list, func(ch *child) bool {
 		return ch.counts() && now.Sub(ch.since) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
 	}) {
+		if now >= cs.lateUntil {
+			cs.lateSince = now
+		}
 		cs.lateUntil = now.Add(tuning.LateChildLingers)
 	}
 }
