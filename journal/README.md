@@ -358,6 +358,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
 - [A slow path to one keeper holds an add up](bug-slow-path-holds-add.md)
 - [Keepers that pass pieces on slowly hold an add up](bug-slow-pulls-hold-add.md)
+- [A viewer keeps serving an old list after a short outage](bug-slow-search-keeps-an-old-list.md)
 - [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
 - [An origin on a snapshot, or on an early copy, let a revoked station in](bug-snapshot-lacks-a-revocation.md)
