@@ -1,11 +1,16 @@
 # A viewer keeps serving an old list after a short outage
 
-**Found by** the independent check of a record under load and faults. **This is still open, and has no test.**
+**Found by** the independent check of a record under load and faults.
 
 **How it showed.** In 5 of 20 runs with faults, a viewer's list or mirror gave a replaced version, lacked new files or still had withdrawn ones, up to 70 s late and with no warning.
 A script that cuts a viewer off for 4 or 9 s while its list is asked for showed it in 4 of 4 runs, for 11 to 16 s.
 
-**Cause, by reading.** `recent.get` keeps a search for four times as long as it took, even if it only waited for the network. That rule is old. But a page used to come fresh from a keeper,
+**Cause.** `recent.get` kept a search for four times as long as it took, even if it only waited for the network. That rule was old. But a page used to come fresh from a keeper,
 and is now [as of the start of its view](bug-keeper-leaves-files-out.md), so a kept view hides all news.
 
-**Not tried.** A view could be kept for a few seconds at most, however long it took.
+**Fix.** One rule holds for every kept search: views, moments, the list of chunks and a keeper's list for browsers. A result is reused for 2 s after its search ends, and never for a request
+that comes over 5 s after the search began. Counting from the start alone would be simpler, but then a search that takes 2 s on a long line would never be reused.
+
+**Test.** TestAKeptSearchNeverHidesWhatHappenedOverFiveSecondsAgo. On real processes, after outages of 3, 4 and 9 s, a mirror gave the old file for 16, 22 and 38 s before the fix, and for at most 2 s after it.
+
+**Cost.** Searches are no longer held to a fifth of a peer's time. Where one takes over 5 s, a mirror waits for a new one for each batch of requests. That was not measured.

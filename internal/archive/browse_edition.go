@@ -31,16 +31,16 @@ func (s *browser) openEdition(ctx context.Context, archive httpSource, text stri
 		return openedEdition{}, failure{http.StatusNotFound, err}
 	}
 	for {
-		e, err := s.edition.get(replayLife, func() (e openedEdition, _ bool, err error) {
+		e, err := s.edition.get(replayLife, func() (e openedEdition, err error) {
 			e.id = id
 			if e.Edition, err = edition.Fetch(ctx, archive.Fetcher, id); err != nil {
-				return e, false, err
+				return e, err
 			}
 			for i, name := range e.Names() {
 				e.files = append(e.files, namedItem{e.Items[i], name})
 			}
 			slices.SortFunc(e.files, func(a, b namedItem) int { return strings.Compare(a.as, b.as) })
-			return e, false, nil
+			return e, nil
 		})
 		switch {
 		case e.id != id:

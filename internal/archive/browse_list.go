@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"time"
 
 	"umbra/internal/archive/catalogue"
@@ -23,55 +22,6 @@ const (
 	replayLife = 10 * time.Minute
 )
 
-// recent is the result of a search, kept briefly and then let go.
-type recent[Result any] struct {
-	mu     sync.Mutex
-	result *Result
-	made   time.Time
-	expiry *time.Timer
-	// The last search that failed, and when it ended.
-	failedWith Result
-	failure    error
-	failed     time.Time
-}
-
-// get calls search unless it has a result younger than life. A slow search that is sure of its
-// result is kept for longer, so that searches take at most a fifth of the time.
-// Those who have waited for a search share its failure too, so that they do not each repeat it in turn.
-func (c *recent[Result]) get(life time.Duration, search func() (result Result, sure bool, err error)) (Result, error) {
-	asked := time.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.failed.After(asked) {
-		return c.failedWith, c.failure
-	}
-	if c.result != nil && time.Since(c.made) < life {
-		return *c.result, nil
-	}
-	started := time.Now()
-	result, sure, err := search()
-	if err != nil {
-		if !errors.Is(err, context.Canceled) { // by its own client
-			c.failedWith, c.failure, c.failed = result, err, time.Now()
-		}
-		return result, err
-	}
-	if c.result, c.made = &result, time.Now(); sure {
-		c.made = c.made.Add(4 * time.Since(started))
-	}
-	if c.expiry == nil {
-		c.expiry = time.AfterFunc(replayLife, c.forget)
-	}
-	c.expiry.Reset(replayLife)
-	return result, nil
-}
-
-func (c *recent[Result]) forget() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.result = nil
-}
-
 // listing is all the items that match one filter.
 type listing struct {
 	filter catalogue.Filter
@@ -84,22 +34,19 @@ type coveredList struct {
 }
 
 func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
-	list, err := l.recent.get(life, func() (coveredList, bool, error) {
+	list, err := l.recent.get(life, func() (coveredList, error) {
 		items, coverage, err := client.ListCovered(ctx, archive.Fetcher.Index, l.filter)
 		short := errors.Is(err, client.ErrMayBeShort)
 		if short && len(items) > 0 {
 			err = ctx.Err()
 		}
-		return coveredList{items, coverage.Report(short)}, !short, err
+		return coveredList{items, coverage.Report(short)}, err
 	})
 	return list.items, list.report, err
 }
 
 func (s *browser) view(ctx context.Context, archive httpSource) (*client.View, error) {
-	return s.files.get(listingLife, func() (*client.View, bool, error) {
-		view, err := archive.View(ctx)
-		return view, err == nil && !view.MayBeShort, err
-	})
+	return s.files.get(listingLife, func() (*client.View, error) { return archive.View(ctx) })
 }
 
 // page answers a query. If the view's keeper has gone, it tries another.
@@ -117,12 +64,12 @@ func (s *browser) page(ctx context.Context, archive httpSource, q catalogue.Quer
 }
 
 func (s *browser) findMoments(ctx context.Context, archive httpSource) ([]catalogue.Moment, error) {
-	return s.marked.get(listingLife, func() ([]catalogue.Moment, bool, error) {
+	return s.marked.get(listingLife, func() ([]catalogue.Moment, error) {
 		moments, err := client.Moments(ctx, archive.Fetcher.Index)
 		if errors.Is(err, client.ErrMayBeShort) && len(moments) > 0 {
-			return moments, false, ctx.Err()
+			return moments, ctx.Err()
 		}
-		return moments, true, err
+		return moments, err
 	})
 }
 

@@ -21,10 +21,10 @@ func TestRequestsThatWaitedForASearchShareItsFailure(t *testing.T) {
 	const clients = 10
 	for range clients {
 		requests.Go(func() {
-			_, err := cache.get(time.Second, func() (int, bool, error) {
+			_, err := cache.get(time.Second, func() (int, error) {
 				searches.Add(1)
 				time.Sleep(300 * time.Millisecond)
-				return 0, false, errors.New("no keeper answers")
+				return 0, errors.New("no keeper answers")
 			})
 			if err == nil {
 				t.Error("a request got no error")
@@ -34,7 +34,7 @@ func TestRequestsThatWaitedForASearchShareItsFailure(t *testing.T) {
 	if requests.Wait(); searches.Load() > clients/2 {
 		t.Errorf("%d requests searched in turn", searches.Load())
 	}
-	if n, err := cache.get(time.Second, func() (int, bool, error) { return 1, true, nil }); n != 1 || err != nil {
+	if n, err := cache.get(time.Second, func() (int, error) { return 1, nil }); n != 1 || err != nil {
 		t.Errorf("a later request got %d, %v", n, err)
 	}
 }

@@ -181,19 +181,19 @@ func someOf(addrs []netip.AddrPort) []byte {
 
 // show reads only the keeper's own catalogue. The browser compares several keepers itself.
 func (r *tabReplay) show(ctx context.Context, node *membership.Node, life time.Duration) (ownShow, error) {
-	return r.shown.get(life, func() (s ownShow, sure bool, err error) {
+	return r.shown.get(life, func() (s ownShow, err error) {
 		s.state, s.heads = node.Freshness.SyncState(nil), node.Catalogue.Heads() // first, so that the chunks include all that these claim
 		s.chunks, err = client.List(ctx, node, catalogue.Filter{Telescope: catalogue.Stream})
-		return s, true, err
+		return s, err
 	})
 }
 
 // wholeList returns an archived.List in CBOR.
 func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *membership.Node) ([]byte, error) {
-	return r.list.get(listingLife, func() ([]byte, bool, error) {
+	return r.list.get(listingLife, func() ([]byte, error) {
 		s, err := r.show(ctx, node, listingLife)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		checked := r.availability.check(ctx, archive, s.chunks)
 		rows := make([]archived.Row, len(s.chunks))
@@ -203,7 +203,7 @@ func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *mem
 		}
 		list := archived.List{Informed: s.state.Informed, Heads: s.heads, Checkpoints: s.state.Checkpoints}
 		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(ctx, node, s.chunks[i]) })
-		return codec.Encode(list), false, errors.Join(err, ctx.Err())
+		return codec.Encode(list), errors.Join(err, ctx.Err())
 	})
 }
 
