@@ -10,13 +10,14 @@ import (
 // MaxQUICWait bounds a write, because closing a connection waits for it.
 const MaxQUICWait = time.Second
 
-// limiter paces all QUIC connections together, in the order that they ask. The
-// rate drops whenever slices wait and comes back milliseconds later, so the
-// first writer in line works out its wait again each time that the rate rises.
+// shortBytes is the size of a datagram that holds a call or its answer, and no bulk. At 100 kbps, a turn behind a
+// few connections' full datagrams takes a second, and the origin does not count a keeper whose answers are that late.
+const shortBytes = 512
+
+// limiter paces all QUIC connections together. Short datagrams go before the others, and each kind goes in the order of asking.
 type limiter struct {
-	sent   atomic.Int64
-	line   chan struct{} // holds a token while someone is first in line
-	raised chan struct{}
+	sent        atomic.Int64
+	short, long line
 
 	began time.Time
 
@@ -25,8 +26,20 @@ type limiter struct {
 	ampleAt time.Time // when an ample limit was last changed
 }
 
+// line is the writers of one kind that wait. The rate drops whenever slices wait and comes back milliseconds later, so the
+// first in line works out its wait again each time that the rate rises.
+type line struct {
+	first  chan struct{} // holds a token while someone is first in line
+	raised chan struct{}
+	grace  time.Duration // the debt at which its writers may go
+}
+
+func newLine(grace time.Duration) line {
+	return line{first: make(chan struct{}, 1), raised: make(chan struct{}, 1), grace: grace}
+}
+
 func newLimiter() *limiter {
-	return &limiter{line: make(chan struct{}, 1), raised: make(chan struct{}, 1), began: time.Now(), budget: NewBudget(0)}
+	return &limiter{short: newLine(ackCredit), long: newLine(0), began: time.Now(), budget: NewBudget(0)}
 }
 
 func (l *limiter) set(bytesPerSecond float64) {
@@ -36,9 +49,11 @@ func (l *limiter) set(bytesPerSecond float64) {
 		l.ampleAt = time.Now()
 	}
 	if l.budget.Set(time.Since(l.began), bytesPerSecond) {
-		select {
-		case l.raised <- struct{}{}:
-		default:
+		for _, in := range []line{l.short, l.long} {
+			select {
+			case in.raised <- struct{}{}:
+			default:
+			}
 		}
 	}
 }
@@ -57,10 +72,10 @@ func (l *limiter) ample() bool {
 }
 
 // take returns how much longer cost must wait, or zero once it is charged.
-func (l *limiter) take(cost int) time.Duration {
+func (l *limiter) take(in line, cost int) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.budget.Take(time.Since(l.began), cost)
+	return l.budget.take(time.Since(l.began), cost, in.grace)
 }
 
 func (l *limiter) takeSmall(bytes, cost int) bool {
@@ -72,26 +87,29 @@ func (l *limiter) takeSmall(bytes, cost int) bool {
 // wait blocks until so many datagrams, of so many bytes in all, may leave. It
 // returns false if that took too long.
 func (l *limiter) wait(bytes, datagrams int) bool {
-	cost := Cost(bytes, datagrams)
-	ok := l.takeSmall(bytes, cost) || len(l.line) == 0 && l.take(cost) == 0 || l.queue(cost)
+	in, cost := l.long, Cost(bytes, datagrams)
+	if bytes <= shortBytes {
+		in = l.short
+	}
+	ok := l.takeSmall(bytes, cost) || len(in.first) == 0 && l.take(in, cost) == 0 || l.queue(in, cost)
 	if ok {
 		l.sent.Add(int64(cost))
 	}
 	return ok
 }
 
-func (l *limiter) queue(cost int) bool {
+func (l *limiter) queue(in line, cost int) bool {
 	tooLong := time.After(MaxQUICWait)
 	select {
-	case l.line <- struct{}{}:
-		defer func() { <-l.line }()
+	case in.first <- struct{}{}:
+		defer func() { <-in.first }()
 	case <-tooLong:
 		return false
 	}
-	for wait := l.take(cost); wait > 0; wait = l.take(cost) {
+	for wait := l.take(in, cost); wait > 0; wait = l.take(in, cost) {
 		select {
 		case <-time.After(wait):
-		case <-l.raised:
+		case <-in.raised:
 		case <-tooLong:
 			return false
 		}

@@ -148,7 +148,7 @@ func (s *Socket) LimitQUIC(bytesPerSecond float64) { s.shared.limiter.set(bytesP
 func (s *Socket) ShareQUICLimit(bytes int) bool {
 	const payload, wrapping = 1100, 80 // of a data channel's packet
 	packets := (bytes + payload - 1) / payload
-	return s.shared.limiter.queue(Cost(bytes+packets*wrapping, packets))
+	return s.shared.limiter.queue(s.shared.limiter.long, Cost(bytes+packets*wrapping, packets))
 }
 
 // Traffic counts the bytes that have come and gone, IP and UDP headers included.
