@@ -243,7 +243,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin whose address changed with no break got no more decisions](bug-moved-origin-misses-decisions.md)
 - [A half whose label was damaged before the upgrade kept its keeper from retiring](bug-nameless-half-blocks-retiring.md)
 - [`get`, the mirror, the ZIP and the page named files in different ways](bug-names-on-disk.md)
-- [A keeper at 100 kbps holds archiving up while it takes over another's shelves](bug-narrow-keeper-stalls-at-a-hand-over.md)
+- [A keeper at 100 kbps held archiving up while it took over another's shelves](bug-narrow-keeper-stalls-at-a-hand-over.md)
 - [A neighbour's TCP connection could take a viewer's stream](bug-neighbour-takes-stream-over-tcp.md)
 - [A new key kept the leaked key's token and stream key](bug-new-key-old-secrets.md)
 - [A new port at its NAT ended a home's relaying](bug-new-port-looks-symmetric.md)
