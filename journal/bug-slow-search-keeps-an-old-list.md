@@ -9,8 +9,12 @@ A script that cuts a viewer off for 4 or 9 s while its list is asked for showed 
 and is now [as of the start of its view](bug-keeper-leaves-files-out.md), so a kept view hides all news.
 
 **Fix.** One rule holds for every kept search: views, moments, the list of chunks and a keeper's list for browsers. A result is reused for 2 s after its search ends, and never for a request
-that comes over 5 s after the search began. Counting from the start alone would be simpler, but then a search that takes 2 s on a long line would never be reused.
+that comes over 10 s after the search began.
 
-**Test.** TestAKeptSearchNeverHidesWhatHappenedOverFiveSecondsAgo. On real processes, after outages of 3, 4 and 9 s, a mirror gave the old file for 16, 22 and 38 s before the fix, and for at most 2 s after it.
+**A wrong first try** had a bound of 5 s. With both origins and one of four keepers just killed, every search waits 5 s for that keeper, so none was reused, and a mirror got 9 files in 45 s.
 
-**Cost.** Searches are no longer held to a fifth of a peer's time. Where one takes over 5 s, a mirror waits for a new one for each batch of requests. That was not measured.
+**Tests.** TestASlowSearchIsKeptNoLongerThanAQuickOne and TestASearchThatWaitedForADeadPeerIsStillReused. On real processes, after outages of 3, 4 and 9 s, a mirror gave the old file
+for 16, 22 and 38 s before the fix, and for at most 2 s after it.
+
+**Cost.** Searches are no longer held to a fifth of a peer's time. In the 45 s after that kill, a mirror that asks for one file at a time got 205, where it had got 580.
+Where every search takes over 10 s, none is reused.

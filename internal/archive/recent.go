@@ -8,7 +8,8 @@ import (
 )
 
 // searchGrace is how much of the time that a search takes does not count towards its result's age.
-const searchGrace = 3 * time.Second
+// It covers the wait for a dead peer, which every search may have to repeat.
+const searchGrace = 8 * time.Second
 
 // recent is the result of a search, kept briefly and then let go.
 type recent[Result any] struct {

@@ -4,29 +4,46 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"umbra/internal/archive/rpc"
 )
 
-func TestAKeptSearchNeverHidesWhatHappenedOverFiveSecondsAgo(t *testing.T) {
+func TestASlowSearchIsKeptNoLongerThanAQuickOne(t *testing.T) {
 	for _, took := range []time.Duration{0, time.Second, 4 * time.Second, 9 * time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			var cache recent[time.Time]
-			searches, delay := 0, took
+			delay := took
 			search := func() (time.Time, error) {
 				read := time.Now()
 				time.Sleep(delay)
-				searches, delay = searches+1, 0
+				delay = 0
 				return read, nil
 			}
 			for range 100 {
 				asked := time.Now()
-				if read, _ := cache.get(listingLife, search); asked.Sub(read) > 5*time.Second {
+				if read, _ := cache.get(listingLife, search); asked.Sub(read) > min(took+2*time.Second, 10*time.Second) {
 					t.Fatalf("after a search of %v, an answer was %v old", took, asked.Sub(read))
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
-			if searches > 6 {
-				t.Errorf("after a search of %v, 10 s of requests took %d searches", took, searches)
-			}
 		})
 	}
+}
+
+func TestASearchThatWaitedForADeadPeerIsStillReused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache recent[int]
+		searches := 0
+		for range 15 {
+			cache.get(listingLife, func() (int, error) {
+				time.Sleep(rpc.HandshakeTimeout + time.Second)
+				searches++
+				return 0, nil
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		if searches != 1 {
+			t.Errorf("a mirror's 15 requests took %d searches", searches)
+		}
+	})
 }
