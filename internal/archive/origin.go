@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,7 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
-	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/drive"
 	"umbra/internal/base/wait"
 	"umbra/internal/stream/chunk"
 )
@@ -57,6 +56,7 @@ type Origin struct {
 	TurnedAway func(caller netip.AddrPort)
 
 	cfg       Config
+	folder    *drive.Folder
 	handler   http.Handler
 	feed      *registrar.Feed
 	registrar atomic.Pointer[registrar.Registrar]
@@ -74,10 +74,11 @@ type Origin struct {
 // NewOrigin does no I/O.
 func NewOrigin(cfg Config) *Origin {
 	rpc.Prepare(cfg.Transport, cfg.Key)
+	folder := drive.Follow(string(folderIn(cfg.Dir)))
 	if cfg.Disk == nil {
-		cfg.Disk = disk.Dir(filepath.Join(cfg.Dir, Folder)) // the registrar makes the folder, once the disk lets it
+		cfg.Disk = drive.Guard(folderIn(cfg.Dir), folder.Check) // the registrar makes the folder, once the disk lets it
 	}
-	o := &Origin{cfg: cfg, feed: registrar.NewFeed(), standby: cfg.Standby, marks: make(chan catalogue.File, maxMarks)}
+	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby, marks: make(chan catalogue.File, maxMarks)}
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil

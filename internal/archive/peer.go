@@ -13,6 +13,7 @@ import (
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/drive"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
@@ -31,6 +32,7 @@ type Peer struct {
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
 	tabs    *tabReplay
+	folder  *drive.Folder
 	drive   disk.Watch
 
 	pledged     chan struct{} // closed at the first pledge
@@ -49,7 +51,8 @@ func NewPeer(cfg Config) *Peer {
 	}
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	p := &Peer{cfg: cfg, tabs: newTabReplay(), pledged: make(chan struct{}), retired: make(chan struct{})}
-	p.cfg.CheckDir = func() error { defer p.drive.Begin(disk.Reading)(); return cfg.checkDir() }
+	p.folder = drive.Follow(string(folderIn(cfg.Dir)))
+	p.cfg.CheckDir = func() error { return p.checkInTurn(cfg.checkDir, p.folder.Check) }
 	p.notePledged = sync.OnceFunc(func() { close(p.pledged) })
 	p.handler = browseHandler(p.source)
 	p.pledge.Conduct = cmp.Or[Conduct](cfg.Conduct, keeper.Honest{})
@@ -108,11 +111,13 @@ func (p *Peer) Run(ctx context.Context) error {
 	return nil
 }
 
-// keep waits for the data folder, and runs a keeper until ctx ends or the folder's
-// drive goes away, or the month's traffic is used up.
+// keep waits for the data folder, and runs a keeper until ctx ends or the folder
+// goes away or is replaced, or the month's traffic is used up.
 func (p *Peer) keep(ctx context.Context, retire func()) error {
+	var sameFolder func() error
 	k := open(ctx, p.cfg, func(node membership.Config) (*keeper.Keeper, error) {
-		node.FS = p.drive.On(node.FS)
+		sameFolder = p.folder.Pin()
+		node.FS = p.drive.On(drive.Guard(node.FS, sameFolder))
 		return keeper.Open(ctx, keeper.Config{
 			Config: node, Pledge: &p.pledge, Drive: &p.drive, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn(),
 			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside,
@@ -128,7 +133,7 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 		p.own.Store(new(ownSource(k.Node, k.Store())))
 		p.keeper.Store(k)
 		for p.waitUnlessOff(ctx, k.Tick/3) {
-			if p.cfg.checkDir() != nil || p.pledge.Limits().Off {
+			if p.checkInTurn(sameFolder, p.cfg.checkDir) != nil || p.pledge.Limits().Off {
 				p.keeper.Store(nil)
 				p.warn(keeper.Status{})
 				stop()
@@ -140,6 +145,17 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 			}
 		}
 	})
+}
+
+// checkInTurn returns the first failure among some checks of the folder. They may hang with its drive.
+func (p *Peer) checkInTurn(checks ...func() error) error {
+	defer p.drive.Begin(disk.Reading)()
+	for _, check := range checks {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hangAfter is how long one operation may take before the drive is said to hang. It does not shrink with

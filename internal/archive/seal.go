@@ -106,12 +106,12 @@ func (o *Origin) keepSealed(ctx context.Context, r *registrar.Registrar, had int
 		for more := true; ; more = wait.For(ctx, r.Tick/30) {
 			// If either step fails, the next round tries again.
 			if count := r.Catalogue.Revocations(); count != had {
-				if whole = false; s.locked(s.crack) == nil {
+				if whole = false; o.folder.Check() == nil && s.locked(s.crack) == nil {
 					had = count
 				}
 			}
 			o.sealedFor.Store(int64(had))
-			if !whole && r.DiskHasAll() {
+			if !whole && r.DiskHasAll() && o.folder.Check() == nil {
 				whole = s.locked(s.renew) == nil
 			}
 			if !more {

@@ -22,6 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"umbra/internal/base/disk"
+	"umbra/internal/base/disk/drive"
 )
 
 const (
@@ -38,13 +39,14 @@ const (
 var (
 	ErrInUse   = errors.New("another umbra is using it")
 	ErrDamaged = errors.New("the file is damaged")
-	ErrGone    = errors.New("it is not there: its drive may not be mounted")
+	ErrGone    = drive.ErrAway
 )
 
 // Dir is a folder that this process alone uses, until Close or its exit.
 type Dir struct {
 	Path string
 
+	folder *drive.Folder
 	mu     sync.Mutex
 	lock   *flock.Flock
 	locked fs.FileInfo // the lock's file, to tell when the folder has gone or come back
@@ -55,7 +57,7 @@ func Open(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	d := &Dir{Path: path, lock: flock.New(filepath.Join(path, LockFile))}
+	d := &Dir{Path: path, folder: drive.Follow(path), lock: flock.New(filepath.Join(path, LockFile))}
 	err := d.takeLock()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS) {
 		// The lock's file cannot be made, and an origin must start all the same. The folder itself is locked instead.
@@ -65,6 +67,7 @@ func Open(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.folder.Check() // which notes its drive
 	return d, nil
 }
 
@@ -106,7 +109,7 @@ func HasRunningOrigin(path string) bool {
 	return err == nil && !free
 }
 
-// Check fails with ErrGone while the folder is missing, and locks it again once it is back.
+// Check fails with ErrGone while the folder or its drive is missing, and locks it again once it is back.
 func (d *Dir) Check() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -116,6 +119,9 @@ func (d *Dir) Check() error {
 	d.lock.Close() // the locked file was on a drive that is gone
 	if d.locked = nil; !Exists(d.Path) {
 		return fmt.Errorf("data folder %s: %w", d.Path, ErrGone)
+	}
+	if err := d.folder.Check(); err != nil { // what is there may be a copy below the drive
+		return fmt.Errorf("data folder %w", err)
 	}
 	return d.takeLock()
 }

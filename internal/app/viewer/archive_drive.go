@@ -5,10 +5,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/moby/sys/mountinfo"
-
 	"umbra/internal/app/datadir"
 	"umbra/internal/archive"
+	"umbra/internal/base/disk/drive"
 )
 
 // driveFile is there only if the archive's folder is on another drive than the data folder.
@@ -31,7 +30,7 @@ func (a *archiveDrive) check() error {
 		return err
 	}
 	folder := filepath.Join(a.dir.Path, archive.Folder)
-	now, err := mountPointOf(folder)
+	now, err := drive.MountPoint(folder)
 	if err != nil {
 		return nil // the archive makes the folder, or says why it cannot
 	}
@@ -48,24 +47,11 @@ func (a *archiveDrive) check() error {
 }
 
 func (a *archiveDrive) note(mountPoint string) error {
-	home, err := mountPointOf(a.dir.Path)
+	home, err := drive.MountPoint(a.dir.Path)
 	if err != nil {
 		return err
 	} else if home == mountPoint {
 		return os.RemoveAll(filepath.Join(a.dir.Path, driveFile))
 	}
 	return a.dir.Save(driveFile, driveRecord{mountPoint})
-}
-
-func mountPointOf(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
-	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
-		if mounted, err := mountinfo.Mounted(path); mounted || err != nil {
-			return path, err
-		}
-	}
-	return path, err
 }
