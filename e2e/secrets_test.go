@@ -140,3 +140,24 @@ func TestABackupFollowsAStreamKeyThatWasOnceTheTokenToo(t *testing.T) {
 	backup = backup.startAgain()
 	expectNewSecrets(t, backup, backup.folder(), newStreamKey)
 }
+
+func TestAnEditOfTheSecretsOutlastsNewsFromTheOtherOrigin(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	edit := func(origin *node, old, new string) string {
+		path := filepath.Join(origin.folder(), "secrets.json")
+		eventually(t, "the file", func() bool { text, _ := os.ReadFile(path); return bytes.Contains(text, []byte(old)) })
+		must(t, os.WriteFile(path, []byte(strings.Replace(textOf(t, path), old, new, 1)), 0o600))
+		return path
+	}
+	path := edit(backup, backup.RTMPURL[strings.LastIndex(backup.RTMPURL, "/")+1:], newStreamKey)
+	edit(first, first.Token, newToken)
+	first.stop()
+	first = first.startAgain()
+	eventually(t, "the running backup to write the new token", func() bool { return strings.Contains(textOf(t, path), newToken) })
+	backup.stop()
+	if restarted := backup.startAgain(); !strings.HasSuffix(restarted.RTMPURL, "/"+newStreamKey) {
+		t.Fatalf("after the edit and a restart, the encoder's address is %s", restarted.RTMPURL)
+	}
+	expectNewSecrets(t, first, first.folder(), backup.Token)
+}

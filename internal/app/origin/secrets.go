@@ -89,9 +89,9 @@ func (o *origin) loadSecrets() error {
 			}
 		}
 	}
-	if *s != found {
+	if o.secrets.filed = []secrets{found}; *s != found {
 		// The file is only there to be read and edited: the next start gets the same from the key.
-		o.saveFirst(secretsFile, *s, "the token and the stream key were not written")
+		o.saveFirst(func() error { return o.writeSecretsFile(*s) }, "the token and the stream key were not written")
 	}
 	if *s != known {
 		key.Secrets = *s
@@ -100,6 +100,27 @@ func (o *origin) loadSecrets() error {
 	o.Go(o.saveSecrets)
 	key.Secrets = *s
 	return o.secrets.open(key)
+}
+
+// writeSecretsFile leaves what the operator has put there since the start, which the next start is to take up.
+func (o *origin) writeSecretsFile(s secrets) error {
+	var found secrets
+	if err := o.Dir.Load(secretsFile, &found); errors.Is(err, datadir.ErrDamaged) {
+		return nil // an edit may be half done
+	} else if err != nil {
+		return err
+	}
+	filed := o.secrets.filed
+	if !slices.Contains(filed, s) {
+		o.secrets.filed = append(filed, s)
+	}
+	if found.Token != "" && !slices.ContainsFunc(filed, func(f secrets) bool { return f.Token == found.Token }) {
+		s.Token = found.Token
+	}
+	if found.StreamKey != "" && !slices.ContainsFunc(filed, func(f secrets) bool { return f.StreamKey == found.StreamKey }) {
+		s.StreamKey = found.StreamKey
+	}
+	return o.Dir.Save(secretsFile, s)
 }
 
 // editedAt dates a secret that the key does not know. An earlier release's key knows none, however long ago they were chosen.
@@ -131,6 +152,6 @@ func (o *origin) updateKeyFile(key datadir.Key, newSecrets bool) {
 		}, backupNotice)
 	}
 	if newSecrets || key.Unchecked {
-		o.saveFirst(string(datadir.OriginKey), key, "origin.key was not brought up to date; the next start tries again")
+		o.saveFirst(func() error { return o.Dir.Save(string(datadir.OriginKey), key) }, "origin.key was not brought up to date; the next start tries again")
 	}
 }

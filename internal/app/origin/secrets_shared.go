@@ -41,7 +41,8 @@ type secretExchange struct {
 	derived secrets                     // those that follow from the seed, and need no decision
 	sealer  cipher.AEAD
 	unsaved chan struct{}
-	first   []func() // the writes of this start
+	first   []func()  // the writes of this start
+	filed   []secrets // those that secretsFile had at the start, or has been given since; saveSecrets' own
 }
 
 // open takes the key with this start's secrets.
@@ -142,9 +143,9 @@ func (o *origin) applySecrets() {
 }
 
 // saveFirst is SaveLater for the files that saveSecrets writes too, so that it cannot undo a later write.
-func (o *origin) saveFirst(name string, record any, warning string) {
+func (o *origin) saveFirst(write func() error, warning string) {
 	o.secrets.first = append(o.secrets.first, func() {
-		if err := o.Dir.Save(name, record); err != nil {
+		if err := write(); err != nil {
 			o.Log.Warn(warning, "err", err)
 		}
 	})
@@ -157,7 +158,7 @@ func (o *origin) saveSecrets(ctx context.Context) error {
 	}
 	save := func() error {
 		key := *o.secrets.key.Load()
-		return errors.Join(o.Dir.Save(string(datadir.OriginKey), key), o.Dir.Save(secretsFile, key.Secrets))
+		return errors.Join(o.Dir.Save(string(datadir.OriginKey), key), o.writeSecretsFile(key.Secrets))
 	}
 	for {
 		select {
