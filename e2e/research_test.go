@@ -284,3 +284,27 @@ func TestAMirrorFollowsACorrectionOfTheSameSizeAndTime(t *testing.T) {
 	o.add("west", map[string][]byte{"3.fits": corrected})
 	eventually(t, "its correction", synced)
 }
+
+func TestTelescopesThatAreNamedAsAnEditionsOwnFilesAreFetchedAndMirrored(t *testing.T) {
+	t.Parallel()
+	o := &observatory{t: t, origin: startOrigin(t), files: map[string][]byte{}}
+	page := startKeepers(t, o.origin, 3)[0].HTTP
+	want := map[string][]byte{}
+	for _, telescope := range []string{"edition.jsonl", "SHA256SUMS"} {
+		o.add(telescope, map[string][]byte{"frame": []byte(telescope)})
+		sum := sha256.Sum256([]byte(telescope))
+		want[fmt.Sprintf("%s.~%x-1~/lights/frame", telescope, sum[:4])] = []byte(telescope)
+	}
+	var published struct{ Link, SHA256 string }
+	must(t, json.Unmarshal([]byte(o.atOrigin("publish", "--title", "Totality", "--author", "East station", "--licence", "CC0", "--json")), &published))
+
+	fetched, mirror, all := t.TempDir(), t.TempDir(), t.TempDir()
+	archiveText(t, "get", published.Link, "--out", fetched)
+	o.tool(mirror, "rclone", "copy", "--http-url", page+"/archive/edition/"+published.SHA256+"/", ":http:", ".")
+	o.tool(mirror, "sha256sum", "-c", "SHA256SUMS")
+	for _, dir := range []string{fetched, mirror} {
+		archiveText(t, "verify", filepath.Join(dir, "edition.jsonl"), "--dir", dir)
+	}
+	o.tool(all, "rclone", "copy", "--http-url", page+"/archive/files/", "--exclude", "/editions/**", ":http:", ".")
+	o.expectFiles(os.DirFS(all), want)
+}

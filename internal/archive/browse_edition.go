@@ -10,12 +10,13 @@ import (
 	"strings"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/edition"
 )
 
 // This file shows each edition as folders, as browse_mirror.go does the whole archive.
 
-const sumsFile = "SHA256SUMS"
+const sumsFile = client.SumsFile
 
 // openedEdition is an edition with its files in the order of their names on disk.
 type openedEdition struct {

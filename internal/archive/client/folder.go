@@ -75,6 +75,10 @@ func (f *Folder) Verify(it catalogue.Item) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// Up to the third release, a Download marked no telescope's folder.
+	if !slices.Contains(tried, it.Path()) && f.compare(it.Path(), it) == nil {
+		return nil
+	}
 	err = f.compare(it.Name, it)
 	if holdsNewest := f.newest[it.Path()]; err == ErrDiffers && holdsNewest != nil && holdsNewest() {
 		return ErrSuperseded

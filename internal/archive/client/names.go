@@ -19,6 +19,12 @@ import (
 // maxPartBytes is the longest name of one file or folder that common disks take.
 const maxPartBytes = 255
 
+// A copy of an edition has these two files beside the telescopes' folders.
+const (
+	EditionFile = "edition.jsonl"
+	SumsFile    = "SHA256SUMS"
+)
+
 // systems are those whose rules for names differ.
 var systems = []string{"linux", "darwin", "windows"}
 
@@ -81,7 +87,7 @@ func Names(system string, items []catalogue.Item) []string {
 		plain := names[i]
 		names[i] = markedName(plain, items[i])
 		for n := 2; !take(names[i]); n++ {
-			names[i] = withSuffix(plain, fmt.Sprintf(".~%x-%d~", items[i].Hash[:4], n))
+			names[i] = withSuffix(plain, numberedMarkOf(items[i].Hash, n))
 		}
 	}
 	return names
@@ -89,9 +95,13 @@ func Names(system string, items []catalogue.Item) []string {
 
 func markOf(it catalogue.Item) string { return fmt.Sprintf(".~%x~", it.Hash[:4]) }
 
+func numberedMarkOf(hash [sha256.Size]byte, n int) string {
+	return fmt.Sprintf(".~%x-%d~", hash[:4], n)
+}
+
 var (
 	mark = regexp.MustCompile(`\.~[0-9a-f]{8}~$`)
-	// numberedMark is given only where another item has the marked name.
+	// numberedMark is given only where another item has the marked name, and to a telescope that is named as an edition's own file is.
 	numberedMark = regexp.MustCompile(`\.~[0-9a-f]{8}-[0-9]+~$`)
 )
 
@@ -109,10 +119,13 @@ func MayClash(earlier, later string) bool {
 	return strings.HasPrefix(catalogue.NormalName(later), stem[:min(len(stem), alwaysKept)])
 }
 
-// plainName is an item's path in a form that the system accepts.
+// plainName is an item's path in a form that the system accepts, and that leaves an edition's own files their names.
 func plainName(system string, it catalogue.Item) string {
 	parts := strings.Split(it.Path(), "/")
 	for i, part := range parts {
+		if i == 0 && (strings.EqualFold(part, EditionFile) || strings.EqualFold(part, SumsFile)) {
+			part += numberedMarkOf(sha256.Sum256([]byte(part)), 1)
+		}
 		if system == "windows" {
 			part = forWindows(part)
 		}

@@ -27,7 +27,7 @@ const (
 	// Folder is the telescope's name under which editions are archived, each as HASH.jsonl.
 	Folder = "editions"
 	// FileName is the edition's own name in a copy of its files.
-	FileName = "edition.jsonl"
+	FileName = client.EditionFile
 	// MaxBytes is enough for three million files.
 	MaxBytes = 512 << 20
 	// maxAboutBytes bounds the title, the authors and the licence together.
