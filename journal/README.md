@@ -342,6 +342,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`get` gave up at once on a second outage, and never on a busy holder](bug-second-outage.md)
 - [Removing a telescope on both consoles gave an error](bug-second-removal-refused.md)
 - [After a reopening during a split, the export had one second twice](bug-second-twice-after-reopening.md)
+- [A running origin wrote over an edit of `secrets.json`](bug-secrets-edit-overwritten.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
 - [A server that was back from an outage was starved for good](bug-server-starves-after-outage.md)
 - [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
@@ -388,6 +389,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A takeover replaced a shown second with one that was never shown](bug-takeover-replaces-shown-second.md)
 - [A test that came over TCP made a relay "open" for UDP](bug-tcp-test-proves-udp.md)
 - [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
+- [An edition with a telescope named `edition.jsonl` could not be fetched](bug-telescope-named-as-edition.md)
 - [The test of two origins on one key passed only by chance](bug-two-origins-test-by-chance.md)
 - [One freeze left a confirmed correction with "order unknown"](bug-unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](bug-unlimited-handshakes.md)
@@ -405,3 +407,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
 - [No file could be withdrawn while an edition was out of reach](bug-withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](bug-withdrawals-slow-pages.md)
+- [A keeper and an origin took the folder below an unmounted drive for their own](bug-writes-below-the-mount.md)
