@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"maps"
 	"mime"
 	"net/http"
@@ -99,6 +100,34 @@ func TestTheDocumentedSyncDeletesNothingWhereverThePeerStops(t *testing.T) {
 		stopped = answers.Load() < 0
 		if left := len(contentsOf(t, filepath.Join(dir, "mirror"))); left != len(o.files) || stopped != (err != nil) {
 			t.Fatalf("after %d answers, rclone gave %v and left %d of %d files", given, err, left, len(o.files))
+		}
+	}
+}
+
+func TestTheDocumentedWgetKeepsWholeFilesIfDownloadsBreakOff(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.awaitListed(len(o.files))
+	peer, err := url.Parse(o.keepers[0].HTTP)
+	must(t, err)
+	var breaking atomic.Bool
+	forward := httputil.NewSingleHostReverseProxy(peer)
+	forward.ErrorLog, forward.FlushInterval = log.New(io.Discard, "", 0), -1
+	forward.ModifyResponse = func(r *http.Response) error {
+		if breaking.Load() && !strings.HasSuffix(r.Request.URL.Path, "/") {
+			r.Body = http.MaxBytesReader(nil, r.Body, r.ContentLength/2)
+		}
+		return nil
+	}
+	proxy := httptest.NewServer(forward)
+	defer proxy.Close()
+	wget := o.documented("wget", proxy.URL, "--tries", "1")
+	isWhole := func() bool { return maps.EqualFunc(contentsOf(t, filepath.Join(dir, "mirror")), o.files, bytes.Equal) }
+	for run, c := range []struct{ breaks, whole bool }{{true, false}, {false, true}, {true, true}} {
+		breaking.Store(c.breaks)
+		cmd := exec.CommandContext(t.Context(), need(t, "wget"), wget...)
+		cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir}
+		if err := cmd.Run(); isWhole() != c.whole || err == nil && !c.whole {
+			t.Fatalf("run %d gave %v, and whether the mirror is whole is %v", run, err, isWhole())
 		}
 	}
 }
@@ -202,7 +231,7 @@ func TestMirrorsFollowCorrectionsAndWithdrawalsOfAFrameFromTheFuture(t *testing.
 		t.Helper()
 		o.awaitListed(14 + others + 1)
 		for program, dir := range dirs {
-			o.tool(dir, program, o.documented(program, o.keepers[0].HTTP, map[string]string{"rclone": "-q", "wget": "-N"}[program])...)
+			o.tool(dir, program, o.documented(program, o.keepers[0].HTTP)...)
 			if got, _ := os.ReadFile(filepath.Join(dir, "mirror", item)); !bytes.Equal(got, version(number)) {
 				t.Errorf("%s does not have version %d", program, number)
 			}
