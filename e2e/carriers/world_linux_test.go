@@ -63,17 +63,17 @@ func must(t *testing.T, err error) {
 
 // world is a broadcast on a network of its own.
 type world struct {
-	t          *testing.T
-	ctx        context.Context
-	running    sync.WaitGroup
-	net        *fabric.Switch
-	hosts      []*fabric.Host
-	peers      []*peer
-	origin     *peer
-	uploadMbps float64 // the origin's
-	link       invite.Link
-	made       atomic.Int64 // chunks
-	sent       sync.Map     // each chunk's hash, to its sentChunk
+	t       *testing.T
+	ctx     context.Context
+	running sync.WaitGroup
+	net     *fabric.Switch
+	hosts   []*fabric.Host
+	peers   []*peer
+	origin  *peer
+	flags   []string // the origin's
+	link    invite.Link
+	made    atomic.Int64 // chunks
+	sent    sync.Map     // each chunk's hash, to its sentChunk
 }
 
 type sentChunk struct {
@@ -81,8 +81,8 @@ type sentChunk struct {
 	ended time.Time
 }
 
-// newWorld starts an origin that has the given upload, and feeds it.
-func newWorld(t *testing.T, uploadMbps float64) *world {
+// newWorld starts an origin that has the given upload and flags, and feeds it.
+func newWorld(t *testing.T, uploadMbps float64, flags ...string) *world {
 	if !fabric.Isolated() {
 		lacking.Skip(t, "%v", fabric.Usable())
 	}
@@ -92,7 +92,7 @@ func newWorld(t *testing.T, uploadMbps float64) *world {
 		Now: func() time.Duration { return time.Since(began) }, Shards: 1, KindOf: func(byte) fabric.Kind { return fabric.Opaque },
 	})
 	must(t, err)
-	w := &world{t: t, ctx: t.Context(), net: net, uploadMbps: uploadMbps}
+	w := &world{t: t, ctx: t.Context(), net: net, flags: append(flags, "--rtmp", "off", "--upload", fmt.Sprint(uploadMbps, "Mbps"))}
 	t.Cleanup(w.close)
 	w.origin = w.addPeer("origin", line{uploadMbps: 100})
 	w.startOrigin()
@@ -102,7 +102,7 @@ func newWorld(t *testing.T, uploadMbps float64) *world {
 }
 
 func (w *world) startOrigin() {
-	w.origin.startProgram("origin", "--rtmp", "off", "--upload", fmt.Sprint(w.uploadMbps, "Mbps"))
+	w.origin.startProgram("origin", w.flags...)
 	ready := w.origin.ready
 	w.running.Go(func() {
 		feed(w.ctx, w.origin.client, ready, func(chunk []byte, ends time.Time) {

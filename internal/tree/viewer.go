@@ -179,5 +179,8 @@ func (v *Viewer) Status(now unit.Instant) Status {
 // Notes returns Status.Notes, at less cost.
 func (v *Viewer) Notes() []byte { return v.player.Notes() }
 
+// Rate returns Status.Rate, at less cost.
+func (v *Viewer) Rate() unit.Rate { return v.node.Rate }
+
 // SetLine changes ViewerConfig.Line.
 func (v *Viewer) SetLine(line wire.Line) { v.node.Line = line }

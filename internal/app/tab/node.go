@@ -137,10 +137,10 @@ func (n *node) obey(message js.Value) {
 	}
 }
 
-// limitUpload follows the user's choice, and what the carrier has learnt about the browser and its line.
+// limitUpload follows the user's choice, the stream's rate, and what the carrier has learnt about the browser and its line.
 func (n *node) limitUpload(now unit.Instant) {
 	limit := watchingUpload
-	if n.willing && n.carrier.CanRelay() {
+	if n.willing && n.carrier.CanRelay() && n.carrier.Carries(n.viewer.Rate()) {
 		limit = 0
 	}
 	if limit != n.limit {

@@ -34,7 +34,7 @@ func New(links js.Value, receive func([]datagram.Datagram)) *Carrier {
 			c.OnPrepared(ID(a[0].Int()), wire.Session{Port: uint16(a[1].Int()), Description: []byte(a[2].String())})
 		}),
 		"probed":    on(func(a []js.Value) { c.OnProbed(a[0].Int()) }),
-		"abilities": on(func(a []js.Value) { c.OnAbilities(a[0].Bool(), a[1].Bool()) }),
+		"abilities": on(func(a []js.Value) { c.OnAbilities(a[0].Bool(), a[1].Bool(), a[2].Bool()) }),
 	})
 	return c
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/nat"
@@ -34,6 +35,8 @@ const (
 	idleTimeout = 8 * time.Second
 	// A link that has brought no answer for staleAfter is made anew for the next dial or question: its peer may have restarted.
 	staleAfter = 2 * time.Second
+	// maxPacedStream leaves a child room to catch up, in the 3.7 Mbps that the paced tracks of clock.js carry.
+	maxPacedStream = 3 * unit.Mbps
 )
 
 // ID names one peer connection. Zero is none.
@@ -281,6 +284,9 @@ func (c *Carrier) Traits() nat.Traits {
 
 // CanRelay reports whether the browser can feed others. It can change, as the carrier learns about the line.
 func (c *Carrier) CanRelay() bool { return c.sendsRTP && !c.overTCP }
+
+// Carries reports whether one connection can send a stream of that rate. A measurement would not show it, as a burst leaves at once.
+func (c *Carrier) Carries(stream unit.Rate) bool { return !c.paced || stream <= maxPacedStream }
 
 // Status is what a page may show of the carrier.
 type Status struct {

@@ -31,7 +31,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, now: time.Unix(1e9, 0)}
 	r.Carrier = Over(diary{r}, func() time.Time { return r.now }, func(batch []datagram.Datagram) { r.note("got from %v", batch[0].Remote) })
-	r.OnAbilities(true, true)
+	r.OnAbilities(true, true, false)
 	r.rtpWorks, r.probedAt = true, r.now
 	return r
 }

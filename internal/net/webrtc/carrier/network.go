@@ -26,6 +26,7 @@ var primer = make([]byte, 256)
 // network is what the carrier has learnt about the browser and its line.
 type network struct {
 	sendsRTP, receivesRTP bool
+	paced                 bool // it makes RTP packets only at a fixed pace
 	rtpWorks              bool
 	pings                 int
 	pingedAt              time.Time
@@ -134,4 +135,6 @@ func (c *Carrier) testRTP(now time.Time) {
 }
 
 // OnAbilities says what the browser can do with RTP now.
-func (c *Carrier) OnAbilities(sends, receives bool) { c.sendsRTP, c.receivesRTP = sends, receives }
+func (c *Carrier) OnAbilities(sends, receives, paced bool) {
+	c.sendsRTP, c.receivesRTP, c.paced = sends, receives, paced
+}

@@ -18,7 +18,7 @@ declare namespace Carrier {
 
   // From the page to the Worker.
   type Event =
-    | {op: 'abilities', sends: boolean, receives: boolean}
+    | {op: 'abilities', sends: boolean, receives: boolean, paced: boolean}
     | {op: 'silence', id: number, silence: WritableStream<AudioData>}
     | {op: 'prepared', id: number, port: number, description: string}
     | {op: 'open', id: number, byRTP: boolean}
@@ -28,7 +28,7 @@ declare namespace Carrier {
 
   // Package carrier's On methods.
   interface Listener {
-    abilities(sends: boolean, receives: boolean): void;
+    abilities(sends: boolean, receives: boolean, paced: boolean): void;
     prepared(id: number, port: number, description: string): void;
     open(id: number): void;
     /** So many bytes of the inbox are filled. */

@@ -17,6 +17,10 @@ export class Clock {
     }
   }
 
+  get paced() {
+    return Boolean(this.#paced);
+  }
+
   get running() {
     return Boolean(self.MediaStreamTrackGenerator ?? this.#paced);
   }

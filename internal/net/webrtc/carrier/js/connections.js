@@ -199,7 +199,7 @@ class Shared {
   }
 
   #tellAbilities() {
-    this.post({op: 'abilities', sends: this.sendsRTP(), receives: this.receivesRTP});
+    this.post({op: 'abilities', sends: this.sendsRTP(), receives: this.receivesRTP, paced: this.clock.paced});
   }
 
   /**

@@ -19,8 +19,8 @@ class Links {
   #port;
   /** @type {Carrier.Listener | undefined} */
   #listener;
-  /** @type {[boolean, boolean]} */
-  #abilities = [false, true];
+  /** @type {[boolean, boolean, boolean]} */
+  #abilities = [false, true, false];
 
   /** What has arrived since the node's last turn. A turn costs more than a datagram, so it waits for those that are already queued. */
   inbox = new Uint8Array(32 << 10);
@@ -153,7 +153,7 @@ class Links {
         if (this.#forget(event.id)) this.#listener?.closed(event.id, event.failure);
         return;
       case 'abilities':
-        this.#abilities = [event.sends, event.receives];
+        this.#abilities = [event.sends, event.receives, event.paced];
         return this.#listener?.abilities(...this.#abilities);
       case 'open':
         if (!link) return;
