@@ -122,6 +122,7 @@ describes the product as it is today.
 Each entry says who found the bug, how it showed, its cause, its fix and its test.
 
 - [An origin that had missed a raise of the rate dropped two seconds in three](bug-absent-origin-rolls-back-rate.md)
+- [`add` costs a live feed frames if its keyframes almost fill the modem's queue](bug-add-beside-large-keyframes.md)
 - [`add` stood idle for minutes while it replaced a holder](bug-add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](bug-add-inode-reuse.md)
 - [`add` published keys and tokens](bug-add-publishes-secrets.md)
@@ -142,6 +143,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
 - [Viewers said "Behind" after a quick restart with the clock set back](bug-behind-after-a-clock-set-back.md)
 - [Keepers in the origin's building counted as three hosts](bug-building-counts-as-three-hosts.md)
+- [Viewers with no processor time to spare do not catch up](bug-busy-processors.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
 - [The console counted withdrawn and repeated files](bug-console-counts-too-many-files.md)
 - [A late viewer was sent what it already had](bug-copies-fill-the-line.md)
@@ -180,12 +182,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A failed first start made the archive count as lost for good](bug-failed-first-start.md)
 - [One keeper's failing drive broke long lists, pages and mirrors](bug-failing-drive-breaks-lists.md)
 - [A false age took the places of admitted viewers](bug-false-returns.md)
+- [A viewer without UDP loses seconds under a far parent](bug-far-parent-over-tcp.md)
 - [A camera with a fast clock was held back, and passed for live](bug-fast-clock-held-back.md)
 - [With feeds 3 s or more apart, a takeover lost seconds](bug-feeds-apart-lose-seconds.md)
 - [A few hosts could hold every connection](bug-few-hosts-hold-every-connection.md)
 - [The fifth joiner from one address waited beside free slots](bug-fifth-joiner-waits.md)
 - [Strangers could not fetch from a holder whose router filters only by address](bug-filtered-holder-cannot-be-fetched.md)
 - [Firefox showed no picture of a stream with open GOPs](bug-firefox-open-gop.md)
+- [A Firefox relay took children that it could not feed](bug-firefox-relay-at-high-rates.md)
 - [A half-written FITS extension was archived for good](bug-fits-half-written.md)
 - [New flags never took effect while a backup ran](bug-flags-lost-with-backup.md)
 - [One flipped bit in origin.key started another broadcast](bug-flipped-key.md)
@@ -307,6 +311,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` misjudged downloads](bug-receipt-from-get.md)
 - [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
 - [An origin on an empty disk took the word of a backup that had been away](bug-recovery-from-a-stale-backup.md)
+- [Viewers without UDP try relays whose TCP port is closed](bug-relay-closed-to-tcp.md)
 - [A quick restart beside a small backup made the show change hands four times](bug-relief-is-overruled.md)
 - [A removed telescope went on air through the backup](bug-removed-telescope-on-air.md)
 - [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
@@ -320,6 +325,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One request for the replay could fill a viewer's memory](bug-replay-query-fills-memory.md)
 - [A restart during a split put a stretch in the replay twice](bug-replay-repeats-after-restart.md)
 - [The replay dropped what was on air, for video that nobody saw](bug-replay-shows-unseen-origin.md)
+- [The browser's replay stalls on a lossy line](bug-replay-stalls-under-loss.md)
 - [A parent flooded a narrow line whose reports came out of order](bug-reports-inflate-the-rate.md)
 - [Adding again revived a replaced version of another file](bug-rerun-revives-version.md)
 - [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
@@ -405,6 +411,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
+- [The documented wget command cut a mirror's good files short](bug-wget-truncates-mirror.md)
 - [No file could be withdrawn while an edition was out of reach](bug-withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](bug-withdrawals-slow-pages.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](bug-writes-below-the-mount.md)

@@ -126,23 +126,8 @@ func (c *carrier) dial(addr, via netip.AddrPort, introduce wire.Message) *link {
 	if c.phone {
 		l.flights = slices.Concat(l.flights, channelFlights)
 	}
-	c.after(wait, func() { c.fly(l) })
+	c.p.after(wait, func() { c.fly(l) })
 	return l
-}
-
-// after runs act later, unless the process has ended. A paused process does it when it goes on.
-func (c *carrier) after(wait time.Duration, act func()) {
-	p := c.p
-	p.host.after(p.host.now+wait, func() {
-		if p.host.seats[p.seat] != p {
-			return
-		}
-		if p.host.active = p; p.paused {
-			p.postpone(0, act)
-		} else {
-			act()
-		}
-	})
 }
 
 // send passes a packet on, keeps it, or loses it.
@@ -188,7 +173,7 @@ func (c *carrier) admits(packet *wire.Packet, size int) bool {
 	}
 	if done, ok := l.window.Send(c.p.host.now, size); ok {
 		kept := *packet
-		c.after(done-c.p.host.now, func() { c.p.deliver(&kept, size) })
+		c.p.after(done-c.p.host.now, func() { c.p.deliver(&kept, size) })
 	}
 	return false
 }
@@ -202,7 +187,7 @@ func (b browser) Mention(program netip.AddrPort) {
 	}
 	if !b.probed && program.Addr() != b.firstProgram && b.p.host.router.NAT == netmodel.SymmetricNAT {
 		b.probed = true
-		b.after(probeTime, func() { b.traits.Symmetric = true })
+		b.p.after(probeTime, func() { b.traits.Symmetric = true })
 	}
 }
 
@@ -236,7 +221,7 @@ var description = make([]byte, 81)
 
 // tell sends the introducer a message, once the link's port is known.
 func (b browser) tell(l *link, via netip.AddrPort, m wire.Message) {
-	b.after(max(l.portAt-b.p.host.now, 0), func() { b.send(&wire.Packet{Addr: via, Msg: m}) })
+	b.p.after(max(l.portAt-b.p.host.now, 0), func() { b.send(&wire.Packet{Addr: via, Msg: m}) })
 }
 
 func (b browser) Signalled(peer netip.AddrPort, s *wire.Session) {

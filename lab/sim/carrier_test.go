@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"umbra/lab/knownbug"
 	"umbra/lab/report"
 	"umbra/lab/scenario"
 )
@@ -46,9 +47,14 @@ func TestEachCarrierCostsItsHandshakeAndItsBytes(t *testing.T) {
 
 func TestTCPCannotCarryTheStreamOverALongLossyPath(t *testing.T) {
 	t.Parallel()
-	if udp, tcp := crowdOf(t, 0.02, ""), crowdOf(t, 0.02, "udp = false"); udp.Lost > 0 || tcp.Lost == 0 {
-		t.Errorf("UDP lost %d chunks and TCP %d", udp.Lost, tcp.Lost)
+	if udp := crowdOf(t, 0.02, ""); udp.Lost > 0 {
+		t.Errorf("UDP lost %d chunks", udp.Lost)
 	}
+	var seen error
+	if tcp := crowdOf(t, 0.02, "udp = false"); tcp.Lost > 0 {
+		seen = fmt.Errorf("TCP lost %d of %d chunks", tcp.Lost, tcp.Owed)
+	}
+	knownbug.Open(t, "A viewer without UDP loses seconds if every parent that it can reach is far away on a lossy path.", seen)
 }
 
 // The programs have room for a third of this crowd, so the rest play only if the exchange through introducers works.

@@ -37,9 +37,10 @@ const (
 type flight struct {
 	wire.Punch
 	bytes  int
-	step   int           // from 1; zero for one that needs no answer
-	back   int           // the bytes of its answer; zero if it is one
-	last   bool          // the other end can send once it has answered
+	step   int  // from 1; zero for one that needs no answer
+	back   int  // the bytes of its answer; zero if it is one
+	last   bool // the other end can send once it has answered
+	byTCP  bool
 	sentAt time.Duration // of the flight that is being answered
 }
 
@@ -58,13 +59,13 @@ func (c *carrier) fly(l *link) {
 		return
 	}
 	next, wait := l.flights[done], max(repeatFlight, l.rtt*3/2)
-	h.transmit(c.p, &wire.Packet{Addr: l.addr, Msg: &flight{bytes: next.out, step: done + 1, back: next.back, last: done+1 == len(l.flights), sentAt: h.now}})
+	h.transmit(c.p, &wire.Packet{Addr: l.addr, Msg: &flight{bytes: next.out, step: done + 1, back: next.back, last: done+1 == len(l.flights), byTCP: c.noUDP, sentAt: h.now}})
 	if done == 0 {
 		if wait = repeatCheck; l.via.IsValid() {
 			h.transmit(c.p, &wire.Packet{Addr: l.via, Msg: l.introduction})
 		}
 	}
-	c.after(wait, func() {
+	c.p.after(wait, func() {
 		if l.done == done {
 			c.fly(l)
 		}
@@ -84,6 +85,7 @@ func (p *process) onFlight(from netip.AddrPort, f *flight) {
 		if l != nil && f.step == l.done+1 {
 			p.carrier.answered(l, f)
 		}
+	case f.byTCP && p.host.noTCPIn:
 	case l == nil && f.step == 1 && !p.handshakes.Take(p.now(), 8*handshakeRate, 1, time.Second/2):
 	default:
 		p.host.transmit(p, &wire.Packet{Addr: from, Msg: &flight{bytes: f.back, step: f.step, sentAt: f.sentAt}})

@@ -24,6 +24,7 @@ type host struct {
 	quality uint16 // an index into world.qualities
 	onLine  uint8  // its place in the household
 	noUDP   bool
+	noTCPIn bool
 	reach   netmodel.Reach
 	router  netmodel.Router
 	rivalry *rivalry // nil unless an upload has competed on its line

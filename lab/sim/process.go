@@ -23,6 +23,7 @@ type process struct {
 	carrier   *carrier         // nil for a program on UDP
 	overhead  int32            // bytes that carriers have added, and that the node has yet to be charged
 	wake      time.Duration
+	busyUntil time.Duration // with the datagrams that have arrived
 	readAt    time.Duration // when an origin's figures are next read
 	epoch     unit.Instant  // what its clock reads at the first chunk
 	parent    identity.ID   // as the checker was last told
@@ -51,10 +52,36 @@ const (
 
 func (p *process) now() unit.Instant { return p.epoch.Add(p.host.now) }
 
+// after runs act later, unless the process has ended. A paused process does it when it goes on.
+func (p *process) after(wait time.Duration, act func()) {
+	p.host.after(p.host.now+wait, func() {
+		if p.host.seats[p.seat] != p {
+			return
+		}
+		if p.host.active = p; p.paused {
+			p.postpone(0, act)
+		} else {
+			act()
+		}
+	})
+}
+
+// receive keeps a packet in the socket until the processor has got through those before it.
 func (p *process) receive(packet *wire.Packet, size int) {
+	each, now := p.host.sim.DatagramTime, p.host.now
+	if each == 0 || p.isOrigin {
+		p.read(packet, size)
+	} else if p.busyUntil-now < socketBuffer/wire.MaxDatagram*each {
+		kept := *packet
+		p.busyUntil = max(p.busyUntil, now) + each*time.Duration(packet.Datagrams())
+		p.after(p.busyUntil-now, func() { p.read(&kept, size) })
+	}
+}
+
+func (p *process) read(packet *wire.Packet, size int) {
 	if p.paused {
 		kept := *packet
-		p.postpone(size, func() { p.receive(&kept, size) })
+		p.postpone(size, func() { p.read(&kept, size) })
 		return
 	}
 	p.host.active = p

@@ -26,12 +26,16 @@ import (
 	"umbra/lab/scenario"
 )
 
-// Options change how a run is made and watched. Only Tuning and Sites change its result.
+// Options change how a run is made and watched. Workers, Trace and Progress do not change its result.
 type Options struct {
 	Workers int            // zero: one for each core
 	Tuning  *tuning.Values // nil: the product's
 	Sites   netmodel.Sites
-	Trace   *Trace
+	// DatagramTime is how long a viewer's processor takes over each datagram that arrives.
+	DatagramTime time.Duration
+	// OnlyUDPIn names a crowd whose firewalls let in no TCP.
+	OnlyUDPIn string
+	Trace     *Trace
 	// Progress, if not nil, is told of each simulated second.
 	Progress func(done time.Duration)
 }

@@ -104,6 +104,7 @@ func (s *simulation) onProcess(spec director.Process, act func(*process)) {
 func (s *simulation) AddHost(spec director.Host) {
 	s.hostSpecs = append(s.hostSpecs, hostSpec{address: spec.Address})
 	h := &host{sim: s, id: spec.ID, leg: legOf(spec.RTT), quality: s.qualityIndex(spec.Quality), router: s.newRouter(spec.Access, spec.Address)}
+	h.noTCPIn = s.OnlyUDPIn != "" && spec.Crowd == s.OnlyUDPIn
 	if h.noUDP = spec.NoUDP; wrappingOf(spec) > 0 {
 		s.wrappings = append(append(s.wrappings, make([]uint8, int(spec.ID)-len(s.wrappings))...), wrappingOf(spec))
 	}

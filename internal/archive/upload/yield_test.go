@@ -1,15 +1,18 @@
 package upload
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/lab/knownbug"
 )
 
 // share plays an upload beside a feed on one line, a millisecond at a time. The feed sends a fifth of
-// each second's bytes at once, as a keyframe. It returns the upload's rate, and the longest queue.
-func share(line, feed unit.Rate, roundTrip time.Duration) (got unit.Rate, worst time.Duration) {
+// each second's bytes at once, as a keyframe. The modem drops what does not fit in its room.
+// It returns the upload's rate, the longest queue, and how many keyframes were cut short.
+func share(line, feed unit.Rate, roundTrip, room time.Duration) (got unit.Rate, worst time.Duration, cut int) {
 	const step, length = time.Millisecond, time.Minute
 	y, report := newYielder(), lineReport{queue: time.Hour, waiting: true}
 	var queue time.Duration
@@ -18,13 +21,17 @@ func share(line, feed unit.Rate, roundTrip time.Duration) (got unit.Rate, worst 
 	var known time.Duration
 	for now := time.Duration(0); now < length; now += step {
 		if q, ok := seen[now]; ok {
-			known = q
+			known, report.lost = q, report.lost || q == room
 		}
 		rate := y.braked(known, roundTrip)
 		queue = max(queue+time.Duration(float64(step)*float64(rate+feed*4/5-line)/float64(line)), 0)
 		if now%time.Second == 0 {
 			queue += line.Time(feed.Bytes(time.Second) / 5)
+			if queue > room {
+				cut++
+			}
 		}
+		queue = min(queue, room)
 		seen[(now+roundTrip+queue).Round(step)], worst = queue, max(worst, queue)
 		total, bytes = total+float64(rate)/8000, bytes+float64(rate)/8000
 		report.length, report.queue, report.peak = report.length+step, min(report.queue, known), max(report.peak, known)
@@ -34,7 +41,7 @@ func share(line, feed unit.Rate, roundTrip time.Duration) (got unit.Rate, worst 
 			report, bytes = lineReport{queue: time.Hour, waiting: true}, 0
 		}
 	}
-	return unit.RateOf(int(total), length), worst
+	return unit.RateOf(int(total), length), worst, cut
 }
 
 func TestAnUploadTakesWhatAFeedLeavesAndKeepsTheQueueShort(t *testing.T) {
@@ -45,12 +52,21 @@ func TestAnUploadTakesWhatAFeedLeavesAndKeepsTheQueueShort(t *testing.T) {
 		{2 * unit.Mbps, unit.Mbps, 40 * time.Millisecond}, {10 * unit.Mbps, 4 * unit.Mbps, 10 * time.Millisecond},
 		{20 * unit.Mbps, 0, 100 * time.Millisecond}, {1000 * unit.Mbps, 0, 2 * time.Millisecond},
 	} {
-		got, worst := share(c.line, c.feed, c.roundTrip)
+		got, worst, _ := share(c.line, c.feed, c.roundTrip, time.Hour)
 		keyframe := c.line.Time(c.feed.Bytes(time.Second) / 5)
 		if got < (c.line-c.feed)/2 || worst > keyframe+c.roundTrip+80*time.Millisecond {
 			t.Errorf("%+v: it got %.2f Mbps, and the queue reached %v", c, got.InMbps(), worst)
 		}
 	}
+}
+
+// A keyframe takes 90 ms to leave, so by itself it fits in the modem's queue.
+func TestAnUploadLeavesRoomForAKeyframeThatAlmostFillsTheQueue(t *testing.T) {
+	var seen error
+	if _, _, cut := share(2*unit.Mbps, 900*unit.Kbps, 150*time.Millisecond, 100*time.Millisecond); cut > 0 {
+		seen = fmt.Errorf("%d of 60 keyframes were cut short", cut)
+	}
+	knownbug.Open(t, "If a live feed's keyframes almost fill the modem's queue, add on the same line can cost that feed a few frames.", seen)
 }
 
 func TestOnlyLossAtAQueueOrHeavyLossSlowsAnUpload(t *testing.T) {

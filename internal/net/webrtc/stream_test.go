@@ -1,0 +1,88 @@
+package webrtc
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pion/sctp"
+
+	"umbra/internal/base/unit"
+	"umbra/lab/knownbug"
+)
+
+// carry passes packets one way after a delay, and loses a share of them, until either end is closed.
+func carry(to, from net.Conn, delay time.Duration, loss float64) {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	flying := make(chan packet, 1<<14)
+	go func() {
+		defer close(flying)
+		buf, chance := make([]byte, 2048), rand.New(rand.NewPCG(1, 1))
+		for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
+			if chance.Float64() >= loss {
+				flying <- packet{slices.Clone(buf[:n]), time.Now().Add(delay)}
+			}
+		}
+	}()
+	for p := range flying {
+		time.Sleep(time.Until(p.due))
+		to.Write(p.data) // a closed end loses it
+	}
+}
+
+// streamRate returns how fast a keeper's channel gets 16 chunks to a browser, in virtual time.
+func streamRate(t *testing.T, roundTrip time.Duration, loss float64) (rate unit.Rate) {
+	const size = 16 * 250_000
+	synctest.Test(t, func(t *testing.T) {
+		keeper, keepersLine := net.Pipe()
+		browser, browsersLine := net.Pipe()
+		l := &link{cancel: func() { keeper.Close() }, server: &Server{Config: Config{Stream: func(c io.ReadWriteCloser, _ netip.AddrPort) {
+			c.Read(make([]byte, 1)) // the request
+			c.Write(make([]byte, size))
+		}}}}
+		var running sync.WaitGroup
+		running.Go(func() { carry(browsersLine, keepersLine, roundTrip/2, loss) })
+		running.Go(func() { carry(keepersLine, browsersLine, roundTrip/2, 0) })
+		running.Go(func() { l.serveStream(keeper) })
+		defer running.Wait()
+		defer keeper.Close()
+		defer browser.Close()
+
+		association, err := sctp.ClientWithOptions(sctp.WithNetConn(browser), sctp.WithLoggerFactory(silent), sctp.WithEnableInterleaving(false))
+		must(t, err)
+		stream, err := association.OpenStream(0, sctp.PayloadTypeWebRTCBinary)
+		must(t, err)
+		time.Sleep(2 * roundTrip)
+		began, message := time.Now(), make([]byte, streamMessage)
+		_, err = stream.Write([]byte{'\n'})
+		for got, n := 0, 0; err == nil && got < size; got += n {
+			n, err = stream.Read(message)
+		}
+		must(t, err)
+		rate = unit.RateOf(size, time.Since(began))
+	})
+	return rate
+}
+
+// The replay uses three keepers at once. At 80 ms and 1% loss they only just carry it, so this path is worse.
+func TestThreeKeepersCarryTheReplayOverALossyPath(t *testing.T) {
+	const roundTrip, stream = 200 * time.Millisecond, 2 * unit.Mbps
+	if rate := 3 * streamRate(t, roundTrip, 0); rate < stream {
+		t.Errorf("with no loss they carry %v", rate)
+	}
+	var seen error
+	if rate := 3 * streamRate(t, roundTrip, 0.03); rate < stream {
+		seen = fmt.Errorf("they carry %.2f Mbps", rate.InMbps())
+	}
+	knownbug.Open(t, "In the page that needs no install, the replay can stall on a line that loses 1% of its packets or more.", seen)
+}
