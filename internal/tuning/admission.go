@@ -25,8 +25,8 @@ const (
 
 // Answering joiners.
 const (
-	// The origin spends JoinerShare of its upload on all its messages, and joiners get what the others leave. Viewers in need may have NeedShare of it. A desk
-	// answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
+	// The origin spends JoinerShare of its upload on all its messages, and joiners get what the others leave. Viewers in need may have NeedShare of it,
+	// and joiners never get less than that. A desk answers in full for a burst of AnswerBurst or of AnswersAtOnce, and then only refers joiners to others.
 	JoinerShare   = 0.07
 	NeedShare     = 0.25
 	AnswerBurst   = 50 * time.Millisecond

@@ -30,6 +30,7 @@ type Desk struct {
 	Fetch func(now unit.Instant, reach wire.Reach)
 
 	joiners, needs budget
+	least          budget // the whole answers that joiners get from the origin, whatever its other messages leave
 	claims         unit.Bucket
 	laneBytes      int                 // as of the last charge
 	asked          wire.ByClass[meter] // joiners that got a whole answer
@@ -70,14 +71,37 @@ func (d *Desk) share() unit.Rate {
 	return max(rate, tuning.StrangerFloor)
 }
 
+// part returns the part of the share that viewers in need can count on, and so can joiners.
+func (d *Desk) part() unit.Rate { return max(d.share().Times(tuning.NeedShare), tuning.StrangerFloor) }
+
+// burstAt returns for how long a budget of the given rate may be overdrawn by whole answers.
+func burstAt(rate unit.Rate) time.Duration {
+	return max(tuning.AnswerBurst, rate.Time(tuning.AnswersAtOnce*2*stampBytes))
+}
+
+// owes reports whether joiners have had so few whole answers that this one gets one, however much else the origin sends. Orphans ask for as long as
+// room is lacking, and only a joiner can bring it. One that is known to bring none may use half of the burst, so that the others find room.
+func (d *Desk) owes(now unit.Instant, from netip.Addr, m *wire.Ask) bool {
+	burst := d.least.burstFor(now, from, burstAt(d.part()))
+	if m.Slots == 0 && m.Ticket.Issued != 0 {
+		burst /= 2
+	}
+	return d.Gate != nil && m.Purpose == wire.ToJoin && d.least.Backlog(now) <= burst
+}
+
 // chargeLanes takes what the origin has sent on its lanes, beside the stream, out of the joiners' budget.
 // However many come back after a restart, its messages then keep to one share of its upload.
 func (d *Desk) chargeLanes(now unit.Instant) {
 	sent := d.Node.Conns.LaneBytes
-	if d.Gate != nil && d.joiners.Backlog(now) < time.Second {
-		d.joiners.Charge(now, d.share(), sent-d.laneBytes)
-	}
+	d.chargeJoiners(now, sent-d.laneBytes)
 	d.laneBytes = sent
+}
+
+// chargeJoiners charges the origin's budget for joiners with bytes that did not wait for it. The debt is bounded, so that it is soon paid.
+func (d *Desk) chargeJoiners(now unit.Instant, bytes int) {
+	if d.Gate != nil && d.joiners.Backlog(now) < time.Second {
+		d.joiners.Charge(now, d.share(), bytes)
+	}
 }
 
 // Round tells the subtree how many permits this desk wants, and how many joiners it can take.
@@ -85,6 +109,7 @@ func (d *Desk) Round(now unit.Instant) {
 	d.chargeLanes(now)
 	d.joiners.forget(now)
 	d.needs.forget(now)
+	d.least.forget(now)
 	since := d.Node.Rounds.Since(now)
 	var wanted wire.ByClass[float64]
 	open := d.Node.Conns.NAT.Open()
@@ -108,11 +133,13 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	n := d.Node
 	budget, rate := &d.joiners, d.share()
 	if m.Purpose == wire.ToReattach {
-		budget, rate = &d.needs, max(rate.Times(tuning.NeedShare), tuning.StrangerFloor)
+		budget, rate = &d.needs, d.part()
 	}
 	d.chargeLanes(now)
-	fullBurst := max(tuning.AnswerBurst, rate.Time(tuning.AnswersAtOnce*2*stampBytes))
-	backlog, burst := budget.Backlog(now), budget.burstFor(now, from.Addr(), fullBurst)
+	backlog, burst := budget.Backlog(now), budget.burstFor(now, from.Addr(), burstAt(rate))
+	if d.owes(now, from.Addr(), m) {
+		budget, rate, backlog = &d.least, d.part(), 0
+	}
 	if backlog > 2*burst || m.Version != wire.Version || m.Purpose == wire.ToRestock && d.Gate != nil || m.Purpose >= wire.ToBeCounted {
 		return
 	}
@@ -132,8 +159,8 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 		n.Stamps.Add(stamp.Request{Leaf: stamp.LeafOf(m.Nonce), Stranger: from, Room: wire.AskSize + wire.IPOverhead - size})
 		size += stampBytes
 	}
-	if budget.answered(now, from.Addr(), rate, fullBurst, size); d.Gate != nil && budget != &d.joiners {
-		d.joiners.Charge(now, d.share(), size)
+	if budget.answered(now, from.Addr(), rate, burstAt(rate), size); budget != &d.joiners {
+		d.chargeJoiners(now, size)
 	}
 	n.Counters.Answers++
 	n.Conns.SendPlain(now, from, w)
