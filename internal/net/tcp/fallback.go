@@ -1,16 +1,19 @@
 package tcp
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"umbra/internal/net/datagram"
 	"umbra/internal/net/wire"
 )
 
 const (
 	// A viewer that has sent for doubtAfter and has had no UDP datagram at all tries TCP as well.
 	doubtAfter = 1500 * time.Millisecond
-	// If UDP has worked before, the silence is more likely an outage, so it waits longer.
+	// If UDP has worked before, the silence is more likely an outage, so it waits longer. That wait also runs while its questions
+	// get no answer, because a parent goes on sending for seconds to a child that it no longer hears.
 	doubtAgainAfter = 10 * time.Second
 	// A viewer on TCP sends a question over UDP every retryUDPEvery. Any answer brings it back to UDP.
 	retryUDPEvery = 10 * time.Second
@@ -23,10 +26,12 @@ var udpTest = (&wire.Packet{Msg: &wire.Ask{Version: wire.Version, Purpose: wire.
 type fallback struct {
 	mu         sync.Mutex
 	unanswered time.Time // when the first datagram since the last answer over UDP left, or zero
-	udpWorked  bool
-	doubted    bool      // TCP is being tried
-	overTCP    bool      // and has brought an answer
-	triedUDP   time.Time // last, while overTCP
+	// The first and the last of a series of questions that have had no answer over UDP, or zero.
+	firstAsked, lastAsked time.Time
+	udpWorked             bool
+	doubted               bool      // TCP is being tried
+	overTCP               bool      // and has brought an answer
+	triedUDP              time.Time // last, while overTCP
 }
 
 // doubtsUDP notes that a datagram is leaving, and reports whether TCP should be tried.
@@ -35,16 +40,36 @@ func (f *fallback) doubtsUDP() bool {
 	defer f.mu.Unlock()
 	if f.unanswered.IsZero() {
 		f.unanswered = time.Now()
-	} else if silence := time.Since(f.unanswered); silence > doubtAgainAfter || silence > doubtAfter && !f.udpWorked {
+	} else if silence := time.Since(f.unanswered); silence > doubtAgainAfter || silence > doubtAfter && (!f.udpWorked || f.asksInVain()) {
 		f.doubted = true
 	}
 	return f.doubted
 }
 
-// heardUDP reports whether TCP was in use until now.
-func (f *fallback) heardUDP() (doubted bool) {
+// asked notes that a question is leaving.
+func (f *fallback) asked() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if time.Since(f.lastAsked) > doubtAgainAfter {
+		f.firstAsked = time.Now()
+	}
+	f.lastAsked = time.Now()
+}
+
+func (f *fallback) asksInVain() bool {
+	return time.Since(f.firstAsked) > doubtAgainAfter && time.Since(f.lastAsked) <= doubtAgainAfter
+}
+
+// heardUDP reports whether TCP was in use until now, and is no longer. Other peers' questions do not count, because they come whether or not anything gets out.
+func (f *fallback) heardUDP(batch []datagram.Datagram) (doubted bool) {
+	if !slices.ContainsFunc(batch, func(d datagram.Datagram) bool { return len(d.Data) > 0 && !wire.IsAsk(d.Data[0]) }) {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.lastAsked.IsZero() && slices.ContainsFunc(batch, func(d datagram.Datagram) bool { return len(d.Data) > 0 && wire.IsWelcome(d.Data[0]) }) {
+		f.firstAsked, f.lastAsked = time.Time{}, time.Time{}
+	}
 	doubted = f.doubted
 	f.unanswered, f.udpWorked, f.doubted, f.overTCP = time.Time{}, true, false, false
 	return doubted
@@ -82,7 +107,9 @@ func (p *Port) Blocked() bool {
 func (p *Port) fallBack(c *conn, data []byte) *conn {
 	overUDP, test := true, false
 	if p.fallback != nil {
-		overUDP, test = p.fallback.triesUDP()
+		if overUDP, test = p.fallback.triesUDP(); wire.IsAsk(data[0]) && len(data) == len(udpTest) {
+			p.fallback.asked()
+		}
 	}
 	if overUDP {
 		copy(p.udp.Queue(p.path, len(data)), data)

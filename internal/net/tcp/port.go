@@ -86,7 +86,7 @@ func (p *Port) Serve(handle func([]datagram.Datagram)) error {
 		p.running.Go(func() { p.accept(listener) })
 	}
 	err := p.udp.Serve(func(batch []datagram.Datagram) {
-		if p.fallback != nil && p.fallback.heardUDP() {
+		if p.fallback != nil && p.fallback.heardUDP(batch) {
 			p.closeDialled()
 		}
 		for i := range batch {
@@ -174,7 +174,7 @@ func (p *Port) Queue(path datagram.Path, size int) []byte {
 	if !p.inTurn { // reading the clock for each datagram would cost a busy relay 2% of its time
 		p.inTurn, p.doubted = true, p.fallback != nil && p.fallback.doubtsUDP()
 	}
-	if !p.doubted && p.at(path) == nil {
+	if !p.doubted && size != len(udpTest) && p.at(path) == nil { // the fallback must see each question
 		return p.udp.Queue(path, size)
 	}
 	p.filling, p.path = p.buffer[:size], path

@@ -186,3 +186,6 @@ func IsSealed(first byte) bool { return first >= sealedControl && first <= seale
 
 // IsAsk tells an Ask by its first byte.
 func IsAsk(first byte) bool { return kind(first) == kindAsk }
+
+// IsWelcome tells the answer to an Ask by its first byte.
+func IsWelcome(first byte) bool { return kind(first) == kindWelcome }
