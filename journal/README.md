@@ -277,7 +277,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two origins cut one stream differently if its keyframes were not whole seconds apart](bug-origins-cut-out-of-phase.md)
 - [Two origins that dated one source over 8 s apart lost the difference at a takeover](bug-origins-date-far-apart.md)
 - [Two origins fell out of step again after the Backup card said "ready"](bug-out-of-step-after-ready.md)
-- [A viewer whose outgoing UDP is blocked needs 17 s to turn to TCP](bug-outgoing-udp-blocked.md)
+- [A viewer whose outgoing UDP was blocked needed 17 s to turn to TCP](bug-outgoing-udp-blocked.md)
 - [After the upgrade, full keepers learnt of no revocation or withdrawal](bug-overdrawn-keepers-deaf.md)
 - [The page stayed frozen after "Go on air again"](bug-page-frozen-after-reopening.md)
 - [After a reopening, the page said "Live" over the last picture from before the end](bug-page-live-over-last-picture.md)
@@ -331,7 +331,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restart of an origin that was cut off undid an end or a reopening](bug-restart-echoes-own-end.md)
 - [One origin forgot the cut, the programme or a correction](bug-restart-forgets-decisions.md)
 - [After all relays restarted, the tree regrew one level at a time](bug-restarted-relays-regrow-slowly.md)
-- [A restarted server is not let back into a full show](bug-restarted-server-is-not-answered.md)
+- [A restarted server was not let back into a full show](bug-restarted-server-is-not-answered.md)
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An origin on a restored folder served its old list as whole](bug-restored-origin-empties-mirror.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
