@@ -135,6 +135,8 @@ type OriginConfig struct {
 	Notes func() []byte
 	// Label, if set, is given the first bytes of each chunk that viewers get, and returns as many to sign in their place.
 	Label func(start []byte, h *chunk.Header) []byte
+	// Span, if set, returns the time from a chunk's first picture to its last. One without that counts as a second.
+	Span func(whole []byte) (span time.Duration, known bool)
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the
 	// origin was frozen or had only just restarted. It must not block.
 	Unshown func(*chunk.Chunk)

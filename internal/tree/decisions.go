@@ -35,7 +35,7 @@ func (b *Broadcaster) followDecisions() {
 	if o := b.origin; o != nil {
 		o.node.Rate = b.cfg.Rate
 		o.Slicer.SetRate(b.cfg.Rate)
-		o.setEnded(b.cfg.Ended)
+		b.followEnd(b.clock.last)
 	}
 }
 

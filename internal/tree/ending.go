@@ -90,13 +90,15 @@ func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
 	b.adopt(b.cfg.Decisions.WithoutKnownEnd(now))
 }
 
-func (o *Origin) setEnded(ended bool) {
-	switch {
-	case ended == o.Slicer.Ended():
-	case ended:
-		o.Slicer.End()
+// followEnd has the node, which acts, end the broadcast or reopen it.
+func (b *Broadcaster) followEnd(now unit.Instant) {
+	switch s := b.origin.Slicer; {
+	case b.cfg.Ended == s.Ended():
+	case b.cfg.Ended:
+		b.Feed.releaseHeld(now) // the other origin will no longer take over to replace it
+		s.End(now)
 	default:
-		o.Slicer.Reopen()
+		s.Reopen()
 	}
 }
 

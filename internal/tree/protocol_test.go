@@ -143,7 +143,7 @@ func TestViewersWithNoPlaceHearOfTheEndAndOfAReopening(t *testing.T) {
 	queued := w.join(3, hasIPv4, leafUpload, false)
 	w.expect("before the end", playout.Queued, queued)
 
-	w.origin().Slicer.End()
+	w.origin().Slicer.End(w.now)
 	queued = slices.Concat(queued, w.join(2, hasIPv4, leafUpload, false))
 	w.expect("3 s after the end", playout.Ended, slices.Concat(watching, queued))
 	asked := w.origin().Status(w.now).Counters.Answers

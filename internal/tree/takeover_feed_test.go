@@ -241,7 +241,7 @@ func TestALaterFeedsChunksComeOnAirWhenTheOthersDo(t *testing.T) {
 			b.Advance(b.now)
 		}
 	}
-	if b.signed != "kLMN" {
+	if b.signed != "kLMNO" {
 		t.Errorf("it signed %q", b.signed)
 	}
 }

@@ -174,6 +174,7 @@ func (o *origin) makeRoot() (err error) {
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Notes:      o.notes,
 			Label:      counts.label,
+			Span:       media.Span,
 			Unshown:    keep.Unshown,
 			Backup:     o.cfg.Backup != nil,
 		},

@@ -31,6 +31,7 @@ const (
 // the chunk waits. If it never is, what came on air is archived, and what came off air is counted as lost.
 type airtime struct {
 	off         []offAir // oldest first; the last is open while the broadcast is ended
+	cameOnAir   bool     // all that has come of the newest chunk did
 	waiting     []*openChunk
 	unexplained unit.Instant // since when chunks have been waiting, or zero
 	lost        int
@@ -47,9 +48,19 @@ func (a *airtime) end(now unit.Instant) {
 
 func (a *airtime) reopen(now unit.Instant) { a.off[len(a.off)-1].to = now }
 
-// covers reports whether all of a chunk with that date was made on air. One that is dated as it comes has yet to be made.
-func (a *airtime) covers(made unit.Instant) bool {
-	return !slices.ContainsFunc(a.off, func(o offAir) bool { return made.Add(longestChunk) > o.from && made < o.to })
+// covers reports whether a chunk with that date was on air up to its last picture, which was made span later.
+func (a *airtime) covers(made unit.Instant, span time.Duration) bool {
+	return !slices.ContainsFunc(a.off, func(o offAir) bool { return made.Add(span) > o.from && made < o.to })
+}
+
+// span returns how long a whole chunk took to make.
+func (s *Slicer) span(whole []byte) time.Duration {
+	if s.cfg.Span != nil {
+		if span, known := s.cfg.Span(whole); known {
+			return min(span, longestChunk)
+		}
+	}
+	return chunkTime
 }
 
 // A standing says whether a chunk belongs to the broadcast, by its date and by its arrival.
@@ -61,7 +72,50 @@ func (s standing) onAir(why Delay) bool {
 	return why == InTransit && s.dated || why != InTransit && s.came
 }
 
-// admit takes the start of each chunk. It reports whether the chunk is kept, and whether it must first wait for an explanation.
+// standing returns that of the source's newest chunk, if it has the given span.
+func (s *Slicer) standing(span time.Duration) standing {
+	a, st := &s.airtime, s.start
+	stands := standing{dated: a.covers(st.Made, span), came: a.cameOnAir}
+	if st.Later > 0 { // it would have come then, but for this origin's later feed
+		stands.came = a.covers(s.beganAt.Add(-st.Later), span)
+	}
+	return stands
+}
+
+// judge reports whether the source's newest chunk may be kept, before it is whole. It waits if that depends on its span, or on an explanation.
+func (s *Slicer) judge() (keep bool, waits *standing) {
+	short, long, why := s.standing(0), s.standing(longestChunk), s.start.Delay
+	if short.inDoubt(why) || long.inDoubt(why) || short.onAir(why) != long.onAir(why) {
+		return true, &long
+	}
+	if !long.onAir(why) {
+		s.discard(chunkTime)
+	}
+	return long.onAir(why), nil
+}
+
+// judgeWhole takes the source's newest chunk, which has waited to be whole.
+func (s *Slicer) judgeWhole(c *openChunk) {
+	whole := c.sign(s.cfg.Signer)
+	span := s.span(whole.Bytes())
+	switch *c.waits = s.standing(span); {
+	case c.waits.inDoubt(s.start.Delay):
+		s.airtime.waiting = append(s.airtime.waiting, c)
+	case c.waits.onAir(s.start.Delay):
+		s.cfg.OnUnshown(whole)
+	default:
+		s.discard(span)
+	}
+}
+
+// discard counts the source's newest chunk as lost if it only seems to be off air because its feed may be the later one.
+func (s *Slicer) discard(span time.Duration) {
+	if st := s.start; st.MaybeLater > 0 && s.airtime.covers(st.Made.Add(-st.MaybeLater), span) {
+		s.airtime.lost++
+	}
+}
+
+// admit takes the start of each chunk. It reports whether the chunk is kept, and whether it must wait first.
 func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) {
 	a := &s.airtime
 	if st.Break && st.Delay != AtSource {
@@ -71,17 +125,11 @@ func (s *Slicer) admit(now unit.Instant, st Start) (keep bool, waits *standing) 
 		s.settle(st.Delay)
 		a.unexplained = 0
 	}
-	stands := standing{dated: a.covers(st.Made), came: !s.cfg.Ended}
-	if st.Later > 0 { // it would have come then, but for this origin's later feed
-		stands.came = a.covers(now.Add(-st.Later))
-	}
-	if !stands.inDoubt(st.Delay) {
-		return stands.onAir(st.Delay), nil
-	}
-	if a.unexplained == 0 {
+	a.cameOnAir = !s.cfg.Ended
+	if keep, waits = s.judge(); waits != nil && st.Delay == Unexplained && a.unexplained == 0 {
 		a.unexplained = now
 	}
-	return true, &stands
+	return keep, waits
 }
 
 // overdue reports whether the chunks that wait will get no explanation.
@@ -109,21 +157,19 @@ func (s *Slicer) TakeLost() (chunks, waiting int) {
 }
 
 // End ends the broadcast: from now on every slice is a tick that says so. What a late source made before this still goes to the archive.
-func (s *Slicer) End() {
+func (s *Slicer) End(now unit.Instant) {
 	if s.cfg.Ended {
 		return
 	}
 	s.cfg.Ended = true
-	s.airtime.end(s.seenAt)
-	c, stands := s.open, standing{dated: s.airtime.covers(s.start.Made)}
-	switch {
-	case c == nil || !stands.dated || c.header.Seq == 0 || s.start.Delay == AtSource:
+	s.airtime.end(now)
+	s.airtime.cameOnAir = false
+	keep := false
+	if c := s.open; c != nil && c.header.Seq != 0 {
+		keep, c.waits = s.judge()
+	}
+	if s.hide(); !keep {
 		s.AbortChunk()
-	case stands.inDoubt(s.start.Delay):
-		c.waits = &stands
-		fallthrough
-	default:
-		s.hide()
 	}
 }
 

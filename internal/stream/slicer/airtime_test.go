@@ -33,21 +33,21 @@ func span(first, end int) (all []int) {
 	return all
 }
 
-// The end comes with second 5, when the source has made up to 17. The one that it has only just finished may run over the end.
+// The end comes with second 5, when the source has made up to 17.
 func TestWhatALateSourceMadeBeforeTheEndIsArchivedOrCounted(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, then Delay
 		kept, lost  int
 	}{
-		"a backlog":                    {InTransit, InTransit, 16, 0},
-		"one that shows itself later":  {Unexplained, InTransit, 16, 0},
+		"a backlog":                    {InTransit, InTransit, 17, 0},
+		"one that shows itself later":  {Unexplained, InTransit, 17, 0},
 		"a clock that paused":          {Unexplained, AtSource, 5, 0},
 		"a clock that runs slow":       {AtSource, AtSource, 5, 0},
-		"lateness that is not cleared": {Unexplained, Unexplained, 5, 11},
+		"lateness that is not cleared": {Unexplained, Unexplained, 5, 12},
 	} {
 		r := start(began, 1, usedNumber{})
 		r.sendLate(0, 5, c.first)
-		r.End()
+		r.End(r.now)
 		r.sendLate(5, 10, c.first)
 		r.sendLate(10, 40, c.then)
 		if lost, _ := r.TakeLost(); !slices.Equal(r.kept(), span(0, c.kept)) || lost != c.lost || len(r.chunks) != 5 {
@@ -61,7 +61,7 @@ func TestALateChunkThatTheEndInterruptsIsArchived(t *testing.T) {
 		r := start(began, 1, usedNumber{}).feedSeconds(1)
 		r.Begin(r.now, Start{Made: r.now.Add(-12 * time.Second), After: time.Second, Delay: why})
 		r.Write(r.now, []byte("wh"))
-		r.End()
+		r.End(r.now)
 		r.Write(r.now, []byte("ole"))
 		r.EndChunk(r.now)
 		if _, waiting := r.TakeLost(); waiting != want[1] {
@@ -77,7 +77,7 @@ func TestALateChunkThatTheEndInterruptsIsArchived(t *testing.T) {
 
 // The broadcast is off air while seconds 5 to 7 come, and while 17 to 19 are made.
 func TestAReopeningLosesNothingOfALateSource(t *testing.T) {
-	byDate, byArrival := slices.Concat(span(0, 16), span(20, 60)), slices.Concat(span(0, 5), span(8, 60))
+	byDate, byArrival := slices.Concat(span(0, 17), span(20, 60)), slices.Concat(span(0, 5), span(8, 60))
 	for name, c := range map[string]struct {
 		first, then Delay
 		kept        []int
@@ -91,7 +91,7 @@ func TestAReopeningLosesNothingOfALateSource(t *testing.T) {
 	} {
 		r := start(began, 1, usedNumber{})
 		r.sendLate(0, 5, c.first)
-		r.End()
+		r.End(r.now)
 		r.sendLate(5, 8, c.first)
 		r.Reopen()
 		r.sendLate(8, 19, c.first)

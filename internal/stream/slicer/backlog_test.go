@@ -114,7 +114,7 @@ func TestASourceWithoutTimestampsMayKeepASlowPace(t *testing.T) {
 func TestAnEndLeavesAGapAndKeepsNothingThatWasMadeMeanwhile(t *testing.T) {
 	for _, sent := range []int{0, 3} {
 		r := start(began, 1, usedNumber{}).feedSeconds(2)
-		r.End()
+		r.End(r.now)
 		ended := r.now
 		r.feedSeconds(sent).wait(2 * time.Second)
 		r.Reopen()
@@ -162,7 +162,7 @@ func TestANewConnectionWithAnOldBacklogIsNeverKeptWaiting(t *testing.T) {
 
 func TestAReopeningLeavesAGapEvenIfNothingWasSent(t *testing.T) {
 	r := start(began, 1, usedNumber{}).feedSeconds(2)
-	r.End()
+	r.End(r.now)
 	r.wait(5 * time.Second)
 	r.Reopen()
 	r.cadence.Connected()

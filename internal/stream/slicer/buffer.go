@@ -51,6 +51,7 @@ type Buffer struct {
 
 	takes       []*Take // oldest first; only the last may be open
 	open        bool
+	cleared     *Take    // the open chunk, if it is no longer among them; it still serves to measure the skew
 	interrupted bool     // the source has been silent since the last chunk began
 	signed      []Signed // oldest first
 	// matched is the newest of those that was found here.
@@ -63,12 +64,12 @@ type Buffer struct {
 // Begin starts a chunk, and gives up one that is still open. It returns the new one, which is dated back if the other origin gets the source sooner.
 func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	b.Abort()
-	if b.interrupted && st.Break { // a new connection may be as late as the last or not, but a pause changes nothing
-		b.skew.samples = [2]time.Duration{}
+	if b.interrupted && st.Break { // a pause alone changes nothing
+		b.skew.reconnected(now)
 	}
 	b.interrupted = false
 	t := &Take{Start: st, dated: st.Made, came: now}
-	t.Later = max(0, b.skew.later())
+	t.Later, t.MaybeLater = max(0, b.skew.later()), b.skew.maybeLater(now)
 	t.Made = t.Made.Add(-t.Later)
 	if n := len(b.takes); n > 0 {
 		last := b.takes[n-1]
@@ -91,22 +92,27 @@ func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 	return t
 }
 
+// receiving returns the open chunk, or nil.
+func (b *Buffer) receiving() *Take {
+	if b.open {
+		return b.takes[len(b.takes)-1]
+	}
+	return b.cleared
+}
+
 // Write adds a copy of p to the open chunk.
 func (b *Buffer) Write(p []byte) {
-	if !b.open {
-		return
-	}
-	t := b.takes[len(b.takes)-1]
-	if t.Bytes = append(t.Bytes, p...); len(t.Bytes) > chunk.MaxSize {
-		b.Abort()
+	if t := b.receiving(); t != nil {
+		if t.Bytes = append(t.Bytes, p...); len(t.Bytes) > chunk.MaxSize {
+			b.Abort()
+		}
 	}
 }
 
 // End ends the open chunk.
 func (b *Buffer) End() {
-	if b.open {
-		t := b.takes[len(b.takes)-1]
-		t.Whole, t.print, b.open = true, b.Fingerprint(t.Bytes), false
+	if t := b.receiving(); t != nil {
+		t.Whole, t.print, b.open, b.cleared = true, b.Fingerprint(t.Bytes), false, nil
 		b.skew.noteOwn(dated{t.print, t.dated, t.came})
 		b.match()
 	}
@@ -127,13 +133,16 @@ func (b *Buffer) OtherHas(now unit.Instant, print uint64, made unit.Instant) {
 
 // Abort gives up the open chunk.
 func (b *Buffer) Abort() {
-	if b.open {
-		b.takes[len(b.takes)-1].Bytes, b.open = nil, false
+	if t := b.receiving(); t != nil {
+		t.Bytes, b.open, b.cleared = nil, false, nil
 	}
 }
 
 // Clear forgets the source's chunks, which must never be signed.
-func (b *Buffer) Clear() { b.takes, b.open = nil, false }
+func (b *Buffer) Clear() {
+	b.cleared = b.receiving()
+	b.takes, b.open = nil, false
+}
 
 // Interrupted says that the source has been silent, so that its next chunk need not follow its last.
 func (b *Buffer) Interrupted() {
@@ -257,7 +266,7 @@ func (b *Buffer) Takes() (takes []*Take) {
 
 // Shift moves all times, after the clock has been set.
 func (b *Buffer) Shift(by time.Duration) {
-	b.skew = skew{}
+	b.skew, b.cleared = skew{}, nil
 	for _, t := range b.takes {
 		t.Made, t.dated, t.came = t.Made.Add(by), t.dated.Add(by), t.came.Add(by)
 	}

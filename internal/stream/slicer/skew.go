@@ -11,6 +11,8 @@ import (
 const (
 	// Two feeds that are under leastSkew apart count as level, and those whose chunks come over maxSkew apart as different.
 	leastSkew, maxSkew = 500 * time.Millisecond, maxSigned * chunkTime
+	// measuredWithin is how long a new connection may take to give two samples.
+	measuredWithin = maxSkew + 4*chunkTime
 )
 
 // skew measures how much later this origin gets the source than the other one does, from the chunks that both have had.
@@ -18,6 +20,9 @@ const (
 type skew struct {
 	own, other []dated // oldest first
 	samples    [2]time.Duration
+	// former is how much later the last connection was, which another replaced at replacedAt.
+	former     time.Duration
+	replacedAt unit.Instant
 }
 
 type dated struct {
@@ -63,6 +68,19 @@ func (k *skew) later() time.Duration {
 		return most
 	}
 	return 0
+}
+
+// reconnected forgets the samples, since a new connection may be as late as the last or not.
+func (k *skew) reconnected(now unit.Instant) {
+	k.former, k.replacedAt, k.samples = max(k.later(), k.maybeLater(now)), now, [2]time.Duration{}
+}
+
+// maybeLater is Start.MaybeLater.
+func (k *skew) maybeLater(now unit.Instant) time.Duration {
+	if k.samples[0] != 0 || now.Sub(k.replacedAt) > measuredWithin {
+		return 0
+	}
+	return k.former
 }
 
 // Ready reports whether a takeover would now cost viewers nothing. That takes the same source, and the same dates for it:

@@ -42,6 +42,7 @@ type Config struct {
 	Ended      bool
 	Notes      func() []byte
 	Label      func(start []byte, h *chunk.Header) []byte
+	Span       func(whole []byte) (span time.Duration, known bool)
 	// OnSlice and OnChunk take what is signed.
 	OnSlice func(*chunk.Slice)
 	OnChunk func(*chunk.Chunk)

@@ -175,7 +175,7 @@ func TestIdleAndEndedAreSigned(t *testing.T) {
 		func() { r.wait(idleAfter - tickAfter) },
 		func() { r.wait(3 * tickAfter) },
 		func() { r.feedSeconds(1) },
-		func() { r.End(); r.feedSeconds(1) },
+		func() { r.End(r.now); r.feedSeconds(1) },
 	} {
 		step()
 		marks = append(marks, r.last().Marks)

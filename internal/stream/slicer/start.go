@@ -25,6 +25,8 @@ type Start struct {
 	Unsure bool
 	// Later is how long ago the chunk came to the other origin, if that gets the source sooner.
 	Later time.Duration
+	// MaybeLater is how much later the last connection was, while that has yet to be measured for this one.
+	MaybeLater time.Duration
 	// OwnRhythm says that the other origin may still cut the same stream at other pictures.
 	OwnRhythm bool
 	// Unseen says that no viewer is there to get it.

@@ -31,7 +31,7 @@ func (s *Slicer) endHidden() {
 	if c := s.open; c.header.Seq == 0 {
 		s.unnumbered = append(s.unnumbered, c)
 	} else if c.waits != nil {
-		s.airtime.waiting = append(s.airtime.waiting, c)
+		s.judgeWhole(c)
 	} else {
 		s.cfg.OnUnshown(s.SignChunk())
 	}

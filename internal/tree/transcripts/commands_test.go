@@ -78,7 +78,7 @@ var commands = map[string]func(*network, command){
 	// promote lets advice to climb through. Until then the tree keeps the shape that it was given.
 	"promote":     func(w *network, _ command) { w.promotion = true },
 	"stop-source": func(w *network, _ command) { w.stopped = true },
-	"end":         func(w *network, _ command) { w.hosts[0].node.(*tree.Origin).Slicer.End() },
+	"end":         func(w *network, _ command) { w.hosts[0].node.(*tree.Origin).Slicer.End(w.now) },
 }
 
 // upload returns the rate that "upload=RATE" or "slots=N" gives.
