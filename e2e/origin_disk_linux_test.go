@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"umbra/internal/base/lacking"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/play/record"
 )
 
@@ -145,15 +147,12 @@ func TestWhatWasPlayedIsArchivedAfterTheOriginIsKilled(t *testing.T) {
 	}
 }
 
-// The spool's last files are deleted, as a power cut deletes those that a slow disk had not written.
-func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
-	t.Parallel()
-	origin := startOrigin(t, "--listen", ownPort(t))
-	played := recordPlayed(t, startViewer(t, origin.Link))
-	feed(t, origin, 'a')
-	played.waitFor(6)
+// cutPower kills the origin, and deletes the spool's files after a chunk, as a power cut deletes those that a slow disk had not written.
+// It starts the origin again, and waits until that counts at least so many of them as lost, and no others.
+func cutPower(t *testing.T, origin *node, kept uint64, least int) *node {
+	t.Helper()
 	origin.kill()
-	kept, deleted := played.all()[2].seq, 0
+	deleted := 0
 	files, err := filepath.Glob(filepath.Join(origin.data, "archive", "spool", "*"))
 	must(t, err)
 	for _, file := range files {
@@ -168,9 +167,37 @@ func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
 	for settled := time.Now().Add(45 * time.Second); time.Now().Before(settled) && origin.originArchive().Origin.Lost == 0; {
 		time.Sleep(time.Second)
 	}
-	eventually(t, "the count", func() bool { return origin.originArchive().Origin.Lost >= 3 })
+	eventually(t, "the count", func() bool { return origin.originArchive().Origin.Lost >= least })
 	if lost := origin.originArchive().Origin.Lost; lost > deleted {
 		t.Errorf("%d chunks count as lost, and %d were", lost, deleted)
+	}
+	return origin
+}
+
+func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	played := recordPlayed(t, startViewer(t, origin.Link))
+	feed(t, origin, 'a')
+	played.waitFor(6)
+	cutPower(t, origin, played.all()[2].seq, 3)
+}
+
+func TestSecondsThatAPowerCutTookJustAfterADropAreCounted(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	postBody(t, origin, "/source", chunkRecord(100))
+	for range 3 {
+		postBody(t, origin, "/source", chunkRecord(2<<20))
+	}
+	eventually(t, "the drops to be on the disk", func() bool {
+		record, _ := os.ReadFile(filepath.Join(origin.data, "broadcast.json"))
+		return regexp.MustCompile(`"dropped":\s*3`).Match(record)
+	})
+	feed(t, origin, 'a')
+	recordPlayed(t, startViewer(t, origin.Link)).waitFor(4)
+	if dropped := cutPower(t, origin, chunk.Number(1, 1), 4).originArchive().Origin.Dropped; dropped != 3 {
+		t.Errorf("%d chunks count as dropped", dropped)
 	}
 }
 

@@ -34,6 +34,9 @@ func (o *Origin) CountLosses(earlier Losses, dropped, lost int) Losses {
 	return Losses{known.Dropped, known.Unkept + o.feed.Lost()}
 }
 
+// DroppedEarlier is that of registrar.Feed.
+func (o *Origin) DroppedEarlier(stretches [][2]uint64) { o.feed.DroppedEarlier(stretches) }
+
 // uncounted is registrar.Registrar.Losses.
 func (o *Origin) uncounted() (lost, dropped int64) {
 	if losses := o.losses.Load(); losses != nil {

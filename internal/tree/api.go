@@ -140,4 +140,6 @@ type OriginConfig struct {
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the
 	// origin was frozen or had only just restarted. It must not block.
 	Unshown func(*chunk.Chunk)
+	// Dropped, if set, takes the number of each chunk that is over the budget, or zero if it had none yet. It must not block.
+	Dropped func(seq uint64)
 }

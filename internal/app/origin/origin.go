@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,6 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.EachSecond(o.watcher())
 	o.EachSecond(o.followWallClock)
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.record.see(p.Origin.Epoch, o.Hooks.Wall(time.Now())) })
+	defer o.record.flush() // the node outlives the tasks
 	urls := o.ingestURLs()
 	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.current().Token})
 }
@@ -124,7 +126,7 @@ func (o *origin) openDisk() (err error) {
 	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
 		return err
 	}
-	o.recordLost = !o.FreshKey && o.record.current() == recordState{}
+	o.recordLost = !o.FreshKey && reflect.ValueOf(o.record.current()).IsZero()
 	return nil
 }
 
@@ -176,6 +178,7 @@ func (o *origin) makeRoot() (err error) {
 			Label:      counts.label,
 			Span:       media.Span,
 			Unshown:    keep.Unshown,
+			Dropped:    o.record.drop,
 			Backup:     o.cfg.Backup != nil,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow,

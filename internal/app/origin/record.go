@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,8 +50,8 @@ type recordState struct {
 	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.
 	Reopening unit.Instant   `json:"reopening,omitzero"`
 	Losses    archive.Losses `json:"losses,omitzero"`
-	// DroppedAt is when a chunk was last dropped for the rate, on the broadcast's clock.
-	DroppedAt unit.Instant `json:"dropped_at,omitzero"`
+	// Dropped has the first and last numbers of the newest stretches that Losses counts as dropped.
+	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
 	// Segments is about how far the numbering for gateways has got.
 	Segments media.Counts `json:"segments,omitzero"`
 }
@@ -92,6 +93,23 @@ func (r *record) see(epoch uint32, now time.Time) {
 	}
 }
 
+// maxDropped stretches are remembered. Only those after the last chunk that reached the disk or the keepers matter.
+const maxDropped = 64
+
+// drop counts a chunk that was over the budget. Its number is written with the count, so that a later run counts it either as dropped or as lost.
+func (r *record) drop(seq uint64) {
+	r.update(func(s *recordState) {
+		if s.Losses.Dropped++; seq == 0 {
+			return
+		}
+		kept, newest := s.Dropped, [2]uint64{seq, seq}
+		if n := len(kept); n > 0 && kept[n-1][1]+1 == seq {
+			kept, newest[0] = kept[:n-1], kept[n-1][0]
+		}
+		s.Dropped = append(slices.Clone(kept[max(0, len(kept)+1-maxDropped):]), newest) // copies of the state share the old list
+	})
+}
+
 // setEnded notes a decision, and when it was made if that is known.
 func (r *record) setEnded(ended bool, decided unit.Instant) (tried <-chan struct{}) {
 	return r.update(func(s *recordState) { s.Ended, s.Decided = ended, max(s.Decided, decided) })
@@ -117,11 +135,18 @@ func (r *record) run(ctx context.Context) error {
 			for !r.write() && wait.For(ctx, retryWrite) {
 			}
 		case <-ctx.Done():
-			if len(r.changed) > 0 {
-				r.write()
-			}
+			r.flush()
 			return nil
 		}
+	}
+}
+
+// flush tries once to write a change that run has not taken.
+func (r *record) flush() {
+	select {
+	case <-r.changed:
+		r.write()
+	default:
 	}
 }
 

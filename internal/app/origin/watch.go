@@ -74,29 +74,19 @@ func (o *origin) warnIfUnreached(unreached bool) {
 	o.Health.RaiseIf(unreached && (advertised || !o.Socket.Addr().Addr().IsLoopback()), w)
 }
 
-// longestChunk after a drop, a whole chunk has been spooled or dropped too, even with the longest exposures.
-const longestChunk = 30 * time.Second
-
 // countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.
 // It also passes on what viewers show: how far an earlier run got, and whether the link is used from the internet.
 func (o *origin) countLosses(keep *archive.Origin) {
-	earlier, droppedAt := o.record.current().Losses, o.record.current().DroppedAt
+	earlier := o.record.current().Losses
+	keep.DroppedEarlier(o.record.current().Dropped)
 	keep.CountLosses(earlier, 0, 0)
 	o.EachSecond(func(_ context.Context, p peer.Status) {
-		// Dropped chunks use up numbers too, and have been counted already.
-		if p.Origin.Played.Time > droppedAt.Add(longestChunk) {
-			keep.Played(p.Origin.Played)
-		}
+		keep.Played(p.Origin.Played)
 		keep.NoteViewers(p.Origin.ChildAddrs)
 		waiting := o.source.countLostAtEnd()
 		total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds())
-		if total.Unkept += int64(waiting); total != o.record.current().Losses {
-			o.record.update(func(s *recordState) {
-				if total.Dropped > s.Losses.Dropped {
-					s.DroppedAt = p.OriginNow
-				}
-				s.Losses = total
-			})
+		if unkept := total.Unkept + int64(waiting); unkept != o.record.current().Losses.Unkept {
+			o.record.update(func(s *recordState) { s.Losses.Unkept = unkept })
 		}
 	})
 }

@@ -30,6 +30,8 @@ type Feed struct {
 	epoch  atomic.Uint32 // of the chunks that it gets
 	lost   atomic.Int64
 	played atomic.Pointer[chunk.SliceHeader]
+	// dropped is what DroppedEarlier took.
+	dropped atomic.Pointer[[][2]uint64]
 
 	unsaved unsavedChunks
 	offAir  offAir

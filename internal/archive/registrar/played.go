@@ -20,6 +20,14 @@ func (f *Feed) Played(h chunk.SliceHeader) {
 	}
 }
 
+// DroppedEarlier takes the first and last numbers of stretches that earlier runs dropped for the rate, and have counted. It must come before Played.
+func (f *Feed) DroppedEarlier(stretches [][2]uint64) { f.dropped.Store(&stretches) }
+
+func (f *Feed) wasDropped(seq uint64) bool {
+	stretches := f.dropped.Load()
+	return stretches != nil && slices.ContainsFunc(*stretches, func(s [2]uint64) bool { return s[0] <= seq && seq <= s[1] })
+}
+
 // countPlayed marks those chunks as lost. It waits until keepers have had time to supply them, and while three hosts that may
 // have archived them are unheard. With two origins, the other one archives those seconds or reports them.
 func (s *stream) countPlayed(tick int) {
@@ -43,7 +51,9 @@ func (s *stream) countPlayed(tick int) {
 		last-- // nobody need have had the whole of it
 	}
 	for seq := first; seq <= last && seq < first+maxSpooled; seq++ {
-		s.spool.markLost(catalogue.ChunkName(h.Run, seq))
+		if !s.feed.wasDropped(seq) {
+			s.spool.markLost(catalogue.ChunkName(h.Run, seq))
+		}
 	}
 	s.counted = *h
 }

@@ -57,7 +57,9 @@ func (s *Slicer) Wait(now unit.Instant, size int) time.Duration {
 }
 
 // drop counts a chunk that is over the budget. Neither viewers nor the archive get it.
-func (s *Slicer) drop(now unit.Instant) {
-	s.Dropped++
+func (s *Slicer) drop(now unit.Instant, seq uint64) {
+	if s.Dropped++; s.cfg.OnDropped != nil {
+		s.cfg.OnDropped(seq)
+	}
 	s.idle, s.own.overUntil = false, now.Add(overBudgetFor)
 }

@@ -48,6 +48,7 @@ type Config struct {
 	OnChunk func(*chunk.Chunk)
 	// OnUnshown takes a whole chunk that was too late or too early to go out, for the archive.
 	OnUnshown func(*chunk.Chunk)
+	OnDropped func(seq uint64)
 }
 
 // Slicer turns source bytes into signed slices.
@@ -142,7 +143,7 @@ func (s *Slicer) Begin(now unit.Instant, st Start) {
 		s.open.header.Flags |= chunk.Unseen
 	case now < s.own.overUntil && s.own.debt > max(0, BudgetBurst-s.budgetRate().Time(s.lastSize)):
 		// A chunk of the last one's size would not fit. Dropping it now leaves budget for a later one to go out whole.
-		s.drop(now)
+		s.drop(now, s.numbers.seq)
 		s.numbers.next()
 	default:
 		if s.open = (&openChunk{header: s.header(st)}); skipped {
@@ -184,7 +185,7 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 		return
 	}
 	if s.size > chunk.MaxSize || s.tooLarge(now, len(b)) {
-		s.drop(now)
+		s.drop(now, c.header.Seq)
 		s.AbortChunk()
 		return
 	}
