@@ -14,3 +14,5 @@ So did a backup that was first started after the failure, at the default rate.
 **Limit.** If no viewer or keeper has been running since the raise, nothing tells the origin. The console then warns of the dropped seconds.
 
 **Tests.** TestAnOriginThatMissedTheRateLearnsItFromViewers and TestARateInAnotherRunsNotes.
+
+**Cost.** The rate and its version take some of the 600 bytes of decisions that go to every viewer every other second. An origin that does not hear the other asks viewers for their notes. Neither was measured. What it drops before the first answer is still lost, and it takes no rate that its own upload cannot carry.

@@ -10,3 +10,5 @@
 To say "live" would break promise 2.
 
 **Tests.** TestWhatThePlayerIsTold, and TestAViewerIsLiveWithTheFirstFreshChunkAfterALongOutage for what stays open.
+
+**Cost.** No bytes and no time. The bound rests on there being one origin: if two processes run on one key without knowing of each other, a viewer can judge the second one's chunks as fresher than they are until that one answers. That was not measured.

@@ -12,4 +12,4 @@
 
 **Test.** TestSecondsThatWereDroppedForTheRateAreNotCountedAgainAsLost
 
-**Cost.** Seconds that a power cut takes from a slow disk within 30 s of a drop are not counted.
+**Cost.** Seconds that a power cut takes from a slow disk within 30 s of a drop were not counted, until [a later fix](bug-drop-hides-a-loss.md) replaced this one.

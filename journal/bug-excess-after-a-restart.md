@@ -14,3 +14,5 @@ The first fix left half a second, until the checkpoint had been looked at. So in
 **Limit.** An unfinished entry that is followed by a finished one lies inside the checkpoint, and counts until its origin is heard.
 
 **Tests.** TestTheOtherOriginsEntriesWaitForItsWordBeforeItHasBeenHeard and TestAnEntryThatComesAheadOfItsCheckpointWaitsForTheNextReview. The schedule that showed it has no excess with the fix, on the code of that day.
+
+**Cost.** With two origins, a restarted origin's console counts too few items for a while: none until it has looked at the checkpoints, which took half a second, and the other origin's last entries only once that origin or three holders have answered. The extra questions to holders were not measured.

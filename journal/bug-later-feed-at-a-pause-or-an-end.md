@@ -15,3 +15,5 @@
 **Not tried.** The origin that acts could hold its chunks back when its source returns after a hole, until the later feed has got there. A pause would then cause no takeover at all.
 
 **Tests.** TestATakeoverGoesOnAfterAShortChunkThatAPauseHasEnded, TestViewersWhoWaitedAtAPauseGetAllThatFollowedIt, TestALaterFeedIsStillDatedBackAfterAPause, TestAnEndDoesNotMakeAnOriginWithALaterFeedSignChunksAgain, TestALaterFeedsChunksComeOnAirWhenTheOthersDo, TestAHandBackAfterAReopeningLosesNothing and TestALaterFeedBringsNothingFromOffAirIntoATakeover.
+
+**Cost.** Viewers who waited at a pause get up to 10 s at once, and play that much further from live. After a reopening the show stays at the backup for 10 s more, even if its line is the weaker. A run that waits for its first chunk keeps its buffer, of up to 30 s of stream, beyond the end. None of this was measured.

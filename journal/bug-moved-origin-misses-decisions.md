@@ -9,3 +9,5 @@
 **Fix.** The new address is taken as soon as a beacon shows that its sender has heard nothing for a second.
 
 **Test.** TestDecisionsReachAnOriginWhoseAddressHasChangedWithNoBreak.
+
+**Cost.** Decisions still reach an origin that has moved about a second late. One that has several addresses may be addressed at another of them after any silence of a second, and its viewer is then told of the new address too. There are no more bytes on the wire. It was not measured.

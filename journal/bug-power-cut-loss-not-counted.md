@@ -12,4 +12,6 @@ It first waits 45 s for keepers to supply them, and for as long as three hosts t
 **Tests.** TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns and TestSecondsThatOnlyViewersKnowOfAreCountedAsLost.
 
 **Limits.** The seconds are [still lost](what-an-origin-cannot-know.md). The count is a lower bound: nothing is counted if the source was idle at the cut, since numbers may then have been used up by no chunk,
-and at most one second if nothing is known of the whole run. A broadcast that has had two origins is left to their reports. Seconds that were dropped just before the cut count as both dropped and lost.
+and at most one second if nothing is known of the whole run. A broadcast that has had two origins is left to their reports.
+
+**Cost.** The count comes 45 s or more after the restart. It takes one search of the catalogue for each new slice that viewers show, and an empty file for each lost second, which were not measured. A number that a source used up with a broken chunk just before the cut also counts as a lost second.

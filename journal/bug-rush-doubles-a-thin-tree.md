@@ -19,3 +19,5 @@
 The last two rows are from the first 100 s of the scenario. The second let weak relays form a chain of nine before the rush.
 
 **What is left.** The tree is still a level too deep on some seeds. Deep relays offer their slots as soon as shallow ones do, and a strong newcomer may not replace a weak relay at the top for 10 s.
+
+**Cost.** Deep in the tree, a strong joiner can no longer take a large branch's place, so it needs a free slot or a small branch, and moves up only by promotion. On seeds 1 and 6 the greatest depth rose by one, and on seeds 1 and 4 it is over the limit. Joining got no slower. The wait of such joiners when room is short was not measured by itself.
