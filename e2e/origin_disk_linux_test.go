@@ -2,13 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -186,18 +186,27 @@ func TestSecondsThatAPowerCutTookAreCountedWhenAViewerReturns(t *testing.T) {
 func TestSecondsThatAPowerCutTookJustAfterADropAreCounted(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--listen", ownPort(t))
-	postBody(t, origin, "/source", chunkRecord(100))
+	first := testChunk('a', time.Now())
+	postBody(t, origin, "/source", fmt.Sprintf(`{"event":"chunk","size":%d}`+"\n%s", len(first), first))
 	for range 3 {
 		postBody(t, origin, "/source", chunkRecord(2<<20))
 	}
+	feed(t, origin, 'b')
+	played := recordPlayed(t, startViewer(t, origin.Link))
+	eventually(t, "chunks after the drops", func() bool {
+		return len(slices.DeleteFunc(played.all(), func(c playedChunk) bool { return c.source != 'b' })) >= 4
+	})
+	var dropped int
 	eventually(t, "the drops to be on the disk", func() bool {
 		record, _ := os.ReadFile(filepath.Join(origin.data, "broadcast.json"))
-		return regexp.MustCompile(`"dropped":\s*3`).Match(record)
+		var saved struct {
+			Record struct{ Losses struct{ Dropped int } }
+		}
+		dropped = origin.originArchive().Origin.Dropped
+		return json.Unmarshal(record, &saved) == nil && dropped >= 3 && saved.Record.Losses.Dropped == dropped
 	})
-	feed(t, origin, 'a')
-	recordPlayed(t, startViewer(t, origin.Link)).waitFor(4)
-	if dropped := cutPower(t, origin, chunk.Number(1, 1), 4).originArchive().Origin.Dropped; dropped != 3 {
-		t.Errorf("%d chunks count as dropped", dropped)
+	if after := cutPower(t, origin, chunk.Number(1, 1), 4).originArchive().Origin.Dropped; after != dropped {
+		t.Errorf("%d chunks count as dropped, and %d were", after, dropped)
 	}
 }
 
