@@ -23,7 +23,7 @@ type BroadcasterConfig struct {
 	OriginConfig
 	// Addr is this origin's own address for the link, if it is known.
 	Addr netip.AddrPort
-	// Fingerprint gives the same value for a second of the source at both origins.
+	// Fingerprint gives a second of the source the same lower half at both origins. The upper half tells apart seconds whose pictures repeat.
 	Fingerprint func(chunk []byte) uint64
 	// Decisions are the operator's, as the disk has them. They replace Ended, and Rate if they have one.
 	Decisions decision.Set

@@ -208,7 +208,7 @@ func (f *Feed) lastSigned() slicer.Signed {
 // otherHasMore reports whether the other origin's source has gone on where this one's broke off.
 func (f *Feed) otherHasMore(now unit.Instant) bool {
 	p := &f.node.partner
-	return p.present(now) && p.last.Silence < tuning.StalledAfter && p.last.Print != f.heldPrint
+	return p.present(now) && p.last.Silence < tuning.StalledAfter && !slicer.SamePictures(p.last.Print, f.heldPrint)
 }
 
 // BreakOff says that the source has stopped within the open chunk, which is about to be ended short. If the other

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 )
 
@@ -14,6 +15,8 @@ const (
 	halfChunk = 500 * time.Millisecond
 	// Runs whose clocks are further apart overlap if at least leastTwins chunks, and half of those in the overlap, have the same pictures.
 	leastTwins = 3
+	// Pictures that come again within longestLoop chunks show that all those between them are of a still picture or a loop.
+	longestLoop = 64
 )
 
 // A cut joins an epoch to the show before it: so many chunks of the show are kept, and the epoch goes on from its own chunk from.
@@ -25,8 +28,9 @@ type cut struct {
 // overlap says where each chunk of an epoch lies in the show before it.
 type overlap struct {
 	show, next []Place
-	before     []int  // for each of next, how many of show come before it in the source
-	twin       []bool // and whether the one after those has the same pictures
+	loops      map[uint32]bool // as loopsIn gives them
+	before     []int           // for each of next, how many of show come before it in the source
+	twin       []bool          // and whether the one after those has the same pictures
 	twins      int
 	short      bool // the show's last chunk has only a part of its twin's pictures
 }
@@ -41,18 +45,20 @@ func join(show, next []Place) cut {
 	switch {
 	case first.Run == last.Run && first.Print != 0 && chunk.Follows(last.Seq, first.Seq) && first.Time.Sub(last.Time).Abs() < maxApart:
 		return whole // the origin that took over found this place by content
-	case first.Run == last.Run:
-		return align(show, next, 0).best()
-	case first.epoch()%2 == last.epoch()%2:
+	case first.Run != last.Run && first.epoch()%2 == last.epoch()%2:
 		return whole // one origin has restarted, so it cannot have run beside itself
 	}
+	loops := loopsIn(lastEpoch(show), next)
+	if first.Run == last.Run {
+		return align(show, next, 0, loops).best()
+	}
 	// The two clocks may be far apart, so only equal pictures can show that what was on air comes twice.
-	if offset, found := clockOffset(show, next); found {
-		if o := align(show, next, offset); offset.Abs() < maxApart || o.twins >= max(leastTwins, o.length()/2) {
+	if offset, found := clockOffset(lastEpoch(show), next, loops); found {
+		if o := align(show, next, offset, loops); offset.Abs() < maxApart || o.twins >= max(leastTwins, o.length()/2) {
 			return o.best()
 		}
 	}
-	c := align(show, next, 0).best()
+	c := align(show, next, 0, loops).best()
 	if seen := func(p Place) bool { return !p.Unseen }; slices.ContainsFunc(show[c.keep:], seen) || slices.ContainsFunc(next[:c.from], seen) ||
 		!slices.ContainsFunc(show[:c.keep], seen) && !slices.ContainsFunc(next[c.from:], seen) {
 		return whole
@@ -60,27 +66,53 @@ func join(show, next []Place) cut {
 	return c
 }
 
-// clockOffset returns what to add to the epoch's times to get those of the show's last epoch, by the first pictures that both have.
-func clockOffset(show, next []Place) (offset time.Duration, found bool) {
-	times := map[uint32][]Place{}
-	for _, s := range slices.Backward(show) {
-		if s.epoch() != show[len(show)-1].epoch() {
-			break
+func lastEpoch(show []Place) []Place {
+	from := len(show) - 1
+	for from > 0 && show[from-1].epoch() == show[from].epoch() {
+		from--
+	}
+	return show[from:]
+}
+
+// loopsIn returns the prints that one origin has given to more than one second, and those of the loops that they are part of.
+// Such pictures do not say which second a chunk holds, and the sound that goes with them may be new each time.
+func loopsIn(epochs ...[]Place) map[uint32]bool {
+	loops := map[uint32]bool{}
+	for _, chunks := range epochs {
+		last, marked := map[uint32]int{}, 0
+		for i, p := range chunks {
+			if before, again := last[p.Print]; again && p.Print != 0 {
+				if i-before > longestLoop {
+					before = i
+				}
+				for _, between := range chunks[max(before, marked) : i+1] {
+					loops[between.Print] = true
+				}
+				marked = i
+			}
+			last[p.Print] = i
 		}
-		times[s.Print] = append(times[s.Print], s)
+	}
+	return loops
+}
+
+// clockOffset returns what to add to the epoch's times to get those of the one before it, by the first pictures that both have once.
+func clockOffset(before, next []Place, loops map[uint32]bool) (offset time.Duration, found bool) {
+	times := map[uint32]unit.Instant{}
+	for _, s := range before {
+		times[s.Print] = s.Time
 	}
 	for _, n := range next {
-		if same := times[n.Print]; n.Print != 0 && same != nil {
-			nearest := slices.MinFunc(same, func(a, b Place) int { return int((a.Time.Sub(n.Time).Abs() - b.Time.Sub(n.Time).Abs()).Milliseconds()) })
-			return nearest.Time.Sub(n.Time), true
+		if at, same := times[n.Print]; same && n.Print != 0 && !loops[n.Print] {
+			return at.Sub(n.Time), true
 		}
 	}
 	return 0, false
 }
 
 // align places each chunk by its twin if it has one, and otherwise by the time since the last twin.
-func align(show, next []Place, offset time.Duration) *overlap {
-	o := &overlap{show: show, next: next, before: make([]int, len(next)), twin: make([]bool, len(next))}
+func align(show, next []Place, offset time.Duration, loops map[uint32]bool) *overlap {
+	o := &overlap{show: show, next: next, loops: loops, before: make([]int, len(next)), twin: make([]bool, len(next))}
 	byTime, afterTwin := len(show), 0
 	for byTime > 0 && show[byTime-1].Time >= next[0].Time.Add(offset-halfChunk) {
 		byTime--
@@ -116,7 +148,7 @@ func (o *overlap) counterpart(n Place, offset time.Duration, from, near int) (in
 			return i, true // the origin stopped within its last chunk, and the other has that second whole
 		case samePlace && counted && !same:
 			index = i
-		case equal && (!counted || apart < halfChunk) && apart < least: // counted places tell the seconds of a still picture apart
+		case equal && (!counted && !o.loops[n.Print] || apart < halfChunk) && apart < least: // places or dates tell the seconds of a still picture apart
 			index, same, least = i, true, apart
 		}
 	}

@@ -61,6 +61,10 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 		"a run of one chunk on another clock":           {[]stretch{{7, 1, 1, 0, "ABCDEFGHIJKL"}, {8, 2, 900, 3, "d"}}, "abcdefghijkl", 0},
 		"the same with another telescope and no viewer": {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "STUVWxy"}}, "abcdefgxy", 0},
 		"a restart with the clock set back":             {[]stretch{{7, 2, 1, 100, "abcd"}, {8, 3, 900, 0, "wxyz"}}, "abcdwxyz", 0},
+		"a title card goes on after the backup starts":  {[]stretch{{7, 1, 1, 0, "xabcdab"}, {8, 2, 900, 9, "abcdabc"}}, "xabcdababcdabc", 0},
+		"the same with a part that each has once":       {[]stretch{{7, 1, 1, 0, "abcdefabcd"}, {8, 2, 900, 11, "fabcde"}}, "abcdefabcdfabcde", 0},
+		"the same on one clock":                         {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 10, "abab"}}, "abababababab", 0},
+		"a title card that both had on air":             {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 6.1, "abab"}}, "ababababab", 0},
 		"one origin plays a file again":                 {[]stretch{{7, 1, 1, 0, "abcd"}, {8, 3, 900, 6, "abcd"}}, "abcdabcd", 0},
 		"the other origin plays the opening again":      {[]stretch{{7, 1, 1, 0, "abcdefghij"}, {8, 2, 900, 12, "abcwxyz"}}, "abcdefghijabcwxyz", 0},
 	} {

@@ -35,7 +35,7 @@ type Take struct {
 // Signed tells of a chunk that the other origin has signed.
 type Signed struct {
 	chunk.Moment
-	// Print is the chunk's fingerprint, which is the same at both origins if they get the same source.
+	// Print is the chunk's fingerprint, whose pictures are the same at both origins if they get the same source.
 	Print uint64
 }
 
@@ -158,6 +158,7 @@ func (b *Buffer) Compare(s Signed) {
 		if chunk.EpochOf(s.Seq) != chunk.EpochOf(b.Newest().Seq) {
 			b.signed = nil // a new run may count differently
 		}
+		b.skew.otherPast.add(s.Print, s.Time)
 		b.signed = append(slices.Delete(b.signed, 0, max(0, len(b.signed)+1-maxSigned)), s)
 		b.match()
 	}
@@ -172,12 +173,12 @@ func (b *Buffer) Newest() Signed {
 }
 
 // match counts the takes from the newest signed chunk that is among them. If several have its content, as
-// those of a still picture may, it is the nearest in time.
+// those of a silent still picture may, it is the nearest in time.
 func (b *Buffer) match() {
 	for _, s := range slices.Backward(b.signed) {
 		found := -1
 		for i, t := range b.takes {
-			if !t.Whole || t.print != s.Print {
+			if !t.Whole || !b.skew.same(t.print, s.Print) {
 				continue
 			}
 			if found < 0 || t.Made.Sub(s.Time).Abs() < b.takes[found].Made.Sub(s.Time).Abs() {
@@ -212,7 +213,7 @@ func (b *Buffer) count(i int, place uint32) {
 func (b *Buffer) InStep() bool {
 	n := len(b.takes)
 	differs := func(t *Take) bool {
-		return t.Whole && t.Place == chunk.PlaceOf(b.Newest().Seq) && t.print != b.Newest().Print && !b.endedByBreak(t)
+		return t.Whole && t.Place == chunk.PlaceOf(b.Newest().Seq) && !SamePictures(t.print, b.Newest().Print) && !b.endedByBreak(t)
 	}
 	return n > 0 && b.takes[n-1].Place != 0 && slices.Contains(b.signed, b.matched) && !slices.ContainsFunc(b.takes, differs)
 }
@@ -227,7 +228,7 @@ func (b *Buffer) endedByBreak(t *Take) bool {
 func (b *Buffer) countPastCut() bool {
 	last := b.Newest()
 	i := slices.IndexFunc(b.takes, func(t *Take) bool {
-		return t.Break && t.Whole && t.Place == chunk.PlaceOf(last.Seq) && t.print != last.Print && t.Made.Sub(last.Time).Abs() < chunkTime/2
+		return t.Break && t.Whole && t.Place == chunk.PlaceOf(last.Seq) && !SamePictures(t.print, last.Print) && t.Made.Sub(last.Time).Abs() < chunkTime/2
 	})
 	if i < 0 || !slices.Contains(b.signed, b.matched) {
 		return false
@@ -242,7 +243,7 @@ func (b *Buffer) countPastCut() bool {
 // wasSigned reports whether the other origin has signed a take's very pictures at its place, as far as that can be known yet.
 func (b *Buffer) wasSigned(t *Take) bool {
 	return !t.Whole || t.Place > chunk.PlaceOf(b.Newest().Seq) || t.Place == chunk.PlaceOf(b.Newest().Seq) && b.endedByBreak(t) ||
-		slices.ContainsFunc(b.signed, func(s Signed) bool { return chunk.PlaceOf(s.Seq) == t.Place && s.Print == t.print })
+		slices.ContainsFunc(b.signed, func(s Signed) bool { return chunk.PlaceOf(s.Seq) == t.Place && SamePictures(s.Print, t.print) })
 }
 
 // Trails reports whether this origin's source is late, and that far behind a chunk that the other one dates at the given time.

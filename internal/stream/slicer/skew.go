@@ -18,8 +18,9 @@ const (
 // skew measures how much later this origin gets the source than the other one does, from the chunks that both have had.
 // A chunk is at least as old as its first arrival, so the later origin dates its chunks back, and the two then agree.
 type skew struct {
-	own, other []dated // oldest first
-	samples    [2]time.Duration
+	own, other         []dated // oldest first
+	samples            [2]time.Duration
+	ownPast, otherPast history
 	// former is how much later the last connection was, which another replaced at replacedAt.
 	former     time.Duration
 	replacedAt unit.Instant
@@ -32,14 +33,14 @@ type dated struct {
 }
 
 // note adds d to its origin's list, and returns how much later it is than the nearest with the same content at the other one.
-func note(list *[]dated, d dated, others []dated) (later time.Duration, found bool) {
+func (k *skew) note(list *[]dated, d dated, others []dated) (later time.Duration, found bool) {
 	if slices.ContainsFunc(*list, func(old dated) bool { return old.print == d.print && old.made == d.made }) {
 		return 0, false
 	}
 	*list = append(slices.Delete(*list, 0, max(0, len(*list)-maxSigned)), d)
 	for _, o := range others {
 		// The dates may be further apart, if only one origin has seen the source fall behind.
-		if apart := d.made.Sub(o.made); o.print == d.print && d.heard.Sub(o.heard) < maxSkew+chunkTime && (!found || apart.Abs() < later.Abs()) {
+		if apart := d.made.Sub(o.made); k.same(o.print, d.print) && d.heard.Sub(o.heard) < maxSkew+chunkTime && (!found || apart.Abs() < later.Abs()) {
 			later, found = apart, true
 		}
 	}
@@ -47,13 +48,15 @@ func note(list *[]dated, d dated, others []dated) (later time.Duration, found bo
 }
 
 func (k *skew) noteOwn(d dated) {
-	if later, found := note(&k.own, d, k.other); found {
+	k.ownPast.add(d.print, d.made)
+	if later, found := k.note(&k.own, d, k.other); found {
 		k.samples = [2]time.Duration{k.samples[1], later}
 	}
 }
 
 func (k *skew) noteOther(d dated) {
-	if later, found := note(&k.other, d, k.own); found {
+	k.otherPast.add(d.print, d.made)
+	if later, found := k.note(&k.other, d, k.own); found {
 		k.samples = [2]time.Duration{k.samples[1], -later}
 	}
 }

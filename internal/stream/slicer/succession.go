@@ -44,7 +44,7 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 		next = len(takes)
 	}
 	// A pause breaks the count, but the last chunk before it can still be found. Dates cannot tell a short one from its successor.
-	last := slices.IndexFunc(takes, func(t *Take) bool { return t.Whole && t.Place == place-1 && t.print == b.Newest().Print })
+	last := slices.IndexFunc(takes, func(t *Take) bool { return t.Whole && t.Place == place-1 && SamePictures(t.print, b.Newest().Print) })
 	found := !s.counted && last >= 0 && lacked == b.Newest().Seq+1
 	if found {
 		next = last + 1

@@ -1,0 +1,34 @@
+package slicer
+
+import (
+	"slices"
+
+	"umbra/internal/base/unit"
+)
+
+// A chunk's fingerprint has its pictures in the lower half, and its sound in the upper. Two origins have the same pictures in a chunk, but
+// may have put some of its sound into the next one. So the sound counts only where pictures repeat, as those of a title card do every few seconds.
+
+// SamePictures compares two fingerprints.
+func SamePictures(a, b uint64) bool { return uint32(a) == uint32(b) }
+
+// history has the fingerprints of one origin's last chunks, as far back as a Buffer goes.
+type history []dated
+
+func (h *history) add(print uint64, made unit.Instant) {
+	if d := (dated{print: print, made: made}); !slices.Contains(*h, d) {
+		*h = append(slices.Delete(*h, 0, max(0, len(*h)+1-maxTakes)), d)
+	}
+}
+
+// repeats reports whether two of the chunks have a fingerprint's pictures.
+func (h history) repeats(print uint64) bool {
+	same := func(d dated) bool { return SamePictures(d.print, print) }
+	first := slices.IndexFunc(h, same)
+	return first >= 0 && slices.ContainsFunc(h[first+1:], same)
+}
+
+// same reports whether two origins' fingerprints may be taken for the same second of the source.
+func (k *skew) same(a, b uint64) bool {
+	return a == b || SamePictures(a, b) && !k.ownPast.repeats(a) && !k.otherPast.repeats(a)
+}
