@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"umbra/internal/base/lacking"
-	"umbra/internal/stream/chunk"
 	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
 )
 
 // startWatchingKeepers starts three viewers that lend disk, and records what each plays.

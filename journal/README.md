@@ -163,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead backup cost a joiner a retry for each referral](bug-dead-backup-costs-referrals.md)
 - [The rate, title and markers rolled back](bug-decisions-rolled-back.md)
 - [A keeper whose drive was away for 3 s was ignored for a day](bug-drive-blip-distrust.md)
+- [A loss within 30 s of a drop was not counted](bug-drop-hides-a-loss.md)
 - [Seconds that were dropped for the rate were counted again as lost](bug-dropped-seconds-counted-as-lost.md)
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](bug-edition-links.md)
@@ -225,6 +226,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A relay took a joiner while one of its children was late](bug-joiner-beside-a-late-child.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
+- [The last second before an end was neither archived nor counted](bug-last-second-before-an-end.md)
 - [A backup with a later feed did not fill a short hole in the other's](bug-late-backup-leaves-a-hole.md)
 - [A request that its station had given up could replace a file that was added again since](bug-late-request-after-a-repeat.md)
 - [An encoder that caught up lost seconds from the archive](bug-late-source-loses-seconds.md)
@@ -387,6 +389,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The console that stood by said "At risk" all through a healthy show](bug-standby-says-at-risk.md)
 - [The origin that stands by could see a risk in a healthy show](bug-standby-sees-a-false-risk.md)
 - [A station that was restarted between two tries left its correction with "order unknown"](bug-station-restart-forgets-places.md)
+- [A title card's seconds were taken for each other](bug-still-picture-passes-for-a-repeat.md)
 - [A stranger's word on depth and on notes was trusted](bug-strangers-word-on-depth-and-notes.md)
 - [Relays took more children than their upload feeds](bug-stronger-origin-overbooks.md)
 - [A viewer stayed on TCP, and on a dead connection](bug-stuck-on-tcp.md)
