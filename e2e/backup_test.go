@@ -18,6 +18,7 @@ import (
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/stream/media/mediatest"
+	"umbra/internal/tuning"
 	"umbra/lab/clockstream"
 )
 
@@ -228,6 +229,31 @@ func TestStationsAndTheEndFollowATakeover(t *testing.T) {
 	backup.kill()
 	first.waitActing(true)
 	first.waitState("ended")
+}
+
+func TestARestoredOriginLeavesTheShowWithTheBackupUntilItCanAdmitStations(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	first.stop()
+	first = first.startAgain("--rtmp", ownPort(t))
+	keepers := startKeepers(t, first, 4)
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL)
+	eventually(t, "the backup to be ready", func() bool { return first.pair().Ready })
+	first.kill()
+	backup.waitActing(true)
+	for _, k := range keepers[1:] {
+		k.kill()
+	}
+
+	first = first.startAgain("--data", folderWithKeyOf(t, first))
+	eventually(t, "the first origin to stand by in step", func() bool { p := backup.pair(); return !p.Acting || p.SameSource })
+	if time.Sleep(tuning.HandBackAfter + 5*time.Second); first.pair().Acting {
+		t.Fatal("it took the show back while it lacked three keepers")
+	}
+	for _, k := range keepers[1:] {
+		k.restart()
+	}
+	first.waitActing(true)
 }
 
 // copyOfFolder copies a stopped node's data folder.

@@ -45,6 +45,12 @@ func (o *Origin) uncounted() (lost, dropped int64) {
 	return 0, 0
 }
 
+// KnowsLess reports whether this origin would refuse stations that the other admits, if it took the show.
+func (o *Origin) KnowsLess() bool {
+	r := o.registrar.Load()
+	return r != nil && r.KnowsLess()
+}
+
 // Status is cheap enough to call every second.
 func (o *Origin) Status() Status {
 	s := Status{Role: "origin", Origin: new(OriginStatus)}

@@ -39,6 +39,9 @@ type BroadcasterConfig struct {
 	OnOthersChunk func(*chunk.Chunk)
 	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
 	OnDuty func(acting bool, why Cause)
+	// KnowsLess, if set, reports whether the node has yet to catch up with something else that the other origin knows.
+	// It then takes the show only if viewers need it to. It must not block.
+	KnowsLess func() bool
 }
 
 // Broadcaster is the Node of a machine that has the broadcast's key. It is an Origin while it acts, and a Viewer

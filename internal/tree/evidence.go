@@ -197,7 +197,8 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
 	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt, e.feed.forgotAt)))
 	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
-	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began) && !e.awaitsStep(now, steady)
+	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began) && !e.awaitsStep(now, steady) &&
+		(e.cfg.KnowsLess == nil || !e.cfg.KnowsLess())
 }
 
 // awaitsStep reports whether the two origins cut the source differently, and may yet fall into step. A hand-over would lose pictures until the next keyframe.

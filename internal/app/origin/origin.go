@@ -182,7 +182,7 @@ func (o *origin) makeRoot() (err error) {
 			Backup:     o.cfg.Backup != nil,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow,
-			Decisions: o.director.decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(),
+			Decisions: o.director.decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
 			Reopen: reopen, Reopening: tree.Reopening{At: o.director.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})

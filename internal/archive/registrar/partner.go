@@ -91,15 +91,25 @@ func (r *Registrar) report() rpc.Report {
 	return report
 }
 
+// knowsLess reports whether one origin is further from admitting stations than another. With no keepers, neither can admit any.
+func (r *Registrar) knowsLess(one, than rpc.Report) bool {
+	return one.Recovering && !than.Recovering && r.Roster.Len() > 0
+}
+
+// KnowsLess reports whether this origin is further from admitting stations than the other, which is in touch.
+func (r *Registrar) KnowsLess() bool {
+	_, other, inTouch := r.other()
+	return inTouch && r.knowsLess(r.standing(), other)
+}
+
 // takeoverIsSafe reports whether the origin that stands by knows the other's revocations, and is no further from admitting stations.
-// With no keepers, neither can admit any.
 func (r *Registrar) takeoverIsSafe() bool {
 	_, other, inTouch := r.other()
 	acting, standing := r.standing(), other
 	if r.Mux.Standby.Load() {
 		acting, standing = other, acting
 	}
-	return inTouch && standing.Read == acting.Run && (!standing.Recovering || acting.Recovering || r.Roster.Len() == 0)
+	return inTouch && standing.Read == acting.Run && !r.knowsLess(standing, acting)
 }
 
 // servePartner answers the calls that only the other origin makes.
