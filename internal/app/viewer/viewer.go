@@ -61,6 +61,9 @@ type viewer struct {
 // Run is the viewer, until ctx ends. It hands its children over before it returns.
 func Run(ctx context.Context, cfg Config) error {
 	if cfg.WaitForData && !waitForFolder(ctx, cfg.Data, cfg.Log) {
+		if cfg.Retire {
+			return errNotRetired
+		}
 		return nil
 	}
 	if cfg.Retire && archive.NeverKept(cfg.Data) {
