@@ -219,6 +219,19 @@ func TestWgetKeepsOddNames(t *testing.T) {
 	knownbug.Open(t, "A mirror made with wget changes a name that has over 236 bytes, or a percent sign before two hex digits.", renamed)
 }
 
+func TestTheDocumentedSyncFollowsAFileWhoseNameBecomesAFolders(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.add("east", map[string][]byte{"run": {1}})
+	o.awaitListed(len(o.files))
+	sync := o.documented("rclone", o.keepers[0].HTTP, "--retries", "1")
+	o.tool(dir, "rclone", sync...)
+	o.add("east", map[string][]byte{"run/frame": {2}})
+	o.awaitListed(len(o.files))
+	cmd := exec.CommandContext(t.Context(), need(t, "rclone"), sync...)
+	cmd.Dir, cmd.Env = dir, []string{"HOME=" + dir}
+	knownbug.Open(t, "Once a folder in the archive has the name of a file that was mirrored, rclone fails and removes nothing.", cmd.Run())
+}
+
 func TestMirrorsFollowCorrectionsAndWithdrawalsOfAFrameFromTheFuture(t *testing.T) {
 	o, dirs := newObservatory(t), map[string]string{"rclone": t.TempDir(), "wget": t.TempDir()}
 	const item = "west/lights/future.fits"
