@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,11 +15,12 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"umbra/internal/stream/media/mediatest"
+	"umbra/lab/knownbug"
 )
 
-func TestBrowserPlaysAndSeeksAnExportWhoseSettingsChange(t *testing.T) {
-	t.Parallel()
-	file := mediatest.Export(t, mediatest.Changes(t)...)
+// openExport plays the export of some chunks in a browser.
+func openExport(t *testing.T, chunks ...[]byte) *page {
+	file := mediatest.Export(t, chunks...)
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/show.mp4" {
 			http.ServeContent(w, r, "show.mp4", time.Time{}, bytes.NewReader(file))
@@ -28,7 +30,34 @@ func TestBrowserPlaysAndSeeksAnExportWhoseSettingsChange(t *testing.T) {
 			<script>var heights = [], video = document.querySelector("video")</script>`)
 	}))
 	t.Cleanup(site.Close)
-	p := openPage(t, site.URL)
+	return openPage(t, site.URL)
+}
+
+// playExport returns the error with which the browser stops before the end, if any.
+func playExport(t *testing.T, chunks ...[]byte) error {
+	p := openExport(t, chunks...)
+	eventually(t, "the export to end or fail", func() bool { return eval[bool](p, "video.ended || !!video.error") })
+	if problem := eval[string](p, `video.error?.message ?? ""`); problem != "" {
+		return errors.New(problem)
+	}
+	return nil
+}
+
+func TestBrowserPlaysAnExportWhoseSoundBeginsLate(t *testing.T) {
+	t.Parallel()
+	tone := mediatest.Encoded(t, "-ar 16000")
+	must(t, playExport(t, mediatest.Soundless(t, tone), tone))
+}
+
+func TestBrowserPlaysAnExportWhoseSampleRateChanges(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "If the sound's sample rate changes during a show, a browser stops there in the exported file, or plays on at the wrong pitch.",
+		playExport(t, mediatest.Encoded(t, "-ar 48000"), mediatest.Encoded(t, "-ar 16000")))
+}
+
+func TestBrowserPlaysAndSeeksAnExportWhoseSettingsChange(t *testing.T) {
+	t.Parallel()
+	p := openExport(t, mediatest.Changes(t)...)
 	waitFor := func(condition string) {
 		eventually(t, condition, func() bool {
 			if problem := eval[string](p, `video.error?.message ?? ""`); problem != "" {

@@ -110,6 +110,9 @@ func (p *picked) export(out string, first, last uint64) (err error) {
 	if err := os.Rename(partial, out); err != nil {
 		return err
 	}
+	if report.RateChanges > 0 {
+		fmt.Fprintf(p.cmd.ErrOrStderr(), "The sound's sample rate changes at chunk %d. A browser stops there or plays at the wrong pitch, so use mpv, or export the parts apart with --from and --to.\n", report.FirstRateChange)
+	}
 	p.flags.print(p.cmd, struct {
 		Event string `json:"event"`
 		Path  string `json:"path"`

@@ -21,6 +21,7 @@ type Export struct {
 	splicer      Splicer
 	last         uint64
 	begun        bool
+	sound        Audio // the last that the source had
 	report       ExportReport
 }
 
@@ -38,6 +39,9 @@ type ExportReport struct {
 	Skipped int `json:"skipped"`
 	// Muted is always zero, since sound of every format is kept. Scripts may still read the key.
 	Muted int `json:"muted"`
+	// RateChanges counts the changes of the sound's sample rate. Browsers follow none in a file, and FirstRateChange is the first one's chunk.
+	RateChanges     int    `json:"rate_changes,omitempty"`
+	FirstRateChange uint64 `json:"first_rate_change,omitempty"`
 }
 
 // NewExport returns an Export that writes to file, which is playable once Finish has succeeded.
@@ -64,7 +68,8 @@ func (e *Export) Add(seq uint64, data []byte) error {
 	if e.report.Written == 0 || seg.Break {
 		init, err := seg.Settings.Init()
 		if err == nil {
-			err = cmp.Or(e.video.describe(init, mp4.BoxTypeAvc1()), e.audio.describe(init, mp4.BoxTypeMp4a()))
+			lead := e.followSound(seq)
+			err = cmp.Or(e.video.describe(init, mp4.BoxTypeAvc1()), e.audio.describe(init, mp4.BoxTypeMp4a()), e.write(&e.audio, lead))
 		}
 		if err != nil {
 			return fmt.Errorf("chunk %d: %w", seq, err)
@@ -73,6 +78,24 @@ func (e *Export) Add(seq uint64, data []byte) error {
 	e.report.Written++
 	e.report.Length = (seg.end() - spliceStart).Duration()
 	return cmp.Or(e.write(&e.video, seg.Video), e.write(&e.audio, seg.Audio))
+}
+
+// followSound notes the source's sound after a break. If that is its first, and has another rate than the silence that
+// has stood in so far, the track begins again. followSound then returns silence at the right rate, for all that time.
+func (e *Export) followSound(seq uint64) (lead []Frame) {
+	was, now := e.sound, e.splicer.source.Audio
+	if now == (Audio{}) {
+		return nil
+	}
+	if e.sound = now; e.report.Written == 0 || now.sameRate(cmp.Or(was, noSound)) {
+		return nil
+	} else if was != (Audio{}) {
+		e.report.RateChanges, e.report.FirstRateChange = e.report.RateChanges+1, cmp.Or(e.report.FirstRateChange, seq)
+		return nil
+	}
+	e.audio = trackIndex{}
+	silent := newSoundtrack(now, spliceStart)
+	return silent.pad(nil, e.splicer.sound.start-now.Span(1)/2)
 }
 
 func (e *Export) write(track *trackIndex, frames []Frame) error {

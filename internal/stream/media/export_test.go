@@ -73,6 +73,39 @@ func TestExportPutsEachFrameUnderItsOwnDescription(t *testing.T) {
 	}
 }
 
+func TestSilenceBeforeAnExportsFirstSoundHasThatSoundsRate(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"-ar 16000 -ac 1", "-ar 44100 -ac 2", "-ar 96000 -ac 2"} {
+		tone := mediatest.Encoded(t, options)
+		card := mediatest.Soundless(t, tone)
+		file := mediatest.Export(t, card, card, tone, card)
+		if sounds := boxesOf[*mp4.AudioSampleEntry](t, file, mp4.BoxTypeStsd(), mp4.BoxTypeMp4a()); len(sounds) != 1 {
+			t.Fatalf("with %s, the sound has %d descriptions", options, len(sounds))
+		}
+		const rate = 8000
+		pcm := mediatest.FFmpeg(t, file, "-i pipe:0 -map 0:a -ac 1 -ar 8000 -f s16le -")
+		samples := make([]int16, len(pcm)/2)
+		binary.Decode(pcm, binary.LittleEndian, samples)
+		if heard := float64(slices.IndexFunc(samples, func(s int16) bool { return s > 1000 })) / rate; heard < 3.95 || heard > 4.15 || len(samples) < 7.9*rate {
+			t.Errorf("with %s, the tone begins at %.2f s of %d, and its pictures at 4 s of 8", options, heard, len(samples)/rate)
+		}
+	}
+}
+
+func TestAnExportReportsChangesOfTheSampleRate(t *testing.T) {
+	t.Parallel()
+	stereo, mono, slower := mediatest.Encoded(t, "-ar 44100 -ac 2"), mediatest.Encoded(t, "-ar 44100 -ac 1"), mediatest.Encoded(t, "-ar 16000")
+	export := media.NewExport(mediatest.TempFile(t))
+	for seq, data := range [][]byte{mediatest.Soundless(t, mono), stereo, mono, mediatest.Soundless(t, slower), slower, stereo} {
+		if err := export.Add(uint64(seq), data); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if report, err := export.Finish(); err != nil || report.RateChanges != 2 || report.FirstRateChange != 4 {
+		t.Errorf("the report is %+v, %v", report, err)
+	}
+}
+
 func TestExportOfThreeHours(t *testing.T) {
 	const length = 3 * 3600
 	c := seconds(t)[0]

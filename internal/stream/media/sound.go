@@ -32,6 +32,12 @@ func (a Audio) config() mpeg4audio.AudioSpecificConfig {
 		ExtensionType: a.extension, ExtensionSampleRate: a.extensionRate}
 }
 
+// sameRate reports whether two formats differ at most in their channels.
+func (a Audio) sameRate(b Audio) bool {
+	a.Channels = b.Channels
+	return a == b
+}
+
 // Span is how long n AAC frames last.
 func (a Audio) Span(n int64) Ticks {
 	return Ticks(n * mpeg4audio.SamplesPerAccessUnit * int64(Second) / int64(a.Rate))

@@ -61,6 +61,17 @@ func Encoded(t testing.TB, options string) []byte {
 	return Chunk(t, c)
 }
 
+// Soundless returns a chunk as an encoder without sound would have made it.
+func Soundless(t testing.TB, chunk []byte) []byte {
+	t.Helper()
+	c, err := media.Parse(chunk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Audio, c.Settings.Audio = nil, media.Audio{}
+	return Chunk(t, c)
+}
+
 // Changes returns chunks between which the picture's size, the profile and the sound all change,
 // and then change back.
 func Changes(t testing.TB) [][]byte {
