@@ -176,6 +176,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`--exclude` silently missed private files](bug-exclude-misses.md)
 - [`--exclude` left out one of several named folders, and `add` exited with 0](bug-exclude-skips-a-named-folder.md)
 - [The export followed the side of a split that had only a keeper](bug-export-follows-side-without-people.md)
+- [A browser stopped in an export where the sound's sample rate changed](bug-export-changes-sample-rate.md)
 - [An export said nothing of gaps at the ends of its span](bug-export-hides-gaps-at-ends.md)
 - [After Ctrl-C, the export had a short chunk where viewers had the whole second](bug-export-keeps-short-chunk.md)
 - [A backup that started alone numbered the show below its earlier part](bug-export-out-of-order-after-restore.md)
@@ -336,8 +337,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restarted server was not let back into a full show](bug-restarted-server-is-not-answered.md)
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An origin on a restored folder served its old list as whole](bug-restored-origin-empties-mirror.md)
+- [A restored origin took the show back, and then refused every station](bug-restored-origin-takes-back-too-soon.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
 - [A keeper on a read-only drive never finished retiring](bug-retire-on-read-only-drive.md)
+- [`--retire` exited with 0 if it was stopped while it waited for its drive](bug-retire-stopped-while-waiting.md)
 - [A keeper could never retire with chunks that too few keepers took](bug-retire-stuck-on-unlisted-chunks.md)
 - [Retiring with another broadcast's link deleted the shelves](bug-retire-with-other-link.md)
 - [`--retire` reported success while the archive's drive was not mounted](bug-retire-without-archive-drive.md)
@@ -415,6 +418,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
 - [The documented wget command cut a mirror's good files short](bug-wget-truncates-mirror.md)
+- [rclone fails once a mirrored file's name has become a folder's](bug-rclone-file-becomes-folder.md)
 - [No file could be withdrawn while an edition was out of reach](bug-withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](bug-withdrawals-slow-pages.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](bug-writes-below-the-mount.md)
