@@ -61,15 +61,15 @@ func TestABackupFollowsSecretsThatWereReplacedAtTheOther(t *testing.T) {
 
 func TestARestoredOriginLearnsTheNewSecretsFromTheKeepers(t *testing.T) {
 	t.Parallel()
-	for _, count := range []int{2, 3} {
-		t.Run(fmt.Sprint(count, " keepers"), func(t *testing.T) {
+	for count, off := range map[int]int{2: 0, 3: 0, 4: 3} {
+		t.Run(fmt.Sprint(count, " keepers, ", off, " off"), func(t *testing.T) {
 			t.Parallel()
-			restoreBesideKeepers(t, count)
+			restoreBesideKeepers(t, count, off)
 		})
 	}
 }
 
-func restoreBesideKeepers(t *testing.T, count int) {
+func restoreBesideKeepers(t *testing.T, count, off int) {
 	origin := startOrigin(t, "--listen", ownPort(t))
 	restored, oldToken := folderWithKeyOf(t, origin), origin.Token
 	keepers := startKeepers(t, origin, count)
@@ -88,6 +88,9 @@ func restoreBesideKeepers(t *testing.T, count int) {
 		logs, _ := filepath.Glob(filepath.Join(keepers[0].data, "archive/catalogue/*.log"))
 		return slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Count(text, record) >= 2 })
 	})
+	for _, keeper := range keepers[count-off:] {
+		keeper.kill()
+	}
 	origin.kill()
 	expectNewSecrets(t, origin.startAgain("--data", restored), restored, oldToken)
 }

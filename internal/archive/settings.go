@@ -6,13 +6,17 @@ import (
 	"umbra/internal/archive/catalogue"
 )
 
-// Settings returns those that the archive has. It reports false while the origin may lack a later one that keepers have.
-func (o *Origin) Settings() ([]catalogue.Setting, bool) {
+// Settings returns those that the archive has. It is not open until the origin has read its disk, or some peer if that was lost.
+// While it is recovering, keepers that are off may have later ones.
+func (o *Origin) Settings() (settings []catalogue.Setting, recovering, open bool) {
 	r := o.registrar.Load()
-	if r == nil || r.Recovering() {
-		return nil, false
+	if r == nil {
+		return nil, false, false
 	}
-	return r.Catalogue.Settings(), true
+	if recovering = r.Recovering(); recovering && !r.Freshness.Synced() {
+		return nil, true, false
+	}
+	return r.Catalogue.Settings(), recovering, true
 }
 
 // KeepSetting records one in the archive. It never blocks.

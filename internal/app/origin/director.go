@@ -231,8 +231,8 @@ func (o *origin) applyDecisions() {
 	o.applyTelescopes()
 	o.settleReopen(s)
 	o.merge(o.cuts.follow(o.ingest, o.director.decisions(), s.OriginNow, !standsBy(s))...)
-	if archived, whole := o.keep.Settings(); whole {
-		o.merge(o.director.settings.exchange(o.director.decisions(), archived, o.keep.KeepSetting)...)
+	if archived, recovering, open := o.keep.Settings(); open {
+		o.merge(o.director.settings.exchange(o.director.decisions(), archived, recovering, o.keep.KeepSetting)...)
 	}
 	if archived, open := o.keep.Marks(); open {
 		o.merge(o.marks.exchange(o.director.decisions(), archived, o.keep.Mark)...)

@@ -15,13 +15,15 @@ func isSetting(key decision.Key) bool {
 }
 
 // exchange records the decisions that the archive lacks, and returns the archive's that are later.
-func (x *settingExchange) exchange(set decision.Set, archived []catalogue.Setting, record func(catalogue.Setting) error) (later []decision.Decision) {
+// An origin that is recovering takes no telescope back yet: its key may have leaked, and its removal be on keepers that are off.
+func (x *settingExchange) exchange(set decision.Set, archived []catalogue.Setting, recovering bool, record func(catalogue.Setting) error) (later []decision.Decision) {
 	if x.sent == nil {
 		x.sent = map[decision.Key]unit.Instant{}
 	}
 	for _, s := range archived {
 		theirs := decision.Decision{Key: decision.Key(s.Key), Value: s.Value, Basis: decision.Decided, At: unit.Instant(s.Seq)}
-		if x.sent[theirs.Key] = max(x.sent[theirs.Key], theirs.At); isSetting(theirs.Key) && decision.Compare(theirs, set.Get(theirs.Key)) > 0 {
+		waits := recovering && theirs.Key.Kind() == telescopeKind && theirs.Value != ""
+		if x.sent[theirs.Key] = max(x.sent[theirs.Key], theirs.At); isSetting(theirs.Key) && !waits && decision.Compare(theirs, set.Get(theirs.Key)) > 0 {
 			later = append(later, theirs)
 		}
 	}
