@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
@@ -53,7 +54,8 @@ func (w *waitingChunks) load(fsys disk.FS) error {
 	names, err := disk.OpenFolder(fsys, waitingDir)
 	for _, name := range names {
 		var c waitingChunk
-		if strings.HasSuffix(name, disk.TempSuffix) {
+		stem, unfinished := strings.CutSuffix(name, disk.TempSuffix)
+		if _, _, ours := catalogue.ParseChunkName(stem); ours && unfinished {
 			fsys.Remove(waitingDir + "/" + name)
 		} else if data, err := disk.ReadFile(fsys, waitingDir+"/"+name, maxWaitingBytes); err == nil && codec.DecodeFile(data, waitingMagic, &c.RecentChunk) == nil {
 			c.onDisk = int64(len(data))

@@ -52,6 +52,9 @@ func (w *warrants) load(fsys disk.FS) {
 	for _, name := range names {
 		var id store.ID
 		var warrant rpc.Warrant
+		if !store.NamedByID(name) {
+			continue
+		}
 		if id.UnmarshalText([]byte(name)) != nil {
 			fsys.Remove(warrantsDir + "/" + name) // a write that was cut short
 		} else if data, err := disk.ReadFile(fsys, warrantName(id), maxWarrantBytes); err == nil && codec.DecodeFile(data, warrantMagic, &warrant) == nil {

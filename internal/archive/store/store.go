@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -59,7 +60,9 @@ func Open(fsys disk.FS, limit func() int64) (*Store, error) {
 		return nil, err
 	}
 	for _, name := range unfinished {
-		fsys.Remove(incomingDir + "/" + name)
+		if NamedByID(name) {
+			fsys.Remove(incomingDir + "/" + name)
+		}
 	}
 	if _, err := disk.OpenFolder(fsys, shelvesDir); err != nil {
 		return nil, err
@@ -76,6 +79,11 @@ func Open(fsys disk.FS, limit func() int64) (*Store, error) {
 		s.used += size
 	}
 	return s, err
+}
+
+// NamedByID reports whether a file, finished or not, has a shelf's name. Another may be the owner's, in a folder that was there first.
+func NamedByID(name string) bool {
+	return new(ID).UnmarshalText([]byte(strings.TrimSuffix(name, disk.TempSuffix))) == nil
 }
 
 // unknownSize stands for that of a file which could not be measured. It is not zero, since the file is here.
