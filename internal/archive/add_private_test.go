@@ -88,6 +88,25 @@ func TestExcludeLeavesOutWhatItsPathNames(t *testing.T) {
 	}
 }
 
+func TestExcludeCoversWhatAShellFindsOutsideTheWorkingFolder(t *testing.T) {
+	card := frames(t, map[string][]byte{"lights/a.fits": nil, "mine/b.fits": nil})
+	t.Chdir(t.TempDir())
+	here, _ := os.Getwd()
+	relative, err := filepath.Rel(here, card)
+	must(t, err)
+	for _, folder := range []string{card, relative} {
+		for _, pattern := range []string{"mine", "**/mine", "min?"} {
+			paths := []string{filepath.Join(folder, "lights/a.fits"), filepath.Join(folder, "mine/b.fits")}
+			if names, err := planned(t, station.AddJob{Paths: paths, Exclude: []string{pattern}}); err != nil || !slices.Equal(names, []string{"a.fits"}) {
+				t.Errorf("add %s/*/*.fits --exclude %q gave %q, %v", folder, pattern, names, err)
+			}
+		}
+		if names, err := planned(t, station.AddJob{Paths: []string{filepath.Join(folder, "mine/b.fits")}, Exclude: []string{"mine"}}); err == nil {
+			t.Errorf("with only the private folder's file, it gave %q", names)
+		}
+	}
+}
+
 func TestExcludeNeverLeavesOutEverythingForTheNameOfAFolderAbove(t *testing.T) {
 	night := frames(t, map[string][]byte{"darksite/captures/light.fits": nil, "darksite/captures/dark.fits": nil, "town/captures/moon.fits": nil})
 	t.Chdir(night)

@@ -202,6 +202,14 @@ func (j *AddJob) excludesByPlace(e exclusion, f found) bool {
 		}
 	}
 	// A shell's pattern names files one by one, so no scan passes through the folders that it has reached into.
-	below, err := filepath.Rel(j.WorkDir, f.typedPath)
-	return f.askedFor && err == nil && below != "." && filepath.IsLocal(below) && e.floating.matchesOrAbove(partsOf(below))
+	way := j.wayDownTo(f.typedPath)
+	return f.askedFor && len(way) > 0 && e.floating.matchesOrAbove(way)
+}
+
+// wayDownTo returns a path without the folders that it shares with the working folder.
+func (j *AddJob) wayDownTo(name string) parts {
+	if relative, err := filepath.Rel(j.WorkDir, name); err == nil { // otherwise it is on another drive
+		name = relative
+	}
+	return slices.DeleteFunc(partsOf(name), func(part string) bool { return part == "." || part == ".." })
 }
