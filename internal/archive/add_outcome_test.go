@@ -5,7 +5,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -139,5 +141,38 @@ func TestAddSaysWhenAFramesTimeCannotBeRead(t *testing.T) {
 	must(t, a.addAs(t.Context(), a.authority(), job, note))
 	if strings.Count(warnings, "02/08/2027 10:05:07") != 2 {
 		t.Errorf("the dry run and the job said %q", warnings)
+	}
+}
+
+func TestAWatchNamesAFrameThatCameAndWentWhileItWaitedForTheOrigin(t *testing.T) {
+	a := newAdder(t)
+	night, east := a.write(t.TempDir(), "frame", longAgo), a.authority()
+	a.origin.stop()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	var failed []string
+	var capture sync.WaitGroup
+	defer capture.Wait()
+	comeAndGo := sync.OnceFunc(func() {
+		capture.Go(func() {
+			time.Sleep(8 * time.Second) // the first frame has been quiet for 5 s by then, and is being added
+			path := filepath.Join(night, "second.fits")
+			written := os.WriteFile(path, []byte("second"), 0o600)
+			time.Sleep(10 * time.Second) // twice the life of a temporary file
+			if err := errors.Join(written, os.Remove(path)); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+	a.addAs(ctx, east, station.AddJob{Paths: []string{night}, Receipt: a.receipt, Watch: true}, func(e station.AddEvent) {
+		if e.Event == "waiting" {
+			comeAndGo()
+		} else if e.Event == "failed" {
+			failed = append(failed, e.Item)
+			stop()
+		}
+	})
+	if !slices.Equal(failed, []string{"east/night/second.fits"}) {
+		t.Errorf("the watch says that %q failed", failed)
 	}
 }

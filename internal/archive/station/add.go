@@ -89,7 +89,6 @@ type adder struct {
 	originRun    catalogue.RunID           // zero if the origin did not answer
 	waitingFiles []file                    // what the last scan left to add
 	activity     map[fileLocation]activity // of those, and of the files that were added lately
-	harmless     map[file]bool             // the files in which the last scan found no secret
 	pacer        *upload.Pacer
 	records      catalogue.Records
 
@@ -102,6 +101,7 @@ type adder struct {
 	known        map[string][]catalogue.Item // all versions of those names, whichever receipt they were added with
 	registered   map[string]bool             // the names that this job has had an entry signed for
 	read         map[file]version            // the files that were found, and that this job has read
+	harmless     map[file]bool               // the files in which the last scan found no secret
 	unread       int                         // files that a watch has yet to compare with the receipt
 	withdrawn    map[version]bool            // as the origin said when this job added them
 	reported     map[version]bool
@@ -181,15 +181,15 @@ func (s *adder) passes(ctx context.Context) error {
 		return err
 	}
 	for {
-		started := s.env.Now()
-		files := s.scan()
-		pause := max(rescan, scanRestFactor*s.env.Since(started))
+		files, pause := s.timedScan()
 		s.reportGone(files)
 		s.forgetAllBut(files)
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
+			endLookout := s.lookOut(ctx, files, pause)
 			complete, err := s.pass(ctx, quiet)
+			endLookout()
 			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err) && !errors.Is(err, rpc.ErrRefusedForNow)) {
 				return err
 			}
@@ -208,6 +208,13 @@ func (s *adder) passes(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// timedScan also returns the rest that is due before the next scan.
+func (s *adder) timedScan() (files []file, pause time.Duration) {
+	started := s.env.Now()
+	files = s.scan()
+	return files, max(rescan, scanRestFactor*s.env.Since(started))
 }
 
 func (s *adder) finish(ctx context.Context, err error) error {

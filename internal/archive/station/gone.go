@@ -25,8 +25,17 @@ func (f file) sameAs(earlier file) bool {
 // reportGone reports each file that was waiting to be added, and that a scan no
 // longer finds under any name.
 func (s *adder) reportGone(found []file) {
-	if len(s.waitingFiles) == 0 {
-		return
+	for _, f := range goneAmong(s.waitingFiles, found) {
+		if since, left := s.left[f]; left {
+			s.noteGone(f, since)
+		}
+	}
+}
+
+// goneAmong returns the files that a scan has not found under any name.
+func goneAmong(files, found []file) (gone []file) {
+	if len(files) == 0 {
+		return nil
 	}
 	sources, byInode := map[fileLocation]bool{}, map[uint64][]file{}
 	for _, f := range found {
@@ -34,21 +43,26 @@ func (s *adder) reportGone(found []file) {
 			byInode[f.change.inode] = append(byInode[f.change.inode], f)
 		}
 	}
-	for _, f := range s.waitingFiles {
+	for _, f := range files {
 		renamed := slices.ContainsFunc(byInode[f.change.inode], func(other file) bool { return other.sameAs(f) })
-		if _, left := s.left[f]; !left || renamed || sources[f.source()] {
-			continue
+		if !renamed && !sources[f.source()] {
+			gone = append(gone, f)
 		}
-		if s.Watch && s.env.Since(s.left[f]) < watchQuiet {
-			s.trouble(f.source(), "skipped", errGone) // a capture program's temporary file
-			continue
-		}
-		s.mu.Lock()
-		s.vanished = append(s.vanished, f)
-		delete(s.left, f)
-		s.emit(AddEvent{Event: "failed", Item: s.item(f.name), Error: errGone.Error()})
-		s.mu.Unlock()
 	}
+	return gone
+}
+
+// noteGone reports a file that had been seen as it was since some time.
+func (s *adder) noteGone(f file, since time.Time) {
+	if s.Watch && s.env.Since(since) < watchQuiet {
+		s.trouble(f.source(), "skipped", errGone) // a capture program's temporary file
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.vanished = append(s.vanished, f)
+	delete(s.left, f)
+	s.emit(AddEvent{Event: "failed", Item: s.item(f.name), Error: errGone.Error()})
 }
 
 // forgetAllBut forgets the troubles that the last scan did not meet again, so that a long watch does not grow

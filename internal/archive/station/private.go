@@ -44,7 +44,10 @@ func (own ownFiles) hasFolderAbove(path string) bool {
 
 // checkContent fails for a file that holds a secret, or cannot be read to tell.
 func (s *adder) checkContent(f file) error {
-	if s.harmless[f] {
+	s.mu.Lock()
+	harmless := s.harmless[f]
+	s.mu.Unlock()
+	if harmless {
 		return nil
 	}
 	return secret.CheckFile(f.path)

@@ -126,6 +126,8 @@ func (s *adder) scan() (files []file) {
 			return nil
 		})
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.harmless = harmless
 	return files
 }
