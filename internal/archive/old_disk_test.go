@@ -286,6 +286,33 @@ func TestAWatchOutlastsTheWaitForEarlierKeepers(t *testing.T) {
 	}
 }
 
+func TestACopyThatKnowsOfOneKeeperCallsNoListWholeUntilThatIsBack(t *testing.T) {
+	s := newSwarm(t, 1)
+	s.await("the keeper counts", func() bool { return s.origin.origin.Status().Origin.Takers.Hosts == 1 })
+	s.origin.stop()
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(s.origin.cfg.Dir)))
+	s.origin.start()
+	for range 2 {
+		s.addKeeper(nil)
+	}
+	s.add(map[string][]byte{"first": noise(10)})
+	s.origin.stop()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	s.origin.cfg.Dir = old
+	s.origin.start()
+	s.addKeeper(nil)
+	for giveUp := time.Now().Add(patience / 3); time.Now().Before(giveUp); time.Sleep(tick) { // long after the earlier keeper counts as absent
+		if items, err := s.list(s.link); err == nil {
+			t.Fatalf("a list of %d files has no error", len(items))
+		}
+	}
+	s.keepers[0].start()
+	s.await("a whole list", func() bool { items, err := s.list(s.link); return err == nil && len(items) == 1 })
+}
+
 // Such a copy looks like a folder that was prepared on one computer and then moved to another, whose lists are whole.
 func TestACopyFromBeforeTheKeepersCallsNoListWhole(t *testing.T) {
 	s := newSwarm(t, 0)
@@ -311,5 +338,5 @@ func TestACopyFromBeforeTheKeepersCallsNoListWhole(t *testing.T) {
 			short = errors.New("the list is empty, and has no error")
 		}
 	}
-	knownbug.Open(t, "If an origin is restored from a copy of its folder that knows under three keepers, and only new keepers are up, lists lack files and a mirror deletes them.", short)
+	knownbug.Open(t, "If an origin is restored from a copy of its folder that was made while it had no keeper, and only new keepers are up, lists lack files and a mirror deletes them.", short)
 }

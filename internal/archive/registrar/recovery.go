@@ -155,10 +155,18 @@ func (r *Registrar) recoverHistory(ctx context.Context) {
 			}
 		}
 		checkpoints, heads := r.Checkpoints.All(), r.Catalogue.Heads()
-		if len(read) > 0 && !archived.HistoryLost(heads, checkpoints) && len(placement.Distinct(r.unreadKeepers(read))) < placement.Quorum {
+		if len(read) > 0 && !archived.HistoryLost(heads, checkpoints) && r.fewAreUnread(read) {
 			r.endRecovery()
 		}
 	}
+}
+
+// fewAreUnread reports whether the keepers that were not read are too few to hide anything. A copy that knows of
+// only one or two cannot count those that came after it, so it waits for one that can name them.
+func (r *Registrar) fewAreUnread(read map[identity.Key]bool) bool {
+	unread := r.unreadKeepers(read)
+	earlier := func(k *placement.Keeper) bool { return slices.Contains(r.diskCheck.Keepers, k.Key) }
+	return len(placement.Distinct(unread)) < placement.Quorum && !(r.lacksEarlierKeeper() && slices.ContainsFunc(unread, earlier))
 }
 
 // endRecovery leaves the mark unless the history is on the disk. Then the next start only reads the keepers again.
