@@ -75,6 +75,12 @@ type Origin struct {
 func NewOrigin(cfg Config) *Origin {
 	rpc.Prepare(cfg.Transport, cfg.Key)
 	folder := drive.Follow(string(folderIn(cfg.Dir)))
+	folder.Vet = func() error {
+		if BelongsElsewhere(cfg.Dir, cfg.Link.Key, true) {
+			return ErrOtherBroadcast
+		}
+		return cfg.checkDir()
+	}
 	if cfg.Disk == nil {
 		cfg.Disk = drive.Guard(folderIn(cfg.Dir), folder.Check) // the registrar makes the folder, once the disk lets it
 	}

@@ -96,3 +96,18 @@ func TestChunksThatWaitOnTheOriginsUnmountedDriveAreNotLost(t *testing.T) {
 	s.archived(item)
 	s.awaitCopies(store.Describe(content).ID(), content, 3)
 }
+
+func TestAnOriginWritesNothingToADriveThatIsMountedOverItsFolder(t *testing.T) {
+	s := newSwarm(t, 3)
+	m := s.origin.moveToDrive()
+	s.origin.stop()
+	m.leadTo(m.below)
+	s.origin.start()
+	s.archived(s.show(1, noise(1000), s.keepers))
+	m.leadTo(m.drive)
+	s.archived(s.show(2, noise(1000), s.keepers))
+	s.origin.stop()
+	if logs, _ := os.ReadDir(filepath.Join(m.drive, "catalogue")); len(logs) > 0 {
+		t.Errorf("it wrote %v to a folder that it has never read", logs)
+	}
+}

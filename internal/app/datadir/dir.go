@@ -42,14 +42,18 @@ var (
 	ErrGone    = drive.ErrAway
 )
 
+var errOtherKey = errors.New("it has another key than at the start, as when its drive was mounted late: restart umbra to use it")
+
 // Dir is a folder that this process alone uses, until Close or its exit.
 type Dir struct {
 	Path string
 
-	folder *drive.Folder
-	mu     sync.Mutex
-	lock   *flock.Flock
-	locked fs.FileInfo // the lock's file, to tell when the folder has gone or come back
+	folder  *drive.Folder
+	mu      sync.Mutex
+	lock    *flock.Flock
+	locked  fs.FileInfo // the lock's file, to tell when the folder has gone or come back
+	keyName KeyFile     // of the key that the process uses, once Key has given one
+	seed    []byte
 }
 
 // Open creates the folder if need be, and locks it.
@@ -110,6 +114,7 @@ func HasRunningOrigin(path string) bool {
 }
 
 // Check fails with ErrGone while the folder or its drive is missing, and locks it again once it is back.
+// It also fails while a folder with another key is in its place.
 func (d *Dir) Check() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -119,6 +124,9 @@ func (d *Dir) Check() error {
 	d.lock.Close() // the locked file was on a drive that is gone
 	if d.locked = nil; !Exists(d.Path) {
 		return fmt.Errorf("data folder %s: %w", d.Path, ErrGone)
+	}
+	if d.hasOtherKey() {
+		return fmt.Errorf("data folder %s: %w", d.Path, errOtherKey)
 	}
 	if err := d.folder.Check(); err != nil { // what is there may be a copy below the drive
 		return fmt.Errorf("data folder %w", err)

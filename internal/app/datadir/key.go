@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -82,6 +84,23 @@ func NewKey(now time.Time) Key {
 
 // Key returns the folder's key, or else a fresh one for the caller to Save.
 func (d *Dir) Key(name KeyFile, now time.Time) (key Key, fresh bool, err error) {
+	if key, fresh, err = d.readOrMakeKey(name, now); err == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.keyName, d.seed = name, key.Seed
+	}
+	return key, fresh, err
+}
+
+// hasOtherKey reports whether the folder shows that it is not this process's. The caller holds d.mu.
+func (d *Dir) hasOtherKey() bool {
+	return d.keyName != "" && slices.ContainsFunc([]KeyFile{OriginKey, PeerKey}, func(name KeyFile) bool {
+		key, err := ReadKey(d.Path, name)
+		return err == nil && !bytes.Equal(key.Seed, d.seed)
+	})
+}
+
+func (d *Dir) readOrMakeKey(name KeyFile, now time.Time) (key Key, fresh bool, err error) {
 	if key, err = ReadKey(d.Path, name); !errors.Is(err, fs.ErrNotExist) {
 		return key, false, err
 	}

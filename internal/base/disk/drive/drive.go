@@ -21,6 +21,10 @@ var (
 
 // Folder follows the folder at a path, from the first Check that finds one. It is safe for concurrent use.
 type Folder struct {
+	// Vet, if set before the first Check, is for a caller that cannot read a folder afresh. Another folder
+	// is then taken for the right one only if it is on the same mount, and passes Vet.
+	Vet func() error
+
 	path string
 
 	mu         sync.Mutex
@@ -73,6 +77,13 @@ func (f *Folder) look() (changes int, _ error) {
 	mountPoint, _ := MountPoint(f.path)
 	if f.mountPoint != "" && !within(mountPoint, f.mountPoint) {
 		return f.changes, fmt.Errorf("%s: %w. To go on without the drive at %s, restart umbra", f.path, ErrAway, f.mountPoint)
+	}
+	if f.seen != nil && f.Vet != nil {
+		if f.mountPoint != "" && mountPoint != f.mountPoint {
+			return f.changes, fmt.Errorf("%s: a drive has been mounted over it. To use that, restart umbra", f.path)
+		} else if err := f.Vet(); err != nil {
+			return f.changes, err
+		}
 	}
 	f.seen, f.mountPoint = now, mountPoint
 	return f.changes, nil
