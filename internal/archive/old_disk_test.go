@@ -301,6 +301,7 @@ func TestACopyThatKnowsOfOneKeeperCallsNoListWholeUntilThatIsBack(t *testing.T) 
 	for _, h := range s.keepers {
 		h.stop()
 	}
+	time.Sleep(10 * tick) // or the new keeper would have been there ever since the copy was made
 	s.origin.cfg.Dir = old
 	s.origin.start()
 	s.addKeeper(nil)
