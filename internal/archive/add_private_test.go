@@ -107,6 +107,18 @@ func TestExcludeCoversWhatAShellFindsOutsideTheWorkingFolder(t *testing.T) {
 	}
 }
 
+func TestAPathGoesUpFromWhereALinkHasLed(t *testing.T) {
+	card := frames(t, map[string][]byte{"lights/a.fits": nil, "flats/named.fits": nil})
+	home := frames(t, map[string][]byte{"flats/other.fits": nil})
+	must(t, os.Symlink(filepath.Join(card, "lights"), filepath.Join(home, "latest")))
+	t.Chdir(home)
+	for _, path := range []string{"latest/../flats", "./latest/../lights/../flats/", home + "/latest/../flats"} {
+		if names, err := planned(t, station.AddJob{Paths: []string{path}}); err != nil || !slices.Equal(names, []string{"flats/named.fits"}) {
+			t.Errorf("add %s gave %q, %v", path, names, err)
+		}
+	}
+}
+
 func TestExcludeNeverLeavesOutEverythingForTheNameOfAFolderAbove(t *testing.T) {
 	night := frames(t, map[string][]byte{"darksite/captures/light.fits": nil, "darksite/captures/dark.fits": nil, "town/captures/moon.fits": nil})
 	t.Chdir(night)

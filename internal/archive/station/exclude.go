@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -118,14 +119,20 @@ func (j *AddJob) coversAllFromAbove(e exclusion) bool {
 	return len(j.Paths) > 0 && !slices.ContainsFunc(j.Paths, func(root string) bool { return !j.covers(e, root) || !j.covers(e, filepath.Dir(root)) })
 }
 
+// fromWorkDir returns the absolute path that the system takes a name for.
 func (j *AddJob) fromWorkDir(name string) string {
+	at := j.WorkDir
 	if filepath.IsAbs(name) {
-		return filepath.Clean(name)
+		at = ""
 	}
-	if strings.HasPrefix(name, "..") { // the system goes up from where a link has led
-		return filepath.Join(followLinks(j.WorkDir), name)
+	for {
+		before, after, goesUp := strings.Cut("/"+name+"/", "/../")
+		if !goesUp || runtime.GOOS == "windows" { // which only drops the name before it
+			return filepath.Join(at, name)
+		}
+		// The system goes up from where a link has led.
+		at, name = filepath.Dir(followLinks(filepath.Join(at, before, "/"))), after
 	}
-	return filepath.Join(j.WorkDir, name)
 }
 
 // followLinks resolves as much of an absolute path as exists.
