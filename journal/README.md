@@ -126,6 +126,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`add` stood idle for minutes while it replaced a holder](bug-add-idles-while-replacing.md)
 - [`add` took a new frame for a deleted one](bug-add-inode-reuse.md)
 - [`add` published keys and tokens](bug-add-publishes-secrets.md)
+- [`add latest/../flats` published another folder](bug-add-up-from-a-link.md)
 - [A station waited 20 s for a keeper that had only restarted](bug-add-waits-for-restarted-keeper.md)
 - [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
@@ -149,6 +150,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late viewer was sent what it already had](bug-copies-fill-the-line.md)
 - [A keeper on the origin's computer counted as one of three hosts](bug-copy-beside-origin.md)
 - [A folder that was restored with its files' times could pass for one whose first start had failed](bug-copy-taken-for-first-start.md)
+- [A restored copy that knew one or two keepers called its old list whole](bug-copy-with-few-keepers.md)
 - [An origin never followed a correction of its clock](bug-corrected-clock-never-followed.md)
 - [The console lost the counts of viewers whose line had stalled](bug-counts-lost-in-a-stall.md)
 - [The console miscounted what the other origin had and had not archived](bug-counts-of-the-other-origin.md)
@@ -163,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead backup cost a joiner a retry for each referral](bug-dead-backup-costs-referrals.md)
 - [The rate, title and markers rolled back](bug-decisions-rolled-back.md)
 - [A keeper whose drive was away for 3 s was ignored for a day](bug-drive-blip-distrust.md)
+- [A process that started before its drive was mounted took the real folder for its own](bug-drive-mounted-late.md)
 - [A loss within 30 s of a drop was not counted](bug-drop-hides-a-loss.md)
 - [Seconds that were dropped for the rate were counted again as lost](bug-dropped-seconds-counted-as-lost.md)
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
@@ -174,6 +177,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restarted origin counted the other's unfinished entries as archived](bug-excess-after-a-restart.md)
 - [`--exclude` left out everything, and `add` exited with 0](bug-exclude-folder-above.md)
 - [`--exclude` silently missed private files](bug-exclude-misses.md)
+- [`--exclude private` missed files outside the working folder](bug-exclude-outside-working-folder.md)
 - [`--exclude` left out one of several named folders, and `add` exited with 0](bug-exclude-skips-a-named-folder.md)
 - [The export followed the side of a split that had only a keeper](bug-export-follows-side-without-people.md)
 - [A browser stopped in an export where the sound's sample rate changed](bug-export-changes-sample-rate.md)
@@ -225,6 +229,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A relay took a joiner while one of its children was late](bug-joiner-beside-a-late-child.md)
+- [A keeper's start deleted its owner's files in `archive/incoming`](bug-keeper-deletes-owners-files.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)
 - [The last second before an end was neither archived nor counted](bug-last-second-before-an-end.md)
@@ -354,6 +359,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Removing a telescope on both consoles gave an error](bug-second-removal-refused.md)
 - [After a reopening during a split, the export had one second twice](bug-second-twice-after-reopening.md)
 - [A running origin wrote over an edit of `secrets.json`](bug-secrets-edit-overwritten.md)
+- [A restored origin kept a leaked token while three keepers were off](bug-secrets-wait-for-recovery.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
 - [A server that was back from an outage was starved for good](bug-server-starves-after-outage.md)
 - [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
@@ -413,6 +419,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
 - [After a pause in the pictures, VLC froze for good on HLS](bug-vlc-stops-at-dropped-pictures.md)
+- [A watch missed a frame that came and went while it was adding others](bug-watch-blind-during-a-pass.md)
 - [`add --watch` ended when the origin restarted and keepers were late](bug-watch-dies-at-origin-restart.md)
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)

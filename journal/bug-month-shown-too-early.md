@@ -12,3 +12,4 @@
 
 **What cannot be fixed.** A keeper that is off until after the day which it was shown sees 15 September, 3 August and 16 September. So does one whose clock was set back by mistake and corrected.
 Starting at zero would exceed that owner's cap, so the count errs upwards. TestAKeeperThatIsOffPastADateWhichItsClockShowedByMistakeStartsAtZero shows it.
+Counting the keeper's running time was considered. A keeper that has run for longer than the two dates are apart would know that the first was wrong. That needs another field, and leaves the test's case, where it has not.

@@ -1,6 +1,6 @@
 # Faults of the origin that have no complete fix
 
-All but the last are known issues with a test. This says what was considered, and why it stays.
+All but the one on decisions are known issues with a test. This says what was considered, and why it stays.
 
 ## A power cut under a disk that takes no writes
 
@@ -26,3 +26,8 @@ its console and its encoder until they answer. Most broadcasts start with no kee
 
 A decision is dated after every one that its origin knew. Two that were made in ignorance of each other have only the clocks to order them.
 An origin that stands by takes its time from the other until it restarts.
+
+## Two runs that each add a version of a name
+
+Neither entry knows of the other, so only clocks could order them. TestVersionsFromRunsThatDidNotKnowEachOtherAreMarked has a run whose clock is an hour slow, and nothing in its entry shows that.
+Trusting the dates would give the older bytes the name, with exit 0. So `get` fetches both and exits with 1, and one more `add` settles it.
