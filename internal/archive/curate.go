@@ -176,6 +176,9 @@ func (c curator) checkWithdrawable(ctx context.Context, items []catalogue.Item) 
 }
 
 func (c curator) publish(ctx context.Context, cfg Config) error {
+	if err := c.AwaitDecisions(ctx); err != nil {
+		return fmt.Errorf("nothing was published: %w", err)
+	}
 	items, _, err := c.pick(ctx)
 	if err != nil {
 		return err

@@ -37,6 +37,8 @@ const (
 
 var errGrantUnconfirmed = errors.New("the origin's data folder was lost or restored, or its earlier keepers have not answered since it restarted, so it cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
 
+var errDecisionsUnknown = errors.New("the origin has been restored or away, and cannot tell which files were withdrawn or replaced meanwhile: start the earlier keepers, or the other origin")
+
 // markLostDisk reports whether the origin is still recovering from a lost disk. If the disk is newly
 // empty, it records that. It must run before the catalogue's folder is made.
 func markLostDisk(cfg membership.Config) (lost bool, err error) {
@@ -87,22 +89,37 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 			return err
 		}
 	}
-	for waited := 0; ; waited++ {
+	return r.awaitKeepers(ctx, fmt.Errorf("%w: %w", rpc.ErrRefusedForNow, errGrantUnconfirmed), func() (bool, error) {
 		// Read first, so that Admit sees every revocation that recovery brought.
 		confirmed := !r.recovering.Load() && !r.diskCheck.isPending()
 		recent := !confirmed && r.authorisedSince(stationFile(station))
 		granted, err := r.Catalogue.Admit(grant, station)
 		if errors.Is(err, catalogue.ErrRevoked) {
-			return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+			return false, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
 		if err != nil || granted != telescope {
-			return fmt.Errorf("%w: the origin has not authorised this station", rpc.ErrRefused)
+			return false, fmt.Errorf("%w: the origin has not authorised this station", rpc.ErrRefused)
 		}
-		if confirmed || recent {
-			return nil
+		return confirmed || recent, nil
+	})
+}
+
+// AwaitDecisions returns once nothing shows that the origin may lack a decision which was made on another disk.
+// A restart of a single origin does not count, since no command could end that wait if earlier keepers have left.
+func (r *Registrar) AwaitDecisions(ctx context.Context) error {
+	return r.awaitKeepers(ctx, errDecisionsUnknown, func() (bool, error) {
+		return r.caughtUpInTerm() && !r.recovering.Load() && !(r.diskCheck.isPending() && (r.diskCheck.Copy || r.checkpointer.isPaired())), nil
+	})
+}
+
+// awaitKeepers gives the keepers recoveryTicks to make known true, and then fails with late.
+func (r *Registrar) awaitKeepers(ctx context.Context, late error, known func() (bool, error)) error {
+	for waited := 0; ; waited++ {
+		if done, err := known(); done || err != nil {
+			return err
 		}
 		if waited == 3*recoveryTicks {
-			return fmt.Errorf("%w: %w", rpc.ErrRefusedForNow, errGrantUnconfirmed)
+			return late
 		}
 		if !task.Sleep(ctx, r.Tick/3) {
 			return ctx.Err()
