@@ -30,7 +30,7 @@ const (
 	LateChild        = 2200 * time.Millisecond
 	LateChildLingers = 5 * time.Second
 	LateChildAfter   = time.Second
-	// A child on a narrow line is late for ever. So after LateChildKeepsAll, only the last LateChildSlots are kept.
+	// A child can be late for ever. So after LateChildKeepsAll only the last LateChildSlots are kept, and none if its own line cannot carry the stream.
 	LateChildKeepsAll = 20 * time.Second
 	LateChildSlots    = 2
 )

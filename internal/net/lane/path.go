@@ -33,6 +33,8 @@ const (
 	catchUpSpeed = 1.27
 	// A path that has carried wideSpeed times the stream is not narrow.
 	wideSpeed = 2
+	// One that had to be slowed to less than the stream, and has not carried it for narrowAfter since, cannot.
+	narrowAfter = 5 * time.Second
 	// The rate is cut to drainShare of what arrives, or less if the queue would not empty in drainTime.
 	// Feedback within cutShowsIn of a cut still describes the old rate, so it causes no further cut.
 	drainShare = 0.92
@@ -66,12 +68,13 @@ type Path struct {
 	bytes, span float64
 	usualQueue  time.Duration
 
-	wideEnough bool      // it has carried the whole stream, or sending less has been shown not to help
-	carried    unit.Rate // the most that has arrived since the path was last strained
-	limit      unit.Rate // zero while nothing has shown one
-	growth     float64   // the share by which the limit last rose
-	holdUntil  unit.Instant
-	bucket     unit.Bucket
+	wideEnough  bool         // it has carried the whole stream, or sending less has been shown not to help
+	narrowSince unit.Instant // it was slowed to less than the stream then, and has not carried it since; or zero
+	carried     unit.Rate    // the most that has arrived since the path was last strained
+	limit       unit.Rate    // zero while nothing has shown one
+	growth      float64      // the share by which the limit last rose
+	holdUntil   unit.Instant
+	bucket      unit.Bucket
 }
 
 // Lossy reports whether so many datagrams were lost that it cannot be chance.
@@ -132,6 +135,11 @@ func (p *Path) judge(now unit.Instant, f *wire.Feedback, stream unit.Rate) {
 	p.usualQueue = f.Queue + time.Duration(kept*float64(p.usualQueue-f.Queue))
 	p.wideEnough = p.wideEnough || p.arriving() >= stream || p.outlastsTrickle(now, f, stream)
 	p.othersQueue = p.wideEnough && !p.lossy
+	if p.arriving() >= stream || p.limit == 0 {
+		p.narrowSince = 0
+	} else if p.narrowSince == 0 && p.limit < stream {
+		p.narrowSince = now
+	}
 	if policed {
 		p.sizing.carefulUntil = now.Add(carefulFor)
 	}
@@ -193,6 +201,11 @@ func (p *Path) StartAt(now unit.Instant, rate, stream unit.Rate) {
 // Limited reports whether the path has lately been slowed. Its limit may last much longer, but then it is not what holds the child back.
 func (p *Path) Limited(now unit.Instant) bool {
 	return p.limit != 0 && now.Sub(p.holdUntil) < drainTime
+}
+
+// TooNarrow reports whether the path cannot carry the stream.
+func (p *Path) TooNarrow(now unit.Instant) bool {
+	return p.narrowSince != 0 && now.Sub(p.narrowSince) > narrowAfter
 }
 
 // Charge counts bytes sent to the child.

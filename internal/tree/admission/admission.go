@@ -147,7 +147,7 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	nat.Describe(&q.asker, m.Self)
 	q.class = nat.ClassOf(&q.asker)
 	w, whole := &wire.Welcome{Nonce: m.Nonce, Observed: from}, backlog <= burst && n.Rate != 0 && n.Position.Path != nil
-	if d.Gate != nil && m.Purpose == wire.ToReattach {
+	if d.Gate != nil && m.Purpose == wire.ToReattach && !d.Subtree.FeedsTooNarrow(now, m.Self.ID) {
 		q.repeats = !d.Gate.noteNeed(now, from.Addr(), q.class)
 	}
 	if whole && m.Purpose != wire.ToLookAround {

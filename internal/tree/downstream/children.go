@@ -113,6 +113,7 @@ type Children struct {
 	heldUntil            unit.Instant // one slot is kept for a displaced peer
 	neededUntil          unit.Instant // one slot is kept for a viewer in need that was refused
 	lateSince, lateUntil unit.Instant // a child is late, and the free slots are what it catches up with
+	helpUntil            unit.Instant // and its own line could carry the stream
 	// After the upload has failed, only the slots that it then fed go to joiners until doubtedUntil. The rest are for viewers in need.
 	delivered    int
 	doubtedUntil unit.Instant
@@ -338,14 +339,24 @@ func (cs *Children) noteBacklog(now unit.Instant) {
 // noteLateChild looks for a child that trails the origin by much, whatever the cause. The node itself trails it by own.
 func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
 	store := cs.node.Store
-	if cs.node.Position.Tight && slices.ContainsFunc(cs.list, func(ch *child) bool {
+	late := func(ch *child) bool {
 		return ch.counts() && now.Sub(ch.since) > tuning.LateChildAfter && own+store.Behind(store.From(ch.out.Head())) > tuning.LateChild
-	}) {
-		if now >= cs.lateUntil {
-			cs.lateSince = now
-		}
-		cs.lateUntil = now.Add(tuning.LateChildLingers)
 	}
+	if !cs.node.Position.Tight || !slices.ContainsFunc(cs.list, late) {
+		return
+	}
+	if now >= cs.lateUntil {
+		cs.lateSince = now
+	}
+	cs.lateUntil = now.Add(tuning.LateChildLingers)
+	if slices.ContainsFunc(cs.list, func(ch *child) bool { return late(ch) && !ch.path.TooNarrow(now) }) {
+		cs.helpUntil = cs.lateUntil
+	}
+}
+
+// keptForLate reports whether the next free slot is kept from joiners without upload, for a late child to catch up with.
+func (cs *Children) keptForLate(now unit.Instant) bool {
+	return now < cs.lateUntil && (now.Sub(cs.lateSince) < tuning.LateChildKeepsAll || now < cs.helpUntil && cs.free(now) <= tuning.LateChildSlots)
 }
 
 // ChildStatus describes one child.

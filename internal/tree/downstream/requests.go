@@ -138,8 +138,7 @@ func (r *requests) hasSlot(now unit.Instant, m *wire.Attach) bool {
 	switch {
 	case m.Intent == wire.Join:
 		needed := now < cs.neededUntil && r.node.Position.Short|r.node.Bulletins.Passed().Short != 0
-		kept := now < cs.lateUntil && (now.Sub(cs.lateSince) < tuning.LateChildKeepsAll || cs.free(now) <= tuning.LateChildSlots)
-		return free && (m.Rank.Slots > 0 || !needed && !kept) && r.node.Permits.Redeem(now, m.Permit)
+		return free && (m.Rank.Slots > 0 || !needed && !cs.keptForLate(now)) && r.node.Permits.Redeem(now, m.Permit)
 	case m.Intent == wire.Climb:
 		return free && r.deprived(m) == 0
 	case m.Intent == wire.Need && (m.Lead == 0 || !cs.backlogged(now)) || m.Lead == 0 && !cs.backlogged(now):

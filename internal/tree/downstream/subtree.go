@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/identity"
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
@@ -259,4 +260,9 @@ func (st *Subtree) entries(now unit.Instant, self *wire.Offer) []wire.Entry {
 		}
 	}
 	return entries[:min(len(entries), wire.MaxListedEntries)]
+}
+
+// FeedsTooNarrow reports whether a peer is a child whose own line cannot carry the stream.
+func (st *Subtree) FeedsTooNarrow(now unit.Instant, id identity.ID) bool {
+	return st.children.count(func(ch *child) bool { return ch.id() == id && ch.path.TooNarrow(now) }) > 0
 }
