@@ -47,3 +47,27 @@ func TestARushOnNarrowDownloadsFindsTheRoom(t *testing.T) {
 	}
 	knownbug.Open(t, "If nearly all viewers can download little more than the stream, some in a rush wait for up to 15 s beside free room.", seen)
 }
+
+// The narrow viewer never stops being late, or asking for another place.
+func TestAViewerWhoseLineCannotCarryTheStreamKeepsNobodyInTheQueue(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+		name = "narrow-viewer"
+		seed = 1
+		duration_s = 120
+		stream = {mbps = 0.45}
+		origin = {upload_mbps = 5}
+		network = {rtt_ms = 10}
+		crowd = [
+			{name = "narrow", count = 1, arrive_s = 0, download_mbps = 0.3, upload = [{share = 1, mbps = 0.1}]},
+			{name = "first", count = 7, arrive_s = 3, upload = [{share = 1, mbps = 0.1}]},
+			{name = "queue", count = 12, arrive_s = 11, upload = [{share = 1, mbps = 0.1}]}]
+		fault = [{at_s = 19, do = "quit", who = "crowd:first", count = 7}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := play(t, s, Options{Workers: 1}); r.NeverPlayed > 12-7 || r.ViolationCount > 0 {
+		r.WriteSummary(t.Output())
+		t.Error("the queue did not get the seven places that were given up")
+	}
+}
