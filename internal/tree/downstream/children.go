@@ -349,9 +349,14 @@ func (cs *Children) noteLateChild(now unit.Instant, own time.Duration) {
 		cs.lateSince = now
 	}
 	cs.lateUntil = now.Add(tuning.LateChildLingers)
-	if slices.ContainsFunc(cs.list, func(ch *child) bool { return late(ch) && !ch.path.TooNarrow(now) }) {
+	if slices.ContainsFunc(cs.list, func(ch *child) bool { return late(ch) && !cs.beyondHelp(now, ch) }) {
 		cs.helpUntil = cs.lateUntil
 	}
+}
+
+// beyondHelp reports whether a child's own line cannot carry the stream. A fault in this node's uplink would look the same, so that must be sound.
+func (cs *Children) beyondHelp(now unit.Instant, ch *child) bool {
+	return ch.path.TooNarrow(now) && ch.rank.Size <= 1 && !cs.node.Uplink.Reduced()
 }
 
 // keptForLate reports whether the next free slot is kept from joiners without upload, for a late child to catch up with.

@@ -264,5 +264,5 @@ func (st *Subtree) entries(now unit.Instant, self *wire.Offer) []wire.Entry {
 
 // FeedsTooNarrow reports whether a peer is a child whose own line cannot carry the stream.
 func (st *Subtree) FeedsTooNarrow(now unit.Instant, id identity.ID) bool {
-	return st.children.count(func(ch *child) bool { return ch.id() == id && ch.path.TooNarrow(now) }) > 0
+	return st.children.count(func(ch *child) bool { return ch.id() == id && st.children.beyondHelp(now, ch) }) > 0
 }
