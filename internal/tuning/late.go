@@ -25,7 +25,7 @@ const (
 )
 
 // While room is short, a relay keeps its free slots from joiners without upload until LateChildLingers after one of its children was LateChild behind the origin.
-// That holds in an audience of any size. A child's first LateChildAfter does not count, because it starts with a backlog.
+// It also lets no better peer displace a child. That holds in an audience of any size. A child's first LateChildAfter does not count, because it starts with a backlog.
 const (
 	LateChild        = 2200 * time.Millisecond
 	LateChildLingers = 5 * time.Second

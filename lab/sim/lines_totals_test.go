@@ -9,13 +9,6 @@ import (
 	"umbra/lab/scenario"
 )
 
-// failingLines names each of the schedules below that shows a known issue, with its violation. Any other violation fails
-// the test, and so does an entry that no longer shows. A change to the tree moves these faults to other seeds: trace a
-// new one before you name it here, and compare the totals of some thousands of seeds with those in docs/figures.md.
-var failingLines = map[uint64]string{
-	191: check.LostToJoiner, // journal/bug-joiner-beside-a-late-child.md has the trace
-}
-
 // On these seeds the second release, b90d308, had lost-to-joiner in 13 schedules, and played 307,349 chunks.
 func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {
 	if testing.Short() || raceDetector || runtime.GOMAXPROCS(0) < 4 {
@@ -26,14 +19,8 @@ func TestTotalsOverSchedulesWithHomeLines(t *testing.T) {
 	var totals Totals
 	err := RunRandom(t.Context(), scenario.RandomLines, 1, seeds, runtime.GOMAXPROCS(0), nil, func(o Outcome) {
 		totals.Add(o)
-		seed := o.Report.Seed
 		for _, v := range o.Report.Violations {
-			if v.Kind != failingLines[seed] {
-				t.Errorf("umbra-lab replay --lines %d: %v", seed, v)
-			}
-		}
-		if kind, named := failingLines[seed]; named && breachOf(kind)(o.Report) == nil {
-			t.Errorf("seed %d no longer has %s, so take it out of failingLines", seed, kind)
+			t.Errorf("umbra-lab replay --lines %d: %v", o.Report.Seed, v)
 		}
 	})
 	if err != nil {

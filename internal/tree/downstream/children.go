@@ -359,9 +359,14 @@ func (cs *Children) beyondHelp(now unit.Instant, ch *child) bool {
 	return ch.path.TooNarrow(now) && ch.rank.Size <= 1 && !cs.node.Uplink.Reduced()
 }
 
+// catchingUp reports whether a child is late, and has not been for so long that it will stay so. It then needs all the spare upload.
+func (cs *Children) catchingUp(now unit.Instant) bool {
+	return now < cs.lateUntil && now.Sub(cs.lateSince) < tuning.LateChildKeepsAll
+}
+
 // keptForLate reports whether the next free slot is kept from joiners without upload, for a late child to catch up with.
 func (cs *Children) keptForLate(now unit.Instant) bool {
-	return now < cs.lateUntil && (now.Sub(cs.lateSince) < tuning.LateChildKeepsAll || now < cs.helpUntil && cs.free(now) <= tuning.LateChildSlots)
+	return cs.catchingUp(now) || now < cs.helpUntil && cs.free(now) <= tuning.LateChildSlots
 }
 
 // ChildStatus describes one child.

@@ -189,7 +189,7 @@ func (r *requests) mayReplace(now unit.Instant, m *wire.Attach, victim *child, l
 	}
 	return (m.Intent == wire.Climb || m.Intent == wire.Displaced) && leaving < r.children.movesAtOnce() &&
 		!r.deprived(m).Has(nat.ClassOf(&victim.link.Peer.Contact)) &&
-		r.children.mayDisplace(now) && promotion.Outranks(&m.Rank, &victim.rank, r.node.Tuning.Probation)
+		r.children.mayDisplace(now) && !r.children.catchingUp(now) && promotion.Outranks(&m.Rank, &victim.rank, r.node.Tuning.Probation)
 }
 
 // givesWay reports whether a child must find another place at once, for an orphan that has found none and has others below it.
