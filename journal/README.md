@@ -229,6 +229,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A relay took a joiner while one of its children was late](bug-joiner-beside-a-late-child.md)
+- [A relay displaced a child while one was late](bug-exchange-beside-a-late-child.md)
+- [A viewer on a narrow line kept free slots from the queue](bug-narrow-viewer-keeps-slots.md)
 - [A keeper's start deleted its owner's files in `archive/incoming`](bug-keeper-deletes-owners-files.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)

@@ -27,8 +27,8 @@ The hold from 3.5 s made joiners wait for over 15 s after an origin had been thr
 With it, and with [the fix for stalls](bug-stall-makes-a-line-wide.md), fresh seeds 900001 to 900500 had 1 breach in place of 3, lost 2,547 chunks after admission in place of 2,486, and played 0.8% fewer.
 
 The rule first kept every free slot. An outside test on real processes then found that one viewer whose download could not carry the stream shut the whole queue out for good: 10 of 16 slots were free, and none of 12 joiners got in.
-After 20 s it now keeps only two (the transcript `late-child-keeps-two-slots`), and 6 or 7 of those joiners get in. With no such rule it was 7. The figures above are from before that bound.
+After 20 s it now keeps only two (the transcript `late-child-keeps-two-slots`), and 6 or 7 of those joiners get in. With no such rule it was 7, and [a later fix](bug-narrow-viewer-keeps-slots.md) keeps none for such a viewer. The figures above are from before that bound.
 Keeping only two from the start was tried first. `narrow-relays` then lost 5 chunks after admission on its own seed, and a viewer named the wrong parent.
 
 **What is left.** When relays leave a full tree, somebody must lose the stream, and a joiner of the last 15 s keeps its place. And a joiner that brings room is fed beside the others until its exchange is over, which late children pay for.
-In seed 191, an origin with two slots takes a leaf that is 5 s late, and then a joiner in that leaf's place. The leaf gets its whole backlog first, so that it can move, and a branch of 32 gets almost nothing for 2 s. No bound on that was tried.
+In seed 191, an origin with two slots takes a leaf that is 5 s late, and then a joiner in that leaf's place. The leaf gets its whole backlog first, so that it can move, and a branch of 32 gets almost nothing for 2 s. [Bounds on that](bug-exchange-beside-a-late-child.md) gained nothing.
