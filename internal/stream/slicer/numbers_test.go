@@ -1,11 +1,13 @@
 package slicer
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 // minute is about a minute of chunks.
@@ -138,19 +140,31 @@ func TestSigningGoesOnWithAFullDiskAndNoRestartReusesANumber(t *testing.T) {
 }
 
 // Each restore has the same disk, the same clock and no peer. Only its random numbers differ.
-func TestASnapshotThatIsRestoredTwiceSharesNoNumber(t *testing.T) {
+// sharedByRestores starts so many runs from one snapshot at the same time, and describes two whose shows of three hours would share numbers.
+func sharedByRestores(keyAge time.Duration, runs uint64) error {
 	const show = 3 * 3600
 	snapshot := start(began, 1, usedNumber{}).feedSeconds(3)
 	var firsts []uint64
-	for run := range uint64(20) {
-		r := start(snapshot.now.Add(time.Hour), 2+run, snapshot.disk).feedSeconds(3)
+	for run := range runs {
+		first := start(snapshot.now.Add(keyAge), 2+run, snapshot.disk).feedSeconds(3).seqs()[0]
 		for _, other := range firsts {
-			if first := r.seqs()[0]; max(first, other)-min(first, other) < show {
-				t.Errorf("two runs began at %d and %d", other, first)
+			if max(first, other)-min(first, other) < show {
+				return fmt.Errorf("two of %d runs began at %d and %d", run+1, other, first)
 			}
 		}
-		firsts = append(firsts, r.seqs()[0])
+		firsts = append(firsts, first)
 	}
+	return nil
+}
+
+func TestASnapshotThatIsRestoredTwiceSharesNoNumber(t *testing.T) {
+	if err := sharedByRestores(time.Hour, 20); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestManyRestoresOfAnOldSnapshotShareNoNumber(t *testing.T) {
+	knownbug.Open(t, "If one copy of an origin's folder is started twice with the clock at the same second, the two runs can by chance give one chunk number two contents.", sharedByRestores(365*24*time.Hour, 500))
 }
 
 func TestNumbersRiseForDecadesAndStayExactInJavaScript(t *testing.T) {
