@@ -119,14 +119,41 @@ func TestFFmpegFollowsAChangeOfSampleRateInTheReplay(t *testing.T) {
 	}
 }
 
-// VLC places each picture by the lengths of those before it.
-func TestVLCIsGivenNoHoleWhereTheEncoderDroppedPictures(t *testing.T) {
+// withDroppedPictures returns two chunks with 5 s between their pictures.
+func withDroppedPictures(t *testing.T) [][]byte {
 	chunks := changingSound(t)[1:3]
 	after, _ := media.Parse(chunks[1])
 	before, _ := media.Parse(chunks[0])
 	last := before.Video[len(before.Video)-1]
 	after.Video = media.Shifted(after.Video, last.DTS+last.Length+5*media.Second-after.Video[0].DTS)
 	chunks[1] = mediatest.Chunk(t, after)
+	return chunks
+}
+
+func TestTheReplayGivesThePageNoHoleWhereTheEncoderDroppedPictures(t *testing.T) {
+	chunks := withDroppedPictures(t)
+	replay := Replay{
+		Entries: []Entry{{Seq: 1, Time: epoch, Keyframe: true}, {Seq: 2, Time: epoch.Add(6 * time.Second), Keyframe: true}},
+		Load:    func(_ context.Context, seq uint64) ([]byte, error) { return chunks[seq-1], nil },
+	}
+	var first [2]media.Frame
+	for i, path := range []string{"/2.m4s", "/2.m4s?browser=next"} {
+		w := httptest.NewRecorder()
+		replay.ServeHTTP(w, httptest.NewRequest("GET", path, nil))
+		content, err := media.Parse(append(media.Head(nil, false), w.Body.Bytes()...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		first[i] = content.Video[0]
+	}
+	if plain, page := first[0], first[1]; plain.DTS-page.DTS != 5*media.Second || plain.DTS+plain.Delay != page.DTS+page.Delay {
+		t.Errorf("the page decodes at %d and shows %d later, and others at %d and %d later", page.DTS, page.Delay, plain.DTS, plain.Delay)
+	}
+}
+
+// VLC places each picture by the lengths of those before it.
+func TestVLCIsGivenNoHoleWhereTheEncoderDroppedPictures(t *testing.T) {
+	chunks := withDroppedPictures(t)
 	replay := Replay{Load: func(_ context.Context, seq uint64) ([]byte, error) { return chunks[seq-1], nil }}
 	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
 		for i, data := range chunks {

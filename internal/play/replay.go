@@ -71,19 +71,22 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case isInit:
 		serveMP4(w, r, seg.Settings.Init)
 	default:
-		if seg.Break = seg.Break || first; !first && isVLC(r.UserAgent()) {
-			rp.findHole(r.Context(), seg, i)
+		if seg.Break = seg.Break || first; !first && (isVLC(r.UserAgent()) || r.URL.Query().Get("browser") == "next") {
+			rp.closeHole(r.Context(), seg, i)
 		}
 		*seg, _ = fitted(*seg, r.UserAgent(), rp.statesSound(r, seg, i, first))
 		serveSegment(w, r, *seg, seq)
 	}
 }
 
-// findHole reads the chunk before entry i if there may be a hole. The sound of that time comes with the pictures after it.
-func (rp Replay) findHole(ctx context.Context, seg *media.Segment, i int) {
+// closeHole reads the chunk before entry i if there may be a hole. The sound of that time comes with the pictures after it.
+// hls.js would move those pictures up to the earlier ones, and their sound would then overwrite what came before.
+func (rp Replay) closeHole(ctx context.Context, seg *media.Segment, i int) {
 	if len(seg.Audio) > 0 && seg.Video[0].DTS-seg.Audio[0].DTS >= leastHole {
 		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
-			seg.Follow(&media.Segment{Video: before.Video})
+			if seg.Follow(&media.Segment{Video: before.Video}); seg.Hole >= leastHole {
+				*seg = seg.WithoutHole()
+			}
 		}
 	}
 }
