@@ -268,6 +268,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Video from while the broadcast was ended was archived](bug-off-air-video-archived.md)
 - [An origin on an old disk let a revoked station in](bug-old-disk-lacks-a-revocation.md)
 - [An old end ended the running show](bug-old-end-ends-show.md)
+- [The program's page said "Live" over the exposure before](bug-old-exposure-says-live.md)
 - [An old copy of origin.key brought back a token and a stream key that had been replaced](bug-old-key-brings-back-secrets.md)
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
 - [One host could use up the origin's answers to newcomers](bug-one-host-uses-up-answers.md)
@@ -313,6 +314,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An encoder that is a little too slow passed for live](bug-queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
+- [With rare keyframes, the pages threw away the video that they were playing](bug-rare-keyframes-freeze-pages.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)
 - [A ready backup refused every station](bug-ready-backup-refuses-stations.md)
@@ -327,10 +329,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An end and a reopening left seconds out with no gap](bug-reopening-hides-gap.md)
 - [A slow camera whose pictures ffmpeg repeats looked like a line that keeps stalling](bug-repeated-exposures-look-like-stalls.md)
 - [One process number hid any number of joins](bug-repeats-hide-joins.md)
+- [The browser's replay counted a pause of the encoder as video](bug-replay-bar-counts-a-pause.md)
 - [The replay's chapters ignored a correction](bug-replay-chapters.md)
 - [The browser's replay hung where the encoder was restarted](bug-replay-hangs-at-a-hole.md)
 - [The browser's replay stood still for good where pictures had been dropped](bug-replay-hangs-at-dropped-pictures.md)
+- [The browser's replay hung at an exposure of over 15 s](bug-replay-hangs-on-long-exposure.md)
 - [VLC stopped at the first hole in a replay](bug-replay-hole-stops-vlc.md)
+- [The Archive page's replay never showed the seconds before a pause in the pictures](bug-replay-loses-seconds-before-a-pause.md)
 - [The replay of long exposures was short and silent](bug-replay-of-long-exposures.md)
 - [One request for the replay could fill a viewer's memory](bug-replay-query-fills-memory.md)
 - [A restart during a split put a stretch in the replay twice](bug-replay-repeats-after-restart.md)
@@ -345,6 +350,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin restored from its key lost decisions, or had them rolled back](bug-restore-loses-decisions.md)
 - [An origin on a restored folder served its old list as whole](bug-restored-origin-empties-mirror.md)
 - [A restored origin took the show back, and then refused every station](bug-restored-origin-takes-back-too-soon.md)
+- [Two starts from one copy of a disk can share a chunk number](bug-restores-can-share-a-number.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
 - [A keeper on a read-only drive never finished retiring](bug-retire-on-read-only-drive.md)
 - [`--retire` exited with 0 if it was stopped while it waited for its drive](bug-retire-stopped-while-waiting.md)

@@ -199,7 +199,7 @@ func (r *tabReplay) wholeList(ctx context.Context, archive httpSource, node *mem
 		rows := make([]archived.Row, len(s.chunks))
 		for i, it := range s.chunks {
 			available, known := checked.Of(it)
-			rows[i] = archived.Row{At: it.Place(), Available: available || !known}
+			rows[i] = archived.Row{At: it.Place(), Available: available || !known, Break: it.Facts.Start == catalogue.Break}
 		}
 		list := archived.List{Informed: s.state.Informed, Heads: s.heads, Checkpoints: s.state.Checkpoints}
 		list.Stretches, err = archived.Stretches(rows, func(i int) ([]byte, error) { return signedEntry(ctx, node, s.chunks[i]) })

@@ -83,8 +83,8 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 	}
 	assets.add(scripts, carriers)
 	for name, text := range assets {
-		if path.Ext(name) == ".js" && path.Dir(name) != "vendor" { // a library's comments hold its licence
-			assets[name] = commentLines.ReplaceAll(text, nil)
+		if ext := path.Ext(name); (ext == ".js" || ext == ".css") && name != hlsLibrary { // that is minified
+			assets[name] = withoutLayout(text)
 		}
 	}
 	assets.add(scripts, node)
@@ -108,8 +108,18 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 	return files, nil
 }
 
-// commentLines finds the comments that have their lines to themselves. They are a quarter of the scripts' download.
-var commentLines = regexp.MustCompile(`(?m)^ *(//.*|/\*\*([^*]|\*[^/])*\*/)\n`)
+// layout finds indentation, empty lines, and the comments that have their lines to themselves. They are a quarter of the scripts' download.
+var layout = regexp.MustCompile(`(?m)^[ \t]*(//.*|/\*([^*]|\*[^/])*\*/)?\n|^[ \t]+`)
+
+// withoutLayout keeps only those comments that hold a licence.
+func withoutLayout(text []byte) []byte {
+	return layout.ReplaceAllFunc(text, func(found []byte) []byte {
+		if bytes.Contains(found, []byte("Copyright")) {
+			return found
+		}
+		return nil
+	})
+}
 
 // WithLink returns a site that Build has made, for another link and with no gateway.
 func WithLink(ctx context.Context, files Files, link invite.Link) (Files, error) {

@@ -56,9 +56,9 @@ func TestBuildHoldsWhatThePageNamesAndNoMore(t *testing.T) {
 	}
 }
 
-func TestOnlyWholeLinesOfCommentsAreLeftOut(t *testing.T) {
-	const code = "/** @type {A} */ (a).b();\nconst c = \"http://d\"; // e\n"
-	if got := commentLines.ReplaceAllString("// a\n  /**\n   * b\n   */\n"+code+"/** c */\n", ""); got != code {
+func TestOnlyLayoutAndWholeLinesOfCommentsAreLeftOut(t *testing.T) {
+	const code = "/** @type {A} */ (a).b();\nconst c = \"http://d\"; // e\n/**\n* Copyright f\n*/\n"
+	if got := string(withoutLayout([]byte("// a\n\n  /**\n   * b\n   */\n  " + code + "/* c */\n"))); got != code {
 		t.Errorf("got %q", got)
 	}
 }

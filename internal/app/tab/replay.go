@@ -62,7 +62,7 @@ func (r *replayer) postShow() {
 	rows, unavailable := []byte{}, 0
 	for _, row := range r.survey.Show() {
 		if row.Available {
-			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe)
+			rows = fmt.Appendln(rows, row.At.Name(), milliseconds(row.At.Time), row.At.Keyframe, row.Break)
 		} else {
 			unavailable++
 		}

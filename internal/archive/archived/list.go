@@ -15,7 +15,7 @@ import (
 const maxRows = 1 << 18
 
 // A row's bits.
-const keyframeBit, availableBit, unseenBit = 1, 2, 4
+const keyframeBit, availableBit, unseenBit, breakBit = 1, 2, 4, 8
 
 // rowTail is the size of a row's bits and print.
 const rowTail = 1 + 4
@@ -44,6 +44,7 @@ type Stretch struct {
 type Row struct {
 	At        Place
 	Available bool // some keeper that has it answers
+	Break     bool // it does not continue the chunk before, so the time between them is not played
 }
 
 // Place implements Placed.
@@ -78,6 +79,9 @@ func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch
 			if rows[i].At.Unseen {
 				bits |= unseenBit
 			}
+			if rows[i].Break {
+				bits |= breakBit
+			}
 			if rows[i].Available {
 				bits |= availableBit
 			}
@@ -105,7 +109,7 @@ func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
 		at.Time += unit.Instant(step) * unit.Instant(time.Millisecond)
 		bits := packed[n]
 		at.Keyframe, at.Unseen, at.Print = bits&keyframeBit != 0, bits&unseenBit != 0, binary.BigEndian.Uint32(packed[n+1:])
-		rows, packed = append(rows, Row{at, bits&availableBit != 0}), packed[n+rowTail:]
+		rows, packed = append(rows, Row{at, bits&availableBit != 0, bits&breakBit != 0}), packed[n+rowTail:]
 	}
 	if !at.Follows(last) {
 		return nil, errMalformed
@@ -161,7 +165,7 @@ func byName(a, b Row) int {
 	return cmp.Or(cmp.Compare(a.At.Seq, b.At.Seq), cmp.Compare(a.At.Run, b.At.Run))
 }
 
-// Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time and print, is unseen if most say so,
+// Show returns the show in the lists so far. Where they differ about a chunk, it has the middle time and print, is unseen or a break if most say so,
 // and is a keyframe or available if any says so.
 func (s *Survey) Show() []Row {
 	var all, joined []Row
@@ -174,15 +178,18 @@ func (s *Survey) Show() []Row {
 		for count < len(all) && byName(all[0], all[count]) == 0 {
 			count++
 		}
-		row, unseen := all[count/2], 0
+		row, unseen, broke := all[count/2], 0, 0
 		for _, other := range all[:count] {
 			row.At.Keyframe, row.Available = row.At.Keyframe || other.At.Keyframe, row.Available || other.Available
 			if other.At.Unseen {
 				unseen++
 			}
+			if other.Break {
+				broke++
+			}
 		}
 		slices.SortFunc(all[:count], func(a, b Row) int { return cmp.Compare(a.At.Print, b.At.Print) })
-		row.At.Print, row.At.Unseen = all[count/2].At.Print, 2*unseen > count
+		row.At.Print, row.At.Unseen, row.Break = all[count/2].At.Print, 2*unseen > count, 2*broke > count
 		joined, all = append(joined, row), all[count:]
 	}
 	show, _ := Show(joined)

@@ -55,6 +55,7 @@ func surveyOf(t *testing.T, lists ...archived.List) *archived.Survey {
 func TestOneKeeperCannotHideOrMoveAChunk(t *testing.T) {
 	whole := rowsOf(7, 1, 2, 3, 4, 5, 6, 9)
 	lies := rowsOf(7, 1, 2, 3, 4)
+	whole[2].Break, lies[0].Break = true, true
 	lies[1].At.Time += 500e6
 	lies[2].At.Keyframe, lies[2].Available = false, false
 	lies[0].At.Unseen, lies[3].At.Unseen, lies[3].At.Print = true, false, 77

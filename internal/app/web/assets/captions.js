@@ -1,43 +1,13 @@
 // Closed captions (CEA-608), which OBS and other encoders put inside the H.264 pictures.
 // They become a text track, so the browser draws them, also in full screen.
 
-const VIDEO_TRACK = 1, TICKS = 90000, HEADER = 8, SEI = 6, USER_DATA = 4;
+import { picturesOf } from "./segment.js";
+
+const SEI = 6, USER_DATA = 4;
 /** Cues that ended this long ago are dropped. A jump back reads its segments again. */
 const KEPT_S = 120;
 /** A segment that begins further than this from the last one's end does not continue its captions. */
 const CONTINUES_WITHIN_S = 1;
-
-/**
- * Lists the MP4 boxes of one name between two offsets.
- * @param {DataView} view
- * @param {string} name
- * @returns {Generator<[start: number, end: number]>} of each box's body
- */
-function* boxes(view, name, start = 0, end = view.byteLength) {
-  for (let size = 0; start + HEADER <= end && (size = view.getUint32(start)) >= HEADER; start += size) {
-    if ([...name].every((letter, i) => view.getUint8(start + 4 + i) === letter.charCodeAt(0))) yield [start + HEADER, start + size];
-  }
-}
-
-/** Finds the pictures of one of umbra's segments, in the order of showing. @param {DataView} view */
-function picturesOf(view) {
-  const pictures = [];
-  for (const moof of boxes(view, "moof")) {
-    for (const traf of boxes(view, "traf", ...moof)) {
-      const [[tfhd], [tfdt], [trun]] = ["tfhd", "tfdt", "trun"].map((name) => boxes(view, name, ...traf).next().value);
-      if (view.getUint32(tfhd + 4) !== VIDEO_TRACK) continue;
-      // Each sample has its length and size, and then its flags and its delay if the run's flags say so.
-      const flags = view.getUint32(trun), hasFlags = Number(!!(flags & 0x400)), hasDelay = Number(!!(flags & 0x800));
-      let [dts, start] = [Number(view.getBigUint64(tfdt + 4)), moof[0] - HEADER + view.getUint32(trun + 8)];
-      for (let left = view.getUint32(trun + 4), at = trun + 12; left > 0; left--, at += 4 * (2 + hasFlags + hasDelay)) {
-        const [length, size, shown] = [view.getUint32(at), view.getUint32(at + 4), dts + (hasDelay && view.getInt32(at + 8 + 4 * hasFlags))];
-        pictures.push({ start, size, timeS: shown / TICKS, endS: (shown + length) / TICKS });
-        [dts, start] = [dts + length, start + size];
-      }
-    }
-  }
-  return pictures.sort((a, b) => a.timeS - b.timeS);
-}
 
 /** Whether a picture has the kind of side data that captions come in. @param {DataView} view @param {{start: number, size: number}} picture */
 function hasUserData(view, { start, size }) {

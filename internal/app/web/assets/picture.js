@@ -3,6 +3,12 @@
 
 import { captionsOf } from "./captions.js";
 import { H264, Screen } from "./screen.js";
+import { Timeline } from "./segment.js";
+
+/** At least this much is kept behind the playhead. */
+const BEHIND_S = 30;
+/** The playhead may stand this far past what the video has. */
+const NEAR_END_S = 0.5;
 
 /**
  * Tells umbra which segment a new decoder starts with. If the encoder sends no
@@ -24,6 +30,7 @@ export class Picture extends Screen {
   /** @type {Hls | undefined} */
   #hls;
   #config;
+  #timeline = new Timeline();
 
   /**
    * @param {HTMLVideoElement} video
@@ -32,7 +39,7 @@ export class Picture extends Screen {
   constructor(video, config = {}) {
     super(video);
     // The segments are fMP4 already, so a worker would have nothing to do.
-    this.#config = { enableWorker: false, backBufferLength: 30, ...config };
+    this.#config = { enableWorker: false, ...config };
     /** The number of the segment that the last error was about; empty if unknown. */
     this.failedSegment = "";
   }
@@ -62,7 +69,13 @@ export class Picture extends Screen {
         this.failed ||= error.fatal;
         this.failedSegment = /(\d+)(\.\w+)+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
-      this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset }) => captionsOf(this.video).read(data, offset ?? 0));
+      const { video } = this, timeline = this.#timeline = new Timeline();
+      this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset, frag }) => {
+        timeline.read(data, offset ?? 0, frag.programDateTime ?? NaN);
+        captionsOf(video).read(data, offset ?? 0);
+      });
+      // hls.js reads this whenever it lets go of old video, and knows nothing of keyframes.
+      Object.defineProperty(this.#hls.config, "backBufferLength", { get: () => video.currentTime - timeline.cutBefore(video.currentTime - BEHIND_S) });
       this.#hls.loadSource(url);
       this.#hls.attachMedia(this.video);
     } else {
@@ -77,7 +90,13 @@ export class Picture extends Screen {
   }
 
   get playheadMs() {
-    if (this.#hls) return this.#hls.playingDate?.getTime() ?? NaN;
+    if (this.#hls) {
+      // hls.js dates a segment's earliest track. With long exposures that is the sound, which belongs to the picture before.
+      const { buffered, currentTime } = this.video;
+      let fromS = Infinity;
+      for (let i = 0; i < buffered.length; i++) if (buffered.start(i) <= currentTime && currentTime <= buffered.end(i) + NEAR_END_S) fromS = buffered.start(i);
+      return this.#timeline.timeAt(currentTime, fromS) || (this.#hls.playingDate?.getTime() ?? NaN);
+    }
     return (this.video.getStartDate?.().getTime() ?? NaN) + this.video.currentTime * 1000;
   }
 }

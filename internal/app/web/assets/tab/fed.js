@@ -6,7 +6,7 @@ import { VideoSource } from "./source.js";
 
 /** Seconds of video to have in hand just after a chunk has come. No playlist lies in between, so it is less than a program's page needs. */
 const AIM_S = 1.8;
-/** How much is kept behind the newest segment. It must reach back to a keyframe. */
+/** How much is kept behind the newest segment. */
 const KEPT_S = 20;
 /** If the video stands still for this many segments, a new decoder takes over. */
 const STUCK_SEGMENTS = 5;
@@ -37,7 +37,7 @@ export class FedPicture extends Screen {
       this.#source = new VideoSource(video, (failed) => (failed ? (this.failed = true) : this.#steer()));
       this.start();
     }
-    this.#source.keepFrom(message.endS - KEPT_S);
+    this.#source.keepFrom(message.startS - KEPT_S);
     this.#source.add(message);
   }
 

@@ -34,9 +34,9 @@ export class Replay extends Screen {
   #source;
   /** Where the decoder is to start anew, if anywhere. @type {number | undefined} */
   #jumpToS = 0;
-  /** The index of the next chunk, and where the last one ended. */
+  /** The index of the next chunk, and where the last one begins. The video may not get past that without the next, which has a long exposure's sound. */
   #next = 0;
-  #endS = 0;
+  #newestS = 0;
   /** From the node's timeline to the video's; NaN until the first segment after a jump. */
   #offsetS = NaN;
   /** @type {Map<string, ReturnType<Keepers["ask"]>>} by chunk name */
@@ -103,7 +103,7 @@ export class Replay extends Screen {
       if (this.failed) [this.#jumpToS, this.#source] = [this.#failedAtS(), undefined];
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
       if (this.#next === chunks.length) this.#source?.end();
-      if (this.#next < chunks.length && this.#endS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
+      if (this.#next < chunks.length && this.#newestS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
       else await new Promise((look) => setTimeout((this.#wake = () => look(undefined)), LOOK_EVERY_MS));
     }
   }
@@ -130,7 +130,7 @@ export class Replay extends Screen {
   /** @param {import("./show.js").Show["chunks"]} chunks @param {number} toS */
   #jump(chunks, toS) {
     this.#next = Math.max(0, chunks.findLastIndex(({ keyframe, positionS }) => keyframe && positionS <= toS));
-    [this.#jumpToS, this.#endS, this.#offsetS] = [undefined, 0, NaN];
+    [this.#jumpToS, this.#newestS, this.#offsetS] = [undefined, 0, NaN];
     this.#asked.clear();
     this.#source?.clear();
     this.#node.send({ kind: "restart" });
@@ -172,7 +172,7 @@ export class Replay extends Screen {
       this.#offsetS = positionS - segment.startS;
       if (video.currentTime < positionS && this.#jumpToS === undefined) video.currentTime = positionS;
     }
-    this.#endS = segment.endS + this.#offsetS;
+    this.#newestS = segment.startS + this.#offsetS;
     this.#source.keepFrom(video.currentTime - BEHIND_S);
     this.#source.add(segment, this.#offsetS);
   }

@@ -9,7 +9,7 @@ const PATIENCE_MS = 700;
 /** The pause before another round, while there is nothing to play, and while the show may be short or lacks seconds. */
 const RETRY_MS = 2000;
 const RECHECK_MS = 15000;
-/** The time from one chunk to the next is its length, unless it is more than this, as when the source paused. */
+/** The time from one chunk to the next is its length, unless the stream broke there, or it is more than this. */
 const LONGEST_CHUNK_MS = 30000;
 
 /**
@@ -60,9 +60,9 @@ async function readShow(node) {
   const { bytes, unavailable = 0, coverage = "", mayBeShort = true } = await node.ask({ kind: "show" });
   let [lastSeq, lastMs, positionS] = [NaN, NaN, -1];
   const chunks = new TextDecoder().decode(bytes).split("\n").slice(0, -1).map((line) => {
-    const [name, time, keyframe] = line.split(" ");
+    const [name, time, keyframe, broke] = line.split(" ");
     const [seq, timeMs] = [parseInt(name), Number(time)];
-    positionS += seq === lastSeq + 1 && timeMs > lastMs && timeMs - lastMs <= LONGEST_CHUNK_MS ? (timeMs - lastMs) / 1000 : 1;
+    positionS += seq === lastSeq + 1 && broke !== "true" && timeMs > lastMs && timeMs - lastMs <= LONGEST_CHUNK_MS ? (timeMs - lastMs) / 1000 : 1;
     [lastSeq, lastMs] = [seq, timeMs];
     return { name, timeMs, keyframe: keyframe === "true", positionS };
   });

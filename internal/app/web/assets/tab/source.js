@@ -1,6 +1,7 @@
 // Puts verified segments into a video element, through Media Source.
 
 import { captionsOf } from "../captions.js";
+import { Timeline } from "../segment.js";
 
 /** An iPhone has only the managed kind, and may drop what it has buffered at any time. */
 const Source = self.MediaSource ?? self.ManagedMediaSource;
@@ -17,6 +18,7 @@ export class VideoSource {
   /** The places of the segments that the video has. @type {Omit<Segment, "bytes">[]} */
   #placed = [];
   #keepFromS = 0;
+  #timeline = new Timeline();
   #lengthS;
   /** The source says "open" a moment before its event, and its length cannot be set once a segment is going in. */
   #opened = false;
@@ -53,6 +55,7 @@ export class VideoSource {
   /** Lets go of everything. The next segment may lie anywhere. */
   clear() {
     [this.#waiting, this.#placed, this.#ending, this.#clearing] = [[], [], false, !!this.#buffer];
+    this.#timeline = new Timeline();
     this.#next();
   }
 
@@ -67,7 +70,7 @@ export class VideoSource {
     return this.#waiting.length;
   }
 
-  /** Lets go of what lies before a position. @param {number} positionS */
+  /** Lets go of what lies before a position's keyframe. @param {number} positionS */
   keepFrom(positionS) {
     this.#keepFromS = positionS;
   }
@@ -95,9 +98,10 @@ export class VideoSource {
       }
       const segment = this.#waiting.shift();
       if (segment) return this.#append(segment);
-      if (this.#placed[0]?.endS < this.#keepFromS - DROP_STEP_S) {
-        this.#placed = this.#placed.filter(({ endS }) => endS > this.#keepFromS);
-        return this.#buffer?.remove(0, this.#keepFromS);
+      const cutS = this.#timeline.cutBefore(this.#keepFromS);
+      if (this.#placed[0]?.endS < cutS - DROP_STEP_S) {
+        this.#placed = this.#placed.filter(({ endS }) => endS > cutS);
+        return this.#buffer?.remove(0, cutS);
       }
       if (this.#ending && this.#buffer && source.readyState === "open") source.endOfStream();
     } catch {
@@ -120,6 +124,7 @@ export class VideoSource {
     this.#placed.push(place);
     if (this.#buffer.timestampOffset !== offsetS) this.#buffer.timestampOffset = offsetS;
     this.#buffer.appendBuffer(bytes);
+    this.#timeline.read(new Uint8Array(bytes), offsetS, place.timeMs);
     this.#captions.read(new Uint8Array(bytes), offsetS);
   }
 }

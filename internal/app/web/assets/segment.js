@@ -1,0 +1,81 @@
+// Reads where the pictures lie in the MP4 segments that umbra makes.
+
+const VIDEO_TRACK = 1, TICKS = 90000, HEADER = 8;
+/** A cut is made this long before a keyframe, so that no rounding puts it after. */
+const MARGIN_S = 0.25;
+
+/**
+ * Lists the MP4 boxes of one name between two offsets.
+ * @param {DataView} view
+ * @param {string} name
+ * @returns {Generator<[start: number, end: number]>} of each box's body
+ */
+function* boxes(view, name, start = 0, end = view.byteLength) {
+  for (let size = 0; start + HEADER <= end && (size = view.getUint32(start)) >= HEADER; start += size) {
+    if ([...name].every((letter, i) => view.getUint8(start + 4 + i) === letter.charCodeAt(0))) yield [start + HEADER, start + size];
+  }
+}
+
+/** Finds the pictures of one of umbra's segments, in the order of showing. @param {DataView} view */
+export function picturesOf(view) {
+  const pictures = [];
+  for (const moof of boxes(view, "moof")) {
+    for (const traf of boxes(view, "traf", ...moof)) {
+      const [[tfhd], [tfdt], [trun]] = ["tfhd", "tfdt", "trun"].map((name) => boxes(view, name, ...traf).next().value);
+      if (view.getUint32(tfhd + 4) !== VIDEO_TRACK) continue;
+      // Each sample has its length and size, and then its flags and its delay if the run's flags say so.
+      const flags = view.getUint32(trun), hasFlags = Number(!!(flags & 0x400)), hasDelay = Number(!!(flags & 0x800));
+      let [dts, start] = [Number(view.getBigUint64(tfdt + 4)), moof[0] - HEADER + view.getUint32(trun + 8)];
+      for (let left = view.getUint32(trun + 4), at = trun + 12; left > 0; left--, at += 4 * (2 + hasFlags + hasDelay)) {
+        const [length, size, shown] = [view.getUint32(at), view.getUint32(at + 4), dts + (hasDelay && view.getInt32(at + 8 + 4 * hasFlags))];
+        pictures.push({ start, size, keyframe: !(hasFlags && view.getUint32(at + 8)), timeS: shown / TICKS, endS: (shown + length) / TICKS });
+        [dts, start] = [dts + length, start + size];
+      }
+    }
+  }
+  return pictures.sort((a, b) => a.timeS - b.timeS);
+}
+
+/** Where the segments that a video has been given lie in it. */
+export class Timeline {
+  /** Each segment's first picture. @type {{startS: number, keyframe: boolean, timeMs: number}[]} */
+  #places = [];
+
+  /**
+   * Takes a segment as it goes to the video.
+   * @param {Uint8Array} bytes
+   * @param {number} offsetS is added to its times
+   * @param {number} timeMs when it left the source
+   */
+  read(bytes, offsetS, timeMs) {
+    const pictures = picturesOf(new DataView(bytes.buffer, bytes.byteOffset, bytes.byteLength));
+    if (!pictures.length) return;
+    const keyframe = pictures.find((picture) => picture.keyframe);
+    this.#places.push({ startS: pictures[0].timeS + offsetS, keyframe: false, timeMs });
+    if (keyframe) this.#places.push({ startS: keyframe.timeS + offsetS, keyframe: true, timeMs: timeMs + (keyframe.timeS - pictures[0].timeS) * 1000 });
+    this.#places.sort((a, b) => a.startS - b.startS);
+  }
+
+  /**
+   * When the picture at a position left the source, in Unix ms; NaN if unknown. Before its first picture, a video shows that one.
+   * @param {number} positionS
+   * @param {number} fromS where the stretch that the video has around the position begins
+   */
+  timeAt(positionS, fromS) {
+    const held = this.#places.filter(({ startS }) => startS >= fromS - MARGIN_S);
+    const place = held.findLast(({ startS }) => startS <= positionS) ?? held[0];
+    return place ? place.timeMs + Math.max(0, positionS - place.startS) * 1000 : NaN;
+  }
+
+  /**
+   * Returns how far the video may be removed if a position is to stay, and forgets that part.
+   * A browser that removes one picture also removes the rest up to the next keyframe.
+   * @param {number} positionS
+   */
+  cutBefore(positionS) {
+    const last = this.#places.findLastIndex(({ startS, keyframe }) => keyframe && startS <= positionS);
+    if (last < 0) return 0;
+    this.#places.splice(0, last);
+    return Math.max(0, this.#places[0].startS - MARGIN_S);
+  }
+}
