@@ -52,7 +52,15 @@ func (m Moment) Repeats(last Moment) bool {
 	if m.CountsLike(last) {
 		return PlaceOf(m.Seq) <= PlaceOf(last.Seq)
 	}
-	return m.Time.Sub(last.Time) < usualLength/2
+	return m.noLater(last)
+}
+
+func (m Moment) noLater(last Moment) bool { return m.Time.Sub(last.Time) < usualLength/2 }
+
+// InDoubt reports whether Repeats goes by the places although the times say otherwise. Either may be off by a second:
+// one origin's feed may be that much later, or a break in it may have cut a second in two.
+func (m Moment) InDoubt(last Moment) bool {
+	return EpochOf(m.Seq) > EpochOf(last.Seq) && m.Repeats(last) != m.noLater(last)
 }
 
 // CountsLike reports whether the runs of two chunks on one clock count the source alike, so that their places can be compared.

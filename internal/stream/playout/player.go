@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 )
 
 const (
@@ -53,7 +54,8 @@ type Player struct {
 	notes     *chunk.Slice
 	next      chunk.Pos     // the first slice not yet looked at
 	wasHeld   bool          // when playWhole last ran
-	run       uint64        // of the newest chunk played
+	newest    *chunk.Chunk  // played
+	run       uint64        // of that
 	signed    unit.Instant  // when that began, on its run's clock
 	began     unit.Instant  // and on the local one, which outlasts the run
 	doubt     time.Duration // how much older it may be, which began and lag include
@@ -213,7 +215,11 @@ func (p *Player) repeats(now unit.Instant, c *chunk.Chunk) bool {
 	case c.Run != p.run && p.signed.Sub(c.Time).Abs() > MaxLag:
 		return now.Sub(p.playedAt) < leastSkip
 	}
-	return c.Moment().Repeats(chunk.Moment{Seq: p.Played, Time: p.signed})
+	last := chunk.Moment{Seq: p.Played, Time: p.signed}
+	if c.Moment().InDoubt(last) {
+		return uint32(media.Fingerprint(c.Bytes())) == uint32(media.Fingerprint(p.newest.Bytes())) // the half for the pictures
+	}
+	return c.Moment().Repeats(last)
 }
 
 func (p *Player) play(now unit.Instant, last *chunk.Slice) {
@@ -238,7 +244,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.sink.Gap(p.Played+1, seq-1)
 	}
 	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)
-	p.Chunks, p.playedAt = p.Chunks+1, now
+	p.Chunks, p.playedAt, p.newest = p.Chunks+1, now, c
 	p.sink.Play(c)
 }
 
