@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -110,12 +111,7 @@ func (o *Origin) onAir() bool {
 
 // EndProof returns the origin's signed word that the broadcast has ended, or nil if the viewer has none.
 // As a later process's ViewerConfig.Witness, it tells an origin that has lost its disk.
-func (v *Viewer) EndProof() *chunk.Proof {
-	if tip := v.node.Store.Tip(); tip != nil && tip.Marks&chunk.Ended != 0 {
-		return new(tip.Proof())
-	}
-	return nil
-}
+func (v *Viewer) EndProof() *chunk.Proof { return cmp.Or(v.up.HeardEnd(), v.node.Store.EndProof()) }
 
 // RecallEnd tells a viewer that an earlier process saw the broadcast end. That holds until the origin says otherwise.
 func (v *Viewer) RecallEnd(now unit.Instant) {

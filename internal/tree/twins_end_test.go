@@ -1,12 +1,10 @@
 package tree_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"umbra/internal/stream/playout"
-	"umbra/lab/knownbug"
 )
 
 // The viewer beside the first origin shows it, after its restart, what it signed itself in ignorance.
@@ -35,26 +33,31 @@ func TestARestartOfAnOriginThatIsCutOffUndoesNoEndOrReopening(t *testing.T) {
 	}
 }
 
-// A viewer can show an origin only a slice, and one that waited in the queue has none.
+// A viewer that waited in the queue has no slice of the stream to show.
 func TestAQueuedViewerTellsAnOriginOnAnOldDiskOfTheEnd(t *testing.T) {
 	t.Parallel()
-	w := newTwins(t)
-	w.backup.Node = nil
-	old := w.first.decisions
-	admitted := w.watch(20)
-	queued := w.watch(1)
-	w.first.node.SetEnded(w.now, true)
-	w.run(20 * time.Second)
-	w.expect("after the end", playout.Ended, queued)
-	for _, m := range admitted {
-		m.Node = nil
+	for _, reopened := range []bool{false, true} {
+		w := newTwins(t)
+		w.backup.Node = nil
+		old := w.first.decisions
+		admitted := w.watch(20)
+		queued := w.watch(1)
+		w.first.node.SetEnded(w.now, true)
+		w.run(20 * time.Second)
+		w.expect("after the end", playout.Ended, queued)
+		if reopened {
+			w.first.node.SetEnded(w.now, false)
+			w.run(20 * time.Second)
+			w.expect("after the reopening", playout.Queued, queued)
+		}
+		for _, m := range admitted {
+			m.Node = nil
+		}
+		w.first.decisions = old
+		w.start(w.first)
+		w.run(30 * time.Second)
+		if ended, _ := w.first.decisions.Ended(); ended == reopened {
+			t.Errorf("reopened is %v, and the origin has ended as %v", reopened, ended)
+		}
 	}
-	w.first.decisions = old
-	w.start(w.first)
-	w.run(30 * time.Second)
-	var seen error
-	if ended, _ := w.first.decisions.Ended(); !ended {
-		seen = errors.New("the broadcast is open")
-	}
-	knownbug.Open(t, "An origin on an old disk reopens an ended broadcast if all the peers that return heard of the end without getting the stream.", seen)
 }

@@ -106,7 +106,9 @@ func (f filler) packet(k kind) *Packet {
 	case *Ask:
 		m.Version, m.Purpose, m.Late = Version, m.Purpose%ToBeCounted, false
 	case *Welcome:
-		m.Verdict |= 1
+		if m.Verdict |= 1; !m.TellsEnd() {
+			m.End = nil
+		}
 	case *AskNotes:
 		m.Count %= MaxNotesPart + 1
 	}

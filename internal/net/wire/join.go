@@ -86,13 +86,15 @@ func (m *Ask) code(c *coder) {
 	u16(c, &m.Slots)
 	c.flag(&m.WantsTime)
 	m.Ticket.code(c)
-	optional(c, &m.Newest, func(p *chunk.Proof, c *coder) { c.bytes(p[:]) })
+	optional(c, &m.Newest, codeProof)
 	list(c, &m.Failed, MaxFailed, func(tag *identity.Tag, c *coder) { u32(c, tag) })
 	c.count(&m.Audience)
 	u8(c, &m.Process)
 	c.millis(&m.Answered)
 	c.padTo(AskSize)
 }
+
+func codeProof(p *chunk.Proof, c *coder) { c.bytes(p[:]) }
 
 // Verdict is the answer to an Ask.
 type Verdict uint8
@@ -121,7 +123,12 @@ type Welcome struct {
 	Wait     time.Duration // a guess at the time left in the queue; zero if unknown
 	Ticket   Ticket
 	Bulletin *SignedBulletin // for a viewer that has no parent to get it from
+	// End is the proof of a slice which says that the broadcast has ended. It is sent only if TellsEnd.
+	End *chunk.Proof
 }
+
+// TellsEnd reports whether the asker learns of the end, and gets no place from which to see it in the stream.
+func (m *Welcome) TellsEnd() bool { return m.Bulletin != nil && m.Bulletin.Ended && len(m.Offers) == 0 }
 
 func (*Welcome) kind() kind { return kindWelcome }
 func (m *Welcome) code(c *coder) {
@@ -138,6 +145,9 @@ func (m *Welcome) code(c *coder) {
 	c.seconds(&m.Wait)
 	m.Ticket.code(c)
 	optional(c, &m.Bulletin, (*SignedBulletin).code)
+	if m.TellsEnd() {
+		optional(c, &m.End, codeProof)
+	}
 }
 
 // OutdatedDomain is what Outdated is signed as.

@@ -27,3 +27,11 @@ func (p *Player) ended(now unit.Instant) bool {
 	}
 	return a.ended
 }
+
+// EndProof returns the origin's signed word that the broadcast has ended, or nil if the tip does not say so.
+func (s *Store) EndProof() *chunk.Proof {
+	if s.tip == nil || s.tip.Marks&chunk.Ended == 0 {
+		return nil
+	}
+	return new(s.tip.Proof())
+}

@@ -153,6 +153,9 @@ func (d *Desk) Answer(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	if whole && m.Purpose != wire.ToLookAround {
 		q.answer(w)
 	}
+	if w.TellsEnd() {
+		w.End = n.Store.EndProof()
+	}
 	q.refer(w)
 	size := wire.SizeOf(w)
 	if whole && m.WantsTime && (w.Verdict != wire.Referred || m.Purpose == wire.ToLookAround) {

@@ -50,6 +50,7 @@ type asker struct {
 	checkedAt     unit.Instant   // when the node last doubted that address
 	compared      bool           // a second peer has told it too
 	witness       *chunk.Proof
+	end           heardEnd
 	failed        []identity.Tag // relays whose permits did not work
 	expectedSlots int            // the least that the measurement under way will give
 	brought       bool           // its last question for a place said that it brings room
@@ -261,6 +262,7 @@ func (a *asker) send(now unit.Instant, q question) {
 		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
 			m.Newest = new(newest.Proof())
 		}
+		m.Newest = cmp.Or(u.HeardEnd(), m.Newest)
 		u.counter.addTo(now, m)
 	}
 	a.open = bounded.Push(a.open, q, maxOpenQuestions)
@@ -329,6 +331,9 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	}
 	if u.Notes != nil {
 		u.Notes.Learn(q.to, q.toOrigin, m)
+	}
+	if m.End != nil {
+		a.end.take(m.End, u.verifier)
 	}
 	if m.Bulletin != nil {
 		u.timekeeper.heardOf(now, m.Bulletin.Run)
