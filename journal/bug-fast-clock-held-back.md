@@ -13,3 +13,7 @@
 **Test.** TestALiveCameraWithAFastClockIsDatedTruly.
 
 **Cost.** Up to 32 MB of memory for such an encoder. A file that is encoded at under 1.5 times real time without `-re` looks the same, so its viewers come to say that they are behind. A camera that is faster than that still passes for a file (TestALiveCameraAtTwiceItsStatedRateIsDatedTruly, an expected failure): files are commonly encoded at such speeds.
+
+**Why the faster camera stays open.** Until the origin holds it back, a camera at twice its stated rate sends the same bytes at the same times as a file that is encoded at twice real time. Calling both behind would break
+the documented playing of a file. They differ only after the line has been blocked: a camera's encoder catches up, and a file's does not. A probe on that was considered and not built. It would have to block the encoder until its buffers
+are full, which on a local line can take minutes, and an encoder that drops frames meanwhile does not catch up either.

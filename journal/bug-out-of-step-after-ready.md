@@ -16,3 +16,6 @@ With keyframes 2 to 4 s apart, most were marked, and a mark is an anchor only if
 **Cost.** With two origins and such keyframes there are up to a quarter more chunks than seconds.
 
 **Test.** TestTwoOriginsCutAlikeFromTheSecondOfRareKeyframes. Of its 124 patterns, 118 failed before.
+
+**Keyframes under 2 s apart.** There the card can still say "ready" and take it back. On real processes it did so for 2 of 6 backups that connected late, and was steady for the other 77 s or more once an anchor had come.
+It is true while it says so: five takeovers in such moments lost no picture, and one of two in the moments between lost 7. So it was left. Waiting for an anchor would keep a still picture, which may have none, from ever being ready.

@@ -27,6 +27,9 @@ its console and its encoder until they answer. Most broadcasts start with no kee
 A decision is dated after every one that its origin knew. Two that were made in ignorance of each other have only the clocks to order them.
 An origin that stands by takes its time from the other until it restarts.
 
+The stream itself was tried on real processes of the lab's build, with the backup's clock an hour ahead or behind. A split and its healing cost nothing. If the backup was also restarted during the split, the other side's viewers
+lost one second at the healing, which they reported as a gap, and the export had every second once.
+
 ## Two runs that each add a version of a name
 
 Neither entry knows of the other, so only clocks could order them. TestVersionsFromRunsThatDidNotKnowEachOtherAreMarked has a run whose clock is an hour slow, and nothing in its entry shows that.
