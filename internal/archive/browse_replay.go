@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/play"
+	"umbra/internal/stream/chunk"
 )
 
 // shownSpan is the part of the show that a request asks for.
@@ -33,13 +36,26 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 		return shownSpan{}, err
 	}
 	all, report, err := s.chunks.get(r.Context(), archive, life)
-	show, _ := archived.Show(slices.Clone(all))
+	show := showFor(r, all)
 	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report}
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
 		span.breaksFrom = show[i].Seq
 	}
 	span.chunks = slices.DeleteFunc(show, func(it catalogue.Item) bool { return !matcher.Matches(it) })
 	return span, err
+}
+
+// showFor returns the show. For a segment that is not in it, it returns the chunks of that segment's epoch: a player may have its
+// playlist from before the other origin's chunks took their place.
+func showFor(r *http.Request, all []catalogue.Item) []catalogue.Item {
+	show, _ := archived.Show(slices.Clone(all))
+	digits, _, _ := strings.Cut(path.Base(r.URL.Path), ".")
+	seq, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil || slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Seq == seq }) {
+		return show
+	}
+	show, _ = archived.Show(slices.DeleteFunc(slices.Clone(all), func(it catalogue.Item) bool { return chunk.EpochOf(it.Seq) != chunk.EpochOf(seq) }))
+	return show
 }
 
 // show says how many chunks the replay has, how many of them it must leave out now, and as of when that list is complete.

@@ -180,7 +180,19 @@ func worthOf(seen bool) worth {
 	return unseenSecond
 }
 
-// best returns the earliest of the cuts that keep most.
+// seenBefore counts, for each index, the chunks before it that viewers were given.
+func seenBefore(chunks []Place) []int {
+	counts := make([]int, len(chunks)+1)
+	for i, p := range chunks {
+		if counts[i+1] = counts[i]; !p.Unseen {
+			counts[i+1]++
+		}
+	}
+	return counts
+}
+
+// best returns the cut that keeps most. Twins may differ in their sound, so of several it takes the
+// one that keeps most of the very chunks that viewers were given, and then the earliest.
 func (o *overlap) best() (best cut) {
 	start := o.before[0]
 	tail := o.show[start:]
@@ -202,7 +214,7 @@ func (o *overlap) best() (best cut) {
 	for i := range tail {
 		old[i+1] += old[i]
 	}
-	most := worth(-1 << 62)
+	most, mostSeen, oldSeen, nextSeen := worth(-1<<62), 0, seenBefore(tail), seenBefore(o.next)
 	for j := range len(o.next) + 1 {
 		keep, kept := len(o.show), rest[j]
 		if j < len(o.next) {
@@ -214,8 +226,9 @@ func (o *overlap) best() (best cut) {
 		if j > 0 && keep < len(o.show) && !o.twin[j] && !o.twin[j-1] {
 			kept -= seenSecond + unseenSecond
 		}
-		if kept += old[keep-start]; kept > most {
-			most, best = kept, cut{keep: keep, from: j}
+		seen := oldSeen[keep-start] + nextSeen[len(o.next)] - nextSeen[j]
+		if kept += old[keep-start]; kept > most || kept == most && seen > mostSeen {
+			most, mostSeen, best = kept, seen, cut{keep: keep, from: j}
 		}
 	}
 	for i := best.keep - start; i < len(tail); i++ {

@@ -2,6 +2,7 @@ package archived
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,10 +80,22 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 	}
 }
 
+// The backup's copies of its first seconds may lack sound.
+func TestTheShowKeepsTheTwinsThatViewersWereGiven(t *testing.T) {
+	for _, stretches := range [][]stretch{
+		{{7, 1, 1, 0, "abcdef"}, {7, 2, 2, 1, "BCDEFgh"}},
+		{{7, 1, 1, 0, "abcdEF"}, {7, 2, 2, 1, "BCDefgh"}},
+	} {
+		if show, _ := Show(placesOf(stretches)); len(show) != 8 || slices.ContainsFunc(show, func(p Place) bool { return p.Unseen }) {
+			t.Errorf("got %+v", show)
+		}
+	}
+}
+
 func TestTheShowChangesOriginsAtAKeyframe(t *testing.T) {
 	places := placesOf([]stretch{{7, 1, 1, 0, "abcdef"}, {7, 2, 2, 1, "BCDEFgh"}})
 	for i := range places {
-		places[i].Keyframe = chunk.PlaceOf(places[i].Seq)%3 == 1
+		places[i].Keyframe = chunk.PlaceOf(places[i].Seq)%4 == 0
 	}
 	if show, _ := Show(places); len(show) != 8 || show[2].epoch() != 1 || show[3].epoch() != 2 {
 		t.Errorf("got %+v", show)
