@@ -311,6 +311,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` signed an edition with a file that could not be fetched](bug-publish-damaged-file.md)
 - [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
 - [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
+- [An origin on an old disk reopened a broadcast whose end only queued viewers knew of](bug-queued-viewer-cannot-show-the-end.md)
 - [An encoder that is a little too slow passed for live](bug-queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
@@ -337,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [VLC stopped at the first hole in a replay](bug-replay-hole-stops-vlc.md)
 - [The Archive page's replay never showed the seconds before a pause in the pictures](bug-replay-loses-seconds-before-a-pause.md)
 - [The replay of long exposures was short and silent](bug-replay-of-long-exposures.md)
+- [After a takeover, the replay took the backup's copies for the chunks that were on air](bug-replay-prefers-unseen-twins.md)
 - [One request for the replay could fill a viewer's memory](bug-replay-query-fills-memory.md)
 - [A restart during a split put a stretch in the replay twice](bug-replay-repeats-after-restart.md)
 - [The replay dropped what was on air, for video that nobody saw](bug-replay-shows-unseen-origin.md)
@@ -392,6 +394,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a long pause of the picture, the sound stayed late for good](bug-sound-late-after-camera-pause.md)
 - [A list claimed to be complete for a time in which the other origin had archived a file](bug-span-in-a-split.md)
 - [After a split, players decoded one telescope's frames on another's picture](bug-splice-joins-other-pictures.md)
+- [When a split healed, viewers played a second twice or lost one](bug-split-heals-with-a-repeat.md)
 - [SRT lost what was sent during a freeze of the origin, and its last frames](bug-srt-loses-frames.md)
 - [Video that SRT lost was counted nowhere](bug-srt-loss-not-counted.md)
 - [A second origin took an SRT port that was in use](bug-srt-port-shared.md)
