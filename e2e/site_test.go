@@ -299,11 +299,7 @@ func TestTheReplayPlaysInTheBrowserWithTheOriginGone(t *testing.T) {
 	}
 	began := time.Now()
 	publishClock(t, origin.RTMPURL)
-	eventually(t, "the show to be archived", func() bool {
-		var listing struct{ Total int }
-		origin.getJSON("/archive/items?stream=1&limit=1", &listing)
-		return listing.Total >= seconds
-	})
+	waitArchived(t, origin, seconds)
 	// A page that names no keeper learns them from the origin, and a page that has watched remembers them.
 	early := serveSite(t, origin.Link)
 	watcher := openPage(t, early.HTTP+"/?replay")
