@@ -370,6 +370,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a reopening during a split, the export had one second twice](bug-second-twice-after-reopening.md)
 - [A running origin wrote over an edit of `secrets.json`](bug-secrets-edit-overwritten.md)
 - [A restored origin kept a leaked token while three keepers were off](bug-secrets-wait-for-recovery.md)
+- [Faults that were seen once, tried again](bug-seen-once.md)
 - [A server could not join while phones held the origin's places](bug-server-cannot-join.md)
 - [A server that was back from an outage was starved for good](bug-server-starves-after-outage.md)
 - [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
