@@ -75,7 +75,7 @@ func (c *cutter) picture(p shot) (overlap int) {
 		}
 		c.open, c.facts = true, chunkFacts{}
 		early := !isBreak && p.made.Sub(c.made) < after/2
-		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, After: after, Early: early,
+		c.sink.BeginChunk(Start{Keyframe: f.IDR, Break: isBreak, Made: p.made, Delay: p.delay, Doubt: p.doubt, Burst: p.burst, After: after, Early: early, Lead: c.lead(f),
 			OwnRhythm: !c.anchored && !wholeSeconds(c.gop)})
 		c.made = p.made
 		c.write(media.WithFollows(media.WithCounts(media.Head(init, isBreak), c.stretch, 0), follows))
@@ -92,6 +92,14 @@ func (c *cutter) picture(p shot) (overlap int) {
 		c.flush()
 	}
 	return overlap
+}
+
+// lead returns how long before a chunk's first picture its sound begins.
+func (c *cutter) lead(first media.Frame) time.Duration {
+	if len(c.audio) == 0 {
+		return 0
+	}
+	return max(0, first.DTS-c.audio[0].DTS).Duration()
 }
 
 func (c *cutter) flush() {

@@ -54,6 +54,8 @@ type Start struct {
 	After time.Duration
 	// Early says that the last chunk was older than its Made said, and so this one may be too.
 	Early bool
+	// Lead is how long before Made the sound begins.
+	Lead time.Duration
 }
 
 // Config is what an Ingest needs. All of it is required.

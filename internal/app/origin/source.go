@@ -84,7 +84,7 @@ func (f *feed) BeginChunk(st ingest.Start) {
 			node.Feed.Connected()
 		}
 		node.Feed.BeginTimed(now, slicer.Start{Keyframe: st.Keyframe, Made: now.Add(-time.Since(st.Made)), Delay: st.Delay, Doubt: st.Doubt, Burst: st.Burst, After: st.After, Unsure: st.Early,
-			OwnRhythm: st.OwnRhythm})
+			OwnRhythm: st.OwnRhythm, Lead: st.Lead})
 	})
 }
 

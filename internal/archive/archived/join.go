@@ -13,7 +13,7 @@ const (
 	maxApart = 8 * time.Second
 	// A chunk that begins within halfChunk of another holds the same part of the source.
 	halfChunk = 500 * time.Millisecond
-	// Runs whose clocks are further apart overlap if at least leastTwins chunks, and half of those in the overlap, have the same pictures.
+	// Runs whose clocks are further apart overlap if at least leastTwins chunks, and half of those in the overlap, have the same pictures and are in no loop.
 	leastTwins = 3
 	// Pictures that come again within longestLoop chunks show that all those between them are of a still picture or a loop.
 	longestLoop = 64
@@ -31,8 +31,8 @@ type overlap struct {
 	loops      map[uint32]bool // as loopsIn gives them
 	before     []int           // for each of next, how many of show come before it in the source
 	twin       []bool          // and whether the one after those has the same pictures
-	twins      int
-	short      bool // the show's last chunk has only a part of its twin's pictures
+	twins      int             // of those that are in no loop
+	short      bool            // the show's last chunk has only a part of its twin's pictures
 }
 
 // join chooses where the show changes to the next epoch.
@@ -124,7 +124,10 @@ func align(show, next []Place, offset time.Duration, loops map[uint32]bool) *ove
 		i, same := o.counterpart(n, offset, afterTwin, byTime)
 		if o.before[j], o.twin[j] = i, same; same {
 			o.short = show[i].Print != n.Print
-			o.twins, byTime, afterTwin, offset = o.twins+1, i+1, i+1, show[i].Time.Sub(n.Time)
+			if !loops[n.Print] {
+				o.twins++
+			}
+			byTime, afterTwin, offset = i+1, i+1, show[i].Time.Sub(n.Time)
 		}
 	}
 	for j := len(next) - 2; j >= 0; j-- {

@@ -66,6 +66,7 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 		"the same with a part that each has once":       {[]stretch{{7, 1, 1, 0, "abcdefabcd"}, {8, 2, 900, 11, "fabcde"}}, "abcdefabcdfabcde", 0},
 		"the same on one clock":                         {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 10, "abab"}}, "abababababab", 0},
 		"a title card that both had on air":             {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 6.1, "abab"}}, "ababababab", 0},
+		"the encoder starts again with the same card":   {[]stretch{{7, 1, 1, 0, "xyzababababa"}, {8, 2, 900, 15, "xyzababababab"}}, "xyzababababaxyzababababab", 0},
 		"one origin plays a file again":                 {[]stretch{{7, 1, 1, 0, "abcd"}, {8, 3, 900, 6, "abcd"}}, "abcdabcd", 0},
 		"the other origin plays the opening again":      {[]stretch{{7, 1, 1, 0, "abcdefghij"}, {8, 2, 900, 12, "abcwxyz"}}, "abcdefghijabcwxyz", 0},
 	} {

@@ -53,6 +53,14 @@ func (a *airtime) covers(made unit.Instant, span time.Duration) bool {
 	return !slices.ContainsFunc(a.off, func(o offAir) bool { return made.Add(span) > o.from && made < o.to })
 }
 
+// coversAll is covers for the chunk's sound too, if that reaches back further than an ordinary camera's does.
+func (a *airtime) coversAll(st Start, made unit.Instant, span time.Duration) bool {
+	if st.Lead < chunkTime {
+		return a.covers(made, span)
+	}
+	return a.covers(made.Add(-st.Lead), st.Lead+span)
+}
+
 // span returns how long a whole chunk took to make.
 func (s *Slicer) span(whole []byte) time.Duration {
 	if s.cfg.Span != nil {
@@ -75,9 +83,9 @@ func (s standing) onAir(why Delay) bool {
 // standing returns that of the source's newest chunk, if it has the given span.
 func (s *Slicer) standing(span time.Duration) standing {
 	a, st := &s.airtime, s.start
-	stands := standing{dated: a.covers(st.Made, span), came: a.cameOnAir}
+	stands := standing{dated: a.coversAll(st, st.Made, span), came: a.cameOnAir && (st.Lead < chunkTime || a.coversAll(st, s.beganAt, 0))}
 	if st.Later > 0 { // it would have come then, but for this origin's later feed
-		stands.came = a.covers(s.beganAt.Add(-st.Later), span)
+		stands.came = a.coversAll(st, s.beganAt.Add(-st.Later), span)
 	}
 	return stands
 }
@@ -109,9 +117,19 @@ func (s *Slicer) judgeWhole(c *openChunk) {
 }
 
 // discard counts the source's newest chunk as lost if it only seems to be off air because its feed may be the later one.
+// It also counts the seconds of sound from before its picture that were on air.
 func (s *Slicer) discard(span time.Duration) {
-	if st := s.start; st.MaybeLater > 0 && s.airtime.covers(st.Made.Add(-st.MaybeLater), span) {
-		s.airtime.lost++
+	a, st := &s.airtime, s.start
+	if st.MaybeLater > 0 && a.covers(st.Made.Add(-st.MaybeLater), span) {
+		a.lost++
+	}
+	if st.Delay == AtSource {
+		st.Made = s.beganAt.Add(-st.Later)
+	}
+	for back := chunkTime; back <= st.Lead; back += chunkTime {
+		if a.covers(st.Made.Add(-back), chunkTime) {
+			a.lost++
+		}
 	}
 }
 

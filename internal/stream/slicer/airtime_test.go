@@ -113,3 +113,25 @@ func TestAChunksSlicesCarryItsDoubt(t *testing.T) {
 		}
 	}
 }
+
+// Each picture brings the 12 s of sound before it. The broadcast is off air from 27 s to 46 s.
+func TestTheSoundOfALongExposureIsKeptOnlyIfItWasAllOnAir(t *testing.T) {
+	for _, why := range []Delay{InTransit, AtSource} {
+		r := start(began, 1, usedNumber{})
+		for second := 1; second <= 60; second++ {
+			switch r.wait(time.Second); {
+			case second == 27:
+				r.End(r.now)
+			case second == 46:
+				r.Reopen()
+			case second%12 == 0:
+				r.Begin(r.now, Start{Keyframe: true, Made: r.now, After: 12 * time.Second, Lead: 12 * time.Second, Delay: why})
+				r.Write(r.now, []byte{byte(second)})
+				r.EndChunk(r.now)
+			}
+		}
+		if lost, _ := r.TakeLost(); !slices.Equal(r.kept(), []int{12, 24, 60}) || lost != 3+2 {
+			t.Errorf("with delay %v, %v are kept, and %d s counted as lost", why, r.kept(), lost)
+		}
+	}
+}

@@ -21,6 +21,8 @@ type Start struct {
 	Burst time.Duration
 	// After is the time on the source's own clock since its last chunk began.
 	After time.Duration
+	// Lead is how long before Made the sound begins. That of a long exposure comes with the next picture.
+	Lead time.Duration
 	// Unsure says that the chunk may be far older than Made. It is never kept waiting, which would hide that.
 	Unsure bool
 	// Later is how long ago the chunk came to the other origin, if that gets the source sooner.

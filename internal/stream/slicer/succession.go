@@ -121,7 +121,7 @@ func (s *Slicer) CatchUp(now unit.Instant, takes []*Take) { s.signTakes(now, tak
 func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 	for _, t := range takes {
 		s.noteStart(now, t.Start)
-		dated := s.airtime.covers(t.Made, longestChunk) || t.Whole && s.airtime.covers(t.Made, s.span(t.Bytes))
+		dated := s.airtime.coversAll(t.Start, t.Made, longestChunk) || t.Whole && s.airtime.coversAll(t.Start, t.Made, s.span(t.Bytes))
 		if !dated && t.Delay == InTransit {
 			s.numbers.next()
 			continue
