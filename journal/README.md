@@ -230,6 +230,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A relay took a joiner while one of its children was late](bug-joiner-beside-a-late-child.md)
 - [A relay displaced a child while one was late](bug-exchange-beside-a-late-child.md)
+- [A long exposure brought sound from the time off air into the show](bug-long-exposure-carries-off-air-sound.md)
 - [A viewer on a narrow line kept free slots from the queue](bug-narrow-viewer-keeps-slots.md)
 - [A keeper's start deleted its owner's files in `archive/incoming`](bug-keeper-deletes-owners-files.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
