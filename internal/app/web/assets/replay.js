@@ -27,6 +27,8 @@ const picture = new Picture(video, {
 
 /** When the frame last on the screen was shown live, in Unix ms. The replay goes on from there. */
 let reachedMs = askedTimeMs();
+/** When the show began. */
+let firstMs = NaN;
 /** Failures since a picture was last shown. */
 let failures = 0;
 /** Whether a playlist is loaded and has not failed. */
@@ -43,6 +45,7 @@ async function findShow() {
     /** @type {Listing} */
     const { items: [first], total, may_be_short, coverage } = await request("/archive/items?stream=1&limit=1");
     if (first) {
+      firstMs = Date.parse(first.time);
       const doubt = may_be_short ? "Too few keepers answer to tell whether there is more." : "";
       write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim(), "show-as-of": withUtcTimes(coverage) });
       return reachedMs ? play() : show({ play: true });
@@ -86,7 +89,7 @@ async function waitForUmbra() {
 
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
-  const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls;
+  const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls && !picture.refused;
   running = false;
   await waitForUmbra();
   cover("Asking the keepers…", false);
@@ -99,7 +102,7 @@ async function play() {
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
     leftOut = unavailable;
     if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
-    else if (!skipped.length) say("left-out", "", "plain");
+    else if (!skipped.length && !picture.refused) say("left-out", "", "plain");
     picture.load(url, resuming ? positionOf(await request(url), reachedMs) : undefined);
   } catch (error) {
     if (resuming && ++failures < MAX_FAILURES) return void setTimeout(play, RETRY_MS);
@@ -152,8 +155,12 @@ async function showChapters() {
 }
 
 function recover() {
-  const failed = picture.failedSegment;
-  if (failed && failed === suspect) {
+  const failed = picture.refused ? "" : picture.failedSegment;
+  if (picture.refused) {
+    // The decoder would refuse the same pictures again, so each try goes further, until one is past the next keyframe.
+    reachedMs = (reachedMs || firstMs) + 1000 * 2 ** failures++;
+    say("left-out", "The replay skipped a part that this browser cannot decode.", "degraded");
+  } else if (failed && failed === suspect) {
     skipped.push(failed);
     say("left-out", "The replay skipped a part that the keepers did not deliver. Reload the page to try that part again.", "degraded");
   } else {
@@ -171,7 +178,7 @@ setInterval(() => {
   if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;
   reachedMs = time || reachedMs;
   // What was loaded before a failure is played first.
-  if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || video.error)) recover();
+  if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || picture.refused)) recover();
 }, REFRESH_MS);
 
 stepOverHoles(video, WIDEST_HOLE_S);

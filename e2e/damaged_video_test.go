@@ -1,0 +1,59 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"umbra/internal/stream/media/mediatest"
+)
+
+// damagedStream is MPEG-TS with B-frames, which has lost a datagram in each of its seconds from 5 to 11. The pictures
+// that refer to a lost one make Chromium's decoder fail.
+func damagedStream(t *testing.T) (stream []byte) {
+	const seconds, datagram = 90, 7 * 188
+	whole := mediatest.FFmpeg(t, nil, "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t 90 -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p "+
+		"-g 30 -sc_threshold 0 -b:v 150k -maxrate 150k -bufsize 150k -c:a aac -b:a 32k -f mpegts -")
+	datagrams := slices.Collect(slices.Chunk(whole, datagram))
+	for second := 11.0; second >= 5; second-- {
+		at := int((second + second/15) / seconds * float64(len(datagrams)))
+		datagrams = slices.Delete(datagrams, at, at+1)
+	}
+	return slices.Concat(datagrams...)
+}
+
+func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
+	t.Parallel()
+	const watch = `var errors = 0, seen = new Set();
+		addEventListener("error", (e) => errors += e.target instanceof HTMLVideoElement, true);
+		addEventListener("timeupdate", (e) => e.target.seeking || seen.add(Math.floor(e.target.currentTime)), true)`
+	stream, command := damagedStream(t), nodeCommand(t, "origin", "--rtmp", "off", "--stdin")
+	source, err := command.StdinPipe()
+	must(t, err)
+	origin := startNode(t, command)
+	startKeepers(t, origin, 3)
+	viewer := startViewer(t, origin.Link)
+	live := openPrepared(t, viewer.HTTP, watch)
+	go bytes.NewReader(stream).WriteTo(source)
+
+	waitArchived(t, origin, 24)
+	eventually(t, "the live page to play", func() bool {
+		return eval[bool](live, `!document.querySelector("video").paused`) && live.text("state") == "Live"
+	})
+	t.Log("the live page met", eval[int](live, "errors"), "errors")
+
+	archive, site := openPrepared(t, viewer.HTTP+"/browse", watch), openPrepared(t, serveSite(t, origin.Link).HTTP+"/?replay", watch)
+	archive.waitText("show-detail", "About")
+	eval[bool](archive, `(document.getElementById("play").click(), true)`)
+	for name, p := range map[string]*page{"the Archive page": archive, "the browser's replay": site} {
+		eventually(t, name+" to pass the damage", func() bool { return eval[bool](p, "Math.max(...seen) > 19") })
+		if eval[int](p, "errors") == 0 {
+			t.Errorf("the decoder of %s refused nothing, so nothing was tested", name)
+		}
+		if !eval[bool](p, "[15, 16, 17, 18].some((second) => seen.has(second))") {
+			t.Errorf("%s showed only the seconds %s", name, eval[string](p, "[...seen].join()"))
+		}
+	}
+}
