@@ -37,7 +37,7 @@ const (
 
 var errGrantUnconfirmed = errors.New("the origin's data folder was lost or restored, or its earlier keepers have not answered since it restarted, so it cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
 
-var errDecisionsUnknown = errors.New("the origin has been restored or away, and cannot tell which files were withdrawn or replaced meanwhile: start the earlier keepers, or the other origin")
+var errDecisionsUnknown = errors.New("the origin has been restored or away, and cannot tell which files were withdrawn or replaced meanwhile: start the earlier keepers, or the other origin. If they are gone for good, stop the origin, delete archive/adrift and archive/unchecked in its data folder, and repeat any withdrawal or revocation")
 
 // markLostDisk reports whether the origin is still recovering from a lost disk. If the disk is newly
 // empty, it records that. It must run before the catalogue's folder is made.
