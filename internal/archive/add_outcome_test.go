@@ -176,3 +176,68 @@ func TestAWatchNamesAFrameThatCameAndWentWhileItWaitedForTheOrigin(t *testing.T)
 		t.Errorf("the watch says that %q failed", failed)
 	}
 }
+
+// watchDuringAnOutage watches a folder while the origin is off, and returns how the watch ended for a second file.
+// The capture runs once the watch has seen a first frame, whose pass then begins 5 s later.
+func (a adder) watchDuringAnOutage(capture func(path string, firstIsArchived <-chan struct{})) (outcome string) {
+	night, east := a.write(a.t.TempDir(), "frame", longAgo), a.authority()
+	a.origin.stop()
+	ctx, stop := context.WithTimeout(a.t.Context(), 2*patience)
+	defer stop()
+	seen, archived := make(chan struct{}), make(chan struct{})
+	noteSeen := sync.OnceFunc(func() { close(seen) })
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		a.addAs(ctx, east, station.AddJob{Paths: []string{night}, Receipt: a.receipt, Watch: true}, func(e station.AddEvent) {
+			switch {
+			case e.Event == "waiting":
+				noteSeen()
+			case e.Event == "archived" && e.Item == "east/night/frame.fits":
+				close(archived)
+			case e.Item == "east/night/second.dat":
+				outcome = e.Event
+				stop()
+			}
+		})
+	})
+	<-seen
+	capture(filepath.Join(night, "second.dat"), archived)
+	watch.Wait()
+	return outcome
+}
+
+func TestAWatchJudgesAScratchFileByItsLifeAndNotByThatOfAPass(t *testing.T) {
+	a := newAdder(t)
+	outcome := a.watchDuringAnOutage(func(path string, _ <-chan struct{}) {
+		time.Sleep(3500 * time.Millisecond)
+		for range 12 { // it lives across the start of the pass, and is written all the time
+			must(t, os.WriteFile(path, noise(10), 0o600))
+			time.Sleep(250 * time.Millisecond)
+		}
+		must(t, os.Remove(path))
+		time.Sleep(6 * time.Second)
+		a.origin.start()
+	})
+	if outcome != "skipped" {
+		t.Errorf("the scratch file was %q", outcome)
+	}
+}
+
+func TestAWatchRemembersHowLongItSawAFrameDuringAPass(t *testing.T) {
+	a := newAdder(t)
+	outcome := a.watchDuringAnOutage(func(path string, firstIsArchived <-chan struct{}) {
+		time.Sleep(8 * time.Second)
+		must(t, os.WriteFile(path, noise(10), 0o600))
+		time.Sleep(10 * time.Second)
+		a.origin.start()
+		select {
+		case <-firstIsArchived:
+		case <-time.After(patience):
+		}
+		time.Sleep(2 * time.Second)
+		must(t, os.Remove(path))
+	})
+	if outcome != "failed" && outcome != "archived" {
+		t.Errorf("the frame was %q", outcome)
+	}
+}

@@ -187,7 +187,7 @@ func (s *adder) passes(ctx context.Context) error {
 		left := s.unarchived(ctx, files, max(pause, watchQuiet))
 		quiet, busy := s.sort(left)
 		if len(quiet) > 0 {
-			endLookout := s.lookOut(ctx, files, pause)
+			endLookout := s.lookOut(ctx, files, quiet, pause)
 			complete, err := s.pass(ctx, quiet)
 			endLookout()
 			if s.placed.close(complete); err != nil && (!s.Watch || upload.IsFinal(err) && !errors.Is(err, rpc.ErrRefusedForNow)) {

@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,19 +10,28 @@ import (
 )
 
 // lookOut keeps a watch scanning during a pass, which lasts as long as the origin is away, so that no file comes and goes unseen.
-// before is what the last scan found, and pause is the rest after it. The result ends the scanning, and adds the new files to those that wait.
-func (s *adder) lookOut(ctx context.Context, before []file, pause time.Duration) (end func()) {
+// before is what the last scan found, and pause is the rest after it. It answers for every file that waits and is not among
+// those that are being added. The result ends the scanning, and hands those files back.
+func (s *adder) lookOut(ctx context.Context, before, adding []file, pause time.Duration) (end func()) {
 	if !s.Watch {
 		return func() {}
 	}
-	var arrivals []file
-	var since map[file]time.Time
+	s.mu.Lock()
+	since := maps.Clone(s.left)
+	for _, f := range adding {
+		delete(since, f)
+	}
+	arrivals := slices.DeleteFunc(slices.Clone(s.waitingFiles), func(f file) bool { return since[f].IsZero() })
+	s.waitingFiles = slices.Clone(adding)
+	s.mu.Unlock()
 	scanner := task.NewGroup(ctx)
 	ctx, stop := context.WithCancel(ctx)
 	scanner.Go(func() {
 		earlier := make(map[fileLocation]file, len(before))
 		for _, f := range before {
-			earlier[f.source()] = f
+			if since[f].IsZero() {
+				earlier[f.source()] = f
+			}
 		}
 		for task.Sleep(ctx, pause) {
 			var found []file

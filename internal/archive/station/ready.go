@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -58,7 +59,7 @@ func (s *adder) sort(files []file) (quiet []file, busy []error) {
 			a.pause = max(a.pause, now.Sub(a.since))
 		}
 		if a.file != f {
-			a.file, a.since, a.changed = f, now, met
+			a.file, a.since, a.changed = f, cmp.Or(s.left[f], now), met // the lookout may have seen it first
 		}
 		reason := s.whyWait(&a, now)
 		seen[f.source()] = a
