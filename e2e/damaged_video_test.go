@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"umbra/internal/stream/media/mediatest"
 )
 
@@ -46,7 +48,8 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 
 	archive, site := openPrepared(t, viewer.HTTP+"/browse", watch), openPrepared(t, serveSite(t, origin.Link).HTTP+"/?replay", watch)
 	archive.waitText("show-detail", "About")
-	eval[bool](archive, `(document.getElementById("play").click(), true)`)
+	archive.tabTo("#play")
+	archive.press(kb.Enter)
 	for name, p := range map[string]*page{"the Archive page": archive, "the browser's replay": site} {
 		eventually(t, name+" to pass the damage", func() bool { return eval[bool](p, "Math.max(...seen) > 19") })
 		if eval[int](p, "errors") == 0 {

@@ -18,7 +18,9 @@ export class Screen {
     this.loaded = false;
     /** Set when playback has given up; only a new start clears it. */
     this.failed = false;
-    video.addEventListener("error", () => (this.failed = true));
+    /** Set when the decoder has refused the video. The browser then pauses it, and hls.js clears its error. */
+    this.refused = false;
+    video.addEventListener("error", () => (this.failed = this.refused = true));
     /** Whether the video has stopped because it came to its end. It stays stopped when it is given more. */
     this.ranOut = false;
     video.addEventListener("ended", () => (this.ranOut = true));
@@ -39,7 +41,7 @@ export class Screen {
   /** Plays a source that the video has just been given. */
   start() {
     this.loaded = true;
-    this.failed = this.ranOut = false;
+    this.failed = this.refused = this.ranOut = false;
     this.#drawn = NaN;
     // A browser that refuses to start by itself shows its play button.
     this.video.play().catch(() => {});
@@ -72,7 +74,7 @@ export class Screen {
 
   /** Whether the user, or the browser's autoplay rule, holds the picture still. */
   get paused() {
-    return this.loaded && this.video.paused && !this.video.ended && !this.ranOut && !this.video.error;
+    return this.loaded && this.video.paused && !this.video.ended && !this.ranOut && !this.refused;
   }
 
   /** When the frame on the screen left the source, in Unix ms by the origin's clock; NaN if unknown. */

@@ -16,6 +16,8 @@ const BEHIND_S = 30;
 const AT_ONCE = 4;
 const RETRY_MS = 2000;
 const LOOK_EVERY_MS = 250;
+/** A video rounds the position that it is given. */
+const SAME_TIME_S = 0.01;
 
 /** @type {Omit<Warning, "text">} */
 const LEFT_OUT = { code: "left-out", severity: "degraded" };
@@ -100,7 +102,7 @@ export class Replay extends Screen {
     for (;;) {
       if (this.#better) this.#adopt(this.#better);
       const chunks = this.#show?.chunks ?? [];
-      if (this.failed) [this.#jumpToS, this.#source] = [this.#failedAtS(), undefined];
+      if (this.failed) this.#passFailure(chunks);
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
       if (this.#next === chunks.length) this.#source?.end();
       if (this.#next < chunks.length && this.#newestS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
@@ -121,10 +123,11 @@ export class Replay extends Screen {
     this.#warn();
   }
 
-  /** A chunk that the decoder refuses would stop it again, so it goes on after the last one that it was given. */
-  #failedAtS() {
-    this.failed = false;
-    return this.#show?.chunks.slice(this.#next).find(({ keyframe }) => keyframe)?.positionS ?? 0;
+  /** Pictures that the decoder refuses would stop it again, so a new one starts at the next keyframe. @param {import("./show.js").Show["chunks"]} chunks */
+  #passFailure(chunks) {
+    this.#jumpToS = chunks.find(({ keyframe, positionS }) => keyframe && positionS > this.video.currentTime + SAME_TIME_S)?.positionS;
+    if (this.#jumpToS === undefined) this.#next = chunks.length;
+    [this.failed, this.#source] = [false, undefined];
   }
 
   /** @param {import("./show.js").Show["chunks"]} chunks @param {number} toS */
