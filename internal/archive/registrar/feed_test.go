@@ -82,6 +82,7 @@ func TestAChunkThatASlowDiskHasNotTakenOutlastsAPowerCut(t *testing.T) {
 		if took := save(t, fsys, func(bool) error { time.Sleep(saveWait); return nil }); took > saveWait {
 			t.Errorf("viewers waited %v", took)
 		}
+		synctest.Wait() // the disk's first operation ends at this same instant, and its next must be slow too
 		fsys.SetFault(nil)
 		var seen error
 		if afterPowerCut(t, fsys) == 0 {
