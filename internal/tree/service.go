@@ -90,16 +90,18 @@ func (b *Broadcaster) onCall(now unit.Instant, from netip.AddrPort, m *wire.Call
 }
 
 // setSlots decides how many children a node that stands by takes. The stronger origin relays like any viewer, since its
-// children stay when it takes the show back. The weaker one keeps its slots free for a takeover, unless viewers are in need.
+// children stay when it takes the show back. The weaker one keeps its slots free for a takeover, and lends them only to viewers in need.
 // Otherwise it feeds the children that it has, which climb to the acting origin's free slots in time.
 func (b *Broadcaster) setSlots(now unit.Instant) {
-	if p := &b.partner; p.heardAt != 0 && b.cfg.Upload > p.last.Upload || now < b.service.lendUntil {
+	stronger := b.partner.heardAt != 0 && b.cfg.Upload > b.partner.last.Upload
+	if stronger || now < b.service.lendUntil {
 		b.limits = local.ViewerLimits
 		b.limits.Reserve = tuning.OriginReserve
-		return
+	} else {
+		b.limits = local.LeafLimits
+		b.limits.MinSlots = b.relay.down.Children.Staying()
 	}
-	b.limits = local.LeafLimits
-	b.limits.MinSlots = b.relay.down.Children.Staying()
+	b.limits.Lends = !stronger
 }
 
 // favourPartner lets the stronger origin have the stream from this one, whose children can then move to it.

@@ -46,3 +46,26 @@ func TestARestartedOriginRelaysUntilItHasTheChunksThatViewersLack(t *testing.T) 
 		t.Errorf("it took the show back because %q", w.first.causes)
 	}
 }
+
+func TestSlotsThatTheBackupLendsGoToNoJoiner(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.first.config.Upload, w.backup.config.Upload = 10*streamRate, 10*streamRate
+	w.start(w.first)
+	w.start(w.backup)
+	relay := w.add(hasIPv4, 6*streamRate)
+	relay.config.Origins = w.link()
+	relay.Node = tree.NewViewer(w.now, tree.ViewerConfig{Config: relay.config}, relay)
+	w.run(4 * time.Second)
+	viewers := w.watch(20)
+	w.run(15 * time.Second)
+	watching := func() []*machine {
+		return slices.DeleteFunc(slices.Clone(viewers), func(m *machine) bool { return m.Status(w.now).State != playout.Live })
+	}
+	before := watching()
+	relay.Node = nil
+	w.run(30 * time.Second)
+	if after, lent := watching(), len(w.backup.Status(w.now).Children); !slices.Equal(after, before) || lent == 0 {
+		t.Errorf("%d watched before the relay failed, and %d after, of whom the backup feeds %d", len(before), len(after), lent)
+	}
+}

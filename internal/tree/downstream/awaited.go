@@ -103,10 +103,10 @@ func (cs *Children) viewers() (count int) {
 	return count
 }
 
-// missing returns how many slots are kept for viewers that have yet to return.
+// missing returns how many slots are kept for viewers that have yet to return, or that may need them.
 func (cs *Children) missing(now unit.Instant) int {
 	switch a := &cs.awaited; {
-	case now < a.unknownUntil:
+	case now < a.unknownUntil || cs.node.Limits.Lends:
 		return tuning.MaxSlots
 	case cs.holding(now):
 		return max(0, a.viewers-cs.viewers())

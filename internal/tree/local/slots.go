@@ -13,6 +13,8 @@ type Limits struct {
 	MinSlots, MaxSlots int
 	// MaxClients bounds the peers that use the node as their standby, and also those that use it as their assistant.
 	MaxClients int
+	// Lends says that the slots are only for viewers that must move, and not for joiners or climbers.
+	Lends bool
 }
 
 // The limits of each kind of node.
