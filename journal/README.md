@@ -229,6 +229,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin with no source or no audience displaced one that had both](bug-idle-origin-outranks.md)
 - [A second computer in the same home proved a relay open over IPv6](bug-ipv6-housemate-proves-open.md)
 - [A relay took a joiner while one of its children was late](bug-joiner-beside-a-late-child.md)
+- [Slots that the backup lent to viewers in need went to joiners](bug-lent-slots-go-to-joiners.md)
 - [A relay displaced a child while one was late](bug-exchange-beside-a-late-child.md)
 - [A long exposure brought sound from the time off air into the show](bug-long-exposure-carries-off-air-sound.md)
 - [A viewer on a narrow line kept free slots from the queue](bug-narrow-viewer-keeps-slots.md)
