@@ -48,7 +48,7 @@ func TestGetAndLsSayWhenTheOrderOfVersionsIsUnknown(t *testing.T) {
 	// The advice in that error works, also for the version that is not the likelier.
 	eventually(t, "the origin to have both versions", func() bool {
 		var list struct{ Total int }
-		o.origin.getJSON("/archive/items", &list)
+		o.origin.awaitList("/archive/items", &list)
 		return list.Total == 2
 	})
 	o.add("east", map[string][]byte{"log.txt": []byte("one")})

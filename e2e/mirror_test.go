@@ -55,7 +55,7 @@ func (o *observatory) awaitListed(count int) (rows []listedRow) {
 	o.t.Helper()
 	eventually(o.t, fmt.Sprint("a keeper to list ", count), func() bool {
 		var list struct{ Items []listedRow }
-		o.keepers[0].getJSON("/archive/items", &list)
+		o.keepers[0].awaitList("/archive/items", &list)
 		rows = list.Items
 		return len(rows) == count
 	})

@@ -129,6 +129,24 @@ func (n *node) getJSON(path string, v any) {
 	must(n.t, json.NewDecoder(resp.Body).Decode(v))
 }
 
+// awaitList is getJSON for the archive's lists. It asks again after a 503, which is the answer
+// while a node that is ready still opens its archive, or has found nothing and cannot tell that nothing is there.
+func (n *node) awaitList(path string, v any) {
+	n.t.Helper()
+	eventually(n.t, "an answer to "+path, func() bool {
+		switch code, body := n.get(path); code {
+		case http.StatusOK:
+			must(n.t, json.Unmarshal([]byte(body), v))
+			return true
+		case http.StatusServiceUnavailable:
+			n.t.Logf("GET %s: %d %s", path, code, body)
+		default:
+			n.t.Fatalf("GET %s: %d %s", path, code, body)
+		}
+		return false
+	})
+}
+
 func (n *node) status() (s status) {
 	n.t.Helper()
 	n.getJSON("/status", &s)

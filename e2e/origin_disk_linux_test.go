@@ -60,7 +60,7 @@ func awaitArchived(t *testing.T, origin *node, recordings []*recording) {
 	eventually(t, "the origin to know its keepers", func() bool { return origin.originArchive().Keepers >= 3 })
 	eventually(t, "what was played to be archived", func() bool {
 		var list struct{ Items []struct{ Seq uint64 } }
-		origin.getJSON("/archive/items?stream=1&limit=1000", &list)
+		origin.awaitList("/archive/items?stream=1&limit=1000", &list)
 		for _, item := range list.Items {
 			delete(missing, item.Seq)
 		}

@@ -262,7 +262,7 @@ func TestTheConsolesMarkersAreMomentsOfTheArchive(t *testing.T) {
 		response.Body.Close()
 		eventually(t, "a keeper to list "+want, func() bool {
 			var moments []struct{ Name string }
-			o.keepers[0].getJSON("/archive/moments", &moments)
+			o.keepers[0].awaitList("/archive/moments", &moments)
 			return fmt.Sprint(moments) == want
 		})
 	}

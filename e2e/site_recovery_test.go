@@ -5,7 +5,6 @@ package e2e
 // The page that needs no install never needs a reload.
 
 import (
-	"encoding/json"
 	"maps"
 	"net/http"
 	"path"
@@ -48,11 +47,7 @@ func waitArchived(t *testing.T, origin *node, seconds int) {
 	t.Helper()
 	eventually(t, "the show to be archived", func() bool {
 		var listing struct{ Total int }
-		if code, body := origin.get("/archive/items?stream=1&limit=1"); code == http.StatusServiceUnavailable { // as it may be while keepers join
-			t.Log(body)
-		} else {
-			must(t, json.Unmarshal([]byte(body), &listing))
-		}
+		origin.awaitList("/archive/items?stream=1&limit=1", &listing)
 		return listing.Total >= seconds
 	})
 }

@@ -350,7 +350,7 @@ func TestArchiveWithSomeHoldersOff(t *testing.T) {
 	early := append([]*node{startKeeper(t, origin.Link, "--listen", ownPort(t))}, startKeepers(t, origin, 2)...)
 	archivedChunks := func() int {
 		var list struct{ Total int }
-		origin.getJSON("/archive/items?stream=1", &list)
+		origin.awaitList("/archive/items?stream=1", &list)
 		return list.Total
 	}
 	showFor := func(seconds int) {
@@ -368,7 +368,7 @@ func TestArchiveWithSomeHoldersOff(t *testing.T) {
 	showFor(6)
 	eventually(t, "the new keepers to list both files", func() bool {
 		var list struct{ Total int }
-		late[0].getJSON("/archive/items", &list)
+		late[0].awaitList("/archive/items", &list)
 		return list.Total == 2
 	})
 	origin.kill()
@@ -401,7 +401,7 @@ func TestTheReplayGoesOnPastASegmentThatFails(t *testing.T) {
 		}
 	}
 	eventually(t, "the show to be archived", func() bool {
-		keepers[0].getJSON("/archive/items?stream=1", &show)
+		keepers[0].awaitList("/archive/items?stream=1", &show)
 		return len(show.Items) >= 8
 	})
 	p := openPage(t, keepers[0].HTTP+"/browse")
