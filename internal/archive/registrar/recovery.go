@@ -105,10 +105,10 @@ func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station id
 }
 
 // AwaitDecisions returns once nothing shows that the origin may lack a decision which was made on another disk.
-// A restart of the first origin on its own disk does not count, since that is how a broadcast goes on after its keepers have left.
+// A restart of a single origin does not count, since no command could end that wait if earlier keepers have left.
 func (r *Registrar) AwaitDecisions(ctx context.Context) error {
 	return r.awaitKeepers(ctx, errDecisionsUnknown, func() (bool, error) {
-		return r.caughtUpInTerm() && !r.recovering.Load() && !(r.diskCheck.isPending() && (r.diskCheck.Copy || r.Standby)), nil
+		return r.caughtUpInTerm() && !r.recovering.Load() && !(r.diskCheck.isPending() && (r.diskCheck.Copy || r.checkpointer.isPaired())), nil
 	})
 }
 
