@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/rpc"
 )
 
@@ -44,6 +47,33 @@ func TestASearchThatWaitedForADeadPeerIsStillReused(t *testing.T) {
 		}
 		if searches != 1 {
 			t.Errorf("a mirror's 15 requests took %d searches", searches)
+		}
+	})
+}
+
+// slowIndex is an archive whose every search takes 20 s.
+type slowIndex struct {
+	client.Index
+	searches int
+}
+
+func (s *slowIndex) Search(context.Context, catalogue.Filter, func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+	time.Sleep(20 * time.Second)
+	s.searches++
+	return catalogue.Coverage{}, nil
+}
+
+func TestAReplayFetchesASlowListOfChunksOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		index, chunks := new(slowIndex), listing{filter: catalogue.Filter{Telescope: catalogue.Stream}}
+		for range 3 { // for the page, its Play button and the playlist
+			if _, _, err := chunks.get(t.Context(), httpSource{Fetcher: &client.Fetcher{Index: index}}, listingLife); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		if index.searches != 1 {
+			t.Errorf("the list was fetched %d times", index.searches)
 		}
 	})
 }
