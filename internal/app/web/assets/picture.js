@@ -31,6 +31,7 @@ export class Picture extends Screen {
   #hls;
   #config;
   #timeline = new Timeline();
+  #noteRefusal = () => void (this.failed = this.refused = true);
 
   /**
    * @param {HTMLVideoElement} video
@@ -52,6 +53,7 @@ export class Picture extends Screen {
 
   /** Lets go of the video. */
   stop() {
+    this.#hls?.off(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);
     this.#hls?.destroy();
   }
 
@@ -69,6 +71,8 @@ export class Picture extends Screen {
         this.failed ||= error.fatal;
         this.failedSegment = /(\d+)(\.\w+)+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
+      // hls.js resets a video whose decoder has failed, which pauses it, and may cancel its error event.
+      this.#hls.on(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);
       const { video } = this, timeline = this.#timeline = new Timeline();
       this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset, frag }) => {
         timeline.read(data, offset ?? 0, frag.programDateTime ?? NaN);
