@@ -12,4 +12,4 @@
 
 **Cost.** A viewer keeps its last chunk in memory, and hashes two chunks at such a change of origins. If both faults come together and the two origins also cut that second differently, a part of it can play twice.
 
-**Not fixed.** The same test once saw a gateway's media sequence fall, after two such breaks. The two origins' counts for gateways drift apart as their places do. It was not reproduced.
+The two origins' counts for gateways [drift apart in the same way](bug-gateway-repeats-numbers-after-split.md).

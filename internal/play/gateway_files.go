@@ -52,7 +52,7 @@ type fileMaker struct {
 	lift     uint64
 }
 
-// next returns the chunk's file, or nil if it cannot be decoded, and whether it can follow the last in one playlist.
+// next returns the chunk's file, or nil if it cannot be decoded or its number is taken, and whether it can follow the last in one playlist.
 func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err error) {
 	content, err := media.Parse(c.Bytes())
 	if err != nil {
@@ -70,6 +70,8 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	continues = follows && number == last.number+1 && (breaks == last.breaks && !content.Break || breaks == last.breaks+1)
 
 	switch {
+	case newRun && number <= last.number:
+		m.settings = nil // the origins counted apart during a split, and this number stands for another segment
 	case content.Settings != nil || !follows || newRun && (!continues || content.Follows != m.lineage):
 		m.settings, m.shift = content.Settings, 0
 	case newRun && breaks == last.breaks:

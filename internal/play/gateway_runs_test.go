@@ -129,6 +129,71 @@ func TestGatewaysAgreeAfterARestoreWithTheClockSetBack(t *testing.T) {
 	knownbug.Open(t, "After an origin is restored from its key or an old copy with its clock set back, players may stop if they are moved to a gateway that has started since.", seen)
 }
 
+// listsAcrossAHealedSplit returns the playlists of a gateway from the last second of a split on. It has stayed with the first origin, and then moves
+// to the backup. Each of the breaks in the first origin's feed cuts a second in two, so its counts run ahead of the backup's.
+func listsAcrossAHealedSplit(t *testing.T, breaks uint32) (lists []map[int]listedSegment) {
+	const parted, met, seconds = 3, 15, 30
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		var first, backup media.Numbering
+		var broken uint32
+		for i := range uint32(seconds) {
+			at := noon.Add(time.Duration(i) * time.Second)
+			sign := func(origin *media.Numbering, epoch, broken uint32, isBreak bool) *chunk.Chunk {
+				data := second(t, uint64(i), true, func(c *media.Content) { c.Stretch, c.Break = 1+broken, isBreak })
+				return signedBy(origin, epoch, 100+i+broken, at, data)
+			}
+			c := sign(&first, 1, broken, false)
+			if i < parted {
+				backup.Follow(c.Bytes(), chunk.PlaceOf(c.Seq))
+			} else if other := sign(&backup, 2, 0, false); i >= met {
+				c = other
+			}
+			if h.Chunk(c); i > parted && broken < breaks {
+				broken++
+				h.Chunk(sign(&first, 1, broken, true))
+			}
+			if synctest.Wait(); i >= met-1 {
+				lists = append(lists, listedBy(g))
+			}
+		}
+	})
+	return lists
+}
+
+func TestAGatewayGivesNoNumberToTwoSegmentsWhenASplitHeals(t *testing.T) {
+	others := listsAcrossAHealedSplit(t, 0) // as on the backup's side, which has seen no break
+	for _, breaks := range []uint32{1, 3} {
+		lists, named := listsAcrossAHealedSplit(t, breaks), map[int]string{}
+		for i, list := range lists {
+			for number, s := range list {
+				if before, again := named[number]; again && before != s.uri {
+					t.Fatalf("with %d breaks, %d s after the split number %d is %s, and it was %s", breaks, i, number, s.uri, before)
+				}
+				named[number] = s.uri
+			}
+		}
+		if got, want := lists[len(lists)-1], others[len(others)-1]; len(got) == 0 || !maps.Equal(got, want) {
+			t.Errorf("with %d breaks, it ends with %v, and another gateway with %v", breaks, got, want)
+		}
+		if numbers := slices.Sorted(maps.Keys(named)); numbers[len(numbers)-1]-numbers[0] != len(numbers)-1 {
+			t.Errorf("with %d breaks, it leaves out some of the numbers: %v", breaks, numbers)
+		}
+	}
+}
+
+func TestAGatewaysCountOfBreaksDoesNotFallWhenASplitHeals(t *testing.T) {
+	var seen error
+	highest := 0
+	for _, list := range listsAcrossAHealedSplit(t, 3) {
+		newest := list[slices.Max(slices.Collect(maps.Keys(list)))].discontinuity
+		if newest < highest {
+			seen = fmt.Errorf("it fell from %d to %d", highest, newest)
+		}
+		highest = max(highest, newest)
+	}
+	knownbug.Open(t, "When two origins meet after a split in which one's encoder line broke, a gateway's discontinuity sequence can fall, which HLS forbids.", seen)
+}
+
 func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {
 	data := second(t, 1, true)
 	withGateway(t, func(h *Hub, g *Gateway, status func() int) {
