@@ -17,6 +17,6 @@ For that reason the print takes only a chunk's largest frame of sound, and the c
 **Tests.** TestALaterFeedOfAStillPictureIsPlacedByItsSound, TestMovingPicturesArePlacedWhateverTheirSound, TestSoundChangesOnlyTheUpperHalfOfAFingerprint and five cases in TestTheShowIsWhatWasOnAir.
 On real processes the viewer and the export had every second once, at 24 and 30 frames a second, and with either feed the later.
 
-**Limits.** Seconds with the same pictures and the same sound, such as a silent card's, still cannot be told apart. Nor can the replay know a loop that neither run has played twice.
+**Limits.** Seconds with the same pictures and the same sound, such as a silent card's, still cannot be told apart. A loop that neither run has played twice is [a case of its own](bug-recording-played-again-cuts-replay.md).
 
 **Cost.** A checksum of each frame of sound, and 128 prints in memory. If two origins on different clocks really were on air together with a still picture, the replay now has that stretch twice. None of this was measured.

@@ -54,16 +54,29 @@ func join(show, next []Place) cut {
 	}
 	// The two clocks may be far apart, so only equal pictures can show that what was on air comes twice.
 	if offset, found := clockOffset(lastEpoch(show), next, loops); found {
-		if o := align(show, next, offset, loops); offset.Abs() < maxApart || o.twins >= max(leastTwins, o.length()/2) {
+		if o := align(show, next, offset, loops); offset.Abs() < maxApart || o.twins >= max(leastTwins, o.length()/2) && !playsAgain(show, next) {
 			return o.best()
 		}
 	}
 	c := align(show, next, 0, loops).best()
-	if seen := func(p Place) bool { return !p.Unseen }; slices.ContainsFunc(show[c.keep:], seen) || slices.ContainsFunc(next[:c.from], seen) ||
-		!slices.ContainsFunc(show[:c.keep], seen) && !slices.ContainsFunc(next[c.from:], seen) {
+	if anySeen(show[c.keep:]) || anySeen(next[:c.from]) || !anySeen(show[:c.keep]) && !anySeen(next[c.from:]) {
 		return whole
 	}
 	return c
+}
+
+func anySeen(chunks []Place) bool {
+	return slices.ContainsFunc(chunks, func(p Place) bool { return !p.Unseen })
+}
+
+// playsAgain reports whether the epoch begins a new run that is dated after the show's last, has that one's very first pictures, and like it had viewers.
+// A recording or a long loop does that, and its sound may be new. An origin that starts beside the other comes in part-way.
+func playsAgain(show, next []Place) bool {
+	startOf := func(run string) int { return slices.IndexFunc(show, func(p Place) bool { return p.Run == run }) }
+	last := show[len(show)-1]
+	run := show[startOf(last.Run):]
+	opens := func(p Place) bool { return p.Print != 0 && p.Print == run[0].Print }
+	return startOf(next[0].Run) < 0 && next[0].Time > last.Time && slices.ContainsFunc(next, opens) && anySeen(run) && anySeen(next)
 }
 
 func lastEpoch(show []Place) []Place {

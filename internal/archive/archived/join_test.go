@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/lab/knownbug"
 )
 
 func (p Place) Place() Place { return p }
@@ -54,21 +55,27 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 		"the same, and the backup begins there":       {[]stretch{{7, 1, 1, 0, "abcdx"}, {7, 2, 5, 4, "efg"}}, "abcdefg", 0},
 		"the same, and viewers skip that second":      {[]stretch{{7, 1, 1, 0, "abcdx"}, {7, 2, 3, 2, "CDEfg"}}, "abcdefg", 0},
 		"a reopening moves one origin's places on":    {[]stretch{{7, 1, 1, 0, "abCDEF"}, {7, 2, 6, 4, "efgh"}}, "abcdefgh", 0},
-		"two encoders":                                  {[]stretch{{7, 1, 1, 0, "abcdEF"}, {7, 2, 900, 4.2, "wxyz"}}, "abcdwxyz", 0},
-		"a still picture":                               {[]stretch{{7, 1, 1, 0, "aaaaaa"}, {7, 2, 4, 3.3, "AAAaa"}}, "aaaaaaaa", 0},
-		"a restart beside the backup":                   {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "cdefghi"}}, "abcdefghi", 0},
-		"the same with a clock that is a day ahead":     {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 86400, "cdefghi"}}, "abcdefghi", 0},
-		"a short overlap on another clock":              {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 5, "fghi"}}, "abcdefghi", 0},
-		"a run of one chunk on another clock":           {[]stretch{{7, 1, 1, 0, "ABCDEFGHIJKL"}, {8, 2, 900, 3, "d"}}, "abcdefghijkl", 0},
-		"the same with another telescope and no viewer": {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "STUVWxy"}}, "abcdefgxy", 0},
-		"a restart with the clock set back":             {[]stretch{{7, 2, 1, 100, "abcd"}, {8, 3, 900, 0, "wxyz"}}, "abcdwxyz", 0},
-		"a title card goes on after the backup starts":  {[]stretch{{7, 1, 1, 0, "xabcdab"}, {8, 2, 900, 9, "abcdabc"}}, "xabcdababcdabc", 0},
-		"the same with a part that each has once":       {[]stretch{{7, 1, 1, 0, "abcdefabcd"}, {8, 2, 900, 11, "fabcde"}}, "abcdefabcdfabcde", 0},
-		"the same on one clock":                         {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 10, "abab"}}, "abababababab", 0},
-		"a title card that both had on air":             {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 6.1, "abab"}}, "ababababab", 0},
-		"the encoder starts again with the same card":   {[]stretch{{7, 1, 1, 0, "xyzababababa"}, {8, 2, 900, 15, "xyzababababab"}}, "xyzababababaxyzababababab", 0},
-		"one origin plays a file again":                 {[]stretch{{7, 1, 1, 0, "abcd"}, {8, 3, 900, 6, "abcd"}}, "abcdabcd", 0},
-		"the other origin plays the opening again":      {[]stretch{{7, 1, 1, 0, "abcdefghij"}, {8, 2, 900, 12, "abcwxyz"}}, "abcdefghijabcwxyz", 0},
+		"two encoders":                                     {[]stretch{{7, 1, 1, 0, "abcdEF"}, {7, 2, 900, 4.2, "wxyz"}}, "abcdwxyz", 0},
+		"a still picture":                                  {[]stretch{{7, 1, 1, 0, "aaaaaa"}, {7, 2, 4, 3.3, "AAAaa"}}, "aaaaaaaa", 0},
+		"a restart beside the backup":                      {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "cdefghi"}}, "abcdefghi", 0},
+		"the same with a clock that is a day ahead":        {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 86400, "cdefghi"}}, "abcdefghi", 0},
+		"a short overlap on another clock":                 {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 5, "fghi"}}, "abcdefghi", 0},
+		"a run of one chunk on another clock":              {[]stretch{{7, 1, 1, 0, "ABCDEFGHIJKL"}, {8, 2, 900, 3, "d"}}, "abcdefghijkl", 0},
+		"the same with another telescope and no viewer":    {[]stretch{{7, 2, 1, 0, "abcdefg"}, {8, 3, 900, 2, "STUVWxy"}}, "abcdefgxy", 0},
+		"a restart with the clock set back":                {[]stretch{{7, 2, 1, 100, "abcd"}, {8, 3, 900, 0, "wxyz"}}, "abcdwxyz", 0},
+		"a title card goes on after the backup starts":     {[]stretch{{7, 1, 1, 0, "xabcdab"}, {8, 2, 900, 9, "abcdabc"}}, "xabcdababcdabc", 0},
+		"the same with a part that each has once":          {[]stretch{{7, 1, 1, 0, "abcdefabcd"}, {8, 2, 900, 11, "fabcde"}}, "abcdefabcdfabcde", 0},
+		"the same on one clock":                            {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 10, "abab"}}, "abababababab", 0},
+		"a title card that both had on air":                {[]stretch{{7, 1, 1, 0, "abababab"}, {7, 2, 900, 6.1, "abab"}}, "ababababab", 0},
+		"the encoder starts again with the same card":      {[]stretch{{7, 1, 1, 0, "xyzababababa"}, {8, 2, 900, 15, "xyzababababab"}}, "xyzababababaxyzababababab", 0},
+		"one origin plays a file again":                    {[]stretch{{7, 1, 1, 0, "abcd"}, {8, 3, 900, 6, "abcd"}}, "abcdabcd", 0},
+		"each origin plays one recording":                  {[]stretch{{7, 1, 1, 0, "abcdefg"}, {8, 2, 900, 60, "Abcdefgh"}}, "abcdefgabcdefgh", 0},
+		"a clip loops once the backup has started":         {[]stretch{{7, 1, 1, 0, "abcdefghij"}, {8, 2, 900, 12, "mnabcdefgh"}}, "abcdefghijmnabcdefgh", 0},
+		"the same, and the backup begins within it":        {[]stretch{{7, 1, 1, 0, "abcdefg"}, {8, 2, 900, 12, "defghiab"}}, "abcdefgdefghiab", 0},
+		"a lone backup's clock is a day ahead":             {[]stretch{{7, 1, 1, 0, "abcdefg"}, {8, 2, 900, 86400, "ABCDEFGH"}}, "abcdefgh", 0},
+		"parted from the start, with a clock behind":       {[]stretch{{7, 1, 1, 900, "abcdefg"}, {8, 2, 900, 0, "abcdefgh"}}, "abcdefgh", 0},
+		"a restart beside a takeover, with a clock behind": {[]stretch{{7, 1, 1, 900, "abc"}, {8, 3, 900, 0, "defg"}, {7, 4, 4, 903, "defgh"}}, "abcdefgh", 0},
+		"the other origin plays the opening again":         {[]stretch{{7, 1, 1, 0, "abcdefghij"}, {8, 2, 900, 12, "abcwxyz"}}, "abcdefghijabcwxyz", 0},
 	} {
 		show, leftOut := Show(placesOf(c.stretches))
 		var got strings.Builder
@@ -79,6 +86,24 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 			t.Errorf("%s: got %s with %d left out, want %s with %d", name, &got, leftOut, c.want, c.leftOut)
 		}
 	}
+}
+
+// The entries of these runs are like those of two origins that were on air together, one of them with its clock ahead.
+func TestTheShowKeepsAClipThatTheOtherOriginPlaysAgain(t *testing.T) {
+	var seen error
+	if show, _ := Show(placesOf([]stretch{{7, 1, 1, 0, "xyzabcd"}, {8, 2, 900, 60, "abcdef"}})); len(show) != 13 {
+		seen = fmt.Errorf("it has %d of 13 seconds", len(show))
+	}
+	knownbug.Open(t, "If one origin's run ends with a recording or a long loop, and the other starts later and plays that part again, the replay and export can have those seconds only once.", seen)
+}
+
+// The entries of these runs are like those of one recording that is played on each origin in turn.
+func TestTheShowHasEachSecondOnceIfTheOriginsNeverMet(t *testing.T) {
+	var seen error
+	if show, _ := Show(placesOf([]stretch{{7, 1, 1, 0, "abcdef"}, {8, 2, 900, 3600, "abcdef"}})); len(show) != 6 {
+		seen = fmt.Errorf("it has %d seconds for 6", len(show))
+	}
+	knownbug.Open(t, "If two origins start parted, both have viewers, and their clocks differ by more than the split lasts, the replay and export can have that stretch twice.", seen)
 }
 
 // The backup's copies of its first seconds may lack sound.
