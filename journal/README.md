@@ -211,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An origin that was away ended every gateway player](bug-gateway-origin-away.md)
 - [The gateway fallback never played a stream that has only recovery points](bug-gateway-recovery-points.md)
 - [Every gateway refused its playlist while the source was late](bug-gateway-refuses-late-source.md)
+- [When a split healed, a gateway gave one number to two segments](bug-gateway-repeats-numbers-after-split.md)
 - [A gateway's sequence went back after a restart with the clock set back](bug-gateway-sequence-falls.md)
 - [A gateway's players skipped to the next keyframe at a takeover](bug-gateway-skips-at-takeover.md)
 - [`get` by an older version's SHA-256 gave it the plain name](bug-get-by-hash-takes-the-name.md)
@@ -325,6 +326,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A damaged line of a receipt was passed over in silence](bug-receipt-damaged-line.md)
 - [`verify` misjudged downloads](bug-receipt-from-get.md)
 - [An encoder that reconnected stayed seconds late for good](bug-reconnected-feed-stays-late.md)
+- [A recording that the other origin played again cut the first run from the replay](bug-recording-played-again-cuts-replay.md)
 - [An origin on an empty disk took the word of a backup that had been away](bug-recovery-from-a-stale-backup.md)
 - [Viewers without UDP try relays whose TCP port is closed](bug-relay-closed-to-tcp.md)
 - [A quick restart beside a small backup made the show change hands four times](bug-relief-is-overruled.md)
