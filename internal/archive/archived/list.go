@@ -188,7 +188,7 @@ func (s *Survey) Show() []Row {
 				broke++
 			}
 		}
-		slices.SortFunc(all[:count], func(a, b Row) int { return cmp.Compare(a.At.Print, b.At.Print) })
+		slices.SortStableFunc(all[:count], func(a, b Row) int { return cmp.Compare(a.At.Print, b.At.Print) }) // a second kind of sort would add to the page's download
 		row.At.Print, row.At.Unseen, row.Break = all[count/2].At.Print, 2*unseen > count, 2*broke > count
 		joined, all = append(joined, row), all[count:]
 	}
