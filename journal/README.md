@@ -311,6 +311,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Posted chunks broke the replay for good](bug-posted-chunks-break-replay.md)
 - [Seconds that a power cut took were not counted](bug-power-cut-loss-not-counted.md)
 - [The console misjudged the programme's room](bug-programme-room.md)
+- [One lost packet from the encoder stopped every page in Chromium](bug-pages-stop-at-refused-video.md)
+- [A restored origin published a file that had been withdrawn](bug-publish-while-recovering.md)
 - [`publish` signed an edition with a file that could not be fetched](bug-publish-damaged-file.md)
 - [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
 - [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
@@ -438,6 +440,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A watch missed a frame that came and went while it was adding others](bug-watch-blind-during-a-pass.md)
 - [`add --watch` ended when the origin restarted and keepers were late](bug-watch-dies-at-origin-restart.md)
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
+- [A watch took a scratch file for a frame, and a frame for a scratch file](bug-watch-misjudges-files-around-a-pass.md)
 - [A watch failed because its folder was away for a moment](bug-watch-share-away.md)
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
 - [The documented wget command cut a mirror's good files short](bug-wget-truncates-mirror.md)

@@ -8,13 +8,15 @@ A script that cuts a viewer off for 4 or 9 s while its list is asked for showed 
 **Cause.** `recent.get` kept a search for four times as long as it took, even if it only waited for the network. That rule was old. But a page used to come fresh from a keeper,
 and is now [as of the start of its view](bug-keeper-leaves-files-out.md), so a kept view hides all news.
 
-**Fix.** One rule holds for every kept search: views, moments, the list of chunks and a keeper's list for browsers. A result is reused for 2 s after its search ends, and never for a request
+**Fix.** One rule holds for views, moments and a keeper's list for browsers. A result is reused for 2 s after its search ends, and never for a request
 that comes over 10 s after the search began.
 
 **A wrong first try** had a bound of 5 s. With both origins and one of four keepers just killed, every search waits 5 s for that keeper, so none was reused, and a mirror got 9 files in 45 s.
 
-**Tests.** TestASlowSearchIsKeptNoLongerThanAQuickOne and TestASearchThatWaitedForADeadPeerIsStillReused. On real processes, after outages of 3, 4 and 9 s, a mirror gave the old file
+**A wrong second try** put the list of chunks under that rule too. A tester showed that a replay from a slow keeper then fetched it three times, and began after 40 s in place of 4. That list says as of when it is complete, so a slow one is kept as before.
+
+**Tests.** TestAReplayFetchesASlowListOfChunksOnce, TestASlowSearchIsKeptNoLongerThanAQuickOne and TestASearchThatWaitedForADeadPeerIsStillReused. On real processes, after outages of 3, 4 and 9 s, a mirror gave the old file
 for 16, 22 and 38 s before the fix, and for at most 2 s after it.
 
 **Cost.** Searches are no longer held to a fifth of a peer's time. In the 45 s after that kill, a mirror that asks for one file at a time got 205, where it had got 580.
-Where every search takes over 10 s, none is reused.
+Where every search takes over 10 s, no view is reused.
