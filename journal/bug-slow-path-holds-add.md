@@ -1,13 +1,33 @@
-# A slow path to one keeper holds an add up
+# A slow path to one keeper held an add up
 
-**Found by** the simulator's random schedules: a file of 9 MB was not archived after 50 s of calm. This bug is open.
+**Found by** the simulator's random schedules: a file of 9 MB was not archived after 50 s of calm (seed 205).
 
-**How it showed.** The network lost 2% of packets, with round trips of 60 to 300 ms. Three keepers retired in the middle of the upload, which threw away most of its first 14 s. The add kept moving, and had sent 8.5 of 9.3 MB when the run ended. That schedule ran out of time with 8 of 24 seeds.
+**How it showed.** The network lost 2% of packets, with round trips of 60 to 300 ms. Three keepers retired in the middle of the upload. The add kept moving, but ran out of time with 11 of 32 seeds.
+The last three pieces waited over 25 s on the slowest path, and for the last 10 s the other two paths were idle.
 
-**Cause.** There are two. Loss holds each QUIC connection to about 0.3 to 0.6 Mbps, so the whole add gets under 2 Mbps. Also, a keeper is given pieces by how fast it passes them on, not by how fast it receives them, and a piece on its way to one keeper is sent to no other. The last three pieces waited over 25 s on the slowest path, and for the last 10 s the other two paths were idle.
+**Cause.** Each piece had one way to each keeper, chosen once. A piece on its way to one keeper was sent to no other, however long it took.
+[Slow pulls](bug-slow-pulls-hold-add.md) and [sources that have gone](bug-backlog-waits-on-moved-keepers.md) are the same mistake.
 
-**Tried.** Each path was given only what it had been measured to carry in 3 s. With a floor of one piece that did not help, since one piece uses only one of a path's three connections. With a floor of three, the first seed passed, and an upload with one path of 1 Mbps took 20 s instead of 23 s. But 7 of the 24 seeds still failed, so the change was left out.
+**Fix.** A piece that is late is raced in the other way, and the loser is cancelled (`internal/archive/upload/race.go`). The sender pushes beside a late pull.
+A keeper pulls beside a late push, and the others stop waiting for that push. Late is 3 s, or twice what the sender's line needs for all its pushes, at the best rate that it has lately shown.
+A push is never late while the line is over half used. Keepers that repair or hand over do not race, since that upload is a volunteer's.
 
-**Not tried.** Sending the last pieces again on the idle paths, and letting a keeper that retires finish an upload that it has begun.
+| Rule | Schedule 205, failures in 32 seeds | Its mean time for a file | Bytes that its sender sent, per byte |
+| --- | --- | --- | --- |
+| Before | 11 | 70 s | 1.31 |
+| Late is twice the time of a recent push | 4 in 16 | | |
+| Late is 4 s, and twice the time of pushes to that keeper | 6 | 65 s | 1.61 |
+| The fix | 1 | 63 s | 1.73 |
 
-**Test.** TestASlowPathToOneKeeperDoesNotHoldAnUploadUp, which is expected to fail. It shows the second cause.
+The two thriftier rules fail because loss slows each path by itself. A push takes 7 s there while the line is idle, and a second path still adds its rate.
+An earlier try gave each path only what it had carried in 3 s, and 7 of 24 seeds still failed.
+Without the rule about a line in use, a sender at 500 kbps sent 20 pieces as 25: its last pushes looked late once the others had ended.
+
+**Cost.** A station or an origin with upload to spare sends more, up to one copy for each keeper. Over 69 random schedules with files, which all have faults, senders sent 1.70 times their files' bytes instead of 1.37, and a file took 21.8 s instead of 23.1 s.
+Those figures are from before the rule about a line in use. With prompt keepers, or on a narrow line, nothing is sent twice.
+
+**What is left** is speed. Loss of 2% holds each connection to 0.3 to 0.6 Mbps, so the simulator's check `left-unarchived` still fails some runs.
+In 16 seeds each, schedule 5143 failed 4 times before and after, and schedule 5067 failed 6 times instead of 8. In the one run of each that was traced, pieces kept arriving at every keeper until the end.
+A path that has not shown 400 kbps gets only one connection from the sender. Giving it three was not tried.
+
+**Tests.** TestASlowPathToOneKeeperDoesNotHoldAnUploadUp took 44 s and now takes 13 s. TestNoPieceIsSentTwiceWhereThatWouldNotHelp guards the cost.

@@ -1,16 +1,16 @@
-# Keepers that pass pieces on slowly hold an add up
+# Keepers that pass pieces on slowly held an add up
 
-**Found by** the simulator's random schedules. Three of them ended with `left-unarchived`, and two had sent every byte. They had three different causes, and only the first is this bug. It is open.
+**Found by** the simulator's random schedules. Three of them ended with `left-unarchived`, and two had sent every byte. They had three different causes, and only the first is this bug.
 
 **How it showed.** In seed 5067, with 2% loss and round trips of 60 to 300 ms, a station had sent its 1.3 MB at 46 s, and nothing of it was archived at 70 s.
 The bytes that count as sent are those on one keeper, and the keepers were still copying them among themselves. Five pulls were given up after 15 s each between 52 and 66 s.
 In the other station's add, one piece was pulled from one keeper from 36 to 51 s, and from another until 66 s. The station then sent it in 1.1 s. When the schedule was played for 150 s, all files were archived by 92 s.
 
-**Cause.** A sender gives a pull up only after 15 s, and then tries the next keeper that has the piece before it sends the piece itself. Its own line may be idle all that time. Why those keepers gave so slowly was not traced.
+**Cause.** A sender gave a pull up only after 15 s, and then tried the next keeper that had the piece before it sent the piece itself. Its own line could be idle all that time.
 
-**Not tried.** Sending a late piece beside its pull, when the sender has upload to spare. That would cost stations more upload, and needs measuring over many seeds.
+**Fix.** The sender pushes a late piece beside its pull. [The entry on slow paths](bug-slow-path-holds-add.md) has the rule, its cost and what is left. In 16 seeds of schedule 5067, 16 files are unarchived at the end instead of 33.
 
-**Test.** TestKeepersThatPassPiecesOnSlowlyDoNotHoldAnUploadUp, which is expected to fail.
+**Test.** TestKeepersThatPassPiecesOnSlowlyDoNotHoldAnUploadUp took 20 s and now takes 8 s.
 
 ## The other two schedules
 

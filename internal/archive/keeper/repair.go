@@ -25,7 +25,7 @@ func (k *Keeper) copyTo(ctx context.Context, s shelfView, job upload.Upload) []*
 	} else if job.Prepare == nil {
 		job.Prepare = k.entrySender(s.signed)
 	}
-	job.Warrant = k.warrants.of(s.id)
+	job.Warrant, job.Patient = k.warrants.of(s.id), true
 	job.Read = func(piece int, buf []byte) ([]byte, error) { return k.store.Piece(s.id, piece, buf) }
 	job.Dropped = func(other *placement.Keeper, err error) {
 		if k.Log.Debug("a keeper did not take a copy", "peer", other.Key, "err", err); errors.Is(err, upload.ErrProof) {

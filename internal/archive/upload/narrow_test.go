@@ -42,6 +42,10 @@ func standIn(t *testing.T, host *memnet.Host, data []byte) *placement.Keeper {
 
 // slowStandIn starts one whose sources take so long to give each piece.
 func slowStandIn(t *testing.T, host *memnet.Host, data []byte, pull time.Duration) *placement.Keeper {
+	return standInThatPulls(t, host, data, func() error { time.Sleep(pull); return nil })
+}
+
+func standInThatPulls(t *testing.T, host *memnet.Host, data []byte, pull func() error) *placement.Keeper {
 	e, mux := endpointOn(t, host), rpc.NewMux()
 	k := &placement.Keeper{Key: identity.KeyOf(e.Key), Addr: host.Addr}
 	copy(k.Machine[:], k.Key[:])
@@ -64,8 +68,7 @@ func slowStandIn(t *testing.T, host *memnet.Host, data []byte, pull time.Duratio
 		return note(f.Index, err)
 	})
 	rpc.Pull.Handle(mux, func(_ context.Context, _ rpc.Contact, order rpc.PullRequest) (rpc.None, error) {
-		time.Sleep(pull)
-		return note(order.Piece.Index, nil)
+		return note(order.Piece.Index, pull())
 	})
 	rpc.Commit.Handle(mux, func(context.Context, rpc.Contact, store.ID) (rpc.None, error) { return rpc.None{}, nil })
 	rpc.Prove.Handle(mux, func(_ context.Context, _ rpc.Contact, c rpc.Challenge) ([32]byte, error) {

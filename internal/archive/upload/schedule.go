@@ -37,11 +37,12 @@ type uploadTarget struct {
 	lateAt                       time.Time // when to dial another keeper as well; zero once this one has answered
 
 	have, coming []bool // by piece
-	arriving     int    // calls that bring it a piece
-	pushed       int    // those of them from this peer
-	giving       int    // pulls from it
+	arriving     []*delivery
+	pushed       int // those of them from this peer
+	giving       int // pulls from it
 	given        int
 	took         time.Duration         // by its pulls, smoothed
+	failing      bool                  // the last pull from it failed
 	pullFailures map[*uploadTarget]int // by source
 }
 
@@ -58,10 +59,11 @@ func (m *uploadTarget) delay() time.Duration { return m.pace() * time.Duration(m
 // schedule starts whatever can start: one piece for each keeper in turn.
 func (r *uploadRun) schedule() {
 	r.report()
+	r.line.sample(r.env.Now(), r.endpoint.Pushed(), len(r.pushes))
 	for moved := true; moved; {
 		moved = false
 		for _, m := range r.targets {
-			if m.begun && !m.committing && m.arriving < maxArriving && r.advance(m) {
+			if m.begun && !m.committing && len(m.arriving) < maxArriving && r.advance(m) {
 				moved = true
 			}
 		}
@@ -91,6 +93,8 @@ func (r *uploadRun) advance(m *uploadTarget) bool {
 	case fresh >= 0 && r.backlog(m) < r.forwardingLimit(m):
 		r.bring(m, fresh, nil)
 		return true
+	case r.race(m):
+		return true
 	case !slices.Contains(m.have, false):
 		m.committing = true
 		r.start(func() error { return r.commit(m.keeper) }, func(err error) { m.committed = r.dropIfFailed(m, err) })
@@ -109,7 +113,7 @@ func (r *uploadRun) sourceOf(m *uploadTarget, piece int) (source *uploadTarget, 
 		case !m.uses(from), r.passesOver(from):
 		case from.has(piece) && (source == nil || from.delay() < source.delay()):
 			source = from
-		case from.awaits(piece):
+		case from.awaits(piece) && !r.isOverdue(from, piece):
 			awaited = from
 		case from.preferred && !from.begun:
 			soon = true
@@ -126,10 +130,10 @@ func (r *uploadRun) passesOver(from *uploadTarget) bool {
 	return from.pace() >= slowFailure && r.hasSpareUpload()
 }
 
-// helps reports whether this peer sends pieces that a seed could give. A deposit that replaces a holder would otherwise
-// stand idle for minutes, while the other two pass the shelf on over narrow lines.
+// helps reports whether this peer sends pieces that a keeper could give, because they would be late. It is quicker to help a seed:
+// a deposit that replaces a holder has nothing else to send, while the other two pass the shelf on over narrow lines.
 func (r *uploadRun) helps(source *uploadTarget) bool {
-	return r.Displace && source.seed && source.took > usualPace && r.hasSpareUpload()
+	return r.Displace && source.seed && source.took > usualPace && r.hasSpareUpload() || r.mayRace() && source.took > r.patience()
 }
 
 // forwardingLimit is how many pieces may wait on m to be passed on. A keeper that is far slower than
@@ -149,7 +153,7 @@ func (r *uploadRun) forwardingLimit(m *uploadTarget) int {
 // backlog counts the pieces that only m has or awaits, while others look to it for them.
 func (r *uploadRun) backlog(m *uploadTarget) (count int) {
 	if r.passesOver(m) || !slices.ContainsFunc(r.targets, func(other *uploadTarget) bool { return !other.seed && other.uses(m) }) {
-		return m.arriving
+		return len(m.arriving)
 	}
 	for piece := range m.have {
 		if (m.have[piece] || m.coming[piece]) && !slices.ContainsFunc(r.targets, func(other *uploadTarget) bool { return other != m && other.has(piece) }) {
@@ -161,41 +165,55 @@ func (r *uploadRun) backlog(m *uploadTarget) (count int) {
 
 // bring tells m to pull a piece from source. If source is nil, this peer sends the piece itself.
 func (r *uploadRun) bring(m *uploadTarget, piece int, source *uploadTarget) {
-	m.coming[piece] = true
-	m.arriving++
-	call := func() error { return r.push(m.keeper, piece) }
+	ctx, cancel := context.WithCancel(r.ctx)
+	d := &delivery{piece: piece, source: source, began: r.env.Now(), cancel: cancel}
+	m.arriving, m.coming[piece] = append(m.arriving, d), true
+	call := func() error { return r.push(ctx, m.keeper, piece) }
 	if source != nil {
 		source.giving++
-		call = func() error { return r.pull(m.keeper, source.keeper, piece) }
+		call = func() error { return r.pull(ctx, m.keeper, source.keeper, piece) }
 	} else {
 		m.pushed++
 	}
-	started := r.env.Now()
-	r.start(call, func(err error) {
-		m.coming[piece] = false
-		m.arriving--
-		if source == nil {
-			m.pushed--
-		} else {
-			source.giving--
-			if errors.Is(err, rpc.ErrSource) {
-				if m.pullFailures[source]++; r.env.Since(started) >= slowFailure {
-					m.pullFailures[source], source.took = maxPullFailures, r.env.Since(started)
-				}
-				return
-			}
-			if err == nil {
-				source.given, source.took = source.given+1, (cmp.Or(source.took, r.env.Since(started))+r.env.Since(started))/2
-			}
+	r.start(call, func(err error) { r.delivered(m, d, err) })
+}
+
+// delivered takes the result of a push or a pull.
+func (r *uploadRun) delivered(m *uploadTarget, d *delivery, err error) {
+	d.cancel()
+	m.arriving = slices.DeleteFunc(m.arriving, func(other *delivery) bool { return other == d })
+	rival := cmp.Or(m.waysOf(d.piece))
+	m.coming[d.piece] = rival != nil
+	source, took := d.source, r.env.Since(d.began)
+	if source == nil {
+		m.pushed--
+	} else {
+		source.giving--
+	}
+	switch {
+	case m.have[d.piece]: // it has lost a race
+		if source != nil {
+			source.took = max(source.took, took)
 		}
-		m.have[piece] = r.dropIfFailed(m, err)
-	})
+		return
+	case source != nil && errors.Is(err, rpc.ErrSource):
+		source.failing = true
+		if m.pullFailures[source]++; took >= slowFailure {
+			m.pullFailures[source], source.took = maxPullFailures, took
+		}
+		return
+	case source != nil && err == nil:
+		source.given, source.took, source.failing = source.given+1, (cmp.Or(source.took, took)+took)/2, false
+	}
+	if m.have[d.piece] = r.dropIfFailed(m, err); rival != nil {
+		rival.cancel()
+	}
 }
 
 // pull has one keeper fetch a piece from another. A source whose line is taken by the stream may need minutes.
 // So a pull that has taken slowFailure counts as failed once this peer has upload to spare, and could send the piece itself.
-func (r *uploadRun) pull(to, from *placement.Keeper, piece int) error {
-	ctx, giveUp := context.WithCancel(r.ctx)
+func (r *uploadRun) pull(ctx context.Context, to, from *placement.Keeper, piece int) error {
+	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	r.calls.Go(func() {
 		for wait := slowFailure; task.Sleep(ctx, wait); wait = usualPace {

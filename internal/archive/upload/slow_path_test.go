@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,13 +9,11 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/unit"
-	"umbra/lab/knownbug"
 	"umbra/lab/memnet"
 )
 
 // Only the sender's path to the first keeper is slow: the stand-ins pull from each other at once.
 func TestASlowPathToOneKeeperDoesNotHoldAnUploadUp(t *testing.T) {
-	var late error
 	synctest.Test(t, func(t *testing.T) {
 		const line, slow, pieces = 8 * unit.Mbps, 100 * unit.Kbps, 40
 		network, data := new(memnet.Network), make([]byte, pieces*store.PieceBytes)
@@ -31,8 +28,7 @@ func TestASlowPathToOneKeeperDoesNotHoldAnUploadUp(t *testing.T) {
 		}
 		took, limit := time.Since(began), 2*line.Time(len(data))
 		if took > limit {
-			late = fmt.Errorf("it took %v, and should take at most %v", took, limit)
+			t.Errorf("it took %v, and should take at most %v", took, limit)
 		}
 	})
-	knownbug.Open(t, "If the path to one keeper is slow, add waits for the pieces that it gave that keeper while the others are idle.", late)
 }

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/unit"
-	"umbra/lab/knownbug"
 	"umbra/lab/memnet"
 )
 
@@ -37,9 +35,7 @@ func TestKeepersThatPassPiecesOnSlowlyDoNotHoldAnUploadUp(t *testing.T) {
 	if took := withPullsOf(0); took > limit {
 		t.Errorf("with prompt keepers it took %v, and should take at most %v", took, limit)
 	}
-	var late error
 	if took := withPullsOf(time.Minute); took > limit {
-		late = fmt.Errorf("it took %v, and should take at most %v", took, limit)
+		t.Errorf("it took %v, and should take at most %v", took, limit)
 	}
-	knownbug.Open(t, "If keepers are slow to pass pieces on, add waits 15 s for each before it sends a piece again itself, though its own line is idle.", late)
 }

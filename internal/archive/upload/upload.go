@@ -30,6 +30,7 @@ type Uploader struct {
 	endpoint *rpc.Endpoint
 	grant    catalogue.Grant
 	pushes   chan struct{}
+	line     lineUse
 	picker
 }
 
@@ -58,6 +59,8 @@ type Upload struct {
 	Prefer, Candidates, Avoid []*placement.Keeper
 	// Displace, for copies within the quorum, has full keepers asked to make room once no other is left.
 	Displace bool
+	// Patient spares this peer's upload: a late piece is waited for, and not sent in a second way.
+	Patient bool
 	// Renew, if set, gives newer Candidates. It is called while the only ones left have yet to answer.
 	Renew func(context.Context) []*placement.Keeper
 	// Prepare, if set, runs before a keeper is offered the shelf.
@@ -90,7 +93,7 @@ func (s *Uploader) Run(ctx context.Context, job Upload) ([]*placement.Keeper, er
 		if r.running == 0 || r.count(func(m *uploadTarget) bool { return m.committed }) >= r.Want {
 			break
 		}
-		if apply, ok := task.RecvBy(ctx, r.results, r.nextLate()); ok {
+		if apply, ok := task.RecvBy(ctx, r.results, r.nextLook()); ok {
 			r.running--
 			apply()
 		} else {
@@ -168,19 +171,21 @@ func (r *uploadRun) drop(k *placement.Keeper, err error) {
 	}
 }
 
-func (r *uploadRun) push(to *placement.Keeper, piece int) error {
-	if !task.Send(r.ctx, r.pushes, struct{}{}) {
-		return r.ctx.Err()
+func (r *uploadRun) push(ctx context.Context, to *placement.Keeper, piece int) error {
+	if !task.Send(ctx, r.pushes, struct{}{}) {
+		return ctx.Err()
 	}
 	defer func() { <-r.pushes }()
 	_, length := r.Manifest.Span(piece)
-	return r.endpoint.Up.Carry(r.ctx, rpc.Transfer{Peer: rpc.To(to), Bytes: length}, func() error { return r.send(to, piece) })
+	return r.endpoint.Up.Carry(ctx, rpc.Transfer{Peer: rpc.To(to), Bytes: length}, func() error {
+		return r.timed(length, func() error { return r.send(ctx, to, piece) })
+	})
 }
 
-func (r *uploadRun) send(to *placement.Keeper, piece int) error {
+func (r *uploadRun) send(ctx context.Context, to *placement.Keeper, piece int) error {
 	if r.Pacer != nil {
-		if !r.Pacer.enter(r.ctx) {
-			return r.ctx.Err()
+		if !r.Pacer.enter(ctx) {
+			return ctx.Err()
 		}
 		defer r.Pacer.leave()
 	}
@@ -190,9 +195,9 @@ func (r *uploadRun) send(to *placement.Keeper, piece int) error {
 	}
 	stream := p.Stream()
 	if r.Pacer != nil {
-		stream.Bytes = paced{r.Pacer, r.ctx, stream.Bytes}
+		stream.Bytes = paced{r.Pacer, ctx, stream.Bytes}
 	}
-	_, err = rpc.Put.Call(r.ctx, r.endpoint, rpc.To(to), stream)
+	_, err = rpc.Put.Call(ctx, r.endpoint, rpc.To(to), stream)
 	// The keeper checks every piece, so this peer checks its own copy only if the keeper reports damage.
 	if errors.Is(err, store.ErrDamaged) && r.Manifest.Check(piece, p.Data) != nil {
 		return SourceError{store.ErrDamaged}
