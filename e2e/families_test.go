@@ -1,13 +1,19 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"testing"
 
 	"umbra/internal/base/lacking"
+	"umbra/internal/net/invite"
 	"umbra/lab/knownbug"
 )
 
@@ -20,29 +26,79 @@ func needIPv6(t *testing.T) {
 	probe.Close()
 }
 
-func TestAFileIsFetchedFromAnotherAddressFamilyThanItsHolders(t *testing.T) {
-	t.Parallel()
+// inBothFamilies starts an origin with both kinds of address and three keepers that listen there, and adds a file of three pieces.
+// fetch gets the file through a new viewer, and fails unless it is whole.
+func inBothFamilies(t *testing.T, keepersListen string) (origin *node, keepers []*node, fetch func(link, listen string) error) {
 	needIPv6(t)
 	_, port, _ := net.SplitHostPort(ownPort(t))
-	origin := startOrigin(t, "--listen", ":"+port, "--advertise", "127.0.0.1:"+port, "--advertise", "[::1]:"+port)
+	origin = startOrigin(t, "--listen", ":"+port, "--advertise", "127.0.0.1:"+port, "--advertise", "[::1]:"+port)
 	for range 3 {
-		startKeeper(t, origin.Link, "--listen", "[::1]:0")
+		keepers = append(keepers, startKeeper(t, origin.Link, "--listen", keepersListen))
 	}
-	frame := filepath.Join(t.TempDir(), "frame")
-	writeOld(t, frame, []byte("corona"))
+	frame, content := filepath.Join(t.TempDir(), "frame"), make([]byte, 600_000)
+	rand.Read(content)
+	writeOld(t, frame, content)
 	archiveCommand(t, 0, "add", "--data", origin.data, "--telescope", "east", frame)
-	fetchFrom := func(address string) int {
-		response, err := http.Get(startViewer(t, origin.Link, "--listen", address).HTTP + "/archive/files/east/frame")
+	return origin, keepers, func(link, listen string) error {
+		response, err := http.Get(startViewer(t, link, "--listen", listen).HTTP + "/archive/files/east/frame")
 		must(t, err)
-		response.Body.Close()
-		return response.StatusCode
+		defer response.Body.Close()
+		if got, _ := io.ReadAll(response.Body); !bytes.Equal(got, content) {
+			return fmt.Errorf("from %s, the answer is %d %.150q", listen, response.StatusCode, got)
+		}
+		return nil
 	}
-	if code := fetchFrom("[::1]:0"); code != http.StatusOK {
-		t.Fatalf("in the holders' own family, the answer is %d", code)
+}
+
+const anyIPv6Port = "[::1]:0"
+
+func TestAFileIsFetchedFromAnotherAddressFamilyThanItsHolders(t *testing.T) {
+	t.Parallel()
+	for holders, user := range map[string]string{anyIPv6Port: anyPort, anyPort: anyIPv6Port} {
+		t.Run(holders, func(t *testing.T) {
+			t.Parallel()
+			origin, keepers, fetch := inBothFamilies(t, holders)
+			must(t, fetch(origin.Link, holders))
+			keepers[0].kill()
+			must(t, fetch(origin.Link, user))
+		})
 	}
-	var failed error
-	if code := fetchFrom(anyPort); code != http.StatusOK {
-		failed = fmt.Errorf("with only IPv4, the answer is %d", code)
+}
+
+func TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin(t *testing.T) {
+	t.Parallel()
+	origin, _, fetch := inBothFamilies(t, ":0")
+	eventually(t, "the link to name the keepers", func() bool {
+		link, _ := invite.Parse(origin.keeping().Link)
+		return len(link.Keepers) == 3
+	})
+	link := origin.keeping().Link
+	origin.kill()
+	overIPv4, overIPv6 := fetch(link, anyPort), fetch(link, anyIPv6Port)
+	if overIPv4 != nil && overIPv6 != nil {
+		t.Fatal(overIPv4, overIPv6)
 	}
-	knownbug.Open(t, "Somebody who has only IPv4, or only IPv6, cannot fetch a file whose holders are all known by the other kind of address.", failed)
+	knownbug.Open(t, "While the origin is off, somebody who has only IPv4, or only IPv6, cannot use an archive whose keepers are all known by the other kind of address.", errors.Join(overIPv4, overIPv6))
+}
+
+func TestAKeeperWithBothAddressFamiliesPassesAFileOn(t *testing.T) {
+	t.Parallel()
+	origin, _, _ := inBothFamilies(t, anyIPv6Port)
+	const fileBytes = 3_000_000 // more than the bridge has room for
+	frame := filepath.Join(t.TempDir(), "zeros")
+	writeOld(t, frame, make([]byte, fileBytes))
+	archiveCommand(t, 0, "add", "--data", origin.data, "--telescope", "east", frame)
+	bridge := startKeeper(t, origin.Link, "--listen", ":0", "--keep", "2MB")
+	eventually(t, "the bridge to know the holders", func() bool { return bridge.keeping().Keepers >= 3 })
+	link, err := invite.Parse(origin.Link)
+	must(t, err)
+	_, port, _ := net.SplitHostPort(bridge.Listen)
+	link.Keepers = []invite.Address{invite.AddressOf(netip.MustParseAddrPort("127.0.0.1:" + port))}
+	origin.kill()
+	response, err := http.Get(startViewer(t, link.String()).HTTP + "/archive/file/" + zerosHash(fileBytes) + "/east/zeros")
+	must(t, err)
+	defer response.Body.Close()
+	if got, _ := io.ReadAll(response.Body); !bytes.Equal(got, make([]byte, fileBytes)) {
+		t.Errorf("the answer is %d %.150q", response.StatusCode, got)
+	}
 }

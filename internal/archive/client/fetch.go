@@ -154,9 +154,9 @@ func (s *Source) addHolders(locations Locations) {
 // unknown returns a holder for each contact that is new, while there are under maxHolders.
 func (s *Source) unknown(contacts []rpc.Contact) (added []*holder) {
 	for _, c := range contacts {
-		same := func(h *holder) bool { return h.contact == c }
+		same := func(h *holder) bool { return h.contact == c && h.behind == nil }
 		if len(s.holders)+len(added) < maxHolders && !slices.ContainsFunc(s.holders, same) && !slices.ContainsFunc(added, same) {
-			added = append(added, &holder{contact: c, window: firstWindow, lacks: map[int]bool{}, parts: map[int][]byte{}})
+			added = append(added, newHolder(c))
 		}
 	}
 	return added
@@ -186,6 +186,7 @@ func (s *Source) Pieces(ctx context.Context, pieces []int, sink func(piece int, 
 		if try > 0 || s.holders == nil {
 			s.ask(ctx, try)
 		}
+		s.addBridges()
 		lacking, received := len(pieces), s.received
 		if pieces, err = s.rebuild(ctx, pieces, sink); err != nil {
 			return err

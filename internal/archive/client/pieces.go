@@ -12,6 +12,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 const (
@@ -36,6 +37,7 @@ const (
 
 type holder struct {
 	contact rpc.Contact
+	behind  []identity.Key // the holders that a bridge is asked to reach
 	// manifestPending is true while the holder is being asked for the manifest. ready is true once it has
 	// supplied that, and only then is it asked for pieces.
 	manifestPending, ready bool
@@ -50,6 +52,10 @@ type holder struct {
 	failure  error
 	refusals int       // busy answers since it last gave a piece
 	retryAt  time.Time // it is not asked before then
+}
+
+func newHolder(c rpc.Contact) *holder {
+	return &holder{contact: c, window: firstWindow, lacks: map[int]bool{}, parts: map[int][]byte{}}
 }
 
 func (h *holder) active() bool { return (h.ready || h.manifestPending) && !h.givenUp() }
@@ -189,7 +195,7 @@ func (g *shelfFetch) requestManifests(count int) (started bool) {
 		h.manifestPending, started, count = true, true, count-1
 		g.start(h, func() func() {
 			began := g.Now()
-			raw, err := rpc.Manifest.Call(g.ctx, g.fetcher.Endpoint, h.contact, g.shelf.ID)
+			raw, err := h.askForManifest(g.ctx, g.fetcher.Endpoint, g.shelf.ID)
 			if err == nil {
 				g.fetcher.outages.notePace(h.contact, g.Now(), len(raw), g.Since(began))
 			}
@@ -255,7 +261,7 @@ func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 		err := g.fetcher.Endpoint.Down.Carry(e.ctx, transfer, func() (err error) {
 			began := g.Now()
 			e.started.Store(&began)
-			p, err = g.receive(e.ctx, h.contact, e.piece, length, before)
+			p, err = g.receive(e.ctx, h, e.piece, length, before)
 			took = g.Since(began)
 			return err
 		})
@@ -301,18 +307,18 @@ func (g *shelfFetch) get(h *holder, e *pieceRequest) {
 }
 
 // receive asks a holder for the rest of a piece. If the call fails, the piece has the bytes that have come so far.
-func (g *shelfFetch) receive(ctx context.Context, from rpc.Contact, piece, length int, before []byte) (rpc.Piece, error) {
+func (g *shelfFetch) receive(ctx context.Context, from *holder, piece, length int, before []byte) (rpc.Piece, error) {
 	ref := rpc.PieceRef{Shelf: g.shelf.ID, Index: piece, From: len(before)}
 	return rpc.ReadPiece(ref, func(buf []byte) ([]byte, error) {
 		have, began := copy(buf, before), g.Now()
-		err := rpc.Get.Use(ctx, g.fetcher.Endpoint, from, ref, func(f rpc.PieceStream) error {
+		err := from.askForPiece(ctx, g.fetcher.Endpoint, ref, func(f rpc.PieceStream) error {
 			if f.Length != length-ref.From {
 				return errWrongBytes
 			}
 			timed := &timedReader{Reader: f.Bytes, env: g.Env}
 			n, err := io.ReadFull(timed, buf[ref.From:length])
 			if !timed.last.IsZero() {
-				g.fetcher.outages.notePace(from, timed.last, n, timed.last.Sub(began))
+				g.fetcher.outages.notePace(from.contact, timed.last, n, timed.last.Sub(began))
 			}
 			have = max(have, ref.From+n)
 			return err

@@ -50,6 +50,7 @@ func serve(node *Node) {
 	rpc.List.Handle(n.Mux, n.answerList)
 	rpc.Locate.Handle(n.Mux, n.answerLocate)
 	n.serveIntroductions()
+	n.serveForwarding()
 	probes := unit.NewLimiter(probesPerSec, 4*probesPerSec)
 	rpc.Probe.Handle(n.Mux, func(ctx context.Context, from rpc.Contact, port uint16) (rpc.ProbeReply, error) {
 		if !probes.Allow(n.Env.Now()) {

@@ -68,6 +68,7 @@ type Endpoint struct {
 	links   int
 	dialled uint64
 	met     []Contact
+	reached []Contact
 }
 
 // NewEndpoint sends nothing yet.

@@ -16,6 +16,9 @@ import (
 func (e *Endpoint) noteDial(to Contact, conn Conn) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if conn != nil {
+		e.noteReached(conn.Peer())
+	}
 	if conn == nil {
 		e.met = slices.DeleteFunc(e.met, func(c Contact) bool { return c.Addr == to.Addr && (c == to || to.Key == identity.Key{}) })
 	} else if to.Key == (identity.Key{}) {

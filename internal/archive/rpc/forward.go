@@ -1,0 +1,55 @@
+package rpc
+
+import (
+	"net/netip"
+	"slices"
+
+	"umbra/internal/archive/store"
+	"umbra/internal/net/identity"
+)
+
+// A keeper is known by one address. Somebody who has only the other kind, IPv4 or IPv6, asks a keeper or an origin that has
+// both to pass its requests on. The answers are verified like any holder's, so that peer need not be trusted.
+var (
+	ForwardManifest = Method[Forwarded, []byte]{92, smallMessage, store.MaxManifestBytes + smallMessage, 4, longTimeout, 0}
+	ForwardGet      = Method[Forwarded, PieceStream]{93, smallMessage, pieceFrameBytes, 4, 2 * longTimeout, 1}
+)
+
+// MaxForwardedTo is the most keepers that one request names.
+const MaxForwardedTo = 16
+
+// Forwarded is a request for whichever of some keepers answers it. Only Piece.Shelf counts in one for a manifest.
+type Forwarded struct {
+	_     struct{} `cbor:",toarray"`
+	To    []identity.Key
+	Piece PieceRef
+}
+
+// SameFamily reports whether both addresses are IPv4, or both IPv6.
+func SameFamily(a, b netip.AddrPort) bool { return a.Addr().Unmap().Is4() == b.Addr().Unmap().Is4() }
+
+// maxReached is how many of the peers that answered last are remembered.
+const maxReached = 8
+
+// noteReached's caller holds mu.
+func (e *Endpoint) noteReached(peer Contact) {
+	e.reached = slices.DeleteFunc(e.reached, func(c Contact) bool { return c.Key == peer.Key && SameFamily(c.Addr, peer.Addr) })
+	if e.reached = slices.Insert(e.reached, 0, peer); len(e.reached) > maxReached {
+		oldest := maxReached
+		for e.reached[oldest].Key == e.Broadcast { // which is the likeliest to have both families
+			oldest--
+		}
+		e.reached = slices.Delete(e.reached, oldest, oldest+1)
+	}
+}
+
+// Bridges returns the peers that may pass requests on to a keeper, the latest first. There are none if this end has lately
+// reached anybody in the keeper's own family.
+func (e *Endpoint) Bridges(keeper Contact) []Contact {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if slices.ContainsFunc(e.reached, func(c Contact) bool { return SameFamily(c.Addr, keeper.Addr) }) {
+		return nil
+	}
+	return slices.Clone(e.reached)
+}
