@@ -130,7 +130,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A station waited 20 s for a keeper that had only restarted](bug-add-waits-for-restarted-keeper.md)
 - [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
-- [A file can be out of reach of everybody in one address family](bug-archive-in-one-address-family.md)
+- [A file could be out of reach of everybody in one address family](bug-archive-in-one-address-family.md)
 - [The count of archived chunks was too high with two origins](bug-archived-count-too-high.md)
 - [Files could not be set aside from an archive on another drive](bug-aside-from-another-drive.md)
 - [Authorising a station could fail while an origin started on a copied folder](bug-authorise-races-the-seal.md)
@@ -391,8 +391,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Slow holders kept a peer's other downloads waiting](bug-slow-holders-block-fast.md)
 - [Transfers starved on slow lines](bug-slow-lines-starve.md)
 - [`get` by name gave an older version while a slow origin knew the newer](bug-slow-origin-older-version.md)
-- [A slow path to one keeper holds an add up](bug-slow-path-holds-add.md)
-- [Keepers that pass pieces on slowly hold an add up](bug-slow-pulls-hold-add.md)
+- [A slow path to one keeper held an add up](bug-slow-path-holds-add.md)
+- [Keepers that pass pieces on slowly held an add up](bug-slow-pulls-hold-add.md)
 - [A viewer keeps serving an old list after a short outage](bug-slow-search-keeps-an-old-list.md)
 - [A fault of 3 s cost more with a small backup than with none](bug-small-backup-longer-faults.md)
 - [A small backup turned a short freeze into lost seconds](bug-small-backup.md)
