@@ -37,7 +37,8 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 	origin := startNode(t, command)
 	startKeepers(t, origin, 3)
 	viewer := startViewer(t, origin.Link)
-	live := openPrepared(t, viewer.HTTP, watch)
+	// hls.js may reset the video before its error event is delivered.
+	live := openPrepared(t, viewer.HTTP, watch+`; addEventListener("error", (e) => e.stopImmediatePropagation(), true)`)
 	go bytes.NewReader(stream).WriteTo(source)
 
 	waitArchived(t, origin, 24)
