@@ -3,7 +3,8 @@
 package e2e
 
 import (
-	"bytes"
+	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -14,10 +15,10 @@ import (
 
 // damagedStream is MPEG-TS with B-frames, which has lost a datagram in each of its seconds from 5 to 11. The pictures
 // that refer to a lost one make Chromium's decoder fail.
-func damagedStream(t *testing.T) (stream []byte) {
-	const seconds, datagram = 90, 7 * 188
-	whole := mediatest.FFmpeg(t, nil, "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t 90 -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p "+
-		"-g 30 -sc_threshold 0 -b:v 150k -maxrate 150k -bufsize 150k -c:a aac -b:a 32k -f mpegts -")
+func damagedStream(t *testing.T, seconds float64, keyframeEvery int) (stream []byte) {
+	const datagram = 7 * 188
+	whole := mediatest.FFmpeg(t, nil, fmt.Sprintf("-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t %g -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p "+
+		"-g %d -sc_threshold 0 -b:v 150k -maxrate 150k -bufsize 150k -c:a aac -b:a 32k -f mpegts -", seconds, 30*keyframeEvery))
 	datagrams := slices.Collect(slices.Chunk(whole, datagram))
 	for second := 11.0; second >= 5; second-- {
 		at := int((second + second/15) / seconds * float64(len(datagrams)))
@@ -26,20 +27,42 @@ func damagedStream(t *testing.T) (stream []byte) {
 	return slices.Concat(datagrams...)
 }
 
-func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
-	t.Parallel()
-	const watch = `var errors = 0, seen = new Set();
-		addEventListener("error", (e) => errors += e.target instanceof HTMLVideoElement, true);
-		addEventListener("timeupdate", (e) => e.target.seeking || seen.add(Math.floor(e.target.currentTime)), true)`
-	stream, command := damagedStream(t), nodeCommand(t, "origin", "--rtmp", "off", "--stdin")
+// watchVideo counts a page's decoding errors, and notes the seconds that it plays.
+const watchVideo = `var errors = 0, seen = new Set();
+	addEventListener("error", (e) => errors += e.target instanceof HTMLVideoElement, true);
+	addEventListener("timeupdate", (e) => e.target.seeking || seen.add(Math.floor(e.target.currentTime)), true)`
+
+// startPipedOrigin starts an origin that reads its standard input, and three keepers.
+func startPipedOrigin(t *testing.T) (origin *node, source io.Writer) {
+	command := nodeCommand(t, "origin", "--rtmp", "off", "--stdin")
 	source, err := command.StdinPipe()
 	must(t, err)
-	origin := startNode(t, command)
+	origin = startNode(t, command)
 	startKeepers(t, origin, 3)
+	return origin, source
+}
+
+func TestTheBrowsersReplayPlaysAgainIfTheDecoderRefusesItsEnd(t *testing.T) {
+	t.Parallel()
+	origin, source := startPipedOrigin(t)
+	go source.Write(damagedStream(t, 16, 60))
+	waitArchived(t, origin, 13)
+	p := openPrepared(t, serveSite(t, origin.Link).HTTP+"/?replay", watchVideo)
+	eventually(t, "the replay to fail, and wait at its beginning", func() bool {
+		return eval[bool](p, `(v => errors > 0 && !v.error && v.paused && v.readyState > 1 && v.currentTime < 1)(document.querySelector("video"))`)
+	})
+	eval[bool](p, `(seen.clear(), document.querySelector("video").play(), true)`)
+	eventually(t, "it to play again", func() bool { return eval[bool](p, "seen.has(1) || seen.has(2)") })
+}
+
+func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
+	t.Parallel()
+	stream := damagedStream(t, 90, 1)
+	origin, source := startPipedOrigin(t)
 	viewer := startViewer(t, origin.Link)
 	// hls.js may reset the video before its error event is delivered.
-	live := openPrepared(t, viewer.HTTP, watch+`; addEventListener("error", (e) => e.stopImmediatePropagation(), true)`)
-	go bytes.NewReader(stream).WriteTo(source)
+	live := openPrepared(t, viewer.HTTP, watchVideo+`; addEventListener("error", (e) => e.stopImmediatePropagation(), true)`)
+	go source.Write(stream)
 
 	waitArchived(t, origin, 24)
 	eventually(t, "the live page to play", func() bool {
@@ -47,7 +70,7 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 	})
 	t.Log("the live page met", eval[int](live, "errors"), "errors")
 
-	archive, site := openPrepared(t, viewer.HTTP+"/browse", watch), openPrepared(t, serveSite(t, origin.Link).HTTP+"/?replay", watch)
+	archive, site := openPrepared(t, viewer.HTTP+"/browse", watchVideo), openPrepared(t, serveSite(t, origin.Link).HTTP+"/?replay", watchVideo)
 	archive.waitText("show-detail", "About")
 	archive.tabTo("#play")
 	archive.press(kb.Enter)

@@ -39,6 +39,7 @@ func openSegments(t *testing.T, chunks []media.Content, parts, first int) *page 
 			number++
 		}
 	}
+	files["ended.m3u8"] = files["show.m3u8"] + "#EXT-X-ENDLIST\n"
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServer(http.Dir("../internal/app/web/assets")))
 	mux.HandleFunc("/show/{name}", func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, files[r.PathValue("name")]) })
@@ -77,6 +78,20 @@ func TestThePageDatesALongExposureByItsPictureAndNotByItsSound(t *testing.T) {
 	eventually(t, "the second picture", func() bool { return eval[bool](p, "v.currentTime > 16") })
 	if off := eval[float64](p, "(v.pause(), (picture.playheadMs - %d) / 1000 - v.currentTime)", showBegan.UnixMilli()); math.Abs(off) > 1 {
 		t.Errorf("the page takes its picture for %.1f s newer than it is", off)
+	}
+}
+
+func TestThePageDatesAPictureThatItHasGoneBackTo(t *testing.T) {
+	t.Parallel()
+	p := openSegments(t, rareKeyframes(t), 1, 0)
+	eval[bool](p, `(import("/picture.js").then(({Picture}) => { (window.picture = new Picture(v, {maxBufferLength: 99})).load("ended.m3u8", 0); v.pause() }), true)`)
+	eventually(t, "all to be loaded", func() bool { return eval[bool](p, "v.buffered.length > 0 && v.buffered.end(0) > 49.5") })
+	eval[bool](p, "(v.currentTime = 42, v.play(), true)")
+	eventually(t, "the end", func() bool { return eval[bool](p, "v.ended") })
+	eval[bool](p, "(v.currentTime = 5, true)")
+	eventually(t, "the earlier picture", func() bool { return eval[bool](p, "!v.seeking && v.readyState > 1") })
+	if at := eval[float64](p, "(picture.playheadMs - %d) / 1000", showBegan.UnixMilli()); math.Abs(at-5) > 1 {
+		t.Errorf("the page dates second 5 as second %.1f", at)
 	}
 }
 

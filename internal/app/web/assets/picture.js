@@ -75,6 +75,7 @@ export class Picture extends Screen {
       this.#hls.on(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);
       const { video } = this, timeline = this.#timeline = new Timeline();
       this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset, frag }) => {
+        if (video.buffered.length) timeline.forget(timeline.cutBefore(Math.min(video.buffered.start(0), video.currentTime - BEHIND_S)));
         timeline.read(data, offset ?? 0, frag.programDateTime ?? NaN);
         captionsOf(video).read(data, offset ?? 0);
       });

@@ -68,14 +68,17 @@ export class Timeline {
   }
 
   /**
-   * Returns how far the video may be removed if a position is to stay, and forgets that part.
+   * Returns how far the video may be removed if a position is to stay.
    * A browser that removes one picture also removes the rest up to the next keyframe.
    * @param {number} positionS
    */
   cutBefore(positionS) {
-    const last = this.#places.findLastIndex(({ startS, keyframe }) => keyframe && startS <= positionS);
-    if (last < 0) return 0;
-    this.#places.splice(0, last);
-    return Math.max(0, this.#places[0].startS - MARGIN_S);
+    const last = this.#places.findLast(({ startS, keyframe }) => keyframe && startS <= positionS);
+    return Math.max(0, (last?.startS ?? 0) - MARGIN_S);
+  }
+
+  /** Forgets a part that the video no longer has. @param {number} cutS from cutBefore */
+  forget(cutS) {
+    this.#places = this.#places.filter(({ startS }) => startS >= cutS);
   }
 }

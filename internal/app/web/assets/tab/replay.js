@@ -47,6 +47,7 @@ export class Replay extends Screen {
   #skipped = new Set();
   #unanswered = false;
   #delayed = false;
+  #startsPaused = false;
   /** Ends the pause between two looks. */
   #wake = () => {};
 
@@ -123,10 +124,13 @@ export class Replay extends Screen {
     this.#warn();
   }
 
-  /** Pictures that the decoder refuses would stop it again, so a new one starts at the next keyframe. @param {import("./show.js").Show["chunks"]} chunks */
+  /**
+   * Pictures that the decoder refuses would stop it again, so a new one starts at the next keyframe. If there is none, it waits at the beginning.
+   * @param {import("./show.js").Show["chunks"]} chunks
+   */
   #passFailure(chunks) {
-    this.#jumpToS = chunks.find(({ keyframe, positionS }) => keyframe && positionS > this.video.currentTime + SAME_TIME_S)?.positionS;
-    if (this.#jumpToS === undefined) this.#next = chunks.length;
+    const next = chunks.find(({ keyframe, positionS }) => keyframe && positionS > this.video.currentTime + SAME_TIME_S);
+    [this.#jumpToS, this.#startsPaused] = [next?.positionS ?? 0, !next];
     [this.failed, this.#source] = [false, undefined];
   }
 
@@ -169,6 +173,7 @@ export class Replay extends Screen {
     if (!this.#source) {
       this.#source = new VideoSource(video, (failed) => (this.failed ||= failed), this.#show?.lengthS);
       this.start();
+      if (this.#startsPaused) video.pause();
     }
     if (Number.isNaN(this.#offsetS)) {
       const positionS = this.#show?.chunks[this.#next].positionS ?? 0;

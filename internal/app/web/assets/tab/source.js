@@ -101,6 +101,7 @@ export class VideoSource {
       const cutS = this.#timeline.cutBefore(this.#keepFromS);
       if (this.#placed[0]?.endS < cutS - DROP_STEP_S) {
         this.#placed = this.#placed.filter(({ endS }) => endS > cutS);
+        this.#timeline.forget(cutS);
         return this.#buffer?.remove(0, cutS);
       }
       if (this.#ending && this.#buffer && source.readyState === "open") source.endOfStream();
