@@ -6,6 +6,10 @@
 
 **Fix.** An answer that tells of the end and offers no place now carries the proof of such a slice. The viewer checks it, shows it to origins until it hears of a reopening or gets a newer slice, and saves it as any viewer does.
 
+**A regression,** found by an outside test of this fix. A reopening dropped only the proof in memory. If the viewer had restarted since the end, it showed the saved one for good, and an origin that was restored from its key ended a live show.
+Now a viewer that is told to queue deletes a saved end. It stops showing that end once an origin has seen it and still answers that the broadcast is open, so an origin on an old disk gets it first.
+The tests are TestARestartedViewerInTheQueueShowsAnEndOnlyUntilItHearsOfAReopening and TestAQueuedViewerKeepsNoEndAfterAReopening. Until it plays again, such a viewer has no slice with which to show a restored origin the numbers that are taken.
+
 **Not chosen.** The viewer could show the bulletin. With one origin that names no epoch, which the origin needs to tell an old end from a new one, and there would be a second kind of proof to weigh.
 
 **Test.** TestAQueuedViewerTellsAnOriginOnAnOldDiskOfTheEnd, with and without a reopening that the viewer has heard of.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/playout"
+	"umbra/internal/tree"
 )
 
 // The viewer beside the first origin shows it, after its restart, what it signed itself in ignorance.
@@ -58,6 +59,37 @@ func TestAQueuedViewerTellsAnOriginOnAnOldDiskOfTheEnd(t *testing.T) {
 		w.run(30 * time.Second)
 		if ended, _ := w.first.decisions.Ended(); ended == reopened {
 			t.Errorf("reopened is %v, and the origin has ended as %v", reopened, ended)
+		}
+	}
+}
+
+func TestARestartedViewerInTheQueueShowsAnEndOnlyUntilItHearsOfAReopening(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ reopened, withTheOrigin bool }{{true, false}, {false, false}, {false, true}} {
+		w := newTwins(t)
+		w.backup.Node = nil
+		old := w.first.decisions
+		admitted, m := w.watch(20), w.watch(1)[0]
+		w.first.node.SetEnded(w.now, true)
+		w.run(20 * time.Second)
+		m.config.Seed[1]++
+		saved := tree.ViewerConfig{Config: m.config, Witness: m.Node.(cuttable).Node.(*tree.Viewer).EndProof()}
+		if m.Node = (cuttable{tree.NewViewer(w.now, saved, m), w, m}); !c.withTheOrigin {
+			w.run(4 * time.Second)
+		}
+		if c.reopened {
+			w.first.node.SetEnded(w.now, false)
+			w.run(20 * time.Second)
+			w.expect("after the reopening", playout.Queued, []*machine{m})
+		}
+		for _, m := range admitted {
+			m.Node = nil
+		}
+		w.first.decisions = old
+		w.start(w.first)
+		w.run(30 * time.Second)
+		if ended, _ := w.first.decisions.Ended(); ended == c.reopened {
+			t.Errorf("with %+v, the origin has ended as %v", c, ended)
 		}
 	}
 }

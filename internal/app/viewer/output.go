@@ -78,6 +78,8 @@ func (o *output) State(s playout.State) {
 		o.hub.State(s)
 		if ended := s == playout.Ended; ended != o.last.Ended && (ended || s == playout.SourceIdle) {
 			o.noteEnded(ended)
+		} else if s == playout.Queued && o.last.Ended {
+			o.forgetEnd()
 		}
 	}
 }
@@ -85,6 +87,15 @@ func (o *output) State(s playout.State) {
 func (o *output) noteEnded(ended bool) {
 	now := played{Seq: o.last.Seq, Proof: o.last.Proof, Ended: ended}
 	if proof := o.endProof(); proof != nil {
+		now.Proof = proof[:]
+	}
+	o.note(now)
+}
+
+// forgetEnd is for a viewer that has heard of a reopening, and gets no chunk whose proof would replace that of the end.
+func (o *output) forgetEnd() {
+	now := played{Seq: o.last.Seq}
+	if proof := o.last.proof(); proof != nil && !proof.SaysEnded() {
 		now.Proof = proof[:]
 	}
 	o.note(now)

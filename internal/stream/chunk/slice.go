@@ -116,6 +116,9 @@ func proofOf(raw []byte) (p Proof) {
 // Epoch returns the epoch that the proof claims. Only Open shows that it is true.
 func (p *Proof) Epoch() uint32 { return EpochOf(parseHeader(p[:]).Seq) }
 
+// SaysEnded reports whether the slice says that the broadcast has ended. It does not check the signature.
+func (p *Proof) SaysEnded() bool { return parseHeader(p[:]).Marks&Ended != 0 }
+
 func (p *Proof) signed() []byte { return p[:headerSize+sha256.Size] }
 
 func bodyOf(raw []byte) []byte { return raw[headerSize : len(raw)-ed25519.SignatureSize] }

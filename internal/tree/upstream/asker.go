@@ -338,6 +338,10 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	if m.Bulletin != nil {
 		u.timekeeper.heardOf(now, m.Bulletin.Run)
 		u.onBulletin(m.Bulletin)
+		// The origin has seen the end that an earlier process saved, and knows of a reopening. No slice will come to replace it.
+		if q.toOrigin && m.Verdict == wire.Queued && !n.Bulletins.Newest.Ended && a.witness != nil && a.witness.SaysEnded() {
+			a.witness = nil
+		}
 	}
 	switch purpose, wanted := a.purpose(); {
 	case q.purpose != purpose || !wanted:
