@@ -20,9 +20,10 @@ type testTCP struct {
 	listener net.Listener
 	accepted chan net.Conn
 
-	narrow, filtered atomic.Bool
-	cutAfter         atomic.Int64 // bytes received, if not zero
-	received         atomic.Int64
+	beforeDial func()
+	narrow     atomic.Bool
+	cutAfter   atomic.Int64 // bytes received, if not zero
+	received   atomic.Int64
 }
 
 func newTestTCP(t *testing.T) *testTCP {
@@ -44,8 +45,8 @@ func (p *testTCP) Ample() bool                  { return !p.narrow.Load() }
 func (p *testTCP) AcceptedTCP() <-chan net.Conn { return p.accepted }
 
 func (p *testTCP) DialTCP(ctx context.Context, _ netip.AddrPort) (net.Conn, error) {
-	if p.filtered.Load() {
-		<-ctx.Done()
+	if p.beforeDial != nil {
+		p.beforeDial()
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.listener.Addr().String())
 	return watchedConn{conn, p}, err
@@ -181,14 +182,14 @@ func TestAPieceIsSentAgainFromItsStartAndARefusalKeepsItsReason(t *testing.T) {
 func TestNoCallWaitsForAFilteredTCPPort(t *testing.T) {
 	t.Parallel()
 	f := newFetching(t)
-	f.clientTCP.filtered.Store(true)
+	dialled, noteDial := context.WithCancel(context.Background())
+	// No dial ends before the test does, so a call that waits for one fails, and a slow machine does not matter.
+	f.clientTCP.beforeDial = func() { noteDial(); <-t.Context().Done() }
 	f.fetch()
-	f.client.mu.Lock()
-	defer f.client.mu.Unlock()
-	for _, l := range f.client.pool[f.server] {
-		if l.open.Load() && l.tcp.ctx.Err() != nil {
-			t.Error("the pieces came only after the dial had timed out")
-		}
+	select {
+	case <-dialled.Done():
+	case <-time.After(time.Minute):
+		t.Error("TCP was not tried")
 	}
 }
 
