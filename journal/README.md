@@ -427,6 +427,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The documented command for two origins dropped frames](bug-tee-recipe-drops-frames.md)
 - [An edition with a telescope named `edition.jsonl` could not be fetched](bug-telescope-named-as-edition.md)
 - [The test of two origins on one key passed only by chance](bug-two-origins-test-by-chance.md)
+- [Tests raced an origin's start, and a dial's timeout](bug-tests-raced-a-start-and-a-dial.md)
 - [One freeze left a confirmed correction with "order unknown"](bug-unheard-entry-rivals-correction.md)
 - [A fast peer had no limit on TLS handshakes](bug-unlimited-handshakes.md)
 - [A data folder below a folder of mode 711 could not be used](bug-unlistable-parent.md)
