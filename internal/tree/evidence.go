@@ -229,6 +229,9 @@ func (e *evidence) resumeAt(now unit.Instant, why Cause) (lacked uint64, began u
 		e.feed.buffer.Compare(own)
 		return own.Seq + 1, own.Time
 	}
+	if why == SourceLost && last.Seq == 0 && e.other.last.Seq == 0 && e.feed.lastSigned().Seq == 0 {
+		return 0, 0 // the show begins here: the other origin's slices were only ticks
+	}
 	if last.Seq == 0 || chunk.EpochOf(last.Seq) != e.epoch {
 		// The chunk that was under way at the last slice began at most a second before that.
 		stopped := e.aliveAt
