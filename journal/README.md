@@ -140,6 +140,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Waiting seconds are held up by keepers that have changed address](bug-backlog-waits-on-moved-keepers.md)
 - [Viewers were told a backup's private address, and followed no takeover](bug-backup-behind-a-router.md)
 - [With no keepers, a returning backup brought back an old title after a restore](bug-backup-brings-back-old-title.md)
+- [A show that reached the backup first lacked its first two seconds](bug-backup-starts-show-late.md)
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
 - [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
 - [Viewers said "Behind" after a quick restart with the clock set back](bug-behind-after-a-clock-set-back.md)
