@@ -99,7 +99,9 @@ func startKeeper(t *testing.T, link string, args ...string) *node {
 func (n *node) restart() *node {
 	n.t.Helper()
 	n.kill()
-	if n.cmd.Args[1] != "origin" {
+	if role := n.cmd.Args[1]; role == "keep" {
+		return n.startAgain()
+	} else if role != "origin" {
 		return n.startAgain("--http", n.hostOf(n.HTTP))
 	}
 	link, err := invite.Parse(n.Link)

@@ -1,6 +1,6 @@
 # Tests raced an origin's start, and a dial's timeout
 
-Found by developers who ran tests many times on a busy machine. Both faults were the tests'. The product is unchanged, so there is no cost.
+Found by developers who ran tests many times on a busy machine. The faults were the tests'. The product is unchanged, so there is no cost.
 
 ## Polls of the archive's lists
 
@@ -21,3 +21,9 @@ The check that a withdrawn file is in no list still demands an answer at once.
 
 **Fix.** The dial now lasts as long as the test, so a call that waits for it fails, however fast the machine is. The test also demands that TCP is tried.
 It fails if `grow` in `internal/archive/rpc/tcp_pool.go` lets calls wait for the first dial.
+
+## A keeper's page port
+
+TestArchiveWithSomeHoldersOff failed in 1 of 10 runs with "address already in use". A keeper that had been off for half a minute
+was started again on its page's old port, which the system had handed out meanwhile. No test holds a keeper's page across a restart,
+so `restart` now lets a keeper take any port for it.
