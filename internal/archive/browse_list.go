@@ -27,7 +27,7 @@ const (
 type listing struct {
 	filter catalogue.Filter
 	recent[coveredList]
-	took atomic.Int64 // by the last search that was whole
+	extra atomic.Int64 // life, for the last search's slowness
 }
 
 type coveredList struct {
@@ -38,12 +38,14 @@ type coveredList struct {
 // get keeps a list that was slow to fetch for longer, since a replay needs it several times before it plays.
 // Unlike a view, it is used only for the show, which just grows, and its report says as of when it is complete.
 func (l *listing) get(ctx context.Context, archive httpSource, life time.Duration) ([]catalogue.Item, catalogue.CoverageReport, error) {
-	list, err := l.recent.get(life+5*time.Duration(l.took.Load()), func() (coveredList, error) {
+	list, err := l.recent.get(life+time.Duration(l.extra.Load()), func() (coveredList, error) {
 		started := time.Now()
 		items, coverage, err := client.ListCovered(ctx, archive.Fetcher.Index, l.filter)
-		if l.took.Store(0); err == nil {
-			l.took.Store(int64(time.Since(started)))
+		extra := time.Since(started)
+		if err == nil {
+			extra *= 5 // one that may be short is asked for again sooner
 		}
+		l.extra.Store(int64(extra))
 		short := errors.Is(err, client.ErrMayBeShort)
 		if short && len(items) > 0 {
 			err = ctx.Err()

@@ -55,25 +55,30 @@ func TestASearchThatWaitedForADeadPeerIsStillReused(t *testing.T) {
 type slowIndex struct {
 	client.Index
 	searches int
+	doubt    error
 }
 
-func (s *slowIndex) Search(context.Context, catalogue.Filter, func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
+func (s *slowIndex) Search(_ context.Context, _ catalogue.Filter, found func(catalogue.Signed, []catalogue.Item)) (catalogue.Coverage, error) {
 	time.Sleep(20 * time.Second)
 	s.searches++
-	return catalogue.Coverage{}, nil
+	entry := &catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{{Name: catalogue.ChunkName(1, 1)}}}
+	found(nil, []catalogue.Item{{Entry: entry, File: &entry.Files[0]}})
+	return catalogue.Coverage{}, s.doubt
 }
 
 func TestAReplayFetchesASlowListOfChunksOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		index, chunks := new(slowIndex), listing{filter: catalogue.Filter{Telescope: catalogue.Stream}}
-		for range 3 { // for the page, its Play button and the playlist
-			if _, _, err := chunks.get(t.Context(), httpSource{Fetcher: &client.Fetcher{Index: index}}, listingLife); err != nil {
-				t.Fatal(err)
+	for doubt, pause := range map[error]time.Duration{nil: 20 * time.Second, client.ErrMayBeShort: 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			index, chunks := &slowIndex{doubt: doubt}, listing{filter: catalogue.Filter{Telescope: catalogue.Stream}}
+			for range 3 { // for the page, its Play button and the playlist
+				if _, _, err := chunks.get(t.Context(), httpSource{Fetcher: &client.Fetcher{Index: index}}, listingLife); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(pause)
 			}
-			time.Sleep(5 * time.Second)
-		}
-		if index.searches != 1 {
-			t.Errorf("the list was fetched %d times", index.searches)
-		}
-	})
+			if index.searches != 1 {
+				t.Errorf("with the doubt %v, the list was fetched %d times", doubt, index.searches)
+			}
+		})
+	}
 }
