@@ -65,6 +65,21 @@ func TestAFileIsFetchedFromAnotherAddressFamilyThanItsHolders(t *testing.T) {
 	}
 }
 
+func TestAFileIsFetchedFromAnotherAddressFamilyThoughARetiredHolderAnswers(t *testing.T) {
+	t.Parallel()
+	origin, first, fetch := inBothFamilies(t, ":0")
+	for range 3 {
+		startKeeper(t, origin.Link, "--listen", anyIPv6Port)
+	}
+	for _, k := range first {
+		postBody(t, k, "/control/retire", "{}")
+	}
+	for _, k := range first {
+		eventually(t, "a first holder to retire", func() bool { return k.keeping().Keeper.Retired })
+	}
+	eventually(t, "the file, once the new holders are known", func() bool { return fetch(origin.Link, anyPort) == nil })
+}
+
 func TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin(t *testing.T) {
 	t.Parallel()
 	origin, _, fetch := inBothFamilies(t, ":0")

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"umbra/internal/archive/rpc"
@@ -16,7 +17,8 @@ import (
 func (s *Source) addBridges() {
 	holders := s.knownHolders()
 	if s.fetcher.Background || slices.ContainsFunc(holders, func(h *holder) bool {
-		return !h.givenUp() && (s.fetcher.outages.of(h.contact).began.IsZero() || len(s.fetcher.Endpoint.Bridges(h.contact)) == 0)
+		mayGive := !h.givenUp() && !errors.Is(h.failure, store.ErrNotHeld) && len(h.lacks) == 0 // each try revives one that answers
+		return mayGive && (s.fetcher.outages.of(h.contact).began.IsZero() || len(s.fetcher.Endpoint.Bridges(h.contact)) == 0)
 	}) {
 		return
 	}
