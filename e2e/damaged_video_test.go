@@ -7,10 +7,12 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 
 	"umbra/internal/stream/media/mediatest"
+	"umbra/lab/knownbug"
 )
 
 // damagedStream is MPEG-TS with B-frames, which has lost a datagram in each of its seconds from 5 to 11. The pictures
@@ -83,4 +85,25 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 			t.Errorf("%s showed only the seconds %s", name, eval[string](p, "[...seen].join()"))
 		}
 	}
+}
+
+func TestTheArchivePageHoldsAPauseInThePicturesForItsOwnLength(t *testing.T) {
+	t.Parallel()
+	const seconds = 24
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	mediatest.FFmpeg(t, nil, fmt.Sprint("-re -f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t ", seconds,
+		" -vf select='not(between(t,10,15.5))' -fps_mode passthrough -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p -g 60 -sc_threshold 0 -c:a aac -f flv ", origin.RTMPURL))
+	waitArchived(t, origin, 18)
+	p := openPage(t, origin.HTTP+"/browse")
+	p.waitText("show-detail", "About")
+	p.tabTo("#play")
+	p.press(kb.Enter)
+	eventually(t, "the replay to begin", func() bool { return eval[bool](p, `document.querySelector("video").currentTime > 1`) })
+	time.Sleep((seconds + 2) * time.Second)
+	var held error
+	if !eval[bool](p, `document.querySelector("video").ended`) {
+		held = fmt.Errorf("it should have ended, and is at %.1f s", eval[float64](p, `document.querySelector("video").currentTime`))
+	}
+	knownbug.Open(t, "If ffmpeg with B-frames gets no pictures for some seconds, the Archive page's replay can hold the last one for too long, or stop there.", held)
 }
