@@ -322,6 +322,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
 - [With rare keyframes, the pages threw away the video that they were playing](bug-rare-keyframes-freeze-pages.md)
+- [The Archive page's replay can stop at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
+- [After going back in the replay, the page gave a wrong time](bug-replay-clock-after-going-back.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)
 - [A ready backup refused every station](bug-ready-backup-refuses-stations.md)

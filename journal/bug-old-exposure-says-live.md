@@ -9,4 +9,7 @@ The replay's "Shown live at" comes from the same place.
 
 **Test.** TestThePageDatesALongExposureByItsPictureAndNotByItsSound.
 
-**Cost.** With long exposures the page says "Behind" for more of the time, which is true. A new picture still appears about 2 s after it has come, when the sound before it has played.
+**Cost.** With long exposures the page says "Behind" for more of the time, which is true.
+
+**A regression that is open.** A tester showed that the page now finds itself an exposure late, and loads its player afresh: 7 times in 56 s with exposures of 7 s, each with 0.15 s of blank video.
+That load is what brings the new picture, since the playhead stands where the sound ends, just short of it. So the fix stays. TestTheLivePageKeepsItsPlayerFromOneLongExposureToTheNext is expected to fail.

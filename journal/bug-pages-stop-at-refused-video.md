@@ -11,8 +11,10 @@ The Archive page's playlist marks no keyframes, so that page steps on by 1, 2 an
 
 The first version knew of a refusal only by the video's error event, which hls.js sometimes cancels. A reader saw that in 1 of 9 runs, so hls.js's reset counts too.
 
+A tester then showed that the browser's replay stayed dead if no keyframe followed the damage. It now waits at its beginning.
+
 **Not chosen.** The origin could leave out all pictures until the next keyframe. That would lose minutes with rare keyframes, which other players show with small faults, and would not help shows that are already archived.
 
-**Test.** TestThePagesPlayOnAfterVideoThatTheDecoderRefuses.
+**Tests.** TestThePagesPlayOnAfterVideoThatTheDecoderRefuses and TestTheBrowsersReplayPlaysAgainIfTheDecoderRefusesItsEnd.
 
 **Cost.** The Archive page may step over a few good seconds. Where the damage is over 7 s before a keyframe, its user has to press Play. An exported file has the same pictures, and was not tried in a browser.

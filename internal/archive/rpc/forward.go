@@ -43,13 +43,10 @@ func (e *Endpoint) noteReached(peer Contact) {
 	}
 }
 
-// Bridges returns the peers that may pass requests on to a keeper, the latest first. There are none if this end has lately
-// reached anybody in the keeper's own family.
+// Bridges returns the peers that may pass requests on to a silent keeper, the latest first. They are those that this end
+// has reached in the other family. That it once reached the keeper's own shows nothing, since a laptop moves.
 func (e *Endpoint) Bridges(keeper Contact) []Contact {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if slices.ContainsFunc(e.reached, func(c Contact) bool { return SameFamily(c.Addr, keeper.Addr) }) {
-		return nil
-	}
-	return slices.Clone(e.reached)
+	return slices.DeleteFunc(slices.Clone(e.reached), func(c Contact) bool { return SameFamily(c.Addr, keeper.Addr) })
 }
