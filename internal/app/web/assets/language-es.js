@@ -234,6 +234,7 @@ export const sentences = {
   "Nothing of the show has been archived yet.": "Todavía no se ha archivado nada de la emisión.",
   "Too few keepers answer to tell whether there is more.": "Responden muy pocos custodios para saber si hay más.",
   "Start it again, and the replay will carry on by itself.": "Vuelve a iniciarlo, y la grabación continuará sola.",
+  "The replay skipped a part that this browser cannot decode.": "La grabación se ha saltado una parte que este navegador no puede decodificar.",
   "The replay skipped a part that the keepers did not deliver.": "La grabación se ha saltado una parte que los custodios no entregaron.",
   "Reload the page to try that part again.": "Recarga la página para volver a intentarlo.",
   "The keepers do not deliver this part of the show.": "Los custodios no entregan esta parte de la emisión.",
