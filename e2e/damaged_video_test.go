@@ -102,8 +102,8 @@ func TestTheArchivePageHoldsAPauseInThePicturesForItsOwnLength(t *testing.T) {
 	eventually(t, "the replay to begin", func() bool { return eval[bool](p, `document.querySelector("video").currentTime > 1`) })
 	time.Sleep((seconds + 2) * time.Second)
 	var held error
-	if !eval[bool](p, `document.querySelector("video").ended`) {
-		held = fmt.Errorf("it should have ended, and is at %.1f s", eval[float64](p, `document.querySelector("video").currentTime`))
+	if !eval[bool](p, `(v => v.ended && v.currentTime < %d)(document.querySelector("video"))`, seconds+2) {
+		held = fmt.Errorf("a show of %d s is at %.1f s", seconds, eval[float64](p, `document.querySelector("video").currentTime`))
 	}
 	knownbug.Open(t, "If ffmpeg with B-frames gets no pictures for some seconds, the Archive page's replay can hold the last one for too long, or stop there.", held)
 }

@@ -158,7 +158,7 @@ func TestAWatchNamesAFrameThatCameAndWentWhileItWaitedForTheOrigin(t *testing.T)
 			time.Sleep(8 * time.Second) // the first frame has been quiet for 5 s by then, and is being added
 			path := filepath.Join(night, "second.fits")
 			written := os.WriteFile(path, []byte("second"), 0o600)
-			time.Sleep(10 * time.Second) // twice the life of a temporary file
+			time.Sleep(25 * time.Second) // far longer than a temporary file lives, even if a scan is slow
 			if err := errors.Join(written, os.Remove(path)); err != nil {
 				t.Error(err)
 			}
