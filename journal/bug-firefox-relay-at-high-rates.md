@@ -1,6 +1,6 @@
 # A Firefox relay took children that it could not feed
 
-**Found by** the developers, who had recorded it as a limit. A fixer then tried it on real processes.
+**Found by** the developers, who had recorded it as a limit. It was then tried on real processes.
 
 **How it showed.** The stream was 5 Mbps, and Firefox had the origin's only slot and an upload of 40 Mbps. It offered two slots. A program that it admitted played 20 chunks and skipped 13, which breaks promise 4.
 

@@ -1,6 +1,6 @@
 # Faults that were seen once, tried again
 
-**Found by** the developers, each in a single run, and none with a known cause. A fixer tried them again at e901fae, on 32 cores that were nearly always full. No code was changed, so there is no new test.
+**Found by** the developers, each in a single run, and none with a known cause. They were tried again at e901fae, on 32 cores that were nearly always full. No code was changed, so there is no new test.
 
 | What was seen | The new trial | Result |
 | --- | --- | --- |
