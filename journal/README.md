@@ -134,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The count of archived chunks was too high with two origins](bug-archived-count-too-high.md)
 - [Files could not be set aside from an archive on another drive](bug-aside-from-another-drive.md)
 - [Authorising a station could fail while an origin started on a copied folder](bug-authorise-races-the-seal.md)
+- [`authorise` made a station file for a revoked name](bug-authorise-takes-a-revoked-name.md)
 - [A backlog that the origin itself held back passed for live](bug-backlog-held-by-budget.md)
 - [A stalled encoder's backlog passed for live](bug-backlog-passes-for-live.md)
 - [Waiting chunks stayed unarchived for 20 s after their keepers had returned](bug-backlog-waits-for-returned-keepers.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
@@ -18,11 +19,14 @@ import (
 var ErrUnrecorded = errors.New("the station could not be recorded in the origin's data folder")
 
 // Authorise makes a station's key file, and records the station in the origin's
-// data folder. The origin need not be running.
+// data folder. The origin need not be running. It refuses a name that the folder knows to be revoked.
 func Authorise(dataDir string, origin ed25519.PrivateKey, link invite.Link, telescope string) ([]byte, error) {
 	file, err := station.Authorise(origin, link, telescope)
 	if err != nil {
 		return nil, err
+	}
+	if catalogue.RevokedOnDisk(disk.Dir(filepath.Join(dataDir, Folder)), telescope) {
+		return nil, fmt.Errorf("the name %q was revoked, and no station file for it will ever work: choose another name", telescope)
 	}
 	authority, err := station.ParseCredentials(file)
 	if err != nil {

@@ -56,6 +56,24 @@ func TestARevokedStationCanAddNothing(t *testing.T) {
 	}
 }
 
+func TestARevokedNameGetsNoNewStationFile(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.authority()
+	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+	check := func(when string) {
+		t.Helper()
+		if file, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "EAST"); file != nil || err == nil || !strings.Contains(err.Error(), "revoked") {
+			t.Errorf("%s, the revoked name got %d bytes and the error %v", when, len(file), err)
+		}
+		if _, err := archive.Authorise(s.origin.cfg.Dir, s.origin.cfg.Key, s.link, "east 2"); err != nil {
+			t.Errorf("%s, another name got: %v", when, err)
+		}
+	}
+	check("while the origin runs")
+	s.origin.stop()
+	check("while the origin is off")
+}
+
 func TestARevocationReachesAKeeperThatWasTakenForGone(t *testing.T) {
 	s := newSwarm(t, 2)
 	var cut atomic.Bool

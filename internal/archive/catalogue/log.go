@@ -165,15 +165,17 @@ func CheckLogs(fsys disk.FS, damaged func(file string, err error)) {
 	}
 	for _, run := range logsAmong(names) {
 		// A running keeper may be halfway through an entry, so a log that fails is read once more.
-		if checkLog(fsys, run) != nil {
-			if err := checkLog(fsys, run); err != nil {
+		all := func(Signed) bool { return true }
+		if scanLog(fsys, run, all) != nil {
+			if err := scanLog(fsys, run, all); err != nil {
 				damaged(logName(run), err)
 			}
 		}
 	}
 }
 
-func checkLog(fsys disk.FS, run uint64) error {
+// scanLog is readLog for a whole log, which another process may have open.
+func scanLog(fsys disk.FS, run uint64, use func(Signed) bool) error {
 	f, err := fsys.OpenFile(logName(run), os.O_RDONLY)
 	if err != nil {
 		return err
@@ -183,5 +185,5 @@ func checkLog(fsys disk.FS, run uint64) error {
 	if err = cmp.Or(err, checkMagic(f)); err != nil || size <= int64(len(logMagic)) {
 		return err
 	}
-	return readLog(fsys, Position{Run: run}, int64(len(logMagic)), size, func(Signed) bool { return true })
+	return readLog(fsys, Position{Run: run}, int64(len(logMagic)), size, use)
 }

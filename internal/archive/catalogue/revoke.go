@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"umbra/internal/base/disk"
 	"umbra/internal/net/identity"
 )
 
@@ -33,6 +34,21 @@ func (c *Catalogue) Revoked(telescope string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.revoked[FoldName(telescope)]
+}
+
+// RevokedOnDisk is Revoked for a catalogue that is not open, or is another process's. It changes nothing,
+// and passes over what it cannot read, so only the answer true is certain.
+func RevokedOnDisk(fsys disk.FS, telescope string) (revoked bool) {
+	names, _ := fsys.ReadDir(logDir)
+	for _, run := range logsAmong(names) {
+		decodeAll(func(emit func(Signed) bool) error { return scanLog(fsys, run, emit) }, func(_ Signed, e *Entry) bool {
+			if name, ok := e.revokes(); ok && FoldName(name) == FoldName(telescope) {
+				revoked = true
+			}
+			return !revoked
+		})
+	}
+	return revoked
 }
 
 // Admit returns the telescope that a station may add to.
