@@ -131,6 +131,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Joiners played on room that was only predicted](bug-admitted-on-predicted-room.md)
 - [The archive's HTTP answers queued up, hung, or said the wrong thing](bug-archive-http.md)
 - [A file could be out of reach of everybody in one address family](bug-archive-in-one-address-family.md)
+- [A `get` did not wait for its bridge](bug-bridge-not-waited-for.md)
 - [The count of archived chunks was too high with two origins](bug-archived-count-too-high.md)
 - [Files could not be set aside from an archive on another drive](bug-aside-from-another-drive.md)
 - [Authorising a station could fail while an origin started on a copied folder](bug-authorise-races-the-seal.md)

@@ -16,7 +16,7 @@ A tester of this fix found two holes. A retired holder that still answered kept 
 The first shelf waits 5 s for its dials to fail. A fetch whose holders have just gone can take up to 15 s longer to fail, if the fetcher has reached peers in the other family.
 
 **What is left.** With the origin off, a link that names only keepers of the other family leads to nobody. Writing both addresses of each keeper into the link by hand did not help:
-the list then fails as incomplete, since it cannot reach the keepers at their recorded addresses. `verify` and `add` use no bridge. A `get` does not wait its usual 20 s for a bridge, so a restart of the origin fails a few files.
+the list then fails as incomplete, since it cannot reach the keepers at their recorded addresses. `verify` and `add` use no bridge.
 
 | Option that was not built | Verdict |
 | --- | --- |

@@ -79,11 +79,11 @@ func (n *Network) Add(down, up unit.Rate) *Host {
 func (h *Host) WriteTo(p []byte, addr net.Addr) (int, error) {
 	h.network.mu.Lock()
 	defer h.network.mu.Unlock()
-	place := int(addr.(*net.UDPAddr).IP.To4()[1])
-	if place >= len(h.network.hosts) || h.Cut.Load() {
+	ip := addr.(*net.UDPAddr).IP.To4() // nil for IPv6, which no host has
+	if ip == nil || int(ip[1]) >= len(h.network.hosts) || h.Cut.Load() {
 		return len(p), nil
 	}
-	to, sent := h.network.hosts[place], packet{h.Addr, bytes.Clone(p)}
+	to, sent := h.network.hosts[ip[1]], packet{h.Addr, bytes.Clone(p)}
 	if left, ok := h.up.carry(len(p), time.Now()); ok {
 		time.AfterFunc(time.Until(left)+oneWay, func() { to.arrive(sent) })
 	}

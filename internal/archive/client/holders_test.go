@@ -63,15 +63,23 @@ func newHolders(t *testing.T, count int, upload unit.Rate) *holders {
 
 func (h *holders) mux(s *standIn) *rpc.Mux {
 	mux := rpc.NewMux()
-	rpc.Manifest.Handle(mux, func(_ context.Context, _ rpc.Contact, id store.ID) ([]byte, error) {
+	manifest := func(_ context.Context, _ rpc.Contact, id store.ID) ([]byte, error) {
 		return store.Describe(h.shelves[id]), nil
-	})
-	rpc.Get.Handle(mux, func(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.PieceStream, error) {
+	}
+	piece := func(_ context.Context, _ rpc.Contact, ref rpc.PieceRef) (rpc.PieceStream, error) {
 		if s.busy.Load() {
 			return rpc.PieceStream{}, rpc.ErrBusy
 		}
 		rest := h.shelves[ref.Shelf][ref.Index*store.PieceBytes:]
 		return rpc.Piece{PieceRef: ref, Data: rest[:min(len(rest), store.PieceBytes)]}.Stream(), nil
+	}
+	rpc.Manifest.Handle(mux, manifest)
+	rpc.Get.Handle(mux, piece)
+	rpc.ForwardManifest.Handle(mux, func(ctx context.Context, from rpc.Contact, request rpc.Forwarded) ([]byte, error) {
+		return manifest(ctx, from, request.Piece.Shelf)
+	})
+	rpc.ForwardGet.Handle(mux, func(ctx context.Context, from rpc.Contact, request rpc.Forwarded) (rpc.PieceStream, error) {
+		return piece(ctx, from, request.Piece)
 	})
 	rpc.Held.Handle(mux, func(_ context.Context, _ rpc.Contact, ids []store.ID) (reply rpc.HeldReply, _ error) {
 		for _, id := range ids {

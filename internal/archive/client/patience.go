@@ -85,9 +85,15 @@ func (o *outages) of(holder rpc.Contact) outage {
 	return o.holders[holder]
 }
 
+// awaited returns the peers whose outage the shelf waits out: its known holders, and the bridges to them.
+// A holder behind a bridge has been silent from the start, so its own outage says nothing.
+func (s *Source) awaited() []*holder {
+	return slices.DeleteFunc(slices.Clone(s.holders), func(h *holder) bool { return h.guessed && h.behind == nil })
+}
+
 // noteFruitlessTry starts the shelf's wait. It starts it anew if a holder that was silent or busy has since given pieces of another.
 func (s *Source) noteFruitlessTry(now time.Time) {
-	if s.stuck.IsZero() || slices.ContainsFunc(s.knownHolders(), func(h *holder) bool {
+	if s.stuck.IsZero() || slices.ContainsFunc(s.awaited(), func(h *holder) bool {
 		return (errors.Is(h.failure, rpc.ErrUnreachable) || errors.Is(h.failure, rpc.ErrBusy)) && s.fetcher.outages.of(h.contact).delivered.After(s.stuck)
 	}) {
 		s.stuck = now
@@ -97,7 +103,7 @@ func (s *Source) noteFruitlessTry(now time.Time) {
 // waited returns how long the shelf's holders have given nothing of it, or else nothing of any shelf, if that is longer.
 func (s *Source) waited(now time.Time) time.Duration {
 	var latest time.Time // when the last of them began to fail
-	for _, h := range s.knownHolders() {
+	for _, h := range s.awaited() {
 		if began := cmp.Or(s.fetcher.outages.of(h.contact).began, now); began.After(latest) {
 			latest = began
 		}
