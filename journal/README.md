@@ -277,6 +277,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The program's page said "Live" over the exposure before](bug-old-exposure-says-live.md)
 - [An old copy of origin.key brought back a token and a stream key that had been replaced](bug-old-key-brings-back-secrets.md)
 - [A leaked token survived on the backup origin](bug-old-secrets-file-beats-new-key.md)
+- [Two keepers of one home counted as two hosts](bug-one-home-in-two-families.md)
 - [One host could use up the origin's answers to newcomers](bug-one-host-uses-up-answers.md)
 - [One late slice cost a viewer six chunks](bug-one-slice-costs-six-chunks.md)
 - [One unreadable file stopped a whole keeper](bug-one-unreadable-file.md)

@@ -20,6 +20,7 @@ import (
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/launch"
 	"umbra/internal/app/site"
+	"umbra/internal/archive"
 	"umbra/internal/base/wait"
 	"umbra/internal/play/record"
 	"umbra/lab/browser"
@@ -50,6 +51,7 @@ type status struct {
 	Peer, Parent, Standby string
 	Slots                 int
 	Reach                 string
+	Archive               archive.Status
 }
 
 func (w *world) addPeer(name string, l line) *peer {
@@ -87,7 +89,7 @@ func (w *world) startProgram(name string, l line, role string, args ...string) *
 func (p *peer) startProgram(role string, args ...string) {
 	path, err := program()
 	must(p.w.t, err)
-	cmd := launch.Host{Program: path, Home: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append(args, "--listen", ":7400", "--no-portmap")...)
+	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append(args, "--listen", ":7400", "--no-portmap")...)
 	events, err := cmd.StdoutPipe()
 	must(p.w.t, err)
 	p.run(cmd)

@@ -83,6 +83,11 @@ type sentChunk struct {
 
 // newWorld starts an origin that has the given upload and flags, and feeds it.
 func newWorld(t *testing.T, uploadMbps float64, flags ...string) *world {
+	return newWorldIn(t, netmodel.IPv4, uploadMbps, flags...)
+}
+
+// newWorldIn gives the origin an address in each of the families.
+func newWorldIn(t *testing.T, families netmodel.Family, uploadMbps float64, flags ...string) *world {
 	if !fabric.Isolated() {
 		lacking.Skip(t, "%v", fabric.Usable())
 	}
@@ -94,7 +99,7 @@ func newWorld(t *testing.T, uploadMbps float64, flags ...string) *world {
 	must(t, err)
 	w := &world{t: t, ctx: t.Context(), net: net, flags: append(flags, "--rtmp", "off", "--upload", fmt.Sprint(uploadMbps, "Mbps"))}
 	t.Cleanup(w.close)
-	w.origin = w.addPeer("origin", line{uploadMbps: 100})
+	w.origin = w.addPeer("origin", line{uploadMbps: 100, families: families})
 	w.startOrigin()
 	w.link, err = invite.Parse(w.origin.ready.Link)
 	must(t, err)
@@ -139,13 +144,15 @@ type line struct {
 	rtt, queue   time.Duration
 	shaper       netmodel.Shaper
 	loss         float64 // a pair of hosts loses the mean of their two
+	families     netmodel.Family
+	sharing      netmodel.Sharing // its members are added one after the other
 }
 
 func (w *world) addHost(l line) *fabric.Host {
 	id := len(w.hosts)
 	h, err := w.net.AddHost(fabric.Line{
-		Host: id, Address: fabric.AddressOf(id, 0), UploadMbps: l.uploadMbps, DownloadMbps: cmp.Or(l.downloadMbps, 100), NoUDP: l.noUDP, Seed: uint64(id),
-		Access:  netmodel.Access{NAT: l.nat},
+		Host: id, Address: fabric.AddressOf(id-int(l.sharing.Member), 0), UploadMbps: l.uploadMbps, DownloadMbps: cmp.Or(l.downloadMbps, 100), NoUDP: l.noUDP, Seed: uint64(id),
+		Access:  netmodel.Access{NAT: l.nat, Family: l.families, Sharing: l.sharing},
 		Quality: netmodel.Quality{RTT: cmp.Or(l.rtt, 80*time.Millisecond), Loss: l.loss, Queue: cmp.Or(l.queue, 300*time.Millisecond), Uplink: l.shaper},
 	})
 	must(w.t, err)

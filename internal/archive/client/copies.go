@@ -13,6 +13,7 @@ import (
 	"umbra/internal/archive/rpc"
 	"umbra/internal/archive/store"
 	"umbra/internal/base/task"
+	"umbra/internal/net/identity"
 )
 
 // maxCounting keepers are asked at once. It is high because each one that is offline takes seconds to time
@@ -40,6 +41,12 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 			}
 		}
 	}
+	records := map[identity.Key]*placement.Keeper{}
+	for _, claimants := range locations {
+		for _, k := range claimants {
+			records[k.Key] = k
+		}
+	}
 	census := CopyCount{}
 	var mu sync.Mutex
 	group := task.NewGroup(ctx)
@@ -47,6 +54,9 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 	for contact, ids := range asks {
 		group.Try(func() error {
 			keeper := &placement.Keeper{Key: contact.Key, Addr: contact.Addr}
+			if known := records[contact.Key]; known != nil {
+				keeper.OtherAddr = known.InOtherFamily(contact.Addr.Addr())
+			}
 			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
 				reply, err := askHolder(ctx, f.Endpoint, rpc.Held, contact, batch)
 				if err != nil || len(reply.Shelves) != len(batch) {

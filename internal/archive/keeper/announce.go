@@ -30,6 +30,7 @@ const (
 type self struct {
 	mu                 sync.Mutex
 	addr               netip.AddrPort
+	otherAddr          netip.Addr
 	open, tested       bool
 	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 
@@ -87,7 +88,7 @@ func (k *Keeper) publish(urgent bool) {
 	}
 	now, changes := k.Now(), k.store.Changes()
 	me := placement.Keeper{
-		Addr: s.addr, Machine: k.Machine, Open: s.open && !k.emptied(), Viewing: k.viewing(),
+		Addr: s.addr, OtherAddr: s.otherAddr, Machine: k.Machine, Open: s.open && !k.emptied(), Viewing: k.viewing(),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
 	if k.accepting() == nil && k.Freshness.Synced() {
@@ -102,7 +103,7 @@ func (k *Keeper) publish(urgent bool) {
 	if old := s.record; old != nil && (known == nil || known.Version <= old.Version) {
 		age, pace := now-s.signed, k.Ticks(membership.PublishTicks(old.Count()))
 		switch {
-		case me.Addr != old.Addr, me.Open != old.Open, me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
+		case me.Addr != old.Addr, me.OtherAddr != old.OtherAddr, me.Open != old.Open, me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
 		case changes != s.changes && (urgent || age >= pace):
 		case age >= 2*pace && (me.Spare > 2*old.Spare || 2*me.Spare < old.Spare || me.Free/2 > old.Free):
 		case age >= min(max(10*pace, me.Tenure/8), maxRecordAge):

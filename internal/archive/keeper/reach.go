@@ -35,9 +35,10 @@ func (k *Keeper) testReachability(ctx context.Context) {
 			k.Sleep(ctx, 0.5)
 			continue
 		}
+		other := k.otherAddr(ctx, verdict.Observed.Addr())
 		k.self.mu.Lock()
-		changed := k.self.addr != verdict.Observed || k.self.open != verdict.Reached
-		k.self.addr, k.self.open, k.self.tested = verdict.Observed, verdict.Reached, true
+		changed := k.self.addr != verdict.Observed || k.self.otherAddr != other || k.self.open != verdict.Reached
+		k.self.addr, k.self.otherAddr, k.self.open, k.self.tested = verdict.Observed, other, verdict.Reached, true
 		k.self.mu.Unlock()
 		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached {
 			due = k.Now() + retestTicks*k.Tick
@@ -78,7 +79,7 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 		reply, err := probeBothPorts(k.Endpoint.Socket.Port(), func(port uint16) (rpc.ProbeReply, error) {
 			return rpc.Probe.Call(ctx, k.Endpoint, prober, port)
 		})
-		if err != nil || !k.Network.Allowed(reply.Observed) || reply.Observed.Addr().Zone() != "" {
+		if err != nil || !k.mayBeAt(reply.Observed) {
 			return false
 		}
 		mu.Lock()
@@ -89,6 +90,38 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 		return verdict.Reached && verdict.Observed.Addr().Is4()
 	})
 	return verdict, answered
+}
+
+// otherAddr asks peers where they see this keeper in the address family that it is not known by, so that a neighbour who
+// is known by that family counts as the same host. If none answers, it gives the last record's, unless the keeper has moved.
+func (k *Keeper) otherAddr(ctx context.Context, known netip.Addr) (other netip.Addr) {
+	if last := k.Roster.Record(k.Self); last != nil && (last.Addr.Addr() == known || last.OtherAddr == known) {
+		other = last.InOtherFamily(known)
+	}
+	peers := k.Network.Origins()
+	present, _ := k.View(nil)
+	for _, p := range present {
+		if p.Key != k.Self && p.Open {
+			peers = append(peers, rpc.To(p))
+		}
+	}
+	peers = slices.DeleteFunc(peers, func(c rpc.Contact) bool { return c.Addr.Addr().Is4() == known.Is4() })
+	var mu sync.Mutex
+	task.Hedge(ctx, k.hedgeDelay(), peers[:min(len(peers), proberCount)], func(ctx context.Context, peer rpc.Contact) bool {
+		reply, err := rpc.Probe.Call(ctx, k.Endpoint, peer, 0)
+		if err != nil || !k.mayBeAt(reply.Observed) || reply.Observed.Addr().Is4() == known.Is4() {
+			return false
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		other = reply.Observed.Addr()
+		return true
+	})
+	return other
+}
+
+func (k *Keeper) mayBeAt(addr netip.AddrPort) bool {
+	return k.Network.Allowed(addr) && addr.Addr().Zone() == ""
 }
 
 // probeBothPorts tests the port that others see, and then the keeper's own. Its owner may have forwarded that at a router which gives others to what goes out.

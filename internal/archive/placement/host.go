@@ -31,6 +31,17 @@ type Keeper struct {
 	Tenure  time.Duration // since it first pledged its disk
 	Uptime  time.Duration // since it last started or woke
 	Silence time.Duration // since anybody last heard from it
+
+	// OtherAddr is where peers see it in the other address family, if it has both. Nobody calls it there.
+	OtherAddr netip.Addr `cbor:"-" json:",omitzero"`
+}
+
+// InOtherFamily returns the keeper's address in the family that addr is not of, or the zero address.
+func (k *Keeper) InOtherFamily(addr netip.Addr) netip.Addr {
+	if k.Addr.Addr().Is4() != addr.Is4() {
+		return k.Addr.Addr()
+	}
+	return k.OtherAddr
 }
 
 // Network returns the part of an address that identifies a host: all of an IPv4 address, or the /64 of an
@@ -61,9 +72,12 @@ func SameNetwork(a, b netip.Addr) bool {
 	return telling && first == second
 }
 
-// SameHost reports whether two keepers can be expected to fail together.
+// SameHost reports whether two keepers can be expected to fail together. If they are known by one kind of address,
+// those decide: homes that have their own IPv6 networks often share their provider's IPv4 address.
 func SameHost(a, b *Keeper) bool {
-	return a.Key == b.Key || a.Machine == b.Machine || SameNetwork(a.Addr.Addr(), b.Addr.Addr())
+	x, y := a.Addr.Addr(), b.Addr.Addr()
+	return a.Key == b.Key || a.Machine == b.Machine || SameNetwork(x, y) ||
+		a.OtherAddr.IsValid() && SameNetwork(a.OtherAddr, y) || b.OtherAddr.IsValid() && SameNetwork(x, b.OtherAddr)
 }
 
 // OnHostOf reports whether a keeper shares a host with any of the others.

@@ -160,7 +160,16 @@ func (r *Registrar) checkAck(from rpc.Contact, ack rpc.Ack) (store.ID, *placemen
 	if err != nil || from.Key == r.Self || machine == r.Machine || !r.Network.Counts(from.Addr) || r.Roster.Distrusted(r.Now(), from.Key) {
 		return id, nil
 	}
-	return id, &placement.Keeper{Key: from.Key, Addr: from.Addr, Machine: machine}
+	return id, r.hostAt(from, machine)
+}
+
+// hostAt describes a keeper that has answered, as far as the count of hosts needs.
+func (r *Registrar) hostAt(c rpc.Contact, machine placement.Machine) *placement.Keeper {
+	k := &placement.Keeper{Key: c.Key, Addr: c.Addr, Machine: machine}
+	if known := r.Roster.Record(c.Key); known != nil {
+		k.OtherAddr = known.InOtherFamily(c.Addr.Addr())
+	}
+	return k
 }
 
 // collect asks the holders that an entry names for their acks.

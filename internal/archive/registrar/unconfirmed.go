@@ -202,7 +202,7 @@ func (r *Registrar) concludeForOther(ctx context.Context, at catalogue.Position)
 	for i, s := range e.Shelves {
 		for _, h := range s.Holders {
 			if known := r.Roster.Record(h.Key); known != nil && known.Machine != r.Machine {
-				holders[i] = append(holders[i], &placement.Keeper{Key: h.Key, Addr: h.Addr, Machine: known.Machine})
+				holders[i] = append(holders[i], r.hostAt(rpc.Contact{Key: h.Key, Addr: h.Addr}, known.Machine))
 			}
 		}
 	}
