@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -23,6 +24,7 @@ import (
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
+	"umbra/internal/base/wait"
 )
 
 // The admin API lets the operator add files, revoke stations and curate the archive at the origin itself. The running origin
@@ -36,6 +38,8 @@ const (
 	maxJobs = 64
 	// stopPatience is how long a command that is being stopped waits for the origin to say how the job ended.
 	stopPatience = 10 * time.Second
+	// resumeEvery is how often a watch asks for an origin that has stopped.
+	resumeEvery = time.Second
 )
 
 type adminAddress struct {
@@ -148,12 +152,32 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 // ErrNoOrigin is also the answer while an origin has yet to open its archive.
 var ErrNoOrigin = errors.New("no origin runs")
 
-// AddAtOrigin has the origin that runs on a data folder do a job.
+var (
+	errInterrupted = errors.New("interrupted: run the same command again to go on")
+	// The origin does the watching, so nothing saw the files that came and went while it was away.
+	errWatchHadGap = errors.New("the origin was away during the watch: the files that are there now are archived, but any that were removed meanwhile may not be")
+)
+
+// AddAtOrigin has the origin that runs on a data folder do a job. A watch outlasts that origin's restarts.
 func AddAtOrigin(ctx context.Context, dataDir string, job station.AddJob, emit func(station.AddEvent)) error {
 	if err := job.Check(); err != nil {
 		return err
 	}
-	return runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, fmt.Errorf("%w on %s; on another computer use --station", ErrNoOrigin, dataDir), emit)
+	errDown := fmt.Errorf("%w on %s; on another computer use --station", ErrNoOrigin, dataDir)
+	err := runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, errDown, emit)
+	if !job.Watch || err != errInterrupted {
+		return err
+	}
+	for said := error(nil); err == errInterrupted || err == errDown || err == registrar.ErrStandingBy; {
+		if !wait.For(ctx, resumeEvery) {
+			return errInterrupted
+		}
+		if err = runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, errDown, emit); err != said && (err == errDown || err == registrar.ErrStandingBy) {
+			emit(station.AddEvent{Event: "waiting", Error: err.Error()})
+		}
+		said = err
+	}
+	return cmp.Or(err, errWatchHadGap)
 }
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
@@ -192,7 +216,9 @@ func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown erro
 		var line adminLine
 		switch err := decoder.Decode(&line); {
 		case err != nil:
-			return errors.New("interrupted: run the same command again to go on")
+			return errInterrupted
+		case line.Failure == registrar.ErrStandingBy.Error():
+			return registrar.ErrStandingBy
 		case line.Failure != "":
 			return errors.New(line.Failure)
 		case line.End:

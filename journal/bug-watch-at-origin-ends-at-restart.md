@@ -1,0 +1,14 @@
+# A watch at the origin ended when the origin restarted
+
+**Found by** an outside test of the operator's tools.
+
+**How it showed.** `add --data --watch` exited with 1 at an ordinary restart of the origin, and added nothing for the rest of the night. A station's watch goes on.
+
+**Cause.** The origin does the job, and the command gave up when its connection broke.
+
+**Fix.** A watch whose connection has broken offers its job again every second, until an origin on that folder acts. The receipt says what is archived already.
+
+**Test.** TestAWatchAtTheOriginGoesOnAfterARestart
+
+**Cost.** Nothing looks at the folders while the origin is away, and its list of failed files ends with it. So such a watch says that when it is stopped, and still exits with 1.
+An exit with 0 would hide a frame that was removed unarchived.
