@@ -325,6 +325,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
 - [With rare keyframes, the pages threw away the video that they were playing](bug-rare-keyframes-freeze-pages.md)
+- [An older version fetched through a receipt replaced its correction](bug-receipt-hash-replaces-correction.md)
+- [A receipt fails its folder once a withdrawn version has been replaced](bug-receipt-lists-withdrawn-version.md)
 - [The Archive page's replay can stop at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
 - [After going back in the replay, the page gave a wrong time](bug-replay-clock-after-going-back.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
@@ -444,6 +446,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
 - [After a pause in the pictures, VLC froze for good on HLS](bug-vlc-stops-at-dropped-pictures.md)
+- [A watch at the origin ended when the origin restarted](bug-watch-at-origin-ends-at-restart.md)
 - [A watch missed a frame that came and went while it was adding others](bug-watch-blind-during-a-pass.md)
 - [`add --watch` ended when the origin restarted and keepers were late](bug-watch-dies-at-origin-restart.md)
 - [A watch exited with 1 after a chmod or a hard link](bug-watch-fails-after-chmod.md)
@@ -452,6 +455,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stopped watch exited with 0 and left a frame out](bug-watch-stopped.md)
 - [The documented wget command cut a mirror's good files short](bug-wget-truncates-mirror.md)
 - [rclone fails once a mirrored file's name has become a folder's](bug-rclone-file-becomes-folder.md)
+- [Withdrawing by SHA-256 took every name with those bytes](bug-withdraw-hash-takes-other-names.md)
 - [No file could be withdrawn while an edition was out of reach](bug-withdrawal-needs-editions-keepers.md)
 - [After a large withdrawal every page cost half a second](bug-withdrawals-slow-pages.md)
 - [A keeper and an origin took the folder below an unmounted drive for their own](bug-writes-below-the-mount.md)

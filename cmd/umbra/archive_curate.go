@@ -60,7 +60,8 @@ func newArchiveWithdraw() *cobra.Command {
 		Long: `Take files off the lists, pages and mirrors, with a signed record.
 
 A name withdraws all its present versions, a folder all its files, and a SHA-256
-one version. Chunks, and files that are in an edition, cannot be withdrawn.
+one version of one name. If several names have those bytes, choose with --name.
+Chunks, and files that are in an edition, cannot be withdrawn.
 
 ` + withdrawnNotice,
 		Args: cobra.MinimumNArgs(1),
@@ -77,6 +78,7 @@ one version. Chunks, and files that are in an edition, cannot be withdrawn.
 		},
 	}
 	flags.add(cmd)
+	flags.addName(cmd)
 	cmd.Flags().BoolVar(&undo, "undo", false, "list withdrawn files again")
 	return cmd
 }

@@ -38,12 +38,16 @@ func (f *pickFlags) add(cmd *cobra.Command) {
 func (f *pickFlags) addFilters(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.telescope, "telescope", "", "only this telescope's files")
-	flags.StringVar(&f.name, "name", "", "only names that hold this `TEXT`, lie in it as a folder, or match it as a glob")
+	f.addName(cmd)
 	flags.StringVar(&f.from, "from", "", "only from this `TIME` on, as in 2027-08-02T10:05 (UTC)")
 	flags.StringVar(&f.to, "to", "", "only up to the end of this `TIME`: a day, a minute or a second")
 	flags.StringVar(&f.at, "at", "", "only around this `TIME`, or a marked moment such as 'second contact'")
 	flags.StringVar(&f.within, "within", "", "with --at: how `LONG` before and after it (default 10s)")
 	flags.BoolVar(&f.stream, "stream", false, "the stream's chunks too")
+}
+
+func (f *pickFlags) addName(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.name, "name", "", "only names that hold this `TEXT`, lie in it as a folder, or match it as a glob")
 }
 
 // filters pick the items, as many at a time as a search takes. They leave out --at, which may need the archive.
@@ -120,7 +124,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 		filter.NoStream = filter.NoStream && s.edition == nil // an edition's chunks were chosen
 		found, err := p.selectItems(filter, keep, len(wanted) <= 1)
-		if f.needsNewest && s.Client != nil && s.list == client.Searcher(s.Remote) {
+		if f.needsNewest && s.edition == nil { // an edition has one version of each name
 			client.MarkReplaced(cmd.Context(), s.list, filter, found.Items)
 		}
 		p.items = append(p.items, found.Items...)

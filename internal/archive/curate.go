@@ -140,6 +140,9 @@ func (c curator) withdraw(ctx context.Context) error {
 	} else if err := c.checkWithdrawable(ctx, items); err != nil {
 		return fmt.Errorf("nothing was withdrawn: %w", err)
 	}
+	if err := c.checkOneNameEach(items); err != nil {
+		return fmt.Errorf("nothing was %s: %w", event, err)
+	}
 	var decisions []catalogue.File
 	for _, it := range items {
 		decisions = append(decisions, catalogue.Withdrawal(it, c.Restore))
@@ -149,6 +152,28 @@ func (c curator) withdraw(ctx context.Context) error {
 	}
 	for _, it := range items {
 		c.emit(station.AddEvent{Event: event, Item: it.Path(), SHA256: hex.EncodeToString(it.Hash[:]), Size: &it.Size})
+	}
+	return nil
+}
+
+// checkOneNameEach fails if a SHA-256 has picked several names. A frame that was saved under a second name by mistake
+// may be another's correction, which withdrawing it would undo.
+func (c curator) checkOneNameEach(items []catalogue.Item) error {
+	for _, filter := range c.Filters {
+		matcher, err := filter.Matcher()
+		if err != nil {
+			return err
+		}
+		names := map[[sha256.Size]byte]string{}
+		for _, it := range items {
+			if !matcher.WantsByHash(it) {
+				continue
+			}
+			if other, seen := names[it.Hash]; seen && other != it.Path() {
+				return fmt.Errorf("both %s and %s have the SHA-256 %x: choose one with --name", other, it.Path(), it.Hash)
+			}
+			names[it.Hash] = it.Path()
+		}
 	}
 	return nil
 }

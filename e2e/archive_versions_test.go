@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"umbra/lab/knownbug"
+)
+
+func hashOf(content ...byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+func TestAnOlderVersionFetchedThroughAReceiptLeavesTheNameToTheNewest(t *testing.T) {
+	o, out := newObservatory(t), t.TempDir()
+	o.add("east", map[string][]byte{"v": {1}})
+	o.add("east", map[string][]byte{"v": {2}})
+	receipt := filepath.Join(o.origin.data, "east.receipt")
+	archiveText(t, "get", receipt, hashOf(2), "--out", out)
+	archiveText(t, "get", receipt, hashOf(1), "--out", out, "--replace")
+	archiveText(t, "verify", receipt, hashOf(1), "--dir", out)
+	if got := contentsOf(t, out); !maps.EqualFunc(got, map[string][]byte{"east/lights/v": {2}, "east/lights/v.~" + hashOf(1)[:8] + "~": {1}}, bytes.Equal) {
+		t.Errorf("the folder has %v", got)
+	}
+}
+
+func TestAHashWithdrawsAndRestoresAVersionOfOneNameOnly(t *testing.T) {
+	o := newObservatory(t)
+	o.add("north", map[string][]byte{"a": {1}, "b": {1}})
+	expectListed := func(want ...string) {
+		t.Helper()
+		var listed []string
+		for _, line := range archiveCommand(t, 0, "ls", o.origin.Link, "--telescope", "north") {
+			listed = append(listed, filepath.Base(line.Item))
+		}
+		if !slices.Equal(listed, want) {
+			t.Fatalf("the list has %q, not %q", listed, want)
+		}
+	}
+	o.refused("--name", "withdraw", "--data", o.origin.data, hashOf(1))
+	expectListed("a", "b")
+	o.atOrigin("withdraw", hashOf(1), "--name", "north/lights/b")
+	expectListed("a")
+	o.atOrigin("withdraw", "--undo", hashOf(1)) // of which only one name is withdrawn
+	expectListed("a", "b")
+	o.atOrigin("withdraw", "north")
+	o.refused("--name", "withdraw", "--data", o.origin.data, "--undo", hashOf(1))
+	o.atOrigin("withdraw", "--undo", hashOf(1), "--name", "north/lights/a")
+	expectListed("a")
+}
+
+func TestAReceiptPassesItsFolderAfterAWithdrawnVersionIsReplaced(t *testing.T) {
+	o, dir := newObservatory(t), t.TempDir()
+	o.add("north", map[string][]byte{"v": {1}})
+	o.add("north", map[string][]byte{"v": {2}})
+	out, receipt := filepath.Join(dir, "out"), filepath.Join(dir, "receipt")
+	get := []string{"get", o.origin.Link, "north", "--out", out, "--receipt", receipt, "--replace"}
+	archiveText(t, get...)
+	o.atOrigin("withdraw", hashOf(2))
+	archiveText(t, get...)
+	archiveText(t, "verify", o.origin.Link, "north", "--dir", out)
+	verify := umbra(t, "archive", "verify", receipt, "--dir", out)
+	knownbug.Open(t, "After get has replaced a withdrawn version with an earlier one, verify fails that folder against a receipt that listed both.", verify.Run())
+}

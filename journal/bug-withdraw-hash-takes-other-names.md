@@ -1,0 +1,16 @@
+# Withdrawing by SHA-256 took every name with those bytes
+
+**Found by** an outside test of the operator's tools.
+
+**How it showed.** A corrected `a.fits` was saved over `b.fits` by mistake, and the operator withdrew that version of `b.fits` by its hash.
+Both were withdrawn, so `get` gave the uncorrected `a.fits`.
+
+**Cause.** A hash picks bytes, and the manual promised one version. No argument could name one version of one name.
+
+**Fix.** A hash that picks several names is refused, also with `--undo`, and `--name` chooses among them.
+
+**Other option.** A name beside a hash could have narrowed it. But items add up in every command, and scripts may rely on that.
+
+**Test.** TestAHashWithdrawsAndRestoresAVersionOfOneNameOnly
+
+**Cost.** Withdrawing the same bytes under several names takes one command for each.
