@@ -26,3 +26,15 @@ func TestWaitingSecondsAreArchivedSoonAfterKeepersReturn(t *testing.T) {
 	})
 	knownbug.Open(t, "After keepers restart and change address on lossy lines, seconds that wait on the origin's disk can stay unarchived for over half a minute.", seen)
 }
+
+// In this schedule two stations add seven files of up to 2 MB, over paths of 60 to 300 ms that lose 2% of packets.
+func TestFilesAreArchivedSoonOnLongLossyPaths(t *testing.T) {
+	seen := firstShowing(t, scenario.Random, 5067, 200, func(r *report.Report) any {
+		i := slices.IndexFunc(r.Violations, func(v report.Violation) bool { return v.Kind == LeftUnarchived })
+		if i < 0 || r.Archive.Unarchived == len(r.UnarchivedChunks) {
+			return nil
+		}
+		return r.Violations[i].Evidence
+	})
+	knownbug.Open(t, "On long paths that lose 2% of packets, add can need a minute for a few MB, though the line has room.", seen)
+}
