@@ -194,6 +194,32 @@ func TestAGatewaysCountOfBreaksDoesNotFallWhenASplitHeals(t *testing.T) {
 	knownbug.Open(t, "When two origins meet after a split in which one's encoder line broke, a gateway's discontinuity sequence can fall, which HLS forbids.", seen)
 }
 
+func TestGatewaysAgreeAfterASplitInWhichAnOriginRestarted(t *testing.T) {
+	data := second(t, 0, true, func(c *media.Content) { c.Stretch = 1 })
+	var first, restarted, backup media.Numbering
+	signedBy(&first, 1, 100, noon, data)
+	parted := noon.Add(time.Minute)
+	last := signedBy(&first, 1, 160, parted, data)
+	backup.Follow(last.Bytes(), 160)
+	meanwhile := signedBy(&restarted, 2, 1, parted.Add(time.Second), data)
+	healed := signedBy(&backup, 3, 162, parted.Add(2*time.Second), data)
+	numberAfter := func(chunks ...*chunk.Chunk) (number int) {
+		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+			for _, c := range chunks {
+				h.Chunk(c)
+				synctest.Wait()
+			}
+			number = slices.Max(slices.Collect(maps.Keys(listedBy(g))))
+		})
+		return number
+	}
+	var seen error
+	if one, other := numberAfter(last, meanwhile, healed), numberAfter(last, healed); one != other {
+		seen = fmt.Errorf("one gateway's segment %d is the other's %d", one, other)
+	}
+	knownbug.Open(t, "If an origin restarts during a split and the other's run wins, gateways on the two sides number the segments differently, so a player that is moved between them stops.", seen)
+}
+
 func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {
 	data := second(t, 1, true)
 	withGateway(t, func(h *Hub, g *Gateway, status func() int) {
