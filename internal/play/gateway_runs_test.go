@@ -209,7 +209,12 @@ func TestGatewaysAgreeAfterASplitInWhichAnOriginRestarted(t *testing.T) {
 				h.Chunk(c)
 				synctest.Wait()
 			}
-			number = slices.Max(slices.Collect(maps.Keys(listedBy(g))))
+			files := g.current.Load().files
+			if newest := files[len(files)-1]; newest.seq == healed.Seq {
+				number = int(newest.number)
+			} else {
+				t.Fatalf("the gateway's newest file is of chunk %d", newest.seq)
+			}
 		})
 		return number
 	}
