@@ -47,6 +47,29 @@ func TestTheEndOutlastsTheOriginAndItsDisk(t *testing.T) {
 	}
 }
 
+// The encoder sends nothing after the reopening, so no chunk replaces the end that the viewer has saved.
+func TestAViewerThatSawAReopeningWithoutVideoDoesNotEndTheShowAgain(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	viewer := startViewer(t, origin.Link)
+	viewer.waitState("source-idle")
+	origin.control("end", "", 204)
+	viewer.waitState("ended")
+	origin.control("reopen", "", 204)
+	viewer.waitState("source-idle")
+	viewer.stop()
+	origin.kill()
+
+	origin = origin.startAgain("--data", folderWithKeyOf(t, origin))
+	viewer = viewer.startAgain()
+	eventually(t, "the viewer to join", func() bool { return viewer.status().State != "joining" })
+	if origin.warns("ended") {
+		t.Fatal("the origin has ended the show")
+	}
+	feed(t, origin, 'a')
+	viewer.waitState("live")
+}
+
 func TestAnOriginThatNobodyHasReachedSaysSo(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t, "--advertise", "localhost")

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -109,15 +108,15 @@ func (o *Origin) onAir() bool {
 	return tip != nil && tip.Marks&(chunk.Idle|chunk.Ended) == 0
 }
 
-// EndProof returns the origin's signed word that the broadcast has ended, or nil if the viewer has none.
+// Witness returns the origin's newest signed word that the viewer has, or nil. It says whether the broadcast had ended.
 // As a later process's ViewerConfig.Witness, it tells an origin that has lost its disk.
-func (v *Viewer) EndProof() *chunk.Proof { return cmp.Or(v.up.HeardEnd(), v.node.Store.EndProof()) }
+func (v *Viewer) Witness() *chunk.Proof { return v.up.Witness() }
 
 // RecallEnd tells a viewer that an earlier process saw the broadcast end. That holds until the origin says otherwise.
 func (v *Viewer) RecallEnd(now unit.Instant) {
 	const earlierRun = 1 // any run: the player has no slice to compare it with
 	if v.node.Bulletins.Newest.Run == 0 && v.node.Store.Tip() == nil {
-		v.player.Announce(earlierRun, true)
+		v.player.Announce(earlierRun, 0, true)
 		v.node.Rounds.Now(now)
 	}
 }

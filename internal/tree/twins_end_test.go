@@ -73,7 +73,7 @@ func TestARestartedViewerInTheQueueShowsAnEndOnlyUntilItHearsOfAReopening(t *tes
 		w.first.node.SetEnded(w.now, true)
 		w.run(20 * time.Second)
 		m.config.Seed[1]++
-		saved := tree.ViewerConfig{Config: m.config, Witness: m.Node.(cuttable).Node.(*tree.Viewer).EndProof()}
+		saved := tree.ViewerConfig{Config: m.config, Witness: m.Node.(cuttable).Node.(*tree.Viewer).Witness()}
 		if m.Node = (cuttable{tree.NewViewer(w.now, saved, m), w, m}); !c.withTheOrigin {
 			w.run(4 * time.Second)
 		}
@@ -91,5 +91,68 @@ func TestARestartedViewerInTheQueueShowsAnEndOnlyUntilItHearsOfAReopening(t *tes
 		if ended, _ := w.first.decisions.Ended(); ended == c.reopened {
 			t.Errorf("with %+v, the origin has ended as %v", c, ended)
 		}
+	}
+}
+
+// Its relay leaves after the end, so its last slice says "ended" for as long as it has no place.
+func TestAViewerThatLostItsPlaceAfterTheEndFollowsAReopening(t *testing.T) {
+	t.Parallel()
+	for _, reopened := range []bool{false, true} {
+		w := newTwins(t)
+		w.backup.Node = nil
+		old := w.first.decisions
+		relay := w.add(hasIPv4, 50*streamRate)
+		relay.Node = tree.NewViewer(w.now, tree.ViewerConfig{Config: relay.config}, relay)
+		viewers := w.watch(40)
+		w.run(20 * time.Second)
+		w.expect("at first", playout.Live, viewers)
+		w.first.node.SetEnded(w.now, true)
+		w.run(3 * time.Second)
+		relay.Node = nil
+		w.run(20 * time.Second)
+		w.expect("after the end", playout.Ended, viewers)
+		if reopened {
+			w.first.node.SetEnded(w.now, false)
+			w.run(20 * time.Second)
+		}
+		var orphans []*machine
+		for _, m := range viewers {
+			if m.Parent() != w.first.config.Self {
+				orphans = append(orphans, m)
+			} else {
+				m.Node = nil
+			}
+		}
+		if len(orphans) == 0 {
+			t.Fatal("every viewer has found a place")
+		}
+		if reopened {
+			w.expect("after the reopening", playout.Behind, orphans)
+		}
+		w.first.decisions = old
+		w.start(w.first)
+		w.run(30 * time.Second)
+		if ended, _ := w.first.decisions.Ended(); ended == reopened {
+			t.Errorf("reopened is %v, and the origin has ended as %v", reopened, ended)
+		}
+	}
+}
+
+// A viewer both asks the origin and dials it again. After some of these outages, the dial comes first.
+func TestALoneViewerTellsAnOriginOnAnOldDiskOfTheEndWheneverItReturns(t *testing.T) {
+	t.Parallel()
+	for outage := 8 * time.Second; outage < 14*time.Second; outage += 400 * time.Millisecond {
+		w := newTwins(t)
+		w.backup.Node = nil
+		old := w.first.decisions
+		w.watch(1)
+		w.first.node.SetEnded(w.now, true)
+		w.run(3 * time.Second)
+		w.first.Node = nil
+		w.run(outage)
+		w.first.decisions = old
+		w.start(w.first)
+		w.run(5 * time.Second)
+		w.expectEnded("after an outage of "+outage.String(), true)
 	}
 }

@@ -34,8 +34,8 @@ var outdated = health.Warning{
 	Advice: "Upgrade to the version that its organisers name, and start it with the same command. Your data folder keeps working.",
 }
 
-func (v *viewer) endProof() (proof *chunk.Proof) {
-	v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { proof = node.EndProof() })
+func (v *viewer) witness() (proof *chunk.Proof) {
+	v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { proof = node.Witness() })
 	return proof
 }
 

@@ -25,13 +25,13 @@ type output struct {
 	events  chan func()
 	stopped chan struct{}
 
-	last     played // as marked
-	endProof func() *chunk.Proof
-	mark     *datadir.Mark
-	marking  chan struct{} // holds a token while the mark is being written
-	hub      *play.Hub
-	keep     func(*chunk.Chunk)
-	health   *health.Set
+	last    played // as marked
+	witness func() *chunk.Proof
+	mark    *datadir.Mark
+	marking chan struct{} // holds a token while the mark is being written
+	hub     *play.Hub
+	keep    func(*chunk.Chunk)
+	health  *health.Set
 }
 
 // played is the last chunk played. A restarted viewer refuses lower numbers. It shows
@@ -76,27 +76,20 @@ func startOutput(mark *datadir.Mark, hub *play.Hub, keep func(*chunk.Chunk), war
 func (o *output) State(s playout.State) {
 	o.events <- func() {
 		o.hub.State(s)
-		if ended := s == playout.Ended; ended != o.last.Ended && (ended || s == playout.SourceIdle) {
+		// Joining and Refused are no word from the origin on whether the broadcast is open.
+		if ended := s == playout.Ended; ended != o.last.Ended && s != playout.Joining && s != playout.Refused {
 			o.noteEnded(ended)
-		} else if s == playout.Queued && o.last.Ended {
-			o.forgetEnd()
 		}
 	}
 }
 
+// noteEnded saves an end or a reopening, with a proof that agrees. After a reopening, no chunk may come to replace that of the end.
 func (o *output) noteEnded(ended bool) {
-	now := played{Seq: o.last.Seq, Proof: o.last.Proof, Ended: ended}
-	if proof := o.endProof(); proof != nil {
+	now := played{Seq: o.last.Seq, Ended: ended}
+	if proof := o.witness(); proof != nil && proof.SaysEnded() == ended {
 		now.Proof = proof[:]
-	}
-	o.note(now)
-}
-
-// forgetEnd is for a viewer that has heard of a reopening, and gets no chunk whose proof would replace that of the end.
-func (o *output) forgetEnd() {
-	now := played{Seq: o.last.Seq}
-	if proof := o.last.proof(); proof != nil && !proof.SaysEnded() {
-		now.Proof = proof[:]
+	} else if saved := o.last.proof(); saved != nil && !saved.SaysEnded() {
+		now.Proof = saved[:] // it still tells which numbers are taken
 	}
 	o.note(now)
 }

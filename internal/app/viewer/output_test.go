@@ -44,7 +44,7 @@ func TestAQueuedViewerKeepsNoEndAfterAReopening(t *testing.T) {
 		defer dir.Close()
 		mark, _ := dir.Mark("mark", new(played))
 		out := startOutput(mark, play.New(), nil, new(health.Set))
-		out.last, out.endProof = played{Seq: 7, Proof: c.saved[:], Ended: true}, func() *chunk.Proof { return nil }
+		out.last, out.witness = played{Seq: 7, Proof: c.saved[:], Ended: true}, func() *chunk.Proof { return nil }
 		mark.Set(out.last)
 		out.State(playout.Queued)
 		out.stop()

@@ -107,7 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
-	out.last, out.endProof, v.sawEnd = last, v.endProof, last.Ended
+	out.last, out.witness, v.sawEnd = last, v.witness, last.Ended
 
 	err = d.NewPeer(peer.Config{
 		Key:  d.Key.Private(),

@@ -8,11 +8,14 @@ import (
 // announcement is what the origin's newest bulletin says of the end. Its run is zero if there is none.
 type announcement struct {
 	run   uint64
+	at    unit.Instant
 	ended bool
 }
 
 // Announce records whether the newest bulletin says that the broadcast has ended.
-func (p *Player) Announce(run uint64, ended bool) { p.announced = announcement{run, ended} }
+func (p *Player) Announce(run uint64, at unit.Instant, ended bool) {
+	p.announced = announcement{run, at, ended}
+}
 
 // ended reports whether the broadcast is over. The stream says so after its last chunk, so
 // a bulletin counts only when the stream has stopped coming, or is from an earlier run.
@@ -23,7 +26,8 @@ func (p *Player) ended(now unit.Instant) bool {
 	case a.run == 0 || p.Lateness(now) <= idleMarkValid:
 		return marked
 	case tip != nil && tip.Run == a.run:
-		return marked || a.ended && p.Lateness(now) > giveUpAfter
+		reopened := !a.ended && a.at > tip.Time
+		return marked && !reopened || a.ended && p.Lateness(now) > giveUpAfter
 	}
 	return a.ended
 }

@@ -75,6 +75,14 @@ func (p *Player) State() State { return p.state }
 // Admitted reports whether this process has played a chunk.
 func (p *Player) Admitted() bool { return p.Chunks > 0 }
 
+// PlayedProof returns the proof of the newest chunk that this process has played, or nil.
+func (p *Player) PlayedProof() *chunk.Proof {
+	if p.newest == nil {
+		return nil
+	}
+	return new(p.newest.Proof)
+}
+
 // Lag returns the newest chunk's lag when it was played, or its age if the viewer is behind.
 func (p *Player) Lag(now unit.Instant) time.Duration {
 	if p.state == Behind && p.Admitted() {

@@ -49,7 +49,8 @@ type asker struct {
 	observer      netip.AddrPort // the peer that last told the node its address
 	checkedAt     unit.Instant   // when the node last doubted that address
 	compared      bool           // a second peer has told it too
-	witness       *chunk.Proof
+	witness       *chunk.Proof   // what an earlier process saved
+	overruled     *chunk.Proof   // an end that an origin has seen, and answered that the broadcast is open
 	end           heardEnd
 	failed        []identity.Tag // relays whose permits did not work
 	expectedSlots int            // the least that the measurement under way will give
@@ -84,6 +85,7 @@ type question struct {
 	reach    wire.Reach // of the joiners that a restock is for
 	toOrigin bool
 	target   int
+	shown    *chunk.Proof // to the origin
 }
 
 func (a *asker) originAddr() netip.AddrPort {
@@ -258,11 +260,8 @@ func (a *asker) send(now unit.Instant, q question) {
 		if ago := now.Sub(a.answeredAt); q.to == a.answeredFrom && ago < time.Minute {
 			m.Answered = max(ago, time.Millisecond)
 		}
-		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, a.witness, a.failed, nil
-		if newest := n.Store.Newest(); newest != nil && newest.Seq >= u.player.Played {
-			m.Newest = new(newest.Proof())
-		}
-		m.Newest = cmp.Or(u.HeardEnd(), m.Newest)
+		q.shown = u.Witness()
+		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, q.shown, a.failed, nil
 		u.counter.addTo(now, m)
 	}
 	a.open = bounded.Push(a.open, q, maxOpenQuestions)
@@ -338,9 +337,8 @@ func (a *asker) onWelcome(now unit.Instant, m *wire.Welcome) {
 	if m.Bulletin != nil {
 		u.timekeeper.heardOf(now, m.Bulletin.Run)
 		u.onBulletin(m.Bulletin)
-		// The origin has seen the end that an earlier process saved, and knows of a reopening. No slice will come to replace it.
-		if q.toOrigin && m.Verdict == wire.Queued && !n.Bulletins.Newest.Ended && a.witness != nil && a.witness.SaysEnded() {
-			a.witness = nil
+		if q.shown != nil && q.shown.SaysEnded() && !n.Bulletins.Newest.Ended {
+			a.overruled = q.shown
 		}
 	}
 	switch purpose, wanted := a.purpose(); {

@@ -53,5 +53,5 @@ func (u *Upstream) followBulletin() {
 	n.Position.Short, n.Position.Full, n.Position.Scarce = newest.Short, newest.Full, newest.Scarce
 	n.Position.Tight = nat.ServedBy(&self)&newest.Tight != 0
 	n.SetKeepers(newest.Keepers)
-	u.player.Announce(newest.Run, newest.Ended)
+	u.player.Announce(newest.Run, newest.Time, newest.Ended)
 }

@@ -302,6 +302,9 @@ func (f *finder) adopt(now unit.Instant, l *link) {
 	if !u.parent.last.ID.IsZero() {
 		f.countMove()
 	}
+	if f.intent != wire.Join && l.Peer.ID == n.Conns.OriginID {
+		u.showEnd(now, l)
+	}
 	if trouble != healthy || f.urgent {
 		n.Position.CalmUntil = now.Add(tuning.CalmFor)
 	}
