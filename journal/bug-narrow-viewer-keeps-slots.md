@@ -21,3 +21,12 @@ It then keeps no slot for that leaf after the first 20 s, and the origin holds n
 **Cost.** If it is the route from this parent that is narrow, and not the viewer's own line, the viewer has only the usual reserve to move to.
 
 **What is left.** The origin cannot judge the line of a viewer below another relay. It holds permits for that one until the viewer has tried enough parents to blame its own line.
+That takes three, so with one relay it never does. TestANarrowViewerBelowARelayKeepsNobodyInTheQueue shows it, and is expected to fail.
+These attempts used that test's tree with 40 joiners, on seeds 1 to 6. If the viewer's line is wide, 30 of them still wait after 120 s.
+
+| Attempt | Waiting after 120 s | Why it was not kept |
+| --- | --- | --- |
+| None | 33, 32, 33, 36, 40, 33 | |
+| Two senders prove the line at fault, after 20 s | 30, 30, 30, 30, 31, 30 | With an origin of twice the upload, one more waits than now. A viewer that two weak parents have failed would search only every 10 s. |
+| After 20 s of too little from two senders, the viewer tells the origin to hold no permits | 30, 30, 29, 30, 40, 30 | It still fails the test's first seed. |
+| The same after one sender | 30 on each | One sender proves nothing. A viewer that its parent starves would lose its claim to the next free slot, against promise 4. |

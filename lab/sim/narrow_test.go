@@ -71,3 +71,39 @@ func TestAViewerWhoseLineCannotCarryTheStreamKeepsNobodyInTheQueue(t *testing.T)
 		t.Error("the queue did not get the seven places that were given up")
 	}
 }
+
+// Only two peers can feed the narrow viewer, which is too few to prove its line at fault. The origin cannot judge a line below the relay.
+func TestANarrowViewerBelowARelayKeepsNobodyInTheQueue(t *testing.T) {
+	t.Parallel()
+	waiting := func(seed int, downloadMbps float64) int {
+		s, err := scenario.Parse(fmt.Appendf(nil, `
+			name = "narrow-below-a-relay"
+			seed = %d
+			duration_s = 120
+			stream = {mbps = 0.45}
+			origin = {upload_mbps = 0.8}
+			network = {rtt_ms = 10}
+			crowd = [
+				{name = "relay", count = 1, arrive_s = 0, upload = [{share = 1, mbps = 6}]},
+				{name = "narrow", count = 1, arrive_s = 3, download_mbps = %v, upload = [{share = 1, mbps = 0.1}]},
+				{name = "first", count = 7, arrive_s = 6, upload = [{share = 1, mbps = 0.1}]},
+				{name = "queue", count = 12, arrive_s = 11, upload = [{share = 1, mbps = 0.1}]}]
+			fault = [{at_s = 19, do = "quit", who = "crowd:first", count = 7}]`, seed, downloadMbps))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := play(t, s, Options{Workers: 1})
+		if r.ViolationCount > 0 {
+			r.WriteSummary(t.Output())
+			t.Fail()
+		}
+		return r.Recovery.WaitingAtEnd
+	}
+	var seen error
+	for seed := 1; seed <= 3; seed++ {
+		if narrow, wide := waiting(seed, 0.3), waiting(seed, 5); narrow > wide {
+			seen = fmt.Errorf("with seed %d, %d wait at the end, and only %d if that viewer's line is wide", seed, narrow, wide)
+		}
+	}
+	knownbug.Open(t, "A viewer whose download cannot carry the stream can keep joiners in the queue beside free room, if its parent is a relay.", seen)
+}
