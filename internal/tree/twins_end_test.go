@@ -101,19 +101,21 @@ func TestAViewerThatLostItsPlaceAfterTheEndFollowsAReopening(t *testing.T) {
 		w := newTwins(t)
 		w.backup.Node = nil
 		old := w.first.decisions
-		relay := w.add(hasIPv4, 50*streamRate)
+		w.first.config.Upload = 3 * streamRate
+		w.start(w.first)
+		relay := w.add(hasIPv4, 20*streamRate)
 		relay.Node = tree.NewViewer(w.now, tree.ViewerConfig{Config: relay.config}, relay)
-		viewers := w.watch(40)
-		w.run(20 * time.Second)
+		viewers := w.watch(8)
+		w.run(10 * time.Second)
 		w.expect("at first", playout.Live, viewers)
 		w.first.node.SetEnded(w.now, true)
 		w.run(3 * time.Second)
 		relay.Node = nil
-		w.run(20 * time.Second)
+		w.run(10 * time.Second)
 		w.expect("after the end", playout.Ended, viewers)
 		if reopened {
 			w.first.node.SetEnded(w.now, false)
-			w.run(20 * time.Second)
+			w.run(10 * time.Second)
 		}
 		var orphans []*machine
 		for _, m := range viewers {
@@ -131,7 +133,7 @@ func TestAViewerThatLostItsPlaceAfterTheEndFollowsAReopening(t *testing.T) {
 		}
 		w.first.decisions = old
 		w.start(w.first)
-		w.run(30 * time.Second)
+		w.run(15 * time.Second)
 		if ended, _ := w.first.decisions.Ended(); ended == reopened {
 			t.Errorf("reopened is %v, and the origin has ended as %v", reopened, ended)
 		}
