@@ -12,4 +12,13 @@
 
 **What cannot be fixed.** A keeper that is off until after the day which it was shown sees 15 September, 3 August and 16 September. So does one whose clock was set back by mistake and corrected.
 Starting at zero would exceed that owner's cap, so the count errs upwards. TestAKeeperThatIsOffPastADateWhichItsClockShowedByMistakeStartsAtZero shows it.
-Counting the keeper's running time was considered. A keeper that has run for longer than the two dates are apart would know that the first was wrong. That needs another field, and leaves the test's case, where it has not.
+
+**Tried in a model** of the count, with 10,000 random histories of each kind. The second rule starts at zero if the keeper has run for a day longer than the two dates are apart.
+
+| Rule | The clock was ahead, and the keeper off: too high | It was set back and corrected: too low | The same, after it was up to 5 days ahead: too low |
+| --- | --- | --- | --- |
+| As it is | 100% | 0% | 8% |
+| Count the running time | 55% | 0% | 80% |
+| Always start at zero | 0% | 100% | 100% |
+
+A count that is too low lets traffic pass the owner's cap, so neither was built.

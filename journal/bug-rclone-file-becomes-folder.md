@@ -6,7 +6,16 @@
 
 **Cause.** The folder takes the plain name, and rclone deletes the old file only after it has copied.
 
-**Considered, and not run.** `--delete-before` would clear the way. But it would also delete a file that has only got another name before fetching it again, so a peer that stopped then would cost the mirror a good file.
+**Tried** with rclone 1.60, on a mirror that also had a withdrawn file, and a new one of the same size and date. Each flag ran once with a sound peer, and once with one that listed but gave no file.
+
+| Flags | With a sound peer | When downloads fail |
+| --- | --- | --- |
+| None | Fails | Fails, and loses nothing |
+| `--delete-before`, `--delete-during` or `--ignore-errors` | Right | Deletes the only copy of the old file |
+| `--delete-before --backup-dir` | Right | The old file is gone from the mirror, and is in a second folder that would also keep withdrawn ones |
+| `--track-renames` | Fails | Fails, and loses nothing |
+| The same by `modtime` | Exits with 0, and the new file has the withdrawn one's bytes | The same wrong bytes |
+
 If the file kept the name instead, the names of all that is in the folder would change in mirrors that exist. A loud failure that loses nothing seemed better than either.
 
 **Test.** TestTheDocumentedSyncFollowsAFileWhoseNameBecomesAFolders is expected to fail.

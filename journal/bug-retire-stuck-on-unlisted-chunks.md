@@ -12,6 +12,10 @@
 
 **Still open.** An unlisted upload of a revoked station, or from before warrants, has no proof if one of its three holders is gone. Taking it would let a hostile keeper store its own bytes again, and deleting it could lose a file whose entry is out of reach. TestAKeeperRetiresWithAnUploadThatHasNoEntryNoWarrantAndTooFewHolders is expected to fail.
 
+Both were tried, and each lets that keeper retire. With the first, TestAKeeperCannotStoreBytesOfItsOwnOnAnother fails. With the second, TestKeepersRetireWithAShelfThatNoEntryLists
+is left with no copy, and the model in TestNoOrderOfEventsDeletesAnArchivedShelf loses an archived shelf. A warrant that the origin signs as it asks for an ack would outlast a revocation.
+That was not built: it changes the call, and does nothing for an earlier umbra's uploads.
+
 **Test.** TestAKeeperRetiresWithAChunkThatTooFewTookAndTheChunkIsArchivedLater, and TestAKeeperTakesFromAnotherOnlyChunksThatTheOriginSigned for the guard.
 
 **Cost.** One more call between keepers, `PassChunk`.

@@ -12,4 +12,5 @@ where the manual promises 2 s. Nothing can tell how long an answer was on its wa
 
 **Test.** TestAHolderCountsOnlyOnceItAnswersWithinTwoSeconds, which fails with the change that was undone.
 
-**Cost.** A broadcast needs three keepers that can answer within 2 s.
+**Cost.** A broadcast needs three keepers that can answer within 2 s. Slow ones beside them only delay things, since the origin gives such a holder up and another is found.
+With one slow keeper beside three quick ones, at most 10 of 60 chunks waited at once, and all were archived within 10 s of the last. With three beside three, a small file took 20 s.

@@ -28,6 +28,16 @@ Those figures are from before the rule about a line in use. With prompt keepers,
 
 **What is left** is speed. Loss of 2% holds each connection to 0.3 to 0.6 Mbps, so the simulator's check `left-unarchived` still fails some runs.
 In 16 seeds each, schedule 5143 failed 4 times before and after, and schedule 5067 failed 6 times instead of 8. In the one run of each that was traced, pieces kept arriving at every keeper until the end.
-A path that has not shown 400 kbps gets only one connection from the sender. Giving it three was not tried.
+That is a known issue, and TestFilesAreArchivedSoonOnLongLossyPaths is expected to fail. With a tenth of the loss, four failing seeds of schedule 5067 archived everything.
+
+A path that has not shown 400 kbps gets only one connection from the sender. Giving it three was tried, and undone:
+
+| Runs that left a file unarchived, of 32 seeds | Schedule 5143 | 5067 | 205 |
+| --- | --- | --- | --- |
+| One connection, as it is | 3 | 8 | 7 |
+| Three | 0 | 3 | 4 |
+
+It helps, but the connections then starve each other on an uplink of 100 kbps, where uploads fail outright (TestAKeeperOnANarrowUplinkMakesSeveralCopiesAtOnce).
+A sender would have to tell a lossy path from a narrow one, perhaps by whether its round trip grows.
 
 **Tests.** TestASlowPathToOneKeeperDoesNotHoldAnUploadUp took 44 s and now takes 13 s. TestNoPieceIsSentTwiceWhereThatWouldNotHelp guards the cost.
