@@ -257,6 +257,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Relays were measured through other viewers' narrow downlinks](bug-measured-through-narrow-downlinks.md)
 - [A failed mend left a stub that counted as a copy](bug-mend-stub.md)
 - [Mirrors kept withdrawn bytes, and missed corrections](bug-mirror-misses-correction.md)
+- [A mirror listed versions that it then said were not there](bug-mirror-404-for-many-versions.md)
 - [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
 - [Revoking a mistyped name exited with 0 where the stations had not been authorised](bug-mistyped-revocation-elsewhere.md)
 - [The pages said that a moment was lost at a takeover that lost nothing](bug-moment-lost-at-takeover.md)

@@ -148,7 +148,7 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 	}
 	// A name in the archive may itself look like that of an older version.
 	wanted := catalogue.Filter{Wanted: slices.Compact([]string{folder + name, folder + original})}
-	view, items, _, err := s.wholePage(r.Context(), archive, catalogue.Query{Filter: wanted, Limit: catalogue.MaxPageRows})
+	view, items, page, err := s.wholePage(r.Context(), archive, catalogue.Query{Filter: wanted, Limit: catalogue.MaxPageRows})
 	if err != nil {
 		return err
 	}
@@ -173,6 +173,12 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 		return nil
 	case slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Path() == folder+name }):
 		return failure{http.StatusConflict, errors.New("which version of this file was added last is unknown; its folder lists each under a name of its own")}
+	case page.Next != nil: // the name has more versions than a page holds
+		if it, err := s.findChild(r.Context(), archive, folder, name); err != nil {
+			return err
+		} else if it.File != nil {
+			return s.serveInFolder(w, r, archive, it, name)
+		}
 	}
 	return failure{http.StatusNotFound, view.Coverage.NoSuch("file")}
 }
