@@ -252,9 +252,10 @@ func CheckShelves(ctx context.Context, dataDir string, damaged func(shelf string
 func CheckLists(dataDir string, damaged func(file string, err error)) {
 	folder := disk.Dir(filepath.Join(dataDir, Folder))
 	report := func(file string, err error) { damaged(Folder+"/"+file, err) }
-	if owner, err := readOwner(folder); owner == nil && !errors.Is(err, fs.ErrNotExist) {
+	owner, err := readOwner(folder)
+	if owner == nil && !errors.Is(err, fs.ErrNotExist) {
 		report(ownerFile, cmp.Or(err, errors.New("the file is damaged")))
 	}
 	catalogue.CheckLogs(folder, report)
-	membership.CheckFiles(folder, report)
+	membership.CheckFiles(folder, owner, report)
 }

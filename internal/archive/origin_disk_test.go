@@ -153,6 +153,31 @@ func TestWhatTwoKeepersHoldOutlastsARestartOnAFullDisk(t *testing.T) {
 	})
 }
 
+func TestAFlippedBitInASignedPartOfAKeepersListsIsReported(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	h := s.keepers[0]
+	path := func(name string) string { return filepath.Join(h.cfg.Dir, archive.Folder, name) }
+	s.await("the checkpoints are saved", func() bool { _, err := os.Stat(path("checkpoints")); return err == nil })
+	h.stop()
+	damaged := func() (files []string) {
+		archive.CheckLists(h.cfg.Dir, func(file string, _ error) { files = append(files, file) })
+		return files
+	}
+	if got := damaged(); got != nil {
+		t.Fatalf("sound files are called damaged: %v", got)
+	}
+	for _, name := range []string{"checkpoints", "roster"} {
+		data, err := os.ReadFile(path(name))
+		must(t, err)
+		data[len(data)-32] ^= 1 // in the last signature
+		must(t, os.WriteFile(path(name), data, 0o600))
+		if got := damaged(); !slices.Contains(got, archive.Folder+"/"+name) {
+			t.Errorf("with a bit flipped in %s, the check names %v", name, got)
+		}
+	}
+}
+
 func TestAFlippedBitOfAVersionIsReportedAndMended(t *testing.T) {
 	s := newSwarm(t, 3)
 	content := noise(1000)

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,20 +38,48 @@ func (n *Node) loadFile(name string, limit int64, size *atomic.Int64, load func(
 	return nil
 }
 
-// CheckFiles reads the roster and the checkpoints in fsys, changes nothing, and calls damaged for each
-// that does not have its form. Their signatures are checked when they are loaded.
-func CheckFiles(fsys disk.FS, damaged func(file string, err error)) {
-	check := func(name, magic string, content any) {
+// CheckFiles reads the roster and the checkpoints in fsys, changes nothing, and calls damaged for each that does not
+// have its form, or has a signature that is not good for the broadcast. Without a broadcast it checks only the form.
+func CheckFiles(fsys disk.FS, broadcast ed25519.PublicKey, damaged func(file string, err error)) {
+	check := func(name, magic string, content any, signatures func(identity.Key) (good, all int)) {
 		data, err := disk.ReadFile(fsys, name, maxFileBytes)
 		if err == nil {
 			err = codec.CheckFile(data, magic, content)
+		}
+		if err == nil && broadcast != nil {
+			if good, all := signatures(identity.Key(broadcast)); good < all {
+				err = codec.ErrDamaged
+			}
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			damaged(name, err)
 		}
 	}
-	check(rosterFile, fileMagic, new(rosterOnDisk))
-	check(checkpointsFile, checkpointsMagic, new([]catalogue.SignedCheckpoint))
+	var roster rosterOnDisk
+	var checkpoints checkpointsOnDisk
+	check(rosterFile, fileMagic, &roster, roster.signatures)
+	check(checkpointsFile, checkpointsMagic, &checkpoints, checkpoints.signatures)
+}
+
+// signatures counts the records, and those that are good for a broadcast.
+func (f *rosterOnDisk) signatures(broadcast identity.Key) (good, all int) {
+	for _, news := range f.News {
+		if _, err := ParseRecord(broadcast, news.Record); err == nil {
+			good++
+		}
+	}
+	return good, len(f.News)
+}
+
+type checkpointsOnDisk []catalogue.SignedCheckpoint
+
+func (f *checkpointsOnDisk) signatures(broadcast identity.Key) (good, all int) {
+	for _, signed := range *f {
+		if _, err := new(catalogue.Checkpoints).Add(broadcast, signed); err == nil {
+			good++
+		}
+	}
+	return good, len(*f)
 }
 
 // DiskBytes is what the catalogue, the checkpoints and the roster take.
@@ -78,7 +107,7 @@ func (n *Node) Member() *Node { return n }
 // SignedFor reports whether the roster or the checkpoints in fsys have a signature that is good for a broadcast, and whether they have any.
 func SignedFor(fsys disk.FS, broadcast identity.Key) (good, some bool) {
 	var roster rosterOnDisk
-	var checkpoints []catalogue.SignedCheckpoint
+	var checkpoints checkpointsOnDisk
 	// A file that cannot be read gives no signatures.
 	if data, err := disk.ReadFile(fsys, rosterFile, maxFileBytes); err == nil {
 		_ = codec.DecodeFile(data, fileMagic, &roster)
@@ -86,15 +115,7 @@ func SignedFor(fsys disk.FS, broadcast identity.Key) (good, some bool) {
 	if data, err := disk.ReadFile(fsys, checkpointsFile, maxFileBytes); err == nil {
 		_ = codec.DecodeFile(data, checkpointsMagic, &checkpoints)
 	}
-	for _, news := range roster.News {
-		if _, err := ParseRecord(broadcast, news.Record); err == nil {
-			return true, true
-		}
-	}
-	for _, signed := range checkpoints {
-		if _, err := new(catalogue.Checkpoints).Add(broadcast, signed); err == nil {
-			return true, true
-		}
-	}
-	return false, len(roster.News)+len(checkpoints) > 0
+	goodRecords, records := roster.signatures(broadcast)
+	goodPoints, points := checkpoints.signatures(broadcast)
+	return goodRecords+goodPoints > 0, records+points > 0
 }
