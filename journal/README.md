@@ -146,6 +146,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backup was ready though it could not carry the rate](bug-backup-too-slow.md)
 - [A backup's --title never filled in](bug-backups-title-never-fills-in.md)
 - [Viewers said "Behind" after a quick restart with the clock set back](bug-behind-after-a-clock-set-back.md)
+- [Copies in the origin's building counted for repair and `verify`](bug-building-counts-among-five.md)
 - [Keepers in the origin's building counted as three hosts](bug-building-counts-as-three-hosts.md)
 - [Viewers with no processor time to spare do not catch up](bug-busy-processors.md)
 - [After a raise of the rate, the console's capacity and lost share were wrong](bug-console-after-a-raise.md)
@@ -446,6 +447,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The upload limit did not hold for every byte](bug-upload-limit-passed.md)
 - [UPnP asked the proxy](bug-upnp-through-proxy.md)
 - [An unchanged --reopen undid a later end after a restore](bug-usual-reopen-flag.md)
+- [`verify --data` passed a damaged roster](bug-verify-data-passes-damaged-lists.md)
 - [`verify` waited anew for each shelf of a holder that had left](bug-verify-waits-for-each-shelf.md)
 - [Viewers forgot a backup that their link lacked](bug-viewer-forgets-backup.md)
 - [After a pause in the pictures, VLC froze for good on HLS](bug-vlc-stops-at-dropped-pictures.md)

@@ -7,7 +7,7 @@
 **Cause.** One private address for the origin made the whole broadcast a private one, in which each private address is a host.
 
 **Fix.** The origin counts no keeper at a private address if the link has a public IPv4 address, or has a name and a viewer or keeper has connected from one. A public IPv6 address does not decide it,
-because a rehearsal on a home network has those too. Keepers go on counting such copies among themselves, so that what is already there is still repaired to others.
+because a rehearsal on a home network has those too. Keepers at first went on counting such copies among themselves, which was [a bug too](bug-building-counts-among-five.md).
 
 The console then said nothing of those keepers. Its `unreachable` was always 0, since it was counted among the keepers that can be reached. It is now counted from the whole roster.
 

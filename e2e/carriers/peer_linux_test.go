@@ -54,10 +54,12 @@ type status struct {
 	Archive               archive.Status
 }
 
-func (w *world) addPeer(name string, l line) *peer {
+func (w *world) addPeer(name string, l line) *peer { return w.addPeerOn(name, w.addHost(l)) }
+
+func (w *world) addPeerOn(name string, host *fabric.Host) *peer {
 	dir, err := os.MkdirTemp(fabric.Scratch, "")
 	must(w.t, err)
-	p := &peer{w: w, name: name, dir: dir, host: w.addHost(l)}
+	p := &peer{w: w, name: name, dir: dir, host: host}
 	p.client = &http.Client{Transport: &http.Transport{DialContext: p.host.Dial}}
 	w.peers = append(w.peers, p)
 	return p
@@ -89,7 +91,7 @@ func (w *world) startProgram(name string, l line, role string, args ...string) *
 func (p *peer) startProgram(role string, args ...string) {
 	path, err := program()
 	must(p.w.t, err)
-	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append(args, "--listen", ":7400", "--no-portmap")...)
+	cmd := launch.Host{Program: path, ID: p.dir, Home: p.dir}.Node(p.w.ctx, filepath.Join(p.dir, "data"), role, append([]string{"--listen", ":7400", "--no-portmap"}, args...)...)
 	events, err := cmd.StdoutPipe()
 	must(p.w.t, err)
 	p.run(cmd)

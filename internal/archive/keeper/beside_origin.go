@@ -2,14 +2,14 @@ package keeper
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/placement"
 	"umbra/internal/archive/store"
 )
 
-// A copy on the origin's computer is lost with the origin, so it is none of the three. Others cannot tell such a keeper
+// A copy on the origin's computer or in its building is lost with the origin, so it is none of the three. Others cannot tell such a keeper
 // by its address if the computer has several. So the keeper itself confirms nothing to anybody. It still stores and serves.
 
 // noteOriginMachine looks at the latest checkpoint, to see which computer the origin runs on.
@@ -22,6 +22,9 @@ func (k *Keeper) noteOriginMachine() {
 
 // confirms reports whether others may count on this keeper's copy of a shelf.
 func (k *Keeper) confirms(id store.ID) bool {
-	origin := k.OriginMachine.Load()
-	return (origin == 0 || origin != binary.BigEndian.Uint64(k.Machine[:])) && k.pledge.Confirms(k.store, id)
+	me := placement.Keeper{Machine: k.Machine}
+	if own := k.Roster.Record(k.Self); own != nil {
+		me.Addr = own.Addr
+	}
+	return !k.Policy(false).BesideOrigin(&me) && k.pledge.Confirms(k.store, id)
 }

@@ -163,7 +163,7 @@ func (n *Node) Ticks(count float64) time.Duration {
 
 // Policy returns the placement rules for a chunk's shelf if stream is true, and otherwise for a file's.
 func (n *Node) Policy(stream bool) placement.Policy {
-	policy := placement.Policy{Absent: n.Ticks(absentTicks), Copies: placement.Copies(stream)}
+	policy := placement.Policy{Absent: n.Ticks(absentTicks), Copies: placement.Copies(stream), Public: n.Network.IsPublic()}
 	binary.BigEndian.PutUint64(policy.Origin[:], n.OriginMachine.Load())
 	return policy
 }

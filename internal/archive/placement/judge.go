@@ -7,6 +7,7 @@ import (
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/store"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/wire"
 )
 
 const (
@@ -44,10 +45,14 @@ type Policy struct {
 	Copies int
 	// Origin is the origin's computer, if that is known. What a keeper has there is lost with the origin, and is none of the copies.
 	Origin Machine
+	// Public says that the link is used from the internet. A keeper at a private address is then in the origin's building.
+	Public bool
 }
 
-// BesideOrigin reports whether a keeper runs on the origin's computer.
-func (p Policy) BesideOrigin(k *Keeper) bool { return p.Origin != Machine{} && k.Machine == p.Origin }
+// BesideOrigin reports whether a keeper runs on the origin's computer, or in its building.
+func (p Policy) BesideOrigin(k *Keeper) bool {
+	return p.Origin != Machine{} && k.Machine == p.Origin || p.Public && wire.ScopeOf(k.Addr.Addr()) == wire.Private
+}
 
 // Present reports whether a fetcher could reach the keeper now.
 func (p Policy) Present(k *Keeper) bool { return k.Open && k.Silence < p.Absent }

@@ -140,7 +140,7 @@ func (n *Network) Allowed(addr netip.AddrPort) bool {
 // Counts reports whether a copy at this address counts: fetchers may go there,
 // and it would not go down with the origin.
 func (n *Network) Counts(addr netip.AddrPort) bool {
-	if n.OfOrigin && wire.ScopeOf(addr.Addr()) == wire.Private && n.isPublic() {
+	if n.OfOrigin && wire.ScopeOf(addr.Addr()) == wire.Private && n.IsPublic() {
 		return false
 	}
 	return n.Allowed(addr) && !slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool {
@@ -148,9 +148,9 @@ func (n *Network) Counts(addr netip.AddrPort) bool {
 	})
 }
 
-// isPublic reports whether the link is known to be used from the internet, although it may lead to a private address too.
+// IsPublic reports whether the link is known to be used from the internet, although it may lead to a private address too.
 // A public IPv6 address shows nothing, since every computer of a home network has one.
-func (n *Network) isPublic() bool {
+func (n *Network) IsPublic() bool {
 	return n.outside.Load() || slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return isPublic4(origin.Addr()) })
 }
 
