@@ -5,6 +5,7 @@ package e2e
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"umbra/internal/stream/media/mediatest"
-	"umbra/lab/knownbug"
 )
 
 // damagedStream is MPEG-TS with B-frames, which has lost a datagram in each of its seconds from 5 to 11. The pictures
@@ -87,23 +87,40 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 	}
 }
 
+// With B-frames, two pictures from after a pause are decoded before it. The cases differ in where chunks end among those.
 func TestTheArchivePageHoldsAPauseInThePicturesForItsOwnLength(t *testing.T) {
 	t.Parallel()
 	const seconds = 24
-	origin := startOrigin(t)
-	startKeepers(t, origin, 3)
-	mediatest.FFmpeg(t, nil, fmt.Sprint("-re -f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t ", seconds,
-		" -vf select='not(between(t,10,15.5))' -fps_mode passthrough -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p -g 60 -sc_threshold 0 -c:a aac -f flv ", origin.RTMPURL))
-	waitArchived(t, origin, 18)
-	p := openPage(t, origin.HTTP+"/browse")
-	p.waitText("show-detail", "About")
-	p.tabTo("#play")
-	p.press(kb.Enter)
-	eventually(t, "the replay to begin", func() bool { return eval[bool](p, `document.querySelector("video").currentTime > 1`) })
-	time.Sleep((seconds + 2) * time.Second)
-	var held error
-	if !eval[bool](p, `(v => v.ended && v.currentTime < %d)(document.querySelector("video"))`, seconds+2) {
-		held = fmt.Errorf("a show of %d s is at %.1f s", seconds, eval[float64](p, `document.querySelector("video").currentTime`))
+	for name, pause := range map[string]string{
+		"before a keyframe":                 "10,15.5",
+		"one picture before a keyframe":     "9.95,15.5",
+		"a few pictures before a keyframe":  "9.85,15.5",
+		"a long one, with little before it": "2,20",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := startOrigin(t)
+			startKeepers(t, origin, 3)
+			mediatest.FFmpeg(t, nil, fmt.Sprint("-re -f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t ", seconds,
+				" -vf select='not(between(t,", pause, "))' -fps_mode passthrough -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p -g 60 -sc_threshold 0 -c:a aac -f flv ", origin.RTMPURL))
+			var listing struct{ Items []struct{ Time time.Time } }
+			eventually(t, "the show to be archived", func() bool {
+				origin.awaitList("/archive/items?stream=1", &listing)
+				n := len(listing.Items)
+				return n > 0 && listing.Items[n-1].Time.Sub(listing.Items[0].Time) > (seconds-2)*time.Second
+			})
+			p := openPage(t, origin.HTTP+"/browse")
+			playsToItsEnd := func(from string) {
+				eventually(t, "the replay to end, from "+from, func() bool { return eval[bool](p, `document.querySelector("video").ended`) })
+				if end := eval[float64](p, `document.querySelector("video").currentTime`); math.Abs(end-seconds) > 2 {
+					t.Errorf("from %s, a show of %d s ends at %.1f s", from, seconds, end)
+				}
+			}
+			p.click("#play")
+			playsToItsEnd("its start")
+			at := listing.Items[0].Time.Add(18 * time.Second) // a link starts 5 s early
+			eval[bool](p, `new Promise((loading) => (document.querySelector("video").onloadstart = () => loading(true), location.hash = "at=%d"))`, at.UnixMilli())
+			playsToItsEnd("within the pause")
+		})
 	}
-	knownbug.Open(t, "If ffmpeg with B-frames gets no pictures for some seconds, the Archive page's replay can hold the last one for too long, or stop there.", held)
 }

@@ -4,6 +4,10 @@ package e2e
 
 import (
 	"fmt"
+	"math"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +80,52 @@ func TestTheReplayOutlastsARestartOfUmbra(t *testing.T) {
 	})
 	if resumedAt > stoppedAt+0.3 || video("duration") < whole-0.5 || p.text("left-out") != "" {
 		t.Errorf("it stopped at %v of %v s, went on at %v of %v s, and says %q", stoppedAt, whole, resumedAt, video("duration"), p.text("left-out"))
+	}
+}
+
+// Each request that needs the show's list takes longer than the page, or hls.js, waits for other answers.
+func TestTheReplayWaitsForAListThatIsSlowToCome(t *testing.T) {
+	t.Parallel()
+	origin, viewer := startArchiving(t)
+	encoder := publish(t, origin.RTMPURL)
+	viewer.waitReplay(4)
+	encoder.stop()
+	target, err := url.Parse(viewer.HTTP)
+	must(t, err)
+	forward := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }}
+	p := openPage(t, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("stream") || r.URL.Path == "/archive/show" || strings.HasSuffix(r.URL.Path, ".m3u8") {
+			select {
+			case <-time.After(31 * time.Second):
+			case <-r.Context().Done():
+				return
+			}
+		}
+		forward.ServeHTTP(w, r)
+	}))+"/browse")
+	p.waitText("show-detail", "About")
+	p.click("#play")
+	eventually(t, "the curtain to rise", func() bool { return p.text("curtain") == "" })
+	eventually(t, "the replay to play", func() bool { return eval[bool](p, `document.querySelector("video").currentTime > 1`) })
+}
+
+// With a B-pyramid, a decoder that jumps to a recovery point fails. Every second chunk has no keyframe.
+func TestASeekInAReplayWithOpenGOPsLandsWhereItAims(t *testing.T) {
+	t.Parallel()
+	origin, source := startPipedOrigin(t)
+	go source.Write(mediatest.FFmpeg(t, nil, "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=48000 -t 32 -c:v libx264 -threads 1 -preset veryfast -pix_fmt yuv420p "+
+		"-g 60 -sc_threshold 0 -x264-params open-gop=1:bframes=3:b-adapt=0:b-pyramid=normal -c:a aac -f mpegts -"))
+	waitArchived(t, origin, 15)
+	waitArchived(t, origin, 30)
+	p := openPrepared(t, origin.HTTP+"/browse", `var playing = (v) => !v.seeking && !v.error && v.played.length > 0 && v.played.end(0) - v.played.start(0) > 1.5`)
+	p.click("#play")
+	eventually(t, "the replay to play", func() bool { return eval[bool](p, `playing(document.querySelector("video"))`) })
+	for _, to := range []float64{16.5, 23.5, 7.5} { // ahead to a keyframe's chunk, ahead to another, and back to what is not loaded
+		eval[bool](p, `(v => (window.loads = 0, v.onloadstart = () => loads++, v.currentTime = %g, true))(document.querySelector("video"))`, to)
+		eventually(t, "a new decoder to play", func() bool { return eval[bool](p, `loads > 0 && playing(document.querySelector("video"))`) })
+		if from := eval[float64](p, `document.querySelector("video").played.start(0)`); math.Abs(from-to) > 0.9 || p.text("left-out") != "" {
+			t.Fatalf("a seek to %v s went on from %.1f s, and the page says %q", to, from, p.text("left-out"))
+		}
 	}
 }
 

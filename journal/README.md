@@ -331,7 +331,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With rare keyframes, the pages threw away the video that they were playing](bug-rare-keyframes-freeze-pages.md)
 - [An older version fetched through a receipt replaced its correction](bug-receipt-hash-replaces-correction.md)
 - [A receipt fails its folder once a withdrawn version has been replaced](bug-receipt-lists-withdrawn-version.md)
-- [The Archive page's replay can stop at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
+- [The Archive page's replay stopped at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
+- [The Archive page never offered the replay if its list was slow to come](bug-replay-gives-up-on-slow-list.md)
+- [With open GOPs, a seek in the Archive page's replay landed at an earlier place](bug-replay-seek-lands-earlier.md)
 - [After going back in the replay, the page gave a wrong time](bug-replay-clock-after-going-back.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)

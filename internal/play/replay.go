@@ -38,7 +38,7 @@ type Entry struct {
 
 // Replay serves archived chunks as video on demand. A path that ends in .m3u8 gives the playlist,
 // which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, or one for ffmpeg, and a
-// segment reads one, and one more each if it is no keyframe or its sound has stopped.
+// segment reads one, and one more each if it is no keyframe or its sound has stopped, or its pictures may have paused.
 type Replay struct {
 	Entries []Entry // by rising Seq
 	// Listed, unless it is nil, holds those of them that the playlist is to have.
@@ -47,9 +47,12 @@ type Replay struct {
 	BreaksFrom uint64
 	// Load returns a chunk's verified bytes.
 	Load func(ctx context.Context, seq uint64) ([]byte, error)
+
+	read map[uint64]media.Content // for one request
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	rp.read = map[uint64]media.Content{}
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
 		return
@@ -72,7 +75,7 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		serveMP4(w, r, seg.Settings.Init)
 	default:
 		if seg.Break = seg.Break || first; !first && (isVLC(r.UserAgent()) || r.URL.Query().Get("browser") == "next") {
-			rp.closeHole(r.Context(), seg, i)
+			rp.closeHole(r.Context(), seg, i, key)
 		}
 		*seg, _ = fitted(*seg, r.UserAgent(), rp.statesSound(r, seg, i, first))
 		serveSegment(w, r, *seg, seq)
@@ -81,8 +84,12 @@ func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // closeHole reads the chunk before entry i if there may be a hole. The sound of that time comes with the pictures after it.
 // hls.js would move those pictures up to the earlier ones, and their sound would then overwrite what came before.
-func (rp Replay) closeHole(ctx context.Context, seg *media.Segment, i int) {
-	if len(seg.Audio) > 0 && seg.Video[0].DTS-seg.Audio[0].DTS >= leastHole {
+//
+// With B-frames the first pictures after a pause are decoded before it, and bring that sound. The hole follows them, and only
+// the chunks' times show it. A browser would drop what comes next, up to a keyframe.
+func (rp Replay) closeHole(ctx context.Context, seg *media.Segment, i, key int) {
+	soundLeads := len(seg.Audio) > 0 && seg.Video[0].DTS-seg.Audio[0].DTS >= leastHole
+	if soundLeads || key == i-1 || rp.step(i) >= (media.Second+leastHole).Duration() { // the keyframe's chunk has been read anyway
 		if before, err := rp.content(ctx, rp.Entries[i-1].Seq); err == nil {
 			if seg.Follow(&media.Segment{Video: before.Video}); seg.Hole >= leastHole {
 				*seg = seg.WithoutHole()
@@ -276,6 +283,9 @@ func (rp Replay) segment(ctx context.Context, i, key int, first, last bool) (*me
 }
 
 func (rp Replay) content(ctx context.Context, seq uint64) (media.Content, error) {
+	if content, found := rp.read[seq]; found {
+		return content, nil
+	}
 	data, err := rp.Load(ctx, seq)
 	if err != nil {
 		return media.Content{}, fmt.Errorf("fetching chunk %d: %w", seq, err)
@@ -283,6 +293,9 @@ func (rp Replay) content(ctx context.Context, seq uint64) (media.Content, error)
 	content, err := media.Parse(data)
 	if err != nil {
 		return media.Content{}, fmt.Errorf("chunk %d: %w", seq, err)
+	}
+	if rp.read != nil {
+		rp.read[seq] = content
 	}
 	return content, nil
 }

@@ -1,6 +1,6 @@
 // The vendored libraries are plain scripts, which define these globals.
 
-import HlsClass, { HlsConfig as Config } from "hls.js";
+import HlsClass, { Fragment, HlsConfig as Config } from "hls.js";
 import UPlotClass from "uplot";
 
 declare global {
@@ -11,6 +11,7 @@ declare global {
   const Hls: typeof HlsClass;
   type Hls = HlsClass;
   type HlsConfig = Config;
+  type HlsSegment = Fragment;
   const uPlot: typeof UPlotClass;
   type uPlot = UPlotClass;
 

@@ -282,3 +282,13 @@ func TestSegmentsMadeApartHaveNoHoleInTheirSound(t *testing.T) {
 		}
 	}
 }
+
+// A browser never plays a picture that has no sound, and hls.js then never ends the replay.
+func TestTheLastSegmentHasSoundUntilItsLastPictureIsShown(t *testing.T) {
+	const frame = media.Second / 30
+	c := media.Content{Video: []media.Frame{{DTS: 1e9, Delay: 2 * frame, Length: frame}, {DTS: 1e9 + frame, Delay: 2 * frame, Length: frame}}}
+	sound := media.Standalone(c, media.Settings{SPS: []byte{1}, PPS: []byte{2}}, true).Audio
+	if last := sound[len(sound)-1]; last.DTS+last.Length < 1e9+4*frame {
+		t.Errorf("the sound ends %v before the picture", (1e9 + 4*frame - last.DTS - last.Length).Duration())
+	}
+}

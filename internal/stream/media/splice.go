@@ -53,6 +53,14 @@ func (s *Segment) end() Ticks {
 	return last.DTS + max(last.Length, 1)
 }
 
+// shownEnd returns when the last picture stops being shown.
+func (s *Segment) shownEnd() (end Ticks) {
+	for _, f := range s.Video {
+		end = max(end, f.DTS+f.Delay+f.Length)
+	}
+	return end
+}
+
 // soundDue returns the time up to which the source's sound should have come with this segment. The sound
 // of a long exposure comes only with the next picture, so silence must not take its place.
 func (s *Segment) soundDue(source Audio) Ticks {
@@ -109,9 +117,7 @@ func (sp *Splicer) Add(seq uint64, c Content) *Segment {
 	}
 	sp.started, sp.seq, sp.lineage = true, seq, lineage
 	sp.lastDTS, sp.end = seg.Video[len(seg.Video)-1].DTS, seg.end()
-	for _, f := range seg.Video {
-		sp.shownEnd = max(sp.shownEnd, f.DTS+f.Delay+f.Length)
-	}
+	sp.shownEnd = max(sp.shownEnd, seg.shownEnd())
 	seg.Settings = Settings{SPS: sp.source.SPS, PPS: sp.source.PPS, Audio: sp.sound.format}
 	seg.Audio = sp.sound.add(Shifted(c.Audio, sp.shift), seg.soundDue(sp.source.Audio))
 	return seg
@@ -159,7 +165,7 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 	seg.Settings.Audio, seg.Audio = sound.format, sound.add(c.Audio, due)
 	// A browser plays only what has both picture and sound, and waits for ever where the sound ends first.
 	if last {
-		seg.Audio = sound.pad(seg.Audio, seg.end())
+		seg.Audio = sound.pad(seg.Audio, max(seg.end(), seg.shownEnd()))
 	} else if due-sound.next() > soundPatience {
 		seg.Audio = sound.pad(seg.Audio, due)
 	}

@@ -13,16 +13,16 @@ const NEAR_END_S = 0.5;
 /**
  * Tells umbra which segment a new decoder starts with. If the encoder sends no
  * IDR frames, umbra adds to that one what a browser needs to start there.
+ * That is not always the first to be asked for, since hls.js goes back from one that has no keyframe.
  * @param {Picture} picture
+ * @param {Timeline} timeline
  * @returns {HlsConfig["xhrSetup"]}
  */
-function markSegments(picture) {
-  let first = "";
+function markSegments(picture, timeline) {
   return (xhr, address) => {
     const url = new URL(address, location.href);
     if (!url.pathname.endsWith(".m4s")) return;
-    first ||= address;
-    xhr.open("GET", picture.segmentAddress(url, address === first ? "first" : "next").href);
+    xhr.open("GET", picture.segmentAddress(url, timeline.begun ? "next" : "first").href);
   };
 }
 
@@ -43,6 +43,8 @@ export class Picture extends Screen {
     this.#config = { enableWorker: false, ...config };
     /** The number of the segment that the last error was about; empty if unknown. */
     this.failedSegment = "";
+    /** May correct a segment's times before hls.js goes by them. @type {(segment: HlsSegment, bytes: Uint8Array, offsetS: number) => void} */
+    this.retime = () => {};
   }
 
   /** The address of a segment that is fitted to its place in the decoder. @param {URL} url @param {"first" | "next"} place */
@@ -66,16 +68,17 @@ export class Picture extends Screen {
     this.stop();
     this.failedSegment = "";
     if (Hls.isSupported()) {
-      this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments(this) });
+      const { video } = this, timeline = this.#timeline = new Timeline();
+      this.#hls = new Hls({ ...this.#config, startPosition: startS ?? -1, xhrSetup: markSegments(this, timeline) });
       this.#hls.on(Hls.Events.ERROR, (_, error) => {
         this.failed ||= error.fatal;
         this.failedSegment = /(\d+)(\.\w+)+(\?|$)/.exec(error.frag?.url ?? "")?.[1] ?? "";
       });
       // hls.js resets a video whose decoder has failed, which pauses it, and may cancel its error event.
       this.#hls.on(Hls.Events.MEDIA_DETACHING, this.#noteRefusal);
-      const { video } = this, timeline = this.#timeline = new Timeline();
       this.#hls.on(Hls.Events.BUFFER_APPENDING, (_, { data, offset, frag }) => {
         if (video.buffered.length) timeline.forget(timeline.cutBefore(Math.min(video.buffered.start(0), video.currentTime - BEHIND_S)));
+        this.retime(frag, data, offset ?? 0);
         timeline.read(data, offset ?? 0, frag.programDateTime ?? NaN);
         captionsOf(video).read(data, offset ?? 0);
       });
@@ -92,6 +95,13 @@ export class Picture extends Screen {
   get decodable() {
     if (Hls.isSupported()) return !!Hls.getMediaSource()?.isTypeSupported(H264);
     return super.decodable && !!this.video.canPlayType("application/vnd.apple.mpegurl");
+  }
+
+  /** The playlist's date for the present position, which need not have been loaded; NaN if unknown. */
+  get listedMs() {
+    if (!this.#hls) return this.playheadMs;
+    const { currentTime } = this.video, listed = this.#hls.latestLevelDetails?.fragments.findLast(({ start }) => start <= currentTime);
+    return listed?.programDateTime ? listed.programDateTime + (currentTime - listed.start) * 1000 : NaN;
   }
 
   get playheadMs() {

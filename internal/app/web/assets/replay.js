@@ -4,6 +4,7 @@ import { messageOf, request } from "./api.js";
 import { fill, find, say, show, write } from "./dom.js";
 import { plural, roughly, utc, withUtcTimes } from "./format.js";
 import { stepOverHoles } from "./holes.js";
+import { bridgePauses } from "./pauses.js";
 import { Picture } from "./picture.js";
 import { askedTimeMs, chapterLinks } from "./programme.js";
 import { NO_H264 } from "./screen.js";
@@ -15,18 +16,30 @@ const WIDEST_HOLE_S = 0.5;
 const CHAPTERS_MS = 15000;
 /** The replay stops trying by itself after this many failures in a row. */
 const MAX_FAILURES = 3;
+/** A seek has succeeded once the video has played for this long after it. */
+const SETTLED_MS = 1000;
+/** A decoder's own seek to its start may miss that by this much. */
+const SAME_PLACE_MS = 500;
 /** A new playlist leaves out a segment that fails, so hls.js need not try one for long. */
 const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
+/** A long show's list can take minutes on a slow line. umbra itself gives up on silent keepers, and starts again if the page gives up. */
+const FOR_THE_LIST = { timeoutMs: 3600000 };
 
 const NOTHING_YET = "Nothing of the show has been archived yet.";
 
 const video = find("picture", HTMLVideoElement);
 const picture = new Picture(video, {
+  manifestLoadPolicy: { default: { maxTimeToFirstByteMs: Infinity, maxLoadTimeMs: FOR_THE_LIST.timeoutMs, timeoutRetry: null, errorRetry: ONE_RETRY } },
   fragLoadPolicy: { default: { maxTimeToFirstByteMs: 20000, maxLoadTimeMs: 120000, timeoutRetry: ONE_RETRY, errorRetry: ONE_RETRY } },
 });
+picture.retime = bridgePauses(video);
 
-/** When the frame last on the screen was shown live, in Unix ms. The replay goes on from there. */
+/** When the frame last on the screen, or last sought, was shown live, in Unix ms. The replay goes on from there. */
 let reachedMs = askedTimeMs();
+/** Whether that is the aim of a seek which has yet to succeed. */
+let sought = false;
+/** Where the present decoder started. */
+let startedMs = NaN;
 /** When the show began. */
 let firstMs = NaN;
 /** Failures since a picture was last shown. */
@@ -43,7 +56,7 @@ let leftOut = 0;
 async function findShow() {
   try {
     /** @type {Listing} */
-    const { items: [first], total, may_be_short, coverage } = await request("/archive/items?stream=1&limit=1");
+    const { items: [first], total, may_be_short, coverage } = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
     if (first) {
       firstMs = Date.parse(first.time);
       const doubt = may_be_short ? "Too few keepers answer to tell whether there is more." : "";
@@ -90,20 +103,20 @@ async function waitForUmbra() {
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
   const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls && !picture.refused;
-  running = false;
+  [running, sought, startedMs] = [false, false, reachedMs || firstMs];
   await waitForUmbra();
   cover("Asking the keepers…", false);
   const url = `/archive/replay/replay.m3u8${skipped.length ? `?skip=${skipped}` : ""}`;
   try {
     /** @type {{chunks: number, unavailable: number, coverage: string}} */
-    const { chunks, unavailable, coverage } = await request("/archive/show");
+    const { chunks, unavailable, coverage } = await request("/archive/show", FOR_THE_LIST);
     write({ "show-as-of": withUtcTimes(coverage) });
     if (!chunks && !unavailable) throw new Error(NOTHING_YET);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
     leftOut = unavailable;
     if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
     else if (!skipped.length && !picture.refused) say("left-out", "", "plain");
-    picture.load(url, resuming ? positionOf(await request(url), reachedMs) : undefined);
+    picture.load(url, resuming ? positionOf(await request(url, FOR_THE_LIST), reachedMs) : undefined);
   } catch (error) {
     if (resuming && ++failures < MAX_FAILURES) return void setTimeout(play, RETRY_MS);
     return cover(messageOf(error), true);
@@ -128,9 +141,14 @@ addEventListener("hashchange", () => {
   play();
 });
 
+video.addEventListener("seeking", () => {
+  // After a refusal, hls.js seeks to where the video was.
+  if (running && (sought || !picture.refused)) [reachedMs, sought] = [picture.listedMs || reachedMs, true];
+});
+
 /** Takes a new playlist when keepers have returned. */
 async function regainLeftOut() {
-  const found = running && leftOut ? await request("/archive/show").catch(() => null) : null;
+  const found = running && leftOut ? await request("/archive/show", FOR_THE_LIST).catch(() => null) : null;
   if (running && found?.chunks && found.unavailable < leftOut) await play();
   setTimeout(regainLeftOut, CHAPTERS_MS);
 }
@@ -156,6 +174,8 @@ async function showChapters() {
 
 function recover() {
   const failed = picture.refused ? "" : picture.failedSegment;
+  // With open GOPs, a decoder that jumps lacks earlier pictures. A new one is given grey pictures in their place, so nothing need be skipped.
+  if (picture.refused && sought && Math.abs(reachedMs - startedMs) > SAME_PLACE_MS) return void play();
   if (picture.refused) {
     // The decoder would refuse the same pictures again, so each try goes further, until one is past the next keyframe.
     reachedMs = (reachedMs || firstMs) + 1000 * 2 ** failures++;
@@ -176,7 +196,8 @@ setInterval(() => {
   write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
   if (!running) return;
   if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;
-  reachedMs = time || reachedMs;
+  if (!video.seeking && time > reachedMs + SETTLED_MS) sought = false;
+  if (!sought) reachedMs = time || reachedMs;
   // What was loaded before a failure is played first.
   if (picture.failed && (video.readyState <= HTMLMediaElement.HAVE_CURRENT_DATA || picture.refused)) recover();
 }, REFRESH_MS);

@@ -40,6 +40,8 @@ export function picturesOf(view) {
 export class Timeline {
   /** Each segment's first picture. @type {{startS: number, keyframe: boolean, timeMs: number}[]} */
   #places = [];
+  /** Whether the video has been given a keyframe. */
+  begun = false;
 
   /**
    * Takes a segment as it goes to the video.
@@ -51,6 +53,7 @@ export class Timeline {
     const pictures = picturesOf(new DataView(bytes.buffer, bytes.byteOffset, bytes.byteLength));
     if (!pictures.length) return;
     const keyframe = pictures.find((picture) => picture.keyframe);
+    this.begun ||= !!keyframe;
     this.#places.push({ startS: pictures[0].timeS + offsetS, keyframe: false, timeMs });
     if (keyframe) this.#places.push({ startS: keyframe.timeS + offsetS, keyframe: true, timeMs: timeMs + (keyframe.timeS - pictures[0].timeS) * 1000 });
     this.#places.sort((a, b) => a.startS - b.startS);
