@@ -187,7 +187,7 @@ func encoderSlow(speed float64) health.Warning {
 
 func encoderFast() health.Warning {
 	return health.Warning{Code: codeFast, Severity: health.Critical,
-		Text:   "The encoder's timestamps run a little faster than real time, so it is held back. The picture gets ever older, and viewers will say that they are behind.",
+		Text:   "The encoder's timestamps run faster than real time, so it is held back. The picture gets ever older, and viewers will say that they are behind.",
 		Advice: "Give the encoder the camera's true frame rate: with ffmpeg, -framerate or -use_wallclock_as_timestamps 1 before -i. For a file, use -re."}
 }
 

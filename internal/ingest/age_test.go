@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -237,6 +238,7 @@ func TestALiveCameraWithAFastClockIsDatedTruly(t *testing.T) {
 	})
 }
 
+// Its bytes come evenly, so its pictures do not.
 func TestALiveCameraAtTwiceItsStatedRateIsDatedTruly(t *testing.T) {
 	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 30")
 	synctest.Test(t, func(t *testing.T) {
@@ -246,8 +248,57 @@ func TestALiveCameraAtTwiceItsStatedRateIsDatedTruly(t *testing.T) {
 		if late := r.made()[29].start.Made.Sub(began) - 15*time.Second; late > 8*time.Second {
 			seen = fmt.Errorf("after 15 s, pictures are dated %v too late", late)
 		}
-		knownbug.Open(t, "A live camera that gives 1.5 times its stated frame rate or more is held back like a file, so its picture gets ever older while viewers say live.", seen)
+		knownbug.Open(t, "A live camera that gives 3 times its stated frame rate, or 1.5 times with its first pictures coming unevenly, is held back like a file, so its picture gets ever older while viewers say live.", seen)
 	})
+}
+
+// pipePictures pipes in a stream of 25 pictures a second, each whole, at the times that at gives for their stamps.
+func pipePictures(r *rig, stream []byte, at func(stamp float64) float64) error {
+	from, to := io.Pipe()
+	defer from.Close()
+	go func() {
+		defer to.Close()
+		began, pictures := time.Now(), 0
+		for packet := range slices.Chunk(stream, 188) {
+			if packet[1] == 0x41 && packet[2] == 0 { // a picture begins in ffmpeg's first track
+				time.Sleep(time.Until(began.Add(time.Duration(at(float64(pictures)/25) * 1e9))))
+				pictures++
+			}
+			to.Write(packet)
+		}
+	}()
+	return r.ReadTS(r.t.Context(), from)
+}
+
+func TestAFastCameraIsToldFromAFileByItsEvenPace(t *testing.T) {
+	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 40")
+	for name, c := range map[string]struct {
+		at   func(stamp float64) float64
+		live bool
+	}{
+		"1.5 times":                 {func(s float64) float64 { return s / 1.5 }, true},
+		"50 stamped as 25":          {func(s float64) float64 { return s / 2 }, true},
+		"60 stamped as 25":          {func(s float64) float64 { return s / 2.4 }, true},
+		"late by up to 12 ms":       {func(s float64) float64 { return s/2 + math.Mod(math.Round(s*25), 5)*0.003 }, true},
+		"a file whose pace wavers":  {func(s float64) float64 { return s/2 + 0.02*math.Sin(2*s) }, false},
+		"a file that began evenly":  {func(s float64) float64 { return min(s, 6) / 2 }, false},
+		"a file at ten times, even": {func(s float64) float64 { return s / 10 }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			if err := pipePictures(r, stream, c.at); err != nil {
+				t.Fatal(err)
+			}
+			first, last := r.made()[0], r.made()[39]
+			age, trueAge := last.began.Sub(last.start.Made).Seconds(), last.began.Sub(first.start.Made).Seconds()-c.at(39)
+			if c.live && (age < trueAge*0.6 || age > trueAge+1) || !c.live && age > 1 {
+				t.Errorf("%s: the last chunk came %.1f s ago, and is dated %.1f s ago", name, trueAge, age)
+			}
+			if took := last.began.Sub(first.began); took < 36*time.Second || r.Lost() != 0 {
+				t.Errorf("%s: 39 s were played in %v, and %v is lost", name, took, r.Lost())
+			}
+		})
+	}
 }
 
 func TestAFileIsNotTakenForAFastCamera(t *testing.T) {

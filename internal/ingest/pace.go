@@ -13,6 +13,8 @@ const (
 	maxAhead = 2 * time.Second
 	// maxQueued is the longest backlog that an encoder is taken to bring when it connects again.
 	maxQueued = time.Minute
+	// A source that creeps ahead gains under creepingGain seconds in each. One that comes evenly may gain spareGain more than it was seen to.
+	creepingGain, spareGain = 0.5, 0.05
 )
 
 // pace holds a source that is faster than real time, such as a file, to real time. The source's
@@ -23,8 +25,11 @@ type pace struct {
 	// its very first may have queued the others while it connected, and is no file. It is let catch up.
 	reconnects bool
 
-	// creeps says that the source has got ahead so slowly that it may be a live one with a fast clock. A file does so at once.
+	// creeps says that the source has got ahead so slowly that it may be a live one with a fast clock, or as evenly as only a clock
+	// makes it. gain is then the most by which its pictures can get older in a second, in seconds.
 	creeps bool
+	gain   float64
+	lead   lead // until it is first held
 
 	running bool
 	began   time.Time
@@ -57,8 +62,15 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) (held bo
 		p.due = p.due.Add(step.Duration() * 998 / 1000)
 	}
 	early := p.due.Sub(now) - p.ahead
+	if took := now.Sub(p.began); p.heldAt.IsZero() && took <= 2*maxAhead {
+		p.lead.add(p.due.Sub(p.began), took)
+	}
 	if early > 0 && p.heldAt.IsZero() {
-		p.heldAt, p.creeps = now, now.Sub(p.began) > 2*p.ahead
+		p.heldAt, p.creeps, p.gain = now, now.Sub(p.began) > 2*p.ahead, creepingGain
+		if gain, even := p.lead.even(); even && !p.creeps && p.ahead == maxAhead {
+			p.creeps, p.gain = true, max(creepingGain, gain+spareGain)
+		}
+		p.lead = nil
 	}
 	if early > 0 {
 		wait.For(ctx, early)
@@ -67,9 +79,9 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) (held bo
 }
 
 // age returns how long a picture of a source that creeps has been held, given how long its bytes have waited and the step from the last picture.
-// Such a source gains under half a second each second. One that gains more has proved to be a file, whose pictures have no age.
+// One that gains more than it should has proved to be a file, whose pictures have no age.
 func (p *pace) age(waited, step time.Duration) time.Duration {
-	p.creeps = p.creeps && waited < maxAhead+time.Since(p.heldAt)/2
+	p.creeps = p.creeps && waited < maxAhead+time.Duration(float64(time.Since(p.heldAt))*p.gain)
 	if p.waited = min(waited, p.waited+max(0, step)*2/5); !p.creeps { // the dates must go on rising
 		p.waited = 0
 	}
