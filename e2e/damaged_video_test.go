@@ -87,6 +87,27 @@ func TestThePagesPlayOnAfterVideoThatTheDecoderRefuses(t *testing.T) {
 	}
 }
 
+// The page tries 1, 3 and 7 s further on, and then offers what follows from 15 s.
+func TestTheArchivePageKeepsItsPlaceAfterItHasGivenUpOnTheDecoder(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	startKeepers(t, origin, 3)
+	publish(t, origin.RTMPURL)
+	waitArchived(t, origin, 12)
+	waitArchived(t, origin, 24)
+	p := openPrepared(t, origin.HTTP+"/browse", `var refuses = true;
+		addEventListener("loadstart", (e) => refuses && e.target.dispatchEvent(new Event("error")), true)`)
+	p.click("#play")
+	p.waitText("show-detail", "Press Play to try what follows")
+	time.Sleep(3 * time.Second)
+	eval[bool](p, "refuses = false")
+	eval[bool](p, `new Promise((loading) => (document.querySelector("video").onloadstart = () => loading(true), document.getElementById("play").click()))`)
+	eventually(t, "a picture", func() bool { return eval[bool](p, `document.querySelector("video").played.length > 0`) })
+	if from := eval[float64](p, `document.querySelector("video").played.start(0)`); from > 21 {
+		t.Errorf("the replay went on from %.1f s", from)
+	}
+}
+
 // With B-frames, two pictures from after a pause are decoded before it. The cases differ in where chunks end among those.
 func TestTheArchivePageHoldsAPauseInThePicturesForItsOwnLength(t *testing.T) {
 	t.Parallel()

@@ -187,8 +187,9 @@ function recover() {
     failures++;
   }
   suspect = failed;
-  if (failures <= MAX_FAILURES) play();
-  else cover("The keepers do not deliver this part of the show. Press Play to try what follows.", true);
+  if (failures <= MAX_FAILURES) return void play();
+  if (picture.refused) running = false; // or each look would skip further
+  cover("The keepers do not deliver this part of the show. Press Play to try what follows.", true);
 }
 
 setInterval(() => {
