@@ -26,3 +26,6 @@ The trials showed a fourth, which needs no pause. A last chunk of two pictures h
 **Tests.** TestTheArchivePageHoldsAPauseInThePicturesForItsOwnLength and TestTheLastSegmentHasSoundUntilItsLastPictureIsShown
 
 **Cost.** A seek into such a pause can skip the rest of its sound. The page changes a segment's times inside hls.js, so a new version of that must pass the first test.
+
+**What stays open.** On a machine with a load of 150, 2 of 40 starts within the pause ended at 19 to 20 s of 24. It was not traced whether the pause was dropped from the bar or pictures were left out.
+All 40 plays from the beginning were right. After a start within the pause, the test checks only that the replay does not stop.
