@@ -15,10 +15,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"umbra/internal/base/wait"
+	"umbra/internal/stream/media"
 	"umbra/internal/stream/media/mediatest"
 )
 
@@ -199,5 +201,42 @@ func TestAGatewaysPlayerLosesNoFrameAtATakeover(t *testing.T) {
 	first.kill()
 	if problem := recorded(time.Now().Add(10 * time.Second)); problem != "" {
 		t.Error(problem)
+	}
+}
+
+// ffmpeg drops an HLS segment that begins before the last one did, at a gateway and in the replay.
+func TestTimestampsRiseWhenAnOriginWithALowerOffsetTakesOver(t *testing.T) {
+	t.Parallel()
+	first, backup := startPair(t)
+	played := arrivals(t, startViewer(t, first.Link))
+	starts := func() (all []media.Ticks) {
+		for _, a := range played() {
+			if c, err := media.Parse(a.data); err == nil {
+				all = append(all, c.Video[0].DTS)
+			}
+		}
+		return all
+	}
+	awaitChunks := func(n int) {
+		n += len(starts())
+		eventually(t, "more chunks", func() bool { return len(starts()) >= n })
+	}
+	first.waitActing(true)
+	backup.waitActing(false)
+	first.signal(syscall.SIGSTOP) // the encoder queues for it meanwhile, so its offset is higher by those seconds
+	publishToBoth(t, first.RTMPURL, backup.RTMPURL)
+	awaitChunks(3)
+	first.signal(syscall.SIGCONT)
+	backup.waitActing(false)
+	first.waitActing(true)
+	awaitChunks(3)
+	first.kill()
+	backup.waitActing(true)
+	awaitChunks(4)
+	all := starts()
+	for i := 1; i < len(all); i++ {
+		if back := all[i-1] - all[i]; back > media.Second/2 {
+			t.Errorf("chunk %d of %d begins %v before the last", i, len(all), back.Duration())
+		}
 	}
 }

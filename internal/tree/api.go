@@ -135,6 +135,8 @@ type OriginConfig struct {
 	Notes func() []byte
 	// Label, if set, is given the first bytes of each chunk that viewers get, and returns as many to sign in their place.
 	Label func(start []byte, h *chunk.Header) []byte
+	// Retime, if set, does the same before Label, for all the bytes of every chunk that is signed. first says that they begin one.
+	Retime func(part []byte, first bool, h *chunk.Header) []byte
 	// Span, if set, returns the time from a chunk's first picture to its last. One without that counts as a second.
 	Span func(whole []byte) (span time.Duration, known bool)
 	// Unshown, if set, takes each whole chunk that viewers get as a gap, because the

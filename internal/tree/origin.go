@@ -68,7 +68,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	o.Slicer = slicer.New(now, slicer.Config{
 		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.WideFragmentSize,
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Seen: cfg.Seen, SeenAt: cfg.SeenAt, Ended: cfg.Ended,
-		Notes: cfg.Notes, Label: cfg.Label, Span: cfg.Span, OnDropped: cfg.Dropped,
+		Notes: cfg.Notes, Label: cfg.Label, Retime: cfg.Retime, Span: cfg.Span, OnDropped: cfg.Dropped,
 		OnSlice: func(s *chunk.Slice) {
 			if s.Marks&chunk.Notes != 0 {
 				o.notes = s

@@ -7,14 +7,15 @@ import (
 	"umbra/internal/stream/media"
 )
 
-// hlsCounts numbers chunks for gateways, and has the record follow how far it has got. It is guarded by the peer's lock.
+// hlsCounts numbers and times chunks for HLS players, and has the record follow how far it has got. It is guarded by the peer's lock.
 type hlsCounts struct {
 	numbering media.Numbering
+	timeline  media.Timeline
 	record    *record
 }
 
 func newHLSCounts(r *record) *hlsCounts {
-	return &hlsCounts{media.Numbering{Newest: r.current().Segments}, r}
+	return &hlsCounts{numbering: media.Numbering{Newest: r.current().Segments}, record: r}
 }
 
 func (n *hlsCounts) label(start []byte, h *chunk.Header) []byte {
@@ -22,8 +23,14 @@ func (n *hlsCounts) label(start []byte, h *chunk.Header) []byte {
 	return n.numbering.Label(start, chunk.EpochOf(h.Seq), chunk.PlaceOf(h.Seq), time.Unix(0, int64(h.Time)))
 }
 
+func (n *hlsCounts) retime(part []byte, first bool, h *chunk.Header) []byte {
+	return n.timeline.Retime(part, first, chunk.PlaceOf(h.Seq))
+}
+
 func (n *hlsCounts) follow(c *chunk.Chunk) {
-	n.numbering.Follow(c.Bytes(), chunk.PlaceOf(c.Seq))
+	data, place := c.Bytes(), chunk.PlaceOf(c.Seq)
+	n.numbering.Follow(data, place)
+	n.timeline.Follow(data, place)
 	n.store()
 }
 

@@ -176,6 +176,7 @@ func (o *origin) makeRoot() (err error) {
 			Reserve:    func(seq uint64) { o.record.reserve(seq, o.Hooks.Wall(time.Now())) },
 			Notes:      o.notes,
 			Label:      counts.label,
+			Retime:     counts.retime,
 			Span:       media.Span,
 			Unshown:    keep.Unshown,
 			Dropped:    o.record.drop,

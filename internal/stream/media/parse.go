@@ -108,7 +108,8 @@ func parseAudio(mp4a *reader) (Audio, error) {
 	return AudioOf(config), err
 }
 
-func (c *Content) readFragments(data []byte) error {
+// addFragments adds the frames of whole fragments, without checking their times.
+func (c *Content) addFragments(data []byte) error {
 	for len(data) > 0 {
 		header := boxSize(data, "moof")
 		size := header + boxSize(data[header:], "mdat")
@@ -122,6 +123,13 @@ func (c *Content) readFragments(data []byte) error {
 			}
 		}
 		data = data[size:]
+	}
+	return nil
+}
+
+func (c *Content) readFragments(data []byte) error {
+	if err := c.addFragments(data); err != nil {
+		return err
 	}
 	if len(c.Video) == 0 {
 		return errors.New("no picture")

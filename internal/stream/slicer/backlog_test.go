@@ -209,3 +209,26 @@ func TestAnExposureThatComesAllAtOnceIsNoBacklog(t *testing.T) {
 		t.Errorf("%d chunks were shown, and %d only archived", len(r.chunks), len(r.unshown))
 	}
 }
+
+// The replay puts chunks that were shown next to those that were not, so both must be on one timeline.
+func TestChunksAreRetimedWhetherOrNotTheyAreShown(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	r.cfg.Retime = func(part []byte, first bool, _ *chunk.Header) []byte {
+		if first {
+			return []byte("F")
+		}
+		return []byte("N")
+	}
+	for _, hidden := range []bool{false, true} {
+		r.now = r.now.Add(time.Second)
+		if r.BeginChunk(r.now, true); hidden {
+			r.hide()
+		}
+		r.Write(r.now, []byte("a"))
+		r.Write(r.now, []byte("b"))
+		r.EndChunk(r.now)
+	}
+	if len(r.chunks) != 1 || len(r.unshown) != 1 || string(r.chunks[0].Bytes()) != "FN" || string(r.unshown[0].Bytes()) != "FN" {
+		t.Errorf("it showed %v, and archived %v", r.chunks, r.unshown)
+	}
+}

@@ -42,6 +42,7 @@ type Config struct {
 	Ended      bool
 	Notes      func() []byte
 	Label      func(start []byte, h *chunk.Header) []byte
+	Retime     func(part []byte, first bool, h *chunk.Header) []byte
 	Span       func(whole []byte) (span time.Duration, known bool)
 	// OnSlice and OnChunk take what is signed.
 	OnSlice func(*chunk.Slice)
@@ -188,6 +189,9 @@ func (s *Slicer) Write(now unit.Instant, b []byte) {
 		s.drop(now, c.header.Seq)
 		s.AbortChunk()
 		return
+	}
+	if s.cfg.Retime != nil {
+		b = s.cfg.Retime(b, s.size == len(b), &c.header)
 	}
 	if s.charge(now, len(b)); !c.hidden && s.excess(now, len(b)) > 0 {
 		s.hide()

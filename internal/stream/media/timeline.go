@@ -1,0 +1,85 @@
+package media
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// longestUsual is the most that a chunk lasts, unless it is one long exposure.
+const longestUsual = Second + Second/4
+
+// Timeline keeps timestamps from going back at a takeover. Each origin's encoder connection has an offset of its own,
+// and ffmpeg drops an HLS segment that begins before the last one ended, even after a discontinuity.
+// The origin moves the timestamps before it signs them, so every gateway and the replay get the same.
+//
+// The zero value is ready.
+type Timeline struct {
+	other    []followed // the other origin's newest chunks, until this one has written a picture
+	shift    Ticks      // from this origin's own timeline; never negative
+	encoders bool       // the open chunk is an encoder's
+}
+
+type followed struct {
+	end, length Ticks
+	place       uint32
+}
+
+// Follow takes a chunk that the other origin has signed at the given place.
+func (t *Timeline) Follow(chunk []byte, place uint32) {
+	if c, err := Parse(chunk); err == nil {
+		seg := Segment{Video: c.Video}
+		t.other = append(t.other[max(0, len(t.other)+1-placesApart):], followed{end: seg.end(), length: seg.Length(), place: place})
+	}
+}
+
+// earliest returns when a run's first chunk may begin, if it has the given place.
+func (t *Timeline) earliest(place uint32) Ticks {
+	newest := t.other[len(t.other)-1]
+	if missed := place - newest.place - 1; missed < placesApart { // gateways may have chunks that did not come here
+		return newest.end + Ticks(missed)*max(newest.length, longestUsual)
+	}
+	start := newest.end
+	for _, f := range t.other {
+		if f.place-place < placesApart { // the run signs it again, for the archive
+			start -= f.length
+		}
+	}
+	return start
+}
+
+// Retime returns the next bytes of the chunk at the given place, with their timestamps moved. first says that they begin the chunk.
+// An encoder writes whole fragments. Anything but an encoder's chunk that has no Sequence yet is returned as it is.
+func (t *Timeline) Retime(part []byte, first bool, place uint32) []byte {
+	fragments := part
+	if first {
+		head, source, rest := cutCounts(part)
+		_, fragments = cutCount(rest, followsMark)
+		t.encoders = head != nil && source.sequence == 0
+	}
+	if !t.encoders || t.other == nil && t.shift == 0 {
+		return part
+	}
+	var c Content
+	if t.encoders = c.addFragments(fragments) == nil; !t.encoders {
+		return part
+	}
+	if t.other != nil && len(c.Video) > 0 {
+		t.shift, t.other = max(0, t.earliest(place)-c.Video[0].DTS), nil
+	}
+	part = bytes.Clone(part)
+	shiftFragments(part[len(part)-len(fragments):], t.shift)
+	return part
+}
+
+// shiftFragments moves the frames of what Fragment wrote, in place.
+func shiftFragments(fragments []byte, by Ticks) {
+	all := &reader{rest: fragments}
+	for moof := all.find("moof"); moof.err == nil; moof = all.find("moof") {
+		for traf := moof.find("traf"); traf.err == nil; traf = moof.find("traf") {
+			start := traf.find("tfdt")
+			if start.take(4); len(start.rest) == 8 {
+				binary.BigEndian.PutUint64(start.rest, binary.BigEndian.Uint64(start.rest)+uint64(by))
+			}
+		}
+	}
+}
