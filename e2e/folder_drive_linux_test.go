@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"umbra/internal/app/datadir"
 )
 
 // /dev/shm is another file system, to which nothing can be renamed.
@@ -73,4 +75,40 @@ func TestAKeeperWaitsForItsArchivesDriveAndDoesNotRetireWithoutIt(t *testing.T) 
 	must(t, os.Mkdir(drive, 0o700))
 	keeper.startAgain()
 	eventually(t, "the keeper to use a new drive in the same place", isUsed(drive))
+}
+
+// A test may not mount, so it writes the record that a start with a drive at archive/ leaves.
+func TestAKeeperThatStartsOnACopyBelowItsDriveNeitherUsesNorRetiresIt(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	keeper := startKeepers(t, origin, 3)[0]
+	frame := filepath.Join(t.TempDir(), "frame")
+	writeOld(t, frame, []byte("corona"))
+	archiveText(t, "add", "--data", origin.data, "--telescope", "east", frame)
+	keeper.stop()
+	folder, err := filepath.EvalSymlinks(filepath.Join(keeper.data, "archive"))
+	must(t, err)
+	wasMountedAt := func(mountPoint string) {
+		dir, err := datadir.Open(keeper.data)
+		must(t, err)
+		defer dir.Close()
+		must(t, dir.Save("drive.json", map[string]string{"mount_point": mountPoint}))
+	}
+	forgotDrive := func() bool { _, err := os.Stat(filepath.Join(keeper.data, "drive.json")); return err != nil }
+
+	wasMountedAt(folder)
+	retiring := start(t, umbra(t, "keep", origin.Link, "--retire", "--data", keeper.data, "--listen", anyPort, "--http", anyPort))
+	eventually(t, "the command to end, or to use the copy", func() bool { return retiring.exited() || forgotDrive() })
+	if forgotDrive() || retiring.wait() != 1 || !strings.Contains(retiring.stderr.String(), "its drive is not mounted") {
+		t.Fatalf("--retire did not refuse the copy: %s", retiring.stderr.String())
+	}
+	keeper = keeper.startAgain()
+	eventually(t, "a warning, or the use of the copy", func() bool { return keeper.warns("archive-disk") || forgotDrive() })
+	if keeper.stop(); forgotDrive() {
+		t.Fatal("the keeper took the copy for its archive")
+	}
+
+	wasMountedAt(t.TempDir())
+	keeper.startAgain()
+	eventually(t, "the keeper to use shelves that were moved off their drive", forgotDrive)
 }

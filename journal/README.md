@@ -376,6 +376,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored origin took the show back, and then refused every station](bug-restored-origin-takes-back-too-soon.md)
 - [Two starts from one copy of a disk can share a chunk number](bug-restores-can-share-a-number.md)
 - [An interrupted retirement exited with 0](bug-retire-interrupted.md)
+- [A keeper that started without its drive retired the earlier copy below it](bug-retire-on-copy-below-drive.md)
 - [A keeper on a read-only drive never finished retiring](bug-retire-on-read-only-drive.md)
 - [`--retire` exited with 0 if it was stopped while it waited for its drive](bug-retire-stopped-while-waiting.md)
 - [A keeper could never retire with chunks that too few keepers took](bug-retire-stuck-on-unlisted-chunks.md)

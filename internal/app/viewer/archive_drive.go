@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,15 +14,17 @@ import (
 // driveFile is there only if the archive's folder is on another drive than the data folder.
 const driveFile = "drive.json"
 
+var errNotMounted = errors.New("its drive is not mounted")
+
 type driveRecord struct {
 	MountPoint string `json:"mount_point"`
 }
 
-// archiveDrive tells a drive that is not mounted from one that is new: both leave an empty folder, but on different mounts.
+// archiveDrive tells a drive that is not mounted from one that is new: both may leave an empty folder, but on different mounts.
 // Only the keeper's own task uses it.
 type archiveDrive struct {
 	dir   *datadir.Dir
-	noted bool
+	noted string // the mount point that driveFile stands for
 }
 
 // check fails while the data folder's drive or the archive's is away.
@@ -36,12 +39,13 @@ func (a *archiveDrive) check() error {
 	}
 	var last driveRecord
 	a.dir.Load(driveFile, &last) // a damaged one is written again
-	if last.MountPoint != "" && last.MountPoint != now && archive.HoldsNothing(a.dir.Path) {
-		return fmt.Errorf("%s has no shelves, and its drive is not mounted at %s. If that drive is lost for good, delete %s",
-			folder, last.MountPoint, filepath.Join(a.dir.Path, driveFile))
+	// Shelves below the mount point are an earlier copy. Anywhere else, the owner has moved them there.
+	if last.MountPoint != "" && last.MountPoint != now && (archive.HoldsNothing(a.dir.Path) || drive.Uncovered(folder, last.MountPoint)) {
+		return fmt.Errorf("%s: %w at %s. To go on without that drive for good, delete %s",
+			folder, errNotMounted, last.MountPoint, filepath.Join(a.dir.Path, driveFile))
 	}
-	if !a.noted {
-		a.noted = a.note(now) == nil
+	if a.noted != now && a.note(now) == nil {
+		a.noted = now
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ package viewer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -84,6 +85,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer d.Close()
+	if cfg.Retire {
+		if err := (&archiveDrive{dir: dir}).check(); errors.Is(err, errNotMounted) {
+			return fmt.Errorf("nothing was handed over: %w", err)
+		}
+	}
 	d.Link = cfg.Link
 	if err := d.ClaimForPeer(); err != nil {
 		return err

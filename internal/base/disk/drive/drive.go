@@ -95,12 +95,27 @@ func within(path, folder string) bool {
 	return err == nil && filepath.IsLocal(below)
 }
 
+// Uncovered reports whether a path leads below a mount point at which nothing is mounted now.
+func Uncovered(path, mountPoint string) bool {
+	path, err := resolve(path)
+	if err != nil || !within(path, mountPoint) {
+		return false
+	}
+	now, err := MountPoint(path)
+	return err == nil && !within(now, mountPoint)
+}
+
+func resolve(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
 // MountPoint returns where the drive is mounted that a path leads to.
 func MountPoint(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
+	path, err := resolve(path)
 	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
 		if mounted, err := mountinfo.Mounted(path); err != nil {
 			return "", err
