@@ -5,11 +5,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"umbra/lab/knownbug"
 )
 
 func hashOf(content ...byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
@@ -53,15 +52,26 @@ func TestAHashWithdrawsAndRestoresAVersionOfOneNameOnly(t *testing.T) {
 }
 
 func TestAReceiptPassesItsFolderAfterAWithdrawnVersionIsReplaced(t *testing.T) {
-	o, dir := newObservatory(t), t.TempDir()
-	o.add("north", map[string][]byte{"v": {1}})
-	o.add("north", map[string][]byte{"v": {2}})
-	out, receipt := filepath.Join(dir, "out"), filepath.Join(dir, "receipt")
-	get := []string{"get", o.origin.Link, "north", "--out", out, "--receipt", receipt, "--replace"}
-	archiveText(t, get...)
+	o, out, receipt := newObservatory(t), t.TempDir(), filepath.Join(t.TempDir(), "receipt")
+	get := func() {
+		archiveText(t, "get", o.origin.Link, "east/lights/v", "--out", out, "--receipt", receipt, "--replace")
+	}
+	verify := func(code int) { t.Helper(); archiveCommand(t, code, "verify", receipt, "--dir", out) }
+	put := func(content byte) { must(t, os.WriteFile(filepath.Join(out, "east/lights/v"), []byte{content}, 0o600)) }
+	o.add("east", map[string][]byte{"v": {1}})
+	o.add("east", map[string][]byte{"v": {2}})
+	get()
+	put(1)
+	verify(1) // nothing is withdrawn yet
+	put(2)
 	o.atOrigin("withdraw", hashOf(2))
-	archiveText(t, get...)
-	archiveText(t, "verify", o.origin.Link, "north", "--dir", out)
-	verify := umbra(t, "archive", "verify", receipt, "--dir", out)
-	knownbug.Open(t, "After get has replaced a withdrawn version with an earlier one, verify fails that folder against a receipt that listed both.", verify.Run())
+	get()
+	verify(0)
+	put(9)
+	verify(1)
+	put(1)
+	o.add("east", map[string][]byte{"v": {3}})
+	get()
+	verify(0)
+	archiveText(t, "get", receipt, hashOf(2), "--out", t.TempDir())
 }

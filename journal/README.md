@@ -336,6 +336,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The Archive page never offered the replay if its list was slow to come](bug-replay-gives-up-on-slow-list.md)
 - [With open GOPs, a seek in the Archive page's replay landed at an earlier place](bug-replay-seek-lands-earlier.md)
 - [After the Archive page had given up on the decoder, Play went to the show's end](bug-replay-skips-on-after-giving-up.md)
+- [A receipt failed its folder once a withdrawn version had been replaced](bug-receipt-lists-withdrawn-version.md)
+- [The Archive page's replay can stop at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
 - [After going back in the replay, the page gave a wrong time](bug-replay-clock-after-going-back.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)

@@ -1,12 +1,15 @@
-# A receipt fails its folder once a withdrawn version has been replaced
+# A receipt failed its folder once a withdrawn version had been replaced
 
-**Found by** an outside test of the operator's tools. **This is open.**
+**Found by** an outside test of the operator's tools.
 
-**How it showed.** `get --receipt` fetched two versions of a name. The newer was withdrawn, and `get --replace --receipt` gave the name to the older. `verify RECEIPT --dir` then failed the withdrawn one.
+**How it showed.** The newest version was withdrawn, and `get --replace --receipt` gave the name back to the one before. `verify` with that receipt then said that the file had other bytes, and no further `get` cured it.
 
-**Cause.** A receipt only grows, and has no withdrawals. It lists a file that the folder no longer has.
+**Cause.** A receipt only grows, so the withdrawn version stayed its newest.
 
-**Considered, and not built.** `verify` could excuse a name that holds any other version in the receipt, but it would then pass a folder that lacks a correction.
-`get` could take the line out, but the file may be a station's only proof of what it added. A line that cancels another needs a new format.
+**Fix.** `get` appends a line that marks the version as withdrawn. `verify` reports such a version as `superseded`, but only if another version in the receipt has its name on the disk.
 
-**Test.** TestAReceiptPassesItsFolderAfterAWithdrawnVersionIsReplaced is expected to fail.
+**Other options.** Excusing any version whose name an older one has would pass a download that never got the correction. Taking the line out could destroy a station's only proof of what it added. Appending the signed withdrawal would take all the files in that record off the receipt, which must still fetch them.
+
+**Test.** TestAReceiptPassesItsFolderAfterAWithdrawnVersionIsReplaced
+
+**Cost.** An optional key in receipts. Earlier programs read its line as a repeat.

@@ -113,10 +113,16 @@ func (p *picked) saveReceipt(path string) error {
 		name  string
 		hash  [sha256.Size]byte
 	}
-	listed := map[file]bool{}
+	listed, fetching := map[file]bool{}, map[string]bool{}
+	for _, it := range p.items {
+		fetching[it.Path()] = true
+	}
 	before.Search(p.cmd.Context(), catalogue.Filter{}, func(signed catalogue.Signed, items []catalogue.Item) {
 		for _, it := range items {
 			listed[file{signed.Position(), it.Name, it.Hash}] = true
+			if err == nil && fetching[it.Path()] && p.records.Withdrawn(it) && !before.WasWithdrawn(it) {
+				err = writer.AddWithdrawn(link, signed, it)
+			}
 		}
 	})
 	// An entry may have files that were not asked for, which the receipt must not claim.

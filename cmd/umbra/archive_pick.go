@@ -88,6 +88,8 @@ type picked struct {
 	pages  iter.Seq2[catalogue.Item, error] // in place of items, for a long list
 	signed map[*catalogue.Entry]catalogue.Signed
 	failed int
+	// records are the operator's decisions, as far as the list has them.
+	records catalogue.Records
 	// coverage says up to what time the list of items is known to be complete.
 	coverage catalogue.Coverage
 }
@@ -127,7 +129,7 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		if f.needsNewest && s.edition == nil { // an edition has one version of each name
 			client.MarkReplaced(cmd.Context(), s.list, filter, found.Items)
 		}
-		p.items = append(p.items, found.Items...)
+		p.items, p.records = append(p.items, found.Items...), found.Records
 		coverage := found.Coverage
 		if i > 0 {
 			coverage = coverage.Within(p.coverage)

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/archive/station"
 )
 
 // verifiedAtOnce items are read side by side.
@@ -94,6 +95,9 @@ func (p *picked) verifyFiles(dir string, wanted []string) error {
 		return err == nil && len(sum) == sha256.Size
 	}
 	folder.Current = p.edition != nil || !p.fromReceipt() && !slices.ContainsFunc(wanted, byHash)
+	if receipt, ok := p.list.(*station.Receipt); ok {
+		folder.WasWithdrawn = receipt.WasWithdrawn
+	}
 	return p.verifyEach(func(_ context.Context, it catalogue.Item) error { return folder.Verify(it) })
 }
 

@@ -14,7 +14,7 @@ import (
 	"umbra/internal/archive/catalogue"
 )
 
-// ErrSuperseded says that a station's folder holds the newest version of an
+// ErrSuperseded says that a folder holds the version that has since taken an
 // item's name in place of the item. That is how an edited file should look.
 var ErrSuperseded = errors.New("a newer version has replaced it")
 
@@ -23,8 +23,11 @@ var ErrSuperseded = errors.New("a newer version has replaced it")
 type Folder struct {
 	// Current says that no version is newer than the items' newest. A receipt cannot know that.
 	Current bool
+	// WasWithdrawn, if set, is true for an item that a Download may have replaced with another of the items.
+	WasWithdrawn func(catalogue.Item) bool
 
 	root   *os.Root
+	items  []catalogue.Item
 	names  map[*catalogue.File]string // where a Download of all the items puts each
 	newest map[string]func() bool     // by path: whether the station's file is the newest version
 
@@ -34,7 +37,7 @@ type Folder struct {
 
 // NewFolder prepares to check ordered items.
 func NewFolder(root *os.Root, items []catalogue.Item) *Folder {
-	f := &Folder{root: root, names: map[*catalogue.File]string{}, newest: map[string]func() bool{}, listings: map[string]map[string][]string{}}
+	f := &Folder{root: root, items: items, names: map[*catalogue.File]string{}, newest: map[string]func() bool{}, listings: map[string]map[string][]string{}}
 	for i, name := range namesOn(runtime.GOOS, items) {
 		f.names[items[i].File] = filepath.ToSlash(name)
 		if i > 0 && items[i-1].Path() == items[i].Path() && f.newest[items[i].Path()] == nil {
@@ -48,6 +51,24 @@ func NewFolder(root *os.Root, items []catalogue.Item) *Folder {
 // Verify looks for an item's bytes under each name that a Download may have
 // given it, and if none exists, under its name at the station.
 func (f *Folder) Verify(it catalogue.Item) error {
+	err := f.find(it)
+	if err != nil && f.WasWithdrawn != nil && f.WasWithdrawn(it) && f.gaveWay(it) {
+		return ErrSuperseded
+	}
+	return err
+}
+
+// gaveWay reports whether another of the items has an item's plain name, and nothing has its marked one.
+func (f *Folder) gaveWay(it catalogue.Item) bool {
+	return slices.ContainsFunc(systems, func(system string) bool {
+		plain := plainName(system, it)
+		return errors.Is(f.compare(markedName(plain, it), it), fs.ErrNotExist) && slices.ContainsFunc(f.items, func(other catalogue.Item) bool {
+			return other.Name == it.Name && other.Path() == it.Path() && f.compare(plain, other) == nil
+		})
+	})
+}
+
+func (f *Folder) find(it catalogue.Item) error {
 	err := f.compare(f.names[it.File], it)
 	if err == nil {
 		return nil

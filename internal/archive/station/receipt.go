@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type receiptLine struct {
 	Entry   []byte   `json:"entry"`
 	// Only, if it is not zero, says that the line stands for only so many of the entry's files: those in Items.
 	Only int `json:"only,omitempty"`
+	// Withdrawn says that a download found the line's items withdrawn, and so may have given their names to other versions.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // Receipt is the verified content of a receipt file.
@@ -51,6 +54,18 @@ type Receipt struct {
 	Damaged []int
 
 	leftOut map[*catalogue.File]bool // the files of Entries for which their lines do not stand
+	// withdrawn are the versions in lines that say so.
+	withdrawn map[namedBytes]bool
+}
+
+type namedBytes struct {
+	path string
+	hash [sha256.Size]byte
+}
+
+// WasWithdrawn reports whether the receipt has a line from AddWithdrawn for an item.
+func (r *Receipt) WasWithdrawn(it catalogue.Item) bool {
+	return r.withdrawn[namedBytes{it.Path(), it.Hash}]
 }
 
 // errNotReceipt says that no line of a file is a receipt's.
@@ -133,6 +148,7 @@ func (r *Receipt) verify(lines []readLine) {
 	}
 	entries, _ := catalogue.OpenAll(signed, origin)
 	listedLater := map[string]bool{}
+	r.withdrawn = map[namedBytes]bool{}
 	for i, l := range slices.Backward(lines) {
 		e, err := entries[i], error(nil)
 		if e == nil { // OpenAll leaves out the neighbours of a bad entry too
@@ -141,7 +157,10 @@ func (r *Receipt) verify(lines []readLine) {
 		if err == nil && r.leaveOut(e, l.receiptLine) {
 			r.Signed, r.Entries = append(r.Signed, signed[i]), append(r.Entries, e)
 			for _, it := range e.Items() {
-				listedLater[it.Path()] = listedLater[it.Path()] || !r.leftOut[it.File]
+				listedLater[it.Path()] = listedLater[it.Path()] || !r.leftOut[it.File] && !l.Withdrawn
+				if l.Withdrawn && !r.leftOut[it.File] {
+					r.withdrawn[namedBytes{it.Path(), it.Hash}] = true
+				}
 			}
 		} else if len(l.Items) == 0 || slices.ContainsFunc(l.Items, func(item string) bool { return !listedLater[item] }) {
 			r.Damaged = append(r.Damaged, l.number)
@@ -251,7 +270,15 @@ func (w *ReceiptWriter) Add(link invite.Link, signed catalogue.Signed, items []c
 
 // AddOnly is Add for a line that stands for only those items of the entry.
 func (w *ReceiptWriter) AddOnly(link invite.Link, signed catalogue.Signed, items []catalogue.Item) error {
-	l := receiptLine{Link: link.String(), Entry: signed}
+	return w.writeOnly(receiptLine{Link: link.String(), Entry: signed}, items)
+}
+
+// AddWithdrawn is AddOnly for an item that the receipt lists, and the archive no longer does.
+func (w *ReceiptWriter) AddWithdrawn(link invite.Link, signed catalogue.Signed, it catalogue.Item) error {
+	return w.writeOnly(receiptLine{Link: link.String(), Entry: signed, Withdrawn: true}, []catalogue.Item{it})
+}
+
+func (w *ReceiptWriter) writeOnly(l receiptLine, items []catalogue.Item) error {
 	if len(items) < len(items[0].Entry.Files) {
 		l.Only = len(items)
 	}
