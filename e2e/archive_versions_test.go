@@ -75,3 +75,14 @@ func TestAReceiptPassesItsFolderAfterAWithdrawnVersionIsReplaced(t *testing.T) {
 	verify(0)
 	archiveText(t, "get", receipt, hashOf(2), "--out", t.TempDir())
 }
+
+func TestAReceiptFromBeforeACorrectionDoesNotReplaceItByHash(t *testing.T) {
+	o, out, receipt := newObservatory(t), t.TempDir(), filepath.Join(t.TempDir(), "receipt")
+	o.add("east", map[string][]byte{"v": {1}})
+	archiveText(t, "get", o.origin.Link, "east/lights/v", "--out", t.TempDir(), "--receipt", receipt)
+	o.add("east", map[string][]byte{"v": {2}})
+	archiveText(t, "get", o.origin.Link, hashOf(2), "--out", out)
+	archiveText(t, "get", receipt, hashOf(1), "--out", out, "--replace")
+	archiveText(t, "verify", receipt, hashOf(1), "--dir", out)
+	o.expectFiles(os.DirFS(out), map[string][]byte{"east/lights/v": {2}, "east/lights/v.~" + hashOf(1)[:8] + "~": {1}})
+}

@@ -6,8 +6,8 @@
 
 **Cause.** The other versions of an item that is chosen by its hash were looked up only if the source was a link.
 
-**Fix.** They are looked up in a receipt too. An edition has only one version of each name.
+**Fix.** They are looked up in every kind of source. A review found that a receipt from before the correction still replaced it, so with a receipt the archive is asked too.
 
-**Test.** TestAnOlderVersionFetchedThroughAReceiptLeavesTheNameToTheNewest
+**Tests.** TestAnOlderVersionFetchedThroughAReceiptLeavesTheNameToTheNewest and TestAReceiptFromBeforeACorrectionDoesNotReplaceItByHash
 
-**Cost.** One more pass over the receipt. A receipt that lacks the correction still cannot know of it.
+**Cost.** One more search for a hash with a receipt, which waits 5 s if the origin is off. `verify --dir` stays offline.

@@ -126,8 +126,11 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 		}
 		filter.NoStream = filter.NoStream && s.edition == nil // an edition's chunks were chosen
 		found, err := p.selectItems(filter, keep, len(wanted) <= 1)
-		if f.needsNewest && s.edition == nil { // an edition has one version of each name
+		if f.needsNewest {
 			client.MarkReplaced(cmd.Context(), s.list, filter, found.Items)
+			if s.Client != nil && p.fromReceipt() { // the correction may be in another receipt
+				client.MarkReplaced(cmd.Context(), s.Remote, filter, found.Items)
+			}
 		}
 		p.items, p.records = append(p.items, found.Items...), found.Records
 		coverage := found.Coverage
