@@ -86,3 +86,13 @@ func TestAReceiptFromBeforeACorrectionDoesNotReplaceItByHash(t *testing.T) {
 	archiveText(t, "verify", receipt, hashOf(1), "--dir", out)
 	o.expectFiles(os.DirFS(out), map[string][]byte{"east/lights/v": {2}, "east/lights/v.~" + hashOf(1)[:8] + "~": {1}})
 }
+
+func TestAHashWithdrawsANameThatIsTheStartOfAnother(t *testing.T) {
+	o := newObservatory(t)
+	o.add("north", map[string][]byte{"v": {1}})
+	o.add("north", map[string][]byte{"v.bak": {1}})
+	o.atOrigin("withdraw", hashOf(1), "--name", "north/lights/v")
+	if got := listed(t, o.origin.Link, "north"); !slices.Equal(got, []string{"north/lights/v.bak"}) {
+		t.Errorf("the list has %q", got)
+	}
+}

@@ -7,10 +7,10 @@ Both were withdrawn, so `get` gave the uncorrected `a.fits`.
 
 **Cause.** A hash picks bytes, and the manual promised one version. No argument could name one version of one name.
 
-**Fix.** A hash that picks several names is refused, also with `--undo`, and `--name` chooses among them.
+**Fix.** A hash that picks several names is refused, also with `--undo`, and `--name` chooses among them. A whole name goes before the longer ones that it matches: a review found no way to choose `b.fits` beside `b.fits.bak`.
 
 **Other option.** A name beside a hash could have narrowed it. But items add up in every command, and scripts may rely on that.
 
-**Test.** TestAHashWithdrawsAndRestoresAVersionOfOneNameOnly
+**Tests.** TestAHashWithdrawsAndRestoresAVersionOfOneNameOnly and TestAHashWithdrawsANameThatIsTheStartOfAnother
 
 **Cost.** Withdrawing the same bytes under several names takes one command for each.

@@ -137,10 +137,11 @@ func (c curator) withdraw(ctx context.Context) error {
 		if items, event = withdrawn, "restored"; len(items) == 0 {
 			return errors.New("none of these files is withdrawn")
 		}
-	} else if err := c.checkWithdrawable(ctx, items); err != nil {
-		return fmt.Errorf("nothing was withdrawn: %w", err)
 	}
-	if err := c.checkOneNameEach(items); err != nil {
+	if items, err = c.oneNameEach(items); err == nil && !c.Restore {
+		err = c.checkWithdrawable(ctx, items)
+	}
+	if err != nil {
 		return fmt.Errorf("nothing was %s: %w", event, err)
 	}
 	var decisions []catalogue.File
@@ -156,26 +157,35 @@ func (c curator) withdraw(ctx context.Context) error {
 	return nil
 }
 
-// checkOneNameEach fails if a SHA-256 has picked several names. A frame that was saved under a second name by mistake
-// may be another's correction, which withdrawing it would undo.
-func (c curator) checkOneNameEach(items []catalogue.Item) error {
+// oneNameEach leaves each SHA-256 one name, and fails unless the filter's Name says which of several is meant.
+// A frame that was saved under a second name by mistake may be another's correction, which withdrawing it would undo.
+func (c curator) oneNameEach(items []catalogue.Item) ([]catalogue.Item, error) {
 	for _, filter := range c.Filters {
 		matcher, err := filter.Matcher()
 		if err != nil {
-			return err
+			return nil, err
 		}
+		// Name also matches the longer names that begin with it.
+		exact := map[[sha256.Size]byte]bool{}
+		isExact := func(it catalogue.Item) bool {
+			return catalogue.NormalName(it.Path()) == catalogue.NormalName(filter.Name)
+		}
+		for _, it := range items {
+			exact[it.Hash] = exact[it.Hash] || matcher.WantsByHash(it) && isExact(it)
+		}
+		items = slices.DeleteFunc(items, func(it catalogue.Item) bool { return exact[it.Hash] && !isExact(it) })
 		names := map[[sha256.Size]byte]string{}
 		for _, it := range items {
 			if !matcher.WantsByHash(it) {
 				continue
 			}
-			if other, seen := names[it.Hash]; seen && other != it.Path() {
-				return fmt.Errorf("both %s and %s have the SHA-256 %x: choose one with --name", other, it.Path(), it.Hash)
+			if other, seen := names[it.Hash]; seen && catalogue.NormalName(other) != catalogue.NormalName(it.Path()) {
+				return nil, fmt.Errorf("both %s and %s have the SHA-256 %x: choose one with --name", other, it.Path(), it.Hash)
 			}
 			names[it.Hash] = it.Path()
 		}
 	}
-	return nil
+	return items, nil
 }
 
 func (c curator) checkWithdrawable(ctx context.Context, items []catalogue.Item) error {
