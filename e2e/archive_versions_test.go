@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -95,4 +96,26 @@ func TestAHashWithdrawsANameThatIsTheStartOfAnother(t *testing.T) {
 	if got := listed(t, o.origin.Link, "north"); !slices.Equal(got, []string{"north/lights/v.bak"}) {
 		t.Errorf("the list has %q", got)
 	}
+}
+
+func TestAWatchThatResumesAtTheOriginUndoesNoCorrection(t *testing.T) {
+	o, dir := newObservatory(t), filepath.Join(t.TempDir(), "lights")
+	writeOld(t, filepath.Join(dir, "v"), []byte{1})
+	card := t.TempDir()
+	watch := start(t, umbra(t, "archive", "add", "--data", o.origin.data, "--telescope", "east", "--receipt", dir+".receipt", "--watch", dir, card))
+	awaitArchived := func(item string) {
+		eventually(t, "the watch to add "+item, func() bool { return watch.exited() || strings.Contains(watch.stdout.String(), "archived "+item) })
+		if watch.exited() {
+			t.Fatalf("the watch ended: %s", watch.stderr.String())
+		}
+	}
+	awaitArchived("east/lights/v")
+	o.add("east", map[string][]byte{"v": {2}})
+	must(t, os.Remove(card))
+	o.origin = o.origin.restart()
+	writeOld(t, filepath.Join(dir, "w"), []byte{3})
+	awaitArchived("east/lights/w")
+	out := t.TempDir()
+	archiveText(t, "get", o.origin.Link, "east/lights/v", "--out", out)
+	o.expectFiles(os.DirFS(out), map[string][]byte{"east/lights/v": {2}, "east/lights/v.~" + hashOf(1)[:8] + "~": {1}})
 }

@@ -8,7 +8,10 @@
 
 **Fix.** A watch whose connection has broken offers its job again every second, until an origin on that folder acts. The receipt says what is archived already.
 
-**Test.** TestAWatchAtTheOriginGoesOnAfterARestart
+**A wrong turn.** The first version simply ran the job again. A review found that this made each watched file the newest version, and so undid a correction that had been added from elsewhere. It also ended if one of its paths had gone.
+The job now carries the files that it has reported, and leaves their order alone. For that, a job may take 256 MiB in place of 8.
+
+**Tests.** TestAWatchAtTheOriginGoesOnAfterARestart and TestAWatchThatResumesAtTheOriginUndoesNoCorrection
 
 **Cost.** Nothing looks at the folders while the origin is away, and its list of failed files ends with it. So such a watch says that when it is stopped, and still exits with 1.
 An exit with 0 would hide a frame that was removed unarchived.

@@ -32,8 +32,9 @@ import (
 // for the origin to read and publish, so the API listens on loopback only, and needs a secret that is
 // stored in the data folder beside the origin's key.
 const (
-	adminFile   = "desk.json"
-	maxJobBytes = 8 << 20
+	adminFile = "desk.json"
+	// maxJobBytes leaves room for a watch that resumes after a million files.
+	maxJobBytes = 256 << 20
 	// maxJobs is also the most connections, as each carries one job. More wait.
 	maxJobs = 64
 	// stopPatience is how long a command that is being stopped waits for the origin to say how the job ended.
@@ -134,6 +135,9 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 		} else {
 			err = station.Add(request.Context(), job.AddJob, o.cfg.Link, r.Depositor(station.StationTimeout), emit)
 		}
+		if err != nil && ctx.Err() != nil {
+			return // the job has not failed: the origin is stopping
+		}
 		last := adminLine{End: true}
 		if err != nil {
 			last.Failure = err.Error()
@@ -164,15 +168,25 @@ func AddAtOrigin(ctx context.Context, dataDir string, job station.AddJob, emit f
 		return err
 	}
 	errDown := fmt.Errorf("%w on %s; on another computer use --station", ErrNoOrigin, dataDir)
-	err := runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, errDown, emit)
+	job.Archived = map[string]string{}
+	run := func() error {
+		return runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, errDown, func(e station.AddEvent) {
+			if e.Event == "archived" {
+				job.Archived[e.Item] = e.SHA256
+			}
+			emit(e)
+		})
+	}
+	err := run()
 	if !job.Watch || err != errInterrupted {
 		return err
 	}
+	job.Resumed = true
 	for said := error(nil); err == errInterrupted || err == errDown || err == registrar.ErrStandingBy; {
 		if !wait.For(ctx, resumeEvery) {
 			return errInterrupted
 		}
-		if err = runAtOrigin(ctx, dataDir, adminJob{AddJob: job}, errDown, emit); err != said && (err == errDown || err == registrar.ErrStandingBy) {
+		if err = run(); err != said && (err == errDown || err == registrar.ErrStandingBy) {
 			emit(station.AddEvent{Event: "waiting", Error: err.Error()})
 		}
 		said = err

@@ -50,6 +50,11 @@ type AddJob struct {
 	MaxUpload unit.Rate
 	// Yield slows down for other traffic on the line. The origin needs none: its socket puts the stream first.
 	Yield bool
+	// Resumed says that the job was interrupted, and goes on by itself. A path may have gone since it began.
+	Resumed bool
+	// Archived is for such a job. It has the SHA-256, in hex, that the job last reported for each item.
+	// Those files are not made the newest again, since somebody may have corrected them meanwhile.
+	Archived map[string]string
 }
 
 // AddEvent is one line of a job's report.
@@ -124,7 +129,7 @@ func (j *AddJob) Check() (err error) {
 		return err
 	}
 	for i, path := range j.Paths {
-		if _, err := os.Stat(path); err != nil {
+		if _, err := os.Stat(path); err != nil && !j.Resumed {
 			return err
 		}
 		j.Paths[i] = j.fromWorkDir(path)

@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -37,6 +38,9 @@ func (s *adder) newest(name string) catalogue.Item {
 // isSurelyNewest reports whether a version of the receipt needs no new entry. With the origin off, no
 // entry can be had, and the archive's list decides. The caller holds mu.
 func (s *adder) isSurelyNewest(v version) bool {
+	if !s.registered[v.name] && s.Archived[s.item(v.name)] == hex.EncodeToString(v.hash[:]) {
+		return true
+	}
 	newest := s.newest(v.name)
 	ofThisRun := s.originRun == 0 || newest.Entry.Stamp().Run == s.originRun
 	return v == versionOf(newest.File) && (s.registered[v.name] || ofThisRun && !newest.OrderUnknown)
