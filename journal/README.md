@@ -172,6 +172,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A process that started before its drive was mounted took the real folder for its own](bug-drive-mounted-late.md)
 - [A loss within 30 s of a drop was not counted](bug-drop-hides-a-loss.md)
 - [Seconds that were dropped for the rate were counted again as lost](bug-dropped-seconds-counted-as-lost.md)
+- [`--dry-run` left out a file that would undo a correction](bug-dry-run-hides-undone-correction.md)
 - [Dual-stack viewers forgot an address family](bug-dual-stack-forgets-a-family.md)
 - [An edition's link and its last line were read loosely](bug-edition-links.md)
 - [Two empty keepers that retired together waited for each other](bug-empty-keepers-retire-together.md)

@@ -65,10 +65,9 @@ func (s *adder) unarchived(ctx context.Context, files []file, budget time.Durati
 	return left
 }
 
-// unarchivedOfName is unarchived for the files that share one name: most often one. They need
+// splitName says which of the files that share one name, most often one, are left to add. They need
 // nothing if the receipt has them all, and one is the newest version. The caller holds mu.
-func (s *adder) unarchivedOfName(files []file) (left []file) {
-	var listed []file
+func (s *adder) splitName(files []file) (listed, left []file) {
 	hasNewest := false
 	for _, f := range files {
 		if len(s.inReceipt(f)) == 0 {
@@ -80,6 +79,12 @@ func (s *adder) unarchivedOfName(files []file) (left []file) {
 	if last := len(listed) - 1; !hasNewest && len(left) == 0 && last >= 0 {
 		listed, left = listed[:last], listed[last:] // another version may have been added since
 	}
+	return listed, left
+}
+
+// unarchivedOfName is unarchived for the files that share one name. The caller holds mu.
+func (s *adder) unarchivedOfName(files []file) []file {
+	listed, left := s.splitName(files)
 	for _, f := range listed {
 		delete(s.troubles, f.source())
 		if !s.reported[s.read[f]] {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -25,24 +26,38 @@ func Plan(ctx context.Context, job AddJob, emit func(AddEvent)) error {
 	}
 	s := newAdder(ctx, job, receipt, emit)
 	var files, bytes int64
-	for _, f := range s.scan() {
-		if _, twice := s.read[f]; twice || ctx.Err() != nil {
-			continue
+	found, byName := s.scan(), map[string][]file{}
+	for _, f := range found {
+		if !slices.Contains(byName[f.name], f) {
+			byName[f.name] = append(byName[f.name], f)
 		}
-		var v version
-		if s.needsReading(f) {
-			v, _ = readVersion(ctx, f, s.buf)
+	}
+	for _, first := range found {
+		sameName := byName[first.name]
+		delete(byName, first.name)
+		for _, f := range sameName {
+			if s.needsReading(f) {
+				s.read[f], _ = readVersion(ctx, f, s.buf)
+			}
 		}
-		s.read[f] = v
-		event := AddEvent{Event: "unchanged", Item: s.item(f.name), Size: &f.size, Time: new(time.Unix(0, f.listedTime()).UTC())}
-		if len(s.inReceipt(f)) == 0 {
-			event.Event, files, bytes = "planned", files+1, bytes+f.size
+		if ctx.Err() != nil {
+			break
 		}
-		event.Warning = f.timeWarning(event.Time.UnixNano())
-		if openForWriting(f.path) {
-			event.Error = fmt.Sprint("it ", errOpen)
+		_, left := s.splitName(sameName)
+		for _, f := range sameName {
+			event := AddEvent{Event: "unchanged", Item: s.item(f.name), Size: &f.size, Time: new(time.Unix(0, f.listedTime()).UTC())}
+			if slices.Contains(left, f) {
+				event.Event, files, bytes = "planned", files+1, bytes+f.size
+				if len(s.inReceipt(f)) > 0 {
+					event.Error = "the receipt has a later version, which it would replace"
+				}
+			}
+			event.Warning = f.timeWarning(event.Time.UnixNano())
+			if openForWriting(f.path) {
+				event.Error = fmt.Sprint("it ", errOpen)
+			}
+			emit(event)
 		}
-		emit(event)
 	}
 	emit(AddEvent{Event: "plan", Files: &files, Bytes: &bytes})
 	if failed := s.unfinished(); failed > 0 {
