@@ -240,6 +240,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Slots that the backup lent to viewers in need went to joiners](bug-lent-slots-go-to-joiners.md)
 - [A relay displaced a child while one was late](bug-exchange-beside-a-late-child.md)
 - [A long exposure brought sound from the time off air into the show](bug-long-exposure-carries-off-air-sound.md)
+- [A mirror listed versions that it then said were not there](bug-mirror-404-for-many-versions.md)
+- [A second withdrawal moved a name's date back](bug-mirror-date-goes-back.md)
 - [A viewer on a narrow line kept free slots from the queue](bug-narrow-viewer-keeps-slots.md)
 - [A keeper's start deleted its owner's files in `archive/incoming`](bug-keeper-deletes-owners-files.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)

@@ -3,7 +3,6 @@ package catalogue
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -23,11 +22,9 @@ func (p *pager) replacedAt(shown row, all []row) (date int64) {
 	}
 	changes := int64(len(all) - 1)
 	for _, version := range all {
-		if decision, ok := p.records.withdrawals[versionKey{version.hash, pathDigest(version.path())}]; ok {
-			date, changes = max(date, int64(decision.Seq)), changes+1
-			if strings.HasPrefix(decision.Name, restoredPrefix) {
-				changes++
-			}
+		key := versionKey{version.hash, pathDigest(version.path())}
+		if decision, ok := p.records.withdrawals[key]; ok {
+			date, changes = max(date, int64(decision.Seq)), changes+1+int64(len(p.records.outranked[key]))
 		}
 	}
 	return min(date, math.MaxInt64-changes*replacedStep) + changes*replacedStep

@@ -92,12 +92,13 @@ func startOf(hash [sha256.Size]byte) hashStart { return hashStart(binary.BigEndi
 // Records are the decisions that stand. The zero value has none.
 type Records struct {
 	withdrawals map[versionKey]File
-	hashes      map[hashStart]bool // of those versions, which spares most files the digest of their path
-	moments     map[string]File    // by momentKey
-	settings    map[string]File    // by key
-	shared      bool               // a clone has the same maps, so they must not change
-	last        uint64             // the highest Seq
-	off         int64              // how many versions are off the lists
+	outranked   map[versionKey][]uint64 // the Seq of each other decision about a version
+	hashes      map[hashStart]bool      // of those versions, which spares most files the digest of their path
+	moments     map[string]File         // by momentKey
+	settings    map[string]File         // by key
+	shared      bool                    // a clone has the same maps, so they must not change
+	last        uint64                  // the highest Seq
+	off         int64                   // how many versions are off the lists
 }
 
 // versionKey is a version's hash, and its path's digest.
@@ -110,8 +111,10 @@ type versionKey struct {
 func (r *Records) Note(e *Entry) {
 	if r.moments == nil {
 		r.withdrawals, r.hashes, r.moments, r.settings = map[versionKey]File{}, map[hashStart]bool{}, map[string]File{}, map[string]File{}
+		r.outranked = map[versionKey][]uint64{}
 	} else if r.shared {
 		r.withdrawals, r.hashes, r.moments, r.settings = maps.Clone(r.withdrawals), maps.Clone(r.hashes), maps.Clone(r.moments), maps.Clone(r.settings)
+		r.outranked = maps.Clone(r.outranked)
 	}
 	r.shared = false
 	for _, f := range e.Files {
@@ -119,7 +122,7 @@ func (r *Records) Note(e *Entry) {
 		switch start := startOf(f.Hash); kind + "/" {
 		case withdrawnPrefix, restoredPrefix:
 			r.hashes[start] = true
-			r.off += decide(r.withdrawals, versionKey{start, key}, f)
+			r.noteWithdrawal(versionKey{start, key}, f)
 		case momentPrefix:
 			decide(r.moments, momentKey(unescapeMoment.Replace(key)), f)
 		case settingPrefix:
@@ -130,6 +133,15 @@ func (r *Records) Note(e *Entry) {
 		}
 		r.last = max(r.last, f.Seq)
 	}
+}
+
+func (r *Records) noteWithdrawal(version versionKey, f File) {
+	if old, ok := r.withdrawals[version]; ok && old.Seq != f.Seq {
+		if lower := min(old.Seq, f.Seq); !slices.Contains(r.outranked[version], lower) {
+			r.outranked[version] = append(slices.Clip(r.outranked[version]), lower) // a clone may share the slice
+		}
+	}
+	r.off += decide(r.withdrawals, version, f)
 }
 
 // decide lets a decision stand if it outranks the one before. It returns how many more versions are then off the lists.
