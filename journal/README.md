@@ -262,7 +262,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Relays were measured through other viewers' narrow downlinks](bug-measured-through-narrow-downlinks.md)
 - [A failed mend left a stub that counted as a copy](bug-mend-stub.md)
 - [Mirrors kept withdrawn bytes, and missed corrections](bug-mirror-misses-correction.md)
-- [A mirror listed versions that it then said were not there](bug-mirror-404-for-many-versions.md)
 - [The documented `rclone sync` emptied a mirror](bug-mirror-sync-deletes.md)
 - [Revoking a mistyped name exited with 0 where the stations had not been authorised](bug-mistyped-revocation-elsewhere.md)
 - [The pages said that a moment was lost at a takeover that lost nothing](bug-moment-lost-at-takeover.md)
@@ -334,13 +333,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a raise of the rate, homes kept an upload figure that the old rate had capped](bug-raise-keeps-old-upload.md)
 - [With rare keyframes, the pages threw away the video that they were playing](bug-rare-keyframes-freeze-pages.md)
 - [An older version fetched through a receipt replaced its correction](bug-receipt-hash-replaces-correction.md)
-- [A receipt fails its folder once a withdrawn version has been replaced](bug-receipt-lists-withdrawn-version.md)
 - [The Archive page's replay stopped at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
 - [The Archive page never offered the replay if its list was slow to come](bug-replay-gives-up-on-slow-list.md)
 - [With open GOPs, a seek in the Archive page's replay landed at an earlier place](bug-replay-seek-lands-earlier.md)
 - [After the Archive page had given up on the decoder, Play went to the show's end](bug-replay-skips-on-after-giving-up.md)
 - [A receipt failed its folder once a withdrawn version had been replaced](bug-receipt-lists-withdrawn-version.md)
-- [The Archive page's replay can stop at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
 - [After going back in the replay, the page gave a wrong time](bug-replay-clock-after-going-back.md)
 - [A second `rclone sync` deleted names with a tab or a line break](bug-rclone-deletes-odd-names.md)
 - [A keeper on a read-only drive served nothing](bug-read-only-keeper.md)
