@@ -15,7 +15,7 @@ type hlsCounts struct {
 }
 
 func newHLSCounts(r *record) *hlsCounts {
-	return &hlsCounts{numbering: media.Numbering{Newest: r.current().Segments}, record: r}
+	return &hlsCounts{media.Numbering{Newest: r.current().Segments}, media.Timeline{Reached: r.current().Timeline}, r}
 }
 
 func (n *hlsCounts) label(start []byte, h *chunk.Header) []byte {
@@ -24,18 +24,22 @@ func (n *hlsCounts) label(start []byte, h *chunk.Header) []byte {
 }
 
 func (n *hlsCounts) retime(part []byte, first bool, h *chunk.Header) []byte {
-	return n.timeline.Retime(part, first, chunk.PlaceOf(h.Seq))
+	defer n.store()
+	return n.timeline.Retime(part, first, chunk.PlaceOf(h.Seq), time.Now())
 }
 
 func (n *hlsCounts) follow(c *chunk.Chunk) {
 	data, place := c.Bytes(), chunk.PlaceOf(c.Seq)
 	n.numbering.Follow(data, place)
-	n.timeline.Follow(data, place)
+	n.timeline.Follow(data, place, time.Now())
 	n.store()
 }
 
 func (n *hlsCounts) store() {
 	if newest := n.numbering.Newest; newest.Sequence-n.record.current().Segments.Sequence >= media.CountsKeptEvery {
 		n.record.update(func(s *recordState) { s.Segments = newest })
+	}
+	if reached := n.timeline.Reached; reached != n.record.current().Timeline {
+		n.record.update(func(s *recordState) { s.Timeline = reached })
 	}
 }

@@ -3,6 +3,7 @@ package origin
 import (
 	"encoding/json"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -30,5 +31,36 @@ func TestSegmentNumbersRiseAcrossARestartWithTheClockSetBack(t *testing.T) {
 			last = newest
 		}
 		disk, _ = json.Marshal(r.current())
+	}
+}
+
+// An encoder that connects with a queue puts the timestamps ahead of the clock, from which a restarted origin takes its offset.
+func TestTimestampsRiseAcrossARestartAfterAnEncodersQueue(t *testing.T) {
+	for _, queue := range []media.Ticks{0, 9 * media.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			write := func(counts *hlsCounts, ahead media.Ticks) (own, signed media.Ticks) {
+				own = media.TicksOf(time.Duration(time.Now().UnixNano())) + ahead
+				data := append(media.WithCounts(media.Head(nil, false), 1, 0), media.Fragment(1, []media.Frame{{DTS: own, Data: []byte{1}}}, nil)...)
+				c, err := media.Parse(counts.retime(data, true, new(chunk.Header)))
+				if err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Second)
+				return own, c.Video[0].DTS
+			}
+			before, after := new(record), new(record)
+			counts := newHLSCounts(before)
+			write(counts, 0)
+			write(counts, queue)
+			_, last := write(counts, queue)
+			disk, _ := json.Marshal(before.current())
+			if err := json.Unmarshal(disk, &after.state); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * time.Second)
+			if own, first := write(newHLSCounts(after), 0); first != last+3*media.Second || first != own+queue {
+				t.Errorf("with a queue of %v, a pause of 3 s became one of %v", queue.Duration(), (first - last).Duration())
+			}
+		})
 	}
 }

@@ -54,6 +54,8 @@ type recordState struct {
 	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
 	// Segments is about how far the numbering for gateways has got.
 	Segments media.Counts `json:"segments,omitzero"`
+	// Timeline is about how far the timestamps have got.
+	Timeline media.Reading `json:"timeline,omitzero"`
 }
 
 func loadRecord(dir *datadir.Dir, warnings *health.Set) (*record, error) {

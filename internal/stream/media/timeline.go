@@ -3,20 +3,52 @@ package media
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 )
 
-// longestUsual is the most that a chunk lasts, unless it is one long exposure.
-const longestUsual = Second + Second/4
+const (
+	// longestUsual is the most that a chunk lasts, unless it is one long exposure.
+	longestUsual = Second + Second/4
+	// Timeline.Reached is renewed after reachedEvery, and when the pictures have gained reachedSlack on it, which is less than a restart takes.
+	reachedEvery, reachedSlack = 15 * time.Second, Second / 4
+	// reachedFor is how long the pictures are taken to have gone on after it. That is over any encoder's queue.
+	reachedFor = 10 * time.Minute
+)
 
-// Timeline keeps timestamps from going back at a takeover. Each origin's encoder connection has an offset of its own,
+// Timeline keeps timestamps from going back at a takeover or a restart. Each origin's encoder connection has an offset of its own,
 // and ffmpeg drops an HLS segment that begins before the last one ended, even after a discontinuity.
 // The origin moves the timestamps before it signs them, so every gateway and the replay get the same.
 //
 // The zero value is ready.
 type Timeline struct {
+	// Reached is about how far the pictures have got, at either origin. An origin stores it when it changes, and starts with it.
+	Reached Reading
+
+	begun    bool       // this origin has written a picture
 	other    []followed // the other origin's newest chunks, until this one has written a picture
 	shift    Ticks      // from this origin's own timeline; never negative
 	encoders bool       // the open chunk is an encoder's
+}
+
+// A Reading is a timestamp, and the time by the origin's clock at which it came.
+type Reading struct {
+	DTS Ticks     `json:"dts"`
+	At  time.Time `json:"at"`
+}
+
+// by returns how far the pictures would have got, if they had gone on.
+func (r Reading) by(now time.Time) Ticks {
+	since := now.Sub(r.At)
+	if since < 0 { // the clock was set back
+		since = 2 * reachedEvery
+	}
+	return r.DTS + TicksOf(min(since, reachedFor))
+}
+
+func (t *Timeline) reach(dts Ticks, now time.Time) {
+	if since := now.Sub(t.Reached.At); since < 0 || since > reachedEvery || dts > t.Reached.by(now)+reachedSlack {
+		t.Reached = Reading{dts, now.UTC()}
+	}
 }
 
 type followed struct {
@@ -25,10 +57,11 @@ type followed struct {
 }
 
 // Follow takes a chunk that the other origin has signed at the given place.
-func (t *Timeline) Follow(chunk []byte, place uint32) {
+func (t *Timeline) Follow(chunk []byte, place uint32, now time.Time) {
 	if c, err := Parse(chunk); err == nil {
 		seg := Segment{Video: c.Video}
 		t.other = append(t.other[max(0, len(t.other)+1-placesApart):], followed{end: seg.end(), length: seg.Length(), place: place})
+		t.reach(seg.end(), now)
 	}
 }
 
@@ -49,22 +82,28 @@ func (t *Timeline) earliest(place uint32) Ticks {
 
 // Retime returns the next bytes of the chunk at the given place, with their timestamps moved. first says that they begin the chunk.
 // An encoder writes whole fragments. Anything but an encoder's chunk that has no Sequence yet is returned as it is.
-func (t *Timeline) Retime(part []byte, first bool, place uint32) []byte {
+func (t *Timeline) Retime(part []byte, first bool, place uint32, now time.Time) []byte {
 	fragments := part
 	if first {
 		head, source, rest := cutCounts(part)
 		_, fragments = cutCount(rest, followsMark)
 		t.encoders = head != nil && source.sequence == 0
 	}
-	if !t.encoders || t.other == nil && t.shift == 0 {
-		return part
-	}
 	var c Content
-	if t.encoders = c.addFragments(fragments) == nil; !t.encoders {
+	if t.encoders = t.encoders && c.addFragments(fragments) == nil; !t.encoders {
 		return part
 	}
-	if t.other != nil && len(c.Video) > 0 {
-		t.shift, t.other = max(0, t.earliest(place)-c.Video[0].DTS), nil
+	if len(c.Video) > 0 {
+		if t.other != nil {
+			t.shift = max(0, t.earliest(place)-c.Video[0].DTS)
+		} else if !t.begun && t.Reached.DTS != 0 {
+			t.shift = max(0, t.Reached.by(now)-c.Video[0].DTS)
+		}
+		t.other, t.begun = nil, true
+		t.reach(c.Video[len(c.Video)-1].DTS+t.shift, now)
+	}
+	if t.shift == 0 {
+		return part
 	}
 	part = bytes.Clone(part)
 	shiftFragments(part[len(part)-len(fragments):], t.shift)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 )
 
 // writesAt returns an encoder's writes for a chunk of one second: its head, and two fragments. The sound leads the pictures.
@@ -18,7 +19,7 @@ func chunkAt(start Ticks) []byte { return slices.Concat(writesAt(start, 0)...) }
 
 func retimed(timeline *Timeline, place uint32, writes ...[]byte) (whole []byte) {
 	for i, part := range writes {
-		whole = append(whole, timeline.Retime(part, i == 0, place)...)
+		whole = append(whole, timeline.Retime(part, i == 0, place, time.Time{})...)
 	}
 	return whole
 }
@@ -39,8 +40,8 @@ func TestTimestampsDoNotGoBackAtATakeover(t *testing.T) {
 		"a clock that is far back":  {101, 10 * Second, ended},
 	} {
 		var timeline Timeline
-		timeline.Follow(chunkAt(ended-2*Second), 99)
-		timeline.Follow(chunkAt(ended-Second), 100)
+		timeline.Follow(chunkAt(ended-2*Second), 99, time.Time{})
+		timeline.Follow(chunkAt(ended-Second), 100, time.Time{})
 		buffered := chunkAt(c.own) // it is written at once, and the next as it is made
 		first, second := retimed(&timeline, c.place, buffered), retimed(&timeline, c.place+1, writesAt(c.own+Second, 0)...)
 		if !bytes.Equal(first, chunkAt(c.want)) || !bytes.Equal(second, chunkAt(c.want+Second)) {
@@ -64,13 +65,13 @@ func TestEachTakeoverMovesTimestampsOnlyAsFarAsItMust(t *testing.T) {
 		if !bytes.Equal(signed, chunkAt(want+Ticks(place)*Second)) {
 			t.Fatalf("chunk %d is not at the offset of %v s", place, want/Second)
 		}
-		timelines[1-acting].Follow(signed, place)
+		timelines[1-acting].Follow(signed, place, time.Time{})
 	}
 }
 
 func TestOnlyAnEncodersChunksAreRetimed(t *testing.T) {
 	var timeline Timeline
-	timeline.Follow(chunkAt(1000*Second), 1)
+	timeline.Follow(chunkAt(1000*Second), 1, time.Time{})
 	retimed(&timeline, 2, chunkAt(Second))
 	whole := chunkAt(Second)
 	for _, writes := range [][][]byte{
@@ -81,5 +82,19 @@ func TestOnlyAnEncodersChunksAreRetimed(t *testing.T) {
 		if got := retimed(&timeline, 3, writes...); !bytes.Equal(got, slices.Concat(writes...)) {
 			t.Errorf("%q became %q", writes, got)
 		}
+	}
+}
+
+func TestTimestampsRiseAcrossARestartWithTheClockSetBack(t *testing.T) {
+	noon := time.Date(2027, 8, 2, 12, 0, 0, 0, time.UTC)
+	var before Timeline
+	const seconds = 44
+	for i := range Ticks(seconds) {
+		before.Retime(chunkAt((5000+i)*Second), true, uint32(i), noon.Add((i * Second).Duration()))
+	}
+	after := Timeline{Reached: before.Reached}
+	c, err := Parse(after.Retime(chunkAt(1446*Second), true, 1, noon.Add(46*time.Second-time.Hour)))
+	if err != nil || c.Video[0].DTS < (5000+seconds)*Second {
+		t.Errorf("it begins at %v: %v", c.Video[0].DTS.Duration(), err)
 	}
 }
