@@ -225,6 +225,40 @@ func TestGatewaysAgreeAfterASplitInWhichAnOriginRestarted(t *testing.T) {
 	knownbug.Open(t, "If an origin restarts during a split and the other's run wins, gateways on the two sides number the segments differently, so a player that is moved between them stops.", seen)
 }
 
+func TestAGatewaysTimestampsRiseWhenASplitHeals(t *testing.T) {
+	type origin struct {
+		media.Numbering
+		timeline media.Timeline
+	}
+	var first, backup origin
+	sign := func(o *origin, epoch, i uint32, ahead media.Ticks) *chunk.Chunk {
+		data := second(t, uint64(i), true, func(c *media.Content) {
+			c.Stretch, c.Video, c.Audio = 1, media.Shifted(c.Video, ahead), media.Shifted(c.Audio, ahead)
+		})
+		at := noon.Add(time.Duration(i) * time.Second)
+		return signedBy(&o.Numbering, epoch, 100+i, at, o.timeline.Retime(data, true, 100+i, at))
+	}
+	shared := sign(&first, 1, 0, 0)
+	backup.Follow(shared.Bytes(), 100)
+	backup.timeline.Follow(shared.Bytes(), 100, noon)
+	sign(&backup, 2, 1, 0)
+	var seen error
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		h.Chunk(shared)
+		h.Chunk(sign(&first, 1, 1, 9*media.Second)) // its encoder has connected again, with a queue
+		h.Chunk(sign(&backup, 2, 2, 0))
+		synctest.Wait()
+		files := g.current.Load().files
+		if len(files) != 3 {
+			t.Fatalf("the gateway has %d files", len(files))
+		}
+		if back := files[1].segment.Video[0].DTS - files[2].segment.Video[0].DTS; back > 0 {
+			seen = fmt.Errorf("a segment begins %v before the last", back.Duration())
+		}
+	})
+	knownbug.Open(t, "When two origins meet after a split, ffmpeg on a gateway can lose a second if its side's origin had the higher timestamps and gives up the show.", seen)
+}
+
 func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {
 	data := second(t, 1, true)
 	withGateway(t, func(h *Hub, g *Gateway, status func() int) {
