@@ -93,7 +93,48 @@ func TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin(t *testing.T) {
 	if overIPv4 != nil && overIPv6 != nil {
 		t.Fatal(overIPv4, overIPv6)
 	}
-	knownbug.Open(t, "While the origin is off, somebody who has only IPv4, or only IPv6, cannot use an archive whose keepers are all known by the other kind of address.", errors.Join(overIPv4, overIPv6))
+	knownbug.Open(t, "While the origin is off, somebody who has only IPv4, or only IPv6, cannot use a link that names only the other kind of address.", errors.Join(overIPv4, overIPv6))
+}
+
+func TestOneKeepersIPv6AddressLeadsToAllWithoutTheOrigin(t *testing.T) {
+	t.Parallel()
+	origin, keepers, _ := inBothFamilies(t, ":0")
+	eventually(t, "a keeper to know the others", func() bool { return keepers[0].keeping().Keepers == 3 })
+	link, err := invite.Parse(origin.Link)
+	must(t, err)
+	_, port, _ := net.SplitHostPort(keepers[0].Listen)
+	link.Keepers = []invite.Address{invite.AddressOf(netip.MustParseAddrPort("[::1]:" + port))}
+	origin.kill()
+	archiveCommand(t, 0, "verify", link.String(), "east/frame", "--listen", anyIPv6Port)
+	archiveCommand(t, 0, "get", link.String(), "east/frame", "--listen", anyIPv6Port, "--out", t.TempDir())
+}
+
+func TestAKeeperWithOnlyIPv6RetiresAmongKeepersWithBothFamilies(t *testing.T) {
+	t.Parallel()
+	origin, _, _ := inBothFamilies(t, ":0")
+	k := startKeeper(t, origin.Link, "--listen", anyIPv6Port)
+	eventually(t, "the keeper to be given a copy", func() bool { return k.keeping().Keeper.Shelves > 0 })
+	postBody(t, k, "/control/retire", "{}")
+	eventually(t, "the keeper to retire", func() bool { return k.keeping().Keeper.Retired })
+}
+
+func TestAStationWithOnlyIPv6AddsToKeepersWithBothFamilies(t *testing.T) {
+	t.Parallel()
+	origin, _, _ := inBothFamilies(t, ":0")
+	archiveCommand(t, 0, "verify", origin.Link, "east/frame", "--listen", anyIPv6Port)
+	station, frame := filepath.Join(t.TempDir(), "station"), filepath.Join(t.TempDir(), "frame")
+	must(t, umbra(t, "archive", "authorise", origin.Link, "--data", origin.data, "--telescope", "west", "--out", station).Run())
+	writeOld(t, frame, make([]byte, 600_000))
+	archiveCommand(t, 0, "add", "--station", station, "--listen", anyIPv6Port, frame)
+	archiveCommand(t, 0, "verify", origin.Link, "west/frame")
+}
+
+func TestCopiesAreCountedFromAnotherAddressFamilyThanTheirHolders(t *testing.T) {
+	t.Parallel()
+	origin, _, _ := inBothFamilies(t, anyPort)
+	archiveCommand(t, 0, "verify", origin.Link, "east/frame", "--listen", anyPort)
+	err := umbra(t, "archive", "verify", origin.Link, "east/frame", "--listen", anyIPv6Port).Run()
+	knownbug.Open(t, "With only IPv4 or only IPv6, `add`, `verify` and `--retire` cannot use keepers that are open only in the other family.", err)
 }
 
 func TestAKeeperWithBothAddressFamiliesPassesAFileOn(t *testing.T) {

@@ -243,6 +243,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A mirror listed versions that it then said were not there](bug-mirror-404-for-many-versions.md)
 - [A second withdrawal moved a name's date back](bug-mirror-date-goes-back.md)
 - [A viewer on a narrow line kept free slots from the queue](bug-narrow-viewer-keeps-slots.md)
+- [A keeper that was open in both address families was called in only one](bug-keeper-called-in-one-family.md)
 - [A keeper's start deleted its owner's files in `archive/incoming`](bug-keeper-deletes-owners-files.md)
 - [One dishonest keeper could leave files out of a list](bug-keeper-leaves-files-out.md)
 - [A power cut could lose a chunk that viewers had played](bug-last-chunk-unsynced.md)

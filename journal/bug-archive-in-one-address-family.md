@@ -17,6 +17,7 @@ The first shelf waits 5 s for its dials to fail. A fetch whose holders have just
 
 **What is left.** With the origin off, a link that names only keepers of the other family leads to nobody. Writing both addresses of each keeper into the link by hand did not help:
 the list then fails as incomplete, since it cannot reach the keepers at their recorded addresses. `verify` and `add` use no bridge.
+[A later fix](bug-keeper-called-in-one-family.md) has keepers that are open in both families called in either, so an address that is written by hand now helps.
 
 | Option that was not built | Verdict |
 | --- | --- |

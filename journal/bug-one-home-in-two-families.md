@@ -17,6 +17,7 @@ A record without the address has the bytes that it always had, so saved rosters 
 **What is left.** Nothing can tell that a keeper with only IPv4 and one with only IPv6 are in one home.
 
 **Tests.** TestKeepersOfOneHomeAreOneHostThoughEachIsKnownByAnotherKindOfAddress runs real processes. Without the fix the origin counts three hosts and archives chunks.
-TestTheOtherAddressJoinsOnlyKeepersThatAreKnownByDifferentKinds and TestAKeeperIsReadBackWithOrWithoutItsOtherAddress cover the rule and the record.
+TestTheOtherAddressJoinsOnlyKeepersThatAreKnownByDifferentKindsOrOpenThere and TestAKeeperIsReadBackWithOrWithoutItsOtherAddress cover the rule and the record.
 
 **Cost.** If the link has both families, a keeper that lacks one waits for that call to fail before it announces itself. In the test the keepers were counted after 19.5 s, and after 12.5 s without the fix. With one family nothing changes.
+[A later fix](bug-keeper-called-in-one-family.md) removed that wait where the keeper has no route, and compares other addresses that are open.

@@ -41,6 +41,7 @@ func newClient(socket rpc.Socket, network *rpc.Network, link invite.Link, key ed
 		return nil, err
 	}
 	remote := &client.Remote{Endpoint: endpoint, Network: network}
+	endpoint.OtherAddr = remote.OtherAddr
 	return &Client{Remote: remote, Fetcher: &client.Fetcher{Endpoint: endpoint, Index: remote}, Close: endpoint.Close}, nil
 }
 

@@ -89,7 +89,7 @@ func (l Locations) follow(met []rpc.Contact, shelves []catalogue.Shelf) {
 		for i, k := range claimants {
 			if addr, ok := rpc.MovedTo(met, rpc.To(k)); ok {
 				moved := *k
-				moved.Addr, moved.Silence, claimants[i] = addr, 0, &moved
+				moved.Addr, moved.OtherAddr, moved.Silence, claimants[i] = addr, k.InOtherFamily(addr.Addr()), 0, &moved
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,7 @@ type Remote struct {
 	probe      *originProbe              // nil unless one is waiting
 	linkGone   map[rpc.Contact]time.Time // the same for the link's keepers
 	pageFailed map[rpc.Contact]time.Time // when each last failed to make a page of a view
+	otherAddrs map[rpc.Contact]netip.AddrPort
 }
 
 // Suggest adds keepers to ask, such as a receipt's holders.
@@ -278,6 +280,7 @@ func (r *Remote) locator(request rpc.LocateRequest) func(context.Context, rpc.Co
 		if err == nil && (reply.Sampled < 0 || reply.Sampled > len(reply.Keepers) || len(reply.Holders) != len(request.Shelves) || slices.ContainsFunc(reply.Holders, outside)) {
 			err = errors.New("the keeper's answer is malformed")
 		}
+		r.noteOtherAddrs(reply.Keepers)
 		return reply, err
 	}
 }

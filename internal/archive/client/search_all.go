@@ -101,7 +101,7 @@ func (s *search) queryAllKeepers(ctx context.Context) bool {
 			var located rpc.LocateReply
 			err := rpc.WhileBusyUpTo(ctx, busyTimeout/2, func() error { return s.readAll(ctx, c) })
 			if err == nil && withRoster {
-				located, _ = rpc.Locate.Call(ctx, s.Endpoint, c, rpc.LocateRequest{Sample: rpc.MaxKeepers})
+				located, _ = s.locator(rpc.LocateRequest{Sample: rpc.MaxKeepers})(ctx, c)
 			}
 			results <- result{k, located.Keepers, err}
 		})

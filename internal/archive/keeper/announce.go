@@ -30,7 +30,7 @@ const (
 type self struct {
 	mu                 sync.Mutex
 	addr               netip.AddrPort
-	otherAddr          netip.Addr
+	otherAddr          netip.AddrPort
 	open, tested       bool
 	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -35,12 +36,12 @@ func (k *Keeper) testReachability(ctx context.Context) {
 			k.Sleep(ctx, 0.5)
 			continue
 		}
-		other := k.otherAddr(ctx, verdict.Observed.Addr())
+		other, crowded := k.otherAddr(ctx, verdict.Observed.Addr())
 		k.self.mu.Lock()
 		changed := k.self.addr != verdict.Observed || k.self.otherAddr != other || k.self.open != verdict.Reached
 		k.self.addr, k.self.otherAddr, k.self.open, k.self.tested = verdict.Observed, other, verdict.Reached, true
 		k.self.mu.Unlock()
-		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached {
+		if seen[observed.Addr.Addr().Is4()], due = observed.Addr, k.Now()+retryTicks*k.Tick; verdict.Reached && !crowded {
 			due = k.Now() + retestTicks*k.Tick
 		}
 		if changed {
@@ -92,32 +93,36 @@ func (k *Keeper) probe(ctx context.Context, observer rpc.Contact, moved bool) (v
 	return verdict, answered
 }
 
-// otherAddr asks peers where they see this keeper in the address family that it is not known by, so that a neighbour who
-// is known by that family counts as the same host. If none answers, it gives the last record's, unless the keeper has moved.
-func (k *Keeper) otherAddr(ctx context.Context, known netip.Addr) (other netip.Addr) {
-	if last := k.Roster.Record(k.Self); last != nil && (last.Addr.Addr() == known || last.OtherAddr == known) {
+// otherAddr asks peers where they see this keeper in the address family that it is not known by, and whether it is open there.
+// If none answers, it gives the last record's, unless the keeper has moved. crowded says that none did because they were busy.
+func (k *Keeper) otherAddr(ctx context.Context, known netip.Addr) (other netip.AddrPort, crowded bool) {
+	if last := k.Roster.Record(k.Self); last != nil && (last.Addr.Addr() == known || last.OtherAddr.Addr() == known) {
 		other = last.InOtherFamily(known)
 	}
 	peers := k.Network.Origins()
 	present, _ := k.View(nil)
 	for _, p := range present {
 		if p.Key != k.Self && p.Open {
-			peers = append(peers, rpc.To(p))
+			peers = append(peers, rpc.Contact{Key: p.Key, Addr: p.InOtherFamily(known)})
 		}
 	}
-	peers = slices.DeleteFunc(peers, func(c rpc.Contact) bool { return c.Addr.Addr().Is4() == known.Is4() })
+	peers = slices.DeleteFunc(peers, func(c rpc.Contact) bool { return c.Addr.Port() == 0 || c.Addr.Addr().Is4() == known.Is4() })
+	peers = slices.DeleteFunc(peers[:min(len(peers), proberCount)], func(c rpc.Contact) bool { return !k.Endpoint.HasRoute(c.Addr) })
 	var mu sync.Mutex
-	task.Hedge(ctx, k.hedgeDelay(), peers[:min(len(peers), proberCount)], func(ctx context.Context, peer rpc.Contact) bool {
+	var answered, busy bool
+	task.Hedge(ctx, k.hedgeDelay(), peers, func(ctx context.Context, peer rpc.Contact) bool {
 		reply, err := rpc.Probe.Call(ctx, k.Endpoint, peer, 0)
-		if err != nil || !k.mayBeAt(reply.Observed) || reply.Observed.Addr().Is4() == known.Is4() {
-			return false
-		}
 		mu.Lock()
 		defer mu.Unlock()
-		other = reply.Observed.Addr()
+		if busy = busy || errors.Is(err, rpc.ErrBusy); err != nil || !k.mayBeAt(reply.Observed) || reply.Observed.Addr().Is4() == known.Is4() {
+			return false
+		}
+		if other, answered = reply.Observed, true; !reply.Reached {
+			other = netip.AddrPortFrom(other.Addr(), 0)
+		}
 		return true
 	})
-	return other
+	return other, busy && !answered
 }
 
 func (k *Keeper) mayBeAt(addr netip.AddrPort) bool {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -126,7 +127,7 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	}
 	n.Endpoint, err = rpc.NewEndpoint(rpc.Config{
 		Socket: cfg.Socket, Key: cfg.Key, Broadcast: broadcast, Allowed: n.Network.Allowed, Linger: linger,
-		Outdated: n.noteOutdated,
+		Outdated: n.noteOutdated, OtherAddr: n.otherAddr,
 		Dialled: func(key identity.Key, answered bool) {
 			if answered {
 				n.Roster.Reached(n.Now(), key)
@@ -148,6 +149,14 @@ func Open(ctx context.Context, cfg Config, room func() int64) (*Node, error) {
 	serve(n)
 	rpc.Gossiping.Handle(n.Mux, n.Freshness.answerGossiping)
 	return n, nil
+}
+
+// otherAddr is for rpc.Config. An origin uses none, since it counts a keeper only at the address where it has answered.
+func (n *Node) otherAddr(keeper rpc.Contact) netip.AddrPort {
+	if rec := n.Roster.Record(keeper.Key); rec != nil && rec.Addr == keeper.Addr && rec.OpenInBoth() && !n.IsOrigin() {
+		return rec.OtherAddr
+	}
+	return netip.AddrPort{}
 }
 
 // IsOrigin reports whether this node has the broadcast's own key.

@@ -56,7 +56,7 @@ func ParseRecord(broadcast identity.Key, raw []byte) (*Record, error) {
 	if err := codec.Decode(rest[:length], &r.Keeper); err != nil {
 		return nil, errForm
 	}
-	if min(r.Quota, r.Free, r.Spare, int64(r.Tenure), int64(r.Uptime)) < 0 || r.Addr.Addr().Zone() != "" || r.OtherAddr.Zone() != "" {
+	if min(r.Quota, r.Free, r.Spare, int64(r.Tenure), int64(r.Uptime)) < 0 || r.Addr.Addr().Zone() != "" || r.OtherAddr.Addr().Zone() != "" {
 		return nil, errForm
 	}
 	if _, err := sign.Record.Open(r.Key, broadcast, raw); err != nil {

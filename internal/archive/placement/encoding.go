@@ -12,7 +12,7 @@ type (
 	keeperPair   struct {
 		_         struct{} `cbor:",toarray"`
 		Fields    *keeperFields
-		OtherAddr netip.Addr
+		OtherAddr netip.AddrPort
 	}
 )
 

@@ -32,14 +32,17 @@ type Keeper struct {
 	Uptime  time.Duration // since it last started or woke
 	Silence time.Duration // since anybody last heard from it
 
-	// OtherAddr is where peers see it in the other address family, if it has both. Nobody calls it there.
-	OtherAddr netip.Addr `cbor:"-" json:",omitzero"`
+	// OtherAddr is where peers see it in the other address family, if it has both. The port is zero unless a stranger can reach it there.
+	OtherAddr netip.AddrPort `cbor:"-" json:",omitzero"`
 }
 
+// OpenInBoth reports whether a peer that has no route to Addr may call the keeper at OtherAddr.
+func (k *Keeper) OpenInBoth() bool { return k.OtherAddr.Port() != 0 }
+
 // InOtherFamily returns the keeper's address in the family that addr is not of, or the zero address.
-func (k *Keeper) InOtherFamily(addr netip.Addr) netip.Addr {
+func (k *Keeper) InOtherFamily(addr netip.Addr) netip.AddrPort {
 	if k.Addr.Addr().Is4() != addr.Is4() {
-		return k.Addr.Addr()
+		return k.Addr
 	}
 	return k.OtherAddr
 }
@@ -72,12 +75,13 @@ func SameNetwork(a, b netip.Addr) bool {
 	return telling && first == second
 }
 
-// SameHost reports whether two keepers can be expected to fail together. If they are known by one kind of address,
-// those decide: homes that have their own IPv6 networks often share their provider's IPv4 address.
+// SameHost reports whether two keepers can be expected to fail together. Their other addresses are compared with each other
+// only if both are open, since either may then be where it answered. Homes that have their own IPv6 networks often share their provider's closed IPv4 address.
 func SameHost(a, b *Keeper) bool {
 	x, y := a.Addr.Addr(), b.Addr.Addr()
 	return a.Key == b.Key || a.Machine == b.Machine || SameNetwork(x, y) ||
-		a.OtherAddr.IsValid() && SameNetwork(a.OtherAddr, y) || b.OtherAddr.IsValid() && SameNetwork(x, b.OtherAddr)
+		a.OtherAddr.IsValid() && SameNetwork(a.OtherAddr.Addr(), y) || b.OtherAddr.IsValid() && SameNetwork(x, b.OtherAddr.Addr()) ||
+		a.OpenInBoth() && b.OpenInBoth() && SameNetwork(a.OtherAddr.Addr(), b.OtherAddr.Addr())
 }
 
 // OnHostOf reports whether a keeper shares a host with any of the others.

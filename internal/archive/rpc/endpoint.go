@@ -33,6 +33,8 @@ type Config struct {
 	Broadcast identity.Key
 	// Allowed is checked before every dial, because most addresses come from other peers.
 	Allowed func(netip.AddrPort) bool
+	// OtherAddr, if set, gives the address at which a keeper is open in its other family, or the zero one.
+	OtherAddr func(Contact) netip.AddrPort
 	// Linger is how long an unused connection stays open.
 	Linger time.Duration
 	// Upload, if set, gives the rate at which this endpoint may send, or 0 if that is unknown.
@@ -90,14 +92,14 @@ func (e *Endpoint) Pushed() int64 { return e.pushed.Load() }
 
 // OnNewPort returns an endpoint like e on a new port of the same address, and the
 // function that closes it. No router has seen a packet go to that port, so
-// whoever answers it can be reached by strangers.
+// whoever answers it can be reached by strangers, and at the very address that was called.
 func (e *Endpoint) OnNewPort(linger time.Duration) (*Endpoint, func(), error) {
 	socket, closeSocket, err := e.Socket.OnNewPort()
 	if err != nil {
 		return nil, nil, err
 	}
 	cfg := e.Config
-	cfg.Socket, cfg.Linger, cfg.Introduced = socket, linger, false
+	cfg.Socket, cfg.Linger, cfg.Introduced, cfg.OtherAddr = socket, linger, false, nil
 	beside, err := NewEndpoint(cfg)
 	if err != nil {
 		closeSocket()

@@ -8,7 +8,7 @@ import (
 	"umbra/internal/net/identity"
 )
 
-// A keeper is known by one address. Somebody who has only the other kind, IPv4 or IPv6, asks a keeper or an origin that has
+// A keeper may be open in only one family, IPv4 or IPv6. Somebody who has only the other asks a keeper or an origin that has
 // both to pass its requests on. The answers are verified like any holder's, so that peer need not be trusted.
 var (
 	ForwardManifest = Method[Forwarded, []byte]{92, smallMessage, store.MaxManifestBytes + smallMessage, 4, longTimeout, 0}
