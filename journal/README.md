@@ -337,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The Archive page's replay stopped at a pause in ffmpeg's pictures](bug-replay-stops-at-ffmpegs-pause.md)
 - [The Archive page never offered the replay if its list was slow to come](bug-replay-gives-up-on-slow-list.md)
 - [With open GOPs, a seek in the Archive page's replay landed at an earlier place](bug-replay-seek-lands-earlier.md)
+- [The Archive page's replay left out seconds after a change of encoder](bug-replay-drops-seconds-at-new-encoder.md)
 - [After the Archive page had given up on the decoder, Play went to the show's end](bug-replay-skips-on-after-giving-up.md)
 - [A receipt failed its folder once a withdrawn version had been replaced](bug-receipt-lists-withdrawn-version.md)
 - [After going back in the replay, the page gave a wrong time](bug-replay-clock-after-going-back.md)

@@ -292,3 +292,13 @@ func TestTheLastSegmentHasSoundUntilItsLastPictureIsShown(t *testing.T) {
 		t.Errorf("the sound ends %v before the picture", (1e9 + 4*frame - last.DTS - last.Length).Duration())
 	}
 }
+
+func TestANewEncodersSegmentHasSoundFromBeforeItsFirstPicture(t *testing.T) {
+	settings := media.Settings{SPS: []byte{1}, PPS: []byte{2}, Audio: media.Audio{Rate: 44100, Channels: 2}}
+	const start, late = 1e9, media.Second / 20
+	c := media.Content{Break: true, Video: []media.Frame{{DTS: start, Length: media.Second / 30, IDR: true}}, Audio: []media.Frame{{DTS: start + late, Data: []byte{1}}}}
+	sound := media.Standalone(c, settings, false).Audio
+	if first, own := sound[0], sound[len(sound)-1]; first.DTS >= start || len(own.Data) != 1 || own.DTS < start+late || own.DTS > start+late+3 {
+		t.Errorf("the sound begins %v after the picture, and the encoder's own %v", (first.DTS - start).Duration(), (own.DTS - start).Duration())
+	}
+}

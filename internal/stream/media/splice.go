@@ -153,8 +153,15 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 	}
 	sound := newSoundtrack(settings.Audio, 0)
 	due := seg.soundDue(settings.Audio)
+	var lead []Frame
 	if len(c.Audio) > 0 {
 		sound.start = max(c.Audio[0].DTS, 0)
+		// A new encoder's sound can begin after its picture. A browser would meet that hole after the keyframe, and drop the pictures up to the next.
+		for c.Break && sound.start >= c.Video[0].DTS && sound.start >= sound.format.Span(1) {
+			sound.start -= sound.format.Span(1)
+			lead = append(lead, Frame{DTS: sound.start, Data: silence[sound.format.Channels]})
+		}
+		slices.Reverse(lead)
 	} else {
 		// On a grid, so that the silence of one chunk ends where that of the next begins. It begins before
 		// the first picture, because a browser that meets a hole in the sound drops pictures until the next keyframe.
@@ -162,7 +169,7 @@ func Standalone(c Content, settings Settings, last bool) *Segment {
 		onGrid := func(t Ticks) Ticks { return max(0, (t-1)/one*one) }
 		sound.start, sound.silent, due = onGrid(c.Video[0].DTS), true, max(onGrid(due), onGrid(c.Video[0].DTS)+1)
 	}
-	seg.Settings.Audio, seg.Audio = sound.format, sound.add(c.Audio, due)
+	seg.Settings.Audio, seg.Audio = sound.format, sound.add(append(lead, c.Audio...), due)
 	// A browser plays only what has both picture and sound, and waits for ever where the sound ends first.
 	if last {
 		seg.Audio = sound.pad(seg.Audio, max(seg.end(), seg.shownEnd()))
