@@ -96,7 +96,9 @@ func TestAKeeperThatStartsOnACopyBelowItsDriveNeitherUsesNorRetiresIt(t *testing
 	}
 	forgotDrive := func() bool { _, err := os.Stat(filepath.Join(keeper.data, "drive.json")); return err != nil }
 
+	archiveCommand(t, 0, "verify", "--data", keeper.data)
 	wasMountedAt(folder)
+	archiveCommand(t, 1, "verify", "--data", keeper.data)
 	retiring := start(t, umbra(t, "keep", origin.Link, "--retire", "--data", keeper.data, "--listen", anyPort, "--http", anyPort))
 	eventually(t, "the command to end, or to use the copy", func() bool { return retiring.exited() || forgotDrive() })
 	if forgotDrive() || retiring.wait() != 1 || !strings.Contains(retiring.stderr.String(), "its drive is not mounted") {

@@ -6,7 +6,7 @@
 
 **Cause.** [The earlier fix](bug-retire-without-archive-drive.md) believed `drive.json` only if the folder had no shelves.
 
-**Fix.** A folder that lies below the recorded mount point, while nothing is mounted there, is never used. `--retire` checks that before it changes anything. A drive that is mounted while the keeper runs is now recorded too.
+**Fix.** A folder that lies below the recorded mount point, while nothing is mounted there, is never used. `--retire` checks that before it changes anything, and so does `verify --data`, which had called the old copy sound. A drive that is mounted while the keeper runs is now recorded too.
 
 **Other options.** Waiting whenever the mount differs would stop a keeper whose owner has moved the shelves to another drive, and changed the link.
 

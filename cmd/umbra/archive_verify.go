@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/viewer"
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
@@ -102,6 +103,9 @@ func (p *picked) verifyFiles(dir string, wanted []string) error {
 }
 
 func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
+	if _, err := viewer.ArchiveMountPoint(data); err != nil {
+		return err
+	}
 	damaged := 0
 	shelves, err := archive.CheckShelves(cmd.Context(), data, func(id string, err error) {
 		damaged++

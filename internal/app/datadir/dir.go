@@ -160,6 +160,15 @@ func (d *Dir) Load(name string, record any) error {
 	return nil
 }
 
+// Read reads a record of a folder that may be in use, and changes nothing.
+func Read(folder, name string, record any) error {
+	text, err := readRecord(filepath.Join(folder, name))
+	if err != nil {
+		return err
+	}
+	return decode(text, record)
+}
+
 // load reads a record, and mends the file if only its head is damaged.
 func load(path string, record any) error {
 	text, err := readRecord(path)

@@ -32,22 +32,29 @@ func (a *archiveDrive) check() error {
 	if err := a.dir.Check(); err != nil {
 		return err
 	}
-	folder := filepath.Join(a.dir.Path, archive.Folder)
-	now, err := drive.MountPoint(folder)
-	if err != nil {
-		return nil // the archive makes the folder, or says why it cannot
-	}
-	var last driveRecord
-	a.dir.Load(driveFile, &last) // a damaged one is written again
-	// Shelves below the mount point are an earlier copy. Anywhere else, the owner has moved them there.
-	if last.MountPoint != "" && last.MountPoint != now && (archive.HoldsNothing(a.dir.Path) || drive.Uncovered(folder, last.MountPoint)) {
-		return fmt.Errorf("%s: %w at %s. To go on without that drive for good, delete %s",
-			folder, errNotMounted, last.MountPoint, filepath.Join(a.dir.Path, driveFile))
-	}
-	if a.noted != now && a.note(now) == nil {
+	now, err := ArchiveMountPoint(a.dir.Path)
+	if now != "" && a.noted != now && a.note(now) == nil {
 		a.noted = now
 	}
-	return nil
+	return err
+}
+
+// ArchiveMountPoint returns where the drive of a data folder's archive is mounted, or "" if that cannot be told.
+// It fails if that drive is away. The keeper may be running.
+func ArchiveMountPoint(data string) (string, error) {
+	folder := filepath.Join(data, archive.Folder)
+	now, err := drive.MountPoint(folder)
+	if err != nil {
+		return "", nil // the archive makes the folder, or says why it cannot
+	}
+	var last driveRecord
+	datadir.Read(data, driveFile, &last) // a damaged one is written again
+	// Shelves below the mount point are an earlier copy. Anywhere else, the owner has moved them there.
+	if last.MountPoint != "" && last.MountPoint != now && (archive.HoldsNothing(data) || drive.Uncovered(folder, last.MountPoint)) {
+		return "", fmt.Errorf("%s: %w at %s. To go on without that drive for good, delete %s",
+			folder, errNotMounted, last.MountPoint, filepath.Join(data, driveFile))
+	}
+	return now, nil
 }
 
 func (a *archiveDrive) note(mountPoint string) error {
