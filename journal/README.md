@@ -328,6 +328,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A queued joiner never learnt a lowered rate](bug-queue-keeps-old-rate.md)
 - [A short queue had no order, and a lone joiner passed for a crowd](bug-queue-order.md)
 - [An origin on an old disk reopened a broadcast whose end only queued viewers knew of](bug-queued-viewer-cannot-show-the-end.md)
+- [Viewers played seconds again between origins whose clocks were far apart](bug-repeat-between-far-clocks.md)
 - [A viewer kept an end that it had seen taken back](bug-end-outlives-a-reopening.md)
 - [An encoder that is a little too slow passed for live](bug-queueing-encoder-passes-for-live.md)
 - [A raise of the rate did not ask, and viewers lost the stream](bug-raise-does-not-ask.md)

@@ -215,13 +215,14 @@ func (p *Player) holdsBack(now unit.Instant) bool {
 
 // repeats reports whether a chunk holds a second of the source that an earlier run has given already. A run on another
 // clock can overlap the last one only if there are two origins, and it comes soon. If the clocks are far apart, a chunk that comes so soon
-// that it may be a repeat is given up: a gap is better than going back.
+// that it may be a repeat is given up: a gap is better than going back. Once the new run has told its time, the local clock compares the two.
 func (p *Player) repeats(now unit.Instant, c *chunk.Chunk) bool {
 	switch {
 	case !p.Admitted() || c.Run != p.run && (!p.TwoOrigins || now.Sub(p.playedAt) > MaxLag):
 		return false
 	case c.Run != p.run && p.signed.Sub(c.Time).Abs() > MaxLag:
-		return now.Sub(p.playedAt) < leastSkip
+		began := now.Add(-p.Clock.age(now, c.Time))
+		return now.Sub(p.playedAt) < leastSkip || p.Clock.Run == c.Run && began.Sub(p.began.Add(p.doubt)) < midChunk
 	}
 	last := chunk.Moment{Seq: p.Played, Time: p.signed}
 	if c.Moment().InDoubt(last) {

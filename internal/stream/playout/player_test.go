@@ -284,3 +284,22 @@ func TestAChunkThatMayBeOlderThanItsDateIsNotCalledLive(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+// The second origin's stream is late, so the repeats still come when the viewer has waited for longer than leastSkip.
+func TestAViewerThatKnowsBothOriginsClocksPlaysNoSecondTwice(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		a, b := origin{1, 10, 0}, origin{2, 100, skew}
+		v := newViewer(0).ask(a)
+		v.TwoOrigins = true
+		for second := range 3 {
+			v.until(float64(second) + 1.1).get(a.chunk(second)...)
+		}
+		v.until(5).ask(b)
+		for second := 1; second < 4; second++ {
+			v.get(b.chunk(second)...)
+		}
+		if played := v.Chunks; played != 4 || v.Played != 103 {
+			t.Errorf("with clocks %v apart, it played %d chunks in 4 s: %v", skew, played, v.output)
+		}
+	}
+}
