@@ -404,6 +404,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A public relay stayed "not open" for minutes](bug-server-stays-not-open.md)
 - [A service was installed with settings that cannot work](bug-service-settings.md)
 - [After each Ctrl-C, the export said that two origins had shown different pictures](bug-short-last-chunk-is-a-rival.md)
+- [A short outage of the first origin's site cost seconds only if there was a backup](bug-site-outage-loses-seconds.md)
 - [`site` wrote the public page into the origin's data folder](bug-site-in-data-folder.md)
 - [`umbra site` failed once the origin's name was gone](bug-site-without-origin-name.md)
 - [An origin kept its slots for viewers that had left long ago](bug-slots-kept-for-the-long-gone.md)

@@ -117,6 +117,7 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	waits := (f.connected || f.waiting != nil) && f.heldUntil != 0 && f.node.origin != nil && f.otherHasMore(now)
 	if st.Break, f.connected = f.connected, false; waits {
 		f.onAir, f.waiting = false, append(f.waiting, f.buffer.Begin(now, st))
+		f.heldUntil = min(f.heldUntil, f.wroteAt.Add(tuning.HoldShortChunk))
 		f.forgetIfEnded()
 		return
 	}
@@ -191,7 +192,7 @@ func (f *Feed) EndChunk(local unit.Instant) {
 		f.heldPrint, _ = f.buffer.Latest()
 	}
 	if f.brokenOff && f.otherHasMore(now) {
-		f.heldUntil = f.wroteAt.Add(tuning.HoldShortChunk)
+		f.heldUntil = f.wroteAt.Add(f.holdFor(now))
 	} else if s := f.slicer(); s != nil {
 		s.EndChunk(now)
 	}
@@ -209,6 +210,15 @@ func (f *Feed) lastSigned() slicer.Signed {
 func (f *Feed) otherHasMore(now unit.Instant) bool {
 	p := &f.node.partner
 	return p.present(now) && p.last.Silence < tuning.StalledAfter && !slicer.SamePictures(p.last.Print, f.heldPrint)
+}
+
+// holdFor returns how long a short chunk waits for the other origin. One that fell silent together with the source may be
+// behind the same line as the encoder, and have the chunk whole when that comes back.
+func (f *Feed) holdFor(now unit.Instant) time.Duration {
+	if heard := f.node.partner.heardAt; f.waiting == nil && now.Sub(heard) > 2*tuning.StalledAfter && heard.Sub(f.wroteAt) < tuning.StalledAfter {
+		return tuning.HoldAcrossOutage
+	}
+	return tuning.HoldShortChunk
 }
 
 // BreakOff says that the source has stopped within the open chunk, which is about to be ended short. If the other

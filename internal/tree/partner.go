@@ -34,6 +34,7 @@ type partner struct {
 	heardAt unit.Instant // when that came; zero if none has
 	dutyAt  unit.Instant // since when its beacons have shown that duty
 	chunkAt unit.Instant // when they first showed its newest chunk
+	stoodAt unit.Instant // when they last showed it standing by
 	rumour  bool         // some beacon has come, which may have been a replay
 
 	nextPage int // the place of the next decisions to send
@@ -55,6 +56,7 @@ func (p *partner) shift(step time.Duration) {
 	p.mask -= uint64(step)
 	if p.heardAt != 0 {
 		p.heardAt, p.dutyAt, p.chunkAt = p.heardAt.Add(step), min(p.dutyAt, p.heardAt.Add(step)), min(p.chunkAt, p.heardAt.Add(step))
+		p.stoodAt = min(p.stoodAt, p.heardAt)
 	}
 	p.sendAt, p.checks, p.beacons, p.answers = 0, unit.Bucket{}, unit.Bucket{}, unit.Bucket{}
 }
@@ -174,6 +176,9 @@ func (p *partner) accept(now unit.Instant, from netip.AddrPort, m *wire.Beacon, 
 	met, moved := !p.present(now), from != p.addr
 	if met || m.Duty != p.last.Duty {
 		p.dutyAt = now
+	}
+	if m.Duty == wire.StandingBy {
+		p.stoodAt = now
 	}
 	if m.Seq != p.last.Seq {
 		p.chunkAt = now

@@ -133,12 +133,12 @@ func (b *Broadcaster) callDepth(now unit.Instant) uint8 {
 }
 
 // noteEpoch takes signed word that a run has reached an epoch. A node that is outranked by it stands by
-// at once if it has no audience. Otherwise it first hears how well that run serves.
+// at once if it has neither an audience nor a source. Otherwise it first hears how well that run serves.
 func (b *Broadcaster) noteEpoch(now unit.Instant, epoch uint32) {
 	outranked := b.origin != nil && epoch > b.origin.Slicer.Epoch() && !b.relay.node.Quitting
 	switch b.evidence.noteEpoch(epoch); {
 	case !outranked:
-	case b.duty() == wire.Listening || !b.partner.paired() || b.fed(now) == 0:
+	case b.duty() == wire.Listening || !b.partner.paired() || b.fed(now) == 0 && !b.hasSteadySource(now):
 		b.standBy(now)
 	case epoch > b.service.rival:
 		b.service.rival, b.service.rivalAt, b.service.holds = epoch, now, false
@@ -163,7 +163,9 @@ func (b *Broadcaster) meetRival(now unit.Instant, m *wire.Beacon) {
 	} else {
 		b.service.holds = !theirAudience
 	}
-	if !b.service.holds || fed == 0 {
+	// A rival that took this run's audience and has no source would only give it back, and may never get the seconds between.
+	stranded := source && !theirSource && m.TookOver && m.Run == b.clock.run
+	if !b.service.holds || fed == 0 && !stranded {
 		b.standBy(now)
 	}
 }
@@ -175,13 +177,31 @@ func (b *Broadcaster) settleRivalry(now unit.Instant) {
 	case s.rival < b.origin.Slicer.Epoch():
 		s.rival = 0
 	case s.holds:
-		if now.Sub(b.releasedAt) >= tuning.HandBackDrain && b.origin.Slicer.Outrank(now, s.rival) {
+		if now.Sub(b.releasedAt) >= tuning.HandBackDrain && b.origin.Slicer.Outrank(now, s.rival, b.owed(now)) {
 			s.rival = 0
 			b.partner.hurry()
 		}
 	case now.Sub(s.rivalAt) > tuning.SecondThought:
 		b.standBy(now)
 	}
+}
+
+// owed counts the chunks to sign again for the rival's viewers, who never return to an earlier epoch. This node's
+// own viewers are sent them too, so if those are more, it does so only for a short hole.
+func (b *Broadcaster) owed(now unit.Instant) int {
+	m := &b.partner.last
+	if m.Reached == 0 || m.Run != b.clock.run {
+		return 0
+	}
+	var shown unit.Instant
+	if chunk.EpochOf(m.Seq) == m.Epoch {
+		shown = m.Began
+	}
+	missed := b.origin.Slicer.Missed(now, b.partner.stoodAt.Add(-tuning.LateAtTakeover), shown)
+	if missed > tuning.ReliefChunks && int(m.Reached) < b.fed(now) {
+		return 0
+	}
+	return missed
 }
 
 // unreached reports whether viewers reach this node, which stands by, and not the origin that acts. A viewer

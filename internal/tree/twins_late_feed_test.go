@@ -15,9 +15,11 @@ import (
 type screen struct {
 	*machine
 	seconds []int
+	sizes   []int
 }
 
 func (s *screen) Play(c *chunk.Chunk) {
+	s.sizes = append(s.sizes, len(c.Bytes()))
 	s.seconds = append(s.seconds, int(time.Duration(binary.BigEndian.Uint64(c.Bytes())-1e18)/time.Second))
 }
 

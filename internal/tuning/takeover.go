@@ -33,11 +33,14 @@ const (
 	SourceLostAfter = 1200 * time.Millisecond
 	// The acting origin gives the backup HoldShortChunk to do so, before it releases a chunk that its source broke off in.
 	HoldShortChunk = 2 * time.Second
+	// If the other origin fell silent together with the source, it waits HoldAcrossOutage. Any longer, and the chunk could be too old to show.
+	HoldAcrossOutage = 4700 * time.Millisecond
 	// The stronger origin takes the show back once it has had the source, and stood by, for HandBackAfter.
 	HandBackAfter = 10 * time.Second
 	// It waits for up to AwaitStepFor until both cut the source alike. That takes 11 s on average with some keyframes, and for ever with a still picture.
 	AwaitStepFor = 2 * time.Minute
 	// If the other cannot feed its viewers, it does so at once, and goes back by ReliefChunks, since some have been waiting for those.
+	// An origin that moves above a rival with a smaller audience also goes back by no more than that.
 	ReliefChunks = 3
 	// It goes back by up to MostReliefChunks if that reaches the last chunk that it signed itself.
 	MostReliefChunks = 5

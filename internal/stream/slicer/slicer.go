@@ -75,6 +75,7 @@ type Slicer struct {
 
 	open       *openChunk   // nil between chunks, and while one is being dropped
 	unnumbered []*openChunk // whole, but the run has yet to start
+	released   []released   // oldest first
 	notes      sentNotes
 }
 
@@ -236,14 +237,20 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 		return
 	}
 	s.idle = false
-	whole := s.SignChunk()
-	s.sign(now, whole)
-	s.open = nil
-	s.numbers.next()
-	s.cfg.OnChunk(whole)
+	s.release(now)
 	if s.notesDue(now) {
 		s.sign(now, nil)
 	}
+}
+
+// release signs the last slice of the open chunk, which viewers are getting.
+func (s *Slicer) release(now unit.Instant) {
+	whole := s.SignChunk()
+	s.sign(now, whole)
+	s.noteReleased(now, s.open)
+	s.open = nil
+	s.numbers.next()
+	s.cfg.OnChunk(whole)
 }
 
 // AbortChunk gives up the open chunk. Its number is not used again.
