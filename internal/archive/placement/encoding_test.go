@@ -34,6 +34,8 @@ func TestTheOtherAddressJoinsOnlyKeepersThatAreKnownByDifferentKindsOrOpenThere(
 	}{
 		{"one IPv6 network", at(1, "192.0.2.1:1", "[2001:db8::1]:0"), at(2, "[2001:db8::2]:1", ""), true},
 		{"one IPv4 address", at(1, "192.0.2.1:1", ""), at(2, "[2001:db8::2]:1", "192.0.2.1:0"), true},
+		{"one LAN", at(1, "192.168.1.2:1", "[2001:db8::1]:1"), at(2, "192.168.1.3:1", "[2001:db8::2]:1"), false},
+		{"one LAN, with one known by IPv6", at(1, "192.168.1.2:1", "[2001:db8::1]:1"), at(2, "[2001:db8::2]:1", ""), false},
 		{"two homes", at(1, "192.0.2.1:1", "[2001:db8::1]:0"), at(2, "[2001:db8:1::2]:1", "192.0.2.2:0"), false},
 		{"two homes behind one provider's NAT", at(1, "[2001:db8::1]:1", "192.0.2.1:0"), at(2, "[2001:db8:1::2]:1", "192.0.2.1:0"), false},
 		{"both may answer in one IPv6 network", at(1, "192.0.2.1:1", "[2001:db8::1]:1"), at(2, "192.0.2.2:1", "[2001:db8::2]:1"), true},

@@ -79,9 +79,13 @@ func SameNetwork(a, b netip.Addr) bool {
 // only if both are open, since either may then be where it answered. Homes that have their own IPv6 networks often share their provider's closed IPv4 address.
 func SameHost(a, b *Keeper) bool {
 	x, y := a.Addr.Addr(), b.Addr.Addr()
-	return a.Key == b.Key || a.Machine == b.Machine || SameNetwork(x, y) ||
-		a.OtherAddr.IsValid() && SameNetwork(a.OtherAddr.Addr(), y) || b.OtherAddr.IsValid() && SameNetwork(x, b.OtherAddr.Addr()) ||
+	if a.Key == b.Key || a.Machine == b.Machine || SameNetwork(x, y) {
+		return true
+	}
+	viaOther := a.OtherAddr.IsValid() && SameNetwork(a.OtherAddr.Addr(), y) || b.OtherAddr.IsValid() && SameNetwork(x, b.OtherAddr.Addr()) ||
 		a.OpenInBoth() && b.OpenInBoth() && SameNetwork(a.OtherAddr.Addr(), b.OtherAddr.Addr())
+	// Private addresses count only in a broadcast on one network, whose computers all share its IPv6 prefix.
+	return viaOther && wire.ScopeOf(x) != wire.Private && wire.ScopeOf(y) != wire.Private
 }
 
 // OnHostOf reports whether a keeper shares a host with any of the others.
