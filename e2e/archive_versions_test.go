@@ -112,8 +112,11 @@ func TestAWatchThatResumesAtTheOriginUndoesNoCorrection(t *testing.T) {
 	awaitArchived("east/lights/v")
 	o.add("east", map[string][]byte{"v": {2}})
 	must(t, os.Remove(card))
+	o.keepers[0].kill() // so that no count finds three copies
 	o.origin = o.origin.restart()
 	writeOld(t, filepath.Join(dir, "w"), []byte{3})
+	eventually(t, "the watch to wait for a third keeper", func() bool { return strings.Contains(watch.stdout.String()+watch.stderr.String(), "too few keepers") })
+	o.keepers[0].startAgain()
 	awaitArchived("east/lights/w")
 	out := t.TempDir()
 	archiveText(t, "get", o.origin.Link, "east/lights/v", "--out", out)

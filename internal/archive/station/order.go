@@ -35,10 +35,15 @@ func (s *adder) newest(name string) catalogue.Item {
 	return catalogue.Order(slices.Clone(s.known[name]))[0]
 }
 
+// reportedBeforeBreak reports whether a job that has resumed had already archived a version. It leaves that alone, as it would have without the break.
+func (s *adder) reportedBeforeBreak(v version) bool {
+	return !s.registered[v.name] && s.Archived[s.item(v.name)] == hex.EncodeToString(v.hash[:])
+}
+
 // isSurelyNewest reports whether a version of the receipt needs no new entry. With the origin off, no
 // entry can be had, and the archive's list decides. The caller holds mu.
 func (s *adder) isSurelyNewest(v version) bool {
-	if !s.registered[v.name] && s.Archived[s.item(v.name)] == hex.EncodeToString(v.hash[:]) {
+	if s.reportedBeforeBreak(v) {
 		return true
 	}
 	newest := s.newest(v.name)

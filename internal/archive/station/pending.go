@@ -47,7 +47,7 @@ func (s *adder) unarchived(ctx context.Context, files []file, budget time.Durati
 				s.trouble(f.source(), "skipped", client.ErrWithdrawn)
 				return true
 			}
-			if !s.reported[s.read[f]] {
+			if !s.reported[s.read[f]] && !s.reportedBeforeBreak(s.read[f]) {
 				unconfirmed = append(unconfirmed, items...)
 			}
 			return false
