@@ -4,7 +4,7 @@
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
-//	pace.go, lead.go, readahead.go                     how early they come
+//	pace.go, lead.go, readahead.go, replies.go         how early they come
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	pulse.go                                           whether inputs stopped together

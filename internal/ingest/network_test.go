@@ -62,6 +62,15 @@ func TestRTMP(t *testing.T) {
 	}
 }
 
+// ffmpeg exits as soon as the end of the file is in its socket's buffer, which is seconds before the origin reads it.
+func TestAFileThatIsSentAtOnceByRTMPKeepsItsEnd(t *testing.T) {
+	t.Parallel()
+	r, source := newRig(t), encode(t, good+"-t 10 -b:v 8M -minrate 8M -maxrate 8M -bufsize 2M -nal-hrd cbr")
+	mediatest.FFmpeg(t, source, "-i pipe:0 -c copy -f flv "+r.RTMPURL(r.listenRTMP()))
+	r.untilLeft(1)
+	r.wantPictures(source)
+}
+
 func TestRTMPReconnectWithNewSettings(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

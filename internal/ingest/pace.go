@@ -31,6 +31,8 @@ type pace struct {
 	gain   float64
 	lead   lead // until it is first held
 
+	lastHeld time.Time
+
 	running bool
 	began   time.Time
 	heldAt  time.Time // when it was first held
@@ -73,6 +75,7 @@ func (p *pace) wait(ctx context.Context, dts media.Ticks, exposed bool) (held bo
 		p.lead = nil
 	}
 	if early > 0 {
+		p.lastHeld = now
 		wait.For(ctx, early)
 	}
 	return early > 0

@@ -64,6 +64,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	bytes := &readAhead{ctx: ctx, from: conn}
+	replies := &heldReplies{to: conn}
 	limited := &io.LimitedReader{R: bytes, N: greetingBytes}
 	conn.SetDeadline(time.Now().Add(greetingTime))
 	var peer *rtmp.Conn
@@ -73,7 +74,7 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 		if peer, err = rtmp.NewConn(struct {
 			io.Reader
 			io.Writer
-		}{limited, conn}); err == nil {
+		}{limited, replies}); err == nil {
 			publish, address, err = peer.Request()
 		}
 		return err
@@ -101,9 +102,15 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	session.pace.reconnects, session.bytes = true, bytes
 	err = session.readRTMP(func() (rtmp.Message, error) {
 		conn.SetDeadline(time.Now().Add(idleLimit))
+		if time.Since(session.pace.lastHeld) < repliesHeldFor {
+			defer replies.hold()()
+		} else {
+			replies.release()
+		}
 		return peer.Read()
 	})
 	if r, ok := errors.AsType[*Refusal](err); ok {
+		replies.release()
 		reject(conn, peer, r.Error())
 	}
 }
