@@ -31,7 +31,7 @@ A real origin then took 24 of 24 cameras at 360p for live, at 1.6 to 2.4 times, 
 
 **Test.** TestAFastCameraIsToldFromAFileByItsEvenPace
 
-**Cost.** A file that comes as evenly, as with `-readrate 2`, is called behind. No idle machine was at hand, on which a plain picture may be encoded that evenly too.
+**Cost.** A file that comes as evenly, as with `-readrate 2`, is called behind. With cores to spare, none of 10 test patterns that x264 encoded at 1.5 to 3.9 times real time was taken for a camera.
 The dates must go on rising, so an age grows by at most 0.4 s for each second of video. At twice the rate it is a fifth too low.
 
 **What stays open.** A camera whose encoder or line makes it uneven cannot be told from a file by this measure, as the table shows. At over 3 times its rate, a camera is held before a second has passed.
