@@ -96,9 +96,22 @@ func TestAHashWithdrawsANameThatIsTheStartOfAnother(t *testing.T) {
 	if got := listed(t, o.origin.Link, "north"); !slices.Equal(got, []string{"north/lights/v.bak"}) {
 		t.Errorf("the list has %q", got)
 	}
+	o.atOrigin("withdraw", "north/lights/v.bak")
+	for _, exit := range []int{0, 1} { // the second time, nothing of that name is withdrawn
+		archiveCommand(t, exit, "withdraw", "--data", o.origin.data, "--undo", hashOf(1), "--name", "north/lights/v")
+	}
+	if got := listed(t, o.origin.Link, "north"); !slices.Equal(got, []string{"north/lights/v"}) {
+		t.Errorf("after --undo the list has %q", got)
+	}
 }
 
 func TestAWatchThatResumesAtTheOriginUndoesNoCorrection(t *testing.T) {
+	t.Parallel()
+	t.Run("with a keeper off", func(t *testing.T) { checkResumedWatch(t, false) })
+	t.Run("with only the origin's key", func(t *testing.T) { checkResumedWatch(t, true) })
+}
+
+func checkResumedWatch(t *testing.T, onlyKey bool) {
 	o, dir := newObservatory(t), filepath.Join(t.TempDir(), "lights")
 	writeOld(t, filepath.Join(dir, "v"), []byte{1})
 	card := t.TempDir()
@@ -112,11 +125,22 @@ func TestAWatchThatResumesAtTheOriginUndoesNoCorrection(t *testing.T) {
 	awaitArchived("east/lights/v")
 	o.add("east", map[string][]byte{"v": {2}})
 	must(t, os.Remove(card))
-	o.keepers[0].kill() // so that no count finds three copies
+	off := o.keepers[:1] // so that no count finds three copies
+	if onlyKey {
+		off = o.keepers // so that the origin's list stays short
+	}
+	for _, k := range off {
+		k.kill()
+	}
+	if o.origin.kill(); onlyKey {
+		must(t, os.RemoveAll(filepath.Join(o.origin.data, "archive")))
+	}
 	o.origin = o.origin.restart()
 	writeOld(t, filepath.Join(dir, "w"), []byte{3})
-	eventually(t, "the watch to wait for a third keeper", func() bool { return strings.Contains(watch.stdout.String()+watch.stderr.String(), "too few keepers") })
-	o.keepers[0].startAgain()
+	eventually(t, "the watch to wait for keepers", func() bool { return strings.Contains(watch.stdout.String()+watch.stderr.String(), "keepers") })
+	for _, k := range off {
+		k.startAgain()
+	}
 	awaitArchived("east/lights/w")
 	out := t.TempDir()
 	archiveText(t, "get", o.origin.Link, "east/lights/v", "--out", out)

@@ -77,7 +77,9 @@ func (s *adder) compareWithArchive(ctx context.Context) error {
 		task.Sleep(ctx, s.depositor.Pause)
 	}
 	for name, items := range s.versions {
-		s.versions[name] = slices.DeleteFunc(items, func(it catalogue.Item) bool { return !listed[versionOf(it.File)] })
+		s.versions[name] = slices.DeleteFunc(items, func(it catalogue.Item) bool {
+			return !listed[versionOf(it.File)] && !s.reportedBeforeBreak(versionOf(it.File))
+		})
 	}
 	if len(s.versions) > 0 && s.depositor.OriginRun != nil {
 		s.originRun = s.depositor.OriginRun(ctx)
