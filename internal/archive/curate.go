@@ -133,12 +133,19 @@ func (c curator) withdraw(ctx context.Context) error {
 		return err
 	}
 	items, event := slices.Concat(listed, withdrawn), "withdrawn"
+	if items, err = c.withoutLongerNames(items); err != nil {
+		return err
+	}
 	if c.Restore {
-		if items, event = withdrawn, "restored"; len(items) == 0 {
+		isListed := map[*catalogue.File]bool{}
+		for _, it := range listed {
+			isListed[it.File] = true
+		}
+		if items, event = slices.DeleteFunc(items, func(it catalogue.Item) bool { return isListed[it.File] }), "restored"; len(items) == 0 {
 			return errors.New("none of these files is withdrawn")
 		}
 	}
-	if items, err = c.oneNameEach(items); err == nil && !c.Restore {
+	if err = c.checkOneNameEach(items); err == nil && !c.Restore {
 		err = c.checkWithdrawable(ctx, items)
 	}
 	if err != nil {
@@ -157,15 +164,13 @@ func (c curator) withdraw(ctx context.Context) error {
 	return nil
 }
 
-// oneNameEach leaves each SHA-256 one name, and fails unless the filter's Name says which of several is meant.
-// A frame that was saved under a second name by mistake may be another's correction, which withdrawing it would undo.
-func (c curator) oneNameEach(items []catalogue.Item) ([]catalogue.Item, error) {
+// withoutLongerNames leaves a SHA-256 only the name that a filter's Name gives exactly, if there is one. Name also matches those that begin with it.
+func (c curator) withoutLongerNames(items []catalogue.Item) ([]catalogue.Item, error) {
 	for _, filter := range c.Filters {
 		matcher, err := filter.Matcher()
 		if err != nil {
 			return nil, err
 		}
-		// Name also matches the longer names that begin with it.
 		exact := map[[sha256.Size]byte]bool{}
 		isExact := func(it catalogue.Item) bool {
 			return catalogue.NormalName(it.Path()) == catalogue.NormalName(filter.Name)
@@ -174,18 +179,30 @@ func (c curator) oneNameEach(items []catalogue.Item) ([]catalogue.Item, error) {
 			exact[it.Hash] = exact[it.Hash] || matcher.WantsByHash(it) && isExact(it)
 		}
 		items = slices.DeleteFunc(items, func(it catalogue.Item) bool { return exact[it.Hash] && !isExact(it) })
+	}
+	return items, nil
+}
+
+// checkOneNameEach fails if a SHA-256 has picked several names.
+// A frame that was saved under a second name by mistake may be another's correction, which withdrawing it would undo.
+func (c curator) checkOneNameEach(items []catalogue.Item) error {
+	for _, filter := range c.Filters {
+		matcher, err := filter.Matcher()
+		if err != nil {
+			return err
+		}
 		names := map[[sha256.Size]byte]string{}
 		for _, it := range items {
 			if !matcher.WantsByHash(it) {
 				continue
 			}
 			if other, seen := names[it.Hash]; seen && catalogue.NormalName(other) != catalogue.NormalName(it.Path()) {
-				return nil, fmt.Errorf("both %s and %s have the SHA-256 %x: choose one with --name", other, it.Path(), it.Hash)
+				return fmt.Errorf("both %s and %s have the SHA-256 %x: choose one with --name", other, it.Path(), it.Hash)
 			}
 			names[it.Hash] = it.Path()
 		}
 	}
-	return items, nil
+	return nil
 }
 
 func (c curator) checkWithdrawable(ctx context.Context, items []catalogue.Item) error {
