@@ -72,6 +72,21 @@ func TestAGatewayGoesOnThroughATakeover(t *testing.T) {
 	}
 }
 
+// An origin that moves above its rival begins a new run in the middle of its own pictures.
+func TestAGatewayGoesOnWhenItsOriginOutranksARival(t *testing.T) {
+	const seconds, outranks = 6, 3
+	var origin media.Numbering
+	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
+		for i := range uint32(seconds) {
+			data := second(t, uint64(i), true, func(c *media.Content) { c.Stretch = 1 })
+			h.Chunk(signedBy(&origin, 1+2*(i/outranks), 100+i, noon.Add(time.Duration(i)*time.Second), data))
+		}
+		if synctest.Wait(); len(listedBy(g)) != seconds {
+			t.Errorf("it lists %d of %d seconds", len(listedBy(g)), seconds)
+		}
+	})
+}
+
 func TestAGatewayDoesNotJoinTwoOriginsPicturesThatDiffer(t *testing.T) {
 	var first, backup media.Numbering
 	key := signedBy(&first, 1, 100, noon, second(t, 0, true, func(c *media.Content) { c.Stretch = 1 }))

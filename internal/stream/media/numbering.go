@@ -42,7 +42,7 @@ func cutCount(data []byte, mark string) (count uint32, rest []byte) {
 }
 
 // Numbering gives chunks the two counts that every gateway lists them under. A run that takes over at the next place goes on
-// with the other origin's. Any other starts both from the time of its first chunk, so they rise across restarts,
+// with the other origin's, and one that follows this origin's own last chunk with that one's. Any other starts both from the time of its first chunk, so they rise across restarts,
 // or above Newest if the clock is behind that.
 type Numbering struct {
 	// Newest is what the last chunk had, at either origin. After a restart it may be up to CountsKeptEvery segments old.
@@ -108,6 +108,9 @@ func (n *Numbering) Label(start []byte, run, place uint32, began time.Time) []by
 	head, source, rest := cutCounts(start)
 	if head == nil || source.sequence != 0 {
 		return start
+	}
+	if n.run != 0 && n.other.sequence == 0 && place == n.place+1 {
+		n.run = run // it may have moved above a rival, and goes on from its own last chunk
 	}
 	if o := n.other; run != n.run && o.sequence != 0 && place+placesApart-o.place <= 2*placesApart {
 		*n = Numbering{run: run, stretch: o.stretch - source.stretch, sequence: o.sequence - o.place, bridging: true}
