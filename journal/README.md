@@ -162,6 +162,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Several downloads from a last holder at 100 kbps failed](bug-crowded-slow-holder.md)
 - [A cut to a telescope that had just reconnected aired its backlog](bug-cut-airs-a-backlog.md)
 - [A cut to a telescope that had slowed to under half speed was never made](bug-cut-to-a-slow-camera.md)
+- [A cut to a late telescope cost players seconds](bug-cut-to-late-telescope.md)
 - [A half with a damaged label was never mended or handed over](bug-damaged-half-label.md)
 - [Three damaged halves did not mend each other](bug-damaged-halves-stay-damaged.md)
 - [One damaged header ended the input from a pipe](bug-damaged-header-ends-pipe.md)

@@ -31,6 +31,8 @@ func (b *backlog) skips(now unit.Instant, st Start, interval time.Duration) bool
 	gaining, limit := gains(interval, st) || b.held, oldestBacklog
 	if b.skipping {
 		limit = BudgetBurst // the budget lets the rest out at once
+	} else if st.Break && st.Made >= b.liveFrom {
+		gaining = b.held // a cut ends the last chunk short, which says nothing of the new source's pace
 	}
 	frozen := st.Made < b.liveFrom && (gaining || b.woke)
 	b.skipping, b.woke, b.held = !frozen && gaining && now.Sub(st.Made) > limit+st.Burst, false, false

@@ -232,3 +232,20 @@ func TestChunksAreRetimedWhetherOrNotTheyAreShown(t *testing.T) {
 		t.Errorf("it showed %v, and archived %v", r.chunks, r.unshown)
 	}
 }
+
+func TestACutToALateTelescopeHidesNothing(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	write := func(late, length time.Duration, isBreak bool) {
+		r.Begin(r.now, Start{Keyframe: true, Break: isBreak, Made: r.now.Add(-late), After: time.Second})
+		r.Write(r.now, make([]byte, usual/10))
+		r.wait(length)
+		r.EndChunk(r.now)
+	}
+	write(0, time.Second, false)
+	write(0, 300*time.Millisecond, false) // the cut ends it short
+	write(11*time.Second, time.Second, true)
+	write(11*time.Second, time.Second, false)
+	if len(r.chunks) != 4 {
+		t.Errorf("%d chunks are shown, and %d only archived", len(r.chunks), len(r.unshown))
+	}
+}
