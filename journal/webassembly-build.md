@@ -35,6 +35,7 @@ Gzipped, on a trial program with the tree and the transport, which took 1.40 MB.
 | Clear P-256's table, which X25519 drags in and nothing reads | -88 kB | Yes |
 | Leave the comments out of the page's own scripts | -16 kB | Yes, once the site had grown to 1.498 MB |
 | One kind of sort for the rows of a list, since each kind is compiled once for each type | -5 to -8 kB | Yes |
+| The stable sort for checkpoints, which compiles to less code | -6 kB | Yes |
 | xz, with the Go encoder `ulikunitz/xz` | -118 kB, where `xz -9` gives -507 kB | No |
 | zstd, with a decoder in JavaScript | -140 kB, but 195 ms to unpack where gzip takes 29 ms | No. It is the next step if the limit is reached. |
 | Brotli | | No. Chromium's `DecompressionStream` lacks it, and a static host cannot be relied on to send it. |

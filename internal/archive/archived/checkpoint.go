@@ -149,7 +149,8 @@ func (cs *Checkpoints) keep(c heldCheckpoint) bool {
 }
 
 func (cs *Checkpoints) sorted() []heldCheckpoint {
-	return slices.SortedFunc(maps.Values(cs.byRun), func(a, b heldCheckpoint) int {
+	// The stable sort is the smaller one in the page's download.
+	return slices.SortedStableFunc(maps.Values(cs.byRun), func(a, b heldCheckpoint) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Run, b.Run))
 	})
 }
