@@ -12,6 +12,6 @@ Asking the origin was ruled out, since it need not be running. So was a mark bes
 
 A folder that lacks the revocation, such as one just restored from its key, still makes the file. The origin refuses that station once it hears of the revocation.
 
-**Test.** TestARevokedNameGetsNoNewStationFile.
+**Tests.** TestARevokedNameGetsNoNewStationFile. TestARevokedStationStaysOut needs such a file, and now makes it in a folder that has only the key whenever the origin's refuses.
 
 **Cost.** `authorise` reads the catalogue once, as the origin does when it starts.

@@ -80,10 +80,19 @@ func TestARevokedStationStaysOut(t *testing.T) {
 	s.authorise("west")
 	s.backUp(s.origin)
 	s.revoke(s.origin, "east")
+	onlyKey := t.TempDir()
+	key, err := os.ReadFile(filepath.Join(s.origin.data, "origin.key"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(onlyKey, "origin.key"), key, 0o600))
 	for _, f := range []fault{{"no fault", func(*world, *peer) func() { return func() {} }}, kill, rollBack, wipe} {
 		t.Logf("%5.1f s: origin: %s", s.now().Seconds(), f.name)
 		f.do(s.world, s.origin)()
-		s.authorise("EAST") // a new station file does not help, nor another case
+		// A new station file does not help, nor another case. Only a folder that lacks the revocation makes one.
+		if err := s.authoriseIn(s.origin.data, "EAST"); err != nil && strings.Contains(err.Error(), "was revoked") {
+			must(t, s.authoriseIn(onlyKey, "EAST"))
+		} else if must(t, err); f.name != rollBack.name && f.name != wipe.name {
+			t.Error("the revoked name was authorised")
+		}
 		ctx, cancel := context.WithTimeout(clients, patience)
 		if err := s.addBatch(ctx, "EAST", f.name, 1000); err == nil || ctx.Err() != nil {
 			t.Errorf("the revoked station was not refused: %v", err)

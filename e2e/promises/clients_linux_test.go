@@ -89,7 +89,15 @@ func (w *world) archive(ctx context.Context, use func(line), args ...string) (sa
 
 // authorise makes a station file.
 func (w *world) authorise(telescope string) {
-	must(w.t, exec.Command(program(false), "archive", "authorise", w.link, "--data", w.all[0].data, "--telescope", telescope, "--out", filepath.Join(w.dir, telescope)).Run())
+	must(w.t, w.authoriseIn(w.all[0].data, telescope))
+}
+
+func (w *world) authoriseIn(data, telescope string) error {
+	said, err := exec.Command(program(false), "archive", "authorise", w.link, "--data", data, "--telescope", telescope, "--out", filepath.Join(w.dir, telescope)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, said)
+	}
+	return nil
 }
 
 // addBatch has a station add a folder with new files of these sizes.
