@@ -125,9 +125,9 @@ func checkResumedWatch(t *testing.T, onlyKey bool) {
 	awaitArchived("east/lights/v")
 	o.add("east", map[string][]byte{"v": {2}})
 	must(t, os.Remove(card))
-	off := o.keepers[:1] // so that no count finds three copies
+	off, awaited := o.keepers[:1], "too few keepers" // so that no count finds three copies
 	if onlyKey {
-		off = o.keepers // so that the origin's list stays short
+		off, awaited = o.keepers, "keepers" // so that the origin's list stays short
 	}
 	for _, k := range off {
 		k.kill()
@@ -137,11 +137,14 @@ func checkResumedWatch(t *testing.T, onlyKey bool) {
 	}
 	o.origin = o.origin.restart()
 	writeOld(t, filepath.Join(dir, "w"), []byte{3})
-	eventually(t, "the watch to wait for keepers", func() bool { return strings.Contains(watch.stdout.String()+watch.stderr.String(), "keepers") })
+	eventually(t, "the watch to wait for keepers", func() bool { return strings.Contains(watch.stdout.String()+watch.stderr.String(), awaited) })
 	for _, k := range off {
 		k.startAgain()
 	}
 	awaitArchived("east/lights/w")
+	if strings.Count(watch.stdout.String(), "archived east/lights/v") != 1 {
+		t.Errorf("a file was called archived again, though no copy of it was counted:\n%s", watch.stdout.String())
+	}
 	out := t.TempDir()
 	archiveText(t, "get", o.origin.Link, "east/lights/v", "--out", out)
 	o.expectFiles(os.DirFS(out), map[string][]byte{"east/lights/v": {2}, "east/lights/v.~" + hashOf(1)[:8] + "~": {1}})

@@ -87,7 +87,9 @@ func (s *adder) unarchivedOfName(files []file) []file {
 	listed, left := s.splitName(files)
 	for _, f := range listed {
 		delete(s.troubles, f.source())
-		if !s.reported[s.read[f]] {
+		if v := s.read[f]; s.reportedBeforeBreak(v) {
+			s.reported[v] = true // its copies were not counted, so it is not called archived again
+		} else if !s.reported[v] {
 			s.report(f)
 		}
 	}
