@@ -221,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gateway's sequence went back after a restart with the clock set back](bug-gateway-sequence-falls.md)
 - [A gateway's players skipped to the next keyframe at a takeover](bug-gateway-skips-at-takeover.md)
 - [Gateways disagree after a split in which an origin restarted](bug-gateways-disagree-after-split.md)
+- [The replay leaves out a second that only the earlier run has](bug-replay-fills-no-hole-from-earlier-run.md)
 - [A file that was sent at once by RTMP lost its end](bug-rtmp-file-loses-its-end.md)
 - [ffmpeg lost a second at a takeover, at a gateway and in the replay](bug-timestamps-go-back-at-takeover.md)
 - [`get` by an older version's SHA-256 gave it the plain name](bug-get-by-hash-takes-the-name.md)

@@ -97,6 +97,15 @@ func TestTheShowKeepsAClipThatTheOtherOriginPlaysAgain(t *testing.T) {
 	knownbug.Open(t, "If one origin's run ends with a recording or a long loop, and the other starts later and plays that part again, the replay and export can have those seconds only once.", seen)
 }
 
+func TestTheShowFillsAHoleInTheLaterRunFromTheEarlier(t *testing.T) {
+	show, _ := Show(placesOf([]stretch{{7, 1, 1, 0, "a.cd..g"}, {7, 2, 3, 2, "c..f....k"}}))
+	var seen error
+	if !slices.ContainsFunc(show, func(p Place) bool { return p.Print == 'g' }) {
+		seen = fmt.Errorf("it has %d of the 6 seconds", len(show))
+	}
+	knownbug.Open(t, "If the archive has holes in both origins' runs around a takeover, the replay and export can leave out a second that only the earlier run has.", seen)
+}
+
 // The entries of these runs are like those of one recording that is played on each origin in turn.
 func TestTheShowHasEachSecondOnceIfTheOriginsNeverMet(t *testing.T) {
 	var seen error
