@@ -160,9 +160,9 @@ func (o *overlap) counterpart(n Place, offset time.Duration, from, near int) (in
 		switch {
 		case samePlace && (equal || counted && s.Print == 0 && n.Print == 0):
 			return i, true
-		case samePlace && counted && !same && i == len(o.show)-1 && (i == from || n == o.next[0]):
+		case samePlace && counted && !same && apart < halfChunk && i == len(o.show)-1 && (i == from || n == o.next[0]):
 			return i, true // the origin stopped within its last chunk, and the other has that second whole
-		case samePlace && counted && !same:
+		case samePlace && counted && !same && apart < halfChunk:
 			index = i
 		case equal && (!counted && !o.loops[n.Print] || apart < halfChunk) && apart < least: // places or dates tell the seconds of a still picture apart
 			index, same, least = i, true, apart

@@ -54,6 +54,7 @@ func TestTheShowIsWhatWasOnAir(t *testing.T) {
 		"the first origin stops within a chunk":       {[]stretch{{7, 1, 1, 0, "abcdx"}, {7, 2, 3, 2, "CDefg"}}, "abcdefg", 0},
 		"the same, and the backup begins there":       {[]stretch{{7, 1, 1, 0, "abcdx"}, {7, 2, 5, 4, "efg"}}, "abcdefg", 0},
 		"the same, and viewers skip that second":      {[]stretch{{7, 1, 1, 0, "abcdx"}, {7, 2, 3, 2, "CDEfg"}}, "abcdefg", 0},
+		"the backup's feed missed one whole second":   {[]stretch{{7, 1, 1, 0, "abcde"}, {7, 2, 5, 5, "fgh"}}, "abcdefgh", 0},
 		"a reopening moves one origin's places on":    {[]stretch{{7, 1, 1, 0, "abCDEF"}, {7, 2, 6, 4, "efgh"}}, "abcdefgh", 0},
 		"two encoders":                                     {[]stretch{{7, 1, 1, 0, "abcdEF"}, {7, 2, 900, 4.2, "wxyz"}}, "abcdwxyz", 0},
 		"a still picture":                                  {[]stretch{{7, 1, 1, 0, "aaaaaa"}, {7, 2, 4, 3.3, "AAAaa"}}, "aaaaaaaa", 0},
