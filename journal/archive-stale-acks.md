@@ -19,4 +19,4 @@ time let the others' new acks grow as old as the first. Now only those that took
 
 ## What is left
 
-This left acks of up to 2 s, and never covered live chunks. [A last round](bug-stale-acks.md) has since replaced it.
+This left acks of up to 2 s, and never covered live chunks. [A last round](bugs/stale-acks.md) has since replaced it.

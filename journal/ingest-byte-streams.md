@@ -67,7 +67,7 @@ after 2.2 s with no IDR frame, and the warning stays.
 
 AAC frames are timed by counting them. Stamps move the count only if all of one second's stamps are
 off to the same side, or if one is off by over 0.5 s. So bursts lose nothing, and a real hole of
-under 0.5 s was placed up to 2 s late, until [its stamps were told from a burst's](bug-sound-early-after-a-hole.md). Sound that is over 3 s from the picture first waits 0.3 s, in
+under 0.5 s was placed up to 2 s late, until [its stamps were told from a burst's](bugs/sound-early-after-a-hole.md). Sound that is over 3 s from the picture first waits 0.3 s, in
 case the picture's clock makes the same jump, and is then played as it arrives.
 
 ## Long exposures

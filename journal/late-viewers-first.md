@@ -5,7 +5,7 @@
 **How it showed.** In about one schedule in 55 of `umbra-lab random --lines`, a viewer lost chunks while a joiner was let in.
 
 **Cause.** A joiner is given its slot a second or more before it plays, and a viewer was not in need until it was 3 s late. Nothing could take the first chunk back.
-The other causes lay in the lane: [copies](bug-copies-fill-the-line.md), [long skips](bug-one-slice-costs-six-chunks.md) and [inflated rates](bug-reports-inflate-the-rate.md).
+The other causes lay in the lane: [copies](bugs/copies-fill-the-line.md), [long skips](bugs/one-slice-costs-six-chunks.md) and [inflated rates](bugs/reports-inflate-the-rate.md).
 
 **Fix.** A viewer that is falling behind tells the origin, which says so in the bulletin at once. Joiners without upload then get no permit, and do not start to play.
 This holds only while room is short and under 200 are watching. In an earlier trial with no such bound, somebody was always late, and the median join in `long-stalls` took 48 s.

@@ -3,7 +3,7 @@
 `rpc.Line` allows 7 pieces under way, one more for a peer of unknown pace, and 2 with one peer, plus as many as have arrived within about 4 s. Nothing measures a rate or guesses whose
 line is narrow: one rule is applied to the whole line and to each peer. Spare copies of late pieces have a small allowance of their own,
 so that slow holders which fill the line cannot keep a fast one out. The oldest job goes first, so files are finished one after another.
-A peer whose last piece was fast [waits for no other](bug-slow-holders-block-fast.md).
+A peer whose last piece was fast [waits for no other](bugs/slow-holders-block-fast.md).
 
 What was tried, with 32 files of 768 kB, 12 holders and a download of 500 kbps:
 

@@ -17,7 +17,7 @@ and end, and each marker and telescope. An entry has a version, and a merge keep
 - **Markers** use their version as the Seq of the archive's record, so the same merge works between the console and the archive.
 - **What is on air** is an entry apart from the cut. If a failover counted as a cut, an origin that had lost its line, and so its feeds,
   would overrule the operator at the other.
-- [Removals are kept for good](bug-forgotten-removal-comes-back.md).
+- [Removals are kept for good](bugs/forgotten-removal-comes-back.md).
 
 ## The end
 

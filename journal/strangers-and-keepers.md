@@ -12,7 +12,7 @@ The keeper's own port may be forwarded all the same. So it counts as unreachable
 | Option | Verdict |
 | --- | --- |
 | A prober passes the request on to a third peer | The keeper has written to that one too. |
-| Another peer introduces each fetcher | [Built later](bug-filtered-holder-cannot-be-fetched.md). It fails when the keeper is the last program up. |
+| Another peer introduces each fetcher | [Built later](bugs/filtered-holder-cannot-be-fetched.md). It fails when the keeper is the last program up. |
 | The spare port alone | A keeper with a forwarded port behind such a router would never count. |
 | **The spare port, and then silence** | Built, since it needs no new call, and undone. |
 
@@ -44,4 +44,4 @@ Chunks from the live stream and shelves of earlier releases have none. They are 
 
 **Tests.** TestAKeeperCannotStoreBytesOfItsOwnOnAnother and TestAShelfWithNoEntryIsHandedOverOnItsWarrantOrOnThreeHostsWord.
 
-**Cost.** One signature for each shelf that is sent. A shelf with no entry and no warrant that is on under three hosts keeps its keeper from retiring until the origin lists it. That struck chunks in plain use, so they now [carry their own proof](bug-retire-stuck-on-unlisted-chunks.md).
+**Cost.** One signature for each shelf that is sent. A shelf with no entry and no warrant that is on under three hosts keeps its keeper from retiring until the origin lists it. That struck chunks in plain use, so they now [carry their own proof](bugs/retire-stuck-on-unlisted-chunks.md).

@@ -5,7 +5,7 @@ All but the one on decisions are known issues with a test. This says what was co
 ## A power cut under a disk that takes no writes
 
 A second that is on no keeper and not on the disk exists only in memory, so no design can keep it through a power cut. The only way out is not to show it, and the show is promised to go on
-when the disk fails. [Viewers that return](bug-power-cut-loss-not-counted.md) now let the origin count such seconds. Without one it cannot: the disk is, bit for bit, that of an origin
+when the disk fails. [Viewers that return](bugs/power-cut-loss-not-counted.md) now let the origin count such seconds. Without one it cannot: the disk is, bit for bit, that of an origin
 whose power failed at the moment when its writes stopped.
 
 ## A list that lacks a file and exits with 0
@@ -19,7 +19,7 @@ and TestKeepersCutOffFromTheOriginAnswerAsOfTheirLastCheckpoint failed, so the r
 
 ## An old copy of origin.key brings back old secrets
 
-The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers and the other origin [now tell it](bug-old-key-brings-back-secrets.md). To close the time before that, it would have to refuse
+The copy is, bit for bit, what a key that never had its secrets replaced would be. Keepers and the other origin [now tell it](bugs/old-key-brings-back-secrets.md). To close the time before that, it would have to refuse
 its console and its encoder until they answer. Most broadcasts start with no keeper, and a restore in the middle of a show cannot wait for them.
 
 ## Decisions on both sides of a split, with wrong clocks

@@ -18,4 +18,4 @@ The show changes origins once for each epoch. It does so where that keeps most s
 | Drop all that nobody was given | A backlog, or a show with no audience, is still the only copy of those seconds. |
 | Go back and forth between epochs | Players, exports and the browser rely on rising numbers. |
 
-A keeper counts as a viewer until [the census shows](bug-export-follows-side-without-people.md) that the people are elsewhere.
+A keeper counts as a viewer until [the census shows](bugs/export-follows-side-without-people.md) that the people are elsewhere.

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A camera's pictures are never early, so the soonest of each stretch lie on a line. An encoder that reads a file strays from it.
-	// Over 2 s, ffmpeg kept within 6 ms behind a clock, and strayed by 32 ms or more with a file. See journal/bug-fast-clock-held-back.md.
+	// Over 2 s, ffmpeg kept within 6 ms behind a clock, and strayed by 32 ms or more with a file. See journal/bugs/fast-clock-held-back.md.
 	leadStretches = 8
 	evenWithin    = 10 * time.Millisecond
 	// Less than this says too little.

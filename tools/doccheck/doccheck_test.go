@@ -144,7 +144,7 @@ func linkWorks(t *testing.T, root fs.FS, from, link string) bool {
 func brokenReferences(t *testing.T, root fs.FS) []string {
 	var broken []string
 	declared := inTests(t, root, testDeclaration)
-	for _, name := range glob(t, root, "*.md", "docs/*.md", "journal/*.md") {
+	for _, name := range glob(t, root, "*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md") {
 		p := readPage(t, root, name)
 		report := func(references []string, exists func(string) bool) {
 			for _, reference := range slices.DeleteFunc(references, exists) {
@@ -153,7 +153,7 @@ func brokenReferences(t *testing.T, root fs.FS) []string {
 		}
 		report(p.links, func(link string) bool { return linkWorks(t, root, name, link) })
 		// The journal and the changelog describe the past, so they may name code that has gone.
-		if path.Dir(name) != "journal" && name != "CHANGELOG.md" {
+		if !strings.HasPrefix(name, "journal/") && name != "CHANGELOG.md" {
 			report(p.paths, func(pattern string) bool { return len(glob(t, root, pattern)) > 0 })
 			report(p.tests, func(test string) bool { return slices.Contains(declared, test) })
 		}
@@ -168,10 +168,12 @@ func TestEveryLinkPathAndTestInTheDocsExists(t *testing.T) {
 }
 
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
-	links := readPage(t, repository, "journal/README.md").links
-	for _, name := range glob(t, repository, "journal/*.md") {
-		if entry := path.Base(name); entry != "README.md" && !slices.Contains(links, entry) {
-			t.Errorf("journal/README.md does not list %s", entry)
+	for _, folder := range []string{"journal", "journal/bugs"} {
+		links := readPage(t, repository, folder+"/README.md").links
+		for _, name := range glob(t, repository, folder+"/*.md") {
+			if entry := path.Base(name); entry != "README.md" && !slices.Contains(links, entry) {
+				t.Errorf("%s/README.md does not list %s", folder, entry)
+			}
 		}
 	}
 }

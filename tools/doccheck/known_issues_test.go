@@ -21,14 +21,18 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
+	others, err := fs.ReadFile(repository, "docs/known-issues.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	var listed, tested []string
-	for _, match := range knownIssue.FindAllStringSubmatch(section, -1) {
+	for _, match := range knownIssue.FindAllStringSubmatch(section+"\n"+string(others), -1) {
 		listed = append(listed, match[1])
 	}
 	for _, literal := range inTests(t, repository, expectedFailure) {
 		issue, _ := strconv.Unquote(literal)
 		if tested = append(tested, issue); !slices.Contains(listed, issue) {
-			t.Errorf("the README's known issues lack: %s", issue)
+			t.Errorf("the known issues lack: %s", issue)
 		}
 	}
 	for _, issue := range listed {

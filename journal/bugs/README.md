@@ -1,0 +1,361 @@
+# The journal of bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+- [An origin that had missed a raise of the rate dropped two seconds in three](absent-origin-rolls-back-rate.md)
+- [`add` costs a live feed frames if its keyframes almost fill the modem's queue](add-beside-large-keyframes.md)
+- [`add` stood idle for minutes while it replaced a holder](add-idles-while-replacing.md)
+- [`add` took a new frame for a deleted one](add-inode-reuse.md)
+- [`add` published keys and tokens](add-publishes-secrets.md)
+- [`add latest/../flats` published another folder](add-up-from-a-link.md)
+- [A station waited 20 s for a keeper that had only restarted](add-waits-for-restarted-keeper.md)
+- [Joiners played on room that was only predicted](admitted-on-predicted-room.md)
+- [The archive's HTTP answers queued up, hung, or said the wrong thing](archive-http.md)
+- [A file could be out of reach of everybody in one address family](archive-in-one-address-family.md)
+- [A `get` did not wait for its bridge](bridge-not-waited-for.md)
+- [The count of archived chunks was too high with two origins](archived-count-too-high.md)
+- [Files could not be set aside from an archive on another drive](aside-from-another-drive.md)
+- [Authorising a station could fail while an origin started on a copied folder](authorise-races-the-seal.md)
+- [`authorise` made a station file for a revoked name](authorise-takes-a-revoked-name.md)
+- [A backlog that the origin itself held back passed for live](backlog-held-by-budget.md)
+- [A stalled encoder's backlog passed for live](backlog-passes-for-live.md)
+- [Waiting chunks stayed unarchived for 20 s after their keepers had returned](backlog-waits-for-returned-keepers.md)
+- [Waiting seconds are held up by keepers that have changed address](backlog-waits-on-moved-keepers.md)
+- [Viewers were told a backup's private address, and followed no takeover](backup-behind-a-router.md)
+- [With no keepers, a returning backup brought back an old title after a restore](backup-brings-back-old-title.md)
+- [A show that reached the backup first lacked its first two seconds](backup-starts-show-late.md)
+- [A backup was ready though it could not carry the rate](backup-too-slow.md)
+- [A backup's --title never filled in](backups-title-never-fills-in.md)
+- [Viewers said "Behind" after a quick restart with the clock set back](behind-after-a-clock-set-back.md)
+- [Copies in the origin's building counted for repair and `verify`](building-counts-among-five.md)
+- [Keepers in the origin's building counted as three hosts](building-counts-as-three-hosts.md)
+- [Viewers with no processor time to spare do not catch up](busy-processors.md)
+- [After a raise of the rate, the console's capacity and lost share were wrong](console-after-a-raise.md)
+- [The console counted withdrawn and repeated files](console-counts-too-many-files.md)
+- [A late viewer was sent what it already had](copies-fill-the-line.md)
+- [A keeper on the origin's computer counted as one of three hosts](copy-beside-origin.md)
+- [A folder that was restored with its files' times could pass for one whose first start had failed](copy-taken-for-first-start.md)
+- [A restored copy that knew one or two keepers called its old list whole](copy-with-few-keepers.md)
+- [An origin never followed a correction of its clock](corrected-clock-never-followed.md)
+- [The console lost the counts of viewers whose line had stalled](counts-lost-in-a-stall.md)
+- [The console miscounted what the other origin had and had not archived](counts-of-the-other-origin.md)
+- [The later joiners of one address went before viewers of another class](crowded-address-jumps-classes.md)
+- [Several downloads from a last holder at 100 kbps failed](crowded-slow-holder.md)
+- [A cut to a telescope that had just reconnected aired its backlog](cut-airs-a-backlog.md)
+- [A cut to a telescope that had slowed to under half speed was never made](cut-to-a-slow-camera.md)
+- [A cut to a late telescope cost players seconds](cut-to-late-telescope.md)
+- [A half with a damaged label was never mended or handed over](damaged-half-label.md)
+- [Three damaged halves did not mend each other](damaged-halves-stay-damaged.md)
+- [One damaged header ended the input from a pipe](damaged-header-ends-pipe.md)
+- [A damaged played-*.json was never mended](damaged-played-record.md)
+- [A dead backup cost a joiner a retry for each referral](dead-backup-costs-referrals.md)
+- [The rate, title and markers rolled back](decisions-rolled-back.md)
+- [A keeper whose drive was away for 3 s was ignored for a day](drive-blip-distrust.md)
+- [A process that started before its drive was mounted took the real folder for its own](drive-mounted-late.md)
+- [A loss within 30 s of a drop was not counted](drop-hides-a-loss.md)
+- [Seconds that were dropped for the rate were counted again as lost](dropped-seconds-counted-as-lost.md)
+- [`--dry-run` left out a file that would undo a correction](dry-run-hides-undone-correction.md)
+- [Dual-stack viewers forgot an address family](dual-stack-forgets-a-family.md)
+- [An edition's link and its last line were read loosely](edition-links.md)
+- [Two empty keepers that retired together waited for each other](empty-keepers-retire-together.md)
+- [An end discarded what a late source had made on air](end-discards-backlog.md)
+- [A parent could make a playing relay useless to joiners](endless-trial.md)
+- [An entry relay that many had asked was taken for a NAT](entry-relay-never-open.md)
+- [A restarted origin counted the other's unfinished entries as archived](excess-after-a-restart.md)
+- [`--exclude` left out everything, and `add` exited with 0](exclude-folder-above.md)
+- [`--exclude` silently missed private files](exclude-misses.md)
+- [`--exclude private` missed files outside the working folder](exclude-outside-working-folder.md)
+- [`--exclude` left out one of several named folders, and `add` exited with 0](exclude-skips-a-named-folder.md)
+- [The export followed the side of a split that had only a keeper](export-follows-side-without-people.md)
+- [A browser stopped in an export where the sound's sample rate changed](export-changes-sample-rate.md)
+- [An export said nothing of gaps at the ends of its span](export-hides-gaps-at-ends.md)
+- [After Ctrl-C, the export had a short chunk where viewers had the whole second](export-keeps-short-chunk.md)
+- [A backup that started alone numbered the show below its earlier part](export-out-of-order-after-restore.md)
+- [An export up to a chunk number went on past that chunk](export-span-overshoots.md)
+- [A failed first start made the archive count as lost for good](failed-first-start.md)
+- [One keeper's failing drive broke long lists, pages and mirrors](failing-drive-breaks-lists.md)
+- [A false age took the places of admitted viewers](false-returns.md)
+- [A viewer without UDP loses seconds under a far parent](far-parent-over-tcp.md)
+- [A camera with a fast clock was held back, and passed for live](fast-clock-held-back.md)
+- [With feeds 3 s or more apart, a takeover lost seconds](feeds-apart-lose-seconds.md)
+- [A few hosts could hold every connection](few-hosts-hold-every-connection.md)
+- [The fifth joiner from one address waited beside free slots](fifth-joiner-waits.md)
+- [Strangers could not fetch from a holder whose router filters only by address](filtered-holder-cannot-be-fetched.md)
+- [Firefox showed no picture of a stream with open GOPs](firefox-open-gop.md)
+- [A Firefox relay took children that it could not feed](firefox-relay-at-high-rates.md)
+- [A half-written FITS extension was archived for good](fits-half-written.md)
+- [New flags never took effect while a backup ran](flags-lost-with-backup.md)
+- [One flipped bit in origin.key started another broadcast](flipped-key.md)
+- [An origin that missed over 200 removals brought the earliest back](forgotten-removal-comes-back.md)
+- [A test of making room relied on where the fourth copies fell](fourth-copies-test-relied-on-chance.md)
+- [Ordinary frames were listed under the wrong time](frame-times.md)
+- [A chunk that found the queue full was neither sheltered nor counted](full-queue-chunk.md)
+- [A station whose disk was full made every catalogue grow without end](full-receipt-floods-catalogue.md)
+- [A gateway at its cap served a dead playlist](gateway-at-its-cap.md)
+- [A hung or restarted gateway cost the players behind nginx](gateway-behind-nginx.md)
+- [After a gap, VLC on a gateway waited for as long again](gateway-gap-freezes-vlc.md)
+- [A page with a gateway blamed the network, and hid the countdown](gateway-hides-countdown.md)
+- [An origin that was away ended every gateway player](gateway-origin-away.md)
+- [The gateway fallback never played a stream that has only recovery points](gateway-recovery-points.md)
+- [Every gateway refused its playlist while the source was late](gateway-refuses-late-source.md)
+- [When a split healed, a gateway gave one number to two segments](gateway-repeats-numbers-after-split.md)
+- [A gateway's sequence went back after a restart with the clock set back](gateway-sequence-falls.md)
+- [A gateway's players skipped to the next keyframe at a takeover](gateway-skips-at-takeover.md)
+- [Gateways disagree after a split in which an origin restarted](gateways-disagree-after-split.md)
+- [The replay leaves out a second that only the earlier run has](replay-fills-no-hole-from-earlier-run.md)
+- [A file that was sent at once by RTMP lost its end](rtmp-file-loses-its-end.md)
+- [ffmpeg lost a second at a takeover, at a gateway and in the replay](timestamps-go-back-at-takeover.md)
+- [`get` by an older version's SHA-256 gave it the plain name](get-by-hash-takes-the-name.md)
+- [A power cut left files that `get` had reported empty](get-power-cut.md)
+- [A start without the key could leave the broadcast's records in another folder](half-set-aside.md)
+- [A file with only halves left never got a whole copy again](halves-never-rebuilt.md)
+- [A restarted origin took the show back before it was in step](hand-back-out-of-step.md)
+- [The first origin took the show back while its feed was far behind](hand-back-to-late-feed.md)
+- [A hand-back wiped the programme, and a takeover forgot the cut](hand-back-wipes-programme.md)
+- [A port that was forwarded by hand was never tested](hand-forwarded-port.md)
+- [After a change of sample rate, ffmpeg and mpv played HLS at the wrong pitch](hls-pitch.md)
+- [ffmpeg, mpv and VLC gave up before the show began](hls-players-give-up.md)
+- [The last holder had a new address, and `get` did not try it](holder-at-new-address.md)
+- [A drive that hung stopped a keeper, with no warning](hung-drive.md)
+- [A keeper whose drive hung went on offering room, and held its callers up](hung-keeper-offers-room.md)
+- [An origin with no source or no audience displaced one that had both](idle-origin-outranks.md)
+- [A second computer in the same home proved a relay open over IPv6](ipv6-housemate-proves-open.md)
+- [A relay took a joiner while one of its children was late](joiner-beside-a-late-child.md)
+- [Slots that the backup lent to viewers in need went to joiners](lent-slots-go-to-joiners.md)
+- [A relay displaced a child while one was late](exchange-beside-a-late-child.md)
+- [A long exposure brought sound from the time off air into the show](long-exposure-carries-off-air-sound.md)
+- [A mirror listed versions that it then said were not there](mirror-404-for-many-versions.md)
+- [A second withdrawal moved a name's date back](mirror-date-goes-back.md)
+- [A viewer on a narrow line kept free slots from the queue](narrow-viewer-keeps-slots.md)
+- [A keeper that was open in both address families was called in only one](keeper-called-in-one-family.md)
+- [A keeper's start deleted its owner's files in `archive/incoming`](keeper-deletes-owners-files.md)
+- [One dishonest keeper could leave files out of a list](keeper-leaves-files-out.md)
+- [A power cut could lose a chunk that viewers had played](last-chunk-unsynced.md)
+- [The last second before an end was neither archived nor counted](last-second-before-an-end.md)
+- [A backup with a later feed did not fill a short hole in the other's](late-backup-leaves-a-hole.md)
+- [A request that its station had given up could replace a file that was added again since](late-request-after-a-repeat.md)
+- [An encoder that caught up lost seconds from the archive](late-source-loses-seconds.md)
+- [A later `add` hid a file's first copies](later-add-hides-copies.md)
+- [A backup with a later feed lost or repeated seconds at a pause, an end or a reopening](later-feed-at-a-pause-or-an-end.md)
+- [A viewer blamed its own line for a lying parent's trickle](liar-passes-for-a-slow-line.md)
+- [A listed segment was gone after 12 s](listed-segment-gone.md)
+- [`/live.ts` began with a picture of any age](live-ts-starts-stale.md)
+- [HLS never listed the pictures of long exposures](long-exposure-hls.md)
+- [`ls` of a large withdrawn folder exited with 0](long-list-withdrawn.md)
+- [At low rates a full tree took more viewers than it could feed](low-rate-overbooks.md)
+- [A keeper's traffic was not saved after its drive was replugged](mark-dead-handle.md)
+- [Relays were measured through other viewers' narrow downlinks](measured-through-narrow-downlinks.md)
+- [A failed mend left a stub that counted as a copy](mend-stub.md)
+- [Mirrors kept withdrawn bytes, and missed corrections](mirror-misses-correction.md)
+- [The documented `rclone sync` emptied a mirror](mirror-sync-deletes.md)
+- [Revoking a mistyped name exited with 0 where the stations had not been authorised](mistyped-revocation-elsewhere.md)
+- [The pages said that a moment was lost at a takeover that lost nothing](moment-lost-at-takeover.md)
+- [A month that the clock had shown too early began with the last month's traffic](month-shown-too-early.md)
+- [An origin whose address changed with no break got no more decisions](moved-origin-misses-decisions.md)
+- [A half whose label was damaged before the upgrade kept its keeper from retiring](nameless-half-blocks-retiring.md)
+- [`get`, the mirror, the ZIP and the page named files in different ways](names-on-disk.md)
+- [A keeper at 100 kbps held archiving up while it took over another's shelves](narrow-keeper-stalls-at-a-hand-over.md)
+- [A neighbour's TCP connection could take a viewer's stream](neighbour-takes-stream-over-tcp.md)
+- [A new key kept the leaked key's token and stream key](new-key-old-secrets.md)
+- [A new port at its NAT ended a home's relaying](new-port-looks-symmetric.md)
+- [After a restart or a takeover, a crowded address's joiners went first](new-run-forgets-crowded-address.md)
+- [Commands said "no origin runs" just after the origin had started](no-origin-runs-while-it-starts.md)
+- [The backup never took over for stations](no-takeover-for-stations.md)
+- [An origin that was cut off archived video from after the end](off-air-after-a-restart.md)
+- [Video from while the broadcast was ended was archived](off-air-video-archived.md)
+- [An origin on an old disk let a revoked station in](old-disk-lacks-a-revocation.md)
+- [An old end ended the running show](old-end-ends-show.md)
+- [The program's page said "Live" over the exposure before](old-exposure-says-live.md)
+- [An old copy of origin.key brought back a token and a stream key that had been replaced](old-key-brings-back-secrets.md)
+- [A leaked token survived on the backup origin](old-secrets-file-beats-new-key.md)
+- [Two keepers of one home counted as two hosts](one-home-in-two-families.md)
+- [One host could use up the origin's answers to newcomers](one-host-uses-up-answers.md)
+- [One late slice cost a viewer six chunks](one-slice-costs-six-chunks.md)
+- [One unreadable file stopped a whole keeper](one-unreadable-file.md)
+- [After an outage of its upload alone, a full origin lets joiners in](one-way-outage.md)
+- [A viewer shunned the only free place for 20 s](only-place-is-avoided.md)
+- [After 257 starts, a correction's order was unknown](order-after-many-runs.md)
+- [A keeper on the origin's computer counted among the five copies](origin-computer-among-five.md)
+- [An origin refused or took apart folders that the third release had taken](origin-folder-taken-apart.md)
+- [The origin held a live encoder back for good](origin-holds-live-encoder.md)
+- [Both origins acted for good after one had moved](origin-moves.md)
+- [A fault at the origin cut away from a healthy telescope](origin-pause-cuts-telescope.md)
+- [A first origin that reached only the backup kept the show](origin-reaches-only-backup.md)
+- [An origin that could not look up its own name archived nothing](origin-without-own-name.md)
+- [After a few cuts, two origins cut one stream into different chunks](origins-cut-apart.md)
+- [Two origins cut one stream differently if its keyframes were not whole seconds apart](origins-cut-out-of-phase.md)
+- [Two origins that dated one source over 8 s apart lost the difference at a takeover](origins-date-far-apart.md)
+- [Two origins fell out of step again after the Backup card said "ready"](out-of-step-after-ready.md)
+- [A viewer whose outgoing UDP was blocked needed 17 s to turn to TCP](outgoing-udp-blocked.md)
+- [After the upgrade, full keepers learnt of no revocation or withdrawal](overdrawn-keepers-deaf.md)
+- [The page stayed frozen after "Go on air again"](page-frozen-after-reopening.md)
+- [After a reopening, the page said "Live" over the last picture from before the end](page-live-over-last-picture.md)
+- [One failed download was the end of the page](page-load-is-final.md)
+- [A page that was written with no origin waited for the show for ever](page-without-origin-waits.md)
+- [The page stayed on "Starting" at a host that drops a folder's slash](page-without-slash.md)
+- [Things that the pages said or did wrongly](pages-false-statements.md)
+- [A panic under an HTTP handler left a peer half changed](panic-half-changes-peer.md)
+- [A relay could keep the bulletin from the viewers below it](parent-withholds-bulletin.md)
+- [After a long pause of the viewer, players stayed 4 s later for good](pause-leaves-players-late.md)
+- [The replay listed a pause of the encoder's clock as a long exposure](pause-listed-as-exposure.md)
+- [After a camera's pause, a stream on a modest line stayed misdated](pause-on-a-modest-line.md)
+- [A paused terminal froze a peer](paused-terminal.md)
+- [The queue got the places of those who were watching](places-lost-with-the-origin.md)
+- [A page that had played never turned to the gateway](played-page-ignores-gateway.md)
+- [A pledge of 70 MB took 86 MB](pledge-clusters.md)
+- [Posted chunks broke the replay for good](posted-chunks-break-replay.md)
+- [Seconds that a power cut took were not counted](power-cut-loss-not-counted.md)
+- [The console misjudged the programme's room](programme-room.md)
+- [One lost packet from the encoder stopped every page in Chromium](pages-stop-at-refused-video.md)
+- [A restored origin published a file that had been withdrawn](publish-while-recovering.md)
+- [`publish` signed an edition with a file that could not be fetched](publish-damaged-file.md)
+- [A queued joiner never learnt a lowered rate](queue-keeps-old-rate.md)
+- [A short queue had no order, and a lone joiner passed for a crowd](queue-order.md)
+- [An origin on an old disk reopened a broadcast whose end only queued viewers knew of](queued-viewer-cannot-show-the-end.md)
+- [Viewers played seconds again between origins whose clocks were far apart](repeat-between-far-clocks.md)
+- [A viewer kept an end that it had seen taken back](end-outlives-a-reopening.md)
+- [An encoder that is a little too slow passed for live](queueing-encoder-passes-for-live.md)
+- [A raise of the rate did not ask, and viewers lost the stream](raise-does-not-ask.md)
+- [After a raise of the rate, homes kept an upload figure that the old rate had capped](raise-keeps-old-upload.md)
+- [With rare keyframes, the pages threw away the video that they were playing](rare-keyframes-freeze-pages.md)
+- [An older version fetched through a receipt replaced its correction](receipt-hash-replaces-correction.md)
+- [The Archive page's replay stopped at a pause in ffmpeg's pictures](replay-stops-at-ffmpegs-pause.md)
+- [The Archive page never offered the replay if its list was slow to come](replay-gives-up-on-slow-list.md)
+- [With open GOPs, a seek in the Archive page's replay landed at an earlier place](replay-seek-lands-earlier.md)
+- [The Archive page's replay left out seconds after a change of encoder](replay-drops-seconds-at-new-encoder.md)
+- [After the Archive page had given up on the decoder, Play went to the show's end](replay-skips-on-after-giving-up.md)
+- [A receipt failed its folder once a withdrawn version had been replaced](receipt-lists-withdrawn-version.md)
+- [After going back in the replay, the page gave a wrong time](replay-clock-after-going-back.md)
+- [A second `rclone sync` deleted names with a tab or a line break](rclone-deletes-odd-names.md)
+- [A keeper on a read-only drive served nothing](read-only-keeper.md)
+- [A ready backup refused every station](ready-backup-refuses-stations.md)
+- [The backup was called ready while a takeover would have cost two seconds](ready-before-dates-agree.md)
+- [A damaged line of a receipt was passed over in silence](receipt-damaged-line.md)
+- [`verify` misjudged downloads](receipt-from-get.md)
+- [An encoder that reconnected stayed seconds late for good](reconnected-feed-stays-late.md)
+- [A recording that the other origin played again cut the first run from the replay](recording-played-again-cuts-replay.md)
+- [An origin on an empty disk took the word of a backup that had been away](recovery-from-a-stale-backup.md)
+- [Viewers without UDP try relays whose TCP port is closed](relay-closed-to-tcp.md)
+- [A quick restart beside a small backup made the show change hands four times](relief-is-overruled.md)
+- [A removed telescope went on air through the backup](removed-telescope-on-air.md)
+- [An end and a reopening left seconds out with no gap](reopening-hides-gap.md)
+- [A slow camera whose pictures ffmpeg repeats looked like a line that keeps stalling](repeated-exposures-look-like-stalls.md)
+- [One process number hid any number of joins](repeats-hide-joins.md)
+- [The browser's replay counted a pause of the encoder as video](replay-bar-counts-a-pause.md)
+- [The replay's chapters ignored a correction](replay-chapters.md)
+- [The browser's replay hung where the encoder was restarted](replay-hangs-at-a-hole.md)
+- [The browser's replay stood still for good where pictures had been dropped](replay-hangs-at-dropped-pictures.md)
+- [The browser's replay hung at an exposure of over 15 s](replay-hangs-on-long-exposure.md)
+- [VLC stopped at the first hole in a replay](replay-hole-stops-vlc.md)
+- [The Archive page's replay never showed the seconds before a pause in the pictures](replay-loses-seconds-before-a-pause.md)
+- [The replay of long exposures was short and silent](replay-of-long-exposures.md)
+- [After a takeover, the replay took the backup's copies for the chunks that were on air](replay-prefers-unseen-twins.md)
+- [One request for the replay could fill a viewer's memory](replay-query-fills-memory.md)
+- [A restart during a split put a stretch in the replay twice](replay-repeats-after-restart.md)
+- [The replay dropped what was on air, for video that nobody saw](replay-shows-unseen-origin.md)
+- [The browser's replay stalls on a lossy line](replay-stalls-under-loss.md)
+- [A parent flooded a narrow line whose reports came out of order](reports-inflate-the-rate.md)
+- [Adding again revived a replaced version of another file](rerun-revives-version.md)
+- [A restart of an origin that was cut off undid an end or a reopening](restart-echoes-own-end.md)
+- [One origin forgot the cut, the programme or a correction](restart-forgets-decisions.md)
+- [After all relays restarted, the tree regrew one level at a time](restarted-relays-regrow-slowly.md)
+- [A restarted server was not let back into a full show](restarted-server-is-not-answered.md)
+- [An origin restored from its key lost decisions, or had them rolled back](restore-loses-decisions.md)
+- [An origin on a restored folder served its old list as whole](restored-origin-empties-mirror.md)
+- [A restored origin took the show back, and then refused every station](restored-origin-takes-back-too-soon.md)
+- [Two starts from one copy of a disk can share a chunk number](restores-can-share-a-number.md)
+- [An interrupted retirement exited with 0](retire-interrupted.md)
+- [A keeper that started without its drive retired the earlier copy below it](retire-on-copy-below-drive.md)
+- [A keeper on a read-only drive never finished retiring](retire-on-read-only-drive.md)
+- [`--retire` exited with 0 if it was stopped while it waited for its drive](retire-stopped-while-waiting.md)
+- [A keeper could never retire with chunks that too few keepers took](retire-stuck-on-unlisted-chunks.md)
+- [Retiring with another broadcast's link deleted the shelves](retire-with-other-link.md)
+- [`--retire` reported success while the archive's drive was not mounted](retire-without-archive-drive.md)
+- [False statements about a retired keeper](retired-keeper-statements.md)
+- [Retiring keepers took withdrawals and revocations with them](retiring-loses-decisions.md)
+- [A revocation at the origin that stood by did not hold](revoke-at-standby.md)
+- [Revoking a name in another Unicode form revoked nothing](revoke-name.md)
+- [A rush doubled the depth of a thin tree](rush-doubles-a-thin-tree.md)
+- [One second was lost at a takeover, in three ways](second-lost-at-takeover.md)
+- [`get` gave up at once on a second outage, and never on a busy holder](second-outage.md)
+- [Removing a telescope on both consoles gave an error](second-removal-refused.md)
+- [After a reopening during a split, the export had one second twice](second-twice-after-reopening.md)
+- [A running origin wrote over an edit of `secrets.json`](secrets-edit-overwritten.md)
+- [A restored origin kept a leaked token while three keepers were off](secrets-wait-for-recovery.md)
+- [Faults that were seen once, tried again](seen-once.md)
+- [A server could not join while phones held the origin's places](server-cannot-join.md)
+- [A server that was back from an outage was starved for good](server-starves-after-outage.md)
+- [A public relay stayed "not open" for minutes](server-stays-not-open.md)
+- [A service was installed with settings that cannot work](service-settings.md)
+- [After each Ctrl-C, the export said that two origins had shown different pictures](short-last-chunk-is-a-rival.md)
+- [A short outage of the first origin's site cost seconds only if there was a backup](site-outage-loses-seconds.md)
+- [`site` wrote the public page into the origin's data folder](site-in-data-folder.md)
+- [`umbra site` failed once the origin's name was gone](site-without-origin-name.md)
+- [An origin kept its slots for viewers that had left long ago](slots-kept-for-the-long-gone.md)
+- [A camera with a slow clock fell ever further behind](slow-clock-stays-late.md)
+- [A lower pledge could cost an acknowledged copy while extra ones would have done](slow-deletion-costs-acknowledged-copy.md)
+- [A keeper over 2 s of round trip away never counts](slow-holder-never-counts.md)
+- [Slow holders kept a peer's other downloads waiting](slow-holders-block-fast.md)
+- [Transfers starved on slow lines](slow-lines-starve.md)
+- [`get` by name gave an older version while a slow origin knew the newer](slow-origin-older-version.md)
+- [A slow path to one keeper held an add up](slow-path-holds-add.md)
+- [Keepers that pass pieces on slowly held an add up](slow-pulls-hold-add.md)
+- [A viewer keeps serving an old list after a short outage](slow-search-keeps-an-old-list.md)
+- [A fault of 3 s cost more with a small backup than with none](small-backup-longer-faults.md)
+- [A small backup turned a short freeze into lost seconds](small-backup.md)
+- [An origin on a snapshot, or on an early copy, let a revoked station in](snapshot-lacks-a-revocation.md)
+- [After a short hole, the sound ran ahead of the picture for up to 2 s](sound-early-after-a-hole.md)
+- [After a long pause of the picture, the sound stayed late for good](sound-late-after-camera-pause.md)
+- [A list claimed to be complete for a time in which the other origin had archived a file](span-in-a-split.md)
+- [After a split, players decoded one telescope's frames on another's picture](splice-joins-other-pictures.md)
+- [When a split healed, viewers played a second twice or lost one](split-heals-with-a-repeat.md)
+- [SRT lost what was sent during a freeze of the origin, and its last frames](srt-loses-frames.md)
+- [Video that SRT lost was counted nowhere](srt-loss-not-counted.md)
+- [A second origin took an SRT port that was in use](srt-port-shared.md)
+- [An SRT encoder that reconnected with a queue stayed late, and passed for live](srt-queue-stays-late.md)
+- [A chunk was called archived with one real copy](stale-acks.md)
+- [A stall made a narrow line pass for a wide one](stall-makes-a-line-wide.md)
+- [A relay that had been frozen fed a child that had left](stall-passes-for-distance.md)
+- [An outage of the backup's line changed the telescope for everybody](stand-in-overrules-the-cut.md)
+- [The console that stood by confirmed decisions, and dropped them](standby-drops-decisions.md)
+- [Chunks stayed on the origin that stood by, while the other said "safe"](standby-keeps-its-spool.md)
+- [A standby went on sending a stream that nobody wanted](standby-keeps-sending.md)
+- [The console that stood by said "At risk" all through a healthy show](standby-says-at-risk.md)
+- [The origin that stands by could see a risk in a healthy show](standby-sees-a-false-risk.md)
+- [A station that was restarted between two tries left its correction with "order unknown"](station-restart-forgets-places.md)
+- [A title card's seconds were taken for each other](still-picture-passes-for-a-repeat.md)
+- [A stranger's word on depth and on notes was trusted](strangers-word-on-depth-and-notes.md)
+- [Relays took more children than their upload feeds](stronger-origin-overbooks.md)
+- [A viewer stayed on TCP, and on a dead connection](stuck-on-tcp.md)
+- [A takeover just after a cut lost the new telescope's first seconds](takeover-after-cut.md)
+- [After a takeover the queue was let in on both origins' uploads](takeover-lets-queue-overbook.md)
+- [A takeover replaced a shown second with one that was never shown](takeover-replaces-shown-second.md)
+- [A test that came over TCP made a relay "open" for UDP](tcp-test-proves-udp.md)
+- [The documented command for two origins dropped frames](tee-recipe-drops-frames.md)
+- [An edition with a telescope named `edition.jsonl` could not be fetched](telescope-named-as-edition.md)
+- [The test of two origins on one key passed only by chance](two-origins-test-by-chance.md)
+- [Tests raced an origin's start, and a dial's timeout](tests-raced-a-start-and-a-dial.md)
+- [One freeze left a confirmed correction with "order unknown"](unheard-entry-rivals-correction.md)
+- [A fast peer had no limit on TLS handshakes](unlimited-handshakes.md)
+- [A data folder below a folder of mode 711 could not be used](unlistable-parent.md)
+- [Unread events stopped the archive](unread-events.md)
+- [The upload limit did not hold for every byte](upload-limit-passed.md)
+- [UPnP asked the proxy](upnp-through-proxy.md)
+- [An unchanged --reopen undid a later end after a restore](usual-reopen-flag.md)
+- [`verify --data` passed a damaged roster](verify-data-passes-damaged-lists.md)
+- [`verify` waited anew for each shelf of a holder that had left](verify-waits-for-each-shelf.md)
+- [Viewers forgot a backup that their link lacked](viewer-forgets-backup.md)
+- [After a pause in the pictures, VLC froze for good on HLS](vlc-stops-at-dropped-pictures.md)
+- [A watch at the origin ended when the origin restarted](watch-at-origin-ends-at-restart.md)
+- [A watch missed a frame that came and went while it was adding others](watch-blind-during-a-pass.md)
+- [`add --watch` ended when the origin restarted and keepers were late](watch-dies-at-origin-restart.md)
+- [A watch exited with 1 after a chmod or a hard link](watch-fails-after-chmod.md)
+- [A watch took a scratch file for a frame, and a frame for a scratch file](watch-misjudges-files-around-a-pass.md)
+- [A watch failed because its folder was away for a moment](watch-share-away.md)
+- [A stopped watch exited with 0 and left a frame out](watch-stopped.md)
+- [The documented wget command cut a mirror's good files short](wget-truncates-mirror.md)
+- [rclone fails once a mirrored file's name has become a folder's](rclone-file-becomes-folder.md)
+- [Withdrawing by SHA-256 took every name with those bytes](withdraw-hash-takes-other-names.md)
+- [No file could be withdrawn while an edition was out of reach](withdrawal-needs-editions-keepers.md)
+- [After a large withdrawal every page cost half a second](withdrawals-slow-pages.md)
+- [A keeper and an origin took the folder below an unmounted drive for their own](writes-below-the-mount.md)

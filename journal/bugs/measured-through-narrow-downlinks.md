@@ -1,0 +1,21 @@
+# Relays were measured through other viewers' narrow downlinks
+
+**Found by** an outside test of a rush in which every viewer can download 3 Mbps of a 2 Mbps stream.
+
+**How it showed.** The uploads could feed twice the crowd, but 72 of 260 viewers never played.
+
+**Cause.** A figure cannot exceed what the partner's downlink has left beside the stream, so most relays measured one slot or none. The test for more upload needs children, which those without a slot never get.
+
+**Fix.** A partner already says when it can rule out its own downlink. If it does not, and the figure is under twice the stream's rate, the peer has the origin time it, once.
+Browsers do not, and nor does anyone in an audience of 2,000 or more, because the origin times only a few peers at once.
+
+**Tests.** The transcript `measure-by-the-origin`, and TestARushOnNarrowDownloadsFindsTheRoom.
+
+| Seeds 1 to 3 | Chunks not played, of about 3,700 | Viewers that waited beside free room | Join p50 |
+| --- | --- | --- | --- |
+| Before | 1,452 to 1,636 | 149 to 163 | 12 to 20 s |
+| With this rule alone | 20 to 387 | 3 to 65 | 3.5 to 7.1 s |
+
+**Cost.** One more connection to the origin, and one more measurement, for each such peer.
+
+**What is left.** Some still wait for 10 to 15 s, because the origin times a few at a time, and because [joiners wait while anyone is late](../late-viewers-first.md).
