@@ -75,12 +75,12 @@ func TestPlayed(t *testing.T) {
 	s.Gap(41, 42)
 	s.Chunk(chunkOf(43, nil))
 	s.Close()
-	want := `{"event":"state","state":"live"}
-{"event":"chunk","seq":40,"size":4}
+	want := `{"event":"state","state":"live","picture":"full"}
+{"event":"chunk","seq":40,"size":4,"picture":"full"}
 one
-{"event":"state","state":"behind"}
-{"event":"gap","from":41,"to":42}
-{"event":"chunk","seq":43,"size":0}
+{"event":"state","state":"behind","picture":"full"}
+{"event":"gap","from":41,"to":42,"picture":"full"}
+{"event":"chunk","seq":43,"size":0,"picture":"full"}
 `
 	if got, err := io.ReadAll(resp.Body); err != nil || string(got) != want {
 		t.Errorf("got %q, %v", got, err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 )
 
@@ -68,11 +69,11 @@ func (h *Hub) servePlayed(w http.ResponseWriter, r *http.Request) {
 func (e event) write(w io.Writer) error {
 	switch e.kind {
 	case record.State:
-		return record.WriteState(w, string(e.state))
+		return record.WriteState(w, chunk.Full, string(e.state))
 	case record.Gap:
-		return record.WriteGap(w, e.from, e.to)
+		return record.WriteGap(w, chunk.Full, e.from, e.to)
 	case record.Chunk:
-		return record.WriteChunk(w, e.from, e.chunk.Parts...)
+		return record.WriteChunk(w, chunk.Full, e.from, e.chunk.Parts...)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"umbra/internal/stream/chunk"
 	"umbra/lab/netmodel"
 	"umbra/lab/report"
 	"umbra/lab/scenario"
@@ -19,6 +20,8 @@ type host struct {
 	rates      []rateChange    // only for a host that was throttled
 	struck     []time.Duration // when a fault began or ended on the line
 	muted      spans
+	housemates int     // the other hosts on its line
+	downloaded []int64 // a building's bytes of stream, in each second
 }
 
 // Connection describes what a host can reach and take in.
@@ -57,7 +60,6 @@ func (p *partition) parts(a, b HostID) bool {
 }
 
 type process struct {
-	id        ProcID
 	peer      PeerID
 	host      HostID
 	origin    bool
@@ -81,6 +83,9 @@ func (c *Checker) AddHost(uploadMbps float64) HostID {
 // Connect describes a new host's connection. line is the first host that had its line, which may be itself.
 func (c *Checker) Connect(id, line HostID, connection Connection) {
 	c.hosts[id].line, c.hosts[id].Connection = line, connection
+	if line != id {
+		c.hosts[line].housemates++
+	}
 }
 
 // AddPeer numbers a new peer.
@@ -92,7 +97,8 @@ func (c *Checker) AddPeer() PeerID {
 // Start records a new process and numbers it. With sameDisk, its chunk numbers
 // must go on rising from those of the peer's last process.
 func (c *Checker) Start(at time.Duration, peer PeerID, on HostID, sameDisk bool) ProcID {
-	p := &process{id: ProcID(len(c.procs)), peer: peer, host: on, earlier: NoProc, life: span{at, forever}, record: newRecord()}
+	p := &process{peer: peer, host: on, earlier: NoProc, life: span{at, forever}}
+	p.track = newTrack(chunk.Full, &findings{id: ProcID(len(c.procs))})
 	p.origin = slices.Contains(c.origins.peers, peer)
 	if lives := c.peers[peer]; sameDisk && len(lives) > 0 {
 		p.earlier = lives[len(lives)-1]

@@ -10,7 +10,7 @@
 // process's records from /played keep their order.
 //
 // A Checker has no lock. Observe and SawStream may run concurrently for different
-// processes; every other call needs the Checker to itself.
+// processes, and SawDownload for different lines; every other call needs the Checker to itself.
 package check
 
 import (
@@ -50,6 +50,8 @@ const (
 	bestSlotMbps = 3
 	neededCopies = 3
 )
+
+const bytesPerMegabit = 1e6 / 8
 
 // The kinds of violation.
 const (

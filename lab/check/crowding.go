@@ -22,8 +22,8 @@ func (j *joinerJudge) judgeCrowdedOut(v viewer, run span) (found bool) {
 	if j.disturbed.overlaps(span{run.from, run.from + 1}) && !j.onlyCrowded(v, parent, run.from) {
 		return false
 	}
-	for _, joiner := range j.admittedDuring(max(v.admitted+1, run.from-recentJoin), run.from+noticeLimit) {
-		if line, _, ok := j.uplinkTaken(joiner); ok && line == j.lineOf(parent) {
+	for _, joiner := range j.newcomers.during(max(v.admitted+1, run.from-recentJoin), run.from+noticeLimit) {
+		if line, _, ok := j.uplinkTaken(joiner); ok && line == j.lineOf(parent) && joiner.id != v.id {
 			v.violate(LostToJoiner, run.from, "lost %.0f chunks under process %d, whose line took on process %d at %.1f s, with no fault or departure to explain it",
 				run.length().Seconds(), parent, joiner.id, joiner.admitted.Seconds())
 			return true
@@ -62,7 +62,7 @@ func (j *joinerJudge) onlyCrowded(v viewer, parent ProcID, lost time.Duration) b
 			children++
 		}
 	}
-	return children > int(above.uploadAt(lost)/safeSlotMbps)
+	return children > int(above.uploadAt(lost)/j.slotMbps)
 }
 
 // troubled reports whether, during a window, a fault began or ended on the line of a process or of a parent of its, or such a parent left it.

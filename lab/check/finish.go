@@ -53,6 +53,7 @@ func (c *Checker) Finish(totals Totals) *report.Report {
 		}
 	}
 	room := c.newRoom(viewers)
+	room.markWide(viewers)
 	if s.CheckJoiners {
 		room.judgeJoiners(viewers)
 	}

@@ -22,25 +22,49 @@ const (
 // joinerJudge finds admitted viewers that lost a chunk to a joiner.
 type joinerJudge struct {
 	*room
-	joiners   []viewer          // all that were admitted, in that order
+	slotMbps  float64           // the upload that feeds one child with ease
+	joiners   admissions        // to the picture that is judged, or to a better one
+	newcomers admissions        // to either picture
+	short     []spans           // by group: when room was short for it
 	disturbed spans             // when a loss may come from a fault, or from a parent that left
 	stays     map[HostID][]stay // by the parent's line; nil until it is needed
 }
 
 // judgeJoiners applies while room is short for the viewer, by the safe slots or because somebody is queued.
 func (r *room) judgeJoiners(viewers []viewer) {
-	j := joinerJudge{room: r, disturbed: r.disturbed()}
-	j.joiners = slices.DeleteFunc(slices.Clone(viewers), func(v viewer) bool { return v.admitted == forever })
-	slices.SortStableFunc(j.joiners, func(a, b viewer) int { return cmp.Compare(a.admitted, b.admitted) })
-	crowded, queues := r.crowded(running), longQueues(viewers)
+	j := joinerJudge{room: r, slotMbps: safeSlotMbps, disturbed: r.disturbed(), short: r.crowded(running)}
+	j.joiners, j.newcomers = admitted(viewers), admitted(viewers, smallJoiners(viewers))
+	queues := longQueues(viewers)
+	for group, crowded := range j.short {
+		j.short[group] = union(crowded, queues)
+	}
 	for _, v := range j.joiners {
-		for _, run := range v.lostRuns() {
-			short := crowded[r.groupOf(v.host)].overlaps(run) || queues.overlaps(run)
-			if short && j.lineSuffices(v, run) && !j.judgeCrowdedOut(v, run) {
-				j.judgePassedOver(v, run)
-			}
+		j.judge(v)
+	}
+	if r.scenario.Stream.SmallMbps > 0 {
+		j.judgeSmallJoiners(viewers)
+	}
+}
+
+func (j *joinerJudge) judge(v viewer) {
+	for _, run := range v.lostRuns() {
+		if !j.short[j.groupOf(v.host)].overlaps(run) || !j.lineSuffices(v, run) {
+			continue
+		}
+		found := j.judgeCrowdedOut(v, run)
+		if !found {
+			j.judgePassedOver(v, run)
 		}
 	}
+}
+
+// admissions are viewers in the order in which they were admitted.
+type admissions []viewer
+
+func admitted(viewers ...[]viewer) admissions {
+	all := slices.DeleteFunc(slices.Concat(viewers...), func(v viewer) bool { return v.admitted == forever })
+	slices.SortStableFunc(all, func(a, b viewer) int { return cmp.Compare(a.admitted, b.admitted) })
+	return all
 }
 
 // lastParent is the latest parent that the process had taken by a time, even if it has lost it since.
@@ -53,7 +77,7 @@ func (p *process) lastParent(by time.Duration) ProcID {
 	return NoProc
 }
 
-func (p *process) playedInTime(index int) bool { return p.lag(index) > 0 && p.lag(index) <= liveLimit }
+func (t *track) playedInTime(index int) bool { return t.lag(index) > 0 && t.lag(index) <= liveLimit }
 
 // firstChunkFrom is the first chunk that begins at or after a time.
 func firstChunkFrom(at time.Duration) int { return int((max(at, 0) + time.Second - 1) / time.Second) }
@@ -87,12 +111,12 @@ func (j *joinerJudge) sharers(v viewer, during span) (count int) {
 	return count
 }
 
-func (j *joinerJudge) admittedDuring(from, to time.Duration) []viewer {
+func (a admissions) during(from, to time.Duration) []viewer {
 	index := func(at time.Duration) int {
-		i, _ := slices.BinarySearchFunc(j.joiners, at, func(v viewer, at time.Duration) int { return cmp.Compare(v.admitted, at) })
+		i, _ := slices.BinarySearchFunc(a, at, func(v viewer, at time.Duration) int { return cmp.Compare(v.admitted, at) })
 		return i
 	}
-	return j.joiners[index(from):index(max(from, to))]
+	return a[index(from):index(max(from, to))]
 }
 
 // uplinkTaken returns the line whose uplink a joiner began to use, and the parent on it.
@@ -110,7 +134,7 @@ func (c *Checker) lineOf(id ProcID) HostID { return c.hosts[c.procs[id].host].li
 // judgePassedOver finds a viewer that went on losing chunks, whatever began the loss, while a
 // joiner that brings no room was admitted to a place that the viewer could reach, and played them.
 func (j *joinerJudge) judgePassedOver(v viewer, run span) {
-	for _, joiner := range j.admittedDuring(run.from+noticeLimit, run.to) {
+	for _, joiner := range j.joiners.during(run.from+noticeLimit, run.to) {
 		_, parent, ok := j.uplinkTaken(joiner)
 		if own := &j.hosts[j.lineOf(joiner.id)]; !ok || own.Kind != scenario.Phone && own.uploadAt(joiner.admitted) >= j.scenario.Stream.Mbps {
 			continue

@@ -18,6 +18,7 @@ func (lv live) report(r *report.Report, viewers []viewer, traffic []Traffic) {
 	lv.reportChunks(r, t)
 	lv.reportCrowd(r, t, viewers)
 	lv.reportJoins(r, viewers)
+	lv.reportPictures(r, viewers)
 	lv.reportRecovery(r, viewers)
 	lv.reportTraffic(r, traffic)
 	lv.reportTree(r)
@@ -28,24 +29,29 @@ func (lv live) reportChunks(r *report.Report, t *tally) {
 	const window = 10
 	for i := range t.seconds {
 		s, row := &t.seconds[i], &r.Timeline[i]
-		row.AtS, row.Owed, row.Lost = i, s.owed, s.lost
+		row.AtS, row.Owed, row.Lost, row.Dark = i, s.owed, s.lost, s.dark
 		row.LagP50, row.LagP99 = binQuantile(s.lags[:], lagBin, 0.5), binQuantile(s.lags[:], lagBin, 0.99)
 	}
 	rows := slices.DeleteFunc(slices.Clone(r.Timeline), func(s report.Second) bool { return !lv.run.measured(Due(s.AtS)) || s.Owed == 0 })
 	for i, row := range rows {
 		r.Owed += row.Owed
 		r.Lost += row.Lost
+		r.Dark += row.Dark
 		if i > 0 && row.AtS+window-1 > rows[len(rows)-1].AtS {
 			continue // not a whole window
 		}
-		var owed, lost int64
+		var owed, lost, dark int64
 		for _, s := range r.Timeline[row.AtS:min(row.AtS+window, len(r.Timeline))] {
-			owed, lost = owed+s.Owed, lost+s.Lost
+			owed, lost, dark = owed+s.Owed, lost+s.Lost, dark+s.Dark
 		}
 		r.LostShareWorst10s = max(r.LostShareWorst10s, ratio(lost, owed))
+		r.DarkShareWorst10s = max(r.DarkShareWorst10s, ratio(dark, owed))
 	}
 	r.LostShare, r.LostAdmitted, r.LostOutside = ratio(r.Lost, r.Owed), t.lostAdmitted, t.lostOutside
 	r.LostAdmittedShare = ratio(r.LostAdmitted, r.Owed)
+	r.DarkShare = ratio(r.Dark, r.Owed)
+	r.Wide.Owed, r.Wide.Lost, r.Wide.LostAdmitted = t.wide.Owed, t.wide.Lost, t.wide.LostAdmitted
+	r.Wide.LostShare, r.Wide.LostAdmittedShare = ratio(t.wide.Lost, t.wide.Owed), ratio(t.wide.LostAdmitted, t.wide.Owed)
 	r.CleanShare = 1 - ratio(len(t.losses), t.owedViewers)
 
 	slices.SortFunc(t.losses, func(a, b report.Loss) int { return cmp.Or(b.Lost-a.Lost, a.Process-b.Process) })
@@ -137,7 +143,6 @@ func (lv live) reportRecovery(r *report.Report, viewers []viewer) {
 }
 
 func (lv live) reportTraffic(r *report.Report, traffic []Traffic) {
-	const bytesPerMegabit = 1e6 / 8
 	var carried, played int64
 	for i, t := range traffic[:min(len(traffic), len(r.Timeline))] {
 		r.Timeline[i].OriginMbps = float64(t.Origin) / bytesPerMegabit

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"umbra/internal/stream/chunk"
 	"umbra/lab/report"
 )
 
@@ -30,11 +31,12 @@ type Observation struct {
 	Kind    Kind
 	Proc    ProcID
 	At      time.Duration
+	Picture chunk.Picture // of a state, a gap, a chunk or a parent
 	State   string
 	Rule    string
 	Seq, To uint64
 	Size    int
-	Index   int // which of the source's chunks the bytes equal, or NotSource
+	Index   int // which of the source's chunks of that picture the bytes equal, or NotSource
 	Parent  ProcID
 }
 
@@ -54,15 +56,25 @@ const maxPerProcess = 4
 
 // record is what was seen of one process.
 type record struct {
-	admitted    time.Duration // forever until then
-	firstPlay   time.Duration // likewise
-	states      []stateChange
-	parents     []parentChange
+	track              // of the full picture
+	small       *track // nil if nothing was seen of it
+	screen      screen
 	readings    []reading // of an origin's figures
 	refusals    int
 	misreported int           // seconds on end in which too little came from the named parent
 	judgedAt    time.Duration // the end of the last second in which its stream was judged
 	played      int64         // bytes, from measure_from_s
+	breaches    []report.Violation
+}
+
+// track is what was seen of one picture at one process.
+type track struct {
+	*findings
+	picture   chunk.Picture
+	admitted  time.Duration // forever until then
+	firstPlay time.Duration // likewise
+	states    []stateChange
+	parents   []parentChange
 
 	// lags[i] is the lag of chunk firstIndex+i in ms, rounded up: 0 if it was
 	// not played, and longLag if it is in longLags.
@@ -73,10 +85,13 @@ type record struct {
 	lastSeq    uint64 // of the last chunk played
 	covered    uint64 // the highest number up to which all was played or reported missing
 	gapTo      uint64 // the highest number reported missing
+}
 
+// findings are the violations of one process.
+type findings struct {
+	id         ProcID
 	violations []report.Violation
 	violated   int
-	breaches   []report.Violation
 }
 
 const longLag = math.MaxUint16
@@ -97,35 +112,47 @@ type numbering struct {
 	index, count int
 }
 
-func newRecord() record { return record{admitted: forever, firstPlay: forever} }
+func newTrack(picture chunk.Picture, of *findings) track {
+	return track{findings: of, picture: picture, admitted: forever, firstPlay: forever}
+}
 
-func (p *process) violate(kind string, at time.Duration, format string, args ...any) {
-	if p.violated++; p.violated <= maxPerProcess {
-		p.violations = append(p.violations, violation(kind, p.id, at, format, args...))
+func (t *track) violate(kind string, at time.Duration, format string, args ...any) {
+	if t.picture == chunk.Small {
+		format = "in the small picture: " + format
+	}
+	t.violated++
+	if t.violated <= maxPerProcess {
+		t.violations = append(t.violations, violation(kind, t.id, at, format, args...))
 	}
 }
 
 // Observe takes in one observation.
 func (c *Checker) Observe(o Observation) {
 	p := c.procs[o.Proc]
+	t := p.trackOf(o.Picture)
+	if o.Picture == chunk.Small {
+		p.coverByFull()
+	}
 	switch o.Kind {
 	case SawState:
-		p.states = append(p.states, stateChange{roundUp(o.At), o.State})
+		t.states = append(t.states, stateChange{roundUp(o.At), o.State})
 		if o.State == stateLive {
-			p.admitted = min(p.admitted, o.At)
+			t.admitted = min(t.admitted, o.At)
 		}
 	case SawGap:
-		p.gap(o)
+		t.gap(o)
 	case SawChunk:
-		p.chunk(o)
-		if o.At >= c.scenario.MeasureFrom.D() && o.At <= c.end {
+		measured := c.measured(o.At) && o.At <= c.end
+		t.chunk(o)
+		p.show(o, measured)
+		if measured {
 			p.played += int64(o.Size)
 		}
 	case SawParent:
-		if o.Parent != p.parent() {
-			p.parents = append(p.parents, parentChange{o.At, o.Parent})
+		if o.Picture == chunk.Full && o.Parent != p.parent() {
 			p.misreported = 0
 		}
+		t.attach(o.At, o.Parent)
 	case SawRefusals:
 		p.refusals = o.Size
 	case SawBreach:
@@ -137,51 +164,60 @@ func (c *Checker) Observe(o Observation) {
 	}
 }
 
-func (p *process) parent() ProcID {
-	if len(p.parents) == 0 {
+func (t *track) parent() ProcID {
+	if len(t.parents) == 0 {
 		return NoProc
 	}
-	return p.parents[len(p.parents)-1].parent
+	return t.parents[len(t.parents)-1].parent
 }
 
-func (p *process) gap(o Observation) {
-	if o.To < o.Seq || p.firstPlay != forever && o.Seq <= p.lastSeq {
-		p.violate(FalseGap, o.At, "gap %d to %d after playing %d", o.Seq, o.To, p.lastSeq)
+func (t *track) attach(at time.Duration, parent ProcID) {
+	if parent != t.parent() {
+		t.parents = append(t.parents, parentChange{at, parent})
+	}
+}
+
+// nextIndex is the source's chunk after the last one played.
+func (t *track) nextIndex() int { return t.firstIndex + len(t.lags) }
+
+func (t *track) gap(o Observation) {
+	if o.To < o.Seq || t.firstPlay != forever && o.Seq <= t.lastSeq {
+		t.violate(FalseGap, o.At, "gap %d to %d after playing %d", o.Seq, o.To, t.lastSeq)
 		return
 	}
-	p.gapTo = max(p.gapTo, o.To)
-	if o.Seq <= p.covered+1 {
-		p.covered = max(p.covered, o.To)
+	t.gapTo = max(t.gapTo, o.To)
+	if o.Seq <= t.covered+1 {
+		t.covered = max(t.covered, o.To)
 	}
 }
 
-func (p *process) chunk(o Observation) {
-	if p.firstPlay != forever {
-		if o.Seq <= p.lastSeq {
-			p.violate(NotRising, o.At, "played %d after %d", o.Seq, p.lastSeq)
+func (t *track) chunk(o Observation) {
+	if t.firstPlay != forever {
+		if o.Seq <= t.lastSeq {
+			t.violate(NotRising, o.At, "played %d after %d", o.Seq, t.lastSeq)
 			return
 		}
-		if o.Seq > p.covered+1 {
-			p.violate(SilentSkip, o.At, "played %d after %d, and no gap covers %d", o.Seq, p.lastSeq, p.covered+1)
+		if o.Seq > t.covered+1 {
+			t.violate(SilentSkip, o.At, "played %d after %d, and no gap covers %d", o.Seq, t.lastSeq, t.covered+1)
 		}
 	}
-	if p.gapTo > 0 && o.Seq <= p.gapTo {
-		p.violate(FalseGap, o.At, "played %d after a gap that ran to %d", o.Seq, p.gapTo)
+	if t.gapTo > 0 && o.Seq <= t.gapTo {
+		t.violate(FalseGap, o.At, "played %d after a gap that ran to %d", o.Seq, t.gapTo)
 	}
-	follows := len(p.lags) > 0 && o.Seq == p.lastSeq+1
-	p.lastSeq, p.covered = o.Seq, o.Seq
-	p.admitted, p.firstPlay = min(p.admitted, o.At), min(p.firstPlay, o.At)
-	switch next := p.firstIndex + len(p.lags); {
+	follows := len(t.lags) > 0 && o.Seq == t.lastSeq+1
+	t.lastSeq, t.covered = o.Seq, o.Seq
+	t.admitted, t.firstPlay = min(t.admitted, o.At), min(t.firstPlay, o.At)
+	switch next := t.nextIndex(); {
 	case o.Index == NotSource || o.At < Due(o.Index):
-		p.violate(WrongBytes, o.At, "the %d bytes played as %d are none that the source has sent", o.Size, o.Seq)
+		t.violate(WrongBytes, o.At, "the %d bytes played as %d are none that the source has sent", o.Size, o.Seq)
 	case o.Index < next:
-		p.violate(WrongBytes, o.At, "played the source's chunk %d as %d, after its chunk %d", o.Index, o.Seq, next-1)
+		t.violate(WrongBytes, o.At, "played the source's chunk %d as %d, after its chunk %d", o.Index, o.Seq, next-1)
 	default:
 		if follows && o.Index > next {
-			p.violate(SilentSkip, o.At, "the source's chunk %d took the place of its chunk %d, as %d", o.Index, next, o.Seq)
+			t.violate(SilentSkip, o.At, "the source's chunk %d took the place of its chunk %d, as %d", o.Index, next, o.Seq)
 		}
-		p.keepLag(o.Index, o.At-Due(o.Index))
-		p.keepNumber(o.Seq, o.Index)
+		t.keepLag(o.Index, o.At-Due(o.Index))
+		t.keepNumber(o.Seq, o.Index)
 	}
 }
 
@@ -192,39 +228,39 @@ func roundUp(t time.Duration) time.Duration {
 	return (t + time.Millisecond - 1).Truncate(time.Millisecond)
 }
 
-func (p *process) keepLag(index int, lag time.Duration) {
-	if p.lags == nil {
-		p.firstIndex = index
+func (t *track) keepLag(index int, lag time.Duration) {
+	if t.lags == nil {
+		t.firstIndex = index
 	}
 	ms := max(1, roundUp(lag)/time.Millisecond)
 	if ms >= longLag {
-		if p.longLags == nil {
-			p.longLags = map[int]time.Duration{}
+		if t.longLags == nil {
+			t.longLags = map[int]time.Duration{}
 		}
-		p.longLags[index], ms = roundUp(lag), longLag
+		t.longLags[index], ms = roundUp(lag), longLag
 	}
-	p.lags = append(p.lags, make([]uint16, index-p.firstIndex-len(p.lags))...)
-	p.lags = append(p.lags, uint16(ms))
+	t.lags = append(t.lags, make([]uint16, index-t.firstIndex-len(t.lags))...)
+	t.lags = append(t.lags, uint16(ms))
 }
 
 // lag is 0 for a chunk that was not played.
-func (p *process) lag(index int) time.Duration {
-	i := index - p.firstIndex
-	if i < 0 || i >= len(p.lags) {
+func (t *track) lag(index int) time.Duration {
+	i := index - t.firstIndex
+	if i < 0 || i >= len(t.lags) {
 		return 0
 	}
-	if p.lags[i] == longLag {
-		return p.longLags[index]
+	if t.lags[i] == longLag {
+		return t.longLags[index]
 	}
-	return time.Duration(p.lags[i]) * time.Millisecond
+	return time.Duration(t.lags[i]) * time.Millisecond
 }
 
-func (p *process) keepNumber(seq uint64, index int) {
-	if n := len(p.numbering); n > 0 {
-		if last := &p.numbering[n-1]; seq == last.seq+uint64(last.count) && index == last.index+last.count {
+func (t *track) keepNumber(seq uint64, index int) {
+	if n := len(t.numbering); n > 0 {
+		if last := &t.numbering[n-1]; seq == last.seq+uint64(last.count) && index == last.index+last.count {
 			last.count++
 			return
 		}
 	}
-	p.numbering = append(p.numbering, numbering{seq, index, 1})
+	t.numbering = append(t.numbering, numbering{seq, index, 1})
 }

@@ -13,7 +13,6 @@ const (
 // bytes of stream that reached it, and those among them that the parent sent.
 // A second with under half of the stream, or of a dishonest viewer, is not judged.
 func (c *Checker) SawStream(id ProcID, at time.Duration, all, fromParent int64) (judged, agrees bool) {
-	const bytesPerMegabit = 1e6 / 8
 	p, nominal := c.procs[id], c.scenario.Stream.Mbps*bytesPerMegabit
 	if float64(all) < nominal/2 || p.dishonest.overlaps(span{at - time.Second, at + 1}) {
 		return false, false

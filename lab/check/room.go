@@ -242,9 +242,12 @@ func (r *room) report(to *report.Report, viewers []viewer) {
 	for _, v := range viewers {
 		if _, ok := v.waiting().minus(unmeasured).minus(full[r.groupOf(v.host)]).longerThan(queueLimit - 1); ok {
 			to.WronglyQueued++
+			if v.wide {
+				to.Wide.WronglyQueued++
+			}
 		}
 	}
-	to.RoomUsed = r.used(longQueues(viewers))
+	to.RoomUsed, to.CopiesPerBuilding = r.used(longQueues(viewers)), r.copiesPerBuilding()
 }
 
 // longQueues is when somebody had been waiting for a place for joinLimit.

@@ -19,6 +19,7 @@ type tally struct {
 	owedViewers      int
 	lostAdmitted     int64
 	lostOutside      int64
+	wide             report.Wide // its counts of chunks
 	losses           []report.Loss
 	lates            []report.Late
 }
@@ -28,14 +29,17 @@ const lagBin = 20 * time.Millisecond
 
 // chunkTally is the fate of one of the source's chunks.
 type chunkTally struct {
-	owed, lost int64
-	lags       [liveLimit/lagBin + 1]int32
+	owed, lost, dark int64
+	lags             [liveLimit/lagBin + 1]int32
 }
 
-func (t *chunkTally) count(lag time.Duration, lost bool) {
+func (t *chunkTally) count(lag time.Duration, lost, dark bool) {
 	t.owed++
 	if lost {
 		t.lost++
+	}
+	if dark {
+		t.dark++
 	}
 	if lag > 0 {
 		t.lags[(min(lag, liveLimit)+lagBin/2)/lagBin]++
@@ -61,7 +65,9 @@ func (lv live) judgeViewers(viewers []viewer) *tally {
 			for i := w; i < len(viewers); i += len(tallies) {
 				v := viewers[i]
 				behind := v.behindBy(liveLimit)
-				v.judgeReports(behind)
+				v.judgeStates(behind, nil)
+				v.judgeTold()
+				v.judgeSmallReports()
 				v.countChunks(t, lv.run.scenario.MeasureFrom.D())
 				lv.run.countSpans(t.running, spans{v.life})
 				lv.run.countSpans(t.playing, v.playing(behind))
@@ -80,6 +86,7 @@ func (t *tally) merge(other *tally) {
 	for i := range t.seconds {
 		t.seconds[i].owed += other.seconds[i].owed
 		t.seconds[i].lost += other.seconds[i].lost
+		t.seconds[i].dark += other.seconds[i].dark
 		addEach(t.seconds[i].lags[:], other.seconds[i].lags[:])
 	}
 	addEach(t.lags, other.lags)
@@ -88,6 +95,9 @@ func (t *tally) merge(other *tally) {
 	t.owedViewers += other.owedViewers
 	t.lostAdmitted += other.lostAdmitted
 	t.lostOutside += other.lostOutside
+	t.wide.Owed += other.wide.Owed
+	t.wide.Lost += other.wide.Lost
+	t.wide.LostAdmitted += other.wide.LostAdmitted
 	t.losses = append(t.losses, other.losses...)
 	t.lates = append(t.lates, other.lates...)
 }

@@ -155,9 +155,14 @@ func (lv live) reportMoves(r *report.Report, viewers []viewer) {
 		}
 	}
 	for _, v := range viewers {
-		minutes += max(0, v.alive.to-max(v.firstPlay, lv.run.scenario.MeasureFrom.D())).Minutes()
+		minutes += lv.minutesWatched(v, v.firstPlay)
 	}
 	r.MovesPerViewerMin = ratio(moves, minutes)
+}
+
+// minutesWatched is the measured part of a viewer's life from its first chunk on.
+func (lv live) minutesWatched(v viewer, firstChunk time.Duration) float64 {
+	return max(0, v.alive.to-max(firstChunk, lv.run.scenario.MeasureFrom.D())).Minutes()
 }
 
 // movesBelow counts the new parents that root's descendants took in a window.

@@ -13,6 +13,7 @@ type viewer struct {
 	alive      span // within the run
 	originDown spans
 	suspended  spans // that, or no path led to the origin, or the viewer was frozen or dishonest
+	wide       bool  // its line can download the stream for all who are on it
 }
 
 // viewer takes when each origin was down.
@@ -21,7 +22,7 @@ func (c *Checker) viewer(p *process, down []spans) viewer {
 	if len(down) > 1 {
 		originDown = c.origins.outOfReach(p.host, down)
 	}
-	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest)}
+	return viewer{p, span{p.life.from, min(p.life.to, c.end)}, originDown, union(c.origins.outOfReach(p.host, down), p.paused, p.dishonest), false}
 }
 
 // inState is when one of the states stood.
@@ -59,13 +60,13 @@ func (v viewer) waiting() spans {
 	return spans{}.add(v.alive.from, min(v.admitted, v.alive.to)).minus(v.suspended)
 }
 
-// judgeReports holds the viewer's states against the truth.
-func (v viewer) judgeReports(behind spans) {
+// judgeStates holds the viewer's states against the truth. It need not report being behind while it is elsewhere.
+func (v viewer) judgeStates(behind, elsewhere spans) {
 	silent := behind
 	if len(behind) > 0 {
 		silent = v.behindBy(liveLimit + grace)
 	}
-	excused := union(v.paused.widen(0, grace), v.dishonest)
+	excused := union(v.paused.widen(0, grace), v.dishonest, elsewhere)
 	if s, ok := silent.minus(excused).minus(v.inState(stateBehind, stateIdle, stateEnded)).longerThan(0); ok {
 		v.violate(SilentBehind, s.from, "over 9 s from live for %.2f s with no report standing", s.length().Seconds())
 	}
@@ -85,7 +86,10 @@ func (v viewer) judgeReports(behind spans) {
 			v.violate(StaleReport, s.from+staleLimit, "%q stood for %.2f s while it was not true", t.state, s.length().Seconds())
 		}
 	}
+}
 
+// judgeTold finds a joiner that was left without an answer.
+func (v viewer) judgeTold() {
 	told := v.inState(stateQueued, stateRefused, stateIdle, stateEnded)
 	if s, ok := v.waiting().minus(told).longerThan(joinLimit); ok {
 		v.violate(JoinerUntold, s.from+joinLimit, "neither admitted nor told for %.2f s", s.length().Seconds())
@@ -103,12 +107,12 @@ func (v viewer) owed() spans {
 func (v viewer) countChunks(t *tally, measureFrom time.Duration) {
 	loss := report.Loss{Process: int(v.id), StartedS: v.life.from.Seconds()}
 	late := report.Late{Process: int(v.id)}
-	owed := 0
+	var owed, lostAdmitted int64
 	for _, s := range v.owed() {
 		for index := firstChunkFrom(s.from); Due(index) < s.to; index++ {
 			lag := v.lag(index)
 			lost := !v.playedInTime(index)
-			t.seconds[index].count(lag, lost)
+			t.seconds[index].count(lag, lost, v.dark(index))
 			if Due(index) < measureFrom {
 				continue
 			}
@@ -127,12 +131,18 @@ func (v viewer) countChunks(t *tally, measureFrom time.Duration) {
 			}
 			loss.LastS = index
 			if Due(index) >= v.admitted {
-				t.lostAdmitted++
+				lostAdmitted++
 				if !v.shaken.overlaps(span{Due(index), Due(index) + 1}) {
 					t.lostOutside++
 				}
 			}
 		}
+	}
+	t.lostAdmitted += lostAdmitted
+	if v.wide {
+		t.wide.Owed += owed
+		t.wide.Lost += int64(loss.Lost)
+		t.wide.LostAdmitted += lostAdmitted
 	}
 	if owed > 0 {
 		t.owedViewers++
@@ -145,7 +155,7 @@ func (v viewer) countChunks(t *tally, measureFrom time.Duration) {
 	}
 }
 
-// judgeNumbers finds a number that was played or archived with two contents,
+// judgeNumbers finds a number that was played or archived with two contents, in one picture or across both,
 // and a viewer that went back in sequence after a restart on its own disk.
 func (lv live) judgeNumbers() {
 	type played struct {
@@ -154,7 +164,11 @@ func (lv live) judgeNumbers() {
 	}
 	contents := map[uint64]played{}
 	compared := map[numbering]bool{}
+	var tracks []*track
 	for _, p := range lv.run.procs {
+		tracks = append(tracks, p.tracks()...)
+	}
+	for _, p := range tracks {
 		for _, n := range p.numbering {
 			if compared[n] {
 				continue
@@ -171,9 +185,9 @@ func (lv live) judgeNumbers() {
 				}
 			}
 		}
-		for id := p.earlier; id != NoProc && len(p.numbering) > 0; id = lv.run.procs[id].earlier {
-			if before := lv.run.procs[id]; before.firstPlay != forever && p.numbering[0].seq <= before.lastSeq {
-				p.violate(NotRising, p.firstPlay, "played %d after a restart, and %d before it", p.numbering[0].seq, before.lastSeq)
+		for id := lv.run.procs[p.id].earlier; id != NoProc && len(p.numbering) > 0; id = lv.run.procs[id].earlier {
+			if before := lv.run.procs[id].screen; before.lit && p.numbering[0].seq <= before.seq {
+				p.violate(NotRising, p.firstPlay, "played %d after a restart, and %d before it", p.numbering[0].seq, before.seq)
 				break
 			}
 		}

@@ -5,11 +5,14 @@ import (
 	"testing"
 )
 
-// Each broken record has a neighbour that just keeps the promise, with no kind.
-var records = []struct {
+// recordCase builds a record that has one violation of a kind, or none.
+type recordCase struct {
 	name, kind string
 	build      func(run)
-}{
+}
+
+// Each broken record has a neighbour that just keeps the promise, with no kind.
+var records = []recordCase{
 	{"flawless", "", func(r run) { r.watcher(58) }},
 	{"bytes that the source never sent", WrongBytes, func(r run) { r.chunk(r.watcher(57), 59.5, 158, NotSource) }},
 	{"old bytes under a new number", WrongBytes, func(r run) { r.chunk(r.watcher(57), 59.5, 158, 3) }},
@@ -166,19 +169,20 @@ func fetch(r run, f Fetch, down ...ProcID) {
 	r.Archive.Fetched(f)
 }
 
+func (c recordCase) judge(t *testing.T, r run) {
+	c.build(r)
+	found := r.finish().Violations
+	kinds := []string{}
+	for _, v := range found {
+		kinds = append(kinds, v.Kind)
+	}
+	if want := slices.DeleteFunc([]string{c.kind}, func(k string) bool { return k == "" }); !slices.Equal(kinds, want) {
+		t.Errorf("want %v, got %v", want, found)
+	}
+}
+
 func TestEachBrokenPromiseIsFoundAndNothingElse(t *testing.T) {
 	for _, record := range records {
-		t.Run(record.name, func(t *testing.T) {
-			r := newRun()
-			record.build(r)
-			found := r.finish().Violations
-			kinds := []string{}
-			for _, v := range found {
-				kinds = append(kinds, v.Kind)
-			}
-			if want := slices.DeleteFunc([]string{record.kind}, func(k string) bool { return k == "" }); !slices.Equal(kinds, want) {
-				t.Errorf("want %v, got %v", want, found)
-			}
-		})
+		t.Run(record.name, func(t *testing.T) { record.judge(t, newRun()) })
 	}
 }

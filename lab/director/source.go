@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
 	"umbra/lab/scenario"
 )
@@ -16,6 +17,8 @@ import (
 // bytes from the seed. It is safe for concurrent use.
 type Source struct {
 	scenario *scenario.Scenario
+	picture  chunk.Picture
+	mbps     float64
 
 	mu     sync.Mutex
 	recent [64]madeChunk // by index modulo its length
@@ -33,7 +36,13 @@ const indexLen = 4
 const framesPerSecond = 30
 
 // NewSource makes the source of s.
-func NewSource(s *scenario.Scenario) *Source { return &Source{scenario: s} }
+func NewSource(s *scenario.Scenario) *Source { return &Source{scenario: s, mbps: s.Stream.Mbps} }
+
+// NewSmallSource makes the source of the small picture, whose bytes have nothing in common with the full one's.
+// If s has no small picture, it identifies nothing, and must not be asked for chunks.
+func NewSmallSource(s *scenario.Scenario) *Source {
+	return &Source{scenario: s, picture: chunk.Small, mbps: s.Stream.SmallMbps}
+}
 
 // Chunk is the bytes that begin at check.Due(index). They must not be changed.
 func (s *Source) Chunk(index int) []byte {
@@ -42,8 +51,8 @@ func (s *Source) Chunk(index int) []byte {
 	made := &s.recent[index%len(s.recent)]
 	if made.bytes == nil || made.index != index {
 		stream := s.scenario.Stream
-		random := keyedStream(s.scenario.Seed, drawChunk, uint64(index))
-		size := stream.Mbps * 1e6 / 8 * (1 + stream.SizeJitter*(2*rand.New(random).Float64()-1))
+		random := keyedStream(s.scenario.Seed, drawChunk, uint64(index), uint64(s.picture))
+		size := s.mbps * 1e6 / 8 * (1 + stream.SizeJitter*(2*rand.New(random).Float64()-1))
 		*made = madeChunk{index, make([]byte, int(size))}
 		random.Read(made.bytes)
 		binary.BigEndian.PutUint32(made.bytes, uint32(index))
@@ -80,7 +89,7 @@ func (s *Source) Identify(parts ...[]byte) int {
 	for _, part := range parts {
 		head = append(head, part[:min(len(part), indexLen-len(head))]...)
 	}
-	if len(head) < indexLen {
+	if len(head) < indexLen || s.mbps == 0 {
 		return check.NotSource
 	}
 	index := int(binary.BigEndian.Uint32(head))

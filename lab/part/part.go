@@ -50,6 +50,7 @@ type Part struct {
 	// Set by Setup, and not changed afterwards.
 	setup  Setup
 	source *director.Source
+	small  *director.Source
 	site   site.Files // nil unless there are browsers
 	tunnel *fabric.Tunnel
 	sw     *fabric.Switch
@@ -161,7 +162,7 @@ func (p *Part) sleepUntil(ctx context.Context, at time.Duration) bool {
 }
 
 func (o Setup) carryOut(p *Part) {
-	p.setup, p.source = o, director.NewSource(&o.Source)
+	p.setup, p.source, p.small = o, director.NewSource(&o.Source), director.NewSmallSource(&o.Source)
 	if o.Browsers {
 		var err error
 		p.site, err = p.writeSite()

@@ -18,7 +18,9 @@ import (
 	"time"
 
 	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
+	"umbra/lab/director"
 )
 
 const (
@@ -97,7 +99,7 @@ func (pr *process) readPlayed(played io.Reader) error {
 		if err != nil {
 			return err
 		}
-		o := check.Observation{Proc: pr.ID, At: p.now()}
+		o := check.Observation{Proc: pr.ID, At: p.now(), Picture: r.Picture}
 		switch r.Event {
 		case record.State:
 			o.Kind, o.State = check.SawState, r.State
@@ -113,10 +115,17 @@ func (pr *process) readPlayed(played io.Reader) error {
 				return err
 			}
 			o.At = p.now()
-			o.Index = p.source.Identify(buf)
+			o.Index = p.sourceOf(r.Picture).Identify(buf)
 		}
 		p.note(o)
 	}
+}
+
+func (p *Part) sourceOf(picture chunk.Picture) *director.Source {
+	if picture == chunk.Small {
+		return p.small
+	}
+	return p.source
 }
 
 // pollStatus reads /status each second, and passes on changes of traits and pledge.

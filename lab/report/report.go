@@ -50,6 +50,15 @@ type Report struct {
 	RSSMB             *Memory  `json:"rss_mb,omitempty"`
 	Archive           *Archive `json:"archive,omitempty"`
 	Recovery          Recovery `json:"recovery"`
+
+	Dark                 int64   `json:"dark"` // owed, and played in time in neither picture
+	DarkShare            float64 `json:"dark_share"`
+	DarkShareWorst10s    float64 `json:"dark_share_worst_10s"`
+	FirstPictureS        Wait    `json:"first_picture_s"`
+	SwitchesPerViewerMin float64 `json:"switches_per_viewer_min"`
+	Wide                 Wide    `json:"wide"`
+	CopiesPerBuilding    *Copies `json:"copies_per_building,omitempty"`
+
 	// Figures says how true the origin's own counts were: watching, behind, queue and archived.
 	Figures map[string]Figure `json:"figures,omitempty"`
 
@@ -106,6 +115,23 @@ type Reading struct {
 	Shown int     `json:"shown"` // -1 if it said that it did not know
 	Least int     `json:"least"`
 	Most  int     `json:"most"`
+}
+
+// Wide has some of the report's figures again, over the viewers whose line can download the stream for all who are on it.
+type Wide struct {
+	Owed              int64   `json:"owed"`
+	Lost              int64   `json:"lost"`
+	LostShare         float64 `json:"lost_share"`
+	LostAdmitted      int64   `json:"lost_admitted"`
+	LostAdmittedShare float64 `json:"lost_admitted_share"`
+	WronglyQueued     int     `json:"wrongly_queued"`
+}
+
+// Copies says how many times the stream came down the lines that ten or more viewers share.
+type Copies struct {
+	Buildings int     `json:"buildings"`
+	Mean      float64 `json:"mean"`
+	Max       float64 `json:"max"`
 }
 
 // Lag is over owed chunks that were played.
@@ -229,6 +255,7 @@ type Second struct {
 	SafeSlots  int     `json:"safe_slots"`
 	Owed       int64   `json:"owed"`
 	Lost       int64   `json:"lost"`
+	Dark       int64   `json:"dark"`
 	LagP50     float64 `json:"lag_p50"`
 	LagP99     float64 `json:"lag_p99"`
 	Depth      float64 `json:"depth"`

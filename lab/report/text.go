@@ -45,6 +45,16 @@ func (r *Report) figures() []figure {
 	add("viewers", "%d tried, %d at the peak, %d wrongly queued, %d never played; room used %.3f", r.ViewersTried, r.ViewersPeak, r.WronglyQueued, r.NeverPlayed, r.RoomUsed)
 	add("lost", "%d of %d owed (%.2g), %d after admission, %d outside the faults' subtrees; worst 10 s %.2g; clean share %.5f",
 		r.Lost, r.Owed, r.LostShare, r.LostAdmitted, r.LostOutside, r.LostShareWorst10s, r.CleanShare)
+	if w := r.Wide; w.Owed != r.Owed {
+		add("wide", "on lines that can carry the stream, %d of %d lost (%.2g), %d after admission; %d wrongly queued", w.Lost, w.Owed, w.LostShare, w.LostAdmitted, w.WronglyQueued)
+	}
+	if r.Dark != r.Lost {
+		add("dark", "%d in neither picture (%.2g); worst 10 s %.2g; first picture p50 %.2f s, p99 %.2f s; %.2f switches a minute watched",
+			r.Dark, r.DarkShare, r.DarkShareWorst10s, r.FirstPictureS.P50, r.FirstPictureS.P99, r.SwitchesPerViewerMin)
+	}
+	if c := r.CopiesPerBuilding; c != nil {
+		add("buildings", "%d, whose lines carried a mean of %.2f copies, and at most %.2f", c.Buildings, c.Mean, c.Max)
+	}
 	add("lag", "p50 %.3f s, p99 %.3f s, p99.9 %.3f s, max %.3f s", r.LagS.P50, r.LagS.P99, r.LagS.P999, r.LagS.Max)
 	add("join", "p50 %.2f s, p99 %.2f s, max %.2f s; %.2f refusals a join", r.JoinS.P50, r.JoinS.P99, r.JoinS.Max, r.RefusalsPerJoin)
 	add("tree", "depth mean %.2f (best %.2f), max %d; %.2f moves a departure, %.2f a minute watched",
@@ -67,19 +77,20 @@ func (r *Report) figures() []figure {
 // second's lag and traffic, and the crowd at the row's start.
 func (r *Report) WriteTimeline(w io.Writer) {
 	const step = 10
-	fmt.Fprintln(w, "    at  running  playing     safe      owed    lost  lag p50  lag p99  depth   best   moves  origin")
+	fmt.Fprintln(w, "    at  running  playing     safe      owed    lost    dark  lag p50  lag p99  depth   best   moves  origin")
 	for i := 0; i < len(r.Timeline); i += step {
 		row := r.Timeline[i]
 		for _, s := range r.Timeline[i+1 : min(i+step, len(r.Timeline))] {
 			row.Owed += s.Owed
 			row.Lost += s.Lost
+			row.Dark += s.Dark
 			row.Moves += s.Moves
 			row.LagP50 = max(row.LagP50, s.LagP50)
 			row.LagP99 = max(row.LagP99, s.LagP99)
 			row.OriginMbps = max(row.OriginMbps, s.OriginMbps)
 		}
-		fmt.Fprintf(w, "%6d %8d %8d %8d %9d %7d %8.2f %8.2f %6.2f %6.2f %7d %7.1f\n", row.AtS, row.Running, row.Playing,
-			row.SafeSlots, row.Owed, row.Lost, row.LagP50, row.LagP99, row.Depth, row.BestDepth, row.Moves, row.OriginMbps)
+		fmt.Fprintf(w, "%6d %8d %8d %8d %9d %7d %7d %8.2f %8.2f %6.2f %6.2f %7d %7.1f\n", row.AtS, row.Running, row.Playing,
+			row.SafeSlots, row.Owed, row.Lost, row.Dark, row.LagP50, row.LagP99, row.Depth, row.BestDepth, row.Moves, row.OriginMbps)
 	}
 }
 

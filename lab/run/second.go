@@ -25,6 +25,9 @@ func (c *conductor) takeSecond(from *machine, s *part.Second) {
 	for _, t := range s.Traffic {
 		h := c.world.hosts[t.Host]
 		h.stream = t.StreamFrom
+		for sender, bytes := range t.StreamFrom {
+			c.checker.SawDownload(check.HostID(sender), check.HostID(t.Host), check.Due(s.Index), bytes)
+		}
 		total.Live += t.Sent[fabric.Control] + t.Sent[fabric.Stream]
 		if t.Host == int(check.OriginHost) {
 			total.Origin, total.OriginControl = sent(t), sent(t)-t.Sent[fabric.Stream]

@@ -41,6 +41,7 @@ type Scenario struct {
 // Stream is the source's output.
 type Stream struct {
 	Mbps          float64 `toml:"mbps"`
+	SmallMbps     float64 `toml:"small_mbps,omitempty"` // 0 if there is no small picture
 	SizeJitter    float64 `toml:"size_jitter"`
 	KeyframeShare float64 `toml:"keyframe_share"`
 }

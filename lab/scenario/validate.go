@@ -56,6 +56,9 @@ func (s *Scenario) validate() error {
 	p.within("duration_s", float64(s.Duration), 1, maxSeconds)
 	p.within("measure_from_s", float64(s.MeasureFrom), 0, float64(s.Duration))
 	p.within("stream.mbps", s.Stream.Mbps, 0.01, 100)
+	if s.Stream.SmallMbps != 0 {
+		p.within("stream.small_mbps", s.Stream.SmallMbps, 0.01, s.Stream.Mbps)
+	}
 	p.within("stream.size_jitter", s.Stream.SizeJitter, 0, 0.95)
 	p.within("stream.keyframe_share", s.Stream.KeyframeShare, 0, 1)
 	p.within("origin.upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)

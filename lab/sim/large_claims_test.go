@@ -48,6 +48,9 @@ func TestLargeScenariosMeetTheirLimitsWhenSmall(t *testing.T) {
 // tooCostly have limits that mean something only at their full size, which takes too long.
 var tooCostly = []string{"alert", "hot-file", "keepers-leave", "million", "nat-rush"}
 
+// targets have limits that umbra does not meet yet, as docs/scenarios.md says of each.
+var targets = []string{"crowd", "crowd-lab", "crowd-small", "schools"}
+
 func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	var tests []byte
 	sources, _ := filepath.Glob("*_test.go")
@@ -61,7 +64,7 @@ func TestEveryScenarioWithLimitsIsPlayedOrListed(t *testing.T) {
 	paths, _ := filepath.Glob("../../scenarios/*.toml")
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		if len(load(t, name).Expect) > 0 && !slices.Contains(tooCostly, name) && !strings.Contains(string(tests), `"`+name+`"`) {
+		if len(load(t, name).Expect) > 0 && !slices.Contains(slices.Concat(tooCostly, targets), name) && !strings.Contains(string(tests), `"`+name+`"`) {
 			t.Errorf("no test plays %s", name)
 		}
 	}

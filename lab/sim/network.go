@@ -220,6 +220,9 @@ func (h *host) land(m *mailbox, l letter) {
 		h.shard.worker.recycle(e)
 		return
 	}
+	if sharesLine := h.line != &h.ownLine || len(h.household) > 1; sharesLine && e.quic == nil && e.packet.Msg == nil {
+		h.sim.checker.SawDownload(l.from, h.id, h.now, int64(l.size(0, passed)+passed*e.to.ExtraBytes()))
+	}
 	l.landed, l.datagrams, l.at = true, uint8(passed), h.line.ReleaseDown(l.at)
 	m.putBack(l)
 }

@@ -17,6 +17,7 @@ import (
 	"umbra/internal/base/wait"
 	"umbra/internal/net/invite"
 	"umbra/internal/play/record"
+	"umbra/internal/stream/chunk"
 )
 
 // start runs a role in this process until the test ends.
@@ -61,7 +62,7 @@ func TestEverythingStopsWithItsContext(t *testing.T) {
 	go func() {
 		defer source.Close()
 		for wait.For(t.Context(), time.Second) {
-			record.WriteChunk(source, 0, []byte("a second of the show"))
+			record.WriteChunk(source, chunk.Full, 0, []byte("a second of the show"))
 		}
 	}()
 	go func() {

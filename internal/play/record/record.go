@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"umbra/internal/stream/chunk"
 )
 
 // The values of Record.Event.
@@ -23,7 +25,8 @@ const MaxLine = 4096
 
 // Record is one line. Only the fields of its Event mean anything.
 type Record struct {
-	Event string `json:"event"`
+	Event   string        `json:"event"`
+	Picture chunk.Picture `json:"picture"` // full, if it is left out
 
 	State string `json:"state"`
 
@@ -36,25 +39,25 @@ type Record struct {
 }
 
 // WriteState writes a state record.
-func WriteState(w io.Writer, state string) error {
+func WriteState(w io.Writer, picture chunk.Picture, state string) error {
 	quoted, _ := json.Marshal(state) // a string always marshals
-	_, err := fmt.Fprintf(w, `{"event":"state","state":%s}`+"\n", quoted)
+	_, err := fmt.Fprintf(w, `{"event":"state","state":%s,"picture":"%s"}`+"\n", quoted, picture)
 	return err
 }
 
 // WriteGap writes that the chunks from and to, and all between, are missing.
-func WriteGap(w io.Writer, from, to uint64) error {
-	_, err := fmt.Fprintf(w, `{"event":"gap","from":%d,"to":%d}`+"\n", from, to)
+func WriteGap(w io.Writer, picture chunk.Picture, from, to uint64) error {
+	_, err := fmt.Fprintf(w, `{"event":"gap","from":%d,"to":%d,"picture":"%s"}`+"\n", from, to, picture)
 	return err
 }
 
 // WriteChunk writes a chunk whose bytes are the parts in order.
-func WriteChunk(w io.Writer, seq uint64, parts ...[]byte) error {
+func WriteChunk(w io.Writer, picture chunk.Picture, seq uint64, parts ...[]byte) error {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	if _, err := fmt.Fprintf(w, `{"event":"chunk","seq":%d,"size":%d}`+"\n", seq, size); err != nil {
+	if _, err := fmt.Fprintf(w, `{"event":"chunk","seq":%d,"size":%d,"picture":"%s"}`+"\n", seq, size, picture); err != nil {
 		return err
 	}
 	for _, part := range parts {

@@ -6,17 +6,19 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"umbra/internal/stream/chunk"
 )
 
 func TestWrittenFormIsTheDocumentedOne(t *testing.T) {
 	var b bytes.Buffer
-	WriteState(&b, "live")
-	WriteGap(&b, 41, 42)
-	WriteChunk(&b, 43, []byte("ab"), []byte("\nc"))
+	WriteState(&b, chunk.Full, "live")
+	WriteGap(&b, chunk.Full, 41, 42)
+	WriteChunk(&b, chunk.Small, 43, []byte("ab"), []byte("\nc"))
 	WriteSourceLine(&b, 0)
-	want := `{"event":"state","state":"live"}
-{"event":"gap","from":41,"to":42}
-{"event":"chunk","seq":43,"size":4}
+	want := `{"event":"state","state":"live","picture":"full"}
+{"event":"gap","from":41,"to":42,"picture":"full"}
+{"event":"chunk","seq":43,"size":4,"picture":"small"}
 ab
 c{"event":"chunk","size":0}
 `
@@ -27,14 +29,14 @@ c{"event":"chunk","size":0}
 
 func TestRead(t *testing.T) {
 	r := NewReader(iotest.OneByteReader(strings.NewReader(
-		"{\"event\":\"chunk\",\"size\":3}\r\nabc\n\n { \"size\": 2, \"event\": \"chunk\", \"seq\": 7 } \nxy{\"event\":\"gap\",\"from\":8,\"to\":9}\n")))
+		"{\"event\":\"chunk\",\"size\":3}\r\nabc\n\n { \"size\": 2, \"event\": \"chunk\", \"seq\": 7 } \nxy{\"event\":\"gap\",\"from\":8,\"to\":9,\"picture\":\"small\"}\n")))
 	if rec, err := r.Next(); err != nil || rec != (Record{Event: Chunk, Size: 3}) {
 		t.Fatal(rec, err)
 	}
 	if body, err := io.ReadAll(r); err != nil || string(body) != "abc" {
 		t.Fatal(body, err)
 	}
-	for _, want := range []Record{{Event: Chunk, Seq: 7, Size: 2}, {Event: Gap, From: 8, To: 9}} {
+	for _, want := range []Record{{Event: Chunk, Seq: 7, Size: 2}, {Event: Gap, From: 8, To: 9, Picture: chunk.Small}} {
 		if rec, err := r.Next(); err != nil || rec != want {
 			t.Fatal(rec, err)
 		}
@@ -47,6 +49,7 @@ func TestRead(t *testing.T) {
 var bad = map[string]string{
 	"not valid JSON": "hello\n",
 	"want state":     `{"event":"other"}` + "\n",
+	"full or small":  `{"event":"gap","picture":"tiny"}` + "\n",
 	"negative":       `{"event":"chunk","size":-1}` + "\n",
 	"longer than":    strings.Repeat("x", 2*MaxLine),
 	"unexpected EOF": `{"event":"chunk","size":999999999999}` + "\nshort",

@@ -1,0 +1,163 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"umbra/internal/stream/chunk"
+	"umbra/lab/report"
+)
+
+// The small picture stands in for the full one. So from a viewer's admission to it, the promises
+// about time hold for the seconds that the viewer played in either picture.
+
+// trackOf returns what was seen of one picture.
+func (p *process) trackOf(picture chunk.Picture) *track {
+	if picture == chunk.Full {
+		return &p.track
+	}
+	if p.small == nil {
+		p.small = new(newTrack(chunk.Small, p.findings))
+	}
+	return p.small
+}
+
+// tracks lists the pictures of which something may have been seen.
+func (p *process) tracks() []*track {
+	if p.small == nil {
+		return []*track{&p.track}
+	}
+	return []*track{&p.track, p.small}
+}
+
+// firstPicture is when the process first played a chunk of either picture.
+func (p *process) firstPicture() time.Duration {
+	if p.small == nil {
+		return p.firstPlay
+	}
+	return min(p.firstPlay, p.small.firstPlay)
+}
+
+// dark reports whether a second was played in time in neither picture.
+func (p *process) dark(index int) bool {
+	return !p.playedInTime(index) && (p.small == nil || !p.small.playedInTime(index))
+}
+
+// screen is what a player that takes both pictures has shown: each number in the picture that brought it first.
+type screen struct {
+	lit      bool
+	picture  chunk.Picture
+	seq      uint64
+	switches int // from measure_from_s
+}
+
+// show puts a played chunk on the screen. The full picture may bring a number that the small one has
+// shown, because it must be whole for those who read it alone. The small one has no such reason.
+func (p *process) show(o Observation, measured bool) {
+	s := &p.screen
+	if s.lit && o.Seq <= s.seq {
+		if o.Picture == chunk.Small && s.picture == chunk.Full {
+			p.small.violate(NotRising, o.At, "played %d after %d of the full picture", o.Seq, s.seq)
+		}
+		return
+	}
+	if s.lit && o.Picture != s.picture && measured {
+		s.switches++
+	}
+	s.lit, s.picture, s.seq = true, o.Picture, o.Seq
+}
+
+// coverByFull spares the small picture a gap report for the time in which the viewer was on the full one.
+func (p *process) coverByFull() {
+	if len(p.numbering) > 0 && p.numbering[0].seq <= p.small.covered+1 {
+		p.small.covered = max(p.small.covered, p.lastSeq)
+	}
+}
+
+// inEitherPicture returns a copy of the process with both pictures in one track, which is admitted when the small one was.
+func (p *process) inEitherPicture() *process {
+	both := *p
+	if p.small == nil {
+		both.admitted = forever
+		return &both
+	}
+	both.track, both.small = newTrack(chunk.Small, p.findings), nil
+	both.admitted, both.firstPlay, both.states = p.small.admitted, p.small.firstPlay, p.small.states
+	for index := firstChunkFrom(p.life.from - liveLimit); index < max(p.nextIndex(), p.small.nextIndex()); index++ {
+		full, small := p.lag(index), p.small.lag(index)
+		if lag := min(cmp.Or(full, small), cmp.Or(small, full)); lag > 0 {
+			both.keepLag(index, lag)
+		}
+	}
+	changes := slices.Concat(p.parents, p.small.parents)
+	slices.SortStableFunc(changes, func(a, b parentChange) int { return cmp.Compare(a.at, b.at) })
+	for _, change := range changes {
+		parent := p.parentAt(change.at)
+		if parent == NoProc {
+			parent = p.small.parentAt(change.at)
+		}
+		both.attach(change.at, parent)
+	}
+	return &both
+}
+
+func (t *track) parentAt(at time.Duration) ProcID {
+	for _, change := range slices.Backward(t.parents) {
+		if change.at <= at {
+			return change.parent
+		}
+	}
+	return NoProc
+}
+
+// judgeSmallReports holds the states of the small picture against the truth.
+func (v viewer) judgeSmallReports() {
+	if v.small == nil {
+		return
+	}
+	// Once the viewer has left the small picture, the full one's reports speak for it, and they are judged by themselves.
+	onFull := spans{}.add(v.admitted, forever)
+	v.process = v.inEitherPicture()
+	v.judgeStates(v.behindBy(liveLimit), union(spans{{-forever, v.admitted}}, onFull.minus(v.inState(stateLive))))
+}
+
+// judgeSmallJoiners finds viewers of the small picture that lost a second to a joiner.
+func (j joinerJudge) judgeSmallJoiners(viewers []viewer) {
+	run, s, both := *j.Checker, *j.scenario, *j.room
+	s.Stream.Mbps = s.Stream.SmallMbps
+	run.scenario, run.procs, both.Checker = &s, make([]*process, len(j.procs)), &run
+	for id, p := range j.procs {
+		run.procs[id] = p.inEitherPicture()
+	}
+	j.room, j.slotMbps, j.stays = &both, leastDownload*s.Stream.Mbps, nil
+	j.joiners = j.newcomers
+	for _, v := range viewers {
+		v.process = run.procs[v.id]
+		j.judge(v)
+	}
+}
+
+// smallJoiners lists the viewers that were first admitted to the small picture, as that picture saw them.
+func smallJoiners(viewers []viewer) (joiners []viewer) {
+	for _, v := range viewers {
+		if v.small != nil && v.small.admitted < v.admitted {
+			v.process = v.inEitherPicture()
+			joiners = append(joiners, v)
+		}
+	}
+	return joiners
+}
+
+func (lv live) reportPictures(r *report.Report, viewers []viewer) {
+	var waits []float64
+	var switches, minutes float64
+	for _, v := range viewers {
+		if lv.run.measured(v.alive.from) {
+			waits = append(waits, (min(v.firstPicture(), v.alive.to) - v.alive.from).Seconds())
+		}
+		switches += float64(v.screen.switches)
+		minutes += lv.minutesWatched(v, v.firstPicture())
+	}
+	r.FirstPictureS, r.SwitchesPerViewerMin = waitOf(waits), ratio(switches, minutes)
+}
