@@ -173,8 +173,20 @@ func TestDataOfTheThirdReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
 	need(t, "ffmpeg")
 	r := unpackRelease(t, "release-3", 9420)
-	origin, keepers := r.opensWhole()
-	link := r.said("archive-link")
+	r.keepsDecisions(r.opensWhole())
+}
+
+// This release added checksums, decisions with versions, times off air, and the prints by which a takeover's two runs are joined.
+func TestDataOfTheFourthReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	need(t, "ffmpeg")
+	r := unpackRelease(t, "release-4", 9430)
+	r.keepsDecisions(r.opensWhole())
+}
+
+// keepsDecisions checks what the operator and a keeper's owner had decided.
+func (r release) keepsDecisions(origin *node, keepers []*node) {
+	t, link := r.t, r.said("archive-link")
 
 	published := storedItems(t, []byte(r.said("edition.json")))
 	if len(published) != 5 {
@@ -203,7 +215,8 @@ func TestDataOfTheThirdReleaseOpensWhole(t *testing.T) {
 	}
 	must(t, json.Unmarshal([]byte(r.said("status.json")), &then))
 	origin.getJSON("/status", &now)
-	if was, is := then.Programme, now.Programme; now.StreamMbps != then.StreamMbps || is.Title != was.Title || is.StartsMs != was.StartsMs || !slices.Contains(is.Markers, was.Markers[0]) {
+	lost := func(m marker) bool { return !slices.Contains(now.Programme.Markers, m) }
+	if was, is := then.Programme, now.Programme; now.StreamMbps != then.StreamMbps || is.Title != was.Title || is.StartsMs != was.StartsMs || slices.ContainsFunc(was.Markers, lost) {
 		t.Errorf("the operator had decided %+v, and the origin now has %+v", then, now)
 	}
 	var inputs struct{ Telescopes []struct{ Name string } }
