@@ -169,7 +169,8 @@ func largest(k kind) *Packet {
 		m.Summary.Trim()
 		m.Summary.Free = free[:max(0, m.Summary.FreeRoom())/free[0].Size()]
 	case *Reply:
-		m.Offers = nil // it has a beat or offers, and the beat is the larger
+		m.Offers = nil           // it has a beat or offers, and the beat is the larger
+		m.Heartbeat.Ticket = nil // only a child that has settled gets one
 	}
 	return p
 }

@@ -28,7 +28,7 @@ const (
 // AskSize is what an Ask is padded to. Its answers together are no larger, so that no peer amplifies a forged one.
 const AskSize = 800
 
-// Ticket is a queued joiner's place in line. Only the origin can make or check one.
+// Ticket is a queued joiner's place in line, or a viewer's place under the origin. Only the origin can make or check one.
 type Ticket struct {
 	Issued unit.Instant
 	MAC    uint64

@@ -48,6 +48,10 @@ type Attach struct {
 	Want
 	// Played is the newest chunk that a joiner played before it restarted, or zero.
 	Played uint64
+	// Newcomer says that the asker has yet to start playing, whatever its intent.
+	Newcomer bool
+	// Ticket is the newest that an origin gave the asker while it fed it. It is shown only to an origin.
+	Ticket *Ticket
 }
 
 func (*Attach) kind() kind { return kindAttach }
@@ -66,6 +70,8 @@ func (m *Attach) code(c *coder) {
 	m.Permit.code(c)
 	m.Want.code(c)
 	u64(c, &m.Played)
+	c.flag(&m.Newcomer)
+	optional(c, &m.Ticket, (*Ticket).code)
 }
 
 // Answer is the outcome of an Attach.
@@ -113,6 +119,7 @@ type Heartbeat struct {
 	Outside   []Offer         // outside the child's subtree, for its children's
 	Bulletin  *SignedBulletin // the newest, unless the child has been sent it
 	Trial     Trial
+	Ticket    *Ticket // from an origin to a child that has settled: proof that it fed the child at this time
 }
 
 // Trial says whether a child's place depends on another peer's moving out of it. A joiner does not start to play until it does not.
@@ -137,18 +144,21 @@ func (m *Heartbeat) code(c *coder) {
 	c.offers(&m.Outside)
 	optional(c, &m.Bulletin, (*SignedBulletin).code)
 	u8(c, &m.Trial)
+	optional(c, &m.Ticket, (*Ticket).code)
 }
 
 // Leave asks a child to find another parent. It is fed meanwhile.
 type Leave struct {
 	Urgent bool // the feed ends in a moment whether or not the child has moved
 	Offers []Offer
+	Search bool // the feed goes on for now, but the child must ask everywhere if these do not take it
 }
 
 func (*Leave) kind() kind { return kindLeave }
 func (m *Leave) code(c *coder) {
 	c.flag(&m.Urgent)
 	c.offers(&m.Offers)
+	c.flag(&m.Search)
 }
 
 // Advice travels down a Route to tell a climber of a better place.
