@@ -1,12 +1,14 @@
 package archive_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
@@ -27,9 +29,9 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
 	sign(4, chunk.Unseen)
 	sign(5, chunk.Unseen)
 	s.await("they wait", waiting(5))
-	origin.OffAir(second(1), second(4))
-	origin.OffAir(second(4), unit.Never)
-	sign(6, chunk.Unseen) // after another reopening
+	origin.OffAir(offair.Stretch{From: second(2), To: second(4)})
+	origin.OffAir(offair.Stretch{From: second(6) - 1, To: unit.Never}) // within the last picture of chunk 5
+	sign(6, chunk.Unseen)                                              // after another reopening
 	for _, h := range s.keepers {
 		h.start()
 	}
@@ -54,7 +56,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 			for _, h := range s.keepers {
 				h.stop()
 			}
-			for seq, at := range []unit.Instant{1e18 - 2, 1e18} {
+			for seq, at := range []unit.Instant{1e18 - 1e9 - 1, 1e18 - 1e9} {
 				s.origin.origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: 1<<40 + uint64(seq), Time: at, Flags: chunk.Unseen}, [][]byte{noise(1000)}))
 			}
 			waiting := func(n int64) func() bool {
@@ -62,7 +64,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 			}
 			s.await("they wait", waiting(2))
 			if word == "before the restart" {
-				s.origin.origin.OffAir(1e18-1, unit.Never)
+				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never})
 				s.await("one is dropped", waiting(1))
 			}
 			s.origin.stop()
@@ -71,7 +73,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 				s.await("they wait again", waiting(2))
 			}
 			if word != "before the restart" {
-				s.origin.origin.OffAir(1e18-1, unit.Never)
+				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never})
 			}
 			for _, h := range s.keepers {
 				h.start()
@@ -81,5 +83,25 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 				t.Errorf("%d chunks are archived, and %d lost", got.ChunksArchived, got.ChunksLost)
 			}
 		})
+	}
+}
+
+// The origin wakes, and reaches the keepers before the other origin has told it of the end.
+func TestAChunkThatNobodySawWaitsForWordOfAnEnd(t *testing.T) {
+	s := newSwarm(t, 3)
+	origin := s.origin.origin
+	var told sync.Once
+	origin.AwaitDecisions(func() (until unit.Instant) {
+		until = unit.Never
+		told.Do(func() { origin.OffAir(offair.Stretch{From: 1e18, To: 1e18 + 1e9}); until = 0 })
+		return until
+	})
+	for i, at := range []unit.Instant{1e18, 1e18 + 1e9} {
+		origin.Unshown(chunk.Signer{Key: s.origin.cfg.Key}.Chunk(chunk.Header{Run: 7, Seq: uint64(1 + i), Time: at, Flags: chunk.Unseen}, [][]byte{noise(1000)}))
+	}
+	s.archived(catalogue.Stream + "/" + catalogue.ChunkName(7, 2))
+	s.await("none waits", func() bool { return origin.Status().Origin.ChunksWaiting == 0 })
+	if got := origin.Status().Origin.ChunksArchived; got != 1 {
+		t.Errorf("%d chunks are archived", got)
 	}
 }

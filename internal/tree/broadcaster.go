@@ -189,11 +189,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	if b.cfg.OnDuty != nil {
 		b.cfg.OnDuty(true, why)
 	}
-	for _, off := range b.cfg.Decisions.OffAir() {
-		if off.From < off.To && off.To <= now && now.Sub(off.To) < learnEndFor { // one that another clock has dated ahead would cost seconds of the show
-			b.origin.Slicer.WasOffAir(off.From, off.To)
-		}
-	}
+	b.origin.Slicer.SetOffAir(now, b.cfg.Decisions.OffAir())
 	if !cfg.Ended {
 		b.origin.Slicer.Resume(now)
 	}

@@ -46,6 +46,7 @@ func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
 	merged := b.cfg.Decisions.Merge(decision.ReadPage(m.Decisions)...)
 	b.adopt(b.weighEnd(now, b.weighReopening(merged, m)))
 	if b.partner.agrees() {
+		b.partner.agreedAt = m.Time
 		b.ending.agreed(m, b.cfg.Ended)
 	}
 }
@@ -53,4 +54,12 @@ func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
 // Untold reports whether the other origin answers, and has yet to confirm that it has this one's decisions.
 func (b *Broadcaster) Untold(local unit.Instant) bool {
 	return b.partner.present(b.wake(local)) && !b.partner.agrees()
+}
+
+// DecisionsKnownUntil returns the time up to which the node is sure to have all of the operator's decisions.
+func (b *Broadcaster) DecisionsKnownUntil() unit.Instant {
+	if !b.partner.paired() && (len(b.cfg.Origins) < 2 || !b.cfg.Restarted) {
+		return unit.Never
+	}
+	return b.partner.agreedAt
 }

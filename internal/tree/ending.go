@@ -92,7 +92,8 @@ func (b *Broadcaster) reopenKnownEnd(now unit.Instant) {
 
 // followEnd has the node, which acts, end the broadcast or reopen it.
 func (b *Broadcaster) followEnd(now unit.Instant) {
-	switch s := b.origin.Slicer; {
+	s := b.origin.Slicer
+	switch {
 	case b.cfg.Ended == s.Ended():
 	case b.cfg.Ended:
 		b.Feed.releaseHeld(now) // the other origin will no longer take over to replace it
@@ -100,6 +101,7 @@ func (b *Broadcaster) followEnd(now unit.Instant) {
 	default:
 		s.Reopen()
 	}
+	s.SetOffAir(now, b.cfg.Decisions.OffAir())
 }
 
 // onAir reports whether the source is sending.

@@ -29,13 +29,14 @@ type partner struct {
 	describe func(now unit.Instant) wire.Beacon
 	post     func(now unit.Instant, to netip.AddrPort, m *wire.Beacon)
 
-	addr    netip.AddrPort
-	last    wire.Beacon  // the newest that was no replay
-	heardAt unit.Instant // when that came; zero if none has
-	dutyAt  unit.Instant // since when its beacons have shown that duty
-	chunkAt unit.Instant // when they first showed its newest chunk
-	stoodAt unit.Instant // when they last showed it standing by
-	rumour  bool         // some beacon has come, which may have been a replay
+	addr     netip.AddrPort
+	last     wire.Beacon  // the newest that was no replay
+	heardAt  unit.Instant // when that came; zero if none has
+	dutyAt   unit.Instant // since when its beacons have shown that duty
+	chunkAt  unit.Instant // when they first showed its newest chunk
+	stoodAt  unit.Instant // when they last showed it standing by
+	agreedAt unit.Instant // the date of the last that showed the same decisions as this origin had
+	rumour   bool         // some beacon has come, which may have been a replay
 
 	nextPage int // the place of the next decisions to send
 

@@ -177,7 +177,8 @@ func (b *Broadcaster) settleRivalry(now unit.Instant) {
 	case s.rival < b.origin.Slicer.Epoch():
 		s.rival = 0
 	case s.holds:
-		if now.Sub(b.releasedAt) >= tuning.HandBackDrain && b.origin.Slicer.Outrank(now, s.rival, b.owed(now)) {
+		// The rival's viewers must get nothing that this run made after an end that it has yet to hear of.
+		if b.partner.agrees() && now.Sub(b.releasedAt) >= tuning.HandBackDrain && b.origin.Slicer.Outrank(now, s.rival, b.owed(now)) {
 			s.rival = 0
 			b.partner.hurry()
 		}

@@ -12,6 +12,7 @@ import (
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
+	"umbra/internal/stream/offair"
 	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
 )
@@ -196,8 +197,8 @@ func (o *origin) takeDecisions(set decision.Set) {
 	known := o.director.decisions().OffAir()
 	for _, off := range set.OffAir() {
 		// Nothing is signed after an end that was made here, whatever an earlier run's clock has dated later.
-		if !o.director.endingHere && o.keep != nil && !slices.ContainsFunc(known, func(k decision.Stretch) bool { return k.From == off.From }) {
-			o.keep.OffAir(off.From, off.To)
+		if !o.director.endingHere && o.keep != nil && !slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
+			o.keep.OffAir(off)
 		}
 	}
 	o.director.take(set)

@@ -147,6 +147,10 @@ func (o *origin) makeRoot() (err error) {
 	keep.TurnedAway = func(caller netip.AddrPort) {
 		o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) { node.Witness(now, caller) })
 	}
+	keep.AwaitDecisions(func() (until unit.Instant) {
+		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { until = node.DecisionsKnownUntil() })
+		return until
+	})
 	o.Go(keep.Run)
 	o.countLosses(keep)
 	o.EachSecond(func(context.Context, peer.Status) {

@@ -11,6 +11,7 @@ import (
 	"umbra/internal/base/disk"
 	"umbra/internal/base/disk/writeback"
 	"umbra/internal/base/task"
+	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
 )
 
@@ -23,11 +24,14 @@ const (
 
 // Feed carries chunks from the live stream to the registrar. It exists before the disk has been read.
 type Feed struct {
+	// DecisionsKnownUntil, if set before the first chunk, returns the time up to which the origin is sure to know of every end.
+	DecisionsKnownUntil func() unit.Instant
+
 	chunks chan queuedChunk
 	spool  atomic.Pointer[spool] // nil until the disk has been read
 	env    task.Env              // set before spool
 	saved  atomic.Pointer[chunk.Chunk]
-	epoch  atomic.Uint32 // of the chunks that it gets
+	newest atomic.Uint64 // the number of the last chunk that it got
 	lost   atomic.Int64
 	played atomic.Pointer[chunk.SliceHeader]
 	// dropped is what DroppedEarlier took.
@@ -94,7 +98,7 @@ func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true},
 func (f *Feed) Unshown(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c}, maxQueued*3/4) }
 
 func (f *Feed) add(c queuedChunk, room int) {
-	f.epoch.Store(chunk.EpochOf(c.Seq))
+	f.newest.Store(c.Seq)
 	c.saved = f.saved.CompareAndSwap(c.Chunk, nil)
 	if len(f.chunks) < room {
 		select {

@@ -5,11 +5,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
-	"umbra/internal/archive/catalogue"
 	"umbra/internal/base/task"
 	"umbra/internal/base/unit"
-	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+	"umbra/internal/stream/offair"
 )
 
 // offAir has the stretches that this origin signed after the broadcast had been ended at the other one, which it could not reach.
@@ -17,27 +18,25 @@ import (
 type offAir struct {
 	mu        sync.Mutex
 	stretches []stretch
+	// Keepers have been taking chunks from reachedAt to placedAt, with no pause of wordWithin. Both are in node time.
+	reachedAt, placedAt time.Duration
 }
 
-// stretch takes in the chunks that earlier runs left, and those up to last in its epoch.
+// stretch applies to the chunks that were signed before word of it came: those that earlier runs left, and those up to last.
+// The slicer has judged the rest itself.
 type stretch struct {
-	from, to unit.Instant
-	last     uint64
+	offair.Stretch
+	last uint64
 }
+
+// wordWithin is how soon the other origin's decisions come, once this one has woken or its line is back.
+const wordWithin = 2 * time.Second
 
 // OffAir says when the broadcast was ended. What the origin has signed for that time so far, and given to nobody, is not archived.
-func (f *Feed) OffAir(from, to unit.Instant) {
-	o := stretch{from: from, to: to}
-	if s := f.spool.Load(); s != nil {
-		s.mu.Lock()
-		if chunk.EpochOf(s.newest) == f.epoch.Load() {
-			o.last = s.newest
-		}
-		s.mu.Unlock()
-	}
+func (f *Feed) OffAir(off offair.Stretch) {
 	f.offAir.mu.Lock()
 	defer f.offAir.mu.Unlock()
-	f.offAir.stretches = append(f.offAir.stretches, o)
+	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load()})
 }
 
 func (o *offAir) all() []stretch {
@@ -46,11 +45,41 @@ func (o *offAir) all() []stretch {
 	return o.stretches
 }
 
-func (s *stream) isOffAir(f *catalogue.File) bool {
+// wordDueAt notes that keepers have taken a chunk, and returns by when the other origin will have been heard, if it runs.
+func (o *offAir) wordDueAt(now time.Duration) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.placedAt == 0 || now-o.placedAt > wordWithin {
+		o.reachedAt = now
+	}
+	o.placedAt = max(now, o.reachedAt+wordWithin) // the wait itself is no pause
+	return o.reachedAt + wordWithin
+}
+
+// awaitWord holds back a chunk that nobody has seen, while word of an end may be on its way. An entry cannot be taken back.
+func (s *stream) awaitWord(ctx context.Context, item *spooled) {
+	if !item.File.Facts.Unseen || s.feed.DecisionsKnownUntil == nil {
+		return
+	}
+	due, ends := s.feed.offAir.wordDueAt(s.Now()), unit.Instant(item.File.Time).Add(item.span())
+	for s.feed.DecisionsKnownUntil() < ends && s.Now() < due && task.Sleep(ctx, wordWithin/20) {
+	}
+}
+
+// span returns how long the chunk took to make. One that holds no video counts as a second.
+func (item *spooled) span() time.Duration {
+	if span, known := media.Span(item.Data); known {
+		return span
+	}
+	return time.Second
+}
+
+func (s *stream) isOffAir(item *spooled) bool {
+	f := &item.File
 	one, _ := rangeOf(f.Name)
 	return f.Facts.Unseen && slices.ContainsFunc(s.feed.offAir.all(), func(o stretch) bool {
-		signedBefore := f.Seq <= o.last && chunk.EpochOf(f.Seq) == chunk.EpochOf(o.last) || slices.ContainsFunc(s.spool.inherited, one.Overlaps)
-		return unit.Instant(f.Time) > o.from && unit.Instant(f.Time) < o.to && signedBefore
+		signedBefore := f.Seq <= o.last || slices.ContainsFunc(s.spool.inherited, one.Overlaps)
+		return signedBefore && o.Touches(unit.Instant(f.Time), item.span())
 	})
 }
 
@@ -64,7 +93,7 @@ func (s *stream) dropOffAir(ctx context.Context) {
 }
 
 // dropIf removes the waiting chunks that meet a test. It reports whether that was all of them: one may be being deposited.
-func (s *spool) dropIf(ctx context.Context, drop func(*catalogue.File) bool) (all bool) {
+func (s *spool) dropIf(ctx context.Context, drop func(*spooled) bool) (all bool) {
 	s.mu.Lock()
 	files := slices.Sorted(maps.Keys(s.waiting))
 	s.mu.Unlock()
@@ -73,7 +102,7 @@ func (s *spool) dropIf(ctx context.Context, drop func(*catalogue.File) bool) (al
 		switch item, err := s.read(file); {
 		case ctx.Err() != nil:
 			return false
-		case err != nil || !drop(&item.File):
+		case err != nil || !drop(&item):
 		case s.take(file):
 			s.remove(file)
 		default:

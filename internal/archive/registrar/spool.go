@@ -84,7 +84,6 @@ type spool struct {
 	unread  map[string]error // files that gave a read error, or are of another version
 	damaged map[string]bool  // chunks whose files were damaged or never written, and that no keeper has supplied
 	marked  map[string]bool  // chunks that have a file with markSuffix
-	newest  uint64           // the highest number that was put
 }
 
 // openSpool queues the chunks that an earlier run left.
@@ -119,7 +118,6 @@ func (s *spool) put(item *spooled, wait time.Duration) error {
 		return store.ErrFull
 	}
 	s.mu.Lock()
-	s.newest = max(s.newest, item.File.Seq)
 	s.mu.Unlock()
 	return s.fs.Put(spoolPath(item.File.Name), codec.EncodeFile(spoolMagic, item), wait)
 }

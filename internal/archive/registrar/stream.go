@@ -249,12 +249,16 @@ func (s *stream) nextWaiting() (file string, ok bool) {
 
 func (s *stream) deposit(ctx context.Context, depositor *upload.Depositor, file string) error {
 	item, err := s.spool.read(file)
-	if err != nil || s.isOffAir(&item.File) {
+	if err != nil || s.isOffAir(&item) {
 		return err
 	}
 	load := &upload.PendingShelf{Manifest: store.Describe(item.Data), Read: upload.BytesSource(item.Data)}
-	if err := depositor.Place(ctx, load); err != nil || s.isOffAir(&item.File) { // word of the end may have come meanwhile
+	if err := depositor.Place(ctx, load); err != nil {
 		return err
+	}
+	s.awaitWord(ctx, &item)
+	if ctx.Err() != nil || s.isOffAir(&item) {
+		return ctx.Err()
 	}
 	_, err = depositor.Commit(ctx, catalogue.Entry{Telescope: catalogue.Stream, Files: []catalogue.File{item.File}}, []*upload.PendingShelf{load})
 	return err

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 // A Delay says why a chunk comes later than its date.
@@ -30,27 +32,26 @@ const (
 // the other. The date decides if the chunk was held up in transit, and the arrival if the source's clock is at fault. Until that is known,
 // the chunk waits. If it never is, what came on air is archived, and what came off air is counted as lost.
 type airtime struct {
-	off         []offAir // oldest first; the last is open while the broadcast is ended
-	cameOnAir   bool     // all that has come of the newest chunk did
+	off         offair.Stretches // as this run has carried them out, oldest first; the last is open while the broadcast is ended
+	decided     offair.Stretches // as the operator has dated them, perhaps at the other origin
+	cameOnAir   bool             // all that has come of the newest chunk did
 	waiting     []*openChunk
 	unexplained unit.Instant // since when chunks have been waiting, or zero
 	lost        int
 }
 
-type offAir struct{ from, to unit.Instant }
-
 // maxOffAir is how many times off air are remembered.
 const maxOffAir = 16
 
 func (a *airtime) end(now unit.Instant) {
-	a.off = append(a.off[max(0, len(a.off)+1-maxOffAir):], offAir{now, unit.Never})
+	a.off = append(a.off[max(0, len(a.off)+1-maxOffAir):], offair.Stretch{From: now, To: unit.Never})
 }
 
-func (a *airtime) reopen(now unit.Instant) { a.off[len(a.off)-1].to = now }
+func (a *airtime) reopen(now unit.Instant) { a.off[len(a.off)-1].To = now }
 
 // covers reports whether a chunk with that date was on air up to its last picture, which was made span later.
 func (a *airtime) covers(made unit.Instant, span time.Duration) bool {
-	return !slices.ContainsFunc(a.off, func(o offAir) bool { return made.Add(span) > o.from && made < o.to })
+	return !a.off.Touch(made, span) && !a.decided.Touch(made, span)
 }
 
 // coversAll is covers for the chunk's sound too, if that reaches back further than an ordinary camera's does.
@@ -69,6 +70,11 @@ func (s *Slicer) span(whole []byte) time.Duration {
 		}
 	}
 	return chunkTime
+}
+
+// wasOnAir is covers for a chunk that is whole.
+func (s *Slicer) wasOnAir(h chunk.Header, parts ...[]byte) bool {
+	return s.airtime.covers(h.Time, longestChunk) || s.airtime.covers(h.Time, s.span(slices.Concat(parts...)))
 }
 
 // A standing says whether a chunk belongs to the broadcast, by its date and by its arrival.
@@ -182,18 +188,39 @@ func (s *Slicer) End(now unit.Instant) {
 	s.cfg.Ended = true
 	s.airtime.end(now)
 	s.airtime.cameOnAir = false
+	s.judgeOpen()
+}
+
+// SetOffAir takes all the stretches that the operator has decided on. The run may hear of one late, or only when it is over,
+// so it judges again every chunk that it has yet to release.
+func (s *Slicer) SetOffAir(now unit.Instant, decided offair.Stretches) {
+	a := &s.airtime
+	// A reopening that another clock has dated ahead would cost seconds of the show.
+	decided = slices.DeleteFunc(slices.Clone(decided), func(o offair.Stretch) bool { return o.To != unit.Never && o.To.Sub(now) > chunkTime })
+	if slices.Equal(decided, a.decided) {
+		return
+	}
+	a.decided = decided
+	wasOffAir := func(c *openChunk) bool { return !s.wasOnAir(c.header, append(slices.Clip(c.parts), c.pending)...) }
+	s.unnumbered = slices.DeleteFunc(s.unnumbered, wasOffAir)
+	for _, c := range a.waiting {
+		c.waits.dated = c.waits.dated && !wasOffAir(c)
+	}
+	if c := s.open; c != nil && c.waits == nil && decided.Touch(c.header.Time, longestChunk) {
+		s.judgeOpen()
+	}
+}
+
+// judgeOpen takes the open chunk from viewers, and keeps it for the archive if it may have been on air.
+func (s *Slicer) judgeOpen() {
 	keep := false
 	if c := s.open; c != nil && c.header.Seq != 0 {
 		keep, c.waits = s.judge()
 	}
-	if s.hide(); !keep {
+	s.hide()
+	if !keep {
 		s.AbortChunk()
 	}
-}
-
-// WasOffAir tells a run that takes over of a time off air before it began, from which a late source may still bring chunks. The latest must be told first.
-func (s *Slicer) WasOffAir(from, to unit.Instant) {
-	s.airtime.off = slices.Insert(s.airtime.off, 0, offAir{from, to})
 }
 
 // Reopen takes End back. What the source is known to have made meanwhile is not kept, however late it comes.

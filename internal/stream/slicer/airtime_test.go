@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 )
 
 // sendLate sends the source's seconds from first up to end, 12 s after their dates. Each holds its own number.
@@ -133,5 +134,17 @@ func TestTheSoundOfALongExposureIsKeptOnlyIfItWasAllOnAir(t *testing.T) {
 		if lost, _ := r.TakeLost(); !slices.Equal(r.kept(), []int{12, 24, 60}) || lost != 3+2 {
 			t.Errorf("with delay %v, %v are kept, and %d s counted as lost", why, r.kept(), lost)
 		}
+	}
+}
+
+// The run hears of a time off air only when it is over, as after a freeze. Its source has yet to bring that time.
+func TestABacklogFromATimeOffAirThatIsOverIsNotKept(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	r.sendLate(0, 5, InTransit)
+	next := r.now.Add(-12 * time.Second) // the date of second 5
+	r.SetOffAir(r.now, offair.Stretches{{From: next.Add(2500 * time.Millisecond), To: next.Add(5500 * time.Millisecond)}})
+	r.sendLate(5, 15, InTransit)
+	if want := slices.Concat(span(0, 7), span(11, 15)); !slices.Equal(r.kept(), want) {
+		t.Errorf("%v are kept", r.kept())
 	}
 }

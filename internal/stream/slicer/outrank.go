@@ -34,6 +34,9 @@ func (s *Slicer) Missed(now, parted, shown unit.Instant) (count int) {
 		if r.header.Seq+uint64(count)+1 != s.numbers.seq || r.at < parted || r.header.Time < shown.Add(chunkTime/2) || now.Sub(r.header.Time) > oldestBacklog {
 			break
 		}
+		if !s.wasOnAir(r.header, r.parts...) {
+			break
+		}
 		count++
 	}
 	return count

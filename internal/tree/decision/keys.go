@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/offair"
 )
 
 // A decision of offAirKind is dated by a reopening, and its value is the date of the End that this took back.
@@ -47,18 +48,15 @@ func (s Set) Ended() (ended bool, asOf unit.Instant) {
 	return end.Value != "", asOf
 }
 
-// Stretch is a time for which the operator ended the broadcast. To is unit.Never while it lasts.
-type Stretch struct{ From, To unit.Instant }
-
 // OffAir returns the stretches that are known, the latest first.
-func (s Set) OffAir() (stretches []Stretch) {
+func (s Set) OffAir() (stretches offair.Stretches) {
 	if ended, _ := s.Ended(); ended && s.Get(End).Value != "" {
-		stretches = append(stretches, Stretch{s.Get(End).At, unit.Never})
+		stretches = append(stretches, offair.Stretch{From: s.Get(End).At, To: unit.Never})
 	}
 	for _, d := range s.all {
 		if d.Key.Kind() == offAirKind {
 			from, _ := strconv.ParseInt(d.Value, 10, 64)
-			stretches = append(stretches, Stretch{unit.Instant(from), d.At})
+			stretches = append(stretches, offair.Stretch{From: unit.Instant(from), To: d.At})
 		}
 	}
 	return stretches

@@ -5,22 +5,23 @@ import (
 	"testing"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/offair"
 )
 
 func TestAnOriginThatMissedAnEndAndItsReopeningLearnsOfBoth(t *testing.T) {
 	ended := Set{}.WithEnd(10, true)
-	if got := ended.OffAir(); !slices.Equal(got, []Stretch{{10, unit.Never}}) {
+	if got := ended.OffAir(); !slices.Equal(got, offair.Stretches{{From: 10, To: unit.Never}}) {
 		t.Errorf("while ended, it is off air for %v", got)
 	}
 	away := Set{}.Merge(ended.WithEnd(20, false).WithEnd(30, false).All()...)
-	if got := away.OffAir(); !slices.Equal(got, []Stretch{{10, 20}}) {
+	if got := away.OffAir(); !slices.Equal(got, offair.Stretches{{From: 10, To: 20}}) {
 		t.Errorf("it was off air for %v", got)
 	}
 }
 
 func TestAnOriginThatMissedSeveralEndsLearnsOfEach(t *testing.T) {
 	away := Set{}.Merge(Set{}.WithEnd(10, true).WithEnd(20, false).WithEnd(30, true).WithEnd(40, false).WithEnd(50, true).All()...)
-	if got := away.OffAir(); !slices.Equal(got, []Stretch{{50, unit.Never}, {30, 40}, {10, 20}}) {
+	if got := away.OffAir(); !slices.Equal(got, offair.Stretches{{From: 50, To: unit.Never}, {From: 30, To: 40}, {From: 10, To: 20}}) {
 		t.Errorf("it was off air for %v", got)
 	}
 }
