@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 // screen records the encoder's seconds that a viewer plays.
@@ -72,7 +73,7 @@ func TestTheBackupFillsAHoleInTheOtherOriginsFeed(t *testing.T) {
 		w.run(time.Duration(lasts) * time.Second)
 		w.setSource(w.first, true)
 		w.run(20 * time.Second)
-		w.expectActing("after the break", w.first, tree.SourceLost, tree.HandBack)
+		w.expectActing("after the break", w.first, failover.SourceLost, failover.HandBack)
 		if viewer.skipped() > 0 {
 			t.Errorf("the viewer played %v", viewer.seconds)
 		}
@@ -109,9 +110,9 @@ func TestAHandBackAfterAReopeningLosesNothing(t *testing.T) {
 	reopened := int(w.now.Sub(1e18) / time.Second)
 	viewer.seconds = nil
 	w.run(7 * time.Second)
-	w.expectActing("until the later feed is past the reopening", w.backup, tree.SourceLost)
+	w.expectActing("until the later feed is past the reopening", w.backup, failover.SourceLost)
 	w.run(13 * time.Second)
-	w.expectActing("after the reopening", w.first, tree.SourceLost, tree.HandBack)
+	w.expectActing("after the reopening", w.first, failover.SourceLost, failover.HandBack)
 	if viewer.skipped() > 0 || viewer.seconds[0] < reopened || viewer.seconds[0] > reopened+1 {
 		t.Errorf("after a reopening at %d s, the viewer played %v", reopened, viewer.seconds)
 	}

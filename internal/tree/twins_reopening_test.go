@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"umbra/internal/stream/playout"
-	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
 )
 
 // The backup has an end that the first origin's restored disk lacks, and so many decisions that they take several pages.
@@ -28,7 +28,7 @@ func TestAnOldEndIsCarriedOutOnlyIfTheWishToReopenIsOlder(t *testing.T) {
 		w.backup.node.SetEnded(w.now, true)
 		w.backup.Node = nil
 		w.run(2 * time.Second)
-		w.first.reopening = tree.Reopening{At: w.now, Used: flag}
+		w.first.reopening = failover.Reopening{At: w.now, Used: flag}
 		w.start(w.first)
 		w.run(8 * time.Second)
 		w.expect("after the restart", playout.Live, viewers)

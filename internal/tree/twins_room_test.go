@@ -8,6 +8,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 func TestAHarmlessTakeoverLetsNoMoreInThanOneOriginCarries(t *testing.T) {
@@ -39,7 +40,7 @@ func TestARestartedOriginRelaysUntilItHasTheChunksThatViewersLack(t *testing.T) 
 	w.run(1200 * time.Millisecond)
 	w.start(w.first)
 	w.run(4 * time.Second)
-	w.expectActing("while its source is new", w.backup, tree.OriginLeft)
+	w.expectActing("while its source is new", w.backup, failover.OriginLeft)
 	w.run(12 * time.Second)
 	w.expect("in the end", playout.Live, viewers)
 	if len(w.first.causes) != 1 {

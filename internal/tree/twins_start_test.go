@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 func TestAShowThatOnlyTheBackupGetsBeginsWithItsFirstSecond(t *testing.T) {
@@ -16,7 +16,7 @@ func TestAShowThatOnlyTheBackupGetsBeginsWithItsFirstSecond(t *testing.T) {
 	w.backup.noSource = false
 	const seconds = 10
 	w.run(seconds*time.Second + 900*time.Millisecond)
-	w.expectActing("once the source sends", w.backup, tree.SourceLost)
+	w.expectActing("once the source sends", w.backup, failover.SourceLost)
 	for _, m := range viewers {
 		if played := m.Status(w.now).Counters.Chunks; played != seconds {
 			t.Errorf("the viewer at %v has played %d chunks of %d", m.addrs, played, seconds)

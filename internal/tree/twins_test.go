@@ -14,6 +14,7 @@ import (
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
 )
 
 // twins is a broadcast with two origins, whose lines can be cut.
@@ -27,17 +28,17 @@ type twins struct {
 // twin is one of the origins, with its disk and its source.
 type twin struct {
 	*machine
-	node      *tree.Broadcaster
+	node      *failover.Broadcaster
 	decisions decision.Set
 	reserved  uint64
 	private   netip.AddrPort // what it takes for its own address, if it is behind a router
-	reopening tree.Reopening
+	reopening failover.Reopening
 	noSource  bool
 	cutsApart bool          // its chunks differ from the other's
 	ownRhythm bool          // and it knows why
 	later     time.Duration // its feed is so many whole seconds behind the encoder
 	inChunk   bool
-	causes    []tree.Cause // of its takeovers
+	causes    []failover.Cause // of its takeovers
 }
 
 // cuttable is a node that hears nothing from machines that it is parted from.
@@ -76,7 +77,7 @@ func (w *twins) link() []netip.AddrPort {
 func (w *twins) start(o *twin) {
 	o.config.Seed[1]++
 	o.config.Origins, o.inChunk = w.link(), false
-	o.node = tree.NewBroadcaster(w.now, tree.BroadcasterConfig{
+	o.node = failover.NewBroadcaster(w.now, failover.BroadcasterConfig{
 		OriginConfig: tree.OriginConfig{
 			Config: o.config, Key: broadcastKey, Rate: streamRate, Began: 1e18, Restarted: w.now > 1e18, Backup: o == w.backup,
 			Reserved: o.reserved, ReservedAt: w.now.Add(-time.Second), Reserve: func(seq uint64) { o.reserved = seq },
@@ -84,7 +85,7 @@ func (w *twins) start(o *twin) {
 		Addr: cmp.Or(o.private, o.addrs[0]), Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
 		Reopen: o.reopening.At != 0, Reopening: o.reopening,
 		Fingerprint: func(chunk []byte) uint64 { return binary.BigEndian.Uint64(chunk) },
-		OnDuty: func(acting bool, why tree.Cause) {
+		OnDuty: func(acting bool, why failover.Cause) {
 			if acting {
 				o.causes = append(o.causes, why)
 			}
@@ -245,7 +246,7 @@ func (w *twins) cleanSince(viewers []*machine) (check func()) {
 	}
 }
 
-func (w *twins) expectActing(when string, want *twin, causes ...tree.Cause) {
+func (w *twins) expectActing(when string, want *twin, causes ...failover.Cause) {
 	w.t.Helper()
 	for _, o := range []*twin{w.first, w.backup} {
 		if o.Node != nil && (o.node.Acting() != nil) != (o == want) {
@@ -271,10 +272,10 @@ func TestAnOriginThatStartedBeforeItsNetworkDoesNotDisplaceTheOneThatServes(t *t
 		w.run(4 * time.Second)
 		w.parted = nil
 		w.run(6 * time.Second)
-		w.expectActing("after the first origin's line has come up", w.backup, tree.OriginSilent)
+		w.expectActing("after the first origin's line has come up", w.backup, failover.OriginSilent)
 		w.first.noSource = false
 		w.run(14 * time.Second)
-		w.expectActing("once it has caught up", w.first, tree.OriginSilent, tree.HandBack)
+		w.expectActing("once it has caught up", w.first, failover.OriginSilent, failover.HandBack)
 		check()
 	}
 }
@@ -289,7 +290,7 @@ func TestABackupWithNoSourceDoesNotDisplaceTheFirstOrigin(t *testing.T) {
 	w.run(10 * time.Second)
 	w.parted, w.backup.noSource = nil, false // the encoder is back at once
 	w.run(8 * time.Second)
-	w.expectActing("after the backup's line has come back", w.first, tree.OriginSilent)
+	w.expectActing("after the backup's line has come back", w.first, failover.OriginSilent)
 	w.expect("after the backup's line has come back", playout.Live, viewers)
 	check()
 }
@@ -301,10 +302,10 @@ func TestAnOriginThatReachesOnlyTheOtherStandsByUntilViewersReachIt(t *testing.T
 	check := w.cleanSince(viewers)
 	w.parted = func(a, b *machine) bool { return a == w.first.machine && b != w.backup.machine }
 	w.run(30 * time.Second)
-	w.expectActing("while the first origin is cut off from viewers", w.backup, tree.Unreached)
+	w.expectActing("while the first origin is cut off from viewers", w.backup, failover.Unreached)
 	w.parted = nil
 	w.run(8 * time.Second)
-	w.expectActing("once they reach it", w.first, tree.Unreached, tree.HandBack)
+	w.expectActing("once they reach it", w.first, failover.Unreached, failover.HandBack)
 	check()
 }
 
@@ -318,7 +319,7 @@ func TestTheTwoMeetWhenOnlyTheFirstKnowsTheOthersAddress(t *testing.T) {
 	w.first = &twin{machine: moved, reserved: w.first.reserved}
 	w.start(w.first)
 	w.run(3 * time.Second)
-	w.expectActing("after the first origin has moved", w.backup, tree.OriginSilent)
+	w.expectActing("after the first origin has moved", w.backup, failover.OriginSilent)
 }
 
 func TestAViewerKeepsTheBackupsAddressWhenItLooksTheLinkUpAgain(t *testing.T) {
@@ -366,12 +367,12 @@ func TestAHandBackWaitsUntilTheOriginsCutAlike(t *testing.T) {
 		w.first.cutsApart, w.first.ownRhythm = true, c.ownRhythm
 		w.start(w.first)
 		w.run(c.waits)
-		w.expectActing("while it waits with "+name, w.backup, tree.OriginSilent)
+		w.expectActing("while it waits with "+name, w.backup, failover.OriginSilent)
 		if c.getsInStep {
 			w.first.cutsApart, w.first.ownRhythm = false, false
 		}
 		w.run(6 * time.Second)
-		w.expectActing("with "+name, w.first, tree.OriginSilent, tree.HandBack)
+		w.expectActing("with "+name, w.first, failover.OriginSilent, failover.HandBack)
 	}
 }
 
@@ -404,7 +405,7 @@ func TestAStationIsWitnessEnoughWhenNobodyWatches(t *testing.T) {
 	w.run(5 * time.Second)
 	w.expectActing("while nobody calls", nil)
 	call()
-	w.expectActing("after a station has called", w.backup, tree.OriginSilent)
+	w.expectActing("after a station has called", w.backup, failover.OriginSilent)
 }
 
 func TestADeadBackupDoesNotCostAJoinerEachReferral(t *testing.T) {
@@ -437,7 +438,7 @@ func TestTheStrongerOriginRelaysWhileItHasNoSource(t *testing.T) {
 	w.run(2 * time.Second)
 	w.parted = nil
 	w.run(6 * time.Second)
-	w.expectActing("while the first origin has no source", w.backup, tree.OriginSilent)
+	w.expectActing("while the first origin has no source", w.backup, failover.OriginSilent)
 	if first, backup := w.first.Status(w.now), w.backup.Status(w.now); first.Parent.IsZero() || len(backup.Children) > 5 {
 		t.Errorf("the first origin has the parent %v and %d children, and the backup has %d on 5 slots", first.Parent, len(first.Children), len(backup.Children))
 	}

@@ -4,7 +4,7 @@ import (
 	"hash/crc32"
 	"net/netip"
 
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/netmodel"
@@ -14,11 +14,11 @@ import (
 var backupAddress = netmodel.Endpoint{IP: addressOf(check.BackupHost, 0), Port: firstPort}.AddrPort()
 
 // broadcasterConfig configures either origin.
-func (s *simulation) broadcasterConfig(p *process, spec director.Process, origin netip.AddrPort) tree.BroadcasterConfig {
-	config := tree.BroadcasterConfig{
+func (s *simulation) broadcasterConfig(p *process, spec director.Process, origin netip.AddrPort) failover.BroadcasterConfig {
+	config := failover.BroadcasterConfig{
 		OriginConfig: s.originConfig(p, origin), Addr: origin,
 		Fingerprint: func(chunk []byte) uint64 { return uint64(crc32.ChecksumIEEE(chunk)) },
-		OnDuty: func(acting bool, why tree.Cause) {
+		OnDuty: func(acting bool, why failover.Cause) {
 			if p.traced {
 				p.trace("ACTING %v, because %s", acting, why)
 			}

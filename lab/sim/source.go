@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 	"umbra/lab/check"
 )
 
@@ -35,12 +35,12 @@ func (p *process) write(index int, bytes []byte, first, last bool) {
 	}
 	p.host.active = p
 	if first {
-		p.node.(*tree.Broadcaster).Feed.BeginChunk(p.now(), true)
+		p.node.(*failover.Broadcaster).Feed.BeginChunk(p.now(), true)
 	}
-	p.node.(*tree.Broadcaster).Feed.Write(p.now(), bytes)
+	p.node.(*failover.Broadcaster).Feed.Write(p.now(), bytes)
 	if last {
 		p.host.record(func() { p.host.sim.added(index) })
-		p.node.(*tree.Broadcaster).Feed.EndChunk(p.now())
+		p.node.(*failover.Broadcaster).Feed.EndChunk(p.now())
 	}
 	p.advance()
 }

@@ -13,6 +13,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 	"umbra/internal/tuning"
 	"umbra/lab/director"
 	"umbra/lab/invariant"
@@ -97,7 +98,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	h.seats[spec.Seat], h.active = p, p
 	if spec.IsOrigin() {
 		p.epoch = firstChunkAt.Add(spec.Skew)
-		p.node = tree.NewBroadcaster(p.now(), s.broadcasterConfig(p, spec, origin), front{p})
+		p.node = failover.NewBroadcaster(p.now(), s.broadcasterConfig(p, spec, origin), front{p})
 	} else {
 		// A viewer has only a monotonic clock, whose zero is anywhere in the past.
 		p.epoch = unit.Instant(s.seed64(seedClock, int(p.id))>>8) + 1

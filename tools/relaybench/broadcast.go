@@ -19,6 +19,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 	"umbra/lab/director"
 	"umbra/lab/scenario"
 )
@@ -64,7 +65,7 @@ func startBroadcast(ctx context.Context) (link invite.Link, pid int, stop func()
 	check(err)
 	config := tree.OriginConfig{Key: key, Rate: streamRate, Began: unit.Instant(time.Now().UnixNano()), Reserve: func(uint64) {}}
 	config.Upload, config.Origins = oneSlot, []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(*host), originPort())}
-	origin, addr := runPeer(ctx, config.Origins[0].String(), peer.Config{Broadcast: public, Sink: discard{}, Origin: &tree.BroadcasterConfig{OriginConfig: config}})
+	origin, addr := runPeer(ctx, config.Origins[0].String(), peer.Config{Broadcast: public, Sink: discard{}, Origin: &failover.BroadcasterConfig{OriginConfig: config}})
 	go encode(ctx, origin)
 
 	link = invite.Link{Key: public, Origins: []invite.Address{invite.AddressOf(addr)}}
@@ -105,7 +106,7 @@ func encode(ctx context.Context, origin *peer.Peer) {
 			if !wait.For(ctx, time.Until(began.Add(piece.At))) {
 				return
 			}
-			origin.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+			origin.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 				if i == 0 {
 					node.Feed.BeginChunk(now, true)
 				}

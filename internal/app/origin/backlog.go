@@ -5,7 +5,7 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 var backlogSkipped = health.Warning{
@@ -17,14 +17,14 @@ var backlogSkipped = health.Warning{
 // awaitBudget holds back a source that is catching up, until size more bytes fit the stream's budget.
 func (f *feed) awaitBudget(size int) {
 	var wait time.Duration
-	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) { wait = node.Feed.Wait(now, size) })
+	f.whileOnAir(func(node *failover.Broadcaster, now unit.Instant) { wait = node.Feed.Wait(now, size) })
 	if wait > 0 {
 		time.Sleep(wait + time.Millisecond)
 	}
 }
 
 // noticeLate reports whether a chunk has gone only to the archive since the last call, because the source was late.
-func (s *source) noticeLate(node *tree.Broadcaster) bool {
+func (s *source) noticeLate(node *failover.Broadcaster) bool {
 	before := s.late
 	if s.late = 0; node.Acting() != nil {
 		s.late = node.Acting().Slicer.Late

@@ -16,6 +16,7 @@ import (
 	"umbra/internal/net/invite"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 // checkBackupKey makes sure that a backup's folder has the key of the broadcast that it is to back up. It must not make a new one.
@@ -89,8 +90,8 @@ const (
 	tookOverFor = 10 * time.Minute
 )
 
-// changeDuty is tree.BroadcasterConfig.OnDuty.
-func (o *origin) changeDuty(acting bool, why tree.Cause) {
+// changeDuty is failover.BroadcasterConfig.OnDuty.
+func (o *origin) changeDuty(acting bool, why failover.Cause) {
 	o.keep.SetActing(acting)
 	o.Health.Clear("took-over")
 	if !acting {

@@ -13,8 +13,8 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/stream/offair"
-	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
 )
 
 // tellWithin is how long a control waits for the other origin to confirm a decision.
@@ -179,20 +179,20 @@ func (o *origin) settle(control func(*draft) error) error {
 // merge gives decisions to the node.
 func (o *origin) merge(decisions ...decision.Decision) {
 	if len(decisions) > 0 {
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { node.Decide(decisions...) })
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { node.Decide(decisions...) })
 	}
 }
 
 // awaitOtherOrigin waits until a decision would outlast this computer, if the other origin answers.
 func (o *origin) awaitOtherOrigin() {
 	for began, untold := time.Now(), true; time.Since(began) < tellWithin; time.Sleep(10 * time.Millisecond) {
-		if o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) { untold = node.Untold(now) }); !untold {
+		if o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { untold = node.Untold(now) }); !untold {
 			return
 		}
 	}
 }
 
-// takeDecisions is tree.BroadcasterConfig.OnDecisions.
+// takeDecisions is failover.BroadcasterConfig.OnDecisions.
 func (o *origin) takeDecisions(set decision.Set) {
 	known := o.director.decisions().OffAir()
 	for _, off := range set.OffAir() {

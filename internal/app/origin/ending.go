@@ -8,8 +8,8 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
-	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
 )
 
 var alreadyEnded = health.Warning{
@@ -71,7 +71,7 @@ func (o *origin) settleReopen(s peer.Status) {
 		o.merge(decision.Decision{Key: decision.End, Basis: decision.Decided, At: r.at})
 		r.at = 0
 	case pair != nil && pair.Other != nil && pair.Other.Present:
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 			if !node.Untold(now) { // so the node has weighed the other's end
 				r.at = 0
 			}
@@ -85,7 +85,7 @@ func (o *origin) settleReopen(s peer.Status) {
 // setEnded carries out the operator's decision. It then waits up to slowWrite for the disk to record
 // that, so that a restart does not undo it. If the disk fails, the record raises a warning.
 func (o *origin) setEnded(ended bool) {
-	o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+	o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		o.director.endingHere = true
 		node.SetEnded(now, ended)
 		o.director.endingHere = false

@@ -9,7 +9,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/base/wait"
 	"umbra/internal/net/invite"
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 // An origin looks the link's names up every lookUpEvery, since either origin may have moved. It does so every seekEvery while the other does not answer.
@@ -27,7 +27,7 @@ func (o *origin) followNames(ctx context.Context) error {
 		last = time.Now()
 		if found, _ := invite.Resolve(ctx, o.Link.Origins); len(found) > 0 && !slices.Equal(found, o.linkAddrs()) {
 			o.resolved.Store(&found)
-			o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { node.SetOrigins(found) })
+			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { node.SetOrigins(found) })
 		}
 	}
 	return nil

@@ -25,6 +25,7 @@ import (
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 // Off, as the value of Config.RTMP or Config.SRT, turns that listener off.
@@ -145,17 +146,17 @@ func (o *origin) makeRoot() (err error) {
 	o.resolved.Store(&own)
 	o.Go(o.followNames)
 	keep.TurnedAway = func(caller netip.AddrPort) {
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) { node.Witness(now, caller) })
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { node.Witness(now, caller) })
 	}
 	keep.AwaitDecisions(func() (until unit.Instant) {
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { until = node.DecisionsKnownUntil() })
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { until = node.DecisionsKnownUntil() })
 		return until
 	})
 	o.Go(keep.Run)
 	o.countLosses(keep)
 	o.EachSecond(func(context.Context, peer.Status) {
 		keepers := keep.SomeKeepers()
-		o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) {
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {
 			if acting := node.Acting(); acting != nil {
 				acting.SetKeepers(keepers)
 			}
@@ -167,7 +168,7 @@ func (o *origin) makeRoot() (err error) {
 		Key:    o.machineKey(),
 		Sink:   chunkSink(keep.Chunk),
 		Stream: func(channel io.ReadWriteCloser, _ netip.AddrPort) { keep.ServeTab(channel, o.Socket.ShareQUICLimit) },
-		Origin: &tree.BroadcasterConfig{OriginConfig: tree.OriginConfig{
+		Origin: &failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
 			Rate:       o.director.rate(),
@@ -188,7 +189,7 @@ func (o *origin) makeRoot() (err error) {
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow,
 			Decisions: o.director.decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
-			Reopen: reopen, Reopening: tree.Reopening{At: o.director.reopening.at, Used: o.reopenFlagKey()},
+			Reopen: reopen, Reopening: failover.Reopening{At: o.director.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})
 	o.source.peer = o.Peer

@@ -16,8 +16,8 @@ import (
 	"umbra/internal/ingest"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
 )
 
 const (
@@ -59,7 +59,7 @@ func (o *origin) setRate(body struct {
 			err = o.checkSourcesFit(rate)
 		case rate > d.Rate():
 			var places wire.ByClass[wire.ClassTotals]
-			o.Peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) { places = node.Places() })
+			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { places = node.Places() })
 			err = checkRaise(s, places, d.Rate(), rate, body.Confirm)
 		}
 		if err == nil {

@@ -14,7 +14,7 @@ import (
 // lostDisk reports whether the origin was restored from its key alone. A backup has the other origin to tell it everything.
 func (o *origin) lostDisk() bool { return o.recordLost && o.cfg.Backup == nil }
 
-// recaller returns tree.BroadcasterConfig.Recall.
+// recaller returns failover.BroadcasterConfig.Recall.
 func (o *origin) recaller() func(*chunk.Slice) {
 	notes := make(chan *chunk.Slice, 8)
 	o.Go(func(ctx context.Context) error {

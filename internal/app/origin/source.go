@@ -15,7 +15,7 @@ import (
 	framing "umbra/internal/play/record"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 const (
@@ -51,7 +51,7 @@ func (s *source) lostSeconds() int {
 
 // countLostAtEnd adds the seconds of a late source that an end may have cut off. It returns how many more a stop of the origin would lose.
 func (s *source) countLostAtEnd() (waiting int) {
-	s.peer.DoOrigin(func(node *tree.Broadcaster, _ unit.Instant) {
+	s.peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {
 		var lost, unsettled int
 		if s.counted != nil {
 			lost, unsettled = s.counted.TakeLost()
@@ -79,7 +79,7 @@ func (s *source) newFeed(disconnect func()) *feed { return &feed{source: s, disc
 
 // BeginChunk starts a chunk of an encoder.
 func (f *feed) BeginChunk(st ingest.Start) {
-	f.begin(func(node *tree.Broadcaster, now unit.Instant) {
+	f.begin(func(node *failover.Broadcaster, now unit.Instant) {
 		if st.Break {
 			node.Feed.Connected()
 		}
@@ -89,9 +89,9 @@ func (f *feed) BeginChunk(st ingest.Start) {
 }
 
 // begin puts f on air, if it may be, and then calls start.
-func (f *feed) begin(start func(*tree.Broadcaster, unit.Instant)) {
+func (f *feed) begin(start func(*failover.Broadcaster, unit.Instant)) {
 	var contested bool
-	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+	f.peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		if f.replaced {
 			return
 		}
@@ -123,7 +123,7 @@ func (f *feed) EndChunk()      { f.write(nil, true) }
 
 // KeepAlive writes no bytes, which tells the node that its source is still there.
 func (f *feed) KeepAlive() {
-	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+	f.peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		if f.onAir == f {
 			node.Feed.Write(now, nil)
 		}
@@ -132,7 +132,7 @@ func (f *feed) KeepAlive() {
 
 // BreakOff lets a backup origin supply the whole of a chunk that this one has only a part of.
 func (f *feed) BreakOff() {
-	f.whileOnAir(func(node *tree.Broadcaster, _ unit.Instant) { node.Feed.BreakOff() })
+	f.whileOnAir(func(node *failover.Broadcaster, _ unit.Instant) { node.Feed.BreakOff() })
 }
 
 // write adds to the open chunk. A whole chunk is saved before its last slice goes
@@ -141,7 +141,7 @@ func (f *feed) write(p []byte, last bool) {
 	f.awaitBudget(len(p))
 	var whole *chunk.Chunk
 	var late bool
-	f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
+	f.whileOnAir(func(node *failover.Broadcaster, now unit.Instant) {
 		if len(p) > 0 {
 			f.drops.write(len(p))
 			node.Feed.Write(now, p)
@@ -154,7 +154,7 @@ func (f *feed) write(p []byte, last bool) {
 		f.save(whole)
 	}
 	if last {
-		f.whileOnAir(func(node *tree.Broadcaster, now unit.Instant) {
+		f.whileOnAir(func(node *failover.Broadcaster, now unit.Instant) {
 			f.inChunk = false
 			node.Feed.EndChunk(now)
 			late = f.noticeLate(node)
@@ -165,8 +165,8 @@ func (f *feed) write(p []byte, last bool) {
 	}
 }
 
-func (f *feed) whileOnAir(act func(*tree.Broadcaster, unit.Instant)) {
-	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+func (f *feed) whileOnAir(act func(*failover.Broadcaster, unit.Instant)) {
+	f.peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		if f.onAir == f && f.inChunk {
 			f.heard = now
 			act(node, now)
@@ -176,7 +176,7 @@ func (f *feed) whileOnAir(act func(*tree.Broadcaster, unit.Instant)) {
 
 // leave takes f off the air, and reports whether another feed had done so.
 func (f *feed) leave() (replaced bool) {
-	f.peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+	f.peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		if replaced = f.replaced; f.onAir == f {
 			f.abort(node)
 			f.onAir = nil
@@ -187,7 +187,7 @@ func (f *feed) leave() (replaced bool) {
 
 // hangUp ends the POST that is on air, if one is.
 func (s *source) hangUp() {
-	s.peer.DoOrigin(func(*tree.Broadcaster, unit.Instant) {
+	s.peer.DoOrigin(func(*failover.Broadcaster, unit.Instant) {
 		if f := s.onAir; f != nil && f.disconnect != nil {
 			f.replaced = true
 			f.disconnect()
@@ -196,7 +196,7 @@ func (s *source) hangUp() {
 }
 
 // abort drops a chunk that will never be whole. Viewers see a gap.
-func (s *source) abort(node *tree.Broadcaster) {
+func (s *source) abort(node *failover.Broadcaster) {
 	if s.inChunk {
 		s.inChunk = false
 		node.Feed.AbortChunk()
@@ -245,7 +245,7 @@ func (f *feed) copy(in *framing.Reader) error {
 		case f.ended():
 			return errEnded
 		}
-		f.begin(func(node *tree.Broadcaster, now unit.Instant) { node.Feed.BeginChunk(now, true) })
+		f.begin(func(node *failover.Broadcaster, now unit.Instant) { node.Feed.BeginChunk(now, true) })
 		for left := line.Size; ; {
 			n, err := in.Read(buffer)
 			left -= n

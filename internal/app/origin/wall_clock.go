@@ -8,13 +8,13 @@ import (
 	"umbra/internal/app/peer"
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
-	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 // followWallClock lets the broadcast's clock follow a correction of the computer's, such as one that comes soon after a boot.
 func (o *origin) followWallClock(context.Context, peer.Status) {
 	var waiting time.Duration
-	o.Peer.DoOrigin(func(node *tree.Broadcaster, now unit.Instant) {
+	o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
 		waiting = node.FollowWallClock(now, unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()))
 	})
 	o.Health.RaiseIf(waiting != 0, health.Warning{

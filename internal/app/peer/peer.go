@@ -27,6 +27,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
 )
 
 const (
@@ -47,7 +48,7 @@ type Config struct {
 	Sink playout.Sink
 	// One of Viewer and Origin is set. New fills in its Self, Seed and Carrier, and a Verifier if it has none.
 	Viewer *tree.ViewerConfig
-	Origin *tree.BroadcasterConfig
+	Origin *failover.BroadcasterConfig
 	// Wall turns a reading of time.Now into the wall clock's time.
 	Wall func(time.Time) time.Time
 	// Stream, if not nil, serves a browser's reliable data channel, on a goroutine of its own.
@@ -124,7 +125,7 @@ func New(cfg Config) (*Peer, error) {
 	var e tree.Env = env{p.endpoint, cfg.Sink}
 	if cfg.Origin != nil {
 		complete(&cfg.Origin.Config)
-		p.node = tree.NewBroadcaster(p.now, *cfg.Origin, e)
+		p.node = failover.NewBroadcaster(p.now, *cfg.Origin, e)
 	} else {
 		complete(&cfg.Viewer.Config)
 		if cfg.Filter != nil {
@@ -191,8 +192,8 @@ func exitOnPanic() {
 }
 
 // DoOrigin is Do for a peer that was made with Config.Origin.
-func (p *Peer) DoOrigin(act func(node *tree.Broadcaster, now unit.Instant)) {
-	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Broadcaster), now) })
+func (p *Peer) DoOrigin(act func(node *failover.Broadcaster, now unit.Instant)) {
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*failover.Broadcaster), now) })
 }
 
 // DoViewer is Do for a peer that was made with Config.Viewer.

@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"net/netip"
@@ -9,6 +9,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree"
 	"umbra/internal/tuning"
 )
 
@@ -36,13 +37,13 @@ func (b *Broadcaster) shown(now unit.Instant, from netip.AddrPort, h chunk.Slice
 func (b *Broadcaster) askForNotes(now unit.Instant, peer netip.AddrPort, newest chunk.SliceHeader) {
 	listens := b.origin == nil || now.Sub(b.evidence.since) < learnEndFor
 	if b.cfg.Recall != nil && listens && !b.partner.present(now) && !slices.Contains(b.ending.own, newest.Pos.Epoch()) {
-		b.recall.Ask(now, &b.relay.node, peer, newest)
+		b.recall.Ask(now, b.relay.Node(), peer, newest)
 	}
 }
 
 // readNotes takes those that the stream brings while the node stands by, if it does not hear the other origin itself.
 func (b *Broadcaster) readNotes(now unit.Instant) {
-	if s := b.viewer.player.NotesSlice(); b.cfg.Recall != nil && s != nil && s != b.notesRead && !b.partner.present(now) {
+	if s := b.viewer.NotesSlice(); b.cfg.Recall != nil && s != nil && s != b.notesRead && !b.partner.present(now) {
 		b.notesRead = s
 		b.cfg.Recall(s)
 	}
@@ -88,7 +89,7 @@ func (b *Broadcaster) onStalled(now unit.Instant, from netip.AddrPort, m *wire.S
 
 func (b *Broadcaster) rally(now unit.Instant, w witness) {
 	if w.nonce != 0 {
-		b.relay.node.Conns.SendPlain(now, w.addr, &wire.Rally{Nonce: w.nonce, Origin: b.cfg.Self})
+		b.relay.Node().Conns.SendPlain(now, w.addr, &wire.Rally{Nonce: w.nonce, Origin: b.cfg.Self})
 	}
 }
 
@@ -134,7 +135,7 @@ func (b *Broadcaster) duty() wire.Duty {
 	switch {
 	case b.origin == nil:
 		return wire.StandingBy
-	case b.relay.node.Quitting:
+	case b.relay.Node().Quitting:
 		return wire.Leaving
 	case b.origin.Slicer.Epoch() == 0:
 		return wire.Listening
@@ -152,7 +153,7 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 		Reached: uint16(b.reached(now)), TookOver: b.takeovers > 0, Steady: b.hasSteadySource(now),
 	}
 	var furthest chunk.Pos
-	for _, ch := range b.relay.down.Children.Progress() {
+	for _, ch := range b.relay.Down().Children.Progress() {
 		if ch.Peer == b.partner.last.From {
 			continue
 		}
@@ -160,20 +161,20 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 			furthest = max(furthest, ch.Head)
 		}
 	}
-	m.Overrun = int(m.Children) > b.relay.node.MostFed()
+	m.Overrun = int(m.Children) > b.relay.Node().MostFed()
 	// If the children are all late, no viewer can have this chunk whole yet.
-	store := b.relay.node.Store
+	store := b.relay.Node().Store
 	if next := store.At(furthest); next != nil && store.Tip().Time.Sub(next.Time) > tuning.LateAtTakeover {
 		m.Lacked = next.Seq
 	}
 	return m
 }
 
-func (b *Broadcaster) pairStatus(now unit.Instant) *PairStatus {
+func (b *Broadcaster) pairStatus(now unit.Instant) *tree.PairStatus {
 	if !b.partner.paired() {
 		return nil
 	}
-	s := &PairStatus{
+	s := &tree.PairStatus{
 		Acting: b.origin != nil, Backup: b.cfg.Backup, HasSource: b.Feed.steadyFor(now) > 0, Takeovers: b.takeovers,
 		InStep: b.Feed.buffer.Ready(), Other: b.partner.status(now),
 	}

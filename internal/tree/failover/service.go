@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"net/netip"
@@ -54,7 +54,7 @@ type service struct {
 
 // fed counts the children that were heard lately.
 func (b *Broadcaster) fed(now unit.Instant) (count int) {
-	for _, ch := range b.relay.down.Children.Progress() {
+	for _, ch := range b.relay.Down().Children.Progress() {
 		if ch.Peer != b.partner.last.From && now.Sub(ch.HeardAt) <= tuning.WitnessFor {
 			count++
 		}
@@ -85,7 +85,7 @@ func (b *Broadcaster) onCall(now unit.Instant, from netip.AddrPort, m *wire.Call
 	case m.Cookie == s.cookie:
 		s.callers.note(now, from)
 	case m.Cookie == 0 && mayCheck(now, &b.partner.checks):
-		b.relay.node.Conns.SendPlain(now, from, &wire.Call{Nonce: m.Nonce, Cookie: s.cookie})
+		b.relay.Node().Conns.SendPlain(now, from, &wire.Call{Nonce: m.Nonce, Cookie: s.cookie})
 	}
 }
 
@@ -99,7 +99,7 @@ func (b *Broadcaster) setSlots(now unit.Instant) {
 		b.limits.Reserve = tuning.OriginReserve
 	} else {
 		b.limits = local.LeafLimits
-		b.limits.MinSlots = b.relay.down.Children.Staying()
+		b.limits.MinSlots = b.relay.Down().Children.Staying()
 	}
 	b.limits.Lends = !stronger
 }
@@ -107,16 +107,18 @@ func (b *Broadcaster) setSlots(now unit.Instant) {
 // favourPartner lets the stronger origin have the stream from this one, whose children can then move to it.
 func (b *Broadcaster) favourPartner() {
 	if other := &b.partner.last; other.Upload > b.cfg.Upload {
-		b.relay.node.Favoured = other.From
+		b.relay.Node().Favoured = other.From
 	}
 }
 
 // keepRoom holds a permit back from joiners for each viewer that the other origin feeds, but for no more than this one could feed itself.
 // Otherwise the audience would grow to need both origins' uploads, and the loss of either would leave viewers without a place.
 func (b *Broadcaster) keepRoom(now unit.Instant) {
-	if b.origin.gate.Withheld = 0; b.partner.present(now) {
-		b.origin.gate.Withheld = min(int(b.partner.last.Children), b.relay.node.MostFed())
+	permits := 0
+	if b.partner.present(now) {
+		permits = min(int(b.partner.last.Children), b.relay.Node().MostFed())
 	}
+	b.origin.Withhold(permits)
 }
 
 // callDepth returns how far down the tree viewers should call both origins. The ones at the top do before a
@@ -135,7 +137,7 @@ func (b *Broadcaster) callDepth(now unit.Instant) uint8 {
 // noteEpoch takes signed word that a run has reached an epoch. A node that is outranked by it stands by
 // at once if it has neither an audience nor a source. Otherwise it first hears how well that run serves.
 func (b *Broadcaster) noteEpoch(now unit.Instant, epoch uint32) {
-	outranked := b.origin != nil && epoch > b.origin.Slicer.Epoch() && !b.relay.node.Quitting
+	outranked := b.origin != nil && epoch > b.origin.Slicer.Epoch() && !b.relay.Node().Quitting
 	switch b.evidence.noteEpoch(epoch); {
 	case !outranked:
 	case b.duty() == wire.Listening || !b.partner.paired() || b.fed(now) == 0 && !b.hasSteadySource(now):

@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"crypto/ed25519"
@@ -10,6 +10,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 )
 
 // loneBackup is a backup whose datagrams go nowhere. Its source's chunks are letters.
@@ -32,8 +33,8 @@ func (b *loneBackup) Play(c *chunk.Chunk) {
 func newLoneBackup() *loneBackup {
 	key, b := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &loneBackup{now: 1e18}
 	b.Broadcaster = NewBroadcaster(b.now, BroadcasterConfig{
-		OriginConfig: OriginConfig{
-			Config: Config{
+		OriginConfig: tree.OriginConfig{
+			Config: tree.Config{
 				Origins: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400")}, Upload: 20 * unit.Mbps, Verifier: chunk.NewVerifier(key.Public().(ed25519.PublicKey)),
 			},
 			Key: key, Rate: unit.Mbps, Began: b.now, Backup: true, Reserve: func(uint64) {},

@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 	"umbra/internal/tuning"
 )
 
@@ -194,35 +195,12 @@ func (p *partner) accept(now unit.Instant, from netip.AddrPort, m *wire.Beacon, 
 	return true, moved
 }
 
-// PairStatus describes a broadcast's two origins, as one of them sees it.
-type PairStatus struct {
-	Acting, Backup bool // this one acts; it was started as the backup
-	HasSource      bool
-	Takeovers      int
-	// InStep says that the origin which stands by finds the acting one's chunks in its own source, and dates them alike.
-	InStep bool
-	// Other is nil until the other origin has been heard.
-	Other *OtherOrigin
-}
-
-// OtherOrigin is what the other origin last said.
-type OtherOrigin struct {
-	Addr      netip.AddrPort
-	OwnAddr   netip.AddrPort // this origin's, given where that one sees it
-	Present   bool
-	Silence   time.Duration // since its last beacon
-	Acting    bool
-	HasSource bool
-	Upload    unit.Rate
-	LinksBoth bool // its link names this origin too
-}
-
 // status returns nil until the other origin has been heard.
-func (p *partner) status(now unit.Instant) *OtherOrigin {
+func (p *partner) status(now unit.Instant) *tree.OtherOrigin {
 	if p.heardAt == 0 {
 		return nil
 	}
-	return &OtherOrigin{
+	return &tree.OtherOrigin{
 		Addr: p.linkAddr(), OwnAddr: p.ownAddr(), Present: p.present(now), Silence: now.Sub(p.heardAt),
 		Acting: p.last.Duty == wire.Acting, HasSource: p.last.Silence < tuning.SourceLostAfter, Upload: p.last.Upload, LinksBoth: p.last.InLink,
 	}

@@ -1,4 +1,6 @@
-package tree
+// Package failover lets two origins share one broadcast. One acts as the root of the tree. The other stands by
+// as a viewer, and takes over when the first fails. Like package tree, it is a pure state machine.
+package failover
 
 import (
 	"encoding/binary"
@@ -12,6 +14,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree"
 	"umbra/internal/tree/decision"
 	"umbra/internal/tree/local"
 	"umbra/internal/tree/notes"
@@ -20,7 +23,7 @@ import (
 
 // BroadcasterConfig configures NewBroadcaster.
 type BroadcasterConfig struct {
-	OriginConfig
+	tree.OriginConfig
 	// Addr is this origin's own address for the link, if it is known.
 	Addr netip.AddrPort
 	// Fingerprint gives a second of the source the same lower half at both origins. The upper half tells apart seconds whose pictures repeat.
@@ -51,12 +54,12 @@ type Broadcaster struct {
 	Feed Feed
 
 	cfg    BroadcasterConfig
-	env    Env
+	env    tree.Env
 	random *rand.Rand
 
-	relay  *relay
-	origin *Origin // nil while it stands by
-	viewer *Viewer // nil while it acts
+	relay  *tree.Roles
+	origin *tree.Origin // nil while it stands by
+	viewer *tree.Viewer // nil while it acts
 	limits local.Limits
 
 	clock     sharedClock
@@ -74,16 +77,16 @@ type Broadcaster struct {
 }
 
 // NewBroadcaster returns a node that acts at once, unless it is a backup.
-func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcaster {
+func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broadcaster {
 	seed := cfg.Seed
 	seed[0]++ // not the stream that the first role draws from
-	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(relay)}
+	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(tree.Roles)}
 	b.clock.last = now
 	b.partner = partner{cfg: &b.cfg, mask: b.random.Uint64(), describe: b.describe, post: func(now unit.Instant, to netip.AddrPort, m *wire.Beacon) {
-		b.relay.node.Conns.SendPlain(now, to, m)
+		b.relay.Node().Conns.SendPlain(now, to, m)
 	}}
 	b.Feed.node, b.Feed.buffer.Fingerprint = b, cfg.Fingerprint
-	b.evidence = evidence{cfg: &b.cfg, clock: &b.clock, other: &b.partner, feed: &b.Feed, callers: &b.service.callers, reached: b.reached, since: now, aliveAt: now, led: !cfg.Backup}
+	b.evidence = evidence{cfg: &b.cfg, clock: &b.clock, other: &b.partner, feed: &b.Feed, callers: &b.service.callers, reached: b.reached, relay: b.relay, since: now, aliveAt: now, led: !cfg.Backup}
 	b.cfg.Reserve = func(seq uint64) {
 		b.evidence.noteEpoch(chunk.EpochOf(seq))
 		b.ending.own = append(b.ending.own, chunk.EpochOf(seq))
@@ -97,15 +100,21 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env Env) *Broadcast
 	if cfg.Backup {
 		b.watch(now)
 	} else {
-		b.origin = newOrigin(now, b.cfg.OriginConfig, signing{env, b}, b.relay, 0, nil)
-		b.clock.run, b.origin.pair, b.origin.shown = b.origin.run, b.pair, b.shown
+		b.act(now, b.cfg.OriginConfig, tree.Lead{})
 	}
 	return b
 }
 
+// act makes the node the root of the tree.
+func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lead) {
+	lead.Run, lead.Pair, lead.Shown = b.clock.run, b.pair, b.shown
+	b.viewer, b.origin = nil, b.relay.Act(now, cfg, signing{b.env, b}, lead)
+	b.clock.run = b.origin.Run()
+}
+
 // signing is the Env of a Broadcaster that acts.
 type signing struct {
-	Env
+	tree.Env
 	b *Broadcaster
 }
 
@@ -120,7 +129,7 @@ func (e signing) Play(c *chunk.Chunk) {
 
 // standingBy is the Env of one that stands by. Nobody watches there.
 type standingBy struct {
-	Env
+	tree.Env
 	onChunk func(*chunk.Chunk)
 }
 
@@ -143,11 +152,10 @@ func (b *Broadcaster) freshSeed() (seed [32]byte) {
 
 // watch makes the node a viewer.
 func (b *Broadcaster) watch(now unit.Instant) {
-	cfg := ViewerConfig{Config: b.cfg.Config, Keeper: true}
+	cfg := tree.ViewerConfig{Config: b.cfg.Config, Keeper: true}
 	cfg.Seed = b.freshSeed()
-	b.origin, b.viewer = nil, newViewer(now, cfg, standingBy{b.env, b.cfg.OnOthersChunk}, b.relay)
-	b.relay.node.Limits, b.relay.node.Favoured = &b.limits, identity.ID{}
-	b.viewer.up.ExemptFromWitnessing()
+	b.origin, b.viewer = nil, b.relay.StandBy(now, cfg, standingBy{b.env, b.cfg.OnOthersChunk})
+	b.relay.Node().Limits, b.relay.Node().Favoured = &b.limits, identity.ID{}
 	b.setSlots(now)
 	if b.partner.addr.IsValid() {
 		b.viewer.SetOrigins([]netip.AddrPort{b.partner.addr})
@@ -162,9 +170,8 @@ func (b *Broadcaster) standBy(now unit.Instant) {
 	b.Feed.dropped += b.origin.Slicer.Dropped
 	b.evidence.since, b.evidence.aliveAt, b.evidence.suspectedAt, b.service.rival = now, now, 0, 0
 	b.partner.hurry()
-	if b.watch(now); b.relay.node.Store.Tip() != nil {
-		b.viewer.player.Clock.Keep(now, b.clock.run)
-		b.viewer.up.Rejoin(now, b.partner.last.From, b.partner.addr)
+	if b.watch(now); b.relay.Node().Store.Tip() != nil {
+		b.viewer.Rejoin(now, b.clock.run, b.partner.last.From, b.partner.addr)
 	}
 	if b.cfg.OnDuty != nil {
 		b.cfg.OnDuty(false, Outranked)
@@ -182,8 +189,8 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
 		b.clock.run = 0 // viewers are on a clock that this node has not been set by
 	}
-	b.viewer, b.origin = nil, newOrigin(now, cfg, signing{b.env, b}, b.relay, b.clock.run, plan)
-	b.clock.run, e.since, e.led = b.origin.run, now, true
+	b.act(now, cfg, tree.Lead{Plan: plan, Reached: true}) // by the other origin, or by a witness
+	e.since, e.led = now, true
 	b.partner.hurry()
 	b.takeovers++
 	if b.cfg.OnDuty != nil {
@@ -194,10 +201,7 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 		b.origin.Slicer.Resume(now)
 	}
 	b.Feed.onAir, b.Feed.heldUntil = true, 0
-	b.origin.pair, b.origin.shown = b.pair, b.shown
-	b.origin.reached = true // by the other origin, or by a witness
-	b.origin.signBulletin(now)
-	b.relay.down.PositionChanged(now)
+	b.origin.Announce(now)
 	for _, w := range e.witnesses {
 		b.rally(now, w)
 	}
@@ -209,7 +213,7 @@ func (b *Broadcaster) pair() *wire.Pair {
 	if !b.partner.paired() {
 		return nil
 	}
-	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.partner.ownAddr(), Acts: true}, b.relay.node.Bulletins.Signed
+	m, last := &wire.Pair{Epoch: b.origin.Slicer.Epoch(), Addr: b.partner.ownAddr(), Acts: true}, b.relay.Node().Bulletins.Signed
 	m.CallDepth = b.callDepth(b.clock.last)
 	if last != nil && last.Epoch() == m.Epoch && last.Pair != nil && last.Pair.Acts {
 		m.Addr, m.Acts = b.partner.linkAddr(), false
@@ -218,7 +222,7 @@ func (b *Broadcaster) pair() *wire.Pair {
 }
 
 // role returns the node in its present role.
-func (b *Broadcaster) role() Node {
+func (b *Broadcaster) role() tree.Node {
 	if b.origin != nil {
 		return b.origin
 	}
@@ -227,11 +231,11 @@ func (b *Broadcaster) role() Node {
 
 // Places returns, for each class of viewer, the places that it can reach.
 func (b *Broadcaster) Places() wire.ByClass[wire.ClassTotals] {
-	return b.relay.down.Subtree.Totals().Classes
+	return b.relay.Down().Subtree.Totals().Classes
 }
 
 // Acting returns the node as an origin, or nil while it stands by.
-func (b *Broadcaster) Acting() *Origin { return b.origin }
+func (b *Broadcaster) Acting() *tree.Origin { return b.origin }
 
 // Receive implements Node.
 func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
@@ -262,14 +266,14 @@ func (b *Broadcaster) Receive(local unit.Instant, p *wire.Packet) {
 // Advance implements Node.
 func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 	now, next := b.wake(local), unit.Never
-	if b.partner.paired() && !b.relay.node.Quitting {
+	if b.partner.paired() && !b.relay.Node().Quitting {
 		if now >= b.Feed.heldUntil {
 			b.Feed.releaseHeld(now)
 		}
 		if b.viewer != nil {
 			b.setSlots(now)
 			b.readNotes(now)
-			if tip := b.relay.node.Store.Tip(); tip != nil {
+			if tip := b.relay.Node().Store.Tip(); tip != nil {
 				b.learnOfEnd(now, tip.SliceHeader)
 			}
 			if why := b.evidence.causeToTakeOver(now, b.viewer); why != "" {
@@ -281,7 +285,7 @@ func (b *Broadcaster) Advance(local unit.Instant) unit.Instant {
 			b.settleRivalry(now)
 		}
 		next = min(b.partner.advance(now), now.Add(tuning.BeaconEvery/4))
-	} else if b.cfg.Restarted && len(b.cfg.Origins) > 1 && !b.relay.node.Quitting {
+	} else if b.cfg.Restarted && len(b.cfg.Origins) > 1 && !b.relay.Node().Quitting {
 		next = b.partner.advance(now) // the backup may be acting, and not know this origin's address
 	}
 	if next = min(next, b.role().Advance(now)); next == unit.Never {
@@ -326,7 +330,7 @@ func (b *Broadcaster) Charge(local unit.Instant, bytes int) { b.role().Charge(b.
 func (b *Broadcaster) Parent() identity.ID { return b.role().Parent() }
 
 // Status implements Node.
-func (b *Broadcaster) Status(local unit.Instant) Status {
+func (b *Broadcaster) Status(local unit.Instant) tree.Status {
 	now := b.wake(local)
 	s := b.role().Status(now)
 	s.Origin.DroppedChunks += b.Feed.dropped

@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/slicer"
+	"umbra/internal/tree"
 )
 
 const (
@@ -48,13 +49,12 @@ func (b *Broadcaster) wallTime(now unit.Instant) unit.Instant {
 
 // correctClock goes on with a run on a new clock. To viewers that is a restart.
 func (b *Broadcaster) correctClock(now unit.Instant, step time.Duration) {
-	reached := b.origin.reached
+	reached := b.origin.Reached()
 	b.Feed.dropped += b.origin.Slicer.Dropped
 	b.Feed.buffer.Clear()
 	b.clock = sharedClock{offset: b.clock.offset + step, last: now.Add(step)}
 	now = b.stepTimers(now, step)
 	cfg := b.cfg.OriginConfig
 	cfg.Restarted, cfg.Seed = true, b.freshSeed()
-	b.origin = newOrigin(now, cfg, signing{b.env, b}, b.relay, 0, &slicer.Succession{Epoch: b.evidence.epoch})
-	b.clock.run, b.origin.pair, b.origin.shown, b.origin.reached = b.origin.run, b.pair, b.shown, reached
+	b.act(now, cfg, tree.Lead{Plan: &slicer.Succession{Epoch: b.evidence.epoch}, Reached: reached})
 }

@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"slices"
@@ -125,7 +125,7 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	f.wrote(now)
 	f.onAir, f.brokenOff = true, false
 	if now.Sub(f.node.partner.heardAt) < tuning.StalledAfter {
-		f.audience = f.node.relay.node.Bulletins.Newest.Watching
+		f.audience = f.node.relay.Node().Bulletins.Newest.Watching
 	}
 	if f.node.partner.paired() {
 		take := f.buffer.Begin(now, st)
@@ -141,13 +141,13 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 // watched reports whether anybody gets what this node signs. Just after a takeover, viewers are still on their way.
 func (f *Feed) watched(now unit.Instant) bool {
 	return f.node.takeovers > 0 && now.Sub(f.node.evidence.since) < watchedFor ||
-		slices.ContainsFunc(f.node.relay.down.Children.Progress(), func(ch downstream.Progress) bool { return now.Sub(ch.HeardAt) < watchedFor })
+		slices.ContainsFunc(f.node.relay.Down().Children.Progress(), func(ch downstream.Progress) bool { return now.Sub(ch.HeardAt) < watchedFor })
 }
 
 // partedFromAudience reports whether nearly all the people are on the other origin's side of a split, or have left.
 // Keepers and a monitor at this origin's site must not make the replay follow it.
 func (f *Feed) partedFromAudience(now unit.Instant) bool {
-	people := f.node.origin.census.People(now)
+	people := f.node.origin.People(now)
 	return !f.node.partner.present(now) && people != nil && (people.Watching+people.Behind)*minorShare < f.audience
 }
 

@@ -1,10 +1,11 @@
-package tree
+package failover
 
 import (
 	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/tree"
 )
 
 const (
@@ -60,13 +61,13 @@ func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Durat
 
 // stepTimers follows a step of the clock, and returns the new time. The relay has too many timers in the old time, so it starts afresh.
 func (b *Broadcaster) stepTimers(now unit.Instant, step time.Duration) unit.Instant {
-	for conn := range b.relay.node.Conns.All() {
-		b.relay.node.Conns.Close(now, conn)
+	for conn := range b.relay.Node().Conns.All() {
+		b.relay.Node().Conns.Close(now, conn)
 	}
 	now = now.Add(step)
 	b.Feed.shift(step)
 	b.partner.shift(step)
 	b.evidence.restart(now)
-	b.relay, b.service, b.releasedAt = new(relay), service{cookie: b.service.cookie}, 0
+	*b.relay, b.service, b.releasedAt = tree.Roles{}, service{cookie: b.service.cookie}, 0
 	return now
 }

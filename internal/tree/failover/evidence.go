@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"net/netip"
@@ -8,6 +8,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
 	"umbra/internal/tree/downstream"
 	"umbra/internal/tuning"
 )
@@ -36,6 +37,7 @@ type evidence struct {
 	clock   *sharedClock
 	other   *partner
 	feed    *Feed
+	relay   *tree.Roles
 	callers *contacts
 	reached func(unit.Instant) int // how many peers reach this node
 
@@ -141,12 +143,12 @@ func (e *evidence) confirmsSilence(now unit.Instant, values *tuning.Values) bool
 
 // causeToTakeOver returns why a node that stands by should take over now, if it should. There is
 // no vote, so it may be wrong. That is harmless: viewers follow the later run, and lose nothing by it.
-func (e *evidence) causeToTakeOver(now unit.Instant, v *Viewer) Cause {
-	p, values := e.other, v.node.Tuning
-	if tip := v.node.Store.Tip(); tip != nil {
+func (e *evidence) causeToTakeOver(now unit.Instant, v *tree.Viewer) Cause {
+	p, values := e.other, e.relay.Node().Tuning
+	if tip := e.relay.Node().Store.Tip(); tip != nil {
 		e.noteSlice(now, tip.SliceHeader)
 		e.noteEpoch(chunk.EpochOf(tip.Seq))
-		e.hearChildren(v.down.Children.Progress(), tip.SliceHeader)
+		e.hearChildren(e.relay.Down().Children.Progress(), tip.SliceHeader)
 	}
 	talking := p.heardAt != 0 && now.Sub(p.heardAt) < values.TakeOverAfter && now.Sub(e.wokeAt) > values.TakeOverAfter
 	switch {
@@ -194,9 +196,9 @@ func (e *evidence) outlastsSource(now unit.Instant) bool {
 
 // mayTakeBack reports whether it is time for a planned hand-over. That begins shortly after the acting origin has
 // ended a chunk: late enough for viewers to have had its last slices repaired, and early enough that little is sent twice.
-func (e *evidence) mayTakeBack(now unit.Instant, v *Viewer) bool {
+func (e *evidence) mayTakeBack(now unit.Instant, v *tree.Viewer) bool {
 	p, steady := e.other, min(e.feed.steadyFor(now), now.Sub(max(e.since, e.wokeAt, e.other.dutyAt, e.feed.forgotAt)))
-	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (v.down.Children.Len() == 0 || v.player.Played == p.last.Seq)
+	drained := now.Sub(p.chunkAt) >= tuning.HandBackDrain && (e.relay.Down().Children.Len() == 0 || v.Played() == p.last.Seq)
 	return e.fitToLead(now) && steady >= tuning.HandBackAfter && drained && !e.feed.buffer.Trails(p.last.Began) && !e.awaitsStep(now, steady) &&
 		(e.cfg.KnowsLess == nil || !e.cfg.KnowsLess())
 }
@@ -208,8 +210,8 @@ func (e *evidence) awaitsStep(now unit.Instant, steady time.Duration) bool {
 
 // mustRelieve reports whether a hand-over cannot wait, because the acting origin is too small for the viewers that have come to it.
 // The stream could not get through its crowded line in time, and this origin has it at first hand. Until it has the chunks that it would go back by, it only relays.
-func (e *evidence) mustRelieve(now unit.Instant, v *Viewer) bool {
-	overrun := e.other.last.Overrun || v.down.Children.Len() > 0 && !v.source.Flowing(now) && now.Sub(e.since) > tuning.BeaconOverdue
+func (e *evidence) mustRelieve(now unit.Instant, v *tree.Viewer) bool {
+	overrun := e.other.last.Overrun || e.relay.Down().Children.Len() > 0 && !v.Flowing(now) && now.Sub(e.since) > tuning.BeaconOverdue
 	return overrun && e.fitToLead(now) && e.feed.steadyFor(now) > (tuning.ReliefChunks+1)*time.Second && e.feed.buffer.InStep()
 }
 

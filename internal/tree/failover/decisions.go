@@ -1,4 +1,4 @@
-package tree
+package failover
 
 import (
 	"cmp"
@@ -33,7 +33,7 @@ func (b *Broadcaster) followDecisions() {
 	b.cfg.Rate = cmp.Or(b.cfg.Decisions.Rate(), b.cfg.Rate)
 	b.cfg.Ended, _ = b.cfg.Decisions.Ended()
 	if o := b.origin; o != nil {
-		o.node.Rate = b.cfg.Rate
+		b.relay.Node().Rate = b.cfg.Rate
 		o.Slicer.SetRate(b.cfg.Rate)
 		b.followEnd(b.clock.last)
 	}
