@@ -18,6 +18,7 @@ require (
 	github.com/jackpal/gateway v1.2.5
 	github.com/jackpal/go-nat-pmp v1.1.1
 	github.com/kardianos/service v1.3.0
+	github.com/klauspost/compress v1.21.1
 	github.com/moby/sys/mountinfo v0.7.2
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/pion/dtls/v3 v3.1.16

@@ -18,10 +18,11 @@ import (
 	"strings"
 
 	"filippo.io/edwards25519"
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
-	// moduleFile is gzipped WebAssembly, which the page unpacks. Its name does not say so, because
+	// moduleFile is WebAssembly in zstd, which the page unpacks. Its name does not say so, because
 	// some hosts would then unpack it on the way, and many would not compress it if it were plain.
 	moduleFile = "node.bin"
 	// glueFile is Go's JavaScript for running the module. It must come from the Go that compiled that.
@@ -89,7 +90,7 @@ func Compile(ctx context.Context, source fs.FS) (Files, error) {
 		return nil, err
 	}
 	glue, err := os.ReadFile(filepath.Join(root, "lib", "wasm", glueFile))
-	return Files{moduleFile: gzipped(module), glueFile: glue}, err
+	return Files{moduleFile: packed(module), glueFile: glue}, err
 }
 
 // runGo runs the Go that built this program, with the modules that it downloaded then. So it works under
@@ -119,6 +120,14 @@ func runGo(ctx context.Context, dir string, args ...string) (string, error) {
 		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &complaint)
 	}
 	return strings.TrimSpace(string(out)), nil
+}
+
+// packWindow is how far back the packer looks. The page's unpacker moves that much memory after every 128 kB.
+const packWindow = 2 << 20
+
+func packed(module []byte) []byte {
+	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(packWindow), zstd.WithEncoderConcurrency(1)) // the options are valid
+	return packer.EncodeAll(module, nil)
 }
 
 func gzipped(data []byte) []byte {

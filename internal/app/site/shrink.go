@@ -20,7 +20,7 @@ const (
 var errNotGoModule = errors.New("the WebAssembly is not laid out as Go's linker is known to do it")
 
 // shrink returns a module from Go's linker in a form that packs better. Its data segments are joined into one:
-// the linker makes some 80,000 of them to leave out runs of zeros, but gzip packs zeros better than those offsets.
+// the linker makes some 80,000 of them to leave out runs of zeros, but zeros pack better than those offsets.
 func shrink(module []byte) ([]byte, error) {
 	for rest := module[min(wasmHeader, len(module)):]; len(rest) > 0; {
 		size, n := binary.Uvarint(rest[1:])
@@ -40,7 +40,7 @@ func shrink(module []byte) ([]byte, error) {
 	return nil, errNotGoModule
 }
 
-// Go links a table for the curve P-256 into every program that uses X25519. It is 88 kB that gzip cannot pack.
+// Go links a table for the curve P-256 into every program that uses X25519. It is 88 kB that cannot be packed.
 const (
 	p256TableStart = "\x3c\x14\xa9\x18\xd4\x30\xe7\x79"
 	p256TableSize  = 43 * 32 * 64

@@ -93,6 +93,7 @@ func Build(ctx context.Context, cfg Config, node Files) (Files, error) {
 	used := Files{}
 	assets.collect(used, anyName, "", page)
 	used["vendor/Apache-2.0.LICENSE"] = assets["vendor/Apache-2.0.LICENSE"] // of the captions' decoder, and of hls.js
+	used["vendor/fzstd.LICENSE"] = assets["vendor/fzstd.LICENSE"]
 	if cfg.Gateway == nil {
 		delete(used, hlsLibrary)
 	} else {
@@ -203,7 +204,7 @@ func (f Files) collect(found Files, names *regexp.Regexp, folder string, text []
 func head(b broadcast, gateway *url.URL, assets Files) []byte {
 	outside := ""
 	if gateway != nil {
-		outside = " " + gateway.Scheme + "://" + gateway.Host
+		outside = " " + gateway.Scheme + ":" // a CDN may redirect to any host
 	}
 	policy := "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self' data:; " +
 		"media-src blob:" + outside + "; connect-src 'self'" + outside + "; base-uri 'none'; form-action 'none'"
@@ -215,6 +216,6 @@ func head(b broadcast, gateway *url.URL, assets Files) []byte {
 	for _, name := range slices.Sorted(maps.Keys(imported)) {
 		text = fmt.Appendf(text, "\n  <link rel=\"modulepreload\" href=\"/assets/%s\">", name)
 	}
-	// The scripts come first, so that they can open the first connection while the node downloads.
-	return fmt.Appendf(text, "\n  <link rel=\"preload\" as=\"fetch\" crossorigin fetchpriority=\"low\" href=\"/assets/%s/%s\">", scripts, moduleFile)
+	// The node is not named here, since WebKit would download it a second time for the script.
+	return text
 }

@@ -1,5 +1,6 @@
 // Starts umbra in a Worker, where a hidden or busy page cannot hold up its timers.
 
+import { Decompress } from "../vendor/fzstd.js";
 import { pause } from "./show.js";
 
 /** @type {import("../states.js").Words} */
@@ -10,7 +11,7 @@ export function missingFeature() {
   if (!self.RTCPeerConnection) return "This browser has WebRTC switched off, or does not have it.";
   if (!self.WebAssembly) return "This browser has WebAssembly switched off, or does not have it.";
   if (!self.MediaSource && !self.ManagedMediaSource) return "This browser cannot play video that a page puts together. An iPhone needs iOS 17.1 or later.";
-  if (!self.DecompressionStream) return "This browser is too old.";
+  if (!self.TransformStream || !Array.prototype.findLast) return "This browser is too old.";
   if (location.protocol === "file:") return "The page was opened as a file, and must come from a web server.";
   return "";
 }
@@ -22,6 +23,17 @@ const LONGEST_RETRY_MS = 8000;
 
 /** The browser has the file and cannot run it, so another try would not help. */
 class Unusable extends Error {}
+
+/** Few browsers can unpack zstd themselves. @returns {TransformStream<Uint8Array, Uint8Array>} */
+function unpacking() {
+  /** @type {Decompress} */
+  let unpacker;
+  return new TransformStream({
+    start(next) { unpacker = new Decompress((bytes) => bytes.length && next.enqueue(bytes)); },
+    transform(bytes) { unpacker.push(bytes); },
+    flush() { unpacker.push(new Uint8Array(), true); },
+  });
+}
 
 /** Compiles the node while it downloads. @param {boolean} again what a cache has may be what failed */
 async function compile(again) {
@@ -36,7 +48,7 @@ async function compile(again) {
     const { ok, body } = await fetch(new URL("./node.bin", import.meta.url), { signal: download.signal, cache: again ? "reload" : "default" });
     if (!ok || !body) throw new Error();
     const watched = new TransformStream({ transform(bytes, next) { progress(); next.enqueue(bytes); } });
-    const module = body.pipeThrough(watched).pipeThrough(new DecompressionStream("gzip"));
+    const module = body.pipeThrough(watched).pipeThrough(unpacking());
     return await WebAssembly.compileStreaming(new Response(module, { headers: { "Content-Type": "application/wasm" } }));
   } catch (error) {
     throw error instanceof WebAssembly.CompileError ? new Unusable(error.message) : error;
