@@ -44,6 +44,7 @@ describes the product as it is today.
 - [Between browsers: RTP, or several data channels](browser-carrier.md)
 - [One certificate for every program, and signalling through the tree](webrtc-certificate.md)
 - [Sending on a data channel without an SCTP stack](data-channel-sender.md)
+- [When a carrier counts as working](working-carrier.md)
 
 ## The tree
 

@@ -37,7 +37,7 @@ Gzipped, on a trial program with the tree and the transport, which took 1.40 MB.
 | One kind of sort for the rows of a list, since each kind is compiled once for each type | -5 to -8 kB | Yes |
 | The stable sort for checkpoints, which compiles to less code | -6 kB | Yes |
 | xz, with the Go encoder `ulikunitz/xz` | -118 kB, where `xz -9` gives -507 kB | No |
-| zstd, with a decoder in JavaScript | -140 kB, but 195 ms to unpack where gzip takes 29 ms | No. It is the next step if the limit is reached. |
-| Brotli | | No. Chromium's `DecompressionStream` lacks it, and a static host cannot be relied on to send it. |
+| zstd, with a decoder in JavaScript | -140 kB, but 195 ms to unpack where gzip takes 29 ms | Yes, once the site had 3 kB left under its limit. With `fzstd` and a window of 2 MB, it went from 1,496,509 to 1,342,635 bytes. It unpacks while it downloads. |
+| Brotli | | No. Chromium's `DecompressionStream` lacks it, and a static host cannot be relied on to send it. The Go encoder gave 1,199 kB in 1 s at level 9, and 1,037 kB in 26 s at level 11, where zstd gave 1,272 kB in 0.4 s. A decoder would bring Brotli's dictionary with it. |
 
-Every figure is gzip's unless it says otherwise. The module is stored gzipped under a neutral name, and the page unpacks it while it compiles. So it is small on any host, whatever that knows about WebAssembly.
+Every figure is gzip's unless it says otherwise. The module is stored packed under a neutral name, and the page unpacks it while it compiles. So it is small on any host, whatever that knows about WebAssembly.

@@ -80,6 +80,24 @@ func TestViewersWithoutUDPPlayOverTCP(t *testing.T) {
 	}
 }
 
+// Questions and answers get through over UDP on all these lines.
+func TestViewersTurnToTCPOnlyWhereFullDatagramsDoNotFit(t *testing.T) {
+	w := newWorld(t, 20)
+	narrow := func(mtu int) line { return line{uploadMbps: noSlot, nat: netmodel.ConeNAT, mtu: mtu} }
+	onTCP := map[*peer]bool{
+		w.startBrowser("Chromium in a hotel", narrow(1100), browser.Chromium, ""):                      true,
+		w.startViewer("program in a hotel", narrow(1000)):                                              true,
+		w.startBrowser("data channel in a tunnel", narrow(1280), browser.Chromium, browser.WithoutRTP): false,
+		w.startViewer("program in a tunnel", narrow(1280)):                                             false,
+	}
+	for p, want := range onTCP {
+		w.keepPlaying(3, p.playsUnder(w.origin))
+		if reach := p.now().Reach; (reach == "tcp") != want {
+			t.Errorf("%s has the reach %q", p.name, reach)
+		}
+	}
+}
+
 func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {
 	w := newWorld(t, 6) // two slots
 	// A program can learn that it is open only from a third host, which here is a browser.

@@ -140,6 +140,7 @@ type line struct {
 	uploadMbps   float64
 	nat          netmodel.Filter
 	noUDP        bool
+	mtu          int
 	downloadMbps float64
 	rtt, queue   time.Duration
 	shaper       netmodel.Shaper
@@ -153,7 +154,7 @@ func (w *world) addHost(l line) *fabric.Host {
 	h, err := w.net.AddHost(fabric.Line{
 		Host: id, Address: fabric.AddressOf(id-int(l.sharing.Member), 0), UploadMbps: l.uploadMbps, DownloadMbps: cmp.Or(l.downloadMbps, 100), NoUDP: l.noUDP, Seed: uint64(id),
 		Access:  netmodel.Access{NAT: l.nat, Family: l.families, Sharing: l.sharing},
-		Quality: netmodel.Quality{RTT: cmp.Or(l.rtt, 80*time.Millisecond), Loss: l.loss, Queue: cmp.Or(l.queue, 300*time.Millisecond), Uplink: l.shaper},
+		Quality: netmodel.Quality{RTT: cmp.Or(l.rtt, 80*time.Millisecond), Loss: l.loss, Queue: cmp.Or(l.queue, 300*time.Millisecond), Uplink: l.shaper, MTU: l.mtu},
 	})
 	must(w.t, err)
 	w.hosts = append(w.hosts, h)

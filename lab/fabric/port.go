@@ -129,7 +129,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *kindTable, pass func(*b
 	for rest := s.payload; len(rest) > 0; {
 		datagram, left := rest[:min(s.segment, len(rest))], len(rest)
 		rest = rest[len(datagram):]
-		at, ok := p.leave(now, datagram, s.to, onLAN, kindOf.of(datagram, s.isTCP))
+		at, ok := p.leave(now, datagram, s.to, onLAN, s.isTCP, kindOf.of(datagram, s.isTCP))
 		if !ok || silent {
 			continue
 		}
@@ -150,7 +150,7 @@ func (p *port) upload(now time.Duration, s send, kindOf *kindTable, pass func(*b
 }
 
 // leave returns when a datagram has come through this host's half of its path, or false if it does not.
-func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, onLAN bool, kind Kind) (at time.Duration, ok bool) {
+func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, onLAN, isTCP bool, kind Kind) (at time.Duration, ok bool) {
 	size := len(datagram) + netmodel.HeaderBytes + to.ExtraBytes()
 	if onLAN {
 		at, ok = p.links.LAN.Send(now, size)
@@ -164,13 +164,16 @@ func (p *port) leave(now time.Duration, datagram []byte, to netmodel.Endpoint, o
 	if kind == Archive && datagram[0] < quicHandshake && len(datagram) >= quicFull {
 		p.traffic.Full += int64(size)
 	}
-	return at + p.delay() + p.links.Jitter(p.line.Jitter), p.line.Fits(size)
+	return at + p.delay() + p.links.Jitter(p.line.Jitter), p.fits(size, isTCP)
 }
+
+// fits lets all of TCP through, since a router on a line with a small MTU has TCP use smaller packets.
+func (p *port) fits(size int, isTCP bool) bool { return isTCP || p.line.Fits(size) }
 
 // approach applies the path's loss, and this host's MTU and jitter, to a bundle that
 // is on its way here. The loss is drawn at this end, which knows that of both lines.
 func (p *port) approach(b *bundle, pass func(*bundle)) {
-	b.drop(func(size int) bool { return p.links.Loses(float64(b.loss), p.line.Loss) || !p.line.Fits(size) })
+	b.drop(func(size int) bool { return p.links.Loses(float64(b.loss), p.line.Loss) || !p.fits(size, b.isTCP) })
 	if p.line.Jitter == 0 && b.count() > 0 {
 		pass(b)
 		return

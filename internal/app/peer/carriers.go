@@ -21,6 +21,9 @@ func newCarriers(cfg Config, self identity.ID) carriers {
 	return carriers{webrtc.New(webrtc.Config{Port: port, Self: self, Stream: cfg.Stream}), port, cfg.Socket.Addr().Port()}
 }
 
+// AvoidUDP implements transport.Detourer.
+func (c carriers) AvoidUDP() { c.tcp.AvoidUDP() }
+
 // Traits implements conn.Carrier.
 func (c carriers) Traits() nat.Traits {
 	return nat.Traits{OverTCP: c.tcp.Blocked(), ListensOnTCP: c.tcp.Listening(), Port: c.port}

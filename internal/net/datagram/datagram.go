@@ -21,6 +21,8 @@ type Datagram struct {
 	Data []byte
 	// Arrived is the kernel's wall clock at arrival, in Unix nanoseconds, or zero if unknown.
 	Arrived int64
+	// HungUp says that the other end has closed the path's connection. Data then means nothing.
+	HungUp bool
 }
 
 // Port sends and receives a program's datagrams. The UDP socket is one, and each further carrier wraps another.

@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"umbra/internal/net/datagram"
+	"umbra/internal/net/mtu"
 	"umbra/internal/net/wire"
 )
 
 const (
 	// A viewer that has sent for doubtAfter and has had no UDP datagram at all tries TCP as well.
 	doubtAfter = 1500 * time.Millisecond
-	// If UDP has worked before, the silence is more likely an outage, so it waits longer. That wait also runs while its questions
-	// get no answer, because a parent goes on sending for seconds to a child that it no longer hears.
-	doubtAgainAfter = 10 * time.Second
+	// If UDP has worked before, the silence is more likely an outage, so it waits longer. It can still lose no chunk.
+	doubtAgainAfter = 3 * time.Second
+	// Questions belong to one series if they are under seriesGap apart.
+	seriesGap = 10 * time.Second
 	// A viewer on TCP sends a question over UDP every retryUDPEvery. Any answer brings it back to UDP.
 	retryUDPEvery = 10 * time.Second
 )
@@ -32,6 +34,23 @@ type fallback struct {
 	doubted               bool      // TCP is being tried
 	overTCP               bool      // and has brought an answer
 	triedUDP              time.Time // last, while overTCP
+	detour                mtu.Detour
+}
+
+// AvoidUDP makes a viewer act as if UDP were blocked, for as long as TCP serves it.
+func (p *Port) AvoidUDP() {
+	if f := p.fallback; f != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.detour.Begin(time.Now())
+		f.doubted = true
+	}
+}
+
+func (f *fallback) avoidsUDP() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.doubted && f.detour.Holds(time.Now())
 }
 
 // doubtsUDP notes that a datagram is leaving, and reports whether TCP should be tried.
@@ -50,14 +69,15 @@ func (f *fallback) doubtsUDP() bool {
 func (f *fallback) asked() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.lastAsked) > doubtAgainAfter {
+	if time.Since(f.lastAsked) > seriesGap {
 		f.firstAsked = time.Now()
 	}
 	f.lastAsked = time.Now()
 }
 
+// asksInVain shortens the wait, because a parent goes on sending for seconds to a child that it no longer hears.
 func (f *fallback) asksInVain() bool {
-	return time.Since(f.firstAsked) > doubtAgainAfter && time.Since(f.lastAsked) <= doubtAgainAfter
+	return time.Since(f.firstAsked) > doubtAgainAfter && time.Since(f.lastAsked) <= seriesGap
 }
 
 // heardUDP reports whether TCP was in use until now, and is no longer. Other peers' questions do not count, because they come whether or not anything gets out.
@@ -78,6 +98,7 @@ func (f *fallback) heardUDP(batch []datagram.Datagram) (doubted bool) {
 func (f *fallback) heardTCP() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.detour.HeardTCP(time.Now())
 	if f.doubted && !f.overTCP {
 		f.overTCP, f.triedUDP = true, time.Time{} // after an outage, TCP may only have been the first to get through
 	}
@@ -87,6 +108,9 @@ func (f *fallback) heardTCP() {
 func (f *fallback) triesUDP() (datagram, test bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.detour.Holds(time.Now()) {
+		return false, false
+	}
 	if test = f.overTCP && time.Since(f.triedUDP) > retryUDPEvery; test {
 		f.triedUDP = time.Now()
 	}

@@ -26,7 +26,7 @@ func TestWhenAViewerInMidShowTriesTCP(t *testing.T) {
 		hearsFor time.Duration
 		want     time.Duration // to within a second
 	}{
-		"only its outgoing UDP is blocked":     {never, pulse, 6 * time.Second, doubtAgainAfter},
+		"only its outgoing UDP is blocked":     {never, pulse, 6 * time.Second, 6*time.Second + doubtAfter},
 		"and joiners go on asking it":          {never, udpTest, never, doubtAgainAfter},
 		"its line is out":                      {never, nil, 0, doubtAgainAfter},
 		"it is fed while the origin is off":    {never, pulse, never, never},

@@ -86,6 +86,9 @@ func (p *Port) Serve(handle func([]datagram.Datagram)) error {
 		p.running.Go(func() { p.accept(listener) })
 	}
 	err := p.udp.Serve(func(batch []datagram.Datagram) {
+		if p.fallback != nil && p.fallback.avoidsUDP() {
+			return
+		}
 		if p.fallback != nil && p.fallback.heardUDP(batch) {
 			p.closeDialled()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/gate"
+	"umbra/internal/net/mtu"
 	"umbra/internal/net/wire"
 )
 
@@ -28,6 +29,12 @@ const (
 // Outbox takes datagrams: it returns room for one, to be filled at once.
 type Outbox interface {
 	Queue(path datagram.Path, size int) []byte
+}
+
+// Detourer is an Outbox that has another carrier than UDP.
+type Detourer interface {
+	// AvoidUDP is called when the line has been found to drop full datagrams.
+	AvoidUDP()
 }
 
 // Counters only rise.
@@ -51,6 +58,7 @@ type Endpoint struct {
 	dials, accepts *gate.Gate
 
 	askers askers
+	mtu    mtu.Watch
 	dial   *wire.Dial // set while one is being handled
 
 	// Reused, so that a datagram makes no garbage.
@@ -73,6 +81,10 @@ func NewEndpoint(key ed25519.PrivateKey, broadcast ed25519.PublicKey, out Outbox
 
 // Receive opens a datagram in place, and calls handle if it is a valid packet.
 func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire.Packet)) {
+	if d.HungUp {
+		e.hangUp(d.Path, handle)
+		return
+	}
 	p := &e.received
 	var ok bool
 	if len(d.Data) > 0 && wire.IsSealed(d.Data[0]) {
@@ -86,6 +98,11 @@ func (e *Endpoint) Receive(now time.Time, d datagram.Datagram, handle func(*wire
 	}
 	e.Counters.Received++
 	p.Addr = d.Remote
+	if p.Sealed() && e.mtu.Take(now, p, len(d.Data)) {
+		if carrier, ok := e.out.(Detourer); ok {
+			carrier.AvoidUDP()
+		}
+	}
 	if begins(p.Msg) {
 		e.askers.note(d.Path)
 	}

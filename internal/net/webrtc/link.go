@@ -15,7 +15,7 @@ const (
 	maxEarly = 6
 	// headerBytes is what IPv6 and UDP add to a datagram.
 	headerBytes = 48
-	// leastMTU is IPv6's.
+	// leastMTU is IPv6's, which many tunnels have for IPv4 too.
 	leastMTU = 1280
 )
 
@@ -118,6 +118,9 @@ func (l *link) receive(d datagram.Datagram, batch []datagram.Datagram) []datagra
 			batch = append(batch, d)
 		}
 	}
+	if o.closed && l.streams() { // other lanes hold no slot, and can time out
+		batch = append(batch, datagram.Datagram{Path: d.Path, Data: ping, HungUp: true})
+	}
 	return batch
 }
 
@@ -164,7 +167,7 @@ func (l *link) wrapping(size int) (total, prefix int) {
 // mustSplit reports whether a datagram's packet could be too large for the path.
 func (l *link) mustSplit(size int) bool {
 	total, _ := l.wrapping(size)
-	return l.path.Remote.Addr().Is6() && total > leastMTU-headerBytes
+	return total > leastMTU-headerBytes
 }
 
 func (l *link) seal(packet []byte, size int) {

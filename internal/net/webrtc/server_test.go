@@ -143,8 +143,8 @@ func TestDatagramsOfEverySizeTravelBothWays(t *testing.T) {
 					sent = append(sent, sealed(size))
 					b.echoes(t, sent[len(sent)-1], sent...)
 				}
-				if largest := path.largest.Load(); address[0] == '[' && largest > leastMTU-headerBytes {
-					t.Errorf("a packet of %d bytes does not fit IPv6's least MTU", largest)
+				if largest := path.largest.Load(); largest > leastMTU-headerBytes {
+					t.Errorf("a packet of %d bytes does not fit a tunnel of 1,280", largest)
 				}
 			})
 		}

@@ -162,6 +162,16 @@ func TestDeadProgramIsNoReasonForTCPWhileUDPWorks(t *testing.T) {
 	r.expect("2: dial 192.0.2.2:7400")
 }
 
+func TestAMoveToANetworkWithoutUDPIsFollowedByTCP(t *testing.T) {
+	r := connected(t)
+	r.send(program, sealedDatagram)
+	r.expect("1: 4 bytes")
+	r.wait(staleAfter)
+	r.ask(program, 5)
+	r.wait(tcpAfter)
+	r.expect("1: close", "2: dial 192.0.2.1:7400", "3: dial 192.0.2.1:7400 over TCP")
+}
+
 func TestRTPThatBringsNothingIsGivenUp(t *testing.T) {
 	r := newRig(t)
 	r.rtpWorks = false

@@ -4,11 +4,14 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"umbra/internal/net/mtu"
 )
 
 const (
 	// While nothing has come over UDP for udpMemory, a program that has not answered after tcpAfter is dialled over TCP too.
-	udpMemory = 10 * time.Second
+	// A browser that has moved to a network without UDP dials afresh after staleAfter, and must not wait longer.
+	udpMemory = staleAfter
 	tcpAfter  = 400 * time.Millisecond
 	// Until RTP has been seen to work, an open link is pinged every pingEvery. After maxPings, the browser gives RTP up.
 	pingEvery = 250 * time.Millisecond
@@ -31,9 +34,10 @@ type network struct {
 	pings                 int
 	pingedAt              time.Time
 
-	overTCP  bool
-	udpHeard bool // since the last Flush
-	udpAt    time.Time
+	overTCP            bool
+	udpHeard, tcpHeard bool // since the last Flush
+	udpAt              time.Time
+	detour             mtu.Detour
 
 	failure string
 }
@@ -47,10 +51,28 @@ type race struct {
 
 // dialOpen starts a link to a program that anyone can reach.
 func (c *Carrier) dialOpen(l *link) {
+	if c.detour.Holds(c.clock()) {
+		c.dialTCP(l)
+		l.id, l.rival, l.toOpen = l.tcp, 0, true
+		return
+	}
 	l.id, l.toOpen = c.browser.Dial(Program{Addr: l.addr}, netip.AddrPort{}), true
 	c.Mention(l.addr)
 	if c.overTCP {
 		c.dialTCP(l)
+	}
+}
+
+// AvoidUDP implements transport.Detourer.
+func (c *Carrier) AvoidUDP() {
+	c.detour.Begin(c.clock())
+	c.overTCP, c.udpHeard, c.udpAt = true, false, time.Time{}
+	c.closeAll()
+}
+
+func (c *Carrier) closeAll() {
+	for len(c.links) > 0 {
+		c.close(c.links[0])
 	}
 }
 
@@ -97,13 +119,17 @@ func (l *link) lost(id ID) bool {
 func (l *link) servesSTUN() bool { return l.toOpen && l.open() && l.id != l.tcp }
 
 func (c *Carrier) heard(l *link) {
-	c.rtpWorks, c.udpHeard = true, c.udpHeard || l.id != l.tcp
+	c.rtpWorks, c.udpHeard, c.tcpHeard = true, c.udpHeard || l.id != l.tcp, c.tcpHeard || l.id == l.tcp
 }
 
 // watchNetwork tries TCP, tests RTP and probes the NAT, as each is due.
 func (c *Carrier) watchNetwork(now time.Time) {
 	if c.udpHeard {
 		c.udpHeard, c.udpAt = false, now
+	}
+	if c.tcpHeard {
+		c.tcpHeard = false
+		c.detour.HeardTCP(now)
 	}
 	for _, l := range c.links {
 		if l.toOpen && l.tcp == 0 && !l.open() && now.Sub(l.began) >= tcpAfter && now.Sub(c.udpAt) > udpMemory {
@@ -129,9 +155,8 @@ func (c *Carrier) testRTP(now time.Time) {
 		return
 	}
 	c.browser.StopRTP()
-	for c.sendsRTP, c.receivesRTP = false, false; len(c.links) > 0; {
-		c.close(c.links[0])
-	}
+	c.sendsRTP, c.receivesRTP = false, false
+	c.closeAll()
 }
 
 // OnAbilities says what the browser can do with RTP now.

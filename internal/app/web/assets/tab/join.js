@@ -40,12 +40,14 @@ export function join(broadcast, picture, follow, fail, delay) {
       picture.take(message);
     }
   }, (worker) => {
-    const port = serveConnections(worker, { relay: !relaying.leaf });
+    const { port, hangUp } = serveConnections(worker, { relay: !relaying.leaf });
     worker.postMessage({ kind: "connect", port, first }, [port]);
     addEventListener("pagehide", () => {
       worker.postMessage({ kind: "quit" });
       // The Worker and its connections end when this returns, and nothing else can delay that.
       for (const until = performance.now() + GOODBYE_MS; performance.now() < until; );
+      // What the Worker sends on a data channel must pass through the page, which was busy.
+      hangUp();
     });
   });
   picture.onRestart = () => node.send({ kind: "restart" });

@@ -194,6 +194,11 @@ class Shared {
     };
   }
 
+  /** A program that is told of the close frees the slot at once. */
+  closeAll() {
+    for (const connection of this.#connections.values()) connection.close();
+  }
+
   sendsRTP() {
     return this.receivesRTP && this.clock.running;
   }
@@ -265,12 +270,12 @@ class Shared {
  * Makes the connections that the node in a Worker asks for. The Worker gives the returned port to openLinks.
  * @param {Worker} worker
  * @param {{relay: boolean}} options relay is false on a phone
- * @returns {MessagePort}
+ * @returns {{port: MessagePort, hangUp: () => void}}
  */
 export function serveConnections(worker, {relay}) {
   const {port1, port2} = new MessageChannel();
-  new Shared(worker, port1, relay);
-  return port2;
+  const shared = new Shared(worker, port1, relay);
+  return {port: port2, hangUp: () => shared.closeAll()};
 }
 
 /**

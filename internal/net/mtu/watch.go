@@ -1,0 +1,50 @@
+// Package mtu finds out that a viewer's line drops the stream's full datagrams and passes the short ones, as some
+// hotel lines and tunnels do. Such a line answers every question over UDP, and yet only TCP can carry the stream.
+package mtu
+
+import (
+	"time"
+
+	"umbra/internal/net/wire"
+)
+
+const (
+	// holesJudged is how many separate losses are judged together. A stream of 2 Mbps has that many slices in 2 s.
+	holesJudged = 48
+	// provenFor is how long one full datagram clears the line. In that time a viewer leaves a parent that only pretends to send them.
+	provenFor = 4 * time.Second
+)
+
+// Watch follows the numbers of the lane that brings the stream. The zero value is ready.
+type Watch struct {
+	fullAt time.Time
+	series
+}
+
+// series is the short datagrams that have come on one lane since the last full one on any.
+type series struct {
+	lane                 wire.ConnID
+	next                 uint32
+	came, missing, holes int
+}
+
+// Take notes a datagram that a lane's keys have opened, and reports whether it completes the evidence against the line.
+// Only a slice's last datagram is short, so such a line loses some datagrams of every slice. An outage makes a single hole.
+func (w *Watch) Take(now time.Time, p *wire.Packet, size int) (tooSmall bool) {
+	switch {
+	case size >= wire.MaxDatagram:
+		w.fullAt, w.series = now, series{}
+	case p.Local != w.lane && p.Msg == nil:
+		w.series = series{lane: p.Local, next: p.Num + 1}
+	case p.Local == w.lane && p.Num < w.next: // it was only late
+		w.came, w.missing = w.came+1, w.missing-1
+	case p.Local == w.lane:
+		skipped := int(p.Num - w.next)
+		w.came, w.missing, w.holes, w.next = w.came+1, w.missing+skipped, w.holes+min(skipped, 1), p.Num+1
+		if w.holes == holesJudged {
+			tooSmall = 2*w.missing >= w.came && now.Sub(w.fullAt) > provenFor
+			w.series = series{}
+		}
+	}
+	return tooSmall
+}
