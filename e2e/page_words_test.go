@@ -55,7 +55,7 @@ func TestThePageKeepsItsLanguageAndKeysAndLosesNothingAtAVisitToTheReplay(t *tes
 	p.waitText("relaying-switch", "Pass it on")
 
 	p.visit(address + "/?replay&lang=es")
-	p.waitText("other-view", "En directo")
+	p.waitText("other-view", "Volver al directo")
 	if link := eval[string](p, `document.getElementById("other-view").search`); link != "?lang=es" {
 		t.Errorf("the link to the live page asks for %q", link)
 	}

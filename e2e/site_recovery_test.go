@@ -67,6 +67,8 @@ func TestBothPagesPlayAgainWhenTheBroadcastIsReopened(t *testing.T) {
 	origin.control("reopen", "", http.StatusNoContent)
 	for _, p := range pages {
 		p.waitFresh("the reopening")
+		p.waitText("state", "Live")
+		p.refuseText("state", "gap")
 	}
 	if looks := eval[int](pages[0], "falseLooks"); looks > 0 {
 		t.Errorf("the page said that it was live over the last picture, for %d tenths of a second", looks)

@@ -9,6 +9,9 @@ const JUMP_ABOVE_S = 2;
 const EASE_RATE = 0.92;
 const HURRY_RATE = 1.15;
 
+/** WebKit, and so every browser on an iPhone, stops for a moment at each change of speed. There the picture only jumps. */
+const CHANGES_SPEED = !/^Apple/.test(navigator.vendor);
+
 /**
  * Steers the video. Call it just after a chunk has come.
  * @param {HTMLVideoElement} video
@@ -19,6 +22,7 @@ export function keepDistance(video, aimS) {
   const spare = end - video.currentTime - aimS;
   const reachedAim = video.playbackRate > 1 ? spare <= 0 : spare >= 0;
   if (spare > JUMP_ABOVE_S) video.currentTime = end - aimS;
+  else if (!CHANGES_SPEED) return;
   else if (spare > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
   else if (spare < EASE_BELOW_S) video.playbackRate = EASE_RATE;
   else if (reachedAim) video.playbackRate = 1;

@@ -171,6 +171,7 @@ export const sentences = {
   "So says the organisers' gateway.": "Así lo indica el servidor de la organización.",
   "Waiting for the organisers' gateway": "Esperando al servidor de la organización",
   "Nothing comes back from the broadcast on this network.": "En esta red no llega ninguna respuesta de la emisión.",
+  "No other viewer can pass you the stream just now.": "Ningún otro espectador puede pasarte la emisión ahora mismo.",
   "Cannot play": "No se puede reproducir",
   "It cannot play the gateway's HLS either.": "Tampoco puede reproducir el HLS del servidor.",
   "Try another browser, or give the link at the foot of this page to the program umbra.": "Prueba otro navegador, o usa el programa umbra con el enlace que hay al pie de esta página.",

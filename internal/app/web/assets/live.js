@@ -27,7 +27,7 @@ export class LivePicture extends Picture {
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
-    super(video, { liveSyncDuration: AIM_S, liveSyncOnStallIncrease: 0 });
+    super(video, { liveSyncDuration: AIM_S, liveSyncOnStallIncrease: 0, liveDurationInfinity: true });
     // A browser's own HLS player keeps its own distance, and may fail if it is steered.
     if (Hls.isSupported()) setInterval(() => this.#keepDistance(), LOOK_EVERY_MS);
   }

@@ -35,6 +35,8 @@ const caption = captionInFullScreen(video);
 let latest;
 /** Gaps from before the page was opened are not reported. */
 let gapsSeen = Infinity;
+/** How many chunks had been played at the last end. The gap before the next is the time off air, and no loss. */
+let chunksAtEnd = NaN;
 let gapAt = -Infinity;
 /** Since when the stream has been live with no picture. */
 let blankSince = performance.now();
@@ -99,7 +101,8 @@ export function openStage(view) {
     if (status) {
       // What passed before the first picture, such as during a visit to the replay, was not lost on the way.
       if (status.counters.skips > gapsSeen && view.picture.hasShown) gapAt = performance.now();
-      gapsSeen = status.counters.skips;
+      if (status.state === "ended") chunksAtEnd = status.counters.chunks;
+      gapsSeen = status.counters.chunks === chunksAtEnd ? Infinity : status.counters.skips;
       view.picture.follow(status);
       followProgramme(status);
       showCarrying(status, view.staying);

@@ -52,7 +52,7 @@ export class GatewayPicture extends Picture {
 
   /** @param {HTMLVideoElement} video @param {string} playlist */
   constructor(video, playlist) {
-    super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6 });
+    super(video, { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 6, liveDurationInfinity: true });
     this.#playlist = playlist;
     this.#looking = setInterval(() => this.#look(), LOOK_EVERY_MS);
     this.#loadAfresh();

@@ -2,6 +2,7 @@
 
 import { find, show, write } from "../dom.js";
 import { offer } from "../forms.js";
+import { followProgramme } from "../programme.js";
 import { NO_H264 } from "../screen.js";
 import { openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
@@ -15,6 +16,8 @@ import { keepAwake } from "./wake.js";
 
 /** With no answer from anyone for this long, the page says so. A connection on a lossy line takes up to 3 s. */
 const UNANSWERED_S = 8;
+/** With no new chunk for this long, the page turns to a gateway that has some. */
+const STARVED_MS = 8000;
 const MAX_REMEMBERED = 16;
 
 /** @type {Broadcast} */
@@ -90,7 +93,18 @@ function delay() {
 /** Only a gateway that has a picture shows that the broadcast is on, and so that the network is to blame. */
 const whyCutOff = () => (gateway?.working ? "Nothing comes back from the broadcast on this network." : NO_ORIGIN.text);
 
-/** What the gateway has shown since this page was cut off. @type {{ moving?: boolean } | undefined} */
+const whyStarved = () => "No other viewer can pass you the stream just now.";
+
+/** How many chunks the page had when it was last owed none, and when that was. */
+let fed = { chunks: NaN, atMs: 0 };
+
+/** @param {Status} status */
+function isStarved({ state, counters: { chunks } }) {
+  if (chunks !== fed.chunks || state === "source-idle" || state === "ended") fed = { chunks, atMs: performance.now() };
+  return performance.now() - fed.atMs > STARVED_MS;
+}
+
+/** What the gateway has shown since this page was left without the stream. @type {{ moving?: boolean } | undefined} */
 let probe;
 
 /** A page that has played is usually cut off because the origin is away, and the gateway then has nothing more. */
@@ -112,13 +126,17 @@ function follow(status) {
     view.keepers = remembered.length;
   }
   const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
+  const starved = isStarved(status);
+  const withProgramme = { ...status, programme: JSON.parse(status.notes || "{}") };
+  followProgramme(withProgramme); // announcements stand over the gateway's picture too
   // A network that lets only web pages through leaves the gateway, until the verified stream does arrive.
   if (cutOff && broadcast.gateway && (!status.counters.chunks || gatewayHasMore())) return useGateway(whyCutOff);
-  if (!cutOff) probe = undefined;
+  if (starved && broadcast.gateway && gatewayHasMore()) return useGateway(whyStarved);
+  if (!cutOff && !starved) probe = undefined;
   if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
   if (gateway) leaveGateway();
   Object.assign(view, { picture, describe });
-  showStage({ ...status, programme: JSON.parse(status.notes || "{}"), warnings: cutOff ? [NO_ORIGIN] : [] });
+  showStage({ ...withProgramme, warnings: cutOff ? [NO_ORIGIN] : [] });
 }
 
 function replay() {
@@ -130,7 +148,7 @@ function replay() {
 document.documentElement.classList.toggle("embedded", self !== top);
 if (replaying) {
   find("other-view", HTMLAnchorElement).href = location.pathname;
-  write({ "other-view": "Live" });
+  write({ "other-view": "Return to live" });
   if (onlyReplay) find("other-view", HTMLAnchorElement).style.display = "none";
 }
 // In another site's frame, the browser may not let the page remember its language.

@@ -30,9 +30,9 @@ export class VideoSource {
   /**
    * @param {HTMLVideoElement} video
    * @param {(failed: boolean) => void} onChange called when the video has taken all that it was given, or cannot
-   * @param {number} [lengthS] of a recording
+   * @param {number} [lengthS] of a recording. Safari takes a live video for ended when it runs dry, unless its length is infinite.
    */
-  constructor(video, onChange, lengthS = 0) {
+  constructor(video, onChange, lengthS = Infinity) {
     this.#lengthS = lengthS;
     this.#onChange = onChange;
     this.#captions = captionsOf(video);

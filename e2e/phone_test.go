@@ -1,0 +1,81 @@
+//go:build unix
+
+package e2e
+
+// The page on small screens, and for those whom the tree gives no picture.
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+// overAnnouncement names what lies over the announcement, or the stage if that cuts it off.
+const overAnnouncement = `{
+	const box = (e) => e.getBoundingClientRect(), a = box(document.getElementById("announcement")), stage = box(document.querySelector(".stage"));
+	[...document.querySelectorAll("#sound, #curtain p, #replay")]
+		.filter((e) => e.checkVisibility() && box(e).left < a.right && a.left < box(e).right && box(e).top < a.bottom && a.top < box(e).bottom)
+		.map((e) => e.id).concat(a.top < stage.top || a.bottom > stage.bottom ? ["stage"] : []).join()
+}`
+
+func TestNothingCoversAnAnnouncementAndTheNoticeNeedsNoScrolling(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--title", "Totality from Luxor")
+	warning := strings.Repeat("Put your eclipse glasses back ON now. ", 6)[:200]
+	origin.control("announce", fmt.Sprintf(`{"text":%q,"seconds":600}`, warning), http.StatusNoContent)
+	origin.control("mark", `{"name":"Second contact"}`, http.StatusNoContent)
+	address := serveSite(t, origin.Link).HTTP
+	pages := map[string]*page{"en": openPage(t, address)}
+	check := func(state string, reached func(*page)) {
+		for language, p := range pages {
+			p.asDesktop()
+			reached(p)
+			p.waitText("announcement", "glasses")
+			for _, size := range [][2]int64{{360, 740}, {320, 568}, {740, 360}, {700, 900}, {1366, 650}} {
+				run(p, chromedp.EmulateViewport(size[0], size[1]))
+				name := fmt.Sprintf("%s-%s-%d", state, language, size[0])
+				p.checkLayout(name, int(size[0]))
+				if over := eval[string](p, overAnnouncement); over != "" {
+					t.Errorf("%s: the announcement is covered by %s", name, over)
+				}
+			}
+			if !eval[bool](p, `document.getElementById("relaying").getBoundingClientRect().bottom <= innerHeight`) {
+				t.Errorf("%s in %s: on a laptop, the notice about relaying is out of sight", state, language)
+			}
+		}
+	}
+	shows := func(selector string) func(*page) {
+		return func(p *page) {
+			eventually(t, selector+" to show", func() bool { return eval[bool](p, `!!document.querySelector(%q)?.checkVisibility()`, selector) })
+		}
+	}
+	check("waiting", shows("#state[data-tone=degraded]"))
+	encoder := publishClock(t, origin.RTMPURL)
+	check("live", shows("#state[data-tone=good]"))
+	encoder.kill()
+	check("offline", shows("#curtain.note"))
+}
+
+func TestAPageInTheQueuePlaysFromAGatewayThatRedirects(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--upload", "3Mbps") // one slot, which the gateway takes
+	publishClock(t, origin.RTMPURL)
+	edge := ownPort(t)
+	startNode(t, nodeCommand(t, "relay", origin.Link, "--gateway", edge, "--upload", "1Mbps")).waitState("live")
+	balancer := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		http.Redirect(w, r, "http://"+edge+r.RequestURI, http.StatusFound)
+	}))
+	files, err := writeSite(origin.Link, "--gateway", balancer)
+	must(t, err)
+	p := openBrowser(t)
+	p.prepare(`localStorage.setItem("umbra-relay", "off")`) // or it would bring room of its own
+	p.visit(serve(t, files))
+	p.waitText("state", "In the queue")
+	p.waitGatewayPicture("a wait in the queue")
+	origin.control("announce", `{"text":"Glasses on"}`, http.StatusNoContent)
+	p.waitText("announcement", "Glasses on")
+}
