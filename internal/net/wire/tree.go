@@ -119,7 +119,8 @@ type Heartbeat struct {
 	Outside   []Offer         // outside the child's subtree, for its children's
 	Bulletin  *SignedBulletin // the newest, unless the child has been sent it
 	Trial     Trial
-	Ticket    *Ticket // from an origin to a child that has settled: proof that it fed the child at this time
+	Sibling   identity.Tag // unless it is zero, the child is taking this one's place, and keeps a slot for it
+	Ticket    *Ticket      // from an origin to a child that has settled: proof that it fed the child at this time
 }
 
 // Trial says whether a child's place depends on another peer's moving out of it. A joiner does not start to play until it does not.
@@ -145,6 +146,7 @@ func (m *Heartbeat) code(c *coder) {
 	optional(c, &m.Bulletin, (*SignedBulletin).code)
 	u8(c, &m.Trial)
 	optional(c, &m.Ticket, (*Ticket).code)
+	u32(c, &m.Sibling)
 }
 
 // Leave asks a child to find another parent. It is fed meanwhile.
