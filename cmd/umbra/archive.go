@@ -26,7 +26,7 @@ SOURCE work with the origin off.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newArchiveAuthorise(), newArchiveRevoke(), newArchiveAdd(), newArchiveLs(), newArchiveGet(),
+	cmd.AddCommand(newArchiveAuthorise(), newArchiveRevoke(), newArchiveVouch(), newArchiveAdd(), newArchiveLs(), newArchiveGet(),
 		newArchiveStatus(), newArchiveVerify(), newArchiveExport(), newArchiveLink(), newArchiveWithdraw(), newArchivePublish(), newArchiveMark())
 	return cmd
 }

@@ -76,3 +76,27 @@ func newArchiveRevoke() *cobra.Command {
 	cmd.MarkFlagRequired("telescope")
 	return cmd
 }
+
+func newArchiveVouch() *cobra.Command {
+	var data string
+	cmd := &cobra.Command{
+		Use:   "vouch --data DIR",
+		Short: "Tell an origin that it has missed nothing, so that it stops waiting",
+		Long: `Tell an origin that it has missed nothing, so that it stops waiting.
+
+An origin that may be on an old disk, or cannot reach the other origin, waits for its
+earlier keepers. Vouch only if nothing was archived, withdrawn or revoked without it.
+Otherwise a revoked station can add again, and mirrors can delete files.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := onceOriginIsOpen(cmd.Context(), data, func() error { return archive.VouchAtOrigin(cmd.Context(), data) }); err != nil {
+				return err
+			}
+			cmd.Println("The origin takes its list of the archive as whole, and accepts the stations that it does not know as revoked.")
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&data, "data", "", "the running origin's data `DIR`")
+	cmd.MarkFlagRequired("data")
+	return cmd
+}

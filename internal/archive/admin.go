@@ -49,11 +49,12 @@ type adminAddress struct {
 	Secret  string `json:"secret"`
 }
 
-// adminJob adds files, unless it revokes the job's telescope or has a curation.
+// adminJob adds files, unless it revokes the job's telescope, vouches or has a curation.
 // It is sent as a gob, because JSON would change the bytes of a path that is not UTF-8.
 type adminJob struct {
 	station.AddJob
 	Revoke bool
+	Vouch  bool
 	Curate *Curation
 }
 
@@ -125,7 +126,10 @@ func (o *Origin) serveAdmin(ctx context.Context, r *registrar.Registrar) {
 		}
 		emit := func(e station.AddEvent) { send(adminLine{AddEvent: e}) }
 		var err error
-		if job.Private = append(job.Private, o.cfg.Dir); job.Revoke {
+		job.Private = append(job.Private, o.cfg.Dir)
+		if job.Vouch {
+			r.Vouch()
+		} else if job.Revoke {
 			err = r.Revoke(request.Context(), job.Telescope)
 			o.awaitSeal(request.Context(), r)
 		} else if r.Mux.Standby.Load() {
@@ -196,7 +200,26 @@ func AddAtOrigin(ctx context.Context, dataDir string, job station.AddJob, emit f
 
 // RevokeAtOrigin has the origin that runs on a data folder end a telescope's grants.
 func RevokeAtOrigin(ctx context.Context, dataDir, telescope string) error {
-	return runAtOrigin(ctx, dataDir, adminJob{AddJob: station.AddJob{Telescope: telescope}, Revoke: true}, fmt.Errorf("%w on %s; start it first", ErrNoOrigin, dataDir), func(station.AddEvent) {})
+	return runAtOrigin(ctx, dataDir, adminJob{AddJob: station.AddJob{Telescope: telescope}, Revoke: true}, errNotStarted(dataDir), func(station.AddEvent) {})
+}
+
+// VouchAtOrigin gives the origin that runs on a data folder the operator's word that it has missed nothing.
+func VouchAtOrigin(ctx context.Context, dataDir string) error {
+	return runAtOrigin(ctx, dataDir, adminJob{Vouch: true}, errNotStarted(dataDir), func(station.AddEvent) {})
+}
+
+// Vouch is VouchAtOrigin within the origin's process.
+func (o *Origin) Vouch() error {
+	r := o.registrar.Load()
+	if r == nil {
+		return errStarting
+	}
+	r.Vouch()
+	return nil
+}
+
+func errNotStarted(dataDir string) error {
+	return fmt.Errorf("%w on %s; start it first", ErrNoOrigin, dataDir)
 }
 
 func runAtOrigin(ctx context.Context, dataDir string, job adminJob, errDown error, emit func(station.AddEvent)) error {

@@ -31,7 +31,7 @@ type Curation struct {
 
 // CurateAtOrigin has the origin that runs on a data folder sign a decision.
 func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(station.AddEvent)) error {
-	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, fmt.Errorf("%w on %s; start it first", ErrNoOrigin, dataDir), emit)
+	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, errNotStarted(dataDir), emit)
 }
 
 // maxMarks moments and settings wait for the registrar.
@@ -97,8 +97,8 @@ func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curatio
 }
 
 func (c curator) decide(ctx context.Context, decisions ...catalogue.File) error {
-	err := c.Decide(ctx, decisions...)
-	if err == registrar.ErrFewTold {
+	err := c.Settle(ctx, decisions...)
+	if err == registrar.ErrFewTold || errors.Is(err, registrar.ErrUnsure) {
 		return fmt.Errorf("the origin has recorded it, but %w", err)
 	}
 	return err

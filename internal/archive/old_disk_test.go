@@ -216,11 +216,16 @@ func TestASnapshotFromBeforeAllKeepersKeepsARevokedStationOut(t *testing.T) {
 	for range 3 {
 		s.addKeeper(nil)
 	}
-	var wrong error
 	if s.addOneAs(east) == nil {
-		wrong = errors.New("the revoked station added a file")
+		t.Error("the revoked station added a file")
 	}
-	knownbug.Open(t, "An origin that is rolled back to a disk snapshot lets a station that was revoked since add files, if the snapshot's keepers have not heard of it and the others are off.", wrong)
+	west := s.authorityFor("west")
+	s.origin.stop()
+	s.origin.start()
+	s.await("a station that was authorised since adds", func() bool { return s.addOneAs(west) == nil })
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file after a second start")
+	}
 }
 
 func TestARestoredOriginCallsNoListWholeUntilAKeeperIsBack(t *testing.T) {

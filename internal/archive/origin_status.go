@@ -104,8 +104,14 @@ func (o *Origin) warn(status Status) {
 	})
 	warnings.RaiseIf(s.StationsHeld, health.Warning{
 		Code: "archive-stations-held", Severity: health.Degraded,
-		Text:   "Station files from before this start are refused. The data folder may be an old copy, and too few of its keepers have answered to show whether a station was revoked since.",
-		Advice: "Start the earlier keepers, or run umbra archive authorise again for each station that you trust.",
+		Text:   "Earlier station files are refused. This origin may have missed a revocation, on an old copy of its disk or while the other origin is out of reach, and too few of its earlier keepers have answered.",
+		Advice: "Start the earlier keepers. Or, if no station was revoked without this origin, vouch for it on the console or with umbra archive vouch.",
+	})
+	r := o.registrar.Load()
+	warnings.RaiseIf(r != nil && r.DiskUnconfirmed(), health.Warning{
+		Code: "archive-unconfirmed", Severity: health.Degraded,
+		Text:   "The data folder may lack part of the archive's list, and too few of its earlier keepers have answered to tell. Lists and mirrors wait for that.",
+		Advice: "Start the earlier keepers. Or, if nothing was archived or decided without this folder, vouch for it on the console or with umbra archive vouch.",
 	})
 	short, waiting := s.Surveyed && s.Takers.Hosts < placement.Quorum, s.ChunksWaiting > fewWaiting
 	warnings.RaiseIf(short && (status.Keepers+s.Takers.Silent > 0 || waiting), fewHosts(s.Takers))

@@ -140,7 +140,7 @@ func TestARevokedStationStaysOutAmongKeepersThatNeverHeard(t *testing.T) {
 					h.wipe()
 				}
 			}
-			must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+			wantUnsure(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"), "snapshot")
 			for _, h := range told {
 				h.stop()
 			}

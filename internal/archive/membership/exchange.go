@@ -92,7 +92,10 @@ func (r *Roster) Load(now time.Duration, wall time.Time, data []byte) error {
 			continue
 		}
 		r.Add(now, rec, 0)
-		r.update(rec.Key, func(m *member) { m.heard = now - off - min(max(n.Silence, 0), maxMemory) })
+		r.update(rec.Key, func(m *member) {
+			m.heard = now - off - min(max(n.Silence, 0), maxMemory)
+			m.since -= now - m.heard
+		})
 	}
 	return failure
 }

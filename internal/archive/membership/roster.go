@@ -54,6 +54,7 @@ type member struct {
 	index  int // in Roster.list
 	record *Record
 	heard  time.Duration // by anybody, as far as gossip tells
+	since  time.Duration // it has been a keeper at least since then
 
 	// The rest is what this peer has observed itself. It takes precedence over gossip, and is not passed
 	// on.
@@ -104,7 +105,7 @@ func (r *Roster) Add(now time.Duration, rec *Record, silence time.Duration) {
 	case m == nil && (forgotten(rec, silence) || !r.roomOnHost(rec, heard)):
 		return
 	case m == nil:
-		m = &member{index: len(r.list), record: rec, heard: heard}
+		m = &member{index: len(r.list), record: rec, heard: heard, since: now}
 		r.members[tagOf(rec.Key)], r.list = m, append(r.list, m)
 		r.bytes += len(rec.Raw)
 	case m.record.Key != rec.Key:
@@ -124,7 +125,7 @@ func (r *Roster) Add(now time.Duration, rec *Record, silence time.Duration) {
 		m.record = rec
 		maps.DeleteFunc(m.hints, func(id store.ShortID, _ time.Duration) bool { return rec.Claims(id) })
 	}
-	m.heard = max(m.heard, heard)
+	m.heard, m.since = max(m.heard, heard), min(m.since, now-min(rec.Tenure, 2*maxMemory))
 	for len(r.members) > rpc.MaxKeepers || r.bytes > maxBytes {
 		r.remove(slices.MinFunc(r.list, dropFirst))
 	}
@@ -249,6 +250,12 @@ func (r *Roster) Hint(key identity.Key, id store.ShortID, until time.Duration) {
 func (r *Roster) Record(key identity.Key) (rec *Record) {
 	r.update(key, func(m *member) { rec = m.record })
 	return rec
+}
+
+// Age returns for how long a keeper has been one, at least. Its record's Tenure stands still until it signs the next.
+func (r *Roster) Age(now time.Duration, key identity.Key) (age time.Duration) {
+	r.update(key, func(m *member) { age = now - m.since })
+	return age
 }
 
 // Len is how many keepers are known.

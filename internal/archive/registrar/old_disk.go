@@ -18,9 +18,8 @@ import (
 )
 
 // A snapshot of a whole disk looks like the disk itself, so any start may be on one that lacks a revocation. Before the origin
-// accepts a station from before the start, it hears from those who would know of one. That is the other origin, or all but two of
-// the hosts that have been keepers since the disk was written, or three that have gossiped all that time and so would have had it.
-// A disk that is known to be a copy must also hear from some keeper of the time before the start.
+// accepts a station from before the start, it hears from those who would know of one: the other origin, the keepers that heardEnough asks for,
+// or three hosts that have gossiped ever since the disk was written. A disk that knew no keeper has nobody to ask but the operator.
 //
 // Until then there is a file: uncheckedMagic, and an uncheckedDisk in CBOR. Without it a second start would take the disk for a recent one.
 const (
@@ -43,9 +42,9 @@ type uncheckedDisk struct {
 
 // diskCheck is safe for concurrent use. The zero value needs no check.
 type diskCheck struct {
-	uncheckedDisk                  // as beginDiskCheck found it
-	earliest, latest time.Duration // of its two times, in node time
-	due, overdue     time.Duration // for the next try, with and without a keeper that is back; only catchUp uses them
+	uncheckedDisk               // as beginDiskCheck found it
+	latest        time.Duration // the later of its two times, in node time
+	due, overdue  time.Duration // for the next try, with and without a keeper that is back; only catchUp uses them
 
 	mu      sync.Mutex
 	pending bool
@@ -64,8 +63,7 @@ func (r *Registrar) beginDiskCheck() {
 	}
 	c.Copy, c.Serials[r.checkpointer.runID()] = c.Copy || r.lostDisk, math.MaxUint64
 	disk.WriteFile(r.FS, uncheckedFile, codec.EncodeFile(uncheckedMagic, c.uncheckedDisk)) // a disk that refuses this takes no later roster either
-	inNodeTime := func(at int64) time.Duration { return now - max(0, wall.Sub(time.Unix(0, at))) }
-	c.earliest, c.latest = inNodeTime(min(c.Roster, c.Checkpoint)), inNodeTime(max(c.Roster, c.Checkpoint))
+	c.latest = now - max(0, wall.Sub(time.Unix(0, max(c.Roster, c.Checkpoint))))
 	c.pending, c.read = true, map[identity.Key]bool{}
 }
 
@@ -135,35 +133,49 @@ func (r *Registrar) endDiskCheck() {
 	}
 }
 
-// unheardSinceDisk returns the keepers, not yet read, that may have something which the disk lacks.
-// It reports whether they are too few to hide anything.
-func (r *Registrar) unheardSinceDisk() (unread []*placement.Keeper, few bool) {
+// unheardSinceDisk returns the keepers that have not been read since the start.
+func (r *Registrar) unheardSinceDisk() []*placement.Keeper {
+	return placement.Only(r.lastHeard(), func(k *placement.Keeper) bool { return !r.diskCheck.hasRead(k.Key) })
+}
+
+// heardSinceDisk reports whether the keepers that were read must have brought any revocation which the disk lacked.
+func (r *Registrar) heardSinceDisk() bool {
 	c := &r.diskCheck
-	if !c.isPending() {
-		return nil, true
-	}
-	unread = placement.Only(r.keepersSince(r.Now()-c.earliest), func(k *placement.Keeper) bool { return !c.hasRead(k.Key) })
-	return unread, len(placement.Distinct(unread)) < placement.Quorum
+	earlier := placement.Only(r.lastHeard(), func(k *placement.Keeper) bool { return c.hasRead(k.Key) && slices.Contains(c.Keepers, k.Key) })
+	unheard := r.unheardSinceDisk()
+	return !c.isPending() || heardEnough(earlier, unheard) || r.hasLaterCheckpoint() && !areQuorum(unheard)
+}
+
+// hasNobodyToAsk reports whether a disk that is no copy knew too few keepers to have archived anything, and the others have been read.
+func (r *Registrar) hasNobodyToAsk() bool {
+	return !r.diskCheck.Copy && !areQuorum(r.unheardSinceDisk())
 }
 
 // lacksEarlierKeeper reports whether the disk is a copy, and nothing shows that a keeper from before its start has been heard.
 // Such a keeper is in its roster, or brings a checkpoint that it lacks from a run on a sound disk.
 func (r *Registrar) lacksEarlierKeeper() bool {
 	c := &r.diskCheck
-	later := func(point catalogue.Checkpoint) bool {
-		return point.Serial > c.Serials[point.Run] && !point.LostDisk
-	}
-	return c.isPending() && c.Copy && !slices.ContainsFunc(c.Keepers, c.hasRead) && !slices.ContainsFunc(r.Checkpoints.All(), later)
+	return c.isPending() && c.Copy && !slices.ContainsFunc(c.Keepers, c.hasRead) && !r.hasLaterCheckpoint()
+}
+
+func (r *Registrar) hasLaterCheckpoint() bool {
+	return slices.ContainsFunc(r.Checkpoints.All(), func(point catalogue.Checkpoint) bool {
+		return point.Serial > r.diskCheck.Serials[point.Run] && !point.LostDisk
+	})
 }
 
 // checkDisk ends the check if enough keepers have been heard, and otherwise tries some of the others.
 func (r *Registrar) checkDisk(ctx context.Context) {
-	unread, few := r.unheardSinceDisk()
+	unread := r.unheardSinceDisk()
 	enough := placement.Quorum
-	if few {
+	if !areQuorum(unread) {
 		enough = 1 // it is an earlier keeper
 	}
-	if few && !r.lacksEarlierKeeper() || r.countStayed(ctx) >= enough {
+	if r.heardSinceDisk() || r.countStayed(ctx) >= enough {
+		r.endDiskCheck()
+		return
+	}
+	if r.hasNobodyToAsk() && r.holdEarlierGrants() == nil {
 		r.endDiskCheck()
 		return
 	}
@@ -179,8 +191,7 @@ func (r *Registrar) diskCheckIsDue() bool {
 	if r.Now() < c.due || r.Now() >= c.overdue {
 		return r.Now() >= c.due
 	}
-	unread, few := r.unheardSinceDisk()
-	return few && !r.lacksEarlierKeeper() || slices.ContainsFunc(unread, r.Policy(false).Present)
+	return r.heardSinceDisk() || r.hasNobodyToAsk() || slices.ContainsFunc(r.unheardSinceDisk(), r.Policy(false).Present)
 }
 
 // countStayed asks some of the keepers that were read, and counts the hosts that have gossiped ever since the disk was written.

@@ -178,6 +178,7 @@ func (r *Registrar) readPartner(ctx context.Context) {
 		if !report.Recovering {
 			if !report.LostDisk || !r.diskCheck.Copy { // else it may have all its history from this copy
 				r.endDiskCheck()
+				r.releaseEarlierGrants()
 			}
 			if r.checkpointer.cover(asked, true); report.Sole {
 				r.endRecovery()

@@ -35,7 +35,7 @@ func (s *stream) countPlayed(tick int) {
 	if h == nil || *h == s.counted || tick <= membership.SettleTicks || !s.Freshness.CaughtUp() || s.Recovering() || s.checkpointer.isPaired() {
 		return
 	}
-	if _, enough := s.unheardSinceDisk(); !enough {
+	if s.diskCheck.isPending() && areQuorum(s.unheardSinceDisk()) {
 		return
 	}
 	shown := rpc.ChunkRange{Run: h.Run, First: h.Seq - uint64(chunk.PlaceOf(h.Seq)), Last: h.Seq}

@@ -2,20 +2,14 @@ package registrar
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"io/fs"
-	"maps"
-	"path"
 	"slices"
-	"strings"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/placement"
-	"umbra/internal/archive/rpc"
 	"umbra/internal/base/disk"
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
@@ -29,15 +23,7 @@ const (
 	LostDiskFile = "adrift"
 	// maxRecovering keepers are read at once.
 	maxRecovering = 16
-	// A station is kept waiting for recoveryTicks before it is refused.
-	recoveryTicks = 20
-	// The operator is told of that once the origin has run for holdingTicks. Keepers that are up have answered by then.
-	holdingTicks = 4
 )
-
-var errGrantUnconfirmed = errors.New("the origin's data folder was lost or restored, or its earlier keepers have not answered since it restarted, so it cannot tell whether this station was revoked: start the earlier keepers, or make a new station file with 'umbra archive authorise'")
-
-var errDecisionsUnknown = errors.New("the origin has been restored or away, and cannot tell which files were withdrawn or replaced meanwhile: start the earlier keepers, or the other origin. If they are gone for good, stop the origin, delete archive/adrift and archive/unchecked in its data folder, and repeat any withdrawal or revocation")
 
 // markLostDisk reports whether the origin is still recovering from a lost disk. If the disk is newly
 // empty, it records that. It must run before the catalogue's folder is made.
@@ -56,7 +42,7 @@ func MarkRestored(origin disk.FS) error {
 	if err := disk.WriteFile(origin, LostDiskFile, nil); err != nil {
 		return err
 	}
-	return forgetStations(origin)
+	return forgetStations(origin, func(string) bool { return true })
 }
 
 // MarkRestored does so before Open, whether or not the disk takes writes.
@@ -80,77 +66,6 @@ func Begin(origin disk.FS) error {
 		return err
 	}
 	return catalogue.Create(origin)
-}
-
-// admit checks that a station may add to a telescope.
-func (r *Registrar) admit(ctx context.Context, grant catalogue.Grant, station identity.Key, telescope string) error {
-	if _, err := r.Catalogue.Admit(grant, station); err == nil {
-		if err := r.awaitCatchUp(ctx); err != nil {
-			return err
-		}
-	}
-	return r.awaitKeepers(ctx, fmt.Errorf("%w: %w", rpc.ErrRefusedForNow, errGrantUnconfirmed), func() (bool, error) {
-		// Read first, so that Admit sees every revocation that recovery brought.
-		confirmed := !r.recovering.Load() && !r.diskCheck.isPending()
-		recent := !confirmed && r.authorisedSince(stationFile(station))
-		granted, err := r.Catalogue.Admit(grant, station)
-		if errors.Is(err, catalogue.ErrRevoked) {
-			return false, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
-		}
-		if err != nil || granted != telescope {
-			return false, fmt.Errorf("%w: the origin has not authorised this station", rpc.ErrRefused)
-		}
-		return confirmed || recent, nil
-	})
-}
-
-// AwaitDecisions returns once nothing shows that the origin may lack a decision which was made on another disk.
-// A restart of a single origin does not count, since no command could end that wait if earlier keepers have left.
-func (r *Registrar) AwaitDecisions(ctx context.Context) error {
-	return r.awaitKeepers(ctx, errDecisionsUnknown, func() (bool, error) {
-		return r.caughtUpInTerm() && !r.recovering.Load() && !(r.diskCheck.isPending() && (r.diskCheck.Copy || r.checkpointer.isPaired())), nil
-	})
-}
-
-// awaitKeepers gives the keepers recoveryTicks to make known true, and then fails with late.
-func (r *Registrar) awaitKeepers(ctx context.Context, late error, known func() (bool, error)) error {
-	for waited := 0; ; waited++ {
-		if done, err := known(); done || err != nil {
-			return err
-		}
-		if waited == 3*recoveryTicks {
-			return late
-		}
-		if !task.Sleep(ctx, r.Tick/3) {
-			return ctx.Err()
-		}
-	}
-}
-
-// authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
-func (r *Registrar) authorisedSince(file string) bool {
-	_, err := r.FS.Size(file)
-	return err == nil && !r.diskCheck.mayPredate(path.Base(file))
-}
-
-// holdsStations reports whether admit refuses some telescope, for want of keepers that would know of a revocation.
-func (r *Registrar) holdsStations() bool {
-	_, few := r.unheardSinceDisk()
-	if few && !r.lacksEarlierKeeper() && !r.Recovering() || r.Mux.Standby.Load() || r.Now() < holdingTicks*r.Tick {
-		return false
-	}
-	files, _ := r.FS.ReadDir(stationsFolder) // without them, the catalogue decides
-	held := map[string]bool{}
-	for _, name := range recordedTelescopes(r.FS) {
-		held[hex.EncodeToString([]byte(name))] = !r.Catalogue.Revoked(name)
-	}
-	for _, file := range files {
-		if key, name, _ := strings.Cut(file, "."); held[name] && r.authorisedSince(stationsFolder+"/"+key) {
-			held[name] = false
-		}
-	}
-	totals := r.Catalogue.Totals()
-	return slices.Contains(slices.Collect(maps.Values(held)), true) || len(held) == 0 && (len(files) > 0 || totals.Items > totals.Chunks)
 }
 
 // recoverHistory reads keepers' catalogues until earlier runs are known again,

@@ -65,8 +65,10 @@ type Registrar struct {
 	lostDisk     bool        // at the start
 	recovering   atomic.Bool // from that
 	diskCheck    diskCheck
+	grantsHeld   atomic.Bool // see grantsHeldFile
 	duty         duty
 	partner      partner
+	parted       parted
 	backlog      backlog
 
 	unannounced  unannounced
@@ -111,6 +113,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
 	r.beginDiskCheck()
+	r.grantsHeld.Store(holdsGrants(r.FS))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
 	node.Added = r.unconfirmed.arrived

@@ -12,26 +12,29 @@ import (
 
 var errActingUntold = errors.New("this origin stands by and cannot reach the other, which may still accept the station: revoke it there too")
 
-// Revoke ends a telescope's grants. The origin refuses them from then on, even
-// if this fails because too few keepers have it on their disks. It also fails if the name seems to be mistyped,
-// and at an origin that stands by, unless the other origin has taken the revocation.
+// Revoke ends a telescope's grants. This origin refuses them from then on, even if it fails because
+// another could still accept them. It also fails if the name seems to be mistyped.
 func (r *Registrar) Revoke(ctx context.Context, telescope string) error {
 	if err := catalogue.CheckTelescope(telescope); err != nil {
 		return err
 	}
-	switch inForce, err := r.record(ctx, catalogue.Revocation(telescope)); {
+	s, err := r.record(ctx, catalogue.Revocation(telescope))
+	switch {
 	case err != nil && err != ErrFewTold:
 		return err
-	case !inForce:
+	case !s.partner && r.Mux.Standby.Load():
 		return errActingUntold
-	case err != nil:
-		return fmt.Errorf("the origin now refuses the station, but %w", err)
+	case err == nil:
+		err = r.makeSure(ctx, s)
+	}
+	if err != nil {
+		err = fmt.Errorf("this origin now refuses the station, but %w", err)
 	}
 	if _, _, inTouch := r.other(); inTouch && !r.isRecorded(telescope) {
 		task.Sleep(ctx, r.Tick) // the station may have been authorised at the other origin just now
 	}
 	_, _, inTouch := r.other()
-	return r.checkKnown(telescope, r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers()))
+	return errors.Join(r.checkKnown(telescope, r.checkpointer.isPaired() && (!inTouch || !r.partnerAnswers())), err)
 }
 
 func (r *Registrar) isRecorded(telescope string) bool {

@@ -75,6 +75,9 @@ func (r *Registrar) catchUp(ctx context.Context) {
 		if term := r.duty.term.Load(); term != r.duty.readTerm.Load() && r.readKeepers(ctx) {
 			r.duty.readTerm.Store(term)
 		}
+		if r.mayHaveOldDisk() {
+			r.parted.oldDiskAt.Store(int64(r.Now()))
+		}
 		if r.diskCheck.isPending() && r.diskCheckIsDue() && r.caughtUpInTerm() && !r.Mux.Standby.Load() {
 			r.checkDisk(ctx)
 		}

@@ -35,18 +35,42 @@ func RecordStation(origin disk.FS, station identity.Key, telescope string) error
 	return disk.WriteFile(origin, stationFile(station), nil)
 }
 
-// forgetStations has the stations on a disk treated like those that were authorised elsewhere. It keeps their names.
-func forgetStations(origin disk.FS) error {
+// forgetStations has some stations on a disk treated like those that were authorised elsewhere. It keeps their names.
+func forgetStations(origin disk.FS, which func(file string) bool) error {
 	files, err := origin.ReadDir(stationsFolder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, file := range files {
-		if !strings.Contains(file, ".") {
+		if !strings.Contains(file, ".") && which(file) {
 			err = errors.Join(err, origin.Remove(stationsFolder+"/"+file))
 		}
 	}
 	return errors.Join(err, origin.SyncDir(stationsFolder))
+}
+
+// grantsHeldFile is an empty file. It says that the disk may be a snapshot which lacks a revocation, and that it knew no keeper
+// who could tell. Only the stations that were authorised on it since are accepted.
+const grantsHeldFile = "grants-held"
+
+func holdsGrants(origin disk.FS) bool {
+	_, err := origin.Size(grantsHeldFile)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// holdEarlierGrants lets the disk's check end without accepting the stations from before it.
+func (r *Registrar) holdEarlierGrants() error {
+	r.grantsHeld.Store(true)
+	if err := disk.WriteFile(r.FS, grantsHeldFile, nil); err != nil {
+		return err
+	}
+	return forgetStations(r.FS, r.diskCheck.mayPredate)
+}
+
+func (r *Registrar) releaseEarlierGrants() {
+	if r.grantsHeld.Swap(false) {
+		r.FS.Remove(grantsHeldFile) // if this fails, the next start holds them again
+	}
 }
 
 // recordedTelescopes returns the names of the stations that a disk knows of.

@@ -1,0 +1,42 @@
+package registrar
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/archive/placement"
+)
+
+// parted is what an origin knows while the other is silent. That one may be deciding on the far side of a split. The times are node times.
+type parted struct {
+	oldDiskAt  atomic.Int64 // when this origin was last waiting for keepers to confirm its disk
+	vouchedAt  atomic.Int64
+	unanswered atomic.Bool // too few keepers answered when they were last asked
+}
+
+func (r *Registrar) partnerHeardAt() time.Duration {
+	r.partner.mu.Lock()
+	defer r.partner.mu.Unlock()
+	return r.partner.heardAt
+}
+
+// isParted reports whether there is another origin that does not answer, unless the operator has vouched since it last did.
+func (r *Registrar) isParted() bool {
+	return r.checkpointer.isPaired() && !r.partnerAnswers() && time.Duration(r.parted.vouchedAt.Load()) <= r.partnerHeardAt()
+}
+
+// knowsPartnersDecisions reports whether the catalogue has each decision that the other origin has called sure so far.
+func (r *Registrar) knowsPartnersDecisions(ctx context.Context) bool {
+	if !r.isParted() {
+		return true
+	}
+	now, keepers := r.Now(), r.lastHeard()
+	apart := now - max(r.partnerHeardAt(), time.Duration(r.parted.oldDiskAt.Load()))
+	enough := func(heard, _ []*placement.Keeper) bool {
+		return heardEnough(placement.Only(heard, func(k *placement.Keeper) bool { return r.Roster.Age(now, k.Key) >= apart }), otherThan(keepers, heard))
+	}
+	known := enough(r.callUntil(ctx, keepers, r.readNews, enough), nil)
+	r.parted.unanswered.Store(!known)
+	return known
+}
