@@ -16,6 +16,9 @@ import (
 
 // describe notes a picture's parameter sets, and returns the header of its first slice.
 func (s *session) describe(units [][]byte) (elementary.Slice, error) {
+	for i, unit := range units {
+		units[i] = elementary.MendSPS(unit)
+	}
 	s.sets.AddAll(units)
 	return s.sets.Slice(units[slices.IndexFunc(units, elementary.IsSlice)])
 }
