@@ -32,6 +32,7 @@ const (
 	codeDrift        = "encoder-drift"
 	codeClock        = "encoder-clock"
 	codeSoundDropped = "encoder-sound-dropped"
+	codeSoundTracks  = "encoder-sound-tracks"
 	codeSoundStopped = "encoder-sound-stopped"
 	codeSilent       = "encoder-silent"
 
@@ -208,6 +209,12 @@ func soundDropped(what string) health.Warning {
 		Advice: "In OBS set Output > Audio Encoder to AAC and Audio > Channels to Stereo. With ffmpeg use -c:a aac -ac 2."}
 }
 
+func soundTracksDropped() health.Warning {
+	return health.Warning{Code: codeSoundTracks, Severity: health.Degraded,
+		Text:   "The encoder sends more than one sound track. Only the first AAC track is broadcast and archived.",
+		Advice: "Mix all that viewers should hear into one track. In OBS choose it under Output > Audio Track. With ffmpeg choose it with -map 0:v -map 0:a:N, or mix with -filter_complex amix."}
+}
+
 func soundSkipped(why error) health.Warning {
 	return health.Warning{Code: codeBadSound, Severity: health.Degraded,
 		Text:   fmt.Sprintf("Some sound was left out: %v.", why),
@@ -236,4 +243,10 @@ func failedOver(from, to string) health.Warning {
 	return health.Warning{Code: codeFailedOver, Severity: health.Degraded,
 		Text:   fmt.Sprintf("No picture came from %s, so %s took over.", from, to),
 		Advice: "umbra does not cut back by itself. Do that on the console, once the picture is back."}
+}
+
+func standsInAfterOutage(from, to string) health.Warning {
+	return health.Warning{Code: codeFailedOver, Severity: health.Degraded,
+		Text:   fmt.Sprintf("The telescopes were cut off together, and %s was slow to return, so %s took over.", from, to),
+		Advice: "umbra cuts back by itself once the picture is back. Check the origin's line."}
 }

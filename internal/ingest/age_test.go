@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -185,33 +186,36 @@ func TestASlowClockIsToldFromABacklog(t *testing.T) {
 }
 
 // pipeAt pipes in a stream of 25 pictures a second at that many times real time. It drops none, as an encoder's queue does not.
-// From the given second on, the rest is ready at once.
-func pipeAt(r *rig, stream []byte, seconds int, speed float64, restFrom int) error {
+func pipeAt(r *rig, stream []byte, seconds int, speed float64) error {
 	from, to := io.Pipe()
 	defer from.Close()
 	go func() {
 		defer to.Close()
 		began, parts := time.Now(), seconds*25
 		for i := range parts {
-			time.Sleep(time.Until(began.Add(time.Duration(float64(min(i, restFrom*25)) / 25 / speed * 1e9))))
+			time.Sleep(time.Until(began.Add(time.Duration(float64(i) / 25 / speed * 1e9))))
 			to.Write(stream[len(stream)*i/parts : len(stream)*(i+1)/parts])
 		}
 	}()
 	return r.ReadTS(r.t.Context(), from)
 }
 
-func TestALiveCameraWithAFastClockIsDatedTruly(t *testing.T) {
+// oldest returns the earliest time at which viewers take the chunk to have been made.
+func (m made) oldest() time.Time { return m.start.Made.Add(-m.start.Doubt) }
+
+func TestTheAgeOfAFastCamerasPicturesIsToldInFull(t *testing.T) {
 	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 100")
-	for _, speed := range []float64{30. / 25, 1.05, 1.4} {
+	for _, speed := range []float64{1.05, 30. / 25, 1.4, 2, 3, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			r, began := newRig(t), time.Now()
-			if err := pipeAt(r, stream, 100, speed, 100); err != nil {
+			if err := pipeAt(r, stream, 100, speed); err != nil {
 				t.Fatal(err)
 			}
 			r.wantWarning(codeFast)
 			for i, m := range r.made() {
-				if late := m.start.Made.Sub(began).Seconds() - float64(i)/speed; math.Abs(late) > 1.5 || m.start.Delay != slicer.InTransit || m.start.Early {
-					t.Fatalf("at %.2f times real time, chunk %d is dated %.1f s too late: %+v", speed, i, late, m.start)
+				late := m.oldest().Sub(began).Seconds() - float64(i)/speed
+				if math.Abs(late) > 1.5 || m.start.Held != m.start.Doubt || m.start.Delay != slicer.InTransit || m.start.Early && (speed < 2 || i > 5) {
+					t.Fatalf("at %.2f times real time, chunk %d passes for %.1f s younger than it is: %+v", speed, i, late, m.start)
 				}
 			}
 			if len(r.made()) != 100 || r.Lost() != 0 {
@@ -219,37 +223,6 @@ func TestALiveCameraWithAFastClockIsDatedTruly(t *testing.T) {
 			}
 		})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		pipeAt(r, stream, 100, 1.2, 20)
-		if last := r.made()[99]; last.began.Sub(last.start.Made) > time.Second {
-			t.Errorf("a file that began slowly ends %v old", last.began.Sub(last.start.Made))
-		}
-	})
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		go pipeAt(r, stream, 100, 1.2, 100)
-		time.Sleep(72 * time.Second)
-		r.camera("b").film(t, 30, 30)
-		if lost := r.Lost(); lost < 9*time.Second || lost > 13*time.Second {
-			t.Errorf("12 s were waiting when another encoder took over, and %v is lost", lost)
-		}
-		time.Sleep(time.Minute)
-	})
-}
-
-// Its bytes come evenly, so its pictures do not.
-func TestALiveCameraAtTwiceItsStatedRateIsDatedTruly(t *testing.T) {
-	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 30")
-	synctest.Test(t, func(t *testing.T) {
-		r, began := newRig(t), time.Now()
-		pipeAt(r, stream, 30, 2, 30)
-		var seen error
-		if late := r.made()[29].start.Made.Sub(began) - 15*time.Second; late > 8*time.Second {
-			seen = fmt.Errorf("after 15 s, pictures are dated %v too late", late)
-		}
-		knownbug.Open(t, "A live camera that gives 3 times its stated frame rate, or 1.5 times with its first pictures coming unevenly, is held back like a file, so its picture gets ever older while viewers say live.", seen)
-	})
 }
 
 // pipePictures pipes in a stream of 25 pictures a second, each whole, at the times that at gives for their stamps.
@@ -270,39 +243,48 @@ func pipePictures(r *rig, stream []byte, at func(stamp float64) float64) error {
 	return r.ReadTS(r.t.Context(), from)
 }
 
-func TestAFastCameraIsToldFromAFileByItsEvenPace(t *testing.T) {
+func TestAHoldCountsAsAgeHoweverThePicturesCome(t *testing.T) {
 	stream := encode(t, "-f lavfi -i testsrc2=s=160x90:r=25 "+x264+"-g 25 -sc_threshold 0 -t 40")
-	for name, c := range map[string]struct {
-		at   func(stamp float64) float64
-		live bool
-	}{
-		"1.5 times":                 {func(s float64) float64 { return s / 1.5 }, true},
-		"50 stamped as 25":          {func(s float64) float64 { return s / 2 }, true},
-		"60 stamped as 25":          {func(s float64) float64 { return s / 2.4 }, true},
-		"late by up to 12 ms":       {func(s float64) float64 { return s/2 + math.Mod(math.Round(s*25), 5)*0.003 }, true},
-		"a file whose pace wavers":  {func(s float64) float64 { return s/2 + 0.02*math.Sin(2*s) }, false},
-		"a file that began evenly":  {func(s float64) float64 { return min(s, 6) / 2 }, false},
-		"a file at ten times, even": {func(s float64) float64 { return s / 10 }, false},
+	for name, at := range map[string]func(stamp float64) float64{
+		"in real time":            func(s float64) float64 { return s },
+		"1.5 times":               func(s float64) float64 { return s / 1.5 },
+		"60 stamped as 25":        func(s float64) float64 { return s / 2.4 },
+		"late by up to 12 ms":     func(s float64) float64 { return s/2 + math.Mod(math.Round(s*25), 5)*0.003 },
+		"at a pace that wavers":   func(s float64) float64 { return s/2 + 0.2*math.Sin(2*s) },
+		"evenly and then at once": func(s float64) float64 { return min(s, 6) / 2 },
+		"ten times":               func(s float64) float64 { return s / 10 },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newRig(t)
-			if err := pipePictures(r, stream, c.at); err != nil {
+			r, began := newRig(t), time.Now()
+			if err := pipePictures(r, stream, at); err != nil {
 				t.Fatal(err)
 			}
-			first, last := r.made()[0], r.made()[39]
-			age, trueAge := last.began.Sub(last.start.Made).Seconds(), last.began.Sub(first.start.Made).Seconds()-c.at(39)
-			if c.live && (age < trueAge*0.6 || age > trueAge+1) || !c.live && age > 1 {
-				t.Errorf("%s: the last chunk came %.1f s ago, and is dated %.1f s ago", name, trueAge, age)
+			for i, m := range r.made() {
+				if wrong := m.oldest().Sub(began).Seconds() - at(float64(i)); math.Abs(wrong) > 0.1 {
+					t.Fatalf("%s: chunk %d passes for %.1f s younger than it is", name, i, wrong)
+				}
 			}
-			if took := last.began.Sub(first.began); took < 36*time.Second || r.Lost() != 0 {
+			// The replay takes the length of a chunk from the dates.
+			first, last := r.made()[0], r.made()[39]
+			if took := last.start.Made.Sub(first.start.Made); took < 36*time.Second || r.Lost() != 0 {
 				t.Errorf("%s: 39 s were played in %v, and %v is lost", name, took, r.Lost())
 			}
 		})
 	}
 }
 
-func TestAFileIsNotTakenForAFastCamera(t *testing.T) {
-	mustPipeIn(t, encode(t, good+"-t 8")).wantNoWarning(codeFast)
+func TestARecordingGetsNoOlderByWaiting(t *testing.T) {
+	stream := encode(t, good+"-t 12")
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		if err := r.PlayRecording(t.Context(), bytes.NewReader(stream)); err != nil {
+			t.Fatal(err)
+		}
+		r.wantNoWarning(codeFast)
+		if last := r.made()[11]; last.began.Sub(last.oldest()) > 0 {
+			t.Errorf("its last second is %v old", last.began.Sub(last.oldest()))
+		}
+	})
 }
 
 // A still, detailed picture has nearly all of its bytes in its keyframes, which keep a modest line busy for most of each second.

@@ -101,6 +101,36 @@ func TestAnOutageOfAllTelescopesChangesNothing(t *testing.T) {
 	}
 }
 
+// TCP tries again after 0.2, 0.6, 1.4, 3.0 and 6.2 s, so one connection can be back long before another.
+func TestTheChosenTelescopeIsOnAirAfterAnOutageOfAll(t *testing.T) {
+	const ms = time.Millisecond
+	for _, tc := range []struct {
+		otherStops, otherReturns, returns time.Duration
+		want                              string
+	}{
+		{100 * ms, 3000 * ms, 6200 * ms, "a"},
+		{700 * ms, 3000 * ms, 4500 * ms, "a"},
+		{100 * ms, 3000 * ms, 12600 * ms, "aba"},
+	} {
+		for phase := range time.Duration(10) { // of the keyframes
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t)
+				a, b := r.telescope("a", 30), r.telescope("b", 30)
+				time.Sleep(3*time.Second + phase*100*ms)
+				a.stalled.Store(true)
+				time.AfterFunc(tc.otherStops, func() { b.stalled.Store(true) })
+				time.AfterFunc(tc.otherReturns, func() { b.stalled.Store(false) })
+				time.AfterFunc(tc.returns, func() { a.stalled.Store(false) })
+				time.Sleep(tc.returns + 3*time.Second)
+				r.finishTelescopes(a, b)
+				if got := r.running(); got != tc.want || (got != "a") != (r.Lost() >= tc.otherReturns) {
+					t.Errorf("%+v: the stream showed %s, and %v count as lost", tc, got, r.Lost())
+				}
+			})
+		}
+	}
+}
+
 // After a pause of the process, its timers run before its sockets are read.
 func TestAPauseOfTheOriginIsNotTheEncodersFault(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

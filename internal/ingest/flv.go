@@ -77,7 +77,8 @@ func (r *flvReader) videoTag(dts media.Ticks, tag []byte) {
 	kind, data := tag[1], tag[2:]
 	if tag[0]&0x80 != 0 {
 		var ok bool
-		if codec, kind, data, ok = enhancedTag(tag, flvVideoMultitrack); !ok {
+		codec, kind, data, ok = enhancedTag(tag, flvVideoMultitrack, func() {})
+		if !ok {
 			return
 		}
 	} else if kind == flvConfig {
@@ -97,8 +98,8 @@ func (r *flvReader) videoTag(dts media.Ticks, tag []byte) {
 }
 
 // enhancedTag returns the codec, the packet type and the data of an enhanced tag's first track, if
-// the tag has that track.
-func enhancedTag(tag []byte, multitrack byte) (codec string, kind byte, data []byte, ok bool) {
+// the tag has that track. It calls other if the tag has any other.
+func enhancedTag(tag []byte, multitrack byte, other func()) (codec string, kind byte, data []byte, ok bool) {
 	kind, data = tag[0]&15, tag[1:]
 	short := false
 	take := func(n int) []byte {
@@ -131,7 +132,11 @@ func enhancedTag(tag []byte, multitrack byte) (codec string, kind byte, data []b
 		if layout != oneTrack {
 			size = int(rtmp.Uint24(take(3)))
 		}
-		if body := take(size); track == 0 {
+		body := take(size)
+		if !short && (track != 0 || len(data) > 0) {
+			other()
+		}
+		if track == 0 {
 			return codec, kind, body, !short
 		}
 	}
@@ -191,7 +196,8 @@ func (r *flvReader) audioTag(dts media.Ticks, tag []byte) {
 	kind, data := tag[1], tag[2:]
 	if codec == byte(flvEnhancedAudio) {
 		var ok bool
-		if codec, kind, data, ok = enhancedTag(tag, flvAudioMultitrack); !ok {
+		codec, kind, data, ok = enhancedTag(tag, flvAudioMultitrack, r.moreSoundTracks)
+		if !ok {
 			return
 		}
 	}

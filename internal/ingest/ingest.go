@@ -4,7 +4,8 @@
 //	rtmp.go, flv.go, rtmp/; srt.go, ts.go, tsdemux/    the protocols
 //	../stream/elementary/                              whole pictures and AAC frames, found in byte streams
 //	session.go, h264.go, fields.go, sound.go           one encoder's frames, moved onto the timeline
-//	pace.go, lead.go, readahead.go, replies.go         how early they come
+//	readahead.go, pace.go, turn.go, replies.go         how early they come, and their wait
+//	losses.go                                          those that never go on
 //	age.go, arrivals.go, trend.go, rhythm.go           how late they come, and why
 //	input.go, telescopes.go, switcher.go               one input for each key, and which of them is on air
 //	pulse.go                                           whether inputs stopped together
@@ -22,7 +23,6 @@ import (
 
 	"umbra/internal/base/health"
 	"umbra/internal/base/unit"
-	"umbra/internal/stream/media"
 	"umbra/internal/stream/slicer"
 )
 
@@ -46,6 +46,8 @@ type Start struct {
 	Break bool
 	// Made is when that frame would have come, by its timestamp, had nothing held it up.
 	Made time.Time
+	// Held is how long before Made that frame had reached the origin, which held it back. Doubt includes it.
+	Held time.Duration
 	// These are as in slicer.Start.
 	Delay        slicer.Delay
 	Doubt, Burst time.Duration
@@ -98,9 +100,6 @@ func (in *Ingest) Status() Status {
 	status.Chunks = in.switcher.chunks.Load()
 	return status
 }
-
-// Lost returns how much of the video on air has gone missing: with packets that were lost on the way, or with the queue of an encoder that was held back.
-func (in *Ingest) Lost() time.Duration { return media.Ticks(in.switcher.lost.Load()).Duration() }
 
 // SetPaired says whether there is another origin, which must cut the stream into the same chunks.
 func (in *Ingest) SetPaired(paired bool) { in.switcher.paired.Store(paired) }

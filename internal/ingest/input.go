@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 	"unicode"
-
-	"umbra/internal/stream/media"
 )
 
 // stallAfter is how long an encoder may send no picture before its open chunk is closed short, so
@@ -40,6 +38,9 @@ type input struct {
 	removed atomic.Bool
 	recent  recentShots
 	pulse   pulse
+
+	lineMu sync.Mutex
+	line   []*session // those that have had a keyframe and have not finished, oldest first
 
 	mu      sync.Mutex  // taken before the switcher's
 	cutter  cutter      // makes chunks only to measure them, on air or not
@@ -125,9 +126,7 @@ func (in *input) dismiss() {
 // detach ends the current session's last chunk. The caller holds mu.
 func (in *input) detach() {
 	in.stall.Stop()
-	if in.switcher.onAir.Load() == in {
-		in.switcher.lost.Add(int64(media.TicksOf(in.current.bytes.unread())))
-	}
+	in.current.heldMore = in.current.mayHoldMore()
 	in.cutter.close()
 	in.switcher.pause(in, false)
 	in.current = nil
@@ -177,26 +176,32 @@ func (in *input) stalled(s *session) {
 func (in *input) finish(s *session, err error) error {
 	defer s.cancel()
 	s.release()
+	s.endLook(true) // it has delivered all that it has
 	s.takeFrames(s.fields.flush())
 	if s.pictures == 0 {
 		s.fail(s.refused.why)
 	}
 	err = cmp.Or(s.err, err)
+	if err == ErrReplaced && s.ctx.Err() != nil {
+		err = s.ctx.Err()
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	followed, wasCurrent := in.leaveLine(s), in.current == s
+	if wasCurrent {
+		in.detach()
+	}
+	s.countLosses(err)
 	if s.replaced {
 		return ErrReplaced
 	}
-	if in.current == s {
-		in.detach()
-		if s.ctx.Err() == nil { // otherwise it is the origin that is leaving
-			in.health.Raise(encoderGone(s.source))
-			in.fail()
-		}
+	if wasCurrent && !followed && s.ctx.Err() == nil { // otherwise it is the origin that is leaving
+		in.health.Raise(encoderGone(s.source))
+		in.fail()
 	}
 	if r, ok := errors.AsType[*Refusal](err); ok {
 		in.health.RaiseFor(r.warning(), eventShownFor)
-	} else if s.ctx.Err() == nil && !isHangUp(err) {
+	} else if s.ctx.Err() == nil && !isHangUp(err) && err != ErrReplaced {
 		in.health.RaiseFor(connectionFailed(s.source, err), eventShownFor)
 	} else if s.ctx.Err() == nil && s.pictures == 0 && !s.began.IsZero() {
 		in.health.RaiseFor(connectionFailed(s.source, errors.New("it left before its first keyframe")), eventShownFor)

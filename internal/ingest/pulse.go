@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// together is how near two encoders' last pictures are if one fault stopped both.
-	together = stallAfter / 2
+	// shortestSilence is the least wait for a picture that counts as a silence.
+	shortestSilence = stallAfter / 2
 	// mostPatience bounds the wait for an encoder after another is back from the same outage.
-	mostPatience = 4 * time.Second
+	mostPatience = 5 * time.Second
 )
 
 // pulse is when an input's pictures came, and when they did not. It tells a telescope that has failed from
@@ -25,16 +25,16 @@ type pulse struct {
 type silence struct{ from, to time.Time }
 
 // isRecent reports whether others that shared the silence may still come back. TCP doubles its
-// wait at each try, so they take up to as long again.
+// wait at each try, so they take up to as long again, and one round trip and timeout more.
 func (s silence) isRecent(now time.Time) bool {
-	return now.Sub(s.to) < min(max(s.to.Sub(s.from), stallAfter), mostPatience)
+	return now.Sub(s.to) < min(s.to.Sub(s.from)+shortestSilence, mostPatience)
 }
 
 // beat notes a picture of a camera that has lately taken up to exposure over one.
 func (p *pulse) beat(now time.Time, exposure time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.silences, p.last, p.longest = p.recent(now), now, max(together, 2*exposure)
+	p.silences, p.last, p.longest = p.recent(now), now, max(shortestSilence, 2*exposure)
 }
 
 func (p *pulse) stop() {
@@ -52,12 +52,27 @@ func (p *pulse) recent(now time.Time) []silence {
 	return all
 }
 
-// stoppedWith reports whether p's pictures stopped when other's did, and other's may yet come back as well.
+// stoppedWith reports whether p's pictures stopped while other's did, and other's may yet come back as well.
+// Other may have had a few pictures since, as when its connection starts again slowly.
 func (p *pulse) stoppedWith(other *pulse) bool {
-	other.mu.Lock()
-	stopped := other.last
-	other.mu.Unlock()
+	others := other.recentSilences()
+	for _, s := range p.recentSilences() {
+		if slices.ContainsFunc(others, func(o silence) bool { return s.from.Sub(o.from).Abs() < stallAfter }) {
+			return true
+		}
+	}
+	return false
+}
+
+// falters reports whether the next picture has taken half as long as a silence, so that the outage may have reached this input too.
+func (p *pulse) falters() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.ContainsFunc(p.recent(time.Now()), func(s silence) bool { return s.from.Sub(stopped).Abs() < together })
+	return time.Since(p.last) >= p.longest/2
+}
+
+func (p *pulse) recentSilences() []silence {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.recent(time.Now())
 }

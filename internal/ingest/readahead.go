@@ -10,98 +10,152 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A readAhead holds at most aheadBytes, in at most aheadPieces. That is over 8 s of a stream of 30 Mbps.
-const aheadBytes, aheadPieces = 32 << 20, 32 << 10
+const (
+	// aheadBytes is the most that a readAhead holds: two minutes at 2 Mbps, and over 8 s at 30 Mbps.
+	aheadBytes = 32 << 20
+	// openingBytes is the most that it holds until the input has proved to be usable video.
+	openingBytes = 1 << 20
+	// aheadPieces bounds the reads that it holds, since each has a cost of its own.
+	aheadPieces = 32 << 10
+)
 
-// readAhead is an encoder's bytes. While the origin holds an encoder back, they wait in buffers that do not say for how long.
-// So once it is started, it reads them as they come and has them wait here. It also times the silences between them.
+// readAhead reads an encoder's bytes as they come, and has them wait here. In the system's buffers nobody
+// would know how long they have waited, and they would go with the connection.
 type readAhead struct {
-	ctx     context.Context // ends the reading
-	from    io.Reader
-	started atomic.Bool
-	rested  atomic.Int64 // a time.Duration
-	// When the bytes came that were read last, and the newest. Both are nil until some have waited here.
-	readCame, newestCame atomic.Pointer[time.Time]
+	// pieces is nil until start, and closed once the reading has stopped.
+	pieces  chan piece
+	room    *semaphore.Weighted
+	stopped <-chan struct{}
+	// dry can be received from while the session waits for bytes.
+	dry chan struct{}
+	// read counts the bytes so far. The reading stops at limit, unless that is zero.
+	read, limit atomic.Int64
+	// overflowed says that the encoder has had to wait for room here, and its stream has not ended since.
+	overflowed atomic.Bool
+	rested     atomic.Int64 // a time.Duration
 
-	// Owned by the caller of Read.
-	pieces chan piece
-	room   *semaphore.Weighted
-	rest   piece
+	// Owned by the session's goroutine.
+	askedAt time.Time // when it began to wait for the next piece
+	came    time.Time // of the piece that it took last
+	rest    piece     // what Read has left of that
 }
 
+// piece is the result of one read.
 type piece struct {
-	readResult
+	data []byte
+	err  error
 	came time.Time
 }
 
-func (r *readAhead) Read(p []byte) (int, error) {
-	if r.pieces == nil && !r.started.Load() {
-		return r.readNext(p)
-	} else if r.pieces == nil {
-		r.pieces, r.room = make(chan piece, aheadPieces), semaphore.NewWeighted(aheadBytes)
-		go r.fill()
-	}
-	for len(r.rest.data) == 0 && r.rest.err == nil {
-		select {
-		case r.rest = <-r.pieces:
-			r.room.Release(int64(len(r.rest.data)))
-			r.readCame.Store(new(r.rest.came))
-		case <-r.ctx.Done():
-			return 0, r.ctx.Err()
-		}
-	}
-	n, err := copy(p, r.rest.data), r.rest.err
-	if r.rest.data = r.rest.data[n:]; n > 0 {
-		return n, nil
-	} else if err == errPacketsLost {
-		r.rest.err = nil
-	}
-	return 0, err
+// start reads from until that fails or ctx ends. What has come by then can still be taken.
+func (r *readAhead) start(ctx context.Context, from io.Reader) {
+	r.pieces, r.room, r.dry = make(chan piece, aheadPieces), semaphore.NewWeighted(aheadBytes), make(chan struct{})
+	r.stopped = ctx.Done()
+	r.room.TryAcquire(aheadBytes - openingBytes)
+	go r.fill(ctx, from)
 }
 
-func (r *readAhead) readNext(p []byte) (int, error) {
-	began := time.Now()
-	n, err := r.from.Read(p)
-	if silence := time.Since(began); silence >= leastRest {
-		r.rested.Add(int64(silence))
+func (r *readAhead) started() bool { return r.pieces != nil }
+
+// widen gives all of aheadBytes to an input that has proved usable. It is called once.
+func (r *readAhead) widen() {
+	if r.started() {
+		r.room.Release(aheadBytes - openingBytes)
+		r.overflowed.Store(false)
 	}
-	return n, err
 }
 
-// takeRest returns how long the encoder has rested since the last call.
-func (r *readAhead) takeRest() time.Duration { return time.Duration(r.rested.Swap(0)) }
-
-func (r *readAhead) fill() {
-	for buffer := make([]byte, readBytes); ; {
-		n, err := r.readNext(buffer)
-		if r.room.Acquire(r.ctx, int64(n)) != nil {
+func (r *readAhead) fill(ctx context.Context, from io.Reader) {
+	defer close(r.pieces)
+	buffer := make([]byte, readBytes)
+	for r.limit.Load() == 0 || r.read.Load() < r.limit.Load() {
+		n, err := from.Read(buffer)
+		next := piece{slices.Clone(buffer[:n]), err, time.Now()}
+		r.read.Add(int64(n))
+		if !r.put(ctx, next) {
 			return
 		}
-		now := time.Now()
-		r.newestCame.Store(&now)
-		select {
-		case r.pieces <- piece{readResult{slices.Clone(buffer[:n]), err}, now}:
-		case <-r.ctx.Done():
-			return
+		if err == io.EOF {
+			r.overflowed.Store(false)
 		}
 		if err != nil && err != errPacketsLost {
 			return
 		}
 	}
+	r.overflowed.Store(true)
 }
 
-// waited returns how long ago the bytes came that were read last.
-func (r *readAhead) waited() time.Duration {
-	if came := r.readCame.Load(); came != nil {
-		return time.Since(*came)
+// put waits for room. It reports false if ctx has ended.
+func (r *readAhead) put(ctx context.Context, p piece) bool {
+	size := int64(len(p.data))
+	if len(r.pieces) == cap(r.pieces) || !r.room.TryAcquire(size) {
+		r.overflowed.Store(true)
+		_ = r.room.Acquire(ctx, size) // it fails only when ctx ends
 	}
-	return 0
+	if ctx.Err() != nil {
+		return false
+	}
+	select {
+	case r.pieces <- p:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
-// unread returns how long the bytes that are still waiting took to come.
-func (r *readAhead) unread() time.Duration {
-	if came := r.readCame.Load(); came != nil {
-		return r.newestCame.Load().Sub(*came)
+// stopSoon has the reading stop after aheadBytes more. That is over what an encoder which has exited can have left in its socket.
+func (r *readAhead) stopSoon() { r.limit.CompareAndSwap(0, r.read.Load()+aheadBytes) }
+
+// next returns the next piece, or false if timeout comes first. Once the reading was stopped and nothing is left, its error is ErrReplaced.
+func (r *readAhead) next(timeout <-chan time.Time) (_ piece, ok bool) {
+	if r.askedAt.IsZero() {
+		r.askedAt = time.Now()
 	}
-	return 0
+	for len(r.pieces) == 0 {
+		select {
+		case p, open := <-r.pieces:
+			return r.take(p, open), true
+		case <-r.stopped:
+			return r.take(piece{}, false), true
+		case <-timeout:
+			return piece{}, false
+		case r.dry <- struct{}{}:
+		}
+	}
+	return r.take(<-r.pieces, true), true
+}
+
+func (r *readAhead) take(p piece, open bool) piece {
+	if !open {
+		return piece{err: ErrReplaced}
+	}
+	r.room.Release(int64(len(p.data)))
+	if silence := p.came.Sub(r.askedAt); silence >= leastRest {
+		r.rested.Add(int64(silence))
+	}
+	r.came, r.askedAt = p.came, time.Time{}
+	return p
+}
+
+func (r *readAhead) Read(p []byte) (int, error) {
+	for len(r.rest.data) == 0 && r.rest.err == nil {
+		r.rest, _ = r.next(nil)
+	}
+	if len(r.rest.data) == 0 {
+		return 0, r.rest.err
+	}
+	n := copy(p, r.rest.data)
+	r.rest.data = r.rest.data[n:]
+	return n, nil
+}
+
+// takeRest returns how long the encoder has rested since the last call.
+func (r *readAhead) takeRest() time.Duration { return time.Duration(r.rested.Swap(0)) }
+
+// heldBefore returns how long before its date the newest picture had reached the origin. A picture is at least as old as that.
+func (r *readAhead) heldBefore(date time.Time) time.Duration {
+	if r.came.IsZero() {
+		return 0
+	}
+	return max(0, date.Sub(r.came))
 }

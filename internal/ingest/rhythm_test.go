@@ -111,7 +111,8 @@ func TestOnlyALongSilenceIsARest(t *testing.T) {
 				to.Write([]byte("x"))
 			}
 		}()
-		bytes := &readAhead{ctx: t.Context(), from: from}
+		bytes := new(readAhead)
+		bytes.start(t.Context(), from)
 		if io.ReadAll(bytes); bytes.takeRest() != 3*time.Second || bytes.takeRest() != 0 {
 			t.Error("the rest is not 3 s, once")
 		}

@@ -63,9 +63,8 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	bytes := &readAhead{ctx: ctx, from: conn}
 	replies := &heldReplies{to: conn}
-	limited := &io.LimitedReader{R: bytes, N: greetingBytes}
+	limited := &io.LimitedReader{R: conn, N: greetingBytes}
 	conn.SetDeadline(time.Now().Add(greetingTime))
 	var peer *rtmp.Conn
 	var publish bool
@@ -94,14 +93,18 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	if err != nil || peer == nil {
 		return
 	}
-	limited.N = math.MaxInt64
+	key := input.key()
+	input.awaitPlaceInLine(ctx)
+	conn.SetDeadline(time.Now().Add(idleLimit))
 	peer.Accept()
 
 	session := input.newSession(ctx, src, func() { conn.Close() })
-	session.key = input.key()
-	session.pace.reconnects, session.bytes = true, bytes
+	session.key = key
+	session.pace.reconnects = true
+	session.bytes.start(session.ctx, patientReader{conn})
+	limited.R, limited.N = session.bytes, math.MaxInt64
 	err = session.readRTMP(func() (rtmp.Message, error) {
-		conn.SetDeadline(time.Now().Add(idleLimit))
+		conn.SetWriteDeadline(time.Now().Add(idleLimit))
 		if time.Since(session.pace.lastHeld) < repliesHeldFor {
 			defer replies.hold()()
 		} else {
@@ -115,9 +118,17 @@ func (in *Ingest) serveRTMPConn(ctx context.Context, conn net.Conn, waiting *una
 	}
 }
 
+// patientReader gives each read idleLimit.
+type patientReader struct{ conn net.Conn }
+
+func (r patientReader) Read(p []byte) (int, error) {
+	r.conn.SetReadDeadline(time.Now().Add(idleLimit))
+	return r.conn.Read(p)
+}
+
 // reject tells the encoder why it is refused, and gives it time to read that.
 func reject(conn net.Conn, peer *rtmp.Conn, reason string) {
-	conn.SetDeadline(time.Now().Add(rejectTime))
+	defer time.AfterFunc(rejectTime, func() { conn.Close() }).Stop()
 	peer.Reject(reason)
 	io.Copy(io.Discard, conn)
 }

@@ -24,6 +24,8 @@ const (
 	maxStepBack = media.Second / 10
 	// keyframeTimeout is how long a new encoder may send no keyframe before the operator is told.
 	keyframeTimeout = 3 * time.Second
+	// heldWarnedOf is how long an early picture may wait before the operator is told.
+	heldWarnedOf = time.Second
 )
 
 // source names an encoder to the operator.
@@ -53,7 +55,13 @@ type session struct {
 	hadIDR   bool
 	lastIDR  media.Ticks
 	pace     pace
+	turn     turn
 	bytes    *readAhead
+	// recording says that the input is a file, whose pictures get no older by waiting.
+	recording bool
+	// unaired is how much video was left when the origin hung up, and wasOnAir says that the last picture before it was on air.
+	unaired  media.Ticks
+	wasOnAir bool
 	// repeatsHeaders says that each keyframe brings its headers again, so that damaged ones are soon replaced.
 	repeatsHeaders bool
 	refused        refusedHeaders
@@ -72,6 +80,7 @@ type session struct {
 
 	// Guarded by in.mu.
 	replaced bool
+	heldMore bool           // what mayHoldMore said when it stopped being its input's encoder
 	shift    media.Ticks    // from the encoder's clock to the timeline
 	lastAt   time.Time      // when the last picture was taken in
 	lastDTS  media.Ticks    // its time on the encoder's clock
@@ -84,6 +93,7 @@ type session struct {
 func (in *input) newSession(ctx context.Context, src source, hangUp func()) *session {
 	s := &session{in: in, source: src, hangUp: hangUp, bytes: new(readAhead), firstStamp: func() media.Ticks { return 0 }}
 	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.turn.paced, s.turn.hurry = context.WithCancel(s.ctx)
 	return s
 }
 
@@ -124,7 +134,14 @@ func contain(read func() error) (err error) {
 func (s *session) picture(stamp elementary.Stamp, units [][]byte) {
 	if s.holding {
 		s.hold(heldPicture{stamp, units})
-	} else if s.err == nil {
+		return
+	}
+	s.lookAt(stamp)
+	s.afterLook(func() { s.takePicture(stamp, units) })
+}
+
+func (s *session) takePicture(stamp elementary.Stamp, units [][]byte) {
+	if s.err == nil {
 		switch slice, err := s.describe(units); {
 		case errors.Is(err, elementary.ErrNoParameterSet) && s.init == nil: // the stream was joined in the middle
 			s.awaitKeyframe()
@@ -170,10 +187,8 @@ func (s *session) takeFrame(stamp elementary.Stamp, units [][]byte, slice elemen
 		f.Delay = 0
 	}
 	exposed := s.isExposure(dts, slice.SPS)
-	if s.pace.wait(s.ctx, s.firstStamp()+dts, exposed) && s.pace.creeps {
-		s.bytes.started.Store(true)
-		s.in.health.RaiseFor(encoderFast(), heldShownFor)
-	}
+	s.awaitTurn()
+	s.awaitDue(s.firstStamp()+dts, exposed)
 	return s.place(f, slice.IDR, changed, exposed)
 }
 
@@ -213,25 +228,16 @@ func (s *session) awaitsPicture() (expected, overdue bool) {
 	return waited <= maxExposure+media.Second && (!overdue || time.Since(s.waiting.heardAt) < stallAfter*3/4), overdue
 }
 
-// lostBefore returns how much video went missing with lost packets before the picture at dts. The caller holds in.mu.
-func (s *session) lostBefore(dts, waited media.Ticks) media.Ticks {
-	lost, interval := s.lostPackets && s.pictures > 0, s.in.cutter.frameRate.interval()
-	missing := dts - s.lastDTS - interval
-	if s.lostPackets = false; !lost || missing < interval/2 || missing > waited+maxExposure {
-		return 0
-	}
-	return missing
-}
-
 // place moves f from the encoder's clock to the timeline, and hands it to the input.
 func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	in := s.in
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if s.replaced || in.removed.Load() || s.keyReplaced() {
-		return ErrReplaced
+		s.replaced = true
+		return s.cutOff(f.DTS, ErrReplaced)
 	} else if err := s.ctx.Err(); err != nil {
-		return err
+		return s.cutOff(f.DTS, err)
 	}
 	now := time.Now()
 	step, waited := f.DTS+s.shift-in.cutter.lastDTS, media.TicksOf(now.Sub(s.lastAt))
@@ -242,6 +248,13 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	burst := in.clock.rhythm.period()
 	if f.IDR && in.clock.drift > driftWarnedOf {
 		in.health.RaiseFor(encoderDrifts(), eventShownFor)
+	}
+	var held time.Duration
+	if !s.recording {
+		held = s.bytes.heldBefore(made)
+	}
+	if held > heldWarnedOf && s.turn.held.Load() {
+		in.health.RaiseFor(encoderFast(), heldShownFor)
 	}
 	lost := s.lostBefore(f.DTS, waited)
 	queued := f.IDR && s.lastKey.next(keyframeArrival{dts: f.DTS, came: now, made: made}, s.pace.ahead == maxQueued)
@@ -283,11 +296,12 @@ func (s *session) place(f media.Frame, isIDR, newSettings, exposed bool) error {
 	}
 	taken := shot{
 		frame: f, sound: sound, init: s.init, isBreak: newSettings || resumes || jumped && f.IDR, queued: queued, lost: lost,
-		made: made.Add(-s.pace.age(s.bytes.waited(), step.Duration())), delay: in.clock.delay(now, resumes), doubt: in.clock.drift, burst: burst,
+		made: made, held: held, delay: in.clock.delay(now, resumes), doubt: in.clock.drift + held, burst: burst,
 	}
 	if overlap := in.take(taken); overlap > 1 && !jumped {
 		s.skipSound(errors.New("its timestamps overlap"))
 	}
+	s.wasOnAir = in.switcher.onAir.Load() == in
 	in.clock.arrivals.passedOn(time.Now())
 	return nil
 }

@@ -79,6 +79,9 @@ func (s *session) soundUnusable(what string) {
 	s.in.health.RaiseFor(soundDropped(what), soundShownFor)
 }
 
+// moreSoundTracks tells the operator that the encoder sends sound besides the track that goes out.
+func (s *session) moreSoundTracks() { s.in.health.RaiseFor(soundTracksDropped(), soundShownFor) }
+
 // skipSound tells the operator of sound that was left out.
 func (s *session) skipSound(why error) { s.in.health.RaiseFor(soundSkipped(why), soundShownFor) }
 
@@ -95,10 +98,15 @@ func (s *session) sound(stamp elementary.Stamp, data []byte) {
 		return
 	}
 	f := media.Frame{DTS: s.soundClock.next(s.audio, stamp.PTS, stamp.Known), Length: s.audio.Span(1), Data: data}
+	sound := soundFrame{f, s.audio}
+	s.afterLook(func() { s.addWaiting(sound) })
+}
+
+func (s *session) addWaiting(f soundFrame) {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
 	w := &s.waiting
-	w.frames, w.heardAt = append(w.frames[max(0, len(w.frames)+1-maxWaitingSound):], soundFrame{f, s.audio}), time.Now()
+	w.frames, w.heardAt = append(w.frames[max(0, len(w.frames)+1-maxWaitingSound):], f), time.Now()
 }
 
 // takeSound returns the waiting sound, on the timeline, for the picture at dts on the encoder's

@@ -116,6 +116,11 @@ func (l *SRTListener) accept(ctx context.Context) error {
 			req.Reject(srt.REJ_BADSECRET)
 			continue
 		}
+		if input.lineIsFull() {
+			l.in.health.RaiseFor(connectionFailed(src, fmt.Errorf("%d encoders are already waiting for their turn", maxInLine)), eventShownFor)
+			req.Reject(srt.REJ_BACKLOG)
+			continue
+		}
 		conn, err := req.Accept()
 		if err != nil {
 			l.in.health.RaiseFor(connectionFailed(src, err), eventShownFor)

@@ -19,6 +19,7 @@ type shot struct {
 	init    []byte
 	isBreak bool
 	made    time.Time
+	held    time.Duration
 	delay   slicer.Delay
 	doubt   time.Duration
 	burst   time.Duration
@@ -28,19 +29,25 @@ type shot struct {
 
 // switcher passes one input's pictures to the Sink, and changes input only at a keyframe.
 type switcher struct {
-	health *health.Set
-	log    *slog.Logger
-	chunks atomic.Uint64
-	lost   atomic.Int64 // in media.Ticks
-	paired atomic.Bool
-	inputs atomic.Pointer[[]*input] // the list is never changed in place
+	health     *health.Set
+	log        *slog.Logger
+	chunks     atomic.Uint64
+	lost       atomic.Int64 // in media.Ticks
+	unmeasured atomic.Int64
+	paired     atomic.Bool
+	inputs     atomic.Pointer[[]*input] // the list is never changed in place
 	// These are read without mu, so that an input in reserve never waits for the Sink.
-	onAir  atomic.Pointer[input] // never nil
-	wanted atomic.Pointer[input] // the operator's choice, until it has had a keyframe
+	onAir atomic.Pointer[input] // never nil
+	// awaited is a blameless input that was replaced. It stays wanted, however often it stalls on its way back.
+	awaited atomic.Pointer[input]
+	// blameless is the input on air, if it stopped in an outage that others shared, and has not been on time since.
+	blameless atomic.Pointer[input]
+	wanted    atomic.Pointer[input] // the operator's choice, until it has had a keyframe
 
-	mu     sync.Mutex // held while the Sink is called
-	cutter cutter
-	shift  media.Ticks // from the timeline of the input on air to the stream's
+	mu       sync.Mutex // held while the Sink is called
+	cutter   cutter
+	lastMade time.Time   // of the last picture on air
+	shift    media.Ticks // from the timeline of the input on air to the stream's
 }
 
 func (sw *switcher) picture(in *input, s shot) {
@@ -64,7 +71,16 @@ func (sw *switcher) isNext(in *input, s shot) bool {
 	if !s.frame.IDR || s.queued && onAir.sending.Load() {
 		return false
 	}
-	return sw.wanted.Load() == in || !onAir.sending.Load() && !in.pulse.stoppedWith(&onAir.pulse)
+	return sw.wanted.Load() == in || !onAir.sending.Load() && sw.mayStandIn(in, onAir)
+}
+
+// mayStandIn reports whether in may replace an input that has stopped. It notes if one outage has stopped them both.
+func (sw *switcher) mayStandIn(in, stopped *input) bool {
+	shared := in.pulse.stoppedWith(&stopped.pulse)
+	if shared {
+		sw.blameless.Store(stopped)
+	}
+	return !shared && !in.pulse.falters()
 }
 
 // cutTo puts an input on air, starting from its last keyframe. It reports false if that is too long ago. The caller holds mu.
@@ -74,14 +90,22 @@ func (sw *switcher) cutTo(in *input) bool {
 	if shots == nil {
 		return false
 	}
-	if chosen := sw.wanted.CompareAndSwap(in, nil); !chosen && sw.chunks.Load() > 0 {
+	first := &shots[0]
+	first.isBreak, first.lost = true, 0
+	chosen, blameless := sw.wanted.CompareAndSwap(in, nil), sw.blameless.Swap(nil) == old
+	sw.awaited.Store(nil)
+	if !chosen && blameless {
+		// The old one has not failed, so it returns when it can. Its pictures of the outage will come too late to be kept.
+		sw.awaited.Store(old)
+		sw.wanted.CompareAndSwap(nil, old)
+		first.lost = max(0, media.TicksOf(first.made.Sub(sw.lastMade)))
+		sw.health.RaiseFor(standsInAfterOutage(old.label(), in.label()), eventShownFor)
+	} else if !chosen && sw.chunks.Load() > 0 {
 		sw.health.RaiseFor(failedOver(old.label(), in.label()), eventShownFor)
 	}
 	old.health.withdraw()
 	sw.log.Info("on air", "input", in.label())
 
-	first := &shots[0]
-	first.isBreak, first.lost = true, 0
 	first.sound = slices.DeleteFunc(slices.Clone(first.sound), func(f media.Frame) bool { return f.DTS+f.Length < first.frame.DTS })
 	sw.shift = max(0, sw.cutter.end()-first.frame.DTS)
 	for _, s := range shots {
@@ -94,6 +118,10 @@ func (sw *switcher) write(s shot) {
 	s.frame.DTS += sw.shift
 	s.sound = media.Shifted(s.sound, sw.shift)
 	sw.lost.Add(int64(s.lost))
+	sw.lastMade = s.made
+	if time.Since(s.made) < shortestSilence {
+		sw.blameless.Store(nil)
+	}
 	sw.cutter.anchors.wanted = sw.paired.Load()
 	sw.cutter.picture(s)
 }
@@ -116,7 +144,9 @@ func (sw *switcher) pause(in *input, expected bool) {
 // from the keyframe that it has sent already, so viewers do not wait for another.
 // If none can, the first keyframe of any input does it.
 func (sw *switcher) failOver(failed *input) {
-	sw.wanted.CompareAndSwap(failed, nil)
+	if sw.awaited.Load() != failed {
+		sw.wanted.CompareAndSwap(failed, nil)
+	}
 	sw.mu.Lock()
 	defer sw.mu.Unlock()
 	if sw.onAir.Load() != failed {
@@ -125,7 +155,7 @@ func (sw *switcher) failOver(failed *input) {
 	inputs := *sw.inputs.Load()
 	after := slices.Index(inputs, failed) + 1
 	for _, in := range slices.Concat([]*input{sw.wanted.Load()}, inputs[after:], inputs[:after]) {
-		if in != nil && in.sending.Load() && !in.pulse.stoppedWith(&failed.pulse) && sw.cutTo(in) {
+		if in != nil && in.sending.Load() && sw.mayStandIn(in, failed) && sw.cutTo(in) {
 			return
 		}
 	}

@@ -25,8 +25,17 @@ var errPacketsLost = errors.New("packets were lost on the way")
 // ReadTS takes MPEG-TS from r, such as standard input, at no more than real time. It returns nil
 // when r or ctx ends, ErrReplaced after a takeover, or else why it could not go on. One stream may
 // follow another in r. If r blocks, a goroutine stays in that Read, but the Sink is left alone.
-func (in *Ingest) ReadTS(ctx context.Context, r io.Reader) error {
-	err := in.newSession(ctx, source{"MPEG-TS", "standard input"}, func() {}).readTS(r)
+func (in *Ingest) ReadTS(ctx context.Context, r io.Reader) error { return in.readInput(ctx, r, false) }
+
+// PlayRecording is ReadTS for a file on disk. Its pictures get no older while they wait, and none is lost if it is left unfinished.
+func (in *Ingest) PlayRecording(ctx context.Context, r io.Reader) error {
+	return in.readInput(ctx, r, true)
+}
+
+func (in *Ingest) readInput(ctx context.Context, r io.Reader, recording bool) error {
+	s := in.newSession(ctx, source{"MPEG-TS", "standard input"}, func() {})
+	s.recording = recording
+	err := s.readTS(r)
 	if err == io.EOF || ctx.Err() != nil {
 		return nil
 	}
@@ -46,66 +55,44 @@ func (s *session) readTS(r io.Reader) error {
 
 func (s *session) demux(r io.Reader) error {
 	video := &tsVideo{Pictures: s.newPictures(), session: s}
-	demuxer := tsdemux.New(video, newTSSound(s), func(hasAAC bool, other string) {
-		if hasAAC {
+	demuxer := tsdemux.New(video, newTSSound(s), func(sound tsdemux.Sound) {
+		if sound.HasAAC {
 			s.expectSound()
-		} else if other != "" {
-			s.soundUnusable(other)
+		} else if sound.Other != "" {
+			s.soundUnusable(sound.Other)
+		}
+		if sound.HasAAC && sound.Tracks > 1 {
+			s.moreSoundTracks()
 		}
 	})
 	s.firstStamp = demuxer.FirstStamp
-	s.bytes.ctx, s.bytes.from = s.ctx, r
-	reads := readInBackground(s.ctx, s.bytes)
+	s.bytes.start(s.ctx, r)
 	quiet := time.NewTimer(lastPictureWait)
 	defer quiet.Stop()
 	for s.err == nil {
-		select {
-		case <-s.ctx.Done():
-			return s.ctx.Err()
-		case <-quiet.C:
+		read, came := s.bytes.next(quiet.C)
+		if !came {
 			if video.WholePackets() && demuxer.VideoPacketEnded() {
 				video.Flush()
 			}
-		case read := <-reads:
-			s.heard()
-			s.fail(demuxer.Write(read.data))
-			if read.err == errPacketsLost {
-				demuxer.Lost()
-			} else if read.err != nil {
-				s.fail(demuxer.Close())
-				return read.err
-			}
-			if video.grew {
-				video.grew = false
-				quiet.Reset(lastPictureWait)
-			}
+			continue
+		}
+		s.heard()
+		s.fail(demuxer.Write(read.data))
+		if read.err == errPacketsLost {
+			demuxer.Lost()
+		} else if read.err == ErrReplaced {
+			return read.err
+		} else if read.err != nil {
+			s.fail(demuxer.Close())
+			return read.err
+		}
+		if video.grew {
+			video.grew = false
+			quiet.Reset(lastPictureWait)
 		}
 	}
 	return s.err
-}
-
-type readResult struct {
-	data []byte
-	err  error
-}
-
-// readInBackground reads r until it fails or ctx ends. A result's data is valid until the next is received.
-func readInBackground(ctx context.Context, r io.Reader) <-chan readResult {
-	results := make(chan readResult)
-	go func() {
-		for this, next := make([]byte, readBytes), make([]byte, readBytes); ; this, next = next, this {
-			n, err := r.Read(this)
-			select {
-			case results <- readResult{this[:n], err}:
-			case <-ctx.Done():
-				return
-			}
-			if err != nil && err != errPacketsLost {
-				return
-			}
-		}
-	}()
-	return results
 }
 
 // tsVideo is the tsdemux.Stream of a session's H.264.

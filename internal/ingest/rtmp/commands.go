@@ -70,6 +70,10 @@ func (cmd command) streamName() string {
 	return name
 }
 
+func (cmd command) endsStream() bool {
+	return cmd.name == "FCUnpublish" || cmd.name == "deleteStream" || cmd.name == "closeStream"
+}
+
 // Request answers the peer's commands until it asks to publish or to play. It returns the parts of
 // the address that the peer gave: the application, the server's URL and the stream's name.
 func (c *Conn) Request() (publish bool, address []string, err error) {

@@ -48,6 +48,7 @@ type Conn struct {
 	aggregateShift  uint32 // from their times to the stream's
 	millis          int64  // the last message's time
 	address         []string
+	finished        bool // the encoder has said that its stream is over
 }
 
 // NewConn shakes hands with the peer.
@@ -64,19 +65,24 @@ func NewConn(rw io.ReadWriter) (*Conn, error) {
 }
 
 // Read returns the next audio or video message. It answers commands, and passes over metadata.
+// Once the encoder has said that its stream is over, any end of the connection is io.EOF.
 func (c *Conn) Read() (Message, error) {
 	for {
 		m, err := c.next()
-		if err != nil {
+		if err != nil && c.finished {
+			return Message{}, io.EOF
+		} else if err != nil {
 			return Message{}, err
 		}
 		if m.kind == Audio || m.kind == Video {
+			c.finished = false
 			c.millis += int64(int32(m.time - uint32(c.millis)))
 			return Message{m.kind, time.Duration(c.millis) * time.Millisecond, m.body}, nil
 		}
 		if cmd, ok := parseCommand(m); ok && cmd.name == "publish" { // again, on the same connection
 			c.Accept()
 		} else if ok {
+			c.finished = c.finished || cmd.endsStream()
 			c.answer(cmd)
 		}
 	}

@@ -36,7 +36,7 @@ func (e CodecError) Error() string { return "the video is " + string(e) }
 // Demuxer reads one stream, or several that follow each other.
 type Demuxer struct {
 	video, sound track
-	onSound      func(hasAAC bool, other string)
+	onSound      func(Sound)
 
 	rest         []byte // less than a packet, or what is needed to find the stride
 	stride       int    // zero until packets are found
@@ -48,9 +48,16 @@ type Demuxer struct {
 	err          error
 }
 
-// New returns a Demuxer. It tells onSound whether the chosen programme has an AAC track, or else
-// the name of its other sound, if any. It does so each time that the programme's table comes.
-func New(video, sound Stream, onSound func(hasAAC bool, other string)) *Demuxer {
+// Sound describes a programme's sound.
+type Sound struct {
+	Tracks int
+	HasAAC bool
+	// Other names the codec of the first track that is not AAC, if there is one.
+	Other string
+}
+
+// New returns a Demuxer. It calls onSound each time that the chosen programme's table comes.
+func New(video, sound Stream, onSound func(Sound)) *Demuxer {
 	clock := new(clock)
 	clock.Initialize()
 	return &Demuxer{video: track{out: video, clock: clock}, sound: track{out: sound, clock: clock}, onSound: onSound,

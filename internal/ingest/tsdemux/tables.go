@@ -46,6 +46,7 @@ type programme struct {
 
 	video, sound           uint16 // the first H.264 and AAC tracks, or zero
 	otherVideo, otherSound string
+	soundTracks            int
 }
 
 func (d *Demuxer) section(pid uint16, s []byte) {
@@ -71,7 +72,7 @@ func (d *Demuxer) choose(number uint16, p *programme) {
 		t.chosen, d.hadVideo, d.withoutVideo = number, true, 0
 		d.video.follow(p.video)
 		d.sound.follow(p.sound)
-		d.onSound(p.sound != 0, p.otherSound)
+		d.onSound(Sound{Tracks: p.soundTracks, HasAAC: p.sound != 0, Other: p.otherSound})
 	}
 	for _, other := range t.programmes {
 		if other.video != 0 || !other.described {
@@ -127,11 +128,21 @@ func (p *programme) readPMT(entries []byte) {
 			p.video = cmp.Or(p.video, pid)
 		case typeAAC:
 			p.sound = cmp.Or(p.sound, pid)
+			p.soundTracks++
 		case typePrivate:
-			p.otherSound = cmp.Or(p.otherSound, privateSound(descriptors))
+			p.addOtherSound(privateSound(descriptors))
 		default:
-			p.otherVideo, p.otherSound = cmp.Or(p.otherVideo, otherVideo[kind]), cmp.Or(p.otherSound, otherSound[kind])
+			p.otherVideo = cmp.Or(p.otherVideo, otherVideo[kind])
+			p.addOtherSound(otherSound[kind])
 		}
+	}
+}
+
+// addOtherSound takes the name of a track's codec, which is empty if the track is not sound.
+func (p *programme) addOtherSound(codec string) {
+	if codec != "" {
+		p.otherSound = cmp.Or(p.otherSound, codec)
+		p.soundTracks++
 	}
 }
 

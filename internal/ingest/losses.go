@@ -1,0 +1,72 @@
+package ingest
+
+// What encoders handed over for the air, and the Sink never got.
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"umbra/internal/stream/media"
+)
+
+// leastCutOff is the least video that counts as cut off. Less was only on its way when the origin hung up.
+const leastCutOff = media.Second / 2
+
+// Lost returns how much of the video on air is known to have gone missing.
+func (in *Ingest) Lost() time.Duration { return media.Ticks(in.switcher.lost.Load()).Duration() }
+
+// Unmeasured returns how many times video on air went missing whose length nobody knows. Each counts in Lost as one second.
+func (in *Ingest) Unmeasured() int { return int(in.switcher.unmeasured.Load()) }
+
+// delivers reports whether the session's bytes exist only here once they have come. Those of a recording stay in its file.
+func (s *session) delivers() bool { return s.bytes.started() && !s.recording }
+
+// cutOff takes a picture that came before the origin hung up on its encoder. The session goes on through
+// what is left, to measure it. The caller holds in.mu.
+func (s *session) cutOff(dts media.Ticks, why error) error {
+	if !s.delivers() {
+		return why
+	}
+	if step := dts - s.lastDTS; step > 0 && step <= maxExposure {
+		s.unaired += step
+	}
+	s.lastDTS = dts
+	s.cancel()
+	return nil
+}
+
+// mayHoldMore reports whether the encoder's side of the connection may have video that has not come. The caller holds in.mu.
+func (s *session) mayHoldMore() bool {
+	patience := stallAfter + 2*s.exposure().Duration()
+	silent := len(s.bytes.pieces) == 0 && !s.turn.held.Load() && time.Since(s.lastAt) > patience
+	return s.pace.reconnects && (silent || s.in.clock.lastLate > patience+maxAhead)
+}
+
+// countLosses takes the error that ended the session's input. The caller holds in.mu.
+func (s *session) countLosses(err error) {
+	sw := s.in.switcher
+	if !s.delivers() || !s.turn.inLine || sw.onAir.Load() != s.in && (!s.wasOnAir || s.unaired < leastCutOff) {
+		return
+	}
+	if s.unaired >= leastCutOff {
+		sw.lost.Add(int64(s.unaired))
+	}
+	whole := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) // all that was sent has come
+	broke := !whole && s.err == nil && s.ctx.Err() == nil
+	if !whole && (s.bytes.overflowed.Load() || s.heldMore) || broke && !s.pace.lastHeld.IsZero() {
+		sw.lost.Add(int64(media.Second))
+		sw.unmeasured.Add(1)
+	}
+}
+
+// lostBefore returns how much video went missing with lost packets before the picture at dts. The caller holds in.mu.
+func (s *session) lostBefore(dts, waited media.Ticks) media.Ticks {
+	lost, interval := s.lostPackets && s.pictures > 0, s.in.cutter.frameRate.interval()
+	missing := dts - s.lastDTS - interval
+	s.lostPackets = false
+	if !lost || missing < interval/2 || missing > waited+maxExposure {
+		return 0
+	}
+	return missing
+}
