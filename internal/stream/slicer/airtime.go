@@ -93,6 +93,9 @@ func (s *Slicer) standing(span time.Duration) standing {
 	if st.Later > 0 { // it would have come then, but for this origin's later feed
 		stands.came = a.coversAll(st, s.beganAt.Add(-st.Later), span)
 	}
+	if st.Held >= chunkTime && !a.coversAll(st, st.Made.Add(-st.Held), span) {
+		return standing{}
+	}
 	return stands
 }
 
@@ -122,11 +125,12 @@ func (s *Slicer) judgeWhole(c *openChunk) {
 	}
 }
 
-// discard counts the source's newest chunk as lost if it only seems to be off air because its feed may be the later one.
+// discard counts the source's newest chunk as lost if it only seems to be off air because its feed may be the later one,
+// or because it was held back.
 // It also counts the seconds of sound from before its picture that were on air.
 func (s *Slicer) discard(span time.Duration) {
 	a, st := &s.airtime, s.start
-	if st.MaybeLater > 0 && a.covers(st.Made.Add(-st.MaybeLater), span) {
+	if st.MaybeLater > 0 && a.covers(st.Made.Add(-st.MaybeLater), span) || st.Held >= chunkTime && a.covers(st.Made.Add(-st.Held), span) {
 		a.lost++
 	}
 	if st.Delay == AtSource {

@@ -148,3 +148,24 @@ func TestABacklogFromATimeOffAirThatIsOverIsNotKept(t *testing.T) {
 		t.Errorf("%v are kept", r.kept())
 	}
 }
+
+// The source is held back by 12 s. The show is ended after its second 4 has gone out, and reopened 20 s later.
+func TestWhatCameOffAirStaysOffAirThoughItWasHeldUntilAfterAReopening(t *testing.T) {
+	r := start(began, 1, usedNumber{})
+	for n := range 45 {
+		switch n {
+		case 5:
+			r.End(r.now)
+		case 25:
+			r.Reopen()
+		}
+		r.Begin(r.now, Start{Keyframe: true, Made: r.now, Held: 12 * time.Second, After: time.Second})
+		r.Write(r.now, []byte{byte(n)})
+		r.wait(time.Second / 2)
+		r.EndChunk(r.now)
+		r.wait(time.Second / 2)
+	}
+	if lost, _ := r.TakeLost(); lost != 12 || !slices.Equal(r.kept(), append(span(0, 5), span(37, 45)...)) {
+		t.Errorf("%v are kept, and %d count as lost", r.kept(), lost)
+	}
+}

@@ -15,8 +15,10 @@ type Start struct {
 	Made unit.Instant
 	// Delay says whether that can be trusted, if it is long ago.
 	Delay Delay
-	// Doubt is how much older the chunk is if its encoder is falling behind, and its clock is not just slow.
+	// Doubt is how much older the chunk may be: by Held, and by what its encoder has fallen behind if its clock is not just slow.
 	Doubt time.Duration
+	// Held is how long before Made the chunk had reached the origin, which held it back because it was ahead of real time.
+	Held time.Duration
 	// Burst is how much the source sends at a time, if it waits for a camera's exposures. That much lateness is no backlog.
 	Burst time.Duration
 	// After is the time on the source's own clock since its last chunk began.
