@@ -184,30 +184,6 @@ func TestVLCIsGivenNoHoleWhereTheEncoderDroppedPictures(t *testing.T) {
 	})
 }
 
-// A player that plays all that it is given, in real time, stands in for mpv and VLC.
-func TestAPlayerIsBackAtLiveAfterAStall(t *testing.T) {
-	h := New()
-	h.State(playout.Live)
-	var shownUntil time.Duration
-	var last *segment
-	const seconds, stallFrom, stallUntil = 25, 5, 15
-	for n := range uint64(seconds) {
-		came := time.Duration(n+1) * time.Second
-		if n >= stallFrom {
-			came = max(came, stallUntil*time.Second)
-		}
-		h.Chunk(chunkOf(1+n, second(t, n, true)))
-		if seg := h.cache.view().after(last); seg != nil {
-			last, shownUntil = seg, max(shownUntil, came)+seg.Length().Duration()
-		}
-	}
-	var seen error
-	if lag := shownUntil - seconds*time.Second; lag > playout.MaxLag {
-		seen = fmt.Errorf("10 s after the stall it is %v from live", lag)
-	}
-	knownbug.Open(t, "VLC and mpv keep a stall as delay, and nothing tells their user.", seen)
-}
-
 func TestAnHLSPlayerCanWaitForTheShowAndThroughAnOutage(t *testing.T) {
 	first, next := second(t, 1, true), second(t, 2, true)
 	synctest.Test(t, func(t *testing.T) {
@@ -243,22 +219,4 @@ func TestAGatewaysTargetDurationNeverChanges(t *testing.T) {
 		}
 		knownbug.Open(t, "With long exposures a gateway's target duration grows, which strict HLS players may refuse.", seen)
 	})
-}
-
-func TestTheLastExposureBeforeACutEndsWithIt(t *testing.T) {
-	var splicer media.Splicer
-	add := func(seq uint64, edits ...func(*media.Content)) media.Ticks {
-		content, err := media.Parse(second(t, 0, true, edits...))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return splicer.Add(seq, content).Video[0].DTS
-	}
-	exposure := add(1, lasting(0, 20*media.Second))
-	cut := add(2, lasting(2*media.Second, media.Second), func(c *media.Content) { c.Break = true })
-	var seen error
-	if shown := (cut - exposure).Duration(); shown > 3*time.Second {
-		seen = fmt.Errorf("a picture that was on air for 2 s lasts %v", shown)
-	}
-	knownbug.Open(t, "A cut away from a camera with long exposures delays players by up to one exposure.", seen)
 }

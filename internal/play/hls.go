@@ -56,7 +56,11 @@ func parsePlaylistRequest(query url.Values) (playlistRequest, error) {
 // N exists, which saves a polling player half a second on average.
 func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	req, err := parsePlaylistRequest(r.URL.Query())
-	view := h.cache.view()
+	cache := &h.cache
+	if req.forPage {
+		cache = &h.pageCache
+	}
+	view := cache.view()
 	if err == nil && len(view.files) > 0 && !view.ended() && req.wanted > view.files.last().number+furthestAhead {
 		err = fmt.Errorf("_HLS_msn is too far ahead: the last segment is %d", view.files.last().number)
 	}
@@ -77,10 +81,10 @@ func (h *Hub) servePlaylist(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), limit)
 	defer cancel()
 	for !view.files.reaches(req.wanted) && !view.ended() && (strict || view.problem == nil) && h.wait(ctx, view.at) == nil {
-		view = h.cache.view()
+		view = cache.view()
 	}
 	switch {
-	case !req.blocking && view.wouldEndPlayer(r.UserAgent()):
+	case !req.blocking && !req.forPage && view.wouldEndPlayer(r.UserAgent()):
 		h.holdPlayer(w, r, view)
 	case len(view.files) == 0:
 		unavailable(w, view.whyEmpty())
@@ -134,9 +138,12 @@ func (h *Hub) holdPlayer(w http.ResponseWriter, r *http.Request, v view) {
 }
 
 func (v view) playlist(forPage bool) playlist {
-	listed := v.files.window()
+	listed, folder := v.files.window(), "live"
+	if forPage {
+		folder = "live/page"
+	}
 	list := listed.playlist(forPage, func(i int) (uri, initURI string) {
-		return fmt.Sprintf("live/%d.m4s", listed[i].number), fmt.Sprintf("live/%d.mp4", listed[i].init)
+		return fmt.Sprintf("%s/%d.m4s", folder, listed[i].number), fmt.Sprintf("%s/%d.mp4", folder, listed[i].init)
 	})
 	list.ended = v.ended()
 	return list
@@ -160,9 +167,9 @@ func (l liveList) playlist(forPage bool, names func(i int) (uri, initURI string)
 	return list
 }
 
-func (h *Hub) serveFile(w http.ResponseWriter, r *http.Request) {
+func (c *segmentCache) serveFile(w http.ResponseWriter, r *http.Request) {
 	if number, isInit, ok := parseFileName(r.PathValue("file")); ok {
-		view := h.cache.view()
+		view := c.view()
 		for _, f := range slices.Concat(view.files, view.lapsed) {
 			if isInit && f.init == number {
 				serveMP4(w, r, f.settings.Init)

@@ -39,8 +39,8 @@ type event struct {
 // Hub takes what the tree plays and serves it to any number of clients. It is safe for concurrent
 // use, and State, Gap and Chunk never wait for a client.
 type Hub struct {
-	streams chan struct{} // one token for each response that maxStreams counts
-	cache   segmentCache
+	streams          chan struct{} // one token for each response that maxStreams counts
+	cache, pageCache segmentCache
 
 	mu      sync.Mutex
 	events  []event
@@ -87,7 +87,7 @@ type Status struct {
 func New() *Hub {
 	start := position{state: playout.Joining}
 	h := &Hub{streams: make(chan struct{}, maxStreams), oldest: start, newest: start}
-	h.cache.hub = h
+	h.cache.hub, h.pageCache.hub, h.pageCache.forPage = h, h, true
 	return h
 }
 
@@ -97,7 +97,8 @@ func (h *Hub) Register(mux *http.ServeMux) {
 	h.RegisterPlayed(mux)
 	mux.HandleFunc("GET /live.ts", h.counted(h.serveTS))
 	mux.HandleFunc("GET /live.m3u8", h.counted(h.servePlaylist))
-	mux.HandleFunc("GET /live/{file}", h.serveFile)
+	mux.HandleFunc("GET /live/{file}", h.cache.serveFile)
+	mux.HandleFunc("GET /live/page/{file}", h.pageCache.serveFile)
 }
 
 // RegisterPlayed adds /played alone.

@@ -29,10 +29,13 @@ type segment struct {
 // them looks.
 type segmentCache struct {
 	hub *Hub
+	// forPage says that it serves the viewer's own page, which keeps its distance from live by itself.
+	forPage bool
 
 	mu       sync.Mutex
 	current  view
 	rejoin   rejoin
+	delay    playerDelay
 	splicer  media.Splicer
 	last     *segment
 	lastFile *liveFile
@@ -62,6 +65,7 @@ func (r *segmentCache) view() view {
 		}
 		if r.current.at.index > before+1 { // nobody looked for a while: what we have is stale
 			r.current.segments, r.current.files, r.current.lapsed = nil, nil, r.current.lapsed.with(r.current.files)
+			r.delay = playerDelay{}
 		}
 		if !r.rejoin.passesOver(e) && e.chunk != nil {
 			r.add(e.chunk, e.at)
@@ -77,7 +81,7 @@ func (r *segmentCache) add(c *chunk.Chunk, came time.Time) {
 	if r.current.problem = err; err != nil {
 		return
 	}
-	spliced := r.splicer.Add(c.Seq, content)
+	spliced := r.splice(c.Seq, content, came)
 	if spliced == nil {
 		return
 	}
@@ -99,6 +103,18 @@ func (r *segmentCache) add(c *chunk.Chunk, came time.Time) {
 	// A fresh array each time, since views share the old one.
 	kept := r.current.segments
 	r.current.segments = append(kept[max(0, len(kept)+1-keptSegments):len(kept):len(kept)], seg)
+}
+
+// splice returns nil for a chunk that players cannot decode, or would show too late.
+func (r *segmentCache) splice(seq uint64, c media.Content, came time.Time) *media.Segment {
+	splicer := r.splicer
+	seg := splicer.Add(seq, c)
+	r.delay.note(c, came)
+	if seg == nil || !r.forPage && !r.delay.admits(seg) {
+		return nil
+	}
+	r.splicer = splicer
+	return seg
 }
 
 // after returns the segment that a continuous stream should send after last, or nil if it must
