@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -62,11 +64,20 @@ func newOriginCommand() *cobra.Command {
 			cfg.StartsMS = *starts.value
 		}
 		if *stdin {
-			cfg.Stdin = input
+			cfg.Stdin, cfg.StdinIsFile = input, isRegularFile(cmd.InOrStdin())
 		}
 		return origin.Run(ctx, cfg)
 	}
 	return cmd
+}
+
+func isRegularFile(r io.Reader) bool {
+	file, ok := r.(fs.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 func greetOperator(r daemon.Ready) greeting {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"strings"
-	"time"
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/peer"
@@ -39,14 +38,7 @@ func (o *origin) listenForEncoders() error {
 	o.ingest = ingest.New(ingest.Config{
 		Sink: o.source.newFeed(nil), Key: o.secrets.current().StreamKey, Rate: o.director.rate, Health: o.Health, Log: o.Log,
 	})
-	var lost time.Duration
-	o.EachSecond(func(_ context.Context, p peer.Status) {
-		pair, before := p.Origin.Pair, lost
-		o.ingest.SetPaired(pair != nil)
-		if lost = o.ingest.Lost(); (pair == nil || pair.Acting) && !o.source.ended() && !o.source.posted.Load() {
-			o.source.lost.Add(int64(lost - before))
-		}
-	})
+	o.EachSecond(func(_ context.Context, p peer.Status) { o.ingest.SetPaired(p.Origin.Pair != nil) })
 	if !strings.EqualFold(o.cfg.RTMP, Off) {
 		listener, err := o.BindTCP(rtmpPort, o.cfg.RTMP)
 		if err != nil {
@@ -56,10 +48,15 @@ func (o *origin) listenForEncoders() error {
 		o.Go(func(ctx context.Context) error { return o.ingest.ServeRTMP(ctx, listener) })
 	}
 	if o.cfg.Stdin != nil {
+		read := o.ingest.ReadTS
+		if o.cfg.StdinIsFile {
+			read = o.ingest.PlayRecording
+		}
 		o.Go(func(ctx context.Context) error {
 			defer o.cfg.Stdin.Close()
 			// Only the operator ends an event, so the origin outlives its input.
-			if err := o.ingest.ReadTS(ctx, o.cfg.Stdin); ctx.Err() == nil {
+			err := read(ctx, o.cfg.Stdin)
+			if ctx.Err() == nil {
 				o.Log.Info("standard input is no longer read", "reason", err)
 			}
 			return nil

@@ -45,17 +45,18 @@ var (
 // Config is an origin's settings.
 type Config struct {
 	daemon.Options
-	RTMP, SRT  string
-	Stdin      io.ReadCloser // MPEG-TS, if not nil; closed when no more of it is wanted
-	Advertise  []string      // hosts for the link, each with or without a port
-	Entries    []string      // likewise, the entry peers for the link
-	Upload     unit.Rate
-	Rate       unit.Rate // the stream's
-	Telescopes []string  // each gets a stream key of its own
-	Title      string
-	StartsMS   int64        // when the show begins, in Unix milliseconds, or zero
-	Reopen     bool         // take back an earlier "end broadcast"
-	Backup     *invite.Link // the first origin's, if this one is its backup
+	RTMP, SRT   string
+	Stdin       io.ReadCloser // MPEG-TS, if not nil; closed when no more of it is wanted
+	StdinIsFile bool          // so it is a recording
+	Advertise   []string      // hosts for the link, each with or without a port
+	Entries     []string      // likewise, the entry peers for the link
+	Upload      unit.Rate
+	Rate        unit.Rate // the stream's
+	Telescopes  []string  // each gets a stream key of its own
+	Title       string
+	StartsMS    int64        // when the show begins, in Unix milliseconds, or zero
+	Reopen      bool         // take back an earlier "end broadcast"
+	Backup      *invite.Link // the first origin's, if this one is its backup
 }
 
 type origin struct {
@@ -111,6 +112,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.EachSecond(o.followWallClock)
 	o.EachSecond(func(_ context.Context, p peer.Status) { o.record.see(p.Origin.Epoch, o.Hooks.Wall(time.Now())) })
 	defer o.record.flush() // the node outlives the tasks
+	defer o.openAccounts().close()
 	urls := o.ingestURLs()
 	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.current().Token})
 }
@@ -153,7 +155,6 @@ func (o *origin) makeRoot() (err error) {
 		return until
 	})
 	o.Go(keep.Run)
-	o.countLosses(keep)
 	o.EachSecond(func(context.Context, peer.Status) {
 		keepers := keep.SomeKeepers()
 		o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) {

@@ -50,6 +50,10 @@ type recordState struct {
 	// Reopening is when a --reopen was given that is not yet settled, so that a restart goes on with it.
 	Reopening unit.Instant   `json:"reopening,omitzero"`
 	Losses    archive.Losses `json:"losses,omitzero"`
+	// UnknownLosses counts the times for which nobody knows how much of the show is missing.
+	UnknownLosses int64 `json:"unknown_losses,omitzero"`
+	// Unsettled says that the last run has not counted its losses to the end, as it does when it is stopped.
+	Unsettled bool `json:"unsettled,omitzero"`
 	// Dropped has the first and last numbers of the newest stretches that Losses counts as dropped.
 	Dropped [][2]uint64 `json:"dropped_chunks,omitzero"`
 	// Segments is about how far the numbering for gateways has got.

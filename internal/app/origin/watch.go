@@ -7,7 +7,6 @@ import (
 
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
-	"umbra/internal/archive"
 	"umbra/internal/base/health"
 	"umbra/internal/stream/playout"
 )
@@ -72,21 +71,4 @@ func (o *origin) warnIfUnreached(unreached bool) {
 		w.Severity = health.Degraded
 	}
 	o.Health.RaiseIf(unreached && (advertised || !o.Socket.Addr().Addr().IsLoopback()), w)
-}
-
-// countLosses tells the archive of the seconds that it never got, and keeps their count across restarts.
-// It also passes on what viewers show: how far an earlier run got, and whether the link is used from the internet.
-func (o *origin) countLosses(keep *archive.Origin) {
-	earlier := o.record.current().Losses
-	keep.DroppedEarlier(o.record.current().Dropped)
-	keep.CountLosses(earlier, 0, 0)
-	o.EachSecond(func(_ context.Context, p peer.Status) {
-		keep.Played(p.Origin.Played)
-		keep.NoteViewers(p.Origin.ChildAddrs)
-		waiting := o.source.countLostAtEnd()
-		total := keep.CountLosses(earlier, p.Origin.DroppedChunks, o.source.lostSeconds())
-		if unkept := total.Unkept + int64(waiting); unkept != o.record.current().Losses.Unkept {
-			o.record.update(func(s *recordState) { s.Losses.Unkept = unkept })
-		}
-	})
 }

@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"context"
+	"time"
+
+	"umbra/internal/app/peer"
+	"umbra/internal/archive"
+)
+
+// accounts sees to it that each second which a source has handed over is archived, or counted as lost, or falls in a time
+// that is counted as unknown. It keeps the counts across restarts. Only one task at a time uses it.
+type accounts struct {
+	*origin
+	earlier archive.Losses // of earlier runs
+	unknown int64          // of all runs
+	// onAir says that the encoders' video was the show's at the last look, so that their losses are the archive's.
+	onAir   bool
+	dropped int
+	waiting int // chunks that a stop would lose, since it is not yet known whether they were on air
+	// These are the ingest's counts at the last look.
+	lost       time.Duration
+	unmeasured int
+}
+
+// openAccounts notes on the disk that this run may lose what it cannot count. A disk that is slow, or a crash, leaves no word of
+// the last seconds. So unless close takes that note back, the next run counts the end of this one as unknown.
+func (o *origin) openAccounts() *accounts {
+	last := o.record.current()
+	a := &accounts{origin: o, earlier: last.Losses, unknown: last.UnknownLosses}
+	if last.Unsettled && !last.Ended || o.recordLost && o.cfg.Backup == nil {
+		a.unknown++
+	}
+	o.record.update(func(s *recordState) { s.Unsettled, s.UnknownLosses = true, a.unknown })
+	o.keep.DroppedEarlier(last.Dropped)
+	o.keep.CountLosses(a.earlier, 0, 0)
+	o.EachSecond(a.look)
+	return a
+}
+
+// look also passes on what viewers show: how far an earlier run got, and whether the link is used from the internet.
+func (a *accounts) look(_ context.Context, p peer.Status) {
+	a.keep.Played(p.Origin.Played)
+	a.keep.NoteViewers(p.Origin.ChildAddrs)
+	a.onAir, a.dropped = !standsBy(p) && !a.source.ended() && !a.source.posted.Load(), p.Origin.DroppedChunks
+	a.waiting = a.source.countLostAtEnd()
+	a.count()
+}
+
+func (a *accounts) count() {
+	lost, unmeasured := a.ingest.Lost(), a.ingest.Unmeasured()
+	if a.onAir {
+		a.source.lost.Add(int64(lost - a.lost))
+		a.unknown += int64(unmeasured - a.unmeasured)
+	}
+	a.lost, a.unmeasured = lost, unmeasured
+	total := a.keep.CountLosses(a.earlier, a.dropped, a.source.lostSeconds())
+	total.Unkept += int64(a.waiting)
+	if kept := a.record.current(); total.Unkept != kept.Losses.Unkept || a.unknown != kept.UnknownLosses {
+		a.record.update(func(s *recordState) { s.Losses.Unkept, s.UnknownLosses = total.Unkept, a.unknown })
+	}
+}
+
+// close counts what the stop has cut off. It is called once the encoders and the archive have stopped.
+func (a *accounts) close() {
+	a.count()
+	if a.keep.Status().Origin.WriteError == nil {
+		a.record.update(func(s *recordState) { s.Unsettled = false })
+	}
+}
