@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 )
@@ -32,4 +33,29 @@ func (p *Picture) UnmarshalText(name []byte) error {
 	}
 	*p = Picture(i)
 	return nil
+}
+
+// domain returns what a statement about this picture's stream or tree is signed as. Slices name no picture, so this is
+// all that keeps a parent from passing one picture off as the other. The full picture's domains are in the archive, and never change.
+func (p Picture) domain(d Domain) Domain {
+	if p == Full {
+		return d
+	}
+	return d + ", " + Domain(p.String())
+}
+
+// Signer returns what signs for this picture, given the broadcast's Signer.
+func (p Picture) Signer(broadcast Signer) Signer {
+	signer := broadcast
+	signer.StandIn = func(d Domain, body []byte) [ed25519.SignatureSize]byte {
+		return broadcast.Statement(p.domain(d), body)
+	}
+	return signer
+}
+
+// Verifier returns what accepts only this picture's signatures, given the broadcast's Verifier.
+func (p Picture) Verifier(broadcast Verifier) Verifier {
+	return Statements(func(d Domain, body []byte, sig [ed25519.SignatureSize]byte) bool {
+		return broadcast.Statement(p.domain(d), body, sig) == nil
+	})
 }
