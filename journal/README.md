@@ -103,6 +103,7 @@ describes the product as it is today.
 - [Tests that fail by chance](steady-tests.md)
 - [Switching each rule of the tree off](switching-rules-off.md)
 - [Sleep, other systems and Firefox](other-systems.md)
+- [Making the small picture](small-picture-source.md)
 
 ## Decisions behind the fixes
 

@@ -43,13 +43,8 @@ func WithLeadIn(video []media.Frame) []media.Frame {
 	}
 	var sets ParameterSets
 	units := unitsOf(video[0])
-	sets.AddAll(units)
-	at := slices.IndexFunc(units, IsSlice)
-	if at < 0 {
-		return video
-	}
-	first, err := sets.Slice(units[at])
-	if err != nil || first.IDR || !first.SPS.usable() || macroblocks(first.SPS) > maxMacroblocks {
+	first, ok := sets.firstSlice(units)
+	if !ok || first.IDR {
 		return video
 	}
 	needed := sets.missingReferences(first, video)
@@ -127,11 +122,10 @@ func greyPPS(sps *SPS) []byte {
 	return w.unit(h264.NALUTypePPS)
 }
 
-// greySlice is a whole intra frame that is kept as a reference. It may release the frame before it.
-func greySlice(like Slice, number, order uint32, releaseLast bool) []byte {
+// sliceHeader begins a slice under greyPPS that covers a whole frame.
+func sliceHeader(like Slice, kind, number, order uint32) (w bitWriter) {
 	sps := like.SPS
-	var w bitWriter
-	w.golomb(0, sliceI, leadInPPS)
+	w.golomb(0, kind, leadInPPS)
 	w.bits(sps.frameNumberBits(), number)
 	if !sps.FrameMbsOnlyFlag {
 		w.bits(1, 0) // not a field
@@ -140,6 +134,12 @@ func greySlice(like Slice, number, order uint32, releaseLast bool) []byte {
 	if sps.PicOrderCntType == 1 && !sps.DeltaPicOrderAlwaysZeroFlag {
 		w.golomb(0)
 	}
+	return w
+}
+
+// greySlice is a whole intra frame that is kept as a reference. It may release the frame before it.
+func greySlice(like Slice, number, order uint32, releaseLast bool) []byte {
+	sps, w := like.SPS, sliceHeader(like, sliceI, number, order)
 	if releaseLast {
 		w.bits(1, 1)
 		w.golomb(markRelease, 0, markEnd)

@@ -1,7 +1,6 @@
 package mediatest
 
 import (
-	"bytes"
 	"os"
 	"testing"
 
@@ -50,11 +49,11 @@ func Encoded(t testing.TB, options string) []byte {
 	t.Helper()
 	file := FFmpeg(t, nil, "-f lavfi -i testsrc2=s=640x360:r=25:d=2 -f lavfi -i sine=d=2 -c:v libx264 -preset veryfast -pix_fmt yuv420p -c:a aac "+
 		"-g 25 -x264-params repeat-headers=1 "+options+" -movflags empty_moov+default_base_moof+skip_trailer -video_track_timescale 90000 -frag_duration 9000000 -f mp4 -")
-	split := bytes.Index(file, []byte("moof")) - 4
-	c, err := media.Parse(append(media.Head(file[:split], true), file[split:]...))
+	c, err := media.ParseFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
+	c.Break = true
 	for i := range c.Audio { // ffmpeg counts samples, and a chunk counts Ticks
 		c.Audio[i].DTS, c.Audio[i].Length = c.Settings.Audio.Span(int64(i)), c.Settings.Audio.Span(1)
 	}

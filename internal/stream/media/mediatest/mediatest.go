@@ -62,12 +62,9 @@ func Hashes(output string) []string {
 // Chunk returns the bytes of a chunk with this content.
 func Chunk(t testing.TB, c media.Content) []byte {
 	t.Helper()
-	var init []byte
-	if c.Settings != nil {
-		var err error
-		if init, err = c.Settings.Init(); err != nil {
-			t.Fatal(err)
-		}
+	data, err := c.Bytes()
+	if err != nil {
+		t.Fatal(err)
 	}
-	return append(media.WithFollows(media.WithCounts(media.Head(init, c.Break), c.Stretch, c.Sequence), c.Follows), media.Fragment(1, c.Video, c.Audio)...)
+	return data
 }

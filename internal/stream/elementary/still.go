@@ -1,0 +1,42 @@
+package elementary
+
+import (
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"umbra/internal/stream/media"
+)
+
+// Still makes pictures of about 20 bytes that repeat one IDR frame. It needs no decoder, since each only says that nothing has changed.
+type Still struct {
+	last Slice
+}
+
+// NewStill returns the Still that follows a keyframe, or false if that is only a recovery point.
+func NewStill(keyframe media.Frame) (Still, bool) {
+	first, ok := new(ParameterSets).firstSlice(unitsOf(keyframe))
+	return Still{first}, ok && first.IDR
+}
+
+// Next returns the data of the next picture.
+func (s *Still) Next() []byte {
+	s.last.FrameNumber++
+	s.last.Order += 2 // one for each field
+	w := sliceHeader(s.last, sliceP, s.last.FrameNumber, s.last.Order)
+	w.bits(3, 0)                              // the usual references, in their usual order, and released as usual
+	w.golomb(0)                               // the quantiser
+	w.golomb(uint32(macroblocks(s.last.SPS))) // all are skipped
+	return media.JoinUnits([][]byte{greyPPS(s.last.SPS), w.unit(h264.NALUTypeNonIDR)})
+}
+
+// firstSlice notes a picture's parameter sets, and reads its first slice header. It returns false unless pictures can be made to match it.
+func (s *ParameterSets) firstSlice(units [][]byte) (Slice, bool) {
+	s.AddAll(units)
+	at := slices.IndexFunc(units, IsSlice)
+	if at < 0 {
+		return Slice{}, false
+	}
+	first, err := s.Slice(units[at])
+	return first, err == nil && first.SPS.usable() && macroblocks(first.SPS) <= maxMacroblocks
+}

@@ -1,0 +1,88 @@
+package small
+
+import (
+	_ "embed"
+	"iter"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"umbra/internal/stream/elementary"
+	"umbra/internal/stream/media"
+)
+
+// mostSoundShare is the share of the rate up to which thinning keeps the full picture's sound, which it cannot make smaller.
+const mostSoundShare = 0.75
+
+// thinner makes small chunks without decoding anything. The zero value starts with a keyframe.
+type thinner struct {
+	method Method // of the picture that stands; empty if there is none
+	still  elementary.Still
+	// The sound since the last break, whose mean rate decides whether it is kept.
+	soundBytes, soundFrames int
+}
+
+// choices yields what the next chunk could hold, best first. The thinner goes on from the last one yielded.
+// A keyframe comes whenever the last one has been paid for, even the same one again, because viewers can start only there.
+func (t *thinner) choices(s second, b budget) iter.Seq[media.Content] {
+	return func(yield func(media.Content) bool) {
+		if !s.continues {
+			*t = thinner{}
+		}
+		sound, standing := t.sound(s, b), *t
+		still, canShow := elementary.NewStill(s.keyframe)
+		if canShow && (b.debt == 0 || t.method == "") {
+			t.method, t.still = Thinned, still
+			if !yield(t.content(s, &s.settings, s.keyframe.Data, sound)) {
+				return
+			}
+		}
+		if standing.method != "" {
+			t.method, t.still = standing.method, standing.still
+			held := t.content(s, nil, nil, sound)
+			if !yield(held) || !yield(media.Content{Video: held.Video}) {
+				return
+			}
+		}
+		settings, keyframe := black(s.settings.Audio)
+		t.method = Black
+		t.still, _ = elementary.NewStill(keyframe)
+		dark := t.content(s, &settings, keyframe.Data, sound)
+		if yield(dark) {
+			yield(media.Content{Settings: &settings, Video: dark.Video})
+		}
+	}
+}
+
+// sound returns the chunk's sound, or none if that would leave too little for pictures.
+func (t *thinner) sound(s second, b budget) []media.Frame {
+	format := s.settings.Audio
+	t.soundBytes, t.soundFrames = t.soundBytes+bytesIn(s.Audio), t.soundFrames+len(s.Audio)
+	if format == (media.Audio{}) || t.soundBytes > b.rate.Times(mostSoundShare).Bytes(format.Span(1).Duration())*t.soundFrames {
+		return nil
+	}
+	return s.Audio
+}
+
+// content repeats the picture that stands, after the keyframe if there is one. Decoders hold a few pictures back, so one a second would not do.
+func (t *thinner) content(s second, settings *media.Settings, keyframe []byte, sound []media.Frame) media.Content {
+	frames := s.smallFrames()
+	for i := range frames {
+		if i == 0 && keyframe != nil {
+			frames[i].IDR, frames[i].Data = true, keyframe
+		} else {
+			frames[i].Data = t.still.Next()
+		}
+	}
+	return media.Content{Settings: settings, Video: frames, Audio: sound}
+}
+
+//go:generate ffmpeg -v error -y -f lavfi -i color=black:s=256x144:r=15 -frames:v 1 -c:v libx264 -profile:v baseline -bsf:v filter_units=remove_types=6 -f h264 black.h264
+//go:embed black.h264
+var blackStream []byte
+
+// black returns a black keyframe, and its settings with the given sound.
+func black(sound media.Audio) (media.Settings, media.Frame) {
+	var units h264.AnnexB
+	units.Unmarshal(blackStream) // it is part of the program
+	return media.Settings{SPS: units[0], PPS: units[1], Audio: sound}, media.Frame{IDR: true, Data: media.JoinUnits(units)}
+}
