@@ -2,6 +2,7 @@ package lane
 
 import (
 	"math"
+	"net/netip"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -49,6 +50,8 @@ const (
 // Path is what a parent knows of the network path to one child, from the child's
 // feedback. It limits the rate to a child whose own downlink is the bottleneck.
 type Path struct {
+	// Host is the child's public address, as wire.HostOf gives it.
+	Host netip.Prefix
 	// narrow says that the child came knowing that its own downlink has been full.
 	narrow bool
 

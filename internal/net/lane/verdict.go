@@ -2,6 +2,7 @@ package lane
 
 import (
 	"iter"
+	"net/netip"
 	"time"
 
 	"umbra/internal/base/unit"
@@ -30,6 +31,9 @@ const (
 
 // A child that gets keepsPace times the stream's rate is catching up.
 const keepsPace = 1.1
+
+// Children that ask for less than the share mayFillUplink of the capacity are far likelier to have slow lines than to have filled it.
+const mayFillUplink = 0.25
 
 // A look at all paths stands for judgePause times their number, so that the reports of many strained children cannot keep a large relay busy.
 const judgePause = 10 * time.Microsecond
@@ -124,33 +128,82 @@ func (u *Uplink) onCrowding(now unit.Instant, all iter.Seq[*Path], stream unit.R
 	return congested, congested
 }
 
-// look decides whether the strain is in the uplink. Children that have found their own downlink full say nothing about that.
-// Nor do those that are catching up, which can fill a downlink too, or those whose queue stands still, as behind a download in their own home.
+// look decides whether the strain is in the uplink. The children at one address may share a line, so each address has one vote.
+//
+// A witness is sure if it is alone at its address and has carried the stream before. Any other may have filled its own line, so it
+// counts only if no address is calm and the children ask for enough to fill the uplink.
 func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Duration, stream unit.Rate) {
-	var heard, strained, witnesses int
+	var heard, strained int
+	hosts := map[netip.Prefix]testimony{}
 	u.delivered = 0
 	for p := range all {
 		heard, u.delivered = heard+1, u.delivered+p.delivered
-		if !p.Strained(now) {
-			continue
+		if p.Strained(now) {
+			strained++
 		}
-		if strained++; p.overloaded && !p.narrow && p.arriving() < stream.Times(keepsPace) {
-			witnesses++
+		says := p.testifies(now, stream)
+		if earlier, shared := hosts[p.Host]; shared {
+			says = says.with(earlier)
 		}
+		hosts[p.Host] = says
 	}
-	u.atFault = witnesses >= 2 && witnesses > heard-strained || parentQueue > StrainQueue && 2*strained >= heard
+	var count [calm + 1]int
+	for _, says := range hosts {
+		count[says]++
+	}
+	witnesses := count[sureWitness]
+	if count[calm] == 0 && stream.Times(float64(heard)) >= u.capacity.Times(mayFillUplink) {
+		witnesses += count[unsureWitness]
+	}
+	u.atFault = witnesses >= 2 && witnesses > count[calm] || parentQueue > StrainQueue && 2*strained >= heard
 	u.judgeAt = now.Add(time.Duration(heard) * judgePause)
 }
 
+// testimony is what one path, or all the paths to one address, say of the uplink.
+type testimony uint8
+
+const (
+	abstains testimony = iota
+	sureWitness
+	unsureWitness
+	calm
+)
+
+// testifies returns what the path says of the uplink. A child that has found its own downlink full says nothing about that. Nor does one
+// that is catching up, which can fill a downlink too, or one whose queue stands still, as behind a download in its own home.
+func (p *Path) testifies(now unit.Instant, stream unit.Rate) testimony {
+	switch {
+	case !p.Strained(now):
+		return calm
+	case !p.overloaded || p.narrow || p.arriving() >= stream.Times(keepsPace):
+		return abstains
+	case p.wideEnough:
+		return sureWitness
+	}
+	return unsureWitness
+}
+
+// with returns what two paths to one address say together.
+func (t testimony) with(other testimony) testimony {
+	if both := max(t, other); both != sureWitness {
+		return both
+	}
+	return unsureWitness
+}
+
 // crowded reports whether the paths give at least a hint of a short, full queue, and whether that is sure to be in the uplink. It may be in
-// the child's own home if there is one child, or if its downlink has been full. A strained path shows nothing either way.
+// the children's own home if all are at one address, or if their downlinks have been full. A strained path shows nothing either way.
 func crowded(now unit.Instant, all iter.Seq[*Path], hint crowding) (likely, sure bool) {
-	var every, wide votes
+	worst := map[netip.Prefix]*Path{}
 	for p := range all {
-		if p.Strained(now) {
-			continue
+		if other := worst[p.Host]; !p.Strained(now) && (other == nil || p.crowding > other.crowding) {
+			worst[p.Host] = p
 		}
-		if every.add(p.crowding); !p.narrow {
+	}
+	var every, wide votes
+	for _, p := range worst {
+		every.add(p.crowding)
+		if !p.narrow {
 			wide.add(p.crowding)
 		}
 	}

@@ -41,6 +41,7 @@ func (s *sender) start(now unit.Instant, ch *child, m *wire.Attach) {
 	n, store := s.node, s.node.Store
 	spare := n.Uplink.Capacity() - n.Rate.Times(tuning.WireCost*float64(s.children.Len()))
 	s.outdated = true
+	ch.path.Host = wire.HostOf(ch.link.Peer.Addr.Addr())
 	ch.path.StartAt(now, m.Downlink, n.Rate)
 	tightJoin := m.Intent == wire.Join && n.Position.Tight
 	peer := &ch.link.Peer.Contact
