@@ -48,6 +48,8 @@ type Node interface {
 	SetOrigins(addrs []netip.AddrPort)
 	// SpareRate returns what the archive may send now.
 	SpareRate() unit.Rate
+	// HandshakeRate returns the upload that handshakes with browsers may use now.
+	HandshakeRate() unit.Rate
 	// Charge counts bytes that the archive has sent on the same uplink.
 	Charge(now unit.Instant, bytes int)
 	// Parent returns the node's parent, or zero.

@@ -19,9 +19,6 @@ import (
 	"umbra/internal/tuning"
 )
 
-// unlimited stands for an upload whose top is not known.
-const unlimited = 100_000 * unit.Mbps
-
 // relay is what a Viewer and an Origin have in common.
 type relay struct {
 	node      local.Node
@@ -111,6 +108,9 @@ func (r *relay) advanceQuit(now unit.Instant) unit.Instant {
 
 // Done implements Node.
 func (r *relay) Done() bool { return r.done }
+
+// HandshakeRate implements Node.
+func (r *relay) HandshakeRate() unit.Rate { return r.node.HandshakeRate(r.down.Subtree.SpareUpload()) }
 
 // Charge implements Node.
 func (r *relay) Charge(now unit.Instant, bytes int) {

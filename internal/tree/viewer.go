@@ -148,7 +148,7 @@ func (v *Viewer) SpareRate() unit.Rate {
 	uplink := &v.node.Uplink
 	idle := v.down.Children.Len() == 0 && v.up.Idle(v.node.Rounds.WakeAt())
 	if uplink.Ample || uplink.Capacity() == 0 || idle && !uplink.Declared() {
-		return v.down.ArchiveShare(uplink.Capped(unlimited))
+		return v.down.ArchiveShare(uplink.Capped(local.Unlimited))
 	}
 	return v.down.ArchiveShare(uplink.Capacity())
 }

@@ -27,8 +27,8 @@ var (
 const (
 	// A first flight is repeated after repeatCheck, and a later one after repeatFlight, beyond the last round trip.
 	repeatCheck, repeatFlight = 200 * time.Millisecond, 300 * time.Millisecond
-	// handshakeRate is how many a program starts in a second.
-	handshakeRate = 200
+	// programCores is how many cores a program's computer has for handshakes.
+	programCores = 4
 	// maxWindowQueue is how long the stream can wait for TCP before it is lost.
 	maxWindowQueue = time.Second
 )
@@ -86,7 +86,7 @@ func (p *process) onFlight(from netip.AddrPort, f *flight) {
 			p.carrier.answered(l, f)
 		}
 	case f.byTCP && p.host.noTCPIn:
-	case l == nil && f.step == 1 && !p.handshakes.Take(p.now(), 8*handshakeRate, 1, time.Second/2):
+	case l == nil && f.step == 1 && !p.handshakes.Admits(p.now(), p.node.HandshakeRate(), programCores):
 	default:
 		p.host.transmit(p, &wire.Packet{Addr: from, Msg: &flight{bytes: f.back, step: f.step, sentAt: f.sentAt}})
 		if l != nil && f.last && !l.open() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/gate"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
@@ -37,7 +38,7 @@ type process struct {
 
 	identity   identity.ID
 	disk       *disk
-	handshakes unit.Bucket // with browsers
+	handshakes gate.Browsers
 	// What has come for a paused process, and the bytes that its sockets hold.
 	backlog      []func()
 	backlogBytes int

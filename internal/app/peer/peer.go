@@ -284,6 +284,7 @@ func (p *Peer) advance() {
 		now := p.clock.Peek()
 		p.alarm.set(min(next.Sub(now), time.Hour))
 	}
+	p.carriers.LimitHandshakes(p.node.HandshakeRate())
 	spare := p.node.SpareRate()
 	if p.resting && p.node.Done() {
 		spare = cmp.Or(p.viewer.MaxUpload, restingUpload)

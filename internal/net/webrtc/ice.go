@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/pion/stun/v4"
 
 	"umbra/internal/base/bounded"
+	"umbra/internal/base/unit"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
@@ -17,9 +19,8 @@ import (
 )
 
 const (
-	// Handshakes a second. The total keeps a flood to about a third of a core.
-	totalHandshakes = 200
-	hostHandshakes  = 100
+	// hostHandshakes is how many handshakes one host may start in a second.
+	hostHandshakes = 100
 	// totalBindings is how many plain STUN requests are answered a second.
 	totalBindings = 1000
 	// maxProbers is how many later probes one outlives. At the most answers a second, that is as long as a browser waits to ask again.
@@ -104,7 +105,7 @@ func (s *Server) onCheck(now time.Time, path datagram.Path, m *stun.Message, r r
 	l := s.links.named(r.token)
 	fresh := l == nil
 	if fresh {
-		if r.mode == reliable && s.Stream == nil || !s.handshakes.Admits(now, path.Remote.Addr()) {
+		if r.mode == reliable && s.Stream == nil || !s.admits(now, path) {
 			return
 		}
 		if l = newLink(s, now, path, r); !s.links.add(l) {
@@ -123,6 +124,12 @@ func (s *Server) onCheck(now time.Time, path datagram.Path, m *stun.Message, r r
 	} else {
 		l.repeatHello()
 	}
+}
+
+// admits counts a handshake, if its host, the upload and the processor all have room for it.
+func (s *Server) admits(now time.Time, path datagram.Path) bool {
+	return s.hosts.Admits(now, path.Remote.Addr()) &&
+		s.handshakes.Admits(unit.Instant(now.Sub(s.started)), unit.Rate(s.handshakeRate.Load()), runtime.GOMAXPROCS(0))
 }
 
 // tellAddress is the STUN server for browsers. Its answer is larger than the request, so it goes only to

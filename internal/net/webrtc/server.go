@@ -9,6 +9,7 @@ package webrtc
 
 import (
 	"io"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -37,9 +38,13 @@ type Server struct {
 	links    table
 	running  sync.WaitGroup
 	overhead atomic.Int64
+	started  time.Time
+	// handshakeRate is the unit.Rate that handshakes may use.
+	handshakeRate atomic.Int64
 
-	ice        sync.Mutex // guards the next four
-	handshakes *gate.Gate
+	ice        sync.Mutex // guards the next five
+	hosts      *gate.Hosts
+	handshakes gate.Browsers
 	bindings   *unit.Limiter
 	probers    []netip.Addr
 	introduced introductions
@@ -53,12 +58,18 @@ type Server struct {
 
 // New returns a server that does nothing before Serve.
 func New(cfg Config) *Server {
-	return &Server{
-		Config:     cfg,
-		handshakes: gate.New(totalHandshakes, hostHandshakes),
-		bindings:   unit.NewLimiter(totalBindings, totalBindings),
+	s := &Server{
+		Config:   cfg,
+		started:  time.Now(),
+		hosts:    gate.NewHosts(hostHandshakes),
+		bindings: unit.NewLimiter(totalBindings, totalBindings),
 	}
+	s.LimitHandshakes(math.MaxInt64)
+	return s
 }
+
+// LimitHandshakes sets the upload that handshakes may use. Until it is called, only the processor limits them.
+func (s *Server) LimitHandshakes(upload unit.Rate) { s.handshakeRate.Store(int64(upload)) }
 
 // Serve implements datagram.Port. It closes every connection before it returns.
 func (s *Server) Serve(handle func([]datagram.Datagram)) error {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"umbra/internal/base/unit"
 	"umbra/internal/net/datagram"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
@@ -87,8 +88,9 @@ func TestUnprovenAddressGetsNoMoreThanItSent(t *testing.T) {
 
 func TestFloodOfChecksStartsFewHandshakes(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ hosts, most int }{"one host": {1, hostHandshakes}, "many": {1 << 20, totalHandshakes}} {
+	for name, c := range map[string]struct{ hosts, most int }{"one host": {1, hostHandshakes}, "many": {1 << 20, 200}} {
 		s, _, _ := offline(t)
+		s.LimitHandshakes(5 * unit.Mbps)
 		now := time.Now()
 		for i := range 2000 {
 			s.onSTUN(now, from(uint32(i%c.hosts), 1+i, standin.Check(standin.RTP, "")))

@@ -16,8 +16,8 @@ const (
 	maxLinks = 3072
 	// maxHostLinks lets a school or a mobile carrier's NAT in, and keeps one host from taking every link.
 	maxHostLinks = 512
-	// maxHandshakes is how many later handshakes an unfinished one outlives. At the gate's rate that is 2.5 s.
-	maxHandshakes = 512
+	// maxHandshakes is how many later handshakes an unfinished one outlives. At the gate's highest rate that is 1.5 s.
+	maxHandshakes = 1536
 	// idleTimeout closes a link whose browser has stopped its ICE checks, which come every 6 s at most.
 	idleTimeout = 15 * time.Second
 	sweepEvery  = time.Second

@@ -323,6 +323,9 @@ func (b *Broadcaster) Mapped(local unit.Instant, addr netip.AddrPort) {
 // SpareRate implements Node.
 func (b *Broadcaster) SpareRate() unit.Rate { return b.role().SpareRate() }
 
+// HandshakeRate implements Node.
+func (b *Broadcaster) HandshakeRate() unit.Rate { return b.relay.HandshakeRate() }
+
 // Charge implements Node.
 func (b *Broadcaster) Charge(local unit.Instant, bytes int) { b.role().Charge(b.wake(local), bytes) }
 
