@@ -59,6 +59,7 @@ type peer struct {
 	started         time.Duration
 	running, paused bool
 	fills           int
+	starves         int
 	pledges         []int64 // of the retire and pledge faults that stand, oldest first
 	pledgePending   bool    // they changed while it was down
 	churnIndex      int     // in Director.churning, or -1

@@ -219,6 +219,9 @@ func (d *Director) inflictOnPeer(f *scenario.Fault, p *peer, rng *rand.Rand) (un
 		d.checker.Archive.HandOver(d.now, p.Peer)
 		d.setPledges(p, append(p.pledges, bytes))
 		return func() { d.setPledges(p, withoutOne(p.pledges, bytes)) }
+	case scenario.Starve:
+		d.alter(p, func() { p.starves++ })
+		return func() { d.alter(p, func() { p.starves-- }) }
 	case scenario.Fill:
 		d.alter(p, func() { p.fills++ })
 		return func() { d.alter(p, func() { p.fills-- }) }
@@ -251,7 +254,7 @@ func (d *Director) pause(p *peer, on bool) {
 // alter changes a peer's traits. One that is down gets them at its next start.
 func (d *Director) alter(p *peer, change func()) {
 	change()
-	p.DiskFull = p.fills > 0
+	p.DiskFull, p.Starved = p.fills > 0, p.starves > 0
 	if p.running {
 		d.noteConduct(p)
 		d.world.Alter(p.Process)

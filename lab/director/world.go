@@ -114,6 +114,7 @@ func (p Process) IsOrigin() bool { return p.Peer == check.OriginPeer || p.Backup
 type Traits struct {
 	Skew     time.Duration // how far its wall clock is off
 	DiskFull bool
+	Starved  bool // of processor time
 	// Misbehaviours holds those of scenario.Misbehaviours that it practises,
 	// perhaps twice. It is never changed in place.
 	Misbehaviours []scenario.Action

@@ -44,6 +44,7 @@ func (p *Part) measure() {
 	var lab meter
 	var idle time.Duration
 	var backingUp atomic.Bool
+	hunger := famine{map[check.ProcID]float64{}, map[check.ProcID]int{}}
 	for index := -1; p.sleepUntil(p.ctx, check.Due(index+1)); index++ {
 		s := Second{Index: index, Cores: runtime.NumCPU(), ClockError: time.Duration(p.clock.doubt.Load())}
 		s.Traffic, s.Switch = p.sw.Read()
@@ -58,6 +59,7 @@ func (p *Part) measure() {
 		processes := p.processes()
 		s.Usage, s.Waiting = usageOf(processes, index)
 		p.note(s)
+		hunger.follow(p, processes, s.Usage)
 
 		if p.setup.Rollbacks && index%copyEvery == 0 && backingUp.CompareAndSwap(false, true) {
 			p.tasks.Go(func() {

@@ -39,6 +39,7 @@ type process struct {
 	ctx              context.Context // ends when the process does
 	kill             func()
 	stopped, paused  atomic.Bool // by the scenario
+	starved          atomic.Bool
 
 	// traits holds the newest change that the process has not been told of.
 	traits chan director.Traits
@@ -262,6 +263,7 @@ func (o Pause) carryOut(p *Part) {
 
 func (o Alter) carryOut(p *Part) {
 	p.onProcess(o.Process, func(pr *process) error {
+		pr.starved.Store(o.Starved)
 		if p.Umbra.Switches {
 			replace(pr.traits, o.Traits)
 		}

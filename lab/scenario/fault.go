@@ -36,6 +36,7 @@ const (
 	Wipe      Action = "wipe"
 	Rollback  Action = "rollback"
 	Pause     Action = "pause"
+	Starve    Action = "starve"
 	Partition Action = "partition"
 	Mute      Action = "mute"
 	Throttle  Action = "throttle"
@@ -63,7 +64,7 @@ var (
 	Stops         = []Action{Quit, Kill, Vanish, Wipe, Rollback}
 	Controls      = []Action{Retire, Pledge}
 	Misbehaviours = []Action{Tamper, Withhold, Boast, Squat, Mislead, Ignore, Delay, Discard}
-	Actions       = slices.Concat(Stops, []Action{Pause, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
+	Actions       = slices.Concat(Stops, []Action{Pause, Starve, Partition, Mute, Throttle, Compete, Download, Readdress, Skew, Rot, Fill}, Controls, Misbehaviours)
 )
 
 // Who selects a fault's victims: a kind, and for some kinds an argument after a colon.

@@ -76,7 +76,12 @@ func (w *world) processOf(id identity.ID) check.ProcID {
 	return w.holders[makerOf(id)]
 }
 
-func (s *simulation) Refuses(string) error { return nil }
+func (s *simulation) Refuses(feature string) error {
+	if scenario.Action(feature) == scenario.Starve {
+		return errors.New("only real processes can be short of processor time")
+	}
+	return nil
+}
 
 func (s *simulation) host(id check.HostID) *host {
 	shard, place := s.locate(id)
