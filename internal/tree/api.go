@@ -50,6 +50,8 @@ type Node interface {
 	SpareRate() unit.Rate
 	// HandshakeRate returns the upload that handshakes with browsers may use now.
 	HandshakeRate() unit.Rate
+	// Worked says that the driver has spent so much of a span of time on the node's packets. The node takes no more children than it has time for.
+	Worked(busy, span time.Duration)
 	// Charge counts bytes that the archive has sent on the same uplink.
 	Charge(now unit.Instant, bytes int)
 	// Parent returns the node's parent, or zero.

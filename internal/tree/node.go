@@ -3,6 +3,7 @@ package tree
 import (
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/conn"
@@ -110,7 +111,16 @@ func (r *relay) advanceQuit(now unit.Instant) unit.Instant {
 func (r *relay) Done() bool { return r.done }
 
 // HandshakeRate implements Node.
-func (r *relay) HandshakeRate() unit.Rate { return r.node.HandshakeRate(r.down.Subtree.SpareUpload()) }
+func (r *relay) HandshakeRate() unit.Rate { return r.node.HandshakeRate() }
+
+// Worked implements Node.
+func (r *relay) Worked(busy, span time.Duration) {
+	// anyComputerFeeds is the number of children that a busy processor never takes a node below.
+	const anyComputerFeeds = 64
+	n := &r.node
+	slot := tuning.Feed(n.Rate, n.Tuning.SafeCost).Times(1 / (1 - n.Limits.Reserve))
+	n.Uplink.Worked(lane.Work{Busy: busy, Span: span, Booked: slot * unit.Rate(r.down.Children.Len()), Least: slot * anyComputerFeeds})
+}
 
 // Charge implements Node.
 func (r *relay) Charge(now unit.Instant, bytes int) {

@@ -38,7 +38,7 @@ type crowd struct {
 	children []*child
 
 	mu                        sync.Mutex // guards these, and the children's fields
-	started, playing          int
+	started, playing, waiting int
 	played, lost, wrong, left int
 	lags                      []time.Duration
 }
@@ -71,7 +71,7 @@ func (ch *child) Play(played *chunk.Chunk) {
 	c.played, ch.last, ch.playedAt = c.played+1, played.Seq, time.Now()
 }
 
-// gather starts the children, and returns once all of them play.
+// gather starts the children, and returns once all of them play, or at once if they are too many for that.
 func gather(ctx context.Context, link invite.Link) *crowd {
 	c := &crowd{link: link, source: newSource()}
 	c.config.Verifier = &sharedVerifier{Verifier: chunk.NewVerifier(link.Key)}
@@ -85,7 +85,7 @@ func gather(ctx context.Context, link invite.Link) *crowd {
 		playing := c.playing
 		c.lags = c.lags[:0]
 		c.mu.Unlock()
-		if playing == *children {
+		if playing == *children || *tooMany {
 			break
 		} else if time.Since(began) > mostJoinTime {
 			log.Fatalf("only %d children play", playing)
@@ -129,7 +129,9 @@ func (c *crowd) end(ch *child) {
 	ch.stop()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(ch.began) > mostLag && time.Since(ch.playedAt) > mostLag {
+	if *tooMany && ch.last == 0 {
+		c.waiting++
+	} else if time.Since(ch.began) > mostLag && time.Since(ch.playedAt) > mostLag {
 		c.left++
 	}
 }
@@ -139,10 +141,13 @@ func (c *crowd) report() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if slices.Sort(c.lags); len(c.lags) > 0 {
-		fmt.Printf("%d children played %d chunks; %d lost, %d wrong, %d children left behind; lag p50 %.2f s, p99 %.2f s, max %.2f s\n", c.started, c.played,
+		fmt.Printf("%d children played %d chunks; %d lost, %d wrong, %d children left behind; lag p50 %.2f s, p99 %.2f s, max %.2f s\n", c.started-c.waiting, c.played,
 			c.lost, c.wrong, c.left, c.lags[len(c.lags)/2].Seconds(), c.lags[len(c.lags)*99/100].Seconds(), c.lags[len(c.lags)-1].Seconds())
 	}
-	if c.lost+c.wrong+c.left > 0 {
+	if *tooMany {
+		fmt.Printf("%d more were never admitted\n", c.waiting)
+	}
+	if c.lost+c.wrong+c.left > 0 || c.waiting > 0 && c.playing == 0 {
 		os.Exit(1)
 	}
 }

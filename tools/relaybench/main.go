@@ -6,6 +6,7 @@
 //
 //	go run ./tools/relaybench -umbra bin/umbra -children 1500
 //	go run ./tools/relaybench -umbra bin/umbra -by rtp -chromium   # stand-ins for browsers, and a real one
+//	go run ./tools/relaybench -umbra bin/umbra -by rtp -children 3000 -too-many
 //	go run ./tools/relaybench -floor -children 1500     # only sealing and sending, which is the limit
 //
 // On several machines, start the relay on one, and children with the link that it prints on the others:
@@ -38,6 +39,7 @@ var (
 	linkText = flag.String("link", "", "run only children, of this broadcast")
 	by       = flag.String("by", "udp", "how the children connect: udp as programs, or rtp or channel as browsers")
 	chromium = flag.Bool("chromium", false, "have a real browser watch too")
+	tooMany  = flag.Bool("too-many", false, "the children are more than the relay can feed, so only those that it admits must play")
 	floor    = flag.Bool("floor", false, "measure a loop that only seals and sends the same datagrams")
 )
 

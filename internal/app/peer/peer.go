@@ -79,6 +79,7 @@ type Peer struct {
 	endpoint    *transport.Endpoint
 	filter      Filter // usually nil
 	clock       *clock.Clock
+	load        load
 	now         unit.Instant // the latest time given to the node
 	armed       unit.Instant // when the alarm rings; zero once it has
 	spare       unit.Rate    // the upload that live traffic leaves over, which is QUIC's limit
@@ -256,6 +257,7 @@ func (p *Peer) receive(batch []socket.Datagram) {
 
 // read returns the node's time. If the computer has slept, it tells the node.
 func (p *Peer) read(t time.Time) unit.Instant {
+	p.load.turnBegan = t
 	now, slept := p.clock.Read(t)
 	if slept {
 		p.now, p.armed = now, 0
@@ -277,6 +279,10 @@ func (p *Peer) advance() {
 		next = min(next, p.filter.Advance(p.now))
 	}
 	p.carriers.Flush()
+	busy, span := p.load.turnEnded(time.Now())
+	if span != 0 {
+		p.node.Worked(busy, span)
+	}
 
 	// The alarm is also moved to a later time, because a needless wake-up costs more than that call.
 	if next != p.armed {

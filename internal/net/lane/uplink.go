@@ -55,6 +55,7 @@ type Uplink struct {
 	yieldUntil         unit.Instant // zero unless it is giving way to another upload
 	unsure             bool         // the other transfer may be in a child's home
 	pacer              pacer
+	processor          processor
 	spent              *spent // nil until there has been a limit
 
 	// What the last look at the paths found, and when the next may be.
@@ -82,8 +83,11 @@ func (u *Uplink) Measured(r unit.Rate, ample bool) {
 	u.pacer = pacer{} // the probes were charged at the old figure, which may be far too low
 }
 
-// Capacity returns the rate to plan with, or zero if it is not known.
-func (u *Uplink) Capacity() unit.Rate {
+// Capacity returns the rate to plan with, or zero if it is not known. It is the least of the line, the user's limit and what the processor can send.
+func (u *Uplink) Capacity() unit.Rate { return u.processor.capped(u.Line()) }
+
+// Line returns what Capacity would be if the processor set no limit.
+func (u *Uplink) Line() unit.Rate {
 	if u.Yielding() {
 		return u.Capped(min(u.capacity, max(u.measured.Times(yieldShare), leastCapacity)))
 	}
@@ -136,7 +140,7 @@ func (u *Uplink) yield(now unit.Instant, sure bool) {
 func (u *Uplink) Unsure() bool { return u.unsure && u.Yielding() }
 
 // Unyielded returns what Capacity would be if the peer did not give way.
-func (u *Uplink) Unyielded() unit.Rate { return u.Capped(u.capacity) }
+func (u *Uplink) Unyielded() unit.Rate { return u.processor.capped(u.Capped(u.capacity)) }
 
 // Yielding reports whether the peer is leaving its line to another upload, which measuring would disturb.
 func (u *Uplink) Yielding() bool { return u.yieldUntil != 0 && !(u.unsure && u.NoRoom) }
@@ -153,7 +157,7 @@ func (u *Uplink) Probing(now unit.Instant, rate unit.Rate, send func()) {
 // busy. That queue would otherwise stay, and later be taken for congestion.
 func (u *Uplink) Drain(now unit.Instant, queue time.Duration) {
 	if u.pacer.holding {
-		u.Charge(now, u.Capacity().Bytes(queue))
+		u.Charge(now, u.Line().Bytes(queue))
 	}
 }
 
@@ -181,7 +185,7 @@ func (u *Uplink) Heal(now unit.Instant) {
 
 // Charge counts bytes that have been sent.
 func (u *Uplink) Charge(now unit.Instant, bytes int) {
-	r := u.Capacity()
+	r := u.Line()
 	if u.unsure || now < u.yieldUntil.Add(leaveWithin-yieldFor) {
 		r = u.Capped(u.capacity)
 	}

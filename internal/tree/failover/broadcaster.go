@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
@@ -324,7 +325,10 @@ func (b *Broadcaster) Mapped(local unit.Instant, addr netip.AddrPort) {
 func (b *Broadcaster) SpareRate() unit.Rate { return b.role().SpareRate() }
 
 // HandshakeRate implements Node.
-func (b *Broadcaster) HandshakeRate() unit.Rate { return b.relay.HandshakeRate() }
+func (b *Broadcaster) HandshakeRate() unit.Rate { return b.role().HandshakeRate() }
+
+// Worked implements Node.
+func (b *Broadcaster) Worked(busy, span time.Duration) { b.role().Worked(busy, span) }
 
 // Charge implements Node.
 func (b *Broadcaster) Charge(local unit.Instant, bytes int) { b.role().Charge(b.wake(local), bytes) }

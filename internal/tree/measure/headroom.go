@@ -34,7 +34,7 @@ func (m *Meter) Round(now unit.Instant) {
 		m.cappedAt = 0
 		m.Doubt(now)
 	}
-	n, h, upload := m.node, &m.headroom, m.node.Uplink.Capacity()
+	n, h, upload := m.node, &m.headroom, m.node.Uplink.Line()
 	top := n.Uplink.Capped(n.Rate.Times(n.Tuning.SafeCost * tuning.MaxSlots))
 	if h.tries == 0 || now < h.notBefore || m.Running() || !n.Position.Tight || n.Quitting ||
 		n.Uplink.Reduced() || upload < n.Rate/2 || upload >= top || n.MostChildren != nil || n.Position.Queue > lane.StrainQueue {
@@ -84,8 +84,8 @@ func (m *Meter) endHeadroom(now unit.Instant, upload unit.Rate) {
 	n, h := m.node, &m.headroom
 	n.Uplink.Drain(now, h.test.Queue())
 	h.test, h.neighbours = nil, nil
-	if upload < n.Uplink.Capacity().Times(tuning.HeadroomGain) {
-		if upload = upload.Times(tuning.HeadroomTrusted); upload > n.Uplink.Capacity() {
+	if upload < n.Uplink.Line().Times(tuning.HeadroomGain) {
+		if upload = upload.Times(tuning.HeadroomTrusted); upload > n.Uplink.Line() {
 			n.Uplink.Measured(upload, false)
 		}
 		h.tries, h.notBefore = h.tries-1, now.Add(tuning.HeadroomPause+unit.Jitter(n.Rand, tuning.HeadroomPause))

@@ -117,7 +117,7 @@ func (m *Meter) Closed(c *conn.Conn) {
 
 // Prove shows the parent the upload that this node claims, with one short burst.
 func (m *Meter) Prove(now unit.Instant, parent *conn.Conn) {
-	if upload := m.node.Uplink.Capacity(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
+	if upload := m.node.Uplink.Line(); !m.Running() && upload > 0 && now.Sub(m.provedAt) >= tuning.ProveEvery {
 		m.prober = lane.NewProof(now, m.nextRound(), m.node.Rate, min(upload, m.top()), parent.Reorder())
 		m.partner, m.proving, m.provedAt = parent, true, now
 	}
@@ -226,7 +226,7 @@ func (m *Meter) finish(now unit.Instant, upload unit.Rate, ample bool) {
 	n := m.node
 	m.stop()
 	if m.viewer.HasChildren() || m.second {
-		upload = max(upload, n.Uplink.Capacity()) // one bad round must not cost children their place
+		upload = max(upload, n.Uplink.Line()) // one bad round must not cost children their place
 	}
 	n.Uplink.Measured(upload, ample && n.Uplink.Limit == 0)
 	if m.cappedAt = 0; ample || upload >= m.top().Times(tuning.DoubtBelow) {

@@ -1,0 +1,57 @@
+package lane
+
+import (
+	"math"
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+const (
+	// A peer takes more children until it would be busy for fullAt of its time. The rest is for keyframes, repairs and catching up.
+	fullAt = 0.55
+	// It lets children go only when it is busy for more than overloadedAt.
+	overloadedAt = 0.8
+	// Below tellingAt, the peer's fixed costs hide what a child costs.
+	tellingAt = 0.2
+	// loadMemory is about the time over which the load is averaged.
+	loadMemory = 2 * time.Second
+)
+
+// Work is what a peer has done in a span of time.
+type Work struct {
+	// Busy is the part of Span that it spent on its packets.
+	Busy, Span time.Duration
+	// Booked is the upload that its children are counted for.
+	Booked unit.Rate
+	// Least is an upload that any computer can send. A peer that is busy with less has other work, which losing children would not lighten.
+	Least unit.Rate
+}
+
+// processor estimates how much upload a peer has the time to send.
+type processor struct {
+	busy, booked float64   // averages of Work's
+	most         unit.Rate // zero while no limit shows
+}
+
+// Worked lowers the capacity to what the processor can send, or lets it rise again.
+func (u *Uplink) Worked(w Work) {
+	p := &u.processor
+	fresh := 1 - math.Exp(-w.Span.Seconds()/loadMemory.Seconds())
+	p.busy += fresh * (w.Busy.Seconds()/w.Span.Seconds() - p.busy)
+	p.booked += fresh * (float64(w.Booked) - p.booked)
+	if p.busy < tellingAt {
+		p.most = 0
+		return
+	}
+	// Between the two levels the peer keeps the children that it has, and takes no more.
+	flatOut, kept := unit.Rate(p.booked/p.busy), p.capped(w.Booked)
+	p.most = max(min(kept, flatOut.Times(overloadedAt)), flatOut.Times(fullAt), w.Least)
+}
+
+func (p *processor) capped(r unit.Rate) unit.Rate {
+	if p.most == 0 {
+		return r
+	}
+	return min(r, p.most)
+}
