@@ -109,8 +109,8 @@ func TestFaults(t *testing.T) {
 		`{at_s=10, do="pause", who="origin", for_s=20}, {at_s=15, do="wipe", who="origin", for_s=1}`:                         "10s pause 0 true; 15s wipe 0; 16s restart 0 0s",
 		`{at_s=10, do="mute", who="origin", for_s=10}, {at_s=15, do="mute", who="origin", for_s=10}`:                         "10s mute 0 true; 15s mute 0 true; 20s mute 0 true; 25s mute 0 false",
 		`{at_s=10, do="throttle", who="origin", mbps=1, for_s=10}, {at_s=15, do="throttle", who="origin", mbps=3, for_s=10}`: "10s throttle 0 1; 15s throttle 0 1; 20s throttle 0 3; 25s throttle 0 8",
-		`{at_s=10, do="skew", who="origin", offset_s=-45}, {at_s=20, do="kill", who="origin", for_s=1}`:                      "10s alter 0 {-45s false []}; 20s kill 0; 21s restart 0 -45s",
-		`{at_s=10, do="tamper", who="depth:1", for_s=10}, {at_s=15, do="fill", who="depth:1"}`:                               "10s alter 1 {0s false [tamper]}; 15s alter 1 {0s true [tamper]}; 20s alter 1 {0s true []}",
+		`{at_s=10, do="skew", who="origin", offset_s=-45}, {at_s=20, do="kill", who="origin", for_s=1}`:                      "10s alter 0 {-45s false false []}; 20s kill 0; 21s restart 0 -45s",
+		`{at_s=10, do="tamper", who="depth:1", for_s=10}, {at_s=15, do="fill", who="depth:1"}`:                               "10s alter 1 {0s false false [tamper]}; 15s alter 1 {0s true false [tamper]}; 20s alter 1 {0s true false []}",
 	} {
 		if got := strings.Join(play(t, chain+"fault = ["+faults+"]").lines, "; "); got != want {
 			t.Errorf("%s\n got %s\nwant %s", faults, got, want)

@@ -72,7 +72,7 @@ func TestAViewerWhoseLineCannotCarryTheStreamKeepsNobodyInTheQueue(t *testing.T)
 	}
 }
 
-// Only two peers can feed the narrow viewer, which is too few to prove its line at fault. The origin cannot judge a line below the relay.
+// Only two peers can feed the narrow viewer, and the origin cannot judge a line below the relay.
 func TestANarrowViewerBelowARelayKeepsNobodyInTheQueue(t *testing.T) {
 	t.Parallel()
 	waiting := func(seed int, downloadMbps float64) int {
@@ -99,11 +99,9 @@ func TestANarrowViewerBelowARelayKeepsNobodyInTheQueue(t *testing.T) {
 		}
 		return r.Recovery.WaitingAtEnd
 	}
-	var seen error
 	for seed := 1; seed <= 3; seed++ {
 		if narrow, wide := waiting(seed, 0.3), waiting(seed, 5); narrow > wide {
-			seen = fmt.Errorf("with seed %d, %d wait at the end, and only %d if that viewer's line is wide", seed, narrow, wide)
+			t.Errorf("with seed %d, %d wait at the end, and only %d if that viewer's line is wide", seed, narrow, wide)
 		}
 	}
-	knownbug.Open(t, "A viewer whose download cannot carry the stream can keep joiners in the queue beside free room, if its parent is a relay.", seen)
 }

@@ -2,10 +2,12 @@ package upstream
 
 import (
 	"slices"
+	"time"
 
 	"umbra/internal/base/bounded"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/net/lane"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tuning"
@@ -23,10 +25,24 @@ type shortfall struct {
 	fellAt    unit.Instant // when far less than that first got through, if it has. The sender may be to blame for it.
 	reached   int          // intervals in which several senders together got just that rate through
 
+	// The stream is choked while it comes too slowly through a queue or with heavy loss. Either end's line may be the cause.
+	choked      time.Duration // since enoughAt
+	chokedBy    identity.ID   // the sender when that reached chokedFor
+	chokedAgain time.Duration // from other senders, after that
+	carried     time.Duration // for how long the stream has come fast enough since the viewer last gave up
+	tooSlow     bool          // the viewer has given up, and its line has not carried the stream since
+
 	intervalAt unit.Instant
+	queue      time.Duration // the least that a datagram met in this interval
+	got, lost  uint32        // datagrams
 	bytes      int
 	last       identity.ID // the sender of the last datagram
 	changes    int         // how often the sender has changed in this interval
+}
+
+// met takes the queue that arriving datagrams have met, and how many were lost before them.
+func (s *shortfall) met(queue time.Duration, got, lost int) {
+	s.queue, s.got, s.lost = min(s.queue, queue), s.got+uint32(got), s.lost+uint32(lost)
 }
 
 func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, head chunk.Pos, stream unit.Rate) {
@@ -47,9 +63,35 @@ func (s *shortfall) arrived(now unit.Instant, from identity.ID, p *wire.Packet, 
 	}
 	if span := now.Sub(s.intervalAt); span >= tuning.DownlinkInterval {
 		s.judge(now, unit.RateOf(s.bytes, span), stream)
+		s.tally(now, min(span, 2*tuning.DownlinkInterval)) // a longer one held a silence
 		s.intervalAt, s.bytes, s.changes = now, 0, 0
+		s.queue, s.got, s.lost = time.Hour, 0, 0
 	}
 }
+
+// tally adds an interval that has been judged to the time for which the line has carried the stream, or has been full without doing so.
+func (s *shortfall) tally(now unit.Instant, span time.Duration) {
+	switch {
+	case s.enoughAt == now:
+		s.choked, s.chokedAgain, s.carried = 0, 0, s.carried+span
+	case s.got > 0 && s.queue > lane.StrainQueue || lane.Lossy(s.got, s.lost):
+		if s.choked < chokedFor {
+			s.chokedBy = s.last
+		} else if s.last != s.chokedBy {
+			s.chokedAgain += span
+		}
+		s.choked += span
+	}
+	if s.carried > 2*tuning.LevelFor {
+		s.tooSlow = false
+	}
+}
+
+// suspect reports whether the stream has been choked for more than one interval, which may be chance. A joiner does not start to play then.
+func (s *shortfall) suspect() bool { return s.choked > 2*tuning.DownlinkInterval }
+
+// gaveUp notes that the viewer has left the tree. Its line is to blame until it has carried the stream again.
+func (s *shortfall) gaveUp() { *s = shortfall{tooSlow: true} }
 
 func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
 	if s.fellAt == 0 && !s.proven() && rate < s.ceiling/tuning.FarSlower {
@@ -72,7 +114,7 @@ func (s *shortfall) judge(now unit.Instant, rate, stream unit.Rate) {
 
 // proven reports whether the line is to blame.
 func (s *shortfall) proven() bool {
-	return len(s.senders) == tuning.SlowLineSenders &&
+	return s.tooSlow || len(s.senders) == tuning.SlowLineSenders &&
 		(s.reached >= tuning.SlowLineIntervals || s.intervalAt.Sub(max(s.enoughAt, s.fellAt)) >= tuning.SlowLineAfter)
 }
 

@@ -50,12 +50,7 @@ func (t *trial) fail(now unit.Instant) {
 	if u.parent.link.feed.heartbeat.Trial == wire.OnTrial {
 		t.doubtedUntil, t.doubted = now.Add(t.backoff.Next(u.node.Rand, tuning.FirstTrialRetry, tuning.LastTrialRetry)), u.node.Conns.NAT.Self().Reach
 	}
-	u.down.HandOver(now)
-	u.monitor.trouble = silent // so the parent is not reported as having failed
-	u.node.Conns.Close(now, u.parent.link.Conn)
-	u.parent.last = wire.Contact{}
-	u.finder.end(now)
-	u.finder.urgent = false
+	u.leave(now)
 	u.finder.restart(now, wire.Join)
 }
 

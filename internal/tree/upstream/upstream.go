@@ -47,6 +47,7 @@ type Upstream struct {
 	downlink   downlink
 	sharing    sharing
 	shortfall  shortfall
+	rest       rest
 	counter    counter
 	waiting    waiting
 	dualStack  dualStack
@@ -72,6 +73,7 @@ func (u *Upstream) Init(now unit.Instant, node *local.Node, down *downstream.Dow
 	u.trial = trial{u: u}
 	u.lateness = lateness{u: u}
 	u.sharing = sharing{u: u}
+	u.rest = rest{u: u}
 	u.waiting = waiting{u: u}
 	u.counter = counter{u: u, person: person}
 	u.finder.begin(now, wire.Join)
@@ -117,12 +119,17 @@ func (u *Upstream) Receive(now unit.Instant, c *conn.Conn, p *wire.Packet) {
 	if l == u.parent.link {
 		u.line.heard(now, now.Sub(l.HeardAt))
 	}
-	if skipped, late := c.Arrived(now, p); l.feed != nil {
+	_, lostBefore := l.Counts()
+	skipped, late := c.Arrived(now, p)
+	if l.feed != nil {
 		l.feed.Note(now, &l.Lane, p.Num, skipped, late)
 	}
 	switch m := p.Msg.(type) {
 	case nil:
 		u.downlink.arrived(now, p.Size(), l.NewestQueue(), u.node.Rate, u.node.Conns.NAT.Traits().OverTCP)
+		if _, lost := l.Counts(); !u.node.Conns.NAT.Traits().OverTCP { // a queue in TCP says nothing of the line
+			u.shortfall.met(l.NewestQueue()-u.node.Stall, p.Datagrams(), max(0, int(int32(lost-lostBefore))))
+		}
 		u.shortfall.arrived(now, l.Peer.ID, p, u.node.Store.Head(), u.node.Rate)
 		u.parent.onData(now, l, &p.Data)
 	case *wire.Pulse:
@@ -192,6 +199,8 @@ func (u *Upstream) request(now unit.Instant, l *link, intent wire.Intent) {
 			m.Downlink = u.node.Rate.Times(u.node.Tuning.SlotCost) // a backlog at a server's pace would overrun the connection
 		} else if u.node.Narrow {
 			m.Downlink = u.downlink.most()
+		} else if u.shortfall.tooSlow {
+			m.Downlink = u.node.Rate // a backlog at full pace would cost the neighbours on its line their stream
 		}
 		if l.feed == nil {
 			l.feed = new(feed)
@@ -254,7 +263,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 	u.counter.advance(now, false)
 	u.trial.follow(now)
 	u.lateness.advance(now)
-	u.player.Held = u.player.Held || u.lateness.holds()
+	u.player.Held = u.player.Held || u.lateness.holds() || u.shortfall.suspect()
 	return min(
 		u.Meter.Advance(now), u.player.Advance(now), u.monitor.watch(now),
 		u.finder.advance(now), u.standby.advance(now), u.assistant.advance(now),
@@ -265,6 +274,7 @@ func (u *Upstream) Advance(now unit.Instant) unit.Instant {
 // Round sums up the subtree, reports it to the parent, and keeps the other connections in order.
 func (u *Upstream) Round(now unit.Instant) {
 	u.sharing.round(now)
+	u.rest.round(now)
 	u.node.Narrow = u.downlink.narrow(u.node.Rate, u.down.FastestTimed())
 	u.down.Subtree.Update(now, u.claim.totals(now))
 	var climber *wire.Rank

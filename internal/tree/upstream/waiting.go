@@ -42,7 +42,7 @@ func (w *waiting) round(now unit.Instant) {
 // WaitCause returns why the viewer says that it is queued or behind, or nothing if it does not know.
 func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 	switch w := &u.waiting; {
-	case u.shortfall.proven() && u.monitor.trouble != silent && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
+	case (u.rest.resting() || u.shortfall.proven() && u.monitor.trouble != silent) && (u.player.State() == playout.Queued || u.player.State() == playout.Behind):
 		return ForDownload
 	case u.player.State() == playout.Behind && (u.parent.link == nil || u.finder.urgent) && u.node.Bulletins.Newest.Room == 0 && (u.asker.firstOpen == 0 || now.Sub(u.asker.firstOpen) < tuning.OrphanRetry):
 		return ForRoom // its questions are answered, and there is no place
@@ -52,6 +52,8 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ""
 	case u.parent.link == nil && u.asker.queued || u.parent.link != nil && (u.node.Position.OnTrial || u.lateness.holds()):
 		return ForRoom
+	case u.parent.link != nil && u.shortfall.suspect():
+		return ForDownload
 	case w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
 		return ForSource
 	case w.outpacedAt != 0 && now.Sub(w.outpacedAt) < tuning.BlameDownloadFor:
@@ -65,7 +67,7 @@ func (u *Upstream) readNotes(now unit.Instant) unit.Instant {
 	if u.Notes == nil {
 		return unit.Never
 	}
-	return u.Notes.Advance(now, u.parent.link == nil && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.player.State() == playout.Behind))
+	return u.Notes.Advance(now, u.parent.link == nil && !u.node.Bulletins.Newest.Ended && (u.asker.queued || u.rest.resting() || u.player.State() == playout.Behind))
 }
 
 // Backdate says how long the user had waited before the node started.

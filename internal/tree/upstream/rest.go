@@ -1,0 +1,78 @@
+package upstream
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/playout"
+)
+
+const (
+	// A joiner gives up once its stream has been choked for chokedFor. A parent whose own uplink is full usually cuts its rate sooner.
+	chokedFor = 2 * time.Second
+	// It must be chokedLate late too, because a stream may need less than its declared rate.
+	chokedLate = 2500 * time.Millisecond
+	// Earlier rests are forgotten once the line has carried the stream for recoveredAfter.
+	recoveredAfter = 30 * time.Second
+	// The first rest takes about firstRest, in case the viewer was mistaken.
+	firstRest = 8 * time.Second
+	// Each further one is twice as long, up to longestRest.
+	longestRest = 2 * time.Minute
+)
+
+// rest takes a viewer whose line cannot carry the stream out of the tree, so that somebody else can have its slot. It tries again ever more seldom.
+type rest struct {
+	u       *Upstream
+	until   unit.Instant // zero unless the viewer rests
+	backoff unit.Backoff
+	// returnsTo is Join, except after the first rest of a viewer that has played. That keeps its claim to a place once.
+	returnsTo wire.Intent
+}
+
+func (r *rest) resting() bool { return r.until != 0 }
+
+func (r *rest) round(now unit.Instant) {
+	u := r.u
+	switch {
+	case r.resting() && (now >= r.until || u.finder.active || u.parent.link != nil):
+		r.until = 0
+		if !u.finder.active && u.parent.link == nil {
+			u.finder.restart(now, r.returnsTo)
+		}
+	case u.parent.link != nil && r.due(now):
+		r.returnsTo = wire.Join
+		if u.player.Admitted() && r.backoff == 0 {
+			r.returnsTo = wire.Rescue
+		}
+		r.until = now.Add(r.backoff.Next(u.node.Rand, firstRest, longestRest))
+		u.shortfall.gaveUp()
+		u.leave(now)
+		u.standby.end(now)
+		if u.standby.link != nil {
+			u.node.Conns.Close(now, u.standby.link.Conn)
+		}
+	case u.shortfall.carried >= recoveredAfter:
+		r.backoff = 0
+	}
+}
+
+// due reports whether the viewer is to give its place up. One that has played has more to lose than a joiner,
+// so it waits until it is behind, and until a second sender has done no better than the first.
+func (r *rest) due(now unit.Instant) bool {
+	line, player := &r.u.shortfall, r.u.player
+	if player.Admitted() && !line.tooSlow {
+		return line.chokedAgain >= chokedFor && player.State() == playout.Behind
+	}
+	return line.choked >= chokedFor && player.Lateness(now) > chokedLate
+}
+
+// leave gives up the node's place, and sends its children away.
+func (u *Upstream) leave(now unit.Instant) {
+	u.down.HandOver(now)
+	u.monitor.trouble = silent // so the parent is not reported as having failed
+	u.node.Conns.Close(now, u.parent.link.Conn)
+	u.parent.last = wire.Contact{}
+	u.finder.end(now)
+	u.finder.urgent = false
+}
