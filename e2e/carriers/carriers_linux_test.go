@@ -1,6 +1,8 @@
 package carriers
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"umbra/internal/net/invite"
 	"umbra/lab/browser"
+	"umbra/lab/knownbug"
 	"umbra/lab/netmodel"
 )
 
@@ -96,6 +99,27 @@ func TestViewersTurnToTCPOnlyWhereFullDatagramsDoNotFit(t *testing.T) {
 			t.Errorf("%s has the reach %q", p.name, reach)
 		}
 	}
+}
+
+// toldOfIPv6 adds to the status whether the page blames IPv6.
+const toldOfIPv6 = `addEventListener("umbra-status", ({ detail }) => (detail.told = document.getElementById("curtain-detail").textContent.includes("only IPv6")))`
+
+func TestViewersOnANetworkWithOnlyIPv6(t *testing.T) {
+	w := newWorldIn(t, netmodel.IPv6, 20)
+	only := line{uploadMbps: noSlot, families: netmodel.IPv6}
+	program := w.startViewer("program", only)
+	chromium := w.startBrowser("Chromium", only, browser.Chromium, toldOfIPv6)
+	w.keepPlaying(3, program.playsUnder(w.origin))
+	var seen error
+	w.eventually("Chromium to play, or to say why not", func() bool {
+		chromium.mu.Lock()
+		defer chromium.mu.Unlock()
+		if bytes.Contains(chromium.text, []byte(`"told":true`)) {
+			seen = errors.New("it finds no address")
+		}
+		return seen != nil || chromium.played > 0
+	})
+	knownbug.Open(t, "Chromium cannot connect from a computer that has no IPv4 address at all.", seen)
 }
 
 func TestBrowserBehindSymmetricNATKnowsIt(t *testing.T) {

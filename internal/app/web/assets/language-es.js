@@ -172,6 +172,8 @@ export const sentences = {
   "Waiting for the organisers' gateway": "Esperando al servidor de la organización",
   "Nothing comes back from the broadcast on this network.": "En esta red no llega ninguna respuesta de la emisión.",
   "No other viewer can pass you the stream just now.": "Ningún otro espectador puede pasarte la emisión ahora mismo.",
+  "This browser finds no address to connect from.": "Este navegador no encuentra ninguna dirección desde la que conectarse.",
+  "Some browsers find none on a network that has only IPv6.": "Algunos navegadores no encuentran ninguna en una red que solo tiene IPv6.",
   "Cannot play": "No se puede reproducir",
   "It cannot play the gateway's HLS either.": "Tampoco puede reproducir el HLS del servidor.",
   "Try another browser, or give the link at the foot of this page to the program umbra.": "Prueba otro navegador, o usa el programa umbra con el enlace que hay al pie de esta página.",

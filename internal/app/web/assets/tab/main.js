@@ -6,6 +6,7 @@ import { followProgramme } from "../programme.js";
 import { NO_H264 } from "../screen.js";
 import { openStage, video } from "../stage.js";
 import { describe, reword } from "../states.js";
+import { hasAddress } from "./address.js";
 import { FedPicture } from "./fed.js";
 import { GatewayPicture, isMoving } from "./gateway.js";
 import { join } from "./join.js";
@@ -38,6 +39,22 @@ const NO_ORIGIN = {
   text: "Nothing comes back from the broadcast. It may be over or not yet started, or this network may block it.",
   advice: "This page keeps trying. If others can watch, use another network.",
 };
+
+/** @type {Warning} */
+const NO_ADDRESS = {
+  ...NO_ORIGIN,
+  text: "This browser finds no address to connect from. Some browsers find none on a network that has only IPv6.",
+  advice: "If others can watch, use another network.",
+};
+
+/** Why nothing comes, while the page is cut off. @type {Warning | undefined} */
+let cutOffBy;
+
+/** @param {boolean} cutOff */
+function explain(cutOff) {
+  if (cutOff && !cutOffBy) hasAddress().then((found) => (cutOffBy &&= found || !navigator.onLine ? NO_ORIGIN : NO_ADDRESS));
+  cutOffBy = cutOff ? cutOffBy ?? NO_ORIGIN : undefined;
+}
 
 reword({
   refused: { label: "Refused", tone: "critical", title: "This page is out of date", detail: "The broadcast uses another version of umbra. Reload the page, and tell the organisers if that does not help." },
@@ -91,7 +108,7 @@ function delay() {
 }
 
 /** Only a gateway that has a picture shows that the broadcast is on, and so that the network is to blame. */
-const whyCutOff = () => (gateway?.working ? "Nothing comes back from the broadcast on this network." : NO_ORIGIN.text);
+const whyCutOff = () => (gateway?.working && cutOffBy === NO_ORIGIN ? "Nothing comes back from the broadcast on this network." : cutOffBy?.text ?? "");
 
 const whyStarved = () => "No other viewer can pass you the stream just now.";
 
@@ -126,6 +143,7 @@ function follow(status) {
     view.keepers = remembered.length;
   }
   const cutOff = status.unanswered_s > UNANSWERED_S && !status.parent && status.state !== "ended";
+  explain(cutOff);
   const starved = isStarved(status);
   const withProgramme = { ...status, programme: JSON.parse(status.notes || "{}") };
   followProgramme(withProgramme); // announcements stand over the gateway's picture too
@@ -136,7 +154,7 @@ function follow(status) {
   if (gateway?.working && !["live", "source-idle", "ended"].includes(status.state)) return;
   if (gateway) leaveGateway();
   Object.assign(view, { picture, describe });
-  showStage({ ...withProgramme, warnings: cutOff ? [NO_ORIGIN] : [] });
+  showStage({ ...withProgramme, warnings: cutOffBy ? [cutOffBy] : [] });
 }
 
 function replay() {
