@@ -62,6 +62,33 @@ func TestNoDecisionIsCalledSureWhileTheOtherOriginMayHaveThreeKeepers(t *testing
 	}
 }
 
+func TestAPartedOriginKeepsARevokedStationOutAmongNewKeepers(t *testing.T) {
+	s := newSwarm(t, 3)
+	east, west := s.authority(), s.authorityFor("west")
+	backup, cut := s.addFarSide(0)
+	cut.Store(true)
+	must(t, archive.RevokeAtOrigin(t.Context(), s.origin.cfg.Dir, "east"))
+	s.origin.stop()
+	for _, h := range s.keepers {
+		h.stop()
+	}
+	cut.Store(false)
+	s.takeOver(backup)
+	east.Link, west.Link = s.link, s.link
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	if s.addOneAs(east) == nil {
+		t.Fatal("the revoked station added a file")
+	}
+	s.await("the warning", func() bool { return backup.hasWarning("archive-stations-held") })
+	s.keepers[0].start()
+	s.await("the other station adds", func() bool { return s.addOneAs(west) == nil })
+	if s.addOneAs(east) == nil {
+		t.Error("the revoked station added a file once a keeper was back")
+	}
+}
+
 func TestRevokeIsNotSureWhileAnEarlierKeeperKnowsNoneOfThoseTold(t *testing.T) {
 	s := newSwarm(t, 1)
 	s.authority()

@@ -74,11 +74,11 @@ func (r *Registrar) AwaitDecisions(ctx context.Context) error {
 
 // awaitKeepers gives the keepers recoveryTicks to make known true, and then fails with late.
 func (r *Registrar) awaitKeepers(ctx context.Context, late error, known func() (bool, error)) error {
-	for waited := 0; ; waited++ {
+	for giveUp := r.Now() + recoveryTicks*r.Tick; ; {
 		if done, err := known(); done || err != nil {
 			return err
 		}
-		if waited == 3*recoveryTicks {
+		if r.Now() >= giveUp {
 			return late
 		}
 		if !task.Sleep(ctx, r.Tick/3) {
