@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/media"
 )
 
@@ -22,7 +22,7 @@ const exportAhead = 32
 
 func newArchiveExport() *cobra.Command {
 	var flags pickFlags
-	var out, from, to string
+	var out, from, to, orderText string
 	cmd := &cobra.Command{
 		Use:   "export SOURCE --out FILE",
 		Short: "Write a span of the stream as one MP4 file, and report its gaps",
@@ -35,19 +35,22 @@ func newArchiveExport() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			order, orderChosen, err := parseOrder(orderText)
+			if err != nil {
+				return err
+			}
 			flags.telescope = catalogue.Stream // all of it, since the chunks beside the span show what is missing at its ends
 			return flags.run(cmd, args, func(p *picked) error {
 				var first, last uint64
-				p.items, first, last = want.cut(p.items)
-				var rivals int
-				if p.items, rivals = archived.Show(p.items); rivals > 0 {
-					p.flags.print(cmd, map[string]any{"event": "rivals", "chunks": rivals},
-						"%s left out: two origins were on air at once with different pictures, and only one is followed at a time", count(rivals, "chunk"))
-				}
+				clocks := chain.ClocksOf(p.items)
+				p.items, first, last = want.cut(p.items, clocks)
+				var notes []chain.Note
+				p.items, notes = chain.Part(p.items, clocks, order)
 				if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")
 				}
-				return p.export(out, first, last)
+				doubt := p.reportNotes(notes, orderChosen)
+				return cmp.Or(p.export(out, first, last), doubt)
 			})
 		},
 	}
@@ -55,6 +58,7 @@ func newArchiveExport() *cobra.Command {
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write")
 	cmd.Flags().StringVar(&from, "from", "", "the first chunk: a `TIME` as in 2027-08-02T10:05 (UTC), or its number")
 	cmd.Flags().StringVar(&to, "to", "", "the last chunk: a `TIME`, or its number")
+	cmd.Flags().StringVar(&orderText, "order", "", "go by `time` or by number, if the two disagree about runs that never met")
 	cmd.MarkFlagRequired("out")
 	return cmd
 }
@@ -78,14 +82,7 @@ func (p *picked) export(out string, first, last uint64) (err error) {
 	}
 	done, total := int64(0), p.totalBytes()
 	leads, _ := p.Fetcher.Locations(p.cmd.Context(), p.items)
-	next, gaps := first, 0
-	gapUpTo := func(seq uint64) {
-		if seq > next {
-			gaps++
-			p.flags.print(p.cmd, map[string]any{"event": "gap", "from": next, "to": seq - 1}, "gap: chunks %d to %d", next, seq-1)
-		}
-		next = seq + 1
-	}
+	var written []uint64
 	err = client.InOrder(p.cmd.Context(), p.items, exportAhead, func(ctx context.Context, it catalogue.Item) *fetched {
 		f := new(fetched)
 		f.err = p.Fetcher.Copy(ctx, f, it, leads)
@@ -96,13 +93,13 @@ func (p *picked) export(out string, first, last uint64) (err error) {
 			p.fail(it.Path(), f.err)
 			return nil
 		}
-		gapUpTo(it.Seq)
+		written = append(written, it.Seq)
 		return mp4.Add(it.Seq, f.Bytes())
 	})
 	if err != nil {
 		return err
 	}
-	gapUpTo(last + 1)
+	gaps := p.reportGaps(written, first, last)
 	report, err := mp4.Finish()
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err

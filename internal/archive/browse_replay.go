@@ -14,10 +14,10 @@ import (
 	"strings"
 	"time"
 
-	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/client"
 	"umbra/internal/play"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -27,6 +27,7 @@ type shownSpan struct {
 	whole      []play.Entry
 	breaksFrom uint64 // the show's first chunk that is marked as a break, which the first release never did
 	report     catalogue.CoverageReport
+	notes      []chain.Note
 }
 
 // spanOf picks the show before the span, so that every span has the same chunk under a number.
@@ -36,8 +37,8 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 		return shownSpan{}, err
 	}
 	all, report, err := s.chunks.get(r.Context(), archive, life)
-	show := showFor(r, all)
-	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report}
+	show, notes := showFor(r, all)
+	span := shownSpan{whole: replayEntries(show), breaksFrom: math.MaxUint64, report: report, notes: notes}
 	if i := slices.IndexFunc(show, func(it catalogue.Item) bool { return it.Facts.Start == catalogue.Break }); i >= 0 {
 		span.breaksFrom = show[i].Seq
 	}
@@ -47,15 +48,14 @@ func (s *browser) spanOf(r *http.Request, archive httpSource, life time.Duration
 
 // showFor returns the show. For a segment that is not in it, it returns the chunks of that segment's epoch: a player may have its
 // playlist from before the other origin's chunks took their place.
-func showFor(r *http.Request, all []catalogue.Item) []catalogue.Item {
-	show, _ := archived.Show(slices.Clone(all))
+func showFor(r *http.Request, all []catalogue.Item) ([]catalogue.Item, []chain.Note) {
+	show, notes := chain.Show(all)
 	digits, _, _ := strings.Cut(path.Base(r.URL.Path), ".")
 	seq, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || slices.ContainsFunc(show, func(it catalogue.Item) bool { return it.Seq == seq }) {
-		return show
+		return show, notes
 	}
-	show, _ = archived.Show(slices.DeleteFunc(slices.Clone(all), func(it catalogue.Item) bool { return chunk.EpochOf(it.Seq) != chunk.EpochOf(seq) }))
-	return show
+	return chain.Show(slices.DeleteFunc(slices.Clone(all), func(it catalogue.Item) bool { return chunk.EpochOf(it.Seq) != chunk.EpochOf(seq) }))
 }
 
 // show says how many chunks the replay has, how many of them it must leave out now, and as of when that list is complete.
@@ -68,10 +68,11 @@ func (s *browser) show(w http.ResponseWriter, r *http.Request, archive httpSourc
 	playable := s.availability.withoutUnavailable(r.Context(), archive, chunks)
 	w.Header().Set("Content-Type", "application/json")
 	json.NewEncoder(w).Encode(struct {
-		Chunks      int `json:"chunks"`
-		Unavailable int `json:"unavailable"`
+		Chunks      int          `json:"chunks"`
+		Unavailable int          `json:"unavailable"`
+		Notes       []chain.Note `json:"notes,omitempty"`
 		catalogue.CoverageReport
-	}{len(chunks), len(chunks) - len(playable), span.report})
+	}{len(chunks), len(chunks) - len(playable), span.notes, span.report})
 	return nil
 }
 

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// Players wait while a playlist's numbers are below those that they have had. A run whose numbers begin over
-	// mostFall lower, as after a clock was set back, has them lifted. The step is so large that all gateways choose alike.
-	mostFall = 16
+	// A new run whose counts are below those that players have had leaps above them at a keyframe. A gateway passes over up to
+	// awaitedChunks until it does, which covers OBS's usual keyframes.
+	awaitedChunks = 10
+	// If no word of those counts has reached the origin, the gateway then lifts them itself. liftStep is so large that all which do choose alike.
 	liftStep = 1 << 20
 	// newSoundFor is how many files tell ffmpeg of a new format of the sound. Its decoder then keeps that.
 	newSoundFor = 2
@@ -50,6 +51,7 @@ type fileMaker struct {
 	lineage  media.Lineage
 	shift    media.Ticks // keeps the last origin's timeline from a takeover to the next keyframe
 	lift     uint64
+	awaited  int // chunks of a new run that were passed over for their counts
 }
 
 // next returns the chunk's file, or nil if it cannot be decoded or its number is taken, and whether it can follow the last in one playlist.
@@ -61,16 +63,17 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	}
 	last, number := m.last, uint64(cmp.Or(content.Sequence, chunk.PlaceOf(c.Seq)))
 	newRun := last != nil && chunk.EpochOf(c.Seq) != chunk.EpochOf(last.seq)
-	lift := m.lift
+	lift, breaks := m.lift, uint64(content.Stretch)
 	if newRun {
-		lift = (last.number - min(last.number, number+mostFall) + liftStep - 1) / liftStep * liftStep
+		lift = m.liftFor(number, breaks)
 	}
-	number, breaks := number+lift, uint64(content.Stretch)+lift
+	number, breaks = number+lift, breaks+lift
 	follows := last != nil && chunk.Follows(last.seq, c.Seq)
 	continues = follows && number == last.number+1 && (breaks == last.breaks && !content.Break || breaks == last.breaks+1)
 
 	switch {
-	case newRun && number <= last.number:
+	case newRun && !last.precedes(number, breaks):
+		m.awaited++
 		m.settings = nil // the origins counted apart during a split, and this number stands for another segment
 	case content.Settings != nil || !follows || newRun && (!continues || content.Follows != m.lineage):
 		m.settings, m.shift = content.Settings, 0
@@ -96,8 +99,21 @@ func (m *fileMaker) next(c *chunk.Chunk) (f *gatewayFile, continues bool, err er
 	} else if last != nil {
 		f.newSound = max(0, last.newSound-1)
 	}
-	m.last, m.lift = f, lift
+	m.last, m.lift, m.awaited = f, lift, 0
 	return f, continues, nil
+}
+
+// precedes reports whether a file with these counts may be listed after f.
+func (f *gatewayFile) precedes(number, breaks uint64) bool {
+	return number > f.number && breaks >= f.breaks
+}
+
+// liftFor returns what to add to a new run's counts.
+func (m *fileMaker) liftFor(number, breaks uint64) (lift uint64) {
+	for !m.last.precedes(number+lift, breaks+lift) && (lift < m.lift || m.awaited >= awaitedChunks) {
+		lift += liftStep
+	}
+	return lift
 }
 
 func gatewayFileOf(c *chunk.Chunk, content media.Content, settings media.Settings) (f *gatewayFile, err error) {

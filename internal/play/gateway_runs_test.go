@@ -2,8 +2,6 @@ package play
 
 import (
 	"bytes"
-	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,7 +13,6 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/media"
 	"umbra/internal/stream/playout"
-	"umbra/lab/knownbug"
 )
 
 var noon = time.Date(2027, 8, 2, 12, 0, 0, 0, time.UTC)
@@ -101,177 +98,158 @@ func TestAGatewayDoesNotJoinTwoOriginsPicturesThatDiffer(t *testing.T) {
 	})
 }
 
-// sequencesAcrossRestarts gives a gateway runs whose clocks are each an hour further back, from the given one on. It returns each one's first number.
-// With remembers, each run knows the counts of the last.
-func sequencesAcrossRestarts(t *testing.T, from int, remembers bool) (sequences []int) {
-	data := second(t, 0, true, func(c *media.Content) { c.Stretch, c.Break = 1, true })
-	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-		var stored media.Counts
-		for run := range 3 {
-			origin := media.Numbering{Newest: stored}
-			c := signedBy(&origin, uint32(1+run), uint32(1000*(1+run)), noon.Add(-time.Duration(run)*time.Hour), data)
-			if remembers {
-				stored = origin.Newest
-			}
-			if run < from {
-				continue
-			}
-			h.Chunk(c)
-			synctest.Wait()
-			sequences = slices.AppendSeq(sequences, maps.Keys(listedBy(g)))
+// counted retimes and numbers an encoder's chunk as an origin does, and signs its counts.
+func counted(origin *media.Counter, epoch, place uint32, at time.Time, data []byte) *chunk.Chunk {
+	seq := chunk.Number(epoch, place)
+	c := chunkOf(0, origin.Label(origin.Retime(data, true, seq, at), seq, at))
+	c.Seq, c.Counts = seq, origin.Counts()
+	return c
+}
+
+// newestFile gives a gateway the chunks, and fails if it passes over more than so many, or if any of the three counts falls.
+func newestFile(t *testing.T, mayPassOver int, chunks ...*chunk.Chunk) (last *gatewayFile) {
+	t.Helper()
+	var maker fileMaker
+	for i, c := range chunks {
+		f, _, err := maker.next(c)
+		switch {
+		case f == nil && err == nil && mayPassOver > 0:
+			mayPassOver--
+			continue
+		case f == nil:
+			t.Fatalf("it passes over the chunk at %d (%v)", i, err)
+		case last != nil && (f.number <= last.number || f.breaks < last.breaks || f.segment.Video[0].DTS < last.segment.Video[0].DTS && maker.lift == 0):
+			t.Fatalf("at %d, segment %d with %d breaks at %v follows %d with %d at %v", i,
+				f.number, f.breaks, f.segment.Video[0].DTS.Duration(), last.number, last.breaks, last.segment.Video[0].DTS.Duration())
 		}
-	})
-	return sequences
+		last = f
+	}
+	if last.seq != chunks[len(chunks)-1].Seq {
+		t.Fatal("it has stopped")
+	}
+	return last
+}
+
+func expectSameCounts(t *testing.T, one, other *gatewayFile) {
+	t.Helper()
+	if one.number != other.number || one.breaks != other.breaks {
+		t.Errorf("one gateway's segment %d with %d breaks is the other's %d with %d", one.number, one.breaks, other.number, other.breaks)
+	}
+}
+
+// restarts returns the chunks of three runs, whose clocks are each an hour further back. restart makes each run's Counter from the last one's.
+func restarts(t *testing.T, restart func(last *media.Counter) media.Counter) (runs [][]*chunk.Chunk) {
+	var origin media.Counter
+	for run := range uint32(3) {
+		origin = restart(&origin)
+		var chunks []*chunk.Chunk
+		for i := range uint32(awaitedChunks + 1) {
+			data := second(t, uint64(i), true, func(c *media.Content) { c.Stretch, c.Break = 1, i == 0 })
+			chunks = append(chunks, counted(&origin, 1+run, 1000*(1+run)+i, noon.Add(time.Duration(i)*time.Second-time.Duration(run)*time.Hour), data))
+		}
+		runs = append(runs, chunks)
+	}
+	return runs
 }
 
 func TestAGatewaysSequenceRisesAcrossARestartWithTheClockSetBack(t *testing.T) {
-	if got := sequencesAcrossRestarts(t, 0, false); len(got) != 3 || !slices.IsSorted(got) {
-		t.Errorf("the runs begin at %v", got)
-	}
+	runs := restarts(t, func(*media.Counter) media.Counter { return media.Counter{} }) // no viewer's word reaches it
+	newestFile(t, 2*awaitedChunks, slices.Concat(runs...)...)
 }
 
 func TestGatewaysAgreeAfterARestartWithTheClockSetBack(t *testing.T) {
-	if old, started := sequencesAcrossRestarts(t, 0, true), sequencesAcrossRestarts(t, 2, true); old[2] != started[0] || old[0] >= old[1] || old[1] >= old[2] {
-		t.Errorf("the runs begin at %v on one gateway, and the last at %v on the other", old, started)
-	}
+	runs := restarts(t, func(last *media.Counter) media.Counter {
+		return media.Counter{Numbering: media.Numbering{Newest: last.Numbering.Newest}, Timeline: media.Timeline{Reached: last.Timeline.Reached}}
+	})
+	expectSameCounts(t, newestFile(t, 0, slices.Concat(runs...)...), newestFile(t, 0, runs[2]...))
 }
 
 func TestGatewaysAgreeAfterARestoreWithTheClockSetBack(t *testing.T) {
-	var seen error
-	if old, started := sequencesAcrossRestarts(t, 0, false)[2], sequencesAcrossRestarts(t, 2, false)[0]; old != started {
-		seen = fmt.Errorf("one gateway's segment %d is the other's %d", old, started)
-	}
-	knownbug.Open(t, "After an origin is restored from its key or an old copy with its clock set back, players may stop if they are moved to a gateway that has started since.", seen)
+	runs := restarts(t, func(last *media.Counter) (restored media.Counter) {
+		restored.RiseAbove(last.Counts())
+		return restored
+	})
+	expectSameCounts(t, newestFile(t, 0, slices.Concat(runs...)...), newestFile(t, 0, runs[2]...))
 }
 
-// listsAcrossAHealedSplit returns the playlists of a gateway from the last second of a split on. It has stayed with the first origin, and then moves
-// to the backup. Each of the breaks in the first origin's feed cuts a second in two, so its counts run ahead of the backup's.
-func listsAcrossAHealedSplit(t *testing.T, breaks uint32) (lists []map[int]listedSegment) {
+// A split parts two origins that get one encoder's chunks. The backup wins.
+type split struct {
+	// breaks are in the first origin's feed. Each cuts a second in two, so its counts run ahead of the backup's.
+	breaks uint32
+	// queue is what its encoder had queued when it connected again.
+	queue    media.Ticks
+	restarts bool // the first origin does
+	unheard  bool // the backup never hears of its counts
+}
+
+// sides returns the chunks of a gateway that stays with the first origin until the two meet, and those of one on the backup's side.
+func (s split) sides(t *testing.T) (moved, stayed []*chunk.Chunk) {
 	const parted, met, seconds = 3, 15, 30
-	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-		var first, backup media.Numbering
-		var broken uint32
-		for i := range uint32(seconds) {
-			at := noon.Add(time.Duration(i) * time.Second)
-			sign := func(origin *media.Numbering, epoch, broken uint32, isBreak bool) *chunk.Chunk {
-				data := second(t, uint64(i), true, func(c *media.Content) { c.Stretch, c.Break = 1+broken, isBreak })
-				return signedBy(origin, epoch, 100+i+broken, at, data)
-			}
-			c := sign(&first, 1, broken, false)
-			if i < parted {
-				backup.Follow(c.Bytes(), chunk.PlaceOf(c.Seq))
-			} else if other := sign(&backup, 2, 0, false); i >= met {
-				c = other
-			}
-			if h.Chunk(c); i > parted && broken < breaks {
-				broken++
-				h.Chunk(sign(&first, 1, broken, true))
-			}
-			if synctest.Wait(); i >= met-1 {
-				lists = append(lists, listedBy(g))
-			}
+	var first, backup media.Counter
+	epoch, broken, ahead := uint32(1), uint32(0), media.Ticks(0)
+	for i := range uint32(seconds) {
+		at := noon.Add(time.Duration(i) * time.Second)
+		sign := func(origin *media.Counter, epoch, broken uint32, ahead media.Ticks, isBreak bool) *chunk.Chunk {
+			return counted(origin, epoch, 100+i+broken, at, second(t, uint64(i), true, func(c *media.Content) {
+				c.Stretch, c.Break, c.Video, c.Audio = 1+broken, isBreak, media.Shifted(c.Video, ahead), media.Shifted(c.Audio, ahead)
+			}))
 		}
-	})
-	return lists
+		if i == parted+1 && s.restarts {
+			first, epoch = media.Counter{}, 3
+		}
+		if i > parted {
+			ahead = s.queue
+		}
+		if i == met && !s.unheard {
+			backup.RiseAbove(first.Counts())
+		}
+		if i < met {
+			moved = append(moved, sign(&first, epoch, broken, ahead, false))
+		}
+		if i < parted {
+			backup.Follow(moved[i].Bytes(), moved[i].Seq, at)
+			stayed = append(stayed, moved[i])
+		} else {
+			stayed = append(stayed, sign(&backup, 4, 0, 0, false))
+		}
+		if i > parted && broken < s.breaks {
+			broken++
+			moved = append(moved, sign(&first, epoch, broken, ahead, true))
+		}
+	}
+	return append(moved, stayed[met:]...), stayed
+}
+
+func (s split) expectAgreement(t *testing.T, mayPassOver int) {
+	t.Helper()
+	moved, stayed := s.sides(t)
+	expectSameCounts(t, newestFile(t, mayPassOver, moved...), newestFile(t, 0, stayed...))
 }
 
 func TestAGatewayGivesNoNumberToTwoSegmentsWhenASplitHeals(t *testing.T) {
-	others := listsAcrossAHealedSplit(t, 0) // as on the backup's side, which has seen no break
-	for _, breaks := range []uint32{1, 3} {
-		lists, named := listsAcrossAHealedSplit(t, breaks), map[int]string{}
-		for i, list := range lists {
-			for number, s := range list {
-				if before, again := named[number]; again && before != s.uri {
-					t.Fatalf("with %d breaks, %d s after the split number %d is %s, and it was %s", breaks, i, number, s.uri, before)
-				}
-				named[number] = s.uri
-			}
-		}
-		if got, want := lists[len(lists)-1], others[len(others)-1]; len(got) == 0 || !maps.Equal(got, want) {
-			t.Errorf("with %d breaks, it ends with %v, and another gateway with %v", breaks, got, want)
-		}
-		if numbers := slices.Sorted(maps.Keys(named)); numbers[len(numbers)-1]-numbers[0] != len(numbers)-1 {
-			t.Errorf("with %d breaks, it leaves out some of the numbers: %v", breaks, numbers)
-		}
-	}
+	split{breaks: 1, unheard: true}.expectAgreement(t, 1)
+	moved, _ := split{breaks: 3, unheard: true}.sides(t)
+	newestFile(t, awaitedChunks, moved...)
 }
 
 func TestAGatewaysCountOfBreaksDoesNotFallWhenASplitHeals(t *testing.T) {
-	var seen error
-	highest := 0
-	for _, list := range listsAcrossAHealedSplit(t, 3) {
-		newest := list[slices.Max(slices.Collect(maps.Keys(list)))].discontinuity
-		if newest < highest {
-			seen = fmt.Errorf("it fell from %d to %d", highest, newest)
-		}
-		highest = max(highest, newest)
-	}
-	knownbug.Open(t, "When two origins meet after a split in which one's encoder line broke, a gateway's discontinuity sequence can fall, which HLS forbids.", seen)
+	split{breaks: 1}.expectAgreement(t, 1) // which looks like a feed that is a second earlier
+	split{breaks: 3}.expectAgreement(t, 0)
 }
 
 func TestGatewaysAgreeAfterASplitInWhichAnOriginRestarted(t *testing.T) {
-	data := second(t, 0, true, func(c *media.Content) { c.Stretch = 1 })
-	var first, restarted, backup media.Numbering
-	signedBy(&first, 1, 100, noon, data)
-	parted := noon.Add(time.Minute)
-	last := signedBy(&first, 1, 160, parted, data)
-	backup.Follow(last.Bytes(), 160)
-	meanwhile := signedBy(&restarted, 2, 1, parted.Add(time.Second), data)
-	healed := signedBy(&backup, 3, 162, parted.Add(2*time.Second), data)
-	numberAfter := func(chunks ...*chunk.Chunk) (number int) {
-		withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-			for _, c := range chunks {
-				h.Chunk(c)
-				synctest.Wait()
-			}
-			files := g.current.Load().files
-			if newest := files[len(files)-1]; newest.seq == healed.Seq {
-				number = int(newest.number)
-			} else {
-				t.Fatalf("the gateway's newest file is of chunk %d", newest.seq)
-			}
-		})
-		return number
-	}
-	var seen error
-	if one, other := numberAfter(last, meanwhile, healed), numberAfter(last, healed); one != other {
-		seen = fmt.Errorf("one gateway's segment %d is the other's %d", one, other)
-	}
-	knownbug.Open(t, "If an origin restarts during a split and the other's run wins, gateways on the two sides number the segments differently, so a player that is moved between them stops.", seen)
+	split{restarts: true}.expectAgreement(t, 0)
 }
 
 func TestAGatewaysTimestampsRiseWhenASplitHeals(t *testing.T) {
-	type origin struct {
-		media.Numbering
-		timeline media.Timeline
+	split{queue: 9 * media.Second}.expectAgreement(t, 0)
+}
+
+func TestAPlainSplitHealsWithNoLeap(t *testing.T) {
+	_, stayed := split{}.sides(t)
+	if first, last := stayed[0].Counts, stayed[len(stayed)-1].Counts; last.Sequence-first.Sequence != last.Place-first.Place {
+		t.Errorf("the counts went from %+v to %+v", first, last)
 	}
-	var first, backup origin
-	sign := func(o *origin, epoch, i uint32, ahead media.Ticks) *chunk.Chunk {
-		data := second(t, uint64(i), true, func(c *media.Content) {
-			c.Stretch, c.Video, c.Audio = 1, media.Shifted(c.Video, ahead), media.Shifted(c.Audio, ahead)
-		})
-		at := noon.Add(time.Duration(i) * time.Second)
-		return signedBy(&o.Numbering, epoch, 100+i, at, o.timeline.Retime(data, true, 100+i, at))
-	}
-	shared := sign(&first, 1, 0, 0)
-	backup.Follow(shared.Bytes(), 100)
-	backup.timeline.Follow(shared.Bytes(), 100, noon)
-	sign(&backup, 2, 1, 0)
-	var seen error
-	withGateway(t, func(h *Hub, g *Gateway, _ func() int) {
-		h.Chunk(shared)
-		h.Chunk(sign(&first, 1, 1, 9*media.Second)) // its encoder has connected again, with a queue
-		h.Chunk(sign(&backup, 2, 2, 0))
-		synctest.Wait()
-		files := g.current.Load().files
-		if len(files) != 3 {
-			t.Fatalf("the gateway has %d files", len(files))
-		}
-		if back := files[1].segment.Video[0].DTS - files[2].segment.Video[0].DTS; back > 0 {
-			seen = fmt.Errorf("a segment begins %v before the last", back.Duration())
-		}
-	})
-	knownbug.Open(t, "When two origins meet after a split, ffmpeg on a gateway can lose a second if its side's origin had the higher timestamps and gives up the show.", seen)
 }
 
 func TestAGatewayGoesOnServingWhileTheSourceIsLate(t *testing.T) {

@@ -1,7 +1,6 @@
 package play
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -40,7 +39,7 @@ type Entry struct {
 // which names files beside itself. Its query "skip=7,12" leaves out those chunks. Listing reads no chunk, or one for ffmpeg, and a
 // segment reads one, and one more each if it is no keyframe or its sound has stopped, or its pictures may have paused.
 type Replay struct {
-	Entries []Entry // by rising Seq
+	Entries []Entry // in the show's order
 	// Listed, unless it is nil, holds those of them that the playlist is to have.
 	Listed []Entry
 	// BreaksFrom is the first chunk whose Break was recorded. Before it, any pause is taken for a break.
@@ -48,11 +47,16 @@ type Replay struct {
 	// Load returns a chunk's verified bytes.
 	Load func(ctx context.Context, seq uint64) ([]byte, error)
 
-	read map[uint64]media.Content // for one request
+	// These are for one request.
+	read    map[uint64]media.Content
+	indexes map[uint64]int // in Entries, by Seq
 }
 
 func (rp Replay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	rp.read = map[uint64]media.Content{}
+	rp.read, rp.indexes = map[uint64]media.Content{}, make(map[uint64]int, len(rp.Entries))
+	for i, e := range rp.Entries {
+		rp.indexes[e.Seq] = i
+	}
 	if strings.HasSuffix(r.URL.Path, ".m3u8") {
 		rp.servePlaylist(w, r)
 		return
@@ -216,7 +220,8 @@ func (rp Replay) segmentName(seq uint64, first, last bool) string {
 }
 
 func (rp Replay) find(seq uint64) (int, bool) {
-	return slices.BinarySearchFunc(rp.Entries, seq, func(e Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	i, found := rp.indexes[seq]
+	return i, found
 }
 
 func (rp Replay) servePlaylist(w http.ResponseWriter, r *http.Request) {

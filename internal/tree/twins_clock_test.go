@@ -1,12 +1,11 @@
 package tree_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/playout"
-	"umbra/lab/knownbug"
 )
 
 // runWithWalls passes the time, while each origin's wall clock is so far ahead of the broadcast's first.
@@ -90,9 +89,19 @@ func TestAClockThatIsSetDuringTheShow(t *testing.T) {
 	check := w.cleanSince(w.watch(2))
 	w.runWithWalls(20, time.Hour, time.Hour)
 	check()
-	var seen error
-	if waiting := w.first.node.FollowWallClock(w.now, w.now.Add(time.Hour)); waiting != 0 {
-		seen = fmt.Errorf("chunks are still dated %v off", waiting)
+	expectTrueDates := func(when string) {
+		for _, c := range w.archive {
+			if off := chain.ClocksOf(w.archive).Date(c.Place()).Sub(c.made().Add(time.Hour)); off.Abs() > 10*time.Millisecond {
+				t.Fatalf("%s, readers date chunk %d %v off", when, c.Seq, off)
+			}
+		}
 	}
-	knownbug.Open(t, "If the origin's clock is corrected while the encoder sends, the show keeps the wrong time until the encoder stops.", seen)
+	expectTrueDates("while the encoder sends")
+	w.setSource(w.first, false)
+	w.setSource(w.backup, false)
+	w.runWithWalls(15, time.Hour, time.Hour)
+	w.setSource(w.first, true)
+	w.first.node.Feed.Connected()
+	w.runWithWalls(3, time.Hour, time.Hour)
+	expectTrueDates("after the broadcast's clock has followed")
 }

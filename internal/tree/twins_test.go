@@ -22,7 +22,8 @@ type twins struct {
 	*internet
 	first, backup *twin
 	// parted, if set, reports whether two machines cannot reach each other.
-	parted func(a, b *machine) bool
+	parted  func(a, b *machine) bool
+	archive []archived // all that either origin has signed
 }
 
 // twin is one of the origins, with its disk and its source.
@@ -37,6 +38,8 @@ type twin struct {
 	cutsApart bool          // its chunks differ from the other's
 	ownRhythm bool          // and it knows why
 	later     time.Duration // its feed is so many whole seconds behind the encoder
+	ahead     time.Duration // its computer's clock is so far ahead
+	counter   leaper
 	inChunk   bool
 	causes    []failover.Cause // of its takeovers
 }
@@ -77,12 +80,14 @@ func (w *twins) link() []netip.AddrPort {
 func (w *twins) start(o *twin) {
 	o.config.Seed[1]++
 	o.config.Origins, o.inChunk = w.link(), false
-	o.node = failover.NewBroadcaster(w.now, failover.BroadcasterConfig{
+	o.node = failover.NewBroadcaster(w.now.Add(o.ahead), failover.BroadcasterConfig{
 		OriginConfig: tree.OriginConfig{
 			Config: o.config, Key: broadcastKey, Rate: streamRate, Began: 1e18, Restarted: w.now > 1e18, Backup: o == w.backup,
 			Reserved: o.reserved, ReservedAt: w.now.Add(-time.Second), Reserve: func(seq uint64) { o.reserved = seq },
+			Unshown: signing{o.machine, w}.Play,
 		},
-		Addr: cmp.Or(o.private, o.addrs[0]), Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
+		Counter: &o.counter,
+		Addr:    cmp.Or(o.private, o.addrs[0]), Decisions: o.decisions, OnDecisions: func(set decision.Set) { o.decisions = set },
 		Reopen: o.reopening.At != 0, Reopening: o.reopening,
 		Fingerprint: func(chunk []byte) uint64 { return binary.BigEndian.Uint64(chunk) },
 		OnDuty: func(acting bool, why failover.Cause) {
@@ -90,8 +95,20 @@ func (w *twins) start(o *twin) {
 				o.causes = append(o.causes, why)
 			}
 		},
-	}, o.machine)
-	o.Node = cuttable{o.node, w, o.machine}
+	}, signing{o.machine, w})
+	o.Node = cuttable{clockAhead{o.node, o.ahead}, w, o.machine}
+}
+
+// clockAhead is a node whose clock is ahead.
+type clockAhead struct {
+	tree.Node
+	ahead time.Duration
+}
+
+func (c clockAhead) Receive(now unit.Instant, p *wire.Packet) { c.Node.Receive(now.Add(c.ahead), p) }
+
+func (c clockAhead) Advance(now unit.Instant) unit.Instant {
+	return min(c.Node.Advance(now.Add(c.ahead)), now.Add(c.ahead+time.Second)).Add(-c.ahead)
 }
 
 func (w *twins) watch(count int) (viewers []*machine) {
@@ -113,22 +130,23 @@ func (w *twins) run(d time.Duration) {
 			if o.Node == nil || o.noSource {
 				continue
 			}
+			now := w.now.Add(o.ahead)
 			if time.Duration(w.now)%time.Second == 0 {
 				if o.inChunk {
-					o.node.Feed.EndChunk(w.now)
+					o.node.Feed.EndChunk(now)
 				}
 				if o.ownRhythm {
-					o.node.Feed.BeginTimed(w.now, slicer.Start{Keyframe: true, Made: w.now, After: time.Second, OwnRhythm: true})
+					o.node.Feed.BeginTimed(now, slicer.Start{Keyframe: true, Made: now, After: time.Second, OwnRhythm: true})
 				} else {
-					o.node.Feed.BeginChunk(w.now, true)
+					o.node.Feed.BeginChunk(now, true)
 				}
 				if o.cutsApart {
-					o.node.Feed.Write(w.now, []byte{0})
+					o.node.Feed.Write(now, []byte{0})
 				}
 				o.inChunk = true
 			}
 			if o.inChunk {
-				o.node.Feed.Write(w.now, binary.BigEndian.AppendUint64(nil, uint64(w.now.Add(-o.later))))
+				o.node.Feed.Write(now, binary.BigEndian.AppendUint64(nil, uint64(w.now.Add(-o.later))))
 			}
 		}
 	}

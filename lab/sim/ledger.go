@@ -28,7 +28,8 @@ type ledger struct {
 	// The origin's host writes these. Fetchers get no newer link once it is dead.
 	archiveLink invite.Link
 	shelves     map[string][]catalogue.Shelf // by the SHA-256 of an archived item
-	fromBackup  []func()                     // the backup origin's changes, which wait for the end of the window
+	replay      replayLedger
+	fromBackup  []func() // the backup origin's changes, which wait for the end of the window
 
 	fetching atomic.Int32 // clients that are not done
 }

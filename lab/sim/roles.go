@@ -12,6 +12,7 @@ import (
 	"time"
 
 	live "umbra/internal/app/peer"
+	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/registrar"
@@ -155,6 +156,9 @@ func (a *archivist) claim(archived registrar.Archived) {
 		a.host.record(func() {
 			s.checker.Archive.Archived(claim)
 			s.shelves[sum] = archived.Entry.Shelves
+			if item.Entry.Telescope == catalogue.Stream {
+				s.replay.chunks = append(s.replay.chunks, item)
+			}
 		})
 	}
 }

@@ -128,6 +128,7 @@ func (s *simulation) finish() *report.Report {
 	var work Work
 	bytes := Bytes{}
 	var household householdFigures
+	s.checkReplay()
 	totals.Copies, totals.RoomMB = s.closeLedger(), s.roomAtEndMB()
 	s.eachHost(func(h *host) {
 		h.shard.worker, h.now = s.workers[0], max(h.now, s.end)

@@ -50,6 +50,7 @@ func (s *simulation) added(index int) {
 	if s.scenario.HasKeepers() {
 		data := s.source.Chunk(index)
 		sum := sha256.Sum256(data)
+		s.replay.addSecond(sum, index)
 		s.checker.Archive.Added(check.Item{SHA256: hex.EncodeToString(sum[:]), Size: int64(len(data)), At: check.Due(index + 1), IsChunk: true, Index: index})
 	}
 }

@@ -24,7 +24,7 @@ func TestSegmentNumbersRiseAcrossARestartWithTheClockSetBack(t *testing.T) {
 		for place := range uint32(100) {
 			at := noon.Add(time.Duration(place)*time.Second - time.Duration(run)*time.Hour)
 			counts.label(start, &chunk.Header{Seq: chunk.Number(1+run, 1+place), Time: unit.Instant(at.UnixNano())})
-			newest := counts.numbering.Newest
+			newest := counts.Numbering.Newest
 			if newest.Sequence <= last.Sequence || newest.Stretch < last.Stretch {
 				t.Fatalf("in run %d, %+v follows %+v", run, newest, last)
 			}

@@ -188,7 +188,7 @@ func (o *origin) makeRoot() (err error) {
 			Dropped:    o.record.drop,
 			Backup:     o.cfg.Backup != nil,
 		},
-			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow,
+			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow, Counter: counts,
 			Decisions: o.director.decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
 			Reopen: reopen, Reopening: failover.Reopening{At: o.director.reopening.at, Used: o.reopenFlagKey()},
 		},

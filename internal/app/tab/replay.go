@@ -12,6 +12,7 @@ import (
 	"umbra/internal/archive/archived"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 )
 
 // replayer checks the lists and the chunks that the page fetches from keepers, and gives back the show and its video.
@@ -40,7 +41,7 @@ func (r *replayer) obey(message js.Value) {
 		r.postShow()
 	case "archived":
 		data, at, err := archived.Open(r.broadcast, message.Get("name").String(), bytesOf(message.Get("bytes")))
-		genuine := err == nil && at.Seq > r.last
+		genuine := err == nil && (at.Seq > r.last || chunk.EpochOf(at.Seq) != chunk.EpochOf(r.last))
 		if genuine {
 			r.last = at.Seq
 			r.output.show(at.Seq, at.Time, data)

@@ -10,6 +10,7 @@ import (
 
 	"umbra/internal/base/sign"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/chunk"
 )
 
 const (
@@ -61,5 +62,18 @@ func openEntry(origin identity.Key, entry []byte) (at Place, hash []byte, err er
 	if at = PlaceOf(name, r.number(), began); telescope != stream || files != 1 || at.Name() != name {
 		return Place{}, nil, ErrOtherBytes
 	}
+	at.Link = r.link()
 	return at, hash, nil
+}
+
+// link reads a chunk's facts, of which it is the sixth. Entries of the first four releases have fewer.
+func (r *items) link() chunk.Link {
+	const before = 5
+	if len(*r) == 0 || (*r)[0]>>5 != array || r.length() <= before {
+		return ""
+	}
+	for range before {
+		r.skip()
+	}
+	return chunk.Link(r.text())
 }

@@ -9,6 +9,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
+	"umbra/internal/stream/chain"
 )
 
 // maxRows bounds one keeper's list. It is three days of chunks.
@@ -17,8 +18,8 @@ const maxRows = 1 << 18
 // A row's bits.
 const keyframeBit, availableBit, unseenBit, breakBit = 1, 2, 4, 8
 
-// rowTail is the size of a row's bits and print.
-const rowTail = 1 + 4
+// rowTail is the size of a row's bits and media.Pictures.
+const rowTail = 1 + 4 + 2 + 1
 
 var errMalformed = errors.New("the list is malformed")
 
@@ -36,11 +37,11 @@ type List struct {
 type Stretch struct {
 	_           struct{} `cbor:",toarray"`
 	First, Last []byte   // signed entries
-	// Rows has for each chunk its milliseconds after the one before, as a varint, a byte of bits, and its print.
+	// Rows has for each chunk its milliseconds after the one before, as a varint, a byte of bits, and its media.Pictures.
 	Rows []byte
 }
 
-// Row is a chunk in a list. Only its number and its run are sure.
+// Row is a chunk in a list. Only its number, its run and its link are sure.
 type Row struct {
 	At        Place
 	Available bool // some keeper that has it answers
@@ -87,6 +88,7 @@ func Stretches(rows []Row, entry func(int) ([]byte, error)) (stretches []Stretch
 			}
 			s.Rows, before = append(binary.AppendVarint(s.Rows, rows[i].milliseconds()-before.milliseconds()), bits), rows[i]
 			s.Rows = binary.BigEndian.AppendUint32(s.Rows, rows[i].At.Print)
+			s.Rows = append(binary.BigEndian.AppendUint16(s.Rows, rows[i].At.Opening), rows[i].At.Count)
 		}
 		stretches = append(stretches, s)
 	}
@@ -109,7 +111,9 @@ func (s Stretch) appendRows(rows []Row, origin identity.Key) ([]Row, error) {
 		at.Time += unit.Instant(step) * unit.Instant(time.Millisecond)
 		bits := packed[n]
 		at.Keyframe, at.Unseen, at.Print = bits&keyframeBit != 0, bits&unseenBit != 0, binary.BigEndian.Uint32(packed[n+1:])
+		at.Opening, at.Count = binary.BigEndian.Uint16(packed[n+5:]), packed[n+7]
 		rows, packed = append(rows, Row{at, bits&availableBit != 0, bits&breakBit != 0}), packed[n+rowTail:]
+		at.Link = last.Link // a run's record only grows
 	}
 	if !at.Follows(last) {
 		return nil, errMalformed
@@ -189,10 +193,10 @@ func (s *Survey) Show() []Row {
 			}
 		}
 		slices.SortStableFunc(all[:count], func(a, b Row) int { return cmp.Compare(a.At.Print, b.At.Print) }) // a second kind of sort would add to the page's download
-		row.At.Print, row.At.Unseen, row.Break = all[count/2].At.Print, 2*unseen > count, 2*broke > count
+		row.At.Pictures, row.At.Unseen, row.Break = all[count/2].At.Pictures, 2*unseen > count, 2*broke > count
 		joined, all = append(joined, row), all[count:]
 	}
-	show, _ := Show(joined)
+	show, _ := chain.Show(joined)
 	return show
 }
 

@@ -4,14 +4,12 @@
 package catalogue
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/store"
@@ -163,7 +161,7 @@ func (s Signed) decode() (*Entry, error) {
 	e := &Entry{run: archived.RunOf(s.Position().Run)}
 	if len(body) > 0 && body[0] >= cborArray+firstFields && body[0] < cborArray+entryFields {
 		e.formatsAgo = cborArray + entryFields - body[0]
-		body = slices.Concat([]byte{cborArray + entryFields}, body[1:], bytes.Repeat([]byte{cborNull}, int(e.formatsAgo)))
+		body = withFields(body, entryFields)
 	}
 	return e, codec.Decode(body, e)
 }

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"umbra/internal/archive/archived"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -24,7 +24,13 @@ func TestShowNeverJoinsTwoRunsWithoutAGap(t *testing.T) {
 				chunks = append(chunks, Item{File: &File{Name: ChunkName(s.run, seq), Seq: seq}, Entry: &Entry{Telescope: Stream}})
 			}
 		}
-		show, leftOut := archived.Show(Order(chunks))
+		show, notes := chain.Show(Order(chunks))
+		var leftOut uint64
+		for _, n := range notes {
+			if n.Kind == chain.Rivals {
+				leftOut += n.To - n.From + 1
+			}
+		}
 		var names []string
 		for _, it := range show {
 			names = append(names, fmt.Sprint(strings.TrimLeft(it.Place().Run, "0"), it.Seq))
@@ -38,12 +44,12 @@ func TestShowNeverJoinsTwoRunsWithoutAGap(t *testing.T) {
 func TestShowGivesEachSecondOfATakeoverOnce(t *testing.T) {
 	type stretch struct{ run, epoch, from, to uint32 }
 	for want, stretches := range map[string][]stretch{
-		"1.1 1.2 2.3 2.4 2.5 2.6":     {{7, 1, 1, 4}, {7, 2, 3, 6}},
-		"1.1 2.2 2.3 2.4 2.5 2.6":     {{7, 1, 1, 2}, {7, 1, 5, 5}, {7, 2, 2, 6}}, // the first origin woke up for a moment
-		"1.1 1.2 1.3 1.4 1.5 1.6":     {{7, 1, 1, 6}, {7, 2, 2, 3}},               // the backup died before they met
-		"1.1 1.2 1.3 1.4 2.5":         {{7, 1, 1, 4}, {7, 2, 2, 2}, {7, 2, 5, 5}},
-		"1.1 2.2 3.3 3.4":             {{7, 1, 1, 2}, {7, 2, 2, 3}, {7, 3, 3, 4}},
-		"1.1 1.2 1.3 2.1 2.2 2.3 2.4": {{7, 1, 1, 3}, {8, 2, 1, 4}}, // a restart, whose clock may be wrong
+		"1.1 1.2 2.3 2.4 2.5 2.6":          {{7, 1, 1, 4}, {7, 2, 3, 6}},
+		"1.1 2.2 2.3 2.4 2.5 2.6":          {{7, 1, 1, 2}, {7, 1, 5, 5}, {7, 2, 2, 6}}, // the first origin woke up for a moment
+		"1.1 1.2 1.3 1.4 1.5 1.6":          {{7, 1, 1, 6}, {7, 2, 2, 3}},               // the backup died before they met
+		"1.1 1.2 1.3 1.4 2.5":              {{7, 1, 1, 4}, {7, 2, 2, 2}, {7, 2, 5, 5}},
+		"1.1 1.2 3.3 3.4":                  {{7, 1, 1, 2}, {7, 2, 2, 3}, {7, 3, 3, 4}},
+		"1.1 1.2 1.3 2.1 2.2 2.3 2.4 fork": {{7, 1, 1, 3}, {8, 2, 1, 4}}, // a restart, whose clock may be wrong
 	} {
 		var chunks []Item
 		for _, s := range stretches {
@@ -52,13 +58,16 @@ func TestShowGivesEachSecondOfATakeoverOnce(t *testing.T) {
 				chunks = append(chunks, Item{File: &File{Name: ChunkName(uint64(s.run), seq), Seq: seq, Time: int64(place) * 1e9}, Entry: &Entry{Telescope: Stream}})
 			}
 		}
-		show, rivals := archived.Show(Order(chunks))
+		show, notes := chain.Show(Order(chunks))
 		var names []string
 		for _, it := range show {
 			names = append(names, fmt.Sprintf("%d.%d", chunk.EpochOf(it.Seq), chunk.PlaceOf(it.Seq)))
 		}
-		if got := strings.Join(names, " "); got != want || rivals != 0 {
-			t.Errorf("got %s and %d rivals, want %s", got, rivals, want)
+		for _, n := range notes {
+			names = append(names, string(n.Kind))
+		}
+		if got := strings.Join(names, " "); got != want {
+			t.Errorf("got %s and %v, want %s", got, notes, want)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func spooledOf(c *chunk.Chunk) *spooled {
 		Name: catalogue.ChunkName(c.Run, c.Seq), Size: int64(c.Size), Time: int64(c.Time), Hash: c.Hash, Seq: c.Seq,
 	}}
 	facts := &s.File.Facts
-	facts.Unseen, facts.Print = c.Flags&chunk.Unseen != 0, max(1, uint32(media.Fingerprint(s.Data)))
+	facts.Unseen, facts.Pictures, facts.Link = c.Flags&chunk.Unseen != 0, media.PicturesOf(s.Data), c.Link
 	// The bytes decide, since those of POST /source may be anything.
 	switch content, err := media.Parse(s.Data); {
 	case err != nil:

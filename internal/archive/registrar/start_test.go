@@ -26,7 +26,7 @@ func TestTheCatalogueRecordsHowAChunkStarts(t *testing.T) {
 		for _, flags := range []chunk.Flags{0, chunk.Unseen, chunk.Keyframe, chunk.Keyframe | chunk.Unseen} {
 			var got catalogue.File
 			err := codec.Decode(codec.Encode(spooledOf(&chunk.Chunk{Header: chunk.Header{Flags: flags}, Parts: [][]byte{data}}).File), &got)
-			if facts := (catalogue.ChunkFacts{Start: want, Unseen: flags&chunk.Unseen != 0, Print: uint32(media.Fingerprint(data))}); err != nil || got.Facts != facts {
+			if facts := (catalogue.ChunkFacts{Start: want, Unseen: flags&chunk.Unseen != 0, Pictures: media.PicturesOf(data)}); err != nil || got.Facts != facts {
 				t.Errorf("%+v was read as %+v (%v)", facts, got.Facts, err)
 			}
 		}

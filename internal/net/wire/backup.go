@@ -79,6 +79,11 @@ type Beacon struct {
 	Overrun  bool // it has more children than its upload carries
 	// Wall is Time by its computer's own clock.
 	Wall unit.Instant
+	// Counts are those of the newest chunk that it has signed.
+	Counts chunk.Counts
+	// MetRun names the last other clock that it has compared with Run's, or is zero. That one is ahead by MetAhead.
+	MetRun   uint64
+	MetAhead time.Duration
 	Signature
 }
 
@@ -115,6 +120,16 @@ func (m *Beacon) fields(c *coder) {
 	c.flag(&m.Steady)
 	c.flag(&m.Overrun)
 	u64(c, &m.Wall)
+	codeCounts(&m.Counts, c)
+	u64(c, &m.MetRun)
+	u64(c, &m.MetAhead)
+}
+
+func codeCounts(counts *chunk.Counts, c *coder) {
+	u32(c, &counts.Place)
+	u32(c, &counts.Sequence)
+	u32(c, &counts.Stretch)
+	u64(c, &counts.Timestamp)
 }
 
 // Stalled tells both origins that a viewer gets nothing new.

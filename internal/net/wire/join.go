@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the protocol's. An origin answers another version with Outdated.
-const Version = 4
+const Version = 5
 
 // Purpose is why a peer asks.
 type Purpose uint8
@@ -62,6 +62,8 @@ type Ask struct {
 	Process   uint8          // the same in all of one process's questions, so that a repeated one is not taken for another joiner
 	// Answered is how long ago this origin last answered the asker, or zero if it has not for a minute. That shows whether its answers get out.
 	Answered time.Duration
+	// Played is the asker's last chunk. It tells an origin that has lost its disk how far gateways have counted.
+	Played chunk.SignedHeader
 }
 
 // MaxFailed is the most relays that an Ask reports.
@@ -91,6 +93,7 @@ func (m *Ask) code(c *coder) {
 	c.count(&m.Audience)
 	u8(c, &m.Process)
 	c.millis(&m.Answered)
+	c.blob((*[]byte)(&m.Played), chunk.MaxSignedHeader)
 	c.padTo(AskSize)
 }
 

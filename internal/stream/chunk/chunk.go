@@ -29,12 +29,14 @@ const (
 
 // Header is what a chunk's signature covers, along with the broadcast's key.
 type Header struct {
-	Run   uint64       // names the origin's clock: drawn at random at a start, and kept at a takeover
-	Seq   uint64       // rises for ever, across runs too; see Number
-	Time  unit.Instant // of the chunk's first byte, on the origin's clock (Unix nanoseconds)
-	Flags Flags
-	Size  uint32
-	Hash  [sha256.Size]byte
+	Run    uint64       // names the origin's clock: drawn at random at a start, and kept at a takeover
+	Seq    uint64       // rises for ever, across runs too; see Number
+	Time   unit.Instant // of the chunk's first byte, on the origin's clock (Unix nanoseconds)
+	Flags  Flags
+	Size   uint32
+	Hash   [sha256.Size]byte
+	Counts Counts
+	Link   Link
 }
 
 // Chunk is a whole verified second of the stream. It is immutable and may be shared.
@@ -55,14 +57,21 @@ func (h *Header) Verify(origin ed25519.PublicKey, sig [ed25519.SignatureSize]byt
 	return NewVerifier(origin).Statement(chunkDomain, h.signed(), sig)
 }
 
+// fixedSize is how many signed bytes come before the counts.
+const fixedSize = 3*8 + 1 + 4 + sha256.Size
+
 func (h *Header) signed() []byte {
-	b := make([]byte, 0, 61)
+	b := make([]byte, 0, fixedSize+countsSize+len(h.Link))
 	b = binary.BigEndian.AppendUint64(b, h.Run)
 	b = binary.BigEndian.AppendUint64(b, h.Seq)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Time))
 	b = append(b, byte(h.Flags))
 	b = binary.BigEndian.AppendUint32(b, h.Size)
-	return append(b, h.Hash[:]...)
+	b = append(b, h.Hash[:]...)
+	if h.Link == "" && h.Counts == (Counts{}) {
+		return b // as the first four releases signed it
+	}
+	return append(h.Counts.appendTo(b), h.Link...)
 }
 
 // unsigned returns the chunk that the parts make under h, with Size and Hash filled in.

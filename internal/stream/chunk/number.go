@@ -24,6 +24,9 @@ func EpochOf(seq uint64) uint32 { return uint32(seq>>placeBits) + 1 }
 // PlaceOf returns the place in the source of a chunk's number.
 func PlaceOf(seq uint64) uint32 { return uint32(seq % Places) }
 
+// SameOrigin reports whether one origin numbered two chunks. The first origin takes the odd epochs, and the backup the even ones.
+func SameOrigin(a, b uint64) bool { return EpochOf(a)%2 == EpochOf(b)%2 }
+
 // Follows reports whether chunk next is the source's very next second after chunk last, in the same run or a later one.
 func Follows(last, next uint64) bool { return next > last && PlaceOf(next) == PlaceOf(last)+1 }
 

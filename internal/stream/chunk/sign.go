@@ -44,12 +44,13 @@ func (s Signer) Slice(h SliceHeader, payload []byte, ends *Chunk) *Slice {
 	size := Overhead + len(payload)
 	if ends != nil {
 		h.Marks |= Last
-		size += TrailerSize
+		size += TrailerSize + len(ends.Link)
 	}
 	raw := append(h.appendTo(make([]byte, 0, size)), payload...)
 	if ends != nil {
 		raw = binary.BigEndian.AppendUint64(raw, uint64(ends.Time))
 		raw = append(append(raw, byte(ends.Flags)), ends.Sig[:]...)
+		raw = append(append(ends.Counts.appendTo(raw), ends.Link...), byte(len(ends.Link)))
 	}
 	raw = raw[:size]
 	proof := proofOf(raw)

@@ -52,8 +52,9 @@ const (
 	headerSize = 1 + 8 + 8 + 8 + 2 + 8 + 2
 	// Overhead is what every slice carries beside its payload.
 	Overhead = headerSize + ed25519.SignatureSize
-	// TrailerSize is what a Last slice carries on top of that: the chunk's time, flags and signature.
-	TrailerSize = 8 + 1 + ed25519.SignatureSize
+	// TrailerSize is what a Last slice carries on top of that: the chunk's time, flags, signature and counts, and
+	// the length of its link. The link itself comes just before that length, and is not counted here.
+	TrailerSize = 8 + 1 + ed25519.SignatureSize + countsSize + 1
 	// ProofSize is the size of a Proof.
 	ProofSize = Overhead + sha256.Size
 )
@@ -89,9 +90,17 @@ func (h *SliceHeader) ChunkStart() Pos { return h.Pos - Pos(h.Index) }
 func (s *Slice) Payload() []byte {
 	body := bodyOf(s.Raw)
 	if s.Marks&Last != 0 {
-		return body[:len(body)-TrailerSize]
+		return body[:len(body)-trailerLength(body)]
 	}
 	return body
+}
+
+// trailerLength takes the body of a Last slice.
+func trailerLength(body []byte) int {
+	if len(body) == 0 {
+		return TrailerSize
+	}
+	return TrailerSize + int(body[len(body)-1])
 }
 
 // ChunkTime returns the Time of the chunk that a Last slice ends.

@@ -46,7 +46,7 @@ func (v Statements) Statement(d Domain, body []byte, sig [ed25519.SignatureSize]
 
 // Slice implements Verifier.
 func (v Statements) Slice(raw []byte) (*Slice, error) {
-	if len(raw) < Overhead || Marks(raw[0])&Last != 0 && len(raw) < Overhead+TrailerSize {
+	if len(raw) < Overhead || Marks(raw[0])&Last != 0 && len(raw) < Overhead+trailerLength(bodyOf(raw)) {
 		return nil, ErrForged
 	}
 	proof := proofOf(raw)
@@ -68,11 +68,14 @@ func (v Statements) Chunk(slices []*Slice) (*Chunk, error) {
 	}
 	last := slices[len(slices)-1]
 	trailer := bodyOf(last.Raw)[len(last.Payload()):]
+	counts := trailer[9+ed25519.SignatureSize:]
 	c := unsigned(Header{
-		Run:   last.Run,
-		Seq:   last.Seq,
-		Time:  last.ChunkTime(),
-		Flags: Flags(trailer[8]),
+		Run:    last.Run,
+		Seq:    last.Seq,
+		Time:   last.ChunkTime(),
+		Flags:  Flags(trailer[8]),
+		Counts: parseCounts(counts),
+		Link:   Link(counts[countsSize : len(counts)-1]),
 	}, parts)
 	copy(c.Sig[:], trailer[9:])
 	c.Proof = last.Proof()

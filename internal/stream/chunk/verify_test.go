@@ -22,7 +22,7 @@ func sliced(s Signer, seq uint32, parts ...string) (*Chunk, []*Slice) {
 	for _, p := range parts {
 		raw = append(raw, []byte(p))
 	}
-	whole := s.Chunk(Header{Run: 5, Seq: uint64(seq), Time: 1e18, Flags: Keyframe}, raw)
+	whole := s.Chunk(Header{Run: 5, Seq: uint64(seq), Time: 1e18, Flags: Keyframe, Counts: Counts{1, 2, 3, 4}, Link: "link"}, raw)
 	var slices []*Slice
 	for i, part := range raw {
 		var ends *Chunk

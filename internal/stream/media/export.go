@@ -9,6 +9,8 @@ import (
 	"io"
 	"time"
 
+	"umbra/internal/stream/chunk"
+
 	"github.com/abema/go-mp4"
 )
 
@@ -47,9 +49,9 @@ type ExportReport struct {
 // NewExport returns an Export that writes to file, which is playable once Finish has succeeded.
 func NewExport(file ExportFile) *Export { return &Export{file: file} }
 
-// Add appends chunk seq. Numbers must rise; those passed over are a gap.
+// Add appends chunk seq. Numbers must rise within one epoch; those passed over are a gap.
 func (e *Export) Add(seq uint64, data []byte) error {
-	if e.begun && seq <= e.last {
+	if e.begun && seq <= e.last && chunk.EpochOf(seq) == chunk.EpochOf(e.last) {
 		return fmt.Errorf("chunk %d was given after chunk %d", seq, e.last)
 	}
 	e.begun, e.last = true, seq

@@ -4,21 +4,47 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 )
 
 // Fingerprint hashes a chunk without its times, since each origin puts it on a timeline of its own. The lower half
 // stands for the pictures, or for all of an opaque chunk. The upper half stands for the sound.
 func Fingerprint(chunk []byte) uint64 {
-	sum := sha256.New()
+	content := framesOf(chunk)
+	return uint64(soundPrint(content.Audio))<<32 | uint64(picturePrint(content.Video))
+}
+
+// Pictures identifies a chunk's part of the source. It is the same at two origins that cut one encoder's stream alike.
+type Pictures struct {
+	// Print stands for all the pictures. It is zero if it was not recorded, as in the first three releases.
+	Print uint32
+	// Opening stands for the first of them, and Count says how many there are, up to 255. So a chunk that
+	// an origin ended early can be told from the next second. Both are zero in the first four releases.
+	Opening uint16
+	Count   uint8
+}
+
+// PicturesOf reads them from a chunk.
+func PicturesOf(chunk []byte) Pictures {
+	video := framesOf(chunk).Video
+	return Pictures{max(1, picturePrint(video)), uint16(picturePrint(video[:1])), uint8(min(len(video), math.MaxUint8))}
+}
+
+// framesOf takes an opaque chunk for one picture.
+func framesOf(chunk []byte) Content {
 	content, err := Parse(chunk)
-	if err != nil {
-		sum.Write(chunk)
-		content = Content{}
+	if err != nil || len(content.Video) == 0 {
+		return Content{Video: []Frame{{Data: chunk}}}
 	}
-	for _, f := range content.Video {
+	return content
+}
+
+func picturePrint(frames []Frame) uint32 {
+	sum := sha256.New()
+	for _, f := range frames {
 		sum.Write(f.Data)
 	}
-	return uint64(soundPrint(content.Audio))<<32 | uint64(binary.BigEndian.Uint32(sum.Sum(nil)[4:]))
+	return binary.BigEndian.Uint32(sum.Sum(nil)[4:])
 }
 
 // soundPrint hashes only the largest frame, which is seldom silent, and stays the same more often than not if a few frames go to another chunk.

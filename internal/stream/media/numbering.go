@@ -55,6 +55,7 @@ type Numbering struct {
 	// bridging says that the run has gone on from the other origin's pictures or after a gap, and has had no keyframe since.
 	// That one counts as a break, since the timeline leaps there.
 	bridging bool
+	least    Counts // unless it is zero, the next chunk is a break and has no less
 }
 
 // Counts are a chunk's Content.Stretch and Content.Sequence.
@@ -66,9 +67,11 @@ type Counts struct {
 // CountsKeptEvery is how often, in segments, an origin should store Numbering.Newest.
 const CountsKeptEvery = 15
 
+// noRoom is the count from which there is too little room to go on above it.
+const noRoom = 1<<31 - 1<<22
+
 // first returns the counts of a run that begins at the given time, and continues no other.
 func (n *Numbering) first(began time.Time) Counts {
-	const noRoom = 1<<31 - 1<<22
 	first := Counts{FirstStretch(began), FirstSequence(began)}
 	if last := n.Newest; first.Sequence < last.Sequence && last.Sequence < noRoom {
 		first = Counts{max(first.Stretch, last.Stretch+2*CountsKeptEvery), last.Sequence + 2*CountsKeptEvery}
@@ -109,8 +112,9 @@ func (n *Numbering) Label(start []byte, run, place uint32, began time.Time) []by
 	if head == nil || source.sequence != 0 {
 		return start
 	}
-	if n.run != 0 && n.other.sequence == 0 && place == n.place+1 {
-		n.run = run // it may have moved above a rival, and goes on from its own last chunk
+	least := n.least
+	if n.run != 0 && n.other.sequence == 0 && n.place+1-place <= placesApart {
+		n.run = run // it may have moved above a rival, and goes on from one of its own last chunks
 	}
 	if o := n.other; run != n.run && o.sequence != 0 && place+placesApart-o.place <= 2*placesApart {
 		*n = Numbering{run: run, stretch: o.stretch - source.stretch, sequence: o.sequence - o.place, bridging: true}
@@ -120,9 +124,15 @@ func (n *Numbering) Label(start []byte, run, place uint32, began time.Time) []by
 	} else if place > n.place+1 {
 		n.bridging = true
 	}
-	if init, _ := cutInit(start); n.bridging && len(init) > 0 {
+	head = bytes.Clone(head)
+	if least.Sequence != 0 {
+		n.stretch = max(n.stretch+source.stretch+1, least.Stretch) - source.stretch
+		n.sequence = max(n.sequence+place, least.Sequence) - place
+		n.least, n.bridging = Counts{}, false
+		head[len(head)-1] |= flagBreak
+	} else if n.bridging && startsWithKeyframe(start) {
 		n.stretch, n.bridging = n.stretch+1, false
 	}
 	n.place, n.Newest = place, Counts{n.stretch + source.stretch, n.sequence + place}
-	return append(WithCounts(bytes.Clone(head), n.Newest.Stretch, n.Newest.Sequence), rest...)
+	return append(WithCounts(head, n.Newest.Stretch, n.Newest.Sequence), rest...)
 }

@@ -27,6 +27,8 @@ type Timeline struct {
 	begun    bool       // this origin has written a picture
 	other    []followed // the other origin's newest chunks, until this one has written a picture
 	shift    Ticks      // from this origin's own timeline; never negative
+	newest   Ticks      // the last picture's timestamp, as it was moved
+	least    Ticks      // the next picture's is no lower
 	encoders bool       // the open chunk is an encoder's
 }
 
@@ -99,8 +101,9 @@ func (t *Timeline) Retime(part []byte, first bool, place uint32, now time.Time) 
 		} else if !t.begun && t.Reached.DTS != 0 {
 			t.shift = max(0, t.Reached.by(now)-c.Video[0].DTS)
 		}
-		t.other, t.begun = nil, true
-		t.reach(c.Video[len(c.Video)-1].DTS+t.shift, now)
+		t.shift = max(t.shift, t.least-c.Video[0].DTS)
+		t.other, t.begun, t.least, t.newest = nil, true, 0, c.Video[len(c.Video)-1].DTS+t.shift
+		t.reach(t.newest, now)
 	}
 	if t.shift == 0 {
 		return part

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/stream/media"
 )
 
 const (
@@ -52,10 +52,10 @@ type Player struct {
 	state     State
 	announced announcement
 	notes     *chunk.Slice
-	next      chunk.Pos     // the first slice not yet looked at
-	wasHeld   bool          // when playWhole last ran
-	newest    *chunk.Chunk  // played
-	run       uint64        // of that
+	next      chunk.Pos // the first slice not yet looked at
+	wasHeld   bool      // when playWhole last ran
+	recent    chain.Played
+	run       uint64        // of the newest of those
 	signed    unit.Instant  // when that began, on its run's clock
 	began     unit.Instant  // and on the local one, which outlasts the run
 	doubt     time.Duration // how much older it may be, which began and lag include
@@ -77,11 +77,14 @@ func (p *Player) Admitted() bool { return p.Chunks > 0 }
 
 // PlayedProof returns the proof of the newest chunk that this process has played, or nil.
 func (p *Player) PlayedProof() *chunk.Proof {
-	if p.newest == nil {
+	if p.Newest() == nil {
 		return nil
 	}
-	return new(p.newest.Proof)
+	return new(p.Newest().Proof)
 }
+
+// Newest returns the newest chunk that this process has played, or nil.
+func (p *Player) Newest() *chunk.Chunk { return p.recent.Newest() }
 
 // Lag returns the newest chunk's lag when it was played, or its age if the viewer is behind.
 func (p *Player) Lag(now unit.Instant) time.Duration {
@@ -213,22 +216,14 @@ func (p *Player) holdsBack(now unit.Instant) bool {
 	return held
 }
 
-// repeats reports whether a chunk holds a second of the source that an earlier run has given already. A run on another
-// clock can overlap the last one only if there are two origins, and it comes soon. If the clocks are far apart, a chunk that comes so soon
-// that it may be a repeat is given up: a gap is better than going back. Once the new run has told its time, the local clock compares the two.
-func (p *Player) repeats(now unit.Instant, c *chunk.Chunk) bool {
-	switch {
-	case !p.Admitted() || c.Run != p.run && (!p.TwoOrigins || now.Sub(p.playedAt) > MaxLag):
+// isPast reports whether the viewer has already got further into the source than a chunk, under another run.
+// A run on another clock can overlap the last one only if there are two origins, and it comes soon.
+func (p *Player) isPast(now unit.Instant, c *chunk.Chunk) bool {
+	twoOrigins := p.TwoOrigins || !chunk.SameOrigin(p.Played, c.Seq)
+	if !p.Admitted() || c.Run != p.run && (!twoOrigins || now.Sub(p.playedAt) > MaxLag) {
 		return false
-	case c.Run != p.run && p.signed.Sub(c.Time).Abs() > MaxLag:
-		began := now.Add(-p.Clock.age(now, c.Time))
-		return now.Sub(p.playedAt) < leastSkip || p.Clock.Run == c.Run && began.Sub(p.began.Add(p.doubt)) < midChunk
 	}
-	last := chunk.Moment{Seq: p.Played, Time: p.signed}
-	if c.Moment().InDoubt(last) {
-		return uint32(media.Fingerprint(c.Bytes())) == uint32(media.Fingerprint(p.newest.Bytes())) // the half for the pictures
-	}
-	return c.Moment().Repeats(last)
+	return p.recent.Covers(c, p.Clock.local(now, c.Time).Sub(p.began.Add(p.doubt)))
 }
 
 func (p *Player) play(now unit.Instant, last *chunk.Slice) {
@@ -238,7 +233,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.repeats(now, c) {
+	if err != nil || p.isPast(now, c) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()
@@ -253,7 +248,8 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		p.sink.Gap(p.Played+1, seq-1)
 	}
 	p.Played, p.run, p.signed, p.began = seq, c.Run, c.Time, now.Add(-p.lag)
-	p.Chunks, p.playedAt, p.newest = p.Chunks+1, now, c
+	p.Chunks, p.playedAt = p.Chunks+1, now
+	p.recent.Add(c)
 	p.sink.Play(c)
 }
 

@@ -30,6 +30,15 @@ type Take struct {
 	print uint64
 	dated unit.Instant // by this origin's feed alone
 	came  unit.Instant
+	ended unit.Instant // when the next one came, or never
+	// settled says that one of the origins has signed it or decided not to. seq is the number under which this one showed it, or zero.
+	settled bool
+	seq     uint64
+}
+
+// FreshSince reports whether a whole take ended after the given time, and can still reach viewers in time.
+func (t *Take) FreshSince(now, since unit.Instant) bool {
+	return t.ended >= since && now.Sub(t.Made) <= oldestBacklog
 }
 
 // Signed tells of a chunk that the other origin has signed.
@@ -68,11 +77,12 @@ func (b *Buffer) Begin(now unit.Instant, st Start) *Take {
 		b.skew.reconnected(now)
 	}
 	b.interrupted = false
-	t := &Take{Start: st, dated: st.Made, came: now}
+	t := &Take{Start: st, dated: st.Made, came: now, ended: unit.Never}
 	t.Later, t.MaybeLater = max(0, b.skew.later()), b.skew.maybeLater(now)
 	t.Made = t.Made.Add(-t.Later)
 	if n := len(b.takes); n > 0 {
 		last := b.takes[n-1]
+		last.ended = now
 		if t.Bytes = make([]byte, 0, len(last.Bytes)*5/4); last.Whole && last.Place != 0 {
 			t.Place = last.Place + 1
 		}

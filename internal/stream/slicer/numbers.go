@@ -1,6 +1,7 @@
 package slicer
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -56,6 +57,7 @@ type numbers struct {
 	seq uint64    // of the next chunk
 	// first is the lowest number of the present epoch.
 	first uint64
+	after uint64 // chain.Record.After
 
 	reserve func(uint64)
 	random  *rand.Rand
@@ -83,18 +85,33 @@ func newNumbers(now unit.Instant, cfg *Config) numbers {
 		}
 	}
 	if s := cfg.Succeeds; s != nil {
-		place := s.Place
-		if place == 0 || place >= chunk.Places-1 {
-			place = n.randomPlace()
-		}
-		n.begin(n.epochAbove(max(n.floor, s.Epoch)), place)
+		n.succeed(n.floor, s)
 	}
 	return n
+}
+
+// succeed begins an epoch above floor, which goes on from another as planned.
+func (n *numbers) succeed(floor uint32, s *Succession) {
+	place := s.Place
+	if place == 0 || place >= chunk.Places-1 {
+		place = n.randomPlace()
+	}
+	n.knowOf(s.Epoch)
+	n.begin(n.epochAbove(max(floor, s.Epoch)), place)
+	n.after = cmp.Or(s.after, n.after)
+}
+
+// knowOf notes that the next epoch comes after this one. No chunk has place zero, so that claims to continue none.
+func (n *numbers) knowOf(epoch uint32) {
+	if epoch > chunk.EpochOf(n.after) {
+		n.after = chunk.Number(epoch, 0)
+	}
 }
 
 // avoid makes sure that the run, which has not started yet, will start past t.
 func (n *numbers) avoid(t usedNumber) {
 	n.floor = max(n.floor, usedNumber{t.seq, max(t.at, n.began)}.floorAt(n.startAt))
+	n.knowOf(chunk.EpochOf(t.seq))
 	n.knowsEarlierRun, n.clockSetBack = true, n.clockSetBack || t.at > n.startAt || t.at < n.began
 }
 
@@ -139,6 +156,7 @@ func (n *numbers) shown(now unit.Instant, t usedNumber) bool {
 	if chunk.EpochOf(t.seq) < n.pos.Epoch() {
 		return false
 	}
+	n.knowOf(chunk.EpochOf(t.seq))
 	floor := t.floorAt(now)
 	if age := now.Sub(t.at); age < leastAge || age > mostAge {
 		floor = n.leap(chunk.EpochOf(t.seq))

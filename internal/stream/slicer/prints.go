@@ -32,3 +32,8 @@ func (h history) repeats(print uint64) bool {
 func (k *skew) same(a, b uint64) bool {
 	return a == b || SamePictures(a, b) && !k.ownPast.repeats(a) && !k.otherPast.repeats(a)
 }
+
+// has reports whether one of a history's chunks may be taken for the same second.
+func (k *skew) has(h history, print uint64) bool {
+	return slices.ContainsFunc(h, func(d dated) bool { return k.same(d.print, print) })
+}

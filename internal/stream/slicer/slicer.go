@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -57,6 +58,9 @@ type Slicer struct {
 	// Dropped counts chunks over the budget, Late those that were hidden because the
 	// source was late, and Jumps the times that Shown moved the numbers on.
 	Dropped, Late, Jumps int
+	// Each chunk is signed with what Record and Counts then say. The Slicer fills in Record.After.
+	Record *chain.Record
+	Counts func() chunk.Counts
 
 	cfg     Config
 	numbers numbers
@@ -75,7 +79,6 @@ type Slicer struct {
 
 	open       *openChunk   // nil between chunks, and while one is being dropped
 	unnumbered []*openChunk // whole, but the run has yet to start
-	released   []released   // oldest first
 	notes      sentNotes
 }
 
@@ -100,6 +103,7 @@ func (c *openChunk) sign(signer chunk.Signer) *chunk.Chunk {
 // New returns a Slicer whose numbers are past all that cfg knows to be used.
 func New(now unit.Instant, cfg Config) *Slicer {
 	s := &Slicer{cfg: cfg, numbers: newNumbers(now, &cfg), idle: true, seenAt: now}
+	s.Record, s.Counts = new(chain.Record), func() chunk.Counts { return chunk.Counts{} }
 	if cfg.Ended {
 		s.airtime.end(0)
 	}
@@ -164,7 +168,7 @@ func (s *Slicer) noteStart(now unit.Instant, st Start) {
 
 // header returns that of the chunk with the next number.
 func (s *Slicer) header(st Start) chunk.Header {
-	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made}
+	h := chunk.Header{Run: s.cfg.Run, Seq: s.numbers.seq, Time: st.Made, Link: s.link()}
 	if st.Keyframe {
 		h.Flags |= chunk.Keyframe
 	}
@@ -172,6 +176,13 @@ func (s *Slicer) header(st Start) chunk.Header {
 		h.Flags |= chunk.Unseen
 	}
 	return h
+}
+
+// link returns the run's record.
+func (s *Slicer) link() chunk.Link {
+	record := *s.Record
+	record.After = s.numbers.after
+	return record.Link()
 }
 
 // Epoch returns the run's rank, or zero while a restarted origin listens.
@@ -224,6 +235,7 @@ func (s *Slicer) SignChunk() *chunk.Chunk {
 	if s.open == nil || s.open.header.Seq == 0 || s.open.waits != nil {
 		return nil
 	}
+	s.open.header.Counts = s.Counts()
 	return s.open.sign(s.cfg.Signer)
 }
 
@@ -247,7 +259,6 @@ func (s *Slicer) EndChunk(now unit.Instant) {
 func (s *Slicer) release(now unit.Instant) {
 	whole := s.SignChunk()
 	s.sign(now, whole)
-	s.noteReleased(now, s.open)
 	s.open = nil
 	s.numbers.next()
 	s.cfg.OnChunk(whole)

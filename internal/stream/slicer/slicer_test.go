@@ -131,7 +131,7 @@ func TestSlicesAreWholeAndInOrder(t *testing.T) {
 			r.wait(time.Second)
 		}
 		for i, s := range r.slices {
-			if s.Pos != chunk.FirstPos(1)+chunk.Pos(i) || len(s.Raw) > sliceSize+chunk.TrailerSize || i > 0 && s.Time.Sub(r.slices[i-1].Time) > tickAfter+holdFor {
+			if s.Pos != chunk.FirstPos(1)+chunk.Pos(i) || len(s.Raw) > sliceSize+chunk.TrailerSize+len(r.chunks[0].Link) || i > 0 && s.Time.Sub(r.slices[i-1].Time) > tickAfter+holdFor {
 				t.Fatalf("slice %d is %+v, of %d bytes", i, s.SliceHeader, len(s.Raw))
 			}
 		}

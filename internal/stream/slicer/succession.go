@@ -24,6 +24,7 @@ type Succession struct {
 	// Place is that of the run's first chunk. With zero, its chunks do not continue the last run's.
 	Place uint32
 
+	after          uint64 // the chunk that the run continues, if it has found that in its own source
 	unshown, shown []*Take
 	// counted says that the run waits for the take with its Place, if the buffer has yet to get that.
 	counted bool
@@ -48,6 +49,9 @@ func (b *Buffer) Succeed(now unit.Instant, epoch uint32, lacked uint64, began un
 	found := !s.counted && last >= 0 && lacked == b.Newest().Seq+1
 	if found {
 		next = last + 1
+	}
+	if found || s.counted {
+		s.after = lacked - 1
 	}
 	from := next
 	// The replay can change origins only at a keyframe, so the run's chunks in the archive begin with one if they can.
@@ -115,6 +119,26 @@ func (s *Slicer) Resume(now unit.Instant) {
 	plan.unshown, plan.shown = nil, nil
 }
 
+// GoOnAbove has a run that has started succeed itself, in an epoch above the given one. It begins with the takes that it has
+// given its last numbers to, at the same places, so viewers miss none and play none twice. It does nothing while a chunk is about to be released.
+func (s *Slicer) GoOnAbove(now unit.Instant, epoch uint32, takes []*Take) {
+	n := &s.numbers
+	from, first := len(takes), n.seq
+	switch c := s.shown(); {
+	case c != nil && (c.whole != nil || from == 0 || takes[from-1].Whole):
+		return
+	case c != nil:
+		from, s.open = from-1, nil
+	case s.open != nil || s.cfg.Ended:
+		from, takes = 0, nil
+	}
+	for from > 0 && takes[from-1].Whole && takes[from-1].seq != 0 && takes[from-1].seq == first-1 {
+		from, first = from-1, first-1
+	}
+	n.succeed(usedNumber{1, n.began}.floorAt(now), &Succession{Epoch: epoch, Place: chunk.PlaceOf(first), after: first - 1})
+	s.signTakes(now, takes[from:], false)
+}
+
 // CatchUp signs chunks that have waited in a Buffer. The source's open chunk, if it is among them, stays open.
 func (s *Slicer) CatchUp(now unit.Instant, takes []*Take) { s.signTakes(now, takes, false) }
 
@@ -132,10 +156,23 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 		} else {
 			s.idle = false
 		}
-		if s.Write(now, t.Bytes); t.Whole {
+		s.Took(t)
+		s.Write(now, t.Bytes)
+		if t.Whole {
 			s.EndChunk(now)
 		}
 		s.beganAt = t.came // or the next chunk would seem to catch up, and be passed over
+	}
+}
+
+// Took notes that a take is the chunk which has just begun. A nil one is ignored.
+func (s *Slicer) Took(t *Take) {
+	if t == nil {
+		return
+	}
+	t.settled, t.seq = true, 0
+	if s.shown() != nil {
+		t.seq = s.numbers.seq
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *Slicer) endHidden() {
 
 // number gives a hidden chunk the next number.
 func (s *Slicer) number(c *openChunk) {
-	c.header.Seq, c.whole = s.numbers.seq, nil
+	c.header.Seq, c.header.Link, c.whole = s.numbers.seq, s.link(), nil
 	s.numbers.next()
 }
 

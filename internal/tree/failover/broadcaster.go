@@ -3,6 +3,7 @@
 package failover
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/stream/slicer"
@@ -39,6 +41,8 @@ type BroadcasterConfig struct {
 	OnDecisions func(decision.Set)
 	// Recall, if set, takes the newest slices of other runs' notes that viewers have, while the other origin is not heard. It must not block.
 	Recall func(*chunk.Slice)
+	// Counter, if set, is what gives chunks their counts in Label and Retime.
+	Counter Counter
 	// OnOthersChunk, if set, takes the other origin's chunks while the node stands by. It must not block.
 	OnOthersChunk func(*chunk.Chunk)
 	// OnDuty, if set, is told when the node takes over or stands by, and why. It must not block.
@@ -73,6 +77,10 @@ type Broadcaster struct {
 
 	service service
 
+	record      chain.Record
+	signedRun   uint64 // the last clock under which this node has begun a run
+	missedEpoch uint32 // the last in which it has archived seconds that the other origin missed
+
 	takeovers  int
 	releasedAt unit.Instant // when this node last released a chunk
 }
@@ -83,6 +91,7 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	seed[0]++ // not the stream that the first role draws from
 	b := &Broadcaster{cfg: cfg, env: env, random: rand.New(rand.NewChaCha8(seed)), relay: new(tree.Roles)}
 	b.clock.last = now
+	b.cfg.Counter = cmp.Or[Counter](cfg.Counter, noCounter{})
 	b.partner = partner{cfg: &b.cfg, mask: b.random.Uint64(), describe: b.describe, post: func(now unit.Instant, to netip.AddrPort, m *wire.Beacon) {
 		b.relay.Node().Conns.SendPlain(now, to, m)
 	}}
@@ -91,6 +100,8 @@ func NewBroadcaster(now unit.Instant, cfg BroadcasterConfig, env tree.Env) *Broa
 	b.cfg.Reserve = func(seq uint64) {
 		b.evidence.noteEpoch(chunk.EpochOf(seq))
 		b.ending.own = append(b.ending.own, chunk.EpochOf(seq))
+		b.signedRun = b.clock.run
+		b.partner.hurry()
 		cfg.Reserve(seq)
 	}
 	b.service.cookie = b.random.Uint64() | 1
@@ -111,6 +122,10 @@ func (b *Broadcaster) act(now unit.Instant, cfg tree.OriginConfig, lead tree.Lea
 	lead.Run, lead.Pair, lead.Shown = b.clock.run, b.pair, b.shown
 	b.viewer, b.origin = nil, b.relay.Act(now, cfg, signing{b.env, b}, lead)
 	b.clock.run = b.origin.Run()
+	if b.origin.Slicer.Epoch() != 0 {
+		b.signedRun = b.clock.run
+	}
+	b.origin.Slicer.Record, b.origin.Slicer.Counts = &b.record, b.cfg.Counter.Counts
 }
 
 // signing is the Env of a Broadcaster that acts.
@@ -186,9 +201,11 @@ func (b *Broadcaster) takeOver(now unit.Instant, why Cause) {
 	cfg, e := b.cfg.OriginConfig, &b.evidence
 	cfg.Restarted = true
 	lacked, began := e.resumeAt(now, why)
-	plan := b.Feed.buffer.Succeed(now, e.epoch, lacked, began, why == OriginSilent || why == OriginLeft)
+	plan := b.Feed.buffer.Succeed(now, b.highestEpoch(), lacked, began, why == OriginSilent || why == OriginLeft)
 	if e.newest.Run != b.clock.run && e.newest.Pos.Epoch() == e.epoch {
+		former := b.clock.run
 		b.clock.run = 0 // viewers are on a clock that this node has not been set by
+		b.meet(former, 0)
 	}
 	b.act(now, cfg, tree.Lead{Plan: plan, Reached: true}) // by the other origin, or by a witness
 	e.since, e.led = now, true

@@ -50,7 +50,11 @@ func (b *Broadcaster) wake(local unit.Instant) unit.Instant {
 
 // setClock follows the acting origin's time, and returns it.
 func (b *Broadcaster) setClock(now unit.Instant, m *wire.Beacon, trip time.Duration) unit.Instant {
+	former := b.clock.run
 	step := b.clock.follow(now, m, trip)
+	if former != m.Run {
+		b.leaveClock(former, step)
+	}
 	if step == 0 {
 		return now
 	}

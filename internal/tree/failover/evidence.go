@@ -22,7 +22,6 @@ const (
 	OriginLeft   Cause = "the other origin is stopping"
 	SourceLost   Cause = "the other origin has no source"
 	Unreached    Cause = "viewers do not reach the other origin"
-	NobodyActs   Cause = "both origins were standing by"
 	HandBack     Cause = "this origin is healthy again, and is the stronger"
 	Relief       Cause = "the other origin cannot feed all its viewers, and this one is the stronger"
 	Outranked    Cause = "the other origin has a later run"
@@ -156,10 +155,7 @@ func (e *evidence) causeToTakeOver(now unit.Instant, v *tree.Viewer) Cause {
 		return OriginLeft
 	case e.confirmsSilence(now, values):
 		return OriginSilent
-	case !talking:
-	case p.last.Duty == wire.StandingBy && now.Sub(max(p.dutyAt, e.since)) > tuning.LoneWitnessAfter && e.comesFirst(now):
-		return NobodyActs
-	case p.last.Duty != wire.Acting:
+	case !talking || p.last.Duty != wire.Acting:
 	case e.unreached(now):
 		return Unreached
 	case e.cfg.Ended:

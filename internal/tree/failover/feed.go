@@ -14,6 +14,9 @@ import (
 // backlogFor is how long after a freeze the source's bytes may be ones that waited.
 const backlogFor = 400 * time.Millisecond
 
+// A new connection whose first chunk begins over missedAfter behind the last one may have missed a chunk.
+const missedAfter = 1500 * time.Millisecond
+
 // watchedFor is how long after its last word a child still counts as watching.
 const watchedFor = 1500 * time.Millisecond
 
@@ -34,7 +37,8 @@ type Feed struct {
 	// heldPrint is that chunk's fingerprint, and waiting has the chunks of a new connection, which wait behind it.
 	heldPrint uint64
 	waiting   []*slicer.Take
-	connected bool // the next chunk is the first of a new connection
+	beganAt   unit.Instant // when the last chunk without timestamps did
+	connected bool         // the next chunk is the first of a new connection
 	// The source has been writing from steadySince to wroteAt, with no pause of SourceLostAfter.
 	steadySince, wroteAt unit.Instant
 	forgotAt             unit.Instant  // when the buffer was last emptied, because the broadcast was ended
@@ -51,7 +55,7 @@ func (f *Feed) shift(step time.Duration) {
 	f.cadence.Shift(step)
 	if f.wroteAt != 0 {
 		f.steadySince, f.wroteAt, f.ownRhythmAt = f.steadySince.Add(step), f.wroteAt.Add(step), f.ownRhythmAt.Add(step)
-		f.forgotAt = f.forgotAt.Add(step)
+		f.forgotAt, f.beganAt = f.forgotAt.Add(step), f.beganAt.Add(step)
 	}
 }
 
@@ -99,7 +103,19 @@ func (f *Feed) Connected() {
 // BeginChunk starts a chunk of a source that has no timestamps. Write, SignChunk, EndChunk and AbortChunk are those of slicer.Slicer, in either role.
 func (f *Feed) BeginChunk(local unit.Instant, keyframe bool) {
 	now := f.node.wake(local)
+	if f.connected && !f.brokenOff && f.beganAt != 0 && now.Sub(f.beganAt) > missedAfter && f.node.partner.present(now) && f.node.partner.last.Steady {
+		f.noteHole()
+	}
 	f.begin(now, f.cadence.Begin(now, keyframe))
+	f.beganAt = now
+}
+
+// noteHole is for a source that has no timestamps to show what it has sent while it was not connected. The other origin's has gone on meanwhile.
+func (f *Feed) noteHole() {
+	f.buffer.Interrupted()
+	if s := f.slicer(); s != nil {
+		s.Skip()
+	}
 }
 
 // BeginTimed starts a chunk that its source has dated, on the machine's clock.
@@ -127,15 +143,18 @@ func (f *Feed) begin(now unit.Instant, st slicer.Start) {
 	if now.Sub(f.node.partner.heardAt) < tuning.StalledAfter {
 		f.audience = f.node.relay.Node().Bulletins.Newest.Watching
 	}
+	var take *slicer.Take
 	if f.node.partner.paired() {
-		take := f.buffer.Begin(now, st)
+		take = f.buffer.Begin(now, st)
 		st, f.onAir = take.Start, f.node.origin == nil || f.node.origin.Slicer.Wants(take)
 		f.forgetIfEnded()
 	}
 	if s := f.slicer(); s != nil {
 		st.Unseen = !f.watched(now) || f.partedFromAudience(now)
 		s.Begin(now, st)
+		s.Took(take)
 	}
+	f.node.archiveMissed(now)
 }
 
 // watched reports whether anybody gets what this node signs. Just after a takeover, viewers are still on their way.

@@ -9,6 +9,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/slicer"
 	"umbra/internal/tree/local"
 	"umbra/internal/tuning"
 )
@@ -50,6 +51,8 @@ type service struct {
 	rivalAt unit.Instant
 	// holds says that this node serves the audience and the rival does not.
 	holds bool
+	// awaitsLeap says that the rival's counts for gateways are still below this run's.
+	awaitsLeap bool
 }
 
 // fed counts the children that were heard lately.
@@ -167,7 +170,9 @@ func (b *Broadcaster) meetRival(now unit.Instant, m *wire.Beacon) {
 	}
 	// A rival that took this run's audience and has no source would only give it back, and may never get the seconds between.
 	stranded := source && !theirSource && m.TookOver && m.Run == b.clock.run
-	if !b.service.holds || fed == 0 && !stranded {
+	// Gateways on this side lose nothing if the rival has leapt above this run's counts before they move.
+	b.service.awaitsLeap = fed > 0 && source && m.Counts.Sequence != 0 && !m.Counts.Clears(b.cfg.Counter.Counts())
+	if !b.service.holds && !b.service.awaitsLeap || fed == 0 && !stranded {
 		b.standBy(now)
 	}
 }
@@ -180,31 +185,29 @@ func (b *Broadcaster) settleRivalry(now unit.Instant) {
 		s.rival = 0
 	case s.holds:
 		// The rival's viewers must get nothing that this run made after an end that it has yet to hear of.
-		if b.partner.agrees() && now.Sub(b.releasedAt) >= tuning.HandBackDrain && b.origin.Slicer.Outrank(now, s.rival, b.owed(now)) {
-			s.rival = 0
-			b.partner.hurry()
+		if b.partner.agrees() && now.Sub(b.releasedAt) >= tuning.HandBackDrain {
+			b.origin.Slicer.GoOnAbove(now, b.highestEpoch(), b.owed(now))
 		}
+	case s.awaitsLeap && now.Sub(s.rivalAt) < tuning.PartnerLostAfter:
 	case now.Sub(s.rivalAt) > tuning.SecondThought:
 		b.standBy(now)
 	}
 }
 
-// owed counts the chunks to sign again for the rival's viewers, who never return to an earlier epoch. This node's
-// own viewers are sent them too, so if those are more, it does so only for a short hole.
-func (b *Broadcaster) owed(now unit.Instant) int {
-	m := &b.partner.last
-	if m.Reached == 0 || m.Run != b.clock.run {
-		return 0
+// owed returns the chunks to sign again: the open one, and those that the rival's viewers lack and can still play in time. They never
+// return to an earlier epoch. This node's own viewers are sent them too, so if those are more, it does so only for a short hole.
+func (b *Broadcaster) owed(now unit.Instant) []*slicer.Take {
+	m, takes := &b.partner.last, b.Feed.buffer.Takes()
+	since := b.partner.stoodAt.Add(-tuning.LateAtTakeover)
+	lacked := slices.DeleteFunc(slices.Clone(takes), func(t *slicer.Take) bool {
+		shown := chunk.EpochOf(m.Seq) == m.Epoch && t.Made.Sub(m.Began) < time.Second/2
+		return t.Whole && (shown || !t.FreshSince(now, since))
+	})
+	open := slices.DeleteFunc(takes, func(t *slicer.Take) bool { return t.Whole })
+	if m.Reached == 0 || m.Run != b.clock.run || len(lacked)-len(open) > tuning.ReliefChunks && int(m.Reached) < b.fed(now) {
+		return open
 	}
-	var shown unit.Instant
-	if chunk.EpochOf(m.Seq) == m.Epoch {
-		shown = m.Began
-	}
-	missed := b.origin.Slicer.Missed(now, b.partner.stoodAt.Add(-tuning.LateAtTakeover), shown)
-	if missed > tuning.ReliefChunks && int(m.Reached) < b.fed(now) {
-		return 0
-	}
-	return missed
+	return lacked
 }
 
 // unreached reports whether viewers reach this node, which stands by, and not the origin that acts. A viewer

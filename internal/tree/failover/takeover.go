@@ -51,6 +51,7 @@ func (b *Broadcaster) readNotes(now unit.Instant) {
 
 // onAsk takes what a question shows of the other origin, and reports whether the node's role should answer it.
 func (b *Broadcaster) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) (answer bool) {
+	b.hearCounts(now, m.Played)
 	news := m.Newest != nil && (b.origin == nil || m.Newest.Epoch() > b.origin.Slicer.Epoch())
 	// A restarted origin gives nobody its clock while it may yet hear that the other one acts.
 	hushed := b.duty() == wire.Listening && (b.partner.rumour && b.partner.heardAt == 0 || len(b.cfg.Origins) > 1 && now.Sub(b.evidence.since) < 2*tuning.BeaconEvery)
@@ -112,11 +113,15 @@ func (b *Broadcaster) onBeacon(now unit.Instant, from netip.AddrPort, m *wire.Be
 // followPartner acts on a beacon that is no replay.
 func (b *Broadcaster) followPartner(now unit.Instant, m *wire.Beacon, trip time.Duration, moved bool) {
 	b.mergeDecisions(now, m)
+	b.compareRuns(now, m)
 	if m.Duty != wire.Acting {
 		if b.origin != nil && m.Epoch > b.origin.Slicer.Epoch() {
 			b.origin.Slicer.Shown(now, chunk.SliceHeader{Seq: chunk.Number(m.Epoch, 1), Time: now})
 		}
 		b.evidence.noteEpoch(m.Epoch)
+		if m.Duty == wire.StandingBy && b.viewer != nil && b.evidence.comesFirst(now) {
+			b.evidence.hear(witness{addr: b.partner.addr, at: now, ofArchive: true}) // it gets nothing either
+		}
 		return
 	}
 	if b.meetRival(now, m); b.origin != nil {
@@ -150,7 +155,10 @@ func (b *Broadcaster) describe(now unit.Instant) wire.Beacon {
 		From: b.cfg.Self, Duty: b.duty(), Backup: b.cfg.Backup, Run: b.clock.run, Time: now, Wall: b.wallTime(now), Epoch: b.evidence.epoch,
 		Upload: b.cfg.Upload, Silence: b.Feed.silence(now), InStep: b.Feed.buffer.Ready(),
 		Seq: signed.Seq, Began: signed.Time, Print: signed.Print, Decided: b.cfg.Decisions.Digest(),
-		Reached: uint16(b.reached(now)), TookOver: b.takeovers > 0, Steady: b.hasSteadySource(now),
+		Reached: uint16(b.reached(now)), TookOver: b.takeovers > 0, Steady: b.hasSteadySource(now), Counts: b.cfg.Counter.Counts(),
+	}
+	if met := b.record.Met; len(met) > 0 {
+		m.MetRun, m.MetAhead = met[len(met)-1].Run, met[len(met)-1].Ahead
 	}
 	var furthest chunk.Pos
 	for _, ch := range b.relay.Down().Children.Progress() {

@@ -23,7 +23,8 @@ type wallClock struct {
 }
 
 // FollowWallClock takes a reading of the wall clock. If that has been set since the start, or the other origin's agrees with it, the
-// broadcast's clock follows, as soon as that costs no second of the show. It returns the correction that is still waiting, or zero.
+// broadcast's clock follows, as soon as that costs no second of the show. Until then, chunks carry the correction for the archive's readers.
+// It returns the correction that is still waiting, or zero.
 func (b *Broadcaster) FollowWallClock(local, wall unit.Instant) (waiting time.Duration) {
 	now, w, other := b.wake(local), &b.wall, &b.partner.last
 	w.lead = wall.Sub(local)
@@ -31,9 +32,13 @@ func (b *Broadcaster) FollowWallClock(local, wall unit.Instant) (waiting time.Du
 	seconded := b.partner.present(now) && other.Run == b.clock.run && (other.Wall.Sub(other.Time)-off).Abs() < leastCorrection/2
 	switch {
 	case off.Abs() < leastCorrection:
+		b.record.Correction = 0
 	case (w.lead-w.settled).Abs() < leastCorrection && !seconded:
 		return 0
 	case b.duty() != wire.Acting || b.service.rival != 0 || b.Feed.silence(now) < correctAfter:
+		if (off - b.record.Correction).Abs() > leastCorrection/2 {
+			b.record.Corrected, b.record.Correction = true, off
+		}
 		return off
 	default:
 		b.correctClock(now, off)
@@ -52,7 +57,10 @@ func (b *Broadcaster) correctClock(now unit.Instant, step time.Duration) {
 	reached := b.origin.Reached()
 	b.Feed.dropped += b.origin.Slicer.Dropped
 	b.Feed.buffer.Clear()
+	former := b.clock.run
 	b.clock = sharedClock{offset: b.clock.offset + step, last: now.Add(step)}
+	b.leaveClock(former, step)
+	b.record.Corrected = true
 	now = b.stepTimers(now, step)
 	cfg := b.cfg.OriginConfig
 	cfg.Restarted, cfg.Seed = true, b.freshSeed()

@@ -261,6 +261,9 @@ func (a *asker) send(now unit.Instant, q question) {
 			m.Answered = max(ago, time.Millisecond)
 		}
 		q.shown = u.Witness()
+		if c := u.player.Newest(); c != nil && c.Counts.Sequence != 0 {
+			m.Played = c.SignedHeader()
+		}
 		m.Ticket, m.Newest, m.Failed, a.failed = a.ticket, q.shown, a.failed, nil
 		u.counter.addTo(now, m)
 	}

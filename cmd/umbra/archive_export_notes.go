@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"umbra/internal/stream/chain"
+)
+
+var noteTexts = map[chain.Kind]string{
+	chain.Fork:      "two origins had different pictures at once. The file has these, and then the other origin's",
+	chain.Repeat:    "their pictures come twice. A recording was played again, or two origins that never met had different clocks",
+	chain.Unordered: "they are dated before chunks with lower numbers, and no origin knew which came first. Choose with --order time or --order number",
+	chain.Unaired:   "left out, because the audience had the other origin's pictures then. Give these numbers to --from and --to to export them",
+	chain.Rivals:    "left out, because two origins that ran on one key have used the same numbers. 'umbra archive get --stream' fetches both",
+}
+
+// parseOrder reads --order. It reports whether the user has chosen one.
+func parseOrder(text string) (order chain.Order, chosen bool, err error) {
+	switch strings.ToLower(strings.TrimSpace(text)) {
+	case "":
+		return chain.ByNumber, false, nil
+	case "number", "numbers":
+		return chain.ByNumber, true, nil
+	case "time", "date":
+		return chain.ByDate, true, nil
+	}
+	return order, false, fmt.Errorf("--order is time or number, not %q", text)
+}
+
+// reportNotes prints where the show is not plain. It returns an error if the file lacks seconds that were on air, or may have them out of order.
+func (p *picked) reportNotes(notes []chain.Note, orderChosen bool) (doubt error) {
+	for _, n := range notes {
+		switch {
+		case n.Kind == chain.Unordered && orderChosen:
+			continue
+		case n.Kind == chain.Unordered:
+			doubt = errors.New("the file was written by the chunks' numbers, but their true order is unknown")
+		case n.Kind == chain.Rivals:
+			doubt = errors.New("the file was written, but lacks chunks that may have been on air")
+		}
+		event := map[string]any{"event": n.Kind, "from": n.From, "to": n.To, "chunks": n.To - n.From + 1}
+		p.flags.print(p.cmd, event, "chunks %d to %d: %s", n.From, n.To, noteTexts[n.Kind])
+	}
+	return doubt
+}
+
+// reportGaps prints the numbers from first to last that were not written, and returns how many gaps they make.
+func (p *picked) reportGaps(written []uint64, first, last uint64) (gaps int) {
+	slices.Sort(written)
+	next := first
+	for _, seq := range append(written, last+1) {
+		if seq > next {
+			gaps++
+			p.flags.print(p.cmd, map[string]any{"event": "gap", "from": next, "to": seq - 1}, "gap: chunks %d to %d", next, seq-1)
+		}
+		next = seq + 1
+	}
+	return gaps
+}

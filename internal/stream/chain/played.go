@@ -1,0 +1,59 @@
+package chain
+
+import (
+	"time"
+
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
+)
+
+// remembered is how many chunks a viewer compares with those of a new run. They are as many seconds as it may be from live.
+const remembered = 8
+
+// Played is the last chunks that a viewer has played. Unlike a replay, a viewer cannot keep both sides of a fork, and must never go back.
+type Played struct {
+	chunks [remembered]*chunk.Chunk // newest first
+	prints [remembered]uint64       // zero until they are needed
+}
+
+// Add takes the next chunk that was played.
+func (p *Played) Add(c *chunk.Chunk) {
+	copy(p.chunks[1:], p.chunks[:])
+	copy(p.prints[1:], p.prints[:])
+	p.chunks[0], p.prints[0] = c, 0
+}
+
+// Newest returns the last chunk, or nil.
+func (p *Played) Newest() *chunk.Chunk { return p.chunks[0] }
+
+// Covers reports whether a chunk with a higher number is no further into the source than the newest.
+// By the viewer's own clock it began so much later, which counts only if the two runs have different clocks.
+func (p *Played) Covers(c *chunk.Chunk, later time.Duration) bool {
+	last, next := p.Newest().Moment(), c.Moment()
+	switch {
+	case c.Run != p.Newest().Run:
+		return later < halfChunk || later < maxApart && p.hasTwin(c)
+	case chunk.EpochOf(next.Seq) == chunk.EpochOf(last.Seq):
+		return false
+	case next.InDoubt(last):
+		return p.hasTwin(c)
+	}
+	return next.Repeats(last) || !next.CountsLike(last) && next.Time.Sub(last.Time) < maxApart && p.hasTwin(c)
+}
+
+// hasTwin reports whether just one of the chunks has the pictures of c. If several do, as with a title card, the sound decides.
+func (p *Played) hasTwin(c *chunk.Chunk) bool {
+	print, samePictures, sameSound := media.Fingerprint(c.Bytes()), 0, 0
+	for i, old := range p.chunks {
+		if old != nil && p.prints[i] == 0 {
+			p.prints[i] = media.Fingerprint(old.Bytes())
+		}
+		if uint32(p.prints[i]) == uint32(print) {
+			samePictures++
+		}
+		if p.prints[i] == print {
+			sameSound++
+		}
+	}
+	return samePictures == 1 || sameSound == 1
+}

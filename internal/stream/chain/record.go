@@ -1,0 +1,85 @@
+// Package chain says how the runs of a broadcast fit together. Each run signs a Record into every chunk, and
+// all who read the show, live or from the archive, ask this package which chunks hold the same second and which comes first.
+//
+// A second that was on air is left out only for a twin. Where the records show none, both sides are kept, and a Note names them.
+package chain
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"umbra/internal/base/bounded"
+	"umbra/internal/stream/chunk"
+)
+
+// maxMeetings keeps a Record within chunk.MaxLink.
+const maxMeetings = 3
+
+// Record is what a run says of its place among the others.
+type Record struct {
+	// After is the chunk that the run continues. One that found no such chunk gives the highest number that it knew to be in use, or zero.
+	After uint64
+	// Met has the latest other clocks that have dated chunks, and have been compared with this run's.
+	Met []Meeting
+	// Corrected says that the origin's computer has been set to another time during the show. Correction is then what to add to all dates of this run's clock.
+	Corrected  bool
+	Correction time.Duration
+}
+
+// Meeting says that the clock of another run is so far ahead.
+type Meeting struct {
+	Run   uint64
+	Ahead time.Duration
+}
+
+// Meet adds a meeting, unless the record has one with that run.
+func (r *Record) Meet(m Meeting) {
+	if !slices.ContainsFunc(r.Met, func(old Meeting) bool { return old.Run == m.Run }) {
+		r.Met = bounded.Push(slices.Clone(r.Met), m, maxMeetings)
+	}
+}
+
+// A record is a list of fields: a tag, a byte for the length, and the value. A reader skips the tags that it does
+// not know. So a later version can add, for example, the identity that a sender has given to the second.
+const (
+	tagAfter = 1 + iota
+	tagMeeting
+	tagCorrection
+)
+
+// Link returns the record as a chunk carries it.
+func (r Record) Link() chunk.Link {
+	var link []byte
+	add := func(tag byte, value []byte) { link = append(append(link, tag, byte(len(value))), value...) }
+	add(tagAfter, binary.AppendUvarint(nil, r.After))
+	for _, m := range r.Met {
+		add(tagMeeting, binary.AppendVarint(binary.BigEndian.AppendUint64(nil, m.Run), m.Ahead.Milliseconds()))
+	}
+	if r.Corrected {
+		add(tagCorrection, binary.AppendVarint(nil, r.Correction.Milliseconds()))
+	}
+	return chunk.Link(link)
+}
+
+// RecordOf reads a chunk's link, as far as its fields are whole.
+func RecordOf(link chunk.Link) (r Record) {
+	for len(link) >= 2 && len(link) >= 2+int(link[1]) {
+		tag, value := link[0], []byte(link[2:2+int(link[1])])
+		link = link[2+len(value):]
+		switch {
+		case tag == tagAfter:
+			r.After, _ = binary.Uvarint(value)
+		case tag == tagMeeting && len(value) > 8:
+			r.Met = append(r.Met, Meeting{binary.BigEndian.Uint64(value), milliseconds(value[8:])})
+		case tag == tagCorrection:
+			r.Corrected, r.Correction = true, milliseconds(value)
+		}
+	}
+	return r
+}
+
+func milliseconds(varint []byte) time.Duration {
+	count, _ := binary.Varint(varint)
+	return time.Duration(count) * time.Millisecond
+}

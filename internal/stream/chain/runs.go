@@ -1,0 +1,82 @@
+package chain
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+)
+
+// A second is one chunk, while the show is put together.
+type second struct {
+	Place
+	index  int // in the caller's list
+	run    *run
+	before *second // in its run, or nil
+	// at is its date, on the clock that its run shares with those that it has met. It lasts for length.
+	at     unit.Instant
+	length time.Duration
+	slot   *slot
+}
+
+// A run is the chunks of one epoch.
+type run struct {
+	seconds []second
+	after   uint64 // Record.After
+	rank    int    // in the order in which the runs are merged
+	clock   *clock
+	loops   map[uint32]bool // nil until inLoop needs it
+}
+
+func (r *run) first() *second { return &r.seconds[0] }
+func (r *run) last() *second  { return &r.seconds[len(r.seconds)-1] }
+
+// runsOf parts chunks that are sorted by number, and dates them as their records say.
+func runsOf(seconds []second, clocks Clocks) (runs []*run) {
+	for len(seconds) > 0 {
+		first, count := &seconds[0], 1
+		for count < len(seconds) && seconds[count].Run == first.Run && chunk.EpochOf(seconds[count].Seq) == chunk.EpochOf(first.Seq) {
+			count++
+		}
+		r := &run{seconds: seconds[:count], after: RecordOf(first.Link).After, clock: clocks.of(first.Place)}
+		// Before there were records, only the places showed that a run had found the chunk which it continues.
+		if n := len(runs); first.Link == "" && n > 0 && runs[n-1].clock == r.clock && chunk.Follows(runs[n-1].last().Seq, first.Seq) {
+			r.after = runs[n-1].last().Seq
+		}
+		r.date()
+		runs, seconds = append(runs, r), seconds[count:]
+	}
+	return runs
+}
+
+func (r *run) date() {
+	for i := range r.seconds {
+		s := &r.seconds[i]
+		s.run, s.at, s.length = r, s.Time.Add(-r.clock.ahead), time.Second
+		if i+1 < len(r.seconds) {
+			r.seconds[i+1].before = s
+			s.length = min(s.length, max(0, r.seconds[i+1].Time.Sub(s.Time)))
+		}
+	}
+}
+
+// hasMet reports whether the two runs' dates can be compared: they are of one clock, or a record gives the difference.
+func (r *run) hasMet(other *run) bool { return r.clock.root == other.clock.root }
+
+// beside reports whether r may hold some of the seconds of an earlier run. If they have not met, they must be of different origins, and overlap by their own dates.
+func (r *run) beside(earlier *run) bool {
+	return r.hasMet(earlier) || !chunk.SameOrigin(r.first().Seq, earlier.first().Seq) &&
+		r.first().at < earlier.last().at.Add(halfChunk) && earlier.first().at < r.last().at.Add(halfChunk)
+}
+
+// continues reports whether the record of r puts an earlier run's chunk before all that r showed.
+func (r *run) continues(s *second) bool {
+	return s.Seq <= r.after && chunk.EpochOf(s.Seq) == chunk.EpochOf(r.after)
+}
+
+// mayPrecede reports whether r is dated wholly before a run with lower numbers, and no record says which came first.
+func (r *run) mayPrecede(lower *run) bool {
+	first := r.first()
+	knew := chunk.EpochOf(r.after) >= chunk.EpochOf(lower.first().Seq) || first.Link == "" && chunk.SameOrigin(first.Seq, lower.first().Seq)
+	return !knew && !r.hasMet(lower) && r.last().at < lower.first().at
+}

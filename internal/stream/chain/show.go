@@ -1,0 +1,111 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"umbra/internal/stream/chunk"
+)
+
+// Kind says what a Note is about.
+type Kind string
+
+// The kinds.
+const (
+	// Fork is for chunks of one origin, during which the other had different pictures. Both are kept, these first.
+	Fork Kind = "fork"
+	// Repeat is for chunks whose pictures the show has had from the other origin, which theirs had not met. Both are kept.
+	Repeat Kind = "possible-repeat"
+	// Unordered is for chunks that are dated before some with lower numbers, where no record says which came first.
+	Unordered Kind = "order-unknown"
+	// Unaired is for chunks that are left out because the audience was given others at that time.
+	Unaired Kind = "unaired"
+	// Rivals is for chunks that are left out because another run has used their numbers.
+	Rivals Kind = "rivals"
+)
+
+// A Note names chunks for which the records do not give one plain show.
+type Note struct {
+	Kind Kind   `json:"kind"`
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+}
+
+type notes []Note
+
+func (ns *notes) add(kind Kind, seq uint64) {
+	if n := len(*ns); n > 0 && (*ns)[n-1].Kind == kind && (*ns)[n-1].To+1 == seq {
+		(*ns)[n-1].To = seq
+		return
+	}
+	*ns = append(*ns, Note{kind, seq, seq})
+}
+
+// Order says what decides between runs that have not met.
+type Order bool
+
+// The orders.
+const (
+	ByNumber Order = false
+	ByDate   Order = true
+)
+
+// Show makes one show of chunks that are sorted by number and then by run. It has each second once, and prefers the copy
+// that viewers were given. A hole in one run is filled from another, so the numbers need not rise.
+func Show[C Placed](chunks []C) ([]C, []Note) { return Part(chunks, ClocksOf(chunks), ByNumber) }
+
+// Part is Show for some of the chunks, with the clocks of all.
+func Part[C Placed](chunks []C, clocks Clocks, order Order) (show []C, _ []Note) {
+	chosen, notes := showOf(placesOf(chunks), clocks, order)
+	for _, s := range chosen {
+		show = append(show, chunks[s.index])
+	}
+	return show, notes
+}
+
+func showOf(places []Place, clocks Clocks, order Order) ([]*second, []Note) {
+	var m merger
+	runs := runsOf(m.withUniqueNumbers(places), clocks)
+	if order == ByDate {
+		slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.clock.root.began, b.clock.root.began) })
+	}
+	for i, r := range runs {
+		r.rank = i
+		if order == ByNumber && slices.ContainsFunc(runs[:i], r.mayPrecede) {
+			m.notes = append(m.notes, Note{Unordered, r.first().Seq, r.last().Seq})
+		}
+		m.add(r)
+	}
+	chosen := choose(m.show)
+	if slices.ContainsFunc(runs, func(r *run) bool { return !r.hasMet(runs[0]) }) {
+		m.noteRepeats(chosen)
+	}
+	return chosen, m.notes
+}
+
+// withUniqueNumbers is for two origins that share a key, do not know of each other, and have used the same numbers.
+// Like a viewer, it stays with one run until that has a gap.
+func (m *merger) withUniqueNumbers(places []Place) []second {
+	seconds := make([]second, 0, len(places))
+	var last Place
+	for i, p := range places {
+		if i > 0 && p.Seq <= last.Seq+1 && !p.Follows(last) {
+			m.notes.add(Rivals, p.Seq)
+			continue
+		}
+		seconds, last = append(seconds, second{Place: p, index: i}), p
+	}
+	return seconds
+}
+
+// noteRepeats names what may be a recording that was played again, or one stretch of the source under two clocks.
+func (m *merger) noteRepeats(chosen []*second) {
+	latest := map[uint32]int{}
+	for i, n := range chosen {
+		before, again := latest[n.Print]
+		if s := chosen[before]; again && n.Print != 0 && !n.run.hasMet(s.run) && !chunk.SameOrigin(s.Seq, n.Seq) {
+			m.notes.add(Repeat, n.Seq)
+		}
+		latest[n.Print] = i
+	}
+}

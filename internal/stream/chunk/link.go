@@ -1,0 +1,85 @@
+package chunk
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+)
+
+// MaxLink is the longest Link, in bytes.
+const MaxLink = 128
+
+// Link says how a chunk's run joins the others. Package chain reads and writes it. The first four releases left it empty.
+type Link string
+
+// MarshalBinary has CBOR store a link as bytes, since it is no text.
+func (l Link) MarshalBinary() ([]byte, error) { return []byte(l), nil }
+
+// UnmarshalBinary reads what MarshalBinary gave.
+func (l *Link) UnmarshalBinary(data []byte) error {
+	if len(data) > MaxLink {
+		return errors.New("a chunk's link is too long")
+	}
+	*l = Link(data)
+	return nil
+}
+
+// Counts are what HLS players go by, and so what no later chunk may fall below. They are zero for a source that gives no video.
+type Counts struct {
+	Place     uint32        // of the newest chunk that has them
+	Sequence  uint32        // its number as a segment
+	Stretch   uint32        // its count of breaks
+	Timestamp time.Duration // of the newest picture
+}
+
+// Clears reports whether a player that has had another run's counts can go on with the run that has c.
+// If both number the source alike, the other may be some chunks ahead: viewers pass over those.
+func (c Counts) Clears(other Counts) bool {
+	const mostAhead = 16
+	var ahead uint32
+	if c.Sequence-c.Place == other.Sequence-other.Place && other.Place-c.Place <= mostAhead {
+		ahead = other.Place - c.Place
+	}
+	return c.Stretch >= other.Stretch && c.Sequence+ahead >= other.Sequence && c.Timestamp+time.Duration(ahead+1)*usualLength >= other.Timestamp
+}
+
+const countsSize = 3*4 + 8
+
+func (c Counts) appendTo(b []byte) []byte {
+	for _, count := range [...]uint32{c.Place, c.Sequence, c.Stretch} {
+		b = binary.BigEndian.AppendUint32(b, count)
+	}
+	return binary.BigEndian.AppendUint64(b, uint64(c.Timestamp))
+}
+
+func parseCounts(b []byte) Counts {
+	return Counts{binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:]), time.Duration(binary.BigEndian.Uint64(b[12:]))}
+}
+
+// SignedHeader is the origin's signature for a chunk, and then the bytes that it covers.
+type SignedHeader []byte
+
+// MaxSignedHeader is the longest SignedHeader, in bytes.
+const MaxSignedHeader = ed25519.SignatureSize + fixedSize + countsSize + MaxLink
+
+// SignedHeader returns what proves the chunk's counts without its bytes.
+func (c *Chunk) SignedHeader() SignedHeader { return slices.Concat(c.Sig[:], c.signed()) }
+
+// Counts returns those that the header claims, or zero. Only Verify shows that they are true.
+func (s SignedHeader) Counts() Counts {
+	const start = ed25519.SignatureSize + fixedSize
+	if len(s) < start+countsSize {
+		return Counts{}
+	}
+	return parseCounts(s[start:])
+}
+
+// Verify checks that the origin signed the header.
+func (s SignedHeader) Verify(v Verifier) error {
+	if len(s) < ed25519.SignatureSize {
+		return ErrForged
+	}
+	return v.Statement(chunkDomain, s[ed25519.SignatureSize:], [ed25519.SignatureSize]byte(s))
+}

@@ -1,0 +1,69 @@
+package media
+
+import (
+	"time"
+
+	"umbra/internal/stream/chunk"
+)
+
+// leapBy is how many segments, and seconds, a leap goes beyond another run's counts. That run may be making more meanwhile.
+const leapBy = 2
+
+// Counter gives an origin's chunks all three counts that HLS players go by. When it hears that another
+// run has used higher ones, it leaps above them at the next keyframe, and marks that chunk as a break.
+type Counter struct {
+	Numbering Numbering
+	Timeline  Timeline
+
+	floor chunk.Counts // the other run's, until the next keyframe
+	leaps bool         // the timeline has leapt, and the numbers have yet to
+}
+
+// Counts returns those of the newest chunk that this origin has labelled, or zero.
+func (c *Counter) Counts() chunk.Counts {
+	n := &c.Numbering
+	if n.run == 0 || n.other.sequence != 0 {
+		return chunk.Counts{}
+	}
+	return chunk.Counts{Place: n.place, Sequence: n.Newest.Sequence, Stretch: n.Newest.Stretch, Timestamp: c.Timeline.newest.Duration()}
+}
+
+// RiseAbove takes counts that another run has used.
+func (c *Counter) RiseAbove(other chunk.Counts) {
+	if other.Sequence < noRoom && !c.Counts().Clears(other) {
+		f := c.floor
+		c.floor = chunk.Counts{Place: other.Place, Sequence: max(f.Sequence, other.Sequence), Stretch: max(f.Stretch, other.Stretch), Timestamp: max(f.Timestamp, other.Timestamp)}
+	}
+}
+
+// Follow takes a chunk that the other origin has signed.
+func (c *Counter) Follow(data []byte, seq uint64, now time.Time) {
+	c.Numbering.Follow(data, chunk.PlaceOf(seq))
+	c.Timeline.Follow(data, chunk.PlaceOf(seq), now)
+}
+
+// Retime is that of Timeline.
+func (c *Counter) Retime(part []byte, first bool, seq uint64, now time.Time) []byte {
+	if c.floor.Sequence != 0 && first && startsWithKeyframe(part) {
+		if c.leaps || !c.Counts().Clears(c.floor) {
+			c.leaps, c.Timeline.least = true, TicksOf(c.floor.Timestamp)+leapBy*Second
+		} else {
+			c.floor = chunk.Counts{}
+		}
+	}
+	return c.Timeline.Retime(part, first, chunk.PlaceOf(seq), now)
+}
+
+// Label is that of Numbering. It comes after Retime.
+func (c *Counter) Label(start []byte, seq uint64, began time.Time) []byte {
+	if c.leaps && startsWithKeyframe(start) {
+		c.Numbering.least = Counts{Stretch: c.floor.Stretch + 1, Sequence: c.floor.Sequence + leapBy}
+		c.floor, c.leaps = chunk.Counts{}, false
+	}
+	return c.Numbering.Label(start, chunk.EpochOf(seq), chunk.PlaceOf(seq), began)
+}
+
+func startsWithKeyframe(start []byte) bool {
+	init, _ := cutInit(start)
+	return len(init) > 0
+}
