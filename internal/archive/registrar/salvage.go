@@ -92,7 +92,7 @@ func (s *stream) salvageAll(ctx context.Context, from rpc.Contact, offers []rpc.
 // salvageChunk fetches a chunk into the spool, unless it is there or archived already.
 func (s *stream) salvageChunk(ctx context.Context, from rpc.Contact, offer rpc.RecentChunk) error {
 	name := catalogue.ChunkName(offer.Run, offer.Seq)
-	if chunk.EpochOf(offer.Seq) == chunk.EpochOf(s.feed.newest.Load()) {
+	if newest := s.feed.newest.Load(); newest != 0 && chunk.EpochOf(offer.Seq) == chunk.EpochOf(newest) {
 		return nil
 	}
 	if err := offer.Verify(s.Link.Key, offer.Sig); err != nil {
