@@ -69,6 +69,8 @@ type Env interface {
 // Config is common to viewers and origins.
 type Config struct {
 	Self identity.ID
+	// Picture says which tree the node is in.
+	Picture chunk.Picture
 	// Seed must be secret and different at each start: nonces and lane names come from it.
 	Seed [32]byte
 	// Origins are the addresses in the link. Their scope decides which addresses the node will send to.
@@ -77,7 +79,7 @@ type Config struct {
 	Entries []netip.AddrPort
 	// Carrier is nil if the datagrams go only over UDP.
 	Carrier conn.Carrier
-	// Verifier checks against the broadcast's key.
+	// Verifier checks against the broadcast's key, for that picture.
 	Verifier chunk.Verifier
 	// Upload, if not zero, is taken as the uplink's rate and is not measured. An origin needs it.
 	Upload unit.Rate
@@ -117,6 +119,9 @@ type OriginConfig struct {
 	StandIn chunk.StandIn
 	// Rate is the stream's declared rate, at most chunk.MaxRate.
 	Rate unit.Rate
+	// SmallRate is the small picture's rate, or zero if there is none. It gives a picture to viewers who must wait. Only the
+	// simulator sets it, until players can show that picture and the two trees share one ledger. See journal/small-picture.md.
+	SmallRate unit.Rate
 	// Began is when the key was made, on the same clock.
 	Began unit.Instant
 	// Restarted is false only when the key was made just now. Otherwise the origin

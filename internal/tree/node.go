@@ -46,7 +46,7 @@ func (r *relay) init(now unit.Instant, cfg Config, env Env, limits *local.Limits
 	n.Uplink.Limit = cfg.MaxUpload
 	n.Uplink.Declare(cfg.Upload)
 	n.Conns = conn.Table{
-		Config: conn.Config{Network: env, Rand: n.Rand, Uplink: &n.Uplink, Closed: closed},
+		Config: conn.Config{Network: env, Picture: cfg.Picture, Rand: n.Rand, Uplink: &n.Uplink, Closed: closed},
 		NAT:    nat.New(cfg.Self, reach), Origins: cfg.Origins,
 	}
 	r.desk = admission.Desk{Node: n, Subtree: &r.down.Subtree}

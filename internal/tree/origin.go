@@ -25,6 +25,8 @@ type Origin struct {
 	// Slicer takes the source's chunks.
 	Slicer *slicer.Slicer
 
+	stream   stream // the Slicer, except at the root of the small picture
+	small    bool   // bulletins tell of a small picture
 	store    playout.Store
 	notes    *chunk.Slice // the newest that holds the operator's notes
 	gate     *admission.Gate
@@ -49,15 +51,21 @@ func NewOrigin(now unit.Instant, cfg OriginConfig, env Env) *Origin {
 	return newOrigin(now, cfg, env, new(relay), 0, nil)
 }
 
-// newOrigin makes r the root. A run that takes over has a plan, and may keep the last one's clock, which run then names.
-func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64, plan *slicer.Succession) *Origin {
-	o := &Origin{relay: r, signer: chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn}, verifier: cfg.Verifier}
+// stream is what signs a root's slices.
+type stream interface {
+	Advance(now unit.Instant) unit.Instant
+	Shown(now unit.Instant, h chunk.SliceHeader)
+	Ended() bool
+}
+
+// newRoot makes r the root of either picture's tree. The caller gives it its stream.
+func newRoot(now unit.Instant, cfg OriginConfig, env Env, r *relay, signer chunk.Signer) *Origin {
+	o := &Origin{relay: r, signer: signer, verifier: cfg.Verifier}
 	o.init(now, cfg.Config, env, &local.OriginLimits, wire.Open, func(_ unit.Instant, c *conn.Conn) { o.down.Closed(c) })
 	n := &o.node
 	n.Rate, n.Position.Path = cfg.Rate, []identity.Tag{cfg.Self.Tag()}
 	n.Rounds = local.NewRounds(now, now, tuning.QuickRound)
-	seed := n.Rand.Uint64()
-	o.run = cmp.Or(run, seed)
+	o.run = n.Rand.Uint64()
 	o.serve(&o.store, originSource{n, &o.census})
 	if cfg.Restarted {
 		o.census.Restarted(now)
@@ -65,17 +73,30 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 	}
 	o.gate = admission.NewGate(now, cfg.Key, cfg.Upload, n.Tuning)
 	o.desk.Gate = o.gate
+	return o
+}
+
+func (o *Origin) sliceSize() int { return o.node.Tuning.SliceFragments * wire.WideFragmentSize }
+
+// release sends a slice down the tree.
+func (o *Origin) release(s *chunk.Slice) {
+	if s.Marks&chunk.Notes != 0 {
+		o.notes = s
+	}
+	o.store.Add(s, false)
+	o.down.Stored(s.Time, s)
+}
+
+// newOrigin makes r the root. A run that takes over has a plan, and may keep the last one's clock, which run then names.
+func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64, plan *slicer.Succession) *Origin {
+	o := newRoot(now, cfg, env, r, chunk.Signer{Key: cfg.Key, StandIn: cfg.StandIn})
+	n, seed := &o.node, o.run
+	o.run, o.small = cmp.Or(run, seed), cfg.SmallRate != 0
 	o.Slicer = slicer.New(now, slicer.Config{
-		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: n.Tuning.SliceFragments * wire.WideFragmentSize,
+		Signer: o.signer, Run: o.run, Seed: seed, Backup: cfg.Backup, Succeeds: plan, Rate: cfg.Rate, SliceSize: o.sliceSize(),
 		Began: cfg.Began, Restarted: cfg.Restarted, Reserved: cfg.Reserved, ReservedAt: cfg.ReservedAt, Reserve: cfg.Reserve, Seen: cfg.Seen, SeenAt: cfg.SeenAt, Ended: cfg.Ended,
 		Notes: cfg.Notes, Label: cfg.Label, Retime: cfg.Retime, Span: cfg.Span, OnDropped: cfg.Dropped,
-		OnSlice: func(s *chunk.Slice) {
-			if s.Marks&chunk.Notes != 0 {
-				o.notes = s
-			}
-			o.store.Add(s, false)
-			o.down.Stored(s.Time, s)
-		},
+		OnSlice: o.release,
 		OnChunk: func(c *chunk.Chunk) {
 			o.signed = c.Seq
 			n.Counters.Chunks++
@@ -87,6 +108,7 @@ func newOrigin(now unit.Instant, cfg OriginConfig, env Env, r *relay, run uint64
 			}
 		},
 	})
+	o.stream = o.Slicer
 	return o
 }
 
@@ -145,7 +167,7 @@ func (o *Origin) onAsk(now unit.Instant, from netip.AddrPort, m *wire.Ask) {
 	default:
 		if m.Newest != nil && o.proofs.Take(now, 8*tuning.CrowdRate, 1, time.Second) {
 			if h, err := m.Newest.Open(o.verifier); err == nil {
-				if o.Slicer.Shown(now, h); h.Run != o.run && h.Pos > o.played.Pos {
+				if o.stream.Shown(now, h); h.Run != o.run && h.Pos > o.played.Pos {
 					o.played = h
 				}
 				if o.shown != nil {
@@ -192,7 +214,7 @@ func (o *Origin) countPeople(now unit.Instant) {
 func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 	p := &o.node.Position
 	return wire.Bulletin{
-		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.Slicer.Ended(), Keepers: o.named,
+		Run: o.run, Time: now, Audience: p.Audience, Room: uint32(o.gate.Spare()), Tight: o.gate.Tight, Ended: o.stream.Ended(), Keepers: o.named,
 		Watching: o.watching, Short: p.Short, Full: p.Full, Scarce: p.Scarce, Late: o.desk.Hold.On(),
 	}
 }
@@ -200,13 +222,13 @@ func (o *Origin) bulletin(now unit.Instant) wire.Bulletin {
 // signBulletin signs one for heartbeats to carry, about once a second and whenever it has urgent news.
 func (o *Origin) signBulletin(now unit.Instant) {
 	n := &o.node
-	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.Slicer.Ended() && last.Late == o.desk.Hold.On() {
+	if last := n.Bulletins.Signed; last != nil && now.Sub(last.Time) < tuning.HeartbeatEvery && last.Tight == o.gate.Tight && last.Short == n.Position.Short && last.Full == n.Position.Full && last.Ended == o.stream.Ended() && last.Late == o.desk.Hold.On() {
 		return
 	}
 	keepers := slices.Clone(n.Position.Keepers)
 	n.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	o.named = keepers[:min(len(keepers), wire.MaxKeepers)]
-	m := &wire.SignedBulletin{Bulletin: o.bulletin(now)}
+	m := &wire.SignedBulletin{Bulletin: o.bulletin(now), Small: o.small}
 	if o.pair != nil {
 		m.Pair = o.pair()
 	}
@@ -220,7 +242,7 @@ func (o *Origin) Advance(now unit.Instant) unit.Instant {
 		return unit.Never
 	}
 	n := &o.node
-	next := min(o.Slicer.Advance(now), o.down.Send(now))
+	next := min(o.stream.Advance(now), o.down.Send(now))
 	if n.Rounds.Wake(now) {
 		o.beginRound(now)
 		o.down.Subtree.Update(now, wire.Totals{})
@@ -262,7 +284,10 @@ func (o *Origin) Status(now unit.Instant) Status {
 	} else if o.onAir() {
 		s.State = playout.Live
 	}
-	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now), DroppedChunks: o.Slicer.Dropped, Jumps: o.Slicer.Jumps}
+	s.Origin = OriginStatus{Run: o.run, Spare: o.gate.Spare(), Outdated: o.outdated.recent(now)}
+	if o.Slicer != nil {
+		s.Origin.DroppedChunks, s.Origin.Jumps = o.Slicer.Dropped, o.Slicer.Jumps
+	}
 	s.Origin.People, s.Audience = o.census.People(now), int(o.watching)
 	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
 	s.Origin.Played = o.played

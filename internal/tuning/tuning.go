@@ -10,6 +10,13 @@ import (
 
 // Values are the numbers that the simulator can vary from its command line.
 type Values struct {
+	// SmallAtOrigin is the share of the origin's upload that is set aside for the small picture, if there is one.
+	SmallAtOrigin float64
+	// SmallAtServers is the same for a relay whose upload is declared.
+	SmallAtServers float64
+	// SmallOfRemainder is the share that the small picture gets of a viewer's upload that makes no whole slot.
+	SmallOfRemainder float64
+
 	// A child takes this many times the stream's rate out of a relay's upload: usually, and when
 	// the broadcast is short of room or the child has lost its parent. The stream itself takes
 	// WireCost times its rate on the wire, and the rest lets children catch up.
@@ -36,6 +43,8 @@ type Values struct {
 
 // Default is what the product runs with.
 var Default = Values{
+	SmallAtOrigin: 0.25, SmallAtServers: 0.5, SmallOfRemainder: 0.9,
+
 	SlotCost:        1.45,
 	SafeCost:        1.13,
 	FullCost:        1.09,

@@ -146,7 +146,7 @@ func (c *carrier) send(packet *wire.Packet) {
 		c.p.host.transmit(c.p, packet)
 	default:
 		l.held = slices.DeleteFunc(l.held, func(earlier wire.Packet) bool {
-			return earlier.Local == packet.Local && sameKind(earlier.Msg, packet.Msg)
+			return earlier.Local == packet.Local && earlier.Picture == packet.Picture && sameKind(earlier.Msg, packet.Msg)
 		})
 		l.held = bounded.Push(l.held, *packet, maxHeld)
 	}

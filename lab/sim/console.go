@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"umbra/internal/tree/failover"
 	"umbra/lab/check"
 )
 
@@ -18,7 +17,7 @@ func (p *process) readConsole() {
 	}
 	p.readAt = h.now + consoleEvery
 	saw := func(figure check.Figure, value int) { h.sim.checker.Console.SawFigure(p.id, h.now, figure, value) }
-	if p.node.(*failover.Broadcaster).Acting() == nil {
+	if p.origin.Full.Acting() == nil {
 		saw(check.StandingBy, 0)
 		return
 	}

@@ -37,12 +37,12 @@ type verifiedChunk struct {
 
 type identified struct{ index, size int }
 
-func newMemo(key ed25519.PrivateKey, source *director.Source) *memo {
+func newMemo(key ed25519.PrivateKey, picture chunk.Picture, source *director.Source) *memo {
 	cheap, real := standIn(key), chunk.NewVerifier(key.Public().(ed25519.PublicKey))
 	valid := func(d chunk.Domain, body []byte, sig [ed25519.SignatureSize]byte) bool {
 		return cheap(d, body) == sig || real.Statement(d, body, sig) == nil
 	}
-	return &memo{Verifier: chunk.Statements(valid), source: source}
+	return &memo{Verifier: picture.Verifier(chunk.Statements(valid)), source: source}
 }
 
 // standIn signs with a keyed hash. No simulated peer has the key, so none can forge it. It spares half of a small run's time.

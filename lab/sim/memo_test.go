@@ -15,7 +15,7 @@ func TestMemoPassesNoForgery(t *testing.T) {
 }
 
 func passesNoForgery(t *testing.T, signer chunk.Signer) {
-	m := newMemo(signer.Key, nil)
+	m := newMemo(signer.Key, chunk.Full, nil)
 	parts := [][]byte{[]byte("first"), []byte("second")}
 	first := signer.Slice(chunk.SliceHeader{Pos: 1}, parts[0], nil)
 	last := signer.Slice(chunk.SliceHeader{Pos: 2}, parts[1], signer.Chunk(chunk.Header{}, parts))

@@ -3,8 +3,6 @@ package sim
 import (
 	"time"
 	"unsafe"
-
-	"umbra/internal/tree"
 )
 
 // A large run waits on memory for most of its time: each host has left every
@@ -36,8 +34,8 @@ func (sh *shard) prefetchHosts(running []int32, i int, now time.Duration) {
 	}
 	if valid(i + 1) {
 		if p := sh.hosts[running[i+1]].oneSeat[0]; p != nil {
-			if viewer, ok := p.node.(*tree.Viewer); ok {
-				prefetch(viewer)
+			if p.viewer != nil {
+				prefetch(p.viewer.Full)
 			}
 		}
 	}

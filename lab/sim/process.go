@@ -10,6 +10,7 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/pictures"
 	"umbra/lab/check"
 	"umbra/lab/invariant"
 	"umbra/lab/misbehave"
@@ -17,19 +18,22 @@ import (
 
 // process drives one Node as the daemon does, and is its tree.Env.
 type process struct {
-	host      *host
-	node      tree.Node
-	rogue     *misbehave.Rogue // nil unless it has ever misbehaved
-	archivist *archivist       // nil unless it has a part in the archive
-	carrier   *carrier         // nil for a program on UDP
-	overhead  int32            // bytes that carriers have added, and that the node has yet to be charged
-	wake      time.Duration
-	busyUntil time.Duration // with the datagrams that have arrived
-	readAt    time.Duration // when an origin's figures are next read
-	epoch     unit.Instant  // what its clock reads at the first chunk
-	parent    identity.ID   // as the checker was last told
-	id        check.ProcID
-	seat      int32
+	host        *host
+	node        tree.Node // one of the next two
+	viewer      *pictures.Viewer
+	origin      *pictures.Origin
+	rogue       *misbehave.Rogue // nil unless it has ever misbehaved
+	archivist   *archivist       // nil unless it has a part in the archive
+	carrier     *carrier         // nil for a program on UDP
+	overhead    int32            // bytes that carriers have added, and that the node has yet to be charged
+	wake        time.Duration
+	busyUntil   time.Duration // with the datagrams that have arrived
+	readAt      time.Duration // when an origin's figures are next read
+	epoch       unit.Instant  // what its clock reads at the first chunk
+	parent      identity.ID   // as the checker was last told
+	smallParent identity.ID   // likewise
+	id          check.ProcID
+	seat        int32
 
 	stream streamSecond
 	watch  invariant.Watch
@@ -98,10 +102,12 @@ func (p *process) deliver(packet *wire.Packet, size int) {
 	if p.traced {
 		p.tracePacket("<-", packet)
 	}
-	if packet.Msg == nil {
+	if packet.Msg == nil && packet.Picture == chunk.Full {
 		p.countStream(packet, size)
 	}
-	if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
+	if packet.Picture == chunk.Small { // the watch and the rogue know only the full picture's tree
+		p.node.Receive(p.now(), packet)
+	} else if p.rogue == nil || !p.rogue.Receive(p.now(), packet) {
 		p.watch.Received(p.now(), packet)
 		p.node.Receive(p.now(), packet)
 		p.checkStep()
@@ -151,6 +157,8 @@ func (p *process) advance() {
 	}
 	if p.isOrigin {
 		p.readConsole()
+	} else {
+		smallPlayer{p}.followParent()
 	}
 	if p.rogue != nil {
 		next = min(next, p.rogue.Advance(now))
@@ -221,6 +229,10 @@ func (p *process) observeParent() {
 type front struct{ *process }
 
 func (f front) Send(packet *wire.Packet) {
+	if packet.Picture == chunk.Small {
+		f.process.Send(packet)
+		return
+	}
 	if f.watch.Sent(f.now(), packet); f.rogue != nil {
 		f.rogue.Send(packet)
 	} else {
@@ -255,10 +267,11 @@ func (p *process) Play(c *chunk.Chunk) {
 		a.poke()
 	}
 	if p.isOrigin {
+		p.shrink(c)
 		return
 	}
 	index, size := p.host.sim.memo.identify(c)
 	p.observe(check.Observation{Kind: check.SawChunk, Seq: c.Seq, Size: size, Index: index})
-	p.disk.played = c.Seq
+	p.disk.played = max(p.disk.played, c.Seq)
 	p.observeParent() // the same identity may be a new process by now
 }

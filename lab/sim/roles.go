@@ -20,7 +20,6 @@ import (
 	"umbra/internal/base/task"
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/tree/failover"
 	"umbra/lab/check"
 	"umbra/lab/director"
 	"umbra/lab/misbehave"
@@ -125,7 +124,7 @@ func (a *archivist) startRegistrar(cfg membership.Config) {
 		r, err := registrar.Open(a.ctx, cfg, feed, a.claim)
 		must(err)
 		a.registrar = r
-		r.SetActing(a.process.node.(*failover.Broadcaster).Acting() != nil)
+		r.SetActing(a.process.origin.Full.Acting() != nil)
 		must(r.Run(a.ctx, func(ctx context.Context) {
 			for task.Sleep(ctx, time.Second) {
 				// An origin that has just lost its list of keepers would give a worse link than the last.

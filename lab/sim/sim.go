@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"time"
 
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
 	"umbra/internal/tuning"
 	"umbra/lab/check"
@@ -51,11 +52,12 @@ type Trace struct {
 // and within a window it is only read.
 type simulation struct {
 	Options
-	scenario *scenario.Scenario
-	checker  *check.Checker
-	source   *director.Source
-	key      ed25519.PrivateKey
-	memo     *memo
+	scenario  *scenario.Scenario
+	checker   *check.Checker
+	source    *director.Source
+	key       ed25519.PrivateKey
+	memo      *memo
+	smallMemo *memo
 	engine
 	world
 	ledger
@@ -66,7 +68,8 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 	s := &simulation{Options: options, scenario: sc, checker: check.New(sc), source: director.NewSource(sc)}
 	s.Workers = cmp.Or(s.Workers, runtime.GOMAXPROCS(0))
 	s.key = s.privateKey(seedKey, 0)
-	s.memo = newMemo(s.key, s.source)
+	s.memo = newMemo(s.key, chunk.Full, s.source)
+	s.smallMemo = newMemo(s.key, chunk.Small, director.NewSmallSource(s.scenario))
 	s.init(sc, s.Workers)
 	defer s.hire()()
 	s.partitions, s.shared = map[int]partition{}, map[check.HostID]*sharedAddress{}
@@ -103,6 +106,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*report.R
 			}
 			if second += time.Second; second%memoLife == 0 {
 				s.memo.clear()
+				s.smallMemo.clear()
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 
-	"umbra/internal/tree/failover"
 	"umbra/lab/check"
 )
 
@@ -35,12 +34,12 @@ func (p *process) write(index int, bytes []byte, first, last bool) {
 	}
 	p.host.active = p
 	if first {
-		p.node.(*failover.Broadcaster).Feed.BeginChunk(p.now(), true)
+		p.origin.Full.Feed.BeginChunk(p.now(), true)
 	}
-	p.node.(*failover.Broadcaster).Feed.Write(p.now(), bytes)
+	p.origin.Full.Feed.Write(p.now(), bytes)
 	if last {
 		p.host.record(func() { p.host.sim.added(index) })
-		p.node.(*failover.Broadcaster).Feed.EndChunk(p.now())
+		p.origin.Full.Feed.EndChunk(p.now())
 	}
 	p.advance()
 }

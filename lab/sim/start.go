@@ -13,7 +13,7 @@ import (
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
 	"umbra/internal/tree"
-	"umbra/internal/tree/failover"
+	"umbra/internal/tree/pictures"
 	"umbra/internal/tuning"
 	"umbra/lab/director"
 	"umbra/lab/invariant"
@@ -98,7 +98,8 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 	h.seats[spec.Seat], h.active = p, p
 	if spec.IsOrigin() {
 		p.epoch = firstChunkAt.Add(spec.Skew)
-		p.node = failover.NewBroadcaster(p.now(), s.broadcasterConfig(p, spec, origin), front{p})
+		p.origin = pictures.NewOrigin(p.now(), s.broadcasterConfig(p, spec, origin), front{p})
+		p.node = p.origin
 	} else {
 		// A viewer has only a monotonic clock, whose zero is anywhere in the past.
 		p.epoch = unit.Instant(s.seed64(seedClock, int(p.id))>>8) + 1
@@ -107,7 +108,8 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 			config.Keeper, config.Upload = true, rateOf(spec.UploadMbps)
 		}
 		p.fitCarrier(spec.Kind, &config)
-		p.node = tree.NewViewer(p.now(), config, front{p})
+		p.viewer = pictures.NewViewer(p.now(), pictures.ViewerConfig{ViewerConfig: config, Small: smallPlayer{p}, SmallVerifier: s.smallMemo}, front{p})
+		p.node = p.viewer
 	}
 	p.startArchive(spec, origin)
 	p.alter(spec.Traits, origin)
@@ -116,7 +118,7 @@ func (h *host) start(spec director.Process, self identity.ID, d *disk, origin ne
 func (s *simulation) originConfig(p *process, addr netip.AddrPort) tree.OriginConfig {
 	d := p.disk
 	config := tree.OriginConfig{
-		Config: s.config(p, addr), Key: s.key, Rate: rateOf(s.scenario.Stream.Mbps),
+		Config: s.config(p, addr), Key: s.key, Rate: rateOf(s.scenario.Stream.Mbps), SmallRate: rateOf(s.scenario.Stream.SmallMbps),
 		Began: firstChunkAt.Add(-director.OriginLead), Restarted: p.id != 0,
 		Reserve: func(seq uint64) {
 			if !d.full {

@@ -1,4 +1,4 @@
-// Package peer drives a tree.Node with a real socket and a real clock.
+// Package peer drives a process's tree nodes, which package pictures joins into one, with a real socket and a real clock.
 //
 // There is no loop goroutine and no channel. Whoever has an event (the
 // socket's reader, the alarm, an encoder, a request) takes the lock and runs
@@ -28,6 +28,7 @@ import (
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
 	"umbra/internal/tree/failover"
+	"umbra/internal/tree/pictures"
 )
 
 const (
@@ -46,6 +47,8 @@ type Config struct {
 	Broadcast ed25519.PublicKey
 	// Sink is called under the peer's lock, and must not block.
 	Sink playout.Sink
+	// SmallSink is the same for a viewer's small picture. If it is nil, the viewer stays out of that tree.
+	SmallSink playout.Sink
 	// One of Viewer and Origin is set. New fills in its Self, Seed and Carrier, and a Verifier if it has none.
 	Viewer *tree.ViewerConfig
 	Origin *failover.BroadcasterConfig
@@ -126,7 +129,7 @@ func New(cfg Config) (*Peer, error) {
 	var e tree.Env = env{p.endpoint, cfg.Sink}
 	if cfg.Origin != nil {
 		complete(&cfg.Origin.Config)
-		p.node = failover.NewBroadcaster(p.now, *cfg.Origin, e)
+		p.node = pictures.NewOrigin(p.now, *cfg.Origin, e)
 	} else {
 		complete(&cfg.Viewer.Config)
 		if cfg.Filter != nil {
@@ -136,7 +139,7 @@ func New(cfg Config) (*Peer, error) {
 		p.viewer = *cfg.Viewer
 		p.newViewer = func() tree.Node {
 			rand.Read(p.viewer.Seed[:])
-			return tree.NewViewer(p.now, p.viewer, e)
+			return pictures.NewViewer(p.now, pictures.ViewerConfig{ViewerConfig: p.viewer, Small: cfg.SmallSink}, e)
 		}
 		p.node = p.newViewer()
 	}
@@ -194,12 +197,22 @@ func exitOnPanic() {
 
 // DoOrigin is Do for a peer that was made with Config.Origin.
 func (p *Peer) DoOrigin(act func(node *failover.Broadcaster, now unit.Instant)) {
-	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*failover.Broadcaster), now) })
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*pictures.Origin).Full, now) })
 }
 
 // DoViewer is Do for a peer that was made with Config.Viewer.
 func (p *Peer) DoViewer(act func(node *tree.Viewer, now unit.Instant)) {
-	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*tree.Viewer), now) })
+	p.Do(func(node tree.Node, now unit.Instant) { act(node.(*pictures.Viewer).Full, now) })
+}
+
+// AddEntries gives a viewer more entry peers, after a name has resolved.
+func (p *Peer) AddEntries(addrs []netip.AddrPort) {
+	p.Do(func(node tree.Node, _ unit.Instant) { node.(*pictures.Viewer).AddEntries(addrs) })
+}
+
+// AddSmall gives an origin the small chunk for a full one that it has signed. It keeps data.
+func (p *Peer) AddSmall(h chunk.Header, data []byte) {
+	p.Do(func(node tree.Node, _ unit.Instant) { node.(*pictures.Origin).AddSmall(h, data) })
 }
 
 // Status is a snapshot of the node and its transport.

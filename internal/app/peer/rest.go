@@ -6,6 +6,7 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/pictures"
 )
 
 // Resting is the state of a peer that has left the tree, while its process and its archive go on.
@@ -28,7 +29,7 @@ func (p *Peer) Rest(rest bool) {
 				p.sink.State(playout.Behind)
 			}
 		case p.resting && node.Done():
-			p.viewer.Played, p.resting = max(p.viewer.Played, node.Status(now).Played), false
+			p.viewer.Played, p.resting = node.(*pictures.Viewer).Played(), false
 			if p.node = p.newViewer(); p.mapped.IsValid() {
 				p.node.Mapped(now, p.mapped)
 			}

@@ -22,19 +22,17 @@ import (
 	"umbra/internal/stream/chunk"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
+	"umbra/internal/tree/pictures"
 	"umbra/internal/tuning"
 )
-
-// watchingUpload is enough to receive the stream, and too little to pass it on.
-const watchingUpload = unit.Mbps / 10
 
 // A joiner is told within 5 s that it must wait. That leaves usualLoad for the page to load, and a longer time counts
 // as waiting, up to mostCounted, so that the node still has a second in which to find a place.
 const usualLoad, mostCounted = 1500 * time.Millisecond, tuning.QueuedAfter - time.Second
 
-// node drives a tree.Viewer with the browser's connections and timer, as package peer does with a socket.
+// node drives a pictures.Viewer with the browser's connections and timer, as package peer does with a socket.
 type node struct {
-	viewer   *tree.Viewer
+	viewer   *pictures.Viewer
 	carrier  *carrier.Carrier
 	endpoint *transport.Endpoint
 	output   *output
@@ -53,7 +51,7 @@ type node struct {
 func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 	public, key, _ := ed25519.GenerateKey(nil) // the browser's random numbers never fail
 	self, _ := identity.Of(public)             // nor does a key that was just made
-	n := &node{output: new(output), willing: start.Get("relay").Bool(), limit: watchingUpload}
+	n := &node{output: new(output), willing: start.Get("relay").Bool(), limit: tuning.WatchingUpload}
 	n.clock = clock.New(func(t time.Time) time.Time { return t })
 	n.carrier = carrier.New(start.Get("links"), n.receive)
 	n.endpoint = transport.NewEndpoint(key, broadcast, n.carrier)
@@ -66,7 +64,7 @@ func newNode(broadcast ed25519.PublicKey, start js.Value) *node {
 	cfg.Played, _ = strconv.ParseUint(start.Get("played").String(), 10, 64) // zero unless the page was reloaded
 	cfg.Waited = min(max(time.Duration(start.Get("loadedMs").Int())*time.Millisecond-usualLoad, 0), mostCounted)
 	rand.Read(cfg.Seed[:])
-	n.viewer = tree.NewViewer(n.clock.Peek(), cfg, struct {
+	n.viewer = pictures.NewViewer(n.clock.Peek(), pictures.ViewerConfig{ViewerConfig: cfg}, struct {
 		*transport.Endpoint
 		playout.Sink
 	}{n.endpoint, n.output})
@@ -106,7 +104,7 @@ func (n *node) turn(event func(now unit.Instant)) {
 		worker.Call("clearTimeout", n.timer)
 		n.timer = worker.Call("setTimeout", n.ring, wait.Milliseconds())
 	}
-	if parent, notes := n.viewer.Parent(), n.viewer.Notes(); n.output.changed || parent != n.parent || !bytes.Equal(notes, n.notes) {
+	if parent, notes := n.viewer.Parent(), n.viewer.Full.Notes(); n.output.changed || parent != n.parent || !bytes.Equal(notes, n.notes) {
 		n.output.changed, n.parent, n.notes = false, parent, notes
 		n.postStatus(now)
 	}
@@ -139,13 +137,13 @@ func (n *node) obey(message js.Value) {
 
 // limitUpload follows the user's choice, the stream's rate, and what the carrier has learnt about the browser and its line.
 func (n *node) limitUpload(now unit.Instant) {
-	limit := watchingUpload
-	if n.willing && n.carrier.CanRelay() && n.carrier.Carries(n.viewer.Rate()) {
+	limit := tuning.WatchingUpload
+	if n.willing && n.carrier.CanRelay() && n.carrier.Carries(n.viewer.Full.Rate()) {
 		limit = 0
 	}
 	if limit != n.limit {
 		n.limit = limit
-		n.viewer.SetMaxUpload(now, limit)
+		n.viewer.Full.SetMaxUpload(now, limit)
 	}
 }
 

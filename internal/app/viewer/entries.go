@@ -5,9 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"umbra/internal/base/unit"
 	"umbra/internal/net/invite"
-	"umbra/internal/tree"
 )
 
 // entriesWait is how long the start waits for the entry peers' names, once the origin's is known. Without them a joiner asks the origin.
@@ -33,7 +31,7 @@ func (v *viewer) awaitEntries(found <-chan []netip.AddrPort) []netip.AddrPort {
 	v.Go(func(ctx context.Context) error {
 		select {
 		case addrs := <-found:
-			v.Peer.DoViewer(func(node *tree.Viewer, _ unit.Instant) { node.AddEntries(addrs) })
+			v.Peer.AddEntries(addrs)
 		case <-ctx.Done():
 		}
 		return nil

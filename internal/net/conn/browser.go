@@ -57,8 +57,7 @@ func (c *Conn) SetupTime() time.Duration { return c.setup }
 
 func (t *Table) onSignal(now unit.Instant, from netip.AddrPort, m *wire.Signal) {
 	if m.To.IsValid() {
-		client := t.find(func(c *Conn) bool { return c.Peer.Addr == from && c.state == open && !c.outgoing })
-		if client != nil && t.MayContact(m.To) && t.mayPass(now, &m.Session) {
+		if t.Introduces(from, m) && t.MayContact(m.To) && t.mayPass(now, &m.Session) {
 			t.SendPlain(now, m.To, &wire.Signal{Nonce: m.Nonce, Session: m.Session})
 		}
 		return

@@ -14,6 +14,7 @@ import (
 	"umbra/internal/net/lane"
 	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/internal/tuning"
 )
 
@@ -73,6 +74,8 @@ func (c *Conn) Dialling() bool { return c.state == dialling }
 // Config is what a Table needs from its node.
 type Config struct {
 	Network Network
+	// Picture is that of the node's tree. The table marks its packets and names its lanes with it.
+	Picture chunk.Picture
 	Rand    *rand.Rand
 	// Uplink is charged for all that is sent.
 	Uplink *lane.Uplink
@@ -143,7 +146,7 @@ func (t *Table) add(now unit.Instant, peer wire.Offer, s state) *Conn {
 		i = int(idle.local % maxConns)
 		t.Drop(now, idle)
 	}
-	name := (1+t.Rand.Uint32N(1<<32/maxConns-1))*maxConns + uint32(i)
+	name := uint32(t.Picture)*wire.LanesPerPicture + (1+t.Rand.Uint32N(wire.LanesPerPicture/maxConns-1))*maxConns + uint32(i)
 	c := &Conn{local: wire.ConnID(name), Peer: peer, state: s, outgoing: s == dialling, dialledAt: now}
 	c.HeardAt = now
 	t.conns[i] = c
@@ -313,6 +316,7 @@ func (t *Table) flush(now unit.Instant) {
 	if t.out.Msg != nil && t.out.Local != 0 {
 		t.LaneBytes += size
 	}
+	t.out.Picture = t.Picture
 	t.Network.Send(&t.out)
 }
 

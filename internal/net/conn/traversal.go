@@ -129,9 +129,21 @@ func (t *Table) onCheck(now unit.Instant, from *Conn, m *wire.Check) {
 	t.knock(now, stranger, &wire.Knock{Addr: target, Nonce: nonce, Test: true})
 }
 
+// Introduces reports whether m is an Introduce or a Signal that this table would pass on.
+func (t *Table) Introduces(from netip.AddrPort, m wire.Message) bool { return t.client(from, m) != nil }
+
+// client returns the connection of the hidden peer that an Introduce is for, or that a Signal comes from, or nil.
+func (t *Table) client(from netip.AddrPort, m wire.Message) *Conn {
+	introduce, _ := m.(*wire.Introduce)
+	signal, _ := m.(*wire.Signal)
+	return t.find(func(c *Conn) bool {
+		named := introduce != nil && c.Peer.ID == introduce.Target || signal != nil && signal.To.IsValid() && c.Peer.Addr == from
+		return named && c.state == open && !c.outgoing
+	})
+}
+
 func (t *Table) onIntroduce(now unit.Instant, from netip.AddrPort, m *wire.Introduce) {
-	target := t.find(func(c *Conn) bool { return c.Peer.ID == m.Target && c.state == open && !c.outgoing })
-	t.knock(now, target, &wire.Knock{Addr: from, Nonce: m.Nonce, Session: m.Session})
+	t.knock(now, t.client(from, m), &wire.Knock{Addr: from, Nonce: m.Nonce, Session: m.Session})
 }
 
 // knock sends m to the peer on c, if there is one.

@@ -9,7 +9,7 @@ import (
 func (e *Endpoint) hangUp(path datagram.Path, handle func(*wire.Packet)) {
 	for _, s := range e.sessions {
 		if s.path == path && s.keyed() {
-			handle(&wire.Packet{Addr: path.Remote, Local: s.name, Num: uint32(s.received.next), Msg: &wire.Bye{}})
+			handle(&wire.Packet{Addr: path.Remote, Local: s.name, Picture: s.name.Picture(), Num: uint32(s.received.next), Msg: &wire.Bye{}})
 		}
 	}
 }

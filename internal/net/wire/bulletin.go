@@ -50,14 +50,18 @@ const maxBulletinSize = 200
 // SignedBulletin is a Bulletin that peers can pass on.
 type SignedBulletin struct {
 	Bulletin
-	Pair *Pair // nil unless the broadcast has two origins
+	Pair  *Pair // nil unless the broadcast has two origins
+	Small bool  // the origin also sends a small picture
 	Signature
 }
 
 func (m *SignedBulletin) fields(c *coder) {
 	m.Bulletin.fields(c)
-	if m.Pair != nil || c.mode == reading { // a broadcast with one origin pays nothing for it
+	if m.Pair != nil || m.Small || c.mode == reading { // a broadcast with one origin pays nothing for it
 		optional(c, &m.Pair, (*Pair).code)
+	}
+	if m.Small || c.mode == reading {
+		c.flag(&m.Small)
 	}
 }
 

@@ -118,13 +118,17 @@ func (p *Packet) Decode(datagram []byte) error {
 	p.Data.Wide = isData && datagram[0] == sealedWide
 	if sealed {
 		local, number := Header(datagram)
-		p.Local, p.Num = local, uint32(number)
+		p.Local, p.Picture, p.Num = local, local.Picture(), uint32(number)
 		datagram = datagram[HeaderSize:]
 	}
 	if len(datagram) == 0 || len(datagram) > WideDatagram {
 		return ErrMalformed
 	}
-	if k := kind(datagram[0]); !isData {
+	k := kind(datagram[0])
+	if !sealed {
+		k, p.Picture = plainKind(datagram[0])
+	}
+	if !isData {
 		switch {
 		case makers[k] != nil:
 			p.Msg = makers[k]()
@@ -147,7 +151,8 @@ func (p *Packet) code(c *coder) {
 		return
 	}
 	k := p.Msg.kind()
-	u8(c, &k)
+	sent := p.kindByte()
+	u8(c, &sent)
 	switch {
 	case k >= firstSealed:
 		p.codeSent(c)

@@ -53,6 +53,8 @@ type Packet struct {
 	// Remote is its name at the other end, and goes on the wire. A transport that
 	// does not encode delivers a packet with the two swapped.
 	Local, Remote ConnID
+	// Picture says which of the two trees the packet belongs to.
+	Picture chunk.Picture
 	// Peer is the sender as the handshake proved it. It is set on a received Dial or Accept.
 	Peer identity.ID
 	// Num is the number of the (first) sealed datagram, which rises by one for each. It is the nonce.
@@ -185,7 +187,7 @@ func Classify(first byte) Class {
 func IsSealed(first byte) bool { return first >= sealedControl && first <= sealedWide }
 
 // IsAsk tells an Ask by its first byte.
-func IsAsk(first byte) bool { return kind(first) == kindAsk }
+func IsAsk(first byte) bool { return isPlain(first, kindAsk) }
 
 // IsWelcome tells the answer to an Ask by its first byte.
-func IsWelcome(first byte) bool { return kind(first) == kindWelcome }
+func IsWelcome(first byte) bool { return isPlain(first, kindWelcome) }

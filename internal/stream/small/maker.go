@@ -39,7 +39,7 @@ const (
 
 // Chunk is one chunk of the small picture, ready to be signed.
 type Chunk struct {
-	// Header has the full chunk's run, number and time, and its own flags. Signing fills in the rest.
+	// Header is the full chunk's, but for its flags. Signing fills in the size and the hash.
 	Header chunk.Header
 	Bytes  []byte
 	Method Method

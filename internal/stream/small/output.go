@@ -38,7 +38,7 @@ type output struct {
 }
 
 func (o *output) next(full chunk.Header, s second, encoded outcome) Chunk {
-	made := Chunk{Header: chunk.Header{Run: full.Run, Seq: full.Seq, Time: full.Time}, Method: Encoded, Why: encoded.err}
+	made := Chunk{Header: chunk.Header{Run: full.Run, Seq: full.Seq, Time: full.Time, Counts: full.Counts, Link: full.Link}, Method: Encoded, Why: encoded.err}
 	content := encoded.content
 	if made.Why == nil {
 		made.Bytes, made.Why = o.pack(content, s)

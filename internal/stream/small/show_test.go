@@ -56,7 +56,7 @@ const firstSeq = 40
 func signed(t *testing.T, contents []media.Content) (full []*chunk.Chunk) {
 	for i, c := range contents {
 		if c.Video != nil {
-			header := chunk.Header{Run: 5, Seq: uint64(firstSeq + i), Time: unit.Instant(i + 1)}
+			header := chunk.Header{Run: 5, Seq: uint64(firstSeq + i), Time: unit.Instant(i + 1), Link: "link"}
 			full = append(full, &chunk.Chunk{Header: header, Parts: [][]byte{mediatest.Chunk(t, c)}})
 		}
 	}
@@ -87,7 +87,7 @@ func shrink(t *testing.T, program string, rate unit.Rate, contents []media.Conte
 		m.Add(full)
 		c := <-out
 		want, got := parse(t, full.Bytes()), parse(t, c.Bytes)
-		if c.Header.Run != full.Run || c.Header.Seq != full.Seq || c.Header.Time != full.Time || (c.Header.Flags == chunk.Keyframe) != (got.Settings != nil) {
+		if c.Header.Run != full.Run || c.Header.Link != full.Link || c.Header.Seq != full.Seq || c.Header.Time != full.Time || (c.Header.Flags == chunk.Keyframe) != (got.Settings != nil) {
 			t.Errorf("the small chunk of %+v is %+v", full.Header, c.Header)
 		}
 		if got.start() != want.start() || got.length() != want.length() || got.Break != want.Break || got.Stretch != want.Stretch || got.Sequence != want.Sequence {

@@ -192,10 +192,10 @@ func (c *Carrier) finish() {
 	c.batch = c.batch[:c.filled]
 }
 
-// hold keeps a datagram until the link opens. It replaces an equal one, and a question replaces an earlier question.
+// hold keeps a datagram until the link opens. It replaces an equal one, and a question replaces an earlier one about the same picture.
 func (l *link) hold(data []byte) {
 	l.held = slices.DeleteFunc(l.held, func(earlier []byte) bool {
-		return bytes.Equal(earlier, data) || wire.IsAsk(earlier[0]) && wire.IsAsk(data[0])
+		return bytes.Equal(earlier, data) || wire.IsAsk(data[0]) && earlier[0] == data[0]
 	})
 	l.held = bounded.Push(l.held, bytes.Clone(data), maxHeld)
 }

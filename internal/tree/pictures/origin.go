@@ -1,0 +1,85 @@
+//go:build !js
+
+package pictures
+
+import (
+	"time"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/tree"
+	"umbra/internal/tree/failover"
+)
+
+// Origin is the nodes of an origin. It roots the small picture's tree for as long as it roots the full one's.
+type Origin struct {
+	nodes
+	Full *failover.Broadcaster
+
+	cfg     tree.OriginConfig // the small root's
+	follows *tree.Origin
+	root    *tree.SmallRoot
+}
+
+// NewOrigin sets a share of the upload aside for the small picture, if cfg has one.
+func NewOrigin(now unit.Instant, cfg failover.BroadcasterConfig, env tree.Env) *Origin {
+	o := &Origin{cfg: tree.OriginConfig{Key: cfg.Key, Rate: cfg.SmallRate, Restarted: cfg.Restarted}}
+	if cfg.SmallRate != 0 {
+		o.cfg.Upload = cfg.Upload.Times(valuesOf(cfg.Config).SmallAtOrigin)
+		cfg.Upload -= o.cfg.Upload
+	}
+	o.Full = failover.NewBroadcaster(now, cfg, env)
+	o.nodes = nodes{Node: o.Full, network: env, config: cfg.Config}
+	return o
+}
+
+// AddSmall takes the small chunk for a full one that this origin has signed, and keeps data.
+func (o *Origin) AddSmall(h chunk.Header, data []byte) {
+	if o.small != nil {
+		o.root.Mirror.Add(h, data)
+	}
+}
+
+// Advance implements tree.Node.
+func (o *Origin) Advance(now unit.Instant) unit.Instant {
+	next := o.Full.Advance(now)
+	if acting := o.Full.Acting(); acting != o.follows && o.cfg.Rate != 0 && !o.quitting {
+		o.follow(now, acting)
+	}
+	return min(next, o.advanceSmall(now))
+}
+
+// follow ends the small root, and makes another if the origin acts.
+func (o *Origin) follow(now unit.Instant, acting *tree.Origin) {
+	if o.small != nil {
+		o.small.Quit(now)
+		o.advanceSmall(now)
+	}
+	o.follows = acting
+	if acting == nil {
+		return
+	}
+	o.fullIntroduces = acting.Introduces
+	broadcastNow := o.Full.Status(now).OriginNow
+	o.cfg.Config = o.smallConfig(nil, o.cfg.Upload)
+	o.root = acting.NewSmallRoot(broadcastNow, o.cfg, smallEnv{of: &o.nodes})
+	o.small, o.cfg.Restarted = onClock{o.root, broadcastNow.Sub(now)}, true
+}
+
+// onClock gives a root the broadcast's time, which after a takeover is not the driver's.
+type onClock struct {
+	tree.Node
+	ahead time.Duration
+}
+
+func (c onClock) Receive(now unit.Instant, p *wire.Packet) { c.Node.Receive(now.Add(c.ahead), p) }
+func (c onClock) Quit(now unit.Instant)                    { c.Node.Quit(now.Add(c.ahead)) }
+
+func (c onClock) Advance(now unit.Instant) unit.Instant {
+	next := c.Node.Advance(now.Add(c.ahead))
+	if next == unit.Never {
+		return next
+	}
+	return next.Add(-c.ahead)
+}
