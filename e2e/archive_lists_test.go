@@ -56,7 +56,7 @@ func TestListsSayAsOfWhenTheyAreComplete(t *testing.T) {
 	}{
 		{[]string{"ls", link}, 0, 1, "Other times are unknown."},
 		{[]string{"get", link, "east/frame.fits", "--out", t.TempDir()}, 0, 1, "is the newest version as of then."},
-		{[]string{"ls", link, "east/other.fits"}, 1, 0, "the archive has no such item as of "},
+		{[]string{"ls", link, "east/other.fits"}, 1, 0, "it is unknown whether the archive has it: there is no such item as of "},
 	} {
 		stdout, stderr := run(c.code, c.args...)
 		if strings.Count(stdout, "\n") != c.lines || !strings.Contains(stderr, "Complete as of ") || !strings.Contains(stderr, c.says) {

@@ -207,16 +207,17 @@ func TestAnOlderVersionFetchedByItsHashLeavesTheNameToTheNewest(t *testing.T) {
 
 func TestWgetKeepsOddNames(t *testing.T) {
 	o, dir := newObservatory(t), t.TempDir()
-	o.add("east", map[string][]byte{strings.Repeat("n", 240): {1}, "a%41": {2}})
+	long := strings.Repeat("n", 240)
+	odd := map[string][]byte{long: {1}, long + "n": {2}, long + "d/a": {3}, "a%41": {4}, "aA": {5}, strings.Repeat("é", 119): {6}}
+	o.add("east", odd)
 	o.awaitListed(len(o.files))
-	o.tool(dir, "wget", o.documented("wget", o.keepers[0].HTTP)...)
-	var renamed error
-	for item := range o.files {
-		if _, err := os.Stat(filepath.Join(dir, "mirror", item)); err != nil {
-			renamed = err
+	for run := range 2 {
+		o.tool(dir, "wget", o.documented("wget", o.keepers[0].HTTP)...)
+		if got := contentsOf(t, filepath.Join(dir, "mirror")); len(got) != len(o.files) || !bytes.Equal(got["east/lights/aA"], odd["aA"]) {
+			t.Errorf("run %d left %q", run, slices.Sorted(maps.Keys(got)))
 		}
 	}
-	knownbug.Open(t, "A mirror made with wget changes a name that has over 236 bytes, or a percent sign before two hex digits.", renamed)
+	archiveText(t, "verify", o.origin.Link, "--dir", filepath.Join(dir, "mirror"))
 }
 
 func TestTheDocumentedSyncFollowsAFileWhoseNameBecomesAFolders(t *testing.T) {

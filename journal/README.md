@@ -73,6 +73,7 @@ describes the product as it is today.
 - [Keeping an item on the hosts that acknowledged it](archive-acknowledged.md)
 - [Damaged version numbers, and chunks that have no entry](archive-recovery.md)
 - [What the operator is told about keepers](archive-roll-call.md)
+- [Only a current list may call anything absent](archive-current-lists.md)
 - [Keepers that leave the stream, and a monthly cap](volunteers-traffic.md)
 - [Repairing without waiting for gossip](archive-urgency.md)
 - [Copying popular files on demand](archive-demand.md)

@@ -28,6 +28,7 @@ SOURCE work with the origin off.`,
 	}
 	cmd.AddCommand(newArchiveAuthorise(), newArchiveRevoke(), newArchiveVouch(), newArchiveAdd(), newArchiveLs(), newArchiveGet(),
 		newArchiveStatus(), newArchiveVerify(), newArchiveExport(), newArchiveLink(), newArchiveWithdraw(), newArchivePublish(), newArchiveMark())
+	takeSingleValues(cmd.Commands())
 	return cmd
 }
 

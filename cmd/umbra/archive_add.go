@@ -29,6 +29,9 @@ func newArchiveAdd() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		job.Paths, job.Telescope, job.MaxUpload = paths, strings.TrimSpace(job.Telescope), *maxUpload.value
 		var credentials station.Credentials
+		if data != "" && (flags.listen != "" || noYield) {
+			return errors.New("--listen and --no-yield have no effect with --data, since the origin does the sending: leave them out")
+		}
 		if data != "" {
 			job.Private, job.Receipt = []string{data}, cmp.Or(job.Receipt, filepath.Join(data, job.Telescope+".receipt"))
 		} else if credentials, err = station.ReadCredentials(keyFile); err == nil {
@@ -39,6 +42,9 @@ func newArchiveAdd() *cobra.Command {
 		bar := startBar(cmd, !flags.json && !dryRun, "sending")
 		defer bar.stop()
 		emit := func(e station.AddEvent) { printAddEvent(cmd, &flags, bar, e) }
+		if dryRun && job.Watch {
+			flags.note(cmd, "With --dry-run, --watch shows only the files that are there now.")
+		}
 		if dryRun {
 			return station.Plan(cmd.Context(), job, emit)
 		}

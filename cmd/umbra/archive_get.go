@@ -46,7 +46,7 @@ func newArchiveGet() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "the `DIR` to write below")
 	cmd.Flags().StringVar(&receiptFile, "receipt", "", "also write a receipt `FILE`, for 'verify --dir'")
-	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite files that differ from the archive's")
+	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite files that differ from the archive's, if its list is current")
 	cmd.MarkFlagRequired("out")
 	return cmd
 }
@@ -84,6 +84,9 @@ func (p *picked) download(dir string, replace bool) error {
 			p.report("fetched", it, filepath.Join(dir, name), err)
 		}
 	}}
+	if p.edition == nil && !p.coverage.Current {
+		download.CheckReplace = p.ReplaceCheck(p.cmd.Context())
+	}
 	bar := startBar(p.cmd, !p.flags.json, "fetching")
 	defer bar.stop()
 	var meter sync.WaitGroup
@@ -96,6 +99,11 @@ func (p *picked) download(dir string, replace bool) error {
 		}
 	})
 	download.Run(ctx, p.items)
+	for it, name := range client.CopiesIn(root, p.withdrawn) {
+		l, path := it.Listing(), filepath.Join(dir, name)
+		p.flags.print(p.cmd, itemEvent{Event: "withdrawn", Item: l.Item, SHA256: l.SHA256, Size: &l.Size, Path: path},
+			"withdrawn %s: the operator has taken it off the lists, and its bytes are still in %s", l.Item, path)
+	}
 	return nil
 }
 

@@ -61,7 +61,7 @@ func (p *picked) selectItems(filter catalogue.Filter, keep func(catalogue.Signed
 	ctx, cancel := context.WithCancelCause(p.cmd.Context())
 	defer cancel(nil)
 	onlyFiles := filter.NoStream || len(filter.Wanted) == 1 && !strings.HasPrefix(filter.Wanted[0], catalogue.Stream) && !p.flags.stream
-	if found := 0; mayPage && p.flags.pagesAfter > 0 && onlyFiles && p.Client != nil && p.list == client.Searcher(p.Remote) {
+	if found := 0; mayPage && p.flags.pagesAfter > 0 && onlyFiles && p.fromLink() {
 		keep = func(_ catalogue.Signed, e *catalogue.Entry) {
 			if found += len(e.Files); found > p.flags.pagesAfter {
 				cancel(errLongList)

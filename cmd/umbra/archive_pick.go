@@ -43,7 +43,7 @@ func (f *pickFlags) addFilters(cmd *cobra.Command) {
 	flags.StringVar(&f.to, "to", "", "only up to the end of this `TIME`: a day, a minute or a second")
 	flags.StringVar(&f.at, "at", "", "only around this `TIME`, or a marked moment such as 'second contact'")
 	flags.StringVar(&f.within, "within", "", "with --at: how `LONG` before and after it (default 10s)")
-	flags.BoolVar(&f.stream, "stream", false, "the stream's chunks too")
+	flags.BoolVar(&f.stream, "stream", false, "the show's chunks too; only --from, --to and --at narrow them")
 }
 
 func (f *pickFlags) addName(cmd *cobra.Command) {
@@ -53,9 +53,9 @@ func (f *pickFlags) addName(cmd *cobra.Command) {
 // filters pick the items, as many at a time as a search takes. They leave out --at, which may need the archive.
 func (f *pickFlags) filters(wanted []string) (filters []catalogue.Filter, err error) {
 	filter, err := catalogue.ParseFilter(f.telescope, f.name, f.from, f.to)
-	filter.NoStream = !f.stream && len(wanted) == 0 && !strings.EqualFold(filter.Telescope, catalogue.Stream)
 	if len(wanted) == 0 {
-		return []catalogue.Filter{filter}, err
+		filter.NoStream = !f.stream && !strings.EqualFold(filter.Telescope, catalogue.Stream)
+		filters = append(filters, filter)
 	}
 	for some := range slices.Chunk(wanted, catalogue.MaxWanted) {
 		filter.Wanted = nil
@@ -64,7 +64,17 @@ func (f *pickFlags) filters(wanted []string) (filters []catalogue.Filter, err er
 		}
 		filters = append(filters, filter)
 	}
+	// Items, a telescope and a name choose among the files. --stream adds the show, which only the times narrow.
+	if f.stream && (len(wanted) > 0 || filter.Telescope != "" || filter.Name != "") && !f.choosesChunks(wanted) {
+		filters = append(filters, catalogue.Filter{Telescope: catalogue.Stream, From: filter.From, To: filter.To})
+	}
 	return filters, err
+}
+
+// choosesChunks reports whether the items or the telescope say themselves which chunks are meant.
+func (f *pickFlags) choosesChunks(wanted []string) bool {
+	return strings.EqualFold(strings.TrimSpace(f.telescope), catalogue.Stream) ||
+		slices.ContainsFunc(wanted, func(want string) bool { return strings.HasPrefix(filepath.ToSlash(want), catalogue.Stream+"/") })
 }
 
 // itemEvent reports on one item.
@@ -90,6 +100,8 @@ type picked struct {
 	failed int
 	// records are the operator's decisions, as far as the list has them.
 	records catalogue.Records
+	// withdrawn are the items that would have been picked but for those decisions.
+	withdrawn []catalogue.Item
 	// coverage says up to what time the list of items is known to be complete.
 	coverage catalogue.Coverage
 }
@@ -125,14 +137,19 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			return err
 		}
 		filter.NoStream = filter.NoStream && s.edition == nil // an edition's chunks were chosen
-		found, err := p.selectItems(filter, keep, len(wanted) <= 1)
+		mayPage := len(wanted) <= 1 && len(filters) == 1
+		found, err := p.selectItems(filter, keep, mayPage)
+		lacksSome := p.pages == nil && (len(found.Items) == 0 || len(filter.Unmatched(found.Items)) > 0)
+		if err == nil && lacksSome && p.fromLink() && !found.Coverage.Current && p.OriginMayConfirm(cmd.Context()) {
+			found, err = p.selectItems(filter, keep, mayPage)
+		}
 		if f.needsNewest {
 			client.MarkReplaced(cmd.Context(), s.list, filter, found.Items)
 			if s.Client != nil && p.fromReceipt() { // the correction may be in another receipt
 				client.MarkReplaced(cmd.Context(), s.Remote, filter, found.Items)
 			}
 		}
-		p.items, p.records = append(p.items, found.Items...), found.Records
+		p.items, p.withdrawn, p.records = append(p.items, found.Items...), append(p.withdrawn, found.Withdrawn...), found.Records
 		coverage := found.Coverage
 		if i > 0 {
 			coverage = coverage.Within(p.coverage)
@@ -155,8 +172,14 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 			}
 		}
 	}
-	if len(wanted) > catalogue.MaxWanted {
+	if len(filters) > 1 {
 		p.items = catalogue.Order(p.items)
+	}
+	if len(p.items)+p.failed == 0 && p.pages == nil && p.fromLink() && !p.coverage.Current {
+		return p.noSuchItem()
+	}
+	if f.stream && len(p.items) > 0 && !slices.ContainsFunc(p.items, catalogue.Item.IsChunk) {
+		f.note(cmd, "--stream adds nothing, because no chunk of the show was found.")
 	}
 	if s.edition != nil && !f.listsOnly {
 		var missing []catalogue.Item
@@ -259,6 +282,9 @@ func (p *picked) newestAsOf() *time.Time {
 	return earliest
 }
 
+// fromLink reports whether the items come from the archive's own list, and not from a receipt or an edition.
+func (p *picked) fromLink() bool { return p.Client != nil && p.list == client.Searcher(p.Remote) }
+
 // fromReceipt reports whether the items are a receipt's, which says nothing of the rest of the archive.
 func (p *picked) fromReceipt() bool {
 	_, ok := p.list.(*station.Receipt)
@@ -295,6 +321,9 @@ func (p *picked) printCoverage(named, mayBeShort bool) {
 		report.Text += " A file asked for by name is the newest version as of then."
 	default:
 		report.Text += fmt.Sprintf(" A file asked for by name is the newest version as of %s. One that was added later, outside those spans, may be missing.", newest.Format(time.RFC3339))
+	}
+	if !report.Current && !mayBeShort && !named {
+		report.Text += " The archive may have more, since no origin confirms this list and the archive has not been closed."
 	}
 	if !p.flags.json {
 		p.cmd.PrintErrln(report.Text)

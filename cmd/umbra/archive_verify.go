@@ -103,6 +103,9 @@ func (p *picked) verifyFiles(dir string, wanted []string) error {
 }
 
 func verifyKeeper(cmd *cobra.Command, flags *archiveFlags, data string) error {
+	if err := refuseOtherFlags(cmd, "data", "json"); err != nil {
+		return err
+	}
 	if _, err := viewer.ArchiveMountPoint(data); err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func linuxSetup(program, sudoUser, data string) serviceSetup {
 }
 
 // keeperFile matches what a keeper puts in its data folder.
-var keeperFile = regexp.MustCompile(`^(lock|archive|peer\.key|(secrets|settings|traffic|ports|played-\w+|keepers-\w+)\.json(\.copy)?)$`)
+var keeperFile = regexp.MustCompile(`^(lock|archive|peer\.key|(secrets|settings|traffic|ports|played-\w+|served-\w+|keepers-\w+)\.json(\.copy)?)$`)
 
 // localSetup is the setup on this computer. Undoing it needs no data folder.
 func localSetup(c *service.Config, data string) serviceSetup {

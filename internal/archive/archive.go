@@ -157,7 +157,7 @@ func (s *Status) fill(node *membership.Node) {
 	present, _ := node.View(nil)
 	totals := node.Catalogue.Totals()
 	s.Link = linkWithKeepers(node.ArchiveLink())
-	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), totals.Items, totals.Bytes, node.Freshness.CaughtUp()
+	s.Keepers, s.Items, s.Bytes, s.CaughtUp = len(present), totals.Items, node.Catalogue.ListedBytes(), node.Freshness.CaughtUp()
 	s.PushedBytes = node.Endpoint.Pushed()
 }
 
@@ -168,6 +168,7 @@ const pageTimeout = 3 * time.Second
 func ownSource(node *membership.Node, local *store.Store) httpSource {
 	index := ownIndex{node, &client.Remote{Endpoint: node.Endpoint, Network: node.Network, Timeout: pageTimeout}}
 	return httpSource{
+		Remote:  index.remote,
 		Fetcher: &client.Fetcher{Endpoint: node.Endpoint, Index: index, Local: local},
 		View:    index.view,
 		Link:    func(context.Context) (invite.Link, error) { return node.ArchiveLink(), nil },

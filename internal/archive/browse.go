@@ -20,6 +20,7 @@ import (
 
 // httpSource is where the HTTP handlers get items and links from.
 type httpSource struct {
+	Remote  *client.Remote
 	Fetcher *client.Fetcher
 	View    func(context.Context) (*client.View, error)
 	Link    func(context.Context) (invite.Link, error)
@@ -42,6 +43,14 @@ type failure struct {
 	error
 }
 
+// absent answers for something that a list does not have. Only a current list gives 404.
+func absent(list catalogue.Coverage, what string) error {
+	if !list.Current {
+		return list.NoSuch(what)
+	}
+	return failure{http.StatusNotFound, list.NoSuch(what)}
+}
+
 // browseHandler serves everything under /archive/. reach is called for each request,
 // so a peer that is never asked need set nothing up.
 func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler {
@@ -60,6 +69,10 @@ func browseHandler(reach func(context.Context) (httpSource, error)) http.Handler
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			archive, err := s.source(r.Context())
 			if err == nil {
+				err = serve(w, r, archive)
+			}
+			if errors.Is(err, client.ErrNotCurrent) && archive.Remote.OriginMayConfirm(r.Context()) {
+				s.files.forget()
 				err = serve(w, r, archive)
 			}
 			if f, ok := errors.AsType[failure](err); ok {

@@ -46,7 +46,7 @@ func (s *browser) openEdition(ctx context.Context, archive httpSource, text stri
 		switch {
 		case e.id != id:
 			s.edition.forget()
-		case errors.Is(err, edition.ErrUnknown) || errors.Is(err, edition.ErrInvalid):
+		case errors.Is(err, edition.ErrUnknown) && !errors.Is(err, client.ErrNotCurrent) || errors.Is(err, edition.ErrInvalid):
 			return e, failure{http.StatusNotFound, err}
 		default:
 			return e, err

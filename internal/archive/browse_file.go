@@ -39,7 +39,7 @@ func findFile(r *http.Request, archive httpSource) (catalogue.Item, error) {
 	case len(items) == 0 && len(found.Withdrawn) > 0:
 		return catalogue.Item{}, failure{http.StatusGone, client.ErrWithdrawn}
 	case len(items) == 0:
-		return catalogue.Item{}, failure{http.StatusNotFound, found.Coverage.NoSuch("file")}
+		return catalogue.Item{}, absent(found.Coverage, "file")
 	}
 	// A station could give a false SHA-256, which shows only once the whole file has been read. So if
 	// several telescopes claim this hash and the URL does not say which is meant, Range is ignored.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -40,11 +41,16 @@ func (s *browser) top(w http.ResponseWriter, r *http.Request, _ httpSource) erro
 	return nil
 }
 
-// wholePage is page for a client that cannot be told of a doubt. A mirror would delete what a short list lacks.
-func (s *browser) wholePage(ctx context.Context, archive httpSource, q catalogue.Query) (*client.View, []catalogue.Item, catalogue.Page, error) {
-	view, items, page, err := s.page(ctx, archive, q)
-	if err == nil && view.MayBeShort {
+// wholePage is page for a client that cannot be told of a doubt, so it refuses a list that may be short.
+// A client that syncs over WebDAV deletes and replaces files to match the list, so it gets only a current one.
+func (s *browser) wholePage(r *http.Request, archive httpSource, q catalogue.Query) (*client.View, []catalogue.Item, catalogue.Page, error) {
+	view, items, page, err := s.page(r.Context(), archive, q)
+	switch {
+	case err != nil:
+	case view.MayBeShort:
 		err = client.ErrMayBeShort
+	case r.Method == methodPropfind && !view.Coverage.Current:
+		err = fmt.Errorf("%w. A sync could delete newer files, so copy with 'umbra archive get' or wget", client.ErrNotCurrent)
 	}
 	return view, items, page, err
 }
@@ -84,13 +90,13 @@ func childrenOf(ctx context.Context, view *client.View, folder string) iter.Seq2
 }
 
 // findChild looks through a whole folder for a name. The item is zero if there is none.
-func (s *browser) findChild(ctx context.Context, archive httpSource, folder, name string) (catalogue.Item, error) {
-	view, _, _, err := s.wholePage(ctx, archive, catalogue.Query{Folder: "/" + folder, Limit: 1})
+func (s *browser) findChild(r *http.Request, archive httpSource, folder, name string) (catalogue.Item, error) {
+	view, _, _, err := s.wholePage(r, archive, catalogue.Query{Folder: "/" + folder, Limit: 1})
 	if err != nil {
 		return catalogue.Item{}, err
 	}
-	for c, err := range childrenOf(ctx, view, folder) {
-		if err != nil || c.as == name {
+	for c, err := range childrenOf(r.Context(), view, folder) {
+		if err != nil || c.as == name || client.ForWget(c.as) == name {
 			return c.Item, err
 		}
 	}
@@ -98,10 +104,10 @@ func (s *browser) findChild(ctx context.Context, archive httpSource, folder, nam
 }
 
 // realFolder returns the folder in the archive that a mirror's folder stands for. They differ where a name was shortened.
-func (s *browser) realFolder(ctx context.Context, archive httpSource, folder string) (real string, err error) {
+func (s *browser) realFolder(r *http.Request, archive httpSource, folder string) (real string, err error) {
 	for depth, part := range strings.SplitAfter(folder, "/") {
 		if _, ok := client.NameBehind(strings.TrimSuffix(part, "/")); !ok {
-			if it, err := s.findChild(ctx, archive, real, part); err != nil {
+			if it, err := s.findChild(r, archive, real, part); err != nil {
 				return "", err
 			} else if it.File != nil {
 				part = childOf(it.Path(), depth)
@@ -115,21 +121,25 @@ func (s *browser) realFolder(ctx context.Context, archive httpSource, folder str
 func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSource) error {
 	path := r.PathValue("path")
 	name := path[strings.LastIndexByte(path, '/')+1:]
-	folder, err := s.realFolder(r.Context(), archive, strings.TrimSuffix(path, name))
+	folder, err := s.realFolder(r, archive, strings.TrimSuffix(path, name))
 	if err != nil {
 		return err
 	} else if name != "" {
 		return s.mirrorFile(w, r, archive, folder, name)
 	}
-	view, first, _, err := s.wholePage(r.Context(), archive, catalogue.Query{Folder: "/" + folder, Limit: 1})
+	view, first, _, err := s.wholePage(r, archive, catalogue.Query{Folder: "/" + folder, Limit: 1})
 	if err != nil {
 		return err
 	} else if len(first) == 0 && path != "" {
-		return failure{http.StatusNotFound, view.Coverage.NoSuch("folder")}
+		return absent(view.Coverage, "folder")
 	}
 	s.writeFolder(w, r, func(yield func(child) bool) {
 		for c, err := range childrenOf(r.Context(), view, folder) {
-			if abortIf(err); !yield(child{c.as, headOf(c.Item)}) {
+			abortIf(err)
+			if strings.HasPrefix(strings.ToLower(r.UserAgent()), "wget") {
+				c.as = client.ForWget(c.as)
+			}
+			if !yield(child{c.as, headOf(c.Item)}) {
 				return
 			}
 		}
@@ -140,15 +150,15 @@ func (s *browser) mirror(w http.ResponseWriter, r *http.Request, archive httpSou
 func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive httpSource, folder, name string) error {
 	original, evident := client.NameBehind(name)
 	if !evident {
-		if it, err := s.findChild(r.Context(), archive, folder, name); err != nil {
+		if it, err := s.findChild(r, archive, folder, name); err != nil {
 			return err
 		} else if it.File != nil {
-			return s.serveInFolder(w, r, archive, it, name)
+			return s.serveByName(w, r, archive, it, name)
 		}
 	}
 	// A name in the archive may itself look like that of an older version.
 	wanted := catalogue.Filter{Wanted: slices.Compact([]string{folder + name, folder + original})}
-	view, items, page, err := s.wholePage(r.Context(), archive, catalogue.Query{Filter: wanted, Limit: catalogue.MaxPageRows})
+	view, items, page, err := s.wholePage(r, archive, catalogue.Query{Filter: wanted, Limit: catalogue.MaxPageRows})
 	if err != nil {
 		return err
 	}
@@ -167,20 +177,35 @@ func (s *browser) mirrorFile(w http.ResponseWriter, r *http.Request, archive htt
 	}
 	switch i := find(name); {
 	case i >= 0:
-		return s.serveInFolder(w, r, archive, items[i], name)
+		return s.serveByName(w, r, archive, items[i], name)
 	case find(name+"/") >= 0:
 		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusTemporaryRedirect)
 		return nil
 	case slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Path() == folder+name }):
 		return failure{http.StatusConflict, errors.New("which version of this file was added last is unknown; its folder lists each under a name of its own")}
 	case page.Next != nil: // the name has more versions than a page holds
-		if it, err := s.findChild(r.Context(), archive, folder, name); err != nil {
+		if it, err := s.findChild(r, archive, folder, name); err != nil {
 			return err
 		} else if it.File != nil {
-			return s.serveInFolder(w, r, archive, it, name)
+			return s.serveByName(w, r, archive, it, name)
 		}
 	}
-	return failure{http.StatusNotFound, view.Coverage.NoSuch("file")}
+	return absent(view.Coverage, "file")
+}
+
+// serveByName is serveInFolder for a name that may get other bytes. Those always get a later date too. So a client
+// that says that its file is later than this one keeps it, unless the list is current.
+func (s *browser) serveByName(w http.ResponseWriter, r *http.Request, archive httpSource, item catalogue.Item, name string) error {
+	has, err := http.ParseTime(r.Header.Get("If-Modified-Since"))
+	if err == nil && catalogue.Nanos(has) > headOf(item).date {
+		view, err := s.view(r.Context(), archive)
+		if err != nil {
+			return err
+		} else if !view.Coverage.Current {
+			return fmt.Errorf("your file is later than the one in this list, and %w", client.ErrNotCurrent)
+		}
+	}
+	return s.serveInFolder(w, r, archive, item, name)
 }
 
 // serveInFolder is serveItem for mirrors. They ask for the head of every file, to learn its size and time, and that needs no holder.

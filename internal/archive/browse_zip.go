@@ -2,9 +2,7 @@ package archive
 
 import (
 	"archive/zip"
-	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,11 +25,14 @@ func (s *browser) selected(r *http.Request, archive httpSource) (items []catalog
 	if err != nil {
 		return nil, err
 	}
-	view, _, _, err := s.wholePage(r.Context(), archive, catalogue.Query{Filter: filter, Limit: 1})
+	view, _, _, err := s.page(r.Context(), archive, catalogue.Query{Filter: filter, Limit: 1})
 	if err != nil {
 		return nil, err
 	}
 	ticks := slices.Compact(slices.Sorted(slices.Values(r.URL.Query()["tick"])))
+	if view.MayBeShort && len(ticks) == 0 { // ticks say themselves what the ZIP must hold
+		return nil, client.ErrMayBeShort
+	}
 	for it, err := range view.All(r.Context(), catalogue.Query{Filter: filter}) {
 		if err != nil {
 			return nil, err
@@ -39,7 +40,10 @@ func (s *browser) selected(r *http.Request, archive httpSource) (items []catalog
 			items = append(items, it)
 		}
 	}
-	if gone := len(ticks) - len(items); gone > 0 {
+	switch gone := len(ticks) - len(items); {
+	case gone > 0 && !view.Coverage.Current, len(ticks)+len(items) == 0:
+		return nil, absent(view.Coverage, "file")
+	case gone > 0:
 		return nil, failure{http.StatusGone, fmt.Errorf("%d of the ticked files are no longer listed: untick all, and choose again", gone)}
 	}
 	return items, nil
@@ -48,8 +52,8 @@ func (s *browser) selected(r *http.Request, archive httpSource) (items []catalog
 // selection sends the files that match a filter as one ZIP file, uncompressed.
 func (s *browser) selection(w http.ResponseWriter, r *http.Request, archive httpSource) error {
 	items, err := s.selected(r, archive)
-	if err != nil || len(items) == 0 {
-		return cmp.Or[error](err, failure{http.StatusNotFound, errors.New("no file matches")})
+	if err != nil {
+		return err
 	}
 	if missing := len(items) - len(s.availability.withoutUnavailable(r.Context(), archive, items)); missing > 0 {
 		return fmt.Errorf("%d of the files cannot be fetched: %w", missing, client.ErrUnavailable)

@@ -13,9 +13,10 @@ import (
 	"time"
 
 	"umbra/internal/archive"
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/station"
 	"umbra/internal/base/disk"
-	"umbra/lab/knownbug"
+	"umbra/internal/net/invite"
 )
 
 func TestAnOriginOnAnOldDiskKeepsARevokedStationOut(t *testing.T) {
@@ -231,9 +232,7 @@ func TestASnapshotFromBeforeAllKeepersKeepsARevokedStationOut(t *testing.T) {
 func TestARestoredOriginCallsNoListWholeUntilAKeeperIsBack(t *testing.T) {
 	s := newSwarm(t, 3)
 	s.add(map[string][]byte{"first": noise(10)})
-	s.origin.stop()
-	old := t.TempDir()
-	must(t, os.CopyFS(old, os.DirFS(s.origin.cfg.Dir)))
+	old := s.stopAndCopyOrigin()
 	s.origin.start()
 	s.add(map[string][]byte{"second": noise(10)})
 	s.origin.stop()
@@ -338,11 +337,21 @@ func TestACopyFromBeforeTheKeepersCallsNoListWhole(t *testing.T) {
 	s.origin.cfg.Dir = old
 	s.origin.start()
 	s.addKeeper(nil)
-	var short error
-	for giveUp := time.Now().Add(patience); short == nil && time.Now().Before(giveUp); time.Sleep(tick) {
-		if items, err := s.list(s.link); err == nil && len(items) == 0 {
-			short = errors.New("the list is empty, and has no error")
+	link := s.link
+	link.Keepers = []invite.Address{invite.AddressOf(s.keepers[3].addr.AddrPort())}
+	expectDoubt := func() {
+		t.Helper()
+		for giveUp := time.Now().Add(20 * tick); time.Now().Before(giveUp); time.Sleep(tick) {
+			if items, err := s.list(link); !errors.Is(err, client.ErrMayBeShort) {
+				t.Fatalf("the list has %d items, and the error %v", len(items), err)
+			}
 		}
 	}
-	knownbug.Open(t, "If an origin is restored from a copy of its folder that was made while it had no keeper, and only new keepers are up, lists lack files and a mirror deletes them.", short)
+	expectDoubt()
+	s.origin.stop()
+	expectDoubt() // the new keeper passes it on
+
+	link.Keepers = append(link.Keepers, invite.AddressOf(s.keepers[0].addr.AddrPort()))
+	s.keepers[0].start()
+	s.awaitWhole(link, 1)
 }

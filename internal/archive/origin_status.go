@@ -125,6 +125,9 @@ func (o *Origin) warn(status Status) {
 	if short {
 		whileWaiting = "They are archived as soon as three hosts can take them. Leave the origin running."
 	}
+	if s.Closed {
+		whileWaiting = "The archive has been closed for good, so it will never take them. Start a new broadcast, in another data folder."
+	}
 	if s.WaitingAtOther > fewWaiting {
 		where, whileWaiting = fmt.Sprintf("(%d of them at the other origin)", s.WaitingAtOther), whileWaiting+" The other origin must run too."
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/archive/client"
 	"umbra/internal/archive/keeper"
 	"umbra/internal/archive/membership"
 	"umbra/internal/archive/rpc"
@@ -31,6 +32,7 @@ type Peer struct {
 	keeper  atomic.Pointer[keeper.Keeper]
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
+	served  client.Served
 	tabs    *tabReplay
 	folder  *drive.Folder
 	drive   disk.Watch
@@ -62,6 +64,9 @@ func NewPeer(cfg Config) *Peer {
 
 // Handler serves /archive/.
 func (p *Peer) Handler() http.Handler { return p.handler }
+
+// Served is how far the peer's lists have gone. The caller keeps it from one run to the next.
+func (p *Peer) Served() *client.Served { return &p.served }
 
 // Chunk offers a verified chunk of the stream. It never blocks.
 func (p *Peer) Chunk(c *chunk.Chunk) {
@@ -130,7 +135,9 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	return k.Run(ctx, func(ctx context.Context) {
-		p.own.Store(new(ownSource(k.Node, k.Store())))
+		own := ownSource(k.Node, k.Store())
+		own.Remote.Served = &p.served
+		p.own.Store(&own)
 		p.keeper.Store(k)
 		for p.waitUnlessOff(ctx, k.Tick/3) {
 			if p.checkInTurn(sameFolder, p.cfg.checkDir) != nil || p.pledge.Limits().Off {
@@ -269,9 +276,9 @@ func (p *Peer) source(ctx context.Context) (httpSource, error) {
 		}
 		client.Endpoint.Upload = func() unit.Rate { return unit.Rate(p.cfg.Spare() * float64(unit.Mbps)) }
 		p.client = client
-		p.client.Timeout = pageTimeout
+		p.client.Timeout, p.client.Served = pageTimeout, &p.served
 	}
-	return httpSource{Fetcher: p.client.Fetcher, View: p.client.View, Link: p.notingKeepers(p.client.Link)}, nil
+	return httpSource{Remote: p.client.Remote, Fetcher: p.client.Fetcher, View: p.client.View, Link: p.notingKeepers(p.client.Link)}, nil
 }
 
 // Status is cheap enough to call every second.

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/client"
 	"umbra/internal/net/invite"
-	"umbra/lab/knownbug"
 )
 
 // impaired delays all that a socket sends, or loses what it sends to some ports, once on is set.
@@ -92,13 +92,14 @@ func TestASearchByNameHearsASlowOriginAndOtherwiseSaysHowOldItsAnswerIs(t *testi
 		}
 		return true
 	})
-	var short error
 	s.await("a list has no error", func() bool {
-		items, err := s.list(link)
-		if err == nil && !slices.ContainsFunc(items, func(it catalogue.Item) bool { return it.Size == newSize }) {
-			short = errors.New("the list lacks the new version, and has no error")
+		items, coverage, err := s.listCovered(link)
+		if coverage.Current || !errors.Is(coverage.NoSuch("item"), client.ErrNotCurrent) {
+			t.Fatalf("with the origin off, a list of %d items passes for current", len(items))
 		}
 		return err == nil
 	})
-	knownbug.Open(t, "While the origin and every keeper that has heard of a file are out of reach, a list can lack it and exit with 0.", short)
+	if reply := s.syncList(s.keepers[3].peer.Handler()); reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("a mirror that syncs gets %d: %s", reply.Code, reply.Body)
+	}
 }

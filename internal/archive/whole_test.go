@@ -81,10 +81,10 @@ func (s *swarm) expectUnknown(link invite.Link, page http.Handler, archived peri
 	})
 	s.await("the page answers for the file", func() bool {
 		reply := s.request(page, fmt.Sprintf("/archive/file/%s/%s", s.archived(frame).SHA256, frame))
-		if reply.Code != http.StatusServiceUnavailable && !strings.Contains(reply.Body.String(), "among what the origin archived from") {
+		if reply.Code != http.StatusServiceUnavailable {
 			s.t.Fatalf("the page gave %d: %s", reply.Code, reply.Body)
 		}
-		return reply.Code == http.StatusNotFound
+		return strings.Contains(reply.Body.String(), "among what the origin archived from")
 	})
 }
 
@@ -187,8 +187,11 @@ func TestAnOriginOnAnEmptyDiskAmongEmptyKeepersSaysThatItCannotTell(t *testing.T
 func TestAnOriginOnAnOldDiskDoesNotCoverWhatItForgot(t *testing.T) {
 	s := newSwarm(t, 0)
 	archived := s.island(s.origin.backUp())
-	s.expectUnknown(s.link, s.origin.origin.Handler(), archived)
-	s.expectUnknown(s.link, s.keepers[3].peer.Handler(), archived)
+	s.expectDoubt(s.link, s.origin.origin.Handler(), frame)
+	s.expectDoubt(s.link, s.keepers[3].peer.Handler())
+	if _, coverage, _ := s.listCovered(s.link); archived.touches(coverage.Spans) {
+		t.Errorf("the frame was archived in %v and is out of reach, but the list says: %v", archived, coverage)
+	}
 	for _, h := range s.keepers[:3] {
 		h.start()
 	}

@@ -111,6 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := v.rememberKeepers("keepers-" + name + ".json"); err != nil {
 		return err
 	}
+	v.rememberServed("served-" + name + ".json")
 	out := startOutput(mark, v.hub, v.keeper.Chunk, d.Health)
 	defer out.stop()
 	out.last, out.witness, v.sawEnd = last, v.witness, last.Ended

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -69,6 +68,11 @@ type Checkpoint struct {
 	Machine uint64
 	// Paired says that the broadcast has had two origins. Up to the third release it was not given.
 	Paired bool
+	// UnknownAfter, unless it is zero, is when the copy of a folder that this run began on was last written.
+	// Other runs may have come after that time, and nobody who would know of them has been heard.
+	UnknownAfter int64
+	// Closed says that the operator has closed the archive, so that Heads is all of it for good.
+	Closed bool
 }
 
 // SignedCheckpoint is a checkpoint as it is stored and sent.
@@ -87,11 +91,11 @@ func (s SignedCheckpoint) Open(origin identity.Key) (c Checkpoint, err error) {
 	}
 	r := items(body)
 	fields := r.length()
-	if fields < 6 || fields > 8 {
+	if fields < 6 || fields > 10 {
 		return c, errors.New("the checkpoint is of a later version")
 	}
 	c = Checkpoint{Run: RunID(r.number()), Serial: r.number(), From: r.integer(), To: r.integer(), Heads: r.heads(), LostDisk: r.flag()}
-	c.Machine, c.Paired = r.number(), r.flag()
+	c.Machine, c.Paired, c.UnknownAfter, c.Closed = r.number(), r.flag(), r.integer(), r.flag()
 	return c, nil
 }
 
@@ -124,6 +128,17 @@ func (cs *Checkpoints) Add(origin identity.Key, signed ...SignedCheckpoint) (add
 		added = cs.keep(heldCheckpoint{c, s}) || added
 	}
 	return added, nil
+}
+
+// Merge is Add for those of another set, which has verified them.
+func (cs *Checkpoints) Merge(other *Checkpoints) (added bool) {
+	other.mu.Lock()
+	held := other.sorted()
+	other.mu.Unlock()
+	for _, c := range held {
+		added = cs.keep(c) || added
+	}
+	return added
 }
 
 func (cs *Checkpoints) keep(c heldCheckpoint) bool {
@@ -186,54 +201,4 @@ func (cs *Checkpoints) Newer(than Serials) (signed []SignedCheckpoint) {
 		}
 	}
 	return signed
-}
-
-// PeersCompared is how many keepers a reader asks for the same list, in case one is behind.
-const PeersCompared = 3
-
-// ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
-var ErrMayBeShort = errors.New("too few keepers answer to tell whether the archive has more than was found; try again later, or with a newer link")
-
-var (
-	// ErrEntriesMissing is the ErrMayBeShort that a checkpoint proves.
-	ErrEntriesMissing = fmt.Errorf("the origin signed entries that no peer in reach has: %w", ErrMayBeShort)
-	errHistoryLost    = fmt.Errorf("no peer in reach knows how the archive began, as after the origin lost its disk: %w", ErrMayBeShort)
-)
-
-// Incompleteness returns the reason, if any, to think that a list which was read up to heads misses entries.
-// informed says that one of the peers that gave it has synced with another since it started.
-func Incompleteness(heads Heads, checkpoints []Checkpoint, informed bool) error {
-	switch {
-	case Lacks(heads, checkpoints):
-		return ErrEntriesMissing
-	case HistoryLost(heads, checkpoints):
-		return errHistoryLost
-	case !informed:
-		return ErrMayBeShort
-	}
-	return nil
-}
-
-// Lacks reports whether any of the checkpoints names an entry beyond heads.
-func Lacks(heads Heads, checkpoints []Checkpoint) bool {
-	return slices.ContainsFunc(checkpoints, func(c Checkpoint) bool { return c.Heads.Ahead(heads) })
-}
-
-// HistoryLost reports whether all that is known of the archive comes from runs
-// that began on a lost disk, or nothing is known at all. Earlier runs then
-// existed, and what they archived is missing. A log without a checkpoint counts
-// as history: the first release signed no checkpoints.
-func HistoryLost(heads Heads, checkpoints []Checkpoint) bool {
-	afterLoss := map[RunID]bool{}
-	for _, c := range checkpoints {
-		if afterLoss[c.Run] = true; !c.LostDisk {
-			return false
-		}
-	}
-	for log, count := range heads {
-		if count > 0 && !afterLoss[RunOf(log)] {
-			return false
-		}
-	}
-	return true
 }

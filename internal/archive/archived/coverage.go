@@ -27,11 +27,13 @@ func (s Span) rivals(other Span) bool {
 	return s.Run != other.Run && s.From.Before(other.To) && s.To.After(other.From) && !(s.paired && other.paired)
 }
 
-// Coverage says what a list is complete for. Nothing is known of other times.
+// Coverage says what a list is complete for. Unless it is current, nothing is known of other times.
 type Coverage struct {
 	Spans []Span // in the order in which they begin, by the origin's clock
 	// ReadAt is when the list was read, by the reader's clock, or zero if that is not known.
 	ReadAt time.Time
+	// Current says that the list has everything, whatever its spans. Closed says that this is so for good. Only Evidence sets them.
+	Current, Closed bool
 }
 
 // Cover returns the coverage of a list that was read up to heads.
@@ -46,7 +48,7 @@ func Cover(heads Heads, checkpoints []Checkpoint) (c Coverage) {
 
 // Within returns what two lists are both complete for.
 func (c Coverage) Within(other Coverage) (both Coverage) {
-	both.ReadAt = c.ReadAt
+	both.ReadAt, both.Current, both.Closed = c.ReadAt, c.Current && other.Current, c.Closed && other.Closed
 	for _, a := range c.Spans {
 		for _, b := range other.Spans {
 			if a.Run != b.Run {
@@ -92,9 +94,15 @@ func (c Coverage) NewestUntil(run RunID) *time.Time {
 	return &own.To
 }
 
+const confirmed = "The origin confirms that the list is current."
+
 // String describes the coverage in whole sentences.
 func (c Coverage) String() string {
-	if len(c.Spans) == 0 {
+	if c.Closed {
+		return "The archive is closed, and this list is complete."
+	} else if len(c.Spans) == 0 && c.Current {
+		return confirmed
+	} else if len(c.Spans) == 0 {
 		return "No checkpoint of the origin covers this list, so it is unknown whether the archive has more."
 	}
 	var overlap string
@@ -106,7 +114,11 @@ func (c Coverage) String() string {
 	if slices.ContainsFunc(c.Spans, c.misdated) {
 		overlap += " A span ends in the future, so the origin's clock was wrong, or this computer's is."
 	}
-	return fmt.Sprintf("Complete%s for %s. Other times are unknown.%s", c.asOfWords(), c.archived(), overlap)
+	rest := "Other times are unknown."
+	if c.Current {
+		rest = confirmed
+	}
+	return fmt.Sprintf("Complete%s for %s. %s%s", c.asOfWords(), c.archived(), rest, overlap)
 }
 
 func (c Coverage) asOfWords() string {
@@ -128,13 +140,18 @@ func (c Coverage) archived() string {
 	return "what the origin archived " + strings.Join(spans, " and ")
 }
 
-// NoSuch is the error for something that a list does not have, such as "item" or "file".
-// It names the spans, since the item may have been archived between two of them.
+// NoSuch is the error for something that a list does not have, such as "item" or "file". Only a current list calls it
+// absent. Any other gives ErrNotCurrent, and names its spans, since the item may have been archived between two of them.
 func (c Coverage) NoSuch(what string) error {
-	if len(c.Spans) > 0 {
-		return fmt.Errorf("the archive has no such %s%s among %s; other times are unknown", what, c.asOfWords(), c.archived())
+	switch {
+	case c.Current && (c.Closed || len(c.Spans) == 0):
+		return fmt.Errorf("the archive has no such %s", what)
+	case c.Current:
+		return fmt.Errorf("the archive has no such %s%s among %s", what, c.asOfWords(), c.archived())
+	case len(c.Spans) > 0:
+		return fmt.Errorf("it is unknown whether the archive has it: there is no such %s%s among %s, but %w", what, c.asOfWords(), c.archived(), ErrNotCurrent)
 	}
-	return fmt.Errorf("the archive has no such %s on the keepers in reach; no checkpoint covers their lists, so it is unknown whether others have it", what)
+	return fmt.Errorf("it is unknown whether the archive has it: the keepers in reach list no such %s, but %w", what, ErrNotCurrent)
 }
 
 // CoverageReport is a Coverage in JSON.
@@ -142,10 +159,12 @@ type CoverageReport struct {
 	AsOf        *time.Time `json:"as_of"`
 	CompleteFor []Span     `json:"complete_for"`
 	MayBeShort  bool       `json:"may_be_short"`
+	Current     bool       `json:"current"`
+	Closed      bool       `json:"closed"`
 	Text        string     `json:"coverage"`
 }
 
 // Report describes the coverage of a list.
 func (c Coverage) Report(mayBeShort bool) CoverageReport {
-	return CoverageReport{c.AsOf(), append([]Span{}, c.Spans...), mayBeShort, c.String()}
+	return CoverageReport{c.AsOf(), append([]Span{}, c.Spans...), mayBeShort, c.Current, c.Closed, c.String()}
 }

@@ -202,6 +202,9 @@ func (s *Survey) Show() []Row {
 
 // Coverage says what the show is complete for. The error is the reason, if any, to think that it misses chunks.
 func (s *Survey) Coverage() (Coverage, error) {
-	checkpoints := s.checkpoints.All()
-	return Cover(s.reached, checkpoints), Incompleteness(s.reached, checkpoints, s.informed)
+	coverage, err := Evidence{Heads: s.reached, Checkpoints: s.checkpoints.All(), Informed: s.informed}.Judge()
+	if err == nil && len(s.rows) < 2 {
+		err = ErrOneKeepersWord // a page does not read the signed logs, which would check it
+	}
+	return coverage, err
 }

@@ -94,8 +94,11 @@ func TestAListOfWhatTheOriginDidNotSignIsRefused(t *testing.T) {
 
 func TestTheShowIsShortUntilItHasAllThatAnyCheckpointNames(t *testing.T) {
 	old, behind := listOf(originKey, 2, 2, rowsOf(7, 1, 2)), listOf(originKey, 3, 4, rowsOf(7, 1, 2, 3))
-	if coverage, err := surveyOf(t, old).Coverage(); err != nil || !coverage.AsOf().Equal(time.Unix(2, 0)) {
-		t.Errorf("an old keeper alone gives: %v (%v)", coverage, err)
+	if _, err := surveyOf(t, old).Coverage(); err != archived.ErrOneKeepersWord {
+		t.Errorf("a keeper alone gives the error %v", err)
+	}
+	if coverage, err := surveyOf(t, old, old).Coverage(); err != nil || !coverage.AsOf().Equal(time.Unix(2, 0)) {
+		t.Errorf("two old keepers give: %v (%v)", coverage, err)
 	}
 	s := surveyOf(t, old, behind)
 	if coverage, err := s.Coverage(); !errors.Is(err, archived.ErrMayBeShort) || strings.Contains(coverage.String(), "Complete") {

@@ -18,6 +18,7 @@ import (
 type Totals struct {
 	Items, Bytes int64
 	Chunks       int64 // the items that are seconds of the stream
+	ChunkBytes   int64
 	DiskBytes    int64 // of the catalogue itself
 	Logs         int   // its files
 }
@@ -44,6 +45,7 @@ type Catalogue struct {
 	totals   Totals
 	records  Records
 	names    index
+	offSize  withdrawnSize
 	revoked  map[string]bool  // telescopes, by FoldName
 	unread   map[uint64]error // the logs that were passed over
 	had      Heads            // the greatest length that each log has had
@@ -150,6 +152,9 @@ func (c *Catalogue) index(s Signed, e *Entry) {
 	}
 	for _, sh := range e.Shelves {
 		c.totals.Bytes += sh.Size
+		if e.Telescope == Stream {
+			c.totals.ChunkBytes += sh.Size
+		}
 	}
 	c.totals.Items += int64(len(e.Files))
 	if e.Telescope == Stream {

@@ -67,11 +67,13 @@ type block struct {
 	first       string
 	from, until int64 // the rows' times lie between them
 	versions    int64 // see countVersions
+	bytes       int64 // of those versions
 	packed      []byte
 }
 
 func pack(rows []row) block {
-	b := block{first: strings.Clone(rows[0].key), from: math.MaxInt64, until: math.MinInt64, versions: countVersions(rows)}
+	b := block{first: strings.Clone(rows[0].key), from: math.MaxInt64, until: math.MinInt64}
+	b.versions, b.bytes = countVersions(rows)
 	var out []byte
 	var last row
 	for _, r := range rows {

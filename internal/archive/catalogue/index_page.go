@@ -63,11 +63,15 @@ type PageRow struct {
 
 // Page answers a query from the index.
 func (c *Catalogue) Page(q Query) (Page, error) {
-	m, err := q.Filter.Matcher()
+	p, err := c.newPager(q.Extra, q.AsOf)
 	if err != nil {
 		return Page{}, err
 	}
-	p, err := c.newPager(q.Extra, q.AsOf)
+	return p.answer(q)
+}
+
+func (p *pager) answer(q Query) (Page, error) {
+	m, err := q.Filter.Matcher()
 	if err != nil {
 		return Page{}, err
 	}
@@ -149,6 +153,12 @@ func (c *Catalogue) newPager(extra []Signed, asOf *Heads) (*pager, error) {
 			telescopes[in.telescope] = true
 		}
 	}
+	p.addExtra(extra, entries, telescopes)
+	return p, nil
+}
+
+// addExtra takes entries that are not in the pager's blocks, and the telescopes of those that are.
+func (p *pager) addExtra(extra []Signed, entries []*Entry, telescopes map[string]bool) {
 	var rows []row
 	for i, e := range entries {
 		if at := extra[i].Position(); e.IsRecord() {
@@ -159,7 +169,6 @@ func (c *Catalogue) newPager(extra []Signed, asOf *Heads) (*pager, error) {
 	}
 	p.blocks = p.blocks.with(rows)
 	p.Telescopes = slices.Sorted(maps.Keys(telescopes))[:min(len(telescopes), maxTelescopes)]
-	return p, nil
 }
 
 // eachName gives use the rows of each name that the query may match, without the withdrawn ones.

@@ -67,6 +67,9 @@ func (e *Entry) Items() []Item {
 // Path is the item's name in commands and events.
 func (it Item) Path() string { return it.Entry.Telescope + "/" + it.Name }
 
+// IsChunk reports whether the item is a second of the show, and not a telescope's file.
+func (it Item) IsChunk() bool { return it.Entry.Telescope == Stream }
+
 // Listing is an item in JSON.
 type Listing struct {
 	Item         string    `json:"item"`

@@ -43,6 +43,8 @@ type Download struct {
 	Root    *os.Root // nothing is written outside it, whatever names and symbolic links say
 	// Replace allows overwriting a file that has other bytes.
 	Replace bool
+	// CheckReplace, if set, can forbid that for an item.
+	CheckReplace func(catalogue.Item) error
 	// Timeout is how long to keep retrying a shelf whose holders give nothing. The time for which they have
 	// given nothing of other shelves counts too, so that a run waits only once for each outage.
 	Timeout time.Duration
@@ -261,8 +263,14 @@ func (d *Download) settled(t target) bool {
 	dir, name := d.place(t)
 	err := compare(dir, name, t.Item)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), err == ErrDiffers && d.Replace:
+	case errors.Is(err, fs.ErrNotExist), err == ErrDiffers && d.Replace && d.CheckReplace == nil:
 		return false
+	case err == ErrDiffers && d.Replace:
+		reason := d.CheckReplace(t.Item)
+		if reason == nil {
+			return false
+		}
+		err = fmt.Errorf("%w, and was kept: %w. To replace it all the same, move it away", err, reason)
 	case err == ErrDiffers:
 		err = fmt.Errorf("%w: move it away, or use --replace", err)
 	case err == nil:

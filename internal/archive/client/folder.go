@@ -73,6 +73,9 @@ func (f *Folder) find(it catalogue.Item) error {
 	if err == nil {
 		return nil
 	}
+	if byWget := ForWget(f.names[it.File]); byWget != f.names[it.File] && f.compare(byWget, it) == nil {
+		return nil
+	}
 	// A Download of other items, or onto another drive, may have named it otherwise.
 	tried := []string{f.names[it.File]}
 	for _, system := range systems {

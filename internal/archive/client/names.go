@@ -160,3 +160,24 @@ var notOnWindows = regexp.MustCompile(`(?i)[\x00-\x1f\\:*?"<>|]|[. ]$|^(con|prn|
 func forWindows(part string) string {
 	return notOnWindows.ReplaceAllStringFunc(part, func(bad string) string { return fmt.Sprintf("%%%02X%s", bad[0], bad[1:]) })
 }
+
+// wgetPartBytes is the longest name of one file or folder that wget leaves whole.
+const wgetPartBytes = 236
+
+// percentEscape is what wget decodes in a file's name, however the address spells it.
+var percentEscape = regexp.MustCompile(`%([0-9A-Fa-f]{2})`)
+
+// ForWget marks each part of a path that wget would change, and so might confuse with another. wget leaves the result alone.
+func ForWget(name string) string {
+	parts := strings.Split(name, "/")
+	for i, part := range parts {
+		isFile := i == len(parts)-1
+		if len(part) <= wgetPartBytes && !(isFile && percentEscape.MatchString(part)) {
+			continue
+		}
+		mark := numberedMarkOf(sha256.Sum256([]byte(part)), 0)
+		part = percentEscape.ReplaceAllString(part, "_$1")
+		parts[i] = strings.ToValidUTF8(part[:min(len(part), wgetPartBytes-len(mark))], "") + mark
+	}
+	return strings.Join(parts, "/")
+}

@@ -26,7 +26,6 @@ import (
 	"umbra/internal/base/unit"
 	"umbra/internal/net/identity"
 	"umbra/internal/net/invite"
-	"umbra/lab/knownbug"
 	"umbra/lab/memnet"
 )
 
@@ -275,14 +274,63 @@ func TestHonestKeepersAgreeWhileNewsReachesThemInTurn(t *testing.T) {
 	})
 }
 
+// hides leaves one entry out of each search. Unless always is set, it does so only if the search has a filter.
+func (l *librarians) hides(entry int, always bool) func(*membership.Node) {
+	return func(n *membership.Node) {
+		rpc.Search.Handle(n.Mux, func(_ context.Context, _ rpc.Contact, request rpc.SearchRequest) (rpc.SearchReply, error) {
+			from := int(request.From[1])
+			to := min(from+300, len(l.signed))
+			reply := rpc.SearchReply{Reached: catalogue.Heads{1: uint32(to)}, More: to < len(l.signed), SyncState: rpc.SyncState{Informed: true, Quiet: true}}
+			for i := from; i < to; i++ {
+				if i != entry || !always && !request.Filter.Records {
+					reply.Entries = append(reply.Entries, l.signed[i])
+				}
+			}
+			return reply, nil
+		})
+	}
+}
+
 func TestAKeeperThatAnswersAloneCannotLeaveAFileOut(t *testing.T) {
-	var seen error
 	synctest.Test(t, func(t *testing.T) {
 		l := newLibrarians(t)
 		l.addKeeper(archiveFiles, altersPages(dropsARow))
-		if items, _, err := l.view().Page(t.Context(), catalogue.Query{Start: catalogue.Cursor{Offset: archiveFiles - 2}, Limit: 10}); err == nil && len(items) == 1 {
-			seen = errors.New("a page with one of the last two files passes for the whole")
+		if got, err := l.paged(l.view()); err != nil || got != archiveFiles {
+			t.Errorf("a view has %d files: %v", got, err)
 		}
 	})
-	knownbug.Open(t, "If only one keeper answers promptly and it is dishonest, it can leave files out of a list, a page or a mirror, and seconds out of a replay.", seen)
+	for _, hidden := range []int{0, 200, archiveFiles - 1} {
+		for _, always := range []bool{false, true} {
+			for _, upload := range []unit.Rate{0, 100 * unit.Kbps} {
+				synctest.Test(t, func(t *testing.T) {
+					l := newLibrarians(t)
+					l.addKeeper(archiveFiles, l.hides(hidden, always))
+					reader := l.reader()
+					reader.Timeout, reader.Endpoint.Upload = 10*time.Second, func() unit.Rate { return upload }
+					items, _, err := ListCovered(t.Context(), reader, catalogue.Filter{})
+					if always && !errors.Is(err, ErrMayBeShort) || !always && (err != nil || len(items) != archiveFiles) {
+						t.Errorf("with entry %d hidden (always: %v), a search finds %d files: %v", hidden, always, len(items), err)
+					}
+					v, err := reader.View(t.Context())
+					l.must(err)
+					if got, _ := l.paged(v); v.MayBeShort != always || !always && got != archiveFiles {
+						t.Errorf("with entry %d hidden (always: %v), a view has %d files, and may be short: %v", hidden, always, got, v.MayBeShort)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAKeeperThatOnlyClaimsMoreThanTwoOthersFailsNoList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLibrarians(t)
+		l.signed = l.signed[:10]
+		l.addKeeper(10, l.skipsAhead(0))
+		l.addKeeper(10, nil)
+		l.addKeeper(10, nil)
+		if items, err := List(t.Context(), l.reader(), catalogue.Filter{}); len(items) != 10 || err != nil {
+			t.Errorf("a search finds %d files: %v", len(items), err)
+		}
+	})
 }

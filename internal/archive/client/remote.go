@@ -40,7 +40,11 @@ type Remote struct {
 	Network  *rpc.Network
 	// Timeout is how long a search tries to be sure that it missed nothing. Zero is a minute.
 	Timeout time.Duration
+	// Served, if set, is shared with the peer's other readers.
+	Served *Served
 
+	ownServed     Served
+	logs          logCopy
 	greeting      atomic.Int64              // how long the first peer took to connect and answer, in nanoseconds
 	originAwaited atomic.Pointer[time.Time] // when awaitOrigin last gave up
 	discovering   sync.Mutex

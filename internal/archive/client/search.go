@@ -14,7 +14,6 @@ import (
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
 	"umbra/internal/base/task"
-	"umbra/internal/net/identity"
 )
 
 const (
@@ -29,9 +28,13 @@ const (
 // ErrMayBeShort ends a search that gave what it found, and has reason to think that it missed items.
 var ErrMayBeShort = archived.ErrMayBeShort
 
+// ErrNotCurrent refuses what needs a current list.
+var ErrNotCurrent = archived.ErrNotCurrent
+
 type page struct {
 	rpc.SearchReply
-	from    rpc.Contact
+	from    answerer
+	began   catalogue.Heads
 	entries []*catalogue.Entry
 }
 
@@ -47,17 +50,21 @@ type search struct {
 	// So the search keeps to those of its first round, and ends once it has their entries.
 	checkpoints catalogue.Checkpoints
 	targets     catalogue.Serials // nil during the first round
+	floor       catalogue.Heads   // what had been served before the search began
+	rereading   bool              // each peer is read from where it was left, however much that repeats
 
 	mu       sync.Mutex // guards what follows, and use
 	seen     map[catalogue.Position]bool
 	named    []catalogue.Item // kept only if the filter names items
 	reached  catalogue.Heads  // the furthest that anybody has searched
+	shown    catalogue.Heads  // the furthest entries that keepers have sent
 	progress progress
+	origin   *rpc.Contact    // nil until it has been read to the end
+	current  catalogue.Heads // the origin's, if it has said that they are all there is
 	// informed and quiet are true if any peer's SyncState said so. If the origin has answered, only its
 	// Quiet counts.
-	informed, quiet, originHeard bool
-	overruled                    bool          // by the origin's latest SyncState
-	syncedKeepers                []rpc.Contact // the first keepers that were informed
+	informed, quiet bool
+	syncedKeepers   []rpc.Contact // the first keepers that were informed
 }
 
 // LocalCatalogue is the catalogue of the peer that searches.
@@ -74,8 +81,7 @@ func (r *Remote) Search(ctx context.Context, filter catalogue.Filter, use func(c
 	if err != nil {
 		return catalogue.Coverage{}, err
 	}
-	err = s.run(ctx)
-	return s.coverage(), err
+	return s.conclude(ctx, s.run(ctx))
 }
 
 // SearchBeyond is Search for a peer that has a catalogue itself. It asks
@@ -89,31 +95,54 @@ func (r *Remote) SearchBeyond(ctx context.Context, own LocalCatalogue, filter ca
 	if _, err := own.Search(ctx, filter, s.give); err == nil {
 		s.reached, s.informed, s.quiet = own.Heads, own.SyncState.Informed, own.SyncState.Quiet
 		s.progress.trust(own.Heads)
+		if own.SyncState.Current {
+			s.current = own.Heads
+		}
 	}
-	s.overruled = identity.KeyOf(s.Endpoint.Key) == s.Endpoint.Broadcast && own.SyncState.Overrules()
 	if err := errors.Join(s.learn(own.SyncState), ctx.Err()); err != nil {
 		return catalogue.Coverage{}, err
 	}
 	if s.settled(false) || s.quiet && s.incompleteness() == nil && !s.unmatched() {
-		return s.coverage(), nil
+		return s.conclude(ctx, nil)
 	}
-	if err = s.run(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrMayBeShort) {
+	err = s.run(ctx)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrMayBeShort) {
 		err = s.result(ErrMayBeShort) // nobody answered, but what is here is worth showing
 	}
-	return s.coverage(), err
+	return s.conclude(ctx, err)
+}
+
+// conclude ends a search that has given err so far.
+func (s *search) conclude(ctx context.Context, err error) (catalogue.Coverage, error) {
+	if !s.settled(false) && ctx.Err() == nil && (err == nil || errors.Is(err, ErrMayBeShort)) {
+		// A file that was found by name can be fetched on one keeper's word. The coverage then says that it may have a newer version.
+		if doubt := s.confirm(ctx); !s.settled(true) {
+			err = cmp.Or(err, doubt)
+		}
+	}
+	s.served().noteCheckpoints(&s.checkpoints)
+	s.served().noteEntries(s.shown)
+	coverage, _ := s.evidence().Judge()
+	if err != nil || s.settled(false) { // the second stops before it has read everything
+		coverage.Current, coverage.Closed = false, false
+	}
+	return coverage, err
 }
 
 func (r *Remote) newSearch(filter catalogue.Filter, use func(catalogue.Signed, []catalogue.Item)) (*search, error) {
 	matcher, err := filter.Matcher()
-	return &search{
-		Remote: r, filter: filter, matcher: matcher, use: use,
+	s := &search{
+		Remote: r, filter: filter, matcher: matcher, use: use, floor: r.served().entries(), shown: catalogue.Heads{},
 		seen: map[catalogue.Position]bool{}, reached: catalogue.Heads{}, progress: newProgress(), heard: map[rpc.Contact]*placement.Keeper{},
-	}, err
+	}
+	s.checkpoints.Merge(&r.served().checkpoints)
+	return s, err
 }
 
 // run asks in rounds, until nothing suggests that entries are missing or the timeout ends.
 func (s *search) run(ctx context.Context) error {
 	s.began = task.Now(ctx)
+	s.followLogs(&s.logs)
 	probe := s.probeOrigin(ctx)
 	originIsUp := func() (rpc.Contact, bool) {
 		if task.Take(ctx, probe.done); !probe.up && s.settled(true) {
@@ -180,26 +209,29 @@ func (s *search) askKeepers(ctx context.Context) bool {
 
 // incompleteness returns the reason, if any, to think that entries are missing.
 func (s *search) incompleteness() error {
-	return archived.Incompleteness(s.reached, s.checkpoints.All(), s.informed && !s.overruled)
+	_, err := s.evidence().Judge()
+	return err
+}
+
+func (s *search) evidence() archived.Evidence {
+	confirmed := s.current != nil && !s.current.Ahead(s.reached)
+	return archived.Evidence{Heads: s.reached, Checkpoints: s.checkpoints.All(), Served: s.floor, Informed: s.informed, Confirmed: confirmed}
 }
 
 // result decides whether a reason to think that entries are missing makes the search fail. If every file
 // that was asked for by name has been found, it fails only if a checkpoint proves that entries are
 // missing.
 func (s *search) result(doubt error) error {
+	coverage, err := s.evidence().Judge()
 	switch {
-	case s.settled(false):
+	case s.settled(false) || coverage.Current:
 		return nil
-	case archived.Lacks(s.reached, s.checkpoints.All()):
-		return archived.ErrEntriesMissing
+	case err == archived.ErrEntriesMissing:
+		return err
 	case s.settled(true):
 		return nil
 	}
 	return doubt
-}
-
-func (s *search) coverage() catalogue.Coverage {
-	return archived.Cover(s.reached, s.checkpoints.All())
 }
 
 // settled reports whether the filter names single items, and all have been
@@ -248,7 +280,7 @@ func (s *search) pages(ctx context.Context) error {
 		var long []rpc.Contact
 		for _, p := range replies {
 			if s.take(p); p.More {
-				long = append(long, p.from)
+				long = append(long, p.from.Contact)
 			}
 		}
 		if len(long) == 0 {
@@ -311,7 +343,8 @@ func (s *search) nextPage(ctx context.Context, from rpc.Contact) (page, error) {
 func (s *search) start(peer rpc.Contact) (from catalogue.Heads, rereads bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.progress.excused[peer.Addr] || !s.progress.compared && (peer.Key == s.Endpoint.Broadcast || s.Endpoint.Narrow()) {
+	spared := s.progress.excused[peer.Addr] || !s.progress.compared && (peer.Key == s.Endpoint.Broadcast || s.Endpoint.Narrow())
+	if spared && !s.rereading {
 		return s.reached, false
 	}
 	from = s.progress.next(peer.Addr)
@@ -320,8 +353,9 @@ func (s *search) start(peer rpc.Contact) (from catalogue.Heads, rereads bool) {
 
 func (s *search) ask(ctx context.Context, c rpc.Contact, brief bool) (p page, err error) {
 	from, _ := s.start(c)
-	p.from = c
-	if p.SearchReply, err = rpc.Search.Call(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known(), Brief: brief}); err != nil {
+	p.from.Contact, p.began = c, from
+	p.SearchReply, p.from.key, err = rpc.Search.Ask(ctx, s.Endpoint, c, rpc.SearchRequest{From: from, Filter: s.filter, Known: s.known(), Brief: brief})
+	if err != nil {
 		return p, err
 	}
 	if p.entries, err = catalogue.OpenAll(p.Entries, s.Endpoint.Broadcast); err != nil {
@@ -342,11 +376,14 @@ func (s *search) ask(ctx context.Context, c rpc.Contact, brief bool) (p page, er
 
 // give passes an entry on, once.
 func (s *search) give(signed catalogue.Signed, items []catalogue.Item) {
-	if len(items) > 0 && !s.seen[signed.Position()] {
-		s.seen[signed.Position()] = true
-		if s.use(signed, items); len(s.filter.Wanted) > 0 && !items[0].Entry.IsRecord() {
-			s.named = append(s.named, items...)
-		}
+	given := s.seen[signed.Position()]
+	s.seen[signed.Position()] = true
+	if given || len(items) == 0 {
+		return
+	}
+	s.use(signed, items)
+	if len(s.filter.Wanted) > 0 && !items[0].Entry.IsRecord() {
+		s.named = append(s.named, items...)
 	}
 }
 
@@ -356,21 +393,31 @@ func (s *search) take(p page) {
 	for i, signed := range p.Entries {
 		s.give(signed, s.matcher.Pick(p.entries[i]))
 	}
-	if p.from.Key == s.Endpoint.Broadcast {
-		s.progress.trust(p.Reached)
+	from, isOrigin := p.from.Contact, p.from.key == s.Endpoint.Broadcast
+	if isOrigin {
+		// Its entries are no floor for later lists, since one may never reach a keeper. Its checkpoint names those that have.
+		s.progress.trust(s.progress.searched(p))
 	} else {
-		s.progress.note(p.from.Addr, p.Reached)
+		s.progress.note(p.from, s.progress.searched(p))
+		s.shown = s.shown.Furthest(headsOf(p.Entries))
+		if p.Reached.Ahead(s.reached) && !slices.Contains(s.progress.furthest, from) {
+			s.progress.furthest = append(s.progress.furthest, from)
+		}
 	}
-	if s.reached = s.reached.Furthest(p.Reached); p.More {
+	s.reached = s.reached.Furthest(p.Reached)
+	if p.More {
 		return
 	}
 	s.informed = s.informed || p.SyncState.Informed
-	if p.from.Key == s.Endpoint.Broadcast {
-		s.originHeard, s.quiet, s.overruled = true, p.SyncState.Quiet, p.SyncState.Overrules()
+	if isOrigin {
+		s.origin, s.quiet, s.current = &from, p.SyncState.Quiet, nil
+		if p.SyncState.Current {
+			s.current = catalogue.Heads{}.Furthest(p.Reached)
+		}
 		return
 	}
-	s.quiet = s.quiet || p.SyncState.Quiet && !s.originHeard
-	if p.SyncState.Informed && len(s.syncedKeepers) < archived.PeersCompared && !slices.Contains(s.syncedKeepers, p.from) {
-		s.syncedKeepers = append(s.syncedKeepers, p.from)
+	s.quiet = s.quiet || p.SyncState.Quiet && s.origin == nil
+	if p.SyncState.Informed && len(s.syncedKeepers) < archived.PeersCompared && !slices.Contains(s.syncedKeepers, from) {
+		s.syncedKeepers = append(s.syncedKeepers, from)
 	}
 }

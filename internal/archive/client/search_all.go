@@ -16,7 +16,7 @@ import (
 func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 	// Dead addresses are common in an old link. They may cost a search its first seconds, once a minute.
 	patience := max(hedgeAfter/2, namedTimeout-task.Since(ctx, s.began), s.slowAnswer())
-	if s.originHeard {
+	if s.origin != nil {
 		patience = hedgeAfter / 2
 	}
 	before, calls := s.reached, task.NewGroup(ctx)
@@ -42,7 +42,7 @@ func (s *search) queryLinkKeepers(ctx context.Context) (parted bool) {
 		})
 	}
 	calls.Wait()
-	return !s.originHeard && s.reached.Ahead(before) || s.incompleteness() != nil
+	return s.origin == nil && s.reached.Ahead(before) || s.incompleteness() != nil
 }
 
 // slowAnswer returns how long a keeper may need on a long line or a busy computer: a few times as long as the first ones did.

@@ -92,6 +92,18 @@ func (r *Remote) awaitOrigin(ctx context.Context) (rpc.Contact, bool) {
 	return origin, up
 }
 
+// OriginMayConfirm is for a caller that needs a current list, and has got another. Searches do not wait for an origin that is
+// slow or was lately silent, but this does. If it reports true, the next search reads the origin.
+func (r *Remote) OriginMayConfirm(ctx context.Context) bool {
+	_, up := r.awaitOrigin(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if up {
+		r.originGone = time.Time{}
+	}
+	return up
+}
+
 func (p *originProbe) endsBy(ctx context.Context, deadline time.Time) bool {
 	_, ended := task.RecvBy(ctx, p.done, deadline)
 	return ended

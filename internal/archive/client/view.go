@@ -24,6 +24,7 @@ type View struct {
 	remote *Remote
 	page   func(context.Context, catalogue.Query) (catalogue.Page, error)
 	heads  catalogue.Heads // up to which the catalogue and extra have every file and record
+	kept   catalogue.Heads // the entries that are in a keeper's catalogue
 	extra  []catalogue.Signed
 	opened []*catalogue.Entry
 	// successor makes the pages once this view's catalogue has failed to.
@@ -39,8 +40,8 @@ const maxSuccessors = 3
 // OwnView is the view of a peer that has a catalogue. While that is far behind, it is a keeper's.
 func (r *Remote) OwnView(ctx context.Context, own *catalogue.Catalogue, state rpc.SyncState) (*View, error) {
 	if !own.LostEntries() {
-		v := &View{remote: r, page: func(_ context.Context, q catalogue.Query) (catalogue.Page, error) { return own.Page(q) }}
-		if err := v.searchBeyond(ctx, state, own.Heads()); err != errFarBehind {
+		v := &View{remote: r, kept: own.Heads(), page: func(_ context.Context, q catalogue.Query) (catalogue.Page, error) { return own.Page(q) }}
+		if err := v.searchBeyond(ctx, state, own.Heads(), rpc.MaxExtraBytes); err != errFarBehind {
 			return v, err
 		}
 	}
@@ -54,21 +55,22 @@ func (nothing) Search(context.Context, catalogue.Filter, func(catalogue.Signed, 
 	return catalogue.Coverage{}, nil
 }
 
-func (v *View) searchBeyond(ctx context.Context, state rpc.SyncState, heads catalogue.Heads) error {
+// searchBeyond fills extra, with up to limit bytes.
+func (v *View) searchBeyond(ctx context.Context, state rpc.SyncState, heads catalogue.Heads, limit int) error {
 	searching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	size := 0
 	v.heads = catalogue.Heads{}.Furthest(heads)
 	coverage, err := v.remote.SearchBeyond(searching, LocalCatalogue{nothing{}, state, heads}, catalogue.Filter{NoStream: true, Records: true},
 		func(signed catalogue.Signed, items []catalogue.Item) {
-			if size += len(signed) + 8; size > rpc.MaxExtraBytes {
+			if size += len(signed) + 8; size > limit {
 				cancel()
 			} else {
 				v.heads = v.heads.Furthest(catalogue.Heads{signed.Position().Run: signed.Position().Index + 1})
 				v.extra, v.opened = append(v.extra, signed), append(v.opened, items[0].Entry)
 			}
 		})
-	if size > rpc.MaxExtraBytes {
+	if size > limit {
 		return errFarBehind
 	}
 	v.Coverage, v.MayBeShort = coverage, errors.Is(err, ErrMayBeShort)
@@ -163,6 +165,9 @@ func (v *View) fetch(ctx context.Context, q catalogue.Query) (catalogue.Page, er
 func (v *View) standsInFor(first *View) bool {
 	ends := func(a, b archived.Span) bool { return a.Run == b.Run && a.To.Equal(b.To) }
 	covers := len(first.Coverage.Spans) > 0 && slices.EqualFunc(first.Coverage.Within(v.Coverage).Spans, first.Coverage.Spans, ends)
+	if first.Coverage.Current {
+		covers = v.Coverage.Current
+	}
 	return (!v.MayBeShort || first.MayBeShort) && (covers || !first.heads.Ahead(v.heads))
 }
 
@@ -193,6 +198,7 @@ func (v *View) verify(q catalogue.Query, page catalogue.Page) ([]catalogue.Item,
 	if err = cmp.Or(tooLarge, err); err != nil {
 		return nil, err
 	}
+	v.remote.served().noteEntries(shared(headsOf(page.Entries), v.kept))
 	items, err := page.Items(entries)
 	folder := catalogue.NormalName(strings.TrimPrefix(q.Folder, "/"))
 	if slices.ContainsFunc(items, func(it catalogue.Item) bool {

@@ -16,6 +16,7 @@ import (
 
 // This file has how a peer with no catalogue gets pages from keepers. No signature shows that a page is whole, so
 // one keeper makes it and another gives its digest. Both use the same entries, so honest ones always agree.
+// With nobody to give the digest, the peer reads the entries and makes the pages itself.
 
 const pageFailureLife = 5 * time.Minute
 
@@ -47,51 +48,103 @@ func (r *Remote) notePageFailure(c rpc.Contact, now time.Time) {
 	r.pageFailed[c] = now
 }
 
-// offer is how far a keeper's catalogue goes.
+// offer is how far a peer's catalogue goes.
 type offer struct {
 	rpc.ListReply
-	from    rpc.Contact
+	from    answerer
 	entries int64
 }
 
 func (r *Remote) viewWithout(ctx context.Context, avoided []rpc.Contact) (*View, error) {
-	offers, err := askKeepers(ctx, r, archived.PeersCompared, func(ctx context.Context, c rpc.Contact) (o offer, err error) {
-		if o.from = c; slices.Contains(avoided, c) {
+	ask := func(ctx context.Context, c rpc.Contact) (o offer, err error) {
+		if slices.Contains(avoided, c) {
 			return o, errFailedLately
 		}
-		o.ListReply, err = rpc.List.Call(ctx, r.Endpoint, c, catalogue.Query{})
+		o.from.Contact = c
+		o.ListReply, o.from.key, err = rpc.List.Ask(ctx, r.Endpoint, c, catalogue.Query{})
 		for count := range maps.Values(o.Heads) {
 			o.entries += int64(count)
 		}
 		return o, err
-	})
+	}
+	offers, err := askKeepers(ctx, r, archived.PeersCompared, ask)
 	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.entries, a.entries) })
 	best := offers[0]
-	best.SyncState.Quiet = false // the keeper may be cut off from peers that this one can reach
-	viewOf := func(makers pageMakers) (*View, error) {
-		v := &View{remote: r, page: makers.page}
-		return v, v.searchBeyond(ctx, best.SyncState, makers.asOf)
+	fromOrigin := best.from.key == r.Endpoint.Broadcast
+	state := best.SyncState
+	state.Quiet = false // the keeper may be cut off from peers that this one can reach
+	state.Current = state.Current && fromOrigin
+	viewOf := func(witness *rpc.Contact, asOf catalogue.Heads) (*View, error) {
+		v := &View{remote: r, page: pageMakers{r, best.from.Contact, witness, asOf}.page}
+		if !fromOrigin {
+			v.kept = asOf
+		}
+		return v, v.searchBeyond(ctx, state, asOf, rpc.MaxExtraBytes)
 	}
-	if i := slices.IndexFunc(offers, func(o offer) bool { return !sameHost(o.from.Addr, best.from.Addr) }); i >= 0 {
-		if v, err := viewOf(pageMakers{r, best.from, &offers[i].from, shared(best.Heads, offers[i].Heads)}); err != errFarBehind {
+	if !fromOrigin {
+		if second, found := r.secondOffer(ctx, offers, ask); found {
+			if v, err := viewOf(&second.from.Contact, shared(best.Heads, second.Heads)); err != errFarBehind {
+				r.logs.drop()
+				return v, err
+			}
+		}
+		if v, err := r.viewOfLogs(ctx, state); err != errFarBehind {
 			return v, err
 		}
 	}
-	v, err := viewOf(pageMakers{r, best.from, nil, catalogue.Heads{}.Furthest(best.Heads)})
-	if err == errFarBehind {
-		v.MayBeShort, err = true, nil
+	v, err := viewOf(nil, catalogue.Heads{}.Furthest(best.Heads))
+	if err == errFarBehind || err == nil && !fromOrigin {
+		v.Coverage, v.MayBeShort, err = catalogue.Coverage{}, true, nil
 	}
 	return v, err
 }
 
-// pageMakers are the keepers of one view.
+// secondOffer finds a peer that can check the pages of the first offer. If none is among the offers, it gives
+// other hosts, and then the origin, a little longer. It does not try that again while the peer makes its own pages.
+func (r *Remote) secondOffer(ctx context.Context, offers []offer, ask func(context.Context, rpc.Contact) (offer, error)) (offer, bool) {
+	first := offers[0].from
+	isApart := func(o offer) bool { return o.from.apart(first) }
+	others := slices.DeleteFunc(r.keepers(), func(c rpc.Contact) bool { return !first.apart(answerer{c, c.Key}) })
+	for _, peers := range [][]rpc.Contact{others, r.Network.Origins()} {
+		if slices.ContainsFunc(offers, isApart) || r.logs.size() > 0 && r.logs.size() < maxProofBytes {
+			break
+		}
+		asking, cancel := task.WithTimeout(ctx, originTimeout)
+		later, _ := race(asking, r, peers, 1, 1, ask)
+		cancel()
+		offers = append(offers, later...)
+	}
+	i := slices.IndexFunc(offers, isApart)
+	return offers[max(i, 0)], i >= 0
+}
+
+// viewOfLogs makes the pages here, from a search for all files and records.
+func (r *Remote) viewOfLogs(ctx context.Context, state rpc.SyncState) (*View, error) {
+	if r.logs.size() >= maxProofBytes {
+		return nil, errFarBehind
+	}
+	v := &View{remote: r}
+	err := v.searchBeyond(ctx, state, catalogue.Heads{}, maxProofBytes+maxProofBytes/8) // so that a catalogue which is too long fills the copy
+	for i, e := range v.opened {
+		r.logs.add(v.extra[i], e)
+	}
+	if err != nil {
+		return v, err
+	}
+	excerpt := catalogue.NewExcerpt(v.extra, v.opened)
+	v.page = func(_ context.Context, q catalogue.Query) (catalogue.Page, error) { return excerpt.Page(q) }
+	v.extra, v.opened = nil, nil
+	return v, nil
+}
+
+// pageMakers are the peers of one view.
 type pageMakers struct {
 	*Remote
 	maker   rpc.Contact
-	witness *rpc.Contact    // nil if no other host has a catalogue that is nearly up to date
+	witness *rpc.Contact    // nil if the maker is the origin, or the view says that it may be short
 	asOf    catalogue.Heads // the entries that both have
 }
 

@@ -22,6 +22,9 @@ var ErrUnknown = errors.New("no keeper in reach lists it")
 func Fetch(ctx context.Context, fetcher *client.Fetcher, id ID) (*Edition, error) {
 	found, err := client.Select(ctx, fetcher.Index, catalogue.Filter{Wanted: []string{id.String()}, NoStream: true}, nil)
 	items := slices.DeleteFunc(append(found.Items, found.Withdrawn...), func(it catalogue.Item) bool { return !MayBe(it) })
+	if len(items) == 0 && err == nil && !found.Coverage.Current {
+		err = fmt.Errorf("%w, and %w", ErrUnknown, client.ErrNotCurrent)
+	}
 	if len(items) == 0 {
 		return nil, fmt.Errorf("the edition cannot be found: %w", cmp.Or(err, ErrUnknown))
 	}

@@ -23,8 +23,8 @@ const (
 // Freshness knows how up to date a node's catalogue is, from the origin's checkpoints and from when gossip last worked.
 type Freshness struct {
 	node *Node
-	// OldDisk, if set before the node runs, reports whether its disk is known to be a copy, and no keeper of that time has answered.
-	OldDisk func() bool
+	// Current, which an origin sets before the node runs, reports whether the catalogue has all that has been archived.
+	Current func() bool
 
 	lastSync        atomic.Int64 // when it last synced with another peer, in node time, or never
 	firstSync       atomic.Int64 // of those since the last break
@@ -59,20 +59,26 @@ func (f *Freshness) PublishCheckpoint(c catalogue.Checkpoint) {
 }
 
 func (f *Freshness) learnCheckpoints(signed []catalogue.SignedCheckpoint) error {
+	wasClosed := len(signed) == 0 || f.Closed()
 	added, err := f.node.Checkpoints.Add(f.node.Endpoint.Broadcast, signed...)
 	if added {
 		f.lastNews.Store(int64(f.node.Now()))
 	}
+	if !wasClosed && f.Closed() {
+		f.SaveCheckpoints() // the origin may go for good once it has this answer
+	}
 	return err
 }
+
+// Closed reports whether the operator is known to have closed the archive.
+func (f *Freshness) Closed() bool { return archived.LastHeads(f.node.Checkpoints.All()) != nil }
 
 // SyncState tells a client how up to date this peer's catalogue is. Call it before reading the catalogue,
 // so that the checkpoints are no newer than the entries.
 func (f *Freshness) SyncState(known catalogue.Serials) rpc.SyncState {
-	if f.OldDisk != nil && f.OldDisk() {
-		return rpc.SyncState{Checkpoints: f.node.Checkpoints.Newer(known), Quiet: true} // which overrules new keepers
-	}
-	return rpc.SyncState{Checkpoints: f.node.Checkpoints.Newer(known), Informed: f.informed() && !f.node.Catalogue.LostEntries(), Quiet: f.quiet()}
+	current := f.Current != nil && f.Current()
+	sound := !f.node.Catalogue.LostEntries()
+	return rpc.SyncState{Checkpoints: f.node.Checkpoints.Newer(known), Informed: f.informed() && sound, Quiet: f.quiet(), Current: current && sound}
 }
 
 // informed reports whether this peer has synced with another since it started. An origin may have no

@@ -37,6 +37,7 @@ func (r *Registrar) Vouch() {
 	r.endRecovery()
 	r.releaseEarlierGrants()
 	r.parted.vouchedAt.Store(int64(r.Now()))
+	r.checkpointer.vouch()
 }
 
 // admit checks that a station may add to a telescope.

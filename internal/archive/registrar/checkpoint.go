@@ -23,6 +23,9 @@ import (
 type checkpointer struct {
 	node       *membership.Node
 	recovering *atomic.Bool
+	// knownUntil is the end of what the disk knew of at the start, in Unix nanoseconds.
+	knownUntil   int64
+	unknownAfter func() int64
 
 	mu     sync.Mutex
 	latest catalogue.Checkpoint
@@ -34,26 +37,76 @@ type checkpointer struct {
 // never is a node time before every other.
 const never = time.Duration(math.MinInt64 / 2)
 
+// beforeAll is the earliest time that Checkpoint.UnknownAfter can give.
+const beforeAll = 1
+
+// newCheckpointer signs nothing until begin.
 func newCheckpointer(node *membership.Node, recovering *atomic.Bool, paired bool) *checkpointer {
 	c := &checkpointer{node: node, recovering: recovering, began: node.Now(), covered: never, met: never}
 	c.latest = catalogue.Checkpoint{
 		Run: archived.RunOf(node.Env.Rand().Uint64()), Heads: catalogue.Heads{},
 		LostDisk: recovering.Load(), Machine: binary.BigEndian.Uint64(node.Machine[:]), Paired: paired,
 	}
-	c.sign()
-	node.Freshness.SaveCheckpoints()
+	c.knownUntil = beforeAll
+	for _, earlier := range node.Checkpoints.All() {
+		if earlier.UnknownAfter == 0 {
+			c.knownUntil = max(c.knownUntil, earlier.To)
+		}
+	}
 	return c
+}
+
+// begin signs the run's first checkpoint. unknownAfter gives that field for each one.
+func (c *checkpointer) begin(unknownAfter func() int64) {
+	c.unknownAfter = unknownAfter
+	c.sign()
+	c.node.Freshness.SaveCheckpoints()
+}
+
+// amend changes what the checkpoints say, and signs and saves one at once.
+func (c *checkpointer) amend(change func(*catalogue.Checkpoint)) {
+	c.mu.Lock()
+	change(&c.latest)
+	c.mu.Unlock()
+	c.publish()
+	c.node.Freshness.SaveCheckpoints()
+}
+
+// vouch takes the operator's word that the catalogue lacks nothing. Keepers that have left by now need not be read any more.
+func (c *checkpointer) vouch() {
+	if c.isPaired() {
+		c.cover(c.node.Now(), true)
+	}
+	c.amend(func(point *catalogue.Checkpoint) { point.LostDisk = false })
+}
+
+// close says that these entries are all of the archive.
+func (c *checkpointer) close(heads catalogue.Heads) {
+	c.amend(func(point *catalogue.Checkpoint) { point.Heads, point.Closed = point.Heads.Furthest(heads), true })
+}
+
+// beganOnLostDisk is false again after vouch.
+func (c *checkpointer) beganOnLostDisk() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.latest.LostDisk
+}
+
+// coversNow reports whether there is no other origin, or this one has just had all its entries.
+func (c *checkpointer) coversNow() bool {
+	paired := c.isPaired()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !paired || c.node.Now()-c.covered < coveredTicks*c.node.Tick
 }
 
 // pair notes that there is another origin. Later runs learn that from the checkpoint.
 func (c *checkpointer) pair() {
 	c.mu.Lock()
 	known := c.latest.Paired
-	c.latest.Paired = true
 	c.mu.Unlock()
 	if !known {
-		c.publish()
-		c.node.Freshness.SaveCheckpoints()
+		c.amend(func(point *catalogue.Checkpoint) { point.Paired = true })
 	}
 }
 
@@ -137,8 +190,13 @@ func (c *checkpointer) publish() {
 	paired := c.isPaired()
 	// One that has lost its disk has also forgotten whether the link's other addresses are its own.
 	unsure := c.recovering.Load() && len(c.node.Network.Origins()) > 1
+	unknownAfter, last := c.unknownAfter(), archived.LastHeads(c.node.Checkpoints.All())
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.latest.UnknownAfter = unknownAfter
+	if last != nil { // another run has closed the archive
+		c.latest.Heads, c.latest.Closed = c.latest.Heads.Furthest(last), true
+	}
 	now, wall := c.node.Now(), catalogue.Nanos(c.node.Env.Wall())
 	if c.latest.Paired = c.latest.Paired || paired; !c.latest.Paired && !unsure {
 		c.covered, c.met = now, now

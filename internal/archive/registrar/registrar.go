@@ -95,7 +95,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r := &Registrar{Node: node, archived: archived, lostDisk: lostDisk, uploader: upload.NewUploader(node.Endpoint, nil, backoffTicks*cfg.Tick)}
 	r.survey.Store(new(Status))
 	r.recovering.Store(lostDisk)
-	node.Freshness.OldDisk = func() bool { return r.Recovering() && r.lacksEarlierKeeper() }
+	node.Freshness.Current = r.isCurrent
 	if r.Mux.Standby.Store(cfg.Standby); !node.Fresh && !cfg.Standby {
 		r.duty.term.Add(1)
 	}
@@ -113,6 +113,7 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	r.partner.earlier = cfg.Standby || r.backlog.state.Run != 0
 	r.checkpointer = newCheckpointer(node, &r.recovering, r.partner.earlier)
 	r.beginDiskCheck()
+	r.checkpointer.begin(r.unknownAfter)
 	r.grantsHeld.Store(holdsGrants(r.FS))
 	rpc.Register.Handle(node.Mux, r.answerRegister)
 	node.Arriving = r.hintHolders // or a survey could find the shelf before its holders
@@ -122,6 +123,9 @@ func Open(ctx context.Context, cfg membership.Config, feed *Feed, archived func(
 	rpc.CheckGrant.Handle(node.Mux, func(_ context.Context, from rpc.Contact, grant catalogue.Grant) (catalogue.RunID, error) {
 		if _, err := r.Catalogue.Admit(grant, from.Key); err != nil {
 			return 0, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		}
+		if r.Closed() {
+			return 0, ErrClosed
 		}
 		return r.checkpointer.runID(), nil
 	})

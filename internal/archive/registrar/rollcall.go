@@ -17,9 +17,16 @@ import (
 // true within seconds, the origin also calls some keepers every second. Nothing but those figures uses the result.
 
 const (
-	// maxCalled keepers that answer are called, always the same ones, since a call costs about 200 bytes and
-	// a new connection 4 kB. Up to maxRedialled that have not answered lately are tried beside them.
-	maxCalled, maxRedialled = 32, 8
+	// maxCalled keepers are called each second, in turn. A call costs about 200 bytes.
+	maxCalled = 32
+	// maxWatched keepers take those turns. Each needs an open connection, which costs 4 kB at first and a packet every 2.5 s.
+	maxWatched = 128
+	// maxJoining keepers join them each second, once there are maxCalled, so that the handshakes stay under 130 kbps.
+	maxJoining = 4
+	// maxRedialled keepers that have not answered lately are tried beside the others.
+	maxRedialled = 8
+	// ampleHosts of a shelf leave it on three after two have gone, so its holders need not be watched before others.
+	ampleHosts = placement.Quorum + 2
 	// A keeper is silent once a call has had no answer for silentAfter. The first call needs a handshake, and gets longer.
 	silentAfter = 2 * time.Second
 	// callEvery does not grow or shrink with the tick, since it is the operator who waits.
@@ -30,6 +37,8 @@ const (
 type rollCall struct {
 	mu     sync.Mutex
 	called map[rpc.Contact]*calledKeeper
+	// need is how many hosts the barest of a keeper's shelves is short of ampleHosts. The neediest keepers are watched.
+	need map[rpc.Contact]int
 }
 
 // calledKeeper's times are in node time.
@@ -37,6 +46,7 @@ type calledKeeper struct {
 	answered bool          // ever
 	calling  bool          // now
 	last     time.Duration // when the latest call began
+	heard    time.Duration // when the latest call that it answered began
 	due      time.Duration // for an answer; zero if none is owed
 }
 
@@ -67,29 +77,41 @@ func (c *rollCall) next(now time.Duration, present []*placement.Keeper) (due []r
 	defer c.mu.Unlock()
 	before := c.called
 	c.called = map[rpc.Contact]*calledKeeper{}
-	var silent, uncalled []rpc.Contact
-	answering, dialling := 0, 0
+	var silent, others, uncalled []rpc.Contact
+	dialling := 0
 	for _, k := range present {
 		to := rpc.To(k)
 		switch state := before[to]; {
-		case state == nil:
+		case state != nil && state.calling && (state.silent(now) || !state.answered):
+			c.called[to], dialling = state, dialling+1
+		case state != nil && state.silent(now):
+			c.called[to], silent = state, append(silent, to)
+		case state != nil:
+			others = append(others, to)
+		default:
+			uncalled = append(uncalled, to)
+		}
+	}
+	others, uncalled = append(others, uncalled...), nil
+	slices.SortStableFunc(others, func(a, b rpc.Contact) int { return c.need[b] - c.need[a] })
+	answering := 0
+	for _, to := range others[:min(len(others), maxWatched)] {
+		state := before[to]
+		if state == nil {
 			uncalled = append(uncalled, to)
 			continue
-		case state.calling && (state.silent(now) || !state.answered):
-			dialling++
-		case state.silent(now):
-			silent = append(silent, to)
-		case !state.calling:
-			due = append(due, to)
-			fallthrough
-		default:
-			answering++
 		}
-		c.called[to] = before[to]
+		c.called[to], answering = state, answering+1
+		if !state.calling {
+			due = append(due, to)
+		}
 	}
-	slices.SortStableFunc(silent, func(a, b rpc.Contact) int { return cmp.Compare(before[a].last, before[b].last) })
-	uncalled = uncalled[:min(len(uncalled), max(0, maxCalled-answering), max(0, 2*maxRedialled-dialling))]
-	due = slices.Concat(due, uncalled, silent[:min(len(silent), max(0, maxRedialled-dialling))])
+	longestUncalled := func(keepers []rpc.Contact, count int) []rpc.Contact {
+		slices.SortStableFunc(keepers, func(a, b rpc.Contact) int { return cmp.Compare(before[a].last, before[b].last) })
+		return keepers[:min(len(keepers), max(0, count))]
+	}
+	uncalled = uncalled[:min(len(uncalled), max(maxJoining, maxCalled-answering), max(0, 2*maxRedialled-dialling))]
+	due = slices.Concat(longestUncalled(due, maxCalled), uncalled, longestUncalled(silent, maxRedialled-dialling))
 	for _, to := range due {
 		if c.called[to] == nil {
 			c.called[to] = &calledKeeper{due: now + rpc.HandshakeTimeout}
@@ -105,7 +127,7 @@ func (c *rollCall) ended(to rpc.Contact, answered bool) {
 	defer c.mu.Unlock()
 	if state := c.called[to]; state != nil {
 		if state.calling = false; answered {
-			state.answered, state.due = true, 0
+			state.answered, state.heard, state.due = true, state.last, 0
 		}
 	}
 }
@@ -121,4 +143,24 @@ func (c *rollCall) result(now time.Duration) map[rpc.Contact]bool {
 		}
 	}
 	return answers
+}
+
+func (c *rollCall) setNeed(need map[rpc.Contact]int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.need = need
+}
+
+// oldestAnswer returns the longest that any of the keepers has gone unheard, by both the roll call and gossip.
+func (c *rollCall) oldestAnswer(now time.Duration, keepers []*placement.Keeper) (oldest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range keepers {
+		age := k.Silence
+		if state := c.called[rpc.To(k)]; state != nil && state.answered {
+			age = min(age, now-state.heard)
+		}
+		oldest = max(oldest, age)
+	}
+	return oldest
 }

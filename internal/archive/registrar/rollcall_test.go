@@ -1,39 +1,56 @@
 package registrar
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/archive/placement"
 	"umbra/internal/archive/rpc"
-	"umbra/lab/knownbug"
 )
 
-func TestAnyOfFortyKeepersIsKnownToBeSilentWithinTenSeconds(t *testing.T) {
-	const dies, checked = 20 * time.Second, 30 * time.Second
-	var present []*placement.Keeper
-	for i := range byte(40) {
-		present = append(present, &placement.Keeper{Key: [32]byte{i}})
+func someKeepers(count int) (keepers []*placement.Keeper) {
+	for i := range count {
+		keepers = append(keepers, &placement.Keeper{Key: [32]byte{byte(i), byte(i >> 8)}, Silence: 30 * time.Second})
 	}
-	unnoticed := 0
-	for _, k := range present {
-		var roll rollCall
-		for now := callEvery; now <= checked; now += callEvery {
-			for _, to := range roll.next(now, present) {
-				roll.ended(to, to != rpc.To(k) || now < dies)
+	return keepers
+}
+
+// noticesDeath reports whether a keeper counts as silent 10 s after it dies.
+func noticesDeath(t *testing.T, roll *rollCall, present []*placement.Keeper, k *placement.Keeper, dies time.Duration) bool {
+	checked := dies + 10*time.Second
+	for now := callEvery; now <= checked; now += callEvery {
+		due := roll.next(now, present)
+		if len(due) > maxCalled+maxJoining+1 {
+			t.Fatalf("%d keepers are called in one second", len(due))
+		}
+		for _, to := range due {
+			roll.ended(to, to != rpc.To(k) || now < dies)
+		}
+	}
+	answers, called := roll.result(checked)[rpc.To(k)]
+	return called && !answers
+}
+
+func TestAnyOfFortyKeepersIsKnownToBeSilentWithinTenSeconds(t *testing.T) {
+	for count, dies := range map[int]time.Duration{40: 20 * time.Second, 100: 20 * time.Second, maxWatched: time.Minute} {
+		present := someKeepers(count)
+		for i, k := range present {
+			if !noticesDeath(t, new(rollCall), present, k, dies) {
+				t.Errorf("keeper %d of %d goes unnoticed", i, count)
 			}
 		}
-		if answers, called := roll.result(checked)[rpc.To(k)]; answers || !called {
-			unnoticed++
-		}
 	}
-	if unnoticed > len(present)-maxCalled {
-		t.Errorf("%d go unnoticed, though %d are called", unnoticed, maxCalled)
+}
+
+func TestAmongManyKeepersTheHoldersOfBareShelvesAreWatchedAndTheOthersAreDated(t *testing.T) {
+	present := someKeepers(500)
+	holder := present[len(present)-1]
+	roll := &rollCall{need: map[rpc.Contact]int{rpc.To(holder): 2}}
+	if !noticesDeath(t, roll, present, holder, time.Minute) {
+		t.Error("one of a shelf's three holders goes unnoticed")
 	}
-	var seen error
-	if unnoticed > 0 {
-		seen = fmt.Errorf("%d of them would go unnoticed", unnoticed)
+	const now = 70 * time.Second
+	if watched, all := roll.oldestAnswer(now, present[:100]), roll.oldestAnswer(now, present); watched > 5*time.Second || all != 30*time.Second {
+		t.Errorf("the oldest answer has the age %v among watched keepers, and %v among all", watched, all)
 	}
-	knownbug.Open(t, "With over 32 keepers, the console can take 36 s to show that a few have gone.", seen)
 }

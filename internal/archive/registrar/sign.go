@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"umbra/internal/archive/catalogue"
 	"umbra/internal/archive/placement"
@@ -14,6 +15,7 @@ import (
 type signer struct {
 	versions versions
 	signing  sync.Mutex
+	closing  atomic.Bool // set under signing, while Close is at work
 	// next is where the next entry of files, and of chunks, goes. They have a
 	// log each, so that a chunk's entry never waits behind a heap of files.
 	next [2]catalogue.Position
@@ -27,6 +29,9 @@ func (r *Registrar) sign(e *catalogue.Entry, place int64, holders [][]*placement
 	}
 	r.signing.Lock()
 	defer r.signing.Unlock()
+	if !e.IsRecord() && r.Closed() {
+		return nil, ErrClosed
+	}
 	for i := range e.Shelves {
 		e.Shelves[i].Holders = asHolders(holders[i])
 	}

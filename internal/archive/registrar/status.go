@@ -35,6 +35,9 @@ type Status struct {
 	FilesArchived int64 `json:"files_archived"`
 	// AtRisk is the shelves that fewer than three present hosts claim, leaving out the origin's own.
 	AtRisk int `json:"at_risk"`
+	// OldestAnswer is how many seconds ago, at most, each keeper that AtRisk counts was known to be up.
+	OldestAnswer int64         `json:"oldest_answer_s"`
+	heardAt      time.Duration // the same in node time
 	// AtRiskShelves names the worst of them.
 	AtRiskShelves []Risk `json:"at_risk_shelves,omitempty"`
 	PledgedBytes  int64  `json:"pledged_bytes"`
@@ -42,6 +45,8 @@ type Status struct {
 	Takers        Takers `json:"takers"`
 	// RefusedBytes is the size of a shelf that too few keepers would take, or 0.
 	RefusedBytes int64 `json:"refused_bytes"`
+	// Closed says that the operator has closed the archive.
+	Closed bool `json:"closed"`
 	// Surveyed is false until the keepers and their shelves have been counted once.
 	Surveyed bool `json:"-"`
 	// Paired says that there is another origin in touch, and that a takeover would cost no station its grant.
@@ -55,6 +60,8 @@ type Status struct {
 // Status is cheap enough to call every second.
 func (r *Registrar) Status() Status {
 	s := *r.survey.Load()
+	s.OldestAnswer = int64((r.Now() - s.heardAt + time.Second - 1) / time.Second)
+	s.Closed = r.Freshness.Closed()
 	spool := r.stream.spool
 	waiting, own := r.unarchived()
 	atOther, other, gone := r.backlog.counts()
@@ -104,6 +111,7 @@ func (r *Registrar) watch(ctx context.Context) {
 func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed int) {
 	ids := r.Catalogue.Shelves()
 	slices.Sort(ids)
+	viewed := r.Now()
 	present, holders := r.View(ids)
 	counts := map[*placement.Keeper]bool{}
 	s = Status{Surveyed: true, Takers: r.countTakers(present, answers), StationsHeld: r.holdsStations()}
@@ -116,11 +124,21 @@ func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed
 	counted := func(k *placement.Keeper) bool { return counts[k] }
 	s.RefusedBytes = r.stillRefused(placement.Only(present, counted))
 	byHosts := make([][]store.ShortID, placement.Quorum)
+	need := map[rpc.Contact]int{}
 	for i, claimants := range holders {
-		if hosts := len(placement.Distinct(placement.Only(claimants, counted))); hosts < placement.Quorum {
+		apart := placement.Distinct(placement.Only(claimants, counted))
+		hosts := len(apart)
+		if hosts < placement.Quorum {
 			s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])
 		}
+		if hosts < ampleHosts {
+			for _, k := range apart {
+				need[rpc.To(k)] = max(need[rpc.To(k)], ampleHosts-hosts)
+			}
+		}
 	}
+	r.rollCall.setNeed(need)
+	s.heardAt = viewed - r.rollCall.oldestAnswer(viewed, placement.Only(present, counted))
 	s.AtRiskShelves = r.nameRisks(byHosts)
 	return s, len(ids) + len(present)
 }

@@ -77,18 +77,15 @@ type ListReply struct {
 	SyncState SyncState
 }
 
-// SyncState is what a peer says about its own catalogue. Only the signed checkpoints prove what a list is
-// complete for. The other fields help a client to decide whom else to ask.
+// SyncState is what a peer says about its own catalogue. Only the signed checkpoints and the origin's Current
+// prove what a list is complete for. The other fields help a client to decide whom else to ask.
 type SyncState struct {
 	_           struct{}                     `cbor:",toarray"`
 	Checkpoints []catalogue.SignedCheckpoint // those that the caller lacks
 	Informed    bool                         // it has heard from another peer since it started
 	Quiet       bool                         // gossip has brought it nothing new for a while
+	Current     bool                         // it knows of all that has been archived; only the origin's word counts
 }
-
-// Overrules reports, of an origin's state, whether it waits for no news and yet knows that it may lack entries.
-// Keepers that call themselves informed may then have all that they know from this origin.
-func (s SyncState) Overrules() bool { return s.Quiet && !s.Informed }
 
 // LocateRequest asks who holds some shelves, given in rising order.
 type LocateRequest struct {

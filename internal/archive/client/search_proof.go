@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/rpc"
+	"umbra/internal/base/task"
+)
+
+// This file checks the part of a search that rests on one keeper's word. Each entry is signed with its place in a log,
+// so a log that is read with no filter and has no hole proves that nothing was left out.
+
+const (
+	// maxProofBytes of entries are read and kept for that. They are enough for a show of over ten hours, or 400,000 small files.
+	maxProofBytes = 32 << 20
+	// secondOpinions other hosts are tried by a reader whose line is too narrow to ask several at once.
+	secondOpinions = 2
+)
+
+// logCopy has entries that were read as proof, so that the next search need not read them again.
+// The zero value is empty, and it is safe for concurrent use.
+type logCopy struct {
+	mu      sync.Mutex
+	entries map[catalogue.Position]copiedEntry
+	bytes   int
+}
+
+type copiedEntry struct {
+	signed catalogue.Signed
+	*catalogue.Entry
+}
+
+func (c *logCopy) add(signed catalogue.Signed, e *catalogue.Entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entries == nil {
+		c.entries = map[catalogue.Position]copiedEntry{}
+	}
+	if c.entries[signed.Position()].Entry == nil && c.bytes < maxProofBytes {
+		c.entries[signed.Position()] = copiedEntry{signed, e}
+		c.bytes += len(signed)
+	}
+}
+
+func (c *logCopy) at(at catalogue.Position) (copiedEntry, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, ok := c.entries[at]
+	return e, ok
+}
+
+func (c *logCopy) size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}
+
+func (c *logCopy) drop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries, c.bytes = nil, 0
+}
+
+// confirm takes back all that stays one keeper's word, and fails if the list may be short for that. No call may be under way.
+func (s *search) confirm(ctx context.Context) error {
+	copied, timeout := &s.logs, cmp.Or(s.Timeout, searchTimeout)
+	if s.progress.compared {
+		copied = new(logCopy) // one keeper is a little ahead, as another will be next time
+	}
+	if s.progress.compared || s.settled(true) {
+		timeout = min(timeout, namedTimeout)
+	}
+	s.followLogs(copied)
+	if s.Endpoint.Narrow() {
+		others := slices.DeleteFunc(s.keepers(), s.progress.hasHeard)
+		for _, c := range others[:min(len(others), secondOpinions)] {
+			s.reread(ctx, c)
+		}
+	}
+	reading, cancel := task.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, c := range s.progress.unconfirmed() {
+		s.readLogs(reading, c, copied)
+	}
+	if s.origin != nil {
+		s.reread(ctx, *s.origin)
+	}
+	// Beside two hosts that agree, a third that only claims to have more must not be able to fail every list.
+	confirmed := s.isConfirmed() || s.progress.compared && !s.shown.Ahead(s.progress.agreed)
+	s.reached = shared(s.reached, s.progress.agreed)
+	if !confirmed || errors.Is(s.incompleteness(), archived.ErrEntriesMissing) {
+		return archived.ErrOneKeepersWord
+	}
+	return nil
+}
+
+// isConfirmed reports whether nothing rests on one keeper's word, but for entries that came after the origin had confirmed the list.
+func (s *search) isConfirmed() bool {
+	return !s.reached.Ahead(s.progress.agreed) || s.current != nil && !s.current.Ahead(s.progress.agreed)
+}
+
+// reread has another peer search again what only one keeper has searched.
+func (s *search) reread(ctx context.Context, from rpc.Contact) {
+	if s.isConfirmed() {
+		return
+	}
+	ctx, cancel := task.WithTimeout(ctx, rereadTimeout)
+	defer cancel()
+	s.rereading = true
+	s.readAll(ctx, from) // if it fails, the list stays unconfirmed
+}
+
+// readLogs reads a keeper's entries with no filter, for as long as they leave no hole.
+func (s *search) readLogs(ctx context.Context, from rpc.Contact, copied *logCopy) {
+	for !s.isConfirmed() && copied.size() < maxProofBytes {
+		before := s.progress.agreed
+		request := rpc.SearchRequest{From: before, Known: s.checkpoints.Serials()}
+		reply, err := rpc.Search.CallWhenFree(ctx, s.Endpoint, from, request, busyTimeout/2)
+		if err != nil {
+			return
+		}
+		entries, err := catalogue.OpenAll(reply.Entries, s.Endpoint.Broadcast)
+		if err != nil {
+			return
+		}
+		for i, e := range entries {
+			copied.add(reply.Entries[i], e)
+		}
+		s.followLogs(copied)
+		if !s.progress.agreed.Ahead(before) {
+			return
+		}
+	}
+}
+
+// followLogs confirms each log for as far as the search has every entry, or finds it in the copy.
+func (s *search) followLogs(copied *logCopy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	unbroken := catalogue.Heads{}
+	for _, log := range slices.Sorted(maps.Keys(s.reached.Furthest(s.floor))) {
+		for at := (catalogue.Position{Run: log, Index: s.progress.agreed[log]}); ; at.Index++ {
+			if e, ok := copied.at(at); ok {
+				s.give(e.signed, s.matcher.Pick(e.Entry))
+			} else if !s.seen[at] {
+				break
+			}
+			unbroken[log] = at.Index + 1
+		}
+	}
+	s.progress.trust(unbroken)
+	s.reached = s.reached.Furthest(unbroken)
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/net/identity"
+)
+
+// Served remembers how far a peer's lists have gone, so that it never passes a shorter one for whole. It holds only what
+// the origin has signed: checkpoints, and the places of entries that keepers have shown.
+// The zero value is empty, and it is safe for concurrent use.
+type Served struct {
+	checkpoints catalogue.Checkpoints
+	changes     atomic.Uint64
+
+	mu    sync.Mutex
+	heads catalogue.Heads // replaced, and never changed
+}
+
+// ServedRecord is a Served as it is stored.
+type ServedRecord struct {
+	Checkpoints []catalogue.SignedCheckpoint `json:"checkpoints"`
+	Heads       catalogue.Heads              `json:"heads"`
+}
+
+// Changes rises whenever Record has more to give.
+func (s *Served) Changes() uint64 { return s.changes.Load() }
+
+// Record returns what to store.
+func (s *Served) Record() ServedRecord { return ServedRecord{s.checkpoints.Newer(nil), s.entries()} }
+
+// Restore adds what was stored.
+func (s *Served) Restore(origin identity.Key, record ServedRecord) error {
+	s.noteEntries(record.Heads)
+	_, err := s.checkpoints.Add(origin, record.Checkpoints...)
+	return err
+}
+
+func (s *Served) entries() catalogue.Heads {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heads
+}
+
+func (s *Served) noteEntries(heads catalogue.Heads) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if heads.Ahead(s.heads) {
+		s.heads = heads.Furthest(s.heads)
+		s.changes.Add(1)
+	}
+}
+
+func (s *Served) noteCheckpoints(seen *catalogue.Checkpoints) {
+	if s.checkpoints.Merge(seen) {
+		s.changes.Add(1)
+	}
+}
+
+// served returns r.Served, or else a memory of the Remote's own.
+func (r *Remote) served() *Served {
+	if r.Served != nil {
+		return r.Served
+	}
+	return &r.ownServed
+}
+
+// headsOf returns how far some verified entries show their logs to go.
+func headsOf(entries []catalogue.Signed) catalogue.Heads {
+	heads := catalogue.Heads{}
+	for _, signed := range entries {
+		at := signed.Position()
+		heads[at.Run] = max(heads[at.Run], at.Index+1)
+	}
+	return heads
+}

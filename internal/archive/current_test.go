@@ -1,0 +1,134 @@
+package archive_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+)
+
+const frameFolder = "/archive/files/east/night/"
+
+// syncList asks for a folder as rclone does.
+func (s *swarm) syncList(page http.Handler) *httptest.ResponseRecorder {
+	reply := httptest.NewRecorder()
+	page.ServeHTTP(reply, httptest.NewRequestWithContext(s.t.Context(), "PROPFIND", frameFolder, nil))
+	return reply
+}
+
+// addViewer starts a peer that keeps nothing, and knows the address of every keeper.
+func (s *swarm) addViewer(name string) http.Handler {
+	h := s.newHost(name)
+	h.cfg.KeepBytes = 0
+	h.start()
+	for _, k := range s.keepers {
+		h.peer.NoteKeepers([]netip.AddrPort{k.addr.AddrPort()})
+	}
+	return h.peer.Handler()
+}
+
+// stopAndCopyOrigin returns a copy of the origin's folder, which shows that it is one.
+func (s *swarm) stopAndCopyOrigin() string {
+	s.await("the folder is sealed", func() bool {
+		files, _ := os.ReadDir(filepath.Join(s.origin.cfg.Dir, archive.Folder, "seal"))
+		return len(files) == 2
+	})
+	time.Sleep(tick) // file systems date files coarsely
+	s.origin.stop()
+	copied := s.t.TempDir()
+	must(s.t, os.CopyFS(copied, os.DirFS(s.origin.cfg.Dir)))
+	return copied
+}
+
+func TestKeepersThatMissedACorrectionUndoNothingInAMirror(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.awaitCheckpointOnKeepers(during(func() { s.addFrame(1000) }).to)
+	early := slices.Clone(s.keepers)
+	for _, h := range early {
+		h.stop()
+	}
+	s.awaitKeepers(0)
+	for range 3 {
+		s.addKeeper(nil)
+	}
+	s.addFrame(2000)
+	s.add(map[string][]byte{"later": noise(10)})
+	viewer := s.addViewer("viewer")
+	s.await("the viewer lists the later file", func() bool { return strings.Contains(s.syncList(viewer).Body.String(), "later") })
+	corrected := s.request(viewer, "/archive/files/"+frame).Header().Get("Last-Modified")
+	for _, h := range slices.Concat(s.keepers[3:], []*host{s.origin}) {
+		h.stop()
+	}
+	for _, h := range early {
+		h.start()
+	}
+	keeper := early[0].peer.Handler()
+	s.await("what the early keepers list can be copied", func() bool {
+		return s.request(keeper, frameFolder).Code == http.StatusOK && s.request(keeper, "/archive/files/"+frame).Body.Len() == 1000
+	})
+
+	again := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/archive/files/"+frame, nil)
+	again.Header.Set("If-Modified-Since", corrected)
+	byWget := httptest.NewRecorder()
+	keeper.ServeHTTP(byWget, again)
+	for what, reply := range map[string]*httptest.ResponseRecorder{
+		"a sync through a peer that never knew better": s.syncList(keeper),
+		"the later file":                          s.request(keeper, frameFolder+"later"),
+		"wget, which has the correction":          byWget,
+		"the folder at the viewer that knew more": s.request(viewer, frameFolder),
+	} {
+		if reply.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s gets %d", what, reply.Code)
+		}
+	}
+}
+
+func TestTickedFilesAreZippedFromAListThatMayBeShort(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.add(map[string][]byte{"a": noise(10), "b": noise(10)})
+	for _, h := range slices.Concat([]*host{s.origin}, s.keepers) {
+		h.stop()
+	}
+	s.keepers[0].start()
+	page := s.keepers[0].peer.Handler()
+	var list struct {
+		Items []struct{ Tick string }
+		catalogue.CoverageReport
+	}
+	s.await("the keeper lists both", func() bool {
+		return json.Unmarshal(s.request(page, "/archive/items").Body.Bytes(), &list) == nil && len(list.Items) == 2 && list.MayBeShort
+	})
+	both := "?tick=" + list.Items[0].Tick + "&tick=" + list.Items[1].Tick
+	for query, want := range map[string]int{both: http.StatusOK, both + "&tick=other": http.StatusServiceUnavailable, "": http.StatusServiceUnavailable} {
+		if reply := s.request(page, "/archive/selection.zip"+query); reply.Code != want {
+			t.Errorf("the ZIP for %q gets %d: %.200s", query, reply.Code, reply.Body)
+		}
+	}
+}
+
+func TestAFolderThatWasOnlyMovedGivesCurrentListsOnceTheOperatorSaysSo(t *testing.T) {
+	s := newSwarm(t, 0)
+	moved := s.stopAndCopyOrigin()
+	time.Sleep(10 * tick) // long enough for another run to have come between
+	s.origin.cfg.Dir = moved
+	s.origin.start()
+	s.addKeeper(nil)
+	if _, coverage, err := s.listCovered(s.link); err == nil {
+		t.Errorf("before the operator has vouched for the copy, its list says: %v", coverage)
+	}
+	s.await("the origin takes the operator's word", func() bool { return archive.VouchAtOrigin(t.Context(), moved) == nil })
+	for range 2 {
+		s.await("the list is current", func() bool { _, coverage, _ := s.listCovered(s.link); return coverage.Current })
+		s.origin.stop()
+		s.origin.start()
+	}
+}

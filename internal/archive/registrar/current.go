@@ -1,0 +1,35 @@
+package registrar
+
+import (
+	"slices"
+
+	"umbra/internal/archive/archived"
+	"umbra/internal/archive/catalogue"
+)
+
+// This file has what the origin tells readers about its own catalogue. Package archived decides what follows from that.
+
+// coveredTicks is how long ago one of two origins may last have had all of the other's entries, and still call its list current.
+// It reads them once a tick, and a reading that waits for a silent keeper takes another.
+const coveredTicks = 3
+
+// isCurrent reports whether the catalogue has all that any run of either origin has archived.
+func (r *Registrar) isCurrent() bool {
+	return !r.recovering.Load() && !r.diskCheck.isPending() && r.unknownAfter() == 0 && r.checkpointer.coversNow()
+}
+
+// unknownAfter is that of this run's checkpoints. A run that began on an empty disk knows no more than the runs that it has heard of.
+func (r *Registrar) unknownAfter() int64 {
+	if r.lacksEarlierKeeper() {
+		return r.checkpointer.knownUntil
+	}
+	if r.diskCheck.Copy || !r.checkpointer.beganOnLostDisk() {
+		return 0
+	}
+	run := r.checkpointer.runID()
+	others := slices.DeleteFunc(r.Checkpoints.All(), func(c catalogue.Checkpoint) bool { return c.Run == run })
+	if archived.HistoryLost(r.Catalogue.Heads(), r.Checkpoints.All()) {
+		return beforeAll
+	}
+	return archived.UnknownAfter(others)
+}

@@ -1,0 +1,52 @@
+# Only a current list may call anything absent
+
+## The problem
+
+Three keepers were off while five files were added and one was corrected. Later they were the only ones on. They agreed with each other, so their list passed for whole.
+`rclone sync` deleted the five files and put the old version back, and `get --replace` overwrote the correction. Both exited with 0, through a viewer that had served the newer list a minute before.
+[Checkpoints](archive-checkpoints.md) dated that list correctly, but no mirror reads a date.
+
+Two other bugs had the same root. An origin that was restored from a copy with no keepers took the silence of the keepers that it had never heard of for an empty archive.
+And a keeper that answered alone was believed, because nobody contradicted it.
+
+## The invariant
+
+A list is short, dated or current, and `archived.Evidence.Judge` alone says which. Only a current one may call something absent, or have it deleted or replaced.
+What any list has can be fetched.
+
+| What makes a list current | Outcome |
+| --- | --- |
+| Enough keepers agree | This was the bug. |
+| A checkpoint of the last few seconds, by the reader's clock | Not built. Keepers that were off for less than that window would pass, and so would an origin whose clock ran ahead, long after it had gone. |
+| The origin answers during the search, and says that it has checked its own disk | Built. It needs no clock. A search already asks the origin, so it costs one bit. |
+| A last checkpoint, from `umbra archive close` | Built. One keeper is then enough, even just after its restart. |
+
+The origin's bit replaces `SyncState.Overrules` and `Freshness.OldDisk`, by which an origin that was "quiet but not informed" outvoted its keepers.
+That doubt is now a field of the checkpoint, so keepers pass it on when the origin has gone. The remaining guesses, such as "three keepers fell silent", can only call a list short. Evidence overrides them.
+
+## Decisions within it
+
+- **`ls` and `get` still exit with 0 on a dated list** that has what was asked for. Otherwise every command would fail for good on an archive whose operator never closed it.
+- **Closing is permanent.** A keeper that has the last checkpoint may never hear anything later, so a reopening would bring the bug back.
+- **WebDAV gets 503, and pages of links do not.** A peer cannot tell `rclone sync` from `rclone copy`. We considered adding a folder that always fails, since rclone deletes nothing after an error. It would still overwrite a correction.
+  wget deletes nothing, and sends its file's date, so the peer refuses just the downloads that would go back in time. `rclone sync --http-url`, which the manual rules out, is protected only by the next point.
+- **A peer remembers what it has served:** the checkpoints, and the places of the signed entries that keepers showed it. It does not remember keepers' claims, or one liar could block it for good.
+  Nor does it remember an entry that only the origin showed, which may never reach a keeper.
+- **Links and `get`'s folder remember nothing.** Both were planned. With the rule above they would prevent no further loss, and only turn "dated" into "short".
+  A link would grow by about 20 characters for each log, and change each second of a show.
+
+## One keeper's word
+
+| Option | Outcome |
+| --- | --- |
+| Always say "may be short" | The last keeper of an archive could never give a list. The page that needs no install does this, since its replay plays all the same. |
+| Read the logs with no filter | Built. Entries are signed with their places, so a hole shows. It reads up to 32 MiB once, and keeps them for the next search. |
+| Fail whenever a keeper claims more than it can show | One liar could then fail every list. Beside two hosts that agree, an unsigned claim is now ignored. |
+
+Writing this showed another hole. A second peer that was read from where the first had ended counted as confirming all that came before. It now confirms only what it was asked for.
+
+## The console's roll call
+
+The origin called the same 32 keepers each second, and counted the others as up until gossip missed them, 36 s later.
+It now makes the same 32 calls in turn over 128 keepers. In the clockless test, 8 of 40 keepers went unnoticed for 10 s before, and now none of 40, 100 or 128 does.
+Calling all of 500 in turn was not built, because each open connection needs a packet every 2.5 s. Beyond 128, the holders of the barest shelves are called, and the console gives the age of the oldest answer.
