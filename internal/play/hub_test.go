@@ -73,14 +73,16 @@ func TestPlayed(t *testing.T) {
 	s.State("behind")
 	s.State("behind")
 	s.Gap(41, 42)
-	s.Chunk(chunkOf(43, nil))
+	restored := chunkOf(43, nil)
+	restored.Run = 0xab
+	s.Chunk(restored)
 	s.Close()
 	want := `{"event":"state","state":"live","picture":"full"}
-{"event":"chunk","seq":40,"size":4,"picture":"full"}
+{"event":"chunk","seq":40,"size":4,"picture":"full","run":"0000000000000000"}
 one
 {"event":"state","state":"behind","picture":"full"}
 {"event":"gap","from":41,"to":42,"picture":"full"}
-{"event":"chunk","seq":43,"size":0,"picture":"full"}
+{"event":"chunk","seq":43,"size":0,"picture":"full","run":"00000000000000ab"}
 `
 	if got, err := io.ReadAll(resp.Body); err != nil || string(got) != want {
 		t.Errorf("got %q, %v", got, err)

@@ -73,7 +73,7 @@ func (e event) write(w io.Writer) error {
 	case record.Gap:
 		return record.WriteGap(w, chunk.Full, e.from, e.to)
 	case record.Chunk:
-		return record.WriteChunk(w, chunk.Full, e.from, e.chunk.Parts...)
+		return record.WriteChunk(w, chunk.Full, e.chunk.Run, e.from, e.chunk.Parts...)
 	}
 	return nil
 }

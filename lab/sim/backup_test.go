@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"umbra/lab/check"
 	"umbra/lab/scenario"
 )
 
@@ -83,5 +84,13 @@ func TestTwoOriginsUnderRandomFaults(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A viewer has yet to learn the new run's time, or joined during the split and has not heard that there are two origins.
+func TestAViewerRepeatsNothingBetweenOriginsWithWrongClocks(t *testing.T) {
+	seen := firstShowing(t, scenario.RandomBackup, 300446, 50, breachOf(check.WrongBytes))
+	if seen != nil {
+		t.Error(seen)
 	}
 }

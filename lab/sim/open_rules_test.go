@@ -93,12 +93,6 @@ func TestEveryoneIsBackWithin15Seconds(t *testing.T) {
 	knownbug.Open(t, "After overlapping faults, the last viewer can need over 15 s to play.", seen)
 }
 
-// It has yet to learn the new run's time, or joined during the split and has not heard that there are two origins.
-func TestAViewerRepeatsNothingBetweenOriginsWithWrongClocks(t *testing.T) {
-	seen := firstShowing(t, scenario.RandomBackup, 300446, 50, breachOf(check.WrongBytes))
-	knownbug.Open(t, "When a split between two origins whose clocks differ by over 8 s heals, a viewer can play up to three seconds again.", seen)
-}
-
 // It has a chunk of the last run, and never learnt that run's time. So it cannot know the chunk's age.
 func TestAViewerThatJoinsAtARestartIsNotBehind(t *testing.T) {
 	seen := firstShowing(t, scenario.Random, 300182, 500, breachOf(check.StaleReport))

@@ -62,7 +62,7 @@ func TestEverythingStopsWithItsContext(t *testing.T) {
 	go func() {
 		defer source.Close()
 		for wait.For(t.Context(), time.Second) {
-			record.WriteChunk(source, chunk.Full, 0, []byte("a second of the show"))
+			record.WriteChunk(source, chunk.Full, 0, 0, []byte("a second of the show"))
 		}
 	}()
 	go func() {

@@ -34,6 +34,8 @@ type Record struct {
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
 
+	// Run and Seq together name one content for good. Seq alone may not, if one copy of an origin's folder is started twice.
+	Run  string `json:"run"`
 	Seq  uint64 `json:"seq"` // absent, and so zero, in POST /source
 	Size int    `json:"size"`
 }
@@ -52,12 +54,12 @@ func WriteGap(w io.Writer, picture chunk.Picture, from, to uint64) error {
 }
 
 // WriteChunk writes a chunk whose bytes are the parts in order.
-func WriteChunk(w io.Writer, picture chunk.Picture, seq uint64, parts ...[]byte) error {
+func WriteChunk(w io.Writer, picture chunk.Picture, run, seq uint64, parts ...[]byte) error {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	if _, err := fmt.Fprintf(w, `{"event":"chunk","seq":%d,"size":%d,"picture":"%s"}`+"\n", seq, size, picture); err != nil {
+	if _, err := fmt.Fprintf(w, `{"event":"chunk","seq":%d,"size":%d,"picture":"%s","run":"%016x"}`+"\n", seq, size, picture, run); err != nil {
 		return err
 	}
 	for _, part := range parts {

@@ -14,11 +14,11 @@ func TestWrittenFormIsTheDocumentedOne(t *testing.T) {
 	var b bytes.Buffer
 	WriteState(&b, chunk.Full, "live")
 	WriteGap(&b, chunk.Full, 41, 42)
-	WriteChunk(&b, chunk.Small, 43, []byte("ab"), []byte("\nc"))
+	WriteChunk(&b, chunk.Small, 0xab, 43, []byte("ab"), []byte("\nc"))
 	WriteSourceLine(&b, 0)
 	want := `{"event":"state","state":"live","picture":"full"}
 {"event":"gap","from":41,"to":42,"picture":"full"}
-{"event":"chunk","seq":43,"size":4,"picture":"small"}
+{"event":"chunk","seq":43,"size":4,"picture":"small","run":"00000000000000ab"}
 ab
 c{"event":"chunk","size":0}
 `

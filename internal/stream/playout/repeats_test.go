@@ -17,24 +17,49 @@ func TestAViewerThatChangesOriginsPlaysEachSecondOnce(t *testing.T) {
 	}{{0, 0}, {1, 0}, {-1, 0}, {0, 900 * time.Millisecond}, {0, -900 * time.Millisecond}} {
 		v := newViewer(0).ask(o)
 		var played []int
-		give := func(epoch uint32, first, second, place int, later time.Duration) {
-			at, seq, parts := o.clock(time.Duration(second)*time.Second+later), chunk.Number(epoch, uint32(place)), [][]byte{{byte(second)}}
-			whole := signer.Chunk(chunk.Header{Run: o.run, Seq: seq, Time: at}, parts)
-			h := chunk.SliceHeader{Pos: chunk.FirstPos(epoch) + chunk.Pos(second-first), Run: o.run, Seq: seq, Time: at}
-			if v.get(signer.Slice(h, parts[0], whole)); v.Played == seq {
-				played = append(played, second)
-			}
-		}
 		for second := range 3 {
 			v.until(float64(second))
-			give(1, 0, second, 100+second, 0)
+			played = v.give(played, o, chunk.Number(1, 100), 0, second, 0)
 		}
 		v.until(3)
 		for second := 1; second < 5; second++ {
-			give(2, 1, second, 100+second+c.places, c.later)
+			played = v.give(played, o, chunk.Number(2, uint32(100+c.places)), 1, second, c.later)
 		}
 		if !slices.Equal(played, []int{0, 1, 2, 3, 4}) {
 			t.Errorf("with places %d ahead and dates %v later, it played %v", c.places, c.later, played)
 		}
 	}
+}
+
+// The other origin has not told its time yet, and the viewer has not heard that there are two. Its stream is late, so its slices do not show the time either.
+func TestAViewerPlaysNoSecondAgainFromAnOriginWhoseClockItDoesNotKnow(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour, 9 * time.Second} {
+		first, other := origin{run: 7}, origin{run: 8, skew: skew}
+		v := newViewer(0).ask(first)
+		var played []int
+		for second := range 5 {
+			v.until(float64(second))
+			played = v.give(played, first, chunk.Number(1, 100), 0, second, 0)
+		}
+		v.until(7)
+		for second := 2; second < 7; second++ {
+			played = v.give(played, other, chunk.Number(2, 900), 2, second, 0)
+		}
+		if !slices.Equal(played, []int{0, 1, 2, 3, 4, 5, 6}) {
+			t.Errorf("with clocks %v apart, it played %v", skew, played)
+		}
+	}
+}
+
+// give hands the viewer a second of the source, from a run that began with the second first and would number second 0 as zero.
+// It appends the second to played if the viewer plays it.
+func (v *viewer) give(played []int, o origin, zero uint64, first, second int, later time.Duration) []int {
+	at, seq, parts := o.clock(time.Duration(second)*time.Second+later), zero+uint64(second), [][]byte{{byte(second)}}
+	whole := signer.Chunk(chunk.Header{Run: o.run, Seq: seq, Time: at}, parts)
+	h := chunk.SliceHeader{Pos: chunk.FirstPos(chunk.EpochOf(seq)) + chunk.Pos(second-first), Run: o.run, Seq: seq, Time: at}
+	v.get(signer.Slice(h, parts[0], whole))
+	if v.Played == seq {
+		return append(played, second)
+	}
+	return played
 }
