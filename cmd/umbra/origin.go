@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/origin"
 	"umbra/internal/base/quantity"
@@ -38,8 +39,8 @@ func newOriginCommand() *cobra.Command {
 	flags.StringSliceVar(&cfg.Advertise, "advertise", nil, "`HOST` or HOST:PORT for the link, repeatable (default this machine's addresses)")
 	flags.StringSliceVar(&cfg.Entries, "entry", nil, "`HOST` or HOST:PORT of a relay for the link to name, so that joiners ask there; repeatable (default port 7400)")
 	flags.StringSliceVar(&cfg.Telescopes, "telescope", nil, "the `NAME` of a telescope, which gets a stream key of its own; repeatable")
-	title := addParsedFlag(cmd, "title", "", origin.ParseTitle, "the show's `TITLE`, for viewers")
-	starts := addParsedFlag(cmd, "starts", "", origin.ParseTime, "the `TIME` in UTC that viewers count down to, such as '2027-08-02 10:05'")
+	title := addParsedFlag(cmd, "title", "", director.ParseTitle, "the show's `TITLE`, for viewers")
+	starts := addParsedFlag(cmd, "starts", "", director.ParseTime, "the `TIME` in UTC that viewers count down to, such as '2027-08-02 10:05'")
 	flags.BoolVar(&cfg.Reopen, "reopen", false, "broadcast again after the broadcast was ended (acts only when newly added)")
 
 	backup := flags.String("backup", "", "stand by for the origin of `LINK`, and take over if it fails; DIR needs a copy of its origin.key")

@@ -16,7 +16,6 @@ import (
 	"umbra/internal/archive/edition"
 	"umbra/internal/archive/registrar"
 	"umbra/internal/archive/station"
-	"umbra/internal/base/wait"
 )
 
 // Curation is one decision of the operator about what the archive shows. Exactly one of its last four fields is set.
@@ -32,43 +31,6 @@ type Curation struct {
 // CurateAtOrigin has the origin that runs on a data folder sign a decision.
 func CurateAtOrigin(ctx context.Context, dataDir string, c Curation, emit func(station.AddEvent)) error {
 	return runAtOrigin(ctx, dataDir, adminJob{Curate: &c}, errNotStarted(dataDir), emit)
-}
-
-// maxMarks moments and settings wait for the registrar.
-const maxMarks = 256
-
-// Marks returns the latest word on each named moment that this origin's catalogue has. It reports false until that is open.
-func (o *Origin) Marks() ([]catalogue.Mark, bool) {
-	r := o.registrar.Load()
-	if r == nil {
-		return nil, false
-	}
-	return r.Catalogue.Marks(), true
-}
-
-// Mark records a named moment in the archive, in place of one of that name with a lower Seq.
-// The zero time removes it. It never blocks.
-func (o *Origin) Mark(m catalogue.Mark) error {
-	decision, err := m.Decision()
-	if err != nil {
-		return err
-	}
-	decision.Seq = m.Seq
-	return o.recordLater(decision)
-}
-
-func (o *Origin) recordMarks(ctx context.Context, r *registrar.Registrar) {
-	for {
-		select {
-		case decision := <-o.marks:
-			// Keepers that could not be told now have it by gossip later.
-			for err := r.Decide(ctx, decision); err != nil && err != registrar.ErrFewTold && wait.For(ctx, r.Tick); {
-				err = r.Decide(ctx, decision)
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 // curator carries out one Curation.

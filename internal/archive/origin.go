@@ -61,7 +61,7 @@ type Origin struct {
 	feed      *registrar.Feed
 	registrar atomic.Pointer[registrar.Registrar]
 	own       atomic.Pointer[httpSource]
-	marks     chan catalogue.File // moments that wait for the registrar
+	records   recordQueue
 	curating  sync.Mutex
 	losses    atomic.Pointer[Losses] // those that the registrar does not count
 	sealedFor atomic.Int64           // the revocations that the folder's seal allows for
@@ -84,7 +84,8 @@ func NewOrigin(cfg Config) *Origin {
 	if cfg.Disk == nil {
 		cfg.Disk = drive.Guard(folderIn(cfg.Dir), folder.Check) // the registrar makes the folder, once the disk lets it
 	}
-	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby, marks: make(chan catalogue.File, maxMarks)}
+	o := &Origin{cfg: cfg, folder: folder, feed: registrar.NewFeed(), standby: cfg.Standby}
+	o.records.waiting = make(chan []catalogue.File, maxWaitingRecords)
 	o.handler = browseHandler(func(context.Context) (httpSource, error) {
 		if own := o.own.Load(); own != nil {
 			return *own, nil
@@ -145,7 +146,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	r.SetActing(!o.standby)
 	o.dutyMu.Unlock()
 	revocations := r.Catalogue.Revocations()
-	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.recordMarks(ctx, r) }, func(ctx context.Context) { collectEditions(ctx, r) }, func(ctx context.Context) {
+	return r.Run(ctx, func(ctx context.Context) { o.keepSealed(ctx, r, revocations) }, func(ctx context.Context) { o.serveAdmin(ctx, r) }, func(ctx context.Context) { o.signRecords(ctx, r) }, func(ctx context.Context) { collectEditions(ctx, r) }, func(ctx context.Context) {
 		o.own.Store(new(ownSource(r.Node, nil)))
 		for o.registrar.Store(r); wait.For(ctx, r.Tick/3); {
 			o.warn(o.Status())

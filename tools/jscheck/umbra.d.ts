@@ -40,6 +40,7 @@ interface Status {
   backup?: BackupStatus;
   encoder?: EncoderStatus;
   telescopes?: Telescope[];
+  directing?: { version: string; clock_ms: number; had_backup: boolean; earlier_markers: Marker[] };
   programme?: Programme;
   /** In a page with no program: the programme, as JSON. */
   notes?: string;
@@ -99,6 +100,7 @@ interface EncoderStatus {
 
 interface Telescope extends EncoderStatus {
   name: string;
+  number: number;
   on_air: boolean;
   next: boolean;
   sending: boolean;
@@ -135,6 +137,7 @@ interface ArchiveStatus {
 }
 
 interface BackupStatus {
+  is_backup: boolean;
   acting: boolean;
   other: string;
   other_upload_mbps: number;

@@ -79,6 +79,10 @@ func NeedsConfirming(format string, args ...any) error {
 // Control adds POST /control/NAME, which decodes its JSON body and calls act.
 // An empty body stands for {}. An error from act goes back as plain text.
 func Control[Body any](s *Server, name string, act func(Body) error) {
+	control(s, name, func(_ *http.Request, body Body) error { return act(body) })
+}
+
+func control[Body any](s *Server, name string, act func(*http.Request, Body) error) {
 	s.Guarded("POST /control/"+name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var body Body
 		var err error
@@ -90,11 +94,15 @@ func Control[Body any](s *Server, name string, act func(Body) error) {
 			}
 		}
 		if err == nil {
-			err = act(body)
+			err = act(r, body)
 		}
 		switch {
 		case errors.Is(err, ErrNotSaved):
 			http.Error(w, err.Error(), http.StatusInsufficientStorage)
+		case errors.Is(err, ErrLate):
+			http.Error(w, err.Error(), http.StatusGone) // browsers and curl --retry would send a 408 or a 503 again
+		case errors.Is(err, ErrStale):
+			http.Error(w, err.Error(), http.StatusPreconditionFailed)
 		case errors.As(err, new(Unconfirmed)):
 			http.Error(w, err.Error(), http.StatusConflict)
 		case err != nil:
@@ -130,13 +138,14 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 			handler.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withConn,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	go func() { served <- server.Serve(netutil.LimitListener(socketListener{listener}, maxConnections)) }()
 	select {
 	case err := <-served:
 		return errors.Join(err, server.Close())

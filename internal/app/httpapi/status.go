@@ -55,8 +55,9 @@ type Status struct {
 	Warnings   []health.Warning `json:"warnings"`
 
 	// Each of these is present only on the roles that have it.
-	Origin *Origin `json:"origin,omitempty"`
-	Backup *Backup `json:"backup,omitempty"`
+	Origin    *Origin    `json:"origin,omitempty"`
+	Backup    *Backup    `json:"backup,omitempty"`
+	Directing *Directing `json:"directing,omitempty"`
 	// Programme is what the operator tells the audience.
 	Programme  json.RawMessage `json:"programme,omitempty"`
 	Telescopes any             `json:"telescopes,omitempty"`

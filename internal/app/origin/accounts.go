@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"umbra/internal/app/director"
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
 )
@@ -42,7 +43,7 @@ func (o *origin) openAccounts() *accounts {
 func (a *accounts) look(_ context.Context, p peer.Status) {
 	a.keep.Played(p.Origin.Played)
 	a.keep.NoteViewers(p.Origin.ChildAddrs)
-	a.onAir, a.dropped = !standsBy(p) && !a.source.ended() && !a.source.posted.Load(), p.Origin.DroppedChunks
+	a.onAir, a.dropped = !director.StandsBy(p) && !a.source.ended() && !a.source.posted.Load(), p.Origin.DroppedChunks
 	a.waiting = a.source.countLostAtEnd()
 	a.count()
 }

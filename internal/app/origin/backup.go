@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/base/health"
 	"umbra/internal/net/invite"
@@ -125,7 +126,7 @@ func (o *origin) pairReport(p *tree.PairStatus, knowsArchive bool) *httpapi.Back
 		}
 		b.Link = o.linkWithBoth(other).String()
 	}
-	b.CarriesRate = checkRate("the rate", o.director.rate(), upload) == nil
+	b.CarriesRate = director.CheckRate("the rate", o.director.Rate(), upload) == nil
 	b.KnowsArchive = b.Present && knowsArchive
 	b.Ready = b.Present && b.HasSource && b.SameSource && b.InLink && b.CarriesRate && b.KnowsArchive
 	return b
@@ -150,6 +151,26 @@ func (o *origin) viewersMayUse(addr netip.AddrPort) bool {
 	return wire.Public.Allows(addr) || slices.ContainsFunc(o.linkAddrs(), func(a netip.AddrPort) bool { return wire.ScopeOf(a.Addr()).Allows(addr) })
 }
 
+func otherAbsent(b *httpapi.Backup) health.Warning {
+	other := "The backup"
+	if b.IsBackup {
+		other = "The first origin"
+	}
+	if b.Other != "" {
+		other += " (" + b.Other + ")"
+	}
+	absent := health.Warning{
+		Code: "backup-absent", Severity: health.Degraded,
+		Text:   other + " does not answer, so nothing can take over if this origin fails.",
+		Advice: "Start it again with its usual command. It stands by, and does not disturb the show.",
+	}
+	if !b.Acting {
+		absent.Text = other + " does not answer. This origin takes over as soon as a viewer confirms that the show has stopped."
+		absent.Advice = "If it is running, check the link given to --backup, and that UDP gets through between the two."
+	}
+	return absent
+}
+
 func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 	b := w.pairReport(p, w.keep.Status().Origin.Paired)
 	if b == nil || time.Since(w.started) < settleBackup {
@@ -158,16 +179,7 @@ func (w *pairWatch) look(p *tree.PairStatus, onAir bool) {
 	if b.SameSource || !b.HasSource || !onAir {
 		w.outOfStep = time.Now()
 	}
-	absent := health.Warning{
-		Code: "backup-absent", Severity: health.Degraded,
-		Text:   fmt.Sprintf("The other origin (%s) does not answer, so nothing can take over if this one fails.", b.Other),
-		Advice: "Start it again with its usual command. It stands by, and does not disturb the show.",
-	}
-	if !b.Acting {
-		absent.Text = "The first origin does not answer. This one takes over as soon as a viewer confirms that the show has stopped."
-		absent.Advice = "If the first origin is running, check the link given to --backup, and that UDP gets through between the two."
-	}
-	w.Health.RaiseIf(!b.Present, absent)
+	w.Health.RaiseIf(!b.Present, otherAbsent(b))
 	w.Health.RaiseIf(b.Present && onAir && !b.HasSource, health.Warning{
 		Code: "backup-no-source", Severity: health.Degraded,
 		Text:   "The origin that stands by gets no stream, so viewers would have no picture after a takeover.",

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
@@ -31,15 +32,16 @@ const otherAnswersIn = time.Minute
 // reopening is a --reopen that the data folder has not seen before. A folder that has only the key, or is a copy, may
 // have missed its use too. So at first it gives way to any end that the folder lacks. origin.applying guards it.
 type reopening struct {
-	at      unit.Instant // the start, or zero once it is settled
-	waitFor time.Time    // the other origin's word
+	at      unit.Instant      // the start, or zero once it is settled
+	waitFor time.Time         // the other origin's word
+	stored  decision.Decision // what the data folder said of the flag
 }
 
 // reopens reports whether --reopen applies, which is only at the start at which it is new. A service
 // manager repeats the same command for ever, and that must not undo an end that came after it.
 func (o *origin) reopens() bool {
 	last, reopen := o.record.current(), o.cfg.Reopen
-	r := &o.director.reopening
+	r := &o.reopening
 	if last.Reopening != 0 {
 		*r = reopening{at: last.Reopening, waitFor: time.Now().Add(otherAnswersIn)}
 	}
@@ -55,20 +57,23 @@ func (o *origin) reopens() bool {
 			r.waitFor = time.Now().Add(otherAnswersIn)
 		}
 	}
+	r.stored = o.director.Decisions().Get(o.reopenFlagKey())
 	o.record.update(func(s *recordState) { s.ReopenUsed, s.Reopening = reopen, r.at })
 	return reopen
 }
 
 // settleReopen lets a --reopen that proves to be new take back any end from before the start. It then shares that the flag is used.
 func (o *origin) settleReopen(s peer.Status) {
-	r, pair := &o.director.reopening, s.Origin.Pair
-	switch set, want := o.director.decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; {
+	r, pair := &o.reopening, s.Origin.Pair
+	switch set, want := o.director.Decisions(), map[bool]string{true: flagUsed}[o.cfg.Reopen]; {
 	case r.at == 0:
 		if set.Get(o.reopenFlagKey()).Value != want {
-			o.merge(set.Next(s.OriginNow, o.reopenFlagKey(), want))
+			o.director.Merge(set.Next(s.OriginNow, o.reopenFlagKey(), want))
 		}
+	case time.Now().Before(r.waitFor) && o.toldFlagIsOld(set):
+		r.at = 0
 	case time.Now().After(r.waitFor):
-		o.merge(decision.Decision{Key: decision.End, Basis: decision.Decided, At: r.at})
+		o.director.Merge(decision.Decision{Key: decision.End, Basis: decision.Decided, At: r.at})
 		r.at = 0
 	case pair != nil && pair.Other != nil && pair.Other.Present:
 		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
@@ -82,20 +87,26 @@ func (o *origin) settleReopen(s peer.Status) {
 	}
 }
 
-// setEnded carries out the operator's decision. It then waits up to slowWrite for the disk to record
-// that, so that a restart does not undo it. If the disk fails, the record raises a warning.
-func (o *origin) setEnded(ended bool) {
-	o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
-		o.director.endingHere = true
-		node.SetEnded(now, ended)
-		o.director.endingHere = false
+// toldFlagIsOld reports whether the keepers or the other origin have said, since the start, that --reopen was used before.
+func (o *origin) toldFlagIsOld(set decision.Set) bool {
+	flag := set.Get(o.reopenFlagKey())
+	return flag.Value == flagUsed && flag != o.reopening.stored
+}
+
+// setEnded carries out the operator's decision. If the disk fails, the record raises a warning.
+func (o *origin) setEnded(call httpapi.Call, ended bool) error {
+	err := o.director.SetEnded(call, ended, func() {
+		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
+			o.endingHere = true
+			node.SetEnded(now, ended)
+			o.endingHere = false
+		})
 	})
-	o.Log.Info(map[bool]string{true: "the operator ended the broadcast", false: "the operator reopened the broadcast"}[ended])
-	select {
-	case <-o.record.update(func(*recordState) {}):
-	case <-time.After(slowWrite):
+	if err != nil {
+		return err
 	}
-	o.awaitOtherOrigin()
+	o.Log.Info(map[bool]string{true: "the operator ended the broadcast", false: "the operator reopened the broadcast"}[ended])
+	return nil
 }
 
 // showEnded puts a notice in place of the warnings about the source and the audience, whose advice does not apply after the end.

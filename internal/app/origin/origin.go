@@ -14,6 +14,7 @@ import (
 
 	"umbra/internal/app/daemon"
 	"umbra/internal/app/datadir"
+	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/app/web"
@@ -68,21 +69,21 @@ type origin struct {
 	source     *source
 	ingest     *ingest.Ingest
 	listening  listening
-	director   *director
+	director   *director.Director
 	history    *history
 	keep       *archive.Origin
 	resolved   atomic.Pointer[[]netip.AddrPort] // the link's origins
 	// privateAddr is a backup's own, if its link leaves that out.
 	privateAddr netip.AddrPort
+	endingHere  bool // while the node takes the operator's end; the peer's lock guards it
 
-	applying sync.Mutex // held while decisions are carried out; it guards what follows
-	cuts     cutFollower
-	marks    markExchange
+	applying  sync.Mutex // held while decisions are carried out; it guards what follows
+	reopening reopening
 }
 
 // Run is the origin, until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
-	if err := checkRate("--stream", cfg.Rate, cfg.Upload); err != nil {
+	if err := director.CheckRate("--stream", cfg.Rate, cfg.Upload); err != nil {
 		return err
 	}
 	if cfg.Backup != nil {
@@ -100,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.Close()
 	o := &origin{Daemon: d, cfg: cfg, history: newHistory(dir, d.Log)}
-	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.addTelescopes} {
+	for _, step := range []func() error{o.makeLink, o.openDisk, o.loadDecisions, o.makeRoot, o.listenForEncoders, o.attachDirector} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -163,7 +164,7 @@ func (o *origin) makeRoot() (err error) {
 			}
 		})
 	})
-	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.rate, health: o.Health}}
+	o.source = &source{health: o.Health, ended: o.record.ended, save: keep.Save, drops: dropReporter{rate: o.director.Rate, health: o.Health}}
 	counts, reopen := newHLSCounts(o.record), o.reopens()
 	err = o.NewPeer(peer.Config{
 		Key:    o.machineKey(),
@@ -172,7 +173,7 @@ func (o *origin) makeRoot() (err error) {
 		Origin: &failover.BroadcasterConfig{OriginConfig: tree.OriginConfig{
 			Config:     tree.Config{Origins: own, Upload: o.cfg.Upload},
 			Key:        o.Key.Private(),
-			Rate:       o.director.rate(),
+			Rate:       o.director.Rate(),
 			Began:      unit.Instant(o.Key.Made.UnixNano()),
 			Restarted:  !o.FreshKey,
 			Reserved:   o.record.reserved(),
@@ -189,8 +190,8 @@ func (o *origin) makeRoot() (err error) {
 			Backup:     o.cfg.Backup != nil,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow, Counter: counts,
-			Decisions: o.director.decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
-			Reopen: reopen, Reopening: failover.Reopening{At: o.director.reopening.at, Used: o.reopenFlagKey()},
+			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
+			Reopen: reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})
 	o.source.peer = o.Peer
@@ -208,8 +209,9 @@ func (o *origin) route() {
 	guard := func(r *http.Request) *httpapi.Refusal { return httpapi.TokenGuard(o.secrets.current().Token)(r) }
 	o.Serve(guard, func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
+		s.Directing = o.director.Directing()
 		s.Programme, _ = chunk.SplitNotes(o.notes())
-		s.Telescopes = o.ingest.Telescopes()
+		s.Telescopes = o.director.Telescopes()
 		s.Backup = o.pairReport(s.Origin.Pair, o.keep.Status().Origin.Paired)
 		s.MaxUploadMbps = o.cfg.Upload.InMbps()
 	})
@@ -220,7 +222,9 @@ func (o *origin) route() {
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, o.ingestURLs())
 	}))
-	o.routeDirecting()
-	httpapi.Control(o.Web, "end", func(struct{}) error { o.setEnded(true); return nil })
-	httpapi.Control(o.Web, "reopen", func(struct{}) error { o.setEnded(false); return nil })
+	o.Web.Guarded("GET /control/preview", http.HandlerFunc(o.servePreview))
+	o.director.Route(o.Web)
+	httpapi.Direct(o.Web, "rate", o.setRate)
+	httpapi.Direct(o.Web, "end", func(call httpapi.Call, _ struct{}) error { return o.setEnded(call, true) })
+	httpapi.Direct(o.Web, "reopen", func(call httpapi.Call, _ struct{}) error { return o.setEnded(call, false) })
 }

@@ -9,38 +9,24 @@ import (
 	"time"
 
 	"umbra/internal/app/capacity"
+	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/base/quantity"
 	"umbra/internal/base/unit"
 	"umbra/internal/ingest"
 	"umbra/internal/net/wire"
-	"umbra/internal/stream/chunk"
-	"umbra/internal/tree/decision"
 	"umbra/internal/tree/failover"
 )
 
 const (
-	leastRate = 50 * unit.Kbps
 	// A source fits a rate if its mean is within fitsMean times that, and its largest second within fitsPeak.
 	// Both are inside what the slicer lets through, so that the source has room to vary.
 	fitsMean, fitsPeak = 1.05, 2
 )
 
-// checkRate says whether an origin with this upload can declare the rate. what is the rate's name in an error.
-func checkRate(what string, rate, upload unit.Rate) error {
-	if rate < leastRate || rate > chunk.MaxRate {
-		return fmt.Errorf("%s must be from %v to %v Mbps", what, leastRate.InMbps(), chunk.MaxRate.InMbps())
-	}
-	// A slot takes a quarter more than the stream, for headers and repairs.
-	if least := rate.Times(1.25); upload < least {
-		return fmt.Errorf("--upload %vMbps cannot feed one viewer: a %v Mbps stream needs %v Mbps", upload.InMbps(), rate.InMbps(), least.InMbps())
-	}
-	return nil
-}
-
 // setRate is POST /control/rate.
-func (o *origin) setRate(body struct {
+func (o *origin) setRate(call httpapi.Call, body struct {
 	Rate    string
 	Confirm bool
 }) error {
@@ -48,26 +34,24 @@ func (o *origin) setRate(body struct {
 	if err != nil {
 		return err
 	}
-	return o.decide(func(d *draft) error {
-		s := o.Peer.Status()
-		err := checkRate("the stream's rate", rate, o.cfg.Upload)
+	if err := director.CheckRate("the stream's rate", rate, o.cfg.Upload); err != nil {
+		return err
+	}
+	err = o.director.SetRate(call, rate, func(present unit.Rate) error {
 		switch {
-		case err != nil:
-		case standsBy(s):
-			err = errStandingBy
-		case rate < d.Rate():
-			err = o.checkSourcesFit(rate)
-		case rate > d.Rate():
+		case rate < present:
+			return o.checkSourcesFit(rate)
+		case rate > present:
 			var places wire.ByClass[wire.ClassTotals]
 			o.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { places = node.Places() })
-			err = checkRaise(s, places, d.Rate(), rate, body.Confirm)
+			return checkRaise(o.Peer.Status(), places, present, rate, body.Confirm)
 		}
-		if err == nil {
-			d.put(decision.Rate, decision.RateValue(rate))
-			o.Log.Info("the operator set the stream's rate", "mbps", rate.InMbps())
-		}
-		return err
+		return nil
 	})
+	if err == nil {
+		o.Log.Info("the operator set the stream's rate", "mbps", rate.InMbps())
+	}
+	return err
 }
 
 // checkSourcesFit refuses a rate at which seconds would be dropped. Every telescope counts, since any may go on air by itself.
@@ -99,7 +83,7 @@ func checkFit(source string, meanMbps, peakMbps float64, rate unit.Rate) error {
 // checkRaise refuses a rate that the backup could not take over with, and asks before one that may cost viewers their places.
 func checkRaise(s peer.Status, places wire.ByClass[wire.ClassTotals], from, to unit.Rate, confirmed bool) error {
 	if pair := s.Origin.Pair; pair != nil && pair.Other != nil && pair.Other.Present {
-		if err := checkRate("the stream's rate", to, pair.Other.Upload); err != nil {
+		if err := director.CheckRate("the stream's rate", to, pair.Other.Upload); err != nil {
 			return fmt.Errorf("the other origin could not take over: its %w", err)
 		}
 	}

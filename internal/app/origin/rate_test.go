@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"umbra/internal/app/daemon"
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/director"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
 	"umbra/internal/tree"
-	"umbra/internal/tree/decision"
 )
 
 func TestARaiseAsksFirstIfSomeViewersCannotReachTheRoom(t *testing.T) {
@@ -31,7 +32,15 @@ func TestABackupIsReadyOnlyIfItsUploadCarriesTheRate(t *testing.T) {
 	other := &tree.OtherOrigin{Addr: netip.MustParseAddrPort("203.0.113.2:7400"), Present: true, HasSource: true, LinksBoth: true}
 	o := &origin{Daemon: new(daemon.Daemon)}
 	o.resolved.Store(&[]netip.AddrPort{other.Addr})
-	o.director = newDirector(decision.Set{}.Merge(decision.Set{}.Next(1, decision.Rate, decision.RateValue(8*unit.Mbps))), nil)
+	dir, err := datadir.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	o.director, err = director.Open(director.Config{Dir: dir, Flags: director.Flags{Rate: 8 * unit.Mbps}})
+	if err != nil {
+		t.Fatal(err)
+	}
 	for upload, ready := range map[unit.Rate]bool{5 * unit.Mbps: false, 10 * unit.Mbps: true} {
 		for _, acting := range []bool{true, false} {
 			if o.cfg.Upload, other.Upload = upload, 60*unit.Mbps; acting {

@@ -123,7 +123,7 @@ func (x *secretExchange) exchange(set decision.Set) (news []decision.Decision) {
 // applySecrets shuts out whoever has used a secret that was replaced elsewhere.
 func (o *origin) applySecrets() {
 	before := o.secrets.current()
-	o.merge(o.secrets.exchange(o.director.decisions())...)
+	o.director.Merge(o.secrets.exchange(o.director.Decisions())...)
 	after := o.secrets.current()
 	if after == before {
 		return
@@ -168,5 +168,13 @@ func (o *origin) saveSecrets(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// signal wakes the task that waits on c. It never blocks.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }

@@ -5,10 +5,17 @@ import (
 	"strings"
 )
 
-// settingPrefix is followed by a key, a slash, "=" and a value, both in base64 for URLs.
+// settingPrefix is followed by a key in base64 for URLs, and a slash. Then come ":" and the escaped value,
+// or as earlier releases wrote, "=" and the value in base64.
 const settingPrefix = "setting/"
 
-// Setting is a decision of the operator that the archive only keeps, for an origin that loses its disk. The higher Seq stands.
+// A value is one part of a path. No character takes more than four bytes in it, so the longest announcement fits.
+var (
+	escapeValue   = strings.NewReplacer("%", "%25", "/", "%2F", "\x00", "%00")
+	unescapeValue = strings.NewReplacer("%25", "%", "%2F", "/", "%00", "\x00")
+)
+
+// Setting is a decision of the operator that the archive only keeps, for an origin that has missed or lost it. The higher Seq stands.
 type Setting struct {
 	Key, Value string
 	Seq        uint64
@@ -16,21 +23,33 @@ type Setting struct {
 
 // Decision records the setting.
 func (s Setting) Decision() (File, error) {
-	text := base64.RawURLEncoding.EncodeToString
-	f := File{Name: settingPrefix + text([]byte(s.Key)) + "/=" + text([]byte(s.Value)), Seq: s.Seq}
+	f := File{Name: settingPrefix + base64.RawURLEncoding.EncodeToString([]byte(s.Key)) + "/:" + escapeValue.Replace(s.Value), Seq: s.Seq}
 	return f, CheckName(f.Name)
 }
 
+func settingOf(f File) (s Setting, ok bool) {
+	keyText, valueText, _ := strings.Cut(strings.TrimPrefix(f.Name, settingPrefix), "/")
+	key, badKey := base64.RawURLEncoding.DecodeString(keyText)
+	if escaped, found := strings.CutPrefix(valueText, ":"); found {
+		return Setting{string(key), unescapeValue.Replace(escaped), f.Seq}, badKey == nil
+	}
+	value, badValue := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(valueText, "="))
+	return Setting{string(key), string(value), f.Seq}, badKey == nil && badValue == nil
+}
+
 // Settings returns the record that stands for each key, in no order.
-func (c *Catalogue) Settings() (settings []Setting) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, f := range c.records.settings {
-		keyText, valueText, _ := strings.Cut(strings.TrimPrefix(f.Name, settingPrefix), "/=")
-		key, badKey := base64.RawURLEncoding.DecodeString(keyText)
-		if value, badValue := base64.RawURLEncoding.DecodeString(valueText); badKey == nil && badValue == nil {
-			settings = append(settings, Setting{string(key), string(value), f.Seq})
+func (r *Records) Settings() (settings []Setting) {
+	for _, f := range r.settings {
+		if s, ok := settingOf(f); ok {
+			settings = append(settings, s)
 		}
 	}
 	return settings
+}
+
+// Settings is that of the catalogue's Records.
+func (c *Catalogue) Settings() []Setting {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.records.Settings()
 }

@@ -56,9 +56,15 @@ func Compare(a, b Decision) int {
 const (
 	// MaxNames is how many things of one kind the operator can name. A removal is never forgotten, since an origin that missed it may return at any time.
 	MaxNames = 2000
-	// maxStretches is how many stretches off air are kept. The oldest go first.
-	maxStretches = 200
+	// maxHistory is how many stretches off air are kept, and how many times of markers. The oldest go first.
+	maxHistory = 200
 )
+
+// MarkedKind is that of a time which a marker has had.
+const MarkedKind = "marked"
+
+// isHistory reports whether a kind tells of the past. Forgetting such a decision brings no earlier one back.
+func isHistory(kind string) bool { return kind == offAirKind || kind == MarkedKind }
 
 // Set is the latest decision for each key. It is never changed, so it may be shared. The zero Set is empty.
 type Set struct {
@@ -112,14 +118,15 @@ func (s Set) Merge(more ...Decision) Set {
 	}
 	all := slices.Concat(s.all, more)
 	slices.SortFunc(all, func(a, b Decision) int { return Compare(b, a) })
-	merged, stretches := Set{byKey: make(map[Key]Decision, len(all))}, 0
+	merged, kept := Set{byKey: make(map[Key]Decision, len(all))}, map[string]int{}
 	var text []byte
 	for _, d := range all {
 		if _, seen := merged.byKey[d.Key]; seen {
 			continue
 		}
-		if d.Key.Kind() == offAirKind {
-			if stretches++; stretches > maxStretches {
+		if kind := d.Key.Kind(); isHistory(kind) {
+			kept[kind]++
+			if kept[kind] > maxHistory {
 				continue
 			}
 		}

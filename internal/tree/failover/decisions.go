@@ -15,6 +15,11 @@ func (b *Broadcaster) Decide(decisions ...decision.Decision) {
 	b.adopt(b.cfg.Decisions.Merge(decisions...))
 }
 
+// Learn merges decisions that another run has made, which keepers or viewers have brought.
+func (b *Broadcaster) Learn(local unit.Instant, decisions ...decision.Decision) {
+	b.adopt(b.weighEnd(b.wake(local), b.cfg.Decisions.Merge(decisions...)))
+}
+
 // adopt carries out a new set of decisions.
 func (b *Broadcaster) adopt(set decision.Set) {
 	if set.Digest() == b.cfg.Decisions.Digest() {

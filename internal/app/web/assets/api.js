@@ -15,10 +15,10 @@ export class Refusal extends Error {
 /**
  * Sends a request and returns the response. A refusal is thrown with umbra's own words.
  * @param {string} path
- * @param {{body?: object, token?: string, timeoutMs?: number}} options a body makes it a POST
+ * @param {{body?: object, token?: string, headers?: Record<string, string>, timeoutMs?: number}} options a body makes it a POST
  */
-export async function send(path, { body, token, timeoutMs = TIMEOUT_MS } = {}) {
-  const headers = new Headers();
+export async function send(path, { body, token, headers: given, timeoutMs = TIMEOUT_MS } = {}) {
+  const headers = new Headers(given);
   if (body) headers.set("Content-Type", "application/json");
   if (token) headers.set("Authorization", `Bearer ${token}`);
   const response = await fetch(path, {

@@ -6,8 +6,14 @@ import { mbps, seconds } from "./format.js";
 /** @param {BackupStatus} backup @param {boolean} onAir @returns {[string, Tone]} */
 function summary(backup, onAir) {
   if (backup.ready) return [backup.acting ? "The backup is ready" : "Ready to take over", "good"];
-  if (!backup.present) return [backup.acting ? "No backup" : "The first origin does not answer", "degraded"];
+  if (!backup.present) return [`${backup.is_backup ? "The first origin" : "The backup"} does not answer`, "degraded"];
   return onAir || !backup.in_link || !backup.carries_rate ? ["The backup is not ready", "degraded"] : ["Waiting for the encoder", "plain"];
+}
+
+/** @param {BackupStatus} backup */
+function detail({ acting, present }) {
+  if (acting) return present ? "" : "If this computer fails too, the show may stop.";
+  return present ? "This origin stands by. The other one's console shows the audience, and directs the show." : "This origin stands by, and takes over when viewers turn to it.";
 }
 
 /** @param {BackupStatus} backup @returns {[boolean, string][]} */
@@ -28,12 +34,19 @@ function checks(backup) {
 export function showBackup(status) {
   const backup = status?.backup;
   show({ "backup-checks": !!backup });
+  if (!backup && status?.directing?.had_backup) {
+    say("backup", "The backup does not answer", "degraded");
+    write({ "backup-detail": "It has not been heard since this origin started. If this computer fails, the show may stop." });
+    return;
+  }
   if (!backup) {
     say("backup", status ? "None" : "Not known", "plain");
     write({ "backup-detail": status ? "If this computer fails, the show stops. To prevent that, run umbra origin --backup on another." : "" });
     return;
   }
   say("backup", ...summary(backup, status.state === "live"));
-  write({ "backup-detail": backup.acting ? "" : "This origin stands by. The other one's console shows the audience, and directs the show." });
-  fill("backup-checks", checks(backup).map(([passed, text]) => make("li", {}, `${passed ? "✓" : "✗"} ${text}`)));
+  write({ "backup-detail": detail(backup) });
+  // Until the other origin has answered, only what this one gets from the encoder is known.
+  const known = backup.other ? checks(backup) : checks(backup).slice(0, backup.acting ? 1 : 2);
+  fill("backup-checks", known.map(([passed, text]) => make("li", {}, `${passed ? "✓" : "✗"} ${text}`)));
 }

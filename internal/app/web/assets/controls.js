@@ -1,8 +1,9 @@
 // The console's controls, which need the origin's token.
 
-import { messageOf, request } from "./api.js";
+import { messageOf, Refusal, request } from "./api.js";
 import { find, say, show } from "./dom.js";
 import { offer, onConfirm, onSubmit } from "./forms.js";
+import { followClock, wallNow } from "./origin-clock.js";
 import { Token } from "./token.js";
 
 /** It lasts only as long as the tab, because it can end the broadcast. */
@@ -13,8 +14,26 @@ let triedRun;
 /** Each telescope's addresses, as of the last unlock. @type {TelescopeAddresses[] | undefined} undefined while the page is locked */
 export let addresses;
 
-/** Uses one of the origin's controls. @param {string} name @param {object} [body] */
-export const control = (name, body = {}) => request(`/control/${name}`, { body, token: token.value });
+/** The version of the decisions that the page shows. */
+export let version = "";
+/** By this the origin knows that the page has seen its own decisions. */
+const CONSOLE = crypto.getRandomValues(new Uint32Array(2)).join("-");
+/** An origin has 3 s to begin a control, and 4 s more to save it and pass it on. */
+const ANSWER_WITHIN_MS = 8000;
+
+/**
+ * Uses one of the origin's controls. That does nothing if it arrives late, or would overwrite what was decided after the version seen.
+ * @param {string} name
+ * @param {object} [body]
+ * @param {string} [seen]
+ */
+export function control(name, body = {}, seen = version) {
+  const headers = { "Umbra-Version": seen, "Umbra-Console": CONSOLE, "Umbra-Sent": String(wallNow() ?? "") };
+  return request(`/control/${name}`, { body, token: token.value, headers, timeoutMs: ANSWER_WITHIN_MS });
+}
+
+/** Tells whether a control has done nothing because it would do harm that the operator has yet to accept. @param {unknown} error */
+export const needsConfirming = (error) => error instanceof Refusal && error.status === 409;
 
 /** Shows the controls and the encoder's addresses, which hold the stream key. */
 export async function unlock() {
@@ -51,6 +70,10 @@ async function retryToken(run) {
 
 /** @param {Status | null} status */
 export function showControls(status) {
+  if (status?.directing) {
+    version = status.directing.version;
+    followClock(status);
+  }
   const canEnd = !!status && status.state !== "ended";
   const run = status?.origin?.run;
   const restarted = !!run && run !== triedRun;

@@ -1,12 +1,18 @@
 // The console's part of the programme: the title, the countdown, announcements and markers.
 
-import { messageOf } from "./api.js";
-import { control } from "./controls.js";
-import { fill, find, make, say } from "./dom.js";
+import { messageOf, request } from "./api.js";
+import { control, needsConfirming, version } from "./controls.js";
+import { fill, find, make, show, write } from "./dom.js";
 import { utc } from "./format.js";
-import { onSubmit, preset } from "./forms.js";
+import { answer, confirmed, onSubmit, preset } from "./forms.js";
+import { showNow } from "./origin-clock.js";
 
 const [title, starts, announcement, markName] = ["title", "starts", "announce-text", "mark-name"].map((id) => find(id, HTMLInputElement));
+
+/** The fields of the programme that the operator has changed. */
+const edited = () => [title, starts].filter((field) => field.value !== field.defaultValue);
+/** The version that those fields showed when the operator began to change them. */
+let editedFrom = "";
 
 /** @param {Status | null} status */
 export function showDirecting(status) {
@@ -14,32 +20,82 @@ export function showDirecting(status) {
   const programme = status.programme ?? {};
   preset(title, programme.title ?? "");
   preset(starts, programme.starts_ms ? utc(programme.starts_ms) : "");
-  fill("markers", (programme.markers ?? []).map(({ name, time_ms }) =>
-    make("li", {}, make("span", {}, `${utc(time_ms).slice(11)} ${name}`), make("button", { "value": name, "aria-label": `Remove ${name}` }, "Remove"))));
+  if (!edited().length) editedFrom = version;
+  const earlier = status.directing?.earlier_markers ?? [];
+  fill("markers", (programme.markers ?? []).map((marker) => markerRow(marker, "Remove")));
+  fill("earlier-markers", earlier.map((marker) => markerRow(marker, "Put back")));
+  show({ earlier: earlier.length > 0 });
+}
+
+/** @param {Marker} marker @param {string} action */
+function markerRow({ name, time_ms }, action) {
+  const button = make("button", { "value": name, "data-time": new Date(time_ms).toISOString(), "aria-label": `${action} ${name}` }, action);
+  return make("li", {}, make("span", {}, `${utc(time_ms).slice(11)} ${name}`), button);
+}
+
+/** An origin that runs is heard several times in this many seconds. */
+const HEARD_WITHIN_S = 0.5;
+
+/** Throws unless an origin that is on air has the decision that was just made. */
+async function checkViewersSeeIt() {
+  /** @type {Status} */
+  const { backup } = await request("/status");
+  if (backup && !backup.acting && !(backup.present && backup.silent_s < HEARD_WITHIN_S)) {
+    throw new Error("Saved here, but this origin stands by and the other does not answer. Viewers get it once the two meet, or this one takes over.");
+  }
 }
 
 onSubmit("programme", async () => {
-  await control("programme", { title: title.value, starts: starts.value });
+  const changes = edited().map((field) => ({ field, text: field.value }));
+  try {
+    await control("programme", Object.fromEntries(changes.map(({ field, text }) => [field.id, text])), editedFrom);
+  } finally {
+    editedFrom = version; // the operator has now been told of any change
+  }
+  for (const { field, text } of changes) field.defaultValue = text;
+  await checkViewersSeeIt();
   return "Viewers see it now.";
 });
 
 onSubmit("announce", async () => {
-  const text = announcement.value.trim();
+  const typed = announcement.value;
+  const text = typed.trim();
   await control("announce", { text });
-  announcement.value = "";
+  if (announcement.value === typed) announcement.value = "";
+  await checkViewersSeeIt();
   return text ? `Announced: ${text}` : "The announcement is taken back.";
 });
 
+/** Marks the moment of the click. It asks before it moves a marker. @param {string} name */
+async function mark(name) {
+  const time = showNow();
+  try {
+    await control("mark", { name, move: false });
+    return "Marked.";
+  } catch (error) {
+    if (!needsConfirming(error)) throw error;
+    write({ "move-harm": messageOf(error) });
+  }
+  if (!await confirmed("move-dialog")) return "The marker stays where it is.";
+  await control("mark", { name, time });
+  return "Moved.";
+}
+
 onSubmit("mark", async () => {
-  await control("mark", { name: markName.value });
-  markName.value = "";
-  return "Marked.";
+  const name = markName.value;
+  const done = await mark(name);
+  if (markName.value === name) markName.value = "";
+  return done;
 });
 
-for (const [id, name, done] of [["contacts", "mark", "Marked."], ["markers", "unmark", "Removed."]]) {
-  find(id, HTMLElement).addEventListener("click", ({ target }) => {
-    if (!(target instanceof HTMLButtonElement)) return;
-    control(name, { name: target.value || target.textContent })
-      .then(() => say("mark-result", done, "good"), (error) => say("mark-result", messageOf(error), "critical"));
+/** @param {string} id of what holds the buttons @param {(button: HTMLButtonElement) => Promise<string>} act */
+function onButton(id, act) {
+  find(id, HTMLElement).addEventListener("click", ({ target, detail }) => {
+    // The second click of a double click would land on whichever row has moved under the pointer.
+    if (target instanceof HTMLButtonElement && detail <= 1) answer("mark-result", () => act(target));
   });
 }
+
+onButton("contacts", (button) => mark(button.textContent ?? ""));
+onButton("markers", (button) => control("unmark", { name: button.value }).then(() => "Removed."));
+onButton("earlier-markers", (button) => control("mark", { name: button.value, time: button.dataset.time }).then(() => "Put back."));

@@ -13,14 +13,37 @@ export function onSubmit(id, act) {
   const form = find(id, HTMLFormElement);
   // An old answer must not stand beside new text.
   form.addEventListener("input", () => say(`${id}-result`, "", "plain"));
-  form.addEventListener("submit", async (event) => {
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
-    try {
-      say(`${id}-result`, await act(), "good");
-    } catch (error) {
-      say(`${id}-result`, messageOf(error), "critical");
-    }
+    answer(`${id}-result`, act);
   });
+}
+
+/** Good news is shown for this long, since it may soon be untrue. An error stays. */
+const GOOD_FOR_MS = 8000;
+/** The timers that clear good news, by the id of its output. @type {Map<string, number>} */
+const clearing = new Map();
+
+/**
+ * Runs act, and shows its answer or its error in an output.
+ * @param {string} id
+ * @param {() => Promise<string>} act
+ */
+export async function answer(id, act) {
+  /** @param {string} text @param {Tone} tone */
+  const tell = (text, tone) => {
+    clearTimeout(clearing.get(id));
+    say(id, text, tone);
+  };
+  tell("", "plain");
+  try {
+    tell(await act(), "good");
+    clearing.set(id, setTimeout(() => {
+      if (find(id, HTMLElement).dataset.tone === "good") tell("", "plain");
+    }, GOOD_FOR_MS));
+  } catch (error) {
+    tell(messageOf(error), "critical");
+  }
 }
 
 /**

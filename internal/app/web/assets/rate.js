@@ -1,12 +1,9 @@
 // The console's control of the stream's rate.
 
-import { messageOf, Refusal } from "./api.js";
-import { control } from "./controls.js";
+import { messageOf } from "./api.js";
+import { control, needsConfirming } from "./controls.js";
 import { find, write } from "./dom.js";
 import { confirmed, onSubmit, preset } from "./forms.js";
-
-/** The origin's answer to a change that may cost viewers their places. */
-const UNCONFIRMED = 409;
 
 const field = find("rate-mbps", HTMLInputElement);
 
@@ -20,7 +17,7 @@ async function setRate(rate) {
   try {
     await control("rate", { rate });
   } catch (error) {
-    if (!(error instanceof Refusal && error.status === UNCONFIRMED)) throw error;
+    if (!needsConfirming(error)) throw error;
     write({ "rate-harm": messageOf(error) });
     if (!await confirmed("rate-dialog")) return "The rate stays as it is.";
     await control("rate", { rate, confirm: true });

@@ -46,10 +46,10 @@ class Tile {
     this.#button.addEventListener("click", () => act("cut", name));
   }
 
-  /** @param {Telescope} telescope @param {number} key the digit that cuts to it @param {boolean} showing */
-  update(telescope, key, showing) {
+  /** @param {Telescope} telescope @param {boolean} showing */
+  update(telescope, showing) {
     const [state, tone] = describe(telescope, showing);
-    const { width, height, fps, audio, warnings: [worst] } = telescope;
+    const { number: key, width, height, fps, audio, warnings: [worst] } = telescope;
     setText(this.#title, `${key} · ${this.name || "Main encoder"}`);
     setText(this.#state, state);
     setText(this.#figures, telescope.sending && width ? `${width} × ${height}, ${fps} fps, ${mbps(telescope.mbps)}${audio ? "" : ", no sound"}` : "");
@@ -106,20 +106,20 @@ class Tile {
 
 /** @type {Tile[]} */
 let tiles = [];
-/** The inputs' names, by the digit that cuts to each. @type {string[]} */
-let names = [];
+/** The inputs' names, by the digit that cuts to each. @type {Map<string, string>} */
+let names = new Map();
 
 /** @param {Status | null} status */
 export function showTelescopes(status) {
   const all = status?.telescopes ?? [];
-  names = all.map(({ name }) => name);
+  names = new Map(all.map(({ name, number }) => [String(number), name]));
   const listed = all.length > 1 ? all.filter(({ name, connected }) => name || connected) : [];
   tiles = listed.map(({ name }) => tiles.find((tile) => tile.name === name) ?? new Tile(name));
   if (tiles.length !== wall.children.length || tiles.some((tile, i) => tile.element !== wall.children[i])) {
     wall.replaceChildren(...tiles.map((tile) => tile.element));
   }
   const showing = status?.state !== "ended" && status?.backup?.acting !== false;
-  listed.forEach((telescope, i) => tiles[i].update(telescope, names.indexOf(telescope.name), showing));
+  listed.forEach((telescope, i) => tiles[i].update(telescope, showing));
   show({ "telescopes-card": tiles.length > 0 });
   write({
     "cut-hint": addresses
@@ -131,7 +131,8 @@ export function showTelescopes(status) {
 addEventListener("keydown", (event) => {
   const typing = event.target instanceof HTMLInputElement || !!document.querySelector("dialog[open]");
   if (!addresses || !tiles.length || typing || event.repeat || event.ctrlKey || event.altKey || event.metaKey) return;
-  if (/^\d$/.test(event.key) && Number(event.key) < names.length) act("cut", names[Number(event.key)]);
+  const name = names.get(event.key);
+  if (name !== undefined) act("cut", name);
 });
 
 onSubmit("add-telescope", async () => {

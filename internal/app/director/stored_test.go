@@ -1,4 +1,4 @@
-package origin
+package director
 
 import (
 	"encoding/json"
@@ -15,7 +15,7 @@ import (
 
 const someTime unit.Instant = 18e17
 
-func started(t *testing.T, last stored, given flags, now unit.Instant, newBroadcast bool) decision.Set {
+func started(t *testing.T, last stored, given Flags, now unit.Instant, newBroadcast bool) decision.Set {
 	t.Helper()
 	set, err := last.start(given, now, newBroadcast)
 	if err != nil {
@@ -25,27 +25,27 @@ func started(t *testing.T, last stored, given flags, now unit.Instant, newBroadc
 }
 
 func TestOnlyAFlagWithANewValueIsADecision(t *testing.T) {
-	usual := flags{Title: "Partial", Rate: 8 * unit.Mbps, Upload: 60 * unit.Mbps, Telescopes: []string{"west", "east"}}
+	usual := Flags{Title: "Partial", Rate: 8 * unit.Mbps, Upload: 60 * unit.Mbps, Telescopes: []string{"west", "east"}}
 	d := draft{Set: started(t, stored{}, usual, someTime, true), now: someTime + 10}
 	d.put(titleKey, "Totality")
 	d.put(telescopeKey("east"), "")
-	small := flags{Title: "Spare", Rate: 2 * unit.Mbps, Upload: 5 * unit.Mbps, Telescopes: []string{"east"}, Backup: true}
-	changed := flags{Rate: 4 * unit.Mbps, Upload: usual.Upload, Telescopes: []string{"ship"}}
+	small := Flags{Title: "Spare", Rate: 2 * unit.Mbps, Upload: 5 * unit.Mbps, Telescopes: []string{"east"}, Backup: true}
+	changed := Flags{Rate: 4 * unit.Mbps, Upload: usual.Upload, Telescopes: []string{"ship"}}
 	narrow, smaller := usual, small
 	narrow.Upload, narrow.Rate, smaller.Upload = 9*unit.Mbps, 2*unit.Mbps, 4*unit.Mbps
 	const same = "Totality 8 [west]"
 	for name, c := range map[string]struct {
 		last  stored
-		given flags
+		given Flags
 		want  string
 	}{
-		"the usual command":            {stored{flags: usual, Decisions: d.All()}, usual, same},
+		"the usual command":            {stored{Flags: usual, Decisions: d.All()}, usual, same},
 		"the key alone":                {stored{}, usual, same},
 		"a new backup":                 {stored{}, small, same},
-		"a backup on a copied folder":  {stored{flags: usual, Decisions: d.All()}, small, same},
-		"a backup with a smaller line": {stored{flags: small, Decisions: d.All()}, smaller, same},
-		"new flags":                    {stored{flags: usual, Decisions: d.All()}, changed, " 4 [ship]"},
-		"too small a line":             {stored{flags: flags{Title: "Partial", Rate: narrow.Rate, Upload: usual.Upload, Telescopes: usual.Telescopes}, Decisions: d.All()}, narrow, "Totality 2 [west]"},
+		"a backup on a copied folder":  {stored{Flags: usual, Decisions: d.All()}, small, same},
+		"a backup with a smaller line": {stored{Flags: small, Decisions: d.All()}, smaller, same},
+		"new flags":                    {stored{Flags: usual, Decisions: d.All()}, changed, " 4 [ship]"},
+		"too small a line":             {stored{Flags: Flags{Title: "Partial", Rate: narrow.Rate, Upload: usual.Upload, Telescopes: usual.Telescopes}, Decisions: d.All()}, narrow, "Totality 2 [west]"},
 	} {
 		met := started(t, c.last, c.given, someTime+20, false).Merge(d.All()...)
 		if got := fmt.Sprint(met.Get(titleKey).Value, " ", met.Rate().InMbps(), " ", met.Values(telescopeKind)); got != c.want {
@@ -60,14 +60,14 @@ func TestAnEarlierReleasesProgrammeIsKept(t *testing.T) {
 	if err := json.Unmarshal([]byte(`{"programme":`+notes+`,"telescopes":["ship","east"],"rate_bps":4000000,"title_flag":"Old","rate_flag_bps":2000000}`), &last); err != nil {
 		t.Fatal(err)
 	}
-	set := started(t, last, flags{Title: "Old", Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}, someTime, false)
+	set := started(t, last, Flags{Title: "Old", Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}, someTime, false)
 	if got := programmeOf(set, 0).fitted().notes(); string(got) != notes || set.Rate() != 4*unit.Mbps || !slices.Equal(set.Values(telescopeKind), last.OldTelescopes) {
 		t.Errorf("it has %s, %v and %v", got, set.Rate(), set.Values(telescopeKind))
 	}
 }
 
 func TestTheProgrammeKeepsToItsRoom(t *testing.T) {
-	given := flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
+	given := Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps}
 	d := draft{Set: started(t, stored{}, given, someTime, true), now: someTime}
 	addMarkers := func(from, to int) {
 		for i := from; i < to; i++ {
@@ -83,7 +83,7 @@ func TestTheProgrammeKeepsToItsRoom(t *testing.T) {
 	}
 	titled := given
 	titled.Title = strings.Repeat("é", maxTitle)
-	if _, err := (stored{flags: given, Decisions: d.All()}).start(titled, d.now, false); err == nil {
+	if _, err := (stored{Flags: given, Decisions: d.All()}).start(titled, d.now, false); err == nil {
 		t.Error("--title passes the limit")
 	}
 
@@ -108,5 +108,19 @@ func TestAllTheRemovalsOutlastARestart(t *testing.T) {
 	}
 	if err := errors.Join(dir.Save(programmeFile, saved), dir.Load(programmeFile, &loaded)); err != nil || !slices.Equal(saved.Decisions, loaded.Decisions) {
 		t.Errorf("%d of %d were read: %v", len(loaded.Decisions), len(saved.Decisions), err)
+	}
+}
+
+func TestABackupsTitleFillsInWhereTheFirstOriginWasGivenNone(t *testing.T) {
+	first, err := stored{}.start(Flags{Rate: 2 * unit.Mbps}, 1e18, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	backup, err := stored{}.start(Flags{Rate: 2 * unit.Mbps, Title: "Luxor", StartsMS: 2e12, Backup: true}, 1e18+1, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if merged := first.Merge(backup.All()...); merged.Get(titleKey).Value != "Luxor" || merged.Get(startsKey).Value == "" {
+		t.Errorf("the two have %v", merged.All())
 	}
 }

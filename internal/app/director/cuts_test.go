@@ -1,4 +1,4 @@
-package origin
+package director
 
 import (
 	"testing"
@@ -49,7 +49,7 @@ func TestATelescopeThatStoodInOnOneSideOfASplitDoesNotReplaceOneThatNeverStopped
 					backup.set = first.set
 				}
 				for _, s := range []*site{first, backup} {
-					s.set = s.set.Merge(s.follow(s, s.set, now, !s.standingBy)...)
+					s.set = s.set.Merge(s.follow(s, s.set, now, !s.standingBy, true)...)
 				}
 			}
 		}

@@ -1,4 +1,4 @@
-package origin
+package director
 
 import (
 	"bytes"
@@ -54,6 +54,26 @@ func (p programme) notes() []byte {
 	encoder.SetEscapeHTML(false)
 	encoder.Encode(p) // it cannot fail on these types
 	return bytes.TrimPrefix(bytes.TrimSpace(text.Bytes()), []byte("{}"))
+}
+
+type encodedNotes struct {
+	of        *decision.Set
+	telescope string
+	nowMS     int64
+	text      []byte
+}
+
+// Notes returns the stream's notes while a telescope is on air.
+func (d *Director) Notes(telescope string) []byte {
+	set, nowMS := d.set.Load(), d.nowMS.Load()
+	if e := d.programme.Load(); e != nil && e.of == set && e.telescope == telescope && e.nowMS == nowMS {
+		return e.text
+	}
+	p := programmeOf(*set, nowMS).fitted()
+	p.Telescope = telescope
+	text := withVersions(p.notes(), *set)
+	d.programme.Store(&encodedNotes{set, telescope, nowMS, text})
+	return text
 }
 
 // programmeOf returns what is decided, without an announcement that is over. The markers are in the order in which they were set.

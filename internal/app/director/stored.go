@@ -1,4 +1,4 @@
-package origin
+package director
 
 // What the data folder remembers of the operator's decisions, and how a start's flags add to them.
 
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"umbra/internal/app/datadir"
 	"umbra/internal/base/unit"
@@ -17,8 +16,11 @@ import (
 
 const programmeFile = "programme.json"
 
-// flags are those that stand for decisions. One is a new decision only at the start at which its value changes.
-type flags struct {
+// backupKey has a value once a backup has run.
+const backupKey decision.Key = "backup"
+
+// Flags are those that stand for decisions. One is a new decision only at the start at which its value changes.
+type Flags struct {
 	Title      string    `json:"title_flag,omitempty"`
 	StartsMS   int64     `json:"starts_flag_ms,omitempty"`
 	Rate       unit.Rate `json:"rate_flag_bps,omitempty"` // zero if no start is remembered
@@ -29,7 +31,7 @@ type flags struct {
 
 // stored is programmeFile.
 type stored struct {
-	flags                         // as they were last given
+	Flags                         // as they were last given
 	Decisions []decision.Decision `json:"decisions,omitempty"`
 
 	// Earlier releases wrote these in place of Decisions.
@@ -38,47 +40,44 @@ type stored struct {
 	OldRate       unit.Rate `json:"rate_bps,omitempty"`
 }
 
-// loadDecisions reads the last start's decisions, and adds the flags that have changed since.
-func (o *origin) loadDecisions() error {
+// Open reads the last start's decisions, and adds the flags that have changed since.
+func Open(cfg Config) (*Director, error) {
 	var last stored
-	if err := o.Dir.Load(programmeFile, &last); errors.Is(err, datadir.ErrDamaged) {
-		o.Log.Warn("what was set on the console is lost, unless the other origin has it", "err", err)
+	err := cfg.Dir.Load(programmeFile, &last)
+	if errors.Is(err, datadir.ErrDamaged) {
+		cfg.Log.Warn("what was set on the console is lost, unless the archive or the other origin has it", "err", err)
 		last = stored{}
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	given := flags{o.cfg.Title, o.cfg.StartsMS, o.cfg.Rate, o.cfg.Upload, o.cfg.Telescopes, o.cfg.Backup != nil}
-	now := unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
-	set, err := last.start(given, now, o.FreshKey)
+	set, err := last.start(cfg.Flags, cfg.Now, cfg.NewBroadcast)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if set.Rate() != given.Rate {
-		o.Log.Info("the stream's rate is the one that was last decided", "mbps", set.Rate().InMbps())
+	if set.Rate() != cfg.Flags.Rate {
+		cfg.Log.Info("the stream's rate is the one that was last decided", "mbps", set.Rate().InMbps())
 	}
-	// The end is in both files, so that it outlasts the loss of either.
-	record := o.record.current()
-	if _, asOf := set.Ended(); record.Decided > asOf || record.Ended && asOf == 0 {
-		set = set.Merge(set.NextEnd(record.Decided, record.Ended))
+	if _, asOf := set.Ended(); cfg.EndedAt > asOf || cfg.Ended && asOf == 0 {
+		set = set.Merge(set.NextEnd(cfg.EndedAt, cfg.Ended))
 	}
-	o.director = newDirector(set, func(set decision.Set) error {
-		return o.Dir.Save(programmeFile, stored{flags: given, Decisions: set.All()})
-	})
-	o.takeDecisions(set)
-	o.showEnded(o.record.ended())
-	if o.lostDisk() && last.Rate == 0 {
-		o.marks.restoreBefore = now
+	if cfg.Flags.Backup {
+		set = set.Merge(decision.Decision{Key: backupKey, Value: "has run", Basis: decision.Decided, At: 1})
 	}
-	return nil
+	d := newDirector(cfg, set)
+	if cfg.LostDisk && last.Rate == 0 {
+		d.log.moments.restoreBefore = cfg.Now
+	}
+	return d, nil
 }
 
 // start returns the decisions with which an origin starts. newBroadcast says that its key was made just now.
-func (s stored) start(given flags, now unit.Instant, newBroadcast bool) (decision.Set, error) {
-	backup, last := given.Backup, s.flags
+func (s stored) start(given Flags, now unit.Instant, newBroadcast bool) (decision.Set, error) {
+	backup, last := given.Backup, s.Flags
 	if last.Backup != backup {
-		last = flags{} // the folder is a copy of the other origin's
+		last = Flags{} // the folder is a copy of the other origin's
 	}
 	d := draft{Set: s.decisions(backup), now: now}
+	d.keepNumbers() // earlier releases stored none
 	before, first := d.programme(), last.Rate == 0
 	if first && given.Title != "" || given.Title != last.Title {
 		d.put(titleKey, given.Title)
@@ -87,22 +86,30 @@ func (s stored) start(given flags, now unit.Instant, newBroadcast bool) (decisio
 		d.put(startsKey, timedValue(given.StartsMS, ""))
 	}
 	// A backup on too small a line is not ready, but that is no reason to change the show.
-	outgrown := given.Upload != last.Upload && !backup && checkRate("the rate", d.Rate(), given.Upload) != nil
+	outgrown := given.Upload != last.Upload && !backup && CheckRate("the rate", d.Rate(), given.Upload) != nil
 	if given.Rate != last.Rate || d.Rate() == 0 || outgrown {
 		d.put(decision.Rate, decision.RateValue(given.Rate))
 	}
+	if given.Rate != last.Rate && !backup {
+		d.put(rateFlagKey, decision.RateValue(given.Rate))
+	}
 	for _, name := range last.Telescopes {
 		if !hasName(given.Telescopes, name) {
-			d.put(telescopeKey(name), "")
+			d.removeTelescope(name)
 		}
 	}
-	for i, text := range given.Telescopes {
+	flagged := map[decision.Key]bool{}
+	for _, text := range given.Telescopes {
 		name, err := ingest.CheckName(text)
 		if err != nil {
 			return d.Set, err
 		}
+		flagged[telescopeKey(name)] = true
+		if len(flagged) > ingest.MaxTelescopes {
+			return d.Set, errTooManyTelescopes
+		}
 		if !hasName(last.Telescopes, name) {
-			d.putAfter(now+unit.Instant(i), telescopeKey(name), name) // in the order of the flags
+			d.addTelescope(name)
 		}
 	}
 	if !first || newBroadcast {

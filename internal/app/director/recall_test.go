@@ -1,4 +1,4 @@
-package origin
+package director
 
 import (
 	"crypto/ed25519"
@@ -17,13 +17,13 @@ const firstDecided, notesSigned unit.Instant = 1e18 - 100, 1e18
 // notesOf returns those of a run at 4 Mbps with these decisions.
 func notesOf(set decision.Set) *chunk.Slice {
 	signer := chunk.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	return signer.Slice(chunk.SliceHeader{Time: notesSigned, Rate: 4 * unit.Mbps, Marks: chunk.Notes}, newDirector(set, nil).notes(""), nil)
+	return signer.Slice(chunk.SliceHeader{Time: notesSigned, Rate: 4 * unit.Mbps, Marks: chunk.Notes}, newDirector(Config{}, set).Notes(""), nil)
 }
 
 // recalledFrom returns what viewers show a restored origin of that run.
 func recalledFrom(set decision.Set) []decision.Decision {
 	notes := notesOf(set)
-	return append(missed(notes, decision.Set{}, 60*unit.Mbps), recalled(notes, Config{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps})...)
+	return append(missed(notes, decision.Set{}, Flags{Upload: 60 * unit.Mbps}), recalled(notes, Flags{Rate: 2 * unit.Mbps, Upload: 60 * unit.Mbps})...)
 }
 
 // mergeWithBackup returns what an origin has that recalls 4 Mbps and the title "Recalled", and then meets a backup with decisions from another time.
@@ -83,7 +83,7 @@ func TestARateInAnotherRunsNotes(t *testing.T) {
 		"lowers no flag that may be new":         {rate(3, decision.Assumed, 9), rate(1, decision.Decided, 2), 3},
 		"is not taken beyond the upload":         {rate(1, decision.Decided, 1), rate(9, decision.Decided, 2), 1},
 	} {
-		if got := c.own.Merge(missed(notesOf(c.theirs), c.own, 10*unit.Mbps)...).Rate(); got != c.want*unit.Mbps {
+		if got := c.own.Merge(missed(notesOf(c.theirs), c.own, Flags{Upload: 10 * unit.Mbps})...).Rate(); got != c.want*unit.Mbps {
 			t.Errorf("it %s, but the rate is %v", name, got)
 		}
 	}
@@ -93,7 +93,7 @@ func TestNotesFitWhateverIsDecided(t *testing.T) {
 	d := draft{now: firstDecided}
 	for i := range 100 {
 		d.put(markerKey(fmt.Sprint(i)), timedValue(7, strings.Repeat("é", i%maxMarkerName)))
-		if size := len(newDirector(d.Set, nil).notes(strings.Repeat("🔭", 40))); size > slicer.MaxNotes {
+		if size := len(newDirector(Config{}, d.Set).Notes(strings.Repeat("🔭", 40))); size > slicer.MaxNotes {
 			t.Fatalf("with %d markers they have %d bytes", i+1, size)
 		}
 	}

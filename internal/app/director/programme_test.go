@@ -1,4 +1,4 @@
-package origin
+package director
 
 import "testing"
 

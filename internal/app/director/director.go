@@ -1,0 +1,157 @@
+// Package director takes the operator's decisions at an origin, keeps them, and carries them out.
+// They come from the console and the flags, from the other origin, and from the archive's log.
+package director
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"umbra/internal/app/datadir"
+	"umbra/internal/app/peer"
+	"umbra/internal/archive"
+	"umbra/internal/base/health"
+	"umbra/internal/base/unit"
+	"umbra/internal/ingest"
+	"umbra/internal/tree/decision"
+	"umbra/internal/tree/failover"
+)
+
+// Config is what a Director starts from.
+type Config struct {
+	Dir    *datadir.Dir
+	Log    *slog.Logger
+	Health *health.Set
+	Flags  Flags
+	Now    unit.Instant
+	// NewBroadcast says that the key was made at this start, and LostDisk that nothing but the key is left of earlier ones.
+	NewBroadcast, LostDisk bool
+	// Ended and EndedAt are the last end or reopening in the origin's record. The end is in both files, so that it outlasts the loss of either.
+	Ended   bool
+	EndedAt unit.Instant
+}
+
+// Parts are those of the origin that a Director directs. They are made from its first decisions, and so come later.
+type Parts struct {
+	Peer    *peer.Peer
+	Archive *archive.Origin
+	Ingest  *ingest.Ingest
+	// Follow carries out the decisions that the origin itself deals with. No two calls overlap.
+	// It reports whether a --reopen has yet to prove old or new.
+	Follow func(peer.Status) (reopening bool)
+}
+
+// Director has the operator's decisions as the node last reported them. It is safe for concurrent use.
+type Director struct {
+	cfg     Config
+	parts   Parts
+	started time.Time
+
+	set       atomic.Pointer[decision.Set]
+	unapplied chan struct{} // holds a value while a change waits to be carried out
+	cache     cache
+	versions  versions
+
+	deciding sync.Mutex // held by a control from its checks to its decision
+
+	applying sync.Mutex // held while decisions are carried out; it guards the next two
+	log      logExchange
+	cuts     cutFollower
+
+	programme atomic.Pointer[encodedNotes]
+	nowMS     atomic.Int64 // on the broadcast's clock, to within a second
+}
+
+func newDirector(cfg Config, set decision.Set) *Director {
+	d := &Director{cfg: cfg, started: time.Now(), unapplied: make(chan struct{}, 1)}
+	d.cache.unsaved = make(chan struct{}, 1)
+	d.Take(set)
+	return d
+}
+
+// Attach gives the Director its parts, and carries out the first decisions. Before that, only Decisions, Rate, Take and Notes may be called.
+func (d *Director) Attach(parts Parts) {
+	d.parts = parts
+	d.warnOfRemovedTelescopes()
+	d.apply()
+}
+
+// Decisions returns all that are known.
+func (d *Director) Decisions() decision.Set { return *d.set.Load() }
+
+// Rate returns the stream's.
+func (d *Director) Rate() unit.Rate { return d.Decisions().Rate() }
+
+// Take is told the node's decisions whenever they change. It never blocks.
+func (d *Director) Take(set decision.Set) {
+	d.set.Store(&set)
+	for _, changed := range []chan struct{}{d.cache.unsaved, d.unapplied} {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Merge gives the node decisions that were made at this origin.
+func (d *Director) Merge(decisions ...decision.Decision) {
+	if len(decisions) > 0 {
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, _ unit.Instant) { node.Decide(decisions...) })
+	}
+}
+
+// learn gives the node decisions that another run has made.
+func (d *Director) learn(decisions ...decision.Decision) {
+	if len(decisions) > 0 {
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { node.Learn(now, decisions...) })
+	}
+}
+
+// Run carries out the decisions that the tree does not, as they come, until ctx ends.
+func (d *Director) Run(ctx context.Context) error {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { d.keepSaving(ctx) })
+	tick := time.NewTicker(time.Second / 4)
+	defer tick.Stop()
+	for {
+		select {
+		case <-d.unapplied:
+		case <-tick.C:
+		case <-ctx.Done():
+			return nil
+		}
+		d.apply()
+	}
+}
+
+// hearWithin is how long after its start an origin waits to be told what was on air, before it goes by its own picture.
+const hearWithin = 10 * time.Second
+
+func (d *Director) apply() {
+	d.applying.Lock()
+	defer d.applying.Unlock()
+	s := d.parts.Peer.Status()
+	d.nowMS.Store(int64(s.OriginNow) / int64(time.Second) * 1000)
+	reopening := d.parts.Follow(s)
+	log, open := d.parts.Archive.DecisionLog()
+	if open {
+		d.learn(d.log.read(d.Decisions(), log, d.cfg.Flags, reopening)...)
+	}
+	d.applyTelescopes()
+	informed := d.cfg.NewBroadcast || log.Synced || otherIsPresent(s) || time.Since(d.started) > hearWithin
+	d.Merge(d.cuts.follow(d.parts.Ingest, d.Decisions(), s.OriginNow, !StandsBy(s), informed)...)
+	if open {
+		d.log.write(d.Decisions(), log, d.parts.Archive.Record)
+	}
+}
+
+// StandsBy reports whether the origin stands by for another.
+func StandsBy(s peer.Status) bool { return s.Origin.Pair != nil && !s.Origin.Pair.Acting }
+
+func otherIsPresent(s peer.Status) bool {
+	pair := s.Origin.Pair
+	return pair != nil && pair.Other != nil && pair.Other.Present
+}

@@ -1,0 +1,72 @@
+package director
+
+// Every decision is a signed record in the archive's log, which the keepers and both origins hold. A record's Seq is the decision's date.
+
+import (
+	"slices"
+
+	"umbra/internal/archive"
+	"umbra/internal/archive/catalogue"
+	"umbra/internal/base/unit"
+	"umbra/internal/tree/decision"
+)
+
+// logExchange merges the origin's decisions with the log, in both directions.
+type logExchange struct {
+	logged  map[decision.Key]unit.Instant // the latest that the log has, or has been sent
+	moments momentExchange
+}
+
+func decisionOf(s catalogue.Setting) decision.Decision {
+	return decision.Decision{Key: decision.Key(s.Key), Value: s.Value, Basis: decision.Decided, At: unit.Instant(s.Seq)}
+}
+
+// read returns the log's decisions that are later than the set's, and that an origin with these flags can take now.
+func (x *logExchange) read(set decision.Set, log archive.DecisionLog, flags Flags, reopening bool) (later []decision.Decision) {
+	for _, s := range log.Settings {
+		theirs := decisionOf(s)
+		switch {
+		case decision.Compare(theirs, set.Get(theirs.Key)) <= 0:
+		case log.Recovering && theirs.Key.Kind() == telescopeKind && theirs.Value != "":
+			// Its key may have leaked, and its removal be on keepers that are off.
+		case reopening && theirs.Key.Kind() == decision.End.Kind():
+			// An end that a new --reopen would take back is not carried out, however briefly.
+		default:
+			later = append(later, theirs)
+		}
+	}
+	later = withoutUnfitRate(later, set, flags)
+	return append(later, x.moments.read(set.Merge(later...), log.Marks)...)
+}
+
+// write records the decisions that the log lacks, all in one entry, since some are judged together. What is only assumed is no decision.
+func (x *logExchange) write(set decision.Set, log archive.DecisionLog, record func(...catalogue.File) error) {
+	if x.logged == nil {
+		x.logged, x.moments.sent = map[decision.Key]unit.Instant{}, map[decision.Key]unit.Instant{}
+	}
+	for _, s := range log.Settings {
+		theirs := decisionOf(s)
+		x.logged[theirs.Key] = max(x.logged[theirs.Key], theirs.At)
+	}
+	lacked := slices.DeleteFunc(slices.Clone(set.All()), func(d decision.Decision) bool { return d.Basis != decision.Decided || d.At <= x.logged[d.Key] })
+	markers, records := x.moments.lacked(set, log.Marks)
+	for _, d := range lacked {
+		// No control or flag takes a value that is too long for a record.
+		if f, err := (catalogue.Setting{Key: string(d.Key), Value: d.Value, Seq: uint64(d.At)}).Decision(); err == nil {
+			records = append(records, f)
+		}
+	}
+	if len(records) == 0 {
+		return
+	}
+	err := record(records...)
+	if err != nil {
+		return // the next call tries again
+	}
+	for _, d := range lacked {
+		x.logged[d.Key] = d.At
+	}
+	for _, d := range markers {
+		x.moments.sent[d.Key] = d.At
+	}
+}

@@ -1,0 +1,85 @@
+package origin
+
+// How the origin's parts are joined to its director.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"umbra/internal/app/director"
+	"umbra/internal/app/peer"
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
+	"umbra/internal/tree/decision"
+)
+
+func (o *origin) loadDecisions() (err error) {
+	record, backup := o.record.current(), o.cfg.Backup != nil
+	o.director, err = director.Open(director.Config{
+		Dir: o.Dir, Log: o.Log, Health: o.Health, Now: unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()),
+		Flags: director.Flags{Title: o.cfg.Title, StartsMS: o.cfg.StartsMS, Rate: o.cfg.Rate, Upload: o.cfg.Upload, Telescopes: o.cfg.Telescopes, Backup: backup},
+		// A backup has the other origin to tell it everything.
+		NewBroadcast: o.FreshKey, LostDisk: o.recordLost && !backup,
+		Ended: record.Ended, EndedAt: record.Decided,
+	})
+	if err != nil {
+		return err
+	}
+	o.takeDecisions(o.director.Decisions())
+	o.showEnded(o.record.ended())
+	return nil
+}
+
+func (o *origin) attachDirector() error {
+	o.director.Attach(director.Parts{Peer: o.Peer, Archive: o.keep, Ingest: o.ingest, Follow: func(s peer.Status) bool {
+		o.applying.Lock()
+		defer o.applying.Unlock()
+		o.applySecrets()
+		o.settleReopen(s)
+		return o.reopening.at != 0
+	}})
+	o.Go(o.director.Run)
+	return nil
+}
+
+// takeDecisions is told the node's decisions whenever they change.
+func (o *origin) takeDecisions(set decision.Set) {
+	known := o.director.Decisions().OffAir()
+	for _, off := range set.OffAir() {
+		// Nothing is signed after an end that was made here, whatever an earlier run's clock has dated later.
+		if !o.endingHere && o.keep != nil && !slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
+			o.keep.OffAir(off)
+		}
+	}
+	o.director.Take(set)
+	if ended, asOf := set.Ended(); ended != o.record.ended() || asOf > o.record.current().Decided {
+		o.record.setEnded(ended, asOf)
+		o.showEnded(ended)
+	}
+}
+
+// notes is tree.OriginConfig.Notes.
+func (o *origin) notes() []byte { return o.director.Notes(o.ingest.OnAir()) }
+
+// recaller returns a function that passes another run's notes to the director, and never blocks.
+func (o *origin) recaller() func(*chunk.Slice) {
+	notes := make(chan *chunk.Slice, 8)
+	o.Go(func(ctx context.Context) error {
+		for {
+			select {
+			case s := <-notes:
+				o.director.Recall(s)
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
+	return func(s *chunk.Slice) {
+		select {
+		case notes <- s:
+		default:
+		}
+	}
+}
