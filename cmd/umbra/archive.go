@@ -27,7 +27,7 @@ SOURCE work with the origin off.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(newArchiveAuthorise(), newArchiveRevoke(), newArchiveVouch(), newArchiveAdd(), newArchiveLs(), newArchiveGet(),
-		newArchiveStatus(), newArchiveVerify(), newArchiveExport(), newArchiveLink(), newArchiveWithdraw(), newArchivePublish(), newArchiveMark())
+		newArchiveStatus(), newArchiveVerify(), newArchiveExport(), newArchiveLink(), newArchiveWithdraw(), newArchivePublish(), newArchiveMark(), newArchiveClose())
 	takeSingleValues(cmd.Commands())
 	return cmd
 }

@@ -97,7 +97,7 @@ files. An edition cannot be changed, and its files can no longer be withdrawn.`,
 			if err := about.Check(); err != nil {
 				return fmt.Errorf("%w: give --title, --author and --licence", err)
 			}
-			return flags.curate(cmd, archive.Curation{Publish: &about}, items)
+			return flags.curate(cmd, archive.Curation{Publish: &about, NeedsChunks: flags.stream}, items)
 		},
 	}
 	flags.add(cmd)
@@ -107,6 +107,30 @@ files. An edition cannot be changed, and its files can no longer be withdrawn.`,
 	cmd.Flags().StringVar(&about.Licence, "licence", "", "the licence's `NAME`, such as CC-BY-4.0")
 	cmd.Flags().StringVar(&about.Licence, "license", "", "")
 	cmd.Flags().MarkHidden("license")
+	cmd.MarkFlagsMutuallyExclusive("licence", "license")
+	return cmd
+}
+
+func newArchiveClose() *cobra.Command {
+	var flags curateFlags
+	cmd := &cobra.Command{
+		Use:   "close --data DIR",
+		Short: "Declare the archive complete, permanently, so that mirrors can sync with the origin off",
+		Long: `Declare the archive complete, permanently, so that mirrors can sync with the origin off.
+
+Until then only a running origin can confirm that a list has everything. Afterwards
+nothing can be added, withdrawn, marked or published, and no further show is archived.
+It cannot be undone, so run it last, before you switch the origin off for good.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := flags.curate(cmd, archive.Curation{Close: true}, nil)
+			if err == nil {
+				flags.print(cmd, map[string]string{"event": "closed"}, "The archive is closed, and at least three hosts know it. The origin can be switched off.")
+			}
+			return err
+		},
+	}
+	flags.add(cmd)
 	return cmd
 }
 

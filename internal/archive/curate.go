@@ -18,12 +18,14 @@ import (
 	"umbra/internal/archive/station"
 )
 
-// Curation is one decision of the operator about what the archive shows. Exactly one of its last four fields is set.
+// Curation is one decision of the operator about what the archive shows. Exactly one of its last five fields is set.
 type Curation struct {
 	// Filters pick the files to withdraw, restore or publish.
 	Filters           []catalogue.Filter
 	At, Within        string // narrow each filter, as in Filter.Around
+	NeedsChunks       bool   // an edition must have some of the show
 	Withdraw, Restore bool
+	Close             bool
 	Publish           *edition.About
 	Mark              *catalogue.Moment
 }
@@ -46,6 +48,10 @@ func (o *Origin) curate(ctx context.Context, r *registrar.Registrar, job Curatio
 	defer o.curating.Unlock()
 	c := curator{job, r, ownSource(r.Node, nil).Fetcher, emit}
 	switch {
+	case job.Close:
+		return r.Close(ctx)
+	case r.Closed():
+		return registrar.ErrClosed
 	case job.Mark != nil:
 		decision, err := job.Mark.Decision()
 		if err != nil {
@@ -221,6 +227,12 @@ func (c curator) publish(ctx context.Context, cfg Config) error {
 func (c curator) checkPublishable(ctx context.Context, items []catalogue.Item) error {
 	if len(items) == 0 {
 		return errors.New("no file matches")
+	}
+	if c.NeedsChunks && !slices.ContainsFunc(items, catalogue.Item.IsChunk) {
+		return errors.New("--stream was given, but no chunk of the show matches")
+	}
+	if c.NeedsChunks && len(c.Filters) > 1 && !slices.ContainsFunc(items, func(it catalogue.Item) bool { return !it.IsChunk() }) {
+		return errors.New("no file matches: for the show alone, give --telescope stream")
 	}
 	for _, it := range items {
 		if it.Standing == catalogue.Unordered {

@@ -14,6 +14,7 @@ import (
 
 	"umbra/internal/archive"
 	"umbra/internal/archive/catalogue"
+	"umbra/internal/archive/station"
 )
 
 const frameFolder = "/archive/files/east/night/"
@@ -47,6 +48,10 @@ func (s *swarm) stopAndCopyOrigin() string {
 	copied := s.t.TempDir()
 	must(s.t, os.CopyFS(copied, os.DirFS(s.origin.cfg.Dir)))
 	return copied
+}
+
+func (s *swarm) closeArchive() error {
+	return archive.CurateAtOrigin(s.t.Context(), s.origin.cfg.Dir, archive.Curation{Close: true}, func(station.AddEvent) {})
 }
 
 func TestKeepersThatMissedACorrectionUndoNothingInAMirror(t *testing.T) {
@@ -90,6 +95,51 @@ func TestKeepersThatMissedACorrectionUndoNothingInAMirror(t *testing.T) {
 			t.Errorf("%s gets %d", what, reply.Code)
 		}
 	}
+}
+
+func TestAClosedArchiveIsCurrentOnItsLastKeeperAndTakesNothingMore(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.addFrame(1000)
+	link, grant := s.freshLink(), s.authority()
+	must(t, s.closeArchive())
+	for _, h := range slices.Concat([]*host{s.origin}, s.keepers) {
+		h.stop()
+	}
+	s.keepers[0].start()
+	page := s.keepers[0].peer.Handler()
+	s.await("the keeper gives a list to sync with", func() bool { return s.syncList(page).Code == http.StatusMultiStatus })
+	if reply := s.request(page, frameFolder+"other"); reply.Code != http.StatusNotFound {
+		t.Errorf("a file that was never added gets %d: %s", reply.Code, reply.Body)
+	}
+
+	for _, h := range slices.Concat([]*host{s.origin}, s.keepers[1:]) {
+		h.start()
+	}
+	s.awaitKeepers(3)
+	job := station.AddJob{Paths: []string{frames(t, map[string][]byte{"later": noise(10)})}, Receipt: filepath.Join(t.TempDir(), "receipt")}
+	withdrawal := archive.Curation{Withdraw: true, Filters: []catalogue.Filter{{Wanted: []string{frame}}}}
+	for _, err := range []error{
+		s.addAs(t.Context(), grant, job, func(station.AddEvent) {}),
+		archive.CurateAtOrigin(t.Context(), s.origin.cfg.Dir, withdrawal, func(station.AddEvent) {}),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "closed for good") {
+			t.Errorf("a change after the closing gave %v", err)
+		}
+	}
+	if items, coverage, err := s.listCovered(link); len(items) != 1 || !coverage.Closed || err != nil {
+		t.Errorf("after the origin's restart the list has %d items, and says: %v (%v)", len(items), coverage, err)
+	}
+}
+
+func TestAnArchiveIsNotClosedWhileASecondOfTheShowWaits(t *testing.T) {
+	s := newSwarm(t, 2)
+	chunk := s.show(1, noise(1000), nil)
+	s.await("the chunk waits", func() bool { return s.origin.origin.Status().Origin.ChunksWaiting > 0 })
+	if err := s.closeArchive(); err == nil || !strings.Contains(err.Error(), "still being archived") {
+		t.Errorf("closing gave %v", err)
+	}
+	s.addKeeper(nil)
+	s.archived(chunk)
 }
 
 func TestTickedFilesAreZippedFromAListThatMayBeShort(t *testing.T) {
