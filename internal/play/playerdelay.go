@@ -44,6 +44,8 @@ func (p *playerDelay) admits(seg *media.Segment) bool {
 	if p.zero.Before(ifShownAtOnce) {
 		p.zero = ifShownAtOnce
 	}
-	p.leaving = p.zero.Sub(ifShownAtOnce) > mostInPlayer && (p.leaving || p.settled >= settledAfter)
+	// A slow camera's first two pictures come together, and its players need the one in hand.
+	limit := mostInPlayer + max(0, p.length-time.Second)
+	p.leaving = p.zero.Sub(ifShownAtOnce) > limit && (p.leaving || p.settled >= settledAfter)
 	return !p.leaving
 }

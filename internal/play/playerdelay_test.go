@@ -89,3 +89,13 @@ func TestAPlayerGetsAllOfAnExposureThatIsRepeatedAndComesAtOnce(t *testing.T) {
 		t.Errorf("%d chunks were left out", leftOut)
 	}
 }
+
+func TestAPlayerGetsEveryLongExposureThoughTheFirstTwoCameTogether(t *testing.T) {
+	var chunks []arrival
+	for n := range 5 {
+		chunks = append(chunks, onTime(20*max(n, 1), second(t, 0, true, lasting(media.Ticks(n)*20*media.Second, 20*media.Second))))
+	}
+	if _, leftOut := watch(t, chunks); leftOut != 0 {
+		t.Errorf("%d were left out", leftOut)
+	}
+}
