@@ -26,13 +26,20 @@ const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
 const FOR_THE_LIST = { timeoutMs: 3600000 };
 
 const NOTHING_YET = "Nothing of the show has been archived yet.";
+const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
 
 const video = find("picture", HTMLVideoElement);
 const picture = new Picture(video, {
   manifestLoadPolicy: { default: { maxTimeToFirstByteMs: Infinity, maxLoadTimeMs: FOR_THE_LIST.timeoutMs, timeoutRetry: null, errorRetry: ONE_RETRY } },
   fragLoadPolicy: { default: { maxTimeToFirstByteMs: 20000, maxLoadTimeMs: 120000, timeoutRetry: ONE_RETRY, errorRetry: ONE_RETRY } },
 });
-picture.retime = bridgePauses(video);
+/** The dates of the segments that the video has been given, in Unix ms. @type {Set<number>} */
+const given = new Set();
+const bridge = bridgePauses(video);
+picture.retime = (/** @type {HlsSegment} */ segment, /** @type {Uint8Array} */ bytes, /** @type {number} */ offsetS) => {
+  given.add(segment.programDateTime ?? NaN);
+  bridge(segment, bytes, offsetS);
+};
 
 /** When the frame last on the screen, or last sought, was shown live, in Unix ms. The replay goes on from there. */
 let reachedMs = askedTimeMs();
@@ -40,6 +47,8 @@ let reachedMs = askedTimeMs();
 let sought = false;
 /** Where the present decoder started. */
 let startedMs = NaN;
+/** Where the replay last started or was sought to. */
+let watchedFromMs = NaN;
 /** When the show began. */
 let firstMs = NaN;
 /** Failures since a picture was last shown. */
@@ -52,6 +61,8 @@ let suspect = "";
 const skipped = [];
 /** How many seconds the playlist lacks, because none of their keepers answered. */
 let leftOut = 0;
+
+const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(later, ms));
 
 async function findShow() {
   try {
@@ -77,6 +88,11 @@ function cover(why, canPlay) {
   video.controls = false;
 }
 
+/** @param {string} playlist */
+function segmentsOf(playlist) {
+  return [...playlist.matchAll(/DATE-TIME:(.+)\n#EXTINF:([\d.]+)/g)].map(([, date, length]) => ({ dateMs: Date.parse(date), lengthS: Number(length) }));
+}
+
 /**
  * Finds the position in a playlist of the first picture that was shown live at or after a time.
  * @param {string} playlist
@@ -84,10 +100,10 @@ function cover(why, canPlay) {
  */
 function positionOf(playlist, timeMs) {
   let position = 0;
-  for (const [, date, length] of playlist.matchAll(/DATE-TIME:(.+)\n#EXTINF:([\d.]+)/g)) {
-    const into = (timeMs - Date.parse(date)) / 1000;
-    if (into < Number(length)) return position + Math.max(0, into);
-    position += Number(length);
+  for (const { dateMs, lengthS } of segmentsOf(playlist)) {
+    const into = (timeMs - dateMs) / 1000;
+    if (into < lengthS) return position + Math.max(0, into);
+    position += lengthS;
   }
   return position;
 }
@@ -96,17 +112,20 @@ async function waitForUmbra() {
   while (!await request("/status", { timeoutMs: RETRY_MS }).catch(() => null)) {
     [suspect, failures] = ["", 0]; // it was not the keepers' fault
     cover("umbra does not answer. Start it again, and the replay will carry on by itself.", false);
-    await new Promise((later) => setTimeout(later, REFRESH_MS));
+    await pause(REFRESH_MS);
   }
 }
+
+const playlistAddress = () => `/archive/replay/replay.m3u8${skipped.length ? `?skip=${skipped}` : ""}`;
 
 /** Plays all that can be fetched, starting at the beginning or where it broke off. */
 async function play() {
   const resuming = !Number.isNaN(reachedMs), paused = resuming && video.paused && video.controls && !picture.refused;
   [running, sought, startedMs] = [false, false, reachedMs || firstMs];
+  watchedFromMs = startedMs;
   await waitForUmbra();
   cover("Asking the keepers…", false);
-  const url = `/archive/replay/replay.m3u8${skipped.length ? `?skip=${skipped}` : ""}`;
+  const url = playlistAddress();
   try {
     /** @type {{chunks: number, unavailable: number, coverage: string}} */
     const { chunks, unavailable, coverage } = await request("/archive/show", FOR_THE_LIST);
@@ -144,7 +163,43 @@ addEventListener("hashchange", () => {
 video.addEventListener("seeking", () => {
   // After a refusal, hls.js seeks to where the video was.
   if (running && (sought || !picture.refused)) [reachedMs, sought] = [picture.listedMs || reachedMs, true];
+  if (sought) watchedFromMs = reachedMs;
 });
+
+/** Returns the segments that the playhead has gone past, though the video was never given them. @param {ReturnType<typeof segmentsOf>} listed @param {number} endMs */
+function passedOver(listed, endMs) {
+  const lacks = (/** @type {number} */ i) => listed[i]?.dateMs > watchedFromMs && listed[i].dateMs <= endMs && !given.has(listed[i].dateMs);
+  // hls.js passes over a lone segment of a few pictures. A browser's own HLS player does not tell what it was given.
+  return given.size ? listed.filter((_, i) => lacks(i) && (lacks(i - 1) || lacks(i + 1))) : [];
+}
+
+/**
+ * The video's end proves nothing, so this compares it with a new playlist. The show may have gone on
+ * meanwhile, or the video may have stopped short. It plays the rest, or says that there is none.
+ */
+async function followTheEnd() {
+  let [triedMs, waitMs] = [NaN, RETRY_MS];
+  for (;;) {
+    while (!running || !video.ended) {
+      waitMs = RETRY_MS;
+      await pause(REFRESH_MS);
+    }
+    const listed = segmentsOf(await request(playlistAddress(), FOR_THE_LIST).catch(() => ""));
+    if (!running || !video.ended) continue;
+    const endMs = Math.max(reachedMs || 0, picture.playheadMs || 0);
+    const rest = listed.slice(listed.findLastIndex(({ dateMs }) => dateMs <= endMs + SAME_PLACE_MS) + 1);
+    if (endMs && rest.length && rest[0].dateMs !== triedMs) {
+      [triedMs, reachedMs, video.controls] = [rest[0].dateMs, endMs, false];
+      await play();
+      continue;
+    }
+    const unplayed = [...passedOver(listed, endMs), ...rest];
+    if (unplayed.length) say("left-out", `This browser did not play the part from ${utc(unplayed[0].dateMs)} UTC. Go back to try it again.`, "degraded");
+    write({ "replay-end": listed.length ? AT_THE_END : "Too few keepers answer to tell whether there is more." });
+    await pause(waitMs);
+    waitMs = Math.min(2 * waitMs, CHAPTERS_MS);
+  }
+}
 
 /** Takes a new playlist when keepers have returned. */
 async function regainLeftOut() {
@@ -195,6 +250,7 @@ function recover() {
 setInterval(() => {
   const time = picture.sourceTimeMs;
   write({ clock: Number.isNaN(time) ? "" : `Shown live at ${utc(time)} UTC` });
+  if (!video.ended) write({ "replay-end": "" });
   if (!running) return;
   if (time && !picture.failed && video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA) failures = 0;
   if (!video.seeking && time > reachedMs + SETTLED_MS) sought = false;
@@ -206,5 +262,6 @@ setInterval(() => {
 stepOverHoles(video, WIDEST_HOLE_S);
 showChapters();
 regainLeftOut();
+followTheEnd();
 if (picture.decodable) findShow();
 else cover(`${NO_H264} Open this page in another browser.`, false);

@@ -1,5 +1,6 @@
 // The replay in a page that runs umbra itself: chunks from keepers, each checked against the origin's signature.
 
+import { bufferedEnd } from "../distance.js";
 import { write } from "../dom.js";
 import { plural, utc, withUtcTimes } from "../format.js";
 import { askedTimeMs } from "../programme.js";
@@ -16,6 +17,8 @@ const BEHIND_S = 30;
 const AT_ONCE = 4;
 const RETRY_MS = 2000;
 const LOOK_EVERY_MS = 250;
+/** The video is told of its end when it has only this much left. */
+const NEAR_END_S = 1;
 /** A video rounds the position that it is given. */
 const SAME_TIME_S = 0.01;
 
@@ -23,6 +26,8 @@ const SAME_TIME_S = 0.01;
 const LEFT_OUT = { code: "left-out", severity: "degraded" };
 /** @type {Warning} */
 const MAY_BE_SHORT = { code: "may-be-short", severity: "degraded", text: "Too few keepers answer to tell whether the show has more than this.", advice: "This page keeps asking." };
+/** @type {Warning} */
+const AT_THE_END = { code: "replay-end", severity: "notice", text: "This is all that has been archived. If more comes, the replay goes on." };
 
 export class Replay extends Screen {
   #node;
@@ -48,6 +53,12 @@ export class Replay extends Screen {
   #unanswered = false;
   #delayed = false;
   #startsPaused = false;
+  /** Where the video has been told that it ends, or NaN. */
+  #endS = NaN;
+  /** The same, from when a later segment has come until the video has taken that. */
+  #passedEndS = NaN;
+  /** Whether the video stopped at the end of the list, and has not been moved since. */
+  #awaitsMore = false;
   /** Ends the pause between two looks. */
   #wake = () => {};
 
@@ -70,13 +81,15 @@ export class Replay extends Screen {
       const { buffered, currentTime } = video;
       const held = buffered.length > 0 && currentTime >= buffered.start(0) && currentTime <= buffered.end(buffered.length - 1);
       if (!held) this.#jumpToS = currentTime;
+      this.#noteEnd(false);
     });
+    video.addEventListener("ended", () => this.#noteEnd(true));
     setInterval(() => write({ clock: this.sourceTimeMs ? `Shown live at ${utc(this.sourceTimeMs)} UTC` : "" }), LOOK_EVERY_MS);
     survey(this.#keepers, this.#node, (show) => {
       if (!this.#show?.chunks.length) this.#unanswered = !show;
       this.#better = show ?? this.#better;
       this.#wake();
-    });
+    }, () => this.#next === this.#show?.chunks.length);
     this.#run();
   }
 
@@ -105,7 +118,7 @@ export class Replay extends Screen {
       const chunks = this.#show?.chunks ?? [];
       if (this.failed) this.#passFailure(chunks);
       if (this.#jumpToS !== undefined) this.#jump(chunks, this.#jumpToS);
-      if (this.#next === chunks.length) this.#source?.end();
+      if (this.#next === chunks.length) this.#endWhenNeeded();
       if (this.#next < chunks.length && this.#newestS < this.video.currentTime + AHEAD_S) await this.#playNext(chunks);
       else await new Promise((look) => setTimeout((this.#wake = () => look(undefined)), LOOK_EVERY_MS));
     }
@@ -137,7 +150,7 @@ export class Replay extends Screen {
   /** @param {import("./show.js").Show["chunks"]} chunks @param {number} toS */
   #jump(chunks, toS) {
     this.#next = Math.max(0, chunks.findLastIndex(({ keyframe, positionS }) => keyframe && positionS <= toS));
-    [this.#jumpToS, this.#newestS, this.#offsetS] = [undefined, 0, NaN];
+    [this.#jumpToS, this.#newestS, this.#offsetS, this.#endS, this.#passedEndS] = [undefined, 0, NaN, NaN, NaN];
     this.#asked.clear();
     this.#source?.clear();
     this.#node.send({ kind: "restart" });
@@ -171,7 +184,7 @@ export class Replay extends Screen {
   #add(segment) {
     const { video } = this;
     if (!this.#source) {
-      this.#source = new VideoSource(video, (failed) => (this.failed ||= failed), this.#show?.lengthS);
+      this.#source = new VideoSource(video, (failed) => this.#taken(failed), this.#show?.lengthS);
       this.start();
       if (this.#startsPaused) video.pause();
     }
@@ -180,14 +193,41 @@ export class Replay extends Screen {
       this.#offsetS = positionS - segment.startS;
       if (video.currentTime < positionS && this.#jumpToS === undefined) video.currentTime = positionS;
     }
+    if (this.#endS) [this.#passedEndS, this.#endS] = [this.#endS, NaN];
     this.#newestS = segment.startS + this.#offsetS;
     this.#source.keepFrom(video.currentTime - BEHIND_S);
     this.#source.add(segment, this.#offsetS);
   }
 
+  /** The show may go on, so the video is told of its end only when it cannot get further without that. */
+  #endWhenNeeded() {
+    const { video } = this, endS = bufferedEnd(video);
+    if (video.readyState > HTMLMediaElement.HAVE_CURRENT_DATA && endS - video.currentTime > NEAR_END_S) return;
+    this.#source?.end();
+    this.#endS = endS;
+  }
+
+  /** A decoder that has seen the end leaps over all that it is given later, unless it seeks. @param {boolean} failed */
+  #taken(failed) {
+    const { video } = this;
+    this.failed ||= failed;
+    if (!(bufferedEnd(video) > this.#passedEndS + SAME_TIME_S)) return;
+    const stopped = this.#awaitsMore || video.ended;
+    video.currentTime = Math.min(video.currentTime, this.#passedEndS) + SAME_TIME_S;
+    this.#passedEndS = NaN;
+    if (stopped) this.start();
+  }
+
+  /** @param {boolean} reached */
+  #noteEnd(reached) {
+    this.#awaitsMore = reached;
+    this.#warn();
+  }
+
   #warn() {
     const skipped = this.#skipped.size + (this.#show?.unavailable || 0);
     const text = `The replay skips ${plural(skipped, "second")}, because no computer that keeps that part answers now.`;
-    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...this.#show?.mayBeShort ? [MAY_BE_SHORT] : []]);
+    const ending = this.#show?.mayBeShort ? [MAY_BE_SHORT] : this.#awaitsMore ? [AT_THE_END] : [];
+    this.#report([...skipped ? [{ ...LEFT_OUT, text }] : [], ...ending]);
   }
 }

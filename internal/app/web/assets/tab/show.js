@@ -9,6 +9,8 @@ const PATIENCE_MS = 700;
 /** The pause before another round, while there is nothing to play, and while the show may be short or lacks seconds. */
 const RETRY_MS = 2000;
 const RECHECK_MS = 15000;
+/** A replay that has come to the end of the list asks for more. It waits twice as long each time that there is none, up to this. */
+const LONGEST_WAIT_MS = 600000;
 /** The time from one chunk to the next is its length, unless the stream broke there, or it is more than this. */
 const LONGEST_CHUNK_MS = 30000;
 
@@ -25,11 +27,14 @@ export const pause = (/** @type {number} */ ms) => new Promise((done) => setTime
 
 /**
  * Gives take each better show, until there is one that lacks no second and that nothing suggests to be short. It gives nothing if no keeper answers.
+ * The show may still be going on, so it asks again whenever the replay has used all of it.
  * @param {import("./keepers.js").Keepers} keepers
  * @param {import("./node.js").Node} node
  * @param {(show: Show | undefined) => void} take
+ * @param {() => boolean} isUsedUp
  */
-export async function survey(keepers, node, take) {
+export async function survey(keepers, node, take, isUsedUp) {
+  let [known, waitMs] = [0, RETRY_MS];
   for (;;) {
     /** @type {Set<string>} */
     const asked = new Set();
@@ -50,8 +55,16 @@ export async function survey(keepers, node, take) {
     let show = lists ? await readShow(node) : undefined;
     take(show);
     while (show?.mayBeShort && asked.size < MAX_ASKED && await addList(0)) take((show = await readShow(node)));
-    if (show?.chunks.length && !show.mayBeShort && !show.unavailable) return;
-    await pause(show?.chunks.length ? RECHECK_MS : RETRY_MS);
+    if (!show?.chunks.length) {
+      await pause(RETRY_MS);
+    } else if (show.mayBeShort || show.unavailable) {
+      await pause(RECHECK_MS);
+    } else {
+      waitMs = Math.min(2 * (show.chunks.length > known ? RETRY_MS : waitMs), LONGEST_WAIT_MS);
+      known = show.chunks.length;
+      await pause(waitMs);
+      while (!isUsedUp()) await pause(RETRY_MS);
+    }
   }
 }
 
