@@ -45,6 +45,7 @@ type Pacer struct {
 	credit  float64 // bytes; a burst may start at zero, and leaves a debt
 	paid    time.Time
 	yielder yielder
+	beat    keyframeBeat
 
 	sampled, reported time.Time
 	last              map[uint64]rpc.Path
@@ -118,6 +119,9 @@ func (p *Pacer) take(most int) (int, time.Duration) {
 	if p.yields && now.Sub(p.sampled) >= sampleEvery {
 		p.sample(now)
 	}
+	if pause := p.beat.pause(now); pause > 0 {
+		return 0, min(pause, queueMemory)
+	}
 	rate := p.rate()
 	p.credit, p.paid = min(p.credit+float64(rate)/8*now.Sub(p.paid).Seconds(), float64(rate.Bytes(burstTime))), now
 	if p.credit < 0 {
@@ -143,6 +147,7 @@ func (p *Pacer) sample(now time.Time) {
 		}
 		// A packet may bring no new measurement, and an old one would hide a queue.
 		if queue := path.LatestRTT - base; known && path.LatestRTT != old.LatestRTT {
+			p.beat.observe(now.Add(-path.LatestRTT), queue)
 			if p.samples++; p.samples == 1 || queue < p.report.queue {
 				p.report.queue = queue
 			}

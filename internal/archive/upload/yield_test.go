@@ -1,12 +1,10 @@
 package upload
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
-	"umbra/lab/knownbug"
 )
 
 // share plays an upload beside a feed on one line, a millisecond at a time. The feed sends a fifth of
@@ -19,11 +17,17 @@ func share(line, feed unit.Rate, roundTrip, room time.Duration) (got unit.Rate, 
 	var total, bytes float64
 	seen := map[time.Duration]time.Duration{} // by when the sender learns of it
 	var known time.Duration
+	var beat keyframeBeat
+	began := time.Unix(1e9, 0)
 	for now := time.Duration(0); now < length; now += step {
 		if q, ok := seen[now]; ok {
 			known, report.lost = q, report.lost || q == room
+			beat.observe(began.Add(now-roundTrip-q), q)
 		}
 		rate := y.braked(known, roundTrip)
+		if beat.pause(began.Add(now)) > 0 {
+			rate = 0
+		}
 		queue = max(queue+time.Duration(float64(step)*float64(rate+feed*4/5-line)/float64(line)), 0)
 		if now%time.Second == 0 {
 			queue += line.Time(feed.Bytes(time.Second) / 5)
@@ -32,7 +36,10 @@ func share(line, feed unit.Rate, roundTrip, room time.Duration) (got unit.Rate, 
 			}
 		}
 		queue = min(queue, room)
-		seen[(now+roundTrip+queue).Round(step)], worst = queue, max(worst, queue)
+		worst = max(worst, queue)
+		if rate > 0 {
+			seen[(now + roundTrip + queue).Round(step)] = queue
+		}
 		total, bytes = total+float64(rate)/8000, bytes+float64(rate)/8000
 		report.length, report.queue, report.peak = report.length+step, min(report.queue, known), max(report.peak, known)
 		if report.length >= y.period(roundTrip+known) {
@@ -62,11 +69,11 @@ func TestAnUploadTakesWhatAFeedLeavesAndKeepsTheQueueShort(t *testing.T) {
 
 // A keyframe takes 90 ms to leave, so by itself it fits in the modem's queue.
 func TestAnUploadLeavesRoomForAKeyframeThatAlmostFillsTheQueue(t *testing.T) {
-	var seen error
-	if _, _, cut := share(2*unit.Mbps, 900*unit.Kbps, 150*time.Millisecond, 100*time.Millisecond); cut > 0 {
-		seen = fmt.Errorf("%d of 60 keyframes were cut short", cut)
+	for _, roundTrip := range []time.Duration{10, 40, 80, 150, 300} {
+		if got, _, cut := share(2*unit.Mbps, 900*unit.Kbps, roundTrip*time.Millisecond, 100*time.Millisecond); cut > 0 || got < 400*unit.Kbps {
+			t.Errorf("with a round trip of %d ms, %d of 60 keyframes were cut short, and the upload got %.2f Mbps", roundTrip, cut, got.InMbps())
+		}
 	}
-	knownbug.Open(t, "If a live feed's keyframes almost fill the modem's queue, add on the same line can cost that feed a few frames.", seen)
 }
 
 func TestOnlyLossAtAQueueOrHeavyLossSlowsAnUpload(t *testing.T) {
