@@ -22,6 +22,8 @@ type Losses struct {
 // OriginStatus is the "archive.origin" part of /status.
 type OriginStatus struct {
 	registrar.Status
+	// Lost stands for ChunksLost. It is nil in place of a zero that nobody can vouch for.
+	Lost *int64 `json:"chunks_lost"`
 	// State is the worst that holds of: starting, at-risk, few-hosts, no-room, waiting, lost, catching-up and safe.
 	State string `json:"state"`
 }
@@ -33,6 +35,9 @@ func (o *Origin) CountLosses(earlier Losses, dropped, lost int) Losses {
 	o.losses.Store(&known)
 	return Losses{known.Dropped, known.Unkept + o.feed.Lost()}
 }
+
+// CountUnknown is that of registrar.Feed.
+func (o *Origin) CountUnknown(times int64) { o.feed.CountUnknown(times) }
 
 // DroppedEarlier is that of registrar.Feed.
 func (o *Origin) DroppedEarlier(stretches [][2]uint64) { o.feed.DroppedEarlier(stretches) }
@@ -60,6 +65,10 @@ func (o *Origin) Status() Status {
 		s.Keepers = max(0, s.Keepers-s.Origin.Takers.Silent)
 	} else {
 		s.Origin.ChunksLost, s.Origin.ChunksDropped = o.uncounted()
+		s.Origin.LossesUnknown = o.feed.Unknown()
+	}
+	if s.Origin.ChunksLost > 0 || s.Origin.LossesUnknown == 0 {
+		s.Origin.Lost = &s.Origin.ChunksLost
 	}
 	s.Origin.State = s.Origin.worst(s.CaughtUp)
 	return s

@@ -156,7 +156,8 @@ interface ArchiveAtOrigin {
   state: "starting" | "at-risk" | "few-hosts" | "no-room" | "waiting" | "lost" | "catching-up" | "safe";
   chunks_archived: number;
   chunks_waiting: number;
-  chunks_lost: number;
+  chunks_lost: number | null;
+  losses_unknown: number;
   chunks_dropped: number;
   files_archived: number;
   at_risk: number;

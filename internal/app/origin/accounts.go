@@ -35,6 +35,7 @@ func (o *origin) openAccounts() *accounts {
 	o.record.update(func(s *recordState) { s.Unsettled, s.UnknownLosses = true, a.unknown })
 	o.keep.DroppedEarlier(last.Dropped)
 	o.keep.CountLosses(a.earlier, 0, 0)
+	o.keep.CountUnknown(a.unknown)
 	o.EachSecond(a.look)
 	return a
 }
@@ -55,6 +56,7 @@ func (a *accounts) count() {
 		a.unknown += int64(unmeasured - a.unmeasured)
 	}
 	a.lost, a.unmeasured = lost, unmeasured
+	a.keep.CountUnknown(a.unknown)
 	total := a.keep.CountLosses(a.earlier, a.dropped, a.source.lostSeconds())
 	total.Unkept += int64(a.waiting)
 	if kept := a.record.current(); total.Unkept != kept.Losses.Unkept || a.unknown != kept.UnknownLosses {

@@ -37,6 +37,9 @@ type Feed struct {
 	// dropped is what DroppedEarlier took.
 	dropped atomic.Pointer[[][2]uint64]
 
+	// unknown is what CountUnknown took.
+	unknown atomic.Int64
+
 	unsaved unsavedChunks
 	offAir  offAir
 }
@@ -90,6 +93,12 @@ func (f *Feed) Save(c *chunk.Chunk) {
 
 // Lost counts the chunks of this run for which there was room neither on keepers nor here.
 func (f *Feed) Lost() int64 { return f.lost.Load() }
+
+// CountUnknown takes how many times, in all runs, this origin cannot say what it has lost.
+func (f *Feed) CountUnknown(times int64) { f.unknown.Store(times) }
+
+// Unknown returns what CountUnknown took.
+func (f *Feed) Unknown() int64 { return f.unknown.Load() }
 
 // Chunk takes a chunk that went down the tree. It never blocks.
 func (f *Feed) Chunk(c *chunk.Chunk) { f.add(queuedChunk{Chunk: c, shown: true}, maxQueued) }

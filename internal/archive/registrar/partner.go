@@ -88,6 +88,7 @@ func (r *Registrar) report() rpc.Report {
 	report.Unarchived, report.Unannounced = r.stream.spool.ranges(rpc.MaxReported), r.unannounced.positions(rpc.MaxReported)
 	_, report.Unarchived.Missing = r.unarchived()
 	_, _, report.Inherited = r.backlog.counts()
+	report.LossesUnknown = r.stream.feed.Unknown()
 	return report
 }
 

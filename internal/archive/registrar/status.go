@@ -31,7 +31,9 @@ type Status struct {
 	// ChunksDropped went over the stream's byte budget. They were never signed.
 	ChunksDropped int64 `json:"chunks_dropped"`
 	// ChunksLost could be neither archived nor kept here, or their files were damaged.
-	ChunksLost    int64 `json:"chunks_lost"`
+	ChunksLost int64 `json:"chunks_lost"`
+	// LossesUnknown counts the times for which no origin can say how much was lost. ChunksLost is then only a lower bound.
+	LossesUnknown int64 `json:"losses_unknown"`
 	FilesArchived int64 `json:"files_archived"`
 	// AtRisk is the shelves that fewer than three present hosts claim, leaving out the origin's own.
 	AtRisk int `json:"at_risk"`
@@ -70,6 +72,7 @@ func (r *Registrar) Status() Status {
 	for _, missing := range []rpc.Missing{own, other, gone, report.Inherited} {
 		s.ChunksLost, s.ChunksDropped = s.ChunksLost+missing.Lost, s.ChunksDropped+missing.Dropped
 	}
+	s.LossesUnknown = r.stream.feed.Unknown() + report.LossesUnknown
 	chunks, files := r.unannounced.subtractFrom(r.Catalogue)
 	unconfirmed := r.unconfirmed.count()
 	s.ChunksArchived, s.FilesArchived = max(0, chunks-unconfirmed.chunks), max(0, files-unconfirmed.files)

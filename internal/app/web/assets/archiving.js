@@ -4,7 +4,11 @@ import { fill, find, make, say, show, write } from "./dom.js";
 import { bytes, count, plural, utc } from "./format.js";
 
 /** The seconds of the show that are not in the archive and never will be. @param {ArchiveAtOrigin} origin */
-const missing = (origin) => origin.chunks_lost + origin.chunks_dropped;
+const missing = (origin) => (origin.chunks_lost ?? 0) + origin.chunks_dropped;
+
+/** @param {ArchiveAtOrigin} origin */
+const unknown = ({ losses_unknown: times }) =>
+  times ? ` It is not known how much was lost at ${plural(times, "sudden stop")} of an origin or of an encoder's connection.` : "";
 
 /** The card's verdict, for each archive.origin.state. @type {Record<ArchiveAtOrigin["state"], (origin: ArchiveAtOrigin) => [string, Tone]>} */
 const VERDICTS = {
@@ -13,9 +17,9 @@ const VERDICTS = {
   "few-hosts": ({ takers }) => [`Archiving needs keepers with room on three hosts, and has ${takers.hosts || "none"}. Until then the show waits on the origin.`, "degraded"],
   "no-room": (origin) => [`A file could not be archived: fewer than three hosts have room for ${bytes(origin.refused_bytes)}.`, "degraded"],
   "waiting": () => ["Part of the show is only on the origin, and waits for keepers.", "degraded"],
-  "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.`, "critical"],
+  "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.${unknown(origin)}`, "critical"],
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
-  "safe": () => ["Nothing is at risk.", "good"],
+  "safe": (origin) => [`Nothing is at risk.${unknown(origin)}`, origin.losses_unknown ? "plain" : "good"],
 };
 
 /** @param {ShelfAtRisk} shelf */

@@ -1,0 +1,81 @@
+//go:build unix
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"umbra/internal/stream/media/mediatest"
+)
+
+// losses returns chunks_lost and losses_unknown.
+func (n *node) losses() (lost, unknown any) {
+	var s struct {
+		Archive struct{ Origin map[string]any }
+	}
+	n.getJSON("/status", &s)
+	return s.Archive.Origin["chunks_lost"], s.Archive.Origin["losses_unknown"]
+}
+
+// The disk had taken none of the chunks, and no viewer returns to tell of them.
+func TestAnOriginThatCannotKnowWhatAPowerCutTookDoesNotSayThatNothingIsLost(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t, "--listen", ownPort(t))
+	want := func(after, want string) {
+		t.Helper()
+		if got := fmt.Sprint(origin.losses()); got != want {
+			t.Errorf("after %s, the lost chunks and the unknown times are %s, and not %s", after, got, want)
+		}
+	}
+	origin.stop()
+	origin = origin.restart()
+	want("a stop", "0 0")
+
+	viewer := startViewer(t, origin.Link)
+	played := recordPlayed(t, viewer)
+	feed(t, origin, 'a')
+	played.waitFor(3)
+	origin.kill()
+	viewer.kill()
+	must(t, os.RemoveAll(filepath.Join(origin.data, "archive", "spool")))
+	origin = origin.restart()
+	want("a power cut", "<nil> 1")
+	origin.stop()
+	origin = origin.restart()
+	want("one more restart", "<nil> 1")
+}
+
+func TestAFileThatIsSentAtOnceIsNotCalledLiveAndAStopCountsItsRest(t *testing.T) {
+	t.Parallel()
+	const seconds = 600
+	origin := startOrigin(t, "--listen", ownPort(t))
+	viewer := startViewer(t, origin.Link)
+	mediatest.FFmpeg(t, nil, fmt.Sprint("-f lavfi -i color=s=32x32:r=5 -c:v libx264 -g 5 -pix_fmt yuv420p -t ", seconds, " -f flv ", origin.RTMPURL))
+	played := recordPlayed(t, viewer)
+	played.waitFor(14)
+	if state := viewer.status().State; state != "behind" {
+		t.Errorf("the viewer says %s of pictures that have waited for 12 s", state)
+	}
+	origin.stop()
+	lost, unknown := origin.restart().losses()
+	if counted, _ := lost.(float64); counted < seconds-60 || int(counted)+len(played.all()) > seconds+1 || unknown != 0. {
+		t.Errorf("%d of %d s were played, %v count as lost, and %v times as unknown", len(played.all()), seconds, lost, unknown)
+	}
+}
+
+func TestAFileOnStandardInputIsLive(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "show.ts")
+	mediatest.FFmpeg(t, nil, "-f lavfi -i color=s=32x32:r=5 -c:v libx264 -g 5 -pix_fmt yuv420p -t 600 "+path)
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	command := nodeCommand(t, "origin", "--rtmp", "off", "--stdin")
+	command.Stdin = file
+	viewer := startViewer(t, startNode(t, command).Link)
+	recordPlayed(t, viewer).waitFor(14)
+	viewer.waitState("live")
+}
