@@ -22,7 +22,9 @@ func (p *page) hasShown(at time.Time) bool {
 	return err == nil && !shown.Before(at.Truncate(time.Second))
 }
 
-func (p *page) says(words string) bool { return eval[bool](p, "document.body.innerText.includes(%q)", words) }
+func (p *page) says(words string) bool {
+	return eval[bool](p, "document.body.innerText.includes(%q)", words)
+}
 
 func TestAReplayThatIsOpenedDuringTheShowGoesOnWithIt(t *testing.T) {
 	t.Parallel()

@@ -27,3 +27,18 @@ A fixed default limit was not built, since no figure suits both a 2 Mbps line an
 
 Alone on a clean line it gets about three quarters of the speed, and with 1% of random loss a third. Where the feed's own keyframes almost fill the modem's queue,
 it still costs a few frames. [The figures](../docs/figures.md#adding-beside-a-live-feed) have those cases.
+
+## Staying off the line around keyframes
+
+A keyframe shows as a leap in the queue, and keyframes come whole seconds apart. So the upload sends nothing from shortly before the next until that has half left.
+In the model, with round trips of 10 to 300 ms, none of 60 keyframes is now cut short. At 150 ms it was 5. Waiting for two leaps before believing them left 1.
+
+These runs are 30 s of a real `add` and a real SRT feed of 0.9 Mbps, on a line of 2 Mbps with a queue of 55 ms. The feed alone fills 45 ms of that, and loses nothing. The machine had a load of about 90.
+
+| Round trip | The feed's packets dropped, before | Now | `add` in Mbps, before | Now | Runs that lost a frame, before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40 ms | 10, 5, 6 | 2, 1, 4 | 0.91 to 0.98 | 0.93 to 0.96 | 0 of 3 | 0 of 3 |
+| 150 ms | 120, 6, 107 | 7, 36, 25 | 0.60 to 0.91 | 0.62 to 0.80 | 2 of 3 | 3 of 3 |
+
+So it saves about two thirds of the dropped packets, and does not close the bug. SRT's latency was 250 ms, which leaves little time for a repair at 150 ms.
+Its cost on a line with jitter and no feed has not been measured.

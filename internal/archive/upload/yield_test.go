@@ -1,10 +1,12 @@
 package upload
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/lab/knownbug"
 )
 
 // share plays an upload beside a feed on one line, a millisecond at a time. The feed sends a fifth of
@@ -74,6 +76,14 @@ func TestAnUploadLeavesRoomForAKeyframeThatAlmostFillsTheQueue(t *testing.T) {
 			t.Errorf("with a round trip of %d ms, %d of 60 keyframes were cut short, and the upload got %.2f Mbps", roundTrip, cut, got.InMbps())
 		}
 	}
+}
+
+func TestAnUploadLeavesRoomForAKeyframeOnALongPath(t *testing.T) {
+	var seen error
+	if _, _, cut := share(2*unit.Mbps, 900*unit.Kbps, 600*time.Millisecond, 100*time.Millisecond); cut > 0 {
+		seen = fmt.Errorf("%d of 60 keyframes were cut short", cut)
+	}
+	knownbug.Open(t, "If a live feed's keyframes almost fill the modem's queue and the round trip is long, add on the same line can cost that feed a few frames.", seen)
 }
 
 func TestOnlyLossAtAQueueOrHeavyLossSlowsAnUpload(t *testing.T) {
