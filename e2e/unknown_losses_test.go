@@ -54,15 +54,15 @@ func TestAFileThatIsSentAtOnceIsNotCalledLiveAndAStopCountsItsRest(t *testing.T)
 	origin := startOrigin(t, "--listen", ownPort(t))
 	viewer := startViewer(t, origin.Link)
 	mediatest.FFmpeg(t, nil, fmt.Sprint("-f lavfi -i color=s=32x32:r=5 -c:v libx264 -g 5 -pix_fmt yuv420p -t ", seconds, " -f flv ", origin.RTMPURL))
-	played := recordPlayed(t, viewer)
-	played.waitFor(14)
+	played := arrivals(t, viewer)
+	eventually(t, "14 chunks", func() bool { return len(played()) >= 14 })
 	if state := viewer.status().State; state != "behind" {
 		t.Errorf("the viewer says %s of pictures that have waited for 12 s", state)
 	}
 	origin.stop()
 	lost, unknown := origin.restart().losses()
-	if counted, _ := lost.(float64); counted < seconds-60 || int(counted)+len(played.all()) > seconds+1 || unknown != 0. {
-		t.Errorf("%d of %d s were played, %v count as lost, and %v times as unknown", len(played.all()), seconds, lost, unknown)
+	if counted, _ := lost.(float64); counted < seconds-60 || int(counted)+len(played()) > seconds+1 || unknown != 0. {
+		t.Errorf("%d of %d s were played, %v count as lost, and %v times as unknown", len(played()), seconds, lost, unknown)
 	}
 }
 
@@ -76,6 +76,7 @@ func TestAFileOnStandardInputIsLive(t *testing.T) {
 	command := nodeCommand(t, "origin", "--rtmp", "off", "--stdin")
 	command.Stdin = file
 	viewer := startViewer(t, startNode(t, command).Link)
-	recordPlayed(t, viewer).waitFor(14)
+	played := arrivals(t, viewer)
+	eventually(t, "14 chunks", func() bool { return len(played()) >= 14 })
 	viewer.waitState("live")
 }
