@@ -25,7 +25,8 @@ type Status struct {
 	SignedAt   unit.Instant // when the origin signed the newest slice that is here, or zero
 	Played     uint64       // the newest chunk played or signed
 	Peer       identity.ID
-	Parent     identity.ID // zero if none
+	Parent     identity.ID   // zero if none
+	AlsoFrom   []identity.ID // others that have lately sent the stream too, during a move
 	Standby    identity.ID
 	Depth      int // the origin's is 0, as is that of a viewer with no parent
 	Children   []ChildStatus

@@ -168,6 +168,7 @@ func (v *Viewer) Status(now unit.Instant) Status {
 	s, p := v.status(), &v.player
 	s.State, s.Lag, s.OriginNow, s.Played = p.State(), p.Lag(now), p.Clock.Now(now), p.Played
 	s.Counters.Chunks, s.Counters.Gaps, s.Counters.Skips, s.Notes = p.Chunks, p.Gaps, p.Skips, p.Notes()
+	s.AlsoFrom = v.up.AlsoFrom(now)
 	s.Wait, s.Unanswered = v.up.Waiting(now)
 	s.WaitingFor, s.Outdated = v.up.WaitCause(now), p.Waiting == playout.Refused && v.up.Parent().IsZero()
 	if s.Parent, s.Standby = v.up.Parent(), v.up.Standby(); !s.Parent.IsZero() {

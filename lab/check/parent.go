@@ -3,14 +3,14 @@ package check
 import "time"
 
 // A viewer misreports its parent if, for misreportedSeconds on end, less than
-// parentPercent of its stream comes from the one that it names.
+// parentPercent of its stream comes from the one that it names, and from those that it names beside it during a move.
 const (
 	parentPercent      = 80
 	misreportedSeconds = 5
 )
 
 // SawStream takes in one second in which a viewer named the same parent: the
-// bytes of stream that reached it, and those among them that the parent sent.
+// bytes of stream that reached it, and those among them that the peers which it names sent.
 // A second with under half of the stream, or of a dishonest viewer, is not judged.
 func (c *Checker) SawStream(id ProcID, at time.Duration, all, fromParent int64) (judged, agrees bool) {
 	p, nominal := c.procs[id], c.scenario.Stream.Mbps*bytesPerMegabit

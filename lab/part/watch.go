@@ -156,7 +156,8 @@ func (pr *process) pollStatus(a *api) {
 func (pr *process) readStatus(a *api) {
 	var s struct {
 		Peer, Parent string
-		UploadMbps   float64 `json:"upload_mbps"`
+		AlsoFrom     []string `json:"also_from"`
+		UploadMbps   float64  `json:"upload_mbps"`
 		Counters     Counters
 		Archive      struct {
 			Link        string
@@ -171,7 +172,7 @@ func (pr *process) readStatus(a *api) {
 		pr.part.failIf(errors.Join(errors.New("cannot read /status"), err))
 		return
 	}
-	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, UploadMbps: s.UploadMbps, Counters: s.Counters}
+	status := Status{Proc: pr.ID, At: pr.part.now(), Name: s.Peer, Parent: s.Parent, AlsoFrom: s.AlsoFrom, UploadMbps: s.UploadMbps, Counters: s.Counters}
 	if pr.IsOrigin() {
 		status.ArchiveLink, status.PushedBytes = s.Archive.Link, s.Archive.PushedBytes
 		status.Figures = figuresIn(text)

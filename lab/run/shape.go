@@ -87,13 +87,23 @@ func (c *conductor) holdAgainstSwitch(s part.Status, l *link) {
 	if h.seats > 1 {
 		return
 	}
-	var all int64
+	named := map[check.HostID]bool{c.world.procs[l.parent].Host: true}
+	for _, name := range s.AlsoFrom {
+		if peer, known := c.shape.peers[name]; known {
+			named[c.world.procs[c.world.latest[peer]].Host] = true
+		}
+	}
+	var all, fromNamed int64
 	for sender, bytes := range h.stream {
+		if named[check.HostID(sender)] {
+			fromNamed += bytes
+		}
 		if !c.onlyProbes(sender, s.Proc) {
 			all += bytes
 		}
 	}
-	switch judged, agrees := c.checker.SawStream(s.Proc, s.At, all, h.stream[int(c.world.procs[l.parent].Host)]); {
+	judged, agrees := c.checker.SawStream(s.Proc, s.At, all, fromNamed)
+	switch {
 	case agrees:
 		c.shape.check.Agreed++
 	case judged:

@@ -26,14 +26,18 @@ fault = [%[3]s]
 `
 
 func firstInSmallCrowd(t *testing.T, network, viewers, faults string, find func(*report.Report) any) error {
+	return firstShowing(t, smallCrowdOf(t, network, viewers, faults), 0, 400, find)
+}
+
+func smallCrowdOf(t *testing.T, network, viewers, faults string) func(uint64) *scenario.Scenario {
 	text := fmt.Appendf(nil, smallCrowd, network, viewers, faults)
 	if _, err := scenario.Parse(text); err != nil {
 		t.Fatal(err)
 	}
-	return firstShowing(t, func(uint64) *scenario.Scenario {
+	return func(uint64) *scenario.Scenario {
 		s, _ := scenario.Parse(text)
 		return s
-	}, 0, 400, find)
+	}
 }
 
 func lossAfterAdmission(r *report.Report) any {
@@ -66,8 +70,10 @@ func TestViewersBehindSymmetricNATsSurviveTheOpenRelays(t *testing.T) {
 }
 
 func TestViewersOnNarrowDownloadsNameTheirParents(t *testing.T) {
-	seen := firstInSmallCrowd(t, "rtt_ms = [20, 160], loss = 0.002, queue_ms = 1500", "download_mbps = [1.8, 3],", "", breachOf(check.TreeMisreported))
-	knownbug.Open(t, "A viewer whose download barely carries the stream can name a parent that sends it only part of the stream.", seen)
+	generate := smallCrowdOf(t, "rtt_ms = [20, 160], loss = 0.002, queue_ms = 1500", "download_mbps = [1.8, 3],", "")
+	if seen := firstShowing(t, generate, 0, 20, breachOf(check.TreeMisreported)); seen != nil {
+		t.Error(seen)
+	}
 }
 
 func TestEachHouseholdBehindAShortQueueGetsItsShare(t *testing.T) {

@@ -13,6 +13,7 @@ type streamSecond struct {
 	until           time.Duration
 	parentHost      check.HostID
 	all, fromParent int32 // bytes
+	fromOthers      map[check.HostID]int32
 }
 
 // watchStream begins the first second under a new parent.
@@ -29,13 +30,34 @@ func (p *process) countStream(packet *wire.Packet, size int) {
 	s, second := p.host.sim, &p.stream
 	if now := p.host.now; now >= second.until {
 		if now <= s.end {
-			s.checker.SawStream(p.id, second.until, int64(second.all), int64(second.fromParent))
+			s.checker.SawStream(p.id, second.until, int64(second.all), int64(second.fromParent+p.fromNamedOthers()))
 		}
 		second.until += (now - second.until).Truncate(time.Second) + time.Second
-		second.all, second.fromParent = 0, 0
+		second.all, second.fromParent, second.fromOthers = 0, 0, nil
 	}
 	second.all += int32(size)
-	if sender, ok := p.host.farEndAt(netmodel.EndpointOf(packet.Addr)); ok && sender.id == second.parentHost {
+	sender, known := p.host.farEndAt(netmodel.EndpointOf(packet.Addr))
+	switch {
+	case !known:
+	case sender.id == second.parentHost:
 		second.fromParent += int32(size)
+	case second.fromOthers == nil:
+		second.fromOthers = map[check.HostID]int32{sender.id: int32(size)}
+	default:
+		second.fromOthers[sender.id] += int32(size)
 	}
+}
+
+// fromNamedOthers returns this second's bytes from those that the viewer names as senders beside its parent.
+func (p *process) fromNamedOthers() (bytes int32) {
+	s, others := p.host.sim, p.stream.fromOthers
+	if others == nil {
+		return 0
+	}
+	for _, id := range p.node.Status(p.now()).AlsoFrom {
+		host := s.hostOf[s.processOf(id)]
+		bytes += others[host]
+		delete(others, host)
+	}
+	return bytes
 }

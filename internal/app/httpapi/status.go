@@ -31,6 +31,7 @@ type Status struct {
 
 	Peer     identity.Name `json:"peer"`
 	Parent   string        `json:"parent"`
+	AlsoFrom []string      `json:"also_from,omitempty"`
 	Standby  string        `json:"standby"`
 	Depth    int           `json:"depth"`
 	Children []Child       `json:"children"`
@@ -150,6 +151,7 @@ func StatusOf(p peer.Status) Status {
 		UnansweredS:  p.Unanswered.Seconds(),
 		Peer:         p.Peer.Name,
 		Parent:       nameOf(p.Parent),
+		AlsoFrom:     namesOf(p.AlsoFrom),
 		Standby:      nameOf(p.Standby),
 		Depth:        p.Depth,
 		Children:     make([]Child, len(p.Children)),
@@ -217,4 +219,11 @@ func subtreeOf(t wire.Totals) Subtree {
 		MeanDepth: float64(t.Depths) / peers, MaxDepth: t.MaxDepth,
 		MeanLagS: t.LagSum.Seconds() / peers, MaxLagS: t.MaxLag.Seconds(),
 	}
+}
+
+func namesOf(ids []identity.ID) (names []string) {
+	for _, id := range ids {
+		names = append(names, nameOf(id))
+	}
+	return names
 }

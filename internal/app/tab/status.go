@@ -21,12 +21,16 @@ func (n *node) postStatus(now unit.Instant) {
 	for i, addr := range s.Keepers {
 		keepers[i] = addr.String()
 	}
+	alsoFrom := make([]any, len(s.AlsoFrom))
+	for i, id := range s.AlsoFrom {
+		alsoFrom[i] = nameOf(id)
+	}
 	var heap runtime.MemStats
 	runtime.ReadMemStats(&heap)
 	c := s.Counters
 	status := object{
 		"state": string(s.State), "lag_s": s.Lag.Seconds(), "wait_s": s.Wait.Seconds(), "unanswered_s": s.Unanswered.Seconds(),
-		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
+		"peer": nameOf(s.Peer), "parent": nameOf(s.Parent), "also_from": alsoFrom, "standby": nameOf(s.Standby), "depth": s.Depth, "children": children,
 		"subtree": object{"size": s.Subtree.Size}, "audience": s.Audience, "keepers": keepers,
 		"upload_mbps": s.Upload.InMbps(), "stream_mbps": s.Rate.InMbps(), "slots": s.Slots,
 		"counters": object{

@@ -157,7 +157,7 @@ func (m *monitor) alarm(now unit.Instant, t trouble) {
 	}
 	if t > slow {
 		m.u.node.Counters.Alarms++
-		if m.u.claim.newcomer() {
+		if m.u.claim.newcomer() && !m.u.shortfall.strained() {
 			m.u.asker.permitFailed(m.u.parent.last.ID)
 		}
 	}

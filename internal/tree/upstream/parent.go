@@ -14,8 +14,9 @@ import (
 // parent receives the stream and heartbeats, and reports back. A candidate that is on trial sends and gets the same.
 type parent struct {
 	u         *Upstream
-	link      *link           // nil while there is no parent
-	last      wire.Contact    // the present parent, or the one that was lost
+	link      *link        // nil while there is no parent
+	last      wire.Contact // the present parent, or the one that was lost
+	others    otherSenders
 	fallbacks local.OfferList // peers outside the parent's subtree
 }
 
@@ -54,6 +55,9 @@ func (p *parent) onData(now unit.Instant, l *link, d *wire.Data) {
 	}
 	u, store := p.u, p.u.node.Store
 	l.feed.fed, l.feed.head = true, d.Head
+	if l != p.link {
+		p.others.heard(now, l.Peer.ID)
+	}
 	raw := l.feed.Assemble(d)
 	if raw == nil {
 		p.reportStrain(now, l)
@@ -121,6 +125,9 @@ func (p *parent) onHeartbeat(now unit.Instant, l *link, m *wire.Heartbeat) {
 func (p *parent) replace(l *link) (old *link) {
 	old, p.link, p.last, l.Peer.Permit = p.link, l, l.Peer.Contact, wire.Permit{}
 	p.fallbacks.Clear()
+	if old != nil {
+		p.others.heard(old.HeardAt, old.Peer.ID)
+	}
 	return old
 }
 

@@ -15,17 +15,16 @@ const (
 	chokedLate = 2500 * time.Millisecond
 	// Earlier rests are forgotten once the line has carried the stream for recoveredAfter.
 	recoveredAfter = 30 * time.Second
-	// The first rest takes about firstRest, in case the viewer was mistaken.
-	firstRest = 8 * time.Second
-	// Each further one is twice as long, up to longestRest.
-	longestRest = 2 * time.Minute
 )
+
+// restLengths are those of the first rests, and the last is that of all later ones. The first is short, because the parent may have been at fault.
+var restLengths = [...]time.Duration{time.Second, 10 * time.Second, 2 * time.Minute}
 
 // rest takes a viewer whose line cannot carry the stream out of the tree, so that somebody else can have its slot. It tries again ever more seldom.
 type rest struct {
-	u       *Upstream
-	until   unit.Instant // zero unless the viewer rests
-	backoff unit.Backoff
+	u     *Upstream
+	until unit.Instant // zero unless the viewer rests
+	taken int          // rests so far
 	// returnsTo is Join, except after the first rest of a viewer that has played. That keeps its claim to a place once.
 	returnsTo wire.Intent
 }
@@ -42,10 +41,11 @@ func (r *rest) round(now unit.Instant) {
 		}
 	case u.parent.link != nil && r.due(now):
 		r.returnsTo = wire.Join
-		if u.player.Admitted() && r.backoff == 0 {
+		if u.player.Admitted() && r.taken == 0 {
 			r.returnsTo = wire.Rescue
 		}
-		r.until = now.Add(r.backoff.Next(u.node.Rand, firstRest, longestRest))
+		r.until = now.Add(unit.Jitter(u.node.Rand, restLengths[min(r.taken, len(restLengths)-1)]))
+		r.taken++
 		u.shortfall.gaveUp()
 		u.leave(now)
 		u.standby.end(now)
@@ -53,16 +53,21 @@ func (r *rest) round(now unit.Instant) {
 			u.node.Conns.Close(now, u.standby.link.Conn)
 		}
 	case u.shortfall.carried >= recoveredAfter:
-		r.backoff = 0
+		r.taken = 0
 	}
 }
 
 // due reports whether the viewer is to give its place up. One that has played has more to lose than a joiner,
-// so it waits until it is behind, and until a second sender has done no better than the first.
+// so it waits until it is behind, and until a second sender has done no better than the first. One that is only trying again needs little evidence.
 func (r *rest) due(now unit.Instant) bool {
 	line, player := &r.u.shortfall, r.u.player
-	if player.Admitted() && !line.tooSlow {
+	switch {
+	case player.Admitted() && !line.tooSlow:
 		return line.chokedAgain >= chokedFor && player.State() == playout.Behind
+	case !r.u.down.Children.OnlyHeld():
+		return false
+	case line.tooSlow:
+		return line.suspect()
 	}
 	return line.choked >= chokedFor && player.Lateness(now) > chokedLate
 }

@@ -177,7 +177,7 @@ func (s *search) retryDue(now unit.Instant) {
 			if a.granted != 0 {
 				u.finder.trialFailed(now, l)
 			}
-			if s.intent == wire.Join && u.asker.compared {
+			if s.intent == wire.Join && u.asker.compared && !u.shortfall.strained() {
 				u.asker.permitFailed(l.Peer.ID)
 			}
 			u.parent.fallbacks.Remove(l.Peer.ID)

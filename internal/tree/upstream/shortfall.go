@@ -74,7 +74,7 @@ func (s *shortfall) tally(now unit.Instant, span time.Duration) {
 	switch {
 	case s.enoughAt == now:
 		s.choked, s.chokedAgain, s.carried = 0, 0, s.carried+span
-	case s.got > 0 && s.queue > lane.StrainQueue || lane.Lossy(s.got, s.lost):
+	case s.full():
 		if s.choked < chokedFor {
 			s.chokedBy = s.last
 		} else if s.last != s.chokedBy {
@@ -85,6 +85,14 @@ func (s *shortfall) tally(now unit.Instant, span time.Duration) {
 	if s.carried > 2*tuning.LevelFor {
 		s.tooSlow = false
 	}
+}
+
+// strained reports whether there is any sign that the line is full. The viewer then reports no relay for failing it.
+func (s *shortfall) strained() bool { return s.tooSlow || s.choked > 0 || s.full() }
+
+// full reports whether all that has come in this interval has queued, or much has been lost.
+func (s *shortfall) full() bool {
+	return s.got > 0 && s.queue > lane.StrainQueue || lane.Lossy(s.got, s.lost)
 }
 
 // suspect reports whether the stream has been choked for more than one interval, which may be chance. A joiner does not start to play then.
