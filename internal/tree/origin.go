@@ -289,6 +289,9 @@ func (o *Origin) Status(now unit.Instant) Status {
 		s.Origin.DroppedChunks, s.Origin.Jumps = o.Slicer.Dropped, o.Slicer.Jumps
 	}
 	s.Origin.People, s.Audience = o.census.People(now), int(o.watching)
+	if people := s.Origin.People; people != nil {
+		s.Origin.Caveats = o.census.Caveats(now, *people)
+	}
 	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
 	s.Origin.Played = o.played
 	for _, child := range o.down.Children.Progress() {

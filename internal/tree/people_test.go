@@ -151,6 +151,9 @@ func TestAViewerWithAPlaceSaysWhyItCannotPlay(t *testing.T) {
 			}
 		})
 		w.expectPeople("while it cannot play", wire.People{Queued: 1})
+		if slow := w.origin().Status(w.now).Origin.Caveats.TooSlow; (slow == 1) != (want == upstream.ForDownload) {
+			t.Errorf("the viewer waits for %q, and the origin counts %d whose line is too slow", want, slow)
+		}
 	}
 }
 

@@ -24,6 +24,12 @@ const (
 	Archived Figure = "archived"
 )
 
+// Unheard is how many people the origin says it has lost touch with. The counts that it shows at the same time may be too low by that many.
+// It may include only people who have been there in the last unheardDelay.
+const Unheard Figure = "unheard"
+
+const unheardDelay = 20 * time.Second
+
 // NotKnown is the value of a figure that the origin says it does not know.
 const NotKnown = -1
 
@@ -126,7 +132,7 @@ func (cn Console) judge(r *report.Report, viewers []viewer) {
 	for _, origin := range cn.run.origins.peers {
 		cn.judgeOrigin(origin, r, viewers)
 	}
-	for _, name := range []Figure{Watching, Behind, Queue, Archived} {
+	for _, name := range []Figure{Watching, Behind, Queue, Unheard, Archived} {
 		switch f := r.Figures[string(name)]; {
 		case f.Wrong > 0 && !cn.run.scenario.FiguresOnlyReported:
 			cn.run.Violate(WrongFigure, 0, time.Duration(f.Worst.AtS*float64(time.Second)), "%s: %s", name, f)
@@ -142,6 +148,7 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 		Watching: cn.peopleIn(origin, viewers, []string{stateLive, stateIdle, stateEnded}),
 		Behind:   cn.peopleIn(origin, viewers, []string{stateBehind}),
 		Queue:    cn.peopleIn(origin, viewers, []string{stateQueued}, stateJoining),
+		Unheard:  cn.peopleIn(origin, viewers, nil, stateLive, stateIdle, stateEnded, stateBehind, stateQueued, stateJoining),
 		Archived: cn.archivedItems(origin),
 	}
 	var lying spans
@@ -156,13 +163,21 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 	}
 	notAlone := cn.run.origins.notAlone(origin)
 	for _, id := range cn.run.peers[origin] {
+		unheard, counted := peopleShown(cn.run.procs[id].readings)
 		for _, seen := range cn.run.procs[id].readings {
 			if seen.figure == StandingBy {
 				continue
 			}
 			recent := span{seen.at - figureDelay, seen.at + 1}
+			mayLack := unheard[seen.at]
+			switch {
+			case seen.figure == Archived:
+				mayLack = 0
+			case seen.figure == Unheard && seen.value > 0:
+				recent.from, seen.value = seen.at-unheardDelay, seen.value+counted[seen.at]
+			}
 			least, most := cn.during(truths[seen.figure], recent)
-			off := max(0, least-seen.value-slack(least), seen.value-most-slack(most))
+			off := max(0, least-seen.value-mayLack-slack(least), seen.value-most-slack(most))
 			switch {
 			case seen.value == NotKnown && outages[seen.figure].overlaps(recent):
 				continue
@@ -187,6 +202,20 @@ func (cn Console) judgeOrigin(origin PeerID, r *report.Report, viewers []viewer)
 			r.Figures[string(seen.figure)] = f
 		}
 	}
+}
+
+// peopleShown returns, for the time of each reading, how many people the origin called unheard and how many it counted.
+func peopleShown(readings []reading) (unheard, counted map[time.Duration]int) {
+	unheard, counted = map[time.Duration]int{}, map[time.Duration]int{}
+	for _, seen := range readings {
+		switch seen.figure {
+		case Unheard:
+			unheard[seen.at] = seen.value
+		case Watching, Behind, Queue:
+			counted[seen.at] += seen.value
+		}
+	}
+	return unheard, counted
 }
 
 func slack(count int) int { return max(1, int(figureShare*float64(count))) }

@@ -11,7 +11,7 @@ import (
 // figuresIn returns the figures that an origin's console shows for this answer of /status.
 func figuresIn(status []byte) map[check.Figure]int {
 	var s struct {
-		Origin  struct{ Watching, Behind, Queue int }
+		Origin  struct{ Watching, Behind, Queue, Unheard int }
 		Backup  *struct{ Acting bool }
 		Archive struct {
 			CaughtUp bool `json:"caught_up"`
@@ -32,5 +32,7 @@ func figuresIn(status []byte) map[check.Figure]int {
 	if a := s.Archive; a.CaughtUp {
 		archived = a.Origin.Chunks + a.Origin.Files
 	}
-	return map[check.Figure]int{check.Watching: s.Origin.Watching, check.Behind: s.Origin.Behind, check.Queue: s.Origin.Queue, check.Archived: archived}
+	return map[check.Figure]int{
+		check.Watching: s.Origin.Watching, check.Behind: s.Origin.Behind, check.Queue: s.Origin.Queue, check.Unheard: s.Origin.Unheard, check.Archived: archived,
+	}
 }

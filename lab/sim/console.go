@@ -22,7 +22,12 @@ func (p *process) readConsole() {
 		return
 	}
 	watching, behind, queue := check.NotKnown, check.NotKnown, check.NotKnown
-	if people := p.node.Status(p.now()).Origin.People; people != nil {
+	origin := p.node.Status(p.now()).Origin
+	if h.sim.Console != nil {
+		h.sim.Console(origin)
+	}
+	if people := origin.People; people != nil {
+		saw(check.Unheard, int(origin.Caveats.Unheard))
 		watching, behind, queue = int(people.Watching), int(people.Behind), int(people.Queued)
 	}
 	saw(check.Watching, watching)

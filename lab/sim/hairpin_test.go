@@ -1,10 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
-	"umbra/lab/knownbug"
+	"umbra/internal/tree"
 	"umbra/lab/scenario"
 )
 
@@ -24,13 +23,10 @@ func TestAClassThatCannotReachItselfLosesNothingAfterAdmission(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.Crowds[0].NoHairpin = noHairpin
-		r := play(t, s, Options{Workers: 1})
-		if noHairpin {
-			var seen error
-			if r.NeverPlayed > 0 {
-				seen = fmt.Errorf("%d of 8 never played", r.NeverPlayed)
-			}
-			knownbug.Open(t, "Viewers behind one router without hairpin cannot feed each other, so some may wait while the console counts their slots as spare.", seen)
+		var last tree.OriginStatus
+		r := play(t, s, Options{Workers: 1, Console: func(shown tree.OriginStatus) { last = shown }})
+		if int(last.Caveats.OutOfReach) != r.NeverPlayed {
+			t.Errorf("%d of 8 never played, and the console says that %d cannot reach its %d spare slots", r.NeverPlayed, last.Caveats.OutOfReach, last.Spare)
 		}
 		if r.LostAdmitted > 0 || (r.NeverPlayed > 0) != noHairpin || r.NeverPlayed > 6 {
 			r.WriteSummary(t.Output())

@@ -56,7 +56,14 @@ func TestFewLiarsCostViewersNothing(t *testing.T) {
 }
 
 func TestLongStallsMeetsAllItsLimits(t *testing.T) {
-	knownbug.Open(t, "When many viewers' Wi-Fi stalls for long, the console counts too few watching, and some lose seconds.", firstMiss(t, "long-stalls", 7))
+	skipUnderRace(t)
+	t.Parallel()
+	s := load(t, "long-stalls")
+	s.Seed = 7
+	if r := play(t, s, Options{Workers: 1}); r.ViolationCount > 0 || len(r.Missed) > 0 {
+		r.WriteSummary(t.Output())
+		t.Fail()
+	}
 }
 
 func TestWeakFirstMeetsAllItsLimits(t *testing.T) {

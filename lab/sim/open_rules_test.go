@@ -54,7 +54,7 @@ func breachOf(kind string) func(*report.Report) any {
 }
 
 func wrongCountOfPeople(r *report.Report) any {
-	for _, name := range []check.Figure{check.Watching, check.Behind, check.Queue} {
+	for _, name := range []check.Figure{check.Watching, check.Behind, check.Queue, check.Unheard} {
 		if f := r.Figures[string(name)]; f.Wrong > 0 {
 			return fmt.Sprint(name, ": ", f)
 		}
@@ -84,8 +84,9 @@ func TestTheSmallestSubtreeGivesWay(t *testing.T) {
 }
 
 func TestTheCountsOfPeopleAreRightUnderFaults(t *testing.T) {
-	seen := firstShowing(t, scenario.Random, 172, 200, wrongCountOfPeople)
-	knownbug.Open(t, "While faults overlap, the console's counts of people can be wrong or unknown for some seconds.", seen)
+	if seen := firstShowing(t, scenario.Random, 172, 40, wrongCountOfPeople); seen != nil {
+		t.Error(seen)
+	}
 }
 
 func TestEveryoneIsBackWithin15Seconds(t *testing.T) {

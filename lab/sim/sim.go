@@ -37,6 +37,8 @@ type Options struct {
 	// OnlyUDPIn names a crowd whose firewalls let in no TCP.
 	OnlyUDPIn string
 	Trace     *Trace
+	// Console, if not nil, is given each reading of the console of the origin that acts.
+	Console func(tree.OriginStatus)
 	// Progress, if not nil, is told of each simulated second.
 	Progress func(done time.Duration)
 }

@@ -10,6 +10,11 @@ type Audience struct {
 	Watching int `json:"watching"` // playing
 	Behind   int `json:"behind"`   // admitted, but behind or cut off
 	Queue    int `json:"queue"`    // waiting to be admitted
+	// Unheard were counted lately and are not now. Each of the three figures may be too low by that many, unless they have left.
+	Unheard int `json:"unheard"`
+	// These are parts of Queue, for whom the spare slots are of no use.
+	QueueTooSlow    int `json:"queue_too_slow"`
+	QueueOutOfReach int `json:"queue_out_of_reach"`
 
 	// LostShare is the share of the audience's seconds that were lost lately, in the queue or as gaps.
 	LostShare float64 `json:"lost_share"`
@@ -29,14 +34,15 @@ func audienceOf(origin tree.Status) *Audience {
 	if p == nil {
 		return nil
 	}
-	q := origin.Origin.Quality
+	q, c := origin.Origin.Quality, origin.Origin.Caveats
 	a := &Audience{
 		Watching: int(p.Watching), Behind: int(p.Behind), Queue: int(p.Queued),
+		Unheard: int(c.Unheard), QueueTooSlow: int(c.TooSlow), QueueOutOfReach: int(c.OutOfReach),
 		LostShare: q.Recent.LostShare(), GapShare: q.Recent.GapShare(), MeanLagS: q.MeanLag.Seconds(), MaxLagS: q.MaxLag.Seconds(),
 	}
-	if admitted := a.Watching + a.Behind; admitted+a.Queue > 0 && origin.Rate > 0 {
+	if admitted := a.Watching + a.Behind; admitted+a.Queue > a.QueueTooSlow && origin.Rate > 0 {
 		// One who is behind may have lost its place, as after a raise of the rate, so it does not prove that there is one.
-		a.Capacity = capacity.Live(admitted+a.Queue, a.Watching+origin.Origin.Spare, origin.Rate)
+		a.Capacity = capacity.Live(admitted+a.Queue-a.QueueTooSlow, a.Watching+origin.Origin.Spare, origin.Rate)
 	}
 	return a
 }

@@ -16,6 +16,12 @@ type Picture struct {
 	MaxLag time.Duration
 }
 
+// Stuck counts those of the queued who do not wait for room.
+type Stuck struct {
+	TooSlow    uint32 // their line cannot carry the stream
+	OutOfReach uint32 // there are free slots, and they have long failed to reach one
+}
+
 // LagStep is the unit in which a Picture's lags travel.
 const LagStep = 10 * time.Millisecond
 
@@ -24,6 +30,7 @@ type Tally struct {
 	Second uint32 // on the origin's clock
 	People
 	Picture
+	Stuck
 }
 
 func (m *Tally) code(c *coder) {
@@ -34,6 +41,8 @@ func (m *Tally) code(c *coder) {
 	u32(c, &m.Lost)
 	scaled(c, &m.LagSum, LagStep, 4)
 	scaled(c, &m.MaxLag, LagStep, 2)
+	u32(c, &m.TooSlow)
+	u32(c, &m.OutOfReach)
 }
 
 // MaxTallies bounds the tallies in a Count, and the batches in an Ask.

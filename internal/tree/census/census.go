@@ -44,12 +44,20 @@ func (ts *tallies) of(second uint32) *wire.Tally {
 // mostLagSum keeps a sum of lags far from overflow, whatever peers claim.
 const mostLagSum = math.MaxUint32 * wire.LagStep
 
+// tallyCounts is how many of a tally's fields count people or seconds.
+const tallyCounts = 6
+
+// counts returns those fields.
+func counts(t *wire.Tally) [tallyCounts]*uint32 {
+	return [...]*uint32{&t.Watching, &t.Behind, &t.Queued, &t.Lost, &t.TooSlow, &t.OutOfReach}
+}
+
 func (ts *tallies) add(t wire.Tally) {
 	sum := ts.of(t.Second)
-	sum.Watching = sum.Watching + min(t.Watching, wire.MaxCount-sum.Watching)
-	sum.Behind = sum.Behind + min(t.Behind, wire.MaxCount-sum.Behind)
-	sum.Queued = sum.Queued + min(t.Queued, wire.MaxCount-sum.Queued)
-	sum.Lost = sum.Lost + min(t.Lost, wire.MaxCount-sum.Lost)
+	more := counts(&t)
+	for i, count := range counts(sum) {
+		*count += min(*more[i], wire.MaxCount-*count)
+	}
 	sum.LagSum, sum.MaxLag = min(sum.LagSum+t.LagSum, mostLagSum), max(sum.MaxLag, t.MaxLag)
 }
 
@@ -77,8 +85,11 @@ func (l *Link) receive(now uint32, m *wire.Count, sum *tallies) {
 			continue
 		}
 		had := l.passed.of(t.Second)
-		t.Watching, t.Behind, t.Queued = raise(&had.Watching, t.Watching), raise(&had.Behind, t.Behind), raise(&had.Queued, t.Queued)
-		t.Lost, t.LagSum = raise(&had.Lost, t.Lost), raise(&had.LagSum, t.LagSum)
+		before := counts(had)
+		for i, count := range counts(&t) {
+			*count = raise(before[i], *count)
+		}
+		t.LagSum = raise(&had.LagSum, t.LagSum)
 		sum.add(t)
 	}
 }

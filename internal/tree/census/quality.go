@@ -47,6 +47,7 @@ type ledger struct {
 	next   uint32                  // the first second that is still open
 	onAir  [wire.MaxTallies]uint32 // the recent seconds in which there was a show to lose
 	closed [RecentSeconds]Seconds  // by the second's number
+	people [RecentSeconds]uint32   // all who were counted in them
 	total  Seconds
 }
 
@@ -56,10 +57,11 @@ func (t *Total) Settle(now unit.Instant, onAir bool) {
 	oldest := second - tuning.CountSeconds + 1
 	for l.next = max(l.next, oldest-RecentSeconds); l.next < oldest; l.next++ {
 		var closed Seconds
+		var people uint32
 		if second-l.next < wire.MaxTallies { // older ones have lost their place
-			closed = t.secondsOf(l.next)
+			closed, people = t.secondsOf(l.next), everybody(t.tallyOf(l.next).People)
 		}
-		l.closed[l.next%RecentSeconds] = closed
+		l.closed[l.next%RecentSeconds], l.people[l.next%RecentSeconds] = closed, people
 		l.total.add(closed)
 	}
 	if onAir {

@@ -37,6 +37,9 @@ func (r *Relay) CountPlaying(origin unit.Instant, self wire.People, picture wire
 	r.held.add(wire.Tally{Second: r.second, People: self, Picture: picture})
 }
 
+// CountStuck adds why the viewer is queued to the second in which it has counted itself.
+func (r *Relay) CountStuck(why wire.Stuck) { r.held.add(wire.Tally{Second: r.second, Stuck: why}) }
+
 // Receive takes a child's Count.
 func (r *Relay) Receive(from *Link, m *wire.Count) { from.receive(r.second, m, &r.held) }
 

@@ -80,8 +80,10 @@ func admitted(p wire.People) uint32 { return p.Watching + p.Behind }
 func (t *Total) tallyOf(second uint32) wire.Tally {
 	p := *t.fromTree.of(second)
 	if d := &t.direct[second%wire.MaxTallies]; d.second == second {
-		p.Watching, p.Behind, p.Queued = p.Watching+rounded(d.watching), p.Behind+rounded(d.behind), p.Queued+rounded(d.queued)
-		p.Lost, p.LagSum, p.MaxLag = p.Lost+rounded(d.lost), p.LagSum+time.Duration(min(d.lagSum, float64(mostLagSum))), max(p.MaxLag, d.maxLag)
+		for i, count := range counts(&p) {
+			*count += rounded(d.counts[i])
+		}
+		p.LagSum, p.MaxLag = p.LagSum+time.Duration(min(d.lagSum, float64(mostLagSum))), max(p.MaxLag, d.maxLag)
 	}
 	p.Watching, p.Behind = min(p.Watching, wire.MaxCount), min(p.Behind, wire.MaxCount)
 	return p
@@ -92,13 +94,13 @@ func rounded(count float64) uint32 { return uint32(math.Round(min(count, wire.Ma
 // batchSum adds up one second's batches. It remembers their IDs in a bitmap, so it takes some new
 // batches for repeats. It makes up for those by giving each counted batch more weight as the bitmap fills.
 type batchSum struct {
-	second                   uint32
-	seen                     [tuning.CountCells / 8]byte
-	filled                   int
-	large                    map[uint32]bool // the IDs of batches that count many people, each of which must be counted exactly
-	watching, behind, queued float64
-	lost, lagSum             float64
-	maxLag                   time.Duration
+	second uint32
+	seen   [tuning.CountCells / 8]byte
+	filled int
+	large  map[uint32]bool // the IDs of batches that count many people, each of which must be counted exactly
+	counts [tallyCounts]float64
+	lagSum float64
+	maxLag time.Duration
 }
 
 // maxLarge bounds the large batches of one second.
@@ -132,10 +134,9 @@ func (s *batchSum) add(b wire.Batch) {
 	if weight == 0 {
 		return
 	}
-	s.watching += weight * float64(b.Watching)
-	s.behind += weight * float64(b.Behind)
-	s.queued += weight * float64(b.Queued)
-	s.lost += weight * float64(b.Lost)
+	for i, count := range counts(&b.Tally) {
+		s.counts[i] += weight * float64(*count)
+	}
 	s.lagSum += weight * float64(b.LagSum)
 	s.maxLag = max(s.maxLag, b.MaxLag)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"umbra/internal/base/unit"
+	"umbra/internal/net/nat"
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree/census"
@@ -62,6 +63,25 @@ func (c *counter) countSelf(now, origin unit.Instant) {
 		c.untold -= picture.Lost
 	}
 	c.relay.CountPlaying(origin, self, picture)
+	if self.Queued > 0 {
+		c.relay.CountStuck(c.stuck(now))
+	}
+}
+
+// stuck returns what keeps a queued viewer out, if that is not the lack of room.
+func (c *counter) stuck(now unit.Instant) (why wire.Stuck) {
+	u, bulletin := c.u, &c.u.node.Bulletins.Newest
+	cause := u.WaitCause(now)
+	// The free slots do not suit its kind of network, or it has had a place on trial and no other viewer could connect to it.
+	unsuited := bulletin.Full.Has(nat.ClassOf(new(u.node.Conns.NAT.Self()))) || u.trial.doubtedUntil != 0
+	switch {
+	case cause == ForDownload:
+		why.TooSlow = 1
+	case now.Sub(u.asker.born) < playout.MaxLag:
+	case cause == ForConnection, cause == ForRoom && bulletin.Room > 0 && unsuited:
+		why.OutOfReach = 1
+	}
+	return why
 }
 
 func (c *counter) cutOff() bool { return c.u.parent.link == nil || c.u.monitor.trouble >= stuck }

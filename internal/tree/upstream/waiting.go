@@ -54,7 +54,7 @@ func (u *Upstream) WaitCause(now unit.Instant) WaitCause {
 		return ForRoom
 	case u.parent.link != nil && u.shortfall.suspect():
 		return ForDownload
-	case w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
+	case u.parent.link != nil && w.fedSince != 0 && now.Sub(w.fedSince) > tuning.BlameSourceAfter:
 		return ForSource
 	case w.outpacedAt != 0 && now.Sub(w.outpacedAt) < tuning.BlameDownloadFor:
 		return ForDownload

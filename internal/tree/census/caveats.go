@@ -1,0 +1,33 @@
+package census
+
+import (
+	"slices"
+
+	"umbra/internal/base/unit"
+	"umbra/internal/net/wire"
+	"umbra/internal/tuning"
+)
+
+// Caveats are what must be said beside the counts of people, so that they do not mislead.
+type Caveats struct {
+	// Unheard is how many fewer are counted than in some second of the last fifteen. They may have left, or their counts may have been lost.
+	Unheard uint32
+	// Stuck are those of the queue whom more room would not help.
+	wire.Stuck
+}
+
+// Caveats returns those of the figures that People has returned.
+func (t *Total) Caveats(now unit.Instant, shown wire.People) (c Caveats) {
+	most := slices.Max(t.ledger.people[:])
+	for second := secondOf(now.Add(-tuning.CountLife)); second <= secondOf(now); second++ {
+		tally := t.tallyOf(second)
+		most = max(most, everybody(tally.People))
+		c.TooSlow, c.OutOfReach = max(c.TooSlow, tally.TooSlow), max(c.OutOfReach, tally.OutOfReach)
+	}
+	c.TooSlow = min(c.TooSlow, shown.Queued)
+	c.OutOfReach = min(c.OutOfReach, shown.Queued-c.TooSlow)
+	c.Unheard = most - min(most, everybody(shown))
+	return c
+}
+
+func everybody(p wire.People) uint32 { return admitted(p) + p.Queued }

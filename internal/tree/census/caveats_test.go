@@ -1,0 +1,28 @@
+package census
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/net/wire"
+)
+
+func TestPeopleWhoseCountsStopComingAreUnheardForAWhile(t *testing.T) {
+	const all, left, quietFrom = 38, 32, 10
+	total, child := new(Total), new(Link)
+	for i := range 30 {
+		now, people := start.Add(time.Duration(i)*time.Second), wire.People{Watching: all}
+		if i >= quietFrom {
+			people.Watching = left
+		}
+		total.Settle(now, true)
+		total.Receive(now, child, &wire.Count{Tallies: []wire.Tally{{Second: secondOf(now), People: people}}})
+		shown, want := total.People(now), uint32(all)
+		if i >= quietFrom+14 {
+			want = left
+		}
+		if unheard := total.Caveats(now, *shown).Unheard; shown.Watching+unheard != want {
+			t.Errorf("after %d s, %d are watching and %d unheard", i, shown.Watching, unheard)
+		}
+	}
+}
