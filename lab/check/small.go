@@ -111,6 +111,19 @@ func (t *track) parentAt(at time.Duration) ProcID {
 	return NoProc
 }
 
+// forgetOvertaken drops each chunk that was played after a newer one, and so brought the viewer no nearer to live.
+func (t *track) forgetOvertaken() {
+	newer := forever
+	for i := range slices.Backward(t.lags) {
+		index := t.firstIndex + i
+		if at := Due(index) + t.lag(index); t.lags[i] != 0 && at <= newer {
+			newer = at
+		} else {
+			t.lags[i] = 0
+		}
+	}
+}
+
 // judgeSmallReports holds the states of the small picture against the truth.
 func (v viewer) judgeSmallReports() {
 	if v.small == nil {
@@ -119,6 +132,7 @@ func (v viewer) judgeSmallReports() {
 	// Once the viewer has left the small picture, the full one's reports speak for it, and they are judged by themselves.
 	onFull := spans{}.add(v.admitted, forever)
 	v.process = v.inEitherPicture()
+	v.forgetOvertaken()
 	v.judgeStates(v.behindBy(liveLimit), union(spans{{-forever, v.admitted}}, onFull.minus(v.inState(stateLive))))
 }
 

@@ -79,6 +79,15 @@ func TestThePromisesAreCheckedOnTheSmallPicture(t *testing.T) {
 		{"behind, said in time", "", func(r run) { r.smallOutage(27, 42) }},
 		{"behind, said late", SilentBehind, func(r run) { r.smallOutage(28.1, 42) }},
 		{"behind, taken back late", StaleReport, func(r run) { r.smallOutage(27, 45.1) }},
+		{"a late full chunk after a newer small one", "", func(r run) {
+			p := r.watcher(19)
+			r.state(p, 27, stateBehind)
+			r.playSmall(p, 40, 40)
+			r.smallState(p, 42, stateLive)
+			r.gap(p, 20, 38)
+			r.state(p, 42.5, stateLive)
+			r.play(p, 39, 56, 3.5)
+		}},
 		{"up and down", "", func(r run) { r.playSmall(r.upAndDown(), 40, 58) }},
 		{"a second dropped on the way down", SilentSkip, func(r run) { r.playSmall(r.upAndDown(), 41, 58) }},
 		{"down to a picture that is called live and never comes", SilentBehind, func(r run) { r.upAndDown() }},

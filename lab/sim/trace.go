@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/chunk"
 	"umbra/lab/check"
 	"umbra/lab/netmodel"
 )
@@ -62,16 +63,20 @@ func prune(v any) (empty bool) {
 }
 
 func (p *process) traceObservation(o check.Observation) {
+	picture := ""
+	if o.Picture == chunk.Small {
+		picture = "SMALL "
+	}
 	switch o.Kind {
 	case check.SawState:
-		p.trace("STATE %s", o.State)
+		p.trace("%sSTATE %s", picture, o.State)
 	case check.SawBreach, check.SawViolation:
 		p.trace("BREACH %s: %s", o.Rule, o.State)
 	case check.SawGap:
-		p.trace("GAP %d to %d", o.Seq, o.To)
+		p.trace("%sGAP %d to %d", picture, o.Seq, o.To)
 	case check.SawChunk:
 		lag := p.host.now - check.Due(o.Index)
-		p.trace("PLAY %d, the source's chunk %d, lag %.3f s", o.Seq, o.Index, lag.Seconds())
+		p.trace("%sPLAY %d, the source's chunk %d, lag %.3f s", picture, o.Seq, o.Index, lag.Seconds())
 	}
 }
 
