@@ -26,7 +26,7 @@ The keeper's own port may be forwarded all the same. So it counts as unreachable
 Those are worse than the bug, since they strike keepers that are set up as the manual says. A next attempt should confirm that a witness can call back at all,
 keep silent only in the background, and let fetchers try holders that do not count.
 
-**Test.** TestAStrangerReachesTheLastHolderWithNobodyToIntroduceIt, which is expected to fail.
+**Test.** Such a keeper is now called unproven: TestHoldersThatNoStrangerHasReachedAreCalledUnproven.
 
 ## A hostile keeper's own bytes
 

@@ -51,6 +51,7 @@ func (p *picked) printCopies(deep bool) error {
 		LeastCopies int    `json:"least_copies"`
 		AtRisk      int    `json:"at_risk"`     // on one or two hosts
 		Unavailable int    `json:"unavailable"` // on none that answers
+		Unproven    int    `json:"unproven"`    // on three hosts, of which fewer are known to let strangers in
 	}{Event: "summary", Items: len(p.items), Bytes: p.totalBytes()}
 	for i, it := range p.items {
 		copies, holders := census.Copies(best[i])
@@ -61,6 +62,8 @@ func (p *picked) printCopies(deep bool) error {
 			summary.Unavailable++
 		} else if copies < archive.Quorum {
 			summary.AtRisk++
+		} else if !census.Proven(best[i]) {
+			summary.Unproven++
 		}
 		p.flags.print(p.cmd, struct {
 			itemRow
@@ -73,5 +76,9 @@ func (p *picked) printCopies(deep bool) error {
 	}
 	p.flags.print(p.cmd, summary, "%s, %s: %d on fewer than %d hosts, %d on none that answers",
 		count(summary.Items, "item"), byteSize(summary.Bytes), summary.AtRisk+summary.Unavailable, archive.Quorum, summary.Unavailable)
+	if summary.Unproven > 0 && !p.flags.json {
+		fmt.Fprintf(p.cmd.OutOrStdout(), "For %s, fewer than %d of the hosts have been reached by a stranger yet. Whether the others can serve with no other peer up is unknown.\n",
+			count(summary.Unproven, "item"), archive.Quorum)
+	}
 	return nil
 }

@@ -38,6 +38,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"time"
 
@@ -77,6 +78,8 @@ type Config struct {
 	TCP  rpc.TCP
 	Key  ed25519.PrivateKey
 	Link invite.Link
+	// Strangers, if set, returns addresses that have reached the socket since the last call, and that it had never written to.
+	Strangers func() []netip.Addr
 	// KeepBytes is a peer's pledge. With none it only browses.
 	KeepBytes int64
 	// FilesBeside is how many small files the data folder has outside the archive. They count towards the pledge.

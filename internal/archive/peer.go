@@ -125,7 +125,7 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 		node.FS = p.drive.On(drive.Guard(node.FS, sameFolder))
 		return keeper.Open(ctx, keeper.Config{
 			Config: node, Pledge: &p.pledge, Drive: &p.drive, Spare: p.cfg.Spare, AlwaysOn: p.cfg.alwaysOn(),
-			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside,
+			BlockBytes: cmp.Or(p.cfg.BlockBytes, folderIn(p.cfg.Dir).BlockBytes()), FilesBeside: p.cfg.FilesBeside, Strangers: p.cfg.Strangers,
 		})
 	})
 	if k == nil {

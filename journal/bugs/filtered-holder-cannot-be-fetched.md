@@ -14,6 +14,6 @@ An introducer names only the address that the client's handshake has proved, and
 
 **Still open.** It needs the origin or any one other keeper, whether or not that holds the file. With none, nobody can tell the keeper that a client is there.
 
-**Tests.** TestAStrangerIsIntroducedToAHolderWhoseRouterFiltersByAddress. TestAStrangerReachesTheLastHolderWithNobodyToIntroduceIt is expected to fail.
+**Tests.** TestAStrangerIsIntroducedToAHolderWhoseRouterFiltersByAddress. Such a keeper is now called unproven: TestHoldersThatNoStrangerHasReachedAreCalledUnproven.
 
 **Cost.** Up to four small calls for each dial that is slow or fails. A peer passes on at most 20 a second.

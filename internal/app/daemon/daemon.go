@@ -150,6 +150,7 @@ func (d *Daemon) ArchiveConfig() archive.Config {
 	return archive.Config{
 		Dir: d.Dir.Path, Transport: d.Socket.QUIC(), TCP: d.Socket, Key: d.Key.Private(), Link: d.Link, Health: d.Health, Log: d.Log,
 		Fresh:       d.FreshKey,
+		Strangers:   d.Socket.TakeStrangers,
 		FilesBeside: smallFiles,
 		CheckDir:    d.Dir.Check,
 		Conduct:     d.Hooks.Conduct,

@@ -55,7 +55,7 @@ func (f *Fetcher) Count(ctx context.Context, items []catalogue.Item, deep bool) 
 		group.Try(func() error {
 			keeper := &placement.Keeper{Key: contact.Key, Addr: contact.Addr}
 			if known := records[contact.Key]; known != nil {
-				keeper.OtherAddr = known.InOtherFamily(contact.Addr.Addr())
+				keeper.OtherAddr, keeper.Proven = known.InOtherFamily(contact.Addr.Addr()), known.Proven
 			}
 			for batch := range slices.Chunk(ids, rpc.MaxShelves) {
 				reply, err := askHolder(ctx, f.Endpoint, rpc.Held, contact, batch)
@@ -117,6 +117,11 @@ func (c CopyCount) Copies(item catalogue.Item) (hosts int, holders []*placement.
 		}
 	}
 	return hosts, holders
+}
+
+// Proven reports whether each of the item's shelves is on three hosts that strangers are known to reach unaided.
+func (c CopyCount) Proven(item catalogue.Item) bool {
+	return !slices.ContainsFunc(item.Entry.Shelves, func(s catalogue.Shelf) bool { return !placement.ProvenQuorum(c[s.ID]) })
 }
 
 // ConfirmFetchable fails unless each item can be fetched now. For each shelf a holder must have just read a

@@ -32,6 +32,7 @@ type self struct {
 	addr               netip.AddrPort
 	otherAddr          netip.AddrPort
 	open, tested       bool
+	proof              openProof
 	firstPledged, woke time.Duration // in node time; firstPledged is negative after a restart
 
 	record  *membership.Record
@@ -91,6 +92,7 @@ func (k *Keeper) publish(urgent bool) {
 		Addr: s.addr, OtherAddr: s.otherAddr, Machine: k.Machine, Open: s.open && !k.emptied(), Viewing: k.viewing(),
 		Quota: k.pledge.Quota.Load(), Spare: int64(min(max(k.spare(), 0), 1e6) * 1e6), Tenure: now - s.firstPledged, Uptime: now - s.woke,
 	}
+	me.Proven = s.proof.holdsAt(k.Node, s.addr, s.open)
 	if k.accepting() == nil && k.Freshness.Synced() {
 		_, me.Free = k.store.Usage()
 	}
@@ -103,7 +105,7 @@ func (k *Keeper) publish(urgent bool) {
 	if old := s.record; old != nil && (known == nil || known.Version <= old.Version) {
 		age, pace := now-s.signed, k.Ticks(membership.PublishTicks(old.Count()))
 		switch {
-		case me.Addr != old.Addr, me.OtherAddr != old.OtherAddr, me.Open != old.Open, me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
+		case me.Addr != old.Addr, me.OtherAddr != old.OtherAddr, me.Open != old.Open, me.Proven != old.Proven, me.Viewing != old.Viewing, me.Quota != old.Quota, (me.Free == 0) != (old.Free == 0):
 		case changes != s.changes && (urgent || age >= pace):
 		case age >= 2*pace && (me.Spare > 2*old.Spare || 2*me.Spare < old.Spare || me.Free/2 > old.Free):
 		case age >= min(max(10*pace, me.Tenure/8), maxRecordAge):

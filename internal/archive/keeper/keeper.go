@@ -6,6 +6,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,9 @@ const (
 // Config adds a pledge to what every gossiping peer needs.
 type Config struct {
 	membership.Config
-	Pledge *Pledge
+	// Strangers is that of archive.Config.
+	Strangers func() []netip.Addr
+	Pledge    *Pledge
 	// Drive, if set, tells when FS hangs.
 	Drive *disk.Watch
 	// Spare gives the Mbps that the stream leaves over, or 0 if that is unknown.
@@ -132,6 +135,7 @@ func Open(ctx context.Context, cfg Config) (*Keeper, error) {
 	k.uploader = upload.NewUploader(k.Endpoint, nil, backoffTicks*cfg.Tick)
 	k.fetcher = &client.Fetcher{Endpoint: k.Endpoint, Index: k.Node, Local: k.store, Background: true}
 	k.self.restore(k.Node, cfg.AlwaysOn)
+	k.self.proof.restore(k.Node, cfg.Strangers)
 	serve(k)
 	k.failWhileHung()
 	return k, nil

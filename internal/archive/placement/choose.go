@@ -19,9 +19,11 @@ const (
 // returns nil if there is none. Keepers with more room are likelier, so that disks fill evenly. So are
 // those with more upload, because a holder must pass its copy on. share, if not nil, gives the fraction of
 // a keeper's upload that this shelf would get; zero excludes the keeper.
+// Until three of the taken are Proven, one that is goes before all that are not.
 func Choose(candidates, taken []*Keeper, size int64, rng *rand.Rand, share func(*Keeper) float64) *Keeper {
 	var best *Keeper
 	var bestDraw float64
+	wantProven := !ProvenQuorum(taken)
 	for _, k := range candidates {
 		part := 1.0
 		if share != nil {
@@ -32,7 +34,11 @@ func Choose(candidates, taken []*Keeper, size int64, rng *rand.Rand, share func(
 		}
 		// Taking the smallest of these exponential draws picks each keeper in proportion to its weight.
 		draw := rng.ExpFloat64() / weight(k, part)
-		if (best == nil || draw < bestDraw) && !OnHostOf(k, taken) {
+		better := best == nil || draw < bestDraw
+		if wantProven && best != nil && k.Proven != best.Proven {
+			better = k.Proven
+		}
+		if better && !OnHostOf(k, taken) {
 			best, bestDraw = k, draw
 		}
 	}

@@ -7,6 +7,7 @@ import (
 )
 
 // A Keeper is encoded as the list of its fields, which is what saved rosters have. One with an OtherAddr is a pair of that list and the address.
+// One that is Proven has that as a third part.
 type (
 	keeperFields Keeper
 	keeperPair   struct {
@@ -14,20 +15,34 @@ type (
 		Fields    *keeperFields
 		OtherAddr netip.AddrPort
 	}
+	keeperTriple struct {
+		_         struct{} `cbor:",toarray"`
+		Fields    *keeperFields
+		OtherAddr netip.AddrPort
+		Proven    bool
+	}
 )
 
 // MarshalCBOR encodes the keeper.
 func (k *Keeper) MarshalCBOR() ([]byte, error) {
+	if k.Proven {
+		return codec.Encode(keeperTriple{Fields: (*keeperFields)(k), OtherAddr: k.OtherAddr, Proven: true}), nil
+	}
 	if k.OtherAddr.IsValid() {
 		return codec.Encode(keeperPair{Fields: (*keeperFields)(k), OtherAddr: k.OtherAddr}), nil
 	}
 	return codec.Encode((*keeperFields)(k)), nil
 }
 
-// UnmarshalCBOR reads either form.
+// UnmarshalCBOR reads each form.
 func (k *Keeper) UnmarshalCBOR(data []byte) error {
 	*k = Keeper{}
 	if codec.Decode(data, (*keeperFields)(k)) == nil {
+		return nil
+	}
+	triple := keeperTriple{Fields: (*keeperFields)(k)}
+	if codec.Decode(data, &triple) == nil {
+		k.OtherAddr, k.Proven = triple.OtherAddr, triple.Proven
 		return nil
 	}
 	pair := keeperPair{Fields: (*keeperFields)(k)}

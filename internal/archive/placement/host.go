@@ -34,6 +34,8 @@ type Keeper struct {
 
 	// OtherAddr is where peers see it in the other address family, if it has both. The port is zero unless a stranger can reach it there.
 	OtherAddr netip.AddrPort `cbor:"-" json:",omitzero"`
+	// Proven says that an address which the keeper had never written to has reached it. Otherwise a fetcher may need another peer to introduce it.
+	Proven bool `cbor:"-" json:",omitzero"`
 }
 
 // OpenInBoth reports whether a peer that has no route to Addr may call the keeper at OtherAddr.
@@ -125,6 +127,11 @@ func CountHosts(keepers []*Keeper, most int) int {
 		}
 	}
 	return len(hosts)
+}
+
+// ProvenQuorum reports whether three of the keepers' hosts are Proven.
+func ProvenQuorum(keepers []*Keeper) bool {
+	return CountHosts(Only(keepers, func(k *Keeper) bool { return k.Proven }), Quorum) == Quorum
 }
 
 // Only returns the keepers that pass a test, and leaves its argument alone.

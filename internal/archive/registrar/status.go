@@ -40,6 +40,8 @@ type Status struct {
 	// OldestAnswer is how many seconds ago, at most, each keeper that AtRisk counts was known to be up.
 	OldestAnswer int64         `json:"oldest_answer_s"`
 	heardAt      time.Duration // the same in node time
+	// Unproven is the other shelves, if fewer than three of their hosts are known to let strangers in.
+	Unproven int `json:"unproven"`
 	// AtRiskShelves names the worst of them.
 	AtRiskShelves []Risk `json:"at_risk_shelves,omitempty"`
 	PledgedBytes  int64  `json:"pledged_bytes"`
@@ -133,6 +135,8 @@ func (r *Registrar) takeSurvey(answers map[rpc.Contact]bool) (s Status, surveyed
 		hosts := len(apart)
 		if hosts < placement.Quorum {
 			s.AtRisk, byHosts[hosts] = s.AtRisk+1, append(byHosts[hosts], ids[i])
+		} else if !placement.ProvenQuorum(placement.Only(claimants, counted)) {
+			s.Unproven++
 		}
 		if hosts < ampleHosts {
 			for _, k := range apart {

@@ -36,6 +36,7 @@ func (s *Socket) Queue(path Path, size int) []byte {
 		}
 		t = &s.outbox.trains[s.outbox.used]
 		s.outbox.used++
+		s.strangers.noteWrite(path.Remote.Addr())
 		*t = train{path: path, segment: size, data: t.data[:0]}
 	}
 	start := len(t.data)
@@ -81,6 +82,7 @@ func (s *Socket) sendSingly(t *train) {
 // Write sends one datagram at once. Unlike Queue, it is safe for concurrent use.
 func (s *Socket) Write(path Path, data []byte) {
 	s.count(data, len(data))
+	s.strangers.noteWrite(path.Remote.Addr())
 	_ = s.write(path, data) // a refused datagram is lost like any other
 }
 

@@ -18,12 +18,13 @@ import (
 // Serve fills, and writes straight to the socket once the limiter allows.
 // Having ReadBatch and WriteMsgUDP keeps quic-go on its batched, segmented path.
 type quicConn struct {
-	traffic atomic.Int64 // bytes sent, with their headers
-	conn    udpConn
-	nat64   *nat64.Translator
-	inbox   *inbox
-	limiter *limiter
-	inUse   atomic.Bool // until it is, QUIC datagrams are dropped and not queued
+	traffic   atomic.Int64 // bytes sent, with their headers
+	conn      udpConn
+	nat64     *nat64.Translator
+	strangers *strangers
+	inbox     *inbox
+	limiter   *limiter
+	inUse     atomic.Bool // until it is, QUIC datagrams are dropped and not queued
 }
 
 // udpConn is the part of net.UDPConn that quicConn uses.
@@ -38,7 +39,7 @@ type udpConn interface {
 var _ quic.OOBCapablePacketConn = (*quicConn)(nil)
 
 func newQUICConn(conn *net.UDPConn, translator *nat64.Translator) *quicConn {
-	return &quicConn{conn: conn, nat64: translator, inbox: newInbox(), limiter: newLimiter()}
+	return &quicConn{conn: conn, nat64: translator, strangers: new(strangers), inbox: newInbox(), limiter: newLimiter()}
 }
 
 func (c *quicConn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
@@ -63,6 +64,7 @@ func (c *quicConn) ReadFrom(b []byte) (int, net.Addr, error) {
 func (c *quicConn) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, err error) {
 	segment := cmp.Or(readControl(oob).segment, len(b), 1)
 	to := unmap(addr.AddrPort())
+	c.strangers.noteWrite(to.Addr())
 	if translated := c.nat64.Out(to); translated != to {
 		addr = net.UDPAddrFromAddrPort(translated)
 	}

@@ -47,11 +47,12 @@ type ancillary struct {
 // Socket is safe for concurrent use, except for Queue, Flush and SendFailure,
 // which the caller must serialise.
 type Socket struct {
-	conn    *net.UDPConn
-	system  *system
-	closed  atomic.Bool
-	traffic atomic.Int64 // all but what QUIC sends
-	nat64   nat64.Translator
+	conn      *net.UDPConn
+	system    *system
+	closed    atomic.Bool
+	traffic   atomic.Int64 // all but what QUIC sends
+	nat64     nat64.Translator
+	strangers *strangers
 
 	received []Datagram // owned by Serve
 	outbox   outbox     // owned by the caller of Queue and Flush
@@ -79,6 +80,7 @@ func Listen(addr string) (*Socket, error) {
 		return nil, fmt.Errorf("set up UDP on %s: %w", addr, err)
 	}
 	s.shared = newQUICConn(s.conn, &s.nat64)
+	s.strangers = s.shared.strangers
 	s.quic = &quic.Transport{Conn: s.shared}
 	return s, nil
 }
@@ -119,6 +121,7 @@ func (s *Socket) Serve(handle func([]Datagram)) error {
 func (s *Socket) demux(from netip.AddrPort, data []byte, about ancillary) {
 	segment, from := cmp.Or(about.segment, len(data)), s.nat64.In(from)
 	s.count(data, segment)
+	s.strangers.noteRead(from.Addr())
 	for len(data) > 0 {
 		end := min(segment, len(data))
 		if data[0]&quicBit == 0 {
