@@ -27,7 +27,6 @@ type process struct {
 	carrier     *carrier         // nil for a program on UDP
 	overhead    int32            // bytes that carriers have added, and that the node has yet to be charged
 	wake        time.Duration
-	busyUntil   time.Duration // with the datagrams that have arrived
 	readAt      time.Duration // when an origin's figures are next read
 	epoch       unit.Instant  // what its clock reads at the first chunk
 	parent      identity.ID   // as the checker was last told
@@ -38,11 +37,14 @@ type process struct {
 	stream streamSecond
 	watch  invariant.Watch
 
-	isOrigin, traced, paused, quitting bool
+	isOrigin, traced, paused, quitting, starved bool
 
 	identity   identity.ID
 	disk       *disk
 	handshakes gate.Browsers
+	// What waits for a slow processor, and its bytes.
+	unread      []unread
+	unreadBytes int
 	// What has come for a paused process, and the bytes that its sockets hold.
 	backlog      []func()
 	backlogBytes int
@@ -73,14 +75,45 @@ func (p *process) after(wait time.Duration, act func()) {
 
 // receive keeps a packet in the socket until the processor has got through those before it.
 func (p *process) receive(packet *wire.Packet, size int) {
-	each, now := p.host.sim.DatagramTime, p.host.now
-	if each == 0 || p.isOrigin {
+	switch {
+	case len(p.unread) == 0 && p.datagramTime() == 0:
 		p.read(packet, size)
-	} else if p.busyUntil-now < socketBuffer/wire.MaxDatagram*each {
-		kept := *packet
-		p.busyUntil = max(p.busyUntil, now) + each*time.Duration(packet.Datagrams())
-		p.after(p.busyUntil-now, func() { p.read(&kept, size) })
+	case p.unreadBytes+size <= socketBuffer:
+		p.unread, p.unreadBytes = append(p.unread, unread{*packet, size}), p.unreadBytes+size
+		if len(p.unread) == 1 {
+			p.readSlowly()
+		}
 	}
+}
+
+// unread is a packet in the socket.
+type unread struct {
+	wire.Packet
+	size int
+}
+
+// readSlowly reads the packets in the socket one after another.
+func (p *process) readSlowly() {
+	first := p.unread[0]
+	p.after(p.datagramTime()*time.Duration(first.Datagrams()), func() {
+		p.unread, p.unreadBytes = p.unread[1:], p.unreadBytes-first.size
+		if len(p.unread) > 0 {
+			p.readSlowly()
+		}
+		p.read(&first.Packet, first.size)
+	})
+}
+
+// datagramTime returns how long the processor takes over each datagram that arrives. A starved one gets through half of the stream's.
+func (p *process) datagramTime() time.Duration {
+	s := p.host.sim
+	switch {
+	case p.starved:
+		return 2 * unit.Mbps.Times(s.scenario.Stream.Mbps).Time(wire.MaxDatagram)
+	case p.isOrigin:
+		return 0
+	}
+	return s.DatagramTime
 }
 
 func (p *process) read(packet *wire.Packet, size int) {

@@ -76,12 +76,7 @@ func (w *world) processOf(id identity.ID) check.ProcID {
 	return w.holders[makerOf(id)]
 }
 
-func (s *simulation) Refuses(feature string) error {
-	if scenario.Action(feature) == scenario.Starve {
-		return errors.New("only real processes can be short of processor time")
-	}
-	return nil
-}
+func (s *simulation) Refuses(string) error { return nil }
 
 func (s *simulation) host(id check.HostID) *host {
 	shard, place := s.locate(id)
@@ -194,7 +189,10 @@ func (s *simulation) Pause(spec director.Process, on bool) {
 
 func (s *simulation) Alter(spec director.Process) {
 	origin := s.originAddress()
-	s.onProcess(spec, func(p *process) { p.alter(spec.Traits, origin) })
+	s.onProcess(spec, func(p *process) {
+		p.starved = spec.Starved
+		p.alter(spec.Traits, origin)
+	})
 }
 
 func (s *simulation) Partition(id int, hosts []check.HostID) {
