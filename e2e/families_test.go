@@ -83,17 +83,13 @@ func TestAFileIsFetchedFromAnotherAddressFamilyThoughARetiredHolderAnswers(t *te
 func TestKeepersWithBothAddressFamiliesServeBothWithoutTheOrigin(t *testing.T) {
 	t.Parallel()
 	origin, _, fetch := inBothFamilies(t, ":0")
-	eventually(t, "the link to name the keepers", func() bool {
+	eventually(t, "the link to name each keeper in both families", func() bool {
 		link, _ := invite.Parse(origin.keeping().Link)
-		return len(link.Keepers) == 3
+		return len(link.Keepers) == 6
 	})
 	link := origin.keeping().Link
 	origin.kill()
-	overIPv4, overIPv6 := fetch(link, anyPort), fetch(link, anyIPv6Port)
-	if overIPv4 != nil && overIPv6 != nil {
-		t.Fatal(overIPv4, overIPv6)
-	}
-	knownbug.Open(t, "While the origin is off, somebody who has only IPv4, or only IPv6, cannot use a link that names only the other kind of address.", errors.Join(overIPv4, overIPv6))
+	must(t, errors.Join(fetch(link, anyPort), fetch(link, anyIPv6Port)))
 }
 
 func TestOneKeepersIPv6AddressLeadsToAllWithoutTheOrigin(t *testing.T) {

@@ -110,15 +110,6 @@ func (o *Origin) Unshown(c *chunk.Chunk) { o.feed.Unshown(c) }
 // Played takes the verified header of the newest slice of an earlier run that a viewer has. It never blocks.
 func (o *Origin) Played(h chunk.SliceHeader) { o.feed.Played(h) }
 
-// NoteViewers takes the addresses of viewers that are connected. It never blocks.
-func (o *Origin) NoteViewers(addrs []netip.Addr) {
-	if r := o.registrar.Load(); r != nil {
-		for _, addr := range addrs {
-			r.Network.NotePeer(addr)
-		}
-	}
-}
-
 // SetActing says whether the origin acts, or stands by for another. It never blocks.
 func (o *Origin) SetActing(acting bool) {
 	o.dutyMu.Lock()

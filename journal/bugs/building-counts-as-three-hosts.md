@@ -11,6 +11,6 @@ because a rehearsal on a home network has those too. Keepers at first went on co
 
 The console then said nothing of those keepers. Its `unreachable` was always 0, since it was counted among the keepers that can be reached. It is now counted from the whole roster.
 
-**Tests.** TestAPrivateAddressIsNoHostOnceTheLinkIsUsedFromTheInternet and TestOnlyThreeReachableHostsMakeAChunkArchived.
+**Tests.** TestAPrivateAddressIsNoHostIfTheLinkMayBeUsedFromTheInternet and TestOnlyThreeReachableHostsMakeAChunkArchived.
 
 **Cost.** Such a broadcast needs three keepers outside the building. Until the first peer comes from outside after each start, a name cannot be told from one that is used only inside, and keepers there still count.

@@ -40,10 +40,9 @@ func (o *origin) openAccounts() *accounts {
 	return a
 }
 
-// look also passes on what viewers show: how far an earlier run got, and whether the link is used from the internet.
+// look also passes on how far viewers show that an earlier run got.
 func (a *accounts) look(_ context.Context, p peer.Status) {
 	a.keep.Played(p.Origin.Played)
-	a.keep.NoteViewers(p.Origin.ChildAddrs)
 	a.onAir, a.dropped = !director.StandsBy(p) && !a.source.ended() && !a.source.posted.Load(), p.Origin.DroppedChunks
 	a.waiting = a.source.countLostAtEnd()
 	a.count()

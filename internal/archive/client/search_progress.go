@@ -19,8 +19,10 @@ type answerer struct {
 	key identity.Key
 }
 
-// apart reports whether two peers can confirm each other. One keeper may have an address in each family.
-func (a answerer) apart(b answerer) bool { return a.key != b.key && !sameHost(a.Addr, b.Addr) }
+// apart reports whether two peers can confirm each other. One keeper may have an address in each family, and show another key at each.
+func (a answerer) apart(b answerer) bool {
+	return a.key != b.key && a.Addr.Addr().Is4() == b.Addr.Addr().Is4() && !sameHost(a.Addr, b.Addr)
+}
 
 // progress is how far a search has read each keeper. That a page has all the matches up to some place is only the keeper's
 // word. So others are read from where two hosts have got to, and what one leaves out comes from the next.

@@ -62,9 +62,6 @@ func (r *Registrar) callRoll(ctx context.Context) {
 				ctx, cancel := task.WithTimeout(ctx, rpc.HandshakeTimeout)
 				defer cancel()
 				_, err := rpc.Held.Call(ctx, r.ackEndpoint, to, nil)
-				if err == nil {
-					r.Network.NotePeer(to.Addr.Addr())
-				}
 				r.rollCall.ended(to, err == nil || errors.Is(err, rpc.ErrBusy))
 			})
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,16 +28,16 @@ type Network struct {
 	OfOrigin bool
 
 	link     invite.Link
+	named    bool // the link gives an origin by a name that the internet may know
 	resolved atomic.Pointer[resolved]
 	acting   atomic.Pointer[netip.AddrPort] // where an origin last answered
-	outside  atomic.Bool                    // a peer at a public address has found the origin by a name in the link
 }
 
 type resolved struct{ origins, keepers []netip.AddrPort }
 
 // NewNetwork knows no address until Resolve.
 func NewNetwork(link invite.Link) *Network {
-	n := &Network{link: link}
+	n := &Network{link: link, named: slices.ContainsFunc(link.Origins, isInternetName)}
 	n.resolved.Store(new(resolved))
 	return n
 }
@@ -148,37 +149,47 @@ func (n *Network) Counts(addr netip.AddrPort) bool {
 	})
 }
 
-// IsPublic reports whether the link is known to be used from the internet, although it may lead to a private address too.
+// IsPublic reports whether the link may be used from the internet, although it may lead to a private address too.
+// A name can lead to one inside the origin's building, and to a public one outside it.
 // A public IPv6 address shows nothing, since every computer of a home network has one.
 func (n *Network) IsPublic() bool {
-	return n.outside.Load() || slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return isPublic4(origin.Addr()) })
+	return n.named || slices.ContainsFunc(n.resolved.Load().origins, func(origin netip.AddrPort) bool { return isPublic4(origin.Addr()) })
 }
 
-// NotePeer takes the proven address of a viewer or keeper. A name can lead to a private address inside the origin's
-// building and to a public one outside it, and only such a peer shows that.
-func (n *Network) NotePeer(addr netip.Addr) {
-	isName := func(a invite.Address) bool { _, err := netip.ParseAddr(a.Host); return err != nil }
-	if isPublic4(addr) && slices.ContainsFunc(n.link.Origins, isName) {
-		n.outside.Store(true)
-	}
+// localDomains never resolve on the internet.
+var localDomains = []string{".local", ".localhost", ".localdomain", ".home.arpa", ".internal", ".lan"}
+
+func isInternetName(a invite.Address) bool {
+	_, isIP := a.IP()
+	name := strings.ToLower(strings.TrimSuffix(a.Host, "."))
+	return !isIP && strings.Contains(name, ".") && !slices.ContainsFunc(localDomains, func(domain string) bool { return strings.HasSuffix(name, domain) })
 }
 
 func isPublic4(addr netip.Addr) bool { return addr.Unmap().Is4() && wire.ScopeOf(addr) == wire.Public }
 
-// linkKeepers is the most keepers in a link: enough that some will last, and few enough for a QR code.
+// linkKeepers is the most addresses of one family in a link: enough that some will last, and few enough for a QR code.
 const linkKeepers = 16
 
-// Link returns an archive link that names the first keepers, one to a host.
+// Link returns an archive link that names the first keepers, one to a host. Those that are open in both address
+// families are there twice, since the link's user may have only one.
 func (n *Network) Link(keepers []*placement.Keeper) invite.Link {
 	link := invite.Link{Key: n.link.Key, Origins: n.link.Origins}
-	for _, k := range placement.Distinct(keepers[:min(len(keepers), 4*linkKeepers)]) {
-		link.Keepers = append(link.Keepers, invite.AddressOf(k.Addr))
-	}
-	for _, known := range n.link.Keepers {
-		if !slices.Contains(link.Keepers, known) {
-			link.Keepers = append(link.Keepers, known)
+	inFamily := map[bool]int{} // by whether it is IPv6
+	add := func(a invite.Address) {
+		ip, _ := a.IP()
+		if inFamily[ip.Is6()] < linkKeepers && !slices.Contains(link.Keepers, a) {
+			link.Keepers = append(link.Keepers, a)
+			inFamily[ip.Is6()]++
 		}
 	}
-	link.Keepers = link.Keepers[:min(len(link.Keepers), linkKeepers)]
+	for _, k := range placement.Distinct(keepers[:min(len(keepers), 4*linkKeepers)]) {
+		add(invite.AddressOf(k.Addr))
+		if k.OpenInBoth() {
+			add(invite.AddressOf(k.OtherAddr))
+		}
+	}
+	for _, known := range n.link.Keepers {
+		add(known)
+	}
 	return link
 }
