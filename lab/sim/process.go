@@ -79,7 +79,7 @@ func (p *process) receive(packet *wire.Packet, size int) {
 	case len(p.unread) == 0 && p.datagramTime() == 0:
 		p.read(packet, size)
 	case p.unreadBytes+size <= socketBuffer:
-		p.unread, p.unreadBytes = append(p.unread, unread{*packet, size}), p.unreadBytes+size
+		p.unread, p.unreadBytes = append(p.unread, unread{*packet, size, p.host.now}), p.unreadBytes+size
 		if len(p.unread) == 1 {
 			p.readSlowly()
 		}
@@ -90,6 +90,7 @@ func (p *process) receive(packet *wire.Packet, size int) {
 type unread struct {
 	wire.Packet
 	size int
+	came time.Duration
 }
 
 // readSlowly reads the packets in the socket one after another.
@@ -100,6 +101,7 @@ func (p *process) readSlowly() {
 		if len(p.unread) > 0 {
 			p.readSlowly()
 		}
+		first.Waited = p.host.now - first.came
 		p.read(&first.Packet, first.size)
 	})
 }

@@ -255,10 +255,11 @@ func (p *Peer) receive(batch []socket.Datagram) {
 	for _, d := range batch {
 		var waited time.Duration
 		if d.Arrived != 0 {
-			waited = min(max(time.Duration(t.UnixNano()-d.Arrived), 0), maxBackdate)
+			waited = max(time.Duration(t.UnixNano()-d.Arrived), 0)
 		}
-		p.now = max(p.now, now.Add(-waited))
+		p.now = max(p.now, now.Add(-min(waited, maxBackdate)))
 		p.endpoint.Receive(t, d, func(packet *wire.Packet) {
+			packet.Waited = waited
 			if p.filter == nil || !p.filter.Receive(p.now, packet) {
 				p.node.Receive(p.now, packet)
 			}

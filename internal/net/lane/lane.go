@@ -18,6 +18,9 @@ const baseWindow = 45 * time.Second
 // On a path with a round trip of over longPath, a lost request or repair costs so much time that each is sent once more.
 const longPath = 200 * time.Millisecond
 
+// A peer counts as short of processor time for busyFor after a datagram has waited in its socket for StrainQueue.
+const busyFor = time.Second
+
 // Lane is one end's record of the datagrams in both directions.
 type Lane struct {
 	// RTT is the smoothed round trip.
@@ -40,6 +43,7 @@ type Lane struct {
 	least     int32 // since the last feedback
 	newest    int32
 	echo      uint32
+	busyUntil unit.Instant
 }
 
 func micros(t unit.Instant) uint32 { return uint32(t / 1000) }
@@ -60,6 +64,9 @@ func (l *Lane) WornOut() bool { return l.next > math.MaxInt32 }
 // Arrived takes an incoming encrypted packet. It returns the numbers that were
 // skipped to reach it, and whether it was itself skipped earlier.
 func (l *Lane) Arrived(now unit.Instant, p *wire.Packet) (skipped wire.Range, late bool) {
+	if p.Waited > StrainQueue {
+		l.busyUntil = now.Add(busyFor)
+	}
 	late = p.Num < l.expect
 	queue, lost := l.aboveBase(l.timeArrival(now, p.Sent)), l.losses.lost
 	l.uneven.note(now, p.Sent, queue, late)
@@ -118,6 +125,9 @@ func (l *Lane) NewestQueue() time.Duration {
 	return l.aboveBase(l.newest)
 }
 
+// Busy reports whether this end has lately been slow to read its datagrams. Their delay then says nothing of the path or the other end.
+func (l *Lane) Busy(now unit.Instant) bool { return now < l.busyUntil }
+
 // Counts returns how many incoming datagrams have come and have been lost so far.
 func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.losses.lost }
 
@@ -125,7 +135,7 @@ func (l *Lane) Counts() (got, lost uint32) { return l.seen.Got, l.losses.lost }
 func (l *Lane) Feedback(now unit.Instant) wire.Feedback {
 	f := l.seen
 	f.Lost, f.Queue, f.Echo = l.losses.lost, l.Queue(), l.echo+micros(now)-micros(l.HeardAt)
-	f.At, l.least = micros(now), math.MaxInt32
+	f.At, f.Busy, l.least = micros(now), l.Busy(now), math.MaxInt32
 	return f
 }
 

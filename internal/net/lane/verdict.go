@@ -138,7 +138,7 @@ func (u *Uplink) look(now unit.Instant, all iter.Seq[*Path], parentQueue time.Du
 	u.delivered = 0
 	for p := range all {
 		heard, u.delivered = heard+1, u.delivered+p.delivered
-		if p.Strained(now) {
+		if p.Strained(now) && !p.last.Busy {
 			strained++
 		}
 		says := p.testifies(now, stream)
@@ -169,13 +169,13 @@ const (
 	calm
 )
 
-// testifies returns what the path says of the uplink. A child that has found its own downlink full says nothing about that. Nor does one
+// testifies returns what the path says of the uplink. A child that has found its own downlink or processor full says nothing about that. Nor does one
 // that is catching up, which can fill a downlink too, or one whose queue stands still, as behind a download in its own home.
 func (p *Path) testifies(now unit.Instant, stream unit.Rate) testimony {
 	switch {
 	case !p.Strained(now):
 		return calm
-	case !p.overloaded || p.narrow || p.arriving() >= stream.Times(keepsPace):
+	case !p.overloaded || p.narrow || p.last.Busy || p.arriving() >= stream.Times(keepsPace):
 		return abstains
 	case p.wideEnough:
 		return sureWitness

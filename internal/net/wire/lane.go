@@ -49,6 +49,8 @@ type Feedback struct {
 	Wide     bool // a SizeTest has come
 	// At is the sender's clock, in microseconds; it wraps. Rates are taken by it, because feedback may be held up on its way.
 	At uint32
+	// Busy says that the sender is short of processor time, so the delay and loss may be in its own socket.
+	Busy bool
 }
 
 func (m *Feedback) code(c *coder) {
@@ -61,6 +63,7 @@ func (m *Feedback) code(c *coder) {
 		u8(c, &m.Crowding)
 		c.flag(&m.Wide)
 		u32(c, &m.At)
+		c.flag(&m.Busy)
 	})
 }
 

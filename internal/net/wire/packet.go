@@ -15,6 +15,7 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"umbra/internal/net/identity"
 	"umbra/internal/stream/chunk"
@@ -61,6 +62,8 @@ type Packet struct {
 	Num uint32
 	// Sent is the time since the sender's first sealed datagram, in microseconds and whole steps of SentStep. It wraps.
 	Sent uint32
+	// Waited is how long a received packet lay in the socket, if the driver knows. It is not on the wire.
+	Waited time.Duration
 	// Msg is the message. If it is nil, the packet carries Data.
 	Msg  Message
 	Data Data

@@ -11,6 +11,7 @@ import (
 type Rounds struct {
 	earliest                     time.Duration
 	last, next, wake, drainUntil unit.Instant
+	heldUntil                    unit.Instant // the next round waits until then for the input to be read
 }
 
 // NewRounds returns a schedule whose first round is at first. Hurry keeps rounds at least earliest apart.
@@ -28,8 +29,11 @@ func (r *Rounds) Hurry(now unit.Instant) { r.next = min(r.next, max(now, r.last.
 func (r *Rounds) Wake(now unit.Instant) (due bool) {
 	if now.Sub(r.wake) > tuning.StallAfter {
 		r.drainUntil = now.Add(tuning.DrainFor)
+		if r.heldUntil <= r.next { // a node that is always late must still have its rounds
+			r.heldUntil = r.drainUntil
+		}
 	}
-	return now >= r.next && now >= r.drainUntil
+	return now >= max(r.next, r.heldUntil)
 }
 
 // Stalled reports whether what the node reads now may have waited while it did not run.
@@ -50,7 +54,7 @@ func (r *Rounds) Finished(now unit.Instant, untilNext time.Duration) {
 
 // Sleep ends a call of the node. It returns when to call it next, given when its other work is due.
 func (r *Rounds) Sleep(work unit.Instant) unit.Instant {
-	r.wake = min(work, max(r.next, r.drainUntil))
+	r.wake = min(work, max(r.next, r.heldUntil))
 	return r.wake
 }
 

@@ -13,6 +13,13 @@ import (
 	"umbra/internal/tuning"
 )
 
+const (
+	// A late viewer whose parent still delivers may ask vainAtOnce peers that have nothing newer.
+	vainAtOnce = 4
+	// After that it asks one such peer in each vainEvery.
+	vainEvery = 2 * time.Second
+)
+
 // finder is the search for a parent. A new parent is always delivering before the old one is let go.
 type finder struct {
 	search
@@ -22,6 +29,7 @@ type finder struct {
 	roomAt     unit.Instant // when the node next offers to make room
 	restUntil  unit.Instant // the node does not climb before this
 	pauseUntil unit.Instant // no trial starts before this, unless the node is cut off
+	vainUntil  unit.Instant // each request that was in vain puts this off by vainEvery
 	avoided    local.Blocklist
 }
 
@@ -220,6 +228,9 @@ func (f *finder) answered(now unit.Instant, l *link, m *wire.Reply) {
 	switch {
 	case m.Answer != wire.Granted:
 		u.node.Counters.Refusals++
+		if m.Answer == wire.Stale && u.monitor.trouble == slow {
+			f.askedInVain(now)
+		}
 		f.outpaced = f.outpaced || m.Answer == wire.Full
 		if m.Answer == wire.Stale && u.monitor.trouble == starved {
 			f.clearQueue() // others have nothing newer either, so the break is further up
@@ -267,6 +278,13 @@ func (f *finder) pauseOnSlowLine(now unit.Instant) {
 	if f.u.shortfall.proven() {
 		f.pauseUntil = now.Add(tuning.SlowLinePause)
 	}
+}
+
+// askedInVain slows the search of a late viewer that finds others no less late. Otherwise, when all
+// are late, they would spend on each other's requests the time and upload that they need to catch up.
+func (f *finder) askedInVain(now unit.Instant) {
+	f.vainUntil = max(f.vainUntil, now).Add(vainEvery)
+	f.pauseUntil = max(f.pauseUntil, f.vainUntil.Add(-vainAtOnce*vainEvery))
 }
 
 // cutOff reports whether the parent has stopped delivering, or is about to.

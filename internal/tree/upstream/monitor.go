@@ -81,6 +81,9 @@ func (m *monitor) diagnose(now unit.Instant, l *link) (trouble, unit.Instant) {
 	switch {
 	case now >= silentAt:
 		return silent, unit.Never
+	case l.Busy(now): // another parent would be no faster, and the search would take more of the processor
+		m.owedSince = 0
+		return healthy, silentAt
 	case now >= stuckAt:
 		return stuck, silentAt
 	case now >= starvedAt:

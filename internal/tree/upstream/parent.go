@@ -42,7 +42,7 @@ func (p *parent) onHead(now unit.Instant, l *link, head chunk.Pos) {
 
 // reportStrain tells the sender at once of delay or loss. A slice that has just come must be stored first, or the report would show it as lost.
 func (p *parent) reportStrain(now unit.Instant, l *link) {
-	if got, lost := l.Counts(); now.Sub(l.feed.reportedAt) >= tuning.ReportGap &&
+	if got, lost := l.Counts(); now.Sub(l.feed.reportedAt) >= tuning.ReportGap && !l.Busy(now) &&
 		(l.Queue() > lane.StrainQueue || lane.Lossy(got-l.feed.got, lost-l.feed.lost)) {
 		p.report(now, l, nil)
 	}

@@ -1,0 +1,49 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"umbra/internal/base/unit"
+)
+
+// server is a relay on a fast line, with an endless queue.
+type server struct {
+	Uplink
+	children, sentAway int
+}
+
+// work runs it for 30 s, in which its own work and each child take the given shares of its time.
+func (s *server) work(own, each float64) {
+	const slot, span, joinersInSpan = 2 * unit.Mbps, 250 * ms, 50
+	for i := range 30 * time.Second / span {
+		busy := min(1, (own+each*float64(s.children))*(0.85+0.1*float64(i%4)))
+		s.Worked(Work{Busy: time.Duration(busy * float64(span)), Span: span, Booked: slot * unit.Rate(s.children), Least: 64 * slot})
+		slots := int(s.Capacity() / slot)
+		s.sentAway += max(0, s.children-slots)
+		s.children = min(s.children+joinersInSpan, slots)
+	}
+}
+
+func TestTheProcessorBoundsTheCapacity(t *testing.T) {
+	var s server
+	s.Declare(4000 * unit.Mbps)
+	for _, step := range []struct {
+		name        string
+		own, each   float64
+		least, most int
+		sendsAway   bool
+	}{
+		{"a core that could just feed 1,000", 0.01, 1.0 / 1000, 500, 750, false},
+		{"children that cost a fifth more", 0.01, 1.2 / 1000, 500, 750, false},
+		{"a core that is three times as slow", 0.01, 3.0 / 1000, 150, 300, true},
+		{"other work that takes all the time", 1, 1.0 / 1000, 64, 64, true},
+		{"a fast core", 0.01, 1.0 / 20_000, 2000, 2000, false},
+	} {
+		s.sentAway = 0
+		s.work(step.own, step.each)
+		if s.children < step.least || s.children > step.most || s.sentAway > 0 != step.sendsAway {
+			t.Errorf("with %s, it feeds %d and has sent %d away", step.name, s.children, s.sentAway)
+		}
+	}
+}
