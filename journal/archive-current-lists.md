@@ -27,6 +27,7 @@ That doubt is now a field of the checkpoint, so keepers pass it on when the orig
 ## Decisions within it
 
 - **`ls` and `get` still exit with 0 on a dated list** that has what was asked for. Otherwise every command would fail for good on an archive whose operator never closed it.
+- **An origin that restarts before it has any keeper** confirms no list until its operator vouches for it once. Its disk could be a snapshot, which looks like the disk itself. Its lists are dated meanwhile, so they can still be fetched.
 - **Closing is permanent.** A keeper that has the last checkpoint may never hear anything later, so a reopening would bring the bug back.
 - **WebDAV gets 503, and pages of links do not.** A peer cannot tell `rclone sync` from `rclone copy`. We considered adding a folder that always fails, since rclone deletes nothing after an error. It would still overwrite a correction.
   wget deletes nothing, and sends its file's date, so the peer refuses just the downloads that would go back in time. `rclone sync --http-url`, which the manual rules out, is protected only by the next point.

@@ -46,7 +46,9 @@ func newArchiveExport() *cobra.Command {
 				p.items, first, last = want.cut(p.items, clocks)
 				var notes []chain.Note
 				p.items, notes = chain.Part(p.items, clocks, order)
-				if len(p.items) == 0 {
+				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {
+					return p.coverage.NoSuch("span of the stream")
+				} else if len(p.items) == 0 {
 					return errors.New("the archive has none of the stream in that span")
 				}
 				doubt := p.reportNotes(notes, orderChosen)

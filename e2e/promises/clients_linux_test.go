@@ -222,7 +222,7 @@ func (w *world) fetchWithin(ctx context.Context, silence time.Duration, link str
 	})
 	for _, item := range expected {
 		if !slices.ContainsFunc(fetches, func(f fetch) bool { return f.item == item }) {
-			fetches = append(fetches, fetch{span: during, item: item, coverage: said, unknown: strings.Contains(failures[item], "has no such item"), failure: fmt.Sprintf("%q; get %v ended with: %v", failures[item], args, err)})
+			fetches = append(fetches, fetch{span: during, item: item, coverage: said, unknown: strings.Contains(failures[item], "no such item"), failure: fmt.Sprintf("%q; get %v ended with: %v", failures[item], args, err)})
 		}
 	}
 	w.write(func(time.Duration) { w.fetches = append(w.fetches, fetches...) })

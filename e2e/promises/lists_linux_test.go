@@ -127,7 +127,8 @@ func (w *world) download(ctx context.Context, p *peer, c claim, from int) {
 	case served && (err == nil || !bytes.HasPrefix(want, body)):
 		f.sha256 = fmt.Sprintf("%d other bytes, from the page of %s", len(body), p.name)
 	default:
-		f.unknown, f.failure = status == http.StatusNotFound, fmt.Sprintf("the page of %s gave status %d and %d bytes: %v", p.name, status, len(body), err)
+		f.unknown = status == http.StatusNotFound || bytes.Contains(body, []byte("no such file"))
+		f.failure = fmt.Sprintf("the page of %s gave status %d and %d bytes: %v", p.name, status, len(body), err)
 		if f.unknown {
 			f.coverage, f.failure = w.readSpans(body), fmt.Sprintf("the page of %s said %q", p.name, body)
 		}

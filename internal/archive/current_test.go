@@ -182,3 +182,20 @@ func TestAFolderThatWasOnlyMovedGivesCurrentListsOnceTheOperatorSaysSo(t *testin
 		s.origin.start()
 	}
 }
+
+func TestASnapshotFromBeforeTheKeepersGivesNoListToSyncWith(t *testing.T) {
+	s := newSwarm(t, 0)
+	old := s.stopAndCopyOrigin()
+	must(t, os.RemoveAll(filepath.Join(old, archive.Folder, "seal"))) // so nothing shows that it is a copy
+	s.origin.start()
+	s.island(func() {
+		s.origin.stop()
+		s.origin.cfg.Dir = old
+	})
+	for _, page := range []http.Handler{s.origin.origin.Handler(), s.keepers[3].peer.Handler()} {
+		s.await("what is listed can be copied", func() bool { return s.request(page, frameFolder).Code == http.StatusOK })
+		if reply := s.syncList(page); reply.Code != http.StatusServiceUnavailable {
+			t.Errorf("a sync gets %d: %s", reply.Code, reply.Body)
+		}
+	}
+}

@@ -41,8 +41,8 @@ func TestAMirrorServesANameThatHasMoreVersionsThanAPage(t *testing.T) {
 	s.await("every version is listed", func() bool {
 		return len(link.FindAllString(s.request(page, folder).Body.String(), -1)) == len(entries)
 	})
-	s.addKeeper(nil) // a restarted origin calls nothing absent until it has heard from one
-	s.await("the list is current", func() bool { return s.request(page, folder+"other").Code == http.StatusNotFound })
+	// An origin that has restarted with no keeper calls nothing absent by itself.
+	s.await("the origin takes the operator's word", func() bool { return archive.VouchAtOrigin(t.Context(), s.origin.cfg.Dir) == nil })
 	oldest := sha256.Sum256([]byte("0"))
 	for name, want := range map[string]int{"status": http.StatusOK, fmt.Sprintf("status.~%x~", oldest[:4]): http.StatusOK, "status.~00000000~": http.StatusNotFound} {
 		reply := httptest.NewRecorder()

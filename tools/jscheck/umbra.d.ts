@@ -164,6 +164,7 @@ interface ArchiveAtOrigin {
   at_risk_shelves?: ShelfAtRisk[];
   free_bytes: number;
   refused_bytes: number;
+  oldest_answer_s: number;
   takers: { hosts: number };
 }
 
@@ -214,6 +215,7 @@ interface Listing {
   total: number;
   bytes: number;
   may_be_short: boolean;
+  current: boolean;
   coverage: string;
   telescopes: string[];
 }

@@ -92,7 +92,9 @@ func (r *Registrar) mayHaveOldDisk() bool { return r.recovering.Load() || r.disk
 
 // DiskUnconfirmed reports whether the origin acts, has had time to hear its keepers, and may still lack what a later disk had.
 func (r *Registrar) DiskUnconfirmed() bool {
-	return (r.Recovering() || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
+	totals := r.Catalogue.Totals()
+	unwitnessed := r.grantsHeld.Load() && totals.Items > totals.Chunks // with no file there is nothing to mirror
+	return (r.Recovering() || unwitnessed || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 
 // authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.

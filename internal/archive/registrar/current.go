@@ -13,9 +13,10 @@ import (
 // It reads them once a tick, and a reading that waits for a silent keeper takes another.
 const coveredTicks = 3
 
-// isCurrent reports whether the catalogue has all that any run of either origin has archived.
+// isCurrent reports whether the catalogue has all that any run of either origin has archived. A disk that knew no keeper
+// has nobody to ask whether it is a snapshot, so its lists wait for the operator, as its earlier grants do.
 func (r *Registrar) isCurrent() bool {
-	return !r.recovering.Load() && !r.diskCheck.isPending() && r.unknownAfter() == 0 && r.checkpointer.coversNow()
+	return !r.mayHaveOldDisk() && !r.grantsHeld.Load() && r.unknownAfter() == 0 && r.checkpointer.coversNow()
 }
 
 // unknownAfter is that of this run's checkpoints. A run that began on an empty disk knows no more than the runs that it has heard of.

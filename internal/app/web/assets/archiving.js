@@ -3,12 +3,18 @@
 import { fill, find, make, say, show, write } from "./dom.js";
 import { bytes, count, plural, utc } from "./format.js";
 
+/** The origin hears from up to 128 keepers within this many seconds, so an answer of that age counts as the present. */
+const RECENT_ANSWER_S = 10;
+
 /** The seconds of the show that are not in the archive and never will be. @param {ArchiveAtOrigin} origin */
 const missing = (origin) => (origin.chunks_lost ?? 0) + origin.chunks_dropped;
 
 /** @param {ArchiveAtOrigin} origin */
 const unknown = ({ losses_unknown: times }) =>
   times ? ` It is not known how much was lost at ${plural(times, "sudden stop")} of an origin or of an encoder's connection.` : "";
+
+/** @param {number} age of the keepers' oldest answer, in seconds */
+const noRisk = (age) => age > RECENT_ANSWER_S ? `Nothing was at risk when the keepers were last heard, up to ${count(age)} s ago.` : "Nothing is at risk.";
 
 /** The card's verdict, for each archive.origin.state. @type {Record<ArchiveAtOrigin["state"], (origin: ArchiveAtOrigin) => [string, Tone]>} */
 const VERDICTS = {
@@ -19,7 +25,7 @@ const VERDICTS = {
   "waiting": () => ["Part of the show is only on the origin, and waits for keepers.", "degraded"],
   "lost": (origin) => [`${plural(missing(origin), "second")} of the show could not be archived.${unknown(origin)}`, "critical"],
   "catching-up": () => ["The origin is still comparing its list with the keepers', so the totals may be too low.", "plain"],
-  "safe": (origin) => [`Nothing is at risk.${unknown(origin)}`, origin.losses_unknown ? "plain" : "good"],
+  "safe": (origin) => [`${noRisk(origin.oldest_answer_s)}${unknown(origin)}`, origin.losses_unknown ? "plain" : "good"],
 };
 
 /** @param {ShelfAtRisk} shelf */

@@ -1,6 +1,6 @@
 // The archive's page: the raw frames as a list, under the replay.
 
-import { messageOf, request, send } from "./api.js";
+import { messageOf, Refusal, request, send } from "./api.js";
 import { fill, find, make, say, show, write } from "./dom.js";
 import { currentFilters, fetchCommand, offerTelescopes, readFiltersFromAddress, SHELL, writeFiltersToAddress } from "./filters.js";
 import { bytes, count, plural, utc, withUtcTimes } from "./format.js";
@@ -50,7 +50,7 @@ function row(item) {
 }
 
 /** @param {Listing} listing @param {URLSearchParams} filters */
-function showListing({ items, total, bytes: size, telescopes, may_be_short, coverage }, filters) {
+function showListing({ items, total, bytes: size, telescopes, may_be_short, current, coverage }, filters) {
   offerTelescopes(telescopes);
   shownItems = items;
   fill("files", items.map(row));
@@ -59,7 +59,8 @@ function showListing({ items, total, bytes: size, telescopes, may_be_short, cove
   show({ table: items.length > 0, previous: paged, next: paged });
   previous.disabled = offset === 0;
   next.disabled = offset + PAGE_SIZE >= total;
-  const none = String(filters) ? "No file matches." : "No telescope has added a file yet.";
+  const absent = String(filters) ? "No file matches." : "No telescope has added a file yet.";
+  const none = current ? absent : "The keepers in reach list no such file. Whether others do is unknown.";
   const found = paged ? `${count(offset + 1)} to ${count(offset + items.length)} of ${count(total)} files` : total ? plural(total, "file") : none;
   if (may_be_short) say("found", total ? `${found}. Too few keepers answer to tell whether there are more.` : "Too few keepers answer to tell whether there are any.", "notice");
   else say("found", found, "plain");
@@ -137,9 +138,12 @@ async function download(href, name) {
     status.remove();
   } catch (error) {
     const why = messageOf(error).replace(/\.?(\n[^]*)?$/, "");
+    // A file that was withdrawn, or that the archive does not have, will not come back by itself.
+    const advice = error instanceof Refusal && error.status < 500 ? [] : ["Try again later."];
+    const words = [`${name} could not be downloaded: ${why}.`, ...advice].join(" ");
     const close = make("button", {}, "Close");
     close.addEventListener("click", () => fill("downloads", []));
-    find("downloads", HTMLElement).replaceChildren(mark(`${name} could not be downloaded: ${why}. Try again later.`, "critical"), close);
+    find("downloads", HTMLElement).replaceChildren(mark(words, "critical"), close);
   }
 }
 

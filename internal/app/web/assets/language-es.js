@@ -312,6 +312,7 @@ export const sentences = {
   "The origin confirms that the list is current.": "El origen confirma que la lista está al día.",
   "The archive is closed, and this list is complete.": "El archivo está cerrado, y esta lista está completa.",
   "The keepers in reach list no such file.": "Los custodios accesibles no tienen ningún fichero así en su lista.",
+  "The keepers in reach list nothing of the show.": "Los custodios accesibles no tienen nada de la emisión en su lista.",
   "Whether others do is unknown.": "No se sabe si otros lo tienen.",
   "No checkpoint of the origin covers this list, so it is unknown whether the archive has more.": "Ningún punto de control del origen cubre esta lista, así que no se sabe si el archivo tiene más.",
   "Spans overlap, and each covers one origin only: two ran on one key, or a clock was set back.": "Los periodos se solapan, y cada uno cubre un solo origen: hubo dos con la misma clave, o se atrasó un reloj.",

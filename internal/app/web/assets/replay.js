@@ -26,6 +26,7 @@ const ONE_RETRY = { maxNumRetry: 1, retryDelayMs: 1000, maxRetryDelayMs: 1000 };
 const FOR_THE_LIST = { timeoutMs: 3600000 };
 
 const NOTHING_YET = "Nothing of the show has been archived yet.";
+const NOTHING_IN_REACH = "The keepers in reach list nothing of the show. Whether others do is unknown.";
 const AT_THE_END = "This is all that has been archived. If more comes, the replay goes on.";
 
 const video = find("picture", HTMLVideoElement);
@@ -67,14 +68,14 @@ const pause = (/** @type {number} */ ms) => new Promise((later) => setTimeout(la
 async function findShow() {
   try {
     /** @type {Listing} */
-    const { items: [first], total, may_be_short, coverage } = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
+    const { items: [first], total, may_be_short, current, coverage } = await request("/archive/items?stream=1&limit=1", FOR_THE_LIST);
     if (first) {
       firstMs = Date.parse(first.time);
       const doubt = may_be_short ? "Too few keepers answer to tell whether there is more." : "";
       write({ "show-detail": `About ${roughly(total)}, from ${utc(first.time)} UTC. ${doubt}`.trim(), "show-as-of": withUtcTimes(coverage) });
       return reachedMs ? play() : show({ play: true });
     }
-    write({ "show-detail": NOTHING_YET });
+    write({ "show-detail": current ? NOTHING_YET : NOTHING_IN_REACH });
   } catch (error) {
     write({ "show-detail": messageOf(error) });
   }
@@ -127,10 +128,10 @@ async function play() {
   cover("Asking the keepers…", false);
   const url = playlistAddress();
   try {
-    /** @type {{chunks: number, unavailable: number, coverage: string}} */
-    const { chunks, unavailable, coverage } = await request("/archive/show", FOR_THE_LIST);
+    /** @type {{chunks: number, unavailable: number, current: boolean, coverage: string}} */
+    const { chunks, unavailable, current, coverage } = await request("/archive/show", FOR_THE_LIST);
     write({ "show-as-of": withUtcTimes(coverage) });
-    if (!chunks && !unavailable) throw new Error(NOTHING_YET);
+    if (!chunks && !unavailable) throw new Error(current ? NOTHING_YET : NOTHING_IN_REACH);
     if (unavailable === chunks) throw new Error("No computer that keeps the show answers. Try again later.");
     leftOut = unavailable;
     if (unavailable) say("left-out", `The replay skips ${plural(unavailable, "second")}, because no computer that keeps that part answers now.`, "degraded");
