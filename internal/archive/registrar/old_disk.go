@@ -203,7 +203,9 @@ func (r *Registrar) countStayed(ctx context.Context) int {
 	for i, k := range asked {
 		calls.Go(func() {
 			// A tick allows for the roster's time being in whole seconds, and for the call.
-			if span, err := rpc.Gossiping.Call(ctx, r.Endpoint, rpc.To(k), rpc.None{}); err == nil && span+r.Tick >= r.Now()-c.latest {
+			// It must not let in a keeper that came after this start, which is node time zero.
+			span, err := rpc.Gossiping.Call(ctx, r.Endpoint, rpc.To(k), rpc.None{})
+			if err == nil && r.Now()-span <= min(c.latest+r.Tick, 0) {
 				stayed[i] = k
 			}
 		})
