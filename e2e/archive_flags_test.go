@@ -15,6 +15,8 @@ func TestTheStreamFlagAddsTheShowToAnyChoiceOfFiles(t *testing.T) {
 	o.refused("no chunk", publish...)
 	feed(t, o.origin, 1)
 	eventually(t, "a chunk", func() bool { return len(listed(t, o.origin.Link, "--telescope", "stream")) > 0 })
+	o.refused("for the show alone", "ls", o.origin.Link, "--stream", "--telescope", "north")
+	o.refused("for the show alone", append(publish, "--telescope", "north")...)
 	for _, choice := range [][]string{{"--telescope", "west"}, {"west/lights"}, {"--name", "west/lights/3"}} {
 		var edition struct{ Link string }
 		must(t, json.Unmarshal([]byte(archiveText(t, slices.Concat(publish, choice)...)), &edition))

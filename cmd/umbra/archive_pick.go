@@ -71,10 +71,10 @@ func (f *pickFlags) filters(wanted []string) (filters []catalogue.Filter, err er
 	return filters, err
 }
 
-// choosesChunks reports whether the items or the telescope say themselves which chunks are meant.
+// choosesChunks reports whether the items, the telescope or the name say themselves which chunks are meant.
 func (f *pickFlags) choosesChunks(wanted []string) bool {
 	return strings.EqualFold(strings.TrimSpace(f.telescope), catalogue.Stream) ||
-		slices.ContainsFunc(wanted, func(want string) bool { return strings.HasPrefix(filepath.ToSlash(want), catalogue.Stream+"/") })
+		slices.ContainsFunc(append([]string{f.name}, wanted...), func(want string) bool { return strings.HasPrefix(filepath.ToSlash(want), catalogue.Stream+"/") })
 }
 
 // itemEvent reports on one item.
@@ -180,6 +180,10 @@ func (f *pickFlags) pick(cmd *cobra.Command, s source, wanted []string, use func
 	}
 	if f.stream && len(p.items) > 0 && !slices.ContainsFunc(p.items, catalogue.Item.IsChunk) {
 		f.note(cmd, "--stream adds nothing, because no chunk of the show was found.")
+	}
+	onlyChunks := len(p.items) > 0 && !slices.ContainsFunc(p.items, func(it catalogue.Item) bool { return !it.IsChunk() })
+	if onlyChunks && len(wanted) == 0 && len(filters) > 1 {
+		return errors.New("no listed file matches: for the show alone, give --telescope stream")
 	}
 	if s.edition != nil && !f.listsOnly {
 		var missing []catalogue.Item
