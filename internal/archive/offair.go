@@ -6,7 +6,9 @@ import (
 )
 
 // OffAir is that of registrar.Feed. It never blocks.
-func (o *Origin) OffAir(off offair.Stretch) { o.feed.OffAir(off) }
+func (o *Origin) OffAir(off offair.Stretch, watchedUntil unit.Instant) {
+	o.feed.OffAir(off, watchedUntil)
+}
 
 // AwaitDecisions sets registrar.Feed.DecisionsKnownUntil. Call it before Run.
 func (o *Origin) AwaitDecisions(knownUntil func() unit.Instant) {

@@ -25,13 +25,13 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchived(t *testing.T) {
 	}
 	sign(1, chunk.Unseen)
 	sign(2, 0) // somebody was still watching here
-	sign(3, chunk.Unseen)
+	sign(3, 0) // the origin has yet to notice that nobody is
 	sign(4, chunk.Unseen)
 	sign(5, chunk.Unseen)
 	s.await("they wait", waiting(5))
-	origin.OffAir(offair.Stretch{From: second(2), To: second(4)})
-	origin.OffAir(offair.Stretch{From: second(6) - 1, To: unit.Never}) // within the last picture of chunk 5
-	sign(6, chunk.Unseen)                                              // after another reopening
+	origin.OffAir(offair.Stretch{From: second(2), To: second(4)}, second(3))
+	origin.OffAir(offair.Stretch{From: second(6) - 1, To: unit.Never}, 0) // within the last picture of chunk 5
+	sign(6, chunk.Unseen)                                                 // after another reopening
 	for _, h := range s.keepers {
 		h.start()
 	}
@@ -64,7 +64,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 			}
 			s.await("they wait", waiting(2))
 			if word == "before the restart" {
-				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never})
+				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never}, 0)
 				s.await("one is dropped", waiting(1))
 			}
 			s.origin.stop()
@@ -73,7 +73,7 @@ func TestWhatACutOffOriginSignedAfterTheEndIsNotArchivedAfterARestart(t *testing
 				s.await("they wait again", waiting(2))
 			}
 			if word != "before the restart" {
-				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never})
+				s.origin.origin.OffAir(offair.Stretch{From: 1e18 - 1, To: unit.Never}, 0)
 			}
 			for _, h := range s.keepers {
 				h.start()
@@ -93,7 +93,7 @@ func TestAChunkThatNobodySawWaitsForWordOfAnEnd(t *testing.T) {
 	var told sync.Once
 	origin.AwaitDecisions(func() (until unit.Instant) {
 		until = unit.Never
-		told.Do(func() { origin.OffAir(offair.Stretch{From: 1e18, To: 1e18 + 1e9}); until = 0 })
+		told.Do(func() { origin.OffAir(offair.Stretch{From: 1e18, To: 1e18 + 1e9}, 0); until = 0 })
 		return until
 	})
 	for i, at := range []unit.Instant{1e18, 1e18 + 1e9} {

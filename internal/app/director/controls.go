@@ -26,6 +26,8 @@ func (d *Director) Route(web *httpapi.Server) {
 	httpapi.Direct(web, "announce", d.announce)
 	httpapi.Direct(web, "mark", d.mark)
 	httpapi.Direct(web, "unmark", d.unmark)
+	httpapi.Direct(web, "end", func(call httpapi.Call, _ struct{}) error { return d.setEnded(call, true) })
+	httpapi.Direct(web, "reopen", func(call httpapi.Call, _ struct{}) error { return d.setEnded(call, false) })
 }
 
 // Directing returns what a console needs to use the controls. Call it before reading the decisions that the same status shows, so that those are no older than its version.

@@ -115,17 +115,17 @@ func (d *Director) SetRate(call httpapi.Call, rate unit.Rate, check func(present
 	})
 }
 
-// SetEnded admits a call to end or reopen the broadcast, and has carryOut tell the node, which dates that decision itself.
-// The origin's record has the end too, and warns if the disk fails.
-func (d *Director) SetEnded(call httpapi.Call, ended bool, carryOut func()) error {
+// setEnded ends or reopens the broadcast. The node dates that decision itself. The origin's record has the end too, and warns if the disk fails.
+func (d *Director) setEnded(call httpapi.Call, ended bool) error {
 	d.deciding.Lock()
 	err := d.admit(call, d.Decisions(), decision.Decision{Key: decision.End, Value: decision.EndValue(ended)})
 	if err == nil {
-		carryOut()
+		d.parts.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) { node.SetEnded(now, ended) })
 		d.versions.note(call, d.Decisions().Get(decision.End))
 	}
 	d.deciding.Unlock()
 	if err == nil {
+		d.cfg.Log.Info(map[bool]string{true: "the operator ended the broadcast", false: "the operator reopened the broadcast"}[ended])
 		d.secure()
 	}
 	return err

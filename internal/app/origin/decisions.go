@@ -4,14 +4,12 @@ package origin
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"umbra/internal/app/director"
 	"umbra/internal/app/peer"
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
-	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
 
@@ -46,13 +44,6 @@ func (o *origin) attachDirector() error {
 
 // takeDecisions is told the node's decisions whenever they change.
 func (o *origin) takeDecisions(set decision.Set) {
-	known := o.director.Decisions().OffAir()
-	for _, off := range set.OffAir() {
-		// Nothing is signed after an end that was made here, whatever an earlier run's clock has dated later.
-		if !o.endingHere && o.keep != nil && !slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
-			o.keep.OffAir(off)
-		}
-	}
 	o.director.Take(set)
 	if ended, asOf := set.Ended(); ended != o.record.ended() || asOf > o.record.current().Decided {
 		o.record.setEnded(ended, asOf)

@@ -4,7 +4,6 @@ import (
 	"strconv"
 	"time"
 
-	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
 	"umbra/internal/base/health"
@@ -91,22 +90,6 @@ func (o *origin) settleReopen(s peer.Status) {
 func (o *origin) toldFlagIsOld(set decision.Set) bool {
 	flag := set.Get(o.reopenFlagKey())
 	return flag.Value == flagUsed && flag != o.reopening.stored
-}
-
-// setEnded carries out the operator's decision. If the disk fails, the record raises a warning.
-func (o *origin) setEnded(call httpapi.Call, ended bool) error {
-	err := o.director.SetEnded(call, ended, func() {
-		o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
-			o.endingHere = true
-			node.SetEnded(now, ended)
-			o.endingHere = false
-		})
-	})
-	if err != nil {
-		return err
-	}
-	o.Log.Info(map[bool]string{true: "the operator ended the broadcast", false: "the operator reopened the broadcast"}[ended])
-	return nil
 }
 
 // showEnded puts a notice in place of the warnings about the source and the audience, whose advice does not apply after the end.

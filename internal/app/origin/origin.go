@@ -75,7 +75,6 @@ type origin struct {
 	resolved   atomic.Pointer[[]netip.AddrPort] // the link's origins
 	// privateAddr is a backup's own, if its link leaves that out.
 	privateAddr netip.AddrPort
-	endingHere  bool // while the node takes the operator's end; the peer's lock guards it
 
 	applying  sync.Mutex // held while decisions are carried out; it guards what follows
 	reopening reopening
@@ -190,7 +189,7 @@ func (o *origin) makeRoot() (err error) {
 			Backup:     o.cfg.Backup != nil,
 		},
 			Addr: o.ownAddr(starting), Fingerprint: media.Fingerprint, OnDuty: o.changeDuty, OnOthersChunk: counts.follow, Counter: counts,
-			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
+			Decisions: o.director.Decisions(), OnDecisions: o.takeDecisions, OnOffAir: keep.OffAir, Recall: o.recaller(), KnowsLess: o.keep.KnowsLess,
 			Reopen: reopen, Reopening: failover.Reopening{At: o.reopening.at, Used: o.reopenFlagKey()},
 		},
 	})
@@ -225,6 +224,4 @@ func (o *origin) route() {
 	o.Web.Guarded("GET /control/preview", http.HandlerFunc(o.servePreview))
 	o.director.Route(o.Web)
 	httpapi.Direct(o.Web, "rate", o.setRate)
-	httpapi.Direct(o.Web, "end", func(call httpapi.Call, _ struct{}) error { return o.setEnded(call, true) })
-	httpapi.Direct(o.Web, "reopen", func(call httpapi.Call, _ struct{}) error { return o.setEnded(call, false) })
 }

@@ -26,17 +26,18 @@ type offAir struct {
 // The slicer has judged the rest itself.
 type stretch struct {
 	offair.Stretch
-	last uint64
+	last         uint64
+	watchedUntil unit.Instant // no viewer got what this run finished later
 }
 
 // wordWithin is how soon the other origin's decisions come, once this one has woken or its line is back.
 const wordWithin = 2 * time.Second
 
 // OffAir says when the broadcast was ended. What the origin has signed for that time so far, and given to nobody, is not archived.
-func (f *Feed) OffAir(off offair.Stretch) {
+func (f *Feed) OffAir(off offair.Stretch, watchedUntil unit.Instant) {
 	f.offAir.mu.Lock()
 	defer f.offAir.mu.Unlock()
-	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load()})
+	f.offAir.stretches = append(f.offAir.stretches, stretch{off, f.newest.Load(), watchedUntil})
 }
 
 func (o *offAir) all() []stretch {
@@ -56,9 +57,9 @@ func (o *offAir) wordDueAt(now time.Duration) time.Duration {
 	return o.reachedAt + wordWithin
 }
 
-// awaitWord holds back a chunk that nobody has seen, while word of an end may be on its way. An entry cannot be taken back.
+// awaitWord holds back a chunk while word of an end may be on its way. An entry cannot be taken back.
 func (s *stream) awaitWord(ctx context.Context, item *spooled) {
-	if !item.File.Facts.Unseen || s.feed.DecisionsKnownUntil == nil {
+	if s.feed.DecisionsKnownUntil == nil {
 		return
 	}
 	due, ends := s.feed.offAir.wordDueAt(s.Now()), unit.Instant(item.File.Time).Add(item.span())
@@ -77,9 +78,12 @@ func (item *spooled) span() time.Duration {
 func (s *stream) isOffAir(item *spooled) bool {
 	f := &item.File
 	one, _ := rangeOf(f.Name)
-	return f.Facts.Unseen && slices.ContainsFunc(s.feed.offAir.all(), func(o stretch) bool {
-		signedBefore := f.Seq <= o.last || slices.ContainsFunc(s.spool.inherited, one.Overlaps)
-		return signedBefore && o.Touches(unit.Instant(f.Time), item.span())
+	inherited := slices.ContainsFunc(s.spool.inherited, one.Overlaps)
+	return slices.ContainsFunc(s.feed.offAir.all(), func(o stretch) bool {
+		made, span := unit.Instant(f.Time), item.span()
+		// The flag is set as a chunk begins, and so misses those of the first seconds of an outage.
+		unseen := f.Facts.Unseen || !inherited && made.Add(span) > o.watchedUntil
+		return unseen && (inherited || f.Seq <= o.last) && o.Touches(made, span)
 	})
 }
 

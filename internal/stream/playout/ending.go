@@ -15,6 +15,9 @@ type announcement struct {
 // Announce records whether the newest bulletin says that the broadcast has ended.
 func (p *Player) Announce(run uint64, at unit.Instant, ended bool) {
 	p.announced = announcement{run, at, ended}
+	if ended && p.Store.tip == nil {
+		p.offAir.noteBeforeJoining(run, at)
+	}
 }
 
 // ended reports whether the broadcast is over. The stream says so after its last chunk, so

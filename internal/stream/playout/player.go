@@ -51,6 +51,7 @@ type Player struct {
 	verifier  chunk.Verifier
 	state     State
 	announced announcement
+	offAir    shownOffAir
 	notes     *chunk.Slice
 	next      chunk.Pos // the first slice not yet looked at
 	wasHeld   bool      // when playWhole last ran
@@ -154,6 +155,7 @@ func (p *Player) Add(now unit.Instant, s *chunk.Slice) bool {
 		p.playWhole(now) // before the new epoch replaces them
 	}
 	p.KeepNotes(s)
+	p.offAir.note(s)
 	restarted, lastSigned := !p.TwoOrigins && p.Store.tip != nil && s.Run != p.Clock.stream.run, now.Add(-p.Lateness(now))
 	if p.Clock.noteSlice(now, s.Time, s.Run); restarted {
 		p.Clock.signedAfter(lastSigned, s.Time)
@@ -233,7 +235,7 @@ func (p *Player) play(now unit.Instant, last *chunk.Slice) {
 		return
 	}
 	c, err := p.verifier.Chunk(p.Store.span(last.ChunkStart(), last.Pos))
-	if err != nil || p.isPast(now, c) {
+	if err != nil || p.isPast(now, c) || p.offAir.touches(c) {
 		return
 	}
 	p.doubt = last.Marks.Doubt()

@@ -15,6 +15,7 @@ import (
 	"umbra/internal/net/wire"
 	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
 	"umbra/internal/stream/playout"
 	"umbra/internal/stream/slicer"
 	"umbra/internal/tree"
@@ -39,6 +40,9 @@ type BroadcasterConfig struct {
 	Reopening Reopening
 	// OnDecisions, if set, takes the decisions whenever they change. It must not block.
 	OnDecisions func(decision.Set)
+	// OnOffAir, if set, takes each time off air that began at another run. This one may have signed seconds of it,
+	// which no viewer got after watchedUntil. It must not block.
+	OnOffAir func(off offair.Stretch, watchedUntil unit.Instant)
 	// Recall, if set, takes the newest slices of other runs' notes that viewers have, while the other origin is not heard. It must not block.
 	Recall func(*chunk.Slice)
 	// Counter, if set, is what gives chunks their counts in Label and Retime.

@@ -2,9 +2,11 @@ package failover
 
 import (
 	"cmp"
+	"slices"
 
 	"umbra/internal/base/unit"
 	"umbra/internal/net/wire"
+	"umbra/internal/stream/offair"
 	"umbra/internal/tree/decision"
 )
 
@@ -17,7 +19,20 @@ func (b *Broadcaster) Decide(decisions ...decision.Decision) {
 
 // Learn merges decisions that another run has made, which keepers or viewers have brought.
 func (b *Broadcaster) Learn(local unit.Instant, decisions ...decision.Decision) {
-	b.adopt(b.weighEnd(b.wake(local), b.cfg.Decisions.Merge(decisions...)))
+	b.learn(b.wake(local), b.cfg.Decisions.Merge(decisions...))
+}
+
+func (b *Broadcaster) learn(now unit.Instant, merged decision.Set) {
+	if merged.Digest() == b.cfg.Decisions.Digest() {
+		return
+	}
+	known := b.cfg.Decisions.OffAir()
+	b.adopt(b.weighEnd(now, merged))
+	for _, off := range b.cfg.Decisions.OffAir() {
+		if b.cfg.OnOffAir != nil && !slices.ContainsFunc(known, func(k offair.Stretch) bool { return k.From == off.From }) {
+			b.cfg.OnOffAir(off, b.Feed.watchedAt)
+		}
+	}
 }
 
 // adopt carries out a new set of decisions.
@@ -49,7 +64,7 @@ func (b *Broadcaster) ended() bool { return b.cfg.Ended }
 // mergeDecisions takes those in the other origin's beacon.
 func (b *Broadcaster) mergeDecisions(now unit.Instant, m *wire.Beacon) {
 	merged := b.cfg.Decisions.Merge(decision.ReadPage(m.Decisions)...)
-	b.adopt(b.weighEnd(now, b.weighReopening(merged, m)))
+	b.learn(now, b.weighReopening(merged, m))
 	if b.partner.agrees() {
 		b.partner.agreedAt = m.Time
 		b.ending.agreed(m, b.cfg.Ended)

@@ -1,0 +1,38 @@
+package playout
+
+import (
+	"umbra/internal/base/unit"
+	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/offair"
+)
+
+// shownOffAir is the last time for which the stream has said that the broadcast was ended. An origin that was cut off
+// goes on signing then, and its chunks can reach viewers before word of the end reaches it.
+type shownOffAir struct {
+	offair.Stretch
+	run   uint64
+	epoch uint32
+	over  bool // that epoch has reopened the broadcast
+}
+
+func (o *shownOffAir) note(s *chunk.Slice) {
+	same := s.Run == o.run && s.Pos.Epoch() == o.epoch
+	switch {
+	case s.Marks&chunk.Ended == 0:
+		o.over = o.over || same && s.Time > o.To
+	case !same || o.over && s.Time > o.To:
+		*o = shownOffAir{Stretch: offair.Stretch{From: s.Time, To: s.Time + 1}, run: s.Run, epoch: s.Pos.Epoch()}
+	default:
+		o.From, o.To = min(o.From, s.Time), max(o.To, s.Time+1)
+	}
+}
+
+// noteBeforeJoining takes word of the end that comes before any slice. It does not say since when, but the viewer is owed nothing earlier.
+func (o *shownOffAir) noteBeforeJoining(run uint64, at unit.Instant) {
+	*o = shownOffAir{Stretch: offair.Stretch{From: at.Add(-giveUpAfter), To: at}, run: run}
+}
+
+// touches reports whether another epoch on the same clock made the chunk then. The one that ended has judged its own chunks, and knows more of their source.
+func (o *shownOffAir) touches(c *chunk.Chunk) bool {
+	return c.Run == o.run && chunk.EpochOf(c.Seq) != o.epoch && o.Touches(c.Time, 2*midChunk)
+}

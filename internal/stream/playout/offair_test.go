@@ -1,0 +1,26 @@
+package playout
+
+import (
+	"testing"
+
+	"umbra/internal/stream/chunk"
+)
+
+// Seconds 1 and 2 are off air. The other origin has not heard of that.
+func TestAViewerThatWasToldOfTheEndPlaysNothingThatAnotherRunMadeThen(t *testing.T) {
+	ends, other := origin{1, uint32(chunk.Number(1, 10)), 0}, origin{1, uint32(chunk.Number(2, 10)), 0}
+	for name, tell := range map[string]func(*viewer){
+		"by the stream": func(v *viewer) {
+			v.until(1.2).get(ends.chunk(0)...).get(ends.tick(1, chunk.Ended)).until(2.2).get(ends.tick(2, chunk.Ended))
+		},
+		"before it had a place": func(v *viewer) { v.until(2.2).Announce(1, ends.clock(v.at), true) },
+	} {
+		v := newViewer(0).ask(ends)
+		tell(v)
+		before := v.Chunks
+		v.until(3.1).get(other.chunk(1)...).get(other.chunk(2)...).until(4.1).get(other.chunk(3)...)
+		if v.Chunks != before+1 || v.Played != uint64(other.first)+3 {
+			t.Errorf("told %s, it shows %v", name, v.output)
+		}
+	}
+}
