@@ -85,6 +85,17 @@ func (in *Ingest) RemoveTelescope(name string) error {
 	return nil
 }
 
+// OrderTelescopes sets the order in which they stand in for each other. Inputs that it does not name come first.
+func (in *Ingest) OrderTelescopes(names []string) {
+	in.adding.Lock()
+	defer in.adding.Unlock()
+	place := func(i *input) int {
+		return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, i.name) })
+	}
+	inputs := slices.SortedStableFunc(slices.Values(*in.switcher.inputs.Load()), func(a, b *input) int { return place(a) - place(b) })
+	in.switcher.inputs.Store(&inputs)
+}
+
 // Cut puts a telescope on air at its next keyframe. The empty name is the encoder with the stream key.
 func (in *Ingest) Cut(name string) error {
 	to, err := in.named(name)

@@ -179,3 +179,13 @@ func TestACutToATelescopeWithABacklogWaitsUntilItHasCaughtUp(t *testing.T) {
 		})
 	}
 }
+
+func TestTelescopesTakeTheOrderThatTheyAreGiven(t *testing.T) {
+	r := newRig(t)
+	r.AddTelescope("West")
+	r.AddTelescope("east")
+	r.OrderTelescopes([]string{"east", "west"})
+	if list := r.Telescopes(); list[0].Name != "" || list[1].Name != "east" || list[2].Name != "West" {
+		t.Errorf("they are %+v", list)
+	}
+}

@@ -54,6 +54,7 @@ func (d *Director) applyTelescopes() {
 	for _, name := range names {
 		in.AddTelescope(name) // its name was checked, and there is room
 	}
+	in.OrderTelescopes(names)
 	d.cfg.Health.RaiseIf(len(leftOut) > 0, health.Warning{
 		Code: "telescopes-left-out", Severity: health.Degraded,
 		Text:   fmt.Sprintf("An origin takes at most %d telescopes, so it refuses %s.", ingest.MaxTelescopes, strings.Join(leftOut, ", ")),
