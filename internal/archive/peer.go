@@ -30,12 +30,15 @@ type Peer struct {
 	handler http.Handler
 	pledge  keeper.Pledge
 	keeper  atomic.Pointer[keeper.Keeper]
+	paused  atomic.Pointer[Status] // what the disk holds, while the month's traffic is used up
 	own     atomic.Pointer[httpSource]
 	known   knownKeepers
 	served  client.Served
 	tabs    *tabReplay
 	folder  *drive.Folder
 	drive   disk.Watch
+
+	servedBytes, repairedBytes atomic.Int64 // bytes, of the keepers that this process has run before the present one
 
 	pledged     chan struct{} // closed at the first pledge
 	notePledged func()
@@ -107,9 +110,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	watching.Go(func() { p.watchDrive(ctx) })
 	retire := sync.OnceFunc(func() { close(p.retired) })
 	for ctx.Err() == nil {
-		if p.pledge.Limits().Off {
-			wait.For(ctx, offCheck)
-		} else if err := p.keep(ctx, retire); err != nil {
+		if err := p.keep(ctx, retire); err != nil {
 			return err
 		}
 	}
@@ -117,7 +118,7 @@ func (p *Peer) Run(ctx context.Context) error {
 }
 
 // keep waits for the data folder, and runs a keeper until ctx ends or the folder
-// goes away or is replaced, or the month's traffic is used up.
+// goes away or is replaced, or the month's traffic is used up or allowed again.
 func (p *Peer) keep(ctx context.Context, retire func()) error {
 	var sameFolder func() error
 	k := open(ctx, p.cfg, func(node membership.Config) (*keeper.Keeper, error) {
@@ -131,6 +132,10 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 	if k == nil {
 		return nil
 	}
+	if p.pledge.Limits().Off {
+		p.pause(ctx, k, sameFolder)
+		return nil
+	}
 	k.Network.Learnt = p.KnownKeepers
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -141,7 +146,10 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 		p.keeper.Store(k)
 		for p.waitUnlessOff(ctx, k.Tick/3) {
 			if p.checkInTurn(sameFolder, p.cfg.checkDir) != nil || p.pledge.Limits().Off {
+				last := k.Status()
 				p.keeper.Store(nil)
+				p.servedBytes.Add(last.ServedBytes)
+				p.repairedBytes.Add(last.RepairedBytes)
 				p.warn(keeper.Status{})
 				stop()
 				return
@@ -152,6 +160,18 @@ func (p *Peer) keep(ctx context.Context, retire func()) error {
 			}
 		}
 	})
+}
+
+// pause reports what a keeper holds without running it, until traffic is allowed again or the folder goes away.
+func (p *Peer) pause(ctx context.Context, k *keeper.Keeper, sameFolder func() error) {
+	held := Status{Keeper: new(k.Status())}
+	held.fill(k.Node)
+	held.Keepers, held.CaughtUp = 0, false // it hears from nobody
+	k.Endpoint.Close()
+	p.paused.Store(&held)
+	defer p.paused.Store(nil)
+	for wait.For(ctx, k.Tick/3) && p.pledge.Limits().Off && p.checkInTurn(sameFolder, p.cfg.checkDir) == nil {
+	}
 }
 
 // checkInTurn returns the first failure among some checks of the folder. They may hang with its drive.
@@ -180,7 +200,7 @@ func (p *Peer) watchDrive(ctx context.Context) {
 	}
 }
 
-// offCheck is how often the keeper looks whether its traffic is used up, or is allowed again.
+// offCheck is how often the keeper looks whether its traffic is used up.
 const offCheck = 100 * time.Millisecond
 
 // waitUnlessOff is wait.For that ends early if the keeper is to stop.
@@ -284,11 +304,22 @@ func (p *Peer) source(ctx context.Context) (httpSource, error) {
 // Status is cheap enough to call every second.
 func (p *Peer) Status() Status {
 	s := Status{Role: "browser", Link: linkWithKeepers(p.knownLink())}
-	if k := p.keeper.Load(); k != nil {
-		s.Role, s.Keeper = "keeper", new(k.Status())
+	quota, retiring := p.pledge.Quota.Load(), p.pledge.Retiring.Load()
+	var own keeper.Status
+	switch k, paused := p.keeper.Load(), p.paused.Load(); {
+	case k != nil:
+		own = k.Status()
 		s.fill(k.Node)
-	} else if quota := p.pledge.Quota.Load(); quota > 0 {
-		s.Role, s.Keeper = "keeper", &keeper.Status{QuotaBytes: quota}
+	case paused != nil:
+		s, own = *paused, *paused.Keeper
+	case quota > 0 || retiring:
+		own.Unmeasured = true
+	default:
+		return s
 	}
+	own.QuotaBytes, own.Retiring, own.Paused = quota, retiring, p.pledge.Limits().Off
+	own.ServedBytes += p.servedBytes.Load()
+	own.RepairedBytes += p.repairedBytes.Load()
+	s.Role, s.Keeper = "keeper", &own
 	return s
 }

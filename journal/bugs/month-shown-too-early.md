@@ -11,7 +11,7 @@
 **Cost.** If a keeper first ran in the middle of a month, and its clock is then set back to the last month and left there, the count restarts when that clock reaches the month again.
 
 **What cannot be fixed.** A keeper that is off until after the day which it was shown sees 15 September, 3 August and 16 September. So does one whose clock was set back by mistake and corrected.
-Starting at zero would exceed that owner's cap, so the count errs upwards. TestAKeeperThatIsOffPastADateWhichItsClockShowedByMistakeStartsAtZero shows it.
+Starting at zero would exceed that owner's cap, so the count errs upwards. Such a count is now marked as uncertain, and its owner can reset it: TestACountThatMayHaveAnotherMonthsTrafficSaysSo.
 
 **Tried in a model** of the count, with 10,000 random histories of each kind. The second rule starts at zero if the keeper has run for a day longer than the two dates are apart.
 

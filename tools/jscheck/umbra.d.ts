@@ -46,7 +46,7 @@ interface Status {
   notes?: string;
   archive?: ArchiveStatus;
   role: string;
-  traffic?: { month_bytes: number; monthly_cap_bytes: number };
+  traffic?: { month_bytes: number; monthly_cap_bytes: number; uncertain: boolean };
 }
 
 interface OriginStatus {
@@ -161,6 +161,7 @@ interface ArchiveAtOrigin {
   chunks_dropped: number;
   files_archived: number;
   at_risk: number;
+  unproven: number;
   at_risk_shelves?: ShelfAtRisk[];
   free_bytes: number;
   refused_bytes: number;
@@ -191,6 +192,8 @@ interface KeeperStatus {
   unlisted: number;
   retiring: boolean;
   retired: boolean;
+  paused: boolean;
+  unmeasured: boolean;
 }
 
 /** One entry of GET /history */

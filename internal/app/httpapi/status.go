@@ -72,6 +72,8 @@ type Status struct {
 type Traffic struct {
 	MonthBytes      int64 `json:"month_bytes"`
 	MonthlyCapBytes int64 `json:"monthly_cap_bytes"`
+	// Uncertain says that MonthBytes may be wrong, since the clock was wrong or the saved count damaged.
+	Uncertain bool `json:"uncertain"`
 }
 
 // Child describes one child.

@@ -25,7 +25,7 @@ func (v *viewer) watchDrive(ctx context.Context) error {
 	for wait.For(ctx, driveCheckEvery) {
 		var room int64
 		tooSmall := false
-		if k := v.keeper.Status().Keeper; k != nil && !k.Retiring && !k.DiskFull {
+		if k := v.keeper.Status().Keeper; k != nil && !k.Unmeasured && !k.Retiring && !k.DiskFull {
 			size, free, err := driveBytes(v.Dir.Path)
 			room = k.UsedBytes + free
 			tooSmall = err == nil && size > 0 && k.QuotaBytes > room

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"umbra/internal/app/datadir"
 	"umbra/internal/app/httpapi"
 	"umbra/internal/app/peer"
 	"umbra/internal/archive"
@@ -59,6 +60,8 @@ type monthCount struct {
 type monthlyTraffic struct {
 	monthCount
 	Left []monthCount `json:"left,omitempty"`
+	// Uncertain says that the count may include another month's bytes, since the clock has been wrong, or that part of it was lost.
+	Uncertain bool `json:"uncertain,omitzero"`
 }
 
 const (
@@ -92,6 +95,7 @@ func (m *monthlyTraffic) turnTo(month string, now int64) {
 	} else if month > last.Month {
 		m.Bytes = 0
 	}
+	m.Uncertain = m.Bytes > 0
 	m.Left = bounded.Push(m.Left, last, maxMonthsLeft)
 }
 
@@ -127,15 +131,17 @@ func (u *streamUse) rests(now time.Time, s peer.Status, limit archive.StreamLimi
 	return now.Sub(u.usefulAt) > archive.IdleTime
 }
 
-// limiter is used by one task, except for used.
+// limiter is used by one task, except for its atomic fields.
 type limiter struct {
 	*viewer
-	used    atomic.Int64 // this month
-	traffic monthlyTraffic
-	counted int64 // of the peer's traffic
-	stream  streamUse
-	looked  time.Time // at the tree
-	limits  archive.Limits
+	used      atomic.Int64 // this month
+	uncertain atomic.Bool  // as in traffic
+	reset     atomic.Bool  // the owner wants the count to start at zero
+	traffic   monthlyTraffic
+	counted   int64 // of the peer's traffic
+	stream    streamUse
+	looked    time.Time // at the tree
+	limits    archive.Limits
 }
 
 // startLimits must come before the peer's first turn, so that a peer which is to rest never takes the stream.
@@ -145,11 +151,14 @@ func (v *viewer) startLimits() error {
 	if err != nil {
 		return err
 	}
+	saved := l.traffic
+	if errors.Is(v.Dir.Load(trafficFile, new(monthlyTraffic)), datadir.ErrDamaged) {
+		l.traffic.Uncertain = true
+	}
 	v.limiter = l
 	l.check(time.Now())
 	v.Go(func(ctx context.Context) error {
 		defer mark.Close()
-		saved := l.traffic.monthCount
 		for running := true; running; {
 			pause := checkEvery
 			if v.settings.read().MonthlyCap == 0 && !v.cfg.Headless {
@@ -159,8 +168,9 @@ func (v *viewer) startLimits() error {
 			l.check(time.Now())
 			chosen := v.settings.read()
 			due := !running || l.traffic.Month != saved.Month || l.traffic.Bytes-saved.Bytes >= saveStep
-			if due && (chosen.MonthlyCap > 0 || chosen.Keep > 0) && mark.Set(l.traffic) == nil {
-				saved = l.traffic.monthCount
+			corrected := l.traffic.Uncertain != saved.Uncertain || l.traffic.Bytes < saved.Bytes
+			if (corrected || due && (chosen.MonthlyCap > 0 || chosen.Keep > 0)) && mark.Set(l.traffic) == nil {
+				saved = l.traffic
 			}
 		}
 		return nil
@@ -172,7 +182,12 @@ func (l *limiter) check(now time.Time) {
 	total, chosen := l.Peer.Traffic(), l.settings.read()
 	l.traffic.add(now, total-l.counted)
 	l.counted = total
+	if l.reset.Load() {
+		l.traffic.Bytes, l.traffic.Uncertain = 0, false
+		l.reset.Store(false)
+	}
 	l.used.Store(l.traffic.Bytes)
+	l.uncertain.Store(l.traffic.Uncertain)
 
 	limits := limitsFor(chosen, l.traffic.Bytes)
 	if limits.Resting = l.limits.Resting; limits == l.limits && now.Sub(l.looked) < time.Second && !l.looked.IsZero() {
@@ -193,7 +208,7 @@ func (l *limiter) check(now time.Time) {
 	}
 	l.keeper.SetLimits(limits)
 	l.limits, l.looked = limits, now
-	l.warn(chosen.MonthlyCap)
+	l.warn(chosen)
 }
 
 // status spares a keeper that starts at rest the turn in which it would begin to join.
@@ -204,15 +219,20 @@ func (l *limiter) status(limits archive.Limits) peer.Status {
 	return l.Peer.Status()
 }
 
-func (l *limiter) warn(monthlyCap int64) {
+func (l *limiter) warn(chosen choices) {
 	stopped := "umbra sends and fetches nothing more until the month ends, in UTC."
 	if !l.cfg.Headless {
 		stopped = "umbra relays and keeps nothing more until the month ends, in UTC. Watching still uses about 1 GB an hour."
 	}
 	l.Health.RaiseIf(l.limits.Off, health.Warning{
 		Code: "monthly-cap", Severity: health.Degraded,
-		Text:   fmt.Sprintf("This month's %.4g GB of traffic are used up. %s", float64(monthlyCap)/1e9, stopped),
+		Text:   fmt.Sprintf("This month's %.4g GB of traffic are used up. %s", float64(chosen.MonthlyCap)/1e9, stopped),
 		Advice: "To go on sooner, raise the cap on this page or with --monthly-cap.",
+	})
+	l.Health.RaiseIf(l.limits.Off && chosen.Retiring, health.Warning{
+		Code: "retiring-paused", Severity: health.Degraded,
+		Text:   "Nothing can be handed over until the month ends, so this keeper has not retired yet.",
+		Advice: "Keep its data folder. To retire now, raise the cap.",
 	})
 }
 
@@ -236,6 +256,11 @@ func (v *viewer) setMonthlyCap(body struct{ Size *string }) error {
 	return v.change(monthlyCap(size), func() {})
 }
 
+func (v *viewer) resetTraffic(struct{}) error {
+	v.limiter.reset.Store(true)
+	return nil
+}
+
 func (v *viewer) trafficStatus() *httpapi.Traffic {
-	return &httpapi.Traffic{MonthBytes: v.limiter.used.Load(), MonthlyCapBytes: v.settings.read().MonthlyCap}
+	return &httpapi.Traffic{MonthBytes: v.limiter.used.Load(), MonthlyCapBytes: v.settings.read().MonthlyCap, Uncertain: v.limiter.uncertain.Load()}
 }

@@ -1,7 +1,8 @@
 package viewer
 
 import (
-	"fmt"
+	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"umbra/internal/archive"
 	"umbra/internal/stream/playout"
 	"umbra/internal/tree"
-	"umbra/lab/knownbug"
 )
 
 func TestOnlyALaterMonthStartsTheCountAnew(t *testing.T) {
@@ -41,17 +41,18 @@ func TestAMonthThatTheClockShowedByMistakeStartsAtZero(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatIsOffPastADateWhichItsClockShowedByMistakeStartsAtZero(t *testing.T) {
+func TestACountThatMayHaveAnotherMonthsTrafficSaysSo(t *testing.T) {
 	var m monthlyTraffic
-	for _, date := range []string{"2027-08-02", "2027-09-15", "2027-08-03", "2027-09-16"} {
-		now, _ := time.Parse(time.DateOnly, date)
+	for _, step := range []struct {
+		date      string
+		uncertain bool
+	}{{"2027-08-02", false}, {"2027-09-15", false}, {"2027-08-03", true}, {"2027-09-16", true}, {"2027-09-17", true}, {"2027-10-01", false}} {
+		now, _ := time.Parse(time.DateOnly, step.date)
 		m.add(now, 1)
+		if saved, _ := json.Marshal(m); strings.Contains(string(saved), `"uncertain":true`) != step.uncertain {
+			t.Errorf("on %s the count is %s", step.date, saved)
+		}
 	}
-	var seen error
-	if m.Bytes != 1 {
-		seen = fmt.Errorf("September begins with %d bytes of August's", m.Bytes-1)
-	}
-	knownbug.Open(t, "If a keeper's clock shows a day of a coming month by mistake, and the keeper is off from that month's start to that day, the month's traffic count starts too high.", seen)
 }
 
 func TestACapTakesTheStreamFirstAndServingLast(t *testing.T) {

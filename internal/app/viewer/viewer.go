@@ -194,6 +194,7 @@ func (v *viewer) route(token string) {
 	}
 	httpapi.Control(v.Web, "max-upload", v.setMaxUpload)
 	httpapi.Control(v.Web, "monthly-cap", v.setMonthlyCap)
+	httpapi.Control(v.Web, "reset-traffic", v.resetTraffic)
 	httpapi.Control(v.Web, "keep", v.setKeep)
 	httpapi.Control(v.Web, "retire", v.retire)
 }

@@ -208,6 +208,8 @@ type Status struct {
 	Stuck         bool  `json:"stuck"`      // it wants to hand over, and finds too few takers
 	Unlisted      int64 `json:"unlisted"`   // shelves that it is to hand over, and has no entry for
 	Unreadable    int   `json:"unreadable"` // shelves and logs whose last reading failed
+	Paused        bool  `json:"paused"`     // the month's traffic is used up, so it serves and hands over nothing
+	Unmeasured    bool  `json:"unmeasured"` // its folder has not been read, so what it holds is unknown
 }
 
 // Status is cheap enough to call every second.

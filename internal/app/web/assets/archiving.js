@@ -51,6 +51,8 @@ export function showArchive(archive) {
   if (origin) say("at-risk", ...VERDICTS[origin.state](origin));
   else say("at-risk", "", "plain");
   showRisks(origin);
+  write({ unproven: `For ${plural(origin?.unproven ?? 0, "shelf", "shelves")}, a stranger has reached fewer than three of the hosts so far. Whether the others can serve with no other peer up is unknown.` });
+  show({ unproven: !!origin?.unproven });
   if (!origin || origin.state === "starting") {
     write({ "archived": "Not known", "waiting": "–", "files": "–", "keepers": "–", "hosts": "–", "archive-size": "–", "free": "–" });
     progress.value = 0;

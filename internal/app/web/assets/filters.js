@@ -2,6 +2,7 @@
 // umbra reads the text of each, with the same code as on the command line.
 
 import { find } from "./dom.js";
+import { forReader, fromReader } from "./numbers.js";
 
 const telescope = find("telescope", HTMLSelectElement);
 const fields = {
@@ -21,7 +22,7 @@ export const SHELL = ON_WINDOWS ? "PowerShell" : "a terminal";
 /** The filters that are set. Their keys are also the command's flags. */
 export function currentFilters() {
   return new URLSearchParams(Object.entries(fields)
-    .map(([key, field]) => [key, field.value.trim()])
+    .map(([key, field]) => [key, field === fields.within ? fromReader(field.value) : field.value.trim()])
     .filter(([, text]) => text));
 }
 
@@ -35,6 +36,7 @@ export function readFiltersFromAddress() {
   const query = new URLSearchParams(location.search);
   offerTelescopes([query.get("telescope") ?? ""]);
   for (const [key, field] of Object.entries(fields)) field.value = query.get(key) ?? "";
+  fields.within.value = forReader(fields.within.value);
 }
 
 /** @param {URLSearchParams} filters */

@@ -5,17 +5,18 @@ import { find, say, show, write } from "./dom.js";
 import { bytes, count } from "./format.js";
 import { offer, onConfirm } from "./forms.js";
 import "./language.js";
-import { control, showSettings, token } from "./settings.js";
+import { control, holdings, RETIRING_PAUSED, showSettings, token } from "./settings.js";
 import { showWarnings } from "./warnings.js";
 
 /**
  * @param {ArchiveStatus} archive
- * @param {boolean} capped whether the month's traffic is used up
  * @returns {[label: string, tone: Tone, detail: string]}
  */
-function describe({ keeper, caught_up }, capped) {
+function describe({ keeper, caught_up }) {
   if (!keeper) return ["Not keeping", "plain", "Lend some disk below to become a keeper."];
-  if (capped) return ["Paused", "degraded", "This month's traffic is used up. What is here stays, and is served again next month."];
+  if (keeper.paused && keeper.retiring) return ["Paused", "degraded", RETIRING_PAUSED];
+  if (keeper.paused) return ["Paused", "degraded", "This month's traffic is used up. What is here stays, and is served again next month."];
+  if (keeper.unmeasured) return ["Starting", "notice", "The data folder has not been read yet."];
   if (keeper.retired) return ["Retired", "plain", "Everything is safe with other keepers. You may stop umbra and delete its data folder. Thank you."];
   if (keeper.retiring && keeper.stuck) return ["Retiring", "degraded", "Too few other keepers can take what is here. umbra keeps trying; if you stop it now, the archive loses copies."];
   if (keeper.retiring) return ["Retiring", "notice", "Handing over to other keepers. Leave umbra running until this is done."];
@@ -28,16 +29,17 @@ function describe({ keeper, caught_up }, capped) {
 }
 
 /** @param {ArchiveStatus} archive @param {Status} status */
-function showArchive(archive, { can_control: canControl, warnings, state, role }) {
-  const [label, tone, detail] = describe(archive, warnings.some(({ code }) => code === "monthly-cap"));
+function showArchive(archive, { can_control: canControl, state, role }) {
+  const [label, tone, detail] = describe(archive);
+  const measured = (/** @type {string} */ figure) => (archive.keeper?.unmeasured ? "–" : figure);
   say("state", label, tone);
   write({
     "holding-detail": detail,
     "stream-use": role !== "keeper" ? "" : state === "resting" ? "It is not taking the live stream, because it is not needed for that or your limits do not allow it."
       : state === "live" ? "It is taking the live stream, about 1 GB an hour, for as long as it is needed to store it or pass it on." : "",
-    "items": count(archive.items),
-    "size": bytes(archive.bytes),
-    "keepers": count(archive.keepers),
+    "items": measured(count(archive.items)),
+    "size": measured(bytes(archive.bytes)),
+    "keepers": archive.keeper?.paused ? "–" : measured(count(archive.keepers)),
   });
   offer("archive-link", archive.link);
   show({ "archive-link-offer": !!archive.link, "no-archive-link": !archive.link });
@@ -52,12 +54,12 @@ function showArchive(archive, { can_control: canControl, warnings, state, role }
   });
   if (!keeper) return;
   write({
-    holding: keeper.retired ? "You keep nothing of the archive" : `You keep ${bytes(keeper.used_bytes)} of the archive`,
+    holding: keeper.retired ? "You keep nothing of the archive" : holdings(keeper, `You keep ${bytes(keeper.used_bytes)} of the archive`),
     quota: keeper.retired ? "Nothing lent" : keeper.retiring ? "Being given back" : `${bytes(keeper.quota_bytes)} lent`,
-    shelves: count(keeper.shelves),
+    shelves: measured(count(keeper.shelves)),
     served: bytes(keeper.served_bytes),
     repaired: bytes(keeper.repaired_bytes),
-    damaged: count(keeper.damaged),
+    damaged: keeper.paused ? "–" : measured(count(keeper.damaged)),
   });
   find("used", HTMLProgressElement).value = keeper.used_bytes / Math.max(1, keeper.quota_bytes);
 }

@@ -4,12 +4,13 @@ import { messageOf } from "./api.js";
 import { control, needsConfirming } from "./controls.js";
 import { find, write } from "./dom.js";
 import { confirmed, onSubmit, preset } from "./forms.js";
+import { amount, forReader } from "./numbers.js";
 
 const field = find("rate-mbps", HTMLInputElement);
 
 /** @param {Status | null} status */
 export function showRate(status) {
-  if (status?.stream_mbps) preset(field, String(status.stream_mbps));
+  if (status?.stream_mbps) preset(field, forReader(status.stream_mbps));
 }
 
 /** @param {string} rate */
@@ -26,9 +27,8 @@ async function setRate(rate) {
 }
 
 onSubmit("rate", async () => {
-  const text = field.value.trim().replace(",", ".");
   try {
-    return await setRate(/\d$/.test(text) ? `${text} Mbps` : text);
+    return await setRate(amount(field, "Mbps"));
   } finally {
     // The field is where the console shows the rate, so it follows the origin's again.
     field.form?.reset();

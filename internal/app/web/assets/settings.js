@@ -4,11 +4,13 @@ import { request } from "./api.js";
 import { find, show, write } from "./dom.js";
 import { bytes } from "./format.js";
 import { confirmed, onSubmit, preset } from "./forms.js";
+import { amount, forReader } from "./numbers.js";
 import { Token } from "./token.js";
 
 /** The lowest limit that umbra takes. Watching needs this much, and nothing is left to pass on. */
 const LEAST_UPLOAD_MBPS = 0.1;
 
+export const RETIRING_PAUSED = "Nothing can be handed over until the month ends, so this keeper has not retired yet. Keep its data folder. To retire now, raise the cap.";
 const SEEN_AS_VIEWER = "The broadcaster, the peers that you connect to, and joiners who are offered a place with you can see your internet address. umbra sends no name.";
 const SEEN_AS_KEEPER = "Anyone with the link can see your internet address, how much you lend and when you are online. The address can stay in the archive's list, in links and in receipts for good. umbra sends no name.";
 
@@ -24,17 +26,8 @@ const keepField = find("keep-size", HTMLInputElement);
 
 /** Whether there is anything to retire from. */
 let keeping = false;
-
-/**
- * Reads a field in which a bare number, also with a decimal comma, means the
- * unit of its label. Anything else is umbra's to judge.
- * @param {HTMLInputElement} field
- * @param {string} unit
- */
-function amount(field, unit) {
-  const text = field.value.trim();
-  return /^(\d+\.?|\d*\.\d+|\d*,\d{1,2})$/.test(text) ? text.replace(",", ".") + unit : text;
-}
+/** Whether the month's traffic is used up. */
+let paused = false;
 
 /** @param {string} text a number, with or without a unit */
 const isZero = (text) => /^(?=.*0)[0.]+\s*[a-z/]*$/i.test(text);
@@ -57,25 +50,37 @@ onSubmit("cap", async () => {
   return /^(none)?$/i.test(size) ? "The cap is lifted." : "The cap is set.";
 });
 
+onSubmit("reset-traffic", async () => {
+  await control("reset-traffic", {});
+  return "";
+});
+
 onSubmit("keep", async () => {
   const size = amount(keepField, "GB");
   if (isZero(size) && !keeping) return "You lend no disk.";
   if (isZero(size) && !await confirmed("retire-dialog")) return "";
   await control("keep", { size });
+  if (isZero(size) && paused) return RETIRING_PAUSED;
   return isZero(size) ? "Saved. Leave umbra running until it holds nothing." : "Saved. Thank you.";
 });
+
+/** @param {KeeperStatus} keeper @param {string} sentence what to say once its folder has been read */
+export const holdings = (keeper, sentence) => (keeper.unmeasured ? "It is not known yet how much you keep" : sentence);
 
 /** @param {Status} status */
 export function showSettings({ max_upload_mbps: limit, archive, traffic, can_control }) {
   keeping = !!archive?.keeper && !archive.keeper.retiring;
-  write({ "upload-limit": limit ? `Limited to ${Number(limit.toFixed(3))} Mbps` : "No limit set" });
-  preset(uploadField, limit ? String(limit) : "");
+  paused = !!archive?.keeper?.paused;
+  const shownLimit = forReader(Number(limit?.toFixed(3)));
+  write({ "upload-limit": limit ? `Limited to ${shownLimit} Mbps` : "No limit set" });
+  preset(uploadField, limit ? forReader(limit) : "");
   if (traffic) {
     const cap = traffic.monthly_cap_bytes;
     write({ traffic: `This month: ${bytes(traffic.month_bytes)}${cap ? ` of ${bytes(cap)}` : ""} sent and received.` });
-    preset(capField, cap ? String(cap / 1e9) : "");
+    preset(capField, cap ? forReader(cap / 1e9) : "");
   }
   write({ "who-sees": archive?.keeper ? SEEN_AS_KEEPER : SEEN_AS_VIEWER });
   // Other screens on the network may watch, but the settings are the owner's.
   show({ upload: can_control, cap: can_control, keep: can_control, guest: !can_control });
+  show({ "traffic-uncertain": !!traffic?.uncertain, "reset-traffic": can_control && !!traffic?.uncertain });
 }

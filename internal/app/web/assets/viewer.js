@@ -5,7 +5,7 @@ import { show, write } from "./dom.js";
 import { bytes, mbps } from "./format.js";
 import { offer } from "./forms.js";
 import { LivePicture } from "./live.js";
-import { showSettings, token } from "./settings.js";
+import { holdings, RETIRING_PAUSED, showSettings, token } from "./settings.js";
 import { openStage, video } from "./stage.js";
 import { describe } from "./states.js";
 
@@ -26,8 +26,9 @@ function showUpload(status) {
 /** @param {KeeperStatus | undefined} keeper */
 function showKeeping(keeper) {
   write({
-    "keeping": keeper ? `You keep ${bytes(keeper.used_bytes)} of it` : "Keep a piece of it",
-    "keeping-detail": keeper?.retiring ? "It is being handed over to other keepers. Leave umbra running." : keeper
+    "keeping": keeper ? holdings(keeper, `You keep ${bytes(keeper.used_bytes)} of it`) : "Keep a piece of it",
+    "keeping-detail": keeper?.paused ? (keeper.retiring ? RETIRING_PAUSED : "What is here stays, and is served again next month.")
+      : keeper?.retiring ? "It is being handed over to other keepers. Leave umbra running." : keeper
       ? `Of the ${bytes(keeper.quota_bytes)} that you lent. Others can fetch it from you while umbra runs.`
       : "The show and the telescopes' raw frames live on only on viewers' disks. Lend some of yours.",
   });
