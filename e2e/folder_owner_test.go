@@ -5,7 +5,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"umbra/internal/archive/station"
-	"umbra/lab/knownbug"
 )
 
 // filesIn reads all the files below a folder.
@@ -158,7 +156,7 @@ func TestSecretsGoWithTheKey(t *testing.T) {
 	second.restart().stop()
 	restored := t.TempDir()
 	must(t, os.Rename(key, filepath.Join(restored, "origin.key")))
-	if third := startOrigin(t, "--data", restored); third.Token != "anothertoken" || filepath.Base(third.RTMPURL) != "anotherstreamkey" {
+	if third := startOrigin(t, "--data", restored); !third.takesToken("anothertoken") || third.takesToken(second.Token) || filepath.Base(third.RTMPURL) != "anotherstreamkey" {
 		t.Error("the key alone brought back the secrets that were replaced")
 	}
 }
@@ -225,20 +223,6 @@ func TestAViewerDiscardsADamagedRecordOfWhatItPlayed(t *testing.T) {
 	if _, err := os.Stat(played); err == nil {
 		t.Error("it is still there for 'archive verify' to find")
 	}
-}
-
-func TestAnOlderCopyOfTheKeyBringsBackNoSecretThatWasReplaced(t *testing.T) {
-	t.Parallel()
-	origin, restored := startOrigin(t), t.TempDir()
-	origin.stop()
-	must(t, os.WriteFile(filepath.Join(restored, "origin.key"), []byte(filesIn(t, origin.data)["origin.key"]), 0o600))
-	must(t, os.WriteFile(filepath.Join(origin.data, "secrets.json"), []byte(`{"version":1,"record":{"token":"anothertoken","stream_key":"anotherstreamkey"}}`), 0o600))
-	origin.restart().stop()
-	var seen error
-	if startOrigin(t, "--data", restored).Token == origin.Token {
-		seen = errors.New("the origin takes the first token again")
-	}
-	knownbug.Open(t, "A copy of origin.key from before you replaced the token or the stream key brings the old ones back, until the origin hears from a keeper or the other origin.", seen)
 }
 
 // An earlier release left the old logs in place when an origin got a new key.

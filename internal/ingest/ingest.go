@@ -65,6 +65,8 @@ type Config struct {
 	Sink Sink
 	// Key is the stream key. SRT needs 10 to 79 characters.
 	Key string
+	// Bars, if set, reports whether an encoder at a host and port is refused whatever key it shows.
+	Bars func(from string) bool
 	// Rate gives the stream's declared rate. The Sink enforces it; here it shapes the advice.
 	Rate   func() unit.Rate
 	Health *health.Set
@@ -75,6 +77,7 @@ type Config struct {
 // concurrent use.
 type Ingest struct {
 	*input   // the one that takes Config.Key
+	bars     func(from string) bool
 	health   *health.Set
 	rate     func() unit.Rate
 	switcher switcher
@@ -88,6 +91,7 @@ func New(cfg Config) *Ingest {
 	sw := &in.switcher
 	sw.health, sw.log = cfg.Health, cfg.Log
 	sw.cutter = cutter{sink: cfg.Sink, closed: func(chunkFacts) { sw.chunks.Add(1) }}
+	in.bars = cfg.Bars
 	in.input = in.newInput("", cfg.Key, cfg.Log)
 	sw.inputs.Store(&[]*input{in.input})
 	sw.onAir.Store(in.input)

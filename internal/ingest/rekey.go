@@ -9,6 +9,8 @@ import (
 
 func (in *input) key() string { return *in.secret.Load() }
 
+func (in *Ingest) barred(src source) bool { return in.bars != nil && in.bars(src.from) }
+
 // telescopeKey follows from the stream key and the name, so a backup origin takes the same one, and it tells nothing about the others.
 func telescopeKey(streamKey, name string) string {
 	mac := hmac.New(sha256.New, []byte(streamKey))

@@ -111,7 +111,7 @@ func (l *SRTListener) accept(ctx context.Context) error {
 		}
 		src := source{"SRT", req.RemoteAddr().String()}
 		input := l.in.find(func(i *input) bool { return i.admits(req) })
-		if input == nil {
+		if input == nil || l.in.barred(src) {
 			l.in.health.RaiseFor(wrongKey(src), eventShownFor)
 			req.Reject(srt.REJ_BADSECRET)
 			continue

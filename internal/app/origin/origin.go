@@ -64,6 +64,7 @@ type origin struct {
 	*daemon.Daemon
 	cfg        Config
 	secrets    secretExchange
+	hold       secretHold
 	record     *record
 	recordLost bool // the key is old, and nothing else is left of earlier runs
 	source     *source
@@ -114,7 +115,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer o.record.flush() // the node outlives the tasks
 	defer o.openAccounts().close()
 	urls := o.ingestURLs()
-	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.secrets.current().Token})
+	return o.Run(ctx, daemon.Ready{HTTP: o.Web.SharedURL(), RTMPURL: urls.RTMP, SRTURL: urls.SRT, Telescopes: urls.Telescopes, Token: o.shownToken()})
 }
 
 // openDisk puts a new key on disk before any link that names it is shown. The
@@ -126,6 +127,7 @@ func (o *origin) openDisk() (err error) {
 	if err := o.loadSecrets(); err != nil {
 		return err
 	}
+	o.holdOldSecrets()
 	if o.record, err = loadRecord(o.Dir, o.Health); err != nil {
 		return err
 	}
@@ -205,8 +207,7 @@ func (chunkSink) State(playout.State)   {}
 func (chunkSink) Gap(_, _ uint64)       {}
 
 func (o *origin) route() {
-	guard := func(r *http.Request) *httpapi.Refusal { return httpapi.TokenGuard(o.secrets.current().Token)(r) }
-	o.Serve(guard, func(s *httpapi.Status) {
+	o.Serve(o.guard, func(s *httpapi.Status) {
 		s.Encoder, s.Origin.Posting = o.ingest.Status(), s.State == playout.Live && o.source.posted.Load()
 		s.Directing = o.director.Directing()
 		s.Programme, _ = chunk.SplitNotes(o.notes())
@@ -217,6 +218,7 @@ func (o *origin) route() {
 	o.Web.Handle("/", web.Handler(web.Console))
 	o.Web.Handle("GET /link.png", web.QR(o.Link.String()))
 	o.Web.Handle("GET /history", o.history)
+	o.routeVouching()
 	o.Web.Guarded("POST /source", o.source)
 	o.Web.Guarded("GET /control/ingest", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(w, o.ingestURLs())

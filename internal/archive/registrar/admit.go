@@ -97,6 +97,9 @@ func (r *Registrar) DiskUnconfirmed() bool {
 	return (r.Recovering() || unwitnessed || r.diskCheck.isPending() && r.Roster.Len() > 0) && !r.Mux.Standby.Load() && r.Now() >= holdingTicks*r.Tick
 }
 
+// Informed reports whether keepers, the other origin or the operator have answered for what the disk may have lacked at the start.
+func (r *Registrar) Informed() bool { return !r.mayHaveOldDisk() || r.parted.informed.Load() }
+
 // authorisedSince reports whether a station was authorised on this disk since it may have been lost or restored.
 func (r *Registrar) authorisedSince(file string) bool {
 	_, err := r.FS.Size(file)

@@ -180,6 +180,7 @@ func (r *Registrar) readPartner(ctx context.Context) {
 			if !report.LostDisk || !r.diskCheck.Copy { // else it may have all its history from this copy
 				r.endDiskCheck()
 				r.releaseEarlierGrants()
+				r.parted.informed.Store(true)
 			}
 			if r.checkpointer.cover(asked, true); report.Sole {
 				r.endRecovery()

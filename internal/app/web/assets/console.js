@@ -12,6 +12,7 @@ import { offer } from "./forms.js";
 import { showRate } from "./rate.js";
 import { showTelescopes } from "./telescopes.js";
 import { showTreeTop } from "./treetop.js";
+import { showVouching } from "./vouching.js";
 import { showWarnings } from "./warnings.js";
 
 /** @param {Status | null} status @returns {[string, Tone]} */
@@ -116,6 +117,7 @@ followStatus((status) => {
   showBackup(status);
   showArchive(status?.archive);
   showControls(status);
+  showVouching(status);
   showTelescopes(status);
   showDirecting(status);
   showRate(status);

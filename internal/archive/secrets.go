@@ -1,0 +1,33 @@
+package archive
+
+import (
+	"umbra/internal/archive/registrar"
+	"umbra/internal/base/disk"
+)
+
+// secretsKept is put into LostDiskFile, which is otherwise empty, once the origin's secrets are confirmed. A later restore empties it again.
+const secretsKept = "secrets kept\n"
+
+// SecretsMayBeOld reports whether an origin's data folder has only its key, or is a copy, and nobody has confirmed its secrets since.
+func SecretsMayBeOld(dataDir string) bool {
+	size, err := folderIn(dataDir).Size(registrar.LostDiskFile)
+	return !Begun(dataDir) || Restored(dataDir) || err == nil && size == 0
+}
+
+// Informed reports whether the catalogue has got back what a lost or restored disk lacked.
+func (o *Origin) Informed() bool {
+	r := o.registrar.Load()
+	return r != nil && r.Informed()
+}
+
+// KeepSecrets records that the secrets are confirmed, though the archive may still wait for its keepers.
+func (o *Origin) KeepSecrets() error {
+	r := o.registrar.Load()
+	if r == nil {
+		return errStarting
+	}
+	if !r.Recovering() {
+		return nil
+	}
+	return disk.WriteFile(r.FS, registrar.LostDiskFile, []byte(secretsKept)) // if recovery ends just now, the next start repeats it
+}
