@@ -294,8 +294,5 @@ func (o *Origin) Status(now unit.Instant) Status {
 	}
 	s.Origin.Quality, s.Origin.Reached = o.census.Quality(now), o.reached
 	s.Origin.Played = o.played
-	for _, child := range o.down.Children.Progress() {
-		s.Origin.ChildAddrs = append(s.Origin.ChildAddrs, child.Addr.Addr())
-	}
 	return s
 }

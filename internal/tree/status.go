@@ -64,11 +64,10 @@ type Counters = local.Counters
 type OriginStatus struct {
 	Run           uint64
 	Epoch         uint32
-	Pair          *PairStatus    // nil unless there are two origins
-	People        *wire.People   // nil for a few seconds after a restart or a stall, until the audience has been heard from
-	Caveats       census.Caveats // of People
-	Reached       bool           // a question has come from as far away as the link is meant to work
-	ChildAddrs    []netip.Addr
+	Pair          *PairStatus       // nil unless there are two origins
+	People        *wire.People      // nil for a few seconds after a restart or a stall, until the audience has been heard from
+	Caveats       census.Caveats    // of People
+	Reached       bool              // a question has come from as far away as the link is meant to work
 	Played        chunk.SliceHeader // the newest slice of an earlier run that a peer has shown
 	Quality       census.Quality
 	Spare         int              // viewers that it would still admit
