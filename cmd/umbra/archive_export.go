@@ -43,7 +43,7 @@ func newArchiveExport() *cobra.Command {
 			return flags.run(cmd, args, func(p *picked) error {
 				var first, last uint64
 				clocks := chain.ClocksOf(p.items)
-				p.items, first, last = want.cut(p.items, clocks)
+				p.items, first, last = want.cut(p.items)
 				var notes []chain.Note
 				p.items, notes = chain.Part(p.items, clocks, order)
 				if len(p.items) == 0 && p.fromLink() && !p.coverage.Current {

@@ -9,7 +9,6 @@ import (
 
 	"umbra/internal/archive/archived"
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -41,12 +40,11 @@ func timeOrNumber(text string, number *uint64) string {
 
 // cut returns those of the show's chunks that are in the span, and the span's first and last numbers. These reach
 // into a gap that an end of the span falls in, but not beyond the ends of the show.
-func (s chunkSpan) cut(show []catalogue.Item, clocks chain.Clocks) (inside []catalogue.Item, first, last uint64) {
+func (s chunkSpan) cut(show []catalogue.Item) (inside []catalogue.Item, first, last uint64) {
 	const second = int64(time.Second)
 	start, end := placeOf(show, s.first), placeOf(show, s.last)
-	date := func(it catalogue.Item) int64 { return int64(clocks.Date(it.Place())) }
 	outside := func(it catalogue.Item) bool {
-		return it.Seq < s.first || it.Seq > s.last || date(it) < s.from || date(it) > s.to || comesBefore(it.Place(), start) || comesBefore(end, it.Place())
+		return it.Seq < s.first || it.Seq > s.last || it.Time < s.from || it.Time > s.to || comesBefore(it.Place(), start) || comesBefore(end, it.Place())
 	}
 	if inside = slices.DeleteFunc(slices.Clone(show), outside); len(inside) == 0 {
 		return nil, 0, 0
@@ -55,9 +53,9 @@ func (s chunkSpan) cut(show []catalogue.Item, clocks chain.Clocks) (inside []cat
 	first, last = head.Seq, tail.Seq
 	for _, it := range show {
 		if it.Seq < head.Seq {
-			first = max(it.Seq+1, s.first, head.Seq-min(head.Seq, uint64((date(head)-s.from)/second)))
+			first = max(it.Seq+1, s.first, head.Seq-min(head.Seq, uint64((head.Time-s.from)/second)))
 		} else if it.Seq > tail.Seq {
-			return inside, first, min(it.Seq-1, s.last, tail.Seq+uint64((s.to-date(tail))/second))
+			return inside, first, min(it.Seq-1, s.last, tail.Seq+uint64((s.to-tail.Time)/second))
 		}
 	}
 	return inside, first, last

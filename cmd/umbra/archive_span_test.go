@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"umbra/internal/archive/catalogue"
-	"umbra/internal/stream/chain"
 	"umbra/internal/stream/chunk"
 )
 
@@ -26,7 +25,7 @@ func TestAnExportsSpanReachesIntoTheGapsAtItsEnds(t *testing.T) {
 		{"2027-08-02T10:04", "2027-08-02T10:06"}:       "5 chunks, 2 to 20",
 	} {
 		span, err := parseSpan(ends[0], ends[1])
-		inside, first, last := span.cut(show, chain.ClocksOf(show))
+		inside, first, last := span.cut(show)
 		if got := fmt.Sprintf("%d chunks, %d to %d", len(inside), first, last); got != want || err != nil {
 			t.Errorf("%q: got %s (%v), want %s", ends, got, err, want)
 		}
@@ -40,7 +39,7 @@ func TestASpanOfNumbersLeavesOutWhatTheOtherOriginSignedBeyondIt(t *testing.T) {
 			show = append(show, catalogue.Item{File: &catalogue.File{Seq: chunk.Number(uint32(1+epoch), place), Time: int64(place) * int64(time.Second)}})
 		}
 	}
-	inside, _, _ := chunkSpan{first: chunk.Number(1, 8), last: chunk.Number(2, 12), to: math.MaxInt64}.cut(show, chain.ClocksOf(show))
+	inside, _, _ := chunkSpan{first: chunk.Number(1, 8), last: chunk.Number(2, 12), to: math.MaxInt64}.cut(show)
 	for _, it := range inside {
 		if place := chunk.PlaceOf(it.Seq); place < 8 || place > 12 || len(inside) != 10 {
 			t.Fatalf("the span from 8 to 12 has %d chunks of the two origins, and second %d among them", len(inside), place)

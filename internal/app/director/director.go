@@ -54,7 +54,8 @@ type Director struct {
 	cache     cache
 	versions  versions
 
-	deciding sync.Mutex // held by a control from its checks to its decision
+	deciding sync.Mutex             // held by a control from its checks to its decision
+	clicks   map[decision.Key]click // guarded by deciding
 
 	applying sync.Mutex // held while decisions are carried out; it guards the next two
 	log      logExchange
@@ -65,7 +66,7 @@ type Director struct {
 }
 
 func newDirector(cfg Config, set decision.Set) *Director {
-	d := &Director{cfg: cfg, started: time.Now(), unapplied: make(chan struct{}, 1)}
+	d := &Director{cfg: cfg, started: time.Now(), clicks: map[decision.Key]click{}, unapplied: make(chan struct{}, 1)}
 	d.cache.unsaved = make(chan struct{}, 1)
 	d.Take(set)
 	return d

@@ -53,7 +53,14 @@ func (d *Director) mark(call httpapi.Call, body struct {
 		case standsMS != 0 && body.Move != nil && !*body.Move:
 			return httpapi.NeedsConfirming("%s is already marked, at %s UTC.", standsAs, time.UnixMilli(standsMS).UTC().Format(time.TimeOnly))
 		}
-		dr.putMarker(d.archivedAt(name), name, timedValue(cmp.Or(timeMS, dr.nowMS()), name))
+		value := timedValue(cmp.Or(timeMS, dr.nowMS()), name)
+		dr.putMarker(d.archivedAt(name), name, value)
+		if timeMS == 0 {
+			dr.carryOut = func() error {
+				d.clicks[markerKey(name)] = click{value, d.localTime().Add(-time.Since(call.Arrived))}
+				return nil
+			}
+		}
 		return nil
 	})
 }

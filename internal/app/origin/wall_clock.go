@@ -12,14 +12,19 @@ import (
 )
 
 // followWallClock lets the broadcast's clock follow a correction of the computer's, such as one that comes soon after a boot.
-func (o *origin) followWallClock(context.Context, peer.Status) {
-	var waiting time.Duration
+func (o *origin) followWallClock(_ context.Context, s peer.Status) {
+	var waiting, ahead time.Duration
+	var wall unit.Instant
 	o.Peer.DoOrigin(func(node *failover.Broadcaster, now unit.Instant) {
-		waiting = node.FollowWallClock(now, unit.Instant(o.Hooks.Wall(time.Now()).UnixNano()))
+		wall = unit.Instant(o.Hooks.Wall(time.Now()).UnixNano())
+		waiting, ahead = node.FollowWallClock(now, wall), wall.Sub(now)
 	})
+	if waiting != 0 || wall.Sub(s.OriginNow).Abs() < time.Second { // otherwise this computer's clock may be the wrong one
+		o.director.RedateMarkers(ahead)
+	}
 	o.Health.RaiseIf(waiting != 0, health.Warning{
 		Code: "clock-differs", Severity: health.Degraded,
-		Text:   fmt.Sprintf("The show and its markers are dated by a clock that is %v off this computer's.", waiting.Abs().Round(time.Second)),
+		Text:   fmt.Sprintf("The live show and its countdown go by a clock that is %v off this computer's. The archive's dates and the markers follow this computer.", waiting.Abs().Round(time.Second)),
 		Advice: "If this computer's clock is right, stop the encoder for 15 s. The origin that acts then corrects the show's clock, if its own computer agrees.",
 	})
 }

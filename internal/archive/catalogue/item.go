@@ -51,6 +51,16 @@ type Item struct {
 	Standing     Standing // set by MarkVersions
 	// ReplacedAt, which only a Page sets, dates the newest version of a name that has had other bytes.
 	ReplacedAt int64
+
+	corrected int64 // by how much Time differs from the signed one
+}
+
+// Redated returns a chunk with another Time than its entry has. Its Place keeps the signed one.
+func (it Item) Redated(time int64) Item {
+	file := *it.File
+	file.Time, it.corrected = time, it.corrected+time-it.Time
+	it.File = &file
+	return it
 }
 
 // Items lists an entry's files.

@@ -23,7 +23,7 @@ const (
 
 // Place says where a chunk lies in the show.
 func (it Item) Place() archived.Place {
-	p := archived.PlaceOf(it.Name, it.Seq, it.Time)
+	p := archived.PlaceOf(it.Name, it.Seq, it.Time-it.corrected)
 	p.Keyframe, p.Unseen, p.Pictures, p.Link = it.Facts.Start.Playable(), it.Facts.Unseen, it.Facts.Pictures, it.Facts.Link
 	return p
 }

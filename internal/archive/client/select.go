@@ -42,7 +42,11 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	s.Coverage, err = index.Search(ctx, filter, collect)
 	if filter.From != 0 || filter.To != 0 {
 		// Other versions of these names may lie outside the span, and one may have corrected a file's time.
-		for _, others := range otherVersions(filter, all) {
+		more := otherVersions(filter, all)
+		if show, needed := wholeShow(filter); needed {
+			more = append(more, show)
+		}
+		for _, others := range more {
 			if err != nil && !errors.Is(err, ErrMayBeShort) {
 				break
 			}
@@ -60,6 +64,7 @@ func Select(ctx context.Context, index Searcher, filter catalogue.Filter, found 
 	})
 	all, s.Withdrawn = catalogue.Order(all), catalogue.Order(s.Withdrawn)
 	catalogue.MarkVersions(all)
+	correctDates(all)
 	s.Items = slices.DeleteFunc(all, func(it catalogue.Item) bool { return !matcher.Matches(it) })
 	for i, it := range s.Items {
 		if matcher.WantsByHash(it) {
