@@ -245,6 +245,17 @@ func TestAGatewaysTimestampsRiseWhenASplitHeals(t *testing.T) {
 	split{queue: 9 * media.Second}.expectAgreement(t, 0)
 }
 
+func TestATakeoverThatHearsOfTheLastCountsBeforeItsFirstChunkDoesNotLeap(t *testing.T) {
+	var first, backup media.Counter
+	last := counted(&first, 1, 100, noon, second(t, 0, true, func(c *media.Content) { c.Stretch = 1 }))
+	backup.Follow(last.Bytes(), last.Seq, noon)
+	backup.RiseAbove(last.Counts)
+	next := counted(&backup, 2, 101, noon, second(t, 1, true, func(c *media.Content) { c.Stretch = 1 }))
+	if next.Counts.Sequence != last.Counts.Sequence+1 {
+		t.Errorf("the counts went from %+v to %+v", last.Counts, next.Counts)
+	}
+}
+
 func TestAPlainSplitHealsWithNoLeap(t *testing.T) {
 	_, stayed := split{}.sides(t)
 	if first, last := stayed[0].Counts, stayed[len(stayed)-1].Counts; last.Sequence-first.Sequence != last.Place-first.Place {

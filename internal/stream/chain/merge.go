@@ -14,7 +14,7 @@ func (m *merger) add(r *run) {
 	for i, l := range m.show {
 		l.position = i
 		for _, s := range l.twins {
-			if s.at > r.first().at.Add(-maxApart) && r.beside(s.run) {
+			if s.at.Add(s.length) > r.first().at.Add(-maxApart) && r.beside(s.run) {
 				earlier.add(s)
 				from = min(from, i)
 			}
@@ -100,7 +100,7 @@ func (m *merger) weave(old []*slot, fresh []*second, r *run, own calendar) {
 func unbroken(chunks []*second) (count int) {
 	for count = min(1, len(chunks)); count < len(chunks); count++ {
 		last, n := chunks[count-1], chunks[count]
-		if !n.Follows(last.Place) || n.Unseen != last.Unseen || n.at.Sub(last.at) > 3*halfChunk {
+		if !n.Follows(last.Place) || n.Unseen != last.Unseen || n.at.Sub(last.at) > last.length+halfChunk {
 			break
 		}
 	}

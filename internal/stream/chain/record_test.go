@@ -84,6 +84,14 @@ func TestSecondsThatWereSignedLateGoToTheirPlace(t *testing.T) {
 	expect(t, recorded(Record{}, stretch{7, 1, 1, 0, "abc.e..hij"}, stretch{7, 2, 900, 3, "D"}, stretch{7, 4, 70, 5, "FG"}), "abcdefghij", "")
 }
 
+func TestUnseenPicturesDoNotFillTheTimeOfALongExposure(t *testing.T) {
+	places := recorded(Record{}, stretch{7, 1, 1, 0, "abCDEFGHIJKLMNOPQRSTUVW"}, stretch{7, 2, 3, 2, "xyz"})
+	for i := range 3 {
+		places[len(places)-3+i].Time = unit.Instant(2+10*i) * unit.Instant(time.Second)
+	}
+	expect(t, places, "abxyz", "unaired cdefghijklmnopqrstuvw")
+}
+
 func TestARunThatIsDatedBeforeLowerNumbersIsNamedUnlessItKnewThem(t *testing.T) {
 	stretches := []stretch{{7, 4, 1, 100, "wxyz"}, {8, 9, 900, 0, "abcd"}}
 	expect(t, recorded(Record{After: chunk.Number(4, 0)}, stretches...), "wxyzabcd", "")

@@ -5,6 +5,7 @@ import (
 
 	"umbra/internal/base/unit"
 	"umbra/internal/stream/chunk"
+	"umbra/internal/stream/media"
 )
 
 // A second is one chunk, while the show is put together.
@@ -49,15 +50,23 @@ func runsOf(seconds []second, clocks Clocks) (runs []*run) {
 	return runs
 }
 
+// date takes a chunk to last for a second at most, unless two long steps in a row show a slow camera.
 func (r *run) date() {
 	for i := range r.seconds {
 		s := &r.seconds[i]
-		s.run, s.at, s.length = r, s.Time.Add(-r.clock.ahead), time.Second
-		if i+1 < len(r.seconds) {
-			r.seconds[i+1].before = s
-			s.length = min(s.length, max(0, r.seconds[i+1].Time.Sub(s.Time)))
+		s.run, s.at, s.length = r, s.Time.Add(-r.clock.ahead), min(r.step(i), max(time.Second, r.step(i-1), r.step(i+1)), media.MaxSpan.Duration())
+		if i > 0 {
+			s.before = &r.seconds[i-1]
 		}
 	}
+}
+
+// step returns the time from one chunk to the next. It gives a second if either is missing.
+func (r *run) step(i int) time.Duration {
+	if i < 0 || i+1 >= len(r.seconds) || !r.seconds[i+1].Follows(r.seconds[i].Place) {
+		return time.Second
+	}
+	return max(0, r.seconds[i+1].Time.Sub(r.seconds[i].Time))
 }
 
 // hasMet reports whether the two runs' dates can be compared: they are of one clock, or a record gives the difference.

@@ -82,9 +82,8 @@ func (s *second) inLoop() bool {
 type calendar map[unit.Instant][]*second
 
 func (c calendar) add(s *second) {
-	page := s.at / unit.Instant(maxApart)
-	for _, p := range [...]unit.Instant{page - 1, page, page + 1} {
-		c[p] = append(c[p], s)
+	for page := s.at/unit.Instant(maxApart) - 1; page <= s.at.Add(s.length)/unit.Instant(maxApart)+1; page++ {
+		c[page] = append(c[page], s)
 	}
 }
 

@@ -44,7 +44,8 @@ func (c *Counter) Follow(data []byte, seq uint64, now time.Time) {
 
 // Retime is that of Timeline.
 func (c *Counter) Retime(part []byte, first bool, seq uint64, now time.Time) []byte {
-	if c.floor.Sequence != 0 && first && startsWithKeyframe(part) {
+	takesOver := c.Numbering.other.sequence != 0 // its first chunk goes on from the other origin's counts, which may well do
+	if c.floor.Sequence != 0 && !takesOver && first && startsWithKeyframe(part) {
 		if c.leaps || !c.Counts().Clears(c.floor) {
 			c.leaps, c.Timeline.least = true, TicksOf(c.floor.Timestamp)+leapBy*Second
 		} else {

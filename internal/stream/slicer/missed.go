@@ -23,7 +23,7 @@ func (b *Buffer) Missed(off offair.Stretches) (missed []*Take) {
 			onAir := !off.Touch(b.takes[last].Made, t.Made.Sub(b.takes[last].Made))
 			for _, between := range b.takes[last+1 : i] {
 				between.settled = true
-				if between.Whole && onAir && !b.otherFills(between) {
+				if between.Whole && onAir && !b.otherFills(between, b.takes[last].Made) {
 					missed = append(missed, between)
 				}
 			}
@@ -33,10 +33,11 @@ func (b *Buffer) Missed(off offair.Stretches) (missed []*Take) {
 	return missed
 }
 
-// otherFills reports whether the other origin has a chunk of its own for a take's time, as it does with another encoder or other cuts.
-func (b *Buffer) otherFills(t *Take) bool {
+// otherFills reports whether the other origin has a chunk of its own for a take's time, as it does with another telescope or other cuts.
+// That chunk may have begun at any time since the given one, because a camera's exposure can be long.
+func (b *Buffer) otherFills(t *Take, since unit.Instant) bool {
 	return slices.ContainsFunc(b.skew.otherPast, func(d dated) bool {
-		return d.made.Sub(t.Made).Abs() < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
+		return d.made > since && d.made.Sub(t.Made) < overlapWithin && !b.skew.has(b.skew.ownPast, d.print)
 	})
 }
 

@@ -132,7 +132,11 @@ func (s *Slicer) GoOnAbove(now unit.Instant, epoch uint32, takes []*Take) {
 	case s.open != nil || s.cfg.Ended:
 		from, takes = 0, nil
 	}
-	for from > 0 && takes[from-1].Whole && takes[from-1].seq != 0 && takes[from-1].seq == first-1 {
+	for _, t := range slices.Backward(takes[:from]) {
+		mayBeOffAir := t.Delay != InTransit && !s.datedOnAir(t) // signTakes leaves out those that are sure to be
+		if !t.Whole || t.seq == 0 || t.seq != first-1 || mayBeOffAir {
+			break
+		}
 		from, first = from-1, first-1
 	}
 	n.succeed(usedNumber{1, n.began}.floorAt(now), &Succession{Epoch: epoch, Place: chunk.PlaceOf(first), after: first - 1})
@@ -145,8 +149,7 @@ func (s *Slicer) CatchUp(now unit.Instant, takes []*Take) { s.signTakes(now, tak
 func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 	for _, t := range takes {
 		s.noteStart(now, t.Start)
-		dated := s.airtime.coversAll(t.Start, t.Made, longestChunk) || t.Whole && s.airtime.coversAll(t.Start, t.Made, s.span(t.Bytes))
-		if !dated && t.Delay == InTransit {
+		if !s.datedOnAir(t) && t.Delay == InTransit {
 			s.numbers.next()
 			continue
 		}
@@ -163,6 +166,11 @@ func (s *Slicer) signTakes(now unit.Instant, takes []*Take, hidden bool) {
 		}
 		s.beganAt = t.came // or the next chunk would seem to catch up, and be passed over
 	}
+}
+
+// datedOnAir reports whether a take was on air, if its date is true.
+func (s *Slicer) datedOnAir(t *Take) bool {
+	return s.airtime.coversAll(t.Start, t.Made, longestChunk) || t.Whole && s.airtime.coversAll(t.Start, t.Made, s.span(t.Bytes))
 }
 
 // Took notes that a take is the chunk which has just begun. A nil one is ignored.

@@ -54,11 +54,12 @@ func (b *Broadcaster) leaveClock(run uint64, step time.Duration) {
 
 // hearCounts takes the header of the last chunk that an asker has played. An origin that has lost its disk has no other word of its counts.
 func (b *Broadcaster) hearCounts(now unit.Instant, played chunk.SignedHeader) {
-	if b.origin == nil || b.cfg.Counter.Counts().Clears(played.Counts()) {
+	if b.origin == nil || b.cfg.Counter.Counts().Clears(played.Counts()) || b.heardCounts.Clears(played.Counts()) {
 		return
 	}
 	affordable := mayCheck(now, &b.partner.checks)
 	if affordable && played.Verify(b.cfg.Verifier) == nil {
-		b.cfg.Counter.RiseAbove(played.Counts())
+		b.heardCounts = played.Counts()
+		b.cfg.Counter.RiseAbove(b.heardCounts)
 	}
 }
