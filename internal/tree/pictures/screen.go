@@ -24,8 +24,9 @@ type screen struct {
 	smallState playout.State // as its node says
 	told       playout.State // as the small sink last heard
 
-	// The small picture runs a second or two behind. So when the full one comes, what it
-	// plays is held until the small one has got there, and the change skips nothing.
+	// The small picture runs a second or two behind. So when the full one first comes, what it plays is held until
+	// the small one has got there, and the change skips nothing. Later a hold could make its word that it is live untrue.
+	admitted  bool
 	held      []func()
 	heldFrom  uint64 // the first number that is held
 	heldUntil unit.Instant
@@ -47,6 +48,13 @@ func (s *screen) advance(now unit.Instant) unit.Instant {
 	}
 	s.release()
 	return unit.Never
+}
+
+// holdOnlyIfLive takes either picture's state. A report of trouble must not wait, and a picture in trouble is not worth waiting for.
+func (s *screen) holdOnlyIfLive(state playout.State) {
+	if s.held != nil && state != playout.Live {
+		s.release()
+	}
 }
 
 func (s *screen) release() {
@@ -91,6 +99,7 @@ type fullSink struct{ *screen }
 func (s fullSink) State(state playout.State) {
 	s.fullState = state
 	s.passFull(func() { s.full.State(state) })
+	s.holdOnlyIfLive(state)
 }
 
 func (s fullSink) Gap(from, to uint64) { s.passFull(func() { s.full.Gap(from, to) }) }
@@ -98,10 +107,11 @@ func (s fullSink) Gap(from, to uint64) { s.passFull(func() { s.full.Gap(from, to
 func (s fullSink) Play(c *chunk.Chunk) {
 	if s.held == nil && s.told != Unused && s.shown != 0 && c.Seq > s.shown+1 {
 		s.held, s.heldFrom = []func(){}, c.Seq
-		if s.told != playout.Live { // the small picture will not get there in time
+		if s.admitted || s.told != playout.Live {
 			s.release()
 		}
 	}
+	s.admitted = true
 	s.passFull(func() {
 		s.full.Play(c)
 		if c.Seq > s.shown {
@@ -118,6 +128,7 @@ func (s smallSink) State(state playout.State) {
 	if !s.fullShows {
 		s.tellSmall(state)
 	}
+	s.holdOnlyIfLive(state)
 }
 
 // Gap does nothing, because the node does not know which numbers the full picture has shown.

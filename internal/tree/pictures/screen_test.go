@@ -32,6 +32,8 @@ func TestTheScreenAccountsForEveryNumberOnce(t *testing.T) {
 		{"but not for long", "s:live s4 f7 wait s5", "s:live s4 s5-6 f7 s:unused"},
 		{"nor if that has lost the seconds", "s:live s4 f7 s7", "s:live s4 s5-6 f7 s:unused"},
 		{"nor if that is behind", "s:live s4 s:behind f20", "s:live s4 s:behind s5-19 f20 s:unused"},
+		{"and no report of trouble waits", "s:live s4 f7 f:live f:behind", "s:live s4 s5-6 f7 s:unused f:live f:behind"},
+		{"nor does a full picture that has played before", "f2 s:live s4 f7", "f2 s:live s3-3 s4 s5-6 f7 s:unused"},
 		{"a full picture that trails is still whole", "s:live s4 s5 f4 f5 f6", "s:live s4 s5 f4 f5 f6 s:unused"},
 		{"a relay of the small picture shows only what the full one lacks", "f4 s:live s4 s5 f5-5 f6 s6", "f4 s:live s5 f5-5 f6 s:unused"},
 		{"the way down reports what neither had", "f4 f:behind s:joining s:live s12 s14", "f4 f:behind s:live s5-11 s12 s13-13 s14"},
