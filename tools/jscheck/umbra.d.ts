@@ -54,6 +54,9 @@ interface OriginStatus {
   watching: number;
   behind: number;
   queue: number;
+  unheard?: number;
+  queue_too_slow?: number;
+  queue_out_of_reach?: number;
   spare: number;
   posting: boolean;
   capacity?: { text: string };

@@ -27,13 +27,14 @@ type audienceWatch struct {
 }
 
 func (w *audienceWatch) look(a httpapi.Audience, spare int) {
-	w.queued, w.tooFull = streak(w.queued, a.Queue > 0), streak(w.tooFull, a.Queue > spare)
+	needRoom := a.Queue - a.QueueTooSlow
+	w.queued, w.tooFull = streak(w.queued, a.Queue > 0), streak(w.tooFull, needRoom > spare)
 	queue := health.Warning{
 		Code: "viewers-queued", Severity: health.Degraded,
-		Text:   fmt.Sprintf("People waiting in the queue: %d. There is no room for them yet.", a.Queue),
+		Text:   fmt.Sprintf("People waiting in the queue: %d. There is no room for them yet.", needRoom),
 		Advice: a.Capacity.Text + " Volunteers with fast connections also make room, by watching.",
 	}
-	if a.Queue <= spare {
+	if needRoom <= spare {
 		queue.Text = fmt.Sprintf("People waiting for their first picture: %d, though there are %d spare slots.", a.Queue, spare)
 		queue.Advice = "They may be unable to reach those slots, or their connections may be too slow. A volunteer's server with 'umbra relay' can be reached by everyone."
 	}

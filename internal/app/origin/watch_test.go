@@ -23,6 +23,7 @@ func TestWarningsFollowTheAudience(t *testing.T) {
 		{httpapi.Audience{Watching: 95, Behind: 5}, 0, 1, "viewers-behind degraded"},
 		{httpapi.Audience{Watching: 200_000, Behind: 30}, 0, 1, "viewers-behind notice"},
 		{httpapi.Audience{Watching: 31, GapShare: 0.3}, 0, 1, "viewers-losing critical"},
+		{httpapi.Audience{Watching: 14, Queue: 3, QueueTooSlow: 3}, 0, 3, ""},
 		{httpapi.Audience{Watching: 14, Queue: 1}, 0, 2, "viewers-queued degraded"},
 		{httpapi.Audience{Watching: 15}, 0, 1, ""},
 		{httpapi.Audience{Watching: 15, Queue: 12}, 77, 7, ""},

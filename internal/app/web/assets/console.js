@@ -37,11 +37,22 @@ function showAudience(status) {
     "behind": figure(origin?.behind, count),
     "lag": figure(origin?.watching || origin?.behind ? origin.mean_lag_s : undefined, seconds),
     "depth": figure(tree?.max_depth, count),
+    "audience-caveats": describeCaveats(origin),
     "capacity": status?.state === "ended" ? "" : origin?.capacity?.text ?? "",
     "tree-detail": describeTree(status),
   });
   showLosses(origin);
   showTreeTop(status?.children ?? []);
+}
+
+/** Says what the counts of people leave out. @param {Status["origin"]} origin */
+function describeCaveats(origin) {
+  const { unheard, queue_too_slow: tooSlow, queue_out_of_reach: outOfReach } = origin ?? {};
+  return [
+    unheard && `Not heard from in the last few seconds: ${count(unheard)}. They may have left, or be missing from these counts.`,
+    outOfReach && `In the queue because they cannot reach the spare slots: ${count(outOfReach)}.`,
+    tooSlow && `In the queue because their download is too slow: ${count(tooSlow)}.`,
+  ].filter(Boolean).join(" ");
 }
 
 /** From these shares on, the audience's loss is shown as degraded and as critical. */
